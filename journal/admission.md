@@ -36,18 +36,6 @@ climb. Quotas [hid the room](mixtures-and-quotas.md#the-standing-backlog), so it
 | A load that leapt from 100 to flat out on a cut of 158 broke three promises | A guess got the same 3 s of patience as a capacity that had been carried | A guess gives way in 0.7 s: 0.74 became 0.93 |
 | The same leap on `tight` got 0.78 | It opened at one link's rate, a quarter of the cut | It opens at no less than 300, if its links add up to that: 0.93 |
 
-## Catching up
-
-A laggard asks for a ceiling, not a slower controller, because the promise has a deadline: a backlog of under 45 s of its max-flow
-must be gone in 60. The ceiling is its intake less the backlog over the time left. A longer backlog gets 9%. With 7%, a tablet on 40
-packets/s gained less than a block in 20 s, and its backlog did not shrink in every window.
-
-The cost is real. A backlog just under the line slows everyone to a few packets a second for 45 s. The promises allow that, and
-`--min-rate` puts a floor under it.
-
-A node cannot know when the mesh settled. It restarts its deadline when one of its own links joins or it has been out of touch again.
-Restarting it whenever the backlog becomes short enough would slow the whole mesh at the end of every long catch-up.
-
 ## What is left
 
 - After churn on `flood-site`, the lag stands at 0.7 to 1 s from decoding alone, so the pace climbs by under 1% a second for 40 s while the

@@ -7,7 +7,7 @@ import (
 	"tidecast/internal/wire"
 )
 
-// Tuning. journal/admission.md has the measurements.
+// Tuning. journal/catching-up.md has the measurements.
 const (
 	// awayAfter is how long a tablet must have been out of touch with the post to count as back from away.
 	awayAfter = 2 * time.Second
