@@ -46,6 +46,9 @@ func (l *Ledger) Missing(from uint64) uint64 {
 	return n
 }
 
+// Count is how many verified packets at or after from this node holds.
+func (l *Ledger) Count(from uint64) uint64 { return l.log.Count(from) }
+
 // Floor is the first packet that Packet can still return, above 0 after trimming or on a full disk.
 func (l *Ledger) Floor() uint64 { return l.log.Floor() }
 

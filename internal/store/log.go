@@ -171,6 +171,9 @@ func (l *Log) NextHeld(from uint64) (uint64, bool) {
 	return s.from, !s.empty()
 }
 
+// Count is how many packets at or after from are held.
+func (l *Log) Count(from uint64) uint64 { return l.held.count(from) }
+
 // End is one more than the highest held packet, or 0.
 func (l *Log) End() uint64 { return l.held.end() }
 
@@ -200,7 +203,7 @@ type Stats struct {
 }
 
 // Stats returns the figures so far.
-func (l *Log) Stats() Stats { return Stats{l.bytes(l.synced.count()), l.damaged} }
+func (l *Log) Stats() Stats { return Stats{l.bytes(l.synced.count(0)), l.damaged} }
 
 // Close lets go of the files and starts no more jobs. What has not been synced may be lost.
 func (l *Log) Close() error {

@@ -47,9 +47,10 @@ func (set spans) end() uint64 {
 	return set[len(set)-1].to
 }
 
-func (set spans) count() (total uint64) {
-	for _, s := range set {
-		total += s.to - s.from
+// count is how many of the set are at or after from.
+func (set spans) count(from uint64) (total uint64) {
+	for _, s := range set[set.search(from):] {
+		total += s.to - max(s.from, from)
 	}
 	return total
 }
