@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -54,30 +53,7 @@ func TestLagPassesOnlyTowardsThePostAndExpires(t *testing.T) {
 	if p := g.Pulse; p.Depth != 3 || p.Lag != 70 || p.Laggard != 3 {
 		t.Fatalf("depth %d, lag %d of tablet %d", p.Depth, p.Lag, p.Laggard)
 	}
-	if g.Advance(staleAfter, 0, false, false); g.Pulse.Lag != 0 {
+	if g.Advance(staleAfter, 0, 0, false, false); g.Pulse.Lag != 0 {
 		t.Errorf("a silent neighbour's lag of %d is still passed on", g.Pulse.Lag)
-	}
-}
-
-func TestATabletBackFromAwayAsksForAShareOfItsIntake(t *testing.T) {
-	// 400 a second clear 9,600 packets in half of the 48 s, and can never clear 100,000.
-	for backlog, want := range map[uint64]float64{9600: 200, 100_000: 400 * (1 - longShare)} {
-		c, pulse := catchUp{away: true}, &wire.Pulse{Pace: 300, Intake: 400}
-		if ceiling := c.update(0, backlog, pulse); ceiling != 0 || !c.active {
-			t.Fatalf("it asked for %v before measuring its intake", ceiling)
-		}
-		if ceiling := c.update(warmUp, backlog, pulse); math.Abs(ceiling/want-1) > 0.05 {
-			t.Errorf("with %d to fetch it asked for a pace of %.0f, want about %.0f", backlog, ceiling, want)
-		}
-	}
-}
-
-func TestASlowTabletThatWasNeverAwayKeepsSteering(t *testing.T) {
-	var c catchUp
-	if c.update(time.Minute, 3000, &wire.Pulse{Pace: 300, Intake: 40}); c.active {
-		t.Error("it stopped steering the post")
-	}
-	if c.update(time.Minute, 3000, &wire.Pulse{Pace: 300, Intake: 40, MinRate: 100}); !c.active {
-		t.Error("it holds the post back, though it may fall behind")
 	}
 }

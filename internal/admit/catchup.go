@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/packet"
+	"tidecast/internal/radio"
 	"tidecast/internal/wire"
 )
 
@@ -11,60 +12,92 @@ import (
 const (
 	// awayAfter is how long a tablet must have been out of touch with the post to count as back from away.
 	awayAfter = 2 * time.Second
+	// attachTime is the longest that a tablet is taken to have needed to get back in touch.
+	attachTime = 6 * time.Second
 	// currentLag is the seconds of stream within which a tablet is current, and stuckLag those past
 	// which one that is too slow to wait for is left behind.
 	currentLag, stuckLag = 1.3, 3.0
-	// warmUp is how long a tablet measures its intake before it asks the post for anything.
-	warmUp = 2 * time.Second
-	// deadline is how soon after a change a backlog is to be gone, if the post can bring that about by slowing.
-	deadline = 48 * time.Second
-	// overtime is how many seconds past that it goes on trying.
-	overtime = 10.0
-	// leastShare is the least share of its intake that a tablet asks to have for such a backlog, and
-	// longShare the share for one that is too long.
-	leastShare, longShare = 0.1, 0.09
+
+	// In seconds from the site's last change: a backlog is planned to be gone at aim, and the post is
+	// slowed for it no later than deadline. The plan never spreads it over less than lastStretch.
+	aim, deadline, lastStretch = 57.0, 59.0, 3.0
+	// A backlog that was within reach is given up when it is out of reach by giveUp seconds.
+	giveUp = 8.0
+
+	// A tablet asks for nothing until it has measured its intake for firstLook seconds, or for warmUp if
+	// it has time to spare. The measure then forgets over intakeMemory.
+	firstLook, warmUp, intakeMemory = 0.3, 2.0, 2.0
+	// Any backlog gets leastShare of the intake and leastGain packets a second, so that it shrinks by
+	// more than a block in 20 s. The post keeps keptShare.
+	leastShare, leastGain, keptShare = 0.06, 1.5, 0.05
 )
 
 // catchUp decides when a tablet's lag should not steer the post: it is back from away, or is allowed to
 // fall behind. It then asks for a share of its own intake instead, as a ceiling on the pace.
 type catchUp struct {
-	active    bool
-	away      bool // the stream has just leapt ahead of this tablet, or its prefix has fallen
-	since     time.Duration
-	changedAt time.Duration // when this tablet's way to the stream last changed
-	short     bool          // the backlog can be gone by the deadline
-	owed      uint64        // packets lacking; fewer than the lag while it relays the live stream
-	intake    float64       // smoothed further while active
+	active bool
+	away   bool // the stream has just leapt ahead of this tablet, or its prefix has fallen
+	short  bool // the backlog can be gone by the deadline
+
+	gained   float64 // packets since the last update
+	measured float64 // seconds for which intake has been measured
+	intake   float64
+	inReach  uint64 // a digest of the last scan
 }
 
-// update returns the pace that this tablet asks for, or 0.
-func (c *catchUp) update(now time.Duration, lag uint64, own *wire.Pulse) float64 {
+// Scanned takes in who is in reach. A difference is a change of the site, which nodes' own choices of
+// links are not, and it starts every tablet's time for catching up afresh.
+func (g *Gauge) Scanned(inReach []radio.Sighting) {
+	var digest uint64
+	for _, s := range inReach {
+		x := (uint64(s.Peer)<<4 + uint64(s.Signal+2)) * 0x9e3779b97f4a7c15
+		digest += x ^ x>>32
+	}
+	if digest != g.catchUp.inReach {
+		g.catchUp.inReach, g.Pulse.Changed = digest, g.Pulse.Stamp
+	}
+}
+
+// update returns the pace that this tablet asks for, or 0. Of the packets past its prefix it holds ahead.
+func (c *catchUp) update(dt float64, lag, ahead uint64, own *wire.Pulse) float64 {
 	backlog := (float64(lag) - packet.BlockSize/2) / max(own.Pace, own.Intake, 1) // seconds
 	slowest := max(own.MinRate, leastPace/2)
 	switch {
 	case backlog <= currentLag:
 		c.active = false
-	case !c.active && (c.away || backlog > stuckLag && own.Intake < slowest):
-		c.active, c.away, c.since, c.changedAt = true, true, now, now
 	case c.away:
-		c.changedAt = now
+		// Scans miss some faults, such as a link that works one way or a damaged disk.
+		own.Changed = max(own.Changed, own.Stamp-min(own.Stamp, uint64(attachTime/stampUnit)))
+		c.active, c.short, c.measured = true, false, 0
+	case !c.active && backlog > stuckLag && own.Intake < slowest:
+		c.active, c.short, c.measured = true, false, 0
 	}
-	if c.owed = min(c.owed, lag); !c.active || c.away {
-		c.owed = lag
-	}
-	c.away = false
-	if !c.active || now-c.since < warmUp {
-		c.intake, c.short = own.Intake, false
+	c.measure(dt, own.Intake)
+	if c.away = false; !c.active || c.measured < firstLook || c.intake < slowest {
 		return 0
 	}
-	c.intake = max(c.intake+(own.Intake-c.intake)*Period.Seconds()/2, own.Intake*0.9)
-	if c.intake < slowest {
+
+	owed := float64(lag-min(lag, ahead)) / c.intake // seconds, were the post to stop
+	calm := (time.Duration(own.Stamp-own.Changed) * stampUnit).Seconds()
+	c.short = calm < deadline && (owed < deadline-calm || c.short && owed < deadline+giveUp-calm)
+	if pressed := c.short && owed+warmUp*own.Pace/c.intake > (aim-calm)/2; c.measured < warmUp && !pressed {
 		return 0
 	}
-	share := longShare
-	left := (c.changedAt + deadline - now).Seconds()
-	if c.short = c.short && left > -overtime || float64(c.owed) < c.intake*(left+overtime/2); c.short {
-		share = min(max(float64(c.owed)/(c.intake*max(left, 1)), leastShare), 0.95)
+	share := leastShare + leastGain/c.intake
+	if c.short {
+		share = max(share, owed/max(aim-calm, lastStretch))
 	}
-	return c.intake * (1 - share)
+	return c.intake * max(1-share, keptShare)
+}
+
+// measure averages the intake from the first packet after a return, since a running average would start from 0.
+func (c *catchUp) measure(dt, running float64) {
+	if c.measured > 0 {
+		smooth(&c.intake, c.gained/dt, dt, min(max(c.measured-dt, 0), intakeMemory))
+		c.intake = max(c.intake, 0.9*running) // it may have gained a link
+	}
+	if c.measured > 0 || c.gained > 0 {
+		c.measured += dt
+	}
+	c.gained = 0
 }

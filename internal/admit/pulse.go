@@ -68,22 +68,17 @@ func (g *Gauge) Left(port control.Port) { g.ports[port] = heard{} }
 // Heard takes in a neighbour's pulse.
 func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, post bool) {
 	h := &g.ports[port]
-	if !h.valid {
-		g.catchUp.changedAt = now
-	}
 	h.pulse, h.at, h.valid = *pulse, now, true
 	own := &g.Pulse
 	if !post {
-		if pulse.Head > own.Head {
-			g.catchUp.owed += pulse.Head - own.Head
-			own.Head = pulse.Head
-		}
+		own.Head = max(own.Head, pulse.Head)
 		if pulse.Stamp > own.Stamp {
 			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || pulse.Stamp-own.Stamp > uint64(awayAfter/stampUnit)
 			own.Stamp, own.Pace, own.MinRate, own.HoldingBack = pulse.Stamp, pulse.Pace, pulse.MinRate, pulse.HoldingBack
 			g.stampedAt = now
 		}
 	}
+	own.Changed = max(own.Changed, min(pulse.Changed, own.Stamp))
 	g.gather(now, post)
 }
 
@@ -96,11 +91,12 @@ func (g *Gauge) Idle() bool {
 // Gained counts a packet's worth of new data.
 func (g *Gauge) Gained() {
 	g.intake.Add(1)
-	g.catchUp.owed -= min(g.catchUp.owed, 1)
+	g.catchUp.gained++
 }
 
-// Advance takes in this node's prefix. It reports whether Period has passed, and the rest was updated.
-func (g *Gauge) Advance(now time.Duration, prefix uint64, post, impaired bool) bool {
+// Advance takes in this node's prefix, and how many packets it holds past that. It reports whether
+// Period has passed, and the rest was updated.
+func (g *Gauge) Advance(now time.Duration, prefix, ahead uint64, post, impaired bool) bool {
 	own := &g.Pulse
 	own.Head = max(own.Head, prefix)
 	if prefix/packet.BlockSize > own.Prefix/packet.BlockSize {
@@ -122,7 +118,7 @@ func (g *Gauge) Advance(now time.Duration, prefix uint64, post, impaired bool) b
 	if prefix < own.Head {
 		lag = max(lag, min(g.blockLag, own.Head-prefix))
 	}
-	g.ownLag, g.ceiling = lag, g.catchUp.update(now, lag, own)
+	g.ownLag, g.ceiling = lag, g.catchUp.update(elapsed.Seconds(), lag, ahead, own)
 	if own.CatchingUp = g.catchUp.active; own.CatchingUp || impaired {
 		g.ownLag = 0
 	}

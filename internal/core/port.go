@@ -47,6 +47,7 @@ func (n *Node) portOf(peer radio.Addr) *port {
 // Scan implements radio.Listener.
 func (n *Node) Scan(now time.Duration, inReach []radio.Sighting) {
 	n.now = now
+	n.gauge.Scanned(inReach)
 	n.chooser.Scan(now, inReach)
 }
 

@@ -63,7 +63,7 @@ func (n *Node) followLedger() {
 // followStream brings the running values up to date and, at the post, admits what the pace allows.
 func (n *Node) followStream() (due time.Duration) {
 	pulse, leads := &n.gauge.Pulse, n.leads()
-	if n.gauge.Advance(n.now, n.ledger.Missing(0), leads, n.ledger.Impaired()) {
+	if prefix := n.ledger.Missing(0); n.gauge.Advance(n.now, prefix, n.ledger.Count(prefix), leads, n.ledger.Impaired()) {
 		n.review(leads)
 	}
 	view := &n.view

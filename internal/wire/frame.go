@@ -35,6 +35,8 @@ const (
 	// WasteSpan is how many frames up to the highest Ack.Wasted describes.
 	WasteSpan = 28
 	holdUnit  = 256 * time.Microsecond
+	// Pulse.Changed travels as one byte: its age in units of changeUnit stamps, up to oldestChange.
+	changeUnit, oldestChange = 32, 127
 )
 
 // Ack is a receiver's account of the frames sent to it.
@@ -60,6 +62,9 @@ type Pulse struct {
 	Pace        float64 // packets a second
 	MinRate     float64 // tablets slower than this may fall behind
 	HoldingBack bool
+
+	// Changed is the newest Stamp at which any node saw the site change. It spreads in every direction.
+	Changed uint64
 
 	// The sender's own.
 	Depth      uint64 // hops from the post
@@ -114,6 +119,7 @@ func (f *Frame) AppendState(b []byte) []byte {
 		for _, v := range [...]uint64{
 			p.Stamp, p.Head, fromRate(p.Pace), fromRate(p.MinRate), p.Depth, p.Head - min(p.Prefix, p.Head),
 			fromRate(p.Intake), p.Lag, uint64(p.Laggard), fromRate(p.Drain), fromRate(p.Ceiling),
+			min(p.Stamp/changeUnit-p.Changed/changeUnit, oldestChange),
 		} {
 			b = binary.AppendUvarint(b, v)
 		}
@@ -149,6 +155,7 @@ func (f *Frame) Decode(body []byte) error {
 		p.Prefix = p.Head - min(r.Uvarint(), p.Head)
 		p.Intake, p.Lag, p.Laggard = toRate(r.Uvarint()), r.Uvarint(), site.ID(r.Uvarint())
 		p.Drain, p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), toRate(r.Uvarint()), 0, 0
+		p.Changed = (p.Stamp/changeUnit - min(r.Uvarint(), p.Stamp/changeUnit)) * changeUnit
 		if p.Ceiling > 0 {
 			p.Straggler, p.Reach = site.ID(r.Uvarint()), toRate(r.Uvarint())
 		}
