@@ -2,11 +2,12 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"os"
+	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,57 +15,54 @@ import (
 	"tidecast/internal/httpapi"
 )
 
-// addAPIFlags gives a command the flags that apiClient reads.
-func addAPIFlags(cmd *cobra.Command) {
-	cmd.Flags().String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), httpapi.DefaultAddress), "the node's HTTP `address`, or set $TIDECAST_NODE")
-	addTokenFlag(cmd)
+// asClient gives a command the flags that name a node, and has it run with a client of that node.
+func asClient(cmd *cobra.Command, run func(node *client.Client, args []string) error) *cobra.Command {
+	typed := cmd.Flags().String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), httpapi.DefaultAddress),
+		"the node's HTTP `host[:port]`, or set $TIDECAST_NODE")
+	readToken := addTokenFlag(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		address, err := nodeAddress(*typed)
+		if err != nil {
+			return err
+		}
+		token, err := readToken()
+		if err != nil {
+			return err
+		}
+		return run(client.New(address, token), args)
+	}
+	return cmd
 }
 
-func addTokenFlag(cmd *cobra.Command) {
-	cmd.Flags().String("token-file", "", "read the HTTP API's token from this `file`, or set $TIDECAST_TOKEN")
+// nodeAddress completes a host, a :port or an http:// address to host:port.
+func nodeAddress(typed string) (string, error) {
+	host, port, _ := net.SplitHostPort(httpapi.DefaultAddress)
+	given, err := url.Parse("http://" + strings.TrimPrefix(strings.TrimSpace(typed), "http://"))
+	if err == nil {
+		host, port = cmp.Or(given.Hostname(), host), cmp.Or(given.Port(), port)
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil || len(given.Path) > 1 || strings.Trim(host, "0123456789") == "" {
+		return "", fmt.Errorf("--node %q is not a host[:port], such as %s", typed, httpapi.DefaultAddress)
+	}
+	return net.JoinHostPort(host, port), nil
 }
 
-func apiToken(cmd *cobra.Command) (string, error) {
-	path := cmd.Flag("token-file").Value.String()
-	if path == "" {
-		return strings.TrimSpace(os.Getenv("TIDECAST_TOKEN")), nil
+func addTokenFlag(cmd *cobra.Command) (read func() (string, error)) {
+	path := cmd.Flags().String("token-file", "", "read the HTTP API's token from this `file`, or set $TIDECAST_TOKEN")
+	return func() (string, error) {
+		token := strings.TrimSpace(os.Getenv("TIDECAST_TOKEN"))
+		if *path != "" {
+			saved, err := os.ReadFile(*path)
+			if token = trimSaved(saved); token == "" {
+				return "", cmp.Or(err, fmt.Errorf("the token file %s is empty", *path))
+			}
+		}
+		return token, httpapi.CheckToken(token)
 	}
-	saved, err := os.ReadFile(path)
-	token := trimSaved(saved)
-	if err == nil && token == "" {
-		err = fmt.Errorf("the token file %s is empty", path)
-	}
-	return token, err
 }
 
 // trimSaved removes what editors put around a one-line file.
 func trimSaved(saved []byte) string {
 	return strings.TrimSpace(strings.TrimPrefix(string(saved), "\ufeff"))
-}
-
-func apiClient(cmd *cobra.Command) (*client.Client, error) {
-	token, err := apiToken(cmd)
-	return client.New(cmd.Flag("node").Value.String(), token), err
-}
-
-// notice tells the user of something on standard error.
-func notice(cmd *cobra.Command, format string, args ...any) {
-	cmd.PrintErrf("tidecast: "+format+"\n", args...)
-}
-
-// interruptibly ends a command after a signal even if it is stuck on a pipe, which no context can interrupt.
-func interruptibly(cmd *cobra.Command, run func(*cobra.Command) error) error {
-	done := make(chan error, 1)
-	go func() { done <- run(cmd) }()
-	select {
-	case err := <-done:
-		return err
-	case <-cmd.Context().Done():
-	}
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(time.Second):
-		return errors.New("interrupted while waiting on standard input or output")
-	}
 }

@@ -73,6 +73,75 @@ func TestPublishAndSubscribe(t *testing.T) {
 	use(t, post, newPublishCommand(), "", "error: no answer from a node at "+post.HTTP, "x")
 }
 
+func TestPublishRefusesSlips(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	use(t, post, newPublishCommand(), "", "error: an argument, which is an update, is empty", "a", "")
+	use(t, post, newPublishCommand(), "", "error: -, which is an update, is empty", "--file", "-")
+	use(t, post, newPublishCommand(), "a", "error: to read standard input", "-")
+	use(t, post, newPublishCommand(), "", "error: unknown shorthand flag: '5' in -5 °C (put -- before", "-5 °C")
+	use(t, post, newPublishCommand(), "", "error: --patience must be", "--patience=-1s", "a")
+	use(t, post, newPublishCommand(), "", "1\n", "first")
+}
+
+func TestPublishSaysHowToGoOnAfterABadLine(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	_, key, _ := strings.Cut(use(t, post, newPublishCommand(), "YQ==\n!", "1\nerror: line 2", "--base64"), "--key ")
+	use(t, post, newPublishCommand(), "YQ==\nYg==", "1\n2\n", "--base64", "--key", key)
+}
+
+func TestPublishWithPatienceWaitsForAPostThatIsDown(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	mesh.Nodes[0].Stop()
+	publish := program(t, "publish", "--patience=0", "--node", mesh.Nodes[0].HTTP, "x")
+	awaitLine(t, publish, publish.StderrPipe, "retrying")
+	mesh.StartNode(0)
+	if err := publish.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPublishOutlivesTheReaderOfItsNumbers(t *testing.T) {
+	t.Parallel()
+	const count = 3 * tidecast.MaxWindow
+	post := meshtest.Start(t, 3).Nodes[0]
+	var notices strings.Builder
+	publish := program(t, "publish", "--node", post.HTTP)
+	publish.Stdin, publish.Stderr = strings.NewReader(strings.Repeat("x\n", count)), &notices
+	_ = awaitLine(t, publish, publish.StdoutPipe, "1").Close()
+	if err := publish.Wait(); err == nil || !strings.Contains(notices.String(), "every update is published") {
+		t.Errorf("it ended with %v and %q", err, &notices)
+	}
+	post.Await("every update", func(s tidecast.Status) bool { return s.Delivered == count })
+}
+
+func TestPublishInterruptedOnAFullPipeGivesItsKey(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	var notices strings.Builder
+	publish := program(t, "publish", "--node", post.HTTP)
+	publish.Stdin, publish.Stderr = strings.NewReader(strings.Repeat("x\n", 1_000_000)), &notices
+	awaitLine(t, publish, publish.StdoutPipe, "1")
+	post.Await("more numbers than a pipe holds", func(s tidecast.Status) bool { return s.Delivered > 25_000 })
+	_ = publish.Process.Signal(os.Interrupt)
+	if err := publish.Wait(); err == nil || !strings.Contains(notices.String(), "interrupted") || !strings.Contains(notices.String(), "--key") {
+		t.Errorf("it ended with %v and %q", err, &notices)
+	}
+}
+
+func TestPromoteClaimsNothingOfAPostThatLacksTablets(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	mesh.Nodes[2].Stop()
+	mesh.Nodes[0].Await("its refusal", func(s tidecast.Status) bool { return !s.Accepting })
+	out, err := program(t, "promote", "--wait=0", "--node", mesh.Nodes[0].HTTP).CombinedOutput()
+	if said := string(out); err == nil || !strings.Contains(said, "already the post") || strings.Contains(said, "Every tablet") {
+		t.Errorf("it ended with %v and %q", err, said)
+	}
+}
+
 func TestPublishGivesUpWithTheReason(t *testing.T) {
 	t.Parallel()
 	got := use(t, meshtest.Start(t, 2).Nodes[0], newPublishCommand(), "", "error: ", "--patience=100ms", "x")

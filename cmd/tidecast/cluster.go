@@ -7,26 +7,22 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/check"
 	"tidecast/internal/cluster"
 	"tidecast/internal/core"
-	"tidecast/internal/scenario"
 )
 
 type clusterFlags struct {
 	cluster.Config
+	run            runFlags
 	boxes, startAt string
-	seed           uint64
-	duration       time.Duration
 }
 
-func init() {
+func newClusterCommand() *cobra.Command {
 	var f clusterFlags
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "cluster SCENARIO --out DIR",
 		Short: "Run a scenario on real processes, and judge it",
 		Long: `Cluster gives each node a process, a UDP socket and a disk folder, and emulates the radio between them.
@@ -36,7 +32,7 @@ To spread a run over several boxes, start each with the same scenario, --boxes a
 own --box. Then give all their folders to "tidecast check". Start a box again to have it rejoin its run.`,
 		Example: "  tidecast cluster site.yaml --out run\n" +
 			"  tidecast cluster site.yaml --out run-1 --box 1 --boxes alpha:7400,beta:7400 --start-at 2030-01-02T15:04:05Z",
-		Args: cobra.ExactArgs(1),
+		Args: arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := errors.Join(f.readScenario(cmd, args[0]), f.readBoxes(cmd)); err != nil {
 				return err
@@ -48,46 +44,28 @@ own --box. Then give all their folders to "tidecast check". Start a box again to
 				cmd.PrintErrf("Box %d is done. To judge the run, give %s and the other boxes' folders to \"tidecast check\".\n", f.Box, f.Out)
 				return nil
 			}
-			result, err := check.Folders(f.Out)
-			if err != nil {
-				return err
-			}
-			return finish(cmd.OutOrStdout(), f.Out, result)
+			return judge(cmd, f.Out, f.Out)
 		},
 	}
-	flags := command.Flags()
-	flags.StringVar(&f.Out, "out", "", "`folder` for the records, result.json and report.html")
+	f.run.addTo(cmd)
+	flags := cmd.Flags()
 	flags.StringVar(&f.Data, "data", "", "`folder` for the nodes' disks (default: the one for the records)")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the nodes' disks after the run")
-	flags.StringVar(&f.Policy, "policy", "", "the scheduler: "+strings.Join(core.Policies(), ", "))
-	flags.Uint64Var(&f.seed, "seed", 0, "replaces the scenario's seed")
-	flags.DurationVar(&f.duration, "duration", 0, "replaces the scenario's duration, and drops later events")
 	flags.IntVar(&f.Box, "box", 0, "which of the boxes this is, from 0")
 	flags.StringVar(&f.boxes, "boxes", "", "every box's UDP `host:port,...`, or a file of them")
 	flags.StringVar(&f.startAt, "start-at", "", "when the run starts, as an RFC 3339 `time` or seconds since 1970")
-	root.AddCommand(command)
+	return cmd
 }
 
 func (f *clusterFlags) readScenario(cmd *cobra.Command, path string) (err error) {
-	if f.Out == "" {
+	if f.Out, f.Policy = f.run.out, f.run.policy; f.Out == "" {
 		return errors.New("cluster needs --out DIR, a folder for the run's records")
 	}
 	if f.Policy != "" && !slices.Contains(core.Policies(), f.Policy) {
 		return fmt.Errorf("--policy %q is not one of %s", f.Policy, strings.Join(core.Policies(), ", "))
 	}
-	if f.Scenario, err = scenario.Read(path); err != nil {
-		return err
-	}
-	if cmd.Flags().Changed("duration") {
-		if f.duration <= 0 || f.duration > scenario.MaxTime {
-			return errors.New("--duration must be longer than 0s, and at most a year")
-		}
-		f.Scenario.Shorten(f.duration)
-	}
-	if cmd.Flags().Changed("seed") {
-		return f.Scenario.Reseed(f.seed)
-	}
-	return nil
+	f.Scenario, err = f.run.readScenario(cmd, path)
+	return err
 }
 
 func (f *clusterFlags) readBoxes(cmd *cobra.Command) (err error) {

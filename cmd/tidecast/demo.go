@@ -27,13 +27,13 @@ events:
   - {at: 11s, do: restart, nodes: [7], disk: empty}
 `
 
-func init() {
+func newDemoCommand() *cobra.Command {
 	var out string
 	var duration time.Duration
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Stream to a small mesh of real processes, kill and restart a tablet, and show the result",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			s, err := scenario.Parse([]byte(demoScenario))
 			if err != nil {
@@ -51,9 +51,9 @@ func init() {
 			return runDemo(cmd, s, out)
 		},
 	}
-	command.Flags().StringVar(&out, "out", "", "`folder` for the records and report.html (default: a new temporary one)")
-	command.Flags().DurationVar(&duration, "duration", 25*time.Second, "how long to stream")
-	root.AddCommand(command)
+	cmd.Flags().StringVar(&out, "out", "", "`folder` for the records and report.html (default: a new temporary one)")
+	cmd.Flags().DurationVar(&duration, "duration", 25*time.Second, "how long to stream")
+	return cmd
 }
 
 func runDemo(cmd *cobra.Command, s *scenario.Scenario, out string) error {

@@ -3,28 +3,80 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
 
-// root is the command line. Each subcommand's file adds itself.
-var root = &cobra.Command{
-	Use:           "tidecast",
-	Short:         "Ordered, durable broadcast over a mesh of tablets",
-	SilenceUsage:  true,
-	SilenceErrors: true,
-}
+// graceTime is how long a command has to itself after a signal.
+const graceTime = time.Second
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
-	stop()
-	if err != nil {
+	// A later signal kills. One that comes at once does not, since timeout(1) sends two.
+	context.AfterFunc(ctx, func() { time.AfterFunc(graceTime, stop) })
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tidecast:", err)
 		os.Exit(1)
 	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "tidecast",
+		Short:         "Ordered, durable broadcast over a mesh of tablets",
+		Version:       describeBuild(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(
+		newSiteCommand(), newNodeCommand(), newExportCommand(), newImportCommand(),
+		newPublishCommand(), newSubscribeCommand(), newStatusCommand(), newPromoteCommand(),
+		newSimCommand(), newClusterCommand(), newCheckCommand(), newDemoCommand(), newThrottleCommand(), newVersionCommand(),
+	)
+	return root
+}
+
+// arguments allows from least to most of them, and otherwise shows which are wanted.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < least:
+			return fmt.Errorf("an argument is missing; usage: %s", cmd.UseLine())
+		case len(args) > most:
+			return fmt.Errorf("%q is one argument too many; usage: %s", args[most], cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+// notice tells the user of something on standard error.
+func notice(cmd *cobra.Command, format string, args ...any) {
+	cmd.PrintErrf("tidecast: "+format+"\n", args...)
+}
+
+var errInterrupted = errors.New("interrupted")
+
+// interruptibly ends a command after a signal even if run is stuck where no context reaches, as on a pipe.
+func interruptibly(cmd *cobra.Command, run func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- run() }()
+	select {
+	case err := <-done:
+		return err
+	case <-cmd.Context().Done():
+	}
+	select {
+	case err := <-done:
+		if !errors.Is(err, context.Canceled) {
+			return err
+		}
+	case <-time.After(graceTime):
+	}
+	return errInterrupted
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -10,54 +11,53 @@ import (
 	"tidecast/internal/httpapi"
 )
 
-var nodeConfig tidecast.Config
-
-var nodeCommand = &cobra.Command{
-	Use:   "node FOLDER",
-	Short: "Run a node: the post or a tablet, as its folder says",
-	Long: `Run a node from a folder that "tidecast site init" made, until it is interrupted.
+func newNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node FOLDER",
+		Short: "Run a node: the post or a tablet, as its folder says",
+		Long: `Run a node from a folder that "tidecast site init" made, until it is interrupted.
 Once it is ready it prints its name and addresses as one line of JSON.`,
-	Example: "  tidecast node site/post\n  tidecast node site/boat-7 --peer 10.0.0.1 --quota 20GB",
-	Args:    cobra.ExactArgs(1),
-	RunE:    runNode,
+		Example: "  tidecast node site/post\n  tidecast node site/boat-7 --peer 10.0.0.1 --quota 20GB",
+		Args:    arguments(1, 1),
+	}
+	var config tidecast.Config
+	flags := cmd.Flags()
+	flags.StringVar(&config.Listen, "listen", ":7379", "UDP `address` for the mesh")
+	flags.StringSliceVar(&config.Peers, "peer", nil, "another node's UDP `host[:port]`; repeat for more")
+	flags.BoolVar(&config.NoDiscovery, "no-discovery", false, "do not look for peers on the LAN")
+	flags.IntVar(&config.MaxLinks, "max-links", 4, "most links to hold at once")
+	flags.StringVar(&config.Policy, "policy", "", "`name` of a scheduler other than the default")
+	flags.Float64Var(&config.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
+	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
+	addQuotaFlag(cmd, &config.Quota)
+	readToken, emulate := addTokenFlag(cmd), addEmulationFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if config.MaxLinks == 0 { // Config would take it for the default
+			return errors.New("--max-links must be 1 or more")
+		}
+		token, err := readToken()
+		if err != nil {
+			return err
+		}
+		config.Dir, config.Emulation = args[0], emulate(args[0])
+		return runNode(cmd, config, *address, token)
+	}
+	return cmd
 }
 
-func init() {
-	flags := nodeCommand.Flags()
-	flags.StringVar(&nodeConfig.Listen, "listen", ":7379", "UDP `address` for the mesh")
-	flags.StringSliceVar(&nodeConfig.Peers, "peer", nil, "another node's UDP `host[:port]`; repeat for more")
-	flags.BoolVar(&nodeConfig.NoDiscovery, "no-discovery", false, "do not look for peers on the LAN")
-	flags.IntVar(&nodeConfig.MaxLinks, "max-links", 4, "most links to hold at once")
-	flags.StringVar(&nodeConfig.Policy, "policy", "", "`name` of a scheduler other than the default")
-	flags.Float64Var(&nodeConfig.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
-	addQuotaFlag(nodeCommand)
-	flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
-	addTokenFlag(nodeCommand)
-	root.AddCommand(nodeCommand)
-}
-
-func runNode(cmd *cobra.Command, args []string) (err error) {
-	quota, err := quotaFlag(cmd)
-	if err != nil {
-		return err
-	}
-	token, err := apiToken(cmd)
-	if err != nil {
-		return err
-	}
-	nodeConfig.Dir, nodeConfig.Quota = args[0], quota
-	node, err := tidecast.Start(nodeConfig)
+func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) (err error) {
+	node, err := tidecast.Start(config)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
-	server, err := httpapi.Listen(node, cmd.Flag("http").Value.String(), token)
+	server, err := httpapi.Listen(node, address, token)
 	if err != nil {
-		return err
+		return fmt.Errorf("--http: %w", err)
 	}
-	if status, _ := node.Status(); status.Role != "tablet" && nodeConfig.Quota > 0 {
+	if status, _ := node.Status(); status.Role != "tablet" && config.Quota > 0 {
 		notice(cmd, "--quota is ignored: a post or a spare keeps its whole log")
-	} else if status.Role == "tablet" && nodeConfig.MinRate > 0 {
+	} else if status.Role == "tablet" && config.MinRate > 0 {
 		notice(cmd, "--min-rate is ignored on a tablet: give it to the post")
 	}
 	ready := map[string]string{"name": node.Name(), "udp": node.Addr().String(), "http": server.Addr()}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -17,21 +16,13 @@ func newPromoteCommand() *cobra.Command {
 		Long: `Give the operator's word that this node may number updates without hearing from every tablet.
 Updates that only unanswered tablets hold are published again, under new numbers, when those
 tablets return. "tidecast status" shows who has not answered, and changes nothing.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 	}
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the node to start accepting")
-	addAPIFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		node, err := apiClient(cmd)
-		if err != nil {
-			return err
-		}
-		return promote(cmd, node, *wait)
-	}
-	return cmd
+	return asClient(cmd, func(node *client.Client, _ []string) error {
+		return interruptibly(cmd, func() error { return promote(cmd, node, *wait) })
+	})
 }
-
-func init() { root.AddCommand(newPromoteCommand()) }
 
 func promote(cmd *cobra.Command, node *client.Client, wait time.Duration) error {
 	status, err := node.Status(cmd.Context())
@@ -42,24 +33,30 @@ func promote(cmd *cobra.Command, node *client.Client, wait time.Duration) error 
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and is accepting updates.\n", status.Name)
 		return err
 	}
-	if err := node.Promote(cmd.Context()); err != nil {
+	if status.State == "refusing" {
+		notice(cmd, "%s is already the post, so a promotion changes nothing; waiting for it to accept", status.Name)
+	} else if err := node.Promote(cmd.Context()); err != nil {
 		return fmt.Errorf("%s: %w", status.Name, err)
+	} else {
+		notice(cmd, "%s is promoted, and is asking the mesh for the newest updates", status.Name)
 	}
-	notice(cmd, "%s is promoted, and is asking the mesh for the newest updates", status.Name)
-	for start := time.Now(); !status.Accepting && time.Since(start) <= wait; time.Sleep(50 * time.Millisecond) {
+	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		if status, err = node.Status(cmd.Context()); err != nil {
 			return err
 		}
+		if status.Accepting || time.Since(start) > wait {
+			break
+		}
 	}
-	report := "Every tablet has answered.\n"
+	out := cmd.OutOrStdout()
 	if len(status.Unanswered) > 0 {
-		report = fmt.Sprintf("Not answered: %s\n", countedNames(status.Unanswered, len(status.Unanswered)))
+		fmt.Fprintf(out, "Not answered: %s\n", countedNames(status.Unanswered, len(status.Unanswered)))
+	} else if status.Accepting {
+		fmt.Fprintln(out, "Every tablet has answered.")
 	}
-	if status.Accepting {
-		report += fmt.Sprintf("%s is the post in term %d, and goes on after update %d.\n", status.Name, status.Term, status.Delivered)
-	} else {
-		err = fmt.Errorf("the promotion stands, but after %v %s is not yet accepting: %s", wait, status.Name, status.Reason)
+	if !status.Accepting {
+		return fmt.Errorf("after %v %s is still not accepting, but needs no second promotion: %s", wait, status.Name, status.Reason)
 	}
-	_, printErr := fmt.Fprint(cmd.OutOrStdout(), report)
-	return errors.Join(err, printErr)
+	_, err = fmt.Fprintf(out, "%s is the post in term %d, and goes on after update %d.\n", status.Name, status.Term, status.Delivered)
+	return err
 }

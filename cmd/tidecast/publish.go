@@ -10,13 +10,18 @@ import (
 	"io"
 	"iter"
 	"os"
+	"os/signal"
+	"slices"
 	"strconv"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidecast"
 	"tidecast/internal/apiwire"
+	"tidecast/internal/client"
 )
 
 type publishOptions struct {
@@ -35,69 +40,90 @@ func newPublishCommand() *cobra.Command {
 A number is printed once its update is on three disks. Whatever is refused or unanswered is
 offered again in order, and is never published twice.`,
 		Example: "  tidecast publish 'bridge 4 is out'\n  tidecast publish --file flood.geojson\n  tail -f gauges.log | tidecast publish",
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return interruptibly(cmd, func(cmd *cobra.Command) error { return options.run(cmd, args) })
-		},
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.files, "file", nil, "publish this whole `file` as one update (- is standard input); repeat for more")
 	flags.BoolVar(&options.base64, "base64", false, "the lines of standard input are base64")
 	flags.StringVar(&options.key, "key", "", "`name` this input, so that running the command again publishes nothing twice")
 	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never")
-	addAPIFlags(cmd)
-	return cmd
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		return fmt.Errorf("%w (put -- before an update that starts with a hyphen)", err)
+	})
+	return asClient(cmd, func(node *client.Client, args []string) error {
+		// A reader of the numbers that goes away must not end the publishing, unseen and half done.
+		signal.Ignore(syscall.SIGPIPE)
+		if options.patience < 0 {
+			return errors.New("--patience must be 0 or more")
+		}
+		p := publishing{publishOptions: options, name: cmp.Or(options.key, rand.Text())}
+		return p.explain(interruptibly(cmd, func() error { return p.run(cmd, node, args) }))
+	})
 }
 
-func init() { root.AddCommand(newPublishCommand()) }
+// publishing is one run of the command. Its progress is atomic, since an interrupted run may be left stuck on a pipe.
+type publishing struct {
+	publishOptions
+	name     string // the key, given or drawn
+	accepted atomic.Uint64
+	doubt    atomic.Bool // whether any attempt has ended as Unknown
+}
 
-func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
-	updates, err := o.updates(cmd, args)
+func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string) error {
+	updates, err := p.updates(cmd, args)
 	if err != nil {
 		return err
 	}
-	node, err := apiClient(cmd)
-	if err != nil {
-		return err
-	}
-	if _, err := node.Status(cmd.Context()); err != nil { // a wrong address should not use up the patience
-		return err
+	if !cmd.Flags().Changed("patience") { // a wrong address should not cost a minute that nobody asked for
+		if _, err := node.Status(cmd.Context()); err != nil {
+			return err
+		}
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	bodies, inputErr := apiwire.Feed(ctx, updates)
 
-	key := cmp.Or(o.key, rand.Text())
 	out := bufio.NewWriter(cmd.OutOrStdout())
-	var accepted uint64
 	var trouble string
-	var doubt bool
 	err = node.Publish(ctx, tidecast.Stream{
-		Publisher: tidecast.Publisher{Name: key}, Bodies: bodies, Patience: o.patience,
+		Publisher: tidecast.Publisher{Name: p.name}, Bodies: bodies, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
-			doubt = a.Verdict == tidecast.Unknown || doubt && a.Verdict == tidecast.Refused
 			if a.Verdict == tidecast.Accepted {
-				accepted++
+				p.accepted.Add(1)
 				_, _ = out.Write(append(strconv.AppendUint(out.AvailableBuffer(), a.Cursor.Seq, 10), '\n')) // the last Flush reports it
-			} else if a.RetryAfter > 0 && a.Reason != trouble && ctx.Err() == nil {
+				return
+			}
+			if a.Verdict == tidecast.Unknown {
+				p.doubt.Store(true)
+			}
+			if a.RetryAfter > 0 && a.Reason != trouble && ctx.Err() == nil {
 				trouble = a.Reason
 				notice(cmd, "%s; retrying", trouble)
 			}
 		},
 		Flush: func() { _ = out.Flush() },
 	})
-	if err == nil {
-		err = inputErr()
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, context.Canceled) {
-		err = errors.New("interrupted")
+	if err = out.Flush(); err != nil && inputErr() == nil {
+		return fmt.Errorf("every update is published, but not every number was printed: %w", err)
 	}
-	if err != nil && accepted > 0 {
+	return inputErr()
+}
+
+// explain adds to an error what was published, and how to go on without publishing it twice.
+func (p *publishing) explain(err error) error {
+	accepted := p.accepted.Load()
+	if err == nil || accepted == 0 && !p.doubt.Load() {
+		return err
+	}
+	if accepted > 0 {
 		err = fmt.Errorf("%w; the first %d were accepted", err, accepted)
 	}
-	if err != nil && doubt {
-		err = fmt.Errorf("%w; to retry safely, run it on the same input with --key %q", err, key)
+	if p.key != "" {
+		return fmt.Errorf("%w; the same --key publishes nothing twice", err)
 	}
-	return cmp.Or(err, out.Flush())
+	return fmt.Errorf("%w; to publish nothing twice, run it again with --key %s", err, p.name)
 }
 
 // updates reads files up front, so that one bad file stops all of them.
@@ -107,6 +133,10 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 		return nil, errors.New("give updates as arguments or with --file, not both")
 	case len(args)+len(o.files) > 0 && o.base64:
 		return nil, errors.New("--base64 is for lines on standard input")
+	case slices.Contains(args, ""):
+		return nil, errors.New("an argument, which is an update, is empty")
+	case slices.Contains(args, "-"):
+		return nil, errors.New("to read standard input, give no arguments for its lines or --file - for all of it")
 	case o.base64:
 		return apiwire.ReadBodies(cmd.InOrStdin(), apiwire.Base64), nil
 	case len(args)+len(o.files) == 0:
@@ -144,6 +174,9 @@ func readUpdateFile(source io.Reader, path string) ([]byte, error) {
 	body, err := io.ReadAll(io.LimitReader(source, tidecast.MaxUpdate+1))
 	if len(body) > tidecast.MaxUpdate {
 		return nil, fmt.Errorf("%s is %w", path, apiwire.ErrTooLong)
+	}
+	if err == nil && len(body) == 0 {
+		return nil, fmt.Errorf("%s, which is an update, is empty", path)
 	}
 	return body, err
 }

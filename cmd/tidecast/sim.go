@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidecast/internal/campaign"
 	"tidecast/internal/check"
-	"tidecast/internal/core"
 	"tidecast/internal/scenario"
 	"tidecast/internal/sim"
 )
@@ -21,25 +19,22 @@ import (
 const standInNodes = 100
 
 type simFlags struct {
-	out, profile    string
-	seed            uint64
-	duration        time.Duration
+	runFlags
+	profile         string
 	trace, campaign bool
 	seeds           uint64
 	options         sim.Options
 }
 
-func init() { root.AddCommand(simCommand()) }
-
-func simCommand() *cobra.Command {
+func newSimCommand() *cobra.Command {
 	var f simFlags
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "sim (SCENARIO --out DIR | --campaign)",
 		Short: "Run a scenario in virtual time, and judge it",
 		Long: "Sim runs the nodes' real code on an emulated radio and simulated disks, in virtual time.\n" +
 			"With --campaign it draws random meshes, loads and faults, one run for each seed.\n" +
 			"It exits 0 only when no promise is broken.",
-		Args: cobra.MaximumNArgs(1),
+		Args: arguments(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if f.campaign == (len(args) == 1) {
 				return errors.New("sim takes either a scenario file or --campaign")
@@ -55,13 +50,11 @@ func simCommand() *cobra.Command {
 			})
 		},
 	}
-	flags := command.Flags()
-	flags.StringVar(&f.out, "out", "", "folder for the records, result.json and report.html")
-	flags.Uint64Var(&f.seed, "seed", 0, "replaces the scenario's seed, or is the campaign's first")
+	f.addTo(cmd)
+	flags := cmd.Flags()
+	flags.Lookup("seed").Usage += ", or is the campaign's first"
 	flags.BoolVar(&f.campaign, "campaign", false, "try random meshes, loads and faults")
 	flags.Uint64Var(&f.seeds, "seeds", 200, "how many seeds the campaign tries")
-	flags.DurationVar(&f.duration, "duration", 0, "replaces the scenario's duration, and drops later events")
-	flags.StringVar(&f.options.Policy, "policy", "", "the scheduler: "+strings.Join(core.Policies(), ", "))
 	flags.Float64Var(&f.options.MinRate, "min-rate", 0, "let tablets that cannot take this many packets a second fall behind")
 	flags.BoolVar(&f.options.StandIn, "stand-in", false,
 		fmt.Sprintf("skip the cipher and carry short payloads (default above %d nodes)", standInNodes))
@@ -69,28 +62,17 @@ func simCommand() *cobra.Command {
 	flags.BoolVar(&f.trace, "trace", false, "print a line for each virtual second")
 	flags.StringVar(&f.profile, "cpuprofile", "", "write a CPU profile to this file")
 	for _, fixedBySeed := range []string{"duration", "min-rate", "stand-in"} {
-		command.MarkFlagsMutuallyExclusive("campaign", fixedBySeed)
+		cmd.MarkFlagsMutuallyExclusive("campaign", fixedBySeed)
 	}
-	return command
+	return cmd
 }
 
 func (f *simFlags) runScenario(cmd *cobra.Command, path string) error {
-	s, err := scenario.Read(path)
+	s, err := f.readScenario(cmd, path)
 	if err != nil {
 		return err
 	}
 	given := cmd.Flags().Changed
-	if given("seed") {
-		if err := s.Reseed(f.seed); err != nil {
-			return err
-		}
-	}
-	if given("duration") {
-		if f.duration <= 0 || f.duration > scenario.MaxTime {
-			return errors.New("--duration must be longer than 0s, and at most a year")
-		}
-		s.Shorten(f.duration)
-	}
 	if !given("stand-in") {
 		f.options.StandIn = s.Nodes > standInNodes
 	}
@@ -111,13 +93,12 @@ func (f *simFlags) runCampaign(cmd *cobra.Command) error {
 		for _, note := range trial.Notes {
 			fmt.Fprintln(out, "# also,", note)
 		}
-		trial.Options.Policy = f.options.Policy
 		return f.simulate(cmd, trial.Scenario, trial.Options)
 	}
 
 	var tried, failed uint64
 	began, told := time.Now(), time.Now()
-	plan := campaign.Campaign{First: f.seed, Count: f.seeds, Policy: f.options.Policy, Workers: f.options.Workers}
+	plan := campaign.Campaign{First: f.seed, Count: f.seeds, Policy: f.policy, Workers: f.options.Workers}
 	err := plan.Run(cmd.Context(), func(failure *campaign.Failure) {
 		if tried++; failure != nil {
 			failed++
@@ -143,6 +124,7 @@ func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, options si
 	if err := os.MkdirAll(f.out, 0o755); err != nil {
 		return err
 	}
+	options.Policy = f.policy
 	if f.trace {
 		options.Trace = cmd.OutOrStdout()
 	}

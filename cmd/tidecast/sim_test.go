@@ -12,7 +12,7 @@ import (
 
 func runSim(t *testing.T, args ...string) (string, error) {
 	var out strings.Builder
-	cmd := simCommand()
+	cmd := newSimCommand()
 	cmd.SilenceUsage, cmd.SilenceErrors = true, true
 	cmd.SetOut(&out)
 	cmd.SetArgs(args)

@@ -15,7 +15,7 @@ import (
 // runSite runs `tidecast site ARGS` on the site in dir.
 func runSite(t *testing.T, dir string, args ...string) (string, error) {
 	var out strings.Builder
-	cmd := siteCommand()
+	cmd := newSiteCommand()
 	cmd.SilenceUsage, cmd.SilenceErrors = true, true
 	cmd.SetOut(&out)
 	cmd.SetArgs(append(args, "--dir", dir))
@@ -77,6 +77,20 @@ func TestSiteGrowsByRosterCountAndName(t *testing.T) {
 	}
 }
 
+func TestSiteAddPassesOverOnlyTheSameName(t *testing.T) {
+	post, _ := fakeNode(t)
+	t.Setenv("TIDECAST_NODE", post)
+	dir := t.TempDir()
+	mustRunSite(t, dir, "init", "Crew A+", "Boat 5")
+	if _, err := runSite(t, dir, "add", "--roster", saveFile(t, "name\nCrew A-")); err == nil || !strings.Contains(err.Error(), "is taken") {
+		t.Errorf("a new name with an old folder gave %v", err)
+	}
+	mustRunSite(t, dir, "revoke", "Boat 5")
+	if out := mustRunSite(t, dir, "add", "--roster", saveFile(t, "name\nCREW A+\nBoat 5")); !strings.HasPrefix(out, "Boat 5 stays revoked") {
+		t.Errorf("a roster with a revoked name gave %q", out)
+	}
+}
+
 func TestSiteInitWritesNothingOnABadRequest(t *testing.T) {
 	for args, want := range map[string]string{
 		"init":                     "say which tablets",
@@ -84,6 +98,7 @@ func TestSiteInitWritesNothingOnABadRequest(t *testing.T) {
 		"init --tablets -1":        "--tablets must be",
 		"init --tablets 900000000": "--tablets must be",
 		"init --roster absent.csv": "absent.csv",
+		"init site_test.go":        "put --roster before it",
 		"init boat Boat":           "is taken",
 	} {
 		dir := filepath.Join(t.TempDir(), "site")

@@ -12,22 +12,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast"
+	"tidecast/internal/client"
 )
 
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show what a node knows of the stream and its links, and on the post how every tablet is",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	all := cmd.Flags().Bool("all", false, "on the post, list every tablet")
-	addAPIFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		node, err := apiClient(cmd)
-		if err != nil {
-			return err
-		}
+	return asClient(cmd, func(node *client.Client, _ []string) error {
 		status, err := node.Status(cmd.Context())
 		if err != nil {
 			return err
@@ -48,11 +44,8 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		return printOverview(cmd.OutOrStdout(), overview, *all)
-	}
-	return cmd
+	})
 }
-
-func init() { root.AddCommand(newStatusCommand()) }
 
 func printStatus(out io.Writer, s tidecast.Status) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -74,7 +67,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(s.Stranded > 0, "Stranded\t%d branches to publish again", s.Stranded)
 	row(true, "Log\t%s", humanize.Bytes(uint64(s.LogBytes)))
 	row(s.DiskTrouble != "", "Disk trouble\t%s", s.DiskTrouble)
-	row(len(s.Links) == 0, "Links\tnone: no other node of this site has been reached")
+	row(len(s.Links) == 0, "Links\tnone: no other node of this site is in reach")
 	row(len(s.Links) > 0, "\nLink to\tCan send\tUseful in\tRound trip\tSilent for")
 	for _, l := range s.Links {
 		row(true, "%s\t%.0f/s\t%.0f/s\t%.1f ms\t%.1f s", l.Peer, l.SendRate, l.UsefulIn, l.RoundTrip*1000, l.Silence)

@@ -14,29 +14,31 @@ import (
 	"tidecast/internal/stick"
 )
 
-var exportCommand = &cobra.Command{
-	Use:   "export FOLDER DESTINATION",
-	Short: "Copy a node's stream to a USB stick",
-	Long: `Copy the accepted stream from a node's folder into a new folder, or bring an earlier export up to date.
+func newExportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export FOLDER DESTINATION",
+		Short: "Copy a node's stream to a USB stick",
+		Long: `Copy the accepted stream from a node's folder into a new folder, or bring an earlier export up to date.
 The node may be running. The export holds no keys, but its updates are not encrypted.`,
-	Example: "  tidecast export site/post /media/usb/stream",
-	Args:    cobra.ExactArgs(2),
-	RunE:    runExport,
+		Example: "  tidecast export site/post /media/usb/stream",
+		Args:    arguments(2, 2),
+		RunE:    runExport,
+	}
 }
 
-var importCommand = &cobra.Command{
-	Use:   "import FOLDER SOURCE",
-	Short: "Seed a node from a USB stick",
-	Long: `Add an export to the log of a node that is not running. Only what the post signed and marked is kept.
+func newImportCommand() *cobra.Command {
+	var quota int64
+	cmd := &cobra.Command{
+		Use:   "import FOLDER SOURCE",
+		Short: "Seed a node from a USB stick",
+		Long: `Add an export to the log of a node that is not running. Only what the post signed and marked is kept.
 The node fetches the rest from the mesh once it starts.`,
-	Example: "  tidecast import site/boat-7 /media/usb/stream",
-	Args:    cobra.ExactArgs(2),
-	RunE:    runImport,
-}
-
-func init() {
-	addQuotaFlag(importCommand)
-	root.AddCommand(exportCommand, importCommand)
+		Example: "  tidecast import site/boat-7 /media/usb/stream",
+		Args:    arguments(2, 2),
+		RunE:    func(cmd *cobra.Command, args []string) error { return runImport(cmd, args, quota) },
+	}
+	addQuotaFlag(cmd, &quota)
+	return cmd
 }
 
 func runExport(cmd *cobra.Command, args []string) error {
@@ -52,11 +54,7 @@ func runExport(cmd *cobra.Command, args []string) error {
 	return err
 }
 
-func runImport(cmd *cobra.Command, args []string) error {
-	quota, err := quotaFlag(cmd)
-	if err != nil {
-		return err
-	}
+func runImport(cmd *cobra.Command, args []string, quota int64) error {
 	result, err := stick.Import(cmd.Context(), args[0], args[1], quota, copyProgress())
 	if err != nil && !errors.Is(err, stick.ErrPartial) {
 		return err

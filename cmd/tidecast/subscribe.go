@@ -16,6 +16,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/apiwire"
+	"tidecast/internal/client"
 )
 
 type subscribeOptions struct {
@@ -32,8 +33,7 @@ func newSubscribeCommand() *cobra.Command {
 		Long: `Print each update on a line, from any node. It reconnects by itself with nothing skipped or
 repeated, and waits while the node is behind it.`,
 		Example: "  tidecast subscribe --from 1\n  tidecast subscribe --json --cursor map.cursor >> map.ndjson",
-		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return interruptibly(cmd, options.run) },
+		Args:    arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&options.from, "from", 1, "`number` of the first update, where there is no saved cursor")
@@ -41,19 +41,14 @@ repeated, and waits while the node is behind it.`,
 	flags.StringVar(&options.cursorPath, "cursor", "", "resume from this `file`, and keep it up to date")
 	flags.BoolVar(&options.json, "json", false, "print JSON with each update's number; safe for line breaks and binary")
 	flags.BoolVar(&options.crossBranch, "cross-branch", false, "on a stranded branch, say so and go on from where it left the stream")
-	addAPIFlags(cmd)
-	return cmd
+	return asClient(cmd, func(node *client.Client, _ []string) error {
+		return interruptibly(cmd, func() error { return options.run(cmd, node) })
+	})
 }
-
-func init() { root.AddCommand(newSubscribeCommand()) }
 
 var errCounted = errors.New("enough updates")
 
-func (o *subscribeOptions) run(cmd *cobra.Command) error {
-	node, err := apiClient(cmd)
-	if err != nil {
-		return err
-	}
+func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
 	out, after := cmd.OutOrStdout(), tidecast.Cursor{Seq: max(o.from, 1) - 1}
 	save := func(tidecast.Cursor) error { return nil }
 	if o.cursorPath != "" {

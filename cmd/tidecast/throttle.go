@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -15,14 +16,14 @@ import (
 // throttleQueue is how many datagrams wait in each direction, as in a radio.
 const throttleQueue = 32
 
-func init() {
+func newThrottleCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "throttle ADDRESS PEER",
 		Short: "Make a slow link for a drill",
 		Long: `Pass datagrams between PEER and the one node that lists ADDRESS as its peer, at a limited rate each way.
 Both are UDP host[:port].`,
 		Example: "  tidecast throttle 127.0.0.99 127.0.0.9 --rate 40",
-		Args:    cobra.ExactArgs(2),
+		Args:    arguments(2, 2),
 	}
 	rate := cmd.Flags().Uint("rate", 40, "`datagrams` a second")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -40,7 +41,7 @@ Both are UDP host[:port].`,
 		}
 		return throttle(cmd.Context(), socket, peer, time.Second/time.Duration(*rate))
 	}
-	root.AddCommand(cmd)
+	return cmd
 }
 
 func throttle(ctx context.Context, socket *net.UDPConn, peer netip.AddrPort, airTime time.Duration) error {
@@ -60,7 +61,7 @@ func throttle(ctx context.Context, socket *net.UDPConn, peer netip.AddrPort, air
 		}
 		if wait := max(time.Until(*free), 0) + airTime; wait <= throttleQueue*airTime {
 			*free = time.Now().Add(wait)
-			datagram := append([]byte(nil), buffer[:size]...)
+			datagram := bytes.Clone(buffer[:size])
 			time.AfterFunc(wait, func() { _, _ = socket.WriteToUDPAddrPort(datagram, to) }) // a radio loses frames too
 		}
 	}

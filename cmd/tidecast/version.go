@@ -13,17 +13,21 @@ import (
 // version is set by packaging/build. Other builds show what Go recorded.
 var version string
 
-func init() {
-	if build, ok := debug.ReadBuildInfo(); ok && version == "" {
-		version = build.Main.Version
+func describeBuild() string {
+	name := version
+	if build, ok := debug.ReadBuildInfo(); ok && name == "" {
+		name = build.Main.Version
 	}
-	root.Version = fmt.Sprintf("%s (wire %d, %s, %s/%s)", version, seal.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	root.AddCommand(&cobra.Command{
+	return fmt.Sprintf("%s (wire %d, %s, %s/%s)", name, seal.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of the program and of its wire format",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintln(cmd.OutOrStdout(), "tidecast version", root.Version)
+			fmt.Fprintln(cmd.OutOrStdout(), "tidecast version", cmd.Root().Version)
 		},
-	})
+	}
 }

@@ -53,7 +53,11 @@ func openAtlas(file string) (*atlas, error) {
 	a.clear()
 	saved, err := os.ReadFile(file)
 	if err == nil {
-		err = json.Unmarshal(saved, &a.state)
+		a.state = state{}
+		// Saving would overwrite a file that was named by mistake.
+		if err = json.Unmarshal(saved, &a.state); err == nil && a.state.Features == nil {
+			err = errors.New("it is not a saved map")
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w; remove it to draw the map from the start", file, err)
@@ -93,6 +97,8 @@ func (a *atlas) apply(u update) {
 		key := string(f.ID)
 		if key == "" || key == "null" {
 			key = fmt.Sprintf("update %d.%d", u.Seq, i)
+		} else if name := ""; json.Unmarshal(f.ID, &name) == nil {
+			key = "id " + name // the same whether or not its writer escapes accents
 		}
 		a.state.Features[key] = entry{u.Seq, f}
 	}

@@ -71,6 +71,8 @@ func refused(response *http.Response, atlas *atlas) error {
 		// The map holds updates that the stream has left behind, and cannot undo them one by one.
 		log.Printf("%s; drawing the map again from the start", problem.Reason)
 		atlas.clear()
+	case problem.Kind == "other_site":
+		return fmt.Errorf("%s is another site's map: remove it, or give another --state", atlas.file)
 	case response.StatusCode != http.StatusServiceUnavailable:
 		return fmt.Errorf("the node answered %s: %s", response.Status, problem.Reason)
 	}

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io/fs"
 	"log"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,7 +31,7 @@ import (
 var page embed.FS
 
 func main() {
-	node := flag.String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), "127.0.0.1:7380"), "the node's HTTP `address`")
+	node := flag.String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), "127.0.0.1:7380"), "the node's HTTP `host:port`")
 	file := flag.String("state", "map.json", "the `file` that keeps the map and its cursor")
 	port := flag.Int("port", 7390, "the loopback `port` of the page")
 	flag.Parse()
@@ -47,6 +49,9 @@ func main() {
 // run follows the node and serves the page until ctx ends.
 func run(ctx context.Context, node, file string, listener net.Listener) error {
 	atlas, err := openAtlas(file)
+	if _, _, bad := net.SplitHostPort(node); bad != nil || strings.Contains(node, "/") {
+		err = fmt.Errorf("--node %q is not a host:port", node)
+	}
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

@@ -3,10 +3,12 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -97,5 +99,37 @@ func TestAnOlderSaveRepeatsNothing(t *testing.T) {
 	followTo(4) // and dies before it saves
 	if got := followTo(4).state; got.Seq != 4 || got.Skipped != 2 || len(got.Features) != 2 {
 		t.Errorf("the map is %+v", got)
+	}
+}
+
+func TestAnIDIsTheSameHoweverItIsEscaped(t *testing.T) {
+	atlas, err := openAtlas(filepath.Join(t.TempDir(), "map.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	atlas.apply(update{Seq: 1, Text: `{"type":"Feature","id":"é/1"}`})
+	atlas.apply(update{Seq: 2, Text: `{"type":"Feature","id":"\u00e9\/1"}`})
+	if len(atlas.state.Features) != 1 {
+		t.Errorf("the map is %+v", atlas.state)
+	}
+}
+
+func TestSlipsEndTheProgramWithTheCause(t *testing.T) {
+	t.Parallel()
+	node := meshtest.Start(t, 3).Nodes[0].HTTP
+	for _, c := range []struct{ node, saved, want string }{
+		{"localhost", `{"features":{}}`, "not a host:port"},
+		{"http://" + node, `{"features":{}}`, "not a host:port"},
+		{node, `{"name":"my settings"}`, "not a saved map"},
+		{node, `{"features":{},"cursor":"1@` + strings.Repeat("ab", 16) + `.1.1"}`, "another site's map"},
+	} {
+		file := filepath.Join(t.TempDir(), "map.json")
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err := errors.Join(err, os.WriteFile(file, []byte(c.saved), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if err := run(meshtest.Context(t), c.node, file, listener); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v gave %v", c, err)
+		}
 	}
 }

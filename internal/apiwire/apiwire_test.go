@@ -32,19 +32,22 @@ func TestReadBodies(t *testing.T) {
 		want    []string
 		problem string
 	}{
-		"clean":             {Lines, "a\n b \n", []string{"a", " b "}, ""},
-		"saved on Windows":  {Lines, "\ufeffa\r\n\r\n b ", []string{"a", " b "}, ""},
-		"UTF-16":            {Lines, "\xff\xfea\x00\n\x00", nil, "UTF-16"},
-		"largest":           {Lines, largest + "\r\n", []string{largest}, ""},
-		"just over":         {Lines, "a\n" + largest + "x\nb", []string{"a"}, "line 2: over the limit"},
-		"far over":          {Lines, largest + largest, nil, "line 1: over the limit"},
-		"base64":            {Base64, "AAo=\r\n/w==", []string{"\x00\n", "\xff"}, ""},
-		"not base64":        {Base64, "AAo=\n\n!", []string{"\x00\n"}, "line 3: illegal base64"},
-		"framed":            {Framed, "\x00\x00\x00\x00\x00\x00\x00\x02\r\n", []string{"", "\r\n"}, ""},
-		"frame cut short":   {Framed, "\x00\x00\x00\x02", nil, "unexpected EOF"},
-		"length cut short":  {Framed, "\x00\x00", nil, "unexpected EOF"},
-		"frame over":        {Framed, "\xff\xff\xff\xff", nil, "over the limit"},
-		"format is unknown": {"csv", "a", nil, "no format"},
+		"clean":               {Lines, "a\n b \n", []string{"a", " b "}, ""},
+		"saved on Windows":    {Lines, "\ufeffa\r\n\r\n b ", []string{"a", " b "}, ""},
+		"saved on an old Mac": {Lines, "a\r\rb\r", []string{"a", "b"}, ""},
+		"files joined":        {Lines, "\ufeffa\r\n \t\r\n\ufeffb\r\n", []string{"a", "b"}, ""},
+		"mixed line ends":     {Base64, "YQ== \r\n\r\nYg==\r\n\n\r!", []string{"a", "b"}, "line 6: illegal"},
+		"UTF-16":              {Lines, "\xff\xfea\x00\n\x00", nil, "UTF-16"},
+		"largest":             {Lines, largest + "\r\n", []string{largest}, ""},
+		"just over":           {Lines, "a\n" + largest + "x\nb", []string{"a"}, "line 2: over the limit"},
+		"far over":            {Lines, largest + largest, nil, "line 1: over the limit"},
+		"base64":              {Base64, "AAo=\r\n/w==", []string{"\x00\n", "\xff"}, ""},
+		"not base64":          {Base64, "AAo=\n\n!", []string{"\x00\n"}, "line 3: illegal base64"},
+		"framed":              {Framed, "\x00\x00\x00\x00\x00\x00\x00\x02\r\n", []string{"", "\r\n"}, ""},
+		"frame cut short":     {Framed, "\x00\x00\x00\x02", nil, "unexpected EOF"},
+		"length cut short":    {Framed, "\x00\x00", nil, "unexpected EOF"},
+		"frame over":          {Framed, "\xff\xff\xff\xff", nil, "over the limit"},
+		"format is unknown":   {"csv", "a", nil, "no format"},
 	} {
 		got, err := readAll(strings.NewReader(c.input), c.format)
 		if !slices.Equal(got, c.want) || (err == nil) != (c.problem == "") || !strings.Contains(fmt.Sprint(err), c.problem) {

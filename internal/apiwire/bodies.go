@@ -4,6 +4,7 @@ package apiwire
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -19,7 +20,7 @@ import (
 type Format string
 
 const (
-	// Lines holds one update to a line. Line ends, blank lines and a byte-order mark are dropped.
+	// Lines holds one update to a line. Line ends of any kind, blank lines and byte-order marks are dropped.
 	Lines Format = "lines"
 	// Base64 is Lines with each update in base64.
 	Base64 Format = "base64"
@@ -54,23 +55,38 @@ func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(make([]byte, 64<<10), base64.StdEncoding.EncodedLen(tidecast.MaxUpdate)+len("\ufeff\r\n"))
 	lines.Split(func(data []byte, atEnd bool) (int, []byte, error) {
-		// Only a clean end completes a line that has no newline: half an update is not one.
-		return bufio.ScanLines(data, atEnd && lines.Err() == nil)
+		// Only a clean end completes a line that has no line end: half an update is not one.
+		size, _, _ := bufio.ScanLines(data, atEnd && lines.Err() == nil)
+		if carriage := bytes.IndexByte(data[:cmp.Or(size, len(data))], '\r'); carriage >= 0 {
+			size = carriage + 1
+		}
+		if size == 0 {
+			return 0, nil, nil
+		}
+		return size, data[:size], nil
 	})
-	number := 1
+	number := 0
 	fail := func(err error) { yield(nil, fmt.Errorf("line %d: %w", number, err)) }
-	for ; lines.Scan(); number++ {
-		body := bytes.Clone(lines.Bytes())
-		if number == 1 {
-			if bytes.HasPrefix(body, []byte{0xff, 0xfe}) || bytes.HasPrefix(body, []byte{0xfe, 0xff}) {
-				fail(errors.New("the text is UTF-16: save it as UTF-8"))
-				return
-			}
-			body = bytes.TrimPrefix(body, []byte("\ufeff"))
+	for last := byte(0); lines.Scan(); {
+		line := lines.Bytes()
+		if last != '\r' || line[0] != '\n' { // or it is the rest of the last line's end
+			number++
+		}
+		last = line[len(line)-1]
+		if number == 1 && (bytes.HasPrefix(line, []byte{0xff, 0xfe}) || bytes.HasPrefix(line, []byte{0xfe, 0xff})) {
+			fail(errors.New("the text is UTF-16: save it as UTF-8"))
+			return
+		}
+		// Files that were joined have a mark at the start of each.
+		body := bytes.TrimPrefix(bytes.TrimRight(line, "\r\n"), []byte("\ufeff"))
+		if len(bytes.TrimSpace(body)) == 0 {
+			continue
 		}
 		var err error
 		if format == Base64 {
-			body, err = base64.StdEncoding.AppendDecode(nil, body)
+			body, err = base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(body))
+		} else {
+			body = bytes.Clone(body)
 		}
 		if err == nil && len(body) > tidecast.MaxUpdate {
 			err = ErrTooLong
@@ -79,10 +95,11 @@ func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
 			fail(err)
 			return
 		}
-		if len(body) > 0 && !yield(body, nil) {
+		if !yield(body, nil) {
 			return
 		}
 	}
+	number++
 	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
 		fail(ErrTooLong)
 	} else if err != nil {

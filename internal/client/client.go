@@ -12,7 +12,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"tidecast"
@@ -38,10 +37,7 @@ type Client struct {
 }
 
 // New returns a client of the node at address, a host:port. The token may be empty.
-func New(address, token string) *Client {
-	address = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
-	return &Client{address: address, token: token}
-}
+func New(address, token string) *Client { return &Client{address: address, token: token} }
 
 // open makes a request, and returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
@@ -54,7 +50,7 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 	}
 	response, err := roundTrip(request)
 	if err != nil {
-		return nil, c.unreachable(err)
+		return nil, c.unreachable(ctx, err)
 	}
 	// A stream's answer holds its outcomes, whatever the code.
 	if response.StatusCode == http.StatusOK || response.Header.Get("Content-Type") == apiwire.OutcomeLines {
@@ -66,7 +62,7 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address, response.Status)
 	}
 	if response.StatusCode == http.StatusServiceUnavailable {
-		return nil, c.unreachable(problem.Native())
+		return nil, c.unreachable(ctx, problem.Native())
 	}
 	return nil, problem.Native()
 }
@@ -85,7 +81,7 @@ func roundTrip(request *http.Request) (*http.Response, error) {
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
 	if err != nil {
 		_ = hangUp()
-		return nil, cmp.Or(context.Cause(request.Context()), err)
+		return nil, err
 	}
 	response.Body = struct {
 		io.Reader
@@ -98,22 +94,17 @@ type closer func() error
 
 func (c closer) Close() error { return c() }
 
-func (c *Client) unreachable(err error) error {
+// unreachable prefers the cause of ctx's end, which shows on the connection only as its closing.
+func (c *Client) unreachable(ctx context.Context, err error) error {
 	if inner, ok := errors.AsType[*net.OpError](err); ok {
 		err = inner.Err
 	}
-	return fmt.Errorf("%w at %s (%w)", ErrUnreachable, c.address, err)
-}
-
-// call makes a request that is answered with the node's status.
-func (c *Client) call(ctx context.Context, method, path string, body []byte) (status tidecast.Status, err error) {
-	err = c.ask(ctx, method, path, body, &status)
-	return status, err
+	return fmt.Errorf("%w at %s (%w)", ErrUnreachable, c.address, cmp.Or(context.Cause(ctx), err))
 }
 
 // ask makes a request that is answered at once, with JSON.
 func (c *Client) ask(ctx context.Context, method, path string, body []byte, into any) error {
-	ctx, cancel := context.WithTimeout(ctx, callTime)
+	ctx, cancel := context.WithTimeoutCause(ctx, callTime, fmt.Errorf("it was silent for %v", callTime))
 	defer cancel()
 	answer, err := c.open(ctx, method, path, bytes.NewReader(body))
 	if err != nil {
@@ -121,30 +112,34 @@ func (c *Client) ask(ctx context.Context, method, path string, body []byte, into
 	}
 	defer func() { _ = answer.Close() }()
 	if err := json.NewDecoder(answer).Decode(into); err != nil {
-		return c.unreachable(err)
+		return c.unreachable(ctx, err)
 	}
 	return nil
 }
 
 // Status asks what the node knows.
-func (c *Client) Status(ctx context.Context) (tidecast.Status, error) {
-	return c.call(ctx, http.MethodGet, "/v1/status", nil)
+func (c *Client) Status(ctx context.Context) (status tidecast.Status, err error) {
+	err = c.ask(ctx, http.MethodGet, "/v1/status", nil, &status)
+	return status, err
+}
+
+// Overview asks how the site's tablets are. It is nil unless the node is the post.
+func (c *Client) Overview(ctx context.Context) (overview *tidecast.Overview, err error) {
+	err = c.ask(ctx, http.MethodGet, "/v1/overview", nil, &overview)
+	return overview, err
 }
 
 // Promote gives the operator's word that a spare, or a post which lost its log, may resume.
 func (c *Client) Promote(ctx context.Context) error {
-	_, err := c.call(ctx, http.MethodPost, "/v1/promote", nil)
-	return err
+	return c.ask(ctx, http.MethodPost, "/v1/promote", nil, new(tidecast.Status))
 }
 
 // Revoke hands the node a revocation that the site's key has signed, to spread through the mesh.
 func (c *Client) Revoke(ctx context.Context, signed []byte) error {
-	_, err := c.call(ctx, http.MethodPost, "/v1/revoke", signed)
-	return err
+	return c.ask(ctx, http.MethodPost, "/v1/revoke", signed, new(tidecast.Status))
 }
 
 // SetRoster hands a running post a newer roster that the site's key has signed.
 func (c *Client) SetRoster(ctx context.Context, signed []byte) error {
-	_, err := c.call(ctx, http.MethodPost, "/v1/roster", signed)
-	return err
+	return c.ask(ctx, http.MethodPost, "/v1/roster", signed, new(tidecast.Status))
 }

@@ -174,3 +174,18 @@ func TestANodeThatDiesBeforeItsFirstAnswerIsNoticed(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestPatienceHoldsAgainstAFrozenNode(t *testing.T) {
+	t.Parallel()
+	frozen, err := net.Listen("tcp", "127.0.0.1:0") // the system takes connections for it
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = frozen.Close() }()
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second) // sooner than the longest silence
+	defer cancel()
+	err = client.New(frozen.Addr().String(), "").Publish(ctx, client.Stream{Bodies: meshtest.Bodies(ctx, 1, 1, 8), Patience: time.Second})
+	if setback, ok := errors.AsType[*tidecast.PublishError](err); !ok || setback.Verdict != tidecast.Unknown || !strings.Contains(setback.Reason, "silent") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidecast"
@@ -30,10 +31,12 @@ type (
 // Publish pipelines a stream, and offers again in order whatever is refused or unanswered, also
 // while the node is down. See tidecast.Stream.Run.
 func (c *Client) Publish(ctx context.Context, stream Stream) error {
+	silence := silenceTime
+	if stream.Patience > 0 { // Run looks at its patience only between attempts
+		silence = min(max(stream.Patience, callTime), silenceTime)
+	}
 	return stream.Run(ctx, func(from tidecast.Publisher) tidecast.Pipeline {
-		p := &pipeline{bodies: mailbox.New[[]byte](), Box: mailbox.New[tidecast.Outcome]()}
-		p.life, p.stop = context.WithCancelCause(context.WithoutCancel(ctx))
-		p.watchdog = time.AfterFunc(silenceTime, func() { p.stop(errors.New("it has gone silent")) })
+		p := newPipeline(silence)
 		p.workers.Go(func() {
 			setback := tidecast.Outcome{Verdict: tidecast.Refused}
 			if err := p.exchange(c, from); err != nil {
@@ -56,9 +59,23 @@ type pipeline struct {
 	workers sync.WaitGroup
 	// watchdog also ends an idle request, which costs nothing: the next update opens another.
 	watchdog *time.Timer
+	silence  time.Duration
+	owed     atomic.Int64 // answers
 }
 
-func (p *pipeline) Send(bodies [][]byte) { p.bodies.Put(bodies...) }
+func newPipeline(silence time.Duration) *pipeline {
+	p := &pipeline{bodies: mailbox.New[[]byte](), Box: mailbox.New[tidecast.Outcome](), silence: silence}
+	p.life, p.stop = context.WithCancelCause(context.Background())
+	p.watchdog = time.AfterFunc(silence, func() { p.stop(fmt.Errorf("it was silent for %v", silence)) })
+	return p
+}
+
+func (p *pipeline) Send(bodies [][]byte) {
+	if count := int64(len(bodies)); p.owed.Add(count) == count { // time spent idle was not silence
+		p.watchdog.Reset(p.silence)
+	}
+	p.bodies.Put(bodies...)
+}
 
 func (p *pipeline) Close() {
 	p.stop(nil)
@@ -80,9 +97,10 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) error {
 	for lines := json.NewDecoder(answer); ; {
 		var outcome apiwire.Outcome
 		if err := lines.Decode(&outcome); err != nil {
-			return c.unreachable(err)
+			return c.unreachable(p.life, err)
 		}
-		p.watchdog.Reset(silenceTime)
+		p.owed.Add(-1)
+		p.watchdog.Reset(p.silence)
 		if p.Put(outcome.Native()); outcome.Verdict != tidecast.Accepted {
 			return nil
 		}

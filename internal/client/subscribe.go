@@ -49,7 +49,7 @@ func (c *Client) follow(ctx context.Context, after tidecast.Cursor, deliver func
 	for deliveries := apiwire.NewDeliveryReader(answer); ; {
 		updates, err := deliveries.Next()
 		if err != nil {
-			return c.unreachable(err)
+			return c.unreachable(ctx, err)
 		}
 		if !deliver(updates) {
 			return nil

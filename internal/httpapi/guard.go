@@ -4,7 +4,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -13,10 +12,11 @@ import (
 
 const shortestToken = 16
 
-func checkToken(token string, address *net.TCPAddr) error {
+// CheckToken says what is wrong with a token. The empty one is no token, and passes.
+func CheckToken(token string) error {
 	switch {
-	case token == "" && !address.IP.IsLoopback():
-		return fmt.Errorf("serving HTTP on %s, which is not loopback, needs a token: see --token-file", address)
+	case strings.ContainsFunc(token, func(r rune) bool { return r < ' ' || r > '~' }):
+		return errors.New("the token must be one line of ASCII text; if it is in a file, save that as UTF-8")
 	case token != "" && len(token) < shortestToken:
 		return fmt.Errorf("the token has %d characters, and needs at least %d", len(token), shortestToken)
 	}

@@ -118,6 +118,39 @@ func TestRefusals(t *testing.T) {
 	expect(t, post, "GET /v1/updates", "", 400, "not a cursor", "Last-Event-ID", "yesterday")
 }
 
+func TestWhatWouldBeMisreadIsRefused(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 1).Nodes[0]
+	expect(t, post, "POST /v1/updates/stream?publisher=50%&sent=0", "x", 400, "percent-encode")
+	expect(t, post, "POST /v1/updates?format=base64", "eA==", 400, "takes none")
+	expect(t, post, "POST /v1/updates/batch", "x", 400, "compress", "Content-Encoding", "gzip")
+	expect(t, post, "POST /v1/updates", "x", 400, "form", "Content-Type", "multipart/form-data; boundary=b")
+	expect(t, post, "GET /v1/updates?cursor=7", "", 400, "from, after")
+	expect(t, post, "GET /v1/updates?from=3;count=1", "", 400, "percent-encode")
+}
+
+func TestAStreamCanBeRetriedByItsIdempotencyKey(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	response, _ := expect(t, post, "POST /v1/updates/stream", "a\nb", 200, `"seq":2,`)
+	expect(t, post, "POST /v1/updates/stream?sent=1", "b\nc", 200, `"seq":2,`, "Idempotency-Key", response.Header.Get("Idempotency-Key"))
+	expect(t, post, "POST /v1/updates", "d", 200, `"seq":4,`)
+}
+
+func TestOversizeOfUnstatedLengthIsRefused(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 1).Nodes[0]
+	body := io.MultiReader(strings.NewReader(strings.Repeat("x", tidecast.MaxUpdate+1))) // hides its length
+	response, err := http.Post("http://"+post.HTTP+"/v1/updates", "text/plain", body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	if answer, _ := io.ReadAll(response.Body); response.StatusCode != 413 || !strings.Contains(string(answer), "limit of 1048576 bytes") {
+		t.Errorf("got %s %s", response.Status, answer)
+	}
+}
+
 func TestOversizeIsRefusedBeforeItsBodyIsSent(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 1).Nodes[0]
@@ -158,7 +191,7 @@ func TestToken(t *testing.T) {
 	expect(t, post, "GET /metrics", "", 401, "token")
 	expect(t, post, "GET /v1/status", "", 401, "token", "Authorization", "Bearer 0123456789abcdeX")
 	expect(t, post, "GET /v1/status", "", 200, "post", "Authorization", "Bearer "+post.Token, "Host", "post.example")
-	for address, token := range map[string]string{":0": "", "0.0.0.0:0": "", "127.0.0.1:0": "short"} {
+	for address, token := range map[string]string{":0": "", "0.0.0.0:0": "", "127.0.0.1:0": "short", "localhost:0": post.Token + "\nmore"} {
 		if _, err := httpapi.Listen(post.Node, address, token); err == nil || !strings.Contains(err.Error(), "token") {
 			t.Errorf("listening on %q with token %q gave %v", address, token, err)
 		}

@@ -22,10 +22,6 @@ const (
 	lingerTime      = time.Second
 )
 
-func refusal(err error) apiwire.Outcome {
-	return apiwire.Outcome{Verdict: tidecast.Refused, Reason: err.Error()}
-}
-
 // idempotencyKey gives the request's key, or a fresh one, and echoes it so that any request can be retried.
 func idempotencyKey(w http.ResponseWriter, r *http.Request) string {
 	key := cmp.Or(r.Header.Get("Idempotency-Key"), rand.Text())
@@ -54,12 +50,12 @@ func codeFor(w http.ResponseWriter, o tidecast.Outcome) int {
 }
 
 func (s *Server) publishOne(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(limited(w, r, tidecast.MaxUpdate))
+	body, err := io.ReadAll(r.Body)
 	if err == nil && len(body) == 0 {
 		err = errors.New("the request's body, which is the update, is empty")
 	}
 	if err != nil {
-		reply(w, badRequestCode(err), refusal(err))
+		refuse(w, err)
 		return
 	}
 	outcome, _ := s.node.Publish(r.Context(), idempotencyKey(w, r), body)
@@ -67,9 +63,9 @@ func (s *Server) publishOne(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
-	bodies, err := readBatch(limited(w, r, maxBatchBytes), bodyFormat(r))
+	bodies, err := readBatch(r.Body, bodyFormat(r))
 	if err != nil {
-		reply(w, badRequestCode(err), refusal(err))
+		refuse(w, err)
 		return
 	}
 	outcomes, _ := s.node.PublishMany(r.Context(), idempotencyKey(w, r), bodies)
@@ -100,14 +96,17 @@ func readBatch(r io.Reader, format apiwire.Format) (bodies [][]byte, _ error) {
 func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	connection := http.NewResponseController(w)
 	w.Header().Set("Connection", "close") // the body may be left half read
-	from := tidecast.Publisher{Name: r.URL.Query().Get("publisher")}
+	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), r.Header.Get("Idempotency-Key"))}
 	var err error
 	if from.Sent, err = number(r, "sent", 0); err == nil && from.Sent > 0 && from.Name == "" {
 		err = errors.New("sent needs the publisher that sent them")
 	}
 	if err = cmp.Or(err, connection.EnableFullDuplex()); err != nil {
-		reply(w, http.StatusBadRequest, refusal(err))
+		refuse(w, err)
 		return
+	}
+	if from.Name == "" {
+		from.Name = idempotencyKey(w, r)
 	}
 	w.Header().Set("Content-Type", apiwire.OutcomeLines)
 
@@ -149,20 +148,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		closing := tidecast.Outcome{Verdict: tidecast.Unknown, Reason: err.Error(), RetryAfter: time.Second}
 		end(codeFor(w, closing), apiwire.NewOutcome(closing))
 	} else if readErr() != nil {
-		end(badRequestCode(readErr()), refusal(readErr()))
+		end(refusal(readErr()))
 	}
 	_ = connection.Flush()
-}
-
-// number reads a query parameter.
-func number(r *http.Request, name string, absent uint64) (uint64, error) {
-	if !r.URL.Query().Has(name) {
-		return absent, nil
-	}
-	text := r.URL.Query().Get(name)
-	value, err := strconv.ParseUint(text, 10, 63)
-	if err != nil {
-		return 0, fmt.Errorf("%s is %.40q, which is not a whole number", name, text)
-	}
-	return value, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"time"
@@ -23,8 +24,7 @@ const maxRoster = 16 << 20
 
 // Server is a node's HTTP API.
 type Server struct {
-	// Routes takes more pages before Serve. They are guarded like the rest.
-	Routes   *http.ServeMux
+	routes   *http.ServeMux
 	node     *tidecast.Node
 	listener net.Listener
 	token    string
@@ -36,24 +36,28 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkToken(token, resolved); err != nil {
+	if token == "" && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("serving HTTP on %s, which is not loopback, needs a token: see --token-file", resolved)
+	}
+	if err := CheckToken(token); err != nil {
 		return nil, err
 	}
 	listener, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Routes: http.NewServeMux(), node: node, listener: listener, token: token}
-	s.Routes.HandleFunc("POST /v1/updates", s.publishOne)
-	s.Routes.HandleFunc("POST /v1/updates/batch", s.publishMany)
-	s.Routes.HandleFunc("POST /v1/updates/stream", s.publishStream)
-	s.Routes.HandleFunc("GET /v1/updates", s.subscribe)
-	s.Routes.HandleFunc("GET /v1/status", s.status)
-	s.Routes.HandleFunc("POST /v1/promote", s.promote)
-	s.Routes.Handle("POST /v1/revoke", s.signed(site.RevocationSize, node.Revoke))
-	s.Routes.Handle("POST /v1/roster", s.signed(maxRoster, node.SetRoster))
-	s.Routes.Handle("GET /metrics", metricsHandler(node))
-	s.addPage()
+	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, token: token}
+	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate))
+	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format"))
+	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64, "format", "publisher", "sent"))
+	s.routes.Handle("GET /v1/updates", strictly(s.subscribe, 0, "format", "from", "after", "count"))
+	s.routes.Handle("GET /v1/status", viewOf(node.Status))
+	s.routes.Handle("GET /v1/overview", viewOf(node.Overview))
+	s.routes.HandleFunc("POST /v1/promote", s.promote)
+	s.routes.Handle("POST /v1/revoke", strictly(s.signed(node.Revoke), site.RevocationSize))
+	s.routes.Handle("POST /v1/roster", strictly(s.signed(node.SetRoster), maxRoster))
+	s.routes.Handle("GET /metrics", metricsHandler(node))
+	addPage(s.routes)
 	return s, nil
 }
 
@@ -63,7 +67,7 @@ func (s *Server) Addr() string { return s.listener.Addr().String() }
 // Serve answers requests until ctx ends. Then it cuts every connection, which clients take as "unknown".
 func (s *Server) Serve(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           guard(s.token, s.Routes),
+		Handler:           guard(s.token, s.routes),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
@@ -75,13 +79,16 @@ func (s *Server) Serve(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) status(w http.ResponseWriter, _ *http.Request) {
-	status, err := s.node.Status()
-	if err != nil {
-		fail(w, http.StatusServiceUnavailable, err)
-		return
+// viewOf serves what the node knows. Only a closed node fails to say.
+func viewOf[T any](look func() (T, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		view, err := look()
+		if err != nil {
+			fail(w, http.StatusServiceUnavailable, err)
+			return
+		}
+		reply(w, http.StatusOK, view)
 	}
-	reply(w, http.StatusOK, status)
 }
 
 func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
@@ -89,53 +96,22 @@ func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusConflict, err)
 		return
 	}
-	s.status(w, r)
+	viewOf(s.node.Status)(w, r)
 }
 
 // signed hands the node a statement from the site's office.
-func (s *Server) signed(limit int64, apply func([]byte) error) http.HandlerFunc {
+func (s *Server) signed(apply func([]byte) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		statement, err := io.ReadAll(limited(w, r, limit))
+		statement, err := io.ReadAll(r.Body)
 		if err == nil {
 			err = apply(statement)
 		}
 		if err != nil {
-			fail(w, badRequestCode(err), err)
+			refuse(w, err)
 			return
 		}
-		s.status(w, r)
+		viewOf(s.node.Status)(w, r)
 	}
-}
-
-// limited is the request's body. It fails before the first byte if the stated length is over the limit.
-func limited(w http.ResponseWriter, r *http.Request, limit int64) io.Reader {
-	return &limitedBody{http.MaxBytesReader(w, r.Body, limit), r.ContentLength > limit, limit}
-}
-
-type limitedBody struct {
-	body  io.Reader
-	over  bool
-	limit int64
-}
-
-var errTooLarge = errors.New("the request is over its limit")
-
-func (l *limitedBody) Read(p []byte) (count int, err error) {
-	if !l.over {
-		count, err = l.body.Read(p)
-		_, l.over = errors.AsType[*http.MaxBytesError](err)
-	}
-	if l.over {
-		err = fmt.Errorf("%w of %d bytes", errTooLarge, l.limit)
-	}
-	return count, err
-}
-
-func badRequestCode(err error) int {
-	if errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong) {
-		return http.StatusRequestEntityTooLarge
-	}
-	return http.StatusBadRequest
 }
 
 func reply(w http.ResponseWriter, code int, answer any) {

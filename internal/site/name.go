@@ -16,17 +16,22 @@ const (
 	PostName = "post"
 )
 
-var invisible = strings.NewReplacer("\u200b", "", "\ufeff", "")
-
-// CleanName undoes the differences that a reader cannot see: spacing, and how accents are composed.
+// CleanName undoes the differences that a reader cannot see: spacing, how accents are composed, and
+// invisible marks, some of which would reverse the rest of a line that shows the name.
 func CleanName(typed string) string {
-	return strings.Join(strings.Fields(norm.NFC.String(invisible.Replace(typed))), " ")
+	visible := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Bidi_Control, r) || strings.ContainsRune("\u00ad\u200b\u2060\ufeff", r) {
+			return -1
+		}
+		return r
+	}, typed)
+	return strings.Join(strings.Fields(norm.NFC.String(visible)), " ")
 }
 
 // FolderName is a name's letters and digits in lower case, with hyphens between the words. It is
 // safe in a path and a shell. No two members of a site share one.
 func FolderName(name string) string {
-	words := strings.FieldsFunc(strings.ToLower(norm.NFC.String(name)), func(r rune) bool {
+	words := strings.FieldsFunc(strings.ToLower(CleanName(name)), func(r rune) bool {
 		return !unicode.In(r, unicode.Letter, unicode.Number, unicode.Mark)
 	})
 	return strings.Join(words, "-")

@@ -23,6 +23,7 @@ func TestSheetsReadTheSameHoweverTheyAreSaved(t *testing.T) {
 		"all quoted":      "\"name\";\"crew\"\n\"Équipe 3\";\"north\"\n\"Boat 7, aft\";\"south\"\n",
 		"title and gaps":  "Tablets, \"spring\" flood\n\n,NAME ,\n,,\n,Équipe 3,\n\n, \"Boat 7, aft\",,\n,,\n",
 		"one column":      "name\nÉquipe 3\nBoat 7, aft\n",
+		"pasted marks":    "name\n\u202aÉqui\u00adpe 3\u202c\nBoat 7, \u202eaft\u200e\n",
 		"loose accents":   "name\n E\u0301quipe\u00a03\u200b \nname\nBoat  7, aft\n",
 	} {
 		names, err := ReadNames(strings.NewReader(text), "name")

@@ -47,7 +47,7 @@ function set(element, key, value) {
 
 function verdict(status) {
   if (!site) return ["", status.post
-    ? `This node is not the post. The site's page is on ${status.post}. It has ${count(status.delivered, "update")}, over ${count(status.links.length, "link")}.`
+    ? `This node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}. The site's page is on ${status.post}.`
     : "This node is not the post, and has yet to hear of one."];
   if (!status.accepting) return ["stopped", `Not accepting: ${site.why}.`];
   if (site.why) return ["slow", `Holding back: ${site.why}.`];
