@@ -99,3 +99,24 @@ func BenchmarkRelay(b *testing.B) {
 		relay.AppendMixture(out, random)
 	}
 }
+
+func TestEveryProcessorAddsRowsAlike(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	source, packets := fullBlock(random, 0)
+	b := New(packet.MaxSize)
+	for b.Rank() < Size {
+		if i := random.IntN(Size); i%3 == 0 {
+			b.AddPacket(i, packets[i])
+		} else {
+			b.AddMixture(source.AppendMixture(nil, random))
+		}
+		got, which := make([]byte, b.width), b.held&random.Uint64()
+		for i := range got {
+			got[i] = byte(random.Uint32())
+		}
+		want := bytes.Clone(got)
+		if b.addRows(got, which, (*[Size]byte)(got)) != b.addRowsPortably(want, which, (*[Size]byte)(want)) || !bytes.Equal(got, want) {
+			t.Fatalf("at rank %d, rows %b add up differently", b.Rank(), which)
+		}
+	}
+}

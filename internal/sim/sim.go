@@ -82,6 +82,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	if options.Policy = cmp.Or(options.Policy, policies[0]); !slices.Contains(policies, options.Policy) {
 		return nil, fmt.Errorf("no policy is called %q; the policies are %s", options.Policy, strings.Join(policies, ", "))
 	}
+	preferHugePages(s.Nodes)
 	sim := &Sim{
 		scenario: s,
 		options:  options,

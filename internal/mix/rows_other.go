@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package mix
+
+func (b *Block) addRows(work []byte, which uint64, factors *[Size]byte) (length int) {
+	return b.addRowsPortably(work, which, factors)
+}
