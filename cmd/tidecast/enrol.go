@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -115,6 +116,9 @@ func siteAdd(office *site.Office) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := checkUpToDate(cmd.Context(), *office, post); err != nil {
+			return err
+		}
 		var authority *site.Authority
 		var again []site.Member
 		added, err := office.Add(func(a *site.Authority) (names []string) {
@@ -146,4 +150,28 @@ func siteAdd(office *site.Office) *cobra.Command {
 			site.RosterFile, office.Folder(site.PostName), site.AuthorityFile)
 		return nil
 	})
+}
+
+// checkUpToDate refuses an old copy of the site's folder, which would give a number to a second tablet.
+// Only the site's running post can show that.
+func checkUpToDate(ctx context.Context, office site.Office, post *client.Client) error {
+	status, statusErr := post.Status(ctx)
+	if statusErr != nil {
+		return nil
+	}
+	overview, _ := post.Overview(ctx)
+	authority, err := office.Authority() // read last, so that an add beside this one is in it
+	if err != nil || overview == nil || status.Site != fmt.Sprintf("%x", authority.Site()) {
+		return err
+	}
+	known := map[string]bool{}
+	for _, member := range authority.Members() {
+		known[member.Name] = true
+	}
+	for _, tablet := range overview.Tablets {
+		if !known[tablet.Name] && !strings.HasPrefix(tablet.Name, "#") { // the post has only a number for those
+			return fmt.Errorf("%s is an old copy: it lacks %q, which the post has; use the folder that enrolled it", office, tablet.Name)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast/internal/meshtest"
 	"tidecast/internal/site"
 )
 
@@ -36,8 +38,9 @@ func mustRunSite(t *testing.T, dir string, args ...string) string {
 func fakeNode(t *testing.T) (string, <-chan []byte) {
 	bodies := make(chan []byte, 8)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		bodies <- body
+		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
+			bodies <- body
+		}
 		_, _ = io.WriteString(w, "{}")
 	}))
 	t.Cleanup(node.Close)
@@ -89,6 +92,23 @@ func TestSiteAddPassesOverOnlyTheSameName(t *testing.T) {
 	if out := mustRunSite(t, dir, "add", "--roster", saveFile(t, "name\nCREW A+\nBoat 5")); !strings.HasPrefix(out, "Boat 5 stays revoked") {
 		t.Errorf("a roster with a revoked name gave %q", out)
 	}
+}
+
+func TestSiteAddRefusesAnOldCopyOfTheSite(t *testing.T) {
+	t.Parallel()
+	mesh, backup, other := meshtest.Start(t, 3), t.TempDir(), t.TempDir()
+	post := mesh.Nodes[0].HTTP
+	saved, err := os.ReadFile(filepath.Join(string(mesh.Office), site.AuthorityFile))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(backup, site.AuthorityFile), saved, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	mustRunSite(t, string(mesh.Office), "add", "Boat 31", "--node", post)
+	if _, err := runSite(t, backup, "add", "Boat 32", "--node", post); err == nil || !strings.Contains(err.Error(), `old copy: it lacks "Boat 31"`) {
+		t.Errorf("got %v", err)
+	}
+	mustRunSite(t, string(mesh.Office), "add", "Boat 32", "--node", post)
+	mustRunSite(t, other, "init", "--tablets", "2")
+	mustRunSite(t, other, "add", "Raft", "--node", post)
 }
 
 func TestSiteInitWritesNothingOnABadRequest(t *testing.T) {

@@ -98,7 +98,7 @@ func (a *Authority) certify(random io.Reader, id ID, name string) (*Identity, er
 	member := Member{ID: id, Name: name, SignKey: public(sign), LinkKey: [32]byte(link.PublicKey().Bytes())}
 	return &Identity{
 		Member:      member,
-		Site:        nameOf(public(a.siteSecret)),
+		Site:        a.Site(),
 		SiteKey:     public(a.siteSecret),
 		PostKey:     public(a.postSecret),
 		Certificate: certificateKind.sign(a.siteSecret, appendMember(nil, member)),
@@ -107,6 +107,9 @@ func (a *Authority) certify(random io.Reader, id ID, name string) (*Identity, er
 		MeshSecret:  a.meshSecret,
 	}, nil
 }
+
+// Site names the site, as in an Identity.
+func (a *Authority) Site() [16]byte { return nameOf(public(a.siteSecret)) }
 
 // Find returns the member, revoked or not, that has this name or this folder.
 func (a *Authority) Find(name string) (Member, error) {
