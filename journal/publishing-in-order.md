@@ -35,3 +35,9 @@ bytes differ. Only repeats pay for that.
   server now reads on for up to a second.
 - If the post died before a stream's first answer, the client hung for 60 s. `http.Client` does not report a dead connection while
   it waits for more of the request's body. The client now dials, writes the request and reads the answer itself.
+- `seq 200000 | tidecast publish | head -1` died of SIGPIPE with some 16,400 updates accepted, and its drawn key died with it, so
+  no rerun was safe. The command now outlives its output, and prints its key whenever it fails with anything accepted or in doubt.
+- Go's query parser drops a pair that it cannot decode. `publisher=50%` therefore drew a fresh name, and each retry published
+  everything again. A stream also ignored `Idempotency-Key`. The API now refuses any parameter that it would not read.
+- The client's timer for a frozen node ran from the last answer, so an update after 59 idle seconds had one second. It now
+  starts with the first unanswered update.

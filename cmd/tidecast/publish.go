@@ -118,7 +118,7 @@ func (p *publishing) explain(err error) error {
 		return err
 	}
 	if accepted > 0 {
-		err = fmt.Errorf("%w; the first %d were accepted", err, accepted)
+		err = fmt.Errorf("%w; accepted so far: %d", err, accepted)
 	}
 	if p.key != "" {
 		return fmt.Errorf("%w; the same --key publishes nothing twice", err)

@@ -42,12 +42,14 @@ func newSimCommand() *cobra.Command {
 			if !(f.options.MinRate >= 0) {
 				return errors.New("--min-rate must be 0 or more")
 			}
-			return profiled(f.profile, func() error {
-				if f.campaign {
-					return f.runCampaign(cmd)
-				}
-				return f.runScenario(cmd, args[0])
-			})
+			if f.seeds == 0 {
+				return errors.New("--seeds must be 1 or more")
+			}
+			run := func() error { return f.runCampaign(cmd) }
+			if !f.campaign {
+				run = func() error { return f.runScenario(cmd, args[0]) }
+			}
+			return profiled(f.profile, func() error { return interruptibly(cmd, run) })
 		},
 	}
 	f.addTo(cmd)

@@ -64,6 +64,7 @@ func TestSimRefusesWhatItCannotDo(t *testing.T) {
 		`line 5: unknown key "lod"`:            {saveFile(t, simTriangle+"lod: []"), "--out", dir},
 		`no policy is called "best"`:           {path, "--out", dir, "--policy", "best"},
 		"--duration must be longer":            {path, "--out", dir, "--duration", "0s"},
+		"--seeds must be":                      {"--campaign", "--seeds", "0"},
 		"add --seeds 1":                        {"--campaign", "--out", dir},
 	} {
 		if _, err := runSim(t, args...); err == nil || !strings.Contains(err.Error(), want) {

@@ -28,6 +28,8 @@ const (
 // ErrUnreachable marks a failure to reach the node, or to hear its answer.
 var ErrUnreachable = errors.New("no answer from a node")
 
+func silentFor(wait time.Duration) error { return fmt.Errorf("it was silent for %v", wait) }
+
 // Client talks to one node. It is safe for concurrent use.
 type Client struct {
 	// Trouble, if set, hears why Subscribe is about to reconnect, and nil once it has connected.
@@ -104,7 +106,7 @@ func (c *Client) unreachable(ctx context.Context, err error) error {
 
 // ask makes a request that is answered at once, with JSON.
 func (c *Client) ask(ctx context.Context, method, path string, body []byte, into any) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, callTime, fmt.Errorf("it was silent for %v", callTime))
+	ctx, cancel := context.WithTimeoutCause(ctx, callTime, silentFor(callTime))
 	defer cancel()
 	answer, err := c.open(ctx, method, path, bytes.NewReader(body))
 	if err != nil {

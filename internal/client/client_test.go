@@ -175,7 +175,7 @@ func TestANodeThatDiesBeforeItsFirstAnswerIsNoticed(t *testing.T) {
 	}
 }
 
-func TestPatienceHoldsAgainstAFrozenNode(t *testing.T) {
+func TestAFrozenNodeIsNoticed(t *testing.T) {
 	t.Parallel()
 	frozen, err := net.Listen("tcp", "127.0.0.1:0") // the system takes connections for it
 	if err != nil {
@@ -184,8 +184,15 @@ func TestPatienceHoldsAgainstAFrozenNode(t *testing.T) {
 	defer func() { _ = frozen.Close() }()
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second) // sooner than the longest silence
 	defer cancel()
-	err = client.New(frozen.Addr().String(), "").Publish(ctx, client.Stream{Bodies: meshtest.Bodies(ctx, 1, 1, 8), Patience: time.Second})
+	node, noticed := client.New(frozen.Addr().String(), ""), make(chan error, 1)
+	reading, stopReading := context.WithCancel(ctx)
+	node.Trouble = func(error) { stopReading() }
+	go func() { noticed <- node.Subscribe(reading, tidecast.Cursor{}, nil) }()
+	err = node.Publish(ctx, client.Stream{Bodies: meshtest.Bodies(ctx, 1, 1, 8), Patience: time.Second})
 	if setback, ok := errors.AsType[*tidecast.PublishError](err); !ok || setback.Verdict != tidecast.Unknown || !strings.Contains(setback.Reason, "silent") {
 		t.Errorf("got %v", err)
+	}
+	if err := <-noticed; !errors.Is(err, context.Canceled) {
+		t.Errorf("the reader was told nothing: %v", err)
 	}
 }

@@ -66,7 +66,7 @@ type pipeline struct {
 func newPipeline(silence time.Duration) *pipeline {
 	p := &pipeline{bodies: mailbox.New[[]byte](), Box: mailbox.New[tidecast.Outcome](), silence: silence}
 	p.life, p.stop = context.WithCancelCause(context.Background())
-	p.watchdog = time.AfterFunc(silence, func() { p.stop(fmt.Errorf("it was silent for %v", silence)) })
+	p.watchdog = time.AfterFunc(silence, func() { p.stop(silentFor(silence)) })
 	return p
 }
 

@@ -40,8 +40,11 @@ func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver f
 // follow reads one connection. A node that can serve a cursor no further just hangs up, and gives
 // its reason in answer to the next request.
 func (c *Client) follow(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) bool) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
 	answer, err := c.open(ctx, http.MethodGet, "/v1/updates?format=framed&after="+after.String(), nil)
-	if err != nil {
+	if frozen.Stop(); err != nil {
 		return err
 	}
 	defer func() { _ = answer.Close() }()

@@ -23,16 +23,17 @@ import (
 
 func TestThePageShowsARealSiteAndThenThatThePostIsGone(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.Start(t, 3)
+	mesh := meshtest.Start(t, 4)
 	post := mesh.Nodes[0]
 	post.Stop()
+	mesh.Nodes[3].Stop()
 	post.Token = "a-token-of-some-length"
 	mesh.StartNode(0)
 	tab := browsertest.Open(t, "http://anyone:"+post.Token+"@"+post.HTTP)
 	if err := post.PublishStream(meshtest.Context(t), tidecast.Stream{Bodies: meshtest.Bodies(t.Context(), 1, 100, 100)}); err != nil {
 		t.Fatal(err)
 	}
-	tab.Await("100 updates, term 2", "Current 2", "tablet-1", "The narrowest place is the 2 links to")
+	tab.Await("100 updates, term 2", "Current 2", "Nothing has been heard of 1 tablet.", "tablet-1", "The narrowest place is the 2 links to")
 	post.Stop()
 	tab.Await("This node is not answering. What is shown is from")
 	tab.Picture("post-gone")

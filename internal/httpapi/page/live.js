@@ -54,7 +54,9 @@ function verdict(status) {
   const needs = ["silent", "trouble", "behind"].reduce((sum, state) => sum + (site.counts[state] ?? 0), 0);
   const stream = site.offered_per_s + site.accepted_per_s > 0 ? "Accepting all that is offered." : "Ready. Nothing is being offered.";
   if (site.post.trouble) return ["slow", `${stream} The post: ${site.post.trouble.join(", ")}.`];
-  return needs ? ["slow", `${stream} Attention is needed at ${count(needs, "tablet")}.`] : ["good", stream];
+  if (needs) return ["slow", `${stream} Attention is needed at ${count(needs, "tablet")}.`];
+  // A tablet that died before this post started never turns silent.
+  return site.counts.unheard ? ["slow", `${stream} Nothing has been heard of ${count(site.counts.unheard, "tablet")}.`] : ["good", stream];
 }
 
 function drawRates(status) {
