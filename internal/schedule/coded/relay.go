@@ -1,6 +1,7 @@
 package coded
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/mix"
@@ -11,9 +12,14 @@ import (
 type relay struct {
 	until time.Duration
 	spell time.Duration // doubles each time that the lane is needed again
+	ledAt time.Duration // when the lane last held something that a neighbour was waiting for
 }
 
-const starvedAfter = 400 * time.Millisecond
+const (
+	starvedAfter = 400 * time.Millisecond
+	// futileAfter is how long the second lane stays open with nothing to offer.
+	futileAfter = time.Second
+)
 
 // starved reports that this node's foremost lane is behind the post, and that no neighbour is ahead of it.
 func (s *Scheduler) starved(now time.Duration) bool {
@@ -34,34 +40,49 @@ func (s *Scheduler) starved(now time.Duration) bool {
 
 // watchRelay opens, moves and closes the second lane.
 func (s *Scheduler) watchRelay(now time.Duration) {
-	history, live := &s.lanes[0], &s.lanes[1]
-	if live.open && (now > s.relay.until || live.base < history.base+windowBlocks) {
+	history, live, r := &s.lanes[0], &s.lanes[1], &s.relay
+	for _, n := range s.neighbours {
+		w := n.peer.foremost()
+		if w.base < history.base+2*windowBlocks {
+			continue
+		}
+		if live.open && w.base >= live.start {
+			if n.peer.starved || s.rank(w.base) > n.peer.rank(w.base) {
+				r.ledAt = now
+			}
+		} else if s.needsRelay(n, w.base) {
+			r.until, r.ledAt = now+max(r.spell, firstRelay), now
+			s.openLane(now, live, s.Store.Missing(w.base*mix.Size))
+			live.start = w.base
+			s.announce()
+		}
+	}
+	if live.open && (now > r.until || now-r.ledAt > futileAfter || live.base < history.base+windowBlocks) {
+		if now > r.until {
+			r.spell = 2 * max(r.spell, firstRelay)
+		}
 		*live = lane{}
 		s.announce()
 	}
-	for _, n := range s.neighbours {
-		w := &n.peer.windows[0]
-		if n.peer.windows[1].width > 0 {
-			w = &n.peer.windows[1]
-		}
-		if w.base < history.base+2*windowBlocks || live.open && w.base >= live.start || !s.needsRelay(n, w) {
-			continue
-		}
-		if !live.open {
-			s.relay.spell = max(2*s.relay.spell, firstRelay)
-		}
-		s.relay.until = now + s.relay.spell
-		s.openLane(now, live, s.Store.Missing(w.base*mix.Size))
-		live.start = w.base
-		s.announce()
-	}
 	if !s.View.CatchingUp {
-		s.relay.spell = 0
+		r.spell = 0
 	}
 }
 
-// needsRelay reports that a neighbour gets nothing without this node, or is slowing the post.
-func (s *Scheduler) needsRelay(n *neighbour, w *window) bool {
-	lag := float64(s.View.Head) - float64((w.base+1)*mix.Size)
-	return n.peer.starved || s.View.HoldingBack && !n.link.CatchingUp && lag > 1.5*s.View.Pace+mix.Size
+func (p *peerState) foremost() *window {
+	if p.windows[1].width > 0 {
+		return &p.windows[1]
+	}
+	return &p.windows[0]
+}
+
+// needsRelay reports that a neighbour gets nothing without this node, or is slowing the post, and that
+// another neighbour could supply the block that it waits for.
+func (s *Scheduler) needsRelay(n *neighbour, block uint64) bool {
+	lag := float64(s.View.Head) - float64((block+1)*mix.Size)
+	slowing := s.View.HoldingBack && !n.link.CatchingUp && lag > 1.5*max(s.View.Pace, n.link.Intake)+mix.Size
+	return (n.peer.starved || slowing) && slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
+		// One that is far behind too will relay in turn, once this node is starved.
+		return other != n && (other.peer.rank(block) > n.peer.rank(block) || n.peer.starved && other.link.CatchingUp)
+	})
 }
