@@ -12,7 +12,10 @@ import (
 const longestSleep = time.Minute
 
 // progress changes whenever a waiting reader may have something new to hear.
-type progress struct{ delivered, epoch, revision uint64 }
+type progress struct {
+	delivered, epoch, revision uint64
+	informed                   bool
+}
 
 func (n *Node) now() time.Duration { return time.Since(n.started) }
 
@@ -73,7 +76,7 @@ func (n *Node) step(now time.Duration) {
 	}
 
 	log := n.core.Ledger()
-	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision()}); seen != n.seen {
+	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed()}); seen != n.seen {
 		n.seen = seen
 		if n.changed != nil {
 			close(n.changed)

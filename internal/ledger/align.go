@@ -16,8 +16,8 @@ func (l *Ledger) Epoch() uint64 {
 	return l.term.Term.Nonce
 }
 
-// align moves the node into the newest term that it knows. It goes by the terms written in the log's
-// own packets, so a crash at any point, or the loss of the facts, only makes it start again.
+// align moves the node into the newest term that it knows. After a start it goes by the terms written
+// in the log's own packets, so a crash at any point, or the loss of the facts, only makes it start again.
 func (l *Ledger) align(now time.Duration) {
 	newest := l.facts.terms.Newest()
 	if newest == l.term || l.salvage != nil {
@@ -26,7 +26,10 @@ func (l *Ledger) align(now time.Duration) {
 	if p := l.poll; p != nil && p.opening != nil && p.term.After(newest.Term) {
 		return // the post has chosen its history, and a term that turns up now is stranded by it
 	}
-	logTerm, held := l.lastTerm()
+	logTerm, held := l.term.ID(), true
+	if l.term == nil {
+		logTerm, held = l.lastTerm()
+	}
 	if logTerm.After(newest.Term) {
 		return // the log is ahead of the facts, which neighbours will bring
 	}
@@ -65,9 +68,8 @@ func (l *Ledger) searchFork(term *lineage.Term) uint64 {
 
 // enter makes term the node's history, of which the log holds the first keep packets at most.
 func (l *Ledger) enter(now time.Duration, term *lineage.Term, keep uint64) {
-	if keep < l.log.End() {
-		l.log.Withdraw(now, keep, math.MaxUint64)
-	}
+	// Even beyond the log's end: packets that could not be read may be readable after a restart.
+	l.log.Withdraw(now, keep, math.MaxUint64)
 	l.term = term
 	l.intake.reset()
 	l.reading = reading{}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidecast/internal/control"
-	"tidecast/internal/ledger/lineage"
 	"tidecast/internal/ledger/message"
 	"tidecast/internal/packet"
 	"tidecast/internal/store"
@@ -23,18 +22,6 @@ const branchPrefix = "stranded-%d-%016x-"
 type branch struct {
 	term TermID
 	log  *store.Log
-}
-
-// salvage is the copying of a branch out of the main log, which keeps it until the copy and the
-// claim on it are durable.
-type salvage struct {
-	log *store.Log // the branch's
-	stretch
-	next  uint64
-	proof []byte // the mark
-	// claimed is how many facts must be saved for the claim to be, once it has been made.
-	claimed int
-	keep    uint64 // of the main log
 }
 
 func (l *Ledger) openBranches(now time.Duration) error {
@@ -72,64 +59,6 @@ func (l *Ledger) openBranch(now time.Duration, term TermID) (*branch, error) {
 	b := &branch{term, log}
 	l.branches = append(l.branches, b)
 	return b, nil
-}
-
-// startSalvage begins to put aside any marked packets beyond keep, and reports whether there are some.
-func (l *Ledger) startSalvage(now time.Duration, logTerm *lineage.Term, keep uint64) bool {
-	to := min(l.reachIn(logTerm, l.mark.Term, l.mark.Packets), l.log.End())
-	if to <= keep {
-		return false
-	}
-	from := keep
-	if p, ok := l.parsed(keep); ok {
-		from -= p.Back // the fork fell inside an update
-	}
-	lost := stretch{l.mark.Term, packet.BlockStart(from), l.signedEnd(to)}
-	if lost.to <= keep || l.facts.settled.cover(lost) {
-		return false
-	}
-	b, err := l.openBranch(now, l.mark.Term)
-	if err != nil {
-		return false // a folder that cannot be read has lost its copy, like an emptied one
-	}
-	l.salvage = &salvage{log: b.log, stretch: lost, next: lost.from, proof: slices.Clone(l.state.Mark), keep: keep}
-	l.copyBranch(now)
-	return true
-}
-
-func (l *Ledger) copyBranch(now time.Duration) {
-	s := l.salvage
-	for room := s.log.Room(); room > 0 && s.next < s.to; room-- {
-		if raw := l.log.Read(s.next, l.scratch[:0]); raw != nil {
-			s.log.Put(now, s.next, raw)
-		}
-		s.next++
-	}
-	s.log.Sync(now, func(now time.Duration, err error) {
-		switch {
-		case l.closed:
-		case s.next < s.to && (err == nil || s.log.Room() > 0):
-			l.copyBranch(now)
-		default:
-			// On a full disk the copy stays in memory until the erased tail makes room for it.
-			if !l.facts.claims.cover(s.stretch) {
-				l.learn(now, nil, message.Encode(message.Claim{From: s.from, To: s.to}, s.proof))
-			}
-			s.claimed = len(l.facts.all)
-			l.continueSalvage(now, err)
-		}
-	})
-}
-
-// continueSalvage lets the main log drop the branch once the claim is saved, or cannot be.
-func (l *Ledger) continueSalvage(now time.Duration, err error) {
-	s := l.salvage
-	if s == nil || s.claimed == 0 || l.facts.saved < s.claimed && err == nil {
-		return
-	}
-	l.salvage = nil
-	l.log.Withdraw(now, s.keep, l.log.End())
-	l.learned(now)
 }
 
 // supplyBranch sends the post what it calls for of a branch, and reports whether this node had it all.

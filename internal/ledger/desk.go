@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +23,8 @@ const (
 	// slowRetry is the Retry-After where the cause is not the pace.
 	slowRetry  = 250 * time.Millisecond
 	leastRetry = 2 * time.Millisecond
-	// maxTurnedAway bounds Ledger.turnedAway.
-	maxTurnedAway = 1 << 16
+
+	meshIsFull = "the mesh is carrying all that it can"
 )
 
 // desk is where offers wait: for admission, and then for their receipts.
@@ -34,6 +35,7 @@ type desk struct {
 	waitingFrom  map[PublisherID]waitingCount
 	waitingBytes int
 	taken        []*ticket // numbered and not yet accepted, by number
+	packedAt     time.Duration
 	pace         float64
 	blocked      bool // whether there was an obstacle at the last look
 }
@@ -79,65 +81,14 @@ func (l *Ledger) Offer(now time.Duration, offer Offer) {
 	case l.obstacle(now) != "":
 		l.turnAway(now, t, Outcome{Verdict: Refused, Reason: l.obstacle(now), RetryAfter: slowRetry})
 	case p.waitingBytes >= p.room()*l.capacity:
-		l.turnAway(now, t, p.busy("the mesh is carrying all that it can"))
-	case !l.inOrder(t):
+		l.turnAway(now, t, p.busy(meshIsFull))
+	case !l.inOrder(now, t):
 		l.turnAway(now, t, p.busy("an earlier update of this publisher has not been taken"))
 	default:
 		delete(l.turnedAway, t.Publisher)
 		p.blocked = false
 		l.enqueue(now, t)
 	}
-}
-
-// joinEarlier reports whether t is a repeat, and if so gives it the fate of the first.
-func (l *Ledger) joinEarlier(now time.Duration, t *ticket) bool {
-	p := l.post
-	if seq, held := p.index.Find(t.Publisher, t.Counter); held {
-		if lowest, ok := l.turnedAway[t.Publisher]; ok && t.Counter >= lowest {
-			l.turnedAway[t.Publisher] = t.Counter + 1
-		}
-		switch t.seq = seq; {
-		case seq == 0:
-			t.done(now, Outcome{Verdict: Unknown, Reason: "the update was taken so long ago that its number is forgotten"})
-		case seq <= p.confirmed.updates:
-			l.accept(now, t)
-		default:
-			at, _ := slices.BinarySearchFunc(p.taken, seq+1, func(t *ticket, seq uint64) int { return int(int64(t.seq - seq)) })
-			p.taken = slices.Insert(p.taken, at, t)
-			p.reviewBy(now + reviewGap)
-		}
-		return true
-	}
-	if t.Counter > p.waitingFrom[t.Publisher].highest && p.rescues.waiting == 0 {
-		return false
-	}
-	for _, first := range p.waiting {
-		if first.Publisher == t.Publisher && first.Counter == t.Counter {
-			firstDone := first.done
-			first.done = func(now time.Duration, outcome Outcome) {
-				firstDone(now, outcome)
-				outcome.Waited = max(0, outcome.Waited-(t.offeredAt-first.offeredAt))
-				t.done(now, outcome)
-			}
-			return true
-		}
-	}
-	return false
-}
-
-// inOrder reports whether taking t keeps its publisher's order.
-func (l *Ledger) inOrder(t *ticket) bool {
-	p := l.post
-	highest, seq := p.index.Latest(t.Publisher)
-	waiting := p.waitingFrom[t.Publisher]
-	if t.Counter-1 <= max(highest, waiting.highest) {
-		return true
-	}
-	// A publisher's first offer in a term may skip counters: a stranded branch may have accepted
-	// them, or the index forgotten them. But it may not skip one that it was told to offer again.
-	lowest, told := l.turnedAway[t.Publisher]
-	first := seq <= l.term.Before && waiting.tickets == 0
-	return first && (!told || t.Counter <= lowest) && (l.term.Term.Count > 1 || p.index.Full())
 }
 
 func (l *Ledger) enqueue(now time.Duration, t *ticket) {
@@ -174,16 +125,6 @@ func (l *Ledger) accept(now time.Duration, t *ticket) {
 	t.done(now, Outcome{Verdict: Accepted, Cursor: l.cursorAt(t.seq), Waited: t.takenAt - t.offeredAt})
 }
 
-func (l *Ledger) turnAway(now time.Duration, t *ticket, outcome Outcome) {
-	if lowest, ok := l.turnedAway[t.Publisher]; !t.Recovered && l.me.IsPost() && (!ok || t.Counter < lowest) {
-		if l.turnedAway == nil || len(l.turnedAway) >= maxTurnedAway {
-			l.turnedAway = map[PublisherID]uint64{}
-		}
-		l.turnedAway[t.Publisher] = t.Counter
-	}
-	t.done(now, outcome)
-}
-
 // expireOffers answers the offers that have waited too long.
 func (l *Ledger) expireOffers(now time.Duration) {
 	p := l.post
@@ -203,17 +144,19 @@ func (l *Ledger) expireOffers(now time.Duration) {
 	}
 	if p.stalledFor(now) > maxConfirm {
 		p.taken, unknown = partition(p.taken, func(t *ticket) bool { return now-t.takenAt < maxWait })
-		if len(p.waiting) > 0 && p.waiting[0].pieces > 0 {
-			begun := *p.waiting[0]
-			p.waiting[0].done, unknown = ignoreOutcome, append(unknown, &begun)
+	}
+	if p.stalledFor(now) > maxConfirm || now-p.packedAt > maxConfirm {
+		// Those that stay keep their places, but nobody is left waiting on them.
+		for _, t := range p.waiting {
+			if stays(t) && now-t.offeredAt > maxWait {
+				unknown = append(unknown, new(*t))
+				t.done = ignoreOutcome
+			}
 		}
 	}
-	reason := l.obstacle(now)
+	reason := cmp.Or(l.obstacle(now), meshIsFull)
 	for _, t := range unknown {
 		t.done(now, Outcome{Verdict: Unknown, Reason: reason, RetryAfter: slowRetry})
-	}
-	if reason == "" {
-		reason = "the mesh is carrying all that it can"
 	}
 	for _, t := range refused {
 		l.turnAway(now, t, Outcome{Verdict: Refused, Reason: reason, RetryAfter: slowRetry})

@@ -31,10 +31,18 @@ type facts struct {
 	// saving and saved count how many of all have been handed to the disk, and are durable.
 	saving, saved int
 	savedTerm     TermID // the newest among those saved
+
+	// informed says that neighbours have had until quietAt to bring any that are missing.
+	informed bool
+	quietAt  time.Duration
 }
 
-// maxClaims bounds the only facts that a tablet can make by itself.
-const maxClaims = 4096
+const (
+	// maxClaims bounds the only facts that a tablet can make by itself.
+	maxClaims = 4096
+	// factsQuiet is how long after a start, or the last news, the facts count as complete.
+	factsQuiet = 5 * time.Second
+)
 
 type savedFacts struct {
 	Version int
@@ -81,17 +89,33 @@ func (l *Ledger) saveFacts() {
 			l.saveFacts()
 			l.vouch(now)
 		}
-		l.continueSalvage(now, err)
+		l.endSalvage(now)
 	})
 }
 
 // learn takes a fact from a neighbour, or from this node if from is nil, and passes it on if it is new.
 func (l *Ledger) learn(now time.Duration, from *neighbour, raw []byte) {
 	if l.addFact(raw) {
+		l.expectFacts(now)
 		l.tellOthers(from, uint64(len(l.facts.all)-1), raw, control.Now)
 		l.learned(now)
 	}
 }
+
+func (l *Ledger) expectFacts(now time.Duration) {
+	l.facts.informed, l.facts.quietAt = false, now+factsQuiet
+	l.choresBy(l.facts.quietAt)
+}
+
+func (l *Ledger) noteQuiet(now time.Duration) {
+	if l.facts.informed = now >= l.facts.quietAt; !l.facts.informed {
+		l.choresBy(l.facts.quietAt)
+	}
+}
+
+// Informed reports whether a term that this node has not heard of is unknown to those in its reach
+// too. Until then, Read keeps a cursor of such a term waiting.
+func (l *Ledger) Informed() bool { return l.facts.informed }
 
 // learned brings the node into line with its facts.
 func (l *Ledger) learned(now time.Duration) {

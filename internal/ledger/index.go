@@ -2,22 +2,35 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math"
+	"time"
 
+	"tidecast/internal/control"
 	"tidecast/internal/ledger/lineage"
 	"tidecast/internal/ledger/repeat"
+	"tidecast/internal/packet"
 	"tidecast/internal/store"
 )
 
 const (
 	// checkpointGap is how many packets a start of the post may have to read.
 	checkpointGap = 1 << 16
-	// rebuildSpan is how many of the last packets a post with no checkpoint searches for repeats.
-	rebuildSpan = 1 << 21
 	// indexStep is how many packets are read before the node sees to its links again.
 	indexStep = 4096
+	// indexRest follows each step that nobody waits for.
+	indexRest = 40 * time.Millisecond
 )
 
-// checkpoint keeps the post's index of repeats on disk, behind a checkpointHeader.
+// indexer keeps the table of repeats at a node that may become the post. The table must cover the
+// whole log: an update that it passed over would be published again when retried.
+type indexer struct {
+	table *repeat.Table // nil while the post has it
+	term  *lineage.Term // the history that it reads
+	next  uint64
+	dueAt time.Duration
+}
+
+// checkpoint keeps the table on disk, behind a checkpointHeader.
 type checkpoint struct {
 	value   *store.Value
 	packets uint64 // that the last one covers
@@ -29,56 +42,66 @@ type checkpointHeader struct {
 	Packets uint64
 }
 
-// dueCheckpoint returns a checkpoint of everything numbered, if it is time for one.
-func (l *Ledger) dueCheckpoint() []byte {
-	p, c := l.post, &l.checkpoint
-	if c.value == nil || p.head.packets < c.packets+checkpointGap {
+// dueCheckpoint returns a checkpoint of a table that covers so many packets, if it is time for one.
+func (l *Ledger) dueCheckpoint(table *repeat.Table, packets uint64) []byte {
+	c := &l.checkpoint
+	if c.value == nil || packets < c.packets+checkpointGap {
 		return nil
 	}
-	c.packets = p.head.packets
-	header, _ := binary.Append(nil, binary.BigEndian, checkpointHeader{l.term.Term, c.packets})
-	return p.index.Append(header)
+	c.packets = packets
+	header, _ := binary.Append(nil, binary.BigEndian, checkpointHeader{l.term.Term, packets})
+	return table.Append(header)
 }
 
-// indexer builds the index for a post that is about to open a term.
-type indexer struct {
-	table *repeat.Table
-	term  *lineage.Term // the history that it reads
-	next  uint64
-}
-
-// buildIndex takes a step towards an index of exactly the first end packets, and reports whether it is there.
-func (l *Ledger) buildIndex(x *indexer, end uint64) bool {
-	if x.table == nil || x.term != l.term || x.next > end {
-		*x = l.loadIndex(end)
+// followLog indexes what a spare or a refilling post has gained, so that its term need not wait for that.
+func (l *Ledger) followLog(now time.Duration) {
+	x := &l.indexer
+	x.dueAt = control.Never
+	if !l.me.IsPost() || l.term == nil || l.post != nil || l.poll != nil && l.poll.opening != nil {
+		return
 	}
+	// No term that this node opens can start before end.
+	end := packet.BlockStart(min(l.reading.packets, l.log.Missing(0)))
+	l.loadIndex(math.MaxUint64)
+	if l.advanceIndex(end); x.next < end {
+		x.dueAt = now + indexRest
+	} else if checkpoint := l.dueCheckpoint(x.table, x.next); checkpoint != nil {
+		l.checkpoint.value.Set(checkpoint, nil)
+	}
+}
+
+// advanceIndex takes a step towards packet end, and stops at a hole.
+func (l *Ledger) advanceIndex(end uint64) {
+	x := &l.indexer
 	for stop := min(end, x.next+indexStep); x.next < stop; x.next++ {
 		p, ok := l.parsed(x.next)
 		if !ok {
-			return false
+			return
 		}
 		for seq, record := range p.Ends() {
 			x.table.Add(seq, record)
 		}
 	}
-	return x.next == end
 }
 
-// loadIndex starts from the checkpoint, if that is of this history. It is only ever a short cut.
-func (l *Ledger) loadIndex(end uint64) indexer {
-	start := max(end-min(end, rebuildSpan), l.log.Trimmed())
-	var data []byte
+// loadIndex makes sure that the table covers only the node's own history, and at most limit packets
+// of it. It falls back on the checkpoint, and then on an empty table.
+func (l *Ledger) loadIndex(limit uint64) {
+	x := &l.indexer
+	covered := x.term.ID()
+	if x.term = l.term; x.table != nil && x.next <= l.reachIn(l.term, covered, limit) {
+		return
+	}
+	x.table, x.next = repeat.New(repeat.MaxRuns), 0
+	value, data, _ := l.openValue("repeats") // it is only ever a short cut
 	if l.checkpoint.value == nil {
-		l.checkpoint.value, data, _ = l.openValue("repeats")
+		l.checkpoint.value = value
 	}
 	var header checkpointHeader
-	if size, err := binary.Decode(data, binary.BigEndian, &header); err == nil {
-		usable := header.Packets <= l.reachIn(l.term, header.Term, end) && header.Packets >= start
-		if table, err := repeat.Load(repeat.MaxRuns, data[size:]); usable && err == nil {
-			l.checkpoint.packets = header.Packets
-			return indexer{table, l.term, header.Packets}
+	if size, err := binary.Decode(data, binary.BigEndian, &header); err == nil && header.Packets <= l.reachIn(l.term, header.Term, limit) {
+		if table, err := repeat.Load(repeat.MaxRuns, data[size:]); err == nil {
+			x.table, x.next = table, header.Packets
 		}
 	}
-	l.checkpoint.packets = 0
-	return indexer{repeat.New(repeat.MaxRuns), l.term, start}
+	l.checkpoint.packets = x.next
 }

@@ -3,7 +3,8 @@
 //
 // An update passes through these files in order:
 //
-//	desk.go     the post checks it for a repeat and lets it wait for admission
+//	order.go    the post checks it for a repeat, and for its publisher's order
+//	desk.go     it waits for admission
 //	press.go    the post packs, signs and syncs it, and only then lets it travel
 //	intake.go   every other node verifies and stores it
 //	witness.go  nodes near the post sync it and send receipts
@@ -12,7 +13,8 @@
 //	read.go     readers get what is both held and marked
 //
 // A post starts in poll.go, and nodes follow it into its term in align.go. If that strands a branch,
-// branch.go keeps it and rescue.go publishes it again. docs/promises.md says what this guarantees.
+// salvage.go moves it aside, branch.go keeps it and rescue.go publishes it again. docs/promises.md says
+// what this guarantees.
 package ledger
 
 import (
@@ -65,10 +67,10 @@ type Ledger struct {
 	// At most one of poll and post is set: while this node recovers as the post, and while it is the post.
 	poll       *poll
 	post       *post
+	indexer    indexer
 	checkpoint checkpoint
 	outbid     int // see twinBids
-	// turnedAway has the lowest counter that each publisher still has to offer again.
-	turnedAway map[PublisherID]uint64
+	turnedAway map[PublisherID]owed
 
 	choresAt time.Duration // when chores is next due
 	scratch  []byte
@@ -89,6 +91,7 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		roster:   newRoster(config.Identity.Roster),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
+		indexer:  indexer{dueAt: control.Never},
 		choresAt: control.Never,
 	}
 	var err error
@@ -100,6 +103,7 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 	}
 	l.restoreMark()
 	l.restorePost(now)
+	l.expectFacts(now)
 	l.learned(now)
 	return l, nil
 }
@@ -124,7 +128,7 @@ func (l *Ledger) Close(now time.Duration) error {
 
 // Deadline is when Wake is next due, or control.Never.
 func (l *Ledger) Deadline() time.Duration {
-	due := min(l.log.Deadline(), l.intake.checkAt, l.choresAt)
+	due := min(l.log.Deadline(), l.intake.checkAt, l.choresAt, l.indexer.dueAt)
 	if l.post != nil {
 		due = min(due, l.post.markAt, l.post.reviewAt)
 	} else if l.poll != nil {
@@ -150,6 +154,9 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.choresAt <= now {
 		l.chores(now)
 	}
+	if l.indexer.dueAt <= now {
+		l.followLog(now)
+	}
 	if l.poll != nil && l.poll.reviewAt <= now {
 		l.reviewPoll(now)
 	}
@@ -172,6 +179,8 @@ func (l *Ledger) chores(now time.Duration) {
 	l.saveFacts()
 	l.log.Trim(now, packet.BlockStart(l.reading.packets))
 	l.expireUnsigned(now)
+	l.noteQuiet(now)
+	l.followLog(now)
 	l.witness.resting = false
 	l.vouch(now)
 }

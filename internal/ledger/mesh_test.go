@@ -34,7 +34,8 @@ type mesh struct {
 	pairs  [][2]int
 	cut    map[int]bool // one side of a partition
 	loss   float64
-	pace   int // packets that the post may make, and a link move, in each hop's time
+	pace   int  // packets that the post may make, and a link move, in each hop's time
+	halted bool // the post admits nothing
 	told   map[message.Kind]int
 	// tamper may change a packet on its way, or drop it.
 	tamper func(from, to int, n uint64, raw []byte) []byte

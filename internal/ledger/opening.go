@@ -82,7 +82,7 @@ func (l *Ledger) finishOpening(now time.Duration, p *poll) {
 	}
 	l.log.Withdraw(now, p.opening.First, math.MaxUint64)
 	silent := l.silent(l.roster.ids)
-	l.lead(now, p.indexer.table, p.opening.digest)
+	l.lead(now, p.opening.digest)
 	if p.opening.promoted {
 		l.post.passedOver = silent
 	}

@@ -1,100 +1,102 @@
 package ledger
 
 import (
+	"flag"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"tidecast/internal/ledger/message"
-	"tidecast/internal/packet"
+	"tidecast/internal/ledger/repeat"
 	"tidecast/internal/vfs"
 )
 
-// Each test here holds back one write or one message, and checks that what must follow it waits.
-
-// failSyncs makes a node's syncs of one value fail. With no name, it mends the disk.
-func (m *mesh) failSyncs(id int, value string) {
-	m.nodes[id].disk.SetFault(func(op vfs.Op, name string) error {
-		if op == vfs.OpSync && value != "" && strings.HasPrefix(name, value) {
-			return syscall.EIO
+func TestAnUpdateHalfPackedWhenTheWitnessesLeaveIsAnswered(t *testing.T) {
+	m := running(t, triangle)
+	m.after(10*hop, func() { m.halted = true }) // so all that is packed gets confirmed
+	m.after(time.Second, func() { m.partition(0); m.halted = false })
+	body := make([]byte, 300*testCapacity)
+	for range 2 {
+		if outcome := m.offer(0, 'a', 1, body); outcome.Verdict != Unknown || !strings.Contains(outcome.Reason, "fewer than two") {
+			t.Fatalf("%+v", outcome)
 		}
-		return nil
-	})
-}
-
-func TestPacketTravelsOnlyOnceThePostHasSyncedIt(t *testing.T) {
-	m := running(t, triangle)
-	m.run(time.Second)
-	post := m.nodes[0].ledger
-	post.Offer(m.now, Offer{Counter: 1, Done: ignoreOutcome})
-	if post.Admit(m.now, 1, 100) != 1 || post.Missing(0) != 0 || post.Packet(0, nil) != nil {
-		t.Fatal("a packet was on offer before its sync")
 	}
-	m.run(time.Second)
-	if post.Missing(0) != 1 || post.Packet(0, nil) == nil {
-		t.Fatal("a synced packet is not on offer")
-	}
-}
-
-func TestMarkWaitsForTheHighWaterRecord(t *testing.T) {
-	m := running(t, triangle)
-	m.failSyncs(0, "ledger")
-	if outcome := m.offer(0, 'a', 1, nil); outcome.Verdict != Unknown || m.status(1).Synced != 1 || m.status(1).Marked != 0 {
-		t.Fatalf("%+v\n%s", outcome, m)
-	}
-	m.failSyncs(0, "")
-	if outcome := m.offer(0, 'a', 1, nil); outcome.Cursor.Seq != 1 {
+	m.partition()
+	m.awaitState(0, StateAccepting)
+	if outcome := m.offer(0, 'a', 1, body); outcome.Cursor.Seq != 1 {
 		t.Fatalf("%+v", outcome)
 	}
 }
 
-func TestAcceptanceWaitsForTwoSyncedMarks(t *testing.T) {
-	m := running(t, triangle)
-	m.failSyncs(2, "ledger")
-	if outcome := m.offer(0, 'a', 1, nil); outcome.Verdict != Unknown || m.status(2).Marked != 1 {
-		t.Fatalf("%+v\n%s", outcome, m)
+func TestARetryOfARecoveredUpdateThatCannotBeNumberedIsAnswered(t *testing.T) {
+	m, old, moved := splitSite(t)
+	m.pace = 0
+	m.partition()
+	m.await("a recovered update", time.Minute, func() bool { return m.status(5).Waiting > 0 })
+	m.partition(5)
+	m.pace = 4
+	first := m.nodes[5].ledger.post.waiting[0]
+	if outcome := m.offer(5, first.Publisher[0], first.Counter, first.Body); outcome.Verdict != Unknown {
+		t.Fatalf("%+v", outcome)
 	}
+	m.partition()
+	m.settle(old, moved)
 }
 
-func TestAnswerWaitsForThePromiseAndReceiptForTheTerm(t *testing.T) {
-	for value, stuck := range map[string]State{"ledger": StateRecovering, "facts": StateRefusing} {
-		m := newMesh(t, 1, triangle)
-		m.failSyncs(2, value)
-		m.startAll()
-		m.run(time.Minute)
-		m.expectState(0, stuck)
-		m.failSyncs(2, "")
-		m.awaitState(0, StateAccepting)
-	}
-}
-
-func TestPromiseEndsReceiptsForTheOldTermEvenAfterPowerLoss(t *testing.T) {
-	m := running(t, triangle)
-	m.unheard = func(to int, kind message.Kind) bool { return to == 0 && kind == message.KindBallot }
-	post := m.nodes[0].ledger
-	ballot := message.Ballot{Term: TermID{Count: promotionStep + 1, Nonce: 1}, Holder: 7}
-	m.nodes[2].ledger.Heard(m.now, 1, post.notary.Sign(post.me.PostSecret, ballot, nil))
-	for range 2 {
-		if outcome := m.offer(0, 'a', 1, nil); outcome.Verdict != Unknown || m.status(0).Marked != 0 {
-			t.Fatalf("%+v\n%s", outcome, m)
-		}
-		m.powerLoss(1, 2)
-		m.startAll()
-	}
-}
-
-func TestSignedPacketOfAnEarlierTermCannotTakeALaterOnesPlace(t *testing.T) {
-	m := running(t, triangle)
-	post, tablet := m.nodes[0].identity, m.nodes[1].ledger
-	b := packet.Start(testCapacity, tablet.term.Term, 0, 0)
-	b.Add(packet.Record{Counter: 1, Body: []byte("left behind")})
-	stranded := packet.NewDigest(post.Site).Sign(b.Bytes(), post.PostSecret)
-	m.crash(0)
-	m.start(0)
-	m.awaitState(0, StateAccepting)
-	tablet.Put(m.now, 0, stranded)
+func TestAnOldRefusalDoesNotBarAPublisherWhoseUpdatesAreStranded(t *testing.T) {
+	m := running(t, twoCamps)
+	m.makeSpare(5)
 	p := m.publisher('a')
-	p.publish(1)
+	m.offer(5, 'a', 1, p.body(1)) // the wrong node, at first
+	p.publish(50)
+	m.run(time.Second)
+	m.partition(0, 1, 2)
+	p.publish(50)
+	m.promote(5)
+	p.post = 5
+	p.publish(50)
+	m.partition()
 	m.settle(p)
+}
+
+func TestARetryFromBeforeItsPublisherWasForgottenIsNotPublishedAgain(t *testing.T) {
+	m := running(t, triangle)
+	m.nodes[0].ledger.post.index = repeat.New(2)
+	for _, name := range []byte("abc") {
+		m.offer(0, name, 1, nil)
+	}
+	if later, retry := m.offer(0, 'a', 2, nil), m.offer(0, 'a', 1, nil); later.Verdict != Accepted || retry.Verdict != Unknown {
+		t.Fatalf("%+v, and then %+v", later, retry)
+	}
+}
+
+var retryAfter = flag.Uint64("retry-after", checkpointGap+3000, "how many packets TestASpareKnowsEveryUpdateInALongLog publishes")
+
+func TestASpareKnowsEveryUpdateInALongLog(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}})
+	m.makeSpare(3)
+	m.pace = 256
+	for _, n := range m.nodes {
+		n.reader.paused = true
+	}
+	p := m.publisher('a')
+	p.window = 2000
+	p.publish(*retryAfter)
+	m.run(10 * time.Second)
+	m.powerLoss(0, 3)
+	m.start(3)
+	reads := 0
+	m.nodes[3].disk.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			reads++
+		}
+		return nil
+	})
+	m.promote(3)
+	m.awaitState(3, StateAccepting)
+	if outcome := m.offer(3, 'a', 1, p.body(1)); outcome.Cursor != p.accepted[1] {
+		t.Errorf("the retry of update 1: %+v", outcome)
+	}
+	if reads > checkpointGap {
+		t.Errorf("the spare had no checkpoint, and made %d reads", reads)
+	}
 }

@@ -32,7 +32,6 @@ type poll struct {
 	answers          map[site.ID]message.Answer
 	// end is the length of the log when the poll began. Anything longer shows that it is old.
 	end     uint64
-	indexer indexer
 	opening *opening // set once the history is chosen
 	// waitingFor is what holds the poll up, for the operator.
 	waitingFor   string
@@ -53,7 +52,7 @@ func (l *Ledger) startPoll(now time.Duration, promotion bool) {
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
 	}
 	if l.poll != nil {
-		next.tries, next.indexer = l.poll.tries, l.poll.indexer
+		next.tries = l.poll.tries
 	}
 	if l.post != nil && l.post.released < l.log.End() {
 		// The scheduler is about to be shown the whole log, and a term has only what was synced.
@@ -197,9 +196,10 @@ func (l *Ledger) refill(now time.Duration, longest uint64) {
 		return
 	}
 	p.waitingFor = "its log to be read"
-	if l.buildIndex(&p.indexer, first) {
+	l.loadIndex(first)
+	if l.advanceIndex(first); l.indexer.next == first {
 		l.startOpening(now, first)
-	} else if l.log.Has(p.indexer.next) {
+	} else if l.log.Has(l.indexer.next) {
 		p.reviewAt = now + time.Millisecond
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidecast/internal/control"
-	"tidecast/internal/ledger/repeat"
 	"tidecast/internal/packet"
 	"tidecast/internal/site"
 )
@@ -31,10 +30,10 @@ type post struct {
 
 func (p *post) reviewBy(at time.Duration) { p.reviewAt = min(p.reviewAt, at) }
 
-// lead starts numbering in the node's term. index and digest stand at its first packet.
-func (l *Ledger) lead(now time.Duration, index *repeat.Table, digest *packet.Digest) {
-	start := position{l.term.First, l.term.Before}
-	l.outbid = 0
+// lead starts numbering in the node's term. The indexer and digest stand at its first packet.
+func (l *Ledger) lead(now time.Duration, digest *packet.Digest) {
+	start, index := position{l.term.First, l.term.Before}, l.indexer.table
+	l.outbid, l.indexer.table = 0, nil
 	l.poll, l.post = nil, &post{
 		desk:     desk{index: index, pace: initialPace, waitingFrom: map[PublisherID]waitingCount{}},
 		press:    press{head: start, digest: digest, released: start.packets, highWater: start.packets},

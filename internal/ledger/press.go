@@ -81,7 +81,7 @@ func (l *Ledger) pack(now time.Duration) {
 		break
 	}
 	p.unsigned = append(p.unsigned, b.Bytes())
-	p.head.packets++
+	p.head.packets, p.packedAt = p.head.packets+1, now
 }
 
 // number gives the next number to the first waiting update.
@@ -127,7 +127,7 @@ func (l *Ledger) flush(now time.Duration) {
 	}
 	clear(p.unsigned)
 	p.unsigned, p.syncing = p.unsigned[:0], true
-	end, checkpoint := p.head.packets, l.dueCheckpoint()
+	end, checkpoint := p.head.packets, l.dueCheckpoint(p.index, p.head.packets)
 	l.log.Sync(now, func(now time.Duration, err error) {
 		if p.syncing = false; l.post != p {
 			return

@@ -80,7 +80,11 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 		return into, nil
 	}
 	if after.Term != l.term.Term && !after.Term.IsZero() {
-		if shared := lineage.Share(l.facts.terms.Find(after.Term), l.term).Updates; after.Seq > shared {
+		term := l.facts.terms.Find(after.Term)
+		if term == nil && !l.Informed() {
+			return into, nil // its opening may be on the way, and spare the reader a start from update 1
+		}
+		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
 			return into, &StrandedError{l.cursorAt(shared)}
 		}
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (rs receipts) isNews(r receipt) bool {
 func (rs *receipts) add(r receipt) {
 	at := rs.of(r.witness)
 	if at < 0 && len(*rs) == maxReceipts {
-		at = rs.of(slices.MinFunc(*rs, func(a, b receipt) int { return int(int64(a.held - b.held)) }).witness)
+		at = rs.of(slices.MinFunc(*rs, func(a, b receipt) int { return cmp.Compare(a.held, b.held) }).witness)
 	}
 	if at < 0 {
 		*rs = append(*rs, r)

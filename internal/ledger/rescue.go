@@ -32,6 +32,15 @@ type rescue struct {
 	safeAt uint64
 }
 
+// wanted is the part of the block at next that lies in the stretch.
+func (r *rescue) wanted() [][]byte {
+	return r.block[:min(packet.BlockSize, r.to-min(r.to, packet.BlockStart(r.next)))]
+}
+
+func (r *rescue) gathered() bool {
+	return !slices.ContainsFunc(r.wanted(), func(raw []byte) bool { return raw == nil })
+}
+
 // rescue moves every rescue on, as far as it can just now.
 func (l *Ledger) rescue(now time.Duration) {
 	p, rs := l.post, &l.post.rescues
@@ -92,7 +101,7 @@ func (l *Ledger) callBranch(now time.Duration, r *rescue) {
 	}
 	start, own := packet.BlockStart(r.next), l.findBranch(r.branch)
 	shared := l.reachIn(l.term, r.branch, r.to)
-	skip, whole := newSkips(packet.BlockSize), true
+	skip := newSkips(packet.BlockSize)
 	for n := start; n < min(start+packet.BlockSize, r.to); n++ {
 		slot := &r.block[n-start]
 		if *slot == nil && n < shared {
@@ -103,10 +112,9 @@ func (l *Ledger) callBranch(now time.Duration, r *rescue) {
 		}
 		if *slot == nil {
 			skip.want(n - start)
-			whole = false
 		}
 	}
-	if whole {
+	if r.gathered() {
 		l.queueBlock(now, r)
 		return
 	}
@@ -120,11 +128,9 @@ const maxPollRounds = 1 << 31
 
 func (l *Ledger) takePiece(now time.Duration, piece message.Piece, raw []byte) {
 	for _, r := range l.post.rescues.open {
-		start := packet.BlockStart(r.next)
-		count := min(packet.BlockSize, r.to-start)
-		if i := piece.Number - start; r.branch == piece.Branch && i < count && r.block[i] == nil && len(raw) > 0 {
-			r.block[i] = bytes.Clone(raw)
-			if !slices.ContainsFunc(r.block[:count], func(raw []byte) bool { return raw == nil }) {
+		wanted := r.wanted()
+		if i := piece.Number - packet.BlockStart(r.next); r.branch == piece.Branch && i < uint64(len(wanted)) && wanted[i] == nil && len(raw) > 0 {
+			if wanted[i] = bytes.Clone(raw); r.gathered() {
 				l.queueBlock(now, r)
 			}
 		}
@@ -140,8 +146,8 @@ func (l *Ledger) queueBlock(now time.Duration, r *rescue) {
 		}
 	}
 	if start+count <= r.next {
-		if start+packet.BlockSize <= r.to && r.block[packet.BlockSize-1] != nil && !packet.IsSigned(r.block[packet.BlockSize-1]) {
-			clear(r.block[:])
+		if r.next < r.to && r.gathered() {
+			clear(r.block[:]) // the post signed the last, so this one is false
 		}
 		return
 	}
@@ -177,14 +183,12 @@ func (l *Ledger) queueRecovered(now time.Duration, record packet.Record) {
 		return
 	}
 	record.Recovered = true
-	for _, t := range p.waiting {
-		if t.Publisher == record.Publisher && t.Counter == record.Counter {
-			// A retry got here first. It must not now be refused.
-			l.unqueueCount(t)
-			t.Recovered = true
-			p.rescues.waiting++
-			return
-		}
+	if t := p.findWaiting(record.Publisher, record.Counter); t != nil {
+		// A retry got here first. It must not now be refused.
+		l.unqueueCount(t)
+		t.Recovered = true
+		p.rescues.waiting++
+		return
 	}
 	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
 }

@@ -13,7 +13,7 @@ import (
 func (m *mesh) tick() {
 	m.after(hop, m.tick)
 	for _, n := range m.nodes {
-		if n.ledger != nil && n.ledger.Wanted() > 0 {
+		if n.ledger != nil && n.ledger.Wanted() > 0 && !m.halted {
 			n.ledger.Admit(m.now, m.pace, float64(m.pace)/hop.Seconds())
 		}
 	}

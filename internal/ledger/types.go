@@ -6,14 +6,12 @@ import (
 
 	"tidecast/internal/packet"
 	"tidecast/internal/site"
+	"tidecast/internal/store"
 	"tidecast/internal/vfs"
 )
 
-// Disk runs slow work away from the node's loop, one job at a time and in order. The driver calls
-// work, and later done on the node's loop. A crash may come before, during or after work.
-type Disk interface {
-	Run(work func() error, done func(now time.Duration, err error))
-}
+// Disk runs the ledger's slow work. A crash may come before, during or after any job.
+type Disk = store.Runner
 
 // Config is what a ledger needs from its node.
 type Config struct {

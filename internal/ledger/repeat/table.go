@@ -1,7 +1,12 @@
 // Package repeat remembers which updates are in the log, so that the post takes a retried one once.
 package repeat
 
-import "tidecast/internal/packet"
+import (
+	"slices"
+	"sort"
+
+	"tidecast/internal/packet"
+)
 
 // MaxRuns is how many runs a table remembers. A run is any number of one publisher's updates with
 // nobody else's between them. A publisher is forgotten with its last run.
@@ -12,7 +17,6 @@ type run struct {
 	owner        *publisher
 	counter, seq uint64
 	count        uint64
-	previous     uint64 // position of the owner's run before this one, or 0
 }
 
 // span is count counters from first.
@@ -22,10 +26,11 @@ func (s span) has(counter uint64) bool { return counter-s.first < s.count }
 
 type publisher struct {
 	id        packet.Publisher
-	latest    uint64 // position of its newest run
-	highest   uint64 // counter
-	lastFresh uint64 // number of its newest update that was not recovered
-	dropped   []span // counters whose runs are gone
+	runs      []uint64 // positions, in the order of their counters
+	latest    uint64   // position of its newest run
+	highest   uint64   // counter
+	lastFresh uint64   // number of its newest update that was not recovered
+	dropped   []span   // counters whose runs are gone
 }
 
 // Table is an index of the log by publisher and counter.
@@ -62,12 +67,20 @@ func (t *Table) add(id packet.Publisher, counter, seq, count uint64) *publisher 
 			return p
 		}
 	}
-	t.runs = append(t.runs, run{p, counter, seq, count, p.latest})
+	t.runs = append(t.runs, run{p, counter, seq, count})
 	p.latest = t.gone + uint64(len(t.runs))
+	p.runs = slices.Insert(p.runs, t.runsUpTo(p, counter), p.latest)
 	if len(t.runs) > t.limit {
 		t.dropOldest()
 	}
 	return p
+}
+
+func (t *Table) at(position uint64) *run { return &t.runs[position-t.gone-1] }
+
+// runsUpTo is how many of a publisher's runs start at or before counter.
+func (t *Table) runsUpTo(p *publisher, counter uint64) int {
+	return sort.Search(len(p.runs), func(i int) bool { return t.at(p.runs[i]).counter > counter })
 }
 
 func (t *Table) dropOldest() {
@@ -80,6 +93,10 @@ func (t *Table) dropOldest() {
 		delete(t.publishers, p.id)
 		return
 	}
+	// It is the first, or soon after a few recovered ones, so those are what moves.
+	at := slices.Index(p.runs, t.gone)
+	copy(p.runs[1:], p.runs[:at])
+	p.runs = p.runs[1:]
 	for i := range p.dropped {
 		if s := &p.dropped[i]; s.first+s.count == old.counter {
 			s.count += old.count
@@ -100,12 +117,10 @@ func (t *Table) Find(id packet.Publisher, counter uint64) (seq uint64, held bool
 			return 0, true
 		}
 	}
-	for at := p.latest; at > t.gone; {
-		r := &t.runs[at-t.gone-1]
-		if (span{r.counter, r.count}).has(counter) {
+	if before := t.runsUpTo(p, counter); before > 0 {
+		if r := t.at(p.runs[before-1]); counter-r.counter < r.count {
 			return r.seq + counter - r.counter, true
 		}
-		at = r.previous
 	}
 	return 0, false
 }
