@@ -25,12 +25,13 @@ type reader struct {
 	m       *mesh
 	reading *history.Reading
 	cursor  string
+	node    int // that it is reading from
 }
 
 func (m *mesh) newReader(name string, node int, timed bool) *reader {
 	reading := &history.Reading{Name: name, Node: node, Timed: timed}
 	m.with(func(r *history.Record) { r.Readings = append(r.Readings, reading) })
-	return &reader{m: m, reading: reading}
+	return &reader{m: m, reading: reading, node: node}
 }
 
 // follow reads a node's stream to the end of the run, and keeps its own cursor through every restart.
@@ -56,6 +57,7 @@ func (m *mesh) roam() {
 }
 
 func (r *reader) request(ctx context.Context, node int) {
+	r.node = node
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+r.m.nodes[node].address()+"/v1/updates", nil)
 	if err != nil {
 		return
@@ -90,7 +92,7 @@ func (r *reader) consume(from io.Reader, prefix string) {
 		switch err := json.Unmarshal(data, &got); {
 		case got.Kind == "branch":
 			r.cursor = got.Resume
-			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Resume), Notice: true}, nil)
+			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Resume), Notice: true, Node: r.node}, nil)
 		case err != nil || got.Cursor == "":
 			r.m.surprise("%s got %.200s", r.reading.Name, data)
 		default:

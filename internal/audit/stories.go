@@ -157,7 +157,7 @@ func postDisks(m *mesh) {
 
 // branch promotes the spare while the post goes on accepting beyond a partition.
 func (m *mesh) branch(meanwhile func()) {
-	m.with(func(r *history.Record) { r.MayBranch = true })
+	m.with(func(r *history.Record) { r.MayBranch, r.Stranded = true, holders })
 	m.partition(false, holders...)
 	m.about(1)
 	m.promote(spare)
@@ -165,6 +165,7 @@ func (m *mesh) branch(meanwhile func()) {
 	m.about(4)
 	meanwhile()
 	m.heal()
+	m.with(func(r *history.Record) { r.Healed = m.now() })
 	m.about(2)
 	m.publishAt(spare, spare)
 	m.resumes()

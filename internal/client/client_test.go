@@ -20,9 +20,14 @@ import (
 	"tidecast/internal/site"
 )
 
-func TestMain(m *testing.M) {
-	// net/http sleeps half a second before it closes a connection with unread input, which is longer than goleak waits.
-	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction("net/http.(*conn).closeWriteAndWait"))
+func TestMain(m *testing.M) { goleak.VerifyTestMain(lingering{m}) }
+
+// lingering doubles goleak's wait, since net/http sleeps half a second before it closes a connection with unread input.
+type lingering struct{ *testing.M }
+
+func (m lingering) Run() int {
+	defer func() { _ = goleak.Find() }() // it returns as soon as nothing is left
+	return m.M.Run()
 }
 
 func TestPublisherAndReaderRideOutRestarts(t *testing.T) {

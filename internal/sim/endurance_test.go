@@ -15,7 +15,7 @@ var hours = flag.Int("hours", 0, "the virtual length of TestEndurance, 4 or more
 const steadyAt, burstAt, calmAt = 1800, 1830, 1860
 
 // enduranceScenario has a cut of 160 packets/s over two links, so that bursts travel as mixtures. In
-// the first hour and the last but one, a tablet misses the burst and then the post restarts.
+// the last hour but one, a tablet misses the burst and then the post restarts.
 func enduranceScenario(hours int) string {
 	var load strings.Builder
 	for hour := range hours {
@@ -24,7 +24,6 @@ func enduranceScenario(hours int) string {
 	}
 	return fmt.Sprintf(`name: endurance, duration: %dh, nodes: 5, radio: {loss: 0.01, jitter: 2ms}, load: [%s],
 		links: [[0,1,400], [0,2,400], [1,3,100], [2,4,60], [3,4,400]], events: [
-		{at: 25m, do: power_loss, nodes: [4]}, {at: 35m, do: restart, nodes: [4]}, {at: 45m, do: restart, nodes: [0]},
 		{at: %dh25m, do: power_loss, nodes: [4]}, {at: %[3]dh35m, do: restart, nodes: [4]}, {at: %[3]dh45m, do: restart, nodes: [0]}]`,
 		hours, &load, hours-2)
 }
@@ -92,7 +91,7 @@ func measureHour(t *testing.T, run *Sim) (h hourly) {
 	return h
 }
 
-// Every calm hour is held to hour 1. Restarts would hide a drift, so there are none in between.
+// Every calm hour is held to hour 1. Restarts would hide a drift, so they come at the end.
 func TestEndurance(t *testing.T) {
 	if *hours < 4 {
 		t.Skip("needs -hours 4 or more")

@@ -119,8 +119,12 @@ func (m *memory) unsyncedChunks() (count int) {
 	return count
 }
 
-// shrink frees all but the newest few synced chunks.
+// shrink frees all but the newest few synced chunks. Spares that go unused dwindle, or one catch-up
+// would cost its memory for good.
 func (m *memory) shrink() {
+	if len(m.spare) > keptChunks {
+		m.spare = slices.Delete(m.spare, 0, 1)
+	}
 	for limit := m.unsyncedChunks() + keptChunks; len(m.order) > limit; {
 		m.evict()
 	}

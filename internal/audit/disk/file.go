@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,13 +17,14 @@ type content struct {
 	pages map[int64]*page
 	size  int64
 	// survivors are pages that a power cut made durable, with no sync to show them to the observer.
-	survivors []int64
+	// tears are those that it lost, until they are synced again.
+	survivors, tears []int64
 }
 
 func (c content) clone() content {
 	pages := make(map[int64]*page, len(c.pages))
 	maps.Copy(pages, c.pages)
-	return content{pages: pages, size: c.size}
+	return content{pages, c.size, slices.Clone(c.survivors), slices.Clone(c.tears)}
 }
 
 func (c content) read(into []byte, offset int64) []byte {
@@ -102,6 +104,21 @@ func (f *file) endSync(begun flush, observe func([]byte)) {
 	maps.Copy(f.synced.pages, begun.pages)
 	f.synced.size = begun.size
 	f.synced.show(slices.Collect(maps.Keys(begun.pages)), observe)
+	f.synced.tears = slices.DeleteFunc(f.synced.tears, func(index int64) bool {
+		return begun.pages[index] != nil || index*pageSize >= begun.size
+	})
+	f.synced.showSurvivors(observe)
+}
+
+// showSurvivors keeps back those beyond a tear, or an update would count as held with its middle missing.
+func (c *content) showSurvivors(observe func([]byte)) {
+	c.survivors = slices.DeleteFunc(c.survivors, func(index int64) bool {
+		whole := len(c.tears) == 0 || index < slices.Min(c.tears)
+		if whole {
+			c.show([]int64{index}, observe)
+		}
+		return whole
+	})
 }
 
 // show gives the observer each of those pages, with Margin bytes on either side.
@@ -115,14 +132,15 @@ func (c content) show(pages []int64, observe func([]byte)) {
 // afterPowerCut loses all unsynced writes of half the files. The others keep any subset of their pages.
 func (f *file) afterPowerCut(random *rand.Rand) content {
 	left := f.synced.clone()
-	if random.IntN(2) == 0 {
-		return left
-	}
+	losesAll := random.IntN(2) == 0
 	for _, index := range slices.Sorted(maps.Keys(f.dirty)) {
-		if random.IntN(2) == 0 {
+		if !losesAll && random.IntN(2) == 0 {
 			*left.detach(index) = *f.cached.pages[index]
 			left.survivors = append(left.survivors, index)
+			left.tears = slices.DeleteFunc(left.tears, func(tear int64) bool { return tear == index })
 			left.size = max(left.size, min(f.cached.size, (index+1)*pageSize))
+		} else if *cmp.Or(left.pages[index], new(page)) != *f.cached.pages[index] {
+			left.tears = append(left.tears, index)
 		}
 	}
 	return left

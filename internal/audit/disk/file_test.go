@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -17,12 +18,7 @@ func TestAPowerCutKeepsWhatWasSyncedAndMayTearTheRest(t *testing.T) {
 	f.endSync(begun, func([]byte) {})
 	kept := map[int]bool{}
 	for seed := range uint64(100) {
-		after, shown := f.afterPowerCut(rand.New(rand.NewPCG(seed, 0))), false
-		left := all(after)
-		after.show(after.survivors, func([]byte) { shown = true })
-		if shown != bytes.Contains(left, []byte("n")) {
-			t.Fatalf("seed %d: what survived unsynced is not what the observer sees", seed)
-		}
+		left := all(f.afterPowerCut(rand.New(rand.NewPCG(seed, 0))))
 		if !bytes.HasPrefix(left, old[:2500]) {
 			t.Fatalf("seed %d lost synced bytes", seed)
 		}
@@ -61,5 +57,30 @@ func TestTruncatingLeavesZerosAndDamageSparesTheOriginal(t *testing.T) {
 	image.Damage(".seg", 3, rand.New(rand.NewPCG(1, 0)))
 	if string(all(f.cached)) != "ab\x00\x00" || *image.files["0.seg"].pages[0] == *f.cached.pages[0] {
 		t.Errorf("the file is %q, and its damaged copy %q", all(f.cached), all(image.files["0.seg"]))
+	}
+}
+
+func TestWhatAPowerCutSparesCountsUpToATearAndThenOnceThatIsMended(t *testing.T) {
+	written := slices.Concat(bytes.Repeat([]byte("a"), pageSize), bytes.Repeat([]byte("b"), pageSize), bytes.Repeat([]byte("c"), pageSize))
+	for seed := range uint64(100) {
+		f := newFile(content{})
+		f.write(written, 0)
+		f = newFile(f.afterPowerCut(rand.New(rand.NewPCG(seed, 0))))
+		sawEnd := false
+		observe := func(window []byte) { sawEnd = sawEnd || bytes.Count(window, []byte("c")) == pageSize }
+		f.synced.showSurvivors(observe)
+		for at := 0; at < len(written); at += pageSize {
+			left := all(f.synced)
+			if sawEnd != bytes.Equal(left, written) {
+				t.Fatalf("seed %d: the end counts: %v, with %d pages mended", seed, sawEnd, at/pageSize)
+			}
+			if part := written[at : at+pageSize]; !bytes.Contains(left, part) {
+				f.write(part, int64(at))
+				f.endSync(f.beginSync(), observe)
+			}
+		}
+		if !sawEnd {
+			t.Fatalf("seed %d: a mended file does not count", seed)
+		}
 	}
 }

@@ -21,8 +21,9 @@ type folderNode struct {
 
 func (n *folderNode) fill(image Image) {
 	for name, c := range image.files {
-		c.show(c.survivors, n.disk.observe)
-		attach(&n.Inode, name, &fileNode{disk: n.disk, file: newFile(c)}, syscall.S_IFREG)
+		f := newFile(c)
+		f.synced.showSurvivors(n.disk.observe)
+		attach(&n.Inode, name, &fileNode{disk: n.disk, file: f}, syscall.S_IFREG)
 	}
 	for name, inner := range image.folders {
 		child := &folderNode{disk: n.disk}

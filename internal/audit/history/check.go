@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Result is the judgement of a record.
@@ -105,17 +106,24 @@ func (c *checker) checkView(reading *Reading) {
 			break
 		}
 	}
-	for _, events := range undone {
-		first, last := events[0].Cursor, events[len(events)-1].Cursor
-		// A node may never have heard of a term that is wholly stranded, and then has its reader start afresh.
-		afresh := first.Seq == 1 && !slices.ContainsFunc(c.stream, func(e Event) bool { return e.Cursor.Term == last.Term })
-		if c.inStream(first) && !afresh {
-			c.breach("prefix/branch", "%s was told to undo number %d, which stands", reading.Name, first.Seq)
+	for _, u := range undone {
+		if c.inStream(u.First.Cursor) && !c.mustStartAfresh(u) {
+			c.breach("prefix/branch", "%s was told to undo number %d, which stands", reading.Name, u.First.Cursor.Seq)
 		}
 	}
 	if len(view) < len(c.stream) {
 		c.breach("eventual", "%s ends at %d of %d", reading.Name, len(view), len(c.stream))
 	}
+}
+
+// newsTime is how long after a heal every node has heard of the other side's terms.
+const newsTime = 10 * time.Second
+
+// mustStartAfresh reports whether a reader took its cursor to a node that cannot have heard of its
+// term, and so cannot know the fork.
+func (c *checker) mustStartAfresh(u Undoing) bool {
+	unheard := !slices.Contains(c.Stranded, u.Notice.Node) && u.Notice.At < c.Healed+newsTime
+	return unheard && u.First.Cursor.Seq == 1 && !slices.ContainsFunc(c.stream, func(e Event) bool { return e.Cursor.Term == u.Last.Cursor.Term })
 }
 
 func (c *checker) inStream(cursor Cursor) bool {

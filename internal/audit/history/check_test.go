@@ -51,9 +51,9 @@ func strand(r *Record) {
 
 // startAfresh has reader b read update 1 and another of that term, and then undo both.
 func startAfresh(r *Record, term string) {
-	r.MayBranch = true
+	r.MayBranch, r.Healed = true, r.End
 	b := r.Readings[1]
-	b.Events = slices.Insert(b.Events, 0, b.Events[0], Event{At: r.End, Cursor: Cursor{2, term}}, Event{Notice: true})
+	b.Events = slices.Insert(b.Events, 0, b.Events[0], Event{At: r.End, Cursor: Cursor{2, term}}, Event{At: r.End, Notice: true, Node: 1})
 }
 
 // refill has reader b start again from update 1 at the last fault, and read at the given rate.
@@ -121,6 +121,8 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 			b.Events = slices.Insert(b.Events, 6, Event{Cursor: Cursor{5, "1"}, Notice: true}, b.Events[5])
 		}, []string{"prefix/branch"}},
 		{"a fresh start from a term that the stream never had", func(r *Record) { startAfresh(r, "0") }, nil},
+		{"a fresh start at a node that was in that term", func(r *Record) { startAfresh(r, "0"); r.Stranded = []int{1} }, []string{"prefix/branch"}},
+		{"a fresh start long after the heal", func(r *Record) { startAfresh(r, "0"); r.Healed -= newsTime }, []string{"prefix/branch"}},
 		{"a fresh start from a term in the stream", func(r *Record) { startAfresh(r, "1") }, []string{"prefix/branch"}},
 		{"a reader left short", func(r *Record) { b := r.Readings[1]; b.Events = b.Events[:len(b.Events)-1] }, []string{"eventual"}},
 		{"a refused update delivered", func(r *Record) { r.Updates[5].Attempts[0].Verdict = Refused }, []string{"admission/refused"}},

@@ -1,10 +1,7 @@
 // Package history is the record of what clients sent and got back, and the checks of that record.
 package history
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Time counts from the start of the run.
 type Time = time.Duration
@@ -56,6 +53,8 @@ type Event struct {
 	Update    int
 	Recovered bool `json:",omitempty"`
 	Notice    bool `json:",omitempty"`
+	// Node gave the notice.
+	Node int `json:",omitempty"`
 }
 
 // Reading is what one reader got, starting from update 1.
@@ -93,6 +92,9 @@ type Record struct {
 	Settled, End Time
 	// MayBranch says that a spare was promoted while the post was out of its reach.
 	MayBranch bool
+	// Stranded are the nodes on the post's side of that partition, and Healed is when it ended.
+	Stranded []int
+	Healed   Time
 
 	Updates  []Update
 	Readings []*Reading
@@ -103,14 +105,17 @@ type Record struct {
 	Stalls map[Time]time.Duration
 }
 
-// View is the reader's state after obeying every notice, and undone what each notice took back.
-func (r *Reading) View() (view []Event, undone [][]Event) {
+// Undoing is a notice, with the first and last deliveries that it took back.
+type Undoing struct{ Notice, First, Last Event }
+
+// View is the reader's state after obeying every notice.
+func (r *Reading) View() (view []Event, undone []Undoing) {
 	for _, event := range r.Events {
 		switch {
 		case !event.Notice:
 			view = append(view, event)
 		case event.Cursor.Seq < len(view):
-			undone = append(undone, slices.Clone(view[event.Cursor.Seq:]))
+			undone = append(undone, Undoing{event, view[event.Cursor.Seq], view[len(view)-1]})
 			view = view[:event.Cursor.Seq]
 		}
 	}
