@@ -42,8 +42,11 @@ func (q *queue) takeCarried(now time.Duration) int {
 }
 
 // Send implements radio.Radio. It drops a frame that is too long, or has no link or no room.
-func (e *End) Send(addr radio.Addr, frame []byte) {
-	s, now := e.slot(nodeAt(addr)), e.medium.Now()
+func (e *End) Send(addr radio.Addr, frame []byte) { e.SendAt(e.medium.Now(), addr, frame) }
+
+// SendAt is Send for a driver that learns of a frame after the node has sent it.
+func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
+	s := e.slot(nodeAt(addr))
 	if s == nil || !s.carries() || len(frame) > radio.MaxFrame {
 		return
 	}

@@ -68,6 +68,7 @@ type Node struct {
 	view    schedule.View
 	gauge   *admit.Gauge
 	pacer   *admit.Pacer
+	cushion link.Cushion
 	ports   []*port // by control.Port; nil where the slot is free
 
 	now             time.Duration // of the latest input
@@ -100,6 +101,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		frame:   make([]byte, 0, radio.MaxFrame),
 		now:     now, reviewedAt: now,
 	}
+	n.cushion.Sleep(now, control.Never)
 	config.Ledger.Random = config.Random
 	if n.ledger, err = ledger.Open(now, config.Ledger, outbox{n, ledgerParty}); err != nil {
 		return nil, err

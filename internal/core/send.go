@@ -38,7 +38,7 @@ func (n *Node) serve(p *port) time.Duration {
 		return n.serveNew(p)
 	}
 	for {
-		if free := p.sent.FreeAt(); free > n.now {
+		if free := p.sent.FreeAt(n.cushion.Size()); free > n.now {
 			return min(free, p.session.Deadline())
 		}
 		data, tag := n.cargo[:0], uint64(0)

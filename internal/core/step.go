@@ -10,6 +10,7 @@ import (
 // Step does what is due, fills the links that are free, and returns when it is next due.
 func (n *Node) Step(now time.Duration) time.Duration {
 	n.now = now
+	n.cushion.Wake(now)
 	for _, party := range n.parties {
 		if party.Deadline() <= now {
 			party.Wake(now)
@@ -27,6 +28,7 @@ func (n *Node) Step(now time.Duration) time.Duration {
 	for _, party := range n.parties {
 		due = min(due, party.Deadline())
 	}
+	n.cushion.Sleep(now, due)
 	return due
 }
 

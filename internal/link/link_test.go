@@ -58,6 +58,10 @@ type rig struct {
 	newestAck uint64
 	arrived   map[uint64]bool
 	fates     map[uint64]Fate
+
+	// The sender stops about once in stallEvery, if that is set.
+	stallEvery, longestStall, stalledUntil time.Duration
+	cushion                                Cushion
 }
 
 func newRig(rate, loss float64, jitter time.Duration) *rig {
@@ -87,17 +91,25 @@ func (r *rig) run(span time.Duration) (used float64, wait time.Duration) {
 			r.receiver.Ack(there, &f.ack)
 			r.back.send(r.now, r.random, f)
 		}
+		if r.stallEvery > 0 && r.random.Int64N(int64(r.stallEvery/r.step)) == 0 {
+			r.stalledUntil = r.now + time.Duration(r.random.Int64N(int64(r.longestStall)))
+		}
+		if r.now < r.stalledUntil {
+			continue
+		}
+		r.cushion.Wake(r.now)
 		for _, f := range r.back.arrivals(r.now) {
 			if f.number > r.newestAck {
 				r.newestAck = f.number
 				r.sender.Acked(r.now, &f.ack, func(number uint64, _ Cargo, fate Fate) { r.fates[number] = fate })
 			}
 		}
-		for r.sender.FreeAt() <= r.now && (!r.sender.Stalled(r.now) || r.sender.ProbeDue() <= r.now) {
+		for r.sender.FreeAt(r.cushion.Size()) <= r.now && (!r.sender.Stalled(r.now) || r.sender.ProbeDue() <= r.now) {
 			wait += r.out.send(r.now, r.random, flight{number: r.sender.Next(), ackNow: r.sender.WantsAck(r.now)})
 			r.sender.Send(r.now, Cargo{Tag: 1, Awaited: true})
 			frames++
 		}
+		r.cushion.Sleep(r.now, r.now+r.step)
 	}
 	return float64(frames) / span.Seconds() / r.out.rate, wait / time.Duration(max(frames, 1))
 }

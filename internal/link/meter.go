@@ -72,7 +72,7 @@ func (m *meter) setRate(rate float64) {
 func (m *meter) Measured() bool { return m.measured }
 
 // FreeAt is when the next frame may be handed to the radio.
-func (m *meter) FreeAt() time.Duration {
+func (m *meter) FreeAt(cushion time.Duration) time.Duration {
 	switch {
 	case m.burst > 0:
 		return m.burstAt
@@ -81,7 +81,7 @@ func (m *meter) FreeAt() time.Duration {
 	case m.freeAt < m.restUntil:
 		return m.freeAt
 	}
-	return m.freeAt - standing - m.jitter*3/2
+	return m.freeAt - standing - m.jitter*3/2 - min(cushion, cushionFrames*m.air)
 }
 
 // needsRest reports that the queue must empty, or it would come to pass for the quickest trip. It then

@@ -6,7 +6,6 @@
 package medium
 
 import (
-	"errors"
 	"math"
 	"net/netip"
 	"sync"
@@ -45,7 +44,8 @@ type Medium struct {
 	world    *world.World
 	rules    *air.Rules
 	scanner  air.Scanner
-	now      time.Duration
+	clock    func() time.Duration
+	now      time.Duration // when the tick began
 
 	stations []*station // this box's
 	byNode   map[int32]*station
@@ -53,7 +53,7 @@ type Medium struct {
 	trunk    *trunk // nil where there is one box
 	senders  *senders
 	polled   []unix.PollFd // the stations' sockets, then the trunk's
-	buffer   []byte
+	inbox    inbox
 
 	lateness  lateness
 	lost      uint64
@@ -69,7 +69,7 @@ type Medium struct {
 func Open(config Config) (*Medium, error) {
 	m := &Medium{
 		config: config, world: world.New(config.Scenario), byNode: map[int32]*station{},
-		buffer: make([]byte, 1<<16), stop: make(chan struct{}),
+		stop: make(chan struct{}),
 	}
 	m.rules, m.scanner.Beacon = air.NewRules(config.Scenario, m.world), m.beacon
 	for node, box := range config.BoxOf {
@@ -92,14 +92,14 @@ func Open(config Config) (*Medium, error) {
 
 // Start sets the air going on a clock that counts from the start of the run, and is not before it.
 func (m *Medium) Start(clock func() time.Duration, recorder *record.Recorder) {
-	m.recorder, m.now = recorder, clock()
+	m.recorder, m.clock, m.now = recorder, clock, clock()
 	m.world.Advance(m.now)
 	m.nextCount = m.now.Truncate(time.Second) + time.Second
 	for _, s := range m.stations {
 		s.end = m.rules.NewEnd(s.node, carrier{m}, uint64(m.now))
 		s.nextScan = s.end.NextScan(m.now)
 	}
-	m.done.Go(func() { m.run(clock) })
+	m.done.Go(m.run)
 }
 
 // Close stops the air and frees its sockets.
@@ -140,18 +140,19 @@ func (m *Medium) obey() {
 	}
 }
 
-func (m *Medium) run(clock func() time.Duration) {
+func (m *Medium) run() {
 	for expected := m.now; ; {
 		select {
 		case <-m.stop:
 			return
 		default:
 		}
-		m.now = clock()
+		m.now = m.clock()
 		m.lateness.add(m.now - expected)
 		m.obey()
 		m.advanceWorld()
 		busy := m.listen()
+		m.countTraffic()
 		m.deliverDue()
 		next := m.flush()
 
@@ -159,7 +160,7 @@ func (m *Medium) run(clock func() time.Duration) {
 		if expected = m.now + tick; !busy {
 			wakers, expected = m.polled, min(max(next, expected), m.now+longestSleep)
 		}
-		if rest := expected - clock(); rest > 0 {
+		if rest := expected - m.clock(); rest > 0 {
 			wait(wakers, rest)
 		}
 	}
@@ -175,6 +176,9 @@ func (m *Medium) advanceWorld() {
 			}
 		}
 	}
+}
+
+func (m *Medium) countTraffic() {
 	if m.now >= m.nextCount {
 		second := m.now.Truncate(time.Second)
 		m.nextCount = second + time.Second
@@ -190,8 +194,7 @@ func (m *Medium) advanceWorld() {
 func (m *Medium) listen() (busy bool) {
 	const mostRounds = 64 // a node that floods its socket must not stall the others' frames
 	for range mostRounds {
-		ready, err := unix.Poll(m.polled, 0)
-		if ready <= 0 && !errors.Is(err, unix.EINTR) {
+		if !wait(m.polled, 0) {
 			break
 		}
 		busy = true
@@ -205,6 +208,13 @@ func (m *Medium) listen() (busy bool) {
 		}
 	}
 	return busy
+}
+
+// read returns a socket's next datagram, or nil, and when it arrived. The air goes by that time and
+// not by its own, since a radio does not stop while the box waits for a core.
+func (m *Medium) read(s socket) (datagram []byte, arrived time.Duration) {
+	datagram, waited := m.inbox.read(s)
+	return datagram, m.clock() - waited
 }
 
 func (m *Medium) deliverDue() {

@@ -3,6 +3,7 @@ package medium
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -100,18 +101,28 @@ func start(t *testing.T, config Config, zero time.Time) (*Medium, *record.Record
 	return m, recorder
 }
 
-// burst links two nodes and sends more than the queue holds, all in one datagram.
-func burst(t *testing.T, from, to *toy) {
+func link(t *testing.T, from, to *toy) {
 	t.Helper()
 	from.await(t, "a beacon", func() bool { return from.beacon == "b" })
 	from.await(t, "a link", func() bool { from.modem.Dial(1); return from.linked })
 	to.await(t, "the link's other end", func() bool { return to.linked })
-	sent := time.Now()
+}
+
+// send puts all its frames in one datagram.
+func send(from *toy, frames int) {
 	from.do(func() {
-		for range 100 {
+		for range frames {
 			from.modem.Send(1, []byte("frame"))
 		}
 	})
+}
+
+// burst links two nodes and sends more than the queue holds.
+func burst(t *testing.T, from, to *toy) {
+	t.Helper()
+	link(t, from, to)
+	sent := time.Now()
+	send(from, 100)
 	to.await(t, "a queue of frames", func() bool { return to.frames >= air.QueueLength })
 	time.Sleep(100 * time.Millisecond)
 	to.do(func() {
@@ -175,6 +186,25 @@ func TestAStallShowsInTheHealth(t *testing.T) {
 	}
 }
 
+func TestALinkGoesOnWhileItsBoxIsStalled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says when a datagram arrived")
+	}
+	t.Parallel()
+	m, _ := start(t, Config{Scenario: pair(t), BoxOf: []int{0, 0}}, time.Now())
+	defer m.Close()
+	from, to := attach(t, m, 0), attach(t, m, 1)
+	link(t, from, to)
+	// Read together, the two bursts would overflow the queue. The link had time for 5 frames between them.
+	ask(m, func() bool {
+		send(from, air.QueueLength)
+		time.Sleep(55 * time.Millisecond)
+		send(from, 5)
+		return true
+	})
+	to.await(t, "every frame", func() bool { return to.frames == air.QueueLength+5 })
+}
+
 func FuzzOtherBoxes(f *testing.F) {
 	header := order.AppendUint32(order.AppendUint64(nil, 7), 1)
 	message := (&air.Message{From: 1, Kind: air.Ask}).Append(nil)
@@ -187,7 +217,7 @@ func FuzzOtherBoxes(f *testing.F) {
 			t.Fatal(err)
 		}
 		defer m.Close()
-		m.trunk.receive(append(slices.Clip(header), rest...))
+		m.trunk.receive(append(slices.Clip(header), rest...), 0)
 		for _, waiting := range m.due.waiting {
 			if waiting.From != 1 || waiting.To != 0 {
 				t.Errorf("took a message from %d to %d", waiting.From, waiting.To)

@@ -28,6 +28,7 @@ func bind(address netip.AddrPort) (socket, netip.AddrPort, error) {
 	if fd < 0 {
 		err = errors.Join(err, syscall.EMFILE)
 	}
+	askForStamps(socket(fd))
 	return socket(fd), conn.LocalAddr().(*net.UDPAddr).AddrPort(), errors.Join(err, conn.Close())
 }
 

@@ -60,26 +60,25 @@ func (s *station) unplug() {
 }
 
 func (s *station) read() {
-	buffer := s.medium.buffer
 	if s.line == nil {
 		// The first to speak is the node; connecting shuts out everyone else.
-		_, from, err := unix.Recvfrom(int(s.socket), buffer, unix.MSG_PEEK)
+		_, from, err := unix.Recvfrom(int(s.socket), s.medium.inbox.buffer[:], unix.MSG_PEEK)
 		if err != nil || unix.Connect(int(s.socket), from) != nil {
 			return
 		}
 		s.line = tether.NewLine(func(datagram []byte) { s.medium.senders.add(s.index, s.socket, datagram) })
 		s.end.Start(s)
 	}
-	if size, err := unix.Read(int(s.socket), buffer); err == nil {
-		s.line.Receive(buffer[:size], s.obey)
+	if datagram, sent := s.medium.read(s.socket); datagram != nil {
+		s.line.Receive(datagram, func(entry tether.Entry) { s.obey(sent, entry) })
 		s.medium.lost, s.line.Lost = s.medium.lost+s.line.Lost, 0
 	}
 }
 
-func (s *station) obey(entry tether.Entry) {
+func (s *station) obey(sent time.Duration, entry tether.Entry) {
 	switch peer := radio.Addr(entry.Peer); entry.Kind {
 	case tether.Frame:
-		s.end.Send(peer, entry.Data)
+		s.end.SendAt(sent, peer, entry.Data)
 	case tether.Beacon:
 		s.end.SetBeacon(entry.Data)
 	case tether.Dial:

@@ -9,13 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidecast/internal/air"
+	"tidecast/internal/udp"
 )
 
 // A datagram between boxes is a header and then entries, each a kind, a length and that many bytes.
 // Nothing is repeated: the air's rules bear a lost message, and the rest is state that is sent again.
 const (
 	trunkHeader   = 8 + 4 + 4 + 8 // the run, the sending box, the datagram's number, and its time
-	trunkDatagram = 8192
+	trunkDatagram = udp.MaxDatagram
 	// clockWindow is how long the quickest datagram from a box stands for the gap between the clocks.
 	clockWindow = 2 * time.Second
 )
@@ -108,15 +109,15 @@ func (t *trunk) flush() {
 
 func (t *trunk) read() {
 	for range 64 {
-		size, err := unix.Read(int(t.socket), t.buffer)
-		if err != nil {
+		datagram, at := t.Medium.read(t.socket)
+		if datagram == nil {
 			return
 		}
-		t.receive(t.buffer[:size])
+		t.receive(datagram, at)
 	}
 }
 
-func (t *trunk) receive(datagram []byte) {
+func (t *trunk) receive(datagram []byte, at time.Duration) {
 	if len(datagram) < trunkHeader || order.Uint64(datagram) != t.config.RunID {
 		return
 	}
@@ -125,7 +126,7 @@ func (t *trunk) receive(datagram []byte) {
 		return
 	}
 	p := t.peer(box)
-	offset := t.arrived(p, order.Uint32(datagram[12:]), time.Duration(order.Uint64(datagram[16:])))
+	offset := t.arrived(p, order.Uint32(datagram[12:]), at-time.Duration(order.Uint64(datagram[16:])))
 	for rest := datagram[trunkHeader:]; len(rest) >= 3; {
 		end := 3 + int(order.Uint16(rest[1:]))
 		if end > len(rest) {
@@ -147,9 +148,8 @@ func (t *trunk) owns(box, node int) bool {
 	return node >= 0 && node < len(t.config.BoxOf) && t.config.BoxOf[node] == box
 }
 
-// arrived notes a datagram, and returns what to add to its box's times.
-func (t *trunk) arrived(p *peerBox, number uint32, sent time.Duration) time.Duration {
-	gap := t.now - sent
+// arrived notes a datagram and the gap from its time to its arrival, and returns what to add to its box's times.
+func (t *trunk) arrived(p *peerBox, number uint32, gap time.Duration) time.Duration {
 	// After a silence the box has died or been cut off, which is a fault and not overload.
 	if ahead := int32(number - p.datagramsIn); p.windowEnd == 0 || t.now-p.heardAt > unheardAfter {
 		p.datagramsIn, p.offsets = number, [2]time.Duration{gap, gap}
