@@ -7,8 +7,8 @@ import (
 )
 
 // attachable lists the nodes with a path to root over pairs in reach, less those that the slot limit
-// leaves no way to attach. Deciding that is NP-hard, so a group is left out only on proof: every node
-// that it could link to needs all its slots to keep the attached nodes attached.
+// leaves no way to attach. Deciding that is NP-hard, so a group is left out only on proof: the nodes
+// that it could link to need, between them, all their slots to keep the attached nodes attached.
 func attachable(reach, held *flow.Graph, root, nodes, slots int) []int {
 	attached, inReach := held.Component(root, nil), reach.Component(root, nil)
 	if len(attached) == len(inReach) {
@@ -36,9 +36,7 @@ func attachable(reach, held *flow.Graph, root, nodes, slots int) []int {
 		slices.Sort(doors)
 		doors = slices.Compact(doors)
 		hasRoom := func(door int) bool { return held.Degree(door) < slots }
-		canSpare := func(door int) bool { return slotsNeeded(reach, inside, door) < slots }
-		if slices.ContainsFunc(doors, hasRoom) ||
-			slices.ContainsFunc(doors, canSpare) && slotsNeeded(reach, inside, doors...) < slots*len(doors) {
+		if slices.ContainsFunc(doors, hasRoom) || slotsNeeded(reach, inside, doors) < slots*len(doors) {
 			members = append(members, group...)
 		}
 	}
@@ -47,7 +45,7 @@ func attachable(reach, held *flow.Graph, root, nodes, slots int) []int {
 
 // slotsNeeded is the fewest of the doors' slots that any choice of links needs to join the nodes inside.
 // The doors and the parts left without them must form a tree, and each of its links has an end at a door.
-func slotsNeeded(reach *flow.Graph, inside []bool, doors ...int) int {
+func slotsNeeded(reach *flow.Graph, inside []bool, doors []int) int {
 	skip := make([]bool, len(inside))
 	for node := range skip {
 		skip[node] = !inside[node]

@@ -8,9 +8,9 @@ import (
 	"tidecast/internal/flow"
 )
 
-// Deadline is when a node must have everything, given the packets that it lacked when publishing and
+// deadline is when a node must have everything, given the packets that it lacked when publishing and
 // faults had stopped, and its max-flow from those who hold them.
-func Deadline(stopped time.Duration, backlog, maxFlow float64) time.Duration {
+func deadline(stopped time.Duration, backlog, maxFlow float64) time.Duration {
 	return stopped + settleTime + time.Duration(min(2*backlog/maxFlow, Never)*float64(time.Second))
 }
 
@@ -107,7 +107,7 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		if maxFlow == 0 {
 			maxFlow = reach.MaxFlow(sources, l.node, min(enough, bestPairs(reach, l.node, i.scenario.Radio.MaxLinks)))
 		}
-		if maxFlow == 0 || l.at > Deadline(stopped, l.backlog, maxFlow) {
+		if maxFlow == 0 || l.at > deadline(stopped, l.backlog, maxFlow) {
 			found.add("node %d had everything only at %s, too late for a backlog of %.0f packets at %s", l.node, clock(l.at), l.backlog, clock(stopped))
 		}
 	}

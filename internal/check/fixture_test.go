@@ -94,6 +94,13 @@ func (st *story) stopAt(at time.Duration, nodes ...int) {
 	}
 }
 
+// keepFirst drops what any node got after that many updates.
+func (st *story) keepFirst(count int) {
+	for node := range st.got {
+		st.got[node] = st.got[node][:count]
+	}
+}
+
 // record plays the story to one box, which sees only its own nodes and is alive when alive says.
 func (st *story) record(meta record.Meta, alive func(time.Duration) bool) *record.Run {
 	meta.Scenario, meta.Nodes, meta.Seed = []byte(st.text), st.scenario.Nodes, st.scenario.Seed

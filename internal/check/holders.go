@@ -42,20 +42,30 @@ func (j *judge) storedPrefixes() []uint64 {
 // owed lists the accepted updates of which the island must hold a copy.
 func (i *island) owed() (owed []*update) {
 	delivered, fork := i.deliveredHere(), i.unmendableFork()
-	// gone has, for each node, the last time at which a copy there would not have lasted.
-	gone := make([]time.Duration, len(i.inside))
-	for node, d := range i.mesh.disks {
-		if gone[node] = d.wiped; !i.inside[node] || d.corrupted {
-			gone[node] = never
-		}
-	}
-	latest := slices.Sorted(slices.Values(gone))
+	// Damage spares what is written later. But that can be delivered only after all before it, so once
+	// one update may be lost, damaged disks are counted on no more.
+	gone, latest := i.lastLosses(true)
+	whole := true
 	for _, u := range i.stream.accepted {
 		if u.ack.Seq < fork && (delivered[u.index] || i.outlasts(u, gone, latest)) {
 			owed = append(owed, u)
+		} else if whole {
+			whole = false
+			gone, latest = i.lastLosses(false)
 		}
 	}
 	return owed
+}
+
+// lastLosses has the last time at which a copy would not have lasted: for each node, and then in order.
+func (i *island) lastLosses(trustDamaged bool) (gone, latest []time.Duration) {
+	gone = make([]time.Duration, len(i.inside))
+	for node, d := range i.mesh.disks {
+		if gone[node] = max(d.wiped, d.corrupted); !i.inside[node] || d.corrupted >= 0 && !trustDamaged {
+			gone[node] = never
+		}
+	}
+	return gone, slices.Sorted(slices.Values(gone))
 }
 
 // outlasts reports that an update's acceptance alone shows a copy to be here. The post and two tablets
@@ -91,7 +101,7 @@ func (i *island) deliveredHere() []bool {
 			if i.readers[node].line != l {
 				continue
 			}
-			if i.mesh.disks[node].corrupted {
+			if i.mesh.disks[node].corrupted >= 0 {
 				damaged = append(damaged, i.stored[node])
 			} else {
 				length = max(length, i.stored[node])

@@ -93,6 +93,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	}
 	j.readStream()
 	j.readSyncs()
+	j.stream.dateIntake()
 	j.playMesh()
 	j.readReaders()
 	j.findJudgedTime()

@@ -13,7 +13,8 @@ type offering struct {
 	flatOut time.Duration // under "max"
 	// The rest counts the remaining time, whether or not the updates left the publisher's pile.
 	updates, packets float64
-	largest          int // the mean size in bytes under the entry with the largest
+	// The largest of the entries' mean sizes, and of their updates.
+	meanBytes, mostBytes int
 }
 
 // offered takes the times from from up to, but not including, to.
@@ -27,7 +28,7 @@ func (j *judge) offered(from, to time.Duration) (sum offering) {
 		if start >= stop {
 			continue
 		}
-		sum.largest = max(sum.largest, (load.LeastBytes+load.MostBytes)/2)
+		sum.meanBytes, sum.mostBytes = max(sum.meanBytes, (load.LeastBytes+load.MostBytes)/2), max(sum.mostBytes, load.MostBytes)
 		if load.Max {
 			sum.flatOut += stop - start
 			continue

@@ -29,7 +29,7 @@ type mesh struct {
 type disk struct {
 	stops     []time.Duration // at which unsynced writes may have been lost
 	wiped     time.Duration   // when it was last emptied or rolled back, or -1
-	corrupted bool
+	corrupted time.Duration   // when it was last damaged, or -1
 }
 
 func (m *mesh) second(at time.Duration) int {
@@ -72,7 +72,7 @@ func (j *judge) playMesh() {
 	}
 	m := &j.mesh
 	m.settled, m.branchFrom = p.world.Settled(), never
-	m.disks = slices.Repeat([]disk{{wiped: -1}}, j.scenario.Nodes)
+	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1}}, j.scenario.Nodes)
 	for _, mishap := range p.mishaps {
 		if mishap.at < j.scenario.Duration {
 			m.settled = max(m.settled, mishap.at)
@@ -127,7 +127,7 @@ func (p *player) noteEvent(event scenario.Event) {
 		d := &p.mesh.disks[node]
 		switch event.Do {
 		case scenario.Corrupt:
-			d.corrupted = true
+			d.corrupted = event.At
 		case scenario.Crash, scenario.PowerLoss, scenario.Pause:
 			d.stops = append(d.stops, event.At)
 		case scenario.Restart:
@@ -135,7 +135,7 @@ func (p *player) noteEvent(event scenario.Event) {
 			if event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskOld {
 				d.wiped = event.At
 			}
-			if node == p.world.Post() && (d.corrupted || d.wiped == event.At) {
+			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At) {
 				p.logLost = event.At
 			}
 			if node == p.world.Post() && event.Disk == scenario.DiskOld {
@@ -208,8 +208,8 @@ func (p *player) whyNotAccepting(at time.Duration, m *moment) string {
 		return "the post reaches fewer than two tablets"
 	case p.logLost >= 0 && accepted == p.stream.acceptedBy(p.logLost) && !m.whole():
 		return "the post has lost its log, cannot ask every tablet, and waits for a promotion"
-	case capacity > 0 && float64(accepted) >= fullAt*float64(capacity):
-		return "the post's disk is nearly full"
+	case capacity > 0 && float64(accepted) >= fullAt*float64(capacity) && p.stream.acceptedBy(at+time.Second) == p.stream.acceptedBy(never):
+		return "the post's disk is full"
 	}
 	return ""
 }

@@ -25,6 +25,7 @@ type window struct {
 
 	tablet     int
 	got, share float64
+	least      float64 // that any tablet got; one that is catching up can have a lower share and more
 }
 
 // rate: in every window, each connected tablet gets, and the post accepts, 85% of what is due.
@@ -64,7 +65,7 @@ func (j *judge) rate(figures *Settled) (found breaches) {
 		if w.shareOf(w.accepted, w.due) < slowest.shareOf(slowest.accepted, slowest.due) {
 			slowest = w
 		}
-		boundShare = min(boundShare, w.shareOf(w.got, w.dueByBound))
+		boundShare = min(boundShare, w.shareOf(w.least, w.dueByBound))
 		if i%max(5, len(windows)/windowsShown+1) == 0 {
 			figures.Windows = append(figures.Windows, Window{
 				w.from.Seconds(), down(w.cut), down(w.got / windowSeconds), down(w.accepted / windowSeconds), down(w.share), w.tablet,
@@ -90,26 +91,33 @@ func (j *judge) rate(figures *Settled) (found breaches) {
 }
 
 func (j *judge) window(from time.Duration, seconds int) window {
-	w := window{from: from, to: from + time.Duration(seconds)*time.Second, share: math.Inf(1)}
+	w := window{from: from, to: from + time.Duration(seconds)*time.Second, share: math.Inf(1), least: math.Inf(1)}
 	w.cut, w.bound = j.mesh.mean(from, seconds)
 	w.accepted = packets(j.stream.acceptedBy(w.to) - j.stream.acceptedBy(from))
-	w.due, w.dueByBound = j.target(from, w.to, w.cut), j.target(from, w.to, w.bound)
-
-	// What is on its way at a window's end normally makes up for what was at its start. Where the load
-	// has just risen, or is a handful of updates, it does not, and the last 5 s cannot be asked for.
-	w.eased = w.due*packetBytes < float64(fewUpdates*j.offered(from, w.to).largest)
-	for _, load := range j.scenario.Load {
-		if from < load.At && load.At < w.to {
-			w.eased = w.eased || j.target(load.At, load.At+time.Second, w.cut) > j.target(load.At-time.Second, load.At, w.cut)
-		}
-	}
-	if w.eased {
-		w.due, w.dueByBound = j.target(from, w.to-delayLimit, w.cut), j.target(from, w.to-delayLimit, w.bound)
-	}
+	w.due, w.eased = j.due(from, w.to, w.cut)
+	w.dueByBound, _ = j.due(from, w.to, w.bound)
 	return w
 }
 
+// due is the packets that a window must carry. What is on its way at its end normally makes up for what
+// was at its start. It does not for 5 s of a rise in the load, nor for one update of a handful, so the
+// window is eased by those, though never by more than its last 5 s.
+func (j *judge) due(from, to time.Duration, capacity float64) (due float64, eased bool) {
+	due, spared := j.target(from, to, capacity), 0.0
+	if load := j.offered(from, to); due < fewUpdates*packets(int64(load.meanBytes)) {
+		spared = packets(int64(load.mostBytes))
+	}
+	for _, load := range j.scenario.Load {
+		if from < load.At && load.At < to {
+			span := min(delayLimit, to-load.At)
+			spared += max(0, j.target(load.At, load.At+span, capacity)-j.target(load.At-span, load.At, capacity))
+		}
+	}
+	return max(due-spared, j.target(from, to-delayLimit, capacity)), spared > 0
+}
+
 func (w *window) enter(node int, got, due float64) {
+	w.least = min(w.least, got)
 	if share := w.shareOf(got, due); share < w.share || share == w.share && got < w.got {
 		w.tablet, w.got, w.share = node, got, share
 	}

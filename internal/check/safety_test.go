@@ -25,9 +25,7 @@ func TestEachBreachOfSafetyIsCaught(t *testing.T) {
 		"delivered from two disks":       {func(st *story) { ofUpdate(st, 2).At += sec; st.answers[id-1].At += sec }, "prefix", "before three disks"},
 		"accepted and gone": {func(st *story) {
 			st.blind = true
-			for node := range st.got {
-				st.got[node] = st.got[node][:len(st.got[node])-1]
-			}
+			st.keepFirst(4999)
 		}, "durable eventual", "reached nobody"},
 
 		"a gap":       {func(st *story) { st.got[4] = slices.Delete(st.got[4], id, id+1) }, "prefix", "number 1002 after 1000"},

@@ -79,7 +79,7 @@ func (j *judge) readStream() {
 		s.sight(answer.Term, answer.At)
 		s.claims[answer.Seq] = append(s.claims[answer.Seq], claim{term: answer.Term, update: u})
 		if u.ack == nil {
-			u.ack, u.taken = answer, min(max(answer.Taken, u.answers[0].Sent), answer.At)
+			u.ack = answer
 			s.accepted = append(s.accepted, u)
 			s.acceptedBytes = append(s.acceptedBytes, s.acceptedBytes[len(s.acceptedBytes)-1]+u.size())
 		}
@@ -96,6 +96,18 @@ func (j *judge) readStream() {
 func (s *stream) sight(term record.Term, at time.Duration) {
 	if born, seen := s.born[term]; !seen || at < born {
 		s.born[term] = at
+	}
+}
+
+// dateIntake holds the post's word on when it took each update in to what was seen from outside: not
+// before the update was sent, nor after it was first synced, delivered or acknowledged.
+func (s *stream) dateIntake() {
+	for _, u := range s.accepted {
+		u.taken = min(u.ack.Taken, u.ack.At, u.delivered)
+		if len(u.copies) > 0 {
+			u.taken = min(u.taken, u.copies[0].first)
+		}
+		u.taken = max(u.taken, u.answers[0].Sent)
 	}
 }
 
