@@ -91,6 +91,12 @@ of the tablet's links is lost or changes rate.
 **Random gains.** Jitter on the gain let a lucky draw pass the threshold long after settling, so it now only ranks. Taking it out
 showed a bug that it had hidden: bids are rounded in the beacon, so equal bidders each saw the others as higher, and none moved.
 
+**A healed corridor of 120 that does not rest in time** is not fixed. We suspected the tablets' backlog, but that was gone before the judged
+time. The publisher's pile was not: the post drained it at up to 530 packets/s, across a cut that was already at its bound of 483.
+Lags beyond the cut rose from 0.1 to 0.6 s, demand rose by a third, and both drew bids. Run for 240 s on two seeds, the site made 45
+and 11 changes between 90 and 130 s, and none once the pace was back at 300. The same bids are what widens a cut flat out, and no tablet can
+see that this one has no more to give, so the rule stays.
+
 ## Churn
 
 The prototype kept a vanished peer's slot for 5 s, to save changes. But changes under churn cost little, and

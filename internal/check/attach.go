@@ -36,7 +36,8 @@ func attachable(reach, held *flow.Graph, root, nodes, slots int) []int {
 		slices.Sort(doors)
 		doors = slices.Compact(doors)
 		hasRoom := func(door int) bool { return held.Degree(door) < slots }
-		if slices.ContainsFunc(doors, hasRoom) || slotsNeeded(reach, inside, doors) < slots*len(doors) {
+		// Full doors have one to spare only if the group stands between two of them, which takes two slots.
+		if slices.ContainsFunc(doors, hasRoom) || slots > 1 && slotsNeeded(reach, inside, doors) < slots*len(doors) {
 			members = append(members, group...)
 		}
 	}

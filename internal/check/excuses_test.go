@@ -46,6 +46,11 @@ func TestATabletThatFitsBetweenTwoFullNodesIsNotExcused(t *testing.T) {
 	st := newStory(t, "nodes: 5\nradio: {max_links: 2}\nlinks: [[0,1,400],[1,2,400],[2,3,400],[1,4,400],[2,4,400]]\n"+light, 1000)
 	st.holds, st.got[4] = st.holds[:3], nil
 	expect(t, st.judge(), "eventual admission rate delay", "node 4")
+
+	// With one slot it could not.
+	st = newStory(t, "nodes: 3\nradio: {max_links: 1}\nlinks: [[0,1,400],[0,2,400],[1,2,400]]\n"+light, 1000)
+	st.holds, st.updates, st.answers, st.got = st.holds[:1], nil, nil, nil
+	expect(t, st.judge(), "", "")
 }
 
 func TestDamageExcusesNoLaterLoss(t *testing.T) {

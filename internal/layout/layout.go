@@ -12,14 +12,13 @@ import (
 
 // Spec is a scenario's layout key. All but Kind is optional.
 type Spec struct {
-	Kind string `yaml:"kind"`
+	Kind string
 	// Width and Height are the site's extent in metres, for kinds that place tablets.
-	Width  float64 `yaml:"width,omitempty"`
-	Height float64 `yaml:"height,omitempty"`
+	Width, Height float64
 	// PPS is the smallest cut, for kinds that list links.
-	PPS float64 `yaml:"pps,omitempty"`
+	PPS float64
 	// Groups counts crews, crossings, shelters, districts or lanes.
-	Groups int `yaml:"groups,omitempty"`
+	Groups int
 }
 
 // Link is a pair in reach.
@@ -67,20 +66,17 @@ var kinds = map[string]kind{
 	"line":     {keys: "pps", leastNodes: 2, list: line},
 }
 
-// Kinds lists the names that a Spec may give.
-func Kinds() []string { return slices.Sorted(maps.Keys(kinds)) }
+// MaxValue is the greatest size in metres, rate or count in a Spec.
+const MaxValue = 1e6
 
-const (
-	attempts  = 40
-	mostValue = 1e6 // of a size in metres, or a rate
-)
+const attempts = 40
 
 // Generate returns the site that spec and seed name. Node 0 is the post. reach is the distance in
 // metres past which a pair cannot hear each other; every site is connected at that reach.
 func Generate(spec Spec, nodes int, seed uint64, reach float64) (Site, error) {
 	k, known := kinds[spec.Kind]
 	if !known {
-		return Site{}, fmt.Errorf("no layout is of kind %q; the kinds are %s", spec.Kind, strings.Join(Kinds(), ", "))
+		return Site{}, fmt.Errorf("no layout is of kind %q; the kinds are %s", spec.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", "))
 	}
 	if err := k.admits(spec, nodes); err != nil {
 		return Site{}, err
@@ -108,8 +104,8 @@ func (k kind) admits(spec Spec, nodes int) error {
 		case value == 0:
 		case !strings.Contains(k.keys, key):
 			return fmt.Errorf("a %s layout takes no %s", spec.Kind, key)
-		case !(value >= 1 && value <= mostValue):
-			return fmt.Errorf("a layout's %s must be from 1 to %.0f", key, mostValue)
+		case !(value >= 1 && value <= MaxValue):
+			return fmt.Errorf("a layout's %s must be from 1 to %.0f", key, MaxValue)
 		}
 	}
 	if least := max(k.leastNodes, k.perGroup*spec.Groups); nodes < least {

@@ -79,8 +79,18 @@ func (c *Chooser) Asked(now time.Duration, peer radio.Addr) {
 	c.announce(now)
 }
 
-// Linked says that frames may now pass. The link counts once it has joined.
-func (c *Chooser) Linked(time.Duration, radio.Addr) {}
+// Linked says that frames may now pass. The link counts once it has joined. It may have no slot, if the
+// end of an earlier link to that peer was heard late, and taken for the failure of this dial.
+func (c *Chooser) Linked(now time.Duration, peer radio.Addr) {
+	switch {
+	case c.slotOf(peer) != nil:
+	case c.free() > 0:
+		c.take(now, peer)
+		c.announce(now)
+	default:
+		c.config.Radio.Drop(peer)
+	}
+}
 
 // Unlinked says that a dial failed or the other end let go.
 func (c *Chooser) Unlinked(now time.Duration, peer radio.Addr) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"tidecast/internal/radio"
@@ -73,18 +74,11 @@ func (c *crowd) guess(signal int) float64 {
 
 // find returns the peer at that address, or nil. It is valid until the next scan.
 func (c *crowd) find(addr radio.Addr) *peer {
-	low, high := 0, len(c.peers)
-	for low < high {
-		if middle := (low + high) / 2; c.peers[middle].addr < addr {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	if low == len(c.peers) || c.peers[low].addr != addr {
+	i := sort.Search(len(c.peers), func(i int) bool { return c.peers[i].addr >= addr })
+	if i == len(c.peers) || c.peers[i].addr != addr {
 		return nil
 	}
-	return &c.peers[low]
+	return &c.peers[i]
 }
 
 func (c *crowd) note(now time.Duration, addr radio.Addr, change func(*history)) {
@@ -123,11 +117,9 @@ func (c *crowd) forgive(addr radio.Addr) {
 }
 
 func (c *crowd) skips(now time.Duration, addr radio.Addr) bool {
-	h, ok := c.history[addr]
-	return ok && now < h.skipTo
+	return now < c.history[addr].skipTo
 }
 
 func (c *crowd) distrusts(now time.Duration, addr radio.Addr) bool {
-	h, ok := c.history[addr]
-	return ok && now < h.distrustTo
+	return now < c.history[addr].distrustTo
 }

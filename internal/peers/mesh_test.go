@@ -268,8 +268,8 @@ func (n *node) Asked(now time.Duration, peer radio.Addr) { n.chooser.Asked(now, 
 func (n *node) Linked(now time.Duration, peer radio.Addr) {
 	port := slices.Index(n.sessions, nil)
 	n.sessions[port] = &session{peer: int(peer), since: now}
-	n.chooser.Linked(now, peer)
 	n.flush(port)
+	n.chooser.Linked(now, peer)
 }
 
 func (n *node) Unlinked(now time.Duration, peer radio.Addr) {

@@ -94,3 +94,15 @@ func TestSlotIsKeptForARarePair(t *testing.T) {
 		t.Error("the crossing is not back")
 	}
 }
+
+// A node that wakes from a pause may let a link go and dial again before it hears that the peer let go too.
+func TestLateNewsOfAnOldLinkDoesNotCostTheNewOne(t *testing.T) {
+	m := ring(12, 400).start(t, 1)
+	c := func() *Chooser { return m.nodes[4].chooser }
+	for at := 0.0; c() == nil || c().slotOf(5) == nil; at += 0.01 {
+		m.runTo(at)
+	}
+	c().Unlinked(m.now, 5)
+	m.expectHeld(5, 24)
+	m.expectCalm(5 + 2*joinLimit.Seconds())
+}

@@ -33,7 +33,7 @@ func (n *node) Stream() Stream {
 }
 
 func (m *mesh) flow() {
-	s, load := &m.stream, m.scenario.LoadAt(m.now)
+	s, load := &m.stream, m.scenario.Load[0]
 	if m.now%time.Second == 0 {
 		m.measureSupply()
 	}

@@ -87,13 +87,3 @@ func (s *Scenario) loadEnd(entry int) time.Duration {
 	}
 	return s.Duration
 }
-
-// LoadAt is the entry that holds at that time. Before the first and after the duration it offers nothing.
-func (s *Scenario) LoadAt(at time.Duration) Load {
-	for i, load := range s.Load {
-		if load.At <= at && at < s.loadEnd(i) {
-			return load
-		}
-	}
-	return Load{}
-}

@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 
 	"go.yaml.in/yaml/v4"
@@ -13,6 +15,9 @@ import (
 	"tidecast/internal/control"
 	"tidecast/internal/packet"
 )
+
+// surrogatePair is how many JSON writers spell an emoji. YAML has no such escape.
+var surrogatePair = regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}`)
 
 // Read parses a scenario file.
 func Read(path string) (*Scenario, error) {
@@ -38,9 +43,14 @@ func Parse(text []byte) (*Scenario, error) {
 	}
 	// Text pasted from a page or a word processor has no-break spaces, which look like any other.
 	text = bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" "))
+	text = surrogatePair.ReplaceAllFunc(text, func(escapes []byte) []byte {
+		var character string
+		_ = json.Unmarshal(fmt.Appendf(nil, `"%s"`, escapes), &character) // the pattern admits only valid JSON
+		return []byte(character)
+	})
 	var documents []yaml.Node
 	if err := yaml.Load(text, &documents, yaml.WithAllDocuments()); err != nil {
-		return nil, quoteLine(syntaxError(err), err, text)
+		return nil, syntaxError(err, text)
 	}
 	documents = slices.DeleteFunc(documents, func(d yaml.Node) bool { return len(d.Content) == 0 || d.Content[0].ShortTag() == "!!null" })
 	if len(documents) == 0 {
@@ -72,24 +82,20 @@ func Parse(text []byte) (*Scenario, error) {
 	return s, nil
 }
 
-func syntaxError(err error) error {
-	var load *yaml.LoadError
-	if !errors.As(err, &load) || load.Mark.Line == 0 {
+// syntaxError quotes the line at which the YAML broke, so that a stray or invisible character shows.
+func syntaxError(err error, text []byte) error {
+	load, ok := errors.AsType[*yaml.LoadError](err)
+	if !ok || load.Mark.Line == 0 {
 		return err
 	}
+	message := fmt.Sprintf("line %d: %s", load.Mark.Line, load.Message)
 	if load.ContextMark.Line > 0 && load.ContextMark.Line != load.Mark.Line {
-		return fmt.Errorf("line %d: %s, %s from line %d", load.Mark.Line, load.Message, load.ContextMsg, load.ContextMark.Line)
+		message += fmt.Sprintf(", %s from line %d", load.ContextMsg, load.ContextMark.Line)
 	}
-	return fmt.Errorf("line %d: %s", load.Mark.Line, load.Message)
-}
-
-// quoteLine adds the line at which the YAML broke, so that a stray or invisible character shows.
-func quoteLine(described, cause error, text []byte) error {
-	var load *yaml.LoadError
-	if lines := bytes.Split(text, []byte("\n")); errors.As(cause, &load) && load.Mark.Line > 0 && load.Mark.Line <= len(lines) {
-		return fmt.Errorf("%w: %+.60q", described, lines[load.Mark.Line-1])
+	if lines := bytes.Split(text, []byte("\n")); load.Mark.Line <= len(lines) {
+		message += fmt.Sprintf(": %+.60q", lines[load.Mark.Line-1])
 	}
-	return described
+	return errors.New(message)
 }
 
 func (r *Radio) read(v value) {

@@ -1,10 +1,6 @@
 package scenario
 
-import (
-	"go.yaml.in/yaml/v4"
-
-	"tidecast/internal/layout"
-)
+import "tidecast/internal/layout"
 
 // readSite reads who can hear whom.
 func (s *Scenario) readSite(top value) {
@@ -57,10 +53,16 @@ func (s *Scenario) readPositions(v value) {
 }
 
 func (s *Scenario) readLayout(v value) {
-	s.Layout = new(layout.Spec)
-	if err := v.node.Load(s.Layout, yaml.WithKnownFields()); err != nil {
-		*v.err = syntaxError(err)
-	} else if err := s.layOut(); err != nil {
+	v.allow("kind", "width", "height", "pps", "groups")
+	size := func(key string) float64 { return v.key(key).number(0, 0, layout.MaxValue) }
+	s.Layout = &layout.Spec{
+		Kind: v.required("kind").text(""), Width: size("width"), Height: size("height"), PPS: size("pps"),
+		Groups: v.key("groups").whole(0, 0, layout.MaxValue),
+	}
+	if !v.present() {
+		return // a mistake has been found
+	}
+	if err := s.layOut(); err != nil {
 		v.fail("layout: %v", err)
 	}
 }

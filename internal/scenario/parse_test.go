@@ -99,6 +99,13 @@ func TestFilesAsPeopleSaveThemReadTheSame(t *testing.T) {
 	}
 }
 
+func TestJSONFromOtherProgramsIsRead(t *testing.T) {
+	s := parse(t, `{"name": "\ud83c\udf0a", "duration": "1s", "nodes": 2, "layout": {"kind": "line", "pps": "50.5"}}`)
+	if s.Name != "🌊" || s.Links[0].PPS != 50.5 {
+		t.Errorf("got %+v", s)
+	}
+}
+
 func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	event := func(text string) string { return least + "events:\n  - " + text }
 	for text, want := range map[string]string{
@@ -129,6 +136,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		"duration: 1s\nnodes: 2\nlinks: [[0, 1, 9], [1, 0, 9]]":  `line 3: .*listed twice`,
 		"duration: 1s\nnodes: 2\npositions: [[0, 0]]":            `line 3: there are 1 positions for 2 nodes`,
 		"duration: 1s\nnodes: 2\nlayout: {kind: moon}":           `line 3: layout: .*kind`,
+		"duration: 1s\nnodes: 2\nlayout: {kind: line, pps: n/a}": `line 3: pps must be a number`,
 		"duration: 1s\nnodes: 2\nlayout:\n kind: even\n wide: 1": `line 5: .*wide`,
 
 		event("{at: 1s, do: explode}"): `line 5: do must be one of churn, `,

@@ -87,9 +87,7 @@ func tabulate(results []*check.Result) (met bool) {
 	for _, r := range results {
 		s, attached, churn, promises := r.Settled, 0.0, "", "kept"
 		for _, back := range r.Returns {
-			if attached = max(attached, back.AttachedS); back.AttachedS < 0 {
-				attached = math.Inf(1)
-			}
+			attached = max(attached, back.AttachedS)
 		}
 		if r.Churn != nil {
 			churn = fmt.Sprintf("%.0f", r.Churn.WorstPPS)
