@@ -18,6 +18,8 @@ const (
 	lullAfter = 12 * time.Millisecond
 	// lagGap is the least time before a frame that only passes on a changed lag.
 	lagGap = 15 * time.Millisecond
+	// headroom is how far ahead a node that is awake anyway fills a link, to save being woken for it.
+	headroom = 2500 * time.Microsecond
 	// greetGap is how often an end says it is ready until it hears the same.
 	greetGap = 60 * time.Millisecond
 )
@@ -38,8 +40,8 @@ func (n *Node) serve(p *port) time.Duration {
 		return n.serveNew(p)
 	}
 	for {
-		if free := p.sent.FreeAt(n.cushion.Size()); free > n.now {
-			return min(free, p.session.Deadline())
+		if cushion := n.cushion.Size(); p.sent.FreeAt(cushion+headroom) > n.now {
+			return min(p.sent.FreeAt(cushion), p.session.Deadline())
 		}
 		data, tag := n.cargo[:0], uint64(0)
 		if p.dataOwed = !p.dataOwed && n.messagesOverdue(p); !p.dataOwed && p.trading && !p.sent.Stalled(n.now) {
