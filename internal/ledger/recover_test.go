@@ -199,3 +199,30 @@ func TestTwoCopiesOfOnePostDoNotOutbidEachOtherForEver(t *testing.T) {
 	p.publish(50)
 	m.settle(p)
 }
+
+// Its disk is from the stranded side of a promotion, and it is one of only two possible witnesses.
+func TestWitnessWithAnOldDiskVouchesForAndServesNothingOfItsOldTerm(t *testing.T) {
+	m, old, moved := splitSite(t)
+	m.run(3 * time.Second)
+	stranded := m.nodes[1].disk.Snapshot()
+	m.partition()
+	m.settle(old, moved)
+	m.crash(0, 1, 2, 3)
+	m.nodes[3].disk.Restore(stranded)
+	m.nodes[3].reader = reader{}
+	moved.onAccept = func(_ uint64, outcome Outcome) {
+		if ids := m.durableAt(outcome.Cursor, m.status(5).Held); len(ids) < 3 {
+			t.Fatalf("update %d was accepted while synced at %v", outcome.Cursor.Seq, ids)
+		}
+	}
+	m.tamper = func(from, _ int, n uint64, raw []byte) []byte {
+		if !m.nodes[5].ledger.inTerm(n, raw) {
+			t.Fatalf("node %d sent packet %d of a stranded branch", from, n)
+		}
+		return raw
+	}
+	m.wipe(4)
+	m.start(3, 4)
+	moved.publish(50)
+	m.settle(old, moved)
+}

@@ -55,11 +55,12 @@ func decodeVersioned(name string, data []byte, into any, version *int) error {
 	if data == nil {
 		return nil
 	}
-	if err := json.Unmarshal(data, into); err != nil {
-		return fmt.Errorf("read %s: %w", name, err)
-	}
+	err := json.Unmarshal(data, into) // it goes on past a field of another shape
 	if *version > stateVersion {
-		return store.ErrNewerFormat
+		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
 	}
 	return nil
 }

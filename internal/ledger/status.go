@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -119,7 +120,9 @@ func (l *Ledger) notLeading() Outcome {
 		}
 		return Outcome{Verdict: Unknown, Reason: reason, RetryAfter: slowRetry}
 	case l.fenced():
-		return Outcome{Verdict: Unknown, Reason: fmt.Sprintf("this node is no longer the post: member %d has taken over", l.facts.ballot.Holder)}
+		holder := l.facts.ballot.Holder
+		name := cmp.Or(l.roster.members[holder].Name, fmt.Sprint("member ", holder))
+		return Outcome{Verdict: Unknown, Reason: "this node is no longer the post: " + name + " has taken over"}
 	case l.me.IsPost():
 		return Outcome{Verdict: Refused, Reason: "this node is a spare post that has not been promoted"}
 	}

@@ -31,16 +31,26 @@ type Node struct {
 
 // New enrols a post and tablets, size in all, and starts none of them.
 func New(t testing.TB, size int) *Mesh {
-	m := &Mesh{Office: site.Office(filepath.Join(t.TempDir(), "site"))}
+	office := site.Office(filepath.Join(t.TempDir(), "site"))
 	names := []string{site.PostName}
 	for i := 1; i < size; i++ {
 		names = append(names, fmt.Sprint("tablet-", i))
 	}
-	if _, err := m.Office.Init(names); err != nil {
+	if _, err := office.Init(names); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range names {
-		config := tidecast.Config{Dir: m.Office.Folder(name), Listen: "127.0.0.1:0", NoDiscovery: true}
+	return Open(t, office)
+}
+
+// Open takes the members of a site that exists, and starts none of them.
+func Open(t testing.TB, office site.Office) *Mesh {
+	authority, err := office.Authority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &Mesh{Office: office}
+	for _, member := range authority.Roster() {
+		config := tidecast.Config{Dir: office.Folder(member.Name), Listen: "127.0.0.1:0", NoDiscovery: true}
 		node := &Node{Config: config, HTTP: "127.0.0.1:0", t: t}
 		m.Nodes = append(m.Nodes, node)
 		t.Cleanup(node.Stop)

@@ -1,0 +1,14 @@
+// Package formats holds only tests. They run today's code on folders that each released format wrote.
+//
+// testdata/format1.zip must never be made again. Its keys guard nothing. It holds:
+//
+//	site/    a post and six tablets. Tablet 3 is a spare, 5 has lost its log and 6 is revoked.
+//	         The post restarted once. The spare then took over, stranding one update, which it
+//	         published again. The post took the site back, stranding another, which tablet 4 has
+//	         put aside and the post has yet to fetch. The spare is still on that branch.
+//	export/  made from tablet 1 at the end
+//	new/     a site that has never run
+//	cursors  of the last update in the stream, and of the one still stranded
+//
+// Its checkpoints of retries came every 4 packets, so that so short a log has some.
+package formats
