@@ -43,12 +43,16 @@ That scenario also raised two false alarms in the project's own judges. The simu
 search had found nothing, and called `durable` broken. The checker took the nodes furthest on for the holders of a branch that they
 lacked, and gave them no time to fetch it.
 
-Seed 7 raised two more alarms, which changed the audit and the manual:
+Seed 7 raised two more alarms. Both changes to the audit were right in kind and, on a second reading, too wide.
 
-- Ten updates seemed accepted on two disks. The third had kept them, unsynced, through a power cut, so no sync ever showed them. It
-  served them after two more cuts. What a power cut spares now counts as durable.
+- Ten updates seemed accepted on two disks. The third had kept them, unsynced, through a power cut, so no sync ever showed them.
+  Counting every spared sector as durable also counted an update whose ends were spared and whose middle was lost. Sectors
+  now count up to the first tear, and the rest once that is mended.
 - A reader that moved across a partition was told to undo everything. Its new node had never heard of the cursor's term, so could
-  not know the fork. Waiting would hang for good if that side were lost, so the manual now states it, and the check allows that case alone.
+  not know the fork, and waiting would hang for good if that side were lost. The first excuse covered any wholly stranded term at any
+  node. It now covers only the far side, until 10 s after the heal. That excuse had room for a real bug: an emptied node gave the
+  same notice while the term's record was still on its way. It now waits until it has had no news for 5 s. A cursor that carried
+  its term's ancestry would avoid most of the rest, and was not built.
 
 ## Tests that had been loosened
 
@@ -58,3 +62,6 @@ Seed 7 raised two more alarms, which changed the audit and the manual:
 | The page cache after a kill | Wider, but it always synced once more, and passed with the sync at the start removed. It now has both cases. The store's tests also pass with 200 seeds in place of 10. |
 | The ring of classes | Right: it had asked for a guess. It allowed 110 where 122 is measured, and now allows 120. |
 | The count of recovered updates | Stricter: an exact count in place of a floor. |
+| The endurance test's outage in hour 0 | Weaker. Without it, memory went from 227 KB to 303 KB after the first catch-up: the log kept its spare buffers for good, up to 2.4 MB with real packets. It now lets them go, and the first form passes, with 248 KB in hour 1 and 251 KB in hour 71. |
+| The leak check's exception for net/http | The alarm was false: the server sleeps 500 ms, and the check waits about 430. Ignoring the function would also hide a goroutine stuck in it, so the check now waits twice as long and ignores nothing. |
+| The drill stopping its publisher | Right. `--patience 0` asks it to retry for ever, and the shell's `kill` had reached only the `tail` before it. |

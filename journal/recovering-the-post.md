@@ -54,3 +54,36 @@ that every node keeps; one now gives way after eight.
 Passing seeds proved less than I thought. Of ten one-line safety bugs that I planted, five passed every test, such as a mark that
 did not wait for the high-water record and a receipt given after a newer promise. Each needs two or three rare things at once. They
 now have tests that hold back exactly one write or message, and all ten are caught.
+
+## What needed a long log or two faults
+
+Ten thousand seeds had passed, but their logs and branches are short. A reading that asked what each constant does at 72 hours
+found these, and each failed a test before it was changed.
+
+**A full disk destroyed a branch.** The copy went forwards, and when the disk filled the node dropped the original so as to join the new
+term. With all three holders full, 16,384 of 20,100 updates came back. Like tablets with like logs do fill together. One failed sync
+and a power cut did the same to a short branch.
+
+| Option | Outcome |
+| --- | --- |
+| Wait for room | Not built. The node relays nothing meanwhile, and may be the only bridge. |
+| Rename the segments | Not built. It needs no room, but the fork's segment and any earlier copy must still be merged. |
+| Copy from the end, and cut the original back as it goes | Chosen. All 35,100 come back from three disks with no free byte. |
+
+**A spare published old retries again.** To start quickly it indexed only the last 2,097,152 packets, two hours of the stream. The
+runbook has the publisher start from its first line after a promotion, so everything older would have gone out twice: with 2,150,000
+packets, a retry of update 1 became update 2,150,001. Reading the whole log at the promotion would take minutes, so a spare now
+indexes as it follows, and keeps checkpoints as the post does.
+
+That same step had two more traps. Each retry walked its publisher's runs from the newest, so one window of 16,384 retries against a full
+table held the post's loop for 5.1 s; runs are now searched by halves. And a retry whose run had left the table ended the command, with no
+way on. Calling it accepted with no number would have skipped the check that its body is the same, so the post now finds it in the log.
+
+**Two offers were never answered.** An update that is partly packed, or that repeats a recovered one, keeps its place in the waiting
+room. Its timeout counted from the last confirmation, which never runs out if everything numbered is confirmed.
+
+**Unreadable is not absent.** A stranded tail that could not be read at the change of term was not erased. It could be read again after a
+restart, and with newer packets beyond it nothing showed that it was of another history.
+
+**A refusal outlived its meaning.** A spare remembered turning away counter 1, and once promoted refused counter 101 for as long as
+51 to 100 were stranded. The memory now lapses after 30 s.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast/internal/control"
@@ -36,7 +35,7 @@ func (l *Ledger) openBranches(now time.Duration) error {
 }
 
 func (l *Ledger) branchFolder(term TermID) vfs.FS {
-	return prefixed{l.folder, fmt.Sprintf(branchPrefix, term.Count, term.Nonce)}
+	return vfs.Prefixed(l.folder, fmt.Sprintf(branchPrefix, term.Count, term.Nonce))
 }
 
 func (l *Ledger) findBranch(term TermID) *branch {
@@ -105,28 +104,4 @@ func removeAll(folder vfs.FS) error {
 		err = errors.Join(err, folder.Remove(name))
 	}
 	return err
-}
-
-// prefixed is the files of a folder whose names start alike, as a folder of their own.
-type prefixed struct {
-	vfs.FS
-	prefix string
-}
-
-func (p prefixed) Open(name string, create bool) (vfs.File, error) {
-	return p.FS.Open(p.prefix+name, create)
-}
-
-func (p prefixed) Remove(name string) error { return p.FS.Remove(p.prefix + name) }
-
-func (p prefixed) Rename(from, to string) error { return p.FS.Rename(p.prefix+from, p.prefix+to) }
-
-func (p prefixed) List() (own []string, err error) {
-	names, err := p.FS.List()
-	for _, name := range names {
-		if rest, ok := strings.CutPrefix(name, p.prefix); ok {
-			own = append(own, rest)
-		}
-	}
-	return own, err
 }

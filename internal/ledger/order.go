@@ -65,9 +65,15 @@ func (l *Ledger) joinEarlier(now time.Duration, t *ticket) bool {
 	if lowest, told := l.owedBy(now, t.Publisher); told && t.Counter >= lowest {
 		l.turnedAway[t.Publisher] = owed{t.Counter + 1, now}
 	}
+	more := false
+	if seq == 0 {
+		seq, more = l.searchLog(now, t)
+	}
 	switch t.seq = seq; {
+	case more:
+		t.done(now, Outcome{Verdict: Unknown, Reason: "the post is looking through its log for this old update", RetryAfter: indexRest})
 	case seq == 0:
-		t.done(now, Outcome{Verdict: Unknown, Reason: "the update was taken so long ago that its number is forgotten"})
+		t.done(now, Outcome{Verdict: Unknown, Reason: "the post has taken later updates of this publisher, and cannot find this one"})
 	case seq <= p.confirmed.updates:
 		l.accept(now, t)
 	default:

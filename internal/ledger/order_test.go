@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"flag"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -64,9 +65,33 @@ func TestARetryFromBeforeItsPublisherWasForgottenIsNotPublishedAgain(t *testing.
 	for _, name := range []byte("abc") {
 		m.offer(0, name, 1, nil)
 	}
-	if later, retry := m.offer(0, 'a', 2, nil), m.offer(0, 'a', 1, nil); later.Verdict != Accepted || retry.Verdict != Unknown {
+	if later, retry := m.offer(0, 'a', 2, nil), m.offer(0, 'a', 1, nil); later.Cursor.Seq != 4 || retry.Cursor.Seq != 1 {
 		t.Fatalf("%+v, and then %+v", later, retry)
 	}
+	if skip, skipped := m.offer(0, 'd', 9, nil), m.offer(0, 'd', 1, nil); skip.Verdict != Accepted || skipped.Verdict != Unknown || skipped.RetryAfter != 0 {
+		t.Fatalf("%+v, and then %+v", skip, skipped)
+	}
+}
+
+func TestAPublisherThatStartsItsInputAgainGetsEveryForgottenNumber(t *testing.T) {
+	m := running(t, triangle)
+	m.nodes[0].ledger.post.index, m.pace = repeat.New(8), 256
+	sparse, dense := m.publisher('s'), m.publisher('d')
+	dense.window = 2000
+	for round := range 12 {
+		sparse.publish(3)
+		if dense.publish(10); round == 5 {
+			dense.publish(lookBackStep + 1000) // more than one step of a search
+		}
+	}
+	for _, p := range []*publisher{sparse, dense} {
+		first := p.accepted
+		p.accepted, p.next = map[uint64]Cursor{}, 1
+		if p.publish(0); !maps.Equal(p.accepted, first) {
+			t.Errorf("publisher %c got other numbers", p.id[0])
+		}
+	}
+	m.settle(sparse, dense)
 }
 
 var retryAfter = flag.Uint64("retry-after", checkpointGap+3000, "how many packets TestASpareKnowsEveryUpdateInALongLog publishes")

@@ -22,7 +22,8 @@ type post struct {
 	desk
 	press
 	tallies
-	rescues rescues
+	rescues  rescues
+	lookBack lookBack
 	// passedOver lists the tablets whose answers a promotion went without.
 	passedOver []site.ID
 	reviewAt   time.Duration
