@@ -20,6 +20,10 @@ func wait(sockets []unix.PollFd, longest time.Duration) bool {
 	return ready > 0 && errno == 0
 }
 
+func write(s socket, datagram []byte) {
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(s), uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)))
+}
+
 // askForStamps has the kernel stamp a socket's arrivals. If it will not, they seem not to have waited.
 func askForStamps(s socket) { _ = unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) }
 

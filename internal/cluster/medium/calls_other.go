@@ -16,6 +16,8 @@ func wait(sockets []unix.PollFd, longest time.Duration) bool {
 	return ready > 0
 }
 
+func write(s socket, datagram []byte) { _, _ = unix.Write(int(s), datagram) }
+
 func askForStamps(socket) {}
 
 // inbox is the memory that a datagram is read into.

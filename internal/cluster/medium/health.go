@@ -25,11 +25,11 @@ const StallAfter = 10 * time.Millisecond
 
 const mostLate = 999 // ticks
 
-// lateness holds how often a tick began at least each whole number of milliseconds late. A tick that is
-// 5 ms late also stands for the ticks that it missed, which were 4, 3, 2 and 1 ms late.
+// lateness holds how often a tick began at least each whole number of ticks late. One that is 3 late
+// also stands for those that it missed, which were 2 and 1 late.
 type lateness struct {
 	ticks [mostLate + 1]uint32
-	// messages counts those from other boxes, by the milliseconds after their time at which they came.
+	// messages counts those from other boxes, by the ticks after their time at which they came.
 	messages [mostLate + 1]uint32
 }
 

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	tick  = time.Millisecond
+	// tick is under the quickest hop by enough for a frame to reach another box in time.
+	tick  = 2 * time.Millisecond
 	never = time.Duration(math.MaxInt64)
 	// longestSleep bounds a wait for work, so that orders and repeats need no wake-up of their own.
 	longestSleep = 20 * time.Millisecond

@@ -41,7 +41,7 @@ func sockaddr(address netip.AddrPort) unix.Sockaddr {
 
 // stationsPerSender is about what one thread can send to in half a tick. Each datagram also pays for
 // waking its node.
-const stationsPerSender = 48
+const stationsPerSender = 96
 
 // senders share a large box's writes among threads. A station always uses the same one, so its
 // datagrams stay in order.
@@ -111,7 +111,7 @@ func (b *batch) write() {
 		if end == start {
 			_ = unix.Close(int(b.sockets[i]))
 		} else {
-			_, _ = unix.Write(int(b.sockets[i]), b.data[start:end]) // it fails only if the node has just died
+			write(b.sockets[i], b.data[start:end]) // it fails only if the node has just died
 		}
 		start = end
 	}
