@@ -1,6 +1,7 @@
 package tidecast
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	crand "crypto/rand"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -176,12 +178,15 @@ func (n *Node) Revoke(signed []byte) error {
 	return n.try(func(now time.Duration) error { return n.core.Ledger().Revoke(now, signed) })
 }
 
-// SetRoster tells a running post of a newer roster that the site's key has signed.
+// SetRoster tells a running post of a newer roster that the site's key has signed. It refuses an older one.
 func (n *Node) SetRoster(signed []byte) error {
 	if !n.identity.IsPost() {
 		return fmt.Errorf("%s is a tablet, and only the post keeps the roster", n.Name())
 	}
 	roster, err := n.identity.CheckRoster(signed, ed25519.Verify)
+	if err == nil {
+		err = n.look(func(time.Duration) error { return n.checkNewer(roster) })
+	}
 	if err == nil {
 		err = site.SaveRoster(n.dir, signed)
 	}
@@ -193,4 +198,16 @@ func (n *Node) SetRoster(signed []byte) error {
 		n.core.Ledger().SetRoster(now, roster)
 		return nil
 	})
+}
+
+// checkNewer refuses a roster from an old copy of the site's key. Members are numbered as they are
+// enrolled, so such a roster ends early, or has given a number to another tablet.
+func (n *Node) checkNewer(roster []site.Member) error {
+	for _, m := range n.roster {
+		i, listed := slices.BinarySearchFunc(roster, m.ID, func(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) })
+		if listed && !roster[i].SignKey.Equal(m.SignKey) || i == len(roster) && !n.core.Ledger().Revoked(m.ID) {
+			return fmt.Errorf("the roster lacks %s, whom the post does not know to be revoked: it may be from an old copy of %s", m.Name, site.AuthorityFile)
+		}
+	}
+	return nil
 }

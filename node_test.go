@@ -2,6 +2,7 @@ package tidecast_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -182,5 +183,30 @@ func TestCloseEndsCallsInProgress(t *testing.T) {
 	}
 	if _, err := post.Status(); !errors.Is(err, tidecast.ErrClosed) {
 		t.Errorf("the status got %v", err)
+	}
+}
+
+func TestARosterFromAnOldCopyOfTheSiteKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 3)
+	mesh.StartNode(0)
+	rosterWith := func(names ...string) []byte {
+		authority, err := mesh.Office.Authority()
+		if err == nil && len(names) > 0 {
+			_, err = authority.Enrol(rand.Reader, names)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return authority.SignedRoster()
+	}
+	post, newest := mesh.Nodes[0], rosterWith("boat")
+	if err := errors.Join(post.SetRoster(newest), post.SetRoster(newest)); err != nil {
+		t.Fatal(err)
+	}
+	for _, old := range [][]byte{rosterWith(), rosterWith("raft", "truck")} {
+		if err := post.SetRoster(old); err == nil || !strings.Contains(err.Error(), "lacks boat") {
+			t.Errorf("got %v", err)
+		}
 	}
 }

@@ -23,6 +23,7 @@ type Stream struct {
 	// Window is the most updates taken from Bodies and not yet accepted. The default is MaxWindow.
 	Window int
 	// Patience is how long to go on retrying with nothing accepted. Zero is for ever, and less is not at all.
+	// It does not cut an attempt short; a context's deadline does.
 	Patience time.Duration
 	// Report, if set, hears how every attempt ended. Acceptances come in order, once each.
 	Report func(Attempt)
