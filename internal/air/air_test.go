@@ -146,6 +146,20 @@ func TestEachDirectionQueues32FramesAtItsRate(t *testing.T) {
 	}
 }
 
+func TestByteShareMakesShortFramesCheaper(t *testing.T) {
+	r := newRig(t, "nodes: 2, links: [[0, 1, 100]], radio: {byte_share: 0.8}")
+	a, b := r.nodes[0], r.nodes[1]
+	a.Dial(1)
+	r.run(time.Second)
+	for _, bytes := range []int{1400, 700, 175} {
+		a.Send(1, make([]byte, bytes))
+	}
+	r.run(2 * time.Second)
+	if want := []time.Duration{1012 * ms, 1018 * ms, 1021 * ms}; !slices.Equal(b.arrivals, want) {
+		t.Errorf("arrivals %v, want %v", b.arrivals, want)
+	}
+}
+
 func TestLostFramesUseAirTimeAndJitterReorders(t *testing.T) {
 	r, a, b := linkedPair(t, "radio: {loss: 0.25, jitter: 30ms}")
 	for range 100 {

@@ -45,7 +45,7 @@ func NewRules(s *scenario.Scenario, w *world.World) *Rules {
 	for _, event := range s.Events {
 		fastest = max(fastest, event.PPS)
 	}
-	return &Rules{radio: s.Radio, seed: s.Seed, world: w, hop: s.Radio.Latency + airTime(fastest)}
+	return &Rules{radio: s.Radio, seed: s.Seed, world: w, hop: s.Radio.Latency + charged(airTime(fastest), s.Radio.ByteShare, 0)}
 }
 
 // Lookahead is the least time that a message takes to another end. Asking, answering and letting go

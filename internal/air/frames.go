@@ -24,6 +24,11 @@ type queue struct {
 // airTime rounds up, so that a link never beats its rate.
 func airTime(pps float64) time.Duration { return time.Duration(math.Ceil(float64(time.Second) / pps)) }
 
+// charged is the air time of a frame of that many bytes, on a link where a full one takes full.
+func charged(full time.Duration, byteShare float64, bytes int) time.Duration {
+	return full - time.Duration(float64(full)*byteShare*float64(radio.MaxFrame-max(bytes, 1))/radio.MaxFrame)
+}
+
 func (q *queue) tune(pps, loss float64) {
 	q.airTime, q.loss = airTime(pps), uint64(loss*(1<<32))
 }
@@ -54,7 +59,7 @@ func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
 	if *place > now {
 		return
 	}
-	s.busy = max(s.busy, now) + s.airTime
+	s.busy = max(s.busy, now) + charged(s.airTime, e.rules.radio.ByteShare, len(frame))
 	*place = s.busy
 	s.queued++
 

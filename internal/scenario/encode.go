@@ -13,8 +13,8 @@ func (s *Scenario) Encode() []byte {
 	var out bytes.Buffer
 	fmt.Fprintf(&out, "name: %s\nseed: %d\nduration: %v\nnodes: %d\n", strconv.Quote(s.Name), s.Seed, s.Duration, s.Nodes)
 	r := s.Radio
-	fmt.Fprintf(&out, "radio: {max_links: %d, latency: %v, jitter: %v, loss: %v, connect_time: %v, rate_by_range: %s}\n",
-		r.MaxLinks, r.Latency, r.Jitter, r.Loss, r.ConnectTime,
+	fmt.Fprintf(&out, "radio: {max_links: %d, latency: %v, jitter: %v, loss: %v, byte_share: %v, connect_time: %v, rate_by_range: %s}\n",
+		r.MaxLinks, r.Latency, r.Jitter, r.Loss, r.ByteShare, r.ConnectTime,
 		flowList(r.RateByRange, func(p RangeRate) string { return numbers(p.Metres, p.PPS) }))
 	fmt.Fprintf(&out, "disk: {sync_time: %v, capacity_mb: %v}\nload:\n", s.Disk.SyncTime, s.Disk.CapacityMB)
 	for _, load := range s.Load {

@@ -99,11 +99,12 @@ func syntaxError(err error, text []byte) error {
 }
 
 func (r *Radio) read(v value) {
-	v.allow("max_links", "latency", "jitter", "loss", "connect_time", "rate_by_range")
+	v.allow("max_links", "latency", "jitter", "loss", "byte_share", "connect_time", "rate_by_range")
 	r.MaxLinks = v.key("max_links").whole(r.MaxLinks, 1, control.MaxPorts)
 	r.Latency = v.key("latency").duration(r.Latency)
 	r.Jitter = v.key("jitter").duration(r.Jitter)
 	r.Loss = v.key("loss").number(r.Loss, 0, 1)
+	r.ByteShare = v.key("byte_share").number(r.ByteShare, 0, 1)
 	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
 
 	table := v.key("rate_by_range")

@@ -39,6 +39,7 @@ type Radio struct {
 	Latency     time.Duration // one way, on top of a frame's air time
 	Jitter      time.Duration // uniform extra latency
 	Loss        float64
+	ByteShare   float64 // of a full frame's air time, the share that a shorter frame pays by the byte
 	ConnectTime time.Duration
 	RateByRange []RangeRate // in order of distance
 }

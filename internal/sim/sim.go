@@ -30,8 +30,8 @@ import (
 type Options struct {
 	Policy  string  // one of core.Policies
 	MinRate float64 // as core.Config has it
-	// StandIn skips the cipher. If every update fills one packet and disks have no limit, it also
-	// carries short payloads. The schedule is the same either way.
+	// StandIn skips the cipher. If every update fills one packet, disks have no limit and all frames
+	// cost the same, it also carries short payloads. The schedule is the same either way.
 	StandIn bool
 	// Workers is how many cores step nodes; 0 picks a number. It changes no result.
 	Workers int
@@ -94,7 +94,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 		verify:  newVerifier(s.Nodes),
 		beacons: make([]beacon, s.Nodes),
 	}
-	if options.StandIn && fillsPackets(s) {
+	if options.StandIn && payloadsCanShrink(s) {
 		sim.capacity = standInCapacity
 	}
 	for _, action := range options.Actions {
@@ -125,8 +125,9 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	return sim, nil
 }
 
-func fillsPackets(s *scenario.Scenario) bool {
-	return s.Disk.CapacityMB == 0 && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
+// payloadsCanShrink reports that nothing in a run depends on how long its packets are.
+func payloadsCanShrink(s *scenario.Scenario) bool {
+	return s.Disk.CapacityMB == 0 && s.Radio.ByteShare == 0 && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
 		return load.LeastBytes != packet.Capacity || load.MostBytes != packet.Capacity
 	})
 }
