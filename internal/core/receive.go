@@ -34,6 +34,9 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 	}
 	p.heardAt = now
 	newest := p.got.Note(now, number)
+	if f.InTrain {
+		p.sent.HeardTrain(now, number, len(sealed))
+	}
 	if f.AckNow {
 		p.got.Owe(now, now)
 	} else if f.AckSoon {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/control"
+	"tidecast/internal/radio"
 	"tidecast/internal/wire"
 )
 
@@ -37,31 +38,34 @@ type departure struct {
 	Cargo
 	at      time.Duration
 	wait    time.Duration // how long it was expected to queue
+	bytes   int
+	through int64 // bytes sent up to its end
 	settled bool
 }
 
 // Departures is the sending half of a link.
 type Departures struct {
 	meter
-	log      []departure // frames from number first on
-	first    uint64
-	highest  uint64 // the highest frame acknowledged
-	awaited  int    // unsettled frames that are Awaited
-	lastSent time.Duration
-	unheard  time.Duration // since when cargo has been awaited with no ack making progress
-	probes   int           // requests for an ack since then
-	loss     float64
-	samples  float64 // frames behind the loss estimate, up to its memory
-	rtt      time.Duration
+	log       []departure // frames from number first on
+	first     uint64
+	highest   uint64 // the highest frame acknowledged
+	awaited   int    // unsettled frames that are Awaited
+	lastSent  time.Duration
+	unheard   time.Duration // since when cargo has been awaited with no ack making progress
+	probes    int           // requests for an ack since then
+	loss      float64
+	samples   float64 // frames behind the loss estimate, up to its memory
+	rtt       time.Duration
+	dataBytes float64 // the usual length of a frame with data
 }
 
 // NewDepartures returns a link whose rate is yet to be measured.
 func NewDepartures(now time.Duration) Departures {
-	return Departures{meter: newMeter(now), first: 1, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond}
+	return Departures{meter: newMeter(now), first: 1, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond, dataBytes: radio.MaxFrame}
 }
 
-// Goodput is the frames a second that get through, a guess until Measured.
-func (d *Departures) Goodput() float64 { return d.rate * (1 - d.loss) }
+// Goodput is the frames of data a second that get through, a guess until Measured.
+func (d *Departures) Goodput() float64 { return d.rate * (1 - d.loss) / d.cost(1, d.dataBytes) }
 
 // RoundTrip is the smoothed time from sending a frame to its earliest possible ack.
 func (d *Departures) RoundTrip() time.Duration { return d.rtt }
@@ -94,8 +98,8 @@ func (d *Departures) WantsAck(now time.Duration) bool {
 	return !d.measured && d.burst <= 1 || d.burst == 0 && now >= d.ProbeDue()
 }
 
-// Send records that frame Next leaves now.
-func (d *Departures) Send(now time.Duration, cargo Cargo) {
+// Send records that frame Next leaves now, and is that long.
+func (d *Departures) Send(now time.Duration, bytes int, cargo Cargo) {
 	if d.burst == 0 && now >= d.ProbeDue() {
 		d.probes++
 	}
@@ -108,7 +112,11 @@ func (d *Departures) Send(now time.Duration, cargo Cargo) {
 			d.unheard = now
 		}
 	}
-	d.log = append(d.log, departure{Cargo: cargo, at: now, wait: d.enqueue(now, d.Next())})
+	if cargo.Tag != 0 {
+		d.dataBytes += (float64(bytes) - d.dataBytes) / 64
+	}
+	wait := d.enqueue(now, d.Next(), bytes)
+	d.log = append(d.log, departure{Cargo: cargo, at: now, wait: wait, bytes: bytes, through: d.through})
 	d.lastSent = now
 }
 
@@ -131,7 +139,8 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 		frame := &d.log[i]
 		if fate, known := fateOf(ack, uint64(top-i)); known && !frame.settled {
 			frame.settled = true
-			if d.measured { // a link's first frames may beat the handshake to the peer
+			// A link's first frames may beat the handshake to the peer, and those that no ack described may have arrived.
+			if d.measured && uint64(top-i) <= ack.Skipped()+wire.AckSpan+ack.Run+1 {
 				d.count(fate)
 			}
 			if frame.Awaited {

@@ -9,27 +9,37 @@ import (
 	"time"
 
 	"tidecast/internal/control"
+	"tidecast/internal/radio"
 	"tidecast/internal/wire"
 )
 
 // channel is one direction of a radio link in virtual time.
 type channel struct {
 	rate, loss float64
+	byteShare  float64
+	busy       time.Duration
 	jitter     time.Duration
 	freeAt     time.Duration
 	flying     []flight
 }
 
 type flight struct {
-	at     time.Duration
-	number uint64
-	ackNow bool
-	ack    wire.Ack
+	at      time.Duration
+	number  uint64
+	bytes   int
+	inTrain bool
+	ackNow  bool
+	ack     wire.Ack
+}
+
+func (c *channel) airOf(bytes int) time.Duration {
+	return time.Duration(1e9 / c.rate * (1 - c.byteShare*(1-float64(bytes)/radio.MaxFrame)))
 }
 
 func (c *channel) send(now time.Duration, random *rand.Rand, f flight) (waited time.Duration) {
 	waited = max(c.freeAt-now, 0)
-	c.freeAt = now + waited + time.Duration(1e9/c.rate)
+	air := c.airOf(f.bytes)
+	c.freeAt, c.busy = now+waited+air, c.busy+air
 	if f.at = c.freeAt + 2*time.Millisecond + time.Duration(random.Float64()*float64(c.jitter)); random.Float64() >= c.loss {
 		c.flying = append(c.flying, f)
 	}
@@ -46,10 +56,13 @@ func (c *channel) arrivals(now time.Duration) (due []flight) {
 	return due
 }
 
+const dataFrame, bareFrame = 1200, 60 // bytes
+
 // rig is a sender that always has data, and a receiver that only acknowledges.
 type rig struct {
 	now, step time.Duration
 	drift     float64 // how much faster the receiver's clock runs
+	bareShare float64 // of frames, those with no data
 	random    *rand.Rand
 	out, back channel
 	sender    Departures
@@ -75,12 +88,15 @@ func newRig(rate, loss float64, jitter time.Duration) *rig {
 // run returns the share of the link's air time that was used, and the mean wait in its queue.
 func (r *rig) run(span time.Duration) (used float64, wait time.Duration) {
 	const receiverClock = 71*time.Minute + 30*time.Second // its microseconds wrap during a run
-	frames := 0
+	frames, busy := 0, r.out.busy
 	for end := r.now + span; r.now < end; r.now += r.step {
 		there := r.now + receiverClock + time.Duration(r.drift*float64(r.now))
 		for _, f := range r.out.arrivals(r.now) {
 			r.receiver.Note(there, f.number)
 			r.arrived[f.number] = true
+			if f.inTrain { // it stands for the peer's
+				r.sender.HeardTrain(there, f.number, f.bytes)
+			}
 			if r.receiver.Owe(there, there+AckDelay); f.ackNow {
 				r.receiver.Owe(there, there)
 			}
@@ -105,19 +121,26 @@ func (r *rig) run(span time.Duration) (used float64, wait time.Duration) {
 			}
 		}
 		for r.sender.FreeAt(r.cushion.Size()) <= r.now && (!r.sender.Stalled(r.now) || r.sender.ProbeDue() <= r.now) {
-			wait += r.out.send(r.now, r.random, flight{number: r.sender.Next(), ackNow: r.sender.WantsAck(r.now)})
-			r.sender.Send(r.now, Cargo{Tag: 1, Awaited: true})
+			shape, cargo := r.sender.NextShape(), Cargo{Tag: 1, Awaited: true}
+			f := flight{number: r.sender.Next(), bytes: dataFrame, inTrain: shape != Any, ackNow: r.sender.WantsAck(r.now)}
+			if shape == Full {
+				f.bytes = radio.MaxFrame
+			} else if shape == Bare || r.bareShare > 0 && r.random.Float64() < r.bareShare {
+				f.bytes, cargo.Tag = bareFrame, 0
+			}
+			wait += r.out.send(r.now, r.random, f)
+			r.sender.Send(r.now, f.bytes, cargo)
 			frames++
 		}
 		r.cushion.Sleep(r.now, r.now+r.step)
 	}
-	return float64(frames) / span.Seconds() / r.out.rate, wait / time.Duration(max(frames, 1))
+	return (r.out.busy - busy).Seconds() / span.Seconds(), wait / time.Duration(max(frames, 1))
 }
 
 func (r *rig) expectFullUse(t *testing.T, span time.Duration) {
 	t.Helper()
 	used, wait := r.run(span)
-	goodput := r.out.rate * (1 - r.out.loss)
+	goodput := (1 - r.out.loss) / r.out.airOf(dataFrame).Seconds()
 	t.Logf("used %.3f, waited %v, goodput %.1f of %.1f", used, wait, r.sender.Goodput(), goodput)
 	if used < 0.98 {
 		t.Errorf("the link was used %.3f of the time", used)
@@ -138,6 +161,17 @@ func TestUnknownRateIsLearntAndQueueStaysShort(t *testing.T) {
 				r.run(5 * time.Second)
 				r.expectFullUse(t, 20*time.Second)
 			})
+		}
+	}
+}
+
+// Jitter here is six times the train's length, so some first measures are over ten times too high.
+func TestAWildFirstMeasureIsCorrected(t *testing.T) {
+	for seed := range uint64(40) {
+		r := newRig(5000, 0.1, 20*time.Millisecond)
+		r.random = rand.New(rand.NewPCG(seed, 5000))
+		if r.run(3 * time.Second); math.Abs(r.sender.rate/r.out.rate-1) > 0.1 {
+			t.Errorf("seed %d: the rate is put at %.0f", seed, r.sender.rate)
 		}
 	}
 }

@@ -8,50 +8,58 @@ import (
 const (
 	firstGuess       = 100 // frames a second, until measured
 	minRate, maxRate = 5, 200_000
-	// burstFrames is the length of the train that first measures a link.
-	burstFrames = 9
 	// standing is the queue kept in a busy radio. It covers a late timer, and finds a rate that has risen.
 	standing = 2500 * time.Microsecond
 	// rateMemory is the busy time over which the rate is averaged.
 	rateMemory = 1500 * time.Millisecond
+	// surelyQueued is a wait that jitter does not explain.
+	surelyQueued = 50 * time.Millisecond
 	// baseMemory is how long the quickest one-way trip is believed, since clocks drift.
 	baseMemory = 8 * time.Second
 	// restMargin covers the queue that drifting clocks can hide between two rests.
 	restMargin = 2 * time.Millisecond
 )
 
-// span is a number of frames that crossed back to back, and how long they took.
-type span struct{ frames, seconds float64 }
+// span is frames that crossed back to back: how many, their bytes, and how long they took.
+type span struct{ frames, bytes, seconds float64 }
 
 func (s *span) add(other span, memory float64) {
 	keep := math.Max(0, 1-other.seconds/memory)
-	s.frames, s.seconds = s.frames*keep+other.frames, s.seconds*keep+other.seconds
+	s.frames, s.bytes, s.seconds = s.frames*keep+other.frames, s.bytes*keep+other.bytes, s.seconds*keep+other.seconds
 }
 
 // trip is a one-way delay, offset by the difference of two clocks, and the air time thought to be in it.
-type trip struct{ delay, air time.Duration }
+type trip struct {
+	delay, air time.Duration
+	bytes      int
+}
 
 // meter learns a link's rate and models the radio's queue, so that the link stays busy and the queue
 // nearly empty. Acks say when a frame arrived. The spacing of frames that queued gives the rate, and a
 // frame's delay over the quickest seen gives the queue.
 type meter struct {
-	rate     float64
+	tariff
+	rate     float64       // full frames a second
 	air      time.Duration // 1/rate
 	freeAt   time.Duration // when the radio is expected to finish what it holds
 	jitter   time.Duration // mean error of the model
 	measured bool
+	through  int64 // bytes sent
 
-	runStart   uint64        // the last frame that found the radio idle
-	runStartAt time.Duration // when that was
-	restUntil  time.Duration // until then, frames are not queued
-	burst      int           // frames of the measuring train still to send
-	burstStart uint64        // its first frame, or 0 if none is under way
-	burstAt    time.Duration
+	runStart     uint64        // the last frame that found the radio idle
+	runStartAt   time.Duration // when that was
+	restUntil    time.Duration // until then, frames are not queued
+	burst        int           // frames of the measuring train still to send
+	burstStart   uint64        // its first frame, or 0 if none is under way
+	burstThrough int64         // bytes sent before it
+	burstAt      time.Duration
 
 	offset             uint32 // the first delay seen, so that later ones are small
 	base, nextBase     trip
 	baseSince          time.Duration
-	lastNumber         uint64 // of the last frame whose arrival time is known
+	lastNumber         uint64        // of the last frame whose arrival time is known
+	lastThrough        int64         // bytes sent up to its end
+	lastLeft           time.Duration // when it left the queue
 	lastArrival        uint32
 	slow, medium, fast span
 }
@@ -65,11 +73,23 @@ func newMeter(now time.Duration) meter {
 func (m *meter) setRate(rate float64) {
 	m.rate = min(max(rate, minRate), maxRate)
 	m.air = time.Duration(float64(time.Second) / m.rate)
-	m.base.air, m.nextBase.air = min(m.base.air, m.air), min(m.nextBase.air, m.air)
+	m.base.air, m.nextBase.air = min(m.base.air, m.airOf(m.base.bytes)), min(m.nextBase.air, m.airOf(m.nextBase.bytes))
+}
+
+// airOf is the air time of a frame of that many bytes.
+func (m *meter) airOf(bytes int) time.Duration {
+	return time.Duration(float64(m.air) * m.cost(1, float64(bytes)))
 }
 
 // Measured reports whether the rate is more than a guess.
 func (m *meter) Measured() bool { return m.measured }
+
+// followSlow sets the rate from the long average, if there is one.
+func (m *meter) followSlow() {
+	if m.slow.seconds > 0 {
+		m.setRate(m.cost(m.slow.frames, m.slow.bytes) / m.slow.seconds)
+	}
+}
 
 // FreeAt is when the next frame may be handed to the radio.
 func (m *meter) FreeAt(cushion time.Duration) time.Duration {
@@ -89,10 +109,15 @@ func (m *meter) FreeAt(cushion time.Duration) time.Duration {
 func (m *meter) needsRest() bool { return m.freeAt-m.runStartAt > baseMemory/2 }
 
 // enqueue models a frame handed to the radio, and returns its expected wait.
-func (m *meter) enqueue(now time.Duration, number uint64) time.Duration {
+func (m *meter) enqueue(now time.Duration, number uint64, bytes int) time.Duration {
+	air := m.airOf(bytes)
+	if m.NextShape() == Bare && !m.measured {
+		air = 0 // so that a guess which is too slow does not hold up what follows the train
+	}
+	m.through += int64(bytes)
 	if m.burst > 0 {
-		if m.burst == burstFrames {
-			m.burstStart, m.burstAt = number, now
+		if m.burst == trainFrames {
+			m.burstStart, m.burstAt, m.burstThrough = number, now, m.through-int64(bytes)
 		}
 		m.burst--
 	}
@@ -103,7 +128,7 @@ func (m *meter) enqueue(now time.Duration, number uint64) time.Duration {
 		}
 		m.runStart, m.runStartAt = number, now
 	}
-	m.freeAt = now + wait + m.air
+	m.freeAt = now + wait + air
 	return wait
 }
 
@@ -114,56 +139,41 @@ func (m *meter) observe(now time.Duration, number uint64, arrival uint32, frames
 		m.offset, m.baseSince, m.base.air, m.nextBase.air = raw, now, m.air, m.air
 	}
 	delay := time.Duration(int32(raw-m.offset)) * time.Microsecond
-	excess := m.overBase(now, delay)
+	excess := m.overBase(now, trip{delay, m.airOf(frames[0].bytes), frames[0].bytes})
 	switch {
 	case !m.measured:
-		m.measureFirst(now, number, frames[0].at+delay-m.base.delay)
-	case m.runStart <= m.lastNumber:
+		m.measureFirst(now, number, frames[0].through, frames[0].at+delay-m.base.delay)
+	// A rate put far too high has the model take a swamped radio for idle, so a long queue counts too.
+	case m.runStart <= m.lastNumber, frames[0].at+surelyQueued < m.lastLeft:
 		seconds := float64(int32(arrival-m.lastArrival)) / 1e6
-		m.measure(span{float64(number - m.lastNumber), max(seconds, 0)}, excess < frames[0].wait/2)
+		m.measure(span{float64(number - m.lastNumber), float64(frames[0].through - m.lastThrough), max(seconds, 0)}, excess < frames[0].wait/2)
 	}
-	m.lastNumber, m.lastArrival = number, arrival
+	m.lastNumber, m.lastThrough, m.lastArrival = number, frames[0].through, arrival
 
 	waited := max(excess-m.jitter*3/2, 0)
 	if miss := (waited - frames[0].wait).Abs(); m.measured && (miss < m.jitter || !m.disagrees(m.fast, 0.03)) {
 		m.jitter += (min(miss, 2*m.jitter+time.Millisecond/2) - m.jitter) / 16
 	}
-	m.freeAt = frames[0].at + waited + m.air
+	m.lastLeft = frames[0].at + waited
+	m.freeAt = m.lastLeft + m.airOf(frames[0].bytes)
 	for i := 1; i < len(frames); i++ {
 		frames[i].wait = max(m.freeAt-frames[i].at, 0)
-		m.freeAt = frames[i].at + frames[i].wait + m.air
+		m.freeAt = frames[i].at + frames[i].wait + m.airOf(frames[i].bytes)
 	}
 }
 
 // overBase is how much of a delay was queueing and jitter.
-func (m *meter) overBase(now, delay time.Duration) time.Duration {
-	seen := trip{delay, m.air}
+func (m *meter) overBase(now time.Duration, seen trip) time.Duration {
 	if now-m.baseSince > baseMemory {
 		m.base, m.nextBase, m.baseSince = m.nextBase, seen, now
 	}
-	if delay <= m.base.delay {
+	if seen.delay <= m.base.delay {
 		m.base = seen
 	}
-	if delay <= m.nextBase.delay {
+	if seen.delay <= m.nextBase.delay {
 		m.nextBase = seen
 	}
-	return delay - m.base.delay - (m.air - m.base.air)
-}
-
-// measureFirst starts a train once a lone frame has shown the base delay, and times it when it is through.
-func (m *meter) measureFirst(now time.Duration, number uint64, leftQueue time.Duration) {
-	switch {
-	case m.burstStart == 0:
-		m.burst, m.burstAt = burstFrames, now
-	case number < m.burstStart+burstFrames/2:
-	case number >= m.burstStart+burstFrames:
-		m.burstStart, m.burst, m.burstAt = 0, burstFrames, now
-	default:
-		m.slow = span{float64(number - m.burstStart), max(leftQueue-m.burstAt, 200*time.Microsecond).Seconds()}
-		m.medium, m.fast, m.measured = m.slow, m.slow, true
-		m.setRate(m.slow.frames / m.slow.seconds)
-		m.base.air, m.nextBase.air = m.air, m.air
-	}
+	return seen.delay - m.base.delay - (seen.air - m.base.air)
 }
 
 // measure averages over a long time for precision, but starts afresh when a short average disagrees
@@ -178,11 +188,9 @@ func (m *meter) measure(s span, ranDry bool) {
 	case m.disagrees(m.medium, 0.01):
 		m.slow = m.medium
 	}
-	if m.slow.seconds > 0 {
-		m.setRate(m.slow.frames / m.slow.seconds)
-	}
+	m.followSlow()
 }
 
 func (m *meter) disagrees(s span, byShare float64) bool {
-	return math.Abs(s.seconds-s.frames/m.rate) > 3*m.jitter.Seconds()+byShare*s.seconds+0.001
+	return math.Abs(s.seconds-m.cost(s.frames, s.bytes)/m.rate) > 3*m.jitter.Seconds()+byShare*s.seconds+0.001
 }

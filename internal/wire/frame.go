@@ -27,6 +27,7 @@ const (
 	flagCatchingUp
 	flagAck
 	flagAckSoon
+	flagInTrain
 )
 
 const (
@@ -86,6 +87,7 @@ type Frame struct {
 	Epoch            uint32
 	AckNow, AckSoon  bool // the sender wants an ack at once, or without waiting for a heartbeat
 	HasAck, HasPulse bool
+	InTrain          bool // it left back to back with others, to measure the link
 	Ack              Ack
 	Pulse            Pulse
 	Report           []byte
@@ -106,7 +108,8 @@ func flagIf(set bool, flag byte) byte {
 // AppendState appends all that comes before the messages.
 func (f *Frame) AppendState(b []byte) []byte {
 	b = append(b, flagIf(f.HasPulse, flagPulse)|flagIf(f.AckNow, flagAckNow)|flagIf(f.HasAck, flagAck)|
-		flagIf(f.AckSoon, flagAckSoon)|flagIf(f.Pulse.HoldingBack, flagHoldingBack)|flagIf(f.Pulse.CatchingUp, flagCatchingUp))
+		flagIf(f.AckSoon, flagAckSoon)|flagIf(f.InTrain, flagInTrain)|
+		flagIf(f.Pulse.HoldingBack, flagHoldingBack)|flagIf(f.Pulse.CatchingUp, flagCatchingUp))
 	b = binary.LittleEndian.AppendUint32(b, f.Epoch)
 	if a := &f.Ack; f.HasAck {
 		b = binary.LittleEndian.AppendUint16(b, a.Highest)
@@ -140,7 +143,7 @@ func (f *Frame) Decode(body []byte) error {
 	r := NewReader(body)
 	flags := r.Byte()
 	f.HasPulse, f.AckNow, f.HasAck = flags&flagPulse != 0, flags&flagAckNow != 0, flags&flagAck != 0
-	f.AckSoon, f.Epoch = flags&flagAckSoon != 0, r.Uint32()
+	f.AckSoon, f.InTrain, f.Epoch = flags&flagAckSoon != 0, flags&flagInTrain != 0, r.Uint32()
 	if f.HasAck {
 		f.Ack = Ack{
 			Highest: r.Uint16(), At: r.Uint32(),
@@ -182,6 +185,15 @@ const MessageOverhead = 3
 // AppendMessage adds one party's message to a frame's Messages.
 func AppendMessage(b []byte, party uint8, message []byte) []byte {
 	return appendSection(append(b, party), message)
+}
+
+// Pad brings a frame's Messages to within MessageOverhead of size, with a message for no party.
+func Pad(b []byte, size int) []byte {
+	const nobody = 0xff
+	if spare := size - len(b) - MessageOverhead; spare > 0 {
+		return append(binary.AppendUvarint(append(b, nobody), uint64(spare)), make([]byte, spare)...)
+	}
+	return b
 }
 
 // Message takes one message from a Reader over a frame's Messages.

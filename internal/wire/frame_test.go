@@ -8,7 +8,7 @@ import (
 
 func sample() Frame {
 	return Frame{
-		Epoch: 0xfeedbeef, AckNow: true, AckSoon: true, HasAck: true, HasPulse: true,
+		Epoch: 0xfeedbeef, AckNow: true, InTrain: true, AckSoon: true, HasAck: true, HasPulse: true,
 		Ack: Ack{Highest: 65535, At: 1<<32 - 1, Held: 40 * holdUnit, Pending: 3, Missing: 1<<AckSpan - 1, Run: 1999, Wasted: 5},
 		Pulse: Pulse{
 			Stamp: uint64(72 * time.Hour / (16 * time.Millisecond)), Head: 78_000_000, Pace: 300.125, MinRate: 100, HoldingBack: true,
