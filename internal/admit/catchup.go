@@ -14,6 +14,7 @@ const (
 	awayAfter = 2 * time.Second
 	// attachTime is the longest that a tablet is taken to have needed to get back in touch.
 	attachTime = 6 * time.Second
+	scanTime   = time.Second
 	// currentLag is the seconds of stream within which a tablet is current, and stuckLag those past
 	// which one that is too slow to wait for is left behind.
 	currentLag, stuckLag = 1.3, 3.0
@@ -21,12 +22,13 @@ const (
 	// In seconds from the site's last change: a backlog is planned to be gone at aim, and the post is
 	// slowed for it no later than deadline. The plan never spreads it over less than lastStretch.
 	aim, deadline, lastStretch = 57.0, 59.0, 3.0
-	// A backlog that was within reach is given up when it is out of reach by giveUp seconds.
-	giveUp = 8.0
+	// That goes for one of up to shortBacklog seconds of intake at the change, unless it would still
+	// be late by giveUp. The line is past the promise's 45, since intake is less than max-flow.
+	shortBacklog, giveUp = 49.0, 15.0
 
 	// A tablet asks for nothing until it has measured its intake for firstLook seconds, or for warmUp if
 	// it has time to spare. The measure then forgets over intakeMemory.
-	firstLook, warmUp, intakeMemory = 0.3, 2.0, 2.0
+	firstLook, warmUp, intakeMemory = 0.15, 2.0, 2.0
 	// Any backlog gets leastShare of the intake and leastGain packets a second, so that it shrinks by
 	// more than a block in 20 s. The post keeps keptShare.
 	leastShare, leastGain, keptShare = 0.06, 1.5, 0.05
@@ -37,7 +39,9 @@ const (
 type catchUp struct {
 	active bool
 	away   bool // the stream has just leapt ahead of this tablet, or its prefix has fallen
-	short  bool // the backlog can be gone by the deadline
+
+	changed  uint64  // the stamp of the last change that it has allowed for
+	atChange float64 // packets that it lacked then
 
 	gained   float64 // packets since the last update
 	measured float64 // seconds for which intake has been measured
@@ -54,7 +58,16 @@ func (g *Gauge) Scanned(inReach []radio.Sighting) {
 		digest += x ^ x>>32
 	}
 	if digest != g.catchUp.inReach {
-		g.catchUp.inReach, g.Pulse.Changed = digest, g.Pulse.Stamp
+		g.catchUp.inReach = digest
+		noteChange(&g.Pulse, 0)
+	}
+}
+
+// noteChange records that the site changed that long ago, or up to a scan before, unless a later change is known.
+func noteChange(own *wire.Pulse, ago time.Duration) {
+	if stamp := own.Stamp - min(own.Stamp, uint64(ago/stampUnit)); stamp > own.Changed {
+		made := uint64(own.Pace * (ago + scanTime).Seconds())
+		own.Changed, own.ChangedHead = stamp, max(own.ChangedHead, own.Head-min(own.Head, made))
 	}
 }
 
@@ -67,24 +80,28 @@ func (c *catchUp) update(dt float64, lag, ahead uint64, own *wire.Pulse) float64
 		c.active = false
 	case c.away:
 		// Scans miss some faults, such as a link that works one way or a damaged disk.
-		own.Changed = max(own.Changed, own.Stamp-min(own.Stamp, uint64(attachTime/stampUnit)))
-		c.active, c.short, c.measured = true, false, 0
+		noteChange(own, attachTime)
+		c.active, c.measured = true, 0
 	case !c.active && backlog > stuckLag && own.Intake < slowest:
-		c.active, c.short, c.measured = true, false, 0
+		c.active, c.measured = true, 0
+	}
+	lacking := float64(lag - min(lag, ahead))
+	if c.measured == 0 || c.changed != own.Changed {
+		c.changed, c.atChange = own.Changed, lacking-float64(own.Head-own.ChangedHead)
 	}
 	c.measure(dt, own.Intake)
 	if c.away = false; !c.active || c.measured < firstLook || c.intake < slowest {
 		return 0
 	}
 
-	owed := float64(lag-min(lag, ahead)) / c.intake // seconds, were the post to stop
+	owed := lacking / c.intake // seconds, were the post to stop
 	calm := (time.Duration(own.Stamp-own.Changed) * stampUnit).Seconds()
-	c.short = calm < deadline && (owed < deadline-calm || c.short && owed < deadline+giveUp-calm)
-	if pressed := c.short && owed+warmUp*own.Pace/c.intake > (aim-calm)/2; c.measured < warmUp && !pressed {
+	short := calm < deadline && c.atChange < shortBacklog*c.intake && owed < deadline+giveUp-calm
+	if pressed := short && owed+warmUp*own.Pace/c.intake > (aim-calm)/2; c.measured < warmUp && !pressed {
 		return 0
 	}
 	share := leastShare + leastGain/c.intake
-	if c.short {
+	if short {
 		share = max(share, owed/max(aim-calm, lastStretch))
 	}
 	return c.intake * max(1-share, keptShare)

@@ -29,15 +29,26 @@ func TestATabletAsksForWhatClearsItsBacklogInTime(t *testing.T) {
 		"half the time left":         {10_000, 0, aim - 50, 3, 200},
 		"too long to clear":          {100_000, 0, 3, 3, small},
 		"most of it held already":    {100_000, 90_000, aim - 50, 3, 200},
-		"the time is up":             {10_000, 0, 60, 3, small},
+		"the time is up":             {1000, 0, 60, 3, small},
 		"time to spare for a look":   {2000, 0, 3, 1, 0},
-		"no time to spare":           {20_000, 0, 3, 0.5, 400 * (1 - 50/(aim-3))},
-		"never a halt, even so late": {22_000, 0, 3, 3, 400 * keptShare},
+		"no time to spare":           {18_000, 0, 3, 0.5, 400 * (1 - 45/(aim-3))},
+		"never a halt, even so late": {18_000, 0, 20, 3, 400 * keptShare},
+		"hopelessly late":            {18_000, 0, 40, 3, small},
 	} {
 		tablet := catchUp{active: true}
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100 - c.calm), Pace: 300}
 		if got := tablet.ask(c.measured, c.lag, c.ahead, pulse); math.Abs(got-c.want) > 1 {
 			t.Errorf("%s: it asked for a pace of %.0f, want %.0f", name, got, c.want)
+		}
+	}
+}
+
+func TestTheBacklogThatCountsIsTheOneAtTheChange(t *testing.T) {
+	for madeSince, want := range map[uint64]float64{0: 374.5, 2000: 400 * (1 - 52/(aim-2))} {
+		tablet := catchUp{active: true}
+		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(98), Head: 50_000, ChangedHead: 50_000 - madeSince, Pace: 300}
+		if got := tablet.ask(3, 52*400, 0, pulse); math.Abs(got-want) > 1 {
+			t.Errorf("with %d of its backlog made since the change it asked for %.0f, want %.0f", madeSince, got, want)
 		}
 	}
 }

@@ -91,6 +91,9 @@ func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, best, total fl
 		limit = min(limit, pulse.Ceiling)
 	}
 	limit = max(min(limit, total), g.least)
+	if pulse.Ceiling > 0 {
+		limit = min(limit, max(pulse.Ceiling, pulse.MinRate, 1)) // leastPace alone would be 7 s of a slow link in a minute
+	}
 
 	pace, reserve := limit, 1.0
 	if limit == pulse.Ceiling {

@@ -58,7 +58,7 @@ func NewGauge(now time.Duration, id site.ID, ports int) *Gauge {
 
 // Restart forgets the values of an earlier term.
 func (g *Gauge) Restart(prefix uint64) {
-	g.Pulse = wire.Pulse{Depth: maxDepth, Prefix: prefix, Head: prefix}
+	g.Pulse = wire.Pulse{Depth: maxDepth, Prefix: prefix, Head: prefix, ChangedHead: prefix}
 	clear(g.ports)
 }
 
@@ -79,6 +79,7 @@ func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, p
 		}
 	}
 	own.Changed = max(own.Changed, min(pulse.Changed, own.Stamp))
+	own.ChangedHead = max(own.ChangedHead, min(pulse.ChangedHead, own.Head))
 	g.gather(now, post)
 }
 

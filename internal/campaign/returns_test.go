@@ -31,6 +31,8 @@ type absence struct {
 	loss    float64
 	// aftershock, if not 0, is how long after the return a bystander restarts, so that the mesh settles anew.
 	aftershock time.Duration
+	stagger    time.Duration // how long after the last of away the others leave
+	firstOnly  bool          // the fault strikes only the first of away, which cuts off the rest
 	seed       uint64
 }
 
@@ -40,18 +42,26 @@ const (
 	longestAway = 5 * time.Minute
 )
 
+// absenceEvents are how each kind of absence starts and ends.
 var absenceEvents = map[string][2]string{
-	"crash":     {"crash, nodes: %s", "restart, nodes: %s"},
-	"wipe":      {"crash, nodes: %s", "restart, disk: empty, nodes: %s"},
-	"pause":     {"pause, nodes: %s", "resume, nodes: %s"},
-	"partition": {"partition, nodes: %s", "heal%.0s"},
+	"crash": {"crash", "restart"}, "wipe": {"crash", "restart, disk: empty"}, "pause": {"pause", "resume"}, "partition": {"partition", "heal"},
+}
+
+func event(at time.Duration, do string, nodes ...int) string {
+	if do != "heal" {
+		do += ", nodes: " + strings.ReplaceAll(fmt.Sprint(nodes), " ", ",")
+	}
+	return fmt.Sprintf("{at: %v, do: %s}, ", at, do)
 }
 
 func (a absence) start(t *testing.T, back time.Duration, options sim.Options) *sim.Sim {
-	nodes, last := strings.ReplaceAll(fmt.Sprint(a.away), " ", ","), a.away[len(a.away)-1]
-	events := fmt.Sprintf("{at: %v, do: "+absenceEvents[a.fault][0]+"}, {at: %v, do: "+absenceEvents[a.fault][1]+"}", leaveAt, nodes, back, nodes)
+	leave, rejoin, last := absenceEvents[a.fault][0], absenceEvents[a.fault][1], a.away[len(a.away)-1]
+	events := event(leaveAt, leave, last) + event(min(leaveAt+a.stagger, back), leave, a.away...) + event(back, rejoin, a.away...)
+	if a.firstOnly {
+		events = event(leaveAt, leave, a.away[0]) + event(back, rejoin, a.away[0])
+	}
 	if a.aftershock > 0 {
-		events += fmt.Sprintf(", {at: %v, do: crash, nodes: [3]}, {at: %v, do: restart, nodes: [3]}", back+a.aftershock-time.Second, back+a.aftershock)
+		events += event(back+a.aftershock-time.Second, "crash", 3) + event(back+a.aftershock, "restart", 3)
 	}
 	s, err := scenario.Parse(fmt.Appendf(nil, "{seed: %d, nodes: %d, duration: %v, radio: {loss: %v, jitter: 2ms}, links: [%s, %s], load: [{pps: %s}], events: [%s]}",
 		a.seed, last+1, back+a.aftershock+judgedTail+10*time.Second, a.loss, coreLinks, a.links, a.load, events))
@@ -114,6 +124,29 @@ func (a absence) play(t *testing.T, options sim.Options) float64 {
 	return least
 }
 
+func TestBacklogsAtTheEdgesOfThePromiseAreCleared(t *testing.T) {
+	series := []int{4, 5, 6}
+	for name, c := range map[string]struct {
+		absence
+		keeps float64 // the least that the post may slow to
+	}{
+		"at the line, on the slowest link": {absence{links: "[1,4,40]", away: []int{4}, maxFlow: 40, backlog: 44, load: "100", loss: 0.1}, 0.03},
+		"half way to the line, in series":  {absence{links: "[1,4,80], [4,5,60], [5,6,400]", away: series, maxFlow: 60, backlog: 22, load: "100"}, 0.45},
+		"past the line":                    {absence{links: "[1,4,80]", away: []int{4}, maxFlow: 80, backlog: 52, load: "100"}, 0.85},
+		"under it when the mesh settles anew": {
+			absence{links: "[1,4,60]", away: []int{4}, maxFlow: 60, backlog: 55, load: "30", aftershock: 30 * time.Second}, 0.5,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.fault = "crash"
+			if least := c.play(t, sim.Options{}); least < c.keeps {
+				t.Errorf("the post slowed to %.2f of what was due", least)
+			}
+		})
+	}
+}
+
 func drawAbsence(seed uint64) absence {
 	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 0))}
 	a := absence{
@@ -128,7 +161,11 @@ func drawAbsence(seed uint64) absence {
 		a.aftershock = d.between(2*time.Second, 80*time.Second)
 	}
 	x, y := d.rate(), d.rate()
-	switch d.IntN(5) {
+	shape := d.IntN(5)
+	if d.oneIn(3) {
+		a.stagger = d.between(time.Second, 30*time.Second)
+	}
+	switch shape {
 	case 0: // one link
 		a.links, a.away, a.maxFlow = fmt.Sprintf("[1,4,%v]", x), []int{4}, x
 	case 1: // two links
@@ -137,6 +174,7 @@ func drawAbsence(seed uint64) absence {
 		a.links, a.away, a.maxFlow = fmt.Sprintf("[1,4,%v], [2,5,%v]", x, y), []int{4, 5}, y
 	case 3: // three in series
 		a.links, a.away, a.maxFlow = fmt.Sprintf("[1,4,%v], [4,5,%v], [5,6,400]", x, y), []int{4, 5, 6}, min(x, y)
+		a.firstOnly = d.oneIn(3)
 	case 4: // a ring behind two far-apart links
 		a.links, a.away, a.maxFlow = fmt.Sprintf("[1,4,%v], [2,6,%v], [4,5,400], [5,6,400], [6,7,400], [7,4,400]", x, y), []int{4, 5, 6, 7}, x+y
 	}

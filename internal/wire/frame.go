@@ -36,7 +36,7 @@ const (
 	// WasteSpan is how many frames up to the highest Ack.Wasted describes.
 	WasteSpan = 28
 	holdUnit  = 256 * time.Microsecond
-	// Pulse.Changed travels as one byte: its age in units of changeUnit stamps, up to oldestChange.
+	// Pulse.Changed travels as its age in units of changeUnit, up to oldestChange, and only a younger one has its head.
 	changeUnit, oldestChange = 32, 127
 )
 
@@ -64,8 +64,9 @@ type Pulse struct {
 	MinRate     float64 // tablets slower than this may fall behind
 	HoldingBack bool
 
-	// Changed is the newest Stamp at which any node saw the site change. It spreads in every direction.
-	Changed uint64
+	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
+	// They spread in every direction.
+	Changed, ChangedHead uint64
 
 	// The sender's own.
 	Depth      uint64 // hops from the post
@@ -126,6 +127,9 @@ func (f *Frame) AppendState(b []byte) []byte {
 		} {
 			b = binary.AppendUvarint(b, v)
 		}
+		if p.Stamp/changeUnit-p.Changed/changeUnit < oldestChange {
+			b = binary.AppendUvarint(b, p.Head/changeUnit-p.ChangedHead/changeUnit)
+		}
 		if p.Ceiling > 0 {
 			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Straggler)), fromRate(p.Reach))
 		}
@@ -158,7 +162,10 @@ func (f *Frame) Decode(body []byte) error {
 		p.Prefix = p.Head - min(r.Uvarint(), p.Head)
 		p.Intake, p.Lag, p.Laggard = toRate(r.Uvarint()), r.Uvarint(), site.ID(r.Uvarint())
 		p.Drain, p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), toRate(r.Uvarint()), 0, 0
-		p.Changed = (p.Stamp/changeUnit - min(r.Uvarint(), p.Stamp/changeUnit)) * changeUnit
+		age := r.Uvarint()
+		if p.Changed, p.ChangedHead = unitsBefore(p.Stamp, age), 0; age < oldestChange {
+			p.ChangedHead = unitsBefore(p.Head, r.Uvarint())
+		}
 		if p.Ceiling > 0 {
 			p.Straggler, p.Reach = site.ID(r.Uvarint()), toRate(r.Uvarint())
 		}
@@ -174,6 +181,10 @@ func (f *Frame) Decode(body []byte) error {
 // Rates travel in eighths of a packet a second, rounded up so that a small one is not 0.
 func fromRate(pps float64) uint64 { return uint64(math.Ceil(pps * 8)) }
 func toRate(v uint64) float64     { return float64(v) / 8 }
+
+func unitsBefore(v, units uint64) uint64 {
+	return (v/changeUnit - min(units, v/changeUnit)) * changeUnit
+}
 
 func appendSection(b, section []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(section))), section...)
