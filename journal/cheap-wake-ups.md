@@ -50,6 +50,22 @@ Timer slack slows the monitor thread's polling. It helps only nodes that sync of
 and delays relaying behind a disk call by as much, so I left it out. One thread is slow on a fast LAN, which
 [fast-links.md](fast-links.md) deals with.
 
+## Wake-ups that found nothing to do
+
+A profile could not say why a node woke, so I counted steps by cause in the simulator. On `spread-48` at 300 packets/s, 165 of about 815 a second were
+timers for a link that had come free with nothing to send, and 83 more sent what could have left in the step before. A node that is awake now fills a link
+a little beyond the level at which it asks to be woken.
+
+| Headroom | Steps a second at 300 packets/s | On `bridges-48`, flat out | Mean share on `tight-48`, three seeds |
+| --- | --- | --- | --- |
+| none | 815 | 980 | 0.978 |
+| **2.5 ms** | 555 | 733 | not run |
+| 5 ms | 552 | 732 | 0.976 |
+| 10 ms | 518 | 727 | 0.965 |
+
+Four other sites' mean shares moved by 0.003 at most. Twenty real nodes, side by side, fell from 4.34% to 3.44% of a core each, and from 3.98% to 3.12% in a second run.
+It does nothing on a LAN, whose links are never full.
+
 ## The post and its neighbours
 
 The post's neighbours cost most, because acceptance waits for their syncs. Each synced the log and the mark about 32 times a
@@ -80,3 +96,5 @@ still gets 350 a second.
 
 Raw calls for the disk would avoid the monitor thread. I rejected them untried: a garbage collection would then wait for a slow
 sync, and relaying with it.
+
+What is left on such a neighbour is 34% disk jobs, 15% the monitor thread that they wake, and 10% signature checks.

@@ -14,7 +14,7 @@ chosen that early is chosen from stale backlogs.
 | Model the radio's queue, and correct the model from arrival times in acks | Built. |
 
 The sender keeps 2.5 ms and a little more than the jitter in the queue. If it has the rate too low, acks show an empty queue, the model
-is reset, and it sends a little faster. So it probes with no phase for it.
+is reset, and it sends a little faster. So it probes with no phase for it. A node that is woken late [keeps more](late-wake-ups.md).
 
 ## Figures
 

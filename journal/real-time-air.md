@@ -8,9 +8,9 @@ The rules themselves are the simulator's, unchanged: an end for each node, and t
 
 ## The loop
 
-One goroutine owns a box's air. Each millisecond it polls a socket for each node, delivers what is due, and sends each node
-at most one datagram. The sockets are kept out of the runtime's poller, so an arrival wakes nobody. Above 48 nodes the writes go
-to other threads, since each pays for waking a process. A box of 114 nodes costs 1.2 cores, its HTTP readers included.
+One goroutine owns a box's air. Every 2 ms it polls a socket for each node, delivers what is due, and sends each node
+at most one datagram. The sockets are kept out of the runtime's poller, so an arrival wakes nobody. Above 95 nodes the writes go
+to other threads, since each pays for waking a process.
 
 I expected the tick to matter a good deal. On a saturated 32-core machine it hardly did. These are 48 nodes flat out for 40 s,
 three variants at a time beside the default:
@@ -23,7 +23,15 @@ three variants at a time beside the default:
 | 4 ms | 13,436 | 0.251 | 13,526 and 0.318 |
 
 A loop that waits for a core batches by itself, so this says little about an idle machine, where I did not repeat it. I kept 1 ms
-because it is under half a frame's air time.
+until frames were queued [from the kernel's stamps](late-wake-ups.md), after which the tick delays only their delivery. For 20 nodes at 300 packets/s, side by side:
+
+| Tick | Box, for each node | A node | Mean lag of the readers |
+| --- | --- | --- | --- |
+| 1 ms | 1.26% of a core | 3.12% | 147 ms |
+| **2 ms** | 1.08% | 2.99% | 153 ms |
+| 3 ms | 0.96% | 2.88% | 158 ms |
+
+3 ms would leave only 1.5 ms for a frame to reach another box.
 
 The first loop slept in an ordinary `select`. With one node a box, `perf` put 51% of the box's CPU in the runtime's monitor
 thread, which polls every 20 µs after it takes a processor back from a system call. A raw `ppoll` keeps the processor. The monitor
@@ -72,11 +80,11 @@ Then a strip of 48 nodes on 12 one-core machines got 69% of its cut where the si
 I had not been measuring messages that reach a box after their time, so I added that. It was not shown to be the cause. The scheduler of the day
 also fell to 90% in the simulator with 15 ms of jitter, and the next one got 96% both there and on such machines.
 
-The gap is not closed. With the next scheduler, five flat-out sites on 12 one-core machines were 0 to 9 points under the simulator, and on one
+The gap stayed. With the next scheduler, five flat-out sites on 12 one-core machines were 0 to 9 points under the simulator, and on one
 8-core machine 1.1 at most. The tight one lost 5 points with no second marked overloaded; only its last 22 s were judged. Before that, bridges
 had broken the rate promise on 12 machines, at 80%. So did 800 nodes on 100 one-core machines, at 78%, with 92 boxes overloaded; I was copying
-a new program to those machines at the time. I suspect stalls of some tens of milliseconds, which drain a full link's queue and
-are too rare for the overload rule, but did not show it.
+a new program to those machines at the time. I suspected stalls of some tens of milliseconds, which drain a full link's queue and
+are too rare for the overload rule. [Freezing boxes on purpose](late-wake-ups.md) later showed that they do.
 
 On seven 8-core machines, 800 nodes in four districts got 0.907, 0.880 and 0.914 with three successive schedulers, where the simulator gave
 0.913, 0.952 and 0.943. The moving crews got 1.024, 0.864 and 1.045, against 1.142, 1.048 and 1.107.
