@@ -27,17 +27,16 @@ func (q *queue) run(cut float64, span time.Duration) (rate, longest float64) {
 		smooth(&q.intake, crossed/step.Seconds(), step.Seconds(), 1)
 		rate, longest = rate+crossed/span.Seconds(), max(longest, q.backlog/cut)
 		if q.now%Period == 0 {
-			q.echoes = append(q.echoes, wire.Pulse{Lag: uint64(q.backlog), Drain: q.intake})
+			q.echoes = append(q.echoes, wire.Pulse{Lag: uint64(q.backlog), Queue: uint64(q.backlog), Drain: q.intake})
 			q.pacer.Update(q.now, &q.echoes[max(len(q.echoes)-int(time.Second/Period), 0)], 400, 1600)
 		}
 	}
 	return rate, longest
 }
 
-// A fall from 700 to 40 takes about 90 s, which docs/scheduler.md gives as a limit.
 func TestThePaceFindsTheCutWithinAMinuteOfEachChange(t *testing.T) {
 	q := queue{pacer: NewPacer(0, 0)}
-	for _, cut := range []float64{700, 120, 300, 40, 1200} {
+	for _, cut := range []float64{700, 40, 700, 120, 300, 40, 1200} {
 		q.run(cut, time.Minute)
 		if rate, longest := q.run(cut, 20*time.Second); rate < 0.95*cut || longest > 3 {
 			t.Errorf("a cut of %v carried %.0f a second, with up to %.1f s waiting", cut, rate, longest)

@@ -26,10 +26,14 @@ const (
 	stampUnit = 16 * time.Millisecond
 )
 
+// secondsBetween is the time from one of the post's stamps to a later one.
+func secondsBetween(from, to uint64) float64 { return float64(to-min(from, to)) * stampUnit.Seconds() }
+
 type heard struct {
 	pulse wire.Pulse
 	at    time.Duration
 	valid bool
+	queue uint64 // packets that wait for the link to it
 	told  uint64 // the lag that this neighbour was last sent
 }
 
@@ -37,6 +41,8 @@ type heard struct {
 type Gauge struct {
 	// Pulse is what this node tells its neighbours.
 	Pulse wire.Pulse
+	// Prefix is how many packets this node holds in order.
+	Prefix uint64
 
 	id        site.ID
 	ports     []heard
@@ -58,7 +64,7 @@ func NewGauge(now time.Duration, id site.ID, ports int) *Gauge {
 
 // Restart forgets the values of an earlier term.
 func (g *Gauge) Restart(prefix uint64) {
-	g.Pulse = wire.Pulse{Depth: maxDepth, Prefix: prefix, Head: prefix, ChangedHead: prefix}
+	g.Pulse, g.Prefix = wire.Pulse{Depth: maxDepth, Head: prefix, ChangedHead: prefix}, prefix
 	clear(g.ports)
 }
 
@@ -86,8 +92,11 @@ func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, p
 // Idle reports that the post is making next to nothing, and that this node has all it made.
 func (g *Gauge) Idle() bool {
 	own := &g.Pulse
-	return own.Pace < 3 && own.Prefix == own.Head && own.Depth < maxDepth
+	return own.Pace < 3 && g.Prefix == own.Head && own.Depth < maxDepth
 }
+
+// Queued takes in how many packets wait for a link.
+func (g *Gauge) Queued(port control.Port, packets float64) { g.ports[port].queue = uint64(packets) }
 
 // Gained counts a packet's worth of new data.
 func (g *Gauge) Gained() {
@@ -100,11 +109,11 @@ func (g *Gauge) Gained() {
 func (g *Gauge) Advance(now time.Duration, prefix, ahead uint64, post, impaired bool) bool {
 	own := &g.Pulse
 	own.Head = max(own.Head, prefix)
-	if prefix/packet.BlockSize > own.Prefix/packet.BlockSize {
+	if prefix/packet.BlockSize > g.Prefix/packet.BlockSize {
 		g.blockLag = own.Head - prefix/packet.BlockSize*packet.BlockSize
 	}
-	g.catchUp.away = g.catchUp.away || prefix < own.Prefix
-	own.Prefix = prefix
+	g.catchUp.away = g.catchUp.away || prefix < g.Prefix
+	g.Prefix = prefix
 	elapsed := now - g.updatedAt
 	if elapsed < Period {
 		return false
@@ -123,7 +132,7 @@ func (g *Gauge) Advance(now time.Duration, prefix, ahead uint64, post, impaired 
 	if own.CatchingUp = g.catchUp.active; own.CatchingUp || impaired {
 		g.ownLag = 0
 	}
-	if impaired {
+	if own.Impaired = impaired; impaired {
 		g.ceiling = 0
 	}
 	g.gather(now, post)
@@ -146,15 +155,22 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 	if post {
 		own.Depth = 0
 	}
-	own.Lag, own.Laggard, own.Drain = g.ownLag, g.id, own.Intake
+	own.Lag, own.Laggard, own.Drain, own.Echo, own.Queue = g.ownLag, g.id, own.Intake, own.Stamp, 0
 	own.Ceiling, own.Straggler, own.Reach = g.ceiling, g.id, g.catchUp.intake
 	for i := range g.ports {
 		h := &g.ports[i]
-		if !h.valid || now-h.at >= stale || h.pulse.Depth <= own.Depth {
+		if !h.valid || now-h.at >= stale {
 			continue
 		}
+		if !h.pulse.CatchingUp && !h.pulse.Impaired && !own.CatchingUp {
+			own.Queue = max(own.Queue, h.queue)
+		}
+		if h.pulse.Depth <= own.Depth {
+			continue
+		}
+		own.Queue = max(own.Queue, h.pulse.Queue)
 		if h.pulse.Lag > own.Lag {
-			own.Lag, own.Laggard, own.Drain = h.pulse.Lag, h.pulse.Laggard, h.pulse.Drain
+			own.Lag, own.Laggard, own.Drain, own.Echo = h.pulse.Lag, h.pulse.Laggard, h.pulse.Drain, h.pulse.Echo
 		}
 		if c := h.pulse.Ceiling; c > 0 && (own.Ceiling == 0 || c < own.Ceiling) {
 			own.Ceiling, own.Straggler, own.Reach = c, h.pulse.Straggler, h.pulse.Reach

@@ -77,7 +77,7 @@ func (n *Node) followStream() (due time.Duration) {
 	if allowed := n.pacer.Allowance(n.now); allowed > 0 && n.ledger.Wanted() > 0 {
 		admitted = n.ledger.Admit(n.now, allowed, n.pacer.Limit())
 	}
-	return min(n.pacer.Spend(n.now, admitted, n.ledger.Wanted() > 0), n.reviewedAt+2*admit.Period)
+	return min(n.pacer.Spend(n.now, admitted, n.ledger.Wanted()), n.reviewedAt+2*admit.Period)
 }
 
 // review is the slow part of a step.
@@ -94,6 +94,9 @@ func (n *Node) review(leads bool) {
 		view := &n.view.Links[p.number]
 		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
 		best, total = max(best, view.Goodput), total+view.Goodput
+		if p.trading {
+			n.gauge.Queued(p.number, n.policy.Backlog(p.number))
+		}
 	}
 	n.reviewedAt = n.now
 	if leads {

@@ -74,6 +74,8 @@ type Policy interface {
 	Next(now time.Duration, port control.Port, b []byte) (data []byte, tag uint64)
 	// Report appends this node's backlogs, for a frame that leaves now.
 	Report(now time.Duration, port control.Port, b []byte) []byte
+	// Backlog is how many packets of the stream wait for a link, or 0 if the policy cannot tell.
+	Backlog(port control.Port) float64
 	// ReportGap is how long after the last frame a report is worth a frame of its own, or control.Never.
 	ReportGap(port control.Port) time.Duration
 }

@@ -28,6 +28,7 @@ const (
 	flagAck
 	flagAckSoon
 	flagInTrain
+	flagImpaired
 )
 
 const (
@@ -69,14 +70,16 @@ type Pulse struct {
 	Changed, ChangedHead uint64
 
 	// The sender's own.
-	Depth      uint64 // hops from the post
-	Prefix     uint64
+	Depth      uint64  // hops from the post
 	Intake     float64 // packets a second that it is gaining
 	CatchingUp bool
+	Impaired   bool // it cannot keep up for its own reasons
 
 	// Towards the post: the worst at or beyond the sender.
 	Lag       uint64 // packets, among tablets that are current
 	Laggard   site.ID
+	Echo      uint64  // the newest Stamp that the laggard had
+	Queue     uint64  // packets that wait for one link
 	Drain     float64 // the laggard's intake
 	Ceiling   float64 // the lowest pace that a tablet in catch-up asks for, or 0
 	Straggler site.ID
@@ -110,7 +113,8 @@ func flagIf(set bool, flag byte) byte {
 func (f *Frame) AppendState(b []byte) []byte {
 	b = append(b, flagIf(f.HasPulse, flagPulse)|flagIf(f.AckNow, flagAckNow)|flagIf(f.HasAck, flagAck)|
 		flagIf(f.AckSoon, flagAckSoon)|flagIf(f.InTrain, flagInTrain)|
-		flagIf(f.Pulse.HoldingBack, flagHoldingBack)|flagIf(f.Pulse.CatchingUp, flagCatchingUp))
+		flagIf(f.Pulse.HoldingBack, flagHoldingBack)|flagIf(f.Pulse.CatchingUp, flagCatchingUp)|
+		flagIf(f.Pulse.Impaired, flagImpaired))
 	b = binary.LittleEndian.AppendUint32(b, f.Epoch)
 	if a := &f.Ack; f.HasAck {
 		b = binary.LittleEndian.AppendUint16(b, a.Highest)
@@ -121,7 +125,7 @@ func (f *Frame) AppendState(b []byte) []byte {
 	}
 	if p := &f.Pulse; f.HasPulse {
 		for _, v := range [...]uint64{
-			p.Stamp, p.Head, fromRate(p.Pace), fromRate(p.MinRate), p.Depth, p.Head - min(p.Prefix, p.Head),
+			p.Stamp, p.Head, fromRate(p.Pace), fromRate(p.MinRate), p.Depth, p.Stamp - min(p.Echo, p.Stamp), p.Queue,
 			fromRate(p.Intake), p.Lag, uint64(p.Laggard), fromRate(p.Drain), fromRate(p.Ceiling),
 			min(p.Stamp/changeUnit-p.Changed/changeUnit, oldestChange),
 		} {
@@ -156,10 +160,9 @@ func (f *Frame) Decode(body []byte) error {
 		}
 	}
 	if p := &f.Pulse; f.HasPulse {
-		p.HoldingBack, p.CatchingUp = flags&flagHoldingBack != 0, flags&flagCatchingUp != 0
+		p.HoldingBack, p.CatchingUp, p.Impaired = flags&flagHoldingBack != 0, flags&flagCatchingUp != 0, flags&flagImpaired != 0
 		p.Stamp, p.Head, p.Pace, p.MinRate = r.Uvarint(), r.Uvarint(), toRate(r.Uvarint()), toRate(r.Uvarint())
-		p.Depth = r.Uvarint()
-		p.Prefix = p.Head - min(r.Uvarint(), p.Head)
+		p.Depth, p.Echo, p.Queue = r.Uvarint(), p.Stamp-min(r.Uvarint(), p.Stamp), r.Uvarint()
 		p.Intake, p.Lag, p.Laggard = toRate(r.Uvarint()), r.Uvarint(), site.ID(r.Uvarint())
 		p.Drain, p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), toRate(r.Uvarint()), 0, 0
 		age := r.Uvarint()

@@ -128,6 +128,9 @@ func (p *Pusher) Report(_ time.Duration, port control.Port, b []byte) []byte {
 	return b
 }
 
+// Backlog implements schedule.Policy.
+func (*Pusher) Backlog(control.Port) float64 { return 0 }
+
 // ReportGap implements schedule.Policy.
 func (p *Pusher) ReportGap(port control.Port) time.Duration {
 	if n := p.ports[port]; n.news || n.told > 0 && p.onwardQueue(n) < n.told {

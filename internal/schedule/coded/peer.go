@@ -17,7 +17,14 @@ type queue struct {
 	quota, paced float32
 	started      bool
 	repairing    bool
+	closing      bool          // a narrow link has brought the last of its quota, so this one may send its own last
 	movedAt      time.Duration // when a paced symbol last left, or the peer last gained
+}
+
+// useful reports that the peer may still lack something that this node holds of the block.
+func (q *queue) useful() bool {
+	theirs := q.theirs + q.flying
+	return theirs < mix.Size && q.mine > 0 && (q.mine > theirs || q.novel > 0)
 }
 
 // window is a peer's lane.
@@ -32,11 +39,12 @@ func (w *window) queue(index uint64) *queue { return &w.queues[index%windowBlock
 // peerState is what a neighbour last reported, and this node's queues towards it.
 type peerState struct {
 	windows [2]window
-	eager   bool // it wants data on this link
-	sole    bool // and on no other
-	roomy   bool // its link to this node has room for the whole stream
-	starved bool // no neighbour gives it the block that it needs next
-	idle    bool // nothing was found to send, and nothing has changed since
+	inflow  float64 // what all its links could bring it
+	eager   bool    // it wants data on this link
+	sole    bool    // and on no other
+	roomy   bool    // its link to this node has room for the whole stream
+	starved bool    // no neighbour gives it the block that it needs next
+	idle    bool    // nothing was found to send, and nothing has changed since
 }
 
 // queue finds a block's queue, or nil if the peer is not taking that block.

@@ -9,8 +9,8 @@ import (
 	"tidecast/internal/wire"
 )
 
-// A report is a byte of flags and then each open lane: its base, how far before that its whole blocks
-// start, a count, and a rank and a credit for that many blocks.
+// A report is a byte of flags, the inflow, and then each open lane: its base, how far before that its whole
+// blocks start, a count, and a rank and a credit for that many blocks.
 const (
 	flagEager = 1 << iota
 	flagSole
@@ -19,17 +19,20 @@ const (
 	flagTwoLanes
 )
 
-// Data is a block's index, then a packet's place in it and the packet, or mixtureMark and a mixture.
-const mixtureMark = 0xff
+// Data is a block's index, then a packet's place in it and the packet, or a mark and a mixture.
+const (
+	mixtureMark = 0xff
+	closingMark = 0xfe // the last of a narrow link's quota
+)
 
-func parseData(data []byte) (index uint64, which int, content []byte, ok bool) {
+func parseData(data []byte) (index uint64, which int, closing bool, content []byte, ok bool) {
 	r := wire.NewReader(data)
 	index, which = r.Uvarint(), int(r.Byte())
-	if which == mixtureMark {
+	if closing = which == closingMark; closing || which == mixtureMark {
 		which = mix.NotPlain
 	}
 	content = r.Bytes(r.Len())
-	return index, which, content, r.OK() && which < mix.Size
+	return index, which, closing, content, r.OK() && which < mix.Size
 }
 
 // Report implements schedule.Policy.
@@ -45,7 +48,7 @@ func (s *Scheduler) Report(now time.Duration, port control.Port, b []byte) []byt
 			flags |= 1 << i
 		}
 	}
-	b = append(b, flags)
+	b = binary.AppendUvarint(append(b, flags), uint64(s.inflow()))
 	for i := range s.lanes {
 		l := &s.lanes[i]
 		if !l.open {
@@ -88,6 +91,7 @@ func (s *Scheduler) Reported(now time.Duration, port control.Port, report []byte
 	p := &s.ports[port].peer
 	r := wire.NewReader(report)
 	flags := r.Byte()
+	p.inflow = float64(r.Uvarint())
 	invited := !p.eager && flags&flagEager != 0
 	p.eager, p.sole = flags&flagEager != 0, flags&flagSole != 0
 	p.roomy, p.starved, p.idle = flags&flagRoomy != 0, flags&flagStarved != 0, false

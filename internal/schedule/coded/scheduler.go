@@ -119,7 +119,7 @@ func (s *Scheduler) Step(now time.Duration) time.Duration {
 // Received implements schedule.Policy.
 func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) bool {
 	n := s.ports[port]
-	index, which, content, ok := parseData(data)
+	index, which, closing, content, ok := parseData(data)
 	if !ok {
 		return false
 	}
@@ -148,13 +148,13 @@ func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) 
 	}
 	n.supply.useful++
 	s.tally.count(which != mix.NotPlain)
-	s.gained(now, l, slot.block, n, plain)
+	s.gained(now, l, slot.block, n, plain, closing)
 	s.advance(now, l)
 	return true
 }
 
 // gained adds a new dimension of a block to the queue of every link but the one it came by.
-func (s *Scheduler) gained(now time.Duration, l *lane, b *block, from *neighbour, plain int) {
+func (s *Scheduler) gained(now time.Duration, l *lane, b *block, from *neighbour, plain int, closing bool) {
 	rank := b.Rank()
 	late := rank > mix.Size/2 && now-b.gainedAt > lateAfter
 	b.gainedAt, l.gainedAt = now, now
@@ -170,7 +170,7 @@ func (s *Scheduler) gained(now time.Duration, l *lane, b *block, from *neighbour
 			continue
 		}
 		n.peer.idle = false
-		q.novel++
+		q.novel, q.closing = q.novel+1, q.closing || closing
 		if plain != mix.NotPlain && n.peer.eager {
 			q.fresh |= 1 << plain
 		}

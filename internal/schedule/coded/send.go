@@ -2,7 +2,6 @@ package coded
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"time"
 
@@ -14,30 +13,12 @@ import (
 // A tag is a block's index, then a byte: tagPlain and the packet's place, or the sender's rank for a mixture.
 const tagPlain = 0x80
 
-// tierDelay outweighs any difference in age, so that tiers are strict.
-const tierDelay = 1 << 12
-
-// stride is how much rank one symbol on this link stands for. A link's quota of a block is
-// mix.Size/stride, so the quotas of any cut as fast as the pace add up to the block.
-func (s *Scheduler) stride(n *neighbour) float32 {
-	if n.peer.sole {
-		return 0
-	}
-	rate := max(s.View.Pace, 1)
-	if n.link.CatchingUp && n.peer.windows[1].width == 0 {
-		rate = max(s.View.Pace, n.link.Intake, 1) * boost
-	}
-	return float32(rate / (quotaShare * n.link.Goodput))
-}
-
-// pick chooses the queue to serve. The tiers are: in step with this node's own gains, within the quota,
-// and the rest. Within a tier the oldest block goes first, unless the peer gave it no credit.
+// pick chooses the queue to serve: the oldest block, after each has been given its delay.
 func (s *Scheduler) pick(now time.Duration, n *neighbour, w *window) (index uint64, found bool) {
-	best, onSchedule := math.MaxFloat64, false
+	best, onSchedule := float64(withheld), false
 	for i := w.base; i < min(w.base+w.width, s.top) && float64(i-w.base) < best; i++ {
 		q := w.queue(i)
-		theirs := q.theirs + q.flying
-		if theirs >= mix.Size || q.mine == 0 || q.mine <= theirs && q.novel <= 0 {
+		if !q.useful() {
 			continue
 		}
 		if !q.started {
@@ -45,7 +26,7 @@ func (s *Scheduler) pick(now time.Duration, n *neighbour, w *window) (index uint
 			q.paced = s.stride(n) * s.Random.Float32() // rounds the quota without bias
 			q.quota = q.paced
 		}
-		delay := q.delay(now)
+		delay := s.delay(now, n, i, q)
 		if key := float64(i-w.base) + delay; key < best {
 			index, found, best, onSchedule = i, true, key, delay == 0
 		}
@@ -54,30 +35,6 @@ func (s *Scheduler) pick(now time.Duration, n *neighbour, w *window) (index uint
 		w.queue(index).movedAt = now
 	}
 	return index, found
-}
-
-// delay is how many blocks' worth of priority a queue loses.
-func (q *queue) delay(now time.Duration) float64 {
-	credited := q.flying < q.credit&^firm
-	if q.credit&firm != 0 {
-		if credited || now-q.movedAt > firmPatience {
-			return 0
-		}
-		return 3 * tierDelay
-	}
-	if q.mine == mix.Size && now-q.movedAt > repairAfter {
-		q.paced, q.repairing, q.movedAt = min(q.paced, float32(q.theirs+q.flying)), true, now
-	}
-	paced, delay := q.paced < float32(q.mine), 0.0
-	if !paced {
-		if delay = tierDelay; q.quota >= mix.Size {
-			delay = 2 * tierDelay
-		}
-	}
-	if !credited && (!paced || !q.repairing) {
-		delay += uncreditedDelay
-	}
-	return delay
 }
 
 // Next implements schedule.Policy.
@@ -108,7 +65,11 @@ func (s *Scheduler) Next(now time.Duration, port control.Port, out []byte) (data
 		return append(append(out, byte(which)), b.Packet(which)...), index<<8 | tagPlain | uint64(which)
 	}
 	q.fresh = 0
-	return b.AppendMixture(append(out, mixtureMark), s.Random), index<<8 | uint64(q.mine)
+	mark := byte(mixtureMark)
+	if stride > narrowStride && q.paced >= mix.Size && (q.mine == mix.Size || q.closing) {
+		mark = closingMark
+	}
+	return b.AppendMixture(append(out, mark), s.Random), index<<8 | uint64(q.mine)
 }
 
 // Settled implements schedule.Policy.

@@ -23,6 +23,13 @@ const (
 	boost = 1.15
 	// repairAfter is how long a block may stand still before a link sends its share of what is missing.
 	repairAfter = 200 * time.Millisecond
+	// thriftFrom is the backlog, in blocks, from which a link saves air time rather than delay in a repair.
+	thriftFrom = 0.75
+	// narrowStride is the stride beyond which a link is well short of the stream.
+	narrowStride = float32(1.1)
+	// stepPatience and closingPatience are how long a block may stand still before a narrow link gets
+	// ahead of it, and before it sends the last of its quota.
+	stepPatience, closingPatience = 100 * time.Millisecond, 400 * time.Millisecond
 	// lateAfter is the silence after which a block's next dimension is passed on whatever the quota.
 	lateAfter = 40 * time.Millisecond
 	// uncreditedDelay is the number of blocks by which a block loses priority without credit.
