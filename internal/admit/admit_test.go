@@ -21,7 +21,7 @@ func (q *queue) run(cut float64, span time.Duration) (rate, longest float64) {
 	for end := q.now + span; q.now < end; {
 		q.now += step
 		admitted := q.pacer.Allowance(q.now)
-		q.pacer.Spend(q.now, admitted, true)
+		q.pacer.Spend(q.now, admitted, 1000)
 		crossed := min(q.backlog+float64(admitted), cut*step.Seconds())
 		q.backlog += float64(admitted) - crossed
 		smooth(&q.intake, crossed/step.Seconds(), step.Seconds(), 1)
