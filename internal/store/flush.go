@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 )
@@ -67,20 +66,21 @@ func (l *Log) flushBy(now, at time.Duration) {
 }
 
 func (l *Log) flush() {
-	b := l.gather()
+	buffer := takeBuffer(0)
+	b := l.gather(buffer)
 	l.running, l.busy, l.flushAt, l.fresh = b, true, never, 0
 	l.disk.Run(func() error { return l.writer.commit(b) }, func(now time.Duration, err error) {
+		buffers.Put(buffer)
 		l.flushed(now, b, err)
 	})
 }
 
 // gather copies out what is dirty, since the loop goes on changing memory while the job runs. After
 // a failure it takes one chunk only: a full disk is asked often, and must be cheap to ask.
-func (l *Log) gather() *batch {
+func (l *Log) gather(buffer *[]byte) *batch {
 	b := &batch{trimmed: l.trimmed, erase: l.erase, waiting: l.waiting}
 	l.erase, l.waiting = nil, nil
 	var dirty []*chunk
-	var packets uint64
 	for _, c := range l.memory.order {
 		if c.dirty == 0 {
 			continue
@@ -89,14 +89,11 @@ func (l *Log) gather() *batch {
 			break
 		}
 		dirty = append(dirty, c)
-		packets += uint64(bits.OnesCount64(c.dirty))
 	}
 	slices.SortFunc(dirty, func(a, b *chunk) int { return cmp.Compare(a.first, b.first) })
-	b.slots = takeBuffer(int(l.bytes(packets)))
-	rest := *b.slots
 	for _, c := range dirty {
 		for run := range c.runs(c.dirty) {
-			rest = rest[copy(rest, l.memory.slots(c, run)):]
+			*buffer = append(*buffer, l.memory.slots(c, run)...)
 			b.packets.add(run)
 		}
 		c.writing, c.dirty = c.dirty, 0
@@ -104,11 +101,11 @@ func (l *Log) gather() *batch {
 			b.complete.add(segment)
 		}
 	}
+	b.slots = slices.Clip(*buffer)
 	return b
 }
 
 func (l *Log) flushed(now time.Duration, b *batch, err error) {
-	buffers.Put(b.slots)
 	l.running, l.busy = nil, false
 	if len(b.erase) > 0 {
 		l.files.close() // some may have been removed

@@ -13,8 +13,8 @@ type batch struct {
 	trimmed  uint64
 	erase    spans
 	packets  spans
-	slots    *[]byte // those packets' slots, end to end
-	complete spans   // segments that this fills
+	slots    []byte // those packets' slots, end to end
+	complete spans  // segments that this fills
 
 	// Only the loop uses these.
 	partial bool // some dirty packets were left out
@@ -37,7 +37,7 @@ func (w *writer) commit(b *batch) error {
 	if err := errors.Join(w.writeHeader(b.trimmed), w.eraseAll(b.erase)); err != nil {
 		return err
 	}
-	rest := *b.slots
+	rest := b.slots
 	for next := b.packets.next(0); !next.empty(); {
 		segment := w.segment(next.from)
 		err := w.withSegment(segment, func(file vfs.File) error {
