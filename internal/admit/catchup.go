@@ -1,8 +1,10 @@
 package admit
 
 import (
+	"math"
 	"time"
 
+	"tidecast/internal/control"
 	"tidecast/internal/packet"
 	"tidecast/internal/radio"
 	"tidecast/internal/wire"
@@ -18,6 +20,8 @@ const (
 	// currentLag is the seconds of stream within which a tablet is current, and stuckLag those past
 	// which one that is too slow to wait for is left behind.
 	currentLag, stuckLag = 1.3, 3.0
+	// levelWithin is the seconds of intake, beyond a block, within which two prefixes are level.
+	levelWithin = 0.25
 
 	// In seconds from the site's last change: a backlog is planned to be gone at aim, and the post is
 	// slowed for it no later than deadline. The plan never spreads it over less than lastStretch.
@@ -71,12 +75,26 @@ func noteChange(own *wire.Pulse, ago time.Duration) {
 	}
 }
 
+// leader is the pulse of a neighbour nearer the post that this tablet is level with, or nil. Such a
+// tablet gets no more than its leader does, so its intake says nothing of its own links.
+func (g *Gauge) leader(now time.Duration) (leader *wire.Pulse) {
+	own := &g.Pulse
+	for port := range g.ports {
+		theirs := &g.ports[port].pulse
+		level := math.Abs(float64(theirs.Prefix)-float64(own.Prefix)) <= packet.BlockSize+levelWithin*own.Intake
+		if level && g.Uphill(now, control.Port(port)) && (leader == nil || !theirs.CatchingUp) {
+			leader = theirs
+		}
+	}
+	return leader
+}
+
 // update returns the pace that this tablet asks for, or 0. Of the packets past its prefix it holds ahead.
-func (c *catchUp) update(dt float64, lag, ahead uint64, own *wire.Pulse) float64 {
+func (c *catchUp) update(dt float64, lag, ahead uint64, own, leader *wire.Pulse) float64 {
 	backlog := (float64(lag) - packet.BlockSize/2) / max(own.Pace, own.Intake, 1) // seconds
 	slowest := max(own.MinRate, leastPace/2)
 	switch {
-	case backlog <= currentLag:
+	case backlog <= currentLag, leader != nil && !leader.CatchingUp && own.Intake >= own.MinRate:
 		c.active = false
 	case c.away:
 		// Scans miss some faults, such as a link that works one way or a damaged disk.
@@ -90,14 +108,14 @@ func (c *catchUp) update(dt float64, lag, ahead uint64, own *wire.Pulse) float64
 		c.changed, c.atChange = own.Changed, lacking-float64(own.Head-own.ChangedHead)
 	}
 	c.measure(dt, own.Intake)
-	if c.away = false; !c.active || c.measured < firstLook || c.intake < slowest {
+	if c.away = false; !c.active || leader != nil || c.measured < firstLook || c.intake < slowest {
 		return 0
 	}
 
 	owed := lacking / c.intake // seconds, were the post to stop
-	calm := (time.Duration(own.Stamp-own.Changed) * stampUnit).Seconds()
+	calm := secondsBetween(own.Changed, own.Stamp)
 	short := calm < deadline && c.atChange < shortBacklog*c.intake && owed < deadline+giveUp-calm
-	if pressed := short && owed+warmUp*own.Pace/c.intake > (aim-calm)/2; c.measured < warmUp && !pressed {
+	if pressed := owed+warmUp*own.Pace/c.intake > (aim-calm)/2; c.measured < warmUp && !pressed {
 		return 0
 	}
 	share := leastShare + leastGain/c.intake

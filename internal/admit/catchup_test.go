@@ -15,7 +15,7 @@ func stamps(seconds float64) uint64 { return uint64(seconds / stampUnit.Seconds(
 func (c *catchUp) ask(seconds float64, lag, ahead uint64, pulse *wire.Pulse) (ceiling float64) {
 	for range int(seconds / Period.Seconds()) {
 		c.gained = 400 * Period.Seconds()
-		ceiling = c.update(Period.Seconds(), lag, ahead, pulse)
+		ceiling = c.update(Period.Seconds(), lag, ahead, pulse, nil)
 	}
 	return ceiling
 }
@@ -80,5 +80,30 @@ func TestASlowTabletThatWasNeverAwayKeepsSteering(t *testing.T) {
 	}
 	if c.ask(1, 3000, 0, &wire.Pulse{Pace: 300, Intake: 40, MinRate: 100}); !c.active {
 		t.Error("it holds the post back, though it may fall behind")
+	}
+}
+
+func TestATabletLevelWithOneNearerThePostFollowsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		theirs           wire.Pulse
+		catchingUp, asks bool
+	}{
+		"far ahead":             {wire.Pulse{Depth: 3, Prefix: 9000}, true, true},
+		"far behind":            {wire.Pulse{Depth: 3, CatchingUp: true}, true, true},
+		"level and catching up": {wire.Pulse{Depth: 3, Prefix: 5050, CatchingUp: true}, true, false},
+		"level and current":     {wire.Pulse{Depth: 3, Prefix: 5050}, false, false},
+	} {
+		g := NewGauge(0, 5, 1)
+		c.theirs.Stamp, c.theirs.Head, c.theirs.Pace = stamps(100), 9000, 300
+		for now := Period; now < 3*time.Second; now += Period {
+			g.Heard(now, 0, &c.theirs, false)
+			for range 10 {
+				g.Gained()
+			}
+			g.Advance(now, 5000, 0, false, false)
+		}
+		if p := g.Pulse; p.CatchingUp != c.catchingUp || p.Ceiling > 0 != c.asks {
+			t.Errorf("beside one that is %s: catching up %t, with a ceiling of %.0f", name, p.CatchingUp, p.Ceiling)
+		}
 	}
 }

@@ -41,8 +41,6 @@ type heard struct {
 type Gauge struct {
 	// Pulse is what this node tells its neighbours.
 	Pulse wire.Pulse
-	// Prefix is how many packets this node holds in order.
-	Prefix uint64
 
 	id        site.ID
 	ports     []heard
@@ -64,7 +62,7 @@ func NewGauge(now time.Duration, id site.ID, ports int) *Gauge {
 
 // Restart forgets the values of an earlier term.
 func (g *Gauge) Restart(prefix uint64) {
-	g.Pulse, g.Prefix = wire.Pulse{Depth: maxDepth, Head: prefix, ChangedHead: prefix}, prefix
+	g.Pulse = wire.Pulse{Depth: maxDepth, Prefix: prefix, Head: prefix, ChangedHead: prefix}
 	clear(g.ports)
 }
 
@@ -81,7 +79,7 @@ func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, p
 		if pulse.Stamp > own.Stamp {
 			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || pulse.Stamp-own.Stamp > uint64(awayAfter/stampUnit)
 			own.Stamp, own.Pace, own.MinRate, own.HoldingBack = pulse.Stamp, pulse.Pace, pulse.MinRate, pulse.HoldingBack
-			g.stampedAt = now
+			g.stampedAt, own.CatchingUp = now, own.CatchingUp || g.catchUp.away // those that follow must not think it current
 		}
 	}
 	own.Changed = max(own.Changed, min(pulse.Changed, own.Stamp))
@@ -92,7 +90,7 @@ func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, p
 // Idle reports that the post is making next to nothing, and that this node has all it made.
 func (g *Gauge) Idle() bool {
 	own := &g.Pulse
-	return own.Pace < 3 && g.Prefix == own.Head && own.Depth < maxDepth
+	return own.Pace < 3 && own.Prefix == own.Head && own.Depth < maxDepth
 }
 
 // Queued takes in how many packets wait for a link.
@@ -109,11 +107,11 @@ func (g *Gauge) Gained() {
 func (g *Gauge) Advance(now time.Duration, prefix, ahead uint64, post, impaired bool) bool {
 	own := &g.Pulse
 	own.Head = max(own.Head, prefix)
-	if prefix/packet.BlockSize > g.Prefix/packet.BlockSize {
+	if prefix/packet.BlockSize > own.Prefix/packet.BlockSize {
 		g.blockLag = own.Head - prefix/packet.BlockSize*packet.BlockSize
 	}
-	g.catchUp.away = g.catchUp.away || prefix < g.Prefix
-	g.Prefix = prefix
+	g.catchUp.away = g.catchUp.away || prefix < own.Prefix
+	own.Prefix = prefix
 	elapsed := now - g.updatedAt
 	if elapsed < Period {
 		return false
@@ -128,7 +126,7 @@ func (g *Gauge) Advance(now time.Duration, prefix, ahead uint64, post, impaired 
 	if prefix < own.Head {
 		lag = max(lag, min(g.blockLag, own.Head-prefix))
 	}
-	g.ownLag, g.ceiling = lag, g.catchUp.update(elapsed.Seconds(), lag, ahead, own)
+	g.ownLag, g.ceiling = lag, g.catchUp.update(elapsed.Seconds(), lag, ahead, own, g.leader(now))
 	if own.CatchingUp = g.catchUp.active; own.CatchingUp || impaired {
 		g.ownLag = 0
 	}

@@ -30,7 +30,7 @@ type host struct{ *Node }
 
 func (h host) Stream() peers.Stream {
 	pulse := &h.gauge.Pulse
-	return peers.Stream{Prefix: h.gauge.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack}
+	return peers.Stream{Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack}
 }
 
 func (h host) Link(port control.Port) peers.Link {

@@ -34,7 +34,7 @@ type LinkStatus struct {
 func (n *Node) Status(now time.Duration) Status {
 	pulse := &n.gauge.Pulse
 	status := Status{
-		Prefix: n.gauge.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
+		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
 		WorstLag: time.Duration(float64(pulse.Lag) / max(pulse.Pace, 1) * float64(time.Second)),
 	}

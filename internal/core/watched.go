@@ -37,7 +37,7 @@ func (w watched) Uphill(port control.Port) float64 {
 
 func (w watched) Condition() watch.Report {
 	pulse, log := &w.gauge.Pulse, w.ledger.Status(w.now)
-	report := watch.Report{ID: w.id, Behind: pulse.Head - min(w.gauge.Prefix, pulse.Head), Intake: pulse.Intake}
+	report := watch.Report{ID: w.id, Behind: pulse.Head - min(pulse.Prefix, pulse.Head), Intake: pulse.Intake}
 	set := func(flag watch.Flags, when bool) {
 		if when {
 			report.Flags |= flag

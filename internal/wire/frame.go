@@ -70,7 +70,8 @@ type Pulse struct {
 	Changed, ChangedHead uint64
 
 	// The sender's own.
-	Depth      uint64  // hops from the post
+	Depth      uint64 // hops from the post
+	Prefix     uint64
 	Intake     float64 // packets a second that it is gaining
 	CatchingUp bool
 	Impaired   bool // it cannot keep up for its own reasons
@@ -126,7 +127,7 @@ func (f *Frame) AppendState(b []byte) []byte {
 	if p := &f.Pulse; f.HasPulse {
 		for _, v := range [...]uint64{
 			p.Stamp, p.Head, fromRate(p.Pace), fromRate(p.MinRate), p.Depth, p.Stamp - min(p.Echo, p.Stamp), p.Queue,
-			fromRate(p.Intake), p.Lag, uint64(p.Laggard), fromRate(p.Drain), fromRate(p.Ceiling),
+			p.Head - min(p.Prefix, p.Head), fromRate(p.Intake), p.Lag, uint64(p.Laggard), fromRate(p.Drain), fromRate(p.Ceiling),
 			min(p.Stamp/changeUnit-p.Changed/changeUnit, oldestChange),
 		} {
 			b = binary.AppendUvarint(b, v)
@@ -163,6 +164,7 @@ func (f *Frame) Decode(body []byte) error {
 		p.HoldingBack, p.CatchingUp, p.Impaired = flags&flagHoldingBack != 0, flags&flagCatchingUp != 0, flags&flagImpaired != 0
 		p.Stamp, p.Head, p.Pace, p.MinRate = r.Uvarint(), r.Uvarint(), toRate(r.Uvarint()), toRate(r.Uvarint())
 		p.Depth, p.Echo, p.Queue = r.Uvarint(), p.Stamp-min(r.Uvarint(), p.Stamp), r.Uvarint()
+		p.Prefix = p.Head - min(r.Uvarint(), p.Head)
 		p.Intake, p.Lag, p.Laggard = toRate(r.Uvarint()), r.Uvarint(), site.ID(r.Uvarint())
 		p.Drain, p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), toRate(r.Uvarint()), 0, 0
 		age := r.Uvarint()
