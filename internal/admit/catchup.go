@@ -25,7 +25,7 @@ const (
 
 	// In seconds from the site's last change: a backlog is planned to be gone at aim, and the post is
 	// slowed for it no later than deadline. The plan never spreads it over less than lastStretch.
-	aim, deadline, lastStretch = 57.0, 59.0, 3.0
+	aim, deadline, lastStretch = 56.5, 58.0, 3.0
 	// That goes for one of up to shortBacklog seconds of intake at the change, unless it would still
 	// be late by giveUp. The line is past the promise's 45, since intake is less than max-flow.
 	shortBacklog, giveUp = 49.0, 15.0
@@ -104,9 +104,11 @@ func (c *catchUp) update(dt float64, lag, ahead uint64, own, leader *wire.Pulse)
 		c.active, c.measured = true, 0
 	}
 	lacking := float64(lag - min(lag, ahead))
-	if c.measured == 0 || c.changed != own.Changed {
-		c.changed, c.atChange = own.Changed, lacking-float64(own.Head-own.ChangedHead)
+	// A later change never makes a short backlog long: it may be the same one, seen late.
+	if then := lacking - float64(own.Head-own.ChangedHead); c.measured == 0 || c.changed != own.Changed && then < c.atChange {
+		c.atChange = then
 	}
+	c.changed = own.Changed
 	c.measure(dt, own.Intake)
 	if c.away = false; !c.active || leader != nil || c.measured < firstLook || c.intake < slowest {
 		return 0

@@ -44,10 +44,10 @@ func TestATabletAsksForWhatClearsItsBacklogInTime(t *testing.T) {
 }
 
 func TestTheBacklogThatCountsIsTheOneAtTheChange(t *testing.T) {
-	for madeSince, want := range map[uint64]float64{0: 374.5, 2000: 400 * (1 - 52/(aim-2))} {
+	for madeSince, want := range map[uint64]float64{0: 374.5, 2000: 400 * (1 - 50/(aim-2))} {
 		tablet := catchUp{active: true}
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(98), Head: 50_000, ChangedHead: 50_000 - madeSince, Pace: 300}
-		if got := tablet.ask(3, 52*400, 0, pulse); math.Abs(got-want) > 1 {
+		if got := tablet.ask(3, 50*400, 0, pulse); math.Abs(got-want) > 1 {
 			t.Errorf("with %d of its backlog made since the change it asked for %.0f, want %.0f", madeSince, got, want)
 		}
 	}
@@ -105,5 +105,20 @@ func TestATabletLevelWithOneNearerThePostFollowsIt(t *testing.T) {
 		if p := g.Pulse; p.CatchingUp != c.catchingUp || p.Ceiling > 0 != c.asks {
 			t.Errorf("beside one that is %s: catching up %t, with a ceiling of %.0f", name, p.CatchingUp, p.Ceiling)
 		}
+	}
+}
+
+func TestThePostRisesSlowlyOnlyWhileAReturnCouldBeOwed(t *testing.T) {
+	var h hold
+	pulse, capacity, made := &wire.Pulse{Changed: 1}, 40.0, 0.0
+	for range 40 * time.Second / Period {
+		capacity = h.apply(Period.Seconds(), capacity, pulse)
+		if made += capacity * Period.Seconds(); made < 45*40 && capacity > 3.2*40 {
+			t.Fatalf("the capacity is %.0f when a tablet on 40 a second lacks %.0f", capacity, made)
+		}
+		capacity *= 2
+	}
+	if capacity < 2*1600 {
+		t.Errorf("the capacity is held at %.0f after 40 s", capacity/2)
 	}
 }

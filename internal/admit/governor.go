@@ -41,6 +41,7 @@ type demand struct {
 type governor struct {
 	reading
 	capacity capacity
+	hold     hold
 	least    float64
 }
 
@@ -54,7 +55,9 @@ func (g *governor) steer(dt float64, d demand, pulse *wire.Pulse) (limit, pace f
 	m := g.judge(dt, g.flow(pulse.HoldingBack))
 	testing := pulse.HoldingBack && !d.easing && c.rate < d.total && (pulse.Ceiling == 0 || pulse.Ceiling > c.rate)
 	c.learn(dt, &g.reading, m, pulse, testing)
-	c.rate = max(c.rate, g.least)
+	if c.rate = max(c.rate, g.least); c.tried {
+		c.rate = g.hold.apply(dt, c.rate, pulse)
+	}
 
 	limit = min(g.limit(m, d), d.total) * min((fullQueue-float64(pulse.Queue))/(fullQueue/3), 1)
 	if limit = max(limit, g.least); pulse.Ceiling > 0 {
