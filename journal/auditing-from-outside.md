@@ -33,8 +33,9 @@ short stand-in payloads the simulator cannot show it at all, since many pieces t
 | At once, and the next block called while the last is admitted | 165 | 163 s |
 
 That mends `eventual` on all three seeds tried, but at a load of the whole cut one seed then had a share of 0.82, and another a backlog
-of 6.4 s. The same links and partition with no branch kept every promise in the simulator (shares of 0.90 and 0.95), so I take the
-pieces' air time to be the cause. That is still open.
+of 6.4 s. The same links and partition with no branch kept every promise in the simulator (shares of 0.90 and 0.95), so I took the
+pieces' air time to be the cause. That guess was wrong: in both runs a recovered update of 1 MiB came in the judged time. The backlog
+steps by its 4.2 s at once, and a window of 20 s that ends inside it loses up to 21%. The check is unchanged, and still fails there.
 
 Pieces still take one path, so a wide cut does not help them. Moving a branch as a lane of the scheduler would, at the cost of a
 second direction of flow for a rare event. I did not build it.

@@ -234,3 +234,11 @@ func TestReadFromAnyNumber(t *testing.T) {
 		t.Errorf("another site's cursor: %v", err)
 	}
 }
+
+func TestALargeUpdateIsTakenInWithItsFirstPacket(t *testing.T) {
+	m := running(t, triangle)
+	start := m.now
+	if outcome := m.offer(0, 'a', 1, make([]byte, 1000*testCapacity)); outcome.Waited > hop || m.now-start < time.Second {
+		t.Errorf("after %v: %+v", m.now-start, outcome)
+	}
+}

@@ -68,9 +68,12 @@ func (l *Ledger) pack(now time.Duration) {
 	b := packet.Start(l.capacity, l.term.Term, p.head.updates, p.waiting[0].pieces)
 	for len(p.waiting) > 0 {
 		t := p.waiting[0]
+		if t.pieces == 0 {
+			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
+		}
 		taken, whole := b.Add(t.Record)
 		if whole {
-			l.number(now)
+			l.number()
 			continue
 		}
 		if taken > 0 {
@@ -85,13 +88,13 @@ func (l *Ledger) pack(now time.Duration) {
 }
 
 // number gives the next number to the first waiting update.
-func (l *Ledger) number(now time.Duration) {
+func (l *Ledger) number() {
 	p := l.post
 	t := p.waiting[0]
 	p.waiting[0], p.waiting = nil, p.waiting[1:]
 	l.unqueue(t)
 	p.head.updates++
-	t.seq, t.takenAt, t.Body = p.head.updates, now, nil
+	t.seq, t.Body = p.head.updates, nil
 	p.index.Add(t.seq, t.Record)
 	p.taken = append(p.taken, t)
 }
