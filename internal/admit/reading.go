@@ -11,9 +11,8 @@ import (
 //
 // Tuning. journal/admission.md has the measurements.
 const (
-	// targetLag is the worst lag that the post aims for when it is holding back, up to targetBlocks. On a
-	// long mesh it is tripShare of the time that a pulse takes to the laggard and back.
-	targetLag, targetBlocks, tripShare = 1.05, 10.0, 0.48
+	// targetLag is the worst lag that the post aims for when it is holding back, up to targetBlocks.
+	targetLag, targetBlocks = 1.12, 10.0
 	// targetQueue is the same for the longest queue at a link, and quietQueue what a link with room shows.
 	targetQueue, quietQueue = 0.5, 0.12
 	// queueWeight is the slack lost for each second of queue past its target.
@@ -80,9 +79,8 @@ type margin struct {
 // judge weighs the backlogs against a flow. A full cut shows in the queue at its links. Many cuts in
 // series each hold too little for that, and show only in the lag.
 func (r *reading) judge(dt, flow float64) margin {
-	flow = min(flow, targetBlocks*packet.BlockSize/targetLag)
-	target := flow * max(targetLag, tripShare*r.trip)
-	flow = max(flow, r.made)
+	target := min(targetLag*flow, targetBlocks*packet.BlockSize)
+	flow = max(target/targetLag, r.made)
 	smooth(&r.swing, min(math.Abs(r.queue.growth())/flow, 0.5), dt, 8)
 	queued := r.queue.value / min(flow, 1500)
 	spare := targetQueue - queued + swingWeight*max(r.swing-quietSwing, 0)

@@ -36,7 +36,7 @@ func (n *Node) Status(now time.Duration) Status {
 	status := Status{
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
-		WorstLag: time.Duration(float64(pulse.Lag) / max(pulse.Pace, 1) * float64(time.Second)),
+		WorstLag: time.Duration(float64(pulse.Lag) / max(pulse.Pace, pulse.Drain, 1) * float64(time.Second)),
 	}
 	for _, p := range n.ports {
 		if p != nil && p.joined {

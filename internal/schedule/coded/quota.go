@@ -47,7 +47,7 @@ func (s *Scheduler) delay(now time.Duration, n *neighbour, index uint64, q *queu
 		}
 		return 3 * tierDelay
 	}
-	if q.mine == mix.Size && now-q.movedAt > repairAfter {
+	if q.mine == mix.Size && now-q.movedAt > n.repairAfter {
 		s.repair(now, n, q)
 	}
 	if s.tooEarly(now, n, index, q) {
@@ -70,6 +70,7 @@ func (s *Scheduler) delay(now time.Duration, n *neighbour, index uint64, q *queu
 func (s *Scheduler) repair(now time.Duration, n *neighbour, q *queue) {
 	from := float32(q.theirs + q.flying)
 	if !q.repairing {
+		n.repairAfter = min(n.repairAfter+repairRise, slowestRepair)
 		thrift := min(max(s.Backlog(n.port)/mix.Size-thriftFrom, 0), 1)
 		from += float32(thrift) * s.stride(n) * s.Random.Float32()
 	}
@@ -79,7 +80,7 @@ func (s *Scheduler) repair(now time.Duration, n *neighbour, q *queue) {
 // tooEarly keeps a narrow link from spending its quota before the dimensions that it stands for are here,
 // above all the block's last. A link that also brings data cannot wait, since the peer may be waiting too.
 func (s *Scheduler) tooEarly(now time.Duration, n *neighbour, index uint64, q *queue) bool {
-	if q.mine == mix.Size || q.closing || n.link.UsefulIn >= n.link.Goodput/10 {
+	if q.mine == mix.Size || q.closing || !n.oneWay() {
 		return false
 	}
 	stride, patience := s.stride(n), stepPatience

@@ -20,11 +20,16 @@ type neighbour struct {
 	link   *schedule.LinkView
 	peer   peerState
 	supply supply
+	// repairAfter is how long a block may stand still before this link sends its share of what is missing.
+	repairAfter time.Duration
 	// news is set when this node's backlogs changed since it last reported them on this port, and
 	// urgent when the peer should hear of that at once.
 	news, urgent bool
 	mixturesIn   bool // mixtures arrived since the last report
 }
+
+// oneWay reports that the neighbour gives this node next to nothing.
+func (n *neighbour) oneWay() bool { return n.link.UsefulIn < n.link.Goodput/10 }
 
 // Scheduler is a schedule.Policy.
 type Scheduler struct {
@@ -54,7 +59,7 @@ func New(now time.Duration, config schedule.Config) *Scheduler {
 
 // Joined implements schedule.Policy.
 func (s *Scheduler) Joined(now time.Duration, port control.Port) {
-	n := &neighbour{port: port, link: &s.View.Links[port], urgent: true, supply: supply{eager: true, changedAt: now}}
+	n := &neighbour{port: port, link: &s.View.Links[port], urgent: true, repairAfter: firstRepair, supply: supply{eager: true, changedAt: now}}
 	s.ports[port], s.neighbours = n, append(s.neighbours, n)
 	s.announce()
 }

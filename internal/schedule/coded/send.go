@@ -23,6 +23,7 @@ func (s *Scheduler) pick(now time.Duration, n *neighbour, w *window) (index uint
 		}
 		if !q.started {
 			q.started, q.movedAt = true, now
+			n.repairAfter = max(n.repairAfter-repairFall, quickestRepair)
 			q.paced = s.stride(n) * s.Random.Float32() // rounds the quota without bias
 			q.quota = q.paced
 		}

@@ -109,6 +109,10 @@ func (s *Scheduler) standsAhead(now time.Duration, n *neighbour, l *lane) bool {
 	if p.aheadRank != 0 && s.rank(p.aheadBlock) < p.aheadRank {
 		return now-p.aheadAt > inviteThinAfter || n.peer.roomy && now-p.aheadAt > inviteAfter
 	}
+	if base := n.peer.windows[0].base; base > l.base+1 && base <= l.base+windowBlocks {
+		p.aheadBlock, p.aheadRank, p.aheadAt = base-1, mix.Size, now // the oldest block alone would hide a backlog that moves
+		return false
+	}
 	p.aheadRank = 0
 	for index := l.base; index <= l.top && index < l.base+windowBlocks; index++ {
 		if rank := n.peer.rank(index); rank > l.slot(index).rank {

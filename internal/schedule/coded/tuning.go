@@ -21,8 +21,10 @@ const (
 	quotaShare = 0.995
 	// boost is the multiple of its own intake for which a peer far behind is given quotas.
 	boost = 1.15
-	// repairAfter is how long a block may stand still before a link sends its share of what is missing.
-	repairAfter = 200 * time.Millisecond
+	// A link that repairs block after block is most likely only ahead of the other links of its cut. So its
+	// wait rises with each repair, and falls with each block.
+	firstRepair, quickestRepair, slowestRepair = 200 * time.Millisecond, 130 * time.Millisecond, 300 * time.Millisecond
+	repairRise, repairFall                     = 20 * time.Millisecond, 4 * time.Millisecond
 	// thriftFrom is the backlog, in blocks, from which a link saves air time rather than delay in a repair.
 	thriftFrom = 0.75
 	// narrowStride is the stride beyond which a link is well short of the stream.
