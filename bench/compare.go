@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log"
@@ -16,65 +17,97 @@ const (
 	// want of CPU. It is run again, a few times at most.
 	starvedStallS = 0.05
 	mostAttempts  = 3
+	// gossipDraws is how many draws of its random meshes GossipSub gets before a rate counts as failed.
+	gossipDraws = 2
 )
 
 // comparison is one run of the command.
 type comparison struct {
 	systems []string
-	entries []entry // in place of the systems' own
-	seed    uint64  // in place of the sites' own, unless 0
+	rules   []trial.Rule
+	tunings []string // in place of the systems' own
+	seed    uint64   // in place of the sites' own, unless 0
 	step    float64
 	jobs    int
 	terms   trial.Terms
 }
 
-// run measures its systems on the sites, and writes the result file.
+// run measures its systems on the sites. It writes the result file as each search ends.
 func (c *comparison) run(ctx context.Context, paths []string, out string) (*results, error) {
-	all, err := c.prepare(paths, out)
+	all, err := readResults(out, c.terms)
 	if err != nil {
 		return nil, err
+	}
+	rows := make([]*row, len(paths))
+	for i, path := range paths {
+		if rows[i], err = newRow(path, c.seed); err != nil {
+			return nil, err
+		}
+		if err := all.add(rows[i]); err != nil {
+			return nil, err
+		}
 	}
 	var mu sync.Mutex
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(c.jobs)
-	for _, name := range c.systems {
-		entries := c.entries
-		if len(entries) == 0 {
-			entries = systems[name]
-		}
-		for _, e := range entries {
-			for _, r := range all.Rows {
-				searches.Go(func() error {
-					found, err := c.search(ctx, r, name, e)
-					mu.Lock()
-					defer mu.Unlock()
-					r.Searches = append(r.Searches, found)
-					return err
-				})
+	for _, rule := range c.rules {
+		for _, name := range c.systems {
+			for _, tuning := range c.tuningsOf(name) {
+				for _, r := range rows {
+					searches.Go(func() error {
+						mu.Lock()
+						guess := r.guess(name, rule)
+						mu.Unlock()
+						found := search{System: name, Rule: rule, Tuning: tuning}
+						if err := c.search(ctx, r, &found, guess); err != nil {
+							return fmt.Errorf("%s: %w", r.Scenario, err)
+						}
+						mu.Lock()
+						defer mu.Unlock()
+						r.keep(found)
+						return all.write(out)
+					})
+				}
 			}
 		}
 	}
-	if err := searches.Wait(); err != nil {
-		return nil, err
-	}
-	return all, all.write(out)
+	return all, searches.Wait()
 }
 
-func (c *comparison) search(ctx context.Context, r *row, name string, e entry) (found search, err error) {
-	found = search{System: name, Tuning: e.tuning}
-	found.Rate, err = highest(e.start*yardstick(name, r, c.terms.FrameBytes), e.stride, c.step, func(rate float64) (bool, error) {
-		for range mostAttempts {
-			o, err := runInWorker(ctx, trial.Trial{Site: r.site, System: name, Tuning: e.tuning, Rate: rate, Terms: c.terms})
+func (c *comparison) tuningsOf(name string) []string {
+	if len(c.tunings) > 0 {
+		return c.tunings
+	}
+	return tunings[name]
+}
+
+// guess is where a search starts: at the system's score, or else at the cut for tidecast, and for a peer
+// at what fits through the widest tree.
+func (r *row) guess(system string, rule trial.Rule) float64 {
+	if system == tidecast {
+		return cmp.Or(r.best(system, rule), r.CutPPS)
+	}
+	return cmp.Or(r.best(system, rule), r.TreePPS*rule.FrameBytes()/trial.UpdateBytes)
+}
+
+// search fills in the rate and trials of s.
+func (c *comparison) search(ctx context.Context, r *row, s *search, guess float64) (err error) {
+	s.Rate, err = highest(guess, c.step, func(rate float64) (bool, error) {
+		for attempts := 1; ; attempts++ {
+			o, err := runInWorker(ctx, trial.Trial{Site: r.site, System: s.System, Tuning: s.Tuning, Rule: s.Rule, Rate: rate, Terms: c.terms})
 			if err != nil {
-				return false, fmt.Errorf("%s: %w", r.Scenario, err)
+				return false, err
 			}
-			log.Printf("%s, %s [%s] at %.0f/s: %+v", r.Scenario, name, e.tuning, rate, o)
-			found.Trials = append(found.Trials, attempt{rate, o})
-			if o.KeptUp || o.StallS < starvedStallS {
+			log.Printf("%s by %s, %s [%s] at %.0f/s: %+v", r.Scenario, s.Rule, s.System, s.Tuning, rate, o)
+			s.Trials = append(s.Trials, attempt{rate, o})
+			starved, drawsLeft := o.StallS >= starvedStallS, s.System == gossipSub && attempts < gossipDraws
+			if o.KeptUp || !starved && !drawsLeft {
 				return o.KeptUp, nil
 			}
+			if attempts == mostAttempts {
+				return false, fmt.Errorf("%s was starved of CPU; use fewer -jobs or a quieter machine", s.System)
+			}
 		}
-		return false, fmt.Errorf("%s: %s was starved of CPU; use fewer -jobs or a quieter machine", r.Scenario, name)
 	})
-	return found, err
+	return err
 }

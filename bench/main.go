@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidecast/internal/radio"
+	"tidecast/bench/internal/trial"
 )
 
 func main() {
@@ -25,15 +25,15 @@ func main() {
 	workIfAsked()
 
 	var c comparison
-	names := flag.String("systems", strings.Join(slices.Sorted(maps.Keys(systems)), ","),
-		"the systems to measure; the others keep the figures that they have in the result file")
-	out := flag.String("out", "results.json", "the result file")
+	names := flag.String("systems", strings.Join(slices.Sorted(maps.Keys(tunings)), ","),
+		"the systems to measure")
+	rules := flag.String("rules", string(trial.ByTheByte+","+trial.ByTheFrame), "the ways to charge air time")
+	out := flag.String("out", "results.json", "the result file, which keeps the searches that this run does not repeat")
 	flag.Func("tuning", "`options` to try in place of a peer's best, such as \"queue=256 batch=4\"; may be repeated",
-		func(tuning string) error { c.entries = append(c.entries, entry{tuning, 1, 0.08}); return nil })
+		func(tuning string) error { c.tunings = append(c.tunings, tuning); return nil })
 	flag.IntVar(&c.jobs, "jobs", 4, "how many trials run at once")
 	flag.Uint64Var(&c.seed, "seed", 0, "draws the sites afresh")
 	flag.Float64Var(&c.step, "step", 0.01, "how close a search gets, as a share of the rate")
-	flag.IntVar(&c.terms.FrameBytes, "frame-bytes", radio.MaxFrame, "how many of a peer's bytes cost one frame of air time")
 	flag.DurationVar(&c.terms.WarmUp, "warm-up", 20*time.Second, "how long the load runs before it is judged")
 	flag.DurationVar(&c.terms.Judged, "judged", 40*time.Second, "how long it is judged")
 	flag.Usage = func() {
@@ -42,6 +42,9 @@ func main() {
 	}
 	flag.Parse()
 	c.systems = strings.Split(*names, ",")
+	for rule := range strings.SplitSeq(*rules, ",") {
+		c.rules = append(c.rules, trial.Rule(rule))
+	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -58,20 +61,25 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	fmt.Print(results.table())
+	fmt.Print(results.summary())
 }
 
 func (c *comparison) check() error {
 	for _, name := range c.systems {
-		if _, known := systems[name]; !known {
+		if _, known := tunings[name]; !known {
 			return fmt.Errorf("no system is called %q; the systems are %s, %s and %s", name, tidecast, gossipSub, jetStream)
 		}
 	}
-	if len(c.entries) > 0 && (len(c.systems) > 1 || c.systems[0] == tidecast) {
+	for _, rule := range c.rules {
+		if rule != trial.ByTheByte && rule != trial.ByTheFrame {
+			return fmt.Errorf("no rule is called %q; the rules are %s and %s", rule, trial.ByTheByte, trial.ByTheFrame)
+		}
+	}
+	if len(c.tunings) > 0 && (len(c.systems) > 1 || c.systems[0] == tidecast) {
 		return errors.New("-tuning needs -systems with one peer")
 	}
-	if c.jobs < 1 || !(c.step > 0) || c.terms.FrameBytes < 1 || c.terms.WarmUp < 0 || c.terms.Judged <= 0 {
-		return errors.New("-jobs, -step, -frame-bytes and -judged must be above 0, and -warm-up 0 or more")
+	if c.jobs < 1 || !(c.step > 0) || c.terms.WarmUp < 0 || c.terms.Judged <= 0 {
+		return errors.New("-jobs, -step and -judged must be above 0, and -warm-up 0 or more")
 	}
 	return nil
 }

@@ -7,9 +7,9 @@ const leastRate = 3
 
 // highest finds a whole rate that keeps up while one at most a share step higher does not, or 0.
 // It takes growing strides from guess until it has one of each, and then halves the gap.
-func highest(guess, firstStride, step float64, keepsUp func(rate float64) (bool, error)) (float64, error) {
+func highest(guess, step float64, keepsUp func(rate float64) (bool, error)) (float64, error) {
 	passed, failed := 0.0, math.Inf(1)
-	for rate, stride := max(math.Round(guess), leastRate), 1+max(firstStride, step); rate >= leastRate; stride = min(stride*stride, 2) {
+	for rate, stride := max(math.Round(guess), leastRate), 1+step; rate >= leastRate; stride = min(stride*stride, 2) {
 		ok, err := keepsUp(rate)
 		if err != nil {
 			return 0, err

@@ -6,7 +6,7 @@ func TestHighestFindsTheLimitFromAnyGuess(t *testing.T) {
 	for _, limit := range []float64{0, 7, 100, 301, 5000} {
 		for _, guess := range []float64{6, 99.5, 300, 9000} {
 			trials := 0
-			got, err := highest(guess, 0.04, 0.01, func(rate float64) (bool, error) {
+			got, err := highest(guess, 0.01, func(rate float64) (bool, error) {
 				trials++
 				return rate <= limit, nil
 			})

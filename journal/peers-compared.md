@@ -1,41 +1,55 @@
 # Against GossipSub and JetStream
 
-The goal was twice the better peer's rate, as the geometric mean over four sites of 48 nodes. With the peers charged by
-the byte it is missed: 1.81. With one update costing everyone one frame it is 2.38. bench/README.md has the rules.
-Rates are in updates a second, on an AMD EPYC that was busy with other work.
+The goal was twice the better peer's rate, as the geometric mean over four sites of 48 nodes, with everyone charged the same
+air time for the same bytes. It is missed: 1.87. bench/README.md has the rules. Rates are in updates a second, on an AMD EPYC
+that was busy with other work. tidecast's are from the commit that [taught its meter about bytes](air-time-by-the-byte.md).
 
-| Site | Cut | Widest tree | tidecast | GossipSub | JetStream | Ratio | One update a frame: GossipSub, JetStream, ratio |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| spread | 625 | 221 (35%) | 626 | 380 | 302 | 1.65 | 317, 229, 1.97 |
-| bridges | 356 | 139 (39%) | 346 | 185 | 189 | 1.83 | 141, 143, 2.42 |
-| tight | 300 | 75 (25%) | 291 | 128 | 102 | 2.27 | 95, 77, 3.06 |
-| mixed | 320 | 141 (44%) | 318 | 203 | 192 | 1.57 | 146, 146, 2.18 |
+| Site | Cut | Widest tree | By the byte: tidecast, GossipSub, JetStream | By the frame: the same |
+| --- | --- | --- | --- | --- |
+| spread | 625 | 221 (35%) | 672, 396, 302 | 620, 304, 229 |
+| bridges | 356 | 139 (39%) | 372, 185, 189 | 343, 141, 143 |
+| tight | 300 | 75 (25%) | 310, 139, 102 | 297, 96, 77 |
+| mixed | 320 | 141 (44%) | 345, 209, 192 | 318, 157, 146 |
 
-No scheduler closes the gap: at the whole cut on every site, the mean would be 1.84. In frames no tree carries half the
-cut. Charged by the byte, JetStream's one tree carries 53% of it on `bridges` and 60% on `mixed`, so twice that is
-more than the cut.
+| Rule | Over the better peer |
+| --- | --- |
+| Everyone pays by the byte | 1.87 |
+| Everyone pays a frame for an update | 2.35 |
+| The peers pay by the byte, and tidecast 1,400 bytes for any frame | 1.74 |
+
+In frames no tree carries half the cut. Charged by the byte, JetStream's one tree carries 53% of that cut on `bridges` and 60%
+on `mixed`.
 
 ## What a byte costs
 
-The radio charges a frame's air time for any frame, and lets it hold 1,400 bytes, of which at most 1,024 are the
-application's. There are three ways to bring a peer under that.
+The first comparison was the last row: 1.81, against peers less well tuned. It cannot be said to hold a peer back, but it is two
+rules, not one. I guessed that one rule would bring 15% and meet the goal. With the meter as it was, the product instead
+fell to 43% of the cut on `tight`. Mended, it gains 7%, because its frames are nearly full: a mixture's has about 1,285 bytes
+for 1,024 of the application's, where a peer's update costs about 1,060.
 
-- **A frame for each datagram.** QUIC's acknowledgements would cost as much as data, and TCP has no datagrams to count.
-  Not built.
-- **By the byte, 1,060 to a frame.** An update with a peer's framing costs about one frame, as it does tidecast, and the
-  cut bounds everyone. This is the table's last column, where GossipSub ran only its best tuning for each site, to 2%.
-- **By the byte, 1,400 to a frame.** A peer fits up to 1.37 updates where tidecast may put one. This is the default,
-  since it is the one rule that cannot be said to hold a peer back.
+| Of a mixture's frame | Bytes |
+| --- | --- |
+| The update | 1,024 |
+| Coefficients | 64 |
+| The block's one signature, which lengthens every mixture of it | 64 |
+| The packet's header, the seal, ack, pulse and report | about 133 |
+
+So no scheduler closes the gap: the cut holds 1.09 such frames for each full one, and tidecast gets 1.03 to 1.08. Frames of
+1,200 bytes would, by arithmetic. That means taking the signature out of the packets, and gains nothing where all frames cost the same.
+
+A frame for each of a peer's datagrams was not built: QUIC's acknowledgements would cost as much as data, and TCP has no
+datagrams to count. By the frame, the peers instead pay by the byte at 1,060 to a frame, which leaves their small messages cheap.
+GossipSub ran only one tuning a site under that rule, so 2.35 may be some percent high. Three searches of `spread` gave it 317, 304 and 291.
 
 ## What counts as keeping up
 
 A p99 under 5 s is not enough in a short run: JetStream's defaults at 103 on `tight` had a p99 of 3.1 s over 20 s while
 falling behind by 12%. So the median delay may also grow by no more than 1% of the time. That still lets any system
-pass at up to 1% over its capacity, which is how tidecast scores 626 on a cut of 625.
+pass at up to 1% over its capacity, and tidecast once scored 626 on a cut of 625.
 
 Delay counts from the offer, for everyone, so a system that is slow to reach its pace pays for the pile. That held an
 earlier tidecast to 278 on `tight`: at 286 its delay was falling, but its p99 was still 5.3 s. It now [opens at a higher
-pace](admission.md). tidecast's column is from ccab191.
+pace](admission.md).
 
 ## JetStream
 
@@ -113,11 +127,23 @@ hour those two tunings reach 185 and 194.
 | Mesh of 2, heartbeat 600 ms, backoff 1 h | 122 | 185 | 200 | 380 |
 | Mesh of 3, heartbeat 300 ms, 4 updates a message, backoff 1 h | 112 | 182 | 194 | 347 |
 
-The default command runs the first row and the three with the long backoff. Meshes are drawn afresh in each trial, so a
-score can move by some percent between runs: taking the two higher figures of the second row would lower the mean to
-1.77. GossipSub's best has little in common with its defaults, and it has no repair: one missed message stops a prefix.
+Meshes are drawn afresh in each trial, and one unlucky draw ended a search: 82 on `tight` by the frame, where another search gave 95.
+GossipSub now gets two draws at each rate, and tidecast, which is deterministic, one. That and more tunings took the last rule's mean from 1.81 to 1.74.
+
+| Two draws, lean, mesh of 2, backoff 1 h | tight | bridges | mixed | spread |
+| --- | --- | --- | --- | --- |
+| Heartbeat 1 s | 133 | | 209 | |
+| Heartbeat 600 ms | | 185 | | 388 |
+| Heartbeat 600 ms, two rounds of gossip | | | | 396 |
+| Heartbeat 400 ms, two rounds of gossip | | | | 374 |
+| Heartbeat 1 s, 256 topics, one update a message | 139 | | | |
+| Heartbeat 800 ms, 256 topics, three updates a message | | 182 | 209 | |
+
+The default command runs the four that were first to a site's best. More tuning would probably find a few percent more.
+GossipSub's best has little in common with its defaults, and it has no repair: one missed message stops a prefix.
 
 ## Left out
 
-Only seed 1 at 48 nodes was run. GossipSub's peer scoring and partial messages were not tried, nor JetStream streams
+Only seed 1 at 48 nodes was run, and the peers were not run with a fixed cost for each datagram.
+GossipSub's peer scoring and partial messages were not tried, nor JetStream streams
 striped over several trees, which would need a global plan for each site.

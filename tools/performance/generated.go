@@ -14,6 +14,9 @@ import (
 	"tidecast/internal/scenario"
 )
 
+// runLength is long enough for 40 s of a run to be judged.
+const runLength = 100 * time.Second
+
 var (
 	unlimited = scenario.Load{Max: true, LeastBytes: packet.Capacity, MostBytes: packet.Capacity}
 	target    = steadily(0, 300)
@@ -23,10 +26,10 @@ func steadily(at time.Duration, pps float64) scenario.Load {
 	return scenario.Load{At: at, PPS: pps, LeastBytes: packet.Capacity, MostBytes: packet.Capacity}
 }
 
-// generate lays out a fresh site, with long enough a run for 40 s of it to be judged.
+// generate lays out a fresh site.
 func generate(kind string, nodes int, seed uint64, loss float64, load ...scenario.Load) (job, error) {
 	s := scenario.New()
-	s.Name, s.Nodes, s.Duration, s.Load = fmt.Sprintf("%s-%d", kind, nodes), nodes, 100*time.Second, load
+	s.Name, s.Nodes, s.Duration, s.Load = fmt.Sprintf("%s-%d", kind, nodes), nodes, runLength, load
 	s.Layout, s.Radio.Loss, s.Radio.Jitter = &layout.Spec{Kind: kind}, loss, 2*time.Millisecond
 	return job{s, defaultPolicy}, s.Reseed(seed)
 }
@@ -39,7 +42,7 @@ var (
 // unevenLoad is spells of 1 to 8 s: one in eight silent, one in eight a burst, and the rest up to 300 packets/s.
 func unevenLoad(seed uint64) (load []scenario.Load) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	for at := time.Duration(0); at < 100*time.Second; at += time.Duration(1+random.IntN(8)) * time.Second {
+	for at := time.Duration(0); at < runLength; at += time.Duration(1+random.IntN(8)) * time.Second {
 		switch random.IntN(8) {
 		case 0:
 			load = append(load, steadily(at, 0))

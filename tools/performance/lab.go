@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,23 +39,16 @@ type lab struct {
 	ctx    context.Context
 	free   *semaphore.Weighted // cores
 	runs   sync.Map            // a request's JSON to a func() (*outcome, error)
-	log    io.Writer
-	logged sync.Mutex
+	log    *log.Logger
 	commit string
 }
 
-func newLab(ctx context.Context, o options, log io.Writer) *lab {
-	l := &lab{options: o, ctx: ctx, free: semaphore.NewWeighted(int64(o.cores)), log: log, commit: "unknown"}
+func newLab(ctx context.Context, o options, progress io.Writer) *lab {
+	l := &lab{options: o, ctx: ctx, free: semaphore.NewWeighted(int64(o.cores)), log: log.New(progress, "", 0), commit: "unknown"}
 	if hash, err := exec.CommandContext(ctx, "git", "rev-parse", "--short", "HEAD").Output(); err == nil {
 		l.commit = strings.TrimSpace(string(hash))
 	}
 	return l
-}
-
-func (l *lab) say(format string, args ...any) {
-	l.logged.Lock()
-	defer l.logged.Unlock()
-	fmt.Fprintf(l.log, format+"\n", args...)
 }
 
 // measuredWith is the last line of a region.
@@ -139,7 +133,7 @@ func (l *lab) run(j job, input []byte) (*outcome, error) {
 		return nil, err
 	}
 	o.CPU = worker.ProcessState.UserTime() + worker.ProcessState.SystemTime()
-	l.say("%4.0f s  %s, seed %d, %s: share %s, p99 %s, %s",
+	l.log.Printf("%4.0f s  %s, seed %d, %s: share %s, p99 %s, %s",
 		time.Since(began).Seconds(), j.Name, j.Seed, j.policy, o.figures().share(), o.figures().p99(), o.promises())
 	return o, nil
 }

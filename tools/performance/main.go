@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -65,7 +66,7 @@ func command() *cobra.Command {
 				}
 			}
 			if o.cores < 1 || o.seeds < 1 {
-				return fmt.Errorf("--cores and --seeds must be 1 or more")
+				return errors.New("--cores and --seeds must be 1 or more")
 			}
 			return regenerate(newLab(cmd.Context(), o, cmd.ErrOrStderr()))
 		},
@@ -103,10 +104,10 @@ func regenerate(l *lab) error {
 				err = page.replace(s.name, text)
 			}
 			if err != nil {
-				l.say("%s failed: %v", s.name, err)
+				l.log.Printf("%s failed: %v", s.name, err)
 				return fmt.Errorf("%s: %w", s.name, err)
 			}
-			l.say("%s is rewritten", s.name)
+			l.log.Printf("%s is rewritten", s.name)
 			return nil
 		})
 	}

@@ -71,15 +71,16 @@ func TestOnlyTheChosenRegionIsRewritten(t *testing.T) {
 	}
 }
 
-func TestPeersAreScoredAgainstTheBetterOne(t *testing.T) {
-	text, err := regenerated(t, map[string]string{"bench/results.json": `{"method": "How.", "rows": [
-		{"scenario": "x", "nodes": 9, "cut_pps": 400, "tree_pps": 100, "rates": {"tidecast": 400, "A": 100, "B": 50}},
-		{"scenario": "y", "nodes": 9, "cut_pps": 400, "tree_pps": 400, "rates": {"tidecast": 300, "A": 10, "B": 300}}]}`,
+func TestPeersGetATableForEachRule(t *testing.T) {
+	text, err := regenerated(t, map[string]string{"bench/results.json": `{"method": "How.",
+		"rows": [{"scenario": "x", "nodes": 9, "cut_pps": 400, "tree_pps": 100}], "tables": [
+		{"title": "One", "mean": 4, "scores": [{"ratio": 4, "rates": {"tidecast": 400, "A": 100, "B": 50}}]},
+		{"title": "Two", "mean": 1, "scores": [{"ratio": 1, "rates": {"tidecast": 300, "A": 10, "B": 300}}]}]}`,
 	}, "--sections=peers")
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantAll(t, text, "| 25% of it | 400 | 100 | 50 | 4.00× |", "| 1.00× |", "is 2.00×", "(plots/peers.svg)", "How.")
+	wantAll(t, text, "One: 4.00×", "| 25% of it | 400 | 100 | 50 | 4.00× |", "Two: 1.00×", "| 300 | 10 | 300 | 1.00× |", "(plots/peers.svg)", "How.")
 	if _, err := os.Stat("docs/plots/peers.svg"); err != nil {
 		t.Error(err)
 	}

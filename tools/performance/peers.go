@@ -2,70 +2,91 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"math"
 	"os"
 	"slices"
 )
 
 const product = "tidecast"
 
-// peerResults is the file that the programs under bench/ write.
+// peerResults is the file that the program in bench/ writes.
 type peerResults struct {
 	Method string `json:"method"`
 	Rows   []struct {
-		Scenario string             `json:"scenario"`
-		Nodes    int                `json:"nodes"`
-		CutPPS   float64            `json:"cut_pps"`
-		TreePPS  float64            `json:"tree_pps"` // the narrowest link of the widest spanning tree
-		Rates    map[string]float64 `json:"rates"`    // by system
+		Scenario string  `json:"scenario"`
+		Nodes    int     `json:"nodes"`
+		CutPPS   float64 `json:"cut_pps"`
+		TreePPS  float64 `json:"tree_pps"` // the narrowest link of the widest spanning tree
 	} `json:"rows"`
+	Tables []peerTable `json:"tables"` // the headline first
+}
+
+// peerTable is the scores under one way of charging air time.
+type peerTable struct {
+	Title  string `json:"title"`
+	Scores []struct {
+		Rates map[string]float64 `json:"rates"` // by system
+		Ratio float64            `json:"ratio"`
+	} `json:"scores"` // by row
+	Mean float64 `json:"mean"`
+}
+
+// systems lists the product, and then its peers.
+func (t peerTable) systems() []string {
+	peers := slices.DeleteFunc(slices.Sorted(maps.Keys(t.Scores[0].Rates)), func(name string) bool { return name == product })
+	return append([]string{product}, peers...)
 }
 
 func peersSection(l *lab) (string, error) {
 	text, err := os.ReadFile(l.peers)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "Not measured.\n", nil
-	} else if err != nil {
+	if err != nil {
 		return "", err
 	}
 	var results peerResults
 	if err := json.Unmarshal(text, &results); err != nil {
 		return "", fmt.Errorf("%s: %w", l.peers, err)
 	}
-	if len(results.Rows) == 0 || len(results.Rows[0].Rates) < 2 {
-		return "", fmt.Errorf("%s needs rows with the rates of %s and a peer", l.peers, product)
+	incomplete := func(t peerTable) bool { return len(t.Scores) != len(results.Rows) }
+	if len(results.Rows) == 0 || len(results.Tables) == 0 || slices.ContainsFunc(results.Tables, incomplete) {
+		return "", fmt.Errorf("%s needs every system's score on every site", l.peers)
 	}
-	peers := slices.DeleteFunc(slices.Sorted(maps.Keys(results.Rows[0].Rates)), func(name string) bool { return name == product })
-	c := chart{file: "peers", title: "The highest rate that keeps up, as a share of the cut", up: "share"}
+	var pieces []string
+	for _, scores := range results.Tables {
+		pieces = append(pieces, fmt.Sprintf("**%s: %.2f×**, as the geometric mean.\n", scores.Title, scores.Mean), results.table(scores))
+	}
+	picture, err := results.plot(l, results.Tables[0])
+	return paragraphs(append(pieces, picture, results.Method+"\n")...), err
+}
+
+func (r *peerResults) table(scores peerTable) string {
 	headings := []any{"scenario", "nodes", "cut", "one tree carries"}
-	for _, system := range append([]string{product}, peers...) {
-		headings, c.series = append(headings, system), append(c.series, series{name: system})
+	for _, system := range scores.systems() {
+		headings = append(headings, system)
 	}
 	t := newTable(append(headings, "over the better peer")...)
-	var labels []string
-	var logSum float64
-	for _, row := range results.Rows {
+	for i, row := range r.Rows {
 		cells := []any{row.Scenario, row.Nodes, number("%.0f", row.CutPPS), number("%.0f%% of it", 100*row.TreePPS/row.CutPPS)}
-		var better float64
-		for i, system := range c.series {
-			rate, ok := row.Rates[system.name]
-			if !ok {
-				return "", fmt.Errorf("%s has no rate of %s on %s", l.peers, system.name, row.Scenario)
-			}
-			if system.name != product {
-				better = max(better, rate)
-			}
-			cells, c.series[i].values = append(cells, number("%.0f", rate)), append(system.values, rate/row.CutPPS)
+		for _, system := range scores.systems() {
+			cells = append(cells, number("%.0f", scores.Scores[i].Rates[system]))
 		}
-		ratio := row.Rates[product] / better
-		t.row(append(cells, number("%.2f×", ratio))...)
-		labels, logSum = append(labels, row.Scenario), logSum+math.Log(ratio)
+		t.row(append(cells, number("%.2f×", scores.Scores[i].Ratio))...)
 	}
-	picture, err := l.bars(c, labels)
-	mean := fmt.Sprintf("The geometric mean of the last column is %.2f×.\n", math.Exp(logSum/float64(len(labels))))
-	return paragraphs(t.String(), mean, picture, results.Method+"\n"), err
+	return t.String()
+}
+
+func (r *peerResults) plot(l *lab, scores peerTable) (string, error) {
+	c := chart{file: "peers", title: scores.Title, up: "updates a second"}
+	for _, system := range scores.systems() {
+		bars := series{name: system}
+		for _, score := range scores.Scores {
+			bars.values = append(bars.values, score.Rates[system])
+		}
+		c.series = append(c.series, bars)
+	}
+	var labels []string
+	for _, row := range r.Rows {
+		labels = append(labels, row.Scenario)
+	}
+	return l.bars(c, labels)
 }

@@ -45,14 +45,14 @@ const (
 	inboxLength = 1024
 )
 
-func newSockets(s *scenario.Scenario, m *mesh.Mesh, frameBytes int) []*socket {
+func newSockets(s *scenario.Scenario, m *mesh.Mesh, frameBytes float64) []*socket {
 	sockets := make([]*socket, s.Nodes)
 	for node := range sockets {
 		closed := make(chan struct{})
 		sockets[node] = &socket{
 			address:    &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: firstPort + node},
 			radio:      m.Radio,
-			queueBytes: float64(air.QueueLength * frameBytes),
+			queueBytes: air.QueueLength * frameBytes,
 			inbox:      make(chan datagram, inboxLength),
 			closed:     closed,
 			close:      sync.OnceFunc(func() { close(closed) }),
@@ -62,7 +62,7 @@ func newSockets(s *scenario.Scenario, m *mesh.Mesh, frameBytes int) []*socket {
 	}
 	for node, pairs := range m.Links {
 		for _, pair := range pairs {
-			channel := mesh.Channel{BytesPerSecond: pair.PPS * float64(frameBytes)}
+			channel := mesh.Channel{BytesPerSecond: pair.PPS * frameBytes}
 			sockets[node].links[firstPort+pair.Peer] = &link{channel, sockets[pair.Peer], pair.Loss}
 		}
 	}

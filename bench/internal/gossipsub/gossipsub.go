@@ -43,7 +43,7 @@ func Run(s *scenario.Scenario, m *mesh.Mesh, t *trial.Trial, tally *trial.Tally)
 	ctx, start := context.Background(), time.Now()
 	var hosts []host.Host
 	var topics [][]*pubsub.Topic // by node
-	for node, socket := range newSockets(s, m, t.FrameBytes) {
+	for node, socket := range newSockets(s, m, t.Rule.FrameBytes()) {
 		h, err := newHost(socket)
 		if err != nil {
 			return err

@@ -72,7 +72,7 @@ func Run(m *mesh.Mesh, t *trial.Trial, tally *trial.Tally, folder string) error 
 	}
 	tree := m.WidestTree()
 	for _, branch := range tree {
-		link := pipe{mesh.Capacity(branch.Pair) * float64(t.FrameBytes), m.Radio.Latency + m.Radio.Jitter/2}
+		link := pipe{mesh.Capacity(branch.Pair) * t.Rule.FrameBytes(), m.Radio.Latency + m.Radio.Jitter/2}
 		parent, err := link.open(nodes[branch.Parent].leafAddress)
 		if err != nil {
 			return err

@@ -19,17 +19,16 @@ const (
 
 // Trial is one run. Its times count from the start of Idle.
 type Trial struct {
-	Site   []byte // a scenario, whose load and duration are ignored
+	Site   []byte // a scenario, whose load, duration and byte share are ignored
 	System string
 	Tuning string
+	Rule   Rule
 	Rate   float64 // updates a second
 	Terms
 }
 
 // Terms is what all the trials of a comparison share.
 type Terms struct {
-	// FrameBytes is how many of a peer's bytes cost one frame of air time.
-	FrameBytes int `json:"frame_bytes"`
 	// The load runs for WarmUp, Judged and DelayLimit in turn. Only the updates offered in Judged count.
 	WarmUp time.Duration `json:"warm_up_ns"`
 	Judged time.Duration `json:"judged_ns"`
@@ -38,13 +37,13 @@ type Terms struct {
 // End is when the load stops, by which time every judged update is either delivered or late.
 func (t Terms) End() time.Duration { return Idle + t.WarmUp + t.Judged + DelayLimit }
 
-// Scenario is the site with the trial's load.
+// Scenario is the site with the trial's load and rule.
 func (t *Trial) Scenario() (*scenario.Scenario, error) {
 	s, err := scenario.Parse(t.Site)
 	if err != nil {
 		return nil, err
 	}
-	s.Duration = t.End()
+	s.Duration, s.Radio.ByteShare = t.End(), t.Rule.byteShare()
 	s.Load = []scenario.Load{{At: Idle, PPS: t.Rate, LeastBytes: UpdateBytes, MostBytes: UpdateBytes}}
 	return s, nil
 }
