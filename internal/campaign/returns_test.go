@@ -193,3 +193,27 @@ func TestDrawnReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestARingOfLaggardsStopsRelayingWhenNobodyNeedsIt(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`{nodes: 8, duration: 200s, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: max}],
+		links: [[0,1,400], [0,2,400], [1,3,50], [2,3,50], [3,4,400], [4,5,200], [5,6,300], [6,4,100], [4,7,400]],
+		events: [{at: 80s, do: restart, nodes: [3,4,5,6], disk: empty}, {at: 85s, do: crash, nodes: [7]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, err := sim.New(s, sim.Options{StandIn: true, Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	prefixAt := func(at time.Duration) uint64 {
+		if err := run.RunUntil(at); err != nil {
+			t.Fatal(err)
+		}
+		node, now := run.Node(5)
+		return node.Status(now).Prefix
+	}
+	if from, to := prefixAt(95*time.Second), prefixAt(115*time.Second); to-from < 85*20 {
+		t.Errorf("it fetched %d packets of history in 20 s, over links of 100 a second", to-from)
+	}
+}

@@ -13,6 +13,9 @@ type relay struct {
 	until time.Duration
 	spell time.Duration // doubles each time that the lane is needed again
 	ledAt time.Duration // when the lane last held something that a neighbour was waiting for
+	// begged is set while a neighbour in the lane is starved. Only then does this node say that the lane
+	// is, or tablets in a ring would keep each other relaying for nobody.
+	begged bool
 }
 
 const (
@@ -25,7 +28,9 @@ const (
 func (s *Scheduler) starved(now time.Duration) bool {
 	l := &s.lanes[0]
 	if s.lanes[1].open {
-		l = &s.lanes[1]
+		if l = &s.lanes[1]; !s.relay.begged {
+			return false
+		}
 	}
 	if now-l.gainedAt < starvedAfter || s.View.Head <= l.next {
 		return false
@@ -41,13 +46,14 @@ func (s *Scheduler) starved(now time.Duration) bool {
 // watchRelay opens, moves and closes the second lane.
 func (s *Scheduler) watchRelay(now time.Duration) {
 	history, live, r := &s.lanes[0], &s.lanes[1], &s.relay
+	r.begged = false
 	for _, n := range s.neighbours {
 		w := n.peer.foremost()
 		if w.base < history.base+2*windowBlocks {
 			continue
 		}
 		if live.open && w.base >= live.start {
-			if n.peer.starved || s.rank(w.base) > n.peer.rank(w.base) {
+			if r.begged = r.begged || n.peer.starved; n.peer.starved || s.rank(w.base) > n.peer.rank(w.base) {
 				r.ledAt = now
 			}
 		} else if s.needsRelay(n, w.base) {
