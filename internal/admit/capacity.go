@@ -16,9 +16,9 @@ const (
 	// calmSwing, and by growth with no lag at all.
 	calmSlack, calmSwing, haste, growth = 0.35, 0.12, 0.006, 0.12
 	// Those two are for a mesh whose news takes up to usualTrip, and fade within wary of a pace that failed.
-	usualTrip, wary = 0.8, 0.15
-	// A laggard that takes in outrun times the capacity raises it.
-	outrun = 1.025
+	usualTrip, wary, quickest = 0.8, 0.15, 2.5
+	// A laggard that takes in outrun times the capacity raises it, if outrunQueue or more is waiting.
+	outrun, outrunQueue = 1.025, 0.3
 	// guessMemory is how quickly a capacity that is only a guess gives way to what is carried.
 	guessMemory = 0.7
 	// Below pressedSlack for patience, it follows the laggard's intake over pressedMemory.
@@ -65,7 +65,7 @@ func (c *capacity) learn(dt float64, r *reading, m margin, pulse *wire.Pulse, te
 	}
 	c.retreat(dt, m, pulse)
 	switch {
-	case m.slack < 0 && r.drain > outrun*c.rate:
+	case (m.slack < 0 || m.queued > outrunQueue) && r.drain > outrun*c.rate:
 		smooth(&c.rate, min(r.drain, 1.3*c.rate), dt, 1)
 	case c.pressed > 0 && c.guessing() && r.carried() < c.rate && secondsBetween(pulse.Changed, pulse.Stamp) > settling:
 		smooth(&c.rate, r.carried(), dt, guessMemory)
@@ -78,7 +78,7 @@ func (c *capacity) learn(dt float64, r *reading, m margin, pulse *wire.Pulse, te
 		c.rate *= math.Exp(dt * learning * m.slack)
 	case testing:
 		c.calm += dt
-		speed := learning*m.room + c.boldness(r)*(haste*c.calm+growth*max(m.room-0.75, 0)/0.25)
+		speed := learning*m.room + c.boldness(r)*(haste*c.calm+growth*max(m.room-0.75, 0)/0.25*min(max(usualTrip/(r.trip+0.1), 1), quickest))
 		c.rate *= math.Exp(dt * min(speed, 0.5))
 	}
 	c.heedStraggler(dt, pulse)
@@ -95,7 +95,7 @@ func (c *capacity) retreat(dt float64, m margin, pulse *wire.Pulse) {
 	}
 	smooth(&c.settled, c.rate, dt, 4)
 	overshot := m.slack < 0 && c.rate > 1.02*c.settled && c.proven > 0.8*c.settled
-	if overshot || c.pressed > 0 {
+	if (overshot || c.pressed > 0) && pulse.HoldingBack && pulse.Ceiling == 0 {
 		c.failed = max(c.failed, c.rate)
 	}
 	if overshot {

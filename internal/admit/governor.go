@@ -15,6 +15,9 @@ const (
 	// opening is the share of the post's best link that it starts at, or of all its links up to usualPace.
 	opening, usualPace = 0.8, 300.0
 
+	// forgetting is how quickly an unused capacity goes back to that.
+	forgetting = 15.0
+
 	// The limit is the capacity, plus gain and rise (cubed) for slack, less brake (cubed) for its lack,
 	// and less drainGain for a standing slack under drainFrom.
 	gain, rise, brake    = 0.05, 0.15, 0.02
@@ -49,10 +52,14 @@ type governor struct {
 func (g *governor) steer(dt float64, d demand, pulse *wire.Pulse) (limit, pace float64) {
 	g.follow(dt, d.admitted, pulse)
 	c := &g.capacity
+	guess := max(opening*d.best, min(opening*d.total, usualPace))
 	if !c.tried {
-		c.rate = max(c.rate, opening*d.best, min(opening*d.total, usualPace))
+		c.rate = max(c.rate, guess)
 	}
 	m := g.judge(dt, g.flow(pulse.HoldingBack))
+	if c.failed == 0 && c.rate < guess && !pulse.HoldingBack && m.room > 0.75 {
+		smooth(&c.rate, guess, dt, forgetting) // what held before the site changed may not hold now
+	}
 	testing := pulse.HoldingBack && !d.easing && c.rate < d.total && (pulse.Ceiling == 0 || pulse.Ceiling > c.rate)
 	c.learn(dt, &g.reading, m, pulse, testing)
 	if c.rate = max(c.rate, g.least); c.tried {

@@ -12,7 +12,7 @@ import (
 // Tuning. journal/admission.md has the measurements.
 const (
 	// targetLag is the worst lag that the post aims for when it is holding back, up to targetBlocks.
-	targetLag, targetBlocks = 1.12, 10.0
+	targetLag, targetBlocks = 1.12, 16.0
 	// targetQueue is the same for the longest queue at a link, and quietQueue what a link with room shows.
 	targetQueue, quietQueue = 0.5, 0.12
 	// queueWeight is the slack lost for each second of queue past its target.

@@ -76,7 +76,7 @@ func (s *Scheduler) ReportGap(port control.Port) time.Duration {
 	switch n := s.ports[port]; {
 	case n.urgent:
 		return 0
-	case n.mixturesIn && s.suppliers() > 1:
+	case n.mixturesIn && s.suppliers() > 1 && s.View.HoldingBack:
 		return mixtureGap
 	case !n.news:
 		return control.Never

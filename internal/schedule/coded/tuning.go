@@ -42,7 +42,7 @@ const (
 	roomyLoad = 0.92
 
 	// mixtureGap, eagerGap and restingGap are the least times before a frame with only a report: after
-	// mixtures have arrived, to a neighbour that sends data, and to one that does not.
+	// mixtures have arrived while the post is holding back, to a neighbour that sends data, and to one that does not.
 	mixtureGap, eagerGap, restingGap = 10 * time.Millisecond, 50 * time.Millisecond, 55 * time.Millisecond
 	// inviteAfter is how long a resting neighbour may stay ahead before it is asked to send; inviteThinAfter
 	// is the same for one whose link cannot carry the whole stream.
