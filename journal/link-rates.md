@@ -39,3 +39,24 @@ is reset, and it sends a little faster. So it probes with no phase for it. A nod
   their ack wait too.
 - On a link that never went idle, the queue crept from 4 ms to 68 ms in five minutes, and further with drifting clocks. The link emptied
   its queue every 4 s to see the quickest trip again, but an ack times only the newest frame, which had queued. It now stays empty for two acks.
+
+## A rate that falls tenfold
+
+When four full links fell from 400 to 40, one simulated tablet was left with every radio's queue full for good: a round trip of 820 ms, and 66% of its cut.
+My test had missed it, because its radio had no limit and its acks never queued behind data. A trace of a link that is busy both ways showed the steps.
+
+1. Acks wait in the other direction's queue, so about 200 frames leave before the sender knows. The radio keeps 32.
+2. The dropped frames counted as having crossed, so the rate leapt from 41 back to 255 and the queue filled again.
+3. They also counted as queued, which silenced the sender for seconds, and as lost, which lowered the goodput.
+
+A queue that outlasts two periods of the quickest trip would then pass for it. I did not catch that step in a trace, but a test that plants such a queue showed that nothing emptied it.
+
+| Change | Why |
+| --- | --- |
+| Behind a long queue, only frames that arrived count for the rate, and none for the loss. | Steps 2 and 3 |
+| A link sends a frame every 250 ms, whatever the model says. | Only an ack can show that the queue is not there. |
+| A span that is slower than its queue explains is ignored. | With the first change alone, idle time after the drops took the rate down to 5. |
+| If the quickest trip has grown, the link pauses for that long. | It empties a hidden queue, and costs a real change of path one pause. |
+
+My first version of the third change ignored frames that had waited much less than expected. A rate put too low looks just like that, so it stuck at 6 on a link of 400.
+Falls and rises of 2 to 10 times now settle within 5 s on 60 seeds each; the test keeps 8. On four 48-node sites the mean share moved by 0.002 at most.

@@ -76,6 +76,12 @@ func (d *Departures) LastSent() time.Duration { return d.lastSent }
 // Next is the number of the next frame.
 func (d *Departures) Next() uint64 { return d.first + uint64(len(d.log)) }
 
+// FreeAt is when the next frame may be handed to the radio. A queue that seems long may be frames that
+// the radio has dropped, which only acks can show, so the link never falls silent for it.
+func (d *Departures) FreeAt(cushion time.Duration) time.Duration {
+	return min(max(d.roomAt(cushion), d.drainUntil), d.lastSent+Heartbeat)
+}
+
 // Stalled reports that acks have stopped, so that data would probably be lost.
 func (d *Departures) Stalled(now time.Duration) bool {
 	return d.awaited > 0 && (now-d.unheard > 2*d.rtt+patience || len(d.log) >= maxUnsettled)
@@ -90,7 +96,7 @@ func (d *Departures) ProbeDue() time.Duration {
 	case d.awaited == 0 && (d.measured || d.probes > 8):
 		return control.Never
 	}
-	return max(d.lastSent, d.freeAt) + min(d.rtt+AckDelay*time.Duration(1+d.probes), Heartbeat)
+	return min(max(d.lastSent, d.freeAt), d.lastSent+Heartbeat) + min(d.rtt+AckDelay*time.Duration(1+d.probes), Heartbeat)
 }
 
 // WantsAck reports whether a frame that leaves now should ask for an ack at once.
@@ -130,9 +136,10 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	highest := last - unacked
 	top := int(highest - d.first)
 	if highest > d.highest {
+		aired := arrivedShare(ack, highest-d.highest) / (1 - d.loss)
 		d.highest, d.unheard, d.probes = highest, now, 0
 		d.rtt += (max(now-d.log[top].at-ack.Held, 0) - d.rtt) / 8
-		d.observe(now, highest, ack.At, d.log[top:])
+		d.observe(now, highest, ack.At, d.log[top:], aired)
 	}
 	done := 0
 	for i := range d.log[:top+1] {
@@ -140,7 +147,8 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 		if fate, known := fateOf(ack, uint64(top-i)); known && !frame.settled {
 			frame.settled = true
 			// A link's first frames may beat the handshake to the peer, and those that no ack described may have arrived.
-			if d.measured && uint64(top-i) <= ack.Skipped()+wire.AckSpan+ack.Run+1 {
+			// What a swamped radio drops says nothing of the link.
+			if d.measured && frame.wait < surelyQueued && uint64(top-i) <= ack.Skipped()+wire.AckSpan+ack.Run+1 {
 				d.count(fate)
 			}
 			if frame.Awaited {
@@ -156,6 +164,18 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	}
 	d.log = d.log[:copy(d.log, d.log[done:])]
 	d.first += uint64(done)
+}
+
+// arrivedShare is the share of an ack's last frames that it does not call lost.
+func arrivedShare(ack *wire.Ack, frames uint64) float64 {
+	frames = min(frames, remembered)
+	arrived := 0
+	for back := range frames {
+		if fate, known := fateOf(ack, back); fate != Lost || !known {
+			arrived++
+		}
+	}
+	return float64(arrived) / float64(frames)
 }
 
 // fateOf reads the frame that is back frames before an ack's highest.

@@ -18,6 +18,8 @@ const (
 	baseMemory = 8 * time.Second
 	// restMargin covers the queue that drifting clocks can hide between two rests.
 	restMargin = 2 * time.Millisecond
+	// longestDrain is the longest pause for a queue that may have passed for the quickest trip.
+	longestDrain = time.Second
 )
 
 // span is frames that crossed back to back: how many, their bytes, and how long they took.
@@ -49,6 +51,7 @@ type meter struct {
 	runStart     uint64        // the last frame that found the radio idle
 	runStartAt   time.Duration // when that was
 	restUntil    time.Duration // until then, frames are not queued
+	drainUntil   time.Duration // until then, none are sent
 	burst        int           // frames of the measuring train still to send
 	burstStart   uint64        // its first frame, or 0 if none is under way
 	burstThrough int64         // bytes sent before it
@@ -91,8 +94,8 @@ func (m *meter) followSlow() {
 	}
 }
 
-// FreeAt is when the next frame may be handed to the radio.
-func (m *meter) FreeAt(cushion time.Duration) time.Duration {
+// roomAt is when the queue is short enough for another frame.
+func (m *meter) roomAt(cushion time.Duration) time.Duration {
 	switch {
 	case m.burst > 0:
 		return m.burstAt
@@ -132,8 +135,9 @@ func (m *meter) enqueue(now time.Duration, number uint64, bytes int) time.Durati
 	return wait
 }
 
-// observe takes in the arrival time of frames[0]; the rest were sent after it.
-func (m *meter) observe(now time.Duration, number uint64, arrival uint32, frames []departure) {
+// observe takes in the arrival time of frames[0]; the rest were sent after it. Of the frames since the
+// last such arrival, the share aired seem to have been on the air.
+func (m *meter) observe(now time.Duration, number uint64, arrival uint32, frames []departure, aired float64) {
 	raw := arrival - uint32(frames[0].at/time.Microsecond)
 	if m.lastNumber == 0 {
 		m.offset, m.baseSince, m.base.air, m.nextBase.air = raw, now, m.air, m.air
@@ -146,7 +150,14 @@ func (m *meter) observe(now time.Duration, number uint64, arrival uint32, frames
 	// A rate put far too high has the model take a swamped radio for idle, so a long queue counts too.
 	case m.runStart <= m.lastNumber, frames[0].at+surelyQueued < m.lastLeft:
 		seconds := float64(int32(arrival-m.lastArrival)) / 1e6
-		m.measure(span{float64(number - m.lastNumber), float64(frames[0].through - m.lastThrough), max(seconds, 0)}, excess < frames[0].wait/2)
+		if excess < surelyQueued {
+			aired = 1 // only a full radio drops frames, and a lost one takes its air time
+		}
+		s := span{aired * float64(number-m.lastNumber), aired * float64(frames[0].through-m.lastThrough), max(seconds, 0)}
+		// A slower link shows as a queue. Time that no queue explains was idle, after drops that the model missed.
+		if m.overdue(s) < (max(excess, 0) + surelyQueued).Seconds() {
+			m.measure(s, excess < frames[0].wait/2)
+		}
 	}
 	m.lastNumber, m.lastThrough, m.lastArrival = number, frames[0].through, arrival
 
@@ -165,6 +176,10 @@ func (m *meter) observe(now time.Duration, number uint64, arrival uint32, frames
 // overBase is how much of a delay was queueing and jitter.
 func (m *meter) overBase(now time.Duration, seen trip) time.Duration {
 	if now-m.baseSince > baseMemory {
+		// If the quickest trip has grown because of a queue, this pause empties it and shows the true one.
+		if rise := m.nextBase.delay - m.base.delay - (m.nextBase.air - m.base.air); rise > 3*m.jitter+restMargin {
+			m.drainUntil = max(m.freeAt, now) + min(rise, longestDrain)
+		}
 		m.base, m.nextBase, m.baseSince = m.nextBase, seen, now
 	}
 	if seen.delay <= m.base.delay {
@@ -191,6 +206,9 @@ func (m *meter) measure(s span, ranDry bool) {
 	m.followSlow()
 }
 
+// overdue is the seconds that a span took beyond what the rate allows.
+func (m *meter) overdue(s span) float64 { return s.seconds - m.cost(s.frames, s.bytes)/m.rate }
+
 func (m *meter) disagrees(s span, byShare float64) bool {
-	return math.Abs(s.seconds-m.cost(s.frames, s.bytes)/m.rate) > 3*m.jitter.Seconds()+byShare*s.seconds+0.001
+	return math.Abs(m.overdue(s)) > 3*m.jitter.Seconds()+byShare*s.seconds+0.001
 }
