@@ -261,10 +261,11 @@ func TestBadDisksGiveNoAcknowledgement(t *testing.T) {
 }
 
 // The far tablets sync nothing before the partition, and the branch takes over a minute to reach them.
-// Payloads are real, since many short pieces of a branch would share a frame.
+// Payloads are real, since many short pieces of a branch would share a frame. The spare may wait
+// 10 s for packets that its side has only heard of, so the partition lasts that much longer.
 func TestALongStrandedBranchComesAgainInTime(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, start(t, `nodes: 6, duration: 90s, load: [{pps: 300}],
+	keepsPromises(t, start(t, `nodes: 6, duration: 100s, load: [{pps: 300}],
 		links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400], [3,4,400], [3,5,400], [4,5,400]],
-		events: [{at: 2s, do: partition, nodes: [0, 1, 2]}, {at: 80s, do: promote, spare: 5}, {at: 88s, do: heal}]`, Options{}), 26_000)
+		events: [{at: 2s, do: partition, nodes: [0, 1, 2]}, {at: 80s, do: promote, spare: 5}, {at: 98s, do: heal}]`, Options{}), 26_000)
 }
