@@ -91,7 +91,8 @@ func (g *Gauge) leader(now time.Duration) (leader *wire.Pulse) {
 
 // update returns the pace that this tablet asks for, or 0. Of the packets past its prefix it holds ahead.
 func (c *catchUp) update(dt float64, lag, ahead uint64, own, leader *wire.Pulse) float64 {
-	backlog := (float64(lag) - packet.BlockSize/2) / max(own.Pace, own.Intake, 1) // seconds
+	// In seconds as the post will see them: a second of a fast tablet's intake would make a slow post brake.
+	backlog := (float64(lag) - packet.BlockSize/2) / max(own.Pace, min(own.Intake, slowestLink), 1)
 	slowest := max(own.MinRate, leastPace/2)
 	switch {
 	case backlog <= currentLag, leader != nil && !leader.CatchingUp && own.Intake >= own.MinRate:

@@ -6,7 +6,7 @@ import "tidecast/internal/wire"
 // what has been made since over holdSpan seconds, less holdMargin.
 const holdFactor, holdSpan, holdMargin = 3.0, 8.0, 100.0
 
-// slowestLink is the least base, since a capacity under it is a passing collapse.
+// slowestLink is the goodput of the slowest link that sites are built with. A capacity under it is a passing collapse.
 const slowestLink = 36
 
 // hold keeps the post from racing ahead when its slowest tablet may just have gone. The post hears of a
