@@ -33,6 +33,7 @@ type capacity struct {
 	settled float64 // the rate over the last few seconds
 	proven  float64 // the most that the mesh has carried with room, up to the rate
 	failed  float64 // a rate that the site as it is could not carry, or 0
+	failing bool    // the backlog of the last failure still stands
 	tried   bool    // the mesh has been seen to lag
 	changed uint64  // the site's last change
 
@@ -95,9 +96,11 @@ func (c *capacity) retreat(dt float64, m margin, pulse *wire.Pulse) {
 	}
 	smooth(&c.settled, c.rate, dt, 4)
 	overshot := m.slack < 0 && c.rate > 1.02*c.settled && c.proven > 0.8*c.settled
-	if (overshot || c.pressed > 0) && pulse.HoldingBack && pulse.Ceiling == 0 {
-		c.failed = max(c.failed, c.rate)
+	failing := (overshot || c.pressed > 0) && pulse.HoldingBack && pulse.Ceiling == 0
+	if failing && (c.failed == 0 || !c.failing && c.rate > 0.98*c.settled) {
+		c.failed = c.rate
 	}
+	c.failing = failing || c.failing && m.slack < 0
 	if overshot {
 		smooth(&c.rate, c.settled, dt, 0.5)
 	}

@@ -69,6 +69,7 @@ func (n *Node) followStream() (due time.Duration) {
 		n.review(leads)
 	}
 	view := &n.view
+	view.Intake = pulse.Intake
 	view.Head, view.Pace, view.HoldingBack, view.CatchingUp = pulse.Head, pulse.Pace, pulse.HoldingBack, pulse.CatchingUp
 	if !leads {
 		return control.Never

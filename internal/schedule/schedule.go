@@ -30,6 +30,7 @@ type Store interface {
 type View struct {
 	Head        uint64  // packets that the post has made
 	Pace        float64 // packets a second that links should plan for; above the real rate while a backlog drains
+	Intake      float64 // packets a second that this node is gaining
 	HoldingBack bool    // the post is offered more than it takes
 	CatchingUp  bool    // this node is far behind
 	Links       []LinkView

@@ -23,6 +23,9 @@ func (s *Scheduler) stride(n *neighbour) float32 {
 	rate := max(s.View.Pace, 1)
 	if n.link.CatchingUp && n.peer.windows[1].width == 0 {
 		rate = max(s.View.Pace, n.link.Intake, 1) * boost
+	} else if intake := s.View.Intake; intake > 0 {
+		// Behind a cut that is short of the pace, quotas for all of it would leave a repair to every later cut.
+		rate = min(rate, max(intake*intakeMargin, rate*leastPlan)+max(n.backlog-quietBacklog, 0)/clearIn.Seconds())
 	}
 	// Quotas that cannot fill the peer's blocks would leave every one of them to repairs.
 	rate = min(rate, quotaShare*max(n.peer.inflow, n.link.Goodput))
@@ -71,7 +74,7 @@ func (s *Scheduler) repair(now time.Duration, n *neighbour, q *queue) {
 	from := float32(q.theirs + q.flying)
 	if !q.repairing {
 		n.repairAfter = min(n.repairAfter+repairRise, slowestRepair)
-		thrift := min(max(s.Backlog(n.port)/mix.Size-thriftFrom, 0), 1)
+		thrift := min(max(n.backlog/mix.Size-thriftFrom, 0), 1)
 		from += float32(thrift) * s.stride(n) * s.Random.Float32()
 	}
 	q.paced, q.repairing, q.movedAt = min(q.paced, from), true, now
@@ -96,9 +99,11 @@ func (s *Scheduler) tooEarly(now time.Duration, n *neighbour, index uint64, q *q
 	return b != nil && now-b.gainedAt < patience && s.View.Head > index*mix.Size+uint64(q.mine)
 }
 
-// Backlog implements schedule.Policy: it is the rank that this link still owes within its quotas.
-func (s *Scheduler) Backlog(port control.Port) float64 {
-	n := s.ports[port]
+// Backlog implements schedule.Policy.
+func (s *Scheduler) Backlog(port control.Port) float64 { return s.ports[port].backlog }
+
+// owed is the rank that a link has still to send within its quotas.
+func (s *Scheduler) owed(n *neighbour) float64 {
 	if !n.peer.eager {
 		return 0
 	}

@@ -16,10 +16,11 @@ import (
 
 // neighbour is both directions of one port.
 type neighbour struct {
-	port   control.Port
-	link   *schedule.LinkView
-	peer   peerState
-	supply supply
+	port    control.Port
+	link    *schedule.LinkView
+	peer    peerState
+	supply  supply
+	backlog float64 // what the link owed at the last tick
 	// repairAfter is how long a block may stand still before this link sends its share of what is missing.
 	repairAfter time.Duration
 	// news is set when this node's backlogs changed since it last reported them on this port, and
@@ -112,6 +113,7 @@ func (s *Scheduler) Step(now time.Duration) time.Duration {
 		s.watchRelay(now)
 		s.evictUnused(now)
 		for _, n := range s.neighbours {
+			n.backlog = s.owed(n)
 			n.peer.idle = false // waits for repairs may have ended
 		}
 	}

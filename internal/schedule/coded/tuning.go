@@ -19,6 +19,10 @@ const (
 	tick = 20 * time.Millisecond
 	// quotaShare is the share of a link that is handed out as quotas; the rest is for repairs.
 	quotaShare = 0.995
+	// A link plans for no more than intakeMargin times its node's intake, and for clearing a backlog past
+	// quietBacklog packets in clearIn, down to leastPlan of the post's pace.
+	intakeMargin, leastPlan, quietBacklog = 1.008, 0.8, 12.0
+	clearIn                               = 5 * time.Second
 	// boost is the multiple of its own intake for which a peer far behind is given quotas.
 	boost = 1.15
 	// A link that repairs block after block is most likely only ahead of the other links of its cut. So its
