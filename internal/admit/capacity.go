@@ -11,7 +11,7 @@ import (
 // Tuning. journal/admission.md has the measurements.
 const (
 	// Near the target the capacity moves by learning, for a slack of 1.
-	learning = 0.01
+	learning = 0.015
 	// Above calmSlack it rises by a further haste for each second in which the slack has not fallen by
 	// calmSwing, and by growth with no lag at all.
 	calmSlack, calmSwing, haste, growth = 0.35, 0.12, 0.006, 0.12

@@ -20,8 +20,8 @@ const (
 
 	// The limit is the capacity, plus gain and rise (cubed) for slack, less brake (cubed) for its lack,
 	// and less drainGain for a standing slack under drainFrom.
-	gain, rise, brake    = 0.05, 0.15, 0.02
-	drainGain, drainFrom = 0.1, 0.2
+	gain, rise, brake    = 0.1, 0.1, 0.02
+	drainGain, drainFrom = 0.15, 0.2
 	// The limit falls to nothing over the last third of fullQueue packets, at any pace: the slowest link
 	// must be able to clear them within a minute.
 	fullQueue = 1600.0

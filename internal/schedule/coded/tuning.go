@@ -21,13 +21,13 @@ const (
 	quotaShare = 0.995
 	// A link plans for no more than intakeMargin times its node's intake, and for clearing a backlog past
 	// quietBacklog packets in clearIn, down to leastPlan of the post's pace.
-	intakeMargin, leastPlan, quietBacklog = 1.008, 0.8, 12.0
-	clearIn                               = 5 * time.Second
+	intakeMargin, leastPlan, quietBacklog = 1.02, 0.8, 12.0
+	clearIn                               = 2 * time.Second
 	// boost is the multiple of its own intake for which a peer far behind is given quotas.
 	boost = 1.15
 	// A link that repairs block after block is most likely only ahead of the other links of its cut. So its
 	// wait rises with each repair, and falls with each block.
-	firstRepair, quickestRepair, slowestRepair = 200 * time.Millisecond, 130 * time.Millisecond, 300 * time.Millisecond
+	firstRepair, quickestRepair, slowestRepair = 200 * time.Millisecond, 130 * time.Millisecond, 220 * time.Millisecond
 	repairRise, repairFall                     = 20 * time.Millisecond, 4 * time.Millisecond
 	// thriftFrom is the backlog, in blocks, from which a link saves air time rather than delay in a repair.
 	thriftFrom = 0.75
