@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -125,6 +126,27 @@ func (m *mesh) resumes() {
 		}
 	}
 	m.note("accepting after %.1f s", (m.now() - from).Seconds())
+}
+
+// spreads waits, with the post down, until every tablet's reader has every accepted update. The backlogs
+// are short, so it allows only the 60 s that `eventual` gives to any.
+func (m *mesh) spreads() {
+	outage := history.Outage{From: m.now()}
+	for short := true; short && outage.To-outage.From < history.Settling && sleep(m.ctx, time.Second); {
+		m.with(func(r *history.Record) {
+			outage.To = min(m.now(), outage.From+history.Settling)
+			short = slices.ContainsFunc(r.Readings, func(reading *history.Reading) bool { return r.Lacked(reading, outage.To) > 0 })
+		})
+	}
+	m.note("waited %.0f s for the stream to spread", (outage.To - outage.From).Seconds())
+	m.with(func(r *history.Record) { r.Outages = append(r.Outages, outage) })
+}
+
+// setRate changes a link, both ways.
+func (m *mesh) setRate(link int, rate float64) {
+	m.note("link %v carries %.0f", pairs[link], rate)
+	m.airTimes[link].Store(int64(float64(time.Second) / rate))
+	m.with(func(r *history.Record) { r.Links[link].Rate = rate * (1 - loss) })
 }
 
 func (m *mesh) promote(i int) {

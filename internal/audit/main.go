@@ -35,7 +35,7 @@ type options struct {
 func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "draws the links, faults and updates")
-	flag.StringVar(&o.stories, "stories", "crashes,tablet-disks,post-disks,promotion", "which to run, side by side; quick is the short one")
+	flag.StringVar(&o.stories, "stories", "crashes,tablet-disks,post-disks,promotion,absence,links", "which to run, side by side; quick is the short one")
 	flag.StringVar(&o.binary, "binary", "", "the program to audit (default: build this checkout's)")
 	flag.StringVar(&o.out, "out", "", "a folder for each story's diary and record (default: a temporary one, kept on failure)")
 	flag.Parse()

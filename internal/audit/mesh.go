@@ -28,7 +28,7 @@ const (
 	udpPort, httpPort = 27379, 27380
 )
 
-var pairs = [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 4}, {3, 4}, {3, 5}, {4, 6}, {5, 6}, {5, 7}, {6, 7}}
+var pairs = [...][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 4}, {3, 4}, {3, 5}, {4, 6}, {5, 6}, {5, 7}, {6, 7}}
 
 type node struct {
 	index    int
@@ -52,6 +52,7 @@ type mesh struct {
 	mount       *disk.Mount
 	random      *rand.Rand
 	nodes       [nodeCount]*node
+	airTimes    [len(pairs)]atomic.Int64 // of a frame on each link
 	diary       *os.File
 	clients     sync.WaitGroup
 	// targets are where even and odd publishers send.
@@ -90,10 +91,10 @@ func (m *mesh) build(slot int) error {
 		m.insert(i, image)
 	}
 	m.record.Nodes, m.record.Posts = nodeCount, []int{post, spare}
-	for _, pair := range pairs {
-		rate := float64(100 + m.random.IntN(200))
-		m.record.Links = append(m.record.Links, history.Link{A: pair[0], B: pair[1], Rate: rate * (1 - loss)})
-		if err := m.connect(m.ctx, m.nodes[pair[0]], m.nodes[pair[1]], rate); err != nil {
+	for link, pair := range pairs {
+		m.record.Links = append(m.record.Links, history.Link{A: pair[0], B: pair[1]})
+		m.setRate(link, float64(100+m.random.IntN(200)))
+		if err := m.connect(m.ctx, m.nodes[pair[0]], m.nodes[pair[1]], &m.airTimes[link]); err != nil {
 			return err
 		}
 	}

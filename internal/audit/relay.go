@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,8 +24,8 @@ type frame struct {
 	due  time.Time
 }
 
-// connect puts a link of the given rate between two nodes. Each sees the other as a socket of the audit's.
-func (m *mesh) connect(ctx context.Context, a, b *node, rate float64) error {
+// connect puts a link between two nodes. Each sees the other as a socket of the audit's.
+func (m *mesh) connect(ctx context.Context, a, b *node, airTime *atomic.Int64) error {
 	var sockets [2]*net.UDPConn
 	for end, n := range []*node{a, b} {
 		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(n.host, 0)))
@@ -35,14 +36,13 @@ func (m *mesh) connect(ctx context.Context, a, b *node, rate float64) error {
 		sockets[end] = socket
 		n.peers = append(n.peers, socket.LocalAddr().String())
 	}
-	m.carry(a, b, sockets[0], sockets[1], rate)
-	m.carry(b, a, sockets[1], sockets[0], rate)
+	m.carry(a, b, sockets[0], sockets[1], airTime)
+	m.carry(b, a, sockets[1], sockets[0], airTime)
 	return nil
 }
 
 // carry relays one direction of a link until its sockets close.
-func (m *mesh) carry(from, to *node, in, out *net.UDPConn, rate float64) {
-	airTime := time.Duration(float64(time.Second) / rate)
+func (m *mesh) carry(from, to *node, in, out *net.UDPConn, airTime *atomic.Int64) {
 	inFlight := make(chan frame, 4096)
 	random := rand.New(rand.NewPCG(m.random.Uint64(), 0))
 	go func() {
@@ -53,12 +53,12 @@ func (m *mesh) carry(from, to *node, in, out *net.UDPConn, rate float64) {
 			if err != nil {
 				return
 			}
-			now := time.Now()
+			now, air := time.Now(), time.Duration(airTime.Load())
 			if free.Before(now) {
 				free = now
 			}
-			if free.Sub(now) < queueFrames*airTime {
-				free = free.Add(airTime)
+			if free.Sub(now) < queueFrames*air {
+				free = free.Add(air)
 				inFlight <- frame{slices.Clone(buffer[:n]), free.Add(latency)}
 			}
 		}

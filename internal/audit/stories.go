@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"time"
 
 	"tidecast/internal/audit/history"
@@ -23,6 +24,8 @@ var stories = []story{
 	{name: "promotion", load: 0.5, faults: promotion},
 	{name: "quick", load: 0.4, faults: quick, quick: true},
 	{name: "long-branch", load: 1, faults: longBranch},
+	{name: "absence", load: 2, faults: absence},
+	{name: "links", load: 4, faults: links},
 }
 
 // inAnyOrder plays each fault once, and waits for the post after each.
@@ -198,6 +201,39 @@ func promotion(m *mesh) {
 	m.flurry(spare)
 	m.resumes()
 	m.barred(post, 3, "it is fenced")
+}
+
+// absence has most tablets catch up with the post dead. It ends as one returns with a backlog that must be gone in a minute.
+// Its load is full, since the post may slow for that, and a lighter one would leave a pile that `delay` does not excuse here.
+func absence(m *mesh) {
+	m.about(3)
+	m.partition(false, holders...)
+	wiped := m.anyOf(3, 4, 5, 6, 7)
+	m.cutPower(wiped)
+	m.empty(wiped)
+	m.start(wiped)
+	m.about(6)
+	m.resumes()
+	m.cutPower(holders...)
+	m.heal()
+	m.start(witnessA, witnessB)
+	m.spreads()
+	m.start(post)
+	m.resumes()
+	m.kill(7)
+	m.about(25)
+	m.start(7)
+}
+
+// links changes every link's rate under a full load, twice. They stay within the 40 to 400 packets/s of real sites.
+func links(m *mesh) {
+	for range 2 {
+		m.about(12)
+		for link := range pairs {
+			m.setRate(link, 40*math.Pow(10, m.random.Float64()))
+		}
+		m.resumes()
+	}
 }
 
 // longBranch strands over a minute of the stream, which must come again beside the live one.

@@ -41,6 +41,13 @@ func Check(record *Record) Result {
 	for id := range c.Updates {
 		c.checkAttempts(id)
 	}
+	for _, outage := range c.Outages {
+		for _, reading := range c.Readings {
+			if lacked := c.Lacked(reading, outage.To); lacked > 0 {
+				c.breach("eventual/post-down", "%s lacked %d updates at %v, with the post down since %v", reading.Name, lacked, outage.To, outage.From)
+			}
+		}
+	}
 	c.checkSpeed()
 	for _, surprise := range c.Surprises {
 		c.breach("operation", "%s", surprise)

@@ -125,6 +125,8 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 		{"a fresh start long after the heal", func(r *Record) { startAfresh(r, "0"); r.Healed -= newsTime }, []string{"prefix/branch"}},
 		{"a fresh start from a term in the stream", func(r *Record) { startAfresh(r, "1") }, []string{"prefix/branch"}},
 		{"a reader left short", func(r *Record) { b := r.Readings[1]; b.Events = b.Events[:len(b.Events)-1] }, []string{"eventual"}},
+		{"an outage that leaves nobody short", func(r *Record) { r.Outages = []Outage{{To: 105 * ms}} }, nil},
+		{"an update that waits for the post's return", func(r *Record) { r.Outages = []Outage{{To: 104 * ms}} }, []string{"eventual/post-down"}},
 		{"a refused update delivered", func(r *Record) { r.Updates[5].Attempts[0].Verdict = Refused }, []string{"admission/refused"}},
 		{"an offer never answered", func(r *Record) { r.Updates[5].Attempts[0].Verdict = Hung }, []string{"admission/answered"}},
 		{"a short backlog that lingers", func(r *Record) {

@@ -73,6 +73,10 @@ type Bar struct {
 	Why      string
 }
 
+// Outage is a time in which the post was down, and the other nodes in reach of each other. It ends
+// when their readers seem to have every accepted update, or at the deadline for that.
+type Outage struct{ From, To Time }
+
 // Link carries Rate packets a second each way, after loss.
 type Link struct {
 	A, B int
@@ -99,6 +103,7 @@ type Record struct {
 	Updates  []Update
 	Readings []*Reading
 	Bars     []Bar
+	Outages  []Outage
 	// Surprises are what a client or operator met that the documents rule out, such as a node that exits by itself.
 	Surprises []string
 	// Stalls are when the audit itself was kept from running, and for how long.
@@ -130,6 +135,25 @@ func (u *Update) Acceptance() (Attempt, bool) {
 		}
 	}
 	return Attempt{}, false
+}
+
+// Lacked counts the updates accepted by that time which a reader that stays at a tablet had not got by then.
+func (r *Record) Lacked(reading *Reading, by Time) (lacked int) {
+	if !reading.Timed || reading.Node == r.Post {
+		return 0
+	}
+	got := map[int]bool{}
+	for _, event := range reading.Events {
+		if !event.Notice && event.At <= by {
+			got[event.Update] = true
+		}
+	}
+	for id := range r.Updates {
+		if attempt, ok := r.Updates[id].Acceptance(); ok && attempt.Ended <= by && !got[id] {
+			lacked++
+		}
+	}
+	return lacked
 }
 
 // Packets is the air time that the update needs.
