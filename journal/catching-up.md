@@ -104,6 +104,8 @@ In two of them the other rules only moved the miss from the laggard to the other
 
 ## What is left
 
+- Campaign seed 202703 is the one catch-up failure in 20,000 fresh seeds. The post had taken in about 20 s of the tablet's max-flow that it could not yet accept. The checker
+  counted 43 s of backlog, and the tablet had over 60 to fetch. Only the post can prevent that, by taking in less while its witnesses are behind.
 - A wiped tablet must refill from the start, while the checker counts only what its reader lacks. Fetching from the reader's cursor first would need a third frontier.
   That is the one failure in the last 400 seeds.
 - The audit's `long-branch` is not a catch-up fault. In both misses that I traced, a recovered update of 1 MiB, 4.2 s of the cut, was published again at about 60 s.
