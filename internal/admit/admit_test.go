@@ -13,6 +13,7 @@ type queue struct {
 	pacer           *Pacer
 	backlog, intake float64
 	echoes          []wire.Pulse
+	spread          bool // the backlog lies along many cuts, so that no link shows it
 }
 
 // run offers all that the post will take, and returns the rate that crossed and the longest backlog in seconds.
@@ -27,7 +28,11 @@ func (q *queue) run(cut float64, span time.Duration) (rate, longest float64) {
 		smooth(&q.intake, crossed/step.Seconds(), step.Seconds(), 1)
 		rate, longest = rate+crossed/span.Seconds(), max(longest, q.backlog/cut)
 		if q.now%Period == 0 {
-			q.echoes = append(q.echoes, wire.Pulse{Lag: uint64(q.backlog), Queue: uint64(q.backlog), Drain: q.intake})
+			pulse := wire.Pulse{Lag: uint64(q.backlog), Drain: q.intake}
+			if !q.spread {
+				pulse.Queue = pulse.Lag
+			}
+			q.echoes = append(q.echoes, pulse)
 			q.pacer.Update(q.now, &q.echoes[max(len(q.echoes)-int(time.Second/Period), 0)], 400, 1600)
 		}
 	}
@@ -35,11 +40,13 @@ func (q *queue) run(cut float64, span time.Duration) (rate, longest float64) {
 }
 
 func TestThePaceFindsTheCutWithinAMinuteOfEachChange(t *testing.T) {
-	q := queue{pacer: NewPacer(0, 0)}
-	for _, cut := range []float64{700, 40, 700, 120, 300, 40, 1200} {
-		q.run(cut, time.Minute)
-		if rate, longest := q.run(cut, 20*time.Second); rate < 0.95*cut || longest > 3 {
-			t.Errorf("a cut of %v carried %.0f a second, with up to %.1f s waiting", cut, rate, longest)
+	for spread, cuts := range map[bool][]float64{false: {700, 40, 700, 120, 300, 40, 1200}, true: {700, 120, 300, 40, 1200}} {
+		q := queue{pacer: NewPacer(0, 0), spread: spread}
+		for _, cut := range cuts {
+			q.run(cut, time.Minute)
+			if rate, longest := q.run(cut, 20*time.Second); rate < 0.95*cut || longest > 3 {
+				t.Errorf("spread %v: a cut of %v carried %.0f a second, with up to %.1f s waiting", spread, cut, rate, longest)
+			}
 		}
 	}
 }

@@ -76,10 +76,10 @@ func (c *capacity) learn(dt float64, r *reading, m margin, pulse *wire.Pulse, te
 	case c.pressed > 0:
 		smooth(&c.rate, r.drain, dt, pressedMemory)
 	case m.slack < 0 || testing && !calm:
-		c.rate *= math.Exp(dt * learning * m.slack)
+		c.rate *= math.Exp(dt * learning * r.firmness() * m.slack)
 	case testing:
 		c.calm += dt
-		speed := learning*m.room + c.boldness(r)*(haste*c.calm+growth*max(m.room-0.75, 0)/0.25*min(max(usualTrip/(r.trip+0.1), 1), quickest))
+		speed := learning*r.firmness()*m.room + c.boldness(r)*(haste*c.calm+growth*max(m.room-0.75, 0)/0.25*min(max(usualTrip/(r.trip+0.1), 1), quickest))
 		c.rate *= math.Exp(dt * min(speed, 0.5))
 	}
 	c.heedStraggler(dt, pulse)

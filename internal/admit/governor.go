@@ -26,9 +26,9 @@ const (
 	// must be able to clear them within a minute.
 	fullQueue = 1600.0
 
-	// Links plan to clear a queue in planTime, but for no more than the capacity and overPlan of it for
-	// each second of queue past overFrom, up to mostOver.
-	planTime, overPlan, overFrom, mostOver = 5.0, 0.08, 0.25, 0.15
+	// Links plan to clear the queue past planFrom in planTime, but for no more than the capacity and overPlan
+	// of it for each second of that queue, up to mostOver.
+	planFrom, planTime, overPlan, mostOver = 0.22, 8.0, 0.08, 0.15
 	// For curiousFor after a change of the site, overPlan is curiosity times as much.
 	curiousFor, curiosity = 30.0, 2.5
 )
@@ -103,7 +103,7 @@ func (g *governor) limit(m margin, d demand) float64 {
 	case d.easing:
 		steep /= 2
 	}
-	change := gain*max(m.slack, 0) + steep*m.slack*m.slack*m.slack + drainGain*min(m.room-drainFrom, 0)
+	change := g.firmness()*(gain*max(m.slack, 0)+drainGain*min(m.room-drainFrom, 0)) + steep*m.slack*m.slack*m.slack
 	return g.capacity.rate * (1 + max(change, -0.8))
 }
 
@@ -111,13 +111,14 @@ func (g *governor) limit(m margin, d demand) float64 {
 // queue drains, and shows what room there is, only while they plan for more than is admitted. With no
 // queue they must not, since quotas that fall short cost a repair at every cut.
 func (g *governor) plan(pace float64, m margin, pulse *wire.Pulse) float64 {
-	over := overPlan * max(m.queued-overFrom, 0)
+	excess := m.queued - planFrom
+	if excess <= 0 {
+		return pace
+	}
+	over := overPlan * excess
 	if secondsBetween(pulse.Changed, pulse.Stamp) < curiousFor {
 		over *= curiosity
 	}
 	most := max(pace, g.capacity.rate) * (1 + min(over, mostOver))
-	if m.queued <= quietQueue {
-		return pace
-	}
-	return min(pace+g.queue.value*(1-quietQueue/m.queued)/planTime, most)
+	return min(pace+g.queue.value*excess/m.queued/planTime, most)
 }

@@ -19,6 +19,8 @@ const (
 	queueWeight = 1.5
 	// Under churn some link always has a queue. Each second of its swing past quietSwing excuses swingWeight.
 	quietSwing, swingWeight = 0.05, 15.0
+	// longTrip is the longest trip for which the post answers at full strength.
+	longTrip = 2.5
 	// At leastSlack the cut has collapsed, and no further lag changes the response.
 	leastSlack = -3.0
 )
@@ -68,6 +70,9 @@ func (r *reading) carried() float64 {
 	backlogGrowth := max(r.lag.growth(), r.queue.growth(), 0)
 	return max(r.drain*min(max(r.made/max(r.echo, 1), 1), 4), r.made-1.5*backlogGrowth)
 }
+
+// firmness is the share of the usual response that is safe. On a very long mesh, a firm one would swing.
+func (r *reading) firmness() float64 { return min(longTrip*longTrip/(r.trip*r.trip), 1) }
 
 // margin is how the backlogs stand against their targets.
 type margin struct {

@@ -63,6 +63,9 @@ func (t *tariff) hear(at time.Duration, number uint64, bytes int) {
 	bareGap, bareResidue, bareSpread := t.bare.fit()
 	variance := (fullResidue + bareResidue) / (t.full.count + t.bare.count - 4)
 	t.byteShare = 0
+	if least := fullGap * float64(t.bareBytes) / radio.MaxFrame / 2; bareGap < least && math.Sqrt(bareResidue) < least {
+		return // quicker than their bytes allow: this end was stalled, and took them all at once
+	}
 	if saved := fullGap - max(bareGap, 0); saved > leastSaving*fullGap && saved > leastErrors*math.Sqrt(variance/fullSpread+variance/bareSpread) {
 		t.byteShare = min(saved/fullGap/(1-float64(t.bareBytes)/radio.MaxFrame), 1)
 	}

@@ -49,7 +49,7 @@ func FuzzDecode(f *testing.F) {
 		if frame.Decode(body) != nil {
 			return
 		}
-		if len(frame.Report)+len(frame.Messages)+len(frame.Data) > len(body) {
+		if len(frame.Report)+len(frame.Messages)+len(frame.Data) > len(body) || frame.Pulse.Prefix > frame.Pulse.Head {
 			t.Fatalf("%+v from %d bytes", frame, len(body))
 		}
 	})

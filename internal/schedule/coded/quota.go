@@ -28,8 +28,8 @@ func (s *Scheduler) stride(n *neighbour) float32 {
 		rate = min(rate, max(intake*intakeMargin, rate*leastPlan)+max(n.backlog-quietBacklog, 0)/clearIn.Seconds())
 	}
 	// Quotas that cannot fill the peer's blocks would leave every one of them to repairs.
-	rate = min(rate, quotaShare*max(n.peer.inflow, n.link.Goodput))
-	return float32(rate / (quotaShare * n.link.Goodput))
+	rate = min(rate, inflowShare*max(n.peer.inflow, n.link.Goodput))
+	return float32(rate / n.link.Goodput)
 }
 
 // inflow is what all of this node's links could bring it. Links are taken to be as fast both ways.

@@ -17,8 +17,8 @@ const (
 // Tuning. journal/mixtures-and-quotas.md has the measurements.
 const (
 	tick = 20 * time.Millisecond
-	// quotaShare is the share of a link that is handed out as quotas; the rest is for repairs.
-	quotaShare = 0.995
+	// inflowShare is the most of a peer's inflow that a link plans for.
+	inflowShare = 0.995
 	// A link plans for no more than intakeMargin times its node's intake, and for clearing a backlog past
 	// quietBacklog packets in clearIn, down to leastPlan of the post's pace.
 	intakeMargin, leastPlan, quietBacklog = 1.02, 0.8, 12.0
