@@ -48,6 +48,7 @@ func (c *capacity) guessing() bool { return c.rate > 1.25*c.proven }
 // boldness is the share of the full speed at which the pace may rise.
 func (c *capacity) boldness(r *reading) float64 {
 	bold := min(math.Sqrt(usualTrip/r.trip), 1)
+	bold *= min(c.rate/leastFlow, 1) * min(c.rate/leastFlow, 1) // below that, a little lag is a long time
 	if c.failed > 0 {
 		bold *= min(max(1.5*(1-c.rate/c.failed)/wary-0.5, 0.1), 1)
 	}

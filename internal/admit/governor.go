@@ -5,8 +5,12 @@ import (
 	"tidecast/internal/wire"
 )
 
-// leastPace keeps the stream alive whatever tablets report.
-const leastPace = 5
+const (
+	// leastPace keeps the stream alive whatever tablets report.
+	leastPace = 5
+	// leastFlow is the least rate by which backlogs are judged, since mixtures are read a block at a time.
+	leastFlow = 2 * packet.BlockSize
+)
 
 // Times are in seconds.
 //
@@ -81,14 +85,13 @@ func (g *governor) steer(dt float64, d demand, pulse *wire.Pulse) (limit, pace f
 
 // flow is the rate by which backlogs are turned into seconds.
 func (g *governor) flow(holding bool) float64 {
-	const twoBlocks = 2 * packet.BlockSize
-	flow := max(g.lately, g.made, min(g.capacity.rate, twoBlocks), 1)
+	flow := max(g.lately, g.made, min(g.capacity.rate, leastFlow), 1)
 	if holding {
 		flow = max(flow, g.capacity.rate)
 	}
-	flow = min(flow, max(3*g.drain, twoBlocks)) // a far slower tablet must be felt before it is minutes behind
+	flow = min(flow, max(3*g.drain, leastFlow)) // a far slower tablet must be felt before it is minutes behind
 	if g.capacity.guessing() {
-		flow = min(flow, max(g.carried(), twoBlocks))
+		flow = min(flow, max(g.carried(), leastFlow))
 	}
 	return flow
 }
