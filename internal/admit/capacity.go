@@ -45,10 +45,18 @@ type capacity struct {
 // guessing reports that the rate is well above anything that the mesh has carried.
 func (c *capacity) guessing() bool { return c.rate > 1.25*c.proven }
 
+// gentleness slows every rise on a slow cut, where a backlog too small to notice is seconds of delay.
+// A rate under that of any link is only a passing collapse.
+func (c *capacity) gentleness() float64 {
+	if c.rate < 0.8*slowestLink {
+		return 1
+	}
+	return min(c.rate*c.rate/(leastFlow*leastFlow), 1)
+}
+
 // boldness is the share of the full speed at which the pace may rise.
 func (c *capacity) boldness(r *reading) float64 {
-	bold := min(math.Sqrt(usualTrip/r.trip), 1)
-	bold *= min(c.rate/leastFlow, 1) * min(c.rate/leastFlow, 1) // below that, a little lag is a long time
+	bold := min(math.Sqrt(usualTrip/r.trip), 1) * c.gentleness()
 	if c.failed > 0 {
 		bold *= min(max(1.5*(1-c.rate/c.failed)/wary-0.5, 0.1), 1)
 	}
@@ -68,7 +76,7 @@ func (c *capacity) learn(dt float64, r *reading, m margin, pulse *wire.Pulse, te
 	c.retreat(dt, m, pulse)
 	switch {
 	case (m.slack < 0 || m.queued > outrunQueue) && r.drain > outrun*c.rate:
-		smooth(&c.rate, min(r.drain, 1.3*c.rate), dt, 1)
+		smooth(&c.rate, min(r.drain, (1+0.3*c.gentleness())*c.rate), dt, 1)
 	case c.pressed > 0 && c.guessing() && r.carried() < c.rate && secondsBetween(pulse.Changed, pulse.Stamp) > settling:
 		smooth(&c.rate, r.carried(), dt, guessMemory)
 	case c.pressed > 0 && c.pressed < patience: // the brake alone sees a short dip through

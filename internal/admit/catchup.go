@@ -50,7 +50,9 @@ type catchUp struct {
 	gained   float64 // packets since the last update
 	measured float64 // seconds for which intake has been measured
 	intake   float64
-	inReach  uint64 // a digest of the last scan
+	inflow   float64 // what its links carry in all, or 0 until they are measured
+	reach    float64 // the most that it is thought able to take in
+	inReach  uint64  // a digest of the last scan
 }
 
 // Scanned takes in who is in reach. A difference is a change of the site, which nodes' own choices of
@@ -66,6 +68,9 @@ func (g *Gauge) Scanned(inReach []radio.Sighting) {
 		noteChange(&g.Pulse, 0)
 	}
 }
+
+// Measured takes in what this node's links carry in all, or 0 if it does not know yet.
+func (g *Gauge) Measured(inflow float64) { g.catchUp.inflow = inflow }
 
 // noteChange records that the site changed that long ago, or up to a scan before, unless a later change is known.
 func noteChange(own *wire.Pulse, ago time.Duration) {
@@ -111,21 +116,24 @@ func (c *catchUp) update(dt float64, lag, ahead uint64, own, leader *wire.Pulse)
 	}
 	c.changed = own.Changed
 	c.measure(dt, own.Intake)
-	if c.away = false; !c.active || leader != nil || c.measured < firstLook || c.intake < slowest {
+	if c.reach = c.intake; leader != nil || c.measured < firstLook {
+		c.reach = c.inflow // it cannot tell what it could take, but its links could bring no more
+	}
+	if c.away = false; !c.active || c.reach < slowest {
 		return 0
 	}
 
-	owed := lacking / c.intake // seconds, were the post to stop
+	owed := lacking / c.reach // seconds, were the post to stop
 	calm := secondsBetween(own.Changed, own.Stamp)
-	short := calm < deadline && c.atChange < shortBacklog*c.intake && owed < deadline+giveUp-calm
-	if pressed := owed+warmUp*own.Pace/c.intake > (aim-calm)/2; c.measured < warmUp && !pressed {
+	short := calm < deadline && c.atChange < shortBacklog*c.reach && owed < deadline+giveUp-calm
+	if pressed := owed+warmUp*own.Pace/c.reach > (aim-calm)/2; c.measured < warmUp && !pressed {
 		return 0
 	}
-	share := leastShare + leastGain/c.intake
+	share := leastShare + leastGain/c.reach
 	if short {
 		share = max(share, owed/max(aim-calm, lastStretch))
 	}
-	return c.intake * max(1-share, keptShare)
+	return c.reach * max(1-share, keptShare)
 }
 
 // measure averages the intake from the first packet after a return, since a running average would start from 0.

@@ -154,7 +154,7 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 		own.Depth = 0
 	}
 	own.Lag, own.Laggard, own.Drain, own.Echo, own.Queue = g.ownLag, g.id, own.Intake, own.Stamp, 0
-	own.Ceiling, own.Straggler, own.Reach = g.ceiling, g.id, g.catchUp.intake
+	own.Ceiling, own.Straggler, own.Reach = g.ceiling, g.id, g.catchUp.reach
 	for i := range g.ports {
 		h := &g.ports[i]
 		if !h.valid || now-h.at >= stale {

@@ -84,6 +84,7 @@ func (n *Node) followStream() (due time.Duration) {
 // review is the slow part of a step.
 func (n *Node) review(leads bool) {
 	var best, total float64
+	measured := true
 	for _, p := range n.ports {
 		if p == nil || !p.joined {
 			continue
@@ -95,11 +96,16 @@ func (n *Node) review(leads bool) {
 		view := &n.view.Links[p.number]
 		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
 		best, total = max(best, view.Goodput), total+view.Goodput
+		measured = measured && p.sent.Measured()
 		if p.trading {
 			n.gauge.Queued(p.number, n.policy.Backlog(p.number))
 		}
 	}
-	n.reviewedAt = n.now
+	if n.reviewedAt = n.now; measured {
+		n.gauge.Measured(total)
+	} else {
+		n.gauge.Measured(0)
+	}
 	if leads {
 		n.pacer.Update(n.now, &n.gauge.Pulse, best, total)
 	}
