@@ -22,7 +22,7 @@ Worst 20 s as a share of the cut, or the mean during churn, on 180 to 200 nodes.
 | The capacity follows the laggard's intake | 0.96 | 0.94 | 0.84 | Slow to climb after a dip |
 | And it grows faster the longer the lag stays low | 0.96 | 0.94 | 0.89 | The intake's noise moved the pace by 3% |
 | PI near the target, intake only when far over it, and a planned pace apart from the admitted rate | 0.96 | 0.95 | 0.90 | Stayed at 267 for 20 s on `flood-site` while the river had 356 |
-| And a laggard that keeps up with the plan raises it | 0.96 | 0.95 to 0.96 | 0.93 | The product |
+| And a laggard that keeps up with the plan raises it | 0.96 | 0.95 to 0.96 | 0.93 | It still could not tell a full cut from a standing backlog |
 
 Returning quickly to the capacity from before a dip changed nothing (0.901 either way), and I took it out. The pace was not slow to
 climb. Quotas [hid the room](mixtures-and-quotas.md#the-standing-backlog), so it had no reason to.
@@ -36,12 +36,7 @@ climb. Quotas [hid the room](mixtures-and-quotas.md#the-standing-backlog), so it
 | A load that leapt from 100 to flat out on a cut of 158 broke three promises | A guess got the same 3 s of patience as a capacity that had been carried | A guess gives way in 0.7 s: 0.74 became 0.93 |
 | The same leap on `tight` got 0.78 | It opened at one link's rate, a quarter of the cut | It opens at no less than 300, if its links add up to that: 0.93 |
 
-## What is left
+## What came next
 
-- After churn on `flood-site`, the lag stands at 0.7 to 1 s from decoding alone, so the pace climbs by under 1% a second for 40 s while the
-  river has room. I tried treating 6 s under the target as room. It cut that to 20 s, but `levee` then overshot every 35 s (0.90, p99 4.1 s),
-  and `flood-site`'s pile still outlasted the minute. The post needs a better sign of room than the lag: links could report how much of their
-  quota was not needed.
-- In a model of one queue, a cut that falls from 700 to 40 at full load leaves 25 s of backlog a minute later. A second's standing lag and
-  two of feedback are already 50 s of the new cut. My test of the governor first asked for that case; it now falls from 700 to 120 and from 300 to 40,
-  and the manual gives the limit.
+The lag alone left two misses: a slow climb after churn on `flood-site`, and a cut that falls from 700 to 40. Treating 6 s under the target as
+room halved the first, but `levee` then overshot every 35 s (0.90, p99 4.1 s). The cure for both was a second signal, [the queue at a link](queues-at-links.md).

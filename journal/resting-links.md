@@ -44,3 +44,23 @@ link made the flood longer and gave 11.9%; opening at 1.0 threw `levee` 3 s behi
 `steady`'s share has little margin over 0.99: it was 0.989 to 0.995 over six runs of nearby versions. One cluster of tablets hangs on a link
 of 311 packets/s, and its delay moves by 0.25 s. I guessed that mixtures sent after an invitation were to blame, since they cannot be read until
 the block ends. An invited link now resumes with plain packets, which is sound, but the swing stayed.
+
+## Thinning in place of resting
+
+Beyond a narrow cut few links can be rested. I tried having each sender pass on only a share of its gains, raised by each useful mixture and
+lowered by each wasted one. [lost/thinning.patch](lost/thinning.patch) applies to 7f320b8. Figures are frames a delivery in the judged time, below the cut.
+
+| | flood site | `bridges`, 800 | `levee`, 120 | `mixed`, 60 |
+| --- | --- | --- | --- | --- |
+| Before | 1.73 | 1.38 | 1.60 | 1.89 |
+| Reports after mixtures every 40 ms, not 10 | 1.54 | 1.30 | 1.19 | 1.69 |
+| And thinning | 1.57 | 1.43 | 1.20 | 1.51 |
+| And harder thinning | 1.53, with a p99 of 1.0 s for 0.56 | 1.38, 1.12 s for 0.76 | 1.20 | 1.39 |
+
+I had expected the waste to be data. Where there is room it was mostly reports, so they are now quick only while the post is holding back. Thinning
+helped on one site in four, and lost.
+
+## A backlog that moved
+
+After churn, one region of `churn` lived on 295 packets/s for 40 s and fell a second behind, beside resting links that had the rest. A tablet timed how long a
+neighbour stayed ahead *in its oldest block*, and it finished that block every 0.2 s. It now times the neighbour's newest whole block: p99 1.19 s to 0.54 s.
