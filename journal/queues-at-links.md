@@ -55,6 +55,8 @@ that spends 1% on repairs carries 1% less than *any* plan, so "it carries less t
 | A guess gives way only while the backlog grows, and not within 5 s of a change | At the start, links that were still forming cut the pace to 190 for up to 30 s. |
 | Rises are faster where news is quick, and slower on a cut under 128 | A leap from idle to a cut of 610 got 0.81, and now 0.92. On a cut of 40, the pace had doubled before a block's worth of lag showed. |
 | The response weakens with the square of a trip over 2.5 s | A strip of 200 cuts swung between 140 and 330, for 0.65. It now holds 0.88. |
+| For 30 s after a change, the plan rises 2.5 times as much for a queue | Six seeds of `churn-bridges` at 180 nodes: 0.90 to 0.98 during churn with the gentle plan that suits a still site, and 0.93 to 1.00 with a brisk one. |
+| After a collapse, the capacity makes for the laggard's best intake | A leap from idle onto a strip of narrow cuts: two points. |
 | The lag's target is capped at 16 blocks, not 10 | At 880 packets/s with 10 ms of jitter, 10 blocks were reached at 0.85 of the cut. |
 
 ## Wrong guesses
@@ -63,9 +65,15 @@ that spends 1% on repairs carries 1% less than *any* plan, so "it carries less t
   fixed target keeps. At a fixed 200 packets/s that strip's p99 is 6.0 s, and its floor is 3.1 s, so no pace keeps `delay`.
 - Seed 1 of `levee` looked sound while three seeds of four were collapsing. The post remembered the *highest* pace that had failed, so a wild
   start left it nothing to be wary of. Since then I have judged every change on at least three seeds.
+- A fix for leaps changed nothing at all, to the digit. The time of the site's last change travelled as an age that stopped at 65 s, so from then on the
+  site seemed to change twice a second, and the post forgot every failure. With that mended, `levee` gives 0.97 on four seeds of four.
 - I lowered the queue's target to 0.3 s for the sake of delay. `tight` needs 0.4 s at 99% of its cut, and lost up to four points.
 
 ## What is left
 
 On random sites of 24 to 96 nodes with up to 10% loss, 10 ms of jitter, faults and leaping loads, the first 140 runs had one broken promise. The next 120, after
 the changes above, had none, and their worst share was 0.90. The lowest are still leaps of the load, which cost about 2 s of the cut.
+
+One leap still breaks promises: from idle to flat out, in the judged time, on a strip of cuts that the post has never filled. It opens at over 370. Strips of 6, 8, 12 and 16
+cuts, of 160, 200, 120 and 240 packets/s, get 0.87, 0.87, 0.67 and 0.82 in that first 20 s, up from 0.72, 0.78, 0.12 and 0.76. The lag of a full strip is 8% of the window by
+itself. A lower opening (0.65 of the best link) did no better. Taking the capacity from the queue's whole history did no better either.

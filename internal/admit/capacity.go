@@ -20,9 +20,12 @@ const (
 	// A laggard that takes in outrun times the capacity raises it, if outrunQueue or more is waiting.
 	outrun, outrunQueue = 1.025, 0.3
 	// guessMemory is how quickly a capacity that is only a guess gives way to what is carried.
-	guessMemory = 0.7
+	guessMemory = 0.8
 	// Below pressedSlack for patience, it follows the laggard's intake over pressedMemory.
 	pressedSlack, patience, pressedMemory = -0.4, 3.0, 3.0
+	// For reboundFor after the rate has fallen to collapse of one that failed, it makes for peakRate times the
+	// laggard's best intake, and takes peakFailed times that to have failed.
+	collapse, reboundFor, peakRate, peakFailed = 0.67, 6.0, 1.05, 1.1
 	// settling is how long after a change of the site the backlogs may be those of new links.
 	settling = 5.0
 )
@@ -37,9 +40,10 @@ type capacity struct {
 	tried   bool    // the mesh has been seen to lag
 	changed uint64  // the site's last change
 
-	mostRoom      float64 // the most standing slack while calm
-	calm, pressed float64 // how long the slack has been over calmSlack, and under pressedSlack
-	reach, asked  float64 // the best recent intake of tablets that ask for a ceiling, and how long they have
+	mostRoom         float64 // the most standing slack while calm
+	calm, pressed    float64 // how long the slack has been over calmSlack, and under pressedSlack
+	peak, rebounding float64 // the laggard's best intake since a collapse, and how much longer that counts
+	reach, asked     float64 // the best recent intake of tablets that ask for a ceiling, and how long they have
 }
 
 // guessing reports that the rate is well above anything that the mesh has carried.
@@ -91,6 +95,7 @@ func (c *capacity) learn(dt float64, r *reading, m margin, pulse *wire.Pulse, te
 		speed := learning*r.firmness()*m.room + c.boldness(r)*(haste*c.calm+growth*max(m.room-0.75, 0)/0.25*min(max(usualTrip/(r.trip+0.1), 1), quickest))
 		c.rate *= math.Exp(dt * min(speed, 0.5))
 	}
+	c.rebound(dt, r, m)
 	c.heedStraggler(dt, pulse)
 	if m.slack > 0 {
 		c.proven = max(c.proven, min(r.lately, r.drain))
@@ -112,6 +117,25 @@ func (c *capacity) retreat(dt float64, m margin, pulse *wire.Pulse) {
 	c.failing = failing || c.failing && m.slack < 0
 	if overshot {
 		smooth(&c.rate, c.settled, dt, 0.5)
+	}
+}
+
+// rebound undoes the undershoot that follows a collapse. The backlog then crosses the cut at full speed, so
+// the laggard's best intake is a better measure than the rate that failed.
+func (c *capacity) rebound(dt float64, r *reading, m margin) {
+	if c.rebounding -= dt; c.pressed > 0 && c.rate < collapse*c.failed {
+		c.rebounding = reboundFor
+	}
+	if c.rebounding <= 0 {
+		c.peak = 0
+		return
+	}
+	c.peak = max(c.peak, r.drain)
+	if m.slack > 0 && c.rate < peakRate*c.peak && c.peak < c.failed {
+		smooth(&c.rate, peakRate*c.peak, dt, 0.5)
+	}
+	if m.slack > 0.5 {
+		c.failed = min(c.failed, max(peakFailed*c.peak, c.rate))
 	}
 }
 

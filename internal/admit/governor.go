@@ -33,7 +33,7 @@ const (
 	// Links plan to clear the queue past planFrom in planTime, but for no more than the capacity and overPlan
 	// of it for each second of that queue, up to mostOver.
 	planFrom, planTime, overPlan, mostOver = 0.22, 8.0, 0.08, 0.15
-	// For curiousFor after a change of the site, overPlan is curiosity times as much.
+	// For curiousFor after a change of the site, that queue counts curiosity times.
 	curiousFor, curiosity = 30.0, 2.5
 )
 
@@ -118,10 +118,9 @@ func (g *governor) plan(pace float64, m margin, pulse *wire.Pulse) float64 {
 	if excess <= 0 {
 		return pace
 	}
-	over := overPlan * excess
 	if secondsBetween(pulse.Changed, pulse.Stamp) < curiousFor {
-		over *= curiosity
+		excess *= curiosity
 	}
-	most := max(pace, g.capacity.rate) * (1 + min(over, mostOver))
+	most := max(pace, g.capacity.rate) * (1 + min(overPlan*excess, mostOver))
 	return min(pace+g.queue.value*excess/m.queued/planTime, most)
 }

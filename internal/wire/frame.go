@@ -37,7 +37,7 @@ const (
 	// WasteSpan is how many frames up to the highest Ack.Wasted describes.
 	WasteSpan = 28
 	holdUnit  = 256 * time.Microsecond
-	// Pulse.Changed travels as its age in units of changeUnit, up to oldestChange, and only a younger one has its head.
+	// Pulse.Changed travels as its age in units of changeUnit, with its head. From oldestChange on, it arrives as 0.
 	changeUnit, oldestChange = 32, 127
 )
 
@@ -168,8 +168,8 @@ func (f *Frame) Decode(body []byte) error {
 		p.Intake, p.Lag, p.Laggard = toRate(r.Uvarint()), r.Uvarint(), site.ID(r.Uvarint())
 		p.Drain, p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), toRate(r.Uvarint()), 0, 0
 		age := r.Uvarint()
-		if p.Changed, p.ChangedHead = unitsBefore(p.Stamp, age), 0; age < oldestChange {
-			p.ChangedHead = unitsBefore(p.Head, r.Uvarint())
+		if p.Changed, p.ChangedHead = 0, 0; age < oldestChange {
+			p.Changed, p.ChangedHead = unitsBefore(p.Stamp, age), unitsBefore(p.Head, r.Uvarint())
 		}
 		if p.Ceiling > 0 {
 			p.Straggler, p.Reach = site.ID(r.Uvarint()), toRate(r.Uvarint())

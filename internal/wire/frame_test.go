@@ -32,6 +32,14 @@ func TestFrameSurvivesEncoding(t *testing.T) {
 	}
 }
 
+func TestAnOldChangeDoesNotPassForANewerOne(t *testing.T) {
+	old, got := sample(), Frame{}
+	old.Pulse.Changed = 64
+	if err := got.Decode(encode(old)); err != nil || got.Pulse.Changed > old.Pulse.Changed {
+		t.Errorf("a change at 64 arrived as one at %d, %v", got.Pulse.Changed, err)
+	}
+}
+
 func TestFrameCutShortIsMalformed(t *testing.T) {
 	whole := encode(sample())
 	for length := range len(whole) - len(sample().Data) {

@@ -23,7 +23,7 @@ func (s *Scheduler) stride(n *neighbour) float32 {
 	rate := max(s.View.Pace, 1)
 	if n.link.CatchingUp && n.peer.windows[1].width == 0 {
 		rate = max(s.View.Pace, n.link.Intake, 1) * boost
-	} else if intake := s.View.Intake; intake > 0 {
+	} else if intake := s.View.Intake; intake > 0 && n.oneWay() {
 		// Behind a cut that is short of the pace, quotas for all of it would leave a repair to every later cut.
 		rate = min(rate, max(intake*intakeMargin, rate*leastPlan)+max(n.backlog-quietBacklog, 0)/clearIn.Seconds())
 	}

@@ -19,7 +19,7 @@ const (
 	tick = 20 * time.Millisecond
 	// inflowShare is the most of a peer's inflow that a link plans for.
 	inflowShare = 0.995
-	// A link plans for no more than intakeMargin times its node's intake, and for clearing a backlog past
+	// A one-way link plans for no more than intakeMargin times its node's intake, and for clearing a backlog past
 	// quietBacklog packets in clearIn, down to leastPlan of the post's pace.
 	intakeMargin, leastPlan, quietBacklog = 1.02, 0.8, 12.0
 	clearIn                               = 2 * time.Second
