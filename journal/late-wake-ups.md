@@ -43,6 +43,20 @@ The box does use the kernel's stamps. A frame enters the radio's queue when the 
 | `bridges-48` | 0.763 | 0.952 | 2.89 s, 1.72 s |
 | `tight-48` | 0.657 | 0.873 | 1.78 s, 1.55 s |
 
+## On real machines
+
+Twelve one-core machines, 100 s each, old and new in turn. They stalled less that day than when the gap was found, so the old program lost less.
+
+| Worst and mean share | Before | After |
+| --- | --- | --- |
+| `bridges-48` | 0.937, 0.957 | 0.961, 0.976 |
+| `spread-48` | 0.963, 0.973 | 0.963, 0.976 |
+| `tight-48` | 0.937, 0.954 | 0.948, 0.975 |
+
+Four districts of 800 had broken the rate promise on 100 such machines, at 0.78. With the cushion and a later scheduler they got 0.943 on 92.
+On seven 8-core machines they got 0.952 with that scheduler, and 0.925 with the next, whose simulator gave 0.952. The 200-machine run of that next one got 0.943.
+I did not find why the roomier machines did worse that time. Their mean share was 0.964, and only one second was overloaded.
+
 ## What is left
 
 A tight site still lost to stalls: a mean of 0.927 against 0.960 over four seeds in the simulator. Its links were full, but a stall made blocks seem to

@@ -22,10 +22,10 @@ is reset, and it sends a little faster. So it probes with no phase for it. A nod
 
 | rate | loss, jitter | link used | wait in the queue | goodput learnt, and true |
 | --- | --- | --- | --- | --- |
-| 40 | 1%, 2 ms | 1.000 | 3.8 ms | 39.8, 39.6 |
-| 400 | 5%, 5 ms | 1.000 | 6.1 ms | 380.4, 380.0 |
-| 400 | 10%, 20 ms | 0.998 | 8.7 ms | 355.5, 360.0 |
-| 5,000 | 10%, 20 ms | 1.000 | 8.9 ms | 4,347, 4,500 |
+| 40 | 1%, 2 ms | 0.999 | 3.6 ms | 39.8, 39.6 |
+| 400 | 5%, 5 ms | 0.999 | 5.1 ms | 379.8, 380.0 |
+| 400 | 10%, 20 ms | 0.996 | 7.7 ms | 355.5, 360.0 |
+| 5,000 | 10%, 20 ms | 0.999 | 4.4 ms | 4,567, 4,500 |
 
 ## What failed
 
