@@ -55,6 +55,29 @@ Seed 7 raised two more alarms. Both changes to the audit were right in kind and,
   same notice while the term's record was still on its way. It now waits until it has had no news for 5 s. A cursor that carried
   its term's ancestry would avoid most of the rest, and was not built.
 
+## What the stories had left out
+
+Every story ended with the post up, the same links and next to no backlog. `absence` and `links` fill those gaps, and found no fault in
+the product.
+
+`absence` first ran at 70% of the cut, and seed 102 broke `delay` with 10.7 s. The post had slowed to 78 packets/s for the returning
+tablet, as it may, and was then clearing the publishers' pile at 98% of the cut. The promise excuses such a pile and the audit does not.
+An excuse would have covered the whole judged time, so the story now runs flat out: delay counts from the post's sync, and rate is held
+to the whole cut. The check is unchanged.
+
+## Whose fault the long branch's misses are
+
+| Run | Miss | What the record shows |
+| --- | --- | --- |
+| Seed 21 | `rate/catch-up`: three readers 13,000 packets behind ended 227 to 355 further behind | The recovered 1 MiB came 0.6 s into the judged time. In the last 20 s the backlog shrank by 394. On a later commit it came at 14 s and the run passed, which is timing and no fix. |
+| Seed 102 | `rate/catch-up`: 4,852 behind, and then 5,385 | The same update, at 1.8 s. |
+| Seed 101 | `eventual`, by 3 s | Pieces came at about 100 a second, and one link into the post carried 112. |
+
+The first two are the check's. Its rates rest on updates of one packet after the last fault, and a recovered file breaks that. While a
+whole update of 1 MiB crosses a cut of under 340 packets/s at full speed, a reader gets nothing for over 15% of a window. Spreading an
+update's packets over the time since the one before would mend the count. I left the checks as they were, since I would have been
+changing them with the failures in hand. The third is the product's, and is the price of the one path above.
+
 ## Tests that had been loosened
 
 | Test | Verdict |
@@ -66,3 +89,6 @@ Seed 7 raised two more alarms. Both changes to the audit were right in kind and,
 | The endurance test's outage in hour 0 | Weaker. Without it, memory went from 227 KB to 303 KB after the first catch-up: the log kept its spare buffers for good, up to 2.4 MB with real packets. It now lets them go, and the first form passes, with 248 KB in hour 1 and 251 KB in hour 71. |
 | The leak check's exception for net/http | The alarm was false: the server sleeps 500 ms, and the check waits about 430. Ignoring the function would also hide a goroutine stuck in it, so the check now waits twice as long and ignores nothing. |
 | The drill stopping its publisher | Right. `--patience 0` asks it to retry for ever, and the shell's `kill` had reached only the `tail` before it. |
+| The long stranded branch, healed 10 s later | Right. In the first form seeds 0 and 1 of four made no branch, and accepted under 24,000. Now all four do, and the deadline runs from the load's end in both. |
+| The governor's model, given a link's queue | Weaker: steering by lag alone went untested, and that leaves 24.7 s waiting a minute after a fall from 700 to 40. It now runs both ways, and keeps that fall for the queue. |
+| The frame fuzzer's check that a prefix is within its head | Dropped with the field, and not restored with it. It is back. |
