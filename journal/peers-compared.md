@@ -17,6 +17,8 @@ that was busy with other work. tidecast's are from the commit that [taught its m
 | Everyone pays a frame for an update | 2.35 |
 | The peers pay by the byte, and tidecast 1,400 bytes for any frame | 1.74 |
 
+With the post [steering by queues](queues-at-links.md), at f7043e0, the three means are 1.85, 2.36 and 1.75: `bridges` gained and `tight` lost.
+
 In frames no tree carries half the cut. Charged by the byte, JetStream's one tree carries 53% of that cut on `bridges` and 60%
 on `mixed`.
 

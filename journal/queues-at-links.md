@@ -77,3 +77,6 @@ the changes above, had none, and their worst share was 0.90. The lowest are stil
 One leap still breaks promises: from idle to flat out, in the judged time, on a strip of cuts that the post has never filled. It opens at over 370. Strips of 6, 8, 12 and 16
 cuts, of 160, 200, 120 and 240 packets/s, get 0.87, 0.87, 0.67 and 0.82 in that first 20 s, up from 0.72, 0.78, 0.12 and 0.76. The lag of a full strip is 8% of the window by
 itself. A lower opening (0.65 of the best link) did no better. Taking the capacity from the queue's whole history did no better either.
+
+A 100-node `shelter` with a cut of 899 (seed 11067) gets 0.77. Its lag sits at 16 blocks, near the window of 20, a link changes, and the throughput falls to 0.8 for 25 s.
+Caps of 12, 13 and 14 blocks gave it 0.95, 0.81 and 0.93, so the cap is not the whole cause, and I left it rather than pick by that seed.
