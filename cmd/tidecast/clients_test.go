@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -124,7 +125,15 @@ func TestPublishInterruptedOnAFullPipeGivesItsKey(t *testing.T) {
 	publish := program(t, "publish", "--node", post.HTTP)
 	publish.Stdin, publish.Stderr = strings.NewReader(strings.Repeat("x\n", 1_000_000)), &notices
 	awaitLine(t, publish, publish.StdoutPipe, "1")
-	post.Await("more numbers than a pipe holds", func(s tidecast.Status) bool { return s.Delivered > 25_000 })
+	// How far it gets before it blocks depends on how full its window then is.
+	var delivered uint64
+	var movedAt time.Time
+	post.Await("a publisher stuck on its pipe", func(s tidecast.Status) bool {
+		if s.Delivered != delivered {
+			delivered, movedAt = s.Delivered, time.Now()
+		}
+		return delivered > 6000 && time.Since(movedAt) > time.Second
+	})
 	_ = publish.Process.Signal(os.Interrupt)
 	if err := publish.Wait(); err == nil || !strings.Contains(notices.String(), "interrupted") || !strings.Contains(notices.String(), "--key") {
 		t.Errorf("it ended with %v and %q", err, &notices)
