@@ -55,7 +55,7 @@ Twelve one-core machines, 100 s each, old and new in turn. They stalled less tha
 
 Four districts of 800 had broken the rate promise on 100 such machines, at 0.78. With the cushion and a later scheduler they got 0.943 on 92.
 On seven 8-core machines they got 0.952 with that scheduler, and 0.925 with the next, whose simulator gave 0.952. The 200-machine run of that next one got 0.943.
-I did not find why the roomier machines did worse that time. Their mean share was 0.964, and only one second was overloaded.
+I did not find why the roomier machines did worse that time. Their mean share was 0.964, and only one second was overloaded. A few small fixes later they got 0.943.
 
 ## What is left
 
