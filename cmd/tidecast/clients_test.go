@@ -118,21 +118,40 @@ func TestPublishOutlivesTheReaderOfItsNumbers(t *testing.T) {
 	post.Await("every update", func(s tidecast.Status) bool { return s.Delivered == count })
 }
 
+// fullPipe is the writing end of a pipe that nobody reads, with no room left.
+func fullPipe(t *testing.T) *os.File {
+	t.Helper()
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = r.Close(), w.Close() })
+	if err := w.SetWriteDeadline(time.Now().Add(200 * time.Millisecond)); err != nil {
+		t.Fatal(err)
+	}
+	if written, err := w.Write(make([]byte, 4<<20)); written == 0 || err == nil {
+		t.Fatalf("the pipe took %d bytes: %v", written, err)
+	}
+	return w
+}
+
 func TestPublishInterruptedOnAFullPipeGivesItsKey(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
 	var notices strings.Builder
 	publish := program(t, "publish", "--node", post.HTTP)
 	publish.Stdin, publish.Stderr = strings.NewReader(strings.Repeat("x\n", 1_000_000)), &notices
-	awaitLine(t, publish, publish.StdoutPipe, "1")
-	// How far it gets before it blocks depends on how full its window then is.
+	publish.Stdout = fullPipe(t)
+	if err := publish.Start(); err != nil {
+		t.Fatal(err)
+	}
 	var delivered uint64
 	var movedAt time.Time
 	post.Await("a publisher stuck on its pipe", func(s tidecast.Status) bool {
 		if s.Delivered != delivered {
 			delivered, movedAt = s.Delivered, time.Now()
 		}
-		return delivered > 6000 && time.Since(movedAt) > time.Second
+		return delivered > 0 && time.Since(movedAt) > time.Second
 	})
 	_ = publish.Process.Signal(os.Interrupt)
 	if err := publish.Wait(); err == nil || !strings.Contains(notices.String(), "interrupted") || !strings.Contains(notices.String(), "--key") {
