@@ -63,7 +63,10 @@ the product.
 `absence` first ran at 70% of the cut, and seed 102 broke `delay` with 10.7 s. The post had slowed to 78 packets/s for the returning
 tablet, as it may, and was then clearing the publishers' pile at 98% of the cut. The promise excuses such a pile and the audit does not.
 An excuse would have covered the whole judged time, so the story now runs flat out: delay counts from the post's sync, and rate is held
-to the whole cut. The check is unchanged.
+to the whole cut.
+
+That lost the check that the post hides no queue after a late return. So `delay` now has the promise's own rule for a pile, and the light form is back as
+`light-absence`. The first form with seed 102 passes by that rule at f7043e0: it clears its pile at 1.4 times the load, with a p99 of 0.94 s in the mesh.
 
 ## Whose fault the long branch's misses are
 

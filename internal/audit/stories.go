@@ -26,6 +26,7 @@ var stories = []story{
 	{name: "long-branch", load: 1, faults: longBranch},
 	{name: "absence", load: 2, faults: absence},
 	{name: "links", load: 4, faults: links},
+	{name: "light-absence", load: 0.7, faults: absence},
 }
 
 // inAnyOrder plays each fault once, and waits for the post after each.

@@ -121,16 +121,33 @@ func (c *checker) checkRate(who string, p progress) {
 	}
 }
 
+// pileGone is when the publishers' pile at the start of the judged time would be gone, at the promised rate.
+func (c *checker) pileGone() Time {
+	from, pile := c.Settled+Settling, 0.0
+	for i := range c.Updates {
+		if update := &c.Updates[i]; update.Offered < from-time.Second && update.Synced[c.Post] > from {
+			pile += update.Packets()
+		}
+	}
+	spare := leastShare*c.Speed.Cut - c.Offered
+	if spare <= 0 {
+		return math.MaxInt64
+	}
+	return from + time.Duration(min(pile/spare, (c.End-from).Seconds()+1)*float64(time.Second))
+}
+
 func (c *checker) checkDelay(who string, view []Event) {
 	var delays []time.Duration
+	pileGone := c.pileGone()
+	piled := pileGone > c.Settled+Settling
 	for index, event := range c.stream {
 		if event.Update == Foreign {
 			continue
 		}
-		// Under a light load the post may not hide a queue. Flat out, its sync is the first outward sign of taking.
+		// Under a light load the post may not hide a queue. Flat out or behind a pile, its sync is the first outward sign of taking.
 		update := &c.Updates[event.Update]
 		start := update.Offered
-		if synced, ok := update.Synced[c.Post]; ok && (event.Recovered || c.Offered >= leastShare*c.Speed.Cut) {
+		if synced, ok := update.Synced[c.Post]; ok && (event.Recovered || piled && start < pileGone) {
 			start = synced
 		}
 		switch {
