@@ -67,6 +67,8 @@ that spends 1% on repairs carries 1% less than *any* plan, so "it carries less t
   start left it nothing to be wary of. Since then I have judged every change on at least three seeds.
 - A fix for leaps changed nothing at all, to the digit. The time of the site's last change travelled as an age that stopped at 65 s, so from then on the
   site seemed to change twice a second, and the post forgot every failure. With that mended, `levee` gives 0.97 on four seeds of four.
+- I set the stop at 1,600 packets for any pace, and tried it only on radio links. On a LAN that is 30 ms, and five nodes fell from 55,000 updates a second to
+  11,000. The stop is now at least a quarter second of the post's links, which gives 53,000 to 60,000 and changes nothing on a radio.
 - I lowered the queue's target to 0.3 s for the sake of delay. `tight` needs 0.4 s at 99% of its cut, and lost up to four points.
 
 ## What is left

@@ -26,9 +26,9 @@ const (
 	// and less drainGain for a standing slack under drainFrom.
 	gain, rise, brake    = 0.1, 0.1, 0.02
 	drainGain, drainFrom = 0.15, 0.2
-	// The limit falls to nothing over the last third of fullQueue packets, at any pace: the slowest link
-	// must be able to clear them within a minute.
-	fullQueue = 1600.0
+	// The limit falls to nothing over the last third of fullQueue packets, which the slowest radio link can
+	// clear within a minute. On a LAN that is a moment's delay, so it is at least fullTime of the post's links.
+	fullQueue, fullTime = 1600.0, 0.25
 
 	// Links plan to clear the queue past planFrom in planTime, but for no more than the capacity and overPlan
 	// of it for each second of that queue, up to mostOver.
@@ -70,7 +70,8 @@ func (g *governor) steer(dt float64, d demand, pulse *wire.Pulse) (limit, pace f
 		c.rate = g.hold.apply(dt, c.rate, pulse)
 	}
 
-	limit = min(g.limit(m, d), d.total) * min((fullQueue-float64(pulse.Queue))/(fullQueue/3), 1)
+	full := max(fullQueue, fullTime*d.total)
+	limit = min(g.limit(m, d), d.total) * min((full-float64(pulse.Queue))/(full/3), 1)
 	if limit = max(limit, g.least); pulse.Ceiling > 0 {
 		limit = min(limit, max(pulse.Ceiling, pulse.MinRate, 1)) // leastPace alone would be 7 s of a slow link in a minute
 	}
