@@ -8,7 +8,7 @@ import (
 
 // Times are in seconds, and speeds in shares of the capacity a second.
 //
-// Tuning. journal/admission.md has the measurements.
+// Tuning. journal/queues-at-links.md has the measurements.
 const (
 	// Near the target the capacity moves by learning, for a slack of 1.
 	learning = 0.015
@@ -16,6 +16,7 @@ const (
 	// calmSwing, and by growth with no lag at all.
 	calmSlack, calmSwing, haste, growth = 0.35, 0.12, 0.006, 0.12
 	// Those two are for a mesh whose news takes up to usualTrip, and fade within wary of a pace that failed.
+	// Quicker news multiplies growth by up to quickest.
 	usualTrip, wary, quickest = 0.8, 0.15, 2.5
 	// A laggard that takes in outrun times the capacity raises it, if outrunQueue or more is waiting.
 	outrun, outrunQueue = 1.025, 0.3

@@ -14,7 +14,7 @@ const (
 
 // Times are in seconds.
 //
-// Tuning. journal/admission.md has the measurements.
+// Tuning. journal/queues-at-links.md has the measurements.
 const (
 	// opening is the share of the post's best link that it starts at, or of all its links up to usualPace.
 	opening, usualPace = 0.8, 300.0

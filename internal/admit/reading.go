@@ -9,7 +9,7 @@ import (
 
 // Times are in seconds.
 //
-// Tuning. journal/admission.md has the measurements.
+// Tuning. journal/queues-at-links.md has the measurements.
 const (
 	// targetLag is the worst lag that the post aims for when it is holding back, up to targetBlocks.
 	targetLag, targetBlocks = 1.12, 16.0

@@ -48,9 +48,7 @@ func TestAReaderAheadOfItsNodeWaitsAndSkipsNothing(t *testing.T) {
 	run := start(t, ring+`duration: 12s, load: [{pps: 100}], events: [
 		{at: 2s, do: snapshot, nodes: [2]}, {at: 6s, do: restart, nodes: [2], disk: old}]`, quick)
 	runUntil(t, run, 6)
-	if node, _ := run.Node(2); node.Ledger().Delivered() >= run.Cursor(2).Seq {
-		t.Fatal("the reader is not ahead of its node")
-	}
+	requireReaderAhead(t, run, 2)
 	keepsPromises(t, run, 1100)
 }
 
@@ -268,4 +266,11 @@ func TestALongStrandedBranchComesAgainInTime(t *testing.T) {
 	keepsPromises(t, start(t, `nodes: 6, duration: 100s, load: [{pps: 300}],
 		links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400], [3,4,400], [3,5,400], [4,5,400]],
 		events: [{at: 2s, do: partition, nodes: [0, 1, 2]}, {at: 80s, do: promote, spare: 5}, {at: 98s, do: heal}]`, Options{}), 26_000)
+}
+
+func requireReaderAhead(t *testing.T, run *Sim, id int) {
+	t.Helper()
+	if node, _ := run.Node(id); node.Ledger().Delivered() >= run.Cursor(id).Seq {
+		t.Fatal("the reader is not ahead of its node")
+	}
 }

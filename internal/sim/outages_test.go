@@ -13,9 +13,7 @@ func TestAReaderAheadOfItsNodeAfterAPowerCutWaitsAndSkipsNothing(t *testing.T) {
 	run := start(t, tail+`duration: 12s, load: [{pps: 100}], events: [{at: 6s, do: power_loss, nodes: [4]},
 		{at: 6s, do: partition, nodes: [4]}, {at: 6s, do: restart, nodes: [4]}, {at: 9s, do: heal}]`, quick)
 	runUntil(t, run, 7)
-	if node, _ := run.Node(4); node.Ledger().Delivered() >= run.Cursor(4).Seq {
-		t.Fatal("the reader is not ahead of its node")
-	}
+	requireReaderAhead(t, run, 4)
 	keepsPromises(t, run, 1100)
 }
 
