@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"strings"
 
-	"tidecast/internal/control"
-	"tidecast/internal/core"
-	"tidecast/internal/udp"
-	"tidecast/internal/vfs"
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/udp"
+	"tidecast/internal/protocol/core"
 )
 
 // Config says where a node lives and whom it can reach. Only Dir is needed.

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidecast/internal/ledger"
+	"tidecast/internal/protocol/ledger"
 )
 
 // Cursor names the last update that a reader has seen, by site, term and number (its Seq field).

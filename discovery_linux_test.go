@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidecast"
-	"tidecast/internal/meshtest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 // The test runs itself again in an empty network namespace, so that no broadcast can reach a real LAN.

@@ -3,8 +3,8 @@ package tidecast
 import (
 	"time"
 
-	"tidecast/internal/ledger"
-	"tidecast/internal/mailbox"
+	"tidecast/internal/base/mailbox"
+	"tidecast/internal/protocol/ledger"
 )
 
 type job struct {

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"tidecast"
-	"tidecast/internal/site"
+	"tidecast/internal/base/site"
 )
 
 // A post and two tablets in one process. In the field each runs on its own machine, with only Dir set.

@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tidecast/internal/udp"
+	"tidecast/internal/host/udp"
 )
 
 // longestSleep keeps a deadline of "never" from overflowing a timer.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/udp"
+	"tidecast/internal/host/udp"
 )
 
 const (

@@ -15,15 +15,15 @@ import (
 	"sync"
 	"time"
 
-	"tidecast/internal/alarm"
-	"tidecast/internal/core"
-	"tidecast/internal/ledger"
-	"tidecast/internal/mailbox"
-	"tidecast/internal/overview"
-	"tidecast/internal/packet"
-	"tidecast/internal/site"
-	"tidecast/internal/udp"
-	"tidecast/internal/vfs"
+	"tidecast/internal/base/mailbox"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/alarm"
+	"tidecast/internal/host/overview"
+	"tidecast/internal/host/udp"
+	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/ledger"
 )
 
 // ErrClosed is the error of a call on a node that has been closed.

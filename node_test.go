@@ -14,8 +14,8 @@ import (
 	"go.uber.org/goleak"
 
 	"tidecast"
-	"tidecast/internal/meshtest"
-	"tidecast/internal/site"
+	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

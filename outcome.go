@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidecast/internal/packet"
+	"tidecast/internal/base/packet"
 )
 
 // MaxUpdate is the longest update in bytes.

@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidecast/internal/core"
-	"tidecast/internal/ledger"
-	"tidecast/internal/overview"
+	"tidecast/internal/host/overview"
+	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/ledger"
 )
 
 // Overview is the site as its post sees it: rates, what limits them, and each tablet's last report.

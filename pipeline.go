@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/control"
-	"tidecast/internal/ledger"
-	"tidecast/internal/mailbox"
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/mailbox"
+	"tidecast/internal/protocol/ledger"
 )
 
 // roomPatience is how long a pipeline keeps offering an update that the post has no room for. Passing

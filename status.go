@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"tidecast/internal/core"
-	"tidecast/internal/ledger"
-	"tidecast/internal/site"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/ledger"
 )
 
 // Status is what a node knows of the stream and its links. Times are in seconds, and rates are a second.

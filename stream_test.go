@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/mailbox"
-	"tidecast/internal/meshtest"
+	"tidecast/internal/base/mailbox"
+	"tidecast/internal/testkit/meshtest"
 )
 
 // scriptedPost answers each offer as its script says, and keeps what it did not refuse.

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"time"
 
-	"tidecast/internal/ledger"
+	"tidecast/internal/protocol/ledger"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	"tidecast/bench/internal/mesh"
 	"tidecast/bench/internal/trial"
-	"tidecast/internal/record"
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
 )
 
 // results is the result file, which tools/performance reads.

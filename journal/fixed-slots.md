@@ -9,7 +9,7 @@ with no more memory than a new one.
 
 ## Options
 
-`BenchmarkAlternatives` in internal/store keeps the I/O of each. It fills one segment with 1,064-byte packets, six to a
+`BenchmarkAlternatives` in internal/protocol/store keeps the I/O of each. It fills one segment with 1,064-byte packets, six to a
 sync. These are ranges over three runs on a shared virtual ext4 disk.
 
 | layout | bytes a packet | write and sync | random read |

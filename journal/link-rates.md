@@ -18,7 +18,7 @@ is reset, and it sends a little faster. So it probes with no phase for it. A nod
 
 ## Figures
 
-`go test ./internal/link -v`, flat out for 20 s of virtual time:
+`go test ./internal/protocol/link -v`, flat out for 20 s of virtual time:
 
 | rate | loss, jitter | link used | wait in the queue | goodput learnt, and true |
 | --- | --- | --- | --- | --- |

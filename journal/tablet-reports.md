@@ -6,7 +6,7 @@ The operator needs each tablet's lag, disk and last contact, and the place where
 values in each frame carry only the one worst lag. Reports from 800 tablets had to cost under 2% of any link, take no
 frame from data, and keep an idle link at 5 frames a second.
 
-All figures are from the simulator (`TestCost` in `internal/overview`), on the 800-node scenarios.
+All figures are from the simulator (`TestCost` in `internal/host/overview`), on the 800-node scenarios.
 
 ## What a report says
 

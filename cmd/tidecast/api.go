@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/client"
-	"tidecast/internal/httpapi"
+	"tidecast/internal/api/client"
+	"tidecast/internal/api/httpapi"
 )
 
 // asClient gives a command the flags that name a node, and has it run with a client of that node.

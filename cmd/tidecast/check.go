@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/check"
-	"tidecast/internal/report"
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/report"
 )
 
 func newCheckCommand() *cobra.Command {

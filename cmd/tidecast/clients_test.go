@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast"
-	"tidecast/internal/meshtest"
-	"tidecast/internal/site"
+	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/meshtest"
 )
 
 // use runs a client command against a node, and checks that its output or error contains want.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/cluster"
-	"tidecast/internal/core"
+	"tidecast/internal/lab/cluster"
+	"tidecast/internal/protocol/core"
 )
 
 type clusterFlags struct {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/check"
-	"tidecast/internal/cluster"
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/cluster"
+	"tidecast/internal/lab/scenario"
 )
 
 // demoScenario has two crews. No one link between them can carry the stream, but the three together can.

@@ -6,10 +6,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast"
-	"tidecast/internal/cluster/disk"
-	"tidecast/internal/cluster/tether"
-	"tidecast/internal/udp"
-	"tidecast/internal/vfs"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/udp"
+	"tidecast/internal/lab/cluster/disk"
+	"tidecast/internal/lab/cluster/tether"
 )
 
 // addEmulationFlags adds the hidden flags with which the cluster command starts its nodes.

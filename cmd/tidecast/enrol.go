@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/client"
-	"tidecast/internal/site"
+	"tidecast/internal/api/client"
+	"tidecast/internal/base/site"
 )
 
 // enrolment is the flags that say which tablets to enrol.

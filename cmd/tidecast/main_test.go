@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/meshtest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 const asProgram = "TIDECAST_TEST_AS_PROGRAM"

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast"
-	"tidecast/internal/httpapi"
+	"tidecast/internal/api/httpapi"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tidecast"
-	"tidecast/internal/overview"
+	"tidecast/internal/host/overview"
 )
 
 // shownTablets is as many rows as fit on a screen.

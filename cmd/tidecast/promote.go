@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/client"
+	"tidecast/internal/api/client"
 )
 
 func newPromoteCommand() *cobra.Command {

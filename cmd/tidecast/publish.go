@@ -20,8 +20,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast"
-	"tidecast/internal/apiwire"
-	"tidecast/internal/client"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/client"
 )
 
 type publishOptions struct {

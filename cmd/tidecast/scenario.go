@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/core"
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/protocol/core"
 )
 
 // runFlags are the flags that sim and cluster share.

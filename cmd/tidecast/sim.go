@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/campaign"
-	"tidecast/internal/check"
-	"tidecast/internal/scenario"
-	"tidecast/internal/sim"
+	"tidecast/internal/lab/campaign"
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/sim"
 )
 
 // standInNodes is the size of mesh above which stand-ins are the default.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidecast/internal/check"
+	"tidecast/internal/lab/check"
 )
 
 func runSim(t *testing.T, args ...string) (string, error) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/client"
-	"tidecast/internal/site"
+	"tidecast/internal/api/client"
+	"tidecast/internal/base/site"
 )
 
 func newSiteCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidecast/internal/meshtest"
-	"tidecast/internal/site"
+	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/meshtest"
 )
 
 // runSite runs `tidecast site ARGS` on the site in dir.

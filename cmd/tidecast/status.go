@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast"
-	"tidecast/internal/client"
+	"tidecast/internal/api/client"
 )
 
 func newStatusCommand() *cobra.Command {

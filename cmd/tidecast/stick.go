@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"tidecast/internal/packet"
-	"tidecast/internal/stick"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/host/stick"
 )
 
 func newExportCommand() *cobra.Command {

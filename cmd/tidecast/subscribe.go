@@ -15,8 +15,8 @@ import (
 	"golang.org/x/term"
 
 	"tidecast"
-	"tidecast/internal/apiwire"
-	"tidecast/internal/client"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/client"
 )
 
 type subscribeOptions struct {

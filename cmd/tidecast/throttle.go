@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/udp"
+	"tidecast/internal/host/udp"
 )
 
 // throttleQueue is how many datagrams wait in each direction, as in a radio.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidecast/internal/seal"
+	"tidecast/internal/protocol/seal"
 )
 
 // version is set by packaging/build. Other builds show what Go recorded.

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/browsertest"
-	"tidecast/internal/meshtest"
+	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 // start runs the program on an address until stop is called.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"strings"
 
-	"tidecast/internal/check"
+	"tidecast/internal/lab/check"
 )
 
 const notJudged = "–"

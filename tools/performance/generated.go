@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"tidecast/internal/check"
-	"tidecast/internal/layout"
-	"tidecast/internal/packet"
-	"tidecast/internal/scenario"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/scenario/layout"
 )
 
 // runLength is long enough for 40 s of a run to be judged.

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"tidecast/internal/core"
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/protocol/core"
 )
 
 // nodesPerCore is the size of mesh past which a run is given more cores.

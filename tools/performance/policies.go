@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidecast/internal/check"
+	"tidecast/internal/lab/check"
 )
 
 // grid runs each policy on each role's site. Outcomes are by role, then policy.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
 )
 
 // role is a kind of site that a comparison needs.

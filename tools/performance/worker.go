@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"time"
 
-	"tidecast/internal/check"
-	"tidecast/internal/scenario"
-	"tidecast/internal/sim"
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/sim"
 )
 
 // workerVariable makes this program do one run. Each run has a process, so that its CPU and memory can be told.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tidecast/bench/internal/mesh"
-	"tidecast/internal/air"
-	"tidecast/internal/radio"
-	"tidecast/internal/scenario"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/lab/air"
+	"tidecast/internal/lab/scenario"
 )
 
 // socket is a node's net.PacketConn on the emulated links. It lives in memory: its addresses are only

@@ -28,7 +28,7 @@ import (
 
 	"tidecast/bench/internal/mesh"
 	"tidecast/bench/internal/trial"
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
 )
 
 // readerBuffer lets a reader take any burst. The default of 32 drops what does not fit.

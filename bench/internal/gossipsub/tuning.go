@@ -10,7 +10,7 @@ import (
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 
 	"tidecast/bench/internal/trial"
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
 )
 
 // tuning is what a trial may change. With no words it is the library's defaults.

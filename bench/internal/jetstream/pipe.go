@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidecast/bench/internal/mesh"
-	"tidecast/internal/radio"
+	"tidecast/internal/base/radio"
 )
 
 // pipeChunks is how many reads a pipe holds. It stands for TCP's buffers, and is long enough that a

@@ -7,9 +7,9 @@ import (
 	"math"
 	"time"
 
-	"tidecast/internal/flow"
-	"tidecast/internal/scenario"
-	"tidecast/internal/world"
+	"tidecast/internal/base/flow"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/world"
 )
 
 // Mesh is a site in which every pair in reach is a link. Node 0 is the post.

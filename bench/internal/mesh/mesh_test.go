@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
 )
 
 func TestWidestTreeGoesTheLongWayRound(t *testing.T) {

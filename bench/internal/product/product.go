@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"tidecast/bench/internal/trial"
-	"tidecast/internal/scenario"
-	"tidecast/internal/sim"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/sim"
 )
 
 // Run simulates the scenario with the default policy, and tallies what the nodes' readers got.

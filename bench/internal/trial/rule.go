@@ -1,6 +1,6 @@
 package trial
 
-import "tidecast/internal/radio"
+import "tidecast/internal/base/radio"
 
 // Rule is a way to charge air time.
 type Rule string

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"tidecast/internal/record"
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
 )
 
 // judge has node 1 get every update at once, and node 2 each after its delay. A negative one loses it.

@@ -5,7 +5,7 @@ package trial
 import (
 	"time"
 
-	"tidecast/internal/scenario"
+	"tidecast/internal/lab/scenario"
 )
 
 const (

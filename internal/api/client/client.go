@@ -1,0 +1,147 @@
+// Package client speaks a node's HTTP API.
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+)
+
+const (
+	// callTime bounds a call that a running node answers at once.
+	callTime = 5 * time.Second
+	// reconnectTime is the pause before trying again a node that is down.
+	reconnectTime = 100 * time.Millisecond
+)
+
+// ErrUnreachable marks a failure to reach the node, or to hear its answer.
+var ErrUnreachable = errors.New("no answer from a node")
+
+func silentFor(wait time.Duration) error { return fmt.Errorf("it was silent for %v", wait) }
+
+// Client talks to one node. It is safe for concurrent use.
+type Client struct {
+	// Trouble, if set, hears why Subscribe is about to reconnect, and nil once it has connected.
+	Trouble func(error)
+
+	address, token string
+}
+
+// New returns a client of the node at address, a host:port. The token may be empty.
+func New(address, token string) *Client { return &Client{address: address, token: token} }
+
+// open makes a request, and returns the body of a successful answer.
+func (c *Client) open(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := roundTrip(request)
+	if err != nil {
+		return nil, c.unreachable(ctx, err)
+	}
+	// A stream's answer holds its outcomes, whatever the code.
+	if response.StatusCode == http.StatusOK || response.Header.Get("Content-Type") == apiwire.OutcomeLines {
+		return response.Body, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	var problem apiwire.Problem
+	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Reason == "" {
+		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address, response.Status)
+	}
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return nil, c.unreachable(ctx, problem.Native())
+	}
+	return nil, problem.Native()
+}
+
+// roundTrip gives a request a connection of its own, which closing the answer's body closes.
+// http.Client would not do: it reports a dead connection only once the request's body yields more.
+func roundTrip(request *http.Request) (*http.Response, error) {
+	connection, err := (&net.Dialer{Timeout: callTime}).DialContext(request.Context(), "tcp", request.URL.Host)
+	if err != nil {
+		return nil, err
+	}
+	forget := context.AfterFunc(request.Context(), func() { _ = connection.Close() })
+	hangUp := closer(func() error { forget(); return connection.Close() })
+	request.Close = true
+	go func() { _ = request.Write(connection) }() // the answer, or its absence, tells of any failure
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	if err != nil {
+		_ = hangUp()
+		return nil, err
+	}
+	response.Body = struct {
+		io.Reader
+		closer
+	}{response.Body, hangUp}
+	return response, nil
+}
+
+type closer func() error
+
+func (c closer) Close() error { return c() }
+
+// unreachable prefers the cause of ctx's end, which shows on the connection only as its closing.
+func (c *Client) unreachable(ctx context.Context, err error) error {
+	if inner, ok := errors.AsType[*net.OpError](err); ok {
+		err = inner.Err
+	}
+	return fmt.Errorf("%w at %s (%w)", ErrUnreachable, c.address, cmp.Or(context.Cause(ctx), err))
+}
+
+// ask makes a request that is answered at once, with JSON.
+func (c *Client) ask(ctx context.Context, method, path string, body []byte, into any) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, callTime, silentFor(callTime))
+	defer cancel()
+	answer, err := c.open(ctx, method, path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = answer.Close() }()
+	if err := json.NewDecoder(answer).Decode(into); err != nil {
+		return c.unreachable(ctx, err)
+	}
+	return nil
+}
+
+// Status asks what the node knows.
+func (c *Client) Status(ctx context.Context) (status tidecast.Status, err error) {
+	err = c.ask(ctx, http.MethodGet, "/v1/status", nil, &status)
+	return status, err
+}
+
+// Overview asks how the site's tablets are. It is nil unless the node is the post.
+func (c *Client) Overview(ctx context.Context) (overview *tidecast.Overview, err error) {
+	err = c.ask(ctx, http.MethodGet, "/v1/overview", nil, &overview)
+	return overview, err
+}
+
+// Promote gives the operator's word that a spare, or a post which lost its log, may resume.
+func (c *Client) Promote(ctx context.Context) error {
+	return c.ask(ctx, http.MethodPost, "/v1/promote", nil, new(tidecast.Status))
+}
+
+// Revoke hands the node a revocation that the site's key has signed, to spread through the mesh.
+func (c *Client) Revoke(ctx context.Context, signed []byte) error {
+	return c.ask(ctx, http.MethodPost, "/v1/revoke", signed, new(tidecast.Status))
+}
+
+// SetRoster hands a running post a newer roster that the site's key has signed.
+func (c *Client) SetRoster(ctx context.Context, signed []byte) error {
+	return c.ask(ctx, http.MethodPost, "/v1/roster", signed, new(tidecast.Status))
+}

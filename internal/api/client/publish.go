@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/base/mailbox"
+)
+
+// silenceTime is how long a node may owe an answer before it is taken for frozen. It is long enough
+// for the largest update to cross the slowest link.
+const silenceTime = time.Minute
+
+type (
+	// Stream is an ordered series of updates to publish.
+	Stream = tidecast.Stream
+	// Attempt is how one sending of one update ended.
+	Attempt = tidecast.Attempt
+)
+
+// Publish pipelines a stream, and offers again in order whatever is refused or unanswered, also
+// while the node is down. See tidecast.Stream.Run.
+func (c *Client) Publish(ctx context.Context, stream Stream) error {
+	silence := silenceTime
+	if stream.Patience > 0 { // Run looks at its patience only between attempts
+		silence = min(max(stream.Patience, callTime), silenceTime)
+	}
+	return stream.Run(ctx, func(from tidecast.Publisher) tidecast.Pipeline {
+		p := newPipeline(silence)
+		p.workers.Go(func() {
+			setback := tidecast.Outcome{Verdict: tidecast.Refused}
+			if err := p.exchange(c, from); err != nil {
+				if setback.Reason = err.Error(); errors.Is(err, ErrUnreachable) {
+					setback.Verdict, setback.RetryAfter = tidecast.Unknown, reconnectTime
+				}
+				p.Put(setback)
+			}
+		})
+		return p
+	})
+}
+
+// pipeline is one request to /v1/updates/stream.
+type pipeline struct {
+	*mailbox.Box[tidecast.Outcome]
+	bodies  *mailbox.Box[[]byte]
+	life    context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	// watchdog also ends an idle request, which costs nothing: the next update opens another.
+	watchdog *time.Timer
+	silence  time.Duration
+	owed     atomic.Int64 // answers
+}
+
+func newPipeline(silence time.Duration) *pipeline {
+	p := &pipeline{bodies: mailbox.New[[]byte](), Box: mailbox.New[tidecast.Outcome](), silence: silence}
+	p.life, p.stop = context.WithCancelCause(context.Background())
+	p.watchdog = time.AfterFunc(silence, func() { p.stop(silentFor(silence)) })
+	return p
+}
+
+func (p *pipeline) Send(bodies [][]byte) {
+	if count := int64(len(bodies)); p.owed.Add(count) == count { // time spent idle was not silence
+		p.watchdog.Reset(p.silence)
+	}
+	p.bodies.Put(bodies...)
+}
+
+func (p *pipeline) Close() {
+	p.stop(nil)
+	p.workers.Wait()
+	p.watchdog.Stop()
+}
+
+func (p *pipeline) exchange(c *Client, from tidecast.Publisher) error {
+	request, requestWriter := io.Pipe()
+	p.workers.Go(func() { requestWriter.CloseWithError(p.write(requestWriter)) })
+	defer func() { _ = request.Close() }()
+
+	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d", url.QueryEscape(from.Name), from.Sent)
+	answer, err := c.open(p.life, http.MethodPost, path, request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = answer.Close() }()
+	for lines := json.NewDecoder(answer); ; {
+		var outcome apiwire.Outcome
+		if err := lines.Decode(&outcome); err != nil {
+			return c.unreachable(p.life, err)
+		}
+		p.owed.Add(-1)
+		p.watchdog.Reset(p.silence)
+		if p.Put(outcome.Native()); outcome.Verdict != tidecast.Accepted {
+			return nil
+		}
+	}
+}
+
+func (p *pipeline) write(w io.Writer) error {
+	var bodies [][]byte
+	var out []byte
+	for {
+		select {
+		case <-p.life.Done():
+			return context.Cause(p.life)
+		case <-p.bodies.Ready():
+		}
+		bodies, out = p.bodies.Take(bodies), out[:0]
+		for _, body := range bodies {
+			out = apiwire.AppendFrame(out, body)
+		}
+		if _, err := w.Write(out); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+)
+
+// Subscribe hands deliver the updates that follow after, in batches that are valid only during the
+// call. It reconnects by itself, and returns on ctx's end, deliver's error, a *tidecast.BranchError
+// (subscribe again from its Resume), a *tidecast.TrimmedError or another lasting refusal.
+func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
+	for {
+		var deliverErr error
+		err := c.follow(ctx, after, func(updates []tidecast.Update) bool {
+			after = updates[len(updates)-1].Cursor
+			deliverErr = deliver(updates)
+			return deliverErr == nil
+		})
+		switch {
+		case deliverErr != nil:
+			return deliverErr
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case !errors.Is(err, ErrUnreachable):
+			return err
+		}
+		c.trouble(err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(reconnectTime):
+		}
+	}
+}
+
+// follow reads one connection. A node that can serve a cursor no further just hangs up, and gives
+// its reason in answer to the next request.
+func (c *Client) follow(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) bool) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
+	answer, err := c.open(ctx, http.MethodGet, "/v1/updates?format=framed&after="+after.String(), nil)
+	if frozen.Stop(); err != nil {
+		return err
+	}
+	defer func() { _ = answer.Close() }()
+	c.trouble(nil)
+	for deliveries := apiwire.NewDeliveryReader(answer); ; {
+		updates, err := deliveries.Next()
+		if err != nil {
+			return c.unreachable(ctx, err)
+		}
+		if !deliver(updates) {
+			return nil
+		}
+	}
+}
+
+func (c *Client) trouble(err error) {
+	if c.Trouble != nil {
+		c.Trouble(err)
+	}
+}

@@ -1,0 +1,109 @@
+package httpapi_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"tidecast"
+	"tidecast/internal/base/site"
+	"tidecast/internal/host/overview"
+	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/watch"
+	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestThePageShowsARealSiteAndThenThatThePostIsGone(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 4)
+	post := mesh.Nodes[0]
+	post.Stop()
+	mesh.Nodes[3].Stop()
+	post.Token = "a-token-of-some-length"
+	mesh.StartNode(0)
+	tab := browsertest.Open(t, "http://anyone:"+post.Token+"@"+post.HTTP)
+	if err := post.PublishStream(meshtest.Context(t), tidecast.Stream{Bodies: meshtest.Bodies(t.Context(), 1, 100, 100)}); err != nil {
+		t.Fatal(err)
+	}
+	tab.Await("100 updates, term 2", "Current 2", "Nothing has been heard of 1 tablet.", "tablet-1", "The narrowest place is the 2 links to")
+	post.Stop()
+	tab.Await("This node is not answering. What is shown is from")
+	tab.Picture("post-gone")
+	tab.Do(chromedp.Navigate("http://" + mesh.Nodes[1].HTTP))
+	tab.Await("This node is not the post.")
+}
+
+const markup = `<img src=x onerror="document.title='run'">`
+
+// crowd is the view of a ring of 800 tablets, of which the last 200 are behind two slow links.
+func crowd() overview.Overview {
+	const now, tablets, near = time.Hour, 800, 600
+	s := overview.Sources{Now: now, Revoked: map[site.ID]bool{9: true}, Stream: core.Status{Pace: 115, HoldingBack: true}}
+	for id := range site.ID(tablets + 1) {
+		s.Roster = append(s.Roster, site.Member{ID: id, Name: fmt.Sprint("Équipe ", id)})
+		report := watch.Report{ID: id, Made: now - time.Duration(id%5)*time.Second, Flags: watch.RoomKnown, Free: 9e9 + 1e8*int64(id%97), Behind: 40, Intake: 115}
+		first, count := site.ID(0), site.ID(near+1)
+		if id > near {
+			first, count = near+1, tablets-near
+		}
+		for _, step := range []site.ID{1, 7, count - 1, count - 7} {
+			report.Links = append(report.Links, watch.Link{Peer: first + (id-first+step)%count, Rate: 400})
+		}
+		if far, bridge := map[site.ID]site.ID{100: 700, 700: 100, 200: 750, 750: 200}[id]; bridge {
+			report.Links = append(report.Links, watch.Link{Peer: far, Rate: 60})
+		}
+		s.Contacts = append(s.Contacts, watch.Contact{Report: report, Arrived: now})
+	}
+	s.Roster[33].Name = markup
+	s.Contacts[33].Made, s.Contacts[33].Arrived = now-20*time.Minute, now-20*time.Minute
+	s.Contacts[50].Free = 1e9
+	s.Contacts[720].Behind = 90000
+	s.Roster = append(s.Roster, site.Member{ID: tablets + 1, Name: "Late"})
+	o := s.Draw()
+	history := make([]overview.Second, 300)
+	for i := range history {
+		history[i] = overview.Second{Offered: 300, Accepted: 300 - 185*min(i/200, 1)}
+	}
+	o.SetHistory(history)
+	return o
+}
+
+func TestThePageIsUsableWith800Tablets(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: mesh.Nodes[0].HTTP}))
+	routes.HandleFunc("/v1/overview", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(crowd()) })
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+
+	tab := browsertest.Open(t, server.URL)
+	tab.Await("Holding back: the links to the 200 tablets from Équipe 7", "Équipe 100 to Équipe 700: 60 packets/s", "100 of 801 tablets",
+		"Silent 1", "Trouble 1", "Behind 1", "Not heard yet 1", "Current 796", "Revoked 1",
+		markup+"\tSilent\t\t20 min ago", "Équipe 50\tTrouble: disk nearly full", "Équipe 720\tBehind\t13 min")
+	tab.Picture("800")
+	background := func(row int) string {
+		return tab.Value(fmt.Sprintf("getComputedStyle(document.querySelectorAll('#rows tr')[%d]).backgroundColor", row))
+	}
+	if background(0) == background(10) || tab.Value("document.images.length") != "0" {
+		t.Error("a silent row looks like a current one, or a name has become an element")
+	}
+	tab.Do(chromedp.Click("#beyond"))
+	tab.Await("100 of 200 tablets")
+	tab.Do(chromedp.Click("#more"))
+	tab.Await("200 of 200 tablets")
+	tab.Do(chromedp.Click("[data-filter=all]"), chromedp.SendKeys("#search", "equipe 44"), chromedp.EmulateViewport(420, 1100))
+	tab.Await("11 of 11 tablets")
+	tab.Picture("800-narrow")
+	if tab.Value("document.documentElement.scrollWidth > innerWidth") != "false" {
+		t.Error("the page is wider than a phone")
+	}
+}

@@ -1,0 +1,123 @@
+// Package httpapi serves a node to local programs over HTTP.
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/base/site"
+)
+
+// DefaultAddress is where a node serves, and where clients look for it.
+const DefaultAddress = "127.0.0.1:7380"
+
+const maxRoster = 16 << 20
+
+// Server is a node's HTTP API.
+type Server struct {
+	routes   *http.ServeMux
+	node     *tidecast.Node
+	listener net.Listener
+	token    string
+}
+
+// Listen binds the address. Anywhere but on loopback it needs a token.
+func Listen(node *tidecast.Node, address, token string) (*Server, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if token == "" && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("serving HTTP on %s, which is not loopback, needs a token: see --token-file", resolved)
+	}
+	if err := CheckToken(token); err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, token: token}
+	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate))
+	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format"))
+	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64, "format", "publisher", "sent"))
+	s.routes.Handle("GET /v1/updates", strictly(s.subscribe, 0, "format", "from", "after", "count"))
+	s.routes.Handle("GET /v1/status", viewOf(node.Status))
+	s.routes.Handle("GET /v1/overview", viewOf(node.Overview))
+	s.routes.HandleFunc("POST /v1/promote", s.promote)
+	s.routes.Handle("POST /v1/revoke", strictly(s.signed(node.Revoke), site.RevocationSize))
+	s.routes.Handle("POST /v1/roster", strictly(s.signed(node.SetRoster), maxRoster))
+	s.routes.Handle("GET /metrics", metricsHandler(node))
+	addPage(s.routes)
+	return s, nil
+}
+
+// Addr is the host:port that was bound.
+func (s *Server) Addr() string { return s.listener.Addr().String() }
+
+// Serve answers requests until ctx ends. Then it cuts every connection, which clients take as "unknown".
+func (s *Server) Serve(ctx context.Context) error {
+	server := &http.Server{
+		Handler:           guard(s.token, s.routes),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// viewOf serves what the node knows. Only a closed node fails to say.
+func viewOf[T any](look func() (T, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		view, err := look()
+		if err != nil {
+			fail(w, http.StatusServiceUnavailable, err)
+			return
+		}
+		reply(w, http.StatusOK, view)
+	}
+}
+
+func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
+	if err := s.node.Promote(); err != nil {
+		fail(w, http.StatusConflict, err)
+		return
+	}
+	viewOf(s.node.Status)(w, r)
+}
+
+// signed hands the node a statement from the site's office.
+func (s *Server) signed(apply func([]byte) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		statement, err := io.ReadAll(r.Body)
+		if err == nil {
+			err = apply(statement)
+		}
+		if err != nil {
+			refuse(w, err)
+			return
+		}
+		viewOf(s.node.Status)(w, r)
+	}
+}
+
+func reply(w http.ResponseWriter, code int, answer any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(answer) // fails only if the client has gone
+}
+
+func fail(w http.ResponseWriter, code int, err error) { reply(w, code, apiwire.NewProblem(err)) }

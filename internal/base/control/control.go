@@ -1,0 +1,61 @@
+// Package control is how the parts of a node talk to their counterparts at its neighbours.
+//
+// Messages are state, not events: a later one with the same key replaces an earlier one that has not
+// arrived. They ride in the spare bytes of data frames where they fit.
+package control
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+const (
+	// MaxRider is the longest message that is sure to fit beside a packet. Longer ones may cost a frame.
+	MaxRider = 90
+	// MaxMessage is the longest message.
+	MaxMessage = 1200
+	// MaxPorts is the most links that a node can be set to hold.
+	MaxPorts = 16
+	// Never is the deadline of a part that waits for nothing.
+	Never = time.Duration(math.MaxInt64)
+)
+
+// Port numbers a held link, from 0 to MaxPorts-1. It is reused after Left.
+type Port int
+
+// Urgency is how long a message may wait for a frame that is going anyway.
+type Urgency uint8
+
+const (
+	// Idle messages wait for the next frame with room, a heartbeat at the latest.
+	Idle Urgency = iota
+	// Soon messages go at once on a quiet link, and are thinned to some tens a second on a busy one.
+	Soon
+	// Now messages take the link's next frame.
+	Now
+)
+
+// Outbox sends one party's messages.
+type Outbox interface {
+	// Tell sends a copy of message until it arrives, the link ends, or a later Tell with the same
+	// port and key replaces it. Messages may arrive twice or out of order.
+	Tell(port Port, key uint64, message []byte, urgency Urgency)
+	// Waiting counts this party's messages on that port that are not yet known to have arrived.
+	Waiting(port Port) int
+}
+
+// Party is a part of a node that talks to its counterparts. Times are on the node's monotonic clock.
+type Party interface {
+	// Joined says that a link is authenticated. The peer remembers nothing of any earlier link.
+	Joined(now time.Duration, port Port, peer site.Member)
+	// Left says that a joined link has ended.
+	Left(now time.Duration, port Port)
+	// Heard hands over a message, valid only during the call. It may be malformed.
+	Heard(now time.Duration, port Port, message []byte)
+	// Deadline is when Wake is next due, or Never. It is asked after every frame, so it must be cheap.
+	Deadline() time.Duration
+	// Wake does what is due.
+	Wake(now time.Duration)
+}

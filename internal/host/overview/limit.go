@@ -1,0 +1,136 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"tidecast/internal/base/flow"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/watch"
+)
+
+// nearly is how far below the smallest cut the pace may be, and still be put down to it.
+const nearly = 0.7
+
+// ample stands for a rate that is not known, so that no cut is blamed on it.
+const ample = 1e9
+
+// Narrows is the smallest cut of the links that tablets have reported.
+type Narrows struct {
+	// Rate is the packets a second that Links carry together.
+	Rate float64 `json:"rate_pps"`
+	// Links lead from the post's side to the tablets in Beyond.
+	Links  []Link   `json:"links"`
+	Beyond []string `json:"beyond"`
+	// Partial says that some linked tablets have no fresh report, so there may be a narrower place.
+	Partial bool `json:"partial,omitzero"`
+}
+
+// Who names the tablets beyond the cut.
+func (n *Narrows) Who() string {
+	if len(n.Beyond) == 1 {
+		return n.Beyond[0]
+	}
+	return fmt.Sprintf("the %d tablets from %s onwards", len(n.Beyond), n.Links[0].To)
+}
+
+func (n *Narrows) String() string {
+	return fmt.Sprintf("the links to %s carry only %.0f packets/s", n.Who(), n.Rate)
+}
+
+func (d *drawing) narrowest() *Narrows {
+	places := make(map[site.ID]int, len(d.live))
+	for place, contact := range d.live {
+		places[contact.ID] = place
+	}
+	post, found := places[d.Post]
+	if !found {
+		return nil
+	}
+	guessed := d.joinUnreported(places, post)
+	cut := flow.New(len(d.live), append(d.edges(places), guessed...)).MinCut(post)
+	if len(cut.Edges) == 0 || cut.Capacity >= ample {
+		return nil
+	}
+	narrows := &Narrows{Partial: len(guessed) > 0}
+	slices.Sort(cut.Beyond)
+	for _, place := range cut.Beyond {
+		narrows.Beyond = append(narrows.Beyond, d.name(d.live[place].ID))
+	}
+	for _, edge := range cut.Edges {
+		if _, reversed := slices.BinarySearch(cut.Beyond, edge.A); reversed {
+			edge.A, edge.B = edge.B, edge.A
+		}
+		// The stream flows from the near end, so that end has the better measure.
+		near, far := d.live[edge.A], d.live[edge.B]
+		rate := math.Round(cmp.Or(rateTo(near, far.ID), edge.Capacity))
+		narrows.Links = append(narrows.Links, Link{d.name(near.ID), d.name(far.ID), rate})
+		narrows.Rate += rate
+	}
+	return narrows
+}
+
+// joinUnreported adds the tablets that others are linked to but that have no fresh report. They count
+// as well supplied, or each gap in the reports would look like a narrow place.
+func (d *drawing) joinUnreported(places map[site.ID]int, post int) (edges []flow.Edge) {
+	for _, contact := range d.live {
+		for _, link := range contact.Links {
+			if _, live := places[link.Peer]; !live && !d.Revoked[link.Peer] {
+				places[link.Peer] = len(d.live)
+				edges = append(edges, flow.Edge{A: post, B: len(d.live), Capacity: ample})
+				d.live = append(d.live, watch.Contact{Report: watch.Report{ID: link.Peer, Made: math.MinInt64}})
+			}
+		}
+	}
+	return edges
+}
+
+// edges takes the word of the end that reported last on whether a link is held. Its rate is the
+// higher of the ends' figures, since only the end that fills a link has measured all of it.
+func (d *drawing) edges(places map[site.ID]int) (edges []flow.Edge) {
+	for a, near := range d.live {
+		for _, link := range near.Links {
+			b, live := places[link.Peer]
+			if !live || a == b {
+				continue
+			}
+			far := d.live[b]
+			if far.Made > near.Made || far.Made == near.Made && b > a {
+				continue
+			}
+			edges = append(edges, flow.Edge{A: a, B: b, Capacity: cmp.Or(max(link.Rate, rateTo(far, near.ID)), ample)})
+		}
+	}
+	return edges
+}
+
+// rateTo is a tablet's figure for its link to a peer, or 0.
+func rateTo(from watch.Contact, peer site.ID) float64 {
+	if i := slices.IndexFunc(from.Links, func(l watch.Link) bool { return l.Peer == peer }); i >= 0 {
+		return from.Links[i].Rate
+	}
+	return 0
+}
+
+func (d *drawing) why(narrows *Narrows) string {
+	s := &d.Stream
+	switch {
+	case d.Refusal != "":
+		return d.Refusal
+	case !s.HoldingBack:
+		return ""
+	case s.Ceiling > 0 && s.Pace >= 0.9*s.Ceiling:
+		why := fmt.Sprintf("%s is catching up, and has asked for at most %.0f packets/s", d.name(s.Straggler), s.Ceiling)
+		if narrows != nil && slices.Contains(narrows.Beyond, d.name(s.Straggler)) {
+			why += "; " + narrows.String()
+		}
+		return why
+	case narrows != nil && s.Pace >= nearly*narrows.Rate:
+		return narrows.String()
+	case s.WorstLag.Seconds() >= 0.5:
+		return fmt.Sprintf("%s is %.1f s behind", d.name(s.Slowest), s.WorstLag.Seconds())
+	}
+	return "the post is still raising its pace"
+}

@@ -1,0 +1,23 @@
+package overview
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+func TestARetryIsOfferedOnceAndOldSecondsAreForgotten(t *testing.T) {
+	var tally Tally
+	tally.Offered(0, packet.Publisher{1}, 0, 10)
+	tally.Offered(time.Second, packet.Publisher{1}, 4, 12)
+	tally.Offered(time.Second, packet.Publisher{2}, 0, 1)
+	tally.Accepted(time.Second)
+	if got := tally.History(2500 * time.Millisecond); !slices.Equal(got, []Second{{10, 0}, {3, 1}}) {
+		t.Errorf("the history is %v", got)
+	}
+	if got := tally.History(72 * time.Hour); !slices.Equal(got, make([]Second, historySeconds)) {
+		t.Errorf("three days on, the history is %v", got)
+	}
+}

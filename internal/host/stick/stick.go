@@ -1,0 +1,100 @@
+// Package stick carries the stream from one node to another on a USB stick.
+//
+// An export is a folder with an ordinary log in it, and a manifest of the post's signed terms and
+// mark. So its files suit FAT32, and a second export writes only what has changed. Nothing in it is
+// trusted: an import hands it to the node's own ledger, which checks it as it would a neighbour's.
+package stick
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	manifestName    = "export"
+	manifestVersion = 1
+)
+
+// manifest is what an export holds beside its packets.
+type manifest struct {
+	Version int
+	Proofs  [][]byte
+	// Finished says that all the Packets were written and synced.
+	Finished bool
+	Packets  uint64
+}
+
+// Progress hears, block by block, how many packet numbers of all have been dealt with.
+type Progress func(done, all uint64)
+
+// jobs is a disk's queue, for a caller that has nothing else to do while it waits.
+type jobs struct{ queue []func() }
+
+func (j *jobs) Run(work func() error, done store.Done) {
+	j.queue = append(j.queue, func() { done(0, work()) })
+}
+
+// finish runs every job, and those that they start.
+func (j *jobs) finish() {
+	for len(j.queue) > 0 {
+		next := j.queue[0]
+		j.queue = j.queue[1:]
+		next()
+	}
+}
+
+// await runs the jobs that start queues, and returns every error that they report.
+func (j *jobs) await(start func(store.Done)) error {
+	var errs []error
+	start(func(_ time.Duration, err error) { errs = append(errs, err) })
+	if j.finish(); len(errs) == 0 {
+		return errors.New("the disk is not taking writes")
+	}
+	return errors.Join(errs...)
+}
+
+// readOnly is the disk of something that must change nothing.
+type readOnly struct{}
+
+func (readOnly) Run(func() error, store.Done) {}
+
+func logFolder(nodeFolder string) string { return filepath.Join(nodeFolder, site.LogFolder) }
+
+// openLedger opens a node's ledger as a tablet's, so that a post neither polls nor opens a term.
+func openLedger(identity *site.Identity, folder vfs.FS, disk ledger.Disk, quota int64) (*ledger.Ledger, error) {
+	tablet := *identity
+	tablet.PostSecret = nil
+	return ledger.Open(0, ledger.Config{Identity: &tablet, FS: folder, Disk: disk, Quota: quota}, nil)
+}
+
+func openLog(identity *site.Identity, folder vfs.FS, disk store.Runner) (*store.Log, error) {
+	log, err := store.Open(0, store.Config{FS: folder, Disk: disk, Site: identity.Site, MaxPacket: packet.MaxSize})
+	if errors.Is(err, store.ErrOtherSite) {
+		err = ErrOtherSite
+	}
+	return log, err
+}
+
+// ErrOtherSite means that an export and a node belong to different sites.
+var ErrOtherSite = errors.New("it holds an export from another site")
+
+// openManifest returns a manifest of version 0 where there is none.
+func openManifest(folder vfs.FS, disk store.Runner) (value *store.Value, m manifest, err error) {
+	value, data, err := store.OpenValue(folder, disk, manifestName)
+	if err == nil && data != nil {
+		err = json.Unmarshal(data, &m)
+	}
+	if m.Version > manifestVersion {
+		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
+	}
+	return value, m, err
+}

@@ -1,0 +1,94 @@
+package air
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/radio"
+)
+
+// QueueLength is how many frames one direction of a link holds, the one on the air included.
+const QueueLength = 32
+
+// queue is one direction of a link. A frame's times are fixed when it is sent, so it costs one message.
+type queue struct {
+	airTime time.Duration
+	loss    uint64 // out of 1<<32
+	queued  int    // frames ever
+	counted int    // of those, by takeCarried
+	busy    time.Duration
+	leaves  [QueueLength]time.Duration // when each of the last frames is off the air
+}
+
+// airTime rounds up, so that a link never beats its rate.
+func airTime(pps float64) time.Duration { return time.Duration(math.Ceil(float64(time.Second) / pps)) }
+
+// charged is the air time of a frame of that many bytes, on a link where a full one takes full.
+func charged(full time.Duration, byteShare float64, bytes int) time.Duration {
+	return full - time.Duration(float64(full)*byteShare*float64(radio.MaxFrame-max(bytes, 1))/radio.MaxFrame)
+}
+
+func (q *queue) tune(pps, loss float64) {
+	q.airTime, q.loss = airTime(pps), uint64(loss*(1<<32))
+}
+
+// takeCarried counts the frames that have left since the last call.
+func (q *queue) takeCarried(now time.Duration) int {
+	left := q.queued
+	for _, at := range q.leaves {
+		if at > now {
+			left--
+		}
+	}
+	carried := left - q.counted
+	q.counted = left
+	return carried
+}
+
+// Send implements radio.Radio. It drops a frame that is too long, or has no link or no room.
+func (e *End) Send(addr radio.Addr, frame []byte) { e.SendAt(e.medium.Now(), addr, frame) }
+
+// SendAt is Send for a driver that learns of a frame after the node has sent it.
+func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
+	s := e.slot(nodeAt(addr))
+	if s == nil || !s.carries() || len(frame) > radio.MaxFrame {
+		return
+	}
+	place := &s.leaves[uint(s.queued)%QueueLength]
+	if *place > now {
+		return
+	}
+	s.busy = max(s.busy, now) + charged(s.airTime, e.rules.radio.ByteShare, len(frame))
+	*place = s.busy
+	s.queued++
+
+	bits := e.random.Uint64()
+	if bits>>32 < s.loss {
+		return
+	}
+	jitter := time.Duration(float64(e.rules.radio.Jitter) * float64(uint32(bits)) / (1 << 32))
+	e.carry(Message{At: s.busy + e.rules.radio.Latency + jitter, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame})
+}
+
+// Traffic is how many frames an end put on the air to one peer, lost ones included.
+type Traffic struct{ Peer, Frames int }
+
+// TakeTraffic appends one count for each peer with which this end has had a link since the last call.
+func (e *End) TakeTraffic(into []Traffic) []Traffic {
+	for i := range e.slots {
+		if s := &e.slots[i]; s.carries() {
+			e.released = append(e.released, Traffic{int(s.peer), s.takeCarried(e.medium.Now())})
+		}
+	}
+	slices.SortFunc(e.released, func(a, b Traffic) int { return a.Peer - b.Peer })
+	for i, count := range e.released {
+		if i > 0 && count.Peer == e.released[i-1].Peer {
+			into[len(into)-1].Frames += count.Frames
+		} else {
+			into = append(into, count)
+		}
+	}
+	e.released = e.released[:0]
+	return into
+}

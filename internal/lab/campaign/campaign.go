@@ -1,0 +1,77 @@
+package campaign
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidecast/internal/lab/sim"
+)
+
+// Campaign is a range of seeds to try.
+type Campaign struct {
+	First, Count uint64
+	Policy       string
+	// Workers is how many trials run at once; 0 is one for each core.
+	Workers int
+}
+
+// Failure is a trial that broke a promise.
+type Failure struct {
+	Seed   uint64
+	Err    error
+	Replay string // the command that runs it again
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("seed %d: %v\n  replay: %s", f.Seed, f.Err, f.Replay)
+}
+
+// Run tries every seed. It calls ended after each trial, one call at a time, with nil for one that passed.
+func (c Campaign) Run(ctx context.Context, ended func(*Failure)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if group.SetLimit(runtime.GOMAXPROCS(0)); c.Workers > 0 {
+		group.SetLimit(c.Workers)
+	}
+	var reporting sync.Mutex
+	for i := uint64(0); i < c.Count && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			failure, err := c.try(ctx, c.First+i)
+			if err == nil {
+				reporting.Lock()
+				defer reporting.Unlock()
+				ended(failure)
+			}
+			return err
+		})
+	}
+	interrupted := ctx.Err()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return interrupted
+}
+
+func (c Campaign) try(ctx context.Context, seed uint64) (*Failure, error) {
+	trial := Draw(seed)
+	trial.Options.Policy = c.Policy
+	run, err := sim.New(trial.Scenario, trial.Options)
+	if err != nil {
+		return nil, err
+	}
+	result, err := run.Judge(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("seed %d: %w", seed, err)
+	}
+	if result.OK() {
+		return nil, nil
+	}
+	replay := fmt.Sprintf("tidecast sim --campaign --seed %d --seeds 1 --trace --out out/campaign-%[1]d", seed)
+	if c.Policy != "" {
+		replay += " --policy " + c.Policy
+	}
+	return &Failure{seed, result.Err(), replay}, nil
+}

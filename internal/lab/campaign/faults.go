@@ -1,0 +1,221 @@
+package campaign
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/sim"
+)
+
+// mostDamaged is how many disks may lose data. With a third, an accepted update could rightly be lost.
+const mostDamaged = 2
+
+// faults are the kinds of trouble, each from one time to another. They overlap freely.
+var faults = []func(d *drawing, from, to time.Duration){
+	(*drawing).kill, (*drawing).kill, (*drawing).blackout, (*drawing).pause,
+	(*drawing).loseDisk, (*drawing).loseDisk, (*drawing).corrupt, (*drawing).promoteSpare,
+	(*drawing).partition, (*drawing).partition, (*drawing).changeLink, (*drawing).churn, (*drawing).move,
+	(*drawing).fillDisk, (*drawing).failDisk, (*drawing).oneWay, (*drawing).freezeReader, (*drawing).noise,
+}
+
+func (d *drawing) drawFault() {
+	from := d.between(0, d.faultsEnd-time.Second)
+	length := pick(d, d.between(time.Millisecond, 500*time.Millisecond), d.between(time.Second, 12*time.Second))
+	pick(d, faults...)(d, from, min(from+length, d.faultsEnd))
+}
+
+// victim favours the post, where most of the protocol's cases are.
+func (d *drawing) victim() int {
+	if d.oneIn(3) {
+		return 0
+	}
+	return d.IntN(d.Scenario.Nodes)
+}
+
+func (d *drawing) victims() []int {
+	nodes := append(d.Perm(d.Scenario.Nodes)[:pick(d, 0, 0, 1, d.IntN(d.Scenario.Nodes))], d.victim())
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (d *drawing) add(event scenario.Event) { d.Scenario.Events = append(d.Scenario.Events, event) }
+
+func (d *drawing) do(at time.Duration, kind scenario.Kind, nodes ...int) {
+	d.add(scenario.Event{At: at, Do: kind, Nodes: nodes})
+}
+
+func (d *drawing) restart(at time.Duration, disk scenario.DiskState, nodes ...int) {
+	d.add(scenario.Event{At: at, Do: scenario.Restart, Nodes: nodes, Disk: disk})
+}
+
+func (d *drawing) death() scenario.Kind { return pick(d, scenario.Crash, scenario.PowerLoss) }
+
+func (d *drawing) kill(from, to time.Duration) {
+	nodes := d.victims()
+	d.do(from, d.death(), nodes...)
+	d.restart(to, scenario.DiskKept, nodes...)
+}
+
+// blackout takes every holder's power at once, which under load is just after an acknowledgement.
+func (d *drawing) blackout(from, to time.Duration) {
+	for node := range d.Scenario.Nodes {
+		d.do(from, scenario.PowerLoss, node)
+		d.restart(pick(d, to, d.between(from, to+time.Millisecond)), scenario.DiskKept, node)
+	}
+}
+
+func (d *drawing) pause(from, to time.Duration) {
+	nodes := d.victims()
+	d.do(from, scenario.Pause, nodes...)
+	d.do(to, scenario.Resume, nodes...)
+}
+
+// damageable picks a node whose disk may lose data.
+func (d *drawing) damageable() int {
+	if len(d.damaged) == mostDamaged {
+		return pick(d, d.damaged...)
+	}
+	d.damaged = append(d.damaged, d.victim())
+	return d.damaged[len(d.damaged)-1]
+}
+
+func (d *drawing) loseDisk(from, to time.Duration) {
+	node, disk := d.damageable(), pick(d, scenario.DiskEmpty, scenario.DiskOld)
+	if disk == scenario.DiskOld {
+		d.do(d.between(0, from+time.Millisecond)/2, scenario.Snapshot, node)
+	}
+	d.do(from, d.death(), node)
+	d.restart(to, disk, node)
+	if node == 0 && d.oneIn(2) {
+		d.do(min(to+d.between(0, 5*time.Second), d.faultsEnd), scenario.Promote)
+	}
+}
+
+func (d *drawing) corrupt(from, to time.Duration) {
+	node := d.damageable()
+	d.do(from, scenario.Corrupt, node)
+	if !d.oneIn(3) {
+		d.restart(to, scenario.DiskKept, node)
+	}
+}
+
+// promoteSpare replaces a post that is dead, or only cut off and so goes on accepting where it can.
+func (d *drawing) promoteSpare(from, to time.Duration) {
+	if slices.ContainsFunc(d.Scenario.Events, func(e scenario.Event) bool { return e.Spare != nil }) {
+		return
+	}
+	spare := 1 + d.IntN(d.Scenario.Nodes-1)
+	if d.oneIn(2) {
+		d.do(from, d.death(), 0)
+		d.restart(to, scenario.DiskKept, 0)
+	} else {
+		side := slices.DeleteFunc(d.victims(), func(node int) bool { return node == spare || node == 0 })
+		d.do(from, scenario.Partition, append([]int{0}, side...)...)
+		d.do(to, scenario.Heal)
+	}
+	d.add(scenario.Event{At: from + (to-from)/2, Do: scenario.Promote, Spare: &spare})
+}
+
+func (d *drawing) partition(from, to time.Duration) {
+	d.do(from, scenario.Partition, d.victims()...)
+	d.do(to, scenario.Heal)
+}
+
+// pair picks two nodes, which are in reach if the scenario lists links.
+func (d *drawing) pair() (a, b int) {
+	if links := d.Scenario.Links; links != nil {
+		link := pick(d, links...)
+		return link.A, link.B
+	}
+	order := d.Perm(d.Scenario.Nodes)
+	return order[0], order[1]
+}
+
+func (d *drawing) changeLink(from, to time.Duration) {
+	a, b := d.pair()
+	d.add(scenario.Event{At: from, Do: scenario.SetLink, A: a, B: b, PPS: pick(d, 0, 40, d.rate()), Loss: new(pick(d, 0, 0.3, 0.7))})
+	d.add(scenario.Event{At: to, Do: scenario.SetLink, A: a, B: b, PPS: d.rate(), Loss: new(d.Scenario.Radio.Loss)})
+}
+
+func (d *drawing) churn(from, to time.Duration) {
+	d.add(scenario.Event{At: from, Do: scenario.Churn, For: to - from, Share: pick(d, 0.05, 0.2, 0.5)})
+}
+
+func (d *drawing) move(from, to time.Duration) {
+	if d.Scenario.Positions == nil {
+		d.changeLink(from, to)
+		return
+	}
+	by := scenario.Point{float64(d.IntN(1001) - 500), float64(d.IntN(1001) - 500)}
+	d.add(scenario.Event{At: from, Do: scenario.Move, Nodes: d.victims(), By: by, Speed: 710 / (to - from).Seconds()})
+}
+
+// during adds a fault that the scenario's format cannot say.
+func (d *drawing) during(from, to time.Duration, note string, set func(run *sim.Sim, on bool)) {
+	d.note(from, to, note)
+	d.Options.Actions = append(d.Options.Actions,
+		sim.Action{At: from, Do: func(run *sim.Sim) { set(run, true) }},
+		sim.Action{At: to, Do: func(run *sim.Sim) { set(run, false) }})
+}
+
+func (d *drawing) note(from, to time.Duration, note string) {
+	d.Notes = append(d.Notes, fmt.Sprintf("from %v to %v %s", from, to, note))
+}
+
+func (d *drawing) fillDisk(from, to time.Duration) {
+	node := d.victim()
+	d.during(from, to, fmt.Sprintf("node %d's disk is full", node), func(run *sim.Sim, on bool) { run.FillDisk(node, on) })
+}
+
+func (d *drawing) failDisk(from, to time.Duration) {
+	node, op, every := d.victim(), pick(d, vfs.OpSync, vfs.OpWrite), pick(d, 1, 2, 10)
+	calls := 0
+	fault := func(seen vfs.Op, _ string) error {
+		if seen != op {
+			return nil
+		}
+		if calls++; calls%every != 0 {
+			return nil
+		}
+		return syscall.EIO
+	}
+	d.during(from, to, fmt.Sprintf("one %v in %d fails on node %d", op, every, node), func(run *sim.Sim, on bool) {
+		if run.FailDisk(node, nil); on {
+			run.FailDisk(node, fault)
+		}
+	})
+}
+
+func (d *drawing) freezeReader(from, to time.Duration) {
+	node := d.victim()
+	d.during(from, to, fmt.Sprintf("node %d's reader is frozen", node), func(run *sim.Sim, on bool) { run.FreezeReader(node, on) })
+}
+
+func (d *drawing) oneWay(from, to time.Duration) {
+	a, b := d.pair()
+	if d.oneIn(2) {
+		a, b = b, a
+	}
+	d.note(from, to, fmt.Sprintf("node %d does not hear node %d", b, a))
+	d.tampers = append(d.tampers, sim.OneWay(a, b, from, to))
+}
+
+func (d *drawing) noise(from, to time.Duration) {
+	d.Options.StandIn = false // only the cipher can tell a forged frame
+	d.note(from, to, "one frame in five is damaged, replayed or replaced")
+	d.tampers = append(d.tampers, sim.Noise(d.Scenario, 0.2, from, to))
+}
+
+// mend ends the faults with an event, so that the checker counts the calm from after all of them.
+// Sometimes one node then dies for good.
+func (d *drawing) mend() {
+	d.faultsEnd += time.Millisecond
+	d.do(d.faultsEnd, scenario.Heal)
+	if len(d.damaged) < mostDamaged && d.oneIn(5) {
+		d.do(d.faultsEnd, d.death(), d.victim())
+	}
+}

@@ -1,0 +1,54 @@
+package campaign
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tidecast/internal/testkit/overlaytest"
+)
+
+var planted = flag.Uint64("planted", 0, "how many seeds TestPlantedBugs tries on each bug; 0 skips the builds")
+
+// bugs are edits to the product. They exist only in the compiler's overlay, so it needs no switches.
+var bugs = []struct {
+	name, file, right, wrong, breaks string
+	rarity                           uint64 // multiplies the seeds, for a bug that few trials can show
+}{
+	{
+		"an acknowledgement before the sync", "ledger/witness.go",
+		"synced := l.log.Unsynced(l.log.Trimmed())", "synced := l.log.Missing(0)", "durable", 1,
+	},
+	{
+		"one receipt counted twice", "ledger/receipts.go",
+		"best, second = max(best, value), max(second, min(best, value))", "best, second = max(best, value), max(best, value)", "durable", 1,
+	},
+	{
+		"a post that skips its poll", "ledger/poll.go",
+		"l.silent(l.roster.ids)", "l.silent(nil)", "prefix", 6,
+	},
+}
+
+func TestPlantedBugs(t *testing.T) {
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := overlaytest.Edit(t, filepath.Join("../../protocol", bug.file), bug.right, bug.wrong)
+			if *planted == 0 {
+				t.Skip("needs -planted SEEDS")
+			}
+			seeds := *planted * bug.rarity
+			output, err := exec.CommandContext(t.Context(), "go", "run", overlay, "tidecast/cmd/tidecast",
+				"sim", "--campaign", "--seeds", fmt.Sprint(seeds)).CombinedOutput()
+
+			caught := regexp.MustCompile(`(?m)^seed \d+: .*`+bug.breaks+` is broken.*\n  replay: tidecast sim`).FindAllString(string(output), -1)
+			if err == nil || len(caught) == 0 {
+				t.Fatalf("no seed broke %s: %v\n%s", bug.breaks, err, output)
+			}
+			t.Logf("%d of %d seeds broke %s, such as %s", len(caught), seeds, bug.breaks, strings.Split(caught[0], "\n")[0])
+		})
+	}
+}

@@ -1,0 +1,145 @@
+// Package campaign tries the protocol on random meshes, loads and faults, each of which follows from a seed.
+package campaign
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/sim"
+)
+
+// Trial is one seed's run. Its Options keep state, so it can be run once.
+type Trial struct {
+	Scenario *scenario.Scenario
+	Options  sim.Options
+	// Notes describe the faults that the scenario's format cannot.
+	Notes []string
+}
+
+// drawing is a trial in the making.
+type drawing struct {
+	Trial
+	*rand.Rand
+	faultsEnd time.Duration
+	damaged   []int // nodes whose disks lose data
+	tampers   []sim.Tamper
+}
+
+const (
+	// judgedTail is enough calm for rate and delay to be judged. It costs more than the faults before
+	// it, so only some trials have it.
+	judgedTail  = 85 * time.Second
+	judgedOneIn = 6
+)
+
+// Draw makes the trial with that seed.
+func Draw(seed uint64) Trial {
+	s := scenario.New()
+	s.Name, s.Seed = fmt.Sprintf("campaign-%d", seed), seed
+	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign))}
+	d.Options.Workers, d.Options.StandIn = 1, !d.oneIn(3)
+	d.drawRadio()
+	d.drawMesh()
+
+	d.faultsEnd = d.between(8*time.Second, 30*time.Second)
+	for range 1 + d.IntN(7) {
+		d.drawFault()
+	}
+	d.mend()
+	s.Duration = d.faultsEnd + d.between(time.Second, 8*time.Second)
+	if d.oneIn(judgedOneIn) {
+		s.Duration = d.faultsEnd + judgedTail
+	}
+	d.drawLoad()
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+	d.Options.Tamper = sim.Tampers(d.tampers...)
+	return d.Trial
+}
+
+func (d *drawing) oneIn(n int) bool { return d.IntN(n) == 0 }
+
+func (d *drawing) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(d.Int64N(int64(most-least))).Truncate(100*time.Microsecond)
+}
+
+func pick[T any](d *drawing, choices ...T) T { return choices[d.IntN(len(choices))] }
+
+func (d *drawing) rate() float64 { return float64(pick(d, 40, 400, 400, 40+d.IntN(361))) }
+
+func (d *drawing) drawRadio() {
+	const ms = time.Millisecond
+	r := &d.Scenario.Radio
+	r.Loss = pick(d, 0, 0, 0.01, 0.01, 0.05, 0.1)
+	r.Latency = pick(d, 0, 2*ms, 2*ms, 2*ms, 20*ms)
+	r.Jitter = pick(d, 0, 2*ms, 2*ms, 5*ms, 20*ms)
+	r.ConnectTime = pick(d, 50*ms, 500*ms, 500*ms)
+	d.Scenario.Disk.SyncTime = pick(d, ms, 5*ms, 5*ms, 20*ms, 50*ms)
+}
+
+// drawMesh makes a mesh that is connected, and small, since most faults need only a few nodes to bite.
+func (d *drawing) drawMesh() {
+	s := d.Scenario
+	s.Nodes = pick(d, 3+d.IntN(3), 4+d.IntN(5), 4+d.IntN(5), 6+d.IntN(10))
+	if d.oneIn(5) {
+		d.scatter()
+		return
+	}
+	degrees := make([]int, s.Nodes)
+	even := pick(d, 0, 0, 80, 200, 400)
+	join := func(a, b int) bool {
+		listed := slices.ContainsFunc(s.Links, func(l scenario.Link) bool { return l.A == min(a, b) && l.B == max(a, b) })
+		if a == b || listed || max(degrees[a], degrees[b]) == s.Radio.MaxLinks {
+			return false
+		}
+		s.Links = append(s.Links, scenario.Link{A: min(a, b), B: max(a, b), PPS: cmp.Or(float64(even), d.rate())})
+		degrees[a]++
+		degrees[b]++
+		return true
+	}
+	order, chain := d.Perm(s.Nodes), d.oneIn(4)
+	for i := 1; i < s.Nodes; i++ {
+		for joined := chain && join(order[i], order[i-1]); !joined; {
+			joined = join(order[i], order[d.IntN(i)])
+		}
+	}
+	for range pick(d, 0, 1, s.Nodes, 4*s.Nodes) {
+		join(d.IntN(s.Nodes), d.IntN(s.Nodes))
+	}
+}
+
+// scatter places each node in reach of an earlier one, so that nodes have links to choose between.
+func (d *drawing) scatter() {
+	s := d.Scenario
+	s.Positions = []scenario.Point{{}}
+	for len(s.Positions) < s.Nodes {
+		from, metres, bearing := pick(d, s.Positions...), d.Float64()*1200, d.Float64()*2*math.Pi
+		s.Positions = append(s.Positions, scenario.Point{
+			math.Round(from[0] + metres*math.Cos(bearing)), math.Round(from[1] + metres*math.Sin(bearing)),
+		})
+	}
+}
+
+func (d *drawing) drawLoad() {
+	sizes := [2]int{packet.Capacity, packet.Capacity}
+	mixed := d.oneIn(3)
+	for at := time.Duration(0); at < d.faultsEnd; at += d.between(2*time.Second, 40*time.Second) {
+		if mixed {
+			sizes = pick(d, [2]int{1, 200}, [2]int{100, 100}, [2]int{1, 3000}, [2]int{1000, 1050}, [2]int{2000, 20_000})
+		}
+		packets := max(1, float64(sizes[0]+sizes[1])/2/packet.Capacity)
+		load := scenario.Load{At: at, LeastBytes: sizes[0], MostBytes: sizes[1]}
+		if load.Max = d.oneIn(6); !load.Max {
+			load.PPS = math.Ceil(pick(d, 2, 20, 30, 100, 100, 300.0) / packets)
+		}
+		if at > 0 && d.oneIn(4) {
+			load.Max, load.PPS = false, 0
+		}
+		d.Scenario.Load = append(d.Scenario.Load, load)
+	}
+}

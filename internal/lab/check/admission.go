@@ -1,0 +1,99 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+// admission: every offer gets an answer that turns out true, the post does accept when it can, and
+// it takes in no more than the mesh is carrying.
+func (j *judge) admission() (found breaches) {
+	for _, u := range j.stream.updates {
+		j.checkAnswers(u, &found)
+	}
+	if from, idle := j.couldAccept(); idle && len(j.stream.accepted) == 0 {
+		found.add("the post could accept for %s from %s, and accepted nothing", clock(patience), clock(from))
+	}
+	if j.judgedSeconds > 0 {
+		j.checkBacklog(&found)
+	}
+	return found
+}
+
+func (j *judge) checkAnswers(u *update, found *breaches) {
+	if len(u.answers) == 0 {
+		if !j.boxes.died && len(j.result.Problems) == 0 {
+			found.add("update %d was sent, and no answer is recorded", u.ID)
+		}
+		return
+	}
+	for _, answer := range u.answers {
+		switch answer.Verdict {
+		case record.Acknowledged, record.Unknown, record.Refused:
+		default:
+			if answer.At-max(answer.Sent, j.mesh.settled) > patience && j.mesh.at(answer.At).running[answer.Post] {
+				found.add("update %d was sent at %s and never answered", u.ID, clock(answer.Sent))
+			}
+		}
+	}
+	// Offers that died with the publisher's box have no row, and any of them may have been taken.
+	if u.delivered == never || j.boxes.died {
+		return
+	}
+	last := u.answers[len(u.answers)-1]
+	inTime := func(a record.Answer) bool { return a.Verdict != record.Refused && a.Sent <= u.delivered+j.slack }
+	overlaps := func(a record.Answer) bool { return a.Verdict != record.Refused && a.At > last.Sent }
+	// A post on a new branch cannot know what the stranded one took in.
+	forgivable := last.At >= j.mesh.branchFrom
+	if !slices.ContainsFunc(u.answers, inTime) || last.Verdict == record.Refused && !forgivable && !slices.ContainsFunc(u.answers, overlaps) {
+		found.add("update %d was refused, and yet delivered at %s", u.ID, clock(u.delivered))
+	}
+}
+
+// couldAccept finds the first 30 s in which the post may accept and has something to.
+func (j *judge) couldAccept() (from time.Duration, found bool) {
+	for at := time.Duration(0); at <= min(j.scenario.Duration, j.end); at += time.Second {
+		load := j.offered(0, at+time.Second)
+		if j.mesh.whyNotAccepting(at) != "" || load.updates == 0 && load.flatOut == 0 {
+			from = at + time.Second
+		} else if at-from >= patience {
+			return from, true
+		}
+	}
+	return 0, false
+}
+
+// checkBacklog looks just before each delivery, where a backlog peaks.
+func (j *judge) checkBacklog(found *breaches) {
+	cuts := make([]float64, j.judgedSeconds+1)
+	for second := range cuts {
+		start := max(0, min(second, j.judgedSeconds-windowSeconds))
+		cuts[second], _ = j.mesh.mean(j.judgedAt(start), min(windowSeconds, j.judgedSeconds))
+	}
+	to, most := j.judgedAt(j.judgedSeconds), 0.0
+	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {
+		from := max(j.judgedFrom, j.readers[node].current)
+		var worst float64
+		var worstAt time.Duration
+		var have int64
+		for _, s := range append(c.steps, step{at: to}) {
+			if at := min(s.at, to); at > from {
+				seconds := packets(j.stream.acceptedBy(at)-have) / cuts[(at-j.judgedFrom)/time.Second]
+				if seconds > worst {
+					worst, worstAt = seconds, at
+				}
+			}
+			if have = c.line.bytes[s.seq]; s.at >= to {
+				break
+			}
+		}
+		if most = max(most, worst); worst >= delayLimit.Seconds() {
+			found.add("node %d lacked %.1f s of the cut in accepted updates at %s", node, worst, clock(worstAt))
+		}
+	}
+	if j.result.Settled != nil {
+		j.result.Settled.BacklogS = up(most)
+	}
+}

@@ -1,0 +1,183 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+// longestSilence is the gap in a box's beats that counts as its death.
+const longestSilence = 3 * time.Second
+
+// boxes is what befell the machines, beyond what the scenario ordered.
+type boxes struct {
+	of      []int // each node's box, or -1 if its records are missing
+	missing []int
+	mishaps []mishap // in order of time
+	died    bool     // so some last rows may be lost
+}
+
+type mishapKind uint8
+
+const (
+	nodeStopped mishapKind = iota
+	nodeStarted
+	nodeWiped
+	boxUnheard
+	boxHeard
+)
+
+type mishap struct {
+	at   time.Duration
+	kind mishapKind
+	node int
+	// box stopped or resumed hearing other.
+	box, other int
+}
+
+func (j *judge) readBoxes() {
+	b, run := &j.boxes, j.run
+	b.of = slices.Repeat([]int{-1}, j.scenario.Nodes)
+	owned := make([][]int, run.Boxes[0].Boxes)
+	beats := make([][]record.Beat, len(owned))
+	for _, meta := range run.Boxes {
+		owned[meta.Box] = meta.Owns
+		for node := 0; len(owned) == 1 && len(meta.Owns) == 0 && node < len(b.of); node++ {
+			owned[0] = append(owned[0], node)
+		}
+		for _, node := range owned[meta.Box] {
+			b.of[node] = meta.Box
+		}
+	}
+	for _, beat := range run.Beats {
+		beats[beat.Box] = append(beats[beat.Box], beat)
+	}
+	var deaths breaches
+	for box := range owned {
+		if !slices.ContainsFunc(run.Boxes, func(meta record.Meta) bool { return meta.Box == box }) {
+			b.missing = append(b.missing, box)
+		} else if run.Boxes[0].Driver != "sim" {
+			j.findOutages(box, owned[box], beats[box], &deaths)
+		}
+	}
+	if len(b.missing) > 0 {
+		j.problem("the records of %d of the %d boxes are missing: %v", len(b.missing), len(owned), firstFew(b.missing))
+	}
+	if !slices.ContainsFunc(run.Beats, func(beat record.Beat) bool { return beat.Final }) {
+		j.problem("the run did not finish: its records stop at %s", clock(j.end))
+	}
+	j.result.Notes = append(j.result.Notes, deaths.list()...)
+	j.readFaults()
+	slices.SortStableFunc(b.mishaps, func(x, y mishap) int { return cmp.Compare(x.at, y.at) })
+	if run.Boxes[0].Driver != "sim" {
+		j.boxHealth(owned, beats)
+	}
+}
+
+func (j *judge) findOutages(box int, nodes []int, beats []record.Beat, deaths *breaches) {
+	all := func(at time.Duration, kind mishapKind) {
+		j.boxes.died = true
+		for _, node := range nodes {
+			j.boxes.mishaps = append(j.boxes.mishaps, mishap{at: at, kind: kind, node: node})
+		}
+	}
+	var last record.Beat
+	for _, beat := range beats {
+		if beat.At-last.At > longestSilence && !last.Final {
+			all(last.At, nodeStopped)
+			all(beat.At, nodeStarted)
+			deaths.add("box %d was down from %s to %s", box, clock(last.At), clock(beat.At))
+		}
+		last = beat
+	}
+	if !last.Final && j.end-last.At > longestSilence {
+		all(last.At, nodeStopped)
+		deaths.add("box %d was down from %s to the end", box, clock(last.At))
+	}
+}
+
+// movesCursor is false for a reader's first opening, at the start of the run.
+func movesCursor(notice record.Notice) bool {
+	return notice.Kind != record.Reopened || notice.At > longestSilence || notice.After > 0
+}
+
+func (j *judge) readFaults() {
+	b := &j.boxes
+	for _, notice := range j.run.Notices {
+		if notice.Kind == record.Reopened && movesCursor(notice) {
+			b.died = true
+			b.mishaps = append(b.mishaps,
+				mishap{at: notice.At, kind: nodeStopped, node: notice.Node}, mishap{at: notice.At, kind: nodeStarted, node: notice.Node})
+		}
+	}
+	var failures, silences breaches
+	for _, fault := range j.run.Faults {
+		switch fault.Kind {
+		case record.Wiped:
+			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: nodeWiped, node: fault.Node})
+		case record.Unheard, record.Heard:
+			// A box that has finished falls silent without having failed.
+			if j.finishedBy(fault.Node, fault.At) {
+				continue
+			}
+			kind := boxHeard
+			if fault.Kind == record.Unheard {
+				kind = boxUnheard
+				silences.add("box %d stopped hearing box %d at %s", fault.Box, fault.Node, clock(fault.At))
+			}
+			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: kind, box: fault.Box, other: fault.Node})
+		default:
+			failures.add("node %d failed at %s: %s", fault.Node, clock(fault.At), fault.Note)
+		}
+	}
+	j.result.Problems = append(j.result.Problems, failures.list()...)
+	j.result.Notes = append(j.result.Notes, silences.list()...)
+}
+
+func (j *judge) finishedBy(box int, at time.Duration) bool {
+	return at >= j.scenario.Duration && slices.ContainsFunc(j.run.Beats, func(beat record.Beat) bool {
+		return beat.Box == box && beat.Final && beat.At <= at+longestSilence
+	})
+}
+
+func (j *judge) boxHealth(owned [][]int, beats [][]record.Beat) {
+	health := &Boxes{Count: len(owned), Missing: append([]int{}, j.boxes.missing...), Overloaded: []int{}}
+	overloadedBeats := 0
+	for box, own := range beats {
+		var boxCores, nodeCores float64
+		before := overloadedBeats
+		for _, beat := range own {
+			boxCores += beat.BoxCores / float64(len(own))
+			nodeCores += beat.NodeCores / float64(len(own)*max(len(owned[box]), 1))
+			health.Lost += beat.Lost
+			health.LateS = max(health.LateS, up(beat.Late.Seconds()))
+			health.BoxMB = max(health.BoxMB, up(float64(beat.BoxBytes)/1e6))
+			health.NodeMB = max(health.NodeMB, up(float64(beat.NodeBytes)/1e6))
+			health.PeerBoxes = max(health.PeerBoxes, beat.PeerBoxes)
+			if beat.Overloaded {
+				overloadedBeats++
+			}
+		}
+		health.BoxCores, health.NodeCores = max(health.BoxCores, up(boxCores)), max(health.NodeCores, up(nodeCores))
+		if overloadedBeats > before {
+			health.Overloaded = append(health.Overloaded, box)
+		}
+	}
+	if overloadedBeats > 0 {
+		j.note("boxes %v were too loaded to keep the emulated rates for %d s in all, so the mesh may be faster than measured",
+			firstFew(health.Overloaded), overloadedBeats)
+	}
+	j.result.Boxes = health
+}
+
+// firstFew keeps a list of boxes to one line; result.json has them all.
+func firstFew(boxes []int) string {
+	const most = 12
+	if len(boxes) <= most {
+		return fmt.Sprint(boxes)
+	}
+	return fmt.Sprintf("%v and %d more", boxes[:most], len(boxes)-most)
+}

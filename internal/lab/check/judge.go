@@ -1,0 +1,178 @@
+// Package check judges a run from its records and its scenario. It stands outside the nodes, and takes
+// no verdict from their counters. Each promise has its own file; docs/checker.md defines the terms.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
+)
+
+// The promises' terms.
+const (
+	settleTime    = 60 * time.Second
+	windowSeconds = 20
+	leastShare    = 0.85
+	delayLimit    = 5 * time.Second
+	catchUpTime   = 45 * time.Second // of its max-flow, above which a tablet's backlog is excused
+	patience      = 30 * time.Second // for a post that may accept to do so, or to answer
+	churnWarmUp   = 10 * time.Second
+	packetBytes   = 1024
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// clockSlack is how far two boxes' clocks may differ.
+	clockSlack = 100 * time.Millisecond
+	// reasonsShown is how many breaches of one promise are spelt out.
+	reasonsShown = 4
+)
+
+// judge is one run, in the forms that the promises' checkers share.
+type judge struct {
+	scenario *scenario.Scenario
+	run      *record.Run
+	result   *Result
+	end      time.Duration
+	slack    time.Duration
+
+	boxes   boxes
+	stream  stream
+	mesh    mesh
+	readers []reader
+	lines   []*line
+	// misread is what went wrong in the readers' own sequences.
+	misread breaches
+	// The judged time, in whole seconds from its start. It may be empty.
+	judgedFrom    time.Duration
+	judgedSeconds int
+}
+
+// Folders judges the records of one run, from one box or many.
+func Folders(dirs ...string) (*Result, error) {
+	if len(dirs) == 0 {
+		return nil, errors.New("no folder to judge")
+	}
+	run, err := record.Load(dirs...)
+	if err != nil {
+		return nil, err
+	}
+	s, err := scenario.Parse(run.Boxes[0].Scenario)
+	if err != nil {
+		return nil, fmt.Errorf("the scenario in %s: %w", dirs[0], err)
+	}
+	if seed := run.Boxes[0].Seed; seed != s.Seed {
+		if err := s.Reseed(seed); err != nil {
+			return nil, err
+		}
+	}
+	return Judge(s, run)
+}
+
+// Judge gives the verdicts on a run. An error means that the records cannot be of that scenario.
+func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
+	if err := validate(s, run); err != nil {
+		return nil, err
+	}
+	meta := run.Boxes[0]
+	result := &Result{
+		Scenario: s.Name, Nodes: s.Nodes, Driver: meta.Driver, Seed: meta.Seed, Policy: meta.Policy,
+		Why: map[string][]string{}, Problems: []string{}, Notes: []string{},
+	}
+	j := &judge{scenario: s, run: run, result: result, end: run.Beats[len(run.Beats)-1].At}
+	if meta.Boxes > 1 {
+		j.slack = clockSlack
+	}
+	j.readBoxes()
+	if len(j.boxes.missing) > 0 && len(run.Updates) == 0 {
+		return nil, fmt.Errorf("%s, and the publisher's are among them", result.Problems[0])
+	}
+	j.readStream()
+	j.readSyncs()
+	j.stream.dateIntake()
+	j.playMesh()
+	j.readReaders()
+	j.findJudgedTime()
+
+	overdue, lost := j.eventual()
+	result.Accepted = len(j.stream.accepted)
+	result.Promises.Durable = j.verdict("durable", j.durable(lost))
+	result.Promises.Prefix = j.verdict("prefix", j.prefix())
+	result.Promises.Eventual = j.verdict("eventual", overdue)
+	if j.judgedSeconds >= windowSeconds {
+		result.Settled = j.settledFigures()
+		result.Promises.Rate = j.verdict("rate", j.rate(result.Settled))
+		result.Promises.Delay = j.verdict("delay", j.delay(result.Settled))
+	}
+	result.Promises.Admission = j.verdict("admission", j.admission())
+	result.Churn = j.churn()
+	result.Timeline = j.timeline()
+	j.wholeRunFigures()
+	return result, nil
+}
+
+// findJudgedTime also finds the tablets that are catching up in it.
+func (j *judge) findJudgedTime() {
+	j.judgedFrom = j.mesh.settled + settleTime
+	stop := min(j.scenario.Duration, j.end)
+	for at := j.judgedFrom; at+time.Second <= stop; at += time.Second {
+		if why := j.mesh.whyNotAccepting(at); why != "" {
+			j.note("rate and delay are not judged from %s: %s", clock(at), why)
+			break
+		}
+		j.judgedSeconds++
+	}
+	if j.judgedFrom+windowSeconds*time.Second > stop {
+		j.note("rate and delay are not judged: that needs publishing to last until %s", clock(j.judgedFrom+windowSeconds*time.Second))
+	}
+	if j.judgedSeconds > 0 {
+		j.findCatchingUp()
+	}
+}
+
+// judgedAt is the time that many seconds into the judged time.
+func (j *judge) judgedAt(second int) time.Duration {
+	return j.judgedFrom + time.Duration(second)*time.Second
+}
+
+// breaches is the ways in which one promise was broken.
+type breaches struct {
+	reasons []string
+	count   int
+}
+
+func (b *breaches) add(format string, args ...any) {
+	if b.count++; b.count <= reasonsShown {
+		b.reasons = append(b.reasons, fmt.Sprintf(format, args...))
+	}
+}
+
+func (b breaches) list() []string {
+	if more := b.count - len(b.reasons); more > 0 {
+		return append(b.reasons, fmt.Sprintf("and %d more", more))
+	}
+	return b.reasons
+}
+
+func (j *judge) verdict(name string, found breaches) *bool {
+	if found.count > 0 {
+		j.result.Why[name] = found.list()
+	}
+	return new(found.count == 0)
+}
+
+func (j *judge) note(format string, args ...any) {
+	j.result.Notes = append(j.result.Notes, fmt.Sprintf(format, args...))
+}
+
+func (j *judge) problem(format string, args ...any) {
+	j.result.Problems = append(j.result.Problems, fmt.Sprintf(format, args...))
+}
+
+func clock(at time.Duration) string { return fmt.Sprintf("%g s", at.Round(time.Millisecond).Seconds()) }
+
+func packets(bytes int64) float64 { return float64(bytes) / packetBytes }

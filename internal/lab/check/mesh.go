@@ -1,0 +1,215 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/flow"
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/world"
+)
+
+// mesh is the site at each whole second of the run.
+type mesh struct {
+	moments []*moment // seconds in which nothing changed share one
+	// refusing says why the post may not accept in each second, or is empty.
+	refusing []string
+	settled  time.Duration
+	// inReach is the pairs in reach between running nodes at the end.
+	inReach []flow.Edge
+	disks   []disk
+	// branchFrom is the first time at which the history may rightly fork.
+	branchFrom time.Duration
+}
+
+// disk is what has happened to a node's copy of the log.
+type disk struct {
+	stops     []time.Duration // at which unsynced writes may have been lost
+	wiped     time.Duration   // when it was last emptied or rolled back, or -1
+	corrupted time.Duration   // when it was last damaged, or -1
+}
+
+func (m *mesh) second(at time.Duration) int {
+	return min(max(int(at/time.Second), 0), len(m.moments)-1)
+}
+
+func (m *mesh) at(at time.Duration) *moment { return m.moments[m.second(at)] }
+
+func (m *mesh) whyNotAccepting(at time.Duration) string { return m.refusing[m.second(at)] }
+
+// mean averages the cut and the bound over some seconds.
+func (m *mesh) mean(from time.Duration, seconds int) (cut, bound float64) {
+	for i := range seconds {
+		moment := m.at(from + time.Duration(i)*time.Second)
+		cut, bound = cut+moment.cut.Capacity, bound+moment.bound
+	}
+	return cut / float64(seconds), bound / float64(seconds)
+}
+
+// player applies the scenario, the boxes' mishaps and the links held, in order of time.
+type player struct {
+	*judge
+	world   *world.World
+	events  []scenario.Event
+	mishaps []mishap
+	holds   []record.Hold
+
+	held    map[[2]int]bool
+	stopped []bool // with their box
+	unheard map[[2]int]bool
+	// logLost is when the post last started without a log that it could trust, or -1 after a promotion.
+	logLost   time.Duration
+	rollbacks []time.Duration
+}
+
+func (j *judge) playMesh() {
+	p := &player{
+		judge: j, world: world.New(j.scenario), events: j.scenario.Events, mishaps: j.boxes.mishaps, holds: j.run.Holds,
+		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, logLost: -1,
+	}
+	m := &j.mesh
+	m.settled, m.branchFrom = p.world.Settled(), never
+	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1}}, j.scenario.Nodes)
+	for _, mishap := range p.mishaps {
+		if mishap.at < j.scenario.Duration {
+			m.settled = max(m.settled, mishap.at)
+		}
+	}
+	var now *moment
+	for at := time.Duration(0); at < j.end+time.Second; at += time.Second {
+		if changed := p.advance(min(at, j.end)); changed || now == nil {
+			now = p.moment()
+		}
+		m.moments = append(m.moments, now)
+		m.refusing = append(m.refusing, p.whyNotAccepting(at, now))
+	}
+	// A rolled-back post can fork the history only while some copy is out of its reach.
+	for _, at := range p.rollbacks {
+		if slices.ContainsFunc(m.moments[m.second(at+time.Second-1):m.second(at+settleTime)+1], func(m *moment) bool { return !m.whole() }) {
+			m.branchFrom = min(m.branchFrom, at)
+		}
+	}
+}
+
+func (p *player) advance(to time.Duration) (changed bool) {
+	changed = p.world.Next() <= to
+	for ; len(p.events) > 0 && p.events[0].At <= to; p.events = p.events[1:] {
+		p.world.Advance(p.events[0].At)
+		p.noteEvent(p.events[0])
+	}
+	p.world.Advance(to)
+	for ; len(p.mishaps) > 0 && p.mishaps[0].at <= to; p.mishaps, changed = p.mishaps[1:], true {
+		p.holdUntil(p.mishaps[0].at - 1)
+		p.noteMishap(p.mishaps[0])
+	}
+	return p.holdUntil(to) || changed
+}
+
+func (p *player) holdUntil(to time.Duration) (changed bool) {
+	for ; len(p.holds) > 0 && p.holds[0].At <= to; p.holds, changed = p.holds[1:], true {
+		if hold := p.holds[0]; hold.Up {
+			p.held[[2]int{hold.A, hold.B}] = true
+		} else {
+			delete(p.held, [2]int{hold.A, hold.B})
+		}
+	}
+	return changed
+}
+
+func (p *player) noteEvent(event scenario.Event) {
+	if event.Do == scenario.Promote {
+		p.logLost, p.mesh.branchFrom = -1, min(p.mesh.branchFrom, event.At)
+	}
+	for _, node := range event.Nodes {
+		d := &p.mesh.disks[node]
+		switch event.Do {
+		case scenario.Corrupt:
+			d.corrupted = event.At
+		case scenario.Crash, scenario.PowerLoss, scenario.Pause:
+			d.stops = append(d.stops, event.At)
+		case scenario.Restart:
+			d.stops = append(d.stops, event.At)
+			if event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskOld {
+				d.wiped = event.At
+			}
+			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At) {
+				p.logLost = event.At
+			}
+			if node == p.world.Post() && event.Disk == scenario.DiskOld {
+				p.rollbacks = append(p.rollbacks, event.At)
+			}
+		}
+	}
+}
+
+func (p *player) noteMishap(m mishap) {
+	switch d := &p.mesh.disks[m.node]; m.kind {
+	case nodeStopped:
+		p.stopped[m.node], d.stops = true, append(d.stops, m.at)
+		maps.DeleteFunc(p.held, func(pair [2]int, _ bool) bool { return pair[0] == m.node || pair[1] == m.node })
+	case nodeStarted:
+		p.stopped[m.node] = false
+		maps.DeleteFunc(p.unheard, func(pair [2]int, _ bool) bool { return pair[0] == p.boxes.of[m.node] })
+	case nodeWiped:
+		if d.wiped = m.at; m.node == p.world.Post() {
+			p.logLost = m.at
+		}
+	case boxUnheard:
+		p.unheard[[2]int{m.box, m.other}] = true
+	case boxHeard:
+		delete(p.unheard, [2]int{m.box, m.other})
+	}
+}
+
+// moment measures the site as it now is.
+func (p *player) moment() *moment {
+	m := &moment{post: p.world.Post(), running: make([]bool, p.scenario.Nodes)}
+	for node := range m.running {
+		m.running[node] = p.world.State(node) == world.Running && !p.stopped[node] && p.boxes.of[node] >= 0
+		if p.scenario.Positions != nil {
+			m.positions = append(m.positions, p.world.Position(node))
+		}
+	}
+	usable := func(a, b int) bool {
+		boxA, boxB := p.boxes.of[a], p.boxes.of[b]
+		return m.running[a] && m.running[b] && (len(p.unheard) == 0 || !p.unheard[[2]int{boxA, boxB}] && !p.unheard[[2]int{boxB, boxA}])
+	}
+	inReach := make([]flow.Edge, 0, len(p.mesh.inReach))
+	for a := range m.running {
+		for _, pair := range p.world.Reach(a) {
+			if a < pair.Peer && pair.Loss < 1 && usable(a, pair.Peer) {
+				inReach = append(inReach, flow.Edge{A: a, B: pair.Peer, Capacity: pair.PPS * (1 - pair.Loss)})
+			}
+		}
+	}
+	for ends := range p.held {
+		if pair := p.world.Pair(ends[0], ends[1]); pair.PPS > 0 && pair.Loss < 1 && usable(ends[0], ends[1]) {
+			m.held = append(m.held, flow.Edge{A: ends[0], B: ends[1], Capacity: pair.PPS * (1 - pair.Loss)})
+		}
+	}
+	slices.SortFunc(m.held, func(x, y flow.Edge) int { return cmp.Or(x.A-y.A, x.B-y.B) })
+	p.mesh.inReach = inReach
+	m.measure(inReach, p.scenario.Radio.MaxLinks)
+	return m
+}
+
+// fullAt is the share of a disk that updates may fill before the log's own overhead could take the rest.
+const fullAt = 0.75
+
+func (p *player) whyNotAccepting(at time.Duration, m *moment) string {
+	accepted, capacity := p.stream.acceptedBy(at), p.scenario.Disk.CapacityBytes()
+	switch {
+	case !m.running[m.post]:
+		return "the post is down"
+	case m.tablets < 2:
+		return "the post reaches fewer than two tablets"
+	case p.logLost >= 0 && accepted == p.stream.acceptedBy(p.logLost) && !m.whole():
+		return "the post has lost its log, cannot ask every tablet, and waits for a promotion"
+	case capacity > 0 && float64(accepted) >= fullAt*float64(capacity) && p.stream.acceptedBy(at+time.Second) == p.stream.acceptedBy(never):
+		return "the post's disk is full"
+	}
+	return ""
+}

@@ -1,0 +1,152 @@
+package check
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/flow"
+)
+
+const (
+	// fewUpdates in a window make its rate too coarse to hold against 85%.
+	fewUpdates = 100
+	// windowsShown is the most that a result lists.
+	windowsShown = 200
+)
+
+// window is 20 s of the judged time, and the worst tablet in it.
+type window struct {
+	from, to   time.Duration
+	cut, bound float64
+	// The packets due, by the cut and by the bound. Nothing is due of an idle stream.
+	due, dueByBound float64
+	eased           bool
+	accepted        float64
+
+	tablet     int
+	got, share float64
+	least      float64 // that any tablet got; one that is catching up can have a lower share and more
+}
+
+// rate: in every window, each connected tablet gets, and the post accepts, 85% of what is due.
+func (j *judge) rate(figures *Settled) (found breaches) {
+	windows := make([]window, j.judgedSeconds-windowSeconds+1)
+	for i := range windows {
+		windows[i] = j.window(j.judgedAt(i), windowSeconds)
+	}
+	whole := j.window(j.judgedFrom, j.judgedSeconds)
+	bytes := make([]int64, j.judgedSeconds+1)
+	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {
+		for second := range bytes {
+			bytes[second] = c.bytesAt(j.judgedAt(second))
+		}
+		whole.enter(node, packets(bytes[j.judgedSeconds]-bytes[0]), whole.due)
+		stuck := false
+		for i := range windows {
+			w, got := &windows[i], packets(bytes[i+windowSeconds]-bytes[i])
+			if w.to > j.readers[node].current {
+				w.enter(node, got, w.due)
+				continue
+			}
+			w.enter(node, got, w.cut*windowSeconds)
+			if got <= w.accepted && !stuck {
+				stuck = true
+				found.add("node %d is catching up, and its backlog did not shrink from %s to %s", node, clock(w.from), clock(w.to))
+			}
+		}
+	}
+
+	worst, slowest, boundShare := &windows[0], &windows[0], math.Inf(1)
+	for i := range windows {
+		w := &windows[i]
+		if w.share < worst.share {
+			worst = w
+		}
+		if w.shareOf(w.accepted, w.due) < slowest.shareOf(slowest.accepted, slowest.due) {
+			slowest = w
+		}
+		boundShare = min(boundShare, w.shareOf(w.least, w.dueByBound))
+		if i%max(5, len(windows)/windowsShown+1) == 0 {
+			figures.Windows = append(figures.Windows, Window{
+				w.from.Seconds(), down(w.cut), down(w.got / windowSeconds), down(w.accepted / windowSeconds), down(w.share), w.tablet,
+			})
+		}
+	}
+	figures.CutPPS, figures.BoundPPS, figures.WorstTablet = down(worst.cut), down(worst.bound), worst.tablet
+	figures.WorstPPS, figures.Share = down(worst.got/windowSeconds), down(worst.share)
+	figures.MeanPPS, figures.MeanShare = down(whole.got/float64(j.judgedSeconds)), down(whole.share)
+	figures.BoundShare, figures.AcceptShare = down(boundShare), down(slowest.shareOf(slowest.accepted, slowest.due))
+	if figures.Share > 1.01 {
+		j.note("the settled share is above 1 because a backlog from earlier was draining all through the judged time")
+	}
+	if figures.Share < leastShare {
+		found.add("node %d got %.0f packets/s from %s to %s, %.1f%% of what was due with a cut of %.0f",
+			worst.tablet, figures.WorstPPS, clock(worst.from), clock(worst.to), 100*figures.Share, worst.cut)
+	}
+	if figures.AcceptShare < leastShare {
+		found.add("the post accepted %.0f packets/s from %s to %s, %.1f%% of what was due with a cut of %.0f",
+			slowest.accepted/windowSeconds, clock(slowest.from), clock(slowest.to), 100*figures.AcceptShare, slowest.cut)
+	}
+	return found
+}
+
+func (j *judge) window(from time.Duration, seconds int) window {
+	w := window{from: from, to: from + time.Duration(seconds)*time.Second, share: math.Inf(1), least: math.Inf(1)}
+	w.cut, w.bound = j.mesh.mean(from, seconds)
+	w.accepted = packets(j.stream.acceptedBy(w.to) - j.stream.acceptedBy(from))
+	w.due, w.eased = j.due(from, w.to, w.cut)
+	w.dueByBound, _ = j.due(from, w.to, w.bound)
+	return w
+}
+
+// due is the packets that a window must carry. What is on its way at its end normally makes up for what
+// was at its start. It does not for 5 s of a rise in the load, nor for one update of a handful, so the
+// window is eased by those, though never by more than its last 5 s.
+func (j *judge) due(from, to time.Duration, capacity float64) (due float64, eased bool) {
+	due, spared := j.target(from, to, capacity), 0.0
+	if load := j.offered(from, to); due < fewUpdates*packets(int64(load.meanBytes)) {
+		spared = packets(int64(load.mostBytes))
+	}
+	for _, load := range j.scenario.Load {
+		if from < load.At && load.At < to {
+			span := min(delayLimit, to-load.At)
+			spared += max(0, j.target(load.At, load.At+span, capacity)-j.target(load.At-span, load.At, capacity))
+		}
+	}
+	return max(due-spared, j.target(from, to-delayLimit, capacity)), spared > 0
+}
+
+func (w *window) enter(node int, got, due float64) {
+	w.least = min(w.least, got)
+	if share := w.shareOf(got, due); share < w.share || share == w.share && got < w.got {
+		w.tablet, w.got, w.share = node, got, share
+	}
+}
+
+func (w *window) shareOf(got, due float64) float64 {
+	if due == 0 || w.eased && got > due {
+		return 1
+	}
+	return got / due
+}
+
+// findCatchingUp excuses, until they are current, the tablets whose backlog at settling is over 45 s of
+// their max-flow. The links counted are those of the judged time, since at settling they may have none.
+func (j *judge) findCatchingUp() {
+	settled, m := j.mesh.settled, j.mesh.at(j.judgedFrom)
+	graph := flow.New(len(j.readers), m.counted)
+	for node, c := range j.curves(m.tablet) {
+		excusing := packets(j.stream.acceptedBy(settled)-c.bytesAt(settled)) / catchUpTime.Seconds()
+		if excusing <= m.cut.Capacity {
+			continue
+		}
+		if maxFlow := graph.MaxFlow([]int{m.post}, node, excusing+1); maxFlow == 0 || maxFlow >= excusing {
+			continue
+		}
+		at := settled
+		for at <= j.end && j.stream.lag(at, c.bytesAt(at)) >= delayLimit-time.Second {
+			at += time.Second
+		}
+		j.readers[node].current = at
+	}
+}

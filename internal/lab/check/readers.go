@@ -1,0 +1,198 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+// reader is one node's application.
+type reader struct {
+	spans   []record.Span
+	notices []record.Notice
+	// It ends with the first length updates of line.
+	line   *line
+	length uint64
+	// current is when it had caught up, if it had a backlog that excused it; otherwise 0.
+	current time.Duration
+}
+
+// stretch is consecutive numbers that a reader got in one term, or got unrecorded before its box died.
+type stretch struct {
+	term        record.Term
+	first, last uint64
+	unrecorded  bool
+}
+
+// view is a reader's idea of the history: at its end, or just before it was sent back.
+type view struct {
+	node      int
+	stretches []stretch
+	final     bool
+}
+
+func (v view) length() uint64 {
+	if len(v.stretches) == 0 {
+		return 0
+	}
+	return v.stretches[len(v.stretches)-1].last
+}
+
+// replay visits a reader's notices and spans in the order they came.
+func (r *reader) replay(onNotice func(record.Notice), onSpan func(record.Span)) {
+	notices := r.notices
+	for _, span := range r.spans {
+		// One instant can hold a delivery, a notice and the delivery that follows from it.
+		for len(notices) > 0 && (notices[0].At < span.Began || notices[0].At == span.Began && notices[0].After+1 == span.First) {
+			onNotice(notices[0])
+			notices = notices[1:]
+		}
+		onSpan(span)
+	}
+	for _, notice := range notices {
+		onNotice(notice)
+	}
+}
+
+func (j *judge) readReaders() {
+	j.readers = make([]reader, j.scenario.Nodes)
+	for rest := j.run.Spans; len(rest) > 0; {
+		count := sort.Search(len(rest), func(i int) bool { return rest[i].Node > rest[0].Node })
+		j.readers[rest[0].Node].spans, rest = rest[:count], rest[count:]
+	}
+	for _, notice := range j.run.Notices {
+		j.readers[notice.Node].notices = append(j.readers[notice.Node].notices, notice)
+	}
+	var views []view
+	for node := range j.readers {
+		views = append(views, j.viewsOf(node)...)
+	}
+	// Longest first, so that most views are the start of a line that is already known.
+	slices.SortStableFunc(views, func(a, b view) int { return cmp.Compare(b.length(), a.length()) })
+	for _, v := range views {
+		if line := j.lineOf(v); v.final {
+			j.readers[v.node].line, j.readers[v.node].length = line, min(v.length(), uint64(len(line.updates)))
+		}
+	}
+}
+
+func (j *judge) viewsOf(node int) (views []view) {
+	now := view{node: node}
+	var stranded stretch // the first of what the last notice took back
+	extend := func(next stretch) {
+		if n := len(now.stretches); n > 0 && now.stretches[n-1].term == next.term && now.stretches[n-1].unrecorded == next.unrecorded {
+			now.stretches[n-1].last = next.last
+		} else {
+			now.stretches = append(now.stretches, next)
+		}
+	}
+	moveTo := func(after uint64) (dropped stretch) {
+		if after > now.length() {
+			extend(stretch{first: now.length() + 1, last: after, unrecorded: true})
+		}
+		for n := len(now.stretches); now.length() > after; n-- {
+			dropped = now.stretches[n-1]
+			if now.stretches[n-1].last = after; dropped.first > after {
+				now.stretches = now.stretches[:n-1]
+			}
+		}
+		return dropped
+	}
+	j.readers[node].replay(func(notice record.Notice) {
+		views = append(views, view{node: node, stretches: slices.Clone(now.stretches)})
+		switch {
+		case notice.Kind == record.Reopened:
+			moveTo(notice.After)
+			return
+		case notice.At+j.slack < j.mesh.branchFrom:
+			j.misread.add("node %d's reader was told of a branch at %s, though nothing could have made one", node, clock(notice.At))
+		case notice.After > now.length():
+			j.misread.add("a notice moved node %d's reader on from number %d to %d", node, now.length(), notice.After)
+		}
+		stranded = moveTo(notice.After)
+	}, func(span record.Span) {
+		if span.First != now.length()+1 {
+			j.misread.add("node %d's reader got number %d after %d, at %s", node, span.First, now.length(), clock(span.Began))
+			moveTo(max(span.First, 1) - 1)
+		} else if stranded.last > 0 && !stranded.unrecorded && stranded.term == span.Term {
+			j.misread.add("node %d's reader was sent back to number %d, and given the same term's update again", node, span.First)
+		}
+		stranded = stretch{}
+		next := stretch{term: span.Term, first: now.length() + 1}
+		for _, next.last = range span.Steps() {
+		}
+		if next.last >= next.first {
+			extend(next)
+		}
+	})
+	now.final = true
+	return append(views, now)
+}
+
+// curve is when a reader got each of the updates that it ends with.
+type curve struct {
+	line  *line
+	steps []step // rising in time and number
+}
+
+type step struct {
+	at  time.Duration
+	seq uint64
+}
+
+// curves yields those of the wanted nodes. Each is valid until the next: together they can be gigabytes.
+func (j *judge) curves(wanted func(node int) bool) func(yield func(int, curve) bool) {
+	return func(yield func(int, curve) bool) {
+		var steps []step
+		for node := range j.readers {
+			if !wanted(node) {
+				continue
+			}
+			r := &j.readers[node]
+			steps = steps[:0]
+			reach := func(at time.Duration, seq uint64) {
+				for n := len(steps); n > 0 && steps[n-1].seq >= seq; n-- {
+					at, steps = steps[n-1].at, steps[:n-1]
+				}
+				if n := len(steps); n > 0 {
+					at = max(at, steps[n-1].at)
+				}
+				steps = append(steps, step{at, seq})
+			}
+			r.replay(func(notice record.Notice) { reach(notice.At, notice.After) }, func(span record.Span) {
+				for at, seq := range span.Steps() {
+					reach(at, seq)
+				}
+			})
+			// Only a reader that broke its prefix can end elsewhere than its line says.
+			if (curve{steps: steps}).seqAt(never) != r.length {
+				reach(j.end, r.length)
+			}
+			if !yield(node, curve{r.line, steps}) {
+				return
+			}
+		}
+	}
+}
+
+func everyNode(int) bool { return true }
+
+func (c curve) seqAt(at time.Duration) uint64 {
+	if i := sort.Search(len(c.steps), func(i int) bool { return c.steps[i].at > at }); i > 0 {
+		return c.steps[i-1].seq
+	}
+	return 0
+}
+
+func (c curve) bytesAt(at time.Duration) int64 { return c.line.bytes[c.seqAt(at)] }
+
+// reached is when the reader got a number.
+func (c curve) reached(seq uint64) time.Duration {
+	if i := sort.Search(len(c.steps), func(i int) bool { return c.steps[i].seq >= seq }); i < len(c.steps) {
+		return c.steps[i].at
+	}
+	return never
+}

@@ -1,0 +1,188 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+// stream is what the publisher sent and got back, and what was delivered under each number.
+type stream struct {
+	updates  []*update // in order of ID
+	byID     map[uint64]*update
+	accepted []*update // in order of their first acknowledgement
+	// acceptedBytes[i] is the size of accepted[:i].
+	acceptedBytes []int64
+	// claims is everything that each number was said to hold, by the post or to a reader.
+	claims map[uint64][]claim
+	// born is when each term was first seen.
+	born map[record.Term]time.Duration
+}
+
+type update struct {
+	record.Update
+	index   int             // in stream.updates
+	answers []record.Answer // in order of time
+	ack     *record.Answer  // the first
+	taken   time.Duration
+	// delivered is when any reader first got it.
+	delivered time.Duration
+	// copies are the disks that synced it until it was acknowledged and third, when three had.
+	copies []diskCopy
+	third  time.Duration
+}
+
+type diskCopy struct {
+	node        int
+	first, last time.Duration // when it synced the update, which it may do again on another disk
+}
+
+type claim struct {
+	term                 record.Term
+	update               *update // nil if nobody published these bytes
+	delivered, recovered bool
+}
+
+// size counts an empty update as a byte, so that a reader that lacks it is seen to be behind.
+func (u *update) size() int64 {
+	if u == nil {
+		return 1
+	}
+	return int64(max(u.Bytes, 1))
+}
+
+func (j *judge) readStream() {
+	s := &j.stream
+	s.byID, s.claims, s.born = map[uint64]*update{}, map[uint64][]claim{}, map[record.Term]time.Duration{}
+	for _, row := range j.run.Updates {
+		if s.byID[row.ID] == nil {
+			s.byID[row.ID] = &update{Update: row, index: len(s.updates), delivered: never, third: never}
+			s.updates = append(s.updates, s.byID[row.ID])
+		}
+	}
+	s.acceptedBytes = []int64{0}
+	strays := 0
+	for i := range j.run.Answers {
+		answer := &j.run.Answers[i]
+		u := s.byID[answer.Update]
+		if u == nil {
+			strays++
+			continue
+		}
+		u.answers = append(u.answers, *answer)
+		if answer.Verdict != record.Acknowledged {
+			continue
+		}
+		s.sight(answer.Term, answer.At)
+		s.claims[answer.Seq] = append(s.claims[answer.Seq], claim{term: answer.Term, update: u})
+		if u.ack == nil {
+			u.ack = answer
+			s.accepted = append(s.accepted, u)
+			s.acceptedBytes = append(s.acceptedBytes, s.acceptedBytes[len(s.acceptedBytes)-1]+u.size())
+		}
+	}
+	if strays > 0 {
+		j.problem("answers.csv has %d answers to updates that updates.csv lacks", strays)
+	}
+	s.identifyContents(j.run.Contents)
+	if !j.boxes.died && !s.matches(j.run.Accepted) {
+		j.problem("accepted.csv does not match the answers that the publisher got")
+	}
+}
+
+func (s *stream) sight(term record.Term, at time.Duration) {
+	if born, seen := s.born[term]; !seen || at < born {
+		s.born[term] = at
+	}
+}
+
+// dateIntake holds the post's word on when it took each update in to what was seen from outside: not
+// before the update was sent, nor after it was first synced, delivered or acknowledged.
+func (s *stream) dateIntake() {
+	for _, u := range s.accepted {
+		u.taken = min(u.ack.Taken, u.ack.At, u.delivered)
+		if len(u.copies) > 0 {
+			u.taken = min(u.taken, u.copies[0].first)
+		}
+		u.taken = max(u.taken, u.answers[0].Sent)
+	}
+}
+
+// identifyContents finds the update behind each delivery. Very short updates can have the same bytes,
+// and then the one that the post gave that number is meant, or else the next in order.
+func (s *stream) identifyContents(contents []record.Content) {
+	withHash := map[uint64][]*update{}
+	for _, u := range s.updates {
+		withHash[u.Hash] = append(withHash[u.Hash], u)
+	}
+	recoveredAs := map[*update]uint64{}
+	for _, content := range contents {
+		likely := func(u *update) bool {
+			if seq, again := recoveredAs[u]; content.Recovered {
+				return u.ack != nil && u.ack.Term != content.Term && (!again || seq == content.Seq)
+			}
+			return slices.ContainsFunc(s.claims[content.Seq-1], func(c claim) bool { return c.update != nil && c.update.ID+1 == u.ID })
+		}
+		var found *update
+		claims, candidates := s.claims[content.Seq], withHash[content.Hash]
+		if i := slices.IndexFunc(claims, func(c claim) bool { return c.update != nil && c.update.Hash == content.Hash }); i >= 0 {
+			found = claims[i].update
+		} else if len(candidates) > 0 {
+			found = candidates[max(0, slices.IndexFunc(candidates, likely))]
+		}
+		if found != nil {
+			found.delivered = min(found.delivered, content.At)
+			if content.Recovered {
+				recoveredAs[found] = content.Seq
+			}
+		}
+		s.sight(content.Term, content.At)
+		s.claims[content.Seq] = append(claims, claim{content.Term, found, true, content.Recovered})
+	}
+}
+
+func (s *stream) matches(rows []record.Accepted) bool {
+	want := make([]record.Accepted, len(s.accepted))
+	for i, u := range s.accepted {
+		want[i] = record.Accepted{Seq: u.ack.Seq, Offered: u.Offered, Taken: u.ack.Taken, At: u.ack.At}
+	}
+	slices.SortStableFunc(want, func(a, b record.Accepted) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.At, b.At)) })
+	return slices.Equal(want, rows)
+}
+
+// delivery is what readers got under a term and number.
+func (s *stream) delivery(term record.Term, seq uint64) (claim, bool) {
+	for _, c := range s.claims[seq] {
+		if c.delivered && c.term == term {
+			return c, true
+		}
+	}
+	return claim{}, false
+}
+
+// newest is what the latest term put under a number.
+func (s *stream) newest(seq uint64) (newest claim, found bool) {
+	for _, c := range s.claims[seq] {
+		if !found || s.born[c.term] >= s.born[newest.term] {
+			newest, found = c, true
+		}
+	}
+	return newest, found
+}
+
+// acceptedBy is the bytes acknowledged up to a time.
+func (s *stream) acceptedBy(at time.Duration) int64 {
+	return s.acceptedBytes[sort.Search(len(s.accepted), func(i int) bool { return s.accepted[i].ack.At > at })]
+}
+
+// lag is how long ago the post took in the oldest accepted update that a reader with so many bytes lacks.
+func (s *stream) lag(at time.Duration, bytes int64) time.Duration {
+	have, _ := slices.BinarySearch(s.acceptedBytes[1:], bytes+1)
+	if have == len(s.accepted) {
+		return 0
+	}
+	return max(0, at-s.accepted[have].taken)
+}

@@ -1,0 +1,125 @@
+package tether
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"tidecast/internal/base/radio"
+	"tidecast/internal/host/udp"
+)
+
+// Modem is the node's side of the emulated radio. It enforces nothing; the air does.
+//
+// The node's words and the air's can cross on the way. The modem hides that, by discarding news of a
+// peer that the air sent before it heard the node's last Dial or Drop of that peer.
+type Modem struct {
+	*Line
+	air     netip.AddrPort
+	linked  map[radio.Addr]bool   // has a key for each slot held
+	changed map[radio.Addr]uint32 // the number of the last Dial or Drop
+	beacon  []byte
+
+	scan    []radio.Sighting
+	beacons []byte // what scan points into
+}
+
+// NewModem returns a radio that talks to the air at that address.
+func NewModem(socket udp.Sender, air netip.AddrPort) *Modem {
+	m := &Modem{
+		Line:    NewLine(func(datagram []byte) { socket.SendTo(air, datagram) }),
+		air:     air,
+		linked:  map[radio.Addr]bool{},
+		changed: map[radio.Addr]uint32{},
+	}
+	m.Say(Hello, 0, nil)
+	return m
+}
+
+// SetBeacon implements radio.Radio.
+func (m *Modem) SetBeacon(beacon []byte) {
+	if !bytes.Equal(beacon, m.beacon) {
+		m.beacon = append(m.beacon[:0], beacon...)
+		m.Say(Beacon, 0, beacon)
+	}
+}
+
+// Dial implements radio.Radio.
+func (m *Modem) Dial(peer radio.Addr) {
+	if m.takeSlot(peer) {
+		m.Say(Dial, int(peer), nil)
+		m.changed[peer] = m.Signals()
+	}
+}
+
+// Answer implements radio.Radio.
+func (m *Modem) Answer(peer radio.Addr, accept bool) {
+	if !accept {
+		m.Say(Decline, int(peer), nil)
+	} else if m.takeSlot(peer) {
+		m.Say(Accept, int(peer), nil)
+	}
+}
+
+func (m *Modem) takeSlot(peer radio.Addr) bool {
+	_, held := m.linked[peer]
+	if !held {
+		m.linked[peer] = false
+	}
+	return !held
+}
+
+// Drop implements radio.Radio.
+func (m *Modem) Drop(peer radio.Addr) {
+	delete(m.linked, peer)
+	m.Say(Drop, int(peer), nil)
+	m.changed[peer] = m.Signals()
+}
+
+// Send implements radio.Radio.
+func (m *Modem) Send(peer radio.Addr, frame []byte) { m.Say(Frame, int(peer), frame) }
+
+// Datagram implements udp.Modem.
+func (m *Modem) Datagram(now time.Duration, from netip.AddrPort, datagram []byte, node radio.Listener) {
+	if from == m.air {
+		m.Receive(datagram, func(entry Entry) { m.handle(now, entry, node) })
+	}
+}
+
+func (m *Modem) handle(now time.Duration, entry Entry, node radio.Listener) {
+	peer := radio.Addr(entry.Peer)
+	if entry.Kind >= Hello && entry.Seen < m.changed[peer] {
+		return
+	}
+	switch entry.Kind {
+	case Frame:
+		if m.linked[peer] {
+			node.Receive(now, peer, entry.Data)
+		}
+	case ScanBegins:
+		m.scan, m.beacons = m.scan[:0], m.beacons[:0]
+	case Sighting:
+		if len(entry.Data) > 0 {
+			start := len(m.beacons)
+			m.beacons = append(m.beacons, entry.Data[1:]...)
+			m.scan = append(m.scan, radio.Sighting{Peer: peer, Signal: int(entry.Data[0]), Beacon: m.beacons[start:]})
+		}
+	case ScanEnds:
+		node.Scan(now, m.scan)
+		m.scan = m.scan[:0]
+	case Asked:
+		node.Asked(now, peer)
+	case Linked:
+		m.linked[peer] = true
+		node.Linked(now, peer)
+	case Unlinked:
+		delete(m.linked, peer)
+		node.Unlinked(now, peer)
+	}
+}
+
+// Wake implements udp.Modem.
+func (m *Modem) Wake(now time.Duration, _ radio.Listener) { m.Flush(now) }
+
+// Close implements udp.Modem. A radio that is switched off tells nobody.
+func (m *Modem) Close() {}

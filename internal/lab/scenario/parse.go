@@ -1,0 +1,158 @@
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+
+	"go.yaml.in/yaml/v4"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+)
+
+// surrogatePair is how many JSON writers spell an emoji. YAML has no such escape.
+var surrogatePair = regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-fC-F][[:xdigit:]]{2}`)
+
+// Read parses a scenario file.
+func Read(path string) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Parse reads a scenario from YAML or JSON. An error names the line and the cause.
+func Parse(text []byte) (*Scenario, error) {
+	if len(text) > MaxFileBytes {
+		return nil, fmt.Errorf("a scenario is at most %d MiB", MaxFileBytes>>20)
+	}
+	// Text pasted from a page or a word processor has no-break spaces, which look like any other.
+	text = bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" "))
+	text = surrogatePair.ReplaceAllFunc(text, func(escapes []byte) []byte {
+		var character string
+		_ = json.Unmarshal(fmt.Appendf(nil, `"%s"`, escapes), &character) // the pattern admits only valid JSON
+		return []byte(character)
+	})
+	var documents []yaml.Node
+	if err := yaml.Load(text, &documents, yaml.WithAllDocuments()); err != nil {
+		return nil, syntaxError(err, text)
+	}
+	documents = slices.DeleteFunc(documents, func(d yaml.Node) bool { return len(d.Content) == 0 || d.Content[0].ShortTag() == "!!null" })
+	if len(documents) == 0 {
+		return nil, errors.New("line 1: the scenario is empty")
+	}
+	if len(documents) > 1 {
+		return nil, fmt.Errorf("line %d: a second scenario starts here; a file holds one", documents[1].Line)
+	}
+	var err error
+	top := value{documents[0].Content[0], "the scenario", &err}
+	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "positions", "layout", "load", "events")
+
+	s := New()
+	s.Name = top.key("name").text(s.Name)
+	s.Seed = top.key("seed").seed()
+	s.Duration = top.required("duration").duration(0)
+	if s.Duration == 0 {
+		top.key("duration").mustBe("longer than 0s")
+	}
+	s.Nodes = top.required("nodes").whole(1, 1, MaxNodes)
+	s.Radio.read(top.key("radio"))
+	s.Disk.read(top.key("disk"))
+	s.readSite(top)
+	s.readLoad(top.key("load"))
+	s.readEvents(top.key("events"))
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// syntaxError quotes the line at which the YAML broke, so that a stray or invisible character shows.
+func syntaxError(err error, text []byte) error {
+	load, ok := errors.AsType[*yaml.LoadError](err)
+	if !ok || load.Mark.Line == 0 {
+		return err
+	}
+	message := fmt.Sprintf("line %d: %s", load.Mark.Line, load.Message)
+	if load.ContextMark.Line > 0 && load.ContextMark.Line != load.Mark.Line {
+		message += fmt.Sprintf(", %s from line %d", load.ContextMsg, load.ContextMark.Line)
+	}
+	if lines := bytes.Split(text, []byte("\n")); load.Mark.Line <= len(lines) {
+		message += fmt.Sprintf(": %+.60q", lines[load.Mark.Line-1])
+	}
+	return errors.New(message)
+}
+
+func (r *Radio) read(v value) {
+	v.allow("max_links", "latency", "jitter", "loss", "byte_share", "connect_time", "rate_by_range")
+	r.MaxLinks = v.key("max_links").whole(r.MaxLinks, 1, control.MaxPorts)
+	r.Latency = v.key("latency").duration(r.Latency)
+	r.Jitter = v.key("jitter").duration(r.Jitter)
+	r.Loss = v.key("loss").number(r.Loss, 0, 1)
+	r.ByteShare = v.key("byte_share").number(r.ByteShare, 0, 1)
+	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
+
+	table := v.key("rate_by_range")
+	if !table.present() {
+		return
+	}
+	var points []RangeRate
+	for _, item := range table.list("each point of rate_by_range") {
+		fields := item.tuple("metres", "pps")
+		point := RangeRate{fields[0].number(0, 0, MaxMetres), fields[1].number(0, 0, MaxPPS)}
+		if len(points) > 0 && point.Metres <= points[len(points)-1].Metres {
+			item.fail("the distances in rate_by_range must increase")
+		}
+		points = append(points, point)
+	}
+	if len(points) == 0 {
+		table.fail("rate_by_range needs at least one [metres, pps]")
+		return
+	}
+	r.RateByRange = points
+}
+
+func (d *Disk) read(v value) {
+	v.allow("sync_time", "capacity_mb")
+	d.SyncTime = v.key("sync_time").duration(d.SyncTime)
+	d.CapacityMB = v.key("capacity_mb").number(0, 0, 1e9)
+}
+
+func (s *Scenario) readLoad(v value) {
+	for _, item := range v.list("a load entry") {
+		item.allow("at", "pps", "bytes")
+		load := Load{At: item.key("at").duration(0)}
+		if len(s.Load) > 0 && load.At < s.Load[len(s.Load)-1].At {
+			item.fail("load entries must be in order of time")
+		}
+		if pps := item.required("pps"); pps.text("") == "max" {
+			load.Max = true
+		} else {
+			pps.name = "pps, unless it is max,"
+			load.PPS = pps.rate()
+		}
+		least, most := item.key("bytes"), item.key("bytes")
+		if least.present() && least.node.Kind == yaml.SequenceNode {
+			span := least.tuple("least bytes", "most bytes")
+			least, most = span[0], span[1]
+		}
+		load.LeastBytes = least.whole(packet.Capacity, 1, packet.MaxUpdate)
+		load.MostBytes = most.whole(packet.Capacity, load.LeastBytes, packet.MaxUpdate)
+		s.Load = append(s.Load, load)
+	}
+}

@@ -1,0 +1,80 @@
+package scenario
+
+import "tidecast/internal/lab/scenario/layout"
+
+// readSite reads who can hear whom.
+func (s *Scenario) readSite(top value) {
+	var given []value
+	for _, key := range []string{"links", "positions", "layout"} {
+		if v := top.key(key); v.present() {
+			given = append(given, v)
+		}
+	}
+	switch {
+	case len(given) == 0:
+		top.fail("the scenario needs one of links, positions or layout")
+	case len(given) > 1:
+		given[1].fail("%s cannot be given with %s: use one of links, positions or layout", given[1].name, given[0].name)
+	case given[0].name == "links":
+		s.readLinks(given[0])
+	case given[0].name == "positions":
+		s.readPositions(given[0])
+	default:
+		s.readLayout(given[0])
+	}
+}
+
+func (s *Scenario) node(v value) int { return v.whole(0, 0, s.Nodes-1) }
+
+func (s *Scenario) readLinks(v value) {
+	listed := map[[2]int]bool{}
+	for _, item := range v.list("each of links") {
+		fields := item.tuple("node a", "node b", "pps")
+		link := Link{s.node(fields[0]), s.node(fields[1]), fields[2].rate()}
+		pair := [2]int{min(link.A, link.B), max(link.A, link.B)}
+		if link.A == link.B {
+			item.fail("node %d is linked to itself", link.A)
+		}
+		if listed[pair] {
+			item.fail("the pair %d and %d is listed twice", link.A, link.B)
+		}
+		listed[pair] = true
+		s.Links = append(s.Links, link)
+	}
+}
+
+func (s *Scenario) readPositions(v value) {
+	for _, item := range v.list("each of positions") {
+		s.Positions = append(s.Positions, item.point())
+	}
+	if len(s.Positions) != s.Nodes {
+		v.fail("there are %d positions for %d nodes", len(s.Positions), s.Nodes)
+	}
+}
+
+func (s *Scenario) readLayout(v value) {
+	v.allow("kind", "width", "height", "pps", "groups")
+	size := func(key string) float64 { return v.key(key).number(0, 0, layout.MaxValue) }
+	s.Layout = &layout.Spec{
+		Kind: v.required("kind").text(""), Width: size("width"), Height: size("height"), PPS: size("pps"),
+		Groups: v.key("groups").whole(0, 0, layout.MaxValue),
+	}
+	if !v.present() {
+		return // a mistake has been found
+	}
+	if err := s.layOut(); err != nil {
+		v.fail("layout: %v", err)
+	}
+}
+
+func (s *Scenario) layOut() error {
+	site, err := layout.Generate(*s.Layout, s.Nodes, s.Seed, s.Radio.Reach())
+	if err != nil {
+		return err
+	}
+	s.Links, s.Positions = nil, site.Positions
+	for _, link := range site.Links {
+		s.Links = append(s.Links, Link(link))
+	}
+	return nil
+}

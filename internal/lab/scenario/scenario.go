@@ -1,0 +1,174 @@
+// Package scenario reads the file that fixes a whole run: who hears whom, what is offered and what goes wrong.
+package scenario
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/lab/scenario/layout"
+)
+
+// Limits on a scenario, beyond which a run would not fit in memory or in a time.Duration.
+const (
+	MaxNodes     = 100_000
+	MaxTime      = 365 * 24 * time.Hour
+	MaxPPS       = 1_000_000
+	MinPPS       = 0.001
+	MaxMetres    = 1e8
+	MaxFileBytes = 64 << 20
+)
+
+// Scenario is one run. It has Links or Positions, never both, also where a Layout made them.
+type Scenario struct {
+	Name      string
+	Seed      uint64
+	Duration  time.Duration // publishing stops here; the run then drains
+	Nodes     int           // node 0 is the post
+	Radio     Radio
+	Disk      Disk
+	Links     []Link
+	Positions []Point
+	Layout    *layout.Spec
+	Load      []Load  // in order of time
+	Events    []Event // in order of time, then of the file
+}
+
+// Radio is what every node's radio has in common.
+type Radio struct {
+	MaxLinks    int
+	Latency     time.Duration // one way, on top of a frame's air time
+	Jitter      time.Duration // uniform extra latency
+	Loss        float64
+	ByteShare   float64 // of a full frame's air time, the share that a shorter frame pays by the byte
+	ConnectTime time.Duration
+	RateByRange []RangeRate // in order of distance
+}
+
+// RangeRate is a pair's rate at one distance.
+type RangeRate struct{ Metres, PPS float64 }
+
+// Disk is what every node's simulated disk has in common.
+type Disk struct {
+	SyncTime   time.Duration
+	CapacityMB float64 // 0 is no limit
+}
+
+// Link is a pair in reach.
+type Link struct {
+	A, B int
+	PPS  float64
+}
+
+// Point is x and y in metres.
+type Point = [2]float64
+
+// Load is what the publisher offers from At until the next entry.
+type Load struct {
+	At                    time.Duration
+	PPS                   float64 // updates a second, unless Max
+	Max                   bool    // there is always more to publish
+	LeastBytes, MostBytes int
+}
+
+// Kind is what an event does.
+type Kind string
+
+// The kinds of event.
+const (
+	SetLink   Kind = "link"
+	Move      Kind = "move"
+	Churn     Kind = "churn"
+	Partition Kind = "partition"
+	Heal      Kind = "heal"
+	Crash     Kind = "crash"
+	PowerLoss Kind = "power_loss"
+	Restart   Kind = "restart"
+	Snapshot  Kind = "snapshot"
+	Corrupt   Kind = "corrupt"
+	Promote   Kind = "promote"
+	Pause     Kind = "pause"
+	Resume    Kind = "resume"
+)
+
+// DiskState is the disk on which a node restarts.
+type DiskState string
+
+// The disks on which a node can restart.
+const (
+	DiskKept  DiskState = "kept"
+	DiskEmpty DiskState = "empty"
+	DiskOld   DiskState = "old"
+)
+
+// Event is one change to the world. Only the fields of its kind are set.
+type Event struct {
+	At    time.Duration
+	Do    Kind
+	Nodes []int
+
+	A, B int      // link
+	PPS  float64  // link
+	Loss *float64 // link; nil keeps the pair's loss
+
+	By    Point   // move
+	Speed float64 // move
+
+	For   time.Duration // churn
+	Share float64       // churn
+
+	Disk  DiskState // restart
+	Spare *int      // promote; nil promotes the post itself
+}
+
+// New returns a scenario that has only the defaults.
+func New() *Scenario {
+	return &Scenario{
+		Name: "unnamed",
+		Radio: Radio{
+			MaxLinks:    4,
+			Latency:     2 * time.Millisecond,
+			ConnectTime: 500 * time.Millisecond,
+			RateByRange: []RangeRate{{300, 400}, {1500, 40}},
+		},
+		Disk: Disk{SyncTime: 5 * time.Millisecond},
+	}
+}
+
+// Reach is the greatest distance at which two nodes hear each other.
+func (r *Radio) Reach() float64 { return r.RateByRange[len(r.RateByRange)-1].Metres }
+
+// RateAt is the rate of a pair that far apart, or 0 if it is out of reach.
+func (r *Radio) RateAt(metres float64) float64 {
+	for i, far := range r.RateByRange {
+		if metres > far.Metres {
+			continue
+		}
+		if i == 0 {
+			return far.PPS
+		}
+		near := r.RateByRange[i-1]
+		// The conversion keeps arm64 from fusing the multiply and add, so that every box agrees.
+		return near.PPS + float64((far.PPS-near.PPS)*((metres-near.Metres)/(far.Metres-near.Metres)))
+	}
+	return 0
+}
+
+// CapacityBytes is the size of each disk, or 0 for no limit.
+func (d Disk) CapacityBytes() int64 { return int64(math.Ceil(d.CapacityMB * 1e6)) }
+
+// Shorten ends publishing at duration, which may also be later than before, and drops later events.
+func (s *Scenario) Shorten(duration time.Duration) {
+	s.Duration = duration
+	for len(s.Events) > 0 && s.Events[len(s.Events)-1].At > duration {
+		s.Events = s.Events[:len(s.Events)-1]
+	}
+}
+
+// Reseed changes the seed, and lays the site out afresh if it comes from a Layout.
+func (s *Scenario) Reseed(seed uint64) error {
+	s.Seed = seed
+	if s.Layout == nil {
+		return nil
+	}
+	return s.layOut()
+}

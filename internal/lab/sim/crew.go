@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidecast/internal/lab/air"
+	"tidecast/internal/lab/scenario"
+)
+
+const (
+	// nodesPerWorker is the fewest nodes whose work in a window pays for waking a core.
+	nodesPerWorker = 16
+	// shardsPerWorker lets a worker that finishes early take some of a slower one's load.
+	shardsPerWorker = 6
+)
+
+// crew steps the nodes through windows.
+type crew struct {
+	sim     *Sim
+	workers []*worker
+	shards  []shard
+
+	// These are set between windows.
+	parallel bool // workers are running, so messages must wait in outboxes
+	window   uint64
+	end      time.Duration
+	finished sync.WaitGroup
+}
+
+// shard is some nodes that one worker at a time takes through a window.
+type shard struct {
+	hosts   []*host
+	claimed atomic.Uint64 // the last window in which a worker took it
+	_       [32]byte      // keeps each shard to a cache line of its own
+}
+
+// worker is one core's own memory.
+type worker struct {
+	crew     *crew
+	home     int // the first of the shards that it tries first, and so has in its cache
+	begin    chan struct{}
+	outboxes [2][][]air.Message // by the window's parity, then the receiver's shard
+	next     time.Duration      // the earliest event that it has seen to be waiting
+	changed  []*host            // those with something for Sim.share
+	frames   framePool
+	scanner  air.Scanner
+	scratch  scratch
+}
+
+func newCrew(sim *Sim) *crew {
+	count := sim.options.Workers
+	if count <= 0 {
+		count = min(runtime.GOMAXPROCS(0), len(sim.hosts)/nodesPerWorker)
+	}
+	count = min(max(count, 1), len(sim.hosts))
+	c := &crew{sim: sim, shards: make([]shard, min(count*shardsPerWorker, len(sim.hosts)))}
+	for i := range count {
+		w := &worker{crew: c, home: i * len(c.shards) / count}
+		w.outboxes = [2][][]air.Message{make([][]air.Message, len(c.shards)), make([][]air.Message, len(c.shards))}
+		w.scanner.Beacon = func(node int) ([]byte, bool) { return sim.beacons[node].get() }
+		c.workers = append(c.workers, w)
+	}
+	for _, h := range sim.hosts {
+		s := &c.shards[c.shardOf(int32(h.number))]
+		s.hosts = append(s.hosts, h)
+		h.worker = c.workers[0]
+	}
+	return c
+}
+
+func (c *crew) shardOf(node int32) int { return int(node) * len(c.shards) / len(c.sim.hosts) }
+
+// hire starts the workers' goroutines, and returns what ends them. The caller is worker 0.
+func (c *crew) hire() (dismiss func()) {
+	for _, w := range c.workers[1:] {
+		begin := make(chan struct{}, 1)
+		w.begin = begin
+		go func() {
+			for range begin {
+				w.work()
+				c.finished.Done()
+			}
+		}()
+	}
+	return func() {
+		for _, w := range c.workers[1:] {
+			close(w.begin)
+		}
+	}
+}
+
+// survey returns the time of the earliest event, when the outboxes are empty.
+func (c *crew) survey() time.Duration {
+	next := scenario.Never
+	for _, h := range c.sim.hosts {
+		next = min(next, h.next())
+	}
+	return next
+}
+
+// runWindow runs every event before end, and returns the time of the earliest that is left.
+func (c *crew) runWindow(end time.Duration) time.Duration {
+	if len(c.workers) == 1 {
+		for _, h := range c.sim.hosts {
+			if h.next() < end {
+				h.run(end)
+			}
+		}
+		return c.survey()
+	}
+	c.parallel, c.window, c.end = true, c.window+1, end
+	c.finished.Add(len(c.workers) - 1)
+	for _, w := range c.workers[1:] {
+		w.begin <- struct{}{}
+	}
+	c.workers[0].work()
+	c.finished.Wait()
+	c.parallel = false
+
+	next := scenario.Never
+	for _, w := range c.workers {
+		next = min(next, w.next)
+	}
+	return next
+}
+
+// work takes this worker's own shards in order, and then what others have left, from their far ends.
+func (w *worker) work() {
+	c := w.crew
+	w.next = scenario.Never
+	for i := range c.shards {
+		place := w.home + i
+		if i >= shardsPerWorker {
+			place = w.home + len(c.shards) + shardsPerWorker - 1 - i
+		}
+		place %= len(c.shards)
+		s := &c.shards[place]
+		if s.claimed.Load() == c.window || s.claimed.Swap(c.window) == c.window {
+			continue
+		}
+		c.distribute(c.window-1, place)
+		for _, h := range s.hosts {
+			if h.next() < c.end {
+				h.worker = w
+				h.run(c.end)
+			}
+			w.next = min(w.next, h.next())
+		}
+	}
+}
+
+// distribute moves the messages sent to one shard in that window into its nodes' inboxes.
+func (c *crew) distribute(window uint64, shard int) {
+	for _, w := range c.workers {
+		if outbox := &w.outboxes[window%2][shard]; len(*outbox) > 0 {
+			for i := range *outbox {
+				m := &(*outbox)[i]
+				c.sim.hosts[m.To].inbox.push(m)
+			}
+			*outbox = (*outbox)[:0]
+		}
+	}
+}
+
+// flush empties the outboxes.
+func (c *crew) flush() {
+	for shard := range c.shards {
+		c.distribute(c.window, shard)
+	}
+}
+
+// post takes a message whose frame it may keep.
+func (w *worker) post(m *air.Message) {
+	c := w.crew
+	if !c.parallel || m.To == m.From {
+		c.sim.hosts[m.To].inbox.push(m)
+		return
+	}
+	outbox := &w.outboxes[c.window%2][c.shardOf(m.To)]
+	*outbox = append(*outbox, *m)
+	w.next = min(w.next, m.At)
+}

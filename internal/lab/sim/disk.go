@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/scenario"
+)
+
+// disk runs a node's disk jobs in virtual time. It is a ledger.Disk.
+//
+// A job takes the scenario's sync time for each sync in it, and at least once. Its work is done when
+// the first of those has passed, so that nothing is durable sooner than a real disk would make it.
+type disk struct {
+	host  *host
+	files *vfs.Sim
+	fault vfs.Fault // a test's, or nil
+
+	jobs   []job
+	due    time.Duration // when the first job next needs attention
+	worked bool          // the first job has only its syncs left to wait out
+	result error
+	syncs  int
+	// opsLeft counts down the operations before a crash, in a job that one interrupts. It is otherwise -1.
+	opsLeft int
+}
+
+type job struct {
+	work func() error
+	done func(now time.Duration, err error)
+}
+
+var errCrashed = errors.New("the node has crashed")
+
+// replace puts in an empty disk.
+func (d *disk) replace() {
+	s := d.host.sim.scenario
+	d.files = vfs.NewSim(scenario.Draw(s.Seed, scenario.ForFaults, uint64(d.host.number), d.host.lives, 0))
+	d.files.SetCapacity(s.Disk.CapacityBytes())
+	d.files.SetFault(d.observe)
+	d.opsLeft = -1
+}
+
+func (d *disk) observe(op vfs.Op, name string) error {
+	if d.opsLeft == 0 {
+		return errCrashed
+	}
+	if d.opsLeft > 0 && op != vfs.OpRead {
+		d.opsLeft--
+	}
+	if op == vfs.OpSync {
+		d.syncs++
+	}
+	if d.fault != nil {
+		return d.fault(op, name)
+	}
+	return nil
+}
+
+// Run implements ledger.Disk.
+func (d *disk) Run(work func() error, done func(now time.Duration, err error)) {
+	d.jobs = append(d.jobs, job{work, done})
+	if len(d.jobs) == 1 {
+		d.due = d.host.now + d.syncTime()
+	}
+}
+
+func (d *disk) syncTime() time.Duration { return max(d.host.sim.scenario.Disk.SyncTime, tick) }
+
+func (d *disk) advance() {
+	h := d.host
+	if !d.worked {
+		d.syncs = 0
+		d.result, d.worked = d.jobs[0].work(), true
+		if d.syncs > 0 {
+			h.witness.inspect(h)
+		}
+		if d.syncs > 1 {
+			d.due = h.now + time.Duration(d.syncs-1)*d.syncTime()
+			return
+		}
+	}
+	done := d.jobs[0].done
+	d.jobs = d.jobs[:copy(d.jobs, d.jobs[1:])]
+	d.worked, d.due = false, scenario.Never
+	if len(d.jobs) > 0 {
+		d.due = h.now + d.syncTime()
+	}
+	if done != nil {
+		done(h.clock(), d.result)
+	}
+}
+
+// interrupt drops the jobs of a node that dies, after a random part of the one in hand.
+func (d *disk) interrupt() {
+	if h := d.host; len(d.jobs) > 0 && !d.worked {
+		d.opsLeft = int(scenario.Draw(h.sim.scenario.Seed, scenario.ForFaults, uint64(h.number), h.lives, 1) % 5)
+		_ = d.jobs[0].work() // nobody is left to hear how it ended
+		d.opsLeft = -1
+		h.witness.inspect(h)
+	}
+	d.drop()
+}
+
+func (d *disk) drop() { d.jobs, d.worked, d.due = nil, false, scenario.Never }

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/lab/scenario"
+)
+
+const (
+	// A run that cannot drain ends once the promised time has passed and nothing has moved for long.
+	drainGrace, drainPatience = 60 * time.Second, 30 * time.Second
+	// branchPatience lets a post publish again what a stranded branch had accepted.
+	branchPatience = 15 * time.Second
+)
+
+// drain decides when a run is over.
+type drain struct {
+	lastProgress time.Duration // the last whole second in which anything was accepted or delivered
+}
+
+func (s *Sim) drained() bool {
+	events, end := s.scenario.Events, s.scenario.Duration
+	if len(events) > 0 {
+		end = max(end, events[len(events)-1].At)
+	}
+	if s.now <= end || len(s.actions) > 0 {
+		return false
+	}
+	still := s.now - s.drain.lastProgress
+	if s.now >= end+drainGrace && still >= drainPatience {
+		return true
+	}
+	mayBranch := slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Do == scenario.Promote || e.Disk == scenario.DiskOld })
+	if still == 0 || mayBranch && min(still, s.now-end) < branchPatience {
+		return false
+	}
+	return (s.publisher.open == 0 || !s.publisher.post.running()) && s.allCurrent()
+}
+
+// allCurrent reports whether every running node's reader has all that was accepted, and the same as
+// the others. One that is cut off never has, so such a run lasts until its deadline.
+func (s *Sim) allCurrent() bool {
+	var first *reader
+	for _, h := range s.hosts {
+		if !h.running() {
+			continue
+		}
+		if first == nil {
+			first = &h.reader
+		}
+		if h.reader.cursor != first.cursor || h.reader.cursor.Seq < s.publisher.lastAccepted.Seq {
+			return false
+		}
+	}
+	return true
+}

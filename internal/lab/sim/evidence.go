@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/lab/record"
+	"tidecast/internal/protocol/store"
+)
+
+// The checker's evidence for `durable` comes from reading, after each sync, only what the disk would
+// keep through a power cut, and finding there the very bytes that were published. To keep that cheap,
+// only updates that await their acknowledgement are looked for: all through a post's log, and then in
+// the same place on the other disks. Looking in the wrong place can miss a copy, and so fail a good
+// run, but cannot make one up.
+
+// longestHole is how many damaged packets in a row a search of a post's log looks past.
+const longestHole = 4 * packet.BlockSize
+
+// place is where on a post's disk some updates start, the last of which has that counter.
+type place struct{ packet, counter uint64 }
+
+// evidence says where to look. It changes only between windows.
+type evidence struct {
+	firstOpen uint64 // the first update that is not acknowledged
+	places    []place
+	from      uint64 // the least of the places' packets
+}
+
+func (e *evidence) collect(h *host) {
+	e.places = append(e.places, h.witness.found...)
+	h.witness.found = h.witness.found[:0]
+}
+
+func (e *evidence) settle(p *publisher) {
+	e.firstOpen = p.firstUnsettled()
+	e.places = slices.DeleteFunc(e.places, func(p place) bool { return p.counter < e.firstOpen })
+	for i, p := range e.places {
+		if i == 0 || p.packet < e.from {
+			e.from = p.packet
+		}
+	}
+}
+
+// witness follows one disk's log from outside its node.
+type witness struct {
+	log       *store.Reader
+	next      uint64   // the first packet that it has not seen
+	last      []byte   // the packet before next
+	skipped   []uint64 // where the holes start that it has looked past
+	assembler packet.Assembler
+
+	// How far it has ever seen, and the update begun there. Later damage must not hide what follows,
+	// nor that the update's start was synced.
+	furthest     uint64
+	furthestTerm packet.Term
+	begun        packet.Assembler
+
+	firstRun, lastRun uint64  // consecutive updates that are found and not yet recorded
+	found             []place // at a post, for Sim.share
+}
+
+// forget starts afresh, on what may be another disk.
+func (w *witness) forget() { *w = witness{found: w.found} }
+
+// inspect records the open updates that the host's disk has synced since the last look.
+func (w *witness) inspect(h *host) {
+	e := &h.sim.evidence
+	from, holes := e.from, uint64(0)
+	if h.identity.IsPost() {
+		from = 0
+	} else if len(e.places) == 0 {
+		return
+	}
+	if w.log == nil {
+		var err error
+		if w.log, err = store.OpenReader(h.disk.files.Synced()); err != nil {
+			return // a disk without a readable log is evidence of nothing
+		}
+	}
+	// A term has one history, so if the last packet is as it was, then so are those before it.
+	mended := func(n uint64) bool { return w.read(h, n) != nil }
+	if w.next <= from || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) || slices.ContainsFunc(w.skipped, mended) {
+		w.next, w.skipped, w.assembler = from, nil, packet.Assembler{}
+		if h.identity.IsPost() {
+			holes = longestHole
+		}
+	}
+	for n := w.next; n <= max(w.next+holes, w.furthest); n++ {
+		raw := w.read(h, n)
+		if p, err := packet.Parse(raw); err == nil {
+			if n > w.next {
+				w.skipped = append(w.skipped, w.next)
+				if n == w.furthest && p.Term == w.furthestTerm {
+					w.assembler = w.begun
+				}
+			}
+			w.next, w.last = n+1, append(w.last[:0], raw...)
+			if w.examine(h, n, p); w.next >= w.furthest {
+				w.furthest, w.furthestTerm, w.begun = w.next, p.Term, w.assembler
+			}
+		}
+	}
+	w.flush(h)
+}
+
+func (w *witness) read(h *host, n uint64) []byte {
+	scratch := &h.worker.scratch
+	raw := w.log.Read(n, scratch.packet[:0])
+	if raw != nil {
+		scratch.packet = raw
+	}
+	return raw
+}
+
+// examine notes the open updates that end in packet n.
+func (w *witness) examine(h *host, n uint64, p packet.Packet) {
+	scratch := &h.worker.scratch
+	for _, update := range w.assembler.Updates(p) {
+		if update.Counter < h.sim.evidence.firstOpen {
+			continue
+		}
+		scratch.payload = h.sim.payload(scratch.payload[:0], update.Counter, len(update.Body))
+		if !bytes.Equal(scratch.payload, update.Body) {
+			continue
+		}
+		if w.firstRun == 0 || update.Counter != w.lastRun+1 {
+			w.flush(h)
+			w.firstRun = update.Counter
+			if h.identity.IsPost() {
+				// The update may have begun in the tail of the packet before those that it fills.
+				w.found = append(w.found, place{packet: n - min(n, uint64(len(update.Body)/h.sim.capacity+1))})
+				h.markChanged()
+			}
+		}
+		if w.lastRun = update.Counter; h.identity.IsPost() {
+			w.found[len(w.found)-1].counter = update.Counter
+		}
+	}
+}
+
+func (w *witness) flush(h *host) {
+	if w.firstRun != 0 {
+		h.sim.recorder.Sync(record.Sync{At: h.now, Node: h.number, First: w.firstRun, Last: w.lastRun})
+		w.firstRun = 0
+	}
+}

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/air"
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/protocol/core"
+)
+
+const (
+	// tick is the soonest that a node is stepped again at its own request.
+	tick = time.Microsecond
+	// mostSpins is how many times running a node may ask to be stepped at once. A real one would burn a core.
+	mostSpins = 20_000
+)
+
+// host is the machine under one node, across all that node's lives.
+type host struct {
+	// What every window reads comes first.
+	inbox inbox
+	timer time.Duration // the least of stepAt, scanAt and the disk's and the publisher's times
+
+	sim    *Sim
+	worker *worker
+	end    *air.End
+	node   *core.Node    // nil while it is down
+	now    time.Duration // since the run's start
+	offset time.Duration // of the node's clock
+
+	stepAt, scanAt time.Duration
+	stirred        bool // the node has had an input since its last step
+	paused         bool
+	changed        bool // it is on a worker's list for Sim.share
+	spins          int
+	arrival        air.Message
+
+	number     int
+	identity   *site.Identity
+	lives      uint64
+	promoting  bool   // the operator has promoted it, and its term has yet to begin
+	promotedIn uint64 // the life that has heard so
+	promotedAt time.Duration
+	backlog    []func() // what the radio told a paused node
+	disk       disk
+	snapshot   *vfs.Sim
+	reader     reader
+	witness    witness
+	past       core.Counters // of its earlier lives
+	err        error
+}
+
+func newHost(sim *Sim, number int, identity *site.Identity) *host {
+	h := &host{sim: sim, number: number, identity: identity, timer: scenario.Never}
+	h.inbox.next = scenario.Never
+	h.end = sim.rules.NewEnd(number, h, 0)
+	h.reader.record = sim.recorder.Reader(number)
+	h.disk.host, h.disk.due = h, scenario.Never
+	h.disk.replace()
+	return h
+}
+
+func (h *host) clock() time.Duration { return h.now + h.offset }
+
+func (h *host) running() bool { return h.node != nil && !h.paused }
+
+func (h *host) next() time.Duration { return min(h.inbox.next, h.timer) }
+
+// run takes the node through its events before end.
+func (h *host) run(end time.Duration) {
+	defer h.catch()
+	for next := h.next(); next < end; next = h.next() {
+		h.now = next
+		for h.inbox.next == next {
+			h.deliver()
+		}
+		if h.timer == next {
+			h.ring()
+		}
+		if h.stirred {
+			h.step()
+		}
+	}
+}
+
+func (h *host) deliver() {
+	m := &h.arrival
+	h.inbox.pop(m)
+	frame, tamper := m.Frame, h.sim.options.Tamper
+	if tamper == nil || m.Kind != air.Frame || tamper(m) {
+		h.end.Deliver(m)
+	}
+	if frame != nil {
+		h.worker.frames.recycle(frame)
+	}
+}
+
+// ring does what the timer was set for.
+func (h *host) ring() {
+	h.stirred = true
+	if h.scanAt <= h.now {
+		h.scanAt = h.end.NextScan(h.now)
+		h.worker.scanner.Scan(h.end)
+	}
+	if h.disk.due <= h.now {
+		h.disk.advance()
+	}
+}
+
+// step lets the applications and then the node act on what has happened.
+func (h *host) step() {
+	publisher := h.sim.publisher
+	if publisher.post == h {
+		publisher.offer()
+	}
+	h.read()
+	due := h.node.Step(h.clock())
+	if h.read() {
+		due = h.node.Step(h.clock())
+	}
+	h.stirred = false
+
+	h.stepAt = due - h.offset
+	if h.stepAt > h.now+tick {
+		h.spins = 0
+	} else if h.stepAt, h.spins = h.now+tick, h.spins+1; h.spins > mostSpins {
+		panic("the node keeps asking to be stepped at once")
+	}
+	h.timer = min(h.stepAt, h.scanAt, h.disk.due)
+	if publisher.post == h {
+		h.timer = min(h.timer, publisher.next())
+		h.promoting = h.promoting && !h.node.Ledger().Leads()
+	}
+}
+
+// stir has a running node stepped now.
+func (h *host) stir() {
+	if h.running() {
+		h.timer = h.now
+	}
+}
+
+// catch turns a node's panic into its failure. It must be deferred.
+func (h *host) catch() {
+	if problem := recover(); problem != nil {
+		h.fail(fmt.Errorf("panic: %v\n%s", problem, debug.Stack()))
+	}
+}
+
+// fail ends the node, and soon the run.
+func (h *host) fail(err error) {
+	if h.err == nil {
+		h.err = fmt.Errorf("node %d failed at %v: %w", h.number, h.now, err)
+		h.sim.recorder.Fault(record.Fault{At: h.now, Node: h.number, Kind: record.Failed, Note: err.Error()})
+	}
+	h.powerOff()
+}
+
+// markChanged has Sim.share look at this host.
+func (h *host) markChanged() {
+	if !h.changed {
+		h.changed = true
+		h.worker.changed = append(h.worker.changed, h)
+	}
+}
+
+// Now implements air.Medium.
+func (h *host) Now() time.Duration { return h.now }
+
+// Carry implements air.Medium.
+func (h *host) Carry(m *air.Message) {
+	if m.Kind == air.Frame {
+		m.Frame = h.worker.frames.copyOf(m.Frame)
+	}
+	h.worker.post(m)
+}
+
+// Held implements air.Medium.
+func (h *host) Held(node, peer int, up bool) {
+	h.sim.recorder.Hold(record.Hold{At: h.now, A: node, B: peer, Up: up})
+}

@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/world"
+	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/ledger"
+)
+
+const (
+	// longestUptime bounds where a node's monotonic clock starts.
+	longestUptime = 30 * 24 * time.Hour
+	corruptBits   = 3
+	restartPause  = 100 * time.Millisecond
+	// promoteWait is how long `tidecast promote` watches its node. It then says that the promotion stands.
+	promoteWait = time.Minute
+)
+
+// apply does to the nodes what an event says. The world has already done the rest.
+func (s *Sim) apply(event scenario.Event) {
+	if event.Do == scenario.Promote {
+		s.promote(event.Spare)
+	}
+	for _, node := range event.Nodes {
+		s.hosts[node].suffer(event)
+	}
+}
+
+func (h *host) suffer(event scenario.Event) {
+	defer h.catch()
+	switch event.Do {
+	case scenario.Crash:
+		h.crash()
+	case scenario.PowerLoss:
+		h.crash()
+		h.disk.files.PowerLoss()
+	case scenario.Restart:
+		h.crash()
+		switch event.Disk {
+		case scenario.DiskEmpty:
+			h.disk.replace()
+		case scenario.DiskOld:
+			h.disk.files.Restore(h.snapshot)
+		}
+		h.start()
+	case scenario.Snapshot:
+		h.snapshot = h.disk.files.Snapshot()
+	case scenario.Corrupt:
+		h.disk.files.Corrupt(corruptBits)
+	case scenario.Pause:
+		h.pause()
+	case scenario.Resume:
+		h.resume()
+	}
+}
+
+// promote gives the operator's word.
+func (s *Sim) promote(spare *int) {
+	if spare != nil && s.hosts[*spare] != s.publisher.post {
+		h := s.hosts[*spare]
+		s.publisher.moveTo(h)
+		h.identity = h.identity.AsSpare(s.hosts[0].identity)
+		h.witness.forget()
+	}
+	h := s.publisher.post
+	defer h.catch()
+	h.promoting, h.promotedIn = true, 0
+	h.repeatPromotion()
+}
+
+// repeatPromotion gives the word to a running node. An operator would give it again to one that was
+// down, or that died before its term began. One life hears it once, and must not lose it.
+func (h *host) repeatPromotion() {
+	if !h.promoting || !h.running() || h.promotedIn == h.lives {
+		return
+	}
+	h.promotedIn, h.promotedAt = h.lives, h.now
+	if err := h.node.Ledger().Promote(h.clock()); errors.Is(err, ledger.ErrNoPostKey) {
+		h.crash() // a spare reads its new key when it starts
+		h.start()
+	} else if err != nil {
+		h.fail(err)
+	}
+	h.stir()
+}
+
+// start begins a life of a node that is down.
+func (h *host) start() {
+	defer h.catch()
+	s := h.sim
+	h.lives++
+	random := s.scenario.Random(scenario.ForNodes, uint64(h.number), h.lives)
+	h.offset = time.Duration(rand.New(random).Int64N(int64(longestUptime))) - h.now
+	radio := &antenna{h.end, h}
+	h.end.Start(radio)
+	node, err := core.New(h.clock(), core.Config{
+		Ledger:   ledger.Config{Identity: h.identity, FS: h.disk.files, Disk: &h.disk, Verify: s.verify, Capacity: s.capacity},
+		Radio:    radio,
+		MaxLinks: s.scenario.Radio.MaxLinks,
+		Random:   random,
+		Policy:   s.options.Policy,
+		MinRate:  s.options.MinRate,
+		StandIn:  s.options.StandIn,
+	})
+	if err != nil {
+		h.failToStart(err)
+		return
+	}
+	h.node, h.scanAt = node, h.end.NextScan(h.now)
+	h.reader.reconnect()
+	h.witness.forget()
+	h.witness.inspect(h) // opening the log syncs it
+	h.markChanged()
+	h.stir()
+	h.repeatPromotion()
+}
+
+// failToStart fails the run, unless a test has made the disk fail. A node may then refuse to start, and
+// is tried again as a service manager would.
+func (h *host) failToStart(err error) {
+	if h.disk.fault == nil || !errors.Is(err, syscall.EIO) {
+		h.fail(err)
+		return
+	}
+	h.powerOff()
+	h.disk.drop()
+	life := h.lives
+	h.sim.schedule(Action{At: h.now + restartPause, Do: func(s *Sim) {
+		if state := s.world.State(h.number); h.lives == life && state != world.Down {
+			if h.start(); state == world.Paused {
+				h.pause()
+			}
+		}
+	}})
+}
+
+// crash kills the node, perhaps in the middle of a write.
+func (h *host) crash() {
+	if h.node == nil {
+		return
+	}
+	h.past = h.counters()
+	if h.promotedIn == h.lives && !h.paused && h.now-h.promotedAt > promoteWait {
+		h.promoting = false
+	}
+	h.disk.interrupt()
+	if h.sim.publisher.post == h {
+		h.sim.publisher.hangUp(record.Unknown)
+	}
+	h.powerOff()
+}
+
+func (h *host) powerOff() {
+	h.end.Stop()
+	h.node, h.paused, h.stirred, h.backlog, h.timer = nil, false, false, nil, scenario.Never
+	h.markChanged()
+}
+
+func (h *host) pause() {
+	if h.running() {
+		h.paused, h.timer = true, scenario.Never
+		h.end.Pause(true)
+		h.markChanged()
+	}
+}
+
+func (h *host) resume() {
+	if !h.paused {
+		return
+	}
+	h.paused = false
+	h.end.Pause(false)
+	h.markChanged()
+	// A real process may notice either first: its timers, or what waits in its socket.
+	if scenario.Draw(h.sim.scenario.Seed, scenario.ForFaults, uint64(h.number), uint64(h.now))%2 == 0 {
+		h.step()
+	}
+	for _, input := range h.backlog {
+		input()
+	}
+	h.backlog = nil
+	h.stir()
+	h.repeatPromotion()
+}
+
+// counters returns the totals of all the node's lives.
+func (h *host) counters() core.Counters {
+	total := h.past
+	if h.node != nil {
+		life := h.node.Counters()
+		total.DataReceived += life.DataReceived
+		total.DataWasted += life.DataWasted
+	}
+	return total
+}

@@ -1,0 +1,103 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/lab/scenario"
+)
+
+// Churned rates stay within these, and signal strengths span them.
+const (
+	SlowestPPS = 40
+	FastestPPS = 400
+)
+
+// Pair is a peer in reach, as one node has it.
+type Pair struct {
+	Peer      int
+	PPS, Loss float64
+}
+
+// Change is a pair's new rate and loss, with A < B. A PPS of 0 is out of reach.
+type Change struct {
+	A, B      int
+	PPS, Loss float64
+}
+
+// pair is two nodes that are, or once were, listed or in range.
+type pair struct {
+	a, b     int32
+	base     float64       // listed, last set or by range
+	fixed    bool          // base does not follow range
+	factor   float64       // churn's last draw, or 0
+	outUntil time.Duration // out of reach through churn, unless 0
+	loss     float64
+
+	shownPPS, shownLoss float64 // as Reach has it
+}
+
+// Reach lists the peers in reach of a node, in order. It is valid until the next Advance.
+func (w *World) Reach(node int) []Pair { return w.reach[node] }
+
+// Pair returns b as a has it. Its PPS is 0 if they are out of reach.
+func (w *World) Pair(a, b int) Pair {
+	if i, found := search(w.reach[a], b); found {
+		return w.reach[a][i]
+	}
+	return Pair{Peer: b}
+}
+
+func search(reach []Pair, peer int) (int, bool) {
+	return slices.BinarySearchFunc(reach, peer, func(p Pair, peer int) int { return p.Peer - peer })
+}
+
+// pair finds or makes a pair. The pointer is valid until the next call.
+func (w *World) pair(a, b int) *pair {
+	key := [2]int32{int32(min(a, b)), int32(max(a, b))}
+	i, known := w.index[key]
+	if !known {
+		i = int32(len(w.pairs))
+		w.index[key] = i
+		w.pairs = append(w.pairs, pair{a: key[0], b: key[1], loss: w.scenario.Radio.Loss})
+	}
+	return &w.pairs[i]
+}
+
+// rate leaves the partition aside.
+func (p *pair) rate() float64 {
+	switch {
+	case p.base < scenario.MinPPS || p.outUntil != 0:
+		return 0
+	case p.factor != 0:
+		return min(max(p.base*p.factor, SlowestPPS), FastestPPS)
+	}
+	return p.base
+}
+
+// refresh shows a pair's rate and loss to both its nodes.
+func (w *World) refresh(p *pair) {
+	pps := p.rate()
+	if w.apart[p.a] != w.apart[p.b] {
+		pps = 0
+	}
+	if pps == p.shownPPS && (pps == 0 || p.loss == p.shownLoss) {
+		return
+	}
+	p.shownPPS, p.shownLoss = pps, p.loss
+	a, b := int(p.a), int(p.b)
+	w.show(a, Pair{b, pps, p.loss})
+	w.show(b, Pair{a, pps, p.loss})
+	w.changes = append(w.changes, Change{a, b, pps, p.loss})
+}
+
+func (w *World) show(node int, p Pair) {
+	switch i, found := search(w.reach[node], p.Peer); {
+	case !found:
+		w.reach[node] = slices.Insert(w.reach[node], i, p)
+	case p.PPS == 0:
+		w.reach[node] = slices.Delete(w.reach[node], i, i+1)
+	default:
+		w.reach[node][i] = p
+	}
+}

@@ -1,0 +1,164 @@
+// Package world plays a scenario as who hears whom, at what rate, over time. It depends on the
+// scenario alone, so the simulator, every box of a cluster and the checker all derive the same one.
+package world
+
+import (
+	"time"
+
+	"tidecast/internal/lab/scenario"
+)
+
+// State is what the scenario has done to a node.
+type State uint8
+
+// The states of a node.
+const (
+	Running State = iota
+	Paused
+	Down
+)
+
+// World is a scenario at one moment. Its readers may run in parallel with each other, but not with Advance.
+type World struct {
+	scenario  *scenario.Scenario
+	nextEvent int
+	states    []State
+	post      int
+
+	pairs   []pair
+	index   map[[2]int32]int32 // into pairs
+	reach   [][]Pair
+	apart   []bool // which side of the partition each node is on
+	changes []Change
+
+	positions []scenario.Point
+	journeys  []journey
+	nextMove  time.Duration
+	churns    []churn
+}
+
+// New returns the world before its first event. Advance(0) applies the events at 0s.
+func New(s *scenario.Scenario) *World {
+	w := &World{
+		scenario:  s,
+		states:    make([]State, s.Nodes),
+		index:     map[[2]int32]int32{},
+		reach:     make([][]Pair, s.Nodes),
+		apart:     make([]bool, s.Nodes),
+		positions: append([]scenario.Point(nil), s.Positions...),
+		nextMove:  scenario.Never,
+	}
+	for _, link := range s.Links {
+		p := w.pair(link.A, link.B)
+		p.base, p.fixed = link.PPS, true
+		w.refresh(p)
+	}
+	if w.positions != nil {
+		w.measure(func(int) bool { return true })
+	}
+	w.changes = nil
+	return w
+}
+
+// State is whether a node runs. Reach takes no account of it.
+func (w *World) State(node int) State { return w.states[node] }
+
+// Post is the node that the publisher talks to.
+func (w *World) Post() int { return w.post }
+
+// Position is where a node is, if the scenario has positions.
+func (w *World) Position(node int) scenario.Point { return w.positions[node] }
+
+// Next is when something next happens, or scenario.Never.
+func (w *World) Next() time.Duration {
+	next := w.nextMove
+	for _, c := range w.churns {
+		next = min(next, c.next)
+	}
+	if w.nextEvent < len(w.scenario.Events) {
+		next = min(next, w.scenario.Events[w.nextEvent].At)
+	}
+	return next
+}
+
+// Advance applies all that happens up to and including that time. It returns the changes to pairs in
+// order, valid until the next call.
+func (w *World) Advance(to time.Duration) []Change {
+	w.changes = w.changes[:0]
+	for now := w.Next(); now <= to && now != scenario.Never; now = w.Next() {
+		if w.nextMove == now {
+			w.move(now)
+		}
+		w.churn(now)
+		for events := w.scenario.Events; w.nextEvent < len(events) && events[w.nextEvent].At == now; w.nextEvent++ {
+			w.apply(events[w.nextEvent])
+		}
+	}
+	return w.changes
+}
+
+func (w *World) apply(event scenario.Event) {
+	switch event.Do {
+	case scenario.SetLink:
+		p := w.pair(event.A, event.B)
+		p.base, p.fixed, p.factor, p.outUntil = event.PPS, true, 0, 0
+		if event.Loss != nil {
+			p.loss = *event.Loss
+		}
+		w.refresh(p)
+	case scenario.Move:
+		w.setOut(event)
+	case scenario.Churn:
+		w.churns = append(w.churns, churn{event: w.nextEvent, next: event.At})
+		w.churn(event.At)
+	case scenario.Partition, scenario.Heal:
+		clear(w.apart)
+		for _, node := range event.Nodes {
+			w.apart[node] = true
+		}
+		for i := range w.pairs {
+			w.refresh(&w.pairs[i])
+		}
+	case scenario.Promote:
+		if event.Spare != nil {
+			w.post = *event.Spare
+		}
+	default:
+		for _, node := range event.Nodes {
+			w.states[node] = w.states[node].After(event.Do)
+		}
+	}
+}
+
+// After is the state in which an event leaves a node that it names.
+func (s State) After(event scenario.Kind) State {
+	switch {
+	case event == scenario.Crash, event == scenario.PowerLoss:
+		return Down
+	case event == scenario.Restart, event == scenario.Resume && s == Paused:
+		return Running
+	case event == scenario.Pause && s == Running:
+		return Paused
+	}
+	return s
+}
+
+// Settled is when the scenario's last link change, move, churn or fault ends, or 0 if it has none.
+func (w *World) Settled() time.Duration {
+	var last time.Duration
+	arrivals := map[int]time.Duration{} // a later move replaces a node's journey
+	for _, event := range w.scenario.Events {
+		if event.Do != scenario.Snapshot {
+			last = max(last, event.At+event.For)
+		}
+		if event.Do == scenario.Move {
+			for _, node := range event.Nodes {
+				arrivals[node] = arrival(event)
+			}
+		}
+	}
+	for _, at := range arrivals {
+		last = max(last, at)
+	}
+	return last
+}

@@ -1,0 +1,72 @@
+package admit
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/wire"
+)
+
+// Pacer is the post's side of admission: it lets packets in evenly, at the rate that its governor sets.
+type Pacer struct {
+	governor
+	minRate    float64
+	limit      float64 // packets a second that may be admitted now
+	tokens     float64
+	admitted   int           // packets since the last update
+	held       time.Duration // time since the last update for which offers waited
+	waiting    int           // packets of offers that the limit keeps out
+	offers     trend
+	mostOffers float64 // the most that have waited lately
+
+	filledAt, updatedAt, startedAt time.Duration
+}
+
+// NewPacer returns a pacer that lets tablets slower than minRate fall behind.
+func NewPacer(now time.Duration, minRate float64) *Pacer {
+	return &Pacer{governor: governor{least: max(minRate, leastPace)}, minRate: minRate, filledAt: now, updatedAt: now, startedAt: now, limit: leastPace}
+}
+
+// Limit is the packets a second that may be admitted now.
+func (p *Pacer) Limit() float64 { return p.limit }
+
+// Allowance is how many packets may be admitted now.
+func (p *Pacer) Allowance(now time.Duration) int {
+	if p.waiting > 0 {
+		p.held += now - p.filledAt
+	}
+	const burst = 0.02 // seconds
+	p.tokens = min(p.tokens+p.limit*(now-p.filledAt).Seconds(), 2+burst*p.limit)
+	p.filledAt = now
+	return int(p.tokens)
+}
+
+// Spend records admitted packets and those that still wait, and returns when the next may go in.
+func (p *Pacer) Spend(now time.Duration, packets, waiting int) time.Duration {
+	p.tokens -= float64(packets)
+	p.admitted += packets
+	if p.waiting = waiting; waiting == 0 || p.tokens >= 1 {
+		p.waiting = 0
+		return control.Never
+	}
+	return now + max(time.Duration((1-p.tokens)/p.limit*float64(time.Second)), 500*time.Microsecond)
+}
+
+// Update sets the pace from the worst backlogs, and writes it into the pulse. best and total are the
+// goodputs of the post's own best link and of all its links.
+func (p *Pacer) Update(now time.Duration, pulse *wire.Pulse, best, total float64) {
+	dt := (now - p.updatedAt).Seconds()
+	pulse.HoldingBack = p.held.Seconds() > dt/2
+	d := demand{admitted: float64(p.admitted) / dt, easing: p.easing(dt), best: best, total: total}
+	p.limit, pulse.Pace = p.steer(dt, d, pulse)
+	pulse.Stamp, pulse.MinRate = uint64((now-p.startedAt)/stampUnit)+1, p.minRate
+	p.updatedAt, p.admitted, p.held = now, 0, 0
+}
+
+// easing reports that a short line of offers is clearing at this pace. A faster one would only flood the mesh.
+func (p *Pacer) easing(dt float64) bool {
+	p.offers.follow(float64(p.waiting), dt)
+	smooth(&p.mostOffers, 0, dt, 5)
+	p.mostOffers = max(p.mostOffers, p.offers.value)
+	return p.mostOffers < 0.9*p.limit && p.offers.growth() < -0.02*p.limit
+}

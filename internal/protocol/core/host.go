@@ -1,0 +1,54 @@
+package core
+
+import (
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/peers"
+)
+
+// outbox is one party's control.Outbox.
+type outbox struct {
+	node  *Node
+	party uint8
+}
+
+func (o outbox) Tell(port control.Port, key uint64, message []byte, urgency control.Urgency) {
+	if p := o.node.ports[port]; p != nil {
+		p.outbox.Put(o.node.now, o.party, key, message, urgency)
+	}
+}
+
+func (o outbox) Waiting(port control.Port) int {
+	if p := o.node.ports[port]; p != nil {
+		return p.outbox.Count(o.party)
+	}
+	return 0
+}
+
+// host is the node as its Chooser sees it.
+type host struct{ *Node }
+
+func (h host) Stream() peers.Stream {
+	pulse := &h.gauge.Pulse
+	return peers.Stream{Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack}
+}
+
+func (h host) Link(port control.Port) peers.Link {
+	p, view := h.ports[port], &h.view.Links[port]
+	measured := peers.Link{Addr: p.addr, Silence: h.now - p.heardAt}
+	if p.sent.Measured() {
+		measured.SendRate = view.Goodput
+	}
+	return measured
+}
+
+// chooserRadio ends the node's session on a link that the Chooser drops.
+type chooserRadio struct {
+	radio.Radio
+	node *Node
+}
+
+func (r chooserRadio) Drop(peer radio.Addr) {
+	r.node.close(r.node.portOf(peer))
+	r.Radio.Drop(peer)
+}

@@ -1,0 +1,125 @@
+// Package core is the protocol with no I/O: frames, time and disk completions go in; frames, writes
+// and deliveries come out. The real node and the simulator both drive it.
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/admit"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/peers"
+	"tidecast/internal/protocol/schedule"
+	"tidecast/internal/protocol/seal"
+	"tidecast/internal/protocol/watch"
+	"tidecast/internal/protocol/wire"
+)
+
+// Config is everything that a node is given.
+type Config struct {
+	// Ledger holds the identity and the disk. Its Random is ignored in favour of the one below.
+	Ledger   ledger.Config
+	Radio    radio.Radio
+	MaxLinks int
+	// Random is seeded from the system on a real node, and from the scenario in a simulation.
+	Random *rand.ChaCha8
+	// Policy is one of Policies, or empty for the default.
+	Policy string
+	// MinRate lets tablets that cannot take this many packets a second fall behind. Only the post's counts.
+	MinRate float64
+	// StandIn skips the cipher, for large simulations.
+	StandIn bool
+	// Room is for the reports that people read at the post. It may be nil.
+	Room Room
+}
+
+// Counters are a node's running totals.
+type Counters struct {
+	FramesSent, FramesReceived uint64
+	DataReceived, DataWasted   uint64 // data frames, and those that taught this node nothing
+}
+
+// The parties' numbers on the wire.
+const (
+	ledgerParty = iota
+	peersParty
+	watchParty
+	partyCount
+)
+
+var _ [link.MaxParties - partyCount]struct{}
+
+// Node is one member of the mesh. It is a radio.Listener, and is not safe for concurrent use.
+//
+// After any call into it or its Ledger, a Disk completion included, the driver calls Step; several
+// inputs may share one. It calls Step again at the time that Step returns.
+type Node struct {
+	radio   radio.Radio
+	sealing seal.Config
+	ledger  *ledger.Ledger
+	chooser *peers.Chooser
+	parties [partyCount]control.Party
+	policy  schedule.Policy
+	view    schedule.View
+	gauge   *admit.Gauge
+	pacer   *admit.Pacer
+	cushion link.Cushion
+	ports   []*port // by control.Port; nil where the slot is free
+
+	now             time.Duration // of the latest input
+	epoch, revision uint64        // the ledger's, as the policy last knew them
+	reviewedAt      time.Duration
+	counters        Counters
+
+	// Reused for every frame.
+	in, out                      wire.Frame
+	frame, report, riders, cargo []byte
+}
+
+// New opens the log and returns a node with no links.
+func New(now time.Duration, config Config) (*Node, error) {
+	newPolicy, err := findPolicy(config.Policy)
+	if err != nil {
+		return nil, err
+	}
+	if config.MaxLinks < 1 || config.MaxLinks > control.MaxPorts {
+		return nil, fmt.Errorf("a node holds from 1 to %d links, not %d", control.MaxPorts, config.MaxLinks)
+	}
+	identity, random := config.Ledger.Identity, rand.New(config.Random)
+	n := &Node{
+		radio:   config.Radio,
+		sealing: seal.Config{Identity: identity, Random: config.Random, Verify: config.Ledger.Verify, StandIn: config.StandIn},
+		view:    schedule.View{Links: make([]schedule.LinkView, config.MaxLinks)},
+		gauge:   admit.NewGauge(now, identity.ID, config.MaxLinks),
+		pacer:   admit.NewPacer(now, config.MinRate),
+		ports:   make([]*port, config.MaxLinks),
+		frame:   make([]byte, 0, radio.MaxFrame),
+		now:     now, reviewedAt: now,
+	}
+	n.cushion.Sleep(now, control.Never)
+	config.Ledger.Random = config.Random
+	if n.ledger, err = ledger.Open(now, config.Ledger, outbox{n, ledgerParty}); err != nil {
+		return nil, err
+	}
+	n.chooser = peers.New(now, peers.Config{
+		Identity: identity, MaxLinks: config.MaxLinks, Random: random, Radio: chooserRadio{config.Radio, n}, Host: host{n},
+	}, outbox{n, peersParty})
+	n.parties = [partyCount]control.Party{ledgerParty: n.ledger, peersParty: n.chooser}
+	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room}, outbox{n, watchParty})
+	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
+	n.policy = newPolicy(now, schedule.Config{
+		Store: n.ledger, View: &n.view, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
+	})
+	return n, nil
+}
+
+// Ledger is where applications publish and read.
+func (n *Node) Ledger() *ledger.Ledger { return n.ledger }
+
+// Counters returns the totals so far.
+func (n *Node) Counters() Counters { return n.counters }

@@ -1,0 +1,135 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/admit"
+	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/schedule"
+	"tidecast/internal/protocol/seal"
+)
+
+// handshakeTimeout is how long a link may stay unauthenticated.
+const handshakeTimeout = 3 * time.Second
+
+// port is one held link.
+type port struct {
+	number   control.Port
+	addr     radio.Addr
+	session  *seal.Session
+	linkedAt time.Duration
+	heardAt  time.Duration // of the last authentic frame
+	joined   bool          // the peer is authenticated, and the parties know of it
+	trading  bool          // both ends mean the same history, and the policy knows of the port
+	greet    bool          // a frame should leave at once, to show that this end is ready or in a new epoch
+
+	got    link.Arrivals
+	sent   link.Departures
+	outbox link.Outbox
+	useful admit.Rate
+
+	soonAt, dataAt time.Duration // when a frame last left for a Soon message, and with data
+	pulseOwed      bool          // the last frame had no pulse
+	dataOwed       bool          // the last frame passed over data for messages
+}
+
+func (n *Node) portOf(peer radio.Addr) *port {
+	for _, p := range n.ports {
+		if p != nil && p.addr == peer {
+			return p
+		}
+	}
+	return nil
+}
+
+// Scan implements radio.Listener.
+func (n *Node) Scan(now time.Duration, inReach []radio.Sighting) {
+	n.now = now
+	n.gauge.Scanned(inReach)
+	n.chooser.Scan(now, inReach)
+}
+
+// Asked implements radio.Listener.
+func (n *Node) Asked(now time.Duration, peer radio.Addr) {
+	n.now = now
+	n.chooser.Asked(now, peer)
+}
+
+// Linked implements radio.Listener.
+func (n *Node) Linked(now time.Duration, peer radio.Addr) {
+	n.now = now
+	n.close(n.portOf(peer))
+	for i, p := range n.ports {
+		if p == nil {
+			n.ports[i] = &port{
+				number: control.Port(i), addr: peer, session: seal.New(now, &n.sealing), linkedAt: now,
+				greet: true, sent: link.NewDepartures(now), soonAt: now - soonGap, dataAt: now - soonGap,
+			}
+			n.handshake(n.ports[i])
+			break
+		}
+	}
+	n.chooser.Linked(now, peer)
+}
+
+// Unlinked implements radio.Listener.
+func (n *Node) Unlinked(now time.Duration, peer radio.Addr) {
+	n.now = now
+	n.close(n.portOf(peer))
+	n.chooser.Unlinked(now, peer)
+}
+
+func (n *Node) handshake(p *port) {
+	if frame := p.session.Handshake(n.now); frame != nil {
+		n.transmit(p, frame)
+	}
+}
+
+func (n *Node) transmit(p *port, frame []byte) {
+	n.counters.FramesSent++
+	n.radio.Send(p.addr, frame)
+}
+
+func (n *Node) join(p *port) {
+	p.joined, p.greet, p.heardAt = true, true, n.now
+	n.view.Links[p.number] = schedule.LinkView{Goodput: p.sent.Goodput(), RoundTrip: p.sent.RoundTrip()}
+	for _, party := range n.parties {
+		party.Joined(n.now, p.number, *p.session.Peer())
+	}
+}
+
+// setTrading starts or stops the exchange of packets on a port.
+func (n *Node) setTrading(p *port, trading bool) {
+	if trading == p.trading {
+		return
+	}
+	if p.trading = trading; trading {
+		n.policy.Joined(n.now, p.number)
+		return
+	}
+	n.policy.Left(n.now, p.number)
+	n.gauge.Left(p.number)
+}
+
+// close ends the session on a port, which may be nil.
+func (n *Node) close(p *port) {
+	if p == nil {
+		return
+	}
+	n.setTrading(p, false)
+	if p.joined {
+		for _, party := range n.parties {
+			party.Left(n.now, p.number)
+		}
+	}
+	n.ports[p.number] = nil
+}
+
+// reject lets go of a link that the node will not have.
+func (n *Node) reject(p *port) {
+	n.close(p)
+	n.radio.Drop(p.addr)
+	n.chooser.Rejected(n.now, p.addr)
+}

@@ -1,0 +1,154 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/schedule"
+	"tidecast/internal/protocol/seal"
+	"tidecast/internal/protocol/wire"
+)
+
+const (
+	// soonGap is the least time between frames sent only for Soon messages.
+	soonGap = 50 * time.Millisecond
+	// lullAfter is how long after data a link is taken to have no more for now.
+	lullAfter = 12 * time.Millisecond
+	// lagGap is the least time before a frame that only passes on a changed lag.
+	lagGap = 15 * time.Millisecond
+	// headroom is how far ahead a node that is awake anyway fills a link, to save being woken for it.
+	headroom = 2500 * time.Microsecond
+	// greetGap is how often an end says it is ready until it hears the same.
+	greetGap = 60 * time.Millisecond
+	// mostBody is the room in a frame, less the seal's tag and the length of the messages.
+	mostBody = radio.MaxFrame - (seal.Overhead - seal.Header) - 2
+)
+
+// By urgency, how long a message waits before it takes a frame from data: one that is too long to
+// ride beside data, and one that has found no room there.
+var (
+	longMessageWait = [...]time.Duration{control.Idle: time.Second, control.Soon: soonGap, control.Now: 0}
+	riderWait       = [...]time.Duration{control.Idle: time.Second, control.Soon: 4 * soonGap, control.Now: soonGap}
+)
+
+// serve sends what a port has room and reason for, and returns when to look at it again.
+func (n *Node) serve(p *port) time.Duration {
+	if p.session.Deadline() <= n.now {
+		n.handshake(p)
+	}
+	if !p.joined {
+		return n.serveNew(p)
+	}
+	for {
+		if cushion := n.cushion.Size(); p.sent.FreeAt(cushion+headroom) > n.now {
+			return min(p.sent.FreeAt(cushion), p.session.Deadline())
+		}
+		data, tag := n.cargo[:0], uint64(0)
+		if p.dataOwed = !p.dataOwed && n.messagesOverdue(p); !p.dataOwed && p.trading && !p.sent.Stalled(n.now) && p.sent.NextShape() != link.Bare {
+			data, tag = n.policy.Next(n.now, p.number, data)
+			n.cargo = data
+		}
+		if due := n.frameDue(p); tag == 0 && !p.dataOwed && due > n.now {
+			return min(due, p.session.Deadline())
+		}
+		n.send(p, data, tag)
+	}
+}
+
+// serveNew sends empty frames until the peer shows that it can open them.
+func (n *Node) serveNew(p *port) time.Duration {
+	if n.now-p.linkedAt >= handshakeTimeout {
+		n.reject(p)
+		return control.Never
+	}
+	due := min(p.linkedAt+handshakeTimeout, p.session.Deadline())
+	if p.session.Peer() == nil {
+		return due
+	}
+	if p.greet || n.now-p.sent.LastSent() >= greetGap {
+		n.send(p, nil, 0)
+	}
+	return min(due, p.sent.LastSent()+greetGap)
+}
+
+func (n *Node) messagesOverdue(p *port) bool {
+	if p.sent.Stalled(n.now) {
+		return false
+	}
+	for urgency := control.Idle; urgency <= control.Now; urgency++ {
+		size, since := p.outbox.First(urgency)
+		if size > 0 && n.now-since >= riderWait[urgency] ||
+			size > control.MaxRider+wire.MessageOverhead && n.now-since >= longMessageWait[urgency] {
+			return true
+		}
+	}
+	return false
+}
+
+// frameDue is when a frame is worth sending without data.
+func (n *Node) frameDue(p *port) time.Duration {
+	last := p.sent.LastSent()
+	if size, _ := p.outbox.First(control.Now); size > 0 || p.greet {
+		return n.now
+	}
+	heartbeat := link.Heartbeat
+	if n.gauge.Idle() {
+		heartbeat = link.IdleHeartbeat
+	}
+	due := min(last+heartbeat, p.got.AckDue(), p.sent.ProbeDue())
+	if size, _ := p.outbox.First(control.Soon); size > 0 {
+		due = min(due, max(p.soonAt+soonGap, p.dataAt+lullAfter))
+	}
+	if p.trading {
+		due = min(due, last+min(n.policy.ReportGap(p.number), heartbeat))
+		if n.gauge.News(p.number) {
+			due = min(due, last+lagGap)
+		}
+	}
+	return due
+}
+
+// send builds, seals and sends one frame.
+func (n *Node) send(p *port, data []byte, tag uint64) {
+	f, shape := &n.out, p.sent.NextShape()
+	f.InTrain = shape != link.Any
+	f.Epoch, f.Data, f.Pulse, f.HasPulse = n.wireEpoch(), data, n.gauge.Pulse, true
+	f.HasAck, f.AckNow = p.got.Ack(n.now, &f.Ack), p.sent.WantsAck(n.now)
+	f.AckSoon = tag != 0 || p.outbox.Urgent()
+	if f.Report = n.report[:0]; p.trading {
+		n.report = n.policy.Report(n.now, p.number, f.Report)
+		f.Report = n.report
+	}
+	// Data is charged at its longest, so that the schedule does not depend on what updates hold.
+	room := mostBody
+	if tag != 0 {
+		room -= schedule.MaxData
+		p.dataAt = n.now
+	}
+	frame := f.AppendState(n.frame[:seal.Header])
+	if shape == link.Bare {
+		room = len(frame)
+	}
+	if size := p.outbox.Foremost(); size > room-len(frame) && size <= control.MaxRider+wire.MessageOverhead && !p.pulseOwed && shape != link.Bare {
+		f.HasPulse = false
+		frame = f.AppendState(n.frame[:seal.Header])
+	} else {
+		n.gauge.Told(p.number)
+	}
+	if size, _ := p.outbox.First(control.Soon); size > 0 && tag == 0 {
+		p.soonAt = n.now
+	}
+	number := p.sent.Next()
+	n.riders = p.outbox.Load(n.riders[:0], room-len(frame), number)
+	f.Messages, p.pulseOwed, p.greet = n.riders, !f.HasPulse, false
+	cargo := link.Cargo{Tag: tag, Messages: len(f.Messages) > 0, Awaited: f.AckSoon}
+	if shape == link.Full {
+		n.riders = wire.Pad(n.riders, mostBody-len(frame)-len(data))
+		f.Messages = n.riders
+	}
+	frame = p.session.Seal(number, f.AppendCargo(frame))
+	p.sent.Send(n.now, len(frame), cargo)
+	n.transmit(p, frame)
+}

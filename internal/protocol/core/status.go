@@ -1,0 +1,51 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+// Status is what a node knows of the stream and its links.
+type Status struct {
+	Prefix, Head uint64  // packets held in order, and made by the post as last heard
+	Pace         float64 // packets a second that the post is making
+	HoldingBack  bool    // the post is offered more than it takes
+	// WorstLag is the largest lag heard of, and Slowest the tablet that has it.
+	WorstLag time.Duration
+	Slowest  site.ID
+	// Ceiling is the lowest pace that a tablet in catch-up asks for, or 0, and Straggler that tablet.
+	Ceiling    float64
+	Straggler  site.ID
+	CatchingUp bool // this node is far behind
+	Links      []LinkStatus
+}
+
+// LinkStatus is one authenticated link.
+type LinkStatus struct {
+	Peer      site.Member
+	SendRate  float64 // frames a second that get through; 0 until measured
+	RoundTrip time.Duration
+	Silence   time.Duration
+	UsefulIn  float64 // packets a second from the peer that taught this node something
+}
+
+// Status returns a copy of the node's view.
+func (n *Node) Status(now time.Duration) Status {
+	pulse := &n.gauge.Pulse
+	status := Status{
+		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
+		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
+		WorstLag: time.Duration(float64(pulse.Lag) / max(pulse.Pace, pulse.Drain, 1) * float64(time.Second)),
+	}
+	for _, p := range n.ports {
+		if p != nil && p.joined {
+			measured := host{n}.Link(p.number)
+			status.Links = append(status.Links, LinkStatus{
+				Peer: *p.session.Peer(), SendRate: measured.SendRate, RoundTrip: p.sent.RoundTrip(),
+				Silence: now - p.heardAt, UsefulIn: n.view.Links[p.number].UsefulIn,
+			})
+		}
+	}
+	return status
+}

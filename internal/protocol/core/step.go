@@ -1,0 +1,112 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/admit"
+)
+
+// Step does what is due, fills the links that are free, and returns when it is next due.
+func (n *Node) Step(now time.Duration) time.Duration {
+	n.now = now
+	n.cushion.Wake(now)
+	for _, party := range n.parties {
+		if party.Deadline() <= now {
+			party.Wake(now)
+		}
+	}
+	n.followLedger()
+	due := n.followStream()
+	due = min(due, n.policy.Step(now))
+	n.followLedger()
+	for _, p := range n.ports {
+		if p != nil {
+			due = min(due, n.serve(p))
+		}
+	}
+	for _, party := range n.parties {
+		due = min(due, party.Deadline())
+	}
+	n.cushion.Sleep(now, due)
+	return due
+}
+
+// leads reports whether this node is the post of the current term.
+func (n *Node) leads() bool { return n.ledger.Leads() }
+
+func (n *Node) wireEpoch() uint32 {
+	if n.epoch == 0 {
+		return 0
+	}
+	return max(uint32(n.epoch^n.epoch>>32), 1)
+}
+
+// followLedger restarts the policy when the history has changed under it.
+func (n *Node) followLedger() {
+	epoch, revision := n.ledger.Epoch(), n.ledger.Revision()
+	if epoch == n.epoch && revision == n.revision {
+		return
+	}
+	sameHistory := epoch == n.epoch
+	n.epoch, n.revision = epoch, revision
+	if !sameHistory {
+		for _, p := range n.ports {
+			if p != nil {
+				n.setTrading(p, false)
+				p.greet = true
+			}
+		}
+		n.gauge.Restart(n.ledger.Missing(0))
+	}
+	n.policy.Reset(n.now, sameHistory)
+}
+
+// followStream brings the running values up to date and, at the post, admits what the pace allows.
+func (n *Node) followStream() (due time.Duration) {
+	pulse, leads := &n.gauge.Pulse, n.leads()
+	if prefix := n.ledger.Missing(0); n.gauge.Advance(n.now, prefix, n.ledger.Count(prefix), leads, n.ledger.Impaired()) {
+		n.review(leads)
+	}
+	view := &n.view
+	view.Intake = pulse.Intake
+	view.Head, view.Pace, view.HoldingBack, view.CatchingUp = pulse.Head, pulse.Pace, pulse.HoldingBack, pulse.CatchingUp
+	if !leads {
+		return control.Never
+	}
+	admitted := 0
+	if allowed := n.pacer.Allowance(n.now); allowed > 0 && n.ledger.Wanted() > 0 {
+		admitted = n.ledger.Admit(n.now, allowed, n.pacer.Limit())
+	}
+	return min(n.pacer.Spend(n.now, admitted, n.ledger.Wanted()), n.reviewedAt+2*admit.Period)
+}
+
+// review is the slow part of a step.
+func (n *Node) review(leads bool) {
+	var best, total float64
+	measured := true
+	for _, p := range n.ports {
+		if p == nil || !p.joined {
+			continue
+		}
+		if n.ledger.Revoked(p.session.Peer().ID) {
+			n.reject(p)
+			continue
+		}
+		view := &n.view.Links[p.number]
+		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
+		best, total = max(best, view.Goodput), total+view.Goodput
+		measured = measured && p.sent.Measured()
+		if p.trading {
+			n.gauge.Queued(p.number, n.policy.Backlog(p.number))
+		}
+	}
+	if n.reviewedAt = n.now; measured {
+		n.gauge.Measured(total)
+	} else {
+		n.gauge.Measured(0)
+	}
+	if leads {
+		n.pacer.Update(n.now, &n.gauge.Pulse, best, total)
+	}
+}

@@ -1,0 +1,63 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/watch"
+)
+
+// deadLink is the silence after which a node leaves a link out of its report.
+const deadLink = 2 * time.Second
+
+// Room tells how many bytes the disk has free, and whether a quota will stop the log before they run out.
+type Room func(logBytes int64) (free int64, trimming, known bool)
+
+// Watch holds what the tablets have reported, on the post.
+func (n *Node) Watch() *watch.Watch { return n.parties[watchParty].(*watch.Watch) }
+
+// watched is the node as its Watch sees it.
+type watched struct {
+	*Node
+	id   site.ID
+	room Room
+}
+
+func (w watched) Leads() bool   { return w.leads() }
+func (w watched) Pace() float64 { return w.gauge.Pulse.Pace }
+
+func (w watched) Uphill(port control.Port) float64 {
+	if !w.gauge.Uphill(w.now, port) {
+		return 0
+	}
+	return w.view.Links[port].Goodput
+}
+
+func (w watched) Condition() watch.Report {
+	pulse, log := &w.gauge.Pulse, w.ledger.Status(w.now)
+	report := watch.Report{ID: w.id, Behind: pulse.Head - min(pulse.Prefix, pulse.Head), Intake: pulse.Intake}
+	set := func(flag watch.Flags, when bool) {
+		if when {
+			report.Flags |= flag
+		}
+	}
+	set(watch.CatchingUp, pulse.CatchingUp)
+	set(watch.DiskFailing, log.DiskTrouble != "")
+	set(watch.Damaged, log.Damaged > 0)
+	set(watch.Forgeries, log.Forged > 0)
+	set(watch.Spare, log.Role == ledger.RoleSpare)
+	if w.room != nil {
+		free, trimming, known := w.room(log.Bytes)
+		report.Free = free
+		set(watch.Trimming, trimming)
+		set(watch.RoomKnown, known)
+	}
+	for _, link := range w.Status(w.now).Links {
+		if link.Silence < deadLink {
+			report.Links = append(report.Links, watch.Link{Peer: link.Peer.ID, Rate: link.SendRate})
+		}
+	}
+	return report
+}

@@ -1,0 +1,203 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
+)
+
+// facts are the signed statements that every node keeps for good: a few for each start of the post,
+// and one for each revocation. They spread as a growing set, ahead of any backlog of packets.
+type facts struct {
+	all   [][]byte
+	known map[[16]byte]bool // by hash
+	sum   [16]byte          // of the hashes, by exclusive or
+
+	ballot          message.Ballot // the newest
+	promise         []byte         // the fact that holds it
+	terms           lineage.Tree
+	revoked         map[site.ID]bool
+	claims, settled stretches
+
+	value *store.Value
+	// saving and saved count how many of all have been handed to the disk, and are durable.
+	saving, saved int
+	savedTerm     TermID // the newest among those saved
+
+	// informed says that neighbours have had until quietAt to bring any that are missing.
+	informed bool
+	quietAt  time.Duration
+}
+
+const (
+	// maxClaims bounds the only facts that a tablet can make by itself.
+	maxClaims = 4096
+	// factsQuiet is how long after a start, or the last news, the facts count as complete.
+	factsQuiet = 5 * time.Second
+)
+
+type savedFacts struct {
+	Version int
+	Facts   [][]byte
+}
+
+func (l *Ledger) openFacts() error {
+	f := &l.facts
+	f.known, f.revoked = map[[16]byte]bool{}, map[site.ID]bool{}
+	value, data, err := l.openValue("facts")
+	if err != nil {
+		return err
+	}
+	f.value = value
+	var saved savedFacts
+	err = decodeVersioned("the ledger's facts", data, &saved, &saved.Version)
+	for _, raw := range saved.Facts {
+		l.addFact(raw)
+	}
+	f.saving, f.saved, f.savedTerm = len(f.all), len(f.all), f.terms.Newest().ID()
+	l.addFact(l.state.Promise)
+	l.state.promised = l.promise()
+	l.addFact(l.state.Opening)
+	l.addFact(l.state.Ballot)
+	return err
+}
+
+func (l *Ledger) saveFacts() {
+	f := &l.facts
+	if f.saving == len(f.all) || f.saving > f.saved || l.closed {
+		return
+	}
+	f.saving = len(f.all)
+	term := f.terms.Newest().ID()
+	f.value.Set(encodeValue(savedFacts{stateVersion, f.all}), func(now time.Duration, err error) {
+		if l.closed {
+			return
+		}
+		if err != nil {
+			f.saving = f.saved
+			l.choresBy(now + diskRetry)
+		} else {
+			f.saved, f.savedTerm = f.saving, term
+			l.saveFacts()
+			l.vouch(now)
+		}
+		l.endSalvage(now)
+	})
+}
+
+// learn takes a fact from a neighbour, or from this node if from is nil, and passes it on if it is new.
+func (l *Ledger) learn(now time.Duration, from *neighbour, raw []byte) {
+	if l.addFact(raw) {
+		l.expectFacts(now)
+		l.tellOthers(from, uint64(len(l.facts.all)-1), raw, control.Now)
+		l.learned(now)
+	}
+}
+
+func (l *Ledger) expectFacts(now time.Duration) {
+	l.facts.informed, l.facts.quietAt = false, now+factsQuiet
+	l.choresBy(l.facts.quietAt)
+}
+
+func (l *Ledger) noteQuiet(now time.Duration) {
+	if l.facts.informed = now >= l.facts.quietAt; !l.facts.informed {
+		l.choresBy(l.facts.quietAt)
+	}
+}
+
+// Informed reports whether a term that this node has not heard of is unknown to those in its reach
+// too. Until then, Read keeps a cursor of such a term waiting.
+func (l *Ledger) Informed() bool { return l.facts.informed }
+
+// learned brings the node into line with its facts.
+func (l *Ledger) learned(now time.Duration) {
+	if !bytes.Equal(l.facts.promise, l.state.Promise) {
+		l.saveState(nil)
+	}
+	l.saveFacts()
+	l.chooseRole(now)
+	l.align(now)
+	l.dropSettledBranches()
+	l.takeEarlyCalls(now)
+	if l.post != nil {
+		l.post.reviewBy(now)
+	}
+}
+
+func (l *Ledger) heardHello(from *neighbour, raw []byte) {
+	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {
+		// The latest go first, so that a post with an old disk outbids them all at once.
+		for i, fact := range slices.Backward(l.facts.all) {
+			l.tell(from, uint64(i), fact, control.Now)
+		}
+	}
+}
+
+// addFact reports whether raw is a true fact that was not known.
+func (l *Ledger) addFact(raw []byte) bool {
+	f := &l.facts
+	hash := sha256.Sum256(raw)
+	name := [16]byte(hash[:])
+	if f.known[name] || !l.applyFact(raw) {
+		return false
+	}
+	f.known[name] = true
+	f.all = append(f.all, bytes.Clone(raw))
+	subtle.XORBytes(f.sum[:], f.sum[:], name[:])
+	return true
+}
+
+// fromPost decodes a message that the post's key must have signed.
+func fromPost[T message.Fields](l *Ledger, raw []byte) (T, bool) {
+	fields, _, ok := message.Decode[T](raw)
+	return fields, ok && l.notary.Check(l.me.PostKey, raw)
+}
+
+func (l *Ledger) applyFact(raw []byte) bool {
+	f := &l.facts
+	if ballot, ok := fromPost[message.Ballot](l, raw); ok {
+		f.addBallot(ballot, raw)
+		return true
+	}
+	if opening, ok := fromPost[message.Opening](l, raw); ok {
+		f.addBallot(message.Ballot{Term: opening.Term, Holder: opening.Holder}, raw)
+		f.terms.Add(opening)
+		return true
+	}
+	if settlement, ok := fromPost[message.Settlement](l, raw); ok {
+		f.settled = append(f.settled, stretch{settlement.Branch, settlement.From, settlement.To})
+		return true
+	}
+	if _, statement, ok := message.Decode[message.Revocation](raw); ok {
+		id, err := l.me.CheckRevocation(statement, l.notary.Verify)
+		if err == nil {
+			f.revoked[id] = true
+		}
+		return err == nil
+	}
+	if claim, proof, ok := message.Decode[message.Claim](raw); ok && len(f.claims) < maxClaims {
+		mark, ok := fromPost[message.Mark](l, proof)
+		if ok = ok && claim.From < claim.To && claim.To <= mark.Packets; ok {
+			f.claims = append(f.claims, stretch{mark.Term, claim.From, claim.To})
+		}
+		return ok
+	}
+	return false
+}
+
+// promise is the oldest term that may still get receipts from this node.
+func (l *Ledger) promise() TermID { return l.facts.ballot.Term }
+
+func (f *facts) addBallot(ballot message.Ballot, raw []byte) {
+	if ballot.Term.After(f.ballot.Term) {
+		f.ballot, f.promise = ballot, bytes.Clone(raw)
+	}
+}

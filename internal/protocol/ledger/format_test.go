@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"archive/zip"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+)
+
+// The formats package runs the same site from outside. A node there would get by without these parts.
+func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
+	archive, err := zip.OpenReader("../../../test/formats/testdata/format1.zip")
+	must(t, err)
+	dir := t.TempDir()
+	must(t, errors.Join(os.CopyFS(dir, archive), archive.Close()))
+	identity, err := site.Load(filepath.Join(dir, "site", "post"))
+	must(t, err)
+	s := &solo{random: rand.NewChaCha8([32]byte{})}
+	l, err := Open(0, Config{Identity: identity, FS: vfs.ReadFolder(filepath.Join(dir, "site", "post", site.LogFolder)), Disk: s, Random: s.random}, s)
+	must(t, err)
+	defer func() { must(t, l.Close(0)) }()
+
+	if l.state.HighWater != l.log.End() || l.state.Doubt != "" || len(l.state.Neighbours) != 2 || l.ownTerm() != l.term.Term {
+		t.Errorf("the state is %+v", l.state.state)
+	}
+	if !l.Revoked(6) || len(l.facts.claims) != 1 || len(l.facts.settled) != 1 {
+		t.Errorf("the facts are %+v", l.facts)
+	}
+	if l.loadIndex(l.log.End()); l.indexer.next == 0 {
+		t.Fatal("the checkpoint was not used")
+	}
+	first, _ := l.parsed(0)
+	for seq, record := range first.Ends() {
+		if found, _ := l.indexer.table.Find(record.Publisher, record.Counter); found != seq {
+			t.Errorf("the checkpoint has update %d as %d", seq, found)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// A tablet's messages are true here, but for the one that is fuzzed. Whatever that says, the others
+// must go on to deliver exactly what is published.
+func FuzzHeard(f *testing.F) {
+	seed := running(f, triangle).nodes[1].ledger
+	term := seed.term.Term
+	for _, fields := range []message.Fields{
+		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{To: 1},
+		message.Settlement{Branch: term}, message.Hello{}, message.Mark{Term: term, Packets: 99},
+		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
+		message.Relayed{Nonce: term.Nonce, Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
+		message.Answer{Poll: term, Voter: 1}, message.Piece{Branch: term},
+	} {
+		signed := seed.notary.Sign(seed.me.SignSecret, fields, nil)
+		for _, raw := range [][]byte{message.Encode(fields, nil), signed, append(signed, 1)} {
+			f.Add(raw)
+		}
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		m := running(t, triangle)
+		p := m.publisher('a')
+		p.publish(5)
+		for _, id := range []int{0, 2} {
+			m.nodes[id].ledger.Heard(m.now, control.Port(1), raw)
+			m.nodes[id].ledger.Put(m.now, m.nodes[id].ledger.Missing(0), raw)
+			m.nodes[id].step()
+		}
+		m.run(100 * time.Millisecond)
+		p.publish(5)
+		m.settle(p)
+	})
+}

@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+)
+
+// The least time between two checks of a signature. The first after a pause is never delayed.
+const (
+	promptCheck = 50 * time.Millisecond  // when a reader or the post is waiting
+	lazyCheck   = 500 * time.Millisecond // when nobody is
+)
+
+// unsignedPatience is how long a witness keeps packets that no signature follows. If they are false,
+// they stand in the place of a lone update that the post is waiting on.
+const unsignedPatience = 5 * time.Second
+
+// intake holds packets between their arrival and the signature that vouches for them.
+type intake struct {
+	arrivals
+	unchecked bool // a signature is waiting
+	checkAt   time.Duration
+	checkedAt time.Duration
+	putAt     time.Duration // of the latest packet
+	forged    uint64        // blocks that failed
+}
+
+// Revision changes whenever held packets are withdrawn (forged, damaged or stranded) or gained other
+// than by Put or Admit. The scheduler then forgets its unfinished work and asks afresh.
+func (l *Ledger) Revision() uint64 { return l.intake.revision + l.log.Revision() }
+
+// Missing is the first packet at or after from that this node lacks and wants. Packets that were
+// Put count as held before they are verified or written.
+func (l *Ledger) Missing(from uint64) uint64 {
+	n := l.log.Missing(from)
+	for a := l.intake.holding(n); a != nil; a = l.intake.holding(n) {
+		n = l.log.Missing(n + uint64(bits.TrailingZeros64(^(a.pending >> (n - a.start)))))
+	}
+	if l.post != nil {
+		return max(from, min(n, l.post.released))
+	}
+	return n
+}
+
+// Count is how many verified packets at or after from this node holds.
+func (l *Ledger) Count(from uint64) uint64 { return l.log.Count(from) }
+
+// Floor is the first packet that Packet can still return, above 0 after trimming or on a full disk.
+func (l *Ledger) Floor() uint64 { return l.log.Floor() }
+
+// Impaired reports that this node cannot keep up for reasons of its own, and must not hold the post back.
+func (l *Ledger) Impaired() bool { return l.log.Err() != nil }
+
+// Packet appends held packet n to into, or returns nil if it cannot be read.
+func (l *Ledger) Packet(n uint64, into []byte) []byte {
+	if l.post != nil && n >= l.post.released {
+		return nil
+	}
+	if a := l.intake.holding(n); a != nil {
+		return append(into, a.packet(n)...)
+	}
+	return l.log.Read(n, into)
+}
+
+// Put copies in packet n, where n is Missing(the start of n's block). It may be forged. The
+// scheduler puts in order at no more than two places: Missing(0), and the live frontier beyond a hole.
+func (l *Ledger) Put(now time.Duration, n uint64, raw []byte) {
+	if l.log.Has(n) {
+		return
+	}
+	ownTail := l.post != nil && n >= l.post.released || l.poll != nil && l.poll.opening != nil
+	if l.Epoch() == 0 || ownTail || len(raw) == 0 || len(raw) > l.capacity+packet.MaxOverhead {
+		l.intake.revision++ // the scheduler must not count it as held
+		return
+	}
+	a := l.intake.claim(now, n, l.me.Site)
+	if a.has(n) {
+		return
+	}
+	a.put(n, raw)
+	l.intake.putAt = now
+	l.choresBy(now + unsignedPatience)
+	// A whole block cannot wait, since its arrival may be reused. Nor does the repair of a hole.
+	if packet.EndsBlock(n) || l.log.Has(n+1) {
+		l.verify(now, a)
+		l.progressed(now)
+	} else if packet.IsSigned(raw) || n+1 == l.mark.packets {
+		l.intake.unchecked = true
+		l.planCheck(now)
+	}
+}
+
+// planCheck sets the time of the next check, by who is waiting for it.
+func (l *Ledger) planCheck(now time.Duration) {
+	in := &l.intake
+	if !in.unchecked {
+		return
+	}
+	gap := lazyCheck
+	switch {
+	case l.witness.duty > 0 && l.witness.quiet():
+		gap = 0
+	case l.witness.duty > 0 || l.poll != nil || l.mark.packets > l.reading.packets:
+		gap = promptCheck
+	}
+	in.checkAt = max(now, in.checkedAt+gap)
+}
+
+func (l *Ledger) check(now time.Duration) {
+	in := &l.intake
+	in.unchecked, in.checkAt, in.checkedAt = false, control.Never, now
+	for i := range in.blocks {
+		l.verify(now, &in.blocks[i])
+	}
+	l.progressed(now)
+}
+
+// expireUnsigned lets a witness fetch afresh the packets that it has been unable to verify.
+func (l *Ledger) expireUnsigned(now time.Duration) {
+	in := &l.intake
+	if l.witness.duty == 0 || !slices.ContainsFunc(in.blocks[:], func(a arrival) bool { return a.pending != 0 }) {
+		return
+	}
+	if now < in.putAt+unsignedPatience {
+		l.choresBy(in.putAt + unsignedPatience)
+	} else {
+		in.reset()
+	}
+}
+
+// progressed acts on packets that have reached the log.
+func (l *Ledger) progressed(now time.Duration) {
+	l.deliver()
+	l.vouch(now)
+	if l.poll != nil {
+		l.refilled(now)
+	}
+}
+
+// verify checks the newest signature that a block holds in order, and moves what it covers to the
+// log. If it fails, nobody can tell which packet is false, so all the unverified ones go.
+func (l *Ledger) verify(now time.Duration, a *arrival) {
+	if a.pending == 0 || l.Epoch() == 0 {
+		return
+	}
+	first := a.start + uint64(bits.TrailingZeros64(a.pending))
+	end := min(l.Missing(a.start), a.start+packet.BlockSize)
+	for ; end > first && !packet.IsSigned(l.arrived(a, end-1)); end-- {
+		if a.has(end-1) && (packet.EndsBlock(end-1) || end == l.mark.packets) {
+			l.reject(a) // the post signed that one
+			return
+		}
+	}
+	if end <= first {
+		return
+	}
+	if a.digest.Next() > first || a.digest.Next() < a.start {
+		a.digest.Rewind(first)
+	}
+	for a.digest.Next() < end {
+		n := a.digest.Next()
+		raw := l.arrived(a, n)
+		switch {
+		case raw == nil: // damage has come to light
+			l.intake.discard(a)
+			return
+		case n < end-1:
+			a.digest.Add(raw)
+		case !l.inTerm(n, raw) || !a.digest.Verify(raw, l.me.PostKey, l.notary.Verify):
+			l.reject(a)
+			return
+		}
+	}
+	for n := first; n < end; n++ {
+		if a.has(n) {
+			l.log.Put(now, n, a.packet(n))
+			a.pending &^= 1 << (n - a.start)
+		}
+	}
+}
+
+func (l *Ledger) reject(a *arrival) {
+	l.intake.forged++
+	l.intake.discard(a)
+}
+
+// arrived returns packet n of a's block, verified or not, until the next call.
+func (l *Ledger) arrived(a *arrival, n uint64) []byte {
+	if a.has(n) {
+		return a.packet(n)
+	}
+	return l.log.Read(n, l.scratch[:0])
+}
+
+// inTerm reports whether raw is of the term that made packet n. The post's signature on a stranded
+// packet is as good as any.
+func (l *Ledger) inTerm(n uint64, raw []byte) bool {
+	p, err := packet.Parse(raw)
+	return err == nil && p.Term == l.term.AtPacket(n).ID()
+}

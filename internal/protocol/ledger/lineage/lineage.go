@@ -1,0 +1,100 @@
+// Package lineage relates terms to each other. A term has one history: its parent's up to its first
+// packet, and then its own. So the terms form a tree, and two histories agree up to a fork.
+package lineage
+
+import (
+	"math"
+	"slices"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// Term is a term whose ancestors are all known.
+type Term struct {
+	message.Opening
+	parent *Term // nil at a root
+}
+
+// Tree is the terms heard of. The zero value is empty.
+type Tree struct {
+	terms   map[packet.Term]*Term
+	orphans []message.Opening // waiting for their parents
+	newest  *Term
+}
+
+// Add takes an opening that the post signed, in any order.
+func (t *Tree) Add(opening message.Opening) {
+	parent := t.terms[opening.Parent]
+	if parent == nil && !opening.Parent.IsZero() {
+		t.orphans = append(t.orphans, opening)
+		return
+	}
+	if t.terms == nil {
+		t.terms = map[packet.Term]*Term{}
+	}
+	term := &Term{opening, parent}
+	t.terms[opening.Term] = term
+	if t.newest == nil || opening.Term.After(t.newest.Term) {
+		t.newest = term
+	}
+	for {
+		at := slices.IndexFunc(t.orphans, func(o message.Opening) bool { return o.Parent == opening.Term })
+		if at < 0 {
+			return
+		}
+		child := t.orphans[at]
+		t.orphans = slices.Delete(t.orphans, at, at+1)
+		t.Add(child)
+	}
+}
+
+// Find returns that term, or nil if it or an ancestor is unknown.
+func (t *Tree) Find(id packet.Term) *Term { return t.terms[id] }
+
+// Newest returns the newest term that Find knows, or nil.
+func (t *Tree) Newest() *Term { return t.newest }
+
+// ID is the term's name, or zero for nil.
+func (t *Term) ID() packet.Term {
+	if t == nil {
+		return packet.Term{}
+	}
+	return t.Term
+}
+
+// AtPacket returns the term in which packet n of t's history was made.
+func (t *Term) AtPacket(n uint64) *Term {
+	for t != nil && t.First > n {
+		t = t.parent
+	}
+	return t
+}
+
+// AtUpdate returns the term in which update seq of t's history was numbered, or nil for 0.
+func (t *Term) AtUpdate(seq uint64) *Term {
+	for t != nil && t.Before >= seq {
+		t = t.parent
+	}
+	return t
+}
+
+// Shared is how much of two histories is the same.
+type Shared struct{ Packets, Updates uint64 }
+
+// Share returns where two histories part. A history shares everything with itself, and nothing with nil.
+func Share(a, b *Term) Shared {
+	if a == nil || b == nil {
+		return Shared{}
+	}
+	shared := Shared{math.MaxUint64, math.MaxUint64}
+	for a != b {
+		// A term is newer than its parent, so the newer of the two is no ancestor of the other.
+		if b.ID().After(a.ID()) {
+			a, b = b, a
+		}
+		shared = Shared{min(shared.Packets, a.First), min(shared.Updates, a.Before)}
+		a = a.parent
+	}
+	return shared
+}

@@ -1,0 +1,194 @@
+// Package message is what ledgers tell each other. Each message is
+//
+//	kind (1) | fixed fields, big-endian | tail | signature (64), if its kind has one
+//
+// The link's handshake carries the version. A signature covers the site and all that precedes it.
+package message
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+)
+
+// Kind is a message's first byte.
+type Kind uint8
+
+// The kinds. The first five are facts: they hold for good, and every node keeps them all.
+const (
+	KindBallot Kind = iota + 1
+	KindOpening
+	KindRevocation
+	KindClaim
+	KindSettlement
+	KindHello
+	KindMark
+	KindDuty
+	KindReceipt
+	KindRelayed
+	KindCall
+	KindAnswer
+	KindPiece
+)
+
+// Ballot announces that a post wants a term. The post's key signs it.
+type Ballot struct {
+	Term   packet.Term
+	Holder site.ID
+}
+
+// Opening starts a term: its history is Parent's up to packet First, which holds Before updates.
+// The post's key signs it.
+type Opening struct {
+	Term, Parent  packet.Term
+	Holder        site.ID
+	First, Before uint64
+}
+
+// Revocation has no fields. Its tail is the site's own signed statement.
+type Revocation struct{}
+
+// Claim says that some node has kept the packets from From up to To of a stranded branch.
+// Its tail is a signed Mark that covers them.
+type Claim struct{ From, To uint64 }
+
+// Settlement says that the updates in a stretch of a stranded branch were accepted again.
+// The post's key signs it.
+type Settlement struct {
+	Branch   packet.Term
+	From, To uint64
+}
+
+// Hello sums up the sender's facts, so that a new link repeats them only if the two ends differ.
+type Hello struct{ Facts [16]byte }
+
+// Mark says that the first Packets of a term's history are on three disks. The post's key signs it.
+type Mark struct {
+	Term    packet.Term
+	Packets uint64
+}
+
+// Duty asks for receipts from the nodes within Reach hops. The highest Serial on a link stands.
+type Duty struct {
+	Term   packet.Term
+	Serial uint32
+	Reach  uint8
+}
+
+// Receipt says that the sender has synced the first Held packets of a term's history, and a mark for
+// the first Marked. It goes straight to the post, so the sealed link vouches for it.
+type Receipt struct {
+	Term         packet.Term
+	Held, Marked uint64
+}
+
+// Relayed is a receipt that its witness signs, squeezed to fit beside a packet. One more byte,
+// after the signature, counts its hops.
+type Relayed struct {
+	Nonce    uint64 // of the term
+	Witness  site.ID
+	Held     uint64
+	Unmarked uint32 // how far the mark trails Held
+}
+
+// Call floods from the post, and leaves a way back to it. With no Branch it polls the members from
+// Start on; otherwise it asks for a stranded branch's block at Start. Its tail has a bit set for each
+// member or packet that need not come. The post's key signs it.
+type Call struct {
+	Term   packet.Term
+	Round  uint32
+	Branch packet.Term
+	Start  uint64
+}
+
+// Answer is a synced promise to give terms before Poll no more receipts. Voter signs it, and knows
+// of the first Packets of Term's history.
+type Answer struct {
+	Poll, Term packet.Term
+	Voter      site.ID
+	Packets    uint64
+}
+
+// Piece has packet Number of a stranded branch as its tail.
+type Piece struct {
+	Branch packet.Term
+	Number uint64
+}
+
+// Fields is the fixed part of a message.
+type Fields interface{ Kind() Kind }
+
+func (Ballot) Kind() Kind     { return KindBallot }
+func (Opening) Kind() Kind    { return KindOpening }
+func (Revocation) Kind() Kind { return KindRevocation }
+func (Claim) Kind() Kind      { return KindClaim }
+func (Settlement) Kind() Kind { return KindSettlement }
+func (Hello) Kind() Kind      { return KindHello }
+func (Mark) Kind() Kind       { return KindMark }
+func (Duty) Kind() Kind       { return KindDuty }
+func (Receipt) Kind() Kind    { return KindReceipt }
+func (Relayed) Kind() Kind    { return KindRelayed }
+func (Call) Kind() Kind       { return KindCall }
+func (Answer) Kind() Kind     { return KindAnswer }
+func (Piece) Kind() Kind      { return KindPiece }
+
+// KindOf is raw's kind, or 0 if it is empty.
+func KindOf(raw []byte) Kind {
+	if len(raw) == 0 {
+		return 0
+	}
+	return Kind(raw[0])
+}
+
+func (k Kind) signatureSize() int {
+	switch k {
+	case KindBallot, KindOpening, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer:
+		return ed25519.SignatureSize
+	}
+	return 0
+}
+
+// Encode returns a message with no signature.
+func Encode(fields Fields, tail []byte) []byte {
+	raw, err := binary.Append([]byte{byte(fields.Kind())}, binary.BigEndian, fields)
+	if err != nil {
+		panic(err) // every Fields has a fixed size
+	}
+	return append(raw, tail...)
+}
+
+// Decode reads a message of T's kind. It does not check the signature. tail shares raw.
+func Decode[T Fields](raw []byte) (fields T, tail []byte, ok bool) {
+	end := len(raw) - fields.Kind().signatureSize()
+	if KindOf(raw) != fields.Kind() || end < 1 {
+		return fields, nil, false
+	}
+	size, err := binary.Decode(raw[1:end], binary.BigEndian, &fields)
+	return fields, raw[1+size : end], err == nil
+}
+
+// Notary signs and checks messages for one site.
+type Notary struct {
+	Site   [16]byte
+	Verify site.Verifier
+}
+
+func (n Notary) statement(unsigned []byte) []byte {
+	const context = "tidecast ledger 1"
+	s := make([]byte, 0, len(context)+len(n.Site)+len(unsigned))
+	return append(append(append(s, context...), n.Site[:]...), unsigned...)
+}
+
+// Sign returns a signed message.
+func (n Notary) Sign(secret ed25519.PrivateKey, fields Fields, tail []byte) []byte {
+	raw := Encode(fields, tail)
+	return append(raw, ed25519.Sign(secret, n.statement(raw))...)
+}
+
+// Check reports whether key signed raw.
+func (n Notary) Check(key ed25519.PublicKey, raw []byte) bool {
+	end := len(raw) - ed25519.SignatureSize
+	return end > 0 && len(key) == ed25519.PublicKeySize && n.Verify(key, n.statement(raw[:end]), raw[end:])
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// neighbour is the other end of a joined link.
+type neighbour struct {
+	port control.Port
+	id   site.ID
+	// marked is how far its best mark reaches in this node's term, as told or heard.
+	marked uint64
+	// early is its newest mark, if that is for a term which this node is not in yet.
+	early []byte
+	// earlyCall is a call that has overtaken its ballot.
+	earlyCall []byte
+	// asks is the duty that it gives this node, and asked the duty that it was given.
+	asks, asked message.Duty
+}
+
+// tell sends raw in place of any earlier message of the same kind and subject.
+func (l *Ledger) tell(to *neighbour, subject uint64, raw []byte, urgency control.Urgency) {
+	l.outbox.Tell(to.port, subject<<8|uint64(message.KindOf(raw)), raw, urgency)
+}
+
+// tellOthers tells every neighbour but one, which may be nil.
+func (l *Ledger) tellOthers(except *neighbour, subject uint64, raw []byte, urgency control.Urgency) {
+	for _, n := range l.neighbours {
+		if n != except {
+			l.tell(n, subject, raw, urgency)
+		}
+	}
+}
+
+// Joined says that a link is authenticated.
+func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) {
+	l.Left(now, port)
+	n := &neighbour{port: port, id: peer.ID}
+	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
+	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.sum}, nil), control.Now)
+	l.spreadMark(control.Now)
+	l.repeatCall(now, n)
+	l.assignDuties(now)
+}
+
+// Left says that a joined link has ended.
+func (l *Ledger) Left(now time.Duration, port control.Port) {
+	n := l.byPort[port]
+	if n == nil {
+		return
+	}
+	l.byPort[port] = nil
+	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
+	if l.call.upstream == n {
+		l.call.upstream = nil
+	}
+	l.witness.relayed.forget(func(r receipt) bool { return r.via == n })
+	if l.post != nil {
+		l.post.receipts.forget(func(r receipt) bool { return r.via == n })
+		l.post.reviewBy(now)
+	}
+	l.assignDuties(now)
+}
+
+// Heard takes a neighbour's message, and ignores one that is malformed or forged.
+func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
+	from := l.byPort[port]
+	if from == nil || len(raw) > control.MaxMessage {
+		return
+	}
+	switch message.KindOf(raw) {
+	case message.KindMark:
+		l.heardMark(now, from, raw)
+	case message.KindHello:
+		l.heardHello(from, raw)
+	case message.KindDuty:
+		l.heardDuty(now, from, raw)
+	case message.KindReceipt:
+		l.heardReceipt(now, from, raw)
+	case message.KindRelayed:
+		l.heardRelayed(now, from, raw)
+	case message.KindCall:
+		l.heardCall(now, from, raw)
+	case message.KindAnswer:
+		l.heardAnswer(now, raw)
+	case message.KindPiece:
+		l.heardPiece(now, raw)
+	default:
+		l.learn(now, from, raw)
+	}
+}

@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+const (
+	// markGap is the least time between marks, except for one that leaves nothing waiting on a quiet stream.
+	markGap = 70 * time.Millisecond
+	// The post asks one hop further for receipts after reachShort with too few witnesses, or after
+	// reachStall with a batch unconfirmed. Every reachReview it lets go of those that it does not need.
+	reachShort  = 300 * time.Millisecond
+	reachStall  = 1500 * time.Millisecond
+	reachReview = 3 * time.Second
+	// slowReach is as far as it asks while receipts come, but late. A slow neighbour must not set
+	// everyone's delay, yet on a narrow cut all are late, and asking further would not help.
+	slowReach = 3
+)
+
+// tallies is the post's count of who holds what.
+type tallies struct {
+	receipts receipts
+	// ends are the signed packets beyond confirmed. Marks fall only there, where tablets can verify.
+	ends []batchEnd
+	// confirmed is how much a quorum has synced along with its mark. It starts at nothing in each term.
+	confirmed position
+	movedAt   time.Duration // when confirmed last grew, or had nothing to wait for
+
+	markAt, markedAt time.Duration
+
+	reach   uint8
+	reachAt time.Duration // when reach was last set or reviewed
+}
+
+type batchEnd struct {
+	position
+	signedAt time.Duration
+}
+
+// lag is the age of the oldest batch that is not confirmed.
+func (t *tallies) lag(now time.Duration) time.Duration {
+	if len(t.ends) == 0 {
+		return 0
+	}
+	return now - t.ends[0].signedAt
+}
+
+// reachAmong is how many hops from a post with that many neighbours are to send receipts.
+func (p *post) reachAmong(neighbours int) uint8 {
+	if neighbours < quorum {
+		return max(p.reach, quorum)
+	}
+	return p.reach
+}
+
+func (p *post) stalledFor(now time.Duration) time.Duration {
+	if p.confirmed == p.head {
+		return 0
+	}
+	return now - p.movedAt
+}
+
+// witnesses counts the nodes that could vouch for a new update.
+func (l *Ledger) witnesses() (count int) {
+	for _, r := range l.post.receipts {
+		if r.held+witnessSlack >= l.mark.packets {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *Ledger) countReceipt(now time.Duration, r receipt) {
+	p := l.post
+	if r.held > p.released {
+		return // nobody can hold what was never sent
+	}
+	p.receipts.add(r)
+	l.tally(now)
+	if p.blocked {
+		p.reviewBy(now)
+	}
+}
+
+// endWithin is the last signed end at or before packets, and how many of ends lead up to it.
+func (t *tallies) endWithin(packets uint64) (end position, count int) {
+	for count < len(t.ends) && t.ends[count].packets <= packets {
+		end = t.ends[count].position
+		count++
+	}
+	return end, count
+}
+
+// tally marks what a quorum holds, and accepts what a quorum holds with its mark.
+func (l *Ledger) tally(now time.Duration) {
+	p := l.post
+	p.markAt = control.Never
+	packets, ok := p.receipts.agreed(held)
+	if !ok {
+		return
+	}
+	if end, _ := p.endWithin(min(packets, p.highWater)); end.packets > l.mark.packets {
+		switch {
+		case end == p.head && p.confirmed.packets == l.mark.packets && now >= p.crowdedUntil:
+			l.signMark(now, end.packets, control.Now)
+		case now >= p.markedAt+markGap:
+			l.signMark(now, end.packets, control.Soon)
+		default:
+			p.markAt = p.markedAt + markGap
+		}
+	}
+	packets, _ = p.receipts.agreed(marked)
+	end, count := p.endWithin(min(packets, l.mark.packets))
+	if count == 0 {
+		return
+	}
+	p.confirmed, p.ends, p.movedAt = end, p.ends[count:], now
+	for l.post == p && len(p.taken) > 0 && p.taken[0].seq <= end.updates {
+		t := p.taken[0]
+		p.taken[0], p.taken = nil, p.taken[1:]
+		l.accept(now, t)
+	}
+}
+
+func (l *Ledger) signMark(now time.Duration, packets uint64, urgency control.Urgency) {
+	l.post.markedAt = now
+	m := message.Mark{Term: l.term.Term, Packets: packets}
+	l.takeMark(now, mark{m, packets}, l.notary.Sign(l.me.PostSecret, m, nil), urgency)
+}
+
+// adjustReach keeps the circle of witnesses as small as will do.
+func (l *Ledger) adjustReach(now time.Duration) {
+	p := l.post
+	since, reach := now-p.reachAt, p.reachAmong(len(l.neighbours))
+	short := l.witnesses() < quorum
+	late := p.lag(now) > reachStall && l.diskTrouble() == nil
+	stalled := late && (reach < slowReach || p.stalledFor(now) > reachStall)
+	switch {
+	case len(l.neighbours) == 0:
+		p.reach = 1
+	case short && since >= reachShort || stalled && since >= reachStall/2:
+		p.reach = reach%maxReach + 1 // starting over makes every witness say again what it holds
+	case !short && !late && since >= reachReview:
+		nearness, _ := p.receipts.agreed(func(r receipt) uint64 {
+			if r.held < l.mark.packets {
+				return 0
+			}
+			return math.MaxUint8 - uint64(r.hops)
+		})
+		p.reach = min(p.reach, uint8(math.MaxUint8-nearness))
+	default:
+		return
+	}
+	p.reachAt = now
+	l.assignDuties(now)
+}

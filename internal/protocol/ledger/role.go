@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// NewSiteFile, in the post's folder, says that the site has never had a term. Nothing else tells a
+// first start from one with an emptied disk.
+const NewSiteFile = site.NewSiteFile
+
+// promotionStep is what a promotion rounds the term's count up to. That puts it beyond all the terms
+// that the old post, out of reach, may open by restarting.
+const promotionStep = 1_000_000
+
+// promotionTries is how often a promoted node outbids a ballot that it had not heard of.
+const promotionTries = 3
+
+// twinBids is how often one poll may be outbid in this post's own name before it takes that for the
+// work of a running copy of itself, and gives way. A promoted post holds out twice as long.
+const twinBids = 8
+
+// Why a post doubts its log.
+const (
+	doubtMissing  = "its log is missing"
+	doubtShort    = "the end of its log is damaged"
+	doubtOld      = "its log is older than the mesh's"
+	doubtTakeover = "it is taking over from another post"
+)
+
+// ErrNoPostKey means that a node cannot be promoted.
+var ErrNoPostKey = errors.New("this node does not have the post's key")
+
+// Found marks a post's folder as that of a site which has never run.
+func Found(folder vfs.FS) error {
+	file, err := folder.Open(NewSiteFile, true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), folder.SyncDir())
+}
+
+func (l *Ledger) isNewSite() bool {
+	file, err := l.folder.Open(NewSiteFile, false)
+	return err == nil && file.Close() == nil
+}
+
+func (l *Ledger) endNewSite() error {
+	if err := l.folder.Remove(NewSiteFile); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	return l.folder.SyncDir()
+}
+
+func (l *Ledger) ownBallot() TermID {
+	ballot, _, _ := message.Decode[message.Ballot](l.state.Ballot)
+	return ballot.Term
+}
+
+func (l *Ledger) ownTerm() TermID {
+	opening, _, _ := message.Decode[message.Opening](l.state.Opening)
+	return opening.Term
+}
+
+// restorePost starts a poll if, as far as its disk knows, this node is the post.
+func (l *Ledger) restorePost(now time.Duration) {
+	newest := l.facts.ballot
+	if !l.me.IsPost() || newest.Holder != l.me.ID {
+		return // with no ballot at all, Holder is 0: the first post
+	}
+	switch {
+	case l.state.Doubt != "":
+	case l.state.Opening == nil && (l.log.End() > 0 || !l.isNewSite()):
+		l.state.Doubt = doubtMissing
+	case newest.Term != l.ownBallot():
+		l.state.Doubt = doubtOld
+	case l.log.End() < l.state.HighWater:
+		l.state.Doubt = doubtShort
+	}
+	l.startPoll(now, false)
+}
+
+// chooseRole answers a ballot newer than this node's own.
+func (l *Ledger) chooseRole(now time.Duration) {
+	newest := l.facts.ballot
+	switch {
+	case !l.me.IsPost() || !newest.Term.After(l.ownBallot()):
+	case newest.Holder == l.me.ID && (l.outbid < twinBids || l.state.Promoted && l.outbid < 2*twinBids):
+		// It is from a life that this disk does not remember.
+		if l.poll != nil && l.poll.balloted {
+			l.outbid++
+		}
+		l.doubt(doubtOld)
+		l.startPoll(now, l.state.Promoted)
+	case l.poll != nil && l.poll.tries > 0:
+		tries := l.poll.tries - 1
+		l.doubt(doubtTakeover)
+		l.startPoll(now, true)
+		l.poll.tries = tries
+	default:
+		l.state.Promoted = false
+		l.standDown(now)
+	}
+}
+
+// doubt notes, for this life and any that follow before a term opens, that the log may lack accepted updates.
+func (l *Ledger) doubt(why string) {
+	if l.state.Doubt == "" {
+		l.state.Doubt = why
+		l.saveState(nil)
+	}
+}
+
+// Promote is the operator's word that a post which lost its log may resume, or that a spare is to
+// take over. It does nothing at a post that is already in its term.
+func (l *Ledger) Promote(now time.Duration) error {
+	if !l.me.IsPost() {
+		return ErrNoPostKey
+	}
+	if l.post != nil {
+		return nil
+	}
+	if len(l.roster.ids) == 0 {
+		l.roster = newRoster(l.me.Roster)
+	}
+	if l.poll == nil {
+		l.doubt(doubtTakeover)
+	}
+	l.state.Promoted, l.outbid = true, 0
+	l.startPoll(now, true)
+	l.poll.tries = promotionTries
+	return nil
+}
+
+// nextBallot signs a ballot newer than any term that this node knows of.
+func (l *Ledger) nextBallot(promotion bool) ([]byte, TermID) {
+	logTerm, _ := l.lastTerm()
+	count := max(l.promise().Count, l.ownBallot().Count, logTerm.Count)
+	if promotion {
+		count += promotionStep - count%promotionStep
+	}
+	var nonce [8]byte
+	if _, err := io.ReadFull(l.random, nonce[:]); err != nil {
+		panic(err) // a term with no nonce could be mistaken for another
+	}
+	term := TermID{Count: count + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
+	return l.notary.Sign(l.me.PostSecret, message.Ballot{Term: term, Holder: l.me.ID}, nil), term
+}
+
+func (l *Ledger) neighbourIDs() []site.ID {
+	ids := make([]site.ID, len(l.neighbours))
+	for i, n := range l.neighbours {
+		ids[i] = n.id
+	}
+	return ids
+}
+
+// Leads reports whether this node is the post of the term that it is in.
+func (l *Ledger) Leads() bool { return l.post != nil }

@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// tick admits, moves packets one hop, and reads.
+func (m *mesh) tick() {
+	m.after(hop, m.tick)
+	for _, n := range m.nodes {
+		if n.ledger != nil && n.ledger.Wanted() > 0 && !m.halted {
+			n.ledger.Admit(m.now, m.pace, float64(m.pace)/hop.Seconds())
+		}
+	}
+	for _, pair := range m.pairs {
+		m.move(m.nodes[pair[0]], m.nodes[pair[1]])
+		m.move(m.nodes[pair[1]], m.nodes[pair[0]])
+	}
+	for _, n := range m.nodes {
+		if n.ledger != nil {
+			n.step()
+			n.reader.follow(m.t, n.ledger)
+		}
+	}
+}
+
+func (m *mesh) move(from, to *node) {
+	if from.links[control.Port(to.id)] == nil || from.ledger.Epoch() == 0 || from.ledger.Epoch() != to.ledger.Epoch() {
+		return
+	}
+	for range m.pace {
+		n := to.ledger.Missing(0)
+		if from.ledger.Missing(packet.BlockStart(n)) <= n || m.random.Float64() < m.loss {
+			return
+		}
+		raw := from.ledger.Packet(n, nil)
+		if raw == nil {
+			return
+		}
+		if m.tamper != nil {
+			if raw = m.tamper(from.id, to.id, n, raw); raw == nil {
+				return
+			}
+		}
+		to.ledger.Put(m.now, n, raw)
+	}
+}
+
+// step wakes the ledger if it is due, and sets its alarm.
+func (n *node) step() {
+	l, m := n.ledger, n.mesh
+	for tries := 0; l.Deadline() <= m.now; tries++ {
+		if tries > 100 {
+			m.t.Fatalf("node %d is always due\n%s", n.id, m)
+		}
+		l.Wake(m.now)
+	}
+	if due := l.Deadline(); due < n.wakeAt {
+		n.wakeAt = due
+		m.after(due-m.now, func() {
+			if n.ledger == l && n.wakeAt == due {
+				n.wakeAt = control.Never
+				n.step()
+			}
+		})
+	}
+}
+
+// Run implements Disk. A crash can fall before the work, or between it and done.
+func (n *node) Run(work func() error, done func(time.Duration, error)) {
+	m, life := n.mesh, n.crashes
+	alive := func() bool { return n.crashes == life }
+	n.busyTill = max(n.busyTill, m.now) + syncTime
+	m.after(n.busyTill-m.now-time.Millisecond, func() {
+		if !alive() {
+			return
+		}
+		err := work()
+		m.after(time.Millisecond, func() {
+			if alive() {
+				done(m.now, err)
+				n.step()
+			}
+		})
+	})
+}
+
+// Tell implements control.Outbox. A lost message comes later, unless another has replaced it.
+func (n *node) Tell(port control.Port, key uint64, raw []byte, _ control.Urgency) {
+	m, link := n.mesh, n.links[port]
+	if len(raw) > control.MaxMessage {
+		m.t.Fatalf("a message of %d bytes", len(raw))
+	}
+	m.told[message.KindOf(raw)]++
+	if m.unheard != nil && m.unheard(int(port), message.KindOf(raw)) {
+		return
+	}
+	m.serial++
+	serial, raw := m.serial, slices.Clone(raw)
+	link.latest[key] = serial
+	var send func()
+	send = func() {
+		if m.random.Float64() >= m.loss {
+			m.after(hop+time.Duration(m.loss*m.random.Float64()*float64(20*hop)), func() {
+				if n.links[port] == link {
+					link.to.ledger.Heard(m.now, control.Port(n.id), raw)
+					link.to.step()
+				}
+			})
+			if m.random.Float64() >= m.loss {
+				return
+			}
+		}
+		m.after(6*hop, func() {
+			if link.latest[key] == serial {
+				send()
+			}
+		})
+	}
+	send()
+}
+
+func (n *node) Waiting(control.Port) int { return 0 }

@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+// Role is a node's part in the site.
+type Role string
+
+const (
+	RoleTablet Role = "tablet"
+	// RoleSpare has the post's key, and acts as a tablet until it is promoted.
+	RoleSpare Role = "spare"
+	RolePost  Role = "post"
+)
+
+// State is what a node is doing.
+type State string
+
+const (
+	// StateJoining is a tablet that has yet to hear of a term.
+	StateJoining   State = "joining"
+	StateFollowing State = "following"
+	// StateFenced is a post that another has taken over from. It acts as a spare.
+	StateFenced     State = "fenced"
+	StateRecovering State = "recovering"
+	// StateNeedsPromote is a post that resumes alone only if every tablet answers.
+	StateNeedsPromote State = "waiting for promote"
+	// StateRefusing is a post in its term that cannot get an update onto three disks.
+	StateRefusing  State = "refusing"
+	StateAccepting State = "accepting"
+)
+
+// Status is a node's own view of the stream.
+type Status struct {
+	Role  Role
+	State State
+	// Reason is why an offer here would not be taken, or empty.
+	Reason string
+	Term   TermID
+	Post   site.ID // who holds that term
+	// Unanswered lists the tablets that a recovering post has not heard from, and during the term
+	// that a promotion opened, those that it went without.
+	Unanswered []site.Member
+
+	// Delivered counts the updates that readers can have, and Accepted those that a post has confirmed.
+	Delivered, Accepted uint64
+	// Held, Synced and Marked count packets from the start of the stream.
+	Held, Synced, Marked uint64
+	// Witnesses counts the nodes that give a post receipts, and Waiting its offers that are not yet numbered.
+	Witnesses, Waiting int
+	// Stranded counts the branches whose updates are still to be published again.
+	Stranded int
+
+	DiskTrouble string // empty while the disk works
+	Bytes       int64  // of the log
+	// Damaged counts packets found damaged on disk, and Forged the blocks that failed their signature.
+	Damaged, Forged uint64
+}
+
+// Status returns a copy of the ledger's view.
+func (l *Ledger) Status(now time.Duration) Status {
+	stats := l.log.Stats()
+	s := Status{
+		Role: RoleTablet, State: StateFollowing, Term: l.term.ID(),
+		Delivered: l.Delivered(), Held: l.log.Missing(0), Synced: l.log.Unsynced(l.log.Trimmed()), Marked: l.mark.packets,
+		Stranded: len(l.stranded()), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
+	}
+	if l.term != nil {
+		s.Post = l.term.Holder
+	}
+	if err := l.diskTrouble(); err != nil {
+		s.DiskTrouble = err.Error()
+	}
+	if l.me.IsPost() {
+		s.Role = RoleSpare
+	}
+	if p := l.post; p != nil {
+		s.Role, s.State, s.Reason = RolePost, StateAccepting, l.obstacle(now)
+		s.Accepted, s.Witnesses, s.Waiting = p.confirmed.updates, l.witnesses(), len(p.waiting)
+		s.Unanswered = l.roster.find(p.passedOver)
+		if s.Reason != "" {
+			s.State = StateRefusing
+		}
+		return s
+	}
+	s.Reason = l.notLeading().Reason
+	switch {
+	case l.poll != nil:
+		s.Role, s.State = RolePost, StateRecovering
+		if l.poll.needsPromote {
+			s.State = StateNeedsPromote
+		}
+		s.Unanswered = l.roster.find(l.silent(l.roster.ids))
+	case l.fenced():
+		s.State = StateFenced
+	case l.term == nil:
+		s.State = StateJoining
+	}
+	return s
+}
+
+// fenced reports, of a node that is not the post, whether it has been.
+func (l *Ledger) fenced() bool { return l.me.IsPost() && (l.me.ID == 0 || l.state.Ballot != nil) }
+
+// notLeading is the answer to an offer at a node that is not in a term of its own. One that has been
+// the post cannot refuse: it may have taken the same update before.
+func (l *Ledger) notLeading() Outcome {
+	switch {
+	case l.closed:
+		return Outcome{Verdict: Unknown, Reason: "the node is stopping", RetryAfter: slowRetry}
+	case l.poll != nil:
+		reason := "the post is starting its term, and waits for " + l.poll.waitingFor
+		if err := l.diskTrouble(); err != nil {
+			reason += "; its disk is full or failing: " + err.Error()
+		}
+		return Outcome{Verdict: Unknown, Reason: reason, RetryAfter: slowRetry}
+	case l.fenced():
+		holder := l.facts.ballot.Holder
+		name := cmp.Or(l.roster.members[holder].Name, fmt.Sprint("member ", holder))
+		return Outcome{Verdict: Unknown, Reason: "this node is no longer the post: " + name + " has taken over"}
+	case l.me.IsPost():
+		return Outcome{Verdict: Refused, Reason: "this node is a spare post that has not been promoted"}
+	}
+	return Outcome{Verdict: Refused, Reason: "this node is not the post"}
+}

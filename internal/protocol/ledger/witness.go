@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+const (
+	// maxReach is the most hops from which the post asks for receipts.
+	maxReach = 32
+	// witnessSlack is how many packets a node may trail the mark by and still be of use as a witness.
+	witnessSlack = 2048
+)
+
+// witness is a tablet's part in acceptance. The post gives its neighbours a duty of so many hops,
+// and each node gives its own neighbours one less. Only nodes on duty sync promptly.
+type witness struct {
+	duty     uint8
+	upstream *neighbour // who gave the duty
+	// marked is how far the durable mark reaches in the node's term.
+	marked uint64
+	// sent is the last receipt, if upstream has been sent one.
+	sent    message.Receipt
+	relayed receipts
+
+	syncing, saving bool
+	resting         bool // the disk has just failed
+}
+
+func (w *witness) reset() {
+	*w = witness{syncing: w.syncing, saving: w.saving}
+}
+
+// quiet reports that no update is waiting on this witness.
+func (w *witness) quiet() bool { return w.sent.Held == w.sent.Marked }
+
+func (l *Ledger) heardDuty(now time.Duration, from *neighbour, raw []byte) {
+	if duty, _, ok := message.Decode[message.Duty](raw); ok && duty.Serial > from.asks.Serial {
+		from.asks = duty
+		l.assignDuties(now)
+	}
+}
+
+// assignDuties takes the highest duty on offer and hands on the rest. A duty cut off from the post
+// counts itself down to nothing.
+func (l *Ledger) assignDuties(now time.Duration) {
+	w, term := &l.witness, l.term.ID()
+	var duty, onward uint8
+	var upstream *neighbour
+	if l.post != nil {
+		onward = l.post.reachAmong(len(l.neighbours))
+		l.post.receipts.forget(func(r receipt) bool { return r.hops > onward })
+		l.post.reviewBy(now + reviewGap)
+	} else {
+		for _, n := range l.neighbours {
+			if reach := min(n.asks.Reach, maxReach); n.asks.Term == term && reach > duty {
+				duty, onward, upstream = reach, reach-1, n
+			}
+		}
+	}
+	for _, n := range l.neighbours {
+		reach := onward
+		if n == upstream {
+			reach = 0
+		}
+		if reach != n.asked.Reach || reach > 0 && n.asked.Term != term {
+			n.asked = message.Duty{Term: term, Serial: n.asked.Serial + 1, Reach: reach}
+			l.tell(n, 0, message.Encode(n.asked, nil), control.Now)
+		}
+	}
+	if duty == w.duty && upstream == w.upstream {
+		return
+	}
+	w.duty, w.upstream, w.sent = duty, upstream, message.Receipt{}
+	// Receipts from beyond the duty would stand in the way of nearer ones that say the same.
+	w.relayed.forget(func(r receipt) bool { return r.hops > duty })
+	if upstream == nil {
+		return
+	}
+	l.relayAgain()
+	l.expireUnsigned(now)
+	l.planCheck(now)
+	l.vouch(now)
+}
+
+// mayVouch reports whether the node is on duty in the newest term that it has heard of, would still
+// know that term after a crash, and has caught up.
+func (l *Ledger) mayVouch() bool {
+	return l.witness.upstream != nil && l.Epoch() != 0 && !l.closed &&
+		l.term.Term == l.promise() && l.term.Term == l.facts.savedTerm &&
+		l.log.Missing(0)+witnessSlack >= max(l.mark.packets, l.term.First)
+}
+
+// vouch syncs what a witness holds, and tells the post of what is synced.
+func (l *Ledger) vouch(now time.Duration) {
+	if !l.mayVouch() {
+		return
+	}
+	w, term := &l.witness, l.term
+	synced := l.log.Unsynced(l.log.Trimmed())
+	l.sendReceipt(message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked)})
+	if w.resting {
+		return
+	}
+	done := func(now time.Duration, err error) {
+		if err != nil {
+			w.resting = true
+			l.choresBy(now + diskRetry)
+		}
+		l.vouch(now)
+	}
+	if packets := l.mark.packets; packets > w.marked && !w.saving {
+		w.saving = true
+		l.saveState(func(now time.Duration, err error) {
+			if w.saving = false; err == nil && l.term == term {
+				w.marked = packets
+			}
+			done(now, err)
+		})
+	}
+	if l.log.Has(synced) && !w.syncing {
+		w.syncing = true
+		l.log.Sync(now, func(now time.Duration, err error) {
+			w.syncing = false
+			done(now, err)
+		})
+	}
+}
+
+func (l *Ledger) sendReceipt(r message.Receipt) {
+	w := &l.witness
+	if r.Term == w.sent.Term && r.Held <= w.sent.Held && r.Marked <= w.sent.Marked {
+		return
+	}
+	urgency := control.Soon
+	if w.quiet() || r.Held == r.Marked {
+		urgency = control.Now
+	}
+	w.sent = r
+	if w.upstream.id == l.term.Holder {
+		l.tell(w.upstream, 0, message.Encode(r, nil), urgency)
+		return
+	}
+	if r.Held-r.Marked > math.MaxUint32 {
+		r.Held = r.Marked + math.MaxUint32
+	}
+	relayed := message.Relayed{Nonce: r.Term.Nonce, Witness: l.me.ID, Held: r.Held, Unmarked: uint32(r.Held - r.Marked)}
+	l.tell(w.upstream, uint64(l.me.ID), append(l.notary.Sign(l.me.SignSecret, relayed, nil), 1), urgency)
+}

@@ -1,0 +1,198 @@
+package peers
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
+)
+
+const (
+	// hysteresis is the least net weight that pays for connecting.
+	hysteresis = 4
+	// A bidder waits while maxRivals in reach bid more, or a whole crew would swap for one cut at once.
+	maxRivals = 2
+	// maxChecks bounds the max-flows spent on one bid.
+	maxChecks = 12
+	// jitter spreads the bids of a crowd over its equally good peers.
+	jitter = 0.2
+
+	// restTime follows a swap, so that lags and maps show its effect before the next.
+	restTime    = 3 * time.Second
+	maxLetDowns = 6
+	// tollKept is the share of the toll that is left after each scan.
+	tollKept = 0.998
+
+	// A free slot goes to the highest rate × (hops apart − 1)^spread, with up to fillJitter more at random.
+	spread, fillJitter = 0.75, 0.5
+)
+
+// auction is this node's part in swapping one link for a better one.
+//
+// A node shows its bid for a second. If few in reach bid more, it then names the peer that it wants.
+// That peer calls if the bid beats its own price, and only then does either give up a link.
+type auction struct {
+	bid          float64
+	want, wanted site.ID // named now, and in the beacon before, which some have yet to see replaced
+	limit        float64 // the most that this node would give up for them
+
+	// toll is the worth of the links lately given up, and is added to the price. It ends a tug of war
+	// over this node's slots. A link that is lost or changes rate clears it, since the site has changed.
+	toll     float64
+	restTo   time.Duration
+	letDowns int
+}
+
+func (a *auction) awaits(id site.ID) bool { return id == a.want || id == a.wanted }
+
+func (a *auction) withdraw() { a.bid, a.want, a.wanted = 0, nobody, nobody }
+
+// letDown follows a link given up for a peer that never joined. Each in a row doubles the rest, which
+// bounds what someone who repeats a member's beacon can do.
+func (a *auction) letDown(now time.Duration) {
+	a.restTo = now + restTime<<a.letDowns
+	a.letDowns = min(a.letDowns+1, maxLetDowns)
+}
+
+// choose makes one move: it answers a bid, or fills a slot, or bids.
+func (c *Chooser) choose(now time.Duration) {
+	c.auction.toll *= tollKept
+	if c.answerBid(now) || c.fill(now) || now < c.auction.restTo {
+		c.auction.withdraw()
+		return
+	}
+	c.placeBid(now)
+}
+
+func (c *Chooser) available(now time.Duration, p *peer) bool {
+	return c.slotOf(p.addr) == nil && !c.crowd.skips(now, p.addr)
+}
+
+// answerBid calls the highest bidder for this node, if it beats the price.
+func (c *Chooser) answerBid(now time.Duration) bool {
+	var best *peer
+	top := c.price(now) + hysteresis
+	for i := range c.crowd.peers {
+		if p := &c.crowd.peers[i]; p.want == c.config.Identity.ID && p.bid > top && c.available(now, p) {
+			best, top = p, p.bid
+		}
+	}
+	if best != nil {
+		c.swapFor(now, best.addr)
+		c.config.Radio.Dial(best.addr)
+	}
+	return best != nil
+}
+
+// affordsCall reports whether the price is still within what this node's bid allowed for.
+func (c *Chooser) affordsCall(now time.Duration) bool {
+	c.survey(now)
+	c.appraise(now)
+	return c.price(now) < c.auction.limit
+}
+
+// swapFor gives a peer a slot, at the cost of the cheapest link if none is free. The price must be finite.
+func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
+	a, given := &c.auction, c.cheapest()
+	if given != nil {
+		c.drop(now, given, false)
+		a.toll += given.worth
+	}
+	a.withdraw()
+	a.restTo = max(a.restTo, now+restTime)
+	s := c.take(now, addr)
+	s.displaced = given != nil
+	return s
+}
+
+// fill gives a free slot to a peer that has one too, and is both fast and far away over held links.
+// In a crowd it dials one at a time, since a dial holds a slot that a caller might need.
+func (c *Chooser) fill(now time.Duration) (dialled bool) {
+	for c.free() > 0 && (!dialled || c.sparse()) {
+		var best *peer
+		top := 0.0
+		for i := range c.crowd.peers {
+			if p := &c.crowd.peers[i]; p.open {
+				far := float64(max(c.view.hops(p.id)-1, 1))
+				score := p.rate * math.Pow(far, spread) * (1 + fillJitter*c.config.Random.Float64())
+				if score > top && c.available(now, p) {
+					best, top = p, score
+				}
+			}
+		}
+		if best == nil {
+			break
+		}
+		c.take(now, best.addr)
+		c.config.Radio.Dial(best.addr)
+		dialled = true
+	}
+	return dialled
+}
+
+// offer is a peer, and the gain from a link to it.
+type offer struct {
+	*peer
+	gain float64
+	luck float64 // what is left of the gain, for ranking only
+}
+
+func (o offer) net() float64 { return o.gain - o.price }
+
+// rank lets luck act on the rate alone, or it would decide between the peers on another island.
+func (o offer) rank() float64 { return o.net() - (1-o.luck)*min(o.gain, o.rate) }
+
+// placeBid is the max-weight step: it finds the peer whose link would gain most over what both would give up.
+func (c *Chooser) placeBid(now time.Duration) {
+	a, price := &c.auction, c.price(now)
+	supply := c.view.supply(c.island.root, c.backlog.reserve())
+	var offers []offer
+	rivals := 0
+	for i := range c.crowd.peers {
+		p := &c.crowd.peers[i]
+		if shown := float32(a.bid); float32(p.bid) > shown || float32(p.bid) == shown && p.id < c.config.Identity.ID {
+			rivals++
+		}
+		if p.id == a.want {
+			c.crowd.skip(now, p.addr) // it has not called
+		}
+		if o := (offer{peer: p, gain: c.gain(p, supply)}); o.net() > price+hysteresis && c.available(now, p) {
+			o.luck = 1 - jitter*c.config.Random.Float64()
+			offers = append(offers, o)
+		}
+	}
+	best, shown := c.bestOf(offers, price+hysteresis), a.bid > 0
+	a.bid, a.want, a.wanted = 0, nobody, a.want
+	if best.peer == nil {
+		return
+	}
+	a.bid = best.gain - price
+	// With so few to choose from there can be no stampede, and a rare pair must not wait behind a crowd.
+	if shown && (rivals < maxRivals || len(offers) <= maxRivals) {
+		a.want, a.limit = best.id, best.net()
+	}
+}
+
+// bestOf checks the most promising offers against the view, and returns the best that nets more than floor.
+func (c *Chooser) bestOf(offers []offer, floor float64) (best offer) {
+	slices.SortFunc(offers, func(a, b offer) int { return cmp.Compare(b.rank(), a.rank()) })
+	checks := 0
+	for _, o := range offers {
+		if best.peer != nil && o.rank() <= best.rank() {
+			break
+		}
+		if c.view.shows(o.id) {
+			if checks++; checks > maxChecks {
+				continue
+			}
+			o.gain = min(o.gain, c.mostGain(o.peer))
+		}
+		if o.net() > floor && (best.peer == nil || o.rank() > best.rank()) {
+			best = o
+		}
+	}
+	return best
+}

@@ -1,0 +1,179 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
+)
+
+// tick is how often a Chooser looks at its links and its backlog. It chooses at each scan.
+const tick = 250 * time.Millisecond
+
+// Chooser owns the radio's slots and the beacon, and lets go of links that have gone silent.
+// It is a control.Party, and hears everything from the radio but frames.
+type Chooser struct {
+	config Config
+	outbox control.Outbox
+	key    beaconKey
+
+	slots   []*slot
+	crowd   crowd
+	island  island
+	view    view
+	backlog backlog
+	auction auction
+
+	told     uint64 // numbers the messages sent, so that a neighbour can tell the newest
+	nextTick time.Duration
+	hurryTo  time.Duration // until when free slots are filled at every tick, and not only at scans
+}
+
+// New returns a Chooser with no links.
+func New(now time.Duration, config Config, outbox control.Outbox) *Chooser {
+	c := &Chooser{
+		config:   config,
+		outbox:   outbox,
+		key:      newBeaconKey(config.Identity),
+		crowd:    crowd{typical: topRate, history: map[radio.Addr]history{}},
+		island:   newIsland(now, config.Identity.ID, config.Random.Uint32()),
+		auction:  auction{want: nobody, wanted: nobody},
+		nextTick: now + tick,
+	}
+	c.announce(now)
+	return c
+}
+
+// Scan makes this second's choice.
+func (c *Chooser) Scan(now time.Duration, inReach []radio.Sighting) {
+	c.crowd.scan(now, inReach, &c.key, c.config.Identity.ID)
+	for _, s := range c.slots {
+		s.missed = s.missed || c.crowd.find(s.addr) == nil
+	}
+	c.tend(now)
+	c.redial(now)
+	c.survey(now)
+	c.review()
+	c.appraise(now)
+	c.choose(now)
+	c.announce(now)
+}
+
+// Asked accepts a caller if there is room, or if this node has bid for it.
+func (c *Chooser) Asked(now time.Duration, peer radio.Addr) {
+	s, caller := c.slotOf(peer), c.crowd.find(peer)
+	switch {
+	case s != nil:
+		if s.state == away {
+			s.enter(now, opening)
+		}
+	case c.crowd.distrusts(now, peer):
+	case caller != nil && c.auction.awaits(caller.id) && c.affordsCall(now):
+		s = c.swapFor(now, peer)
+	case c.free() > 0:
+		s = c.take(now, peer)
+	}
+	c.config.Radio.Answer(peer, s != nil)
+	c.announce(now)
+}
+
+// Linked says that frames may now pass. The link counts once it has joined. It may have no slot, if the
+// end of an earlier link to that peer was heard late, and taken for the failure of this dial.
+func (c *Chooser) Linked(now time.Duration, peer radio.Addr) {
+	switch {
+	case c.slotOf(peer) != nil:
+	case c.free() > 0:
+		c.take(now, peer)
+		c.announce(now)
+	default:
+		c.config.Radio.Drop(peer)
+	}
+}
+
+// Unlinked says that a dial failed or the other end let go.
+func (c *Chooser) Unlinked(now time.Duration, peer radio.Addr) {
+	s := c.slotOf(peer)
+	if s == nil || s.state == away {
+		return
+	}
+	if s.state == opening {
+		c.crowd.skip(now, peer)
+	}
+	// A peer that lets a silent link go is about to dial again. One that lets a live link go is not.
+	c.vacate(now, s, s.missed || s.silence > 2*goneSilence)
+	c.announce(now)
+}
+
+// Rejected says that the node itself has dropped a link: no handshake in time, or a revoked peer.
+func (c *Chooser) Rejected(now time.Duration, peer radio.Addr) {
+	c.crowd.strike(now, peer)
+	if s := c.slotOf(peer); s != nil {
+		c.vacate(now, s, false)
+	}
+	c.announce(now)
+}
+
+// Joined says that a link is authenticated. Host.Link must already answer for its port.
+func (c *Chooser) Joined(now time.Duration, port control.Port, peer site.Member) {
+	s := c.slotOf(c.config.Host.Link(port).Addr)
+	if s == nil {
+		return
+	}
+	if s.displaced {
+		c.auction.letDowns = 0
+	}
+	s.join(now, port, peer.ID)
+	c.crowd.forgive(s.addr)
+	c.view.stale = true
+	c.tellBeat(now, s, control.Soon)
+}
+
+// Left says that a joined link has ended. The slot is held until the radio frees it.
+func (c *Chooser) Left(now time.Duration, port control.Port) {
+	if s := c.slotAt(port); s != nil {
+		s.enter(now, closing)
+		c.view.stale = true
+	}
+}
+
+// Deadline is when Wake is next due.
+func (c *Chooser) Deadline() time.Duration { return c.nextTick }
+
+// Wake samples the links and the backlog, and tells the neighbours what has changed.
+func (c *Chooser) Wake(now time.Duration) {
+	if now < c.nextTick {
+		return
+	}
+	c.nextTick = now + tick
+	c.backlog.sample(c.config.Host.Stream())
+	c.tend(now)
+	if root := c.island.root; c.island.keep(now) {
+		c.spreadBeat(now, root)
+	}
+	if now >= c.view.due || slices.ContainsFunc(c.slots, func(s *slot) bool { return s.state == away }) {
+		c.survey(now)
+		c.review()
+	}
+	if now < c.hurryTo && c.free() > 0 && c.auction.want == nobody {
+		c.fill(now)
+		c.announce(now)
+	}
+}
+
+// announce brings the beacon up to date.
+func (c *Chooser) announce(now time.Duration) {
+	b := beacon{
+		id:        c.config.Identity.ID,
+		root:      c.island.root,
+		rootAlive: c.island.fresh(now),
+		open:      c.free() > 0 || c.sparse(),
+		lag:       c.backlog.lag,
+		price:     c.price(now),
+		want:      c.auction.want,
+		bid:       c.auction.bid,
+	}
+	var buffer [radio.MaxBeacon]byte
+	c.config.Radio.SetBeacon(b.appendTo(buffer[:0], &c.key))
+}

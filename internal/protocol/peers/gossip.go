@@ -1,0 +1,134 @@
+package peers
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+)
+
+// A message is its kind, a number that grows with each, and a body, all in unsigned varints:
+//
+//	beat: root | life | count | 1 if the receiver brought the sender a recent beat
+//	map:  for each node near the sender: id | hops from the sender | n | n × (peer | rate)
+const (
+	beatMessage = iota
+	mapMessage
+	messageKinds
+)
+
+// neighbour is what has passed over a joined link.
+type neighbour struct {
+	newest  [messageKinds]uint64
+	records []record      // its map
+	hasMap  bool          // it has been told this node's present map
+	fedUs   time.Duration // until when it counts as having brought this node the beat first
+	fedByUs bool          // it says the same of this node
+}
+
+// carriesBeat reports whether either end hears the root through this link first. If neither does,
+// both have another way to the root, however long.
+func (n *neighbour) carriesBeat(now time.Duration) bool { return n.fedByUs || now < n.fedUs }
+
+func appendNumbers(out []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		out = binary.AppendUvarint(out, n)
+	}
+	return out
+}
+
+// numbers reads varints. After any that is malformed or too large, it is bad and yields zeros.
+type numbers struct {
+	rest []byte
+	bad  bool
+}
+
+func (r *numbers) next(limit uint64) uint64 {
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 || value > limit {
+		r.rest, r.bad = nil, true
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+func (r *numbers) id() site.ID { return site.ID(r.next(uint64(nobody - 1))) }
+
+func (c *Chooser) tell(s *slot, kind uint64, body []byte, urgency control.Urgency) {
+	c.told++
+	c.outbox.Tell(s.port, kind, append(appendNumbers(nil, kind, c.told), body...), urgency)
+}
+
+func (c *Chooser) tellBeat(now time.Duration, s *slot, urgency control.Urgency) {
+	b, fed := c.island.beat, flag(now < s.fedUs, 1)
+	c.tell(s, beatMessage, appendNumbers(nil, uint64(b.root), uint64(b.life), uint64(b.count), uint64(fed)), urgency)
+}
+
+// spreadBeat passes on a new beat. Only a change of root is worth a frame of its own.
+func (c *Chooser) spreadBeat(now time.Duration, formerRoot site.ID) {
+	urgency := control.Idle
+	if c.island.root != formerRoot {
+		urgency = control.Soon
+		c.announce(now)
+	}
+	for _, s := range c.slots {
+		if s.state == joined {
+			c.tellBeat(now, s, urgency)
+		}
+	}
+}
+
+// Heard takes a neighbour's message. One that is malformed or overtaken changes nothing.
+func (c *Chooser) Heard(now time.Duration, port control.Port, message []byte) {
+	in := numbers{rest: message}
+	kind, number := in.next(messageKinds-1), in.next(math.MaxUint64)
+	s := c.slotAt(port)
+	if s == nil || in.bad || number <= s.newest[kind] {
+		return
+	}
+	if kind == beatMessage {
+		c.heardBeat(now, s, &in)
+	} else if records := readRecords(&in); !in.bad {
+		s.records, c.view.stale = records, true
+	}
+	if !in.bad {
+		s.newest[kind] = number
+	}
+}
+
+func (c *Chooser) heardBeat(now time.Duration, s *slot, in *numbers) {
+	b := beat{label{in.id(), uint32(in.next(math.MaxUint32))}, uint32(in.next(math.MaxUint32))}
+	fed := in.next(1) == 1
+	if in.bad {
+		return
+	}
+	s.fedByUs = fed
+	if root := c.island.root; c.island.hear(now, b) {
+		s.fedUs = now + beatFresh
+		c.spreadBeat(now, root)
+	}
+}
+
+func appendRecord(out []byte, r record) []byte {
+	out = appendNumbers(out, uint64(r.id), uint64(r.hops), uint64(len(r.links)))
+	for _, l := range r.links {
+		out = appendNumbers(out, uint64(l.peer), uint64(l.rate))
+	}
+	return out
+}
+
+func readRecords(in *numbers) (records []record) {
+	links := make([]heldLink, 0, len(in.rest)/2)
+	for len(in.rest) > 0 {
+		r, first := record{id: in.id(), hops: int(in.next(radius - 1))}, len(links)
+		for range in.next(control.MaxPorts) {
+			links = append(links, heldLink{in.id(), uint32(in.next(math.MaxUint32))})
+		}
+		r.links = links[first:]
+		records = append(records, r)
+	}
+	return records
+}

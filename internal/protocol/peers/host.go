@@ -1,0 +1,43 @@
+// Package peers chooses which links a node holds.
+package peers
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
+)
+
+// Link is what the node has measured of one joined link.
+type Link struct {
+	Addr     radio.Addr
+	SendRate float64       // frames a second that get through to the peer; 0 until measured
+	Silence  time.Duration // since the last authentic frame; a live peer sends about 2 a second or more
+}
+
+// Stream is how the stream looks from this node.
+type Stream struct {
+	Prefix      uint64  // packets held in order
+	Head        uint64  // packets that the post has made, as last heard
+	Pace        float64 // packets a second that the post is making, as last heard
+	HoldingBack bool    // the post is offered more than it takes
+}
+
+// Host is the node around a Chooser.
+type Host interface {
+	Stream() Stream
+	Link(port control.Port) Link
+}
+
+// Config is what a Chooser needs from its node.
+type Config struct {
+	Identity *site.Identity
+	MaxLinks int
+	Random   *rand.Rand
+	// Radio is for everything but Send. Its Drop also ends the node's session on that link, and
+	// calls Left first if the link had joined.
+	Radio radio.Radio
+	Host  Host
+}

@@ -1,0 +1,199 @@
+package coded
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/schedule/mix"
+)
+
+// block is one block in memory: being decoded, or read from the store to serve a neighbour.
+type block struct {
+	*mix.Block
+	index            uint64
+	gainedAt, usedAt time.Duration
+	// credit is, by port, how many more symbols that link may send after those that have arrived.
+	credit [control.MaxPorts]uint8
+}
+
+// slot is one block of a lane's window. Its block is nil until a symbol arrives.
+type slot struct {
+	rank  uint8
+	block *block
+}
+
+// lane is a window of blocks that this node is receiving.
+type lane struct {
+	open     bool
+	start    uint64 // every block from start to base is whole
+	base     uint64 // the oldest unfinished block
+	top      uint64 // one past the newest block with any rank
+	next     uint64 // the next packet for the store, in block base
+	gainedAt time.Duration
+	slots    [windowBlocks]slot
+}
+
+func (l *lane) slot(index uint64) *slot { return &l.slots[index%windowBlocks] }
+
+func (s *Scheduler) width(l *lane) uint64 {
+	if l == &s.lanes[0] && s.lanes[1].open {
+		return narrowBlocks
+	}
+	return windowBlocks
+}
+
+// laneOf finds the lane whose window has a block, or nil.
+func (s *Scheduler) laneOf(index uint64) *lane {
+	for i := range s.lanes {
+		if l := &s.lanes[i]; l.open && index-l.base < windowBlocks {
+			return l
+		}
+	}
+	return nil
+}
+
+// rank is what this node could send of a block.
+func (s *Scheduler) rank(index uint64) uint8 {
+	if l := s.laneOf(index); l != nil {
+		return l.slot(index).rank
+	}
+	if index*mix.Size < s.Store.Floor() {
+		return 0
+	}
+	return s.stored(index)
+}
+
+// stored is how many of a block's packets the store holds.
+func (s *Scheduler) stored(index uint64) uint8 {
+	first := index * mix.Size
+	return uint8(min(s.Store.Missing(first)-first, mix.Size))
+}
+
+func (s *Scheduler) openLane(now time.Duration, l *lane, next uint64) {
+	base := next / mix.Size
+	*l = lane{open: true, start: base, base: base, top: base, next: next, gainedAt: now}
+	s.fillSlots(l, base)
+}
+
+// fillSlots sets up the window's slots from a block on.
+func (s *Scheduler) fillSlots(l *lane, from uint64) {
+	for index := from; index < l.base+windowBlocks; index++ {
+		fresh := slot{rank: s.stored(index), block: s.blocks[index]}
+		if b := fresh.block; b != nil {
+			s.load(b, int(fresh.rank))
+			fresh.rank = uint8(b.Rank())
+		}
+		if *l.slot(index) = fresh; fresh.rank > 0 {
+			l.top = max(l.top, index+1)
+		}
+	}
+	s.top = max(s.top, l.top)
+}
+
+// advance hands decoded packets to the store, and moves the window past whatever the store holds.
+func (s *Scheduler) advance(now time.Duration, l *lane) {
+	for {
+		b := l.slot(l.base).block
+		missing := s.Store.Missing(l.base * mix.Size)
+		switch i := int(l.next % mix.Size); {
+		case missing > l.next:
+			s.adopt(now, l, missing)
+		case missing == l.next && b != nil && b.Plain()>>i&1 != 0:
+			s.Store.Put(now, l.next, b.Packet(i))
+			s.moveTo(l, l.next+1)
+		default:
+			return
+		}
+	}
+}
+
+func (s *Scheduler) moveTo(l *lane, next uint64) {
+	end := l.base + windowBlocks
+	if l.next = next; next/mix.Size > l.base {
+		l.base = next / mix.Size
+		l.top = max(l.top, l.base)
+		s.fillSlots(l, max(end, l.base))
+	}
+}
+
+// adopt takes note of packets that the store got another way: the post's own, or those beyond a hole.
+func (s *Scheduler) adopt(now time.Duration, l *lane, to uint64) {
+	from := l.next
+	s.moveTo(l, to)
+	for _, b := range s.cached {
+		if from/mix.Size <= b.index && b.index <= to/mix.Size {
+			s.load(b, int(s.stored(b.index)))
+		}
+	}
+	last := l.slot(l.base)
+	if last.rank = max(last.rank, uint8(to%mix.Size)); last.block != nil {
+		s.load(last.block, int(to%mix.Size))
+		last.rank = uint8(last.block.Rank())
+	}
+	l.top, l.gainedAt = max(l.top, (to+mix.Size-1)/mix.Size), now
+	s.top = max(s.top, l.top)
+	for _, n := range s.neighbours {
+		n.news = true
+		n.peer.adopt(from, to)
+	}
+}
+
+// block returns a block from memory, or else from the store.
+func (s *Scheduler) block(now time.Duration, index uint64) *block {
+	b := s.blocks[index]
+	if b == nil {
+		if last := len(s.spare) - 1; last >= 0 {
+			b, s.spare = s.spare[last], s.spare[:last]
+			b.Reset()
+		} else {
+			b = &block{Block: mix.New(s.MaxPacket)}
+		}
+		b.index, b.gainedAt = index, now
+		for port := range b.credit {
+			b.credit[port] = unlimited
+		}
+		s.blocks[index], s.cached = b, append(s.cached, b)
+		s.load(b, int(s.stored(index)))
+	}
+	b.usedAt = now
+	return b
+}
+
+// load tops a block up with the store's first count packets of it.
+func (s *Scheduler) load(b *block, count int) {
+	for i := range count {
+		if b.Plain()>>i&1 != 0 {
+			continue
+		}
+		content := s.Store.Packet(b.index*mix.Size+uint64(i), s.buffer[:0])
+		if content == nil {
+			return
+		}
+		s.buffer = content
+		b.AddPacket(i, content)
+	}
+}
+
+// evictUnused drops the blocks that neither this node nor a neighbour is working on.
+func (s *Scheduler) evictUnused(now time.Duration) {
+	s.evict(func(b *block) bool {
+		if l := s.laneOf(b.index); l != nil {
+			return false
+		}
+		return now-max(b.usedAt, b.gainedAt) > cacheFor ||
+			!slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.peer.queue(b.index) != nil })
+	})
+}
+
+func (s *Scheduler) evict(unused func(*block) bool) {
+	s.cached = slices.DeleteFunc(s.cached, func(b *block) bool {
+		if !unused(b) {
+			return false
+		}
+		if delete(s.blocks, b.index); len(s.spare) < windowBlocks/2 {
+			s.spare = append(s.spare, b)
+		}
+		return true
+	})
+}

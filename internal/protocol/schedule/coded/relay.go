@@ -1,0 +1,94 @@
+package coded
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/protocol/schedule/mix"
+)
+
+// relay is when a node that is far behind also carries the live stream. History alone is the quickest
+// way to catch up, so the second lane opens only while a neighbour ahead needs it.
+type relay struct {
+	until time.Duration
+	spell time.Duration // doubles each time that the lane is needed again
+	ledAt time.Duration // when the lane last held something that a neighbour was waiting for
+	// begged is set while a neighbour in the lane is starved. Only then does this node say that the lane
+	// is, or tablets in a ring would keep each other relaying for nobody.
+	begged bool
+}
+
+const (
+	starvedAfter = 400 * time.Millisecond
+	// futileAfter is how long the second lane stays open with nothing to offer.
+	futileAfter = time.Second
+)
+
+// starved reports that this node's foremost lane is behind the post, and that no neighbour is ahead of it.
+func (s *Scheduler) starved(now time.Duration) bool {
+	l := &s.lanes[0]
+	if s.lanes[1].open {
+		if l = &s.lanes[1]; !s.relay.begged {
+			return false
+		}
+	}
+	if now-l.gainedAt < starvedAfter || s.View.Head <= l.next {
+		return false
+	}
+	for _, n := range s.neighbours {
+		if n.peer.rank(l.base) > l.slot(l.base).rank {
+			return false
+		}
+	}
+	return true
+}
+
+// watchRelay opens, moves and closes the second lane.
+func (s *Scheduler) watchRelay(now time.Duration) {
+	history, live, r := &s.lanes[0], &s.lanes[1], &s.relay
+	r.begged = false
+	for _, n := range s.neighbours {
+		w := n.peer.foremost()
+		if w.base < history.base+2*windowBlocks {
+			continue
+		}
+		if live.open && w.base >= live.start {
+			if r.begged = r.begged || n.peer.starved; n.peer.starved || s.rank(w.base) > n.peer.rank(w.base) {
+				r.ledAt = now
+			}
+		} else if s.needsRelay(n, w.base) {
+			r.until, r.ledAt = now+max(r.spell, firstRelay), now
+			s.openLane(now, live, s.Store.Missing(w.base*mix.Size))
+			live.start = w.base
+			s.announce()
+		}
+	}
+	if live.open && (now > r.until || now-r.ledAt > futileAfter || live.base < history.base+windowBlocks) {
+		if now > r.until {
+			r.spell = 2 * max(r.spell, firstRelay)
+		}
+		*live = lane{}
+		s.announce()
+	}
+	if !s.View.CatchingUp {
+		r.spell = 0
+	}
+}
+
+func (p *peerState) foremost() *window {
+	if p.windows[1].width > 0 {
+		return &p.windows[1]
+	}
+	return &p.windows[0]
+}
+
+// needsRelay reports that a neighbour gets nothing without this node, or is slowing the post, and that
+// another neighbour could supply the block that it waits for.
+func (s *Scheduler) needsRelay(n *neighbour, block uint64) bool {
+	lag := float64(s.View.Head) - float64((block+1)*mix.Size)
+	slowing := s.View.HoldingBack && !n.link.CatchingUp && lag > 1.5*max(s.View.Pace, n.link.Intake)+mix.Size
+	return (n.peer.starved || slowing) && slices.ContainsFunc(s.neighbours, func(other *neighbour) bool {
+		// One that is far behind too will relay in turn, once this node is starved.
+		return other != n && (other.peer.rank(block) > n.peer.rank(block) || n.peer.starved && other.link.CatchingUp)
+	})
+}

@@ -1,0 +1,184 @@
+// Package mix holds what a node knows of one block of packets, as linear combinations over GF(256).
+package mix
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
+
+	"github.com/klauspost/reedsolomon"
+
+	"tidecast/internal/base/packet"
+)
+
+// Size is the number of packets in a block.
+const Size = packet.BlockSize
+
+// A row is Size coefficients, then a packet's length and bytes, padded with zeros for the vector code.
+const (
+	lengthBytes = 2
+	rowAlign    = 32
+	column      = 64 // a block's width is a multiple of this
+)
+
+// NotPlain is returned by Add for a gain that is not one packet by itself.
+const NotPlain = -1
+
+var field reedsolomon.LowLevel
+
+func rowLength(payload int) int { return Size + (payload+rowAlign-1)/rowAlign*rowAlign }
+
+// Block is a subspace in echelon form: row i, if held, has coefficient 1 for packet i and 0 for all
+// later ones. So packet i can be read as soon as rows 0 to i are held. That 1 is stored as 0, so that
+// reducing by a row leaves behind the factor that was used.
+type Block struct {
+	held, plain uint64 // rows held, and those that are a packet by itself
+	lengths     [Size]uint16
+	width       int
+	rows        []byte // Size rows, each zero past its length, and one to work in
+}
+
+// New returns an empty block for packets of up to maxPacket bytes.
+func New(maxPacket int) *Block {
+	width := (Size + lengthBytes + maxPacket + column - 1) / column * column
+	return &Block{width: width, rows: make([]byte, (Size+1)*width)}
+}
+
+// Reset empties the block.
+func (b *Block) Reset() { b.held, b.plain = 0, 0 }
+
+// Rank is the number of independent rows held.
+func (b *Block) Rank() int { return bits.OnesCount64(b.held) }
+
+// Plain has a bit for each packet that Packet can return.
+func (b *Block) Plain() uint64 { return b.plain }
+
+// Packet returns packet i, whose bit in Plain is set. It is valid until the block changes.
+func (b *Block) Packet(i int) []byte {
+	payload := b.row(i)[Size:b.lengths[i]]
+	length := int(binary.LittleEndian.Uint16(payload))
+	return payload[lengthBytes:min(lengthBytes+length, len(payload))]
+}
+
+func (b *Block) row(i int) []byte { return b.rows[i*b.width:][:b.width] }
+
+// blank returns the working row, cleared.
+func (b *Block) blank() []byte {
+	work := b.row(Size)
+	clear(work)
+	return work
+}
+
+// AddPacket adds packet i, and reports whether the rank grew. One that is too long is ignored.
+func (b *Block) AddPacket(i int, content []byte) bool {
+	length := rowLength(lengthBytes + len(content))
+	if b.plain>>i&1 != 0 || length > b.width {
+		return false
+	}
+	displaced := 0
+	var work []byte
+	if b.held>>i&1 != 0 {
+		work, displaced = b.blank(), int(b.lengths[i])
+		copy(work, b.row(i))
+		work[i] = 1
+	}
+	b.lengths[i] = uint16(length)
+	row := b.row(i)
+	clear(row)
+	binary.LittleEndian.PutUint16(row[Size:], uint16(len(content)))
+	copy(row[Size+lengthBytes:], content)
+	b.held, b.plain = b.held|1<<i, b.plain|1<<i
+	grew := displaced == 0 || b.insert(work, displaced, i) >= 0
+	b.solve()
+	return grew
+}
+
+// AddMixture adds what AppendMixture made, and reports whether the rank grew. If the block held only
+// plain packets and still does, index is the one gained.
+func (b *Block) AddMixture(mixture []byte) (grew bool, index int) {
+	if len(mixture) == 0 || b.Rank() == Size {
+		return false, NotPlain
+	}
+	count := int(mixture[0])
+	length := rowLength(len(mixture) - 1 - count)
+	if count > Size || len(mixture) < 1+count+lengthBytes || length > b.width {
+		return false, NotPlain
+	}
+	work := b.blank()
+	copy(work, mixture[1:1+count])
+	copy(work[Size:], mixture[1+count:])
+	wasPlain := b.held == b.plain
+	if index = b.insert(work, length, count-1); index < 0 {
+		return false, NotPlain
+	}
+	if b.solve(); !wasPlain || b.held != b.plain {
+		index = NotPlain
+	}
+	return true, index
+}
+
+// insert reduces work, whose last coefficient is at most top, and keeps what is left. It returns the
+// new row, or -1 if nothing was left.
+func (b *Block) insert(work []byte, length, top int) int {
+	for {
+		gap := bits.Len64(^b.held&below(top+1)) - 1
+		if gap < 0 {
+			return -1
+		}
+		length = max(length, b.addRows(work, below(top+1)&^below(gap+1), (*[Size]byte)(work)))
+		if work[gap] != 0 {
+			row := b.row(gap)
+			field.GalMulSlice(reedsolomon.Inv(work[gap]), work, row)
+			clear(row[gap:Size])
+			b.lengths[gap], b.held = uint16(length), b.held|1<<gap
+			return gap
+		}
+		top = gap - 1
+	}
+}
+
+// below has a bit for each row before that one.
+func below(row int) uint64 { return 1<<row - 1 }
+
+// solve makes plain every row that has no missing row before it.
+func (b *Block) solve() {
+	solvable := b.held &^ (b.held + 1)
+	for todo := solvable &^ b.plain; todo != 0; todo &= todo - 1 {
+		i := bits.TrailingZeros64(todo)
+		row := b.row(i)
+		b.lengths[i] = max(b.lengths[i], uint16(b.addRows(row, below(i), (*[Size]byte)(row))))
+		clear(row[:Size])
+	}
+	b.plain |= solvable
+}
+
+// AppendMixture appends a random combination of all rows: a count, that many coefficients, and the payload.
+func (b *Block) AppendMixture(out []byte, random *rand.Rand) []byte {
+	var factors [Size]byte
+	var drawn uint64
+	for n, todo := 0, b.held; todo != 0; n, todo = n+1, todo&(todo-1) {
+		if drawn >>= 8; n%8 == 0 {
+			drawn = random.Uint64()
+		}
+		factors[bits.TrailingZeros64(todo)] = max(byte(drawn), 1)
+	}
+	work := b.blank()
+	copy(work, factors[:])
+	length := max(b.addRows(work, b.held, &factors), Size)
+	count := bits.Len64(b.held)
+	out = append(append(out, byte(count)), work[:count]...)
+	return append(out, work[Size:length]...)
+}
+
+// addRowsPortably adds those rows to work, each times its factor, the last row first. The factors may
+// be work's own coefficients. It returns the length of the longest row whose factor is not 0.
+func (b *Block) addRowsPortably(work []byte, which uint64, factors *[Size]byte) (length int) {
+	for which != 0 {
+		i := bits.Len64(which) - 1
+		if which &^= 1 << i; factors[i] != 0 {
+			length = max(length, int(b.lengths[i]))
+			field.GalMulSliceXor(factors[i], b.row(i)[:b.lengths[i]], work)
+		}
+	}
+	return length
+}

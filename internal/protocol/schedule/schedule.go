@@ -1,0 +1,82 @@
+// Package schedule defines what a scheduler is: the part of a node that keeps the virtual queues and
+// chooses the next packet for a free link. Its subpackages are the policies.
+package schedule
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/link"
+)
+
+const (
+	// MaxReport is the longest report that may ride beside MaxData bytes of data.
+	MaxReport = 64
+	// MaxData is the longest data section: a packet, its length, a block's coefficients and a header.
+	MaxData = packet.MaxSize + 2 + packet.BlockSize + 6
+)
+
+// Store is the node's copy of the stream. Package ledger documents its methods.
+type Store interface {
+	Missing(from uint64) uint64
+	Floor() uint64
+	Packet(n uint64, into []byte) []byte
+	Put(now time.Duration, n uint64, packet []byte)
+}
+
+// View is what the node has measured and heard. The node keeps it current, and a policy only reads it.
+type View struct {
+	Head        uint64  // packets that the post has made
+	Pace        float64 // packets a second that links should plan for; above the real rate while a backlog drains
+	Intake      float64 // packets a second that this node is gaining
+	HoldingBack bool    // the post is offered more than it takes
+	CatchingUp  bool    // this node is far behind
+	Links       []LinkView
+}
+
+// LinkView is one neighbour, indexed by port.
+type LinkView struct {
+	Goodput    float64 // frames a second that get through to it
+	RoundTrip  time.Duration
+	UsefulIn   float64 // packets a second from it that taught this node something
+	Intake     float64 // packets a second that it is gaining from all its links
+	CatchingUp bool
+}
+
+// Config is what a policy is given.
+type Config struct {
+	Store     Store
+	View      *View
+	Random    *rand.Rand
+	MaxPacket int // the longest packet in bytes
+}
+
+// Policy is a scheduler. The node joins a port only while both ends mean the same history.
+type Policy interface {
+	// Joined starts a port afresh. Nothing is known of the peer until its first report.
+	Joined(now time.Duration, port control.Port)
+	Left(now time.Duration, port control.Port)
+	// Reset says that the store changed behind the policy's back, and drops all unfinished work.
+	// Suspect is set when packets were withdrawn, so that what neighbours hold may be forged too.
+	Reset(now time.Duration, suspect bool)
+
+	// Settled tells the fate of data that Next tagged, before the report that came with that news.
+	Settled(now time.Duration, port control.Port, tag uint64, fate link.Fate)
+	// Reported hands over the peer's newest report. It may be malformed.
+	Reported(now time.Duration, port control.Port, report []byte)
+	// Received hands over data, which may be malformed, and reports whether it taught this node anything.
+	Received(now time.Duration, port control.Port, data []byte) bool
+
+	// Step does what is due before links are filled, and returns when it is next due.
+	Step(now time.Duration) time.Duration
+	// Next appends the data for a free link and gives it a tag that is not 0, or returns tag 0.
+	Next(now time.Duration, port control.Port, b []byte) (data []byte, tag uint64)
+	// Report appends this node's backlogs, for a frame that leaves now.
+	Report(now time.Duration, port control.Port, b []byte) []byte
+	// Backlog is how many packets of the stream wait for a link, or 0 if the policy cannot tell.
+	Backlog(port control.Port) float64
+	// ReportGap is how long after the last frame a report is worth a frame of its own, or control.Never.
+	ReportGap(port control.Port) time.Duration
+}

@@ -1,0 +1,136 @@
+package seal
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/flynn/noise"
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"tidecast/internal/base/site"
+)
+
+// maxHello is more than any hello, whose only part of varying length is a name.
+const maxHello = 256 + site.MaxName
+
+var (
+	realSuite    = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
+	standInSuite = noise.NewCipherSuite(standInDH{}, noise.CipherChaChaPoly, noise.HashSHA256)
+
+	errNotPeer = errors.New("not another member's hello")
+)
+
+// exchange is the cryptography of a handshake: Noise_IXpsk0_25519_ChaChaPoly_SHA256, once in each
+// role. An end sends under the key of the exchange that it answered.
+//
+// Ephemeral keys derive from one seed and the hello being answered, so any state can be rebuilt,
+// and none has to be kept for a hello that may be a replay.
+type exchange struct {
+	config *Config
+	seed   [32]byte
+	hello  []byte
+	caller *noise.HandshakeState // has written hello and read nothing; nil after a failed read
+}
+
+// response is this end's side of an exchange that a hello began.
+type response struct {
+	hello, answer []byte
+	peer          site.Member // claimed, not yet proved
+	sendKey       [32]byte
+}
+
+// proof is what an authentic answer shows.
+type proof struct {
+	linkKey    [32]byte // the answerer holds its secret
+	hello      []byte   // and is sending this now
+	receiveKey [32]byte
+}
+
+func newExchange(config *Config) exchange {
+	e := exchange{config: config}
+	must(io.ReadFull(config.Random, e.seed[:]))
+	e.caller, e.hello = e.call()
+	return e
+}
+
+// start begins the exchange that answers a hello, or with nil this end's own.
+func (e *exchange) start(answering []byte) *noise.HandshakeState {
+	identity := e.config.Identity
+	suite, static := realSuite, noise.DHKey{Private: identity.LinkSecret[:], Public: identity.LinkKey[:]}
+	if e.config.StandIn {
+		suite, static.Private = standInSuite, static.Public
+	}
+	ephemeral := hmac.New(sha256.New, e.seed[:])
+	ephemeral.Write(answering)
+	return must(noise.NewHandshakeState(noise.Config{
+		CipherSuite:   suite,
+		Random:        bytes.NewReader(ephemeral.Sum(nil)),
+		Pattern:       noise.HandshakeIX,
+		Initiator:     answering == nil,
+		Prologue:      fmt.Appendf(nil, "tidecast wire %d site %x", Version, identity.Site),
+		PresharedKey:  identity.MeshSecret[:],
+		StaticKeypair: static,
+	}))
+}
+
+func (e *exchange) call() (*noise.HandshakeState, []byte) {
+	state := e.start(nil)
+	hello, _, _, err := state.WriteMessage(nil, e.config.Identity.Certificate)
+	return state, must(hello, err)
+}
+
+func (e *exchange) respond(hello []byte) (*response, error) {
+	if len(hello) == 0 || len(hello) > maxHello {
+		return nil, errNotPeer
+	}
+	state := e.start(hello)
+	certificate, _, _, err := state.ReadMessage(nil, hello)
+	if err != nil {
+		return nil, err
+	}
+	peer, err := e.config.Identity.CheckCertificate(certificate, e.config.Verify)
+	if err != nil {
+		return nil, err
+	}
+	if peer.ID == e.config.Identity.ID || !bytes.Equal(peer.LinkKey[:], state.PeerStatic()) {
+		return nil, errNotPeer
+	}
+	answer, _, toCaller, err := state.WriteMessage(nil, e.hello)
+	if err != nil {
+		return nil, err
+	}
+	return &response{hello: bytes.Clone(hello), answer: answer, peer: peer, sendKey: toCaller.UnsafeKey()}, nil
+}
+
+func (e *exchange) finish(answer []byte) (proof, error) {
+	// A failed read can spoil the library's state, so each state gets one try.
+	state := e.caller
+	if e.caller = nil; state == nil {
+		state, _ = e.call()
+	}
+	hello, _, toCaller, err := state.ReadMessage(nil, answer)
+	if err != nil {
+		return proof{}, err
+	}
+	return proof{linkKey: [32]byte(state.PeerStatic()), hello: hello, receiveKey: toCaller.UnsafeKey()}, nil
+}
+
+func (e *exchange) cipher(key [32]byte) cipher.AEAD {
+	if e.config.StandIn {
+		return newStandInCipher(key)
+	}
+	return must(chacha20poly1305.New(key[:]))
+}
+
+// must is for calls that only a mistake in this node could fail, never a peer's input.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Errorf("seal: %w", err))
+	}
+	return value
+}

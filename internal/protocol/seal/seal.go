@@ -1,0 +1,133 @@
+// Package seal opens a link with a Noise handshake and seals its frames.
+package seal
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"io"
+	"math"
+	"time"
+
+	"golang.zx2c4.com/wireguard/replay"
+
+	"tidecast/internal/base/site"
+)
+
+const (
+	// Version is the wire's. It covers all that frames carry: nodes that differ in it cannot link.
+	Version = 1
+	// Header is the bytes before a sealed frame's body: its kind, and the low 32 bits of its number.
+	Header = 5
+	// Overhead is the bytes that sealing adds to a body.
+	Overhead = Header + tagSize
+
+	tagSize = 16
+)
+
+// A frame's first byte.
+const (
+	helloFrame = Version<<4 + iota
+	answerFrame
+	sealedFrame
+)
+
+// Config is one end's part in its links.
+type Config struct {
+	Identity *site.Identity
+	Random   io.Reader
+	Verify   site.Verifier
+	// StandIn skips key agreement and the cipher for large simulations. The same frames pass at the same times.
+	StandIn bool
+}
+
+// Session is one end of one link. It survives loss, reordering, repeats and garbage.
+type Session struct {
+	handshake *handshake   // nil once a sealed frame shows that the peer has finished too
+	peer      *site.Member // set with send and receive, once and for good
+
+	send, receive cipher.AEAD
+	nonce         [12]byte // kept here so that passing it to the cipher does not allocate
+	sent, highest uint64   // the greatest numbers sealed and opened
+	seen          replay.Filter
+}
+
+// New starts a handshake. Both ends call it, and neither needs to know who dialled.
+// It draws 32 bytes from Config.Random, and the session draws nothing later.
+func New(now time.Duration, config *Config) *Session {
+	return &Session{handshake: newHandshake(now, config)}
+}
+
+// Handshake returns a handshake frame that is due to be sent, or nil. Call it after New, after a Receive
+// that returned no body, and at Deadline, also once Peer is known. The caller may keep the frame.
+func (s *Session) Handshake(now time.Duration) []byte {
+	if s.handshake == nil {
+		return nil
+	}
+	return s.handshake.next(now)
+}
+
+// Deadline is when Handshake is next due, or math.MaxInt64.
+func (s *Session) Deadline() time.Duration {
+	if s.handshake == nil {
+		return math.MaxInt64
+	}
+	return s.handshake.deadline()
+}
+
+// Peer is the authenticated other end, or nil. Seal may be called once it is known.
+func (s *Session) Peer() *site.Member { return s.peer }
+
+// Confirmed reports that the peer has finished its handshake. Frames sealed earlier may find it unready.
+func (s *Session) Confirmed() bool { return s.handshake == nil }
+
+// Seal seals frame[Header:] in place under number, which counts up from 1, and returns the whole frame.
+// It does not allocate if frame has room for Overhead-Header more bytes.
+func (s *Session) Seal(number uint64, frame []byte) []byte {
+	if number <= s.sent {
+		panic("seal: a frame number used twice would give away the link's key")
+	}
+	s.sent = number
+	frame[0] = sealedFrame
+	binary.LittleEndian.PutUint32(frame[1:], uint32(number))
+	// The header needs no tag of its own: its kind is fixed, and its number is the nonce.
+	return s.send.Seal(frame[:Header], s.nonceFor(number), frame[Header:], nil)
+}
+
+// Receive opens a frame in place. The body is nil for handshake frames, replays and anything not authentic.
+func (s *Session) Receive(now time.Duration, frame []byte) (number uint64, body []byte) {
+	if len(frame) < Overhead {
+		return 0, nil
+	}
+	switch {
+	case frame[0] == sealedFrame && s.peer != nil:
+		return s.open(frame)
+	case frame[0] == helloFrame && s.handshake != nil:
+		s.handshake.hearHello(now, frame[1:])
+	case frame[0] == answerFrame && s.peer == nil:
+		s.peer, s.send, s.receive = s.handshake.hearAnswer(now, frame[1:])
+	}
+	return 0, nil
+}
+
+func (s *Session) open(frame []byte) (uint64, []byte) {
+	number := widen(s.highest, binary.LittleEndian.Uint32(frame[1:]))
+	body, err := s.receive.Open(frame[Header:Header], s.nonceFor(number), frame[Header:], nil)
+	// The filter records what it checks, so it must see only authentic frames.
+	if err != nil || !s.seen.ValidateCounter(number, math.MaxUint64) {
+		return 0, nil
+	}
+	s.highest = max(s.highest, number)
+	s.handshake = nil
+	return number, body
+}
+
+// widen returns the number nearest to highest that ends in low. The nonce holds all 64 bits, so a
+// wrong guess (a frame from 2³¹ frames ago) fails to open.
+func widen(highest uint64, low uint32) uint64 {
+	return highest + uint64(int32(low-uint32(highest)))
+}
+
+func (s *Session) nonceFor(number uint64) []byte {
+	binary.LittleEndian.PutUint64(s.nonce[4:], number)
+	return s.nonce[:]
+}

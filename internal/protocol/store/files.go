@@ -1,0 +1,57 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"tidecast/internal/base/vfs"
+)
+
+// Runner does slow work away from the node's loop, one job at a time and in order. It calls work,
+// and later done on the loop.
+type Runner interface {
+	Run(work func() error, done func(now time.Duration, err error))
+}
+
+// Done hears how a job ended.
+type Done = func(now time.Duration, err error)
+
+func tell(waiting []Done, now time.Duration, err error) {
+	for _, done := range waiting {
+		done(now, err)
+	}
+}
+
+// withFile opens a file for one use. Writers keep none open, so that one deleted under a running
+// node cannot go on taking writes that seem durable.
+func withFile(folder vfs.FS, name string, create bool, use func(vfs.File) error) error {
+	file, err := folder.Open(name, create)
+	if err != nil {
+		return err
+	}
+	err = use(file)
+	if closeErr := file.Close(); err == nil {
+		err = closeErr
+	}
+	return err
+}
+
+// removeFile makes sure that a file is gone.
+func removeFile(folder vfs.FS, name string) error {
+	if err := folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// buffers serves every log in the process, since each needs one only for the length of a job.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func takeBuffer(size int) *[]byte {
+	buffer := buffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	return buffer
+}

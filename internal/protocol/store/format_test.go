@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidecast/internal/base/vfs"
+)
+
+// fixture was written by the first release of format 1. It must never be regenerated.
+const fixture = "testdata/format1"
+
+func realRig(t testing.TB, path string) *rig {
+	folder, err := vfs.OpenFolder(path)
+	must(t, err)
+	r := &rig{t: t, config: testConfig(folder)}
+	r.reopen()
+	t.Cleanup(func() { must(t, r.Close()); must(t, folder.Close()) })
+	return r
+}
+
+func TestFormatOneKeepsOpening(t *testing.T) {
+	path := t.TempDir()
+	must(t, os.CopyFS(path, os.DirFS(fixture)))
+	r := realRig(t, path)
+	r.expect(0, span{0, 140}, span{150, 160})
+	_, value := openValue(t, r.config.FS)
+	equal(t, "the value", string(value), "second")
+}
+
+func TestSegmentsDependOnlyOnTheirPackets(t *testing.T) {
+	path := t.TempDir()
+	r := realRig(t, path)
+	r.fill(100, 300, 7)
+	must(t, r.sync())
+	r.Withdraw(r.now, 0, 150)
+	r.Withdraw(r.now, 150, 300)
+	for _, s := range []span{{150, 160}, {60, 140}, {0, 60}} {
+		r.fill(s.from, s.to, 0)
+		must(t, r.sync())
+	}
+	for _, name := range []string{r.name(0), r.name(128)} {
+		got, err := os.ReadFile(filepath.Join(path, name))
+		must(t, err)
+		want, err := os.ReadFile(filepath.Join(fixture, name))
+		must(t, err)
+		if !bytes.Equal(got, want) {
+			t.Errorf("%s differs from the fixture", name)
+		}
+	}
+}
+
+// FuzzFolder opens any bytes as a header and a segment. The log may refuse them, but must not panic,
+// must give only what a slot proves, and must be able to fill whatever is left.
+func FuzzFolder(f *testing.F) {
+	header, err := os.ReadFile(filepath.Join(fixture, "log.state"))
+	must(f, err)
+	segment, err := os.ReadFile(filepath.Join(fixture, "000000000128.seg"))
+	must(f, err)
+	f.Add(header, segment[:700], false)
+	f.Add(header[:100], segment[:300], true)
+	f.Fuzz(func(t *testing.T, header, segment []byte, sealed bool) {
+		sim := vfs.NewSim(1)
+		for name, data := range map[string][]byte{"log.state": header, "000000000128.seg": segment} {
+			must(t, withFile(sim, name, true, func(file vfs.File) error {
+				_, err := file.WriteAt(data, 0)
+				if err == nil && sealed && name != "log.state" {
+					return file.Truncate(testSegment*(slotHeader+testPacket) + 1)
+				}
+				return err
+			}))
+		}
+		r := &rig{t: t, sim: sim, queue: &queue{}, config: testConfig(sim)}
+		r.config.Disk = r.queue
+		var err error
+		if r.Log, err = Open(0, r.config); err != nil {
+			return
+		}
+		for n := uint64(128); n < 256; n++ {
+			if got := r.Read(n, nil); got != nil && !bytes.Equal(got, sample(n, 0)) {
+				t.Fatalf("packet %d reads as %x", n, got)
+			}
+		}
+		r.fill(0, 256, 0)
+		must(t, r.sync())
+		r.cutPower()
+		r.expect(0, span{0, 256})
+	})
+}

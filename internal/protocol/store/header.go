@@ -1,0 +1,56 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"tidecast/internal/base/vfs"
+)
+
+// Format is the version of the files that this code writes.
+const Format = 1
+
+var (
+	// ErrOtherSite means that a folder holds the log of a different site.
+	ErrOtherSite = errors.New("the folder holds another site's log")
+	// ErrNewerFormat means that a later release wrote a folder.
+	ErrNewerFormat = errors.New("the folder's log is in a newer format")
+)
+
+// header is the value that describes a folder's log. Every format must keep its file and first field.
+type header struct {
+	Format         uint32
+	Site           [16]byte
+	MaxPacket      uint32
+	SegmentPackets uint32
+	// Trimmed tells what a quota deleted from what is still to be fetched.
+	Trimmed uint64
+}
+
+func headerFile(folder vfs.FS) *valueFile {
+	return &valueFile{folder: folder, name: "log" + valueSuffix}
+}
+
+func (y *layout) header(trimmed uint64) []byte {
+	data, _ := binary.Append(nil, binary.LittleEndian, header{Format, y.site, uint32(y.maxPacket), uint32(y.segmentPackets), trimmed}) // a fixed-size struct cannot fail
+	return data
+}
+
+func readHeader(file *valueFile) (y layout, trimmed uint64, err error) {
+	data, err := file.load()
+	if err != nil {
+		return y, 0, err
+	}
+	if len(data) >= 4 {
+		if format := binary.LittleEndian.Uint32(data); format > Format {
+			return y, 0, fmt.Errorf("%w (%d; this tidecast reads up to %d): upgrade tidecast", ErrNewerFormat, format, Format)
+		}
+	}
+	var h header
+	if _, err := binary.Decode(data, binary.LittleEndian, &h); err != nil {
+		return y, 0, fmt.Errorf("%s is %w", file.name, ErrDamaged)
+	}
+	y, err = newLayout(h.Site, int(h.MaxPacket), uint64(h.SegmentPackets))
+	return y, min(h.Trimmed, numberLimit), err
+}

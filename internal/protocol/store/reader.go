@@ -1,0 +1,102 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"tidecast/internal/base/vfs"
+)
+
+// maxOpenFiles is enough for four neighbours and a few readers, each at its own place in history.
+const maxOpenFiles = 8
+
+// openFiles reads single slots, keeping the most recently used segments open.
+type openFiles struct {
+	layout
+	folder vfs.FS
+	open   []openFile // most recently used first
+	slot   []byte
+}
+
+type openFile struct {
+	segment span
+	vfs.File
+}
+
+// read returns packet n's slot, good until the next call. Failing that, it returns the packets that
+// the disk has lost, which are none if the trouble is not the disk's, such as too many open files.
+func (f *openFiles) read(n uint64) (slot []byte, lost span) {
+	if f.slot == nil {
+		f.slot = make([]byte, f.slotSize())
+	}
+	for range 2 {
+		file, err := f.fileOf(n)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, f.segment(n)
+		} else if err != nil {
+			return nil, span{}
+		}
+		if f.readSlots(file, n, f.slot) == nil && f.valid(f.slot, n) {
+			return f.slot, span{}
+		}
+		f.close() // the file may have been replaced since it was opened
+	}
+	return nil, span{n, n + 1}
+}
+
+func (f *openFiles) fileOf(n uint64) (vfs.File, error) {
+	for i, file := range f.open {
+		if file.segment.from <= n && n < file.segment.to {
+			copy(f.open[1:i+1], f.open[:i])
+			f.open[0] = file
+			return file.File, nil
+		}
+	}
+	file, err := f.folder.Open(f.name(n), false)
+	if err != nil {
+		return nil, err
+	}
+	f.keep(maxOpenFiles - 1)
+	f.open = slices.Insert(f.open, 0, openFile{f.segment(n), file})
+	return file, nil
+}
+
+func (f *openFiles) keep(count int) {
+	for len(f.open) > count {
+		_ = f.open[len(f.open)-1].Close() // nothing was written through it
+		f.open = f.open[:len(f.open)-1]
+	}
+}
+
+func (f *openFiles) close() { f.keep(0) }
+
+// appendContent is never nil, even for an empty packet.
+func appendContent(into, slot []byte) []byte {
+	if into == nil {
+		into = []byte{}
+	}
+	return append(into, content(slot)...)
+}
+
+// Reader looks at a log from outside, and changes nothing. The log's node may be running.
+type Reader struct{ files openFiles }
+
+// OpenReader fails with fs.ErrNotExist where no log has been started.
+func OpenReader(folder vfs.FS) (*Reader, error) {
+	y, _, err := readHeader(headerFile(folder))
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{openFiles{layout: y, folder: folder}}, nil
+}
+
+// Read appends packet n to into, or returns nil if the folder does not hold it whole.
+func (r *Reader) Read(n uint64, into []byte) []byte {
+	defer r.files.close() // the node may remove the file at any time
+	slot, _ := r.files.read(n)
+	if slot == nil {
+		return nil
+	}
+	return appendContent(into, slot)
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+
+	"tidecast/internal/base/vfs"
+)
+
+// batch is the work of one job.
+type batch struct {
+	trimmed  uint64
+	erase    spans
+	packets  spans
+	slots    []byte // those packets' slots, end to end
+	complete spans  // segments that this fills
+
+	// Only the loop uses these.
+	partial bool // some dirty packets were left out
+	waiting []Done
+}
+
+// writer does the log's writing, away from the loop.
+type writer struct {
+	layout
+	folder      vfs.FS
+	headerFile  *valueFile
+	needsHeader bool
+	trimmed     uint64 // as the header has it
+	dirUnsynced bool   // a file was made or removed since the last SyncDir that worked
+}
+
+func (w *writer) commit(b *batch) error {
+	// The floor is saved before the files below it go, or a restart would fetch them again. They go
+	// even if that fails, since a new header may need their space.
+	if err := errors.Join(w.writeHeader(b.trimmed), w.eraseAll(b.erase)); err != nil {
+		return err
+	}
+	rest := b.slots
+	for next := b.packets.next(0); !next.empty(); {
+		segment := w.segment(next.from)
+		err := w.withSegment(segment, func(file vfs.File) error {
+			for ; !next.overlap(segment).empty(); next = b.packets.next(min(next.to, segment.to)) {
+				size := w.bytes(min(next.to, segment.to) - next.from)
+				if _, err := file.WriteAt(rest[:size], w.offset(next.from)); err != nil {
+					return err
+				}
+				rest = rest[size:]
+			}
+			if err := file.Sync(); err != nil || !b.complete.covers(segment) {
+				return err
+			}
+			return w.seal(file)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) writeHeader(trimmed uint64) error {
+	if !w.needsHeader && trimmed == w.trimmed {
+		return nil
+	}
+	err := w.headerFile.save(w.header(trimmed))
+	w.needsHeader, w.trimmed = err != nil, trimmed
+	return err
+}
+
+// withSegment opens a segment's file, which it first makes durably if there is none.
+func (w *writer) withSegment(segment span, use func(vfs.File) error) error {
+	name := w.name(segment.from)
+	useDurably := func(file vfs.File) error {
+		if err := w.syncDir(); err != nil {
+			return err
+		}
+		return use(file)
+	}
+	err := withFile(w.folder, name, false, useDurably)
+	if errors.Is(err, fs.ErrNotExist) {
+		w.dirUnsynced = true
+		return withFile(w.folder, name, true, useDurably)
+	}
+	return err
+}
+
+func (w *writer) syncDir() error {
+	if !w.dirUnsynced {
+		return nil
+	}
+	err := w.folder.SyncDir()
+	w.dirUnsynced = err != nil
+	return err
+}
+
+// seal marks a segment whose every slot has been synced.
+func (y *layout) seal(file vfs.File) error {
+	if err := file.Truncate(y.sealedSize()); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// eraseAll goes by the files, not by what the log holds: a failed job may have left good slots.
+func (w *writer) eraseAll(ranges spans) error {
+	if len(ranges) == 0 {
+		return nil
+	}
+	segments, err := w.segments(w.folder)
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		if ranges.covers(segment) {
+			w.dirUnsynced = true
+			err = removeFile(w.folder, w.name(segment.from))
+		} else if !ranges.next(segment.from).overlap(segment).empty() {
+			err = withFile(w.folder, w.name(segment.from), false, func(file vfs.File) error {
+				return w.eraseWithin(file, segment, ranges)
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.syncDir()
+}
+
+func (w *writer) eraseWithin(file vfs.File, segment span, ranges spans) error {
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	if size == w.sealedSize() {
+		// The seal goes first, or a power cut could leave it on a segment with holes.
+		size--
+		if err := errors.Join(file.Truncate(size), file.Sync()); err != nil {
+			return err
+		}
+	}
+	for s := ranges.next(segment.from).overlap(segment); !s.empty() && w.offset(s.from) < size; s = ranges.next(s.to).overlap(segment) {
+		if w.bytes(s.to-segment.from) >= size {
+			err = file.Truncate(w.offset(s.from))
+		} else {
+			err = w.blank(file, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+// blank zeroes the slots that hold anything. Holes are left alone, so it needs no new space.
+func (w *writer) blank(file vfs.File, within span) error {
+	zeros := make([]byte, w.slotSize())
+	return w.scan(file, within, func(n uint64, slot []byte) error {
+		if bytes.Equal(slot, zeros) {
+			return nil
+		}
+		_, err := file.WriteAt(zeros[:len(bytes.TrimRight(slot, "\x00"))], w.offset(n))
+		return err
+	})
+}

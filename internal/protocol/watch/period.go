@@ -1,0 +1,87 @@
+package watch
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/wire"
+)
+
+const (
+	// leastPeriod is how often a tablet reports where its way to the post has room.
+	leastPeriod = 3 * time.Second
+	mostPeriod  = time.Hour
+	// reportSize is a report with four links, and its share of a rider's overhead.
+	reportSize = 26
+	// fullness is the share of a link's budget that a relay plans to use, so that its queue drains.
+	fullness = 0.8
+	// periodKey is in no rider's use, since theirs count from 1.
+	periodKey = 0
+)
+
+// Patience is how long the post may hear nothing of a healthy tablet that reports with that period. It
+// allows for two lost reports, and for a site of that many members queueing at a link that has just slowed.
+func Patience(period time.Duration, members int) time.Duration {
+	return 3*period + time.Second + time.Duration(members)*time.Second/30
+}
+
+// census counts the tablets whose reports have lately passed through this node.
+type census struct {
+	seen    map[site.ID]struct{}
+	last    int // the count when seen was last cleared
+	clearAt time.Duration
+}
+
+func (c *census) note(id site.ID) {
+	if len(c.seen) < mostQueued {
+		c.seen[id] = struct{}{}
+	}
+}
+
+func (c *census) count(now, period time.Duration) int {
+	if now >= c.clearAt {
+		c.last, c.clearAt = len(c.seen), now+period+leastPeriod
+		clear(c.seen)
+	}
+	return max(c.last, len(c.seen))
+}
+
+// reviewPeriod works out how often the tablets beyond this node may report, and tells its neighbours of
+// a change. Without that, every relay on a long and narrow way would hold a queue, and the waits add up.
+func (w *Watch) reviewPeriod(now time.Duration) {
+	period, budget := leastPeriod, 0.0
+	for at, p := range w.ports {
+		if bytes := w.budget(control.Port(at)); bytes > 0 {
+			period, budget = max(period, p.asked), budget+bytes
+		}
+	}
+	if tablets := w.census.count(now, w.period); budget > 0 {
+		needed := math.Ceil(float64(tablets) * reportSize / (fullness * budget))
+		period = max(period, time.Duration(min(needed, mostPeriod.Seconds()))*time.Second)
+	}
+	// Reports leave at reviews, so a period is a whole number of them.
+	if period = (period + leastPeriod - 1).Truncate(leastPeriod); period > w.period || period < w.period*4/5 {
+		w.period = period
+	}
+	for at := range w.ports {
+		if p := &w.ports[at]; p.joined && p.told != w.period {
+			w.key++
+			p.told, w.rider = w.period, binary.AppendUvarint(append(w.rider[:0], periodMessage), w.key)
+			w.tell(control.Port(at), periodKey, binary.AppendUvarint(w.rider, uint64(w.period/time.Second)))
+		}
+	}
+}
+
+// heardPeriod reads a number that grows with each message, and the period in seconds.
+func (p *port) heardPeriod(in *wire.Reader) {
+	if number, period := in.Uvarint(), readPeriod(in); in.OK() && number > p.askedIn {
+		p.askedIn, p.asked = number, period
+	}
+}
+
+func readPeriod(in *wire.Reader) time.Duration {
+	return time.Duration(min(in.Uvarint(), uint64(mostPeriod/time.Second))) * time.Second
+}

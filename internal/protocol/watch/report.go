@@ -1,0 +1,92 @@
+package watch
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/wire"
+)
+
+// Flags are the yes-or-no parts of a report.
+type Flags uint8
+
+const (
+	CatchingUp  Flags = 1 << iota
+	DiskFailing       // full, or refusing writes
+	Damaged           // it has found damage on its disk since it started
+	Forgeries         // it has been sent blocks that the post did not sign
+	Spare             // it holds the post's key
+	Trimming          // its quota will stop the log before the disk is full
+	RoomKnown         // Free is set
+)
+
+// Report is what one node says of itself.
+type Report struct {
+	ID     site.ID
+	Made   time.Duration // on the clock of the node that holds the report
+	Period time.Duration // until its next
+	Flags  Flags
+	Behind uint64  // packets that it has heard of and cannot deliver yet
+	Intake float64 // packets a second that it is gaining
+	Free   int64   // bytes of disk
+	Links  []Link
+}
+
+// Link is a held link, as one end has measured it.
+type Link struct {
+	Peer site.ID
+	Rate float64 // frames a second that get through; 0 until measured
+}
+
+const (
+	ageUnit  = 250 * time.Millisecond
+	freeUnit = 16 << 20
+	// rateSteps is how many codes a doubling of a rate takes, so one byte reaches 63,000 a second to within 2%.
+	rateSteps = 16
+)
+
+func packRate(rate float64) byte {
+	return byte(min(math.Round(rateSteps*math.Log2(max(rate, 0)+1)), math.MaxUint8))
+}
+
+func unpackRate(code byte) float64 { return math.Exp2(float64(code)/rateSteps) - 1 }
+
+// append adds the report to a message, which is any number of these:
+//
+//	id | age | period | flags | behind | intake | free | n | n × (peer | rate)
+//
+// Flags, rates and n are a byte each, and the rest are varints.
+func (r *Report) append(b []byte, now time.Duration) []byte {
+	b = binary.AppendUvarint(b, uint64(r.ID))
+	b = binary.AppendUvarint(b, uint64((now-r.Made+ageUnit/2)/ageUnit))
+	b = binary.AppendUvarint(b, uint64(r.Period/time.Second))
+	b = binary.AppendUvarint(append(b, byte(r.Flags)), r.Behind)
+	b = binary.AppendUvarint(append(b, packRate(r.Intake)), uint64(r.Free/freeUnit))
+	b = append(b, byte(len(r.Links)))
+	for _, link := range r.Links {
+		b = append(binary.AppendUvarint(b, uint64(link.Peer)), packRate(link.Rate))
+	}
+	return b
+}
+
+// readReport takes one report off a message. After one that is not ok, the rest cannot be trusted.
+func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
+	id, age := in.Uvarint(), min(in.Uvarint(), uint64(2*oldest/ageUnit))
+	r = Report{
+		ID: site.ID(id), Made: now - time.Duration(age)*ageUnit, Period: readPeriod(in),
+		Flags: Flags(in.Byte()), Behind: in.Uvarint(),
+		Intake: unpackRate(in.Byte()), Free: int64(min(in.Uvarint(), math.MaxUint32)) * freeUnit,
+	}
+	count := in.Byte()
+	if id >= site.MaxMembers || count > control.MaxPorts {
+		return r, false
+	}
+	r.Links = make([]Link, count)
+	for i := range r.Links {
+		r.Links[i] = Link{site.ID(min(in.Uvarint(), site.MaxMembers)), unpackRate(in.Byte())}
+	}
+	return r, in.OK()
+}

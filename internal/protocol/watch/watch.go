@@ -1,0 +1,234 @@
+// Package watch carries each tablet's report of itself to the post, for people to read. No node
+// decides anything from it.
+//
+// A report goes from neighbour to neighbour, always to one nearer the post, in the spare bytes of
+// frames that leave anyway. A relay keeps one report a tablet, and a newer one takes the older one's
+// place in the queue. Where the way is narrow, it asks the tablets beyond it to report less often.
+package watch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/wire"
+)
+
+// journal/tablet-reports.md has the measurements behind these.
+const (
+	// riderSize holds two reports, and leaves a full data frame room for its other fields.
+	riderSize = 51
+	// linkShare is the most of a link's bytes that reports take.
+	linkShare = 0.016
+	// mostBatch is the bytes that three heartbeats carry, before any rider has waited long enough to claim a frame.
+	mostBatch = 3400
+	// A batch draws an acknowledgement, which on an idle link is one more frame. So batches are idleGap
+	// apart there, and busyGap once the post makes busyPace packets a second.
+	idleGap, busyGap = time.Second, 100 * time.Millisecond
+	busyPace         = 20
+	// oldest is the age at which a report is dropped, as one that circles while the post is away must be.
+	oldest = 10 * time.Minute
+	// mostQueued bounds a relay's memory, whatever its neighbours send.
+	mostQueued = 1 << 14
+)
+
+// A message is its kind, and then a period or any number of reports.
+const (
+	reportsMessage = iota
+	periodMessage
+)
+
+// Host is the node as its Watch sees it.
+type Host interface {
+	// Condition is the node's own report, less the time.
+	Condition() Report
+	// Uphill is the frames a second of a link whose peer is nearer the post, and otherwise 0.
+	Uphill(port control.Port) float64
+	// Leads reports whether this node is the post.
+	Leads() bool
+	// Pace is the packets a second that the post is making.
+	Pace() float64
+}
+
+// Contact is a tablet's newest report, and when it arrived.
+type Contact struct {
+	Report
+	Arrived time.Duration
+}
+
+// Watch is one node's part in carrying reports. It is a control.Party.
+type Watch struct {
+	host   Host
+	outbox control.Outbox
+	ports  []port
+
+	queued map[site.ID]Report
+	order  []site.ID // of queued, first to leave first
+	heard  map[site.ID]Contact
+
+	period time.Duration
+	census census
+
+	reviewAt, reportAt, sendAt, sentAt time.Duration
+	key                                uint64
+	rider                              []byte
+}
+
+type port struct {
+	joined bool
+	peer   site.ID
+	sent   uint64
+	credit float64 // bytes
+	// The periods that the peer has asked for, in its message askedIn, and that it was last told.
+	asked, told time.Duration
+	askedIn     uint64
+}
+
+// New returns the watch of node id.
+func New(now time.Duration, id site.ID, ports int, host Host, outbox control.Outbox) *Watch {
+	// Tablets that start together report apart.
+	first := now + leastPeriod*time.Duration(id*40503%65536)/65536
+	return &Watch{
+		host: host, outbox: outbox, ports: make([]port, ports), reviewAt: first, reportAt: first, sendAt: now, sentAt: now,
+		queued: map[site.ID]Report{}, heard: map[site.ID]Contact{},
+		period: leastPeriod, census: census{seen: map[site.ID]struct{}{}},
+	}
+}
+
+// Joined implements control.Party.
+func (w *Watch) Joined(_ time.Duration, at control.Port, peer site.Member) {
+	w.ports[at] = port{joined: true, peer: peer.ID, told: leastPeriod}
+}
+
+// Left implements control.Party. Reports that were on the link are lost, and newer ones follow.
+func (w *Watch) Left(_ time.Duration, at control.Port) { w.ports[at] = port{} }
+
+// Heard implements control.Party.
+func (w *Watch) Heard(now time.Duration, at control.Port, message []byte) {
+	in := wire.NewReader(message)
+	kind := in.Byte()
+	if kind == periodMessage {
+		w.ports[at].heardPeriod(&in)
+	}
+	for kind == reportsMessage && in.Len() > 0 {
+		report, ok := readReport(&in, now)
+		if !ok {
+			return
+		}
+		w.take(now, report)
+	}
+}
+
+func (w *Watch) take(now time.Duration, report Report) {
+	if w.host.Leads() {
+		if last, known := w.heard[report.ID]; !known || report.Made >= last.Made {
+			w.heard[report.ID] = Contact{report, now}
+		}
+		return
+	}
+	w.census.note(report.ID)
+	last, known := w.queued[report.ID]
+	if known && report.Made < last.Made || !known && len(w.order) >= mostQueued {
+		return
+	}
+	if w.queued[report.ID] = report; !known {
+		w.order = append(w.order, report.ID)
+	}
+}
+
+// Deadline implements control.Party.
+func (w *Watch) Deadline() time.Duration {
+	if len(w.order) == 0 {
+		return w.reviewAt
+	}
+	return min(w.reviewAt, w.sendAt)
+}
+
+// Wake implements control.Party.
+func (w *Watch) Wake(now time.Duration) {
+	if now >= w.reviewAt {
+		w.reviewAt = now + leastPeriod
+		if w.reviewPeriod(now); now >= w.reportAt {
+			own := w.host.Condition()
+			own.Made, own.Period, w.reportAt = now, w.period, now+w.period
+			w.take(now, own)
+		}
+	}
+	if now < w.sendAt || len(w.order) == 0 {
+		return
+	}
+	gap := idleGap
+	if w.host.Pace() >= busyPace {
+		gap = busyGap
+	}
+	elapsed := now - w.sentAt
+	w.sentAt, w.sendAt = now, now+gap
+	for w.host.Leads() && len(w.order) > 0 { // it has just become the post
+		w.take(now, w.pop())
+	}
+	for at := range control.Port(len(w.ports)) {
+		p, budget := &w.ports[at], w.budget(at)
+		batch := budget * idleGap.Seconds()
+		p.credit = min(p.credit+budget*elapsed.Seconds(), batch)
+		for p.credit > 0 && len(w.order) > 0 && float64(w.outbox.Waiting(at)*riderSize/2) < batch {
+			if w.fillRider(now); len(w.rider) > 1 {
+				w.key++
+				w.tell(at, w.key, w.rider)
+			}
+		}
+	}
+}
+
+// budget is the bytes of reports a second that a port may send.
+func (w *Watch) budget(at control.Port) float64 {
+	if !w.ports[at].joined {
+		return 0
+	}
+	return min(w.host.Uphill(at)*radio.MaxFrame*linkShare, mostBatch/idleGap.Seconds())
+}
+
+func (w *Watch) tell(at control.Port, key uint64, message []byte) {
+	w.outbox.Tell(at, key, message, control.Idle)
+	size := len(message) + wire.MessageOverhead
+	w.ports[at].sent += uint64(size)
+	w.ports[at].credit -= float64(size)
+}
+
+// fillRider takes the reports that fit in a rider, or one that is longer because it has many links.
+func (w *Watch) fillRider(now time.Duration) {
+	for w.rider = append(w.rider[:0], reportsMessage); len(w.order) > 0; w.pop() {
+		if report := w.queued[w.order[0]]; now-report.Made < oldest {
+			longer := report.append(w.rider, now)
+			if len(longer) > riderSize && len(w.rider) > 1 {
+				return
+			}
+			w.rider = longer
+		}
+	}
+}
+
+func (w *Watch) pop() Report {
+	report := w.queued[w.order[0]]
+	delete(w.queued, report.ID)
+	w.order = w.order[1:]
+	return report
+}
+
+// Contacts lists by number what this node has heard while it was the post, its own report included.
+func (w *Watch) Contacts() []Contact {
+	return slices.SortedFunc(maps.Values(w.heard), func(a, b Contact) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// Sent counts the bytes of reports given to the link with a peer since it was joined.
+func (w *Watch) Sent(peer site.ID) (bytes uint64) {
+	for _, p := range w.ports {
+		if p.peer == peer {
+			bytes += p.sent
+		}
+	}
+	return bytes
+}

@@ -1,4 +1,0 @@
-// Package speed holds the benchmarks of real nodes on loopback: one process each, with the real disk.
-//
-//	go test ./internal/speed -bench . -benchtime 1x
-package speed

@@ -1,0 +1,157 @@
+// Package meshtest runs real nodes on loopback for tests and benchmarks.
+package meshtest
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/httpapi"
+	"tidecast/internal/base/site"
+)
+
+// Mesh is a site whose nodes all list each other. Node 0 is the post.
+type Mesh struct {
+	Office site.Office
+	Nodes  []*Node
+}
+
+// Node is one member, running or not. It keeps its addresses across restarts.
+type Node struct {
+	*tidecast.Node
+	Config      tidecast.Config
+	HTTP, Token string
+
+	t    testing.TB
+	stop func()
+}
+
+// New enrols a post and tablets, size in all, and starts none of them.
+func New(t testing.TB, size int) *Mesh {
+	office := site.Office(filepath.Join(t.TempDir(), "site"))
+	names := []string{site.PostName}
+	for i := 1; i < size; i++ {
+		names = append(names, fmt.Sprint("tablet-", i))
+	}
+	if _, err := office.Init(names); err != nil {
+		t.Fatal(err)
+	}
+	return Open(t, office)
+}
+
+// Open takes the members of a site that exists, and starts none of them.
+func Open(t testing.TB, office site.Office) *Mesh {
+	authority, err := office.Authority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &Mesh{Office: office}
+	for _, member := range authority.Roster() {
+		config := tidecast.Config{Dir: office.Folder(member.Name), Listen: "127.0.0.1:0", NoDiscovery: true}
+		node := &Node{Config: config, HTTP: "127.0.0.1:0", t: t}
+		m.Nodes = append(m.Nodes, node)
+		t.Cleanup(node.Stop)
+	}
+	return m
+}
+
+// Start runs a new mesh, and waits until the post may accept and every node has a link.
+func Start(t testing.TB, size int) *Mesh {
+	m := New(t, size)
+	for i := range m.Nodes {
+		m.StartNode(i)
+	}
+	for i, node := range m.Nodes {
+		node.Await("its links", func(s tidecast.Status) bool {
+			return len(s.Links) >= min(2, size-1) && (i > 0 || size < 3 || s.Accepting)
+		})
+	}
+	return m
+}
+
+// StartNode starts node i, which lists every node that is running.
+func (m *Mesh) StartNode(i int) {
+	n := m.Nodes[i]
+	n.t.Helper()
+	n.Config.Peers = nil
+	for _, peer := range m.Nodes {
+		if peer.stop != nil {
+			n.Config.Peers = append(n.Config.Peers, peer.Config.Listen)
+		}
+	}
+	node, err := tidecast.Start(n.Config)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	server, err := httpapi.Listen(node, n.HTTP, n.Token)
+	if err != nil {
+		n.t.Fatal(err, node.Close())
+	}
+	n.Node, n.Config.Listen, n.HTTP = node, node.Addr().String(), server.Addr()
+	ctx, cancel := context.WithCancel(context.Background())
+	served := make(chan error)
+	go func() { served <- server.Serve(ctx) }()
+	n.stop = func() {
+		cancel()
+		if serveErr, closeErr := <-served, node.Close(); serveErr != nil || closeErr != nil {
+			n.t.Error("stopping:", serveErr, closeErr)
+		}
+	}
+}
+
+// Stop closes the node, if it is running.
+func (n *Node) Stop() {
+	if n.stop != nil {
+		n.stop()
+		n.stop = nil
+	}
+}
+
+// Await polls the node's status until it is as wanted.
+func (n *Node) Await(what string, wanted func(tidecast.Status) bool) tidecast.Status {
+	n.t.Helper()
+	for ctx := Context(n.t); ; time.Sleep(5 * time.Millisecond) {
+		status, err := n.Status()
+		if err == nil && wanted(status) {
+			return status
+		}
+		if err != nil || ctx.Err() != nil {
+			n.t.Fatalf("%s waited in vain for %s: %+v, %v", n.Name(), what, status, err)
+		}
+	}
+}
+
+// Context ends with the test, or after so long that the test must have hung.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Body is update i of a test's series, at least 8 bytes of text.
+func Body(i, size int) []byte {
+	body := fmt.Appendf(make([]byte, 0, size), "%08d", i)
+	for len(body) < size {
+		body = append(body, body[:min(len(body), size-len(body))]...)
+	}
+	return body
+}
+
+// Bodies yields updates first to last of the series.
+func Bodies(ctx context.Context, first, last, size int) <-chan []byte {
+	bodies := make(chan []byte, 256)
+	go func() {
+		defer close(bodies)
+		for i := first; i <= last; i++ {
+			select {
+			case bodies <- Body(i, size):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return bodies
+}

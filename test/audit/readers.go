@@ -1,0 +1,121 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"tidecast/test/audit/history"
+)
+
+// message is an update or an error, as events and `subscribe --json` give them.
+type message struct {
+	Cursor, Text         string
+	Base64               []byte
+	Recovered            bool
+	Kind, Resume, Reason string
+}
+
+type reader struct {
+	m       *mesh
+	reading *history.Reading
+	cursor  string
+	node    int // that it is reading from
+}
+
+func (m *mesh) newReader(name string, node int, timed bool) *reader {
+	reading := &history.Reading{Name: name, Node: node, Timed: timed}
+	m.with(func(r *history.Record) { r.Readings = append(r.Readings, reading) })
+	return &reader{m: m, reading: reading, node: node}
+}
+
+// follow reads a node's stream to the end of the run, and keeps its own cursor through every restart.
+func (m *mesh) follow(name string, node int) {
+	r := m.newReader(fmt.Sprintf("%s at node %d", name, node), node, true)
+	m.clients.Go(func() {
+		for sleep(m.ctx, retryPause) {
+			r.request(m.ctx, node)
+		}
+	})
+}
+
+// roam takes one cursor to another node every second.
+func (m *mesh) roam() {
+	r, random := m.newReader("the roaming reader", 0, false), m.fork()
+	m.clients.Go(func() {
+		for sleep(m.ctx, retryPause) {
+			ctx, stop := context.WithTimeout(m.ctx, time.Second)
+			r.request(ctx, random.IntN(nodeCount))
+			stop()
+		}
+	})
+}
+
+func (r *reader) request(ctx context.Context, node int) {
+	r.node = node
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+r.m.nodes[node].address()+"/v1/updates", nil)
+	if err != nil {
+		return
+	}
+	if r.cursor != "" {
+		request.Header.Set("Last-Event-ID", r.cursor)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return // the node is down
+	}
+	prefix := "data: "
+	if response.StatusCode != http.StatusOK {
+		prefix = ""
+	}
+	r.consume(response.Body, prefix)
+	_ = response.Body.Close() // it has been read to its end
+}
+
+// consume takes each whole line that has the prefix. A line that a crash cut short is not a delivery.
+func (r *reader) consume(from io.Reader, prefix string) {
+	for lines := bufio.NewReaderSize(from, 1<<16); ; {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return
+		}
+		data, ok := bytes.CutPrefix(line, []byte(prefix))
+		if !ok {
+			continue
+		}
+		var got message
+		switch err := json.Unmarshal(data, &got); {
+		case got.Kind == "branch":
+			r.cursor = got.Resume
+			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Resume), Notice: true, Node: r.node}, nil)
+		case err != nil || got.Cursor == "":
+			r.m.surprise("%s got %.200s", r.reading.Name, data)
+		default:
+			r.cursor = got.Cursor
+			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Cursor), Recovered: got.Recovered}, append(got.Base64, got.Text...))
+		}
+	}
+}
+
+// readAll reads a node's whole log with `tidecast subscribe`.
+func (m *mesh) readAll(ctx context.Context, node, count int) {
+	r := m.newReader(fmt.Sprintf("the last subscribe at node %d", node), node, false)
+	cmd := m.command(ctx, "subscribe", "--json", "--count", fmt.Sprint(count), "--node", m.nodes[node].address())
+	cmd.Stderr = m.diary
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err == nil {
+		r.consume(out, "")
+		err = cmd.Wait()
+	}
+	if err != nil && ctx.Err() == nil {
+		m.surprise("%s: %v", r.reading.Name, err)
+	}
+}
