@@ -33,6 +33,7 @@ type port struct {
 	soonAt, dataAt time.Duration // when a frame last left for a Soon message, and with data
 	pulseOwed      bool          // the last frame had no pulse
 	dataOwed       bool          // the last frame passed over data for messages
+	sparePassed    int           // frames of data in a row that have passed a Spare message
 }
 
 func (n *Node) portOf(peer radio.Addr) *port {

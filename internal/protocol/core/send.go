@@ -20,6 +20,8 @@ const (
 	lagGap = 15 * time.Millisecond
 	// headroom is how far ahead a node that is awake anyway fills a link, to save being woken for it.
 	headroom = 2500 * time.Microsecond
+	// spareEvery is how many frames of data may pass a Spare message.
+	spareEvery = 100
 	// greetGap is how often an end says it is ready until it hears the same.
 	greetGap = 60 * time.Millisecond
 	// mostBody is the room in a frame, less the seal's tag and the length of the messages.
@@ -77,6 +79,9 @@ func (n *Node) messagesOverdue(p *port) bool {
 	if p.sent.Stalled(n.now) {
 		return false
 	}
+	if p.sparePassed >= spareEvery {
+		return true
+	}
 	for urgency := control.Idle; urgency <= control.Now; urgency++ {
 		size, since := p.outbox.First(urgency)
 		if size > 0 && n.now-since >= riderWait[urgency] ||
@@ -91,6 +96,9 @@ func (n *Node) messagesOverdue(p *port) bool {
 func (n *Node) frameDue(p *port) time.Duration {
 	last := p.sent.LastSent()
 	if size, _ := p.outbox.First(control.Now); size > 0 || p.greet {
+		return n.now
+	}
+	if p.outbox.Has(control.Spare) && !p.sent.Stalled(n.now) {
 		return n.now
 	}
 	heartbeat := link.Heartbeat
@@ -139,6 +147,9 @@ func (n *Node) send(p *port, data []byte, tag uint64) {
 	}
 	if size, _ := p.outbox.First(control.Soon); size > 0 && tag == 0 {
 		p.soonAt = n.now
+	}
+	if p.sparePassed++; tag == 0 || !p.outbox.Has(control.Spare) {
+		p.sparePassed = 0
 	}
 	number := p.sent.Next()
 	n.riders = p.outbox.Load(n.riders[:0], room-len(frame), number)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -22,13 +23,14 @@ type message struct {
 	urgency control.Urgency
 	since   time.Duration // when it began to wait; kept when it is replaced
 	frame   uint64        // the frame that carries it, or 0 while it waits
+	place   *list.Element // in its queue, while it waits
 }
 
 // Outbox holds one link's control messages until they are known to have arrived.
 type Outbox struct {
 	byKey   map[messageKey]*message
-	waiting [control.Now + 1][]*message
-	flying  []*message
+	waiting [control.Now + 1]list.List
+	flying  map[uint64][]*message // by frame, with any that have since been replaced
 	counts  [MaxParties]int
 }
 
@@ -39,48 +41,56 @@ func (o *Outbox) Put(now time.Duration, party uint8, key uint64, body []byte, ur
 	switch {
 	case m == nil:
 		if o.byKey == nil {
-			o.byKey = map[messageKey]*message{}
+			o.byKey, o.flying = map[messageKey]*message{}, map[uint64][]*message{}
 		}
 		m = &message{messageKey: id}
 		o.byKey[id] = m
 		o.counts[party]++
 	case m.frame != 0:
-		o.flying = remove(o.flying, m)
 	case m.urgency >= urgency:
 		m.body = append(m.body[:0], body...)
 		return
 	default:
-		o.waiting[m.urgency] = remove(o.waiting[m.urgency], m)
+		o.waiting[m.urgency].Remove(m.place)
 	}
 	m.body, m.urgency, m.since, m.frame = append(m.body[:0], body...), urgency, now, 0
-	o.waiting[urgency] = append(o.waiting[urgency], m)
-}
-
-func remove(list []*message, m *message) []*message {
-	i := slices.Index(list, m)
-	return slices.Delete(list, i, i+1)
+	m.place = o.waiting[urgency].PushBack(m)
 }
 
 // Count is the number of a party's messages not yet known to have arrived.
 func (o *Outbox) Count(party uint8) int { return o.counts[party] }
 
-// First gives the size on the wire of the next message of that urgency, or 0, and since when it has waited.
-func (o *Outbox) First(urgency control.Urgency) (size int, since time.Duration) {
-	if len(o.waiting[urgency]) == 0 {
-		return 0, control.Never
+// next is the message of that urgency that has waited longest, or nil.
+func (o *Outbox) next(urgency control.Urgency) *message {
+	if front := o.waiting[urgency].Front(); front != nil {
+		return front.Value.(*message)
 	}
-	m := o.waiting[urgency][0]
-	return len(m.body) + wire.MessageOverhead, m.since
+	return nil
 }
 
-// Urgent reports whether a message above Idle is waiting.
-func (o *Outbox) Urgent() bool { return len(o.waiting[control.Soon])+len(o.waiting[control.Now]) > 0 }
+func (m *message) size() int { return len(m.body) + wire.MessageOverhead }
+
+// First gives the size on the wire of the next message of that urgency, or 0, and since when it has waited.
+func (o *Outbox) First(urgency control.Urgency) (size int, since time.Duration) {
+	if m := o.next(urgency); m != nil {
+		return m.size(), m.since
+	}
+	return 0, control.Never
+}
+
+// Has reports whether a message of that urgency is waiting.
+func (o *Outbox) Has(urgency control.Urgency) bool { return o.waiting[urgency].Len() > 0 }
+
+// Urgent reports whether a message is waiting that is worth a frame of its own.
+func (o *Outbox) Urgent() bool {
+	return o.Has(control.Spare) || o.Has(control.Soon) || o.Has(control.Now)
+}
 
 // Foremost is the size on the wire of the message that Load would take first, or 0.
 func (o *Outbox) Foremost() int {
-	for _, queue := range slices.Backward(o.waiting[:]) {
-		if len(queue) > 0 {
-			return len(queue[0].body) + wire.MessageOverhead
+	for urgency := range slices.Backward(o.waiting[:]) {
+		if m := o.next(control.Urgency(urgency)); m != nil {
+			return m.size()
 		}
 	}
 	return 0
@@ -88,19 +98,12 @@ func (o *Outbox) Foremost() int {
 
 // Load appends as many waiting messages as fit in room bytes, the most urgent first, for the given frame.
 func (o *Outbox) Load(b []byte, room int, frame uint64) []byte {
-	for urgency := len(o.waiting) - 1; urgency >= 0; urgency-- {
-		queue, taken := o.waiting[urgency], 0
-		for _, m := range queue {
-			size := len(m.body) + wire.MessageOverhead
-			if size > room {
-				break
-			}
-			b, room, m.frame = wire.AppendMessage(b, m.party, m.body), room-size, frame
-			o.flying = append(o.flying, m)
-			taken++
-		}
-		if taken > 0 {
-			o.waiting[urgency] = slices.Delete(queue, 0, taken)
+	for i := range slices.Backward(o.waiting[:]) {
+		urgency := control.Urgency(i)
+		for m := o.next(urgency); m != nil && m.size() <= room; m = o.next(urgency) {
+			b, room, m.frame = wire.AppendMessage(b, m.party, m.body), room-m.size(), frame
+			o.waiting[urgency].Remove(m.place)
+			o.flying[frame] = append(o.flying[frame], m)
 		}
 	}
 	return b
@@ -108,16 +111,16 @@ func (o *Outbox) Load(b []byte, room int, frame uint64) []byte {
 
 // Settle forgets the messages of a frame that arrived, and queues those of a lost one again.
 func (o *Outbox) Settle(frame uint64, fate Fate) {
-	o.flying = slices.DeleteFunc(o.flying, func(m *message) bool {
+	for _, m := range o.flying[frame] {
 		if m.frame != frame {
-			return false
+			continue
 		}
 		if m.frame = 0; fate == Lost {
-			o.waiting[m.urgency] = slices.Insert(o.waiting[m.urgency], 0, m)
+			m.place = o.waiting[m.urgency].PushFront(m)
 		} else {
 			delete(o.byKey, m.messageKey)
 			o.counts[m.party]--
 		}
-		return true
-	})
+	}
+	delete(o.flying, frame)
 }

@@ -16,19 +16,14 @@ import (
 	"errors"
 	"math"
 	"time"
-
-	"tidecast/internal/base/site"
 )
 
 const (
 	flagPulse = 1 << iota
 	flagAckNow
-	flagHoldingBack
-	flagCatchingUp
 	flagAck
 	flagAckSoon
 	flagInTrain
-	flagImpaired
 )
 
 const (
@@ -37,8 +32,6 @@ const (
 	// WasteSpan is how many frames up to the highest Ack.Wasted describes.
 	WasteSpan = 28
 	holdUnit  = 256 * time.Microsecond
-	// Pulse.Changed travels as its age in units of changeUnit, with its head. From oldestChange on, it arrives as 0.
-	changeUnit, oldestChange = 32, 127
 )
 
 // Ack is a receiver's account of the frames sent to it.
@@ -55,37 +48,6 @@ type Ack struct {
 // Skipped is how many frames just before Highest go undescribed, so that Missing reaches past the
 // pending ones on a link that reorders by many frames.
 func (a *Ack) Skipped() uint64 { return a.Pending - min(a.Pending, AckSpan/4) }
-
-// Pulse is the running values that neighbours pass on.
-type Pulse struct {
-	// From the post outwards; the highest Stamp is the newest.
-	Stamp       uint64
-	Head        uint64  // packets made
-	Pace        float64 // packets a second
-	MinRate     float64 // tablets slower than this may fall behind
-	HoldingBack bool
-
-	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
-	// They spread in every direction.
-	Changed, ChangedHead uint64
-
-	// The sender's own.
-	Depth      uint64 // hops from the post
-	Prefix     uint64
-	Intake     float64 // packets a second that it is gaining
-	CatchingUp bool
-	Impaired   bool // it cannot keep up for its own reasons
-
-	// Towards the post: the worst at or beyond the sender.
-	Lag       uint64 // packets, among tablets that are current
-	Laggard   site.ID
-	Echo      uint64  // the newest Stamp that the laggard had
-	Queue     uint64  // packets that wait for one link
-	Drain     float64 // the laggard's intake
-	Ceiling   float64 // the lowest pace that a tablet in catch-up asks for, or 0
-	Straggler site.ID
-	Reach     float64 // the straggler's intake
-}
 
 // Frame is a decoded body. Its slices point into the bytes it came from.
 type Frame struct {
@@ -113,9 +75,7 @@ func flagIf(set bool, flag byte) byte {
 // AppendState appends all that comes before the messages.
 func (f *Frame) AppendState(b []byte) []byte {
 	b = append(b, flagIf(f.HasPulse, flagPulse)|flagIf(f.AckNow, flagAckNow)|flagIf(f.HasAck, flagAck)|
-		flagIf(f.AckSoon, flagAckSoon)|flagIf(f.InTrain, flagInTrain)|
-		flagIf(f.Pulse.HoldingBack, flagHoldingBack)|flagIf(f.Pulse.CatchingUp, flagCatchingUp)|
-		flagIf(f.Pulse.Impaired, flagImpaired))
+		flagIf(f.AckSoon, flagAckSoon)|flagIf(f.InTrain, flagInTrain))
 	b = binary.LittleEndian.AppendUint32(b, f.Epoch)
 	if a := &f.Ack; f.HasAck {
 		b = binary.LittleEndian.AppendUint16(b, a.Highest)
@@ -124,20 +84,8 @@ func (f *Frame) AppendState(b []byte) []byte {
 			b = binary.AppendUvarint(b, v)
 		}
 	}
-	if p := &f.Pulse; f.HasPulse {
-		for _, v := range [...]uint64{
-			p.Stamp, p.Head, fromRate(p.Pace), fromRate(p.MinRate), p.Depth, p.Stamp - min(p.Echo, p.Stamp), p.Queue,
-			p.Head - min(p.Prefix, p.Head), fromRate(p.Intake), p.Lag, uint64(p.Laggard), fromRate(p.Drain), fromRate(p.Ceiling),
-			min(p.Stamp/changeUnit-p.Changed/changeUnit, oldestChange),
-		} {
-			b = binary.AppendUvarint(b, v)
-		}
-		if p.Stamp/changeUnit-p.Changed/changeUnit < oldestChange {
-			b = binary.AppendUvarint(b, p.Head/changeUnit-p.ChangedHead/changeUnit)
-		}
-		if p.Ceiling > 0 {
-			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Straggler)), fromRate(p.Reach))
-		}
+	if f.HasPulse {
+		b = f.Pulse.Append(b)
 	}
 	return appendSection(b, f.Report)
 }
@@ -160,20 +108,8 @@ func (f *Frame) Decode(body []byte) error {
 			Pending: r.Uvarint(), Missing: r.Uvarint(), Run: r.Uvarint(), Wasted: r.Uvarint(),
 		}
 	}
-	if p := &f.Pulse; f.HasPulse {
-		p.HoldingBack, p.CatchingUp, p.Impaired = flags&flagHoldingBack != 0, flags&flagCatchingUp != 0, flags&flagImpaired != 0
-		p.Stamp, p.Head, p.Pace, p.MinRate = r.Uvarint(), r.Uvarint(), toRate(r.Uvarint()), toRate(r.Uvarint())
-		p.Depth, p.Echo, p.Queue = r.Uvarint(), p.Stamp-min(r.Uvarint(), p.Stamp), r.Uvarint()
-		p.Prefix = p.Head - min(r.Uvarint(), p.Head)
-		p.Intake, p.Lag, p.Laggard = toRate(r.Uvarint()), r.Uvarint(), site.ID(r.Uvarint())
-		p.Drain, p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), toRate(r.Uvarint()), 0, 0
-		age := r.Uvarint()
-		if p.Changed, p.ChangedHead = 0, 0; age < oldestChange {
-			p.Changed, p.ChangedHead = unitsBefore(p.Stamp, age), unitsBefore(p.Head, r.Uvarint())
-		}
-		if p.Ceiling > 0 {
-			p.Straggler, p.Reach = site.ID(r.Uvarint()), toRate(r.Uvarint())
-		}
+	if f.HasPulse {
+		f.Pulse.read(&r)
 	}
 	f.Report, f.Messages = r.Section(), r.Section()
 	f.Data = r.Bytes(r.Len())
@@ -181,14 +117,6 @@ func (f *Frame) Decode(body []byte) error {
 		return ErrMalformed
 	}
 	return nil
-}
-
-// Rates travel in eighths of a packet a second, rounded up so that a small one is not 0.
-func fromRate(pps float64) uint64 { return uint64(math.Ceil(pps * 8)) }
-func toRate(v uint64) float64     { return float64(v) / 8 }
-
-func unitsBefore(v, units uint64) uint64 {
-	return (v/changeUnit - min(units, v/changeUnit)) * changeUnit
 }
 
 func appendSection(b, section []byte) []byte {
