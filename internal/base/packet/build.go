@@ -21,9 +21,7 @@ type Builder struct {
 // record is the rest of an update, that began back packets earlier.
 func Start(capacity int, term Term, before, back uint64) Builder {
 	raw := append(make([]byte, 0, capacity+MaxOverhead), Version<<flagBits)
-	raw = binary.BigEndian.AppendUint32(raw, term.Count)
-	raw = binary.BigEndian.AppendUint64(raw, term.Nonce)
-	raw = binary.AppendUvarint(raw, before)
+	raw = binary.AppendUvarint(appendTerm(raw, term), before)
 	if back > 0 {
 		raw[0] |= flagContinued
 		raw = binary.AppendUvarint(raw, back)
@@ -31,19 +29,25 @@ func Start(capacity int, term Term, before, back uint64) Builder {
 	return Builder{raw: raw, capacity: capacity}
 }
 
+func appendTerm(to []byte, term Term) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(to, term.Count), term.Nonce)
+}
+
 // Add appends as much of r as fits, and returns how many bytes of its body that was. The first record
-// always gets the whole capacity. Unless r is whole, the packet is full.
+// gets the whole capacity, or a few bytes less if it is recovered and its numbers are huge. Unless r is
+// whole, the packet is full.
 func (b *Builder) Add(r Record) (taken int, whole bool) {
 	var flags uint64
-	if r.Recovered {
-		flags |= recordRecovered
-	}
-	var buffer [len(r.Publisher) + binary.MaxVarintLen64]byte
+	var buffer [len(r.Publisher) + termSize + 2*binary.MaxVarintLen64]byte
 	name := buffer[:0]
 	if b.records > 0 && r.Publisher == b.previous.Publisher && r.Counter == b.previous.Counter+1 {
 		flags |= recordFollows
 	} else {
 		name = binary.AppendUvarint(append(name, r.Publisher[:]...), r.Counter)
+	}
+	if r.Recovered {
+		flags |= recordRecovered
+		name = binary.AppendUvarint(appendTerm(name, r.Origin.Term), r.Origin.Seq)
 	}
 	const longestHead = 2 // for a body of Capacity
 	spare := b.capacity + MaxOverhead - ed25519.SignatureSize - len(b.raw) - longestHead - len(name)

@@ -49,13 +49,17 @@ func unpack(t interface{ Fatal(...any) }, packets [][]byte) (seqs []uint64, reco
 
 func TestUpdatesComeBackAsPacked(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		capacity := rapid.SampledFrom([]int{8, 64, Capacity}).Draw(t, "capacity")
+		capacity := rapid.SampledFrom([]int{24, 64, Capacity}).Draw(t, "capacity")
 		before := rapid.Uint64Max(math.MaxInt64).Draw(t, "before")
 		counter := rapid.Uint64Max(math.MaxUint64-100).Draw(t, "counter")
 		records := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Record {
 			counter++
 			body := bytes.Repeat([]byte{byte(counter), 1, 2}, 2*capacity)[:rapid.IntRange(0, 4*capacity).Draw(t, "size")]
-			return Record{Publisher{rapid.ByteMax(1).Draw(t, "publisher")}, counter, rapid.Bool().Draw(t, "recovered"), body}
+			r := Record{Publisher: Publisher{rapid.ByteMax(1).Draw(t, "publisher")}, Counter: counter, Body: body}
+			if r.Recovered = rapid.Bool().Draw(t, "recovered"); r.Recovered {
+				r.Origin = Origin{Term{2, counter}, rapid.Uint64().Draw(t, "origin")}
+			}
+			return r
 		}), 1, 50).Draw(t, "records")
 		packets := pack(capacity, before, records)
 		for _, raw := range packets {

@@ -7,8 +7,11 @@ import (
 	"iter"
 )
 
-// Version is the packet format that this code reads and writes. docs/packets.md draws it.
-const Version = 1
+// Version is the packet format that this code writes. docs/packets.md draws it.
+const Version = 2
+
+// versionWithoutOrigins is still read. Its recovered records do not say where they were first accepted.
+const versionWithoutOrigins = 1
 
 // The low half of a packet's first byte.
 const (
@@ -25,9 +28,12 @@ const (
 	recordBits      = 2
 )
 
-const fixedHeader = 1 + 4 + 8
+const (
+	termSize    = 4 + 8
+	fixedHeader = 1 + termSize
+)
 
-// ErrMalformed means that bytes are not a packet of this Version.
+// ErrMalformed means that bytes are not a packet of a known version.
 var ErrMalformed = errors.New("malformed packet")
 
 // Publisher names one sender of updates.
@@ -39,6 +45,13 @@ type Record struct {
 	Counter   uint64
 	Recovered bool // published again from a stranded branch
 	Body      []byte
+	Origin    Origin // of a recovered update; zero in a packet of version 1
+}
+
+// Origin is the term and number under which an update was first accepted.
+type Origin struct {
+	Term Term
+	Seq  uint64
 }
 
 // Packet is a parsed packet. It shares the bytes that it was parsed from.
@@ -53,6 +66,7 @@ type Packet struct {
 	Unfinished bool
 
 	records []byte
+	origins bool // recovered records have them
 }
 
 // IsSigned reports whether raw claims to end in a signature.
@@ -62,11 +76,12 @@ func IsSigned(raw []byte) bool {
 
 // Parse reads a packet's header. It says nothing of whether the post made the packet.
 func Parse(raw []byte) (Packet, error) {
-	if len(raw) <= fixedHeader || raw[0]>>flagBits != Version {
+	if len(raw) <= fixedHeader || raw[0]>>flagBits != Version && raw[0]>>flagBits != versionWithoutOrigins {
 		return Packet{}, ErrMalformed
 	}
 	p := Packet{
-		Term:       Term{binary.BigEndian.Uint32(raw[1:]), binary.BigEndian.Uint64(raw[5:])},
+		Term:       readTerm(raw[1:]),
+		origins:    raw[0]>>flagBits == Version,
 		Signed:     raw[0]&flagSigned != 0,
 		Unfinished: raw[0]&flagUnfinished != 0,
 	}
@@ -83,6 +98,10 @@ func Parse(raw []byte) (Packet, error) {
 	}
 	p.records = rest
 	return p, nil
+}
+
+func readTerm(from []byte) Term {
+	return Term{binary.BigEndian.Uint32(from), binary.BigEndian.Uint64(from[4:])}
 }
 
 func split(raw []byte) (unsigned, signature []byte) {
@@ -108,7 +127,7 @@ func (p Packet) each(visit func(seq uint64, r Record, ends bool) bool) {
 	var record Record
 	for seq, rest := p.Before+1, p.records; len(rest) > 0; seq++ {
 		var ok bool
-		if rest, ok = record.read(rest); !ok || !visit(seq, record, len(rest) > 0 || !p.Unfinished) {
+		if rest, ok = record.read(rest, p.origins); !ok || !visit(seq, record, len(rest) > 0 || !p.Unfinished) {
 			return
 		}
 	}
@@ -122,7 +141,7 @@ func (p Packet) Ends() iter.Seq2[uint64, Record] {
 }
 
 // read replaces r, which is the record before, with the one that starts from.
-func (r *Record) read(from []byte) (rest []byte, ok bool) {
+func (r *Record) read(from []byte, origins bool) (rest []byte, ok bool) {
 	var head uint64
 	if rest, ok = number(from, &head); !ok {
 		return nil, false
@@ -131,6 +150,15 @@ func (r *Record) read(from []byte) (rest []byte, ok bool) {
 		r.Counter++
 	} else if rest, ok = number(rest[copy(r.Publisher[:], rest):], &r.Counter); !ok {
 		return nil, false
+	}
+	if r.Origin = (Origin{}); origins && head&recordRecovered != 0 {
+		if len(rest) < termSize {
+			return nil, false
+		}
+		r.Origin.Term = readTerm(rest)
+		if rest, ok = number(rest[termSize:], &r.Origin.Seq); !ok {
+			return nil, false
+		}
 	}
 	size := head >> recordBits
 	if size > uint64(len(rest)) {

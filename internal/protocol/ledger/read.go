@@ -112,7 +112,7 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 				break
 			}
 			if seq > place.seq {
-				into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered})
+				into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered, l.originOf(record)})
 				*place, size = bookmark{seq, n + 1}, size+len(record.Body)
 				if p.Unfinished {
 					place.packet = n

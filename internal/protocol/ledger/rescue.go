@@ -164,7 +164,10 @@ func (l *Ledger) queueBlock(now time.Duration, r *rescue) {
 	shared := l.reachIn(l.term, r.branch, r.to)
 	for ; r.next < start+count; r.next++ {
 		p, _ := packet.Parse(r.block[r.next-start])
-		for _, record := range r.assembler.Updates(p) {
+		for seq, record := range r.assembler.Updates(p) {
+			if !record.Recovered {
+				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
+			}
 			if r.next >= max(shared, r.done) {
 				l.queueRecovered(now, record)
 			}
@@ -186,9 +189,17 @@ func (l *Ledger) queueRecovered(now time.Duration, record packet.Record) {
 	if t := p.findWaiting(record.Publisher, record.Counter); t != nil {
 		// A retry got here first. It must not now be refused.
 		l.unqueueCount(t)
-		t.Recovered = true
+		t.Recovered, t.Origin = true, record.Origin
 		p.rescues.waiting++
 		return
 	}
 	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
+}
+
+// originOf is Update.Origin.
+func (l *Ledger) originOf(record packet.Record) Cursor {
+	if record.Origin.Seq == 0 {
+		return Cursor{}
+	}
+	return Cursor{l.me.Site, record.Origin.Term, record.Origin.Seq}
 }

@@ -79,4 +79,7 @@ type Update struct {
 	Cursor    Cursor
 	Body      []byte
 	Recovered bool // published again from a stranded branch
+	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
+	// and for one in a packet of version 1.
+	Origin Cursor
 }
