@@ -32,6 +32,10 @@ type Status struct {
 
 	// Delivered is the number of the last update that can be read here.
 	Delivered uint64 `json:"delivered"`
+	// Stale is the time since this node last knew that it had all that the post had accepted. With
+	// NeverCurrent it has not known that since it started, so Stale is its uptime, and only a lower limit.
+	Stale        float64 `json:"stale_s"`
+	NeverCurrent bool    `json:"never_current,omitzero"`
 	// Packets is how many this node holds in order, of the PacketsMade by the post as last heard.
 	Packets     uint64 `json:"packets"`
 	PacketsMade uint64 `json:"packets_made"`
@@ -90,6 +94,8 @@ func (n *Node) Status() (status Status, err error) {
 				counted.FramesSent, counted.FramesReceived, counted.DataReceived, counted.DataWasted, log.Damaged, log.Forged, n.bytesRead,
 			},
 		}
+		stale, known := n.core.Stale(now)
+		status.Stale, status.NeverCurrent = stale.Seconds(), !known
 		if status.Term > 0 {
 			status.Post = n.nameOf(log.Post, stream.Links)
 		}

@@ -60,6 +60,8 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(len(s.Unanswered) > 0, "Unanswered\t%s", countedNames(s.Unanswered, 20))
 	row(s.Term > 0, "Term\t%d, held by %s", s.Term, s.Post)
 	row(true, "Delivered\t%d updates", s.Delivered)
+	row(!s.NeverCurrent, "Up to date\tas of %v ago", inSeconds(s.Stale).Round(time.Second/10))
+	row(s.NeverCurrent, "Up to date\tnot since it started")
 	row(s.PacketsMade > s.Packets, "Behind\t%d packets", s.PacketsMade-s.Packets)
 	row(!s.HoldingBack, "Pace\t%.0f packets/s", s.Pace)
 	row(s.HoldingBack, "Pace\t%.0f packets/s, and the post is holding back", s.Pace)

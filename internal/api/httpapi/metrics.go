@@ -37,6 +37,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidecast_"+name, help, nil, labels), kind, value)
 	}
 	add("delivered_updates", "The number of the last update that can be read here.", float64(s.Delivered))
+	add("stale_seconds", "Time since this node last knew that it had all that the post had accepted.", s.Stale)
 	add("held_packets", "Packets held in order.", float64(s.Packets))
 	add("made_packets", "Packets made by the post, as last heard.", float64(s.PacketsMade))
 	add("pace_packets_per_second", "The post's pace, as last heard.", s.Pace)

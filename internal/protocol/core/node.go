@@ -75,6 +75,7 @@ type Node struct {
 	epoch, revision uint64        // the ledger's, as the policy last knew them
 	reviewedAt      time.Duration
 	counters        Counters
+	freshness       freshness
 
 	// Reused for every frame.
 	in, out                      wire.Frame
@@ -101,6 +102,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		frame:   make([]byte, 0, radio.MaxFrame),
 		now:     now, reviewedAt: now,
 	}
+	n.freshness.currentAt = now
 	n.cushion.Sleep(now, control.Never)
 	config.Ledger.Random = config.Random
 	if n.ledger, err = ledger.Open(now, config.Ledger, outbox{n, ledgerParty}); err != nil {

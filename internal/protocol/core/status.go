@@ -28,6 +28,7 @@ type LinkStatus struct {
 	RoundTrip time.Duration
 	Silence   time.Duration
 	UsefulIn  float64 // packets a second from the peer that taught this node something
+	Forger    bool    // this node has caught the peer sending forged data
 }
 
 // Status returns a copy of the node's view.

@@ -20,6 +20,7 @@ func (n *Node) Step(now time.Duration) time.Duration {
 	due := n.followStream()
 	due = min(due, n.policy.Step(now))
 	n.followLedger()
+	n.followFreshness()
 	for _, p := range n.ports {
 		if p != nil {
 			due = min(due, n.serve(p))
