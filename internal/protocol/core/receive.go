@@ -26,7 +26,7 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 		return
 	}
 	if !p.joined {
-		if n.ledger.Revoked(p.session.Peer().ID) {
+		if n.ledger.Shuns(p.session.Peer()) {
 			n.reject(p)
 			return
 		}

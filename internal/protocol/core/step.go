@@ -90,7 +90,7 @@ func (n *Node) review(leads bool) {
 		if p == nil || !p.joined {
 			continue
 		}
-		if n.ledger.Revoked(p.session.Peer().ID) {
+		if n.ledger.Shuns(p.session.Peer()) {
 			n.reject(p)
 			continue
 		}

@@ -20,7 +20,7 @@ func (l *Ledger) Epoch() uint64 {
 // in the log's own packets, so a crash at any point, or the loss of the facts, only makes it start again.
 func (l *Ledger) align(now time.Duration) {
 	newest := l.facts.terms.Newest()
-	if newest == l.term || l.salvage != nil {
+	if newest == l.term || newest == nil || l.salvage != nil {
 		return
 	}
 	if p := l.poll; p != nil && p.opening != nil && p.term.After(newest.Term) {
@@ -30,7 +30,7 @@ func (l *Ledger) align(now time.Duration) {
 	if l.term == nil {
 		logTerm, held = l.lastTerm()
 	}
-	if logTerm.After(newest.Term) {
+	if logTerm.After(newest.Term) && !l.void(logTerm) {
 		return // the log is ahead of the facts, which neighbours will bring
 	}
 	keep := uint64(0)

@@ -37,7 +37,7 @@ func (s skips) want(i uint64) {
 func (s skips) wants(i uint64) bool { return i/8 < uint64(len(s)) && s[i/8]>>(i%8)&1 == 0 }
 
 func (l *Ledger) sendCall(now time.Duration, fields message.Call, skip skips) {
-	l.call = call{Call: fields, skip: skip, raw: l.notary.Sign(l.me.PostSecret, fields, skip), heardAt: now}
+	l.call = call{Call: fields, skip: skip, raw: l.signAsPost(fields.Term, fields, skip), heardAt: now}
 	l.tellOthers(nil, 0, l.call.raw, control.Now)
 }
 
@@ -48,7 +48,7 @@ func (l *Ledger) heardCall(now time.Duration, from *neighbour, raw []byte) {
 		return
 	}
 	newer := fields.Term.After(l.call.Term) || fields.Term == l.call.Term && fields.Round > l.call.Round
-	if !ok || !newer || fields.Term != l.promise() || !l.notary.Check(l.me.PostKey, raw) {
+	if !ok || !newer || fields.Term != l.promise() || !l.signedByPost(fields.Term, raw) {
 		return
 	}
 	l.call = call{Call: fields, skip: bytes.Clone(skip), raw: bytes.Clone(raw), heardAt: now, upstream: from, passed: map[uint64]bool{}}

@@ -170,7 +170,7 @@ func (l *Ledger) verify(now time.Duration, a *arrival) {
 			return
 		case n < end-1:
 			a.digest.Add(raw)
-		case !l.inTerm(n, raw) || !a.digest.Verify(raw, l.me.PostKey, l.notary.Verify):
+		case !l.inTerm(n, raw) || !a.digest.Verify(raw, l.postKey(l.term.AtPacket(n).ID()), l.notary.Verify):
 			l.reject(a)
 			return
 		}

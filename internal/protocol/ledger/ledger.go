@@ -19,7 +19,6 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"io"
 	"time"
@@ -52,6 +51,7 @@ type Ledger struct {
 	term  *lineage.Term
 	state stateFile
 	facts facts
+	keys  keys
 
 	neighbours []*neighbour
 	byPort     [control.MaxPorts]*neighbour
@@ -79,15 +79,12 @@ type Ledger struct {
 
 // Open reads the disk. A post starts its poll.
 func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, error) {
-	if config.Verify == nil {
-		config.Verify = ed25519.Verify
-	}
 	if config.Identity.IsPost() {
 		config.Quota = 0
 	}
 	l := &Ledger{
 		me: config.Identity, folder: config.FS, disk: config.Disk, random: config.Random, outbox: outbox,
-		notary:   message.Notary{Site: config.Identity.Site, Verify: config.Verify},
+		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		roster:   newRoster(config.Identity.Roster),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},

@@ -20,7 +20,8 @@ type mark struct {
 }
 
 func (l *Ledger) restoreMark() {
-	if saved, ok := fromPost[message.Mark](l, l.state.Mark); ok {
+	// It was checked when it came. The facts that name its key may since have been lost.
+	if saved, _, ok := message.Decode[message.Mark](l.state.Mark); ok {
 		l.mark.Mark = saved
 	}
 }
@@ -47,7 +48,7 @@ func (l *Ledger) heardMark(now time.Duration, from *neighbour, raw []byte) {
 	packets := l.reachIn(l.term, heard.Term, heard.Packets)
 	if packets <= l.mark.packets {
 		from.marked = max(from.marked, packets)
-	} else if l.notary.Check(l.me.PostKey, raw) {
+	} else if l.signedByPost(heard.Term, raw) {
 		from.marked = packets
 		l.takeMark(now, mark{heard, packets}, raw, control.Soon)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 type neighbour struct {
 	port control.Port
 	id   site.ID
+	key  ed25519.PublicKey // says who it is, where two members have been given one id
 	// marked is how far its best mark reaches in this node's term, as told or heard.
 	marked uint64
 	// early is its newest mark, if that is for a term which this node is not in yet.
@@ -40,7 +42,7 @@ func (l *Ledger) tellOthers(except *neighbour, subject uint64, raw []byte, urgen
 // Joined says that a link is authenticated.
 func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) {
 	l.Left(now, port)
-	n := &neighbour{port: port, id: peer.ID}
+	n := &neighbour{port: port, id: peer.ID, key: peer.SignKey}
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
 	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.sum}, nil), control.Now)
 	l.spreadMark(control.Now)

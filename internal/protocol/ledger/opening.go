@@ -67,7 +67,7 @@ func (l *Ledger) continueOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap/10
 	default:
 		s := &l.state
-		s.Opening = l.notary.Sign(l.me.PostSecret, o.Opening, nil)
+		s.Opening = l.signOpening(o.Opening)
 		s.HighWater, s.Doubt, s.Promoted, s.Neighbours = o.First, "", false, l.neighbourIDs()
 		l.saveState(then(func(now time.Duration) { l.finishOpening(now, p) }))
 	}

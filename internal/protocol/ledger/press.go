@@ -120,7 +120,7 @@ func (l *Ledger) flush(now time.Duration) {
 	for i, raw := range p.unsigned {
 		n := p.digest.Next()
 		if i == len(p.unsigned)-1 || packet.EndsBlock(n) {
-			raw = p.digest.Sign(raw, l.me.PostSecret)
+			raw = p.digest.Sign(raw, l.postSecret(l.term.Term))
 			made, _ := packet.Parse(raw)
 			p.ends = append(p.ends, batchEnd{position{n + 1, made.Through()}, now})
 		} else {

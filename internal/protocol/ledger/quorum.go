@@ -129,7 +129,7 @@ func (l *Ledger) tally(now time.Duration) {
 func (l *Ledger) signMark(now time.Duration, packets uint64, urgency control.Urgency) {
 	l.post.markedAt = now
 	m := message.Mark{Term: l.term.Term, Packets: packets}
-	l.takeMark(now, mark{m, packets}, l.notary.Sign(l.me.PostSecret, m, nil), urgency)
+	l.takeMark(now, mark{m, packets}, l.signAsPost(m.Term, m, nil), urgency)
 }
 
 // adjustReach keeps the circle of witnesses as small as will do.

@@ -86,7 +86,7 @@ func (rs receipts) adds(r receipt) bool {
 
 func (l *Ledger) heardReceipt(now time.Duration, from *neighbour, raw []byte) {
 	heard, _, ok := message.Decode[message.Receipt](raw)
-	if !ok || l.post == nil || heard.Term != l.term.Term || l.tabletKey(from.id) == nil {
+	if !ok || l.post == nil || heard.Term != l.term.Term || !from.key.Equal(l.tabletKey(from.id)) {
 		return
 	}
 	r := receipt{witness: from.id, held: heard.Held, marked: min(heard.Held, heard.Marked), hops: 1, via: from}

@@ -60,7 +60,7 @@ func (l *Ledger) rescue(now time.Duration) {
 		stopped := r.next >= r.to || rs.callGap == mostCallGap
 		if stopped && r.next > r.done && p.confirmed.updates >= r.safeAt {
 			r.done = r.next
-			l.learn(now, nil, l.notary.Sign(l.me.PostSecret, message.Settlement{Branch: r.branch, From: r.from, To: r.next}, nil))
+			l.learn(now, nil, l.signAsPost(l.term.Term, message.Settlement{Branch: r.branch, From: r.from, To: r.next}, nil))
 		}
 	}
 	if now < rs.callAt || p.blocked {
@@ -157,7 +157,7 @@ func (l *Ledger) queueBlock(now time.Duration, r *rescue) {
 		digest.Add(raw)
 	}
 	last, _ := packet.Parse(r.block[count-1])
-	if last.Term != l.facts.terms.Find(r.branch).AtPacket(start+count-1).ID() || !digest.Verify(r.block[count-1], l.me.PostKey, l.notary.Verify) {
+	if last.Term != l.facts.terms.Find(r.branch).AtPacket(start+count-1).ID() || !digest.Verify(r.block[count-1], l.postKey(last.Term), l.notary.Verify) {
 		clear(r.block[:])
 		return
 	}

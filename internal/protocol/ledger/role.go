@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
 	"time"
 
@@ -15,10 +13,6 @@ import (
 // NewSiteFile, in the post's folder, says that the site has never had a term. Nothing else tells a
 // first start from one with an emptied disk.
 const NewSiteFile = site.NewSiteFile
-
-// promotionStep is what a promotion rounds the term's count up to. That puts it beyond all the terms
-// that the old post, out of reach, may open by restarting.
-const promotionStep = 1_000_000
 
 // promotionTries is how often a promoted node outbids a ballot that it had not heard of.
 const promotionTries = 3
@@ -75,8 +69,8 @@ func (l *Ledger) ownTerm() TermID {
 // restorePost starts a poll if, as far as its disk knows, this node is the post.
 func (l *Ledger) restorePost(now time.Duration) {
 	newest := l.facts.ballot
-	if !l.me.IsPost() || newest.Holder != l.me.ID {
-		return // with no ballot at all, Holder is 0: the first post
+	if l.mayLead() != nil || !l.newestBallotIsOwn() {
+		return
 	}
 	switch {
 	case l.state.Doubt != "":
@@ -94,8 +88,8 @@ func (l *Ledger) restorePost(now time.Duration) {
 func (l *Ledger) chooseRole(now time.Duration) {
 	newest := l.facts.ballot
 	switch {
-	case !l.me.IsPost() || !newest.Term.After(l.ownBallot()):
-	case newest.Holder == l.me.ID && (l.outbid < twinBids || l.state.Promoted && l.outbid < 2*twinBids):
+	case l.mayLead() != nil || !newest.Term.After(l.ownBallot()):
+	case l.newestBallotIsOwn() && (l.outbid < twinBids || l.state.Promoted && l.outbid < 2*twinBids):
 		// It is from a life that this disk does not remember.
 		if l.poll != nil && l.poll.balloted {
 			l.outbid++
@@ -124,8 +118,8 @@ func (l *Ledger) doubt(why string) {
 // Promote is the operator's word that a post which lost its log may resume, or that a spare is to
 // take over. It does nothing at a post that is already in its term.
 func (l *Ledger) Promote(now time.Duration) error {
-	if !l.me.IsPost() {
-		return ErrNoPostKey
+	if err := l.mayLead(); err != nil {
+		return err
 	}
 	if l.post != nil {
 		return nil
@@ -140,21 +134,6 @@ func (l *Ledger) Promote(now time.Duration) error {
 	l.startPoll(now, true)
 	l.poll.tries = promotionTries
 	return nil
-}
-
-// nextBallot signs a ballot newer than any term that this node knows of.
-func (l *Ledger) nextBallot(promotion bool) ([]byte, TermID) {
-	logTerm, _ := l.lastTerm()
-	count := max(l.promise().Count, l.ownBallot().Count, logTerm.Count)
-	if promotion {
-		count += promotionStep - count%promotionStep
-	}
-	var nonce [8]byte
-	if _, err := io.ReadFull(l.random, nonce[:]); err != nil {
-		panic(err) // a term with no nonce could be mistaken for another
-	}
-	term := TermID{Count: count + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
-	return l.notary.Sign(l.me.PostSecret, message.Ballot{Term: term, Holder: l.me.ID}, nil), term
 }
 
 func (l *Ledger) neighbourIDs() []site.ID {

@@ -100,7 +100,7 @@ func (l *Ledger) saveState(done store.Done) {
 		if s.err = err; err != nil {
 			s.stale = true
 			l.choresBy(now + diskRetry)
-		} else if promise.After(s.promised) {
+		} else if promise != s.promised {
 			s.promised = promise
 			l.answerPoll(now)
 		}

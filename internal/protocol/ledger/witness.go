@@ -140,7 +140,7 @@ func (l *Ledger) sendReceipt(r message.Receipt) {
 		urgency = control.Now
 	}
 	w.sent = r
-	if w.upstream.id == l.term.Holder {
+	if l.holds(w.upstream, l.term) {
 		l.tell(w.upstream, 0, message.Encode(r, nil), urgency)
 		return
 	}

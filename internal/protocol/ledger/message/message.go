@@ -175,6 +175,17 @@ type Notary struct {
 	Verify site.Verifier
 }
 
+// NewNotary returns a notary that checks with verify, or if that is nil with ed25519.Verify. Nothing
+// passes under a missing key.
+func NewNotary(name [16]byte, verify site.Verifier) Notary {
+	if verify == nil {
+		verify = ed25519.Verify
+	}
+	return Notary{name, func(key ed25519.PublicKey, message, signature []byte) bool {
+		return len(key) == ed25519.PublicKeySize && verify(key, message, signature)
+	}}
+}
+
 func (n Notary) statement(unsigned []byte) []byte {
 	const context = "tidecast ledger 1"
 	s := make([]byte, 0, len(context)+len(n.Site)+len(unsigned))
@@ -190,5 +201,5 @@ func (n Notary) Sign(secret ed25519.PrivateKey, fields Fields, tail []byte) []by
 // Check reports whether key signed raw.
 func (n Notary) Check(key ed25519.PublicKey, raw []byte) bool {
 	end := len(raw) - ed25519.SignatureSize
-	return end > 0 && len(key) == ed25519.PublicKeySize && n.Verify(key, n.statement(raw[:end]), raw[end:])
+	return end > 0 && n.Verify(key, n.statement(raw[:end]), raw[end:])
 }
