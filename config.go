@@ -39,12 +39,14 @@ type Config struct {
 	Emulation Emulation
 }
 
-// Emulation puts an emulated world in place of the real one. Either field may be nil.
+// Emulation puts an emulated world in place of the real one. Any field may be left out.
 type Emulation struct {
 	// Modem replaces the plain UDP radio. The node's clock is at 0 when it is called.
 	Modem func(socket udp.Sender) udp.Modem
 	// Disk wraps the log's folder.
 	Disk func(folder vfs.FS) vfs.FS
+	// ClockDrift is the share of each second that the node's clock gains, or loses if negative.
+	ClockDrift float64
 }
 
 // checked fills in the defaults, or says what is wrong.

@@ -17,7 +17,10 @@ type progress struct {
 	informed                   bool
 }
 
-func (n *Node) now() time.Duration { return time.Since(n.started) }
+func (n *Node) now() time.Duration {
+	elapsed := time.Since(n.started)
+	return elapsed + time.Duration(float64(elapsed)*n.drift)
+}
 
 // turn gives the core an input, and then lets it act. It reports false if the node is closed.
 func (n *Node) turn(input func(now time.Duration)) bool {

@@ -34,6 +34,7 @@ type Node struct {
 	identity *site.Identity
 	dir      string
 	started  time.Time
+	drift    float64 // of an emulated clock
 	folder   *vfs.Folder
 	socket   *udp.Socket
 	alarm    *alarm.Alarm
@@ -64,7 +65,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dir: config.Dir, started: time.Now(), disk: disk{mailbox.New[job]()}}
+	n := &Node{dir: config.Dir, started: time.Now(), drift: config.Emulation.ClockDrift, disk: disk{mailbox.New[job]()}}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(config); err != nil {

@@ -18,7 +18,7 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check DIR...",
 		Short: "Judge the records of one run, from one box or many",
 		Long: "Judge the records that sim or cluster left, and write result.json and report.html.\n" +
-			"Give every box's folder. The exit status is 0 only if no promise is broken and no records are missing.",
+			"Give every box's folder. The exit status is 0 only if no promise is broken, no tablet is unserved and no records are missing.",
 		Args: arguments(1, math.MaxInt),
 	}
 	out := cmd.Flags().String("out", "", "`folder` for result.json and report.html (default: the first DIR)")

@@ -19,7 +19,8 @@ func addEmulationFlags(cmd *cobra.Command) (emulate func(folder string) tidecast
 	flags.TextVar(&air, "air", netip.AddrPort{}, "use the emulated air at this address")
 	capacity := flags.Int64("disk-bytes", 0, "the size of the emulated disk")
 	journal := flags.Bool("journal-unsynced", false, "note what is not synced, for an emulated power cut")
-	for _, name := range []string{"air", "disk-bytes", "journal-unsynced"} {
+	drift := flags.Float64("clock-drift", 0, "the share of each second that the emulated clock gains")
+	for _, name := range []string{"air", "clock-drift", "disk-bytes", "journal-unsynced"} {
 		flags.Lookup(name).Hidden = true
 	}
 	return func(folder string) tidecast.Emulation {
@@ -27,7 +28,8 @@ func addEmulationFlags(cmd *cobra.Command) (emulate func(folder string) tidecast
 			return tidecast.Emulation{}
 		}
 		return tidecast.Emulation{
-			Modem: func(socket udp.Sender) udp.Modem { return tether.NewModem(socket, air) },
+			ClockDrift: *drift,
+			Modem:      func(socket udp.Sender) udp.Modem { return tether.NewModem(socket, air) },
 			Disk: func(log vfs.FS) vfs.FS {
 				if *journal {
 					log = disk.Node(folder).Journal(log)

@@ -33,7 +33,7 @@ func newSimCommand() *cobra.Command {
 		Short: "Run a scenario in virtual time, and judge it",
 		Long: "Sim runs the nodes' real code on an emulated radio and simulated disks, in virtual time.\n" +
 			"With --campaign it draws random meshes, loads and faults, one run for each seed.\n" +
-			"It exits 0 only when no promise is broken.",
+			"It exits 0 only when no promise is broken and every running tablet was served.",
 		Args: arguments(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if f.campaign == (len(args) == 1) {

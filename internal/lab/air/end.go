@@ -116,7 +116,7 @@ func (e *End) Changed(change world.Change) {
 	case change.PPS == 0:
 		e.sever(s)
 	default:
-		s.tune(change.PPS, change.Loss)
+		s.tune(change.PPS, change.Loss, e.rules.radio.LossBurst)
 	}
 }
 

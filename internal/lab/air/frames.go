@@ -14,11 +14,13 @@ const QueueLength = 32
 // queue is one direction of a link. A frame's times are fixed when it is sent, so it costs one message.
 type queue struct {
 	airTime time.Duration
-	loss    uint64 // out of 1<<32
-	queued  int    // frames ever
-	counted int    // of those, by takeCarried
-	busy    time.Duration
-	leaves  [QueueLength]time.Duration // when each of the last frames is off the air
+	// loss is the chance, out of 1<<32, of losing the frame after one that arrived, and after one that was lost.
+	loss, lossInRun uint64
+	inRun           bool
+	queued          int // frames ever
+	counted         int // of those, by takeCarried
+	busy            time.Duration
+	leaves          [QueueLength]time.Duration // when each of the last frames is off the air
 }
 
 // airTime rounds up, so that a link never beats its rate.
@@ -29,8 +31,22 @@ func charged(full time.Duration, byteShare float64, bytes int) time.Duration {
 	return full - time.Duration(float64(full)*byteShare*float64(radio.MaxFrame-max(bytes, 1))/radio.MaxFrame)
 }
 
-func (q *queue) tune(pps, loss float64) {
-	q.airTime, q.loss = airTime(pps), uint64(loss*(1<<32))
+// tune makes runs of losses burst long on average, or as long as chance alone makes them if that is more.
+func (q *queue) tune(pps, loss, burst float64) {
+	begins, goesOn := loss, loss
+	if longer := 1 - 1/burst; longer > loss {
+		begins, goesOn = loss/burst/(1-loss), longer
+	}
+	q.airTime, q.loss, q.lossInRun = airTime(pps), uint64(begins*(1<<32)), uint64(goesOn*(1<<32))
+}
+
+func (q *queue) loses(draw uint64) bool {
+	if q.inRun {
+		q.inRun = draw < q.lossInRun
+	} else {
+		q.inRun = draw < q.loss
+	}
+	return q.inRun
 }
 
 // takeCarried counts the frames that have left since the last call.
@@ -64,7 +80,7 @@ func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
 	s.queued++
 
 	bits := e.random.Uint64()
-	if bits>>32 < s.loss {
+	if s.loses(bits >> 32) {
 		return
 	}
 	jitter := time.Duration(float64(e.rules.radio.Jitter) * float64(uint32(bits)) / (1 << 32))

@@ -53,13 +53,34 @@ func (s *Scanner) Scan(e *End) {
 	reach := e.rules.world.Reach(int(e.node))
 	s.sightings, s.beacons = s.sightings[:0], slices.Grow(s.beacons[:0], len(reach)*radio.MaxBeacon)
 	for _, pair := range reach {
-		if beacon, heard := s.Beacon(pair.Peer); heard {
+		beacon, heard := s.Beacon(pair.Peer)
+		if signal, sighted := e.sight(pair); heard && sighted {
 			start := len(s.beacons)
 			s.beacons = append(s.beacons, beacon...)
 			s.sightings = append(s.sightings, radio.Sighting{
-				Peer: radio.Addr(pair.Peer), Signal: Signal(pair.PPS), Beacon: slices.Clip(s.beacons[start:]),
+				Peer: radio.Addr(pair.Peer), Signal: signal, Beacon: slices.Clip(s.beacons[start:]),
 			})
 		}
 	}
 	e.listener.Scan(e.medium.Now(), s.sightings)
+}
+
+// sight is what this scan makes of a peer in reach. Its draws are apart from the frames', so noise moves no loss.
+func (e *End) sight(pair world.Pair) (signal int, sighted bool) {
+	r := &e.rules.radio
+	chance := func(of uint64) float64 {
+		return scenario.Fraction(scenario.Draw(e.rules.seed, scenario.ForScans, uint64(e.node), uint64(pair.Peer), uint64(e.medium.Now()), of))
+	}
+	signal, sighted = Signal(pair.PPS), r.ScanLoss == 0 || chance(0) >= r.ScanLoss
+	if r.NoSignal {
+		return radio.NoSignal, sighted
+	}
+	if r.SignalNoise > 0 {
+		if draw := chance(1); draw < r.SignalNoise/2 {
+			signal--
+		} else if draw < r.SignalNoise {
+			signal++
+		}
+	}
+	return min(max(signal, 0), signalSteps-1), sighted
 }

@@ -206,7 +206,7 @@ func (e *End) accept(s *slot, asked ask) {
 func (e *End) agree(s *slot, theirs uint64, up time.Duration) {
 	pair := e.pair(s.peer)
 	s.state, s.theirs, s.up = connecting, theirs, max(s.up, up)
-	s.tune(pair.PPS, pair.Loss)
+	s.tune(pair.PPS, pair.Loss, e.rules.radio.LossBurst)
 	e.remind(connect, s.mine, max(s.up, e.medium.Now()))
 }
 

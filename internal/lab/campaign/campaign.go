@@ -66,12 +66,12 @@ func (c Campaign) try(ctx context.Context, seed uint64) (*Failure, error) {
 	if err != nil {
 		return nil, fmt.Errorf("seed %d: %w", seed, err)
 	}
-	if result.OK() {
+	if result.Broken() == nil { // a trial may leave a tablet out of reach for good
 		return nil, nil
 	}
 	replay := fmt.Sprintf("tidecast sim --campaign --seed %d --seeds 1 --trace --out out/campaign-%[1]d", seed)
 	if c.Policy != "" {
 		replay += " --policy " + c.Policy
 	}
-	return &Failure{seed, result.Err(), replay}, nil
+	return &Failure{seed, result.Broken(), replay}, nil
 }

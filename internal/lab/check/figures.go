@@ -34,7 +34,7 @@ func (j *judge) settledFigures() *Settled {
 }
 
 func (j *judge) floorAt(at time.Duration) float64 {
-	return down(j.mesh.at(at).floor(j.scenario.Radio.Latency, j.scenario.Radio.Loss))
+	return down(j.mesh.lastServing(at).floor(j.scenario.Radio.Latency, j.scenario.Radio.Loss))
 }
 
 func (j *judge) wholeRunFigures() {
@@ -58,7 +58,17 @@ func (j *judge) wholeRunFigures() {
 	}
 	whole.WaitP99S, whole.WaitMaxS = p99AndMax(waits)
 
-	all := j.delaysOf(j.takenBetween(0, never), 0, j.mesh.at(j.end+time.Second).tablet, false)
+	// A post that reaches nobody at the end must not leave nobody to measure, which would read as no delay.
+	last, serving := j.mesh.at(j.end+time.Second), j.mesh.lastServing(j.end+time.Second)
+	measured := serving.tablet
+	if serving.tablets == 0 {
+		measured = func(node int) bool { return node != last.post }
+	}
+	unaccepted := 0
+	if len(j.stream.accepted) == 0 && j.anyOffered() {
+		unaccepted, whole.WaitP99S, whole.WaitMaxS = 1, Never, Never
+	}
+	all := j.delaysOf(j.takenBetween(0, never), unaccepted, measured, false)
 	whole.P99S, whole.MaxS = worstOf(all)
 	moments := slices.Compact(slices.Clone(j.mesh.moments))
 	whole.SteadyP99S, whole.SteadyMaxS = worstOf(slices.DeleteFunc(all, func(d delays) bool {

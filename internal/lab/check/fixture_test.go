@@ -171,7 +171,7 @@ func expect(t *testing.T, result *Result, broken, phrase string) {
 			got = append(got, verdict.Name)
 		}
 	}
-	if strings.Join(got, " ") != broken || !strings.Contains(fmt.Sprint(result.Why), phrase) || result.OK() != (broken == "") {
+	if strings.Join(got, " ") != broken || !strings.Contains(fmt.Sprint(result.Why), phrase) || (result.Broken() == nil) != (broken == "") {
 		t.Fatalf("want %q broken, for %q; got\n%s", broken, phrase, result.Summary())
 	}
 }

@@ -50,6 +50,8 @@ type judge struct {
 	// The judged time, in whole seconds from its start. It may be empty.
 	judgedFrom    time.Duration
 	judgedSeconds int
+	// found is the cut of the best links that the checker can find for the judged time.
+	found float64
 }
 
 // Folders judges the records of one run, from one box or many.
@@ -104,6 +106,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	result.Promises.Prefix = j.verdict("prefix", j.prefix())
 	result.Promises.Eventual = j.verdict("eventual", overdue)
 	if j.judgedSeconds >= windowSeconds {
+		j.found = j.mesh.at(j.judgedFrom).bestCut(j.mesh.inReach, j.scenario.Radio.MaxLinks)
 		result.Settled = j.settledFigures()
 		result.Promises.Rate = j.verdict("rate", j.rate(result.Settled))
 		result.Promises.Delay = j.verdict("delay", j.delay(result.Settled))
@@ -112,6 +115,8 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	result.Churn = j.churn()
 	result.Timeline = j.timeline()
 	j.wholeRunFigures()
+	result.Unserved = j.unserved()
+	result.Verdict = j.inWords()
 	return result, nil
 }
 

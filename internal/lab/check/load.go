@@ -59,7 +59,8 @@ func (j *judge) meanBytes(load scenario.Load, from, to time.Duration) float64 {
 }
 
 // target is the packets that a mesh of that capacity should carry between two times: the smaller of
-// capacity and load, for each entry of the load in turn.
+// capacity and load, for each entry of the load in turn. In the judged time a numbered load is also due
+// on the links that the checker found, so that poor links cannot flatter the share.
 func (j *judge) target(from, to time.Duration, capacity float64) (sum float64) {
 	for _, load := range j.scenario.Load {
 		if from < load.At && load.At < to {
@@ -68,5 +69,8 @@ func (j *judge) target(from, to time.Duration, capacity float64) (sum float64) {
 		}
 	}
 	load := j.offered(from, to)
+	if load.flatOut == 0 && to > j.judgedFrom {
+		capacity = max(capacity, j.found)
+	}
 	return sum + min(capacity*(to-from).Seconds(), load.packets+capacity*load.flatOut.Seconds())
 }

@@ -38,6 +38,15 @@ func (m *mesh) second(at time.Duration) int {
 
 func (m *mesh) at(at time.Duration) *moment { return m.moments[m.second(at)] }
 
+// lastServing is the last moment up to a time at which the post reached a tablet, or else the first of all.
+func (m *mesh) lastServing(at time.Duration) *moment {
+	second := m.second(at)
+	for second > 0 && m.moments[second].tablets == 0 {
+		second--
+	}
+	return m.moments[second]
+}
+
 func (m *mesh) whyNotAccepting(at time.Duration) string { return m.refusing[m.second(at)] }
 
 // mean averages the cut and the bound over some seconds.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -73,6 +74,7 @@ func (j *judge) rate(figures *Settled) (found breaches) {
 		}
 	}
 	figures.CutPPS, figures.BoundPPS, figures.WorstTablet = down(worst.cut), down(worst.bound), worst.tablet
+	figures.FoundPPS = down(max(worst.cut, j.found))
 	figures.WorstPPS, figures.Share = down(worst.got/windowSeconds), down(worst.share)
 	figures.MeanPPS, figures.MeanShare = down(whole.got/float64(j.judgedSeconds)), down(whole.share)
 	figures.BoundShare, figures.AcceptShare = down(boundShare), down(slowest.shareOf(slowest.accepted, slowest.due))
@@ -80,14 +82,21 @@ func (j *judge) rate(figures *Settled) (found breaches) {
 		j.note("the settled share is above 1 because a backlog from earlier was draining all through the judged time")
 	}
 	if figures.Share < leastShare {
-		found.add("node %d got %.0f packets/s from %s to %s, %.1f%% of what was due with a cut of %.0f",
-			worst.tablet, figures.WorstPPS, clock(worst.from), clock(worst.to), 100*figures.Share, worst.cut)
+		found.add("node %d got %.0f packets/s from %s to %s, %.1f%% of what was due with %s",
+			worst.tablet, figures.WorstPPS, clock(worst.from), clock(worst.to), 100*figures.Share, j.describeCut(worst))
 	}
 	if figures.AcceptShare < leastShare {
-		found.add("the post accepted %.0f packets/s from %s to %s, %.1f%% of what was due with a cut of %.0f",
-			slowest.accepted/windowSeconds, clock(slowest.from), clock(slowest.to), 100*figures.AcceptShare, slowest.cut)
+		found.add("the post accepted %.0f packets/s from %s to %s, %.1f%% of what was due with %s",
+			slowest.accepted/windowSeconds, clock(slowest.from), clock(slowest.to), 100*figures.AcceptShare, j.describeCut(slowest))
 	}
 	return found
+}
+
+func (j *judge) describeCut(w *window) string {
+	if j.found > w.cut+1 && j.offered(w.from, w.to).packets > w.cut*windowSeconds {
+		return fmt.Sprintf("a cut of %.0f, where better links give %.0f", w.cut, j.found)
+	}
+	return fmt.Sprintf("a cut of %.0f", w.cut)
 }
 
 func (j *judge) window(from time.Duration, seconds int) window {

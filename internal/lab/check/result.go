@@ -18,12 +18,15 @@ type Result struct {
 	Promises          Promises `json:"promises"`
 	Settled           *Settled `json:"settled"`
 	Churn             *Churn   `json:"churn"`
+	Unserved          []int    `json:"unserved"` // tablets that run at the end, and have none of the updates
 	FramesPerDelivery *float64 `json:"frames_per_delivery"`
 	WastedDataShare   *float64 `json:"wasted_data_share"`
 
 	Driver string `json:"driver"`
 	Seed   uint64 `json:"seed"`
 	Policy string `json:"policy"`
+	// Verdict says in sentences how the run went. The first is whether it passed.
+	Verdict []string `json:"verdict"`
 	// Why gives the first few breaches of each broken promise.
 	Why map[string][]string `json:"why"`
 	// Problems are what else fails the run: missing records, or a node that died by itself.
@@ -51,6 +54,7 @@ type Settled struct {
 	FromS    float64 `json:"from_s"`
 	CutPPS   float64 `json:"cut_pps"`
 	BoundPPS float64 `json:"bound_pps"`
+	FoundPPS float64 `json:"found_pps"`
 	WorstPPS float64 `json:"worst_pps"`
 	Share    float64 `json:"share"`
 	P99S     float64 `json:"p99_s"`
@@ -99,7 +103,7 @@ type Churn struct {
 	WorstTablet  int     `json:"worst_tablet"`
 }
 
-// Whole is the run with its faults. Delays are those of the worst tablet that is connected at the end,
+// Whole is the run with its faults. Delays are those of the worst tablet that the post reached last,
 // and Steady ones of the worst that was connected all along.
 type Whole struct {
 	EndS       float64 `json:"end_s"`
@@ -163,11 +167,19 @@ func (v Verdict) Word() string {
 	return "BROKEN"
 }
 
-// OK reports that no promise is broken and the records are whole.
+// OK reports that no promise is broken, no tablet is unserved and the records are whole.
 func (r *Result) OK() bool { return r.Err() == nil }
 
 // Err gives the first reason for each thing that fails the run.
 func (r *Result) Err() error {
+	if len(r.Unserved) > 0 {
+		return errors.Join(r.Broken(), errors.New(r.whoIsUnserved()))
+	}
+	return r.Broken()
+}
+
+// Broken is Err less the unserved tablets, which no promise covers if they are out of reach.
+func (r *Result) Broken() error {
 	var reasons []string
 	for _, verdict := range r.Promises.List() {
 		if why := r.Why[verdict.Name]; len(why) > 0 {
@@ -196,8 +208,8 @@ func (r *Result) Summary() string {
 		}
 	}
 	if s := r.Settled; s != nil {
-		line("settled", "from %g s: share %.3f (mean %.3f), %.0f packets/s, cut %.0f, bound %.0f; p99 %s, floor %s",
-			s.FromS, s.Share, s.MeanShare, s.WorstPPS, s.CutPPS, s.BoundPPS, Seconds(s.P99S), Seconds(s.FloorS))
+		line("settled", "from %g s: share %.3f (mean %.3f), %.0f packets/s, cut %.0f, found %.0f, bound %.0f; p99 %s, floor %s",
+			s.FromS, s.Share, s.MeanShare, s.WorstPPS, s.CutPPS, s.FoundPPS, s.BoundPPS, Seconds(s.P99S), Seconds(s.FloorS))
 	}
 	if c := r.Churn; c != nil {
 		line("churn", "share %.3f, %.0f packets/s, mean cut %.0f, mean bound %.0f; p99 %s",
@@ -216,7 +228,7 @@ func (r *Result) Summary() string {
 	for _, note := range r.Notes {
 		line("note", "%s", note)
 	}
-	return strings.Join(lines, "\n") + "\n"
+	return strings.Join(append(lines, r.Verdict...), "\n") + "\n"
 }
 
 // Seconds writes one of a Result's times.

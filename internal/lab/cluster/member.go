@@ -208,6 +208,7 @@ func (m *member) start(ctx context.Context) error {
 	args := []string{
 		"node", string(m.disk), "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0", "--air", air.String(),
 		"--max-links", strconv.Itoa(m.Scenario.Radio.MaxLinks),
+		fmt.Sprint("--clock-drift=", m.Scenario.Drift(m.node)),
 		"--disk-bytes", strconv.FormatInt(m.Scenario.Disk.CapacityBytes(), 10),
 	}
 	if m.Policy != "" {

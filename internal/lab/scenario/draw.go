@@ -19,6 +19,8 @@ const (
 	ForNodes
 	ForFaults
 	ForCampaign
+	ForScans
+	ForClocks
 )
 
 // Draw returns 64 random bits that depend only on its arguments, and not on any earlier draw.

@@ -99,11 +99,17 @@ func syntaxError(err error, text []byte) error {
 }
 
 func (r *Radio) read(v value) {
-	v.allow("max_links", "latency", "jitter", "loss", "byte_share", "connect_time", "rate_by_range")
+	v.allow("max_links", "latency", "jitter", "loss", "loss_burst", "signal", "signal_noise", "scan_loss", "clock_drift",
+		"byte_share", "connect_time", "rate_by_range")
 	r.MaxLinks = v.key("max_links").whole(r.MaxLinks, 1, control.MaxPorts)
 	r.Latency = v.key("latency").duration(r.Latency)
 	r.Jitter = v.key("jitter").duration(r.Jitter)
 	r.Loss = v.key("loss").number(r.Loss, 0, 1)
+	r.LossBurst = v.key("loss_burst").number(r.LossBurst, 1, MaxPPS)
+	r.NoSignal = !v.key("signal").truth(!r.NoSignal)
+	r.SignalNoise = v.key("signal_noise").number(r.SignalNoise, 0, 1)
+	r.ScanLoss = v.key("scan_loss").number(r.ScanLoss, 0, 1)
+	r.ClockDrift = v.key("clock_drift").number(r.ClockDrift, 0, MaxDrift)
 	r.ByteShare = v.key("byte_share").number(r.ByteShare, 0, 1)
 	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
 

@@ -1,6 +1,11 @@
 package scenario
 
-import "tidecast/internal/lab/scenario/layout"
+import (
+	"math"
+	"slices"
+
+	"tidecast/internal/lab/scenario/layout"
+)
 
 // readSite reads who can hear whom.
 func (s *Scenario) readSite(top value) {
@@ -49,7 +54,35 @@ func (s *Scenario) readPositions(v value) {
 	}
 	if len(s.Positions) != s.Nodes {
 		v.fail("there are %d positions for %d nodes", len(s.Positions), s.Nodes)
+	} else if inDegrees(s.Positions, s.Radio.RateByRange[0].Metres) {
+		v.fail("these positions look like degrees of latitude and longitude, and would put the whole site within a metre or two: " +
+			"give metres east and north of any point, at about 111,000 m to a degree of latitude")
 	}
+}
+
+// inDegrees reports that points lie on the globe, and that most are within one unit of a place far from 0, 0.
+// Nobody would write metres so, unless the radio's range is on that scale too.
+func inDegrees(points []Point, firstRange float64) bool {
+	const huddle, offshore = 1, 4
+	var middle Point
+	for axis := range middle {
+		values := make([]float64, len(points))
+		for i, p := range points {
+			values[i] = p[axis]
+		}
+		slices.Sort(values)
+		if middle[axis] = values[len(values)/2]; values[0] < -180 || values[len(values)-1] > 360 {
+			return false
+		}
+	}
+	apart := func(a, b Point) float64 { return max(math.Abs(a[0]-b[0]), math.Abs(a[1]-b[1])) }
+	near, spread := 0, false
+	for _, p := range points {
+		if d := apart(p, middle); d < huddle {
+			near, spread = near+1, spread || d > 0
+		}
+	}
+	return spread && 2*near > len(points) && apart(middle, Point{}) > offshore && firstRange > 2*huddle
 }
 
 func (s *Scenario) readLayout(v value) {

@@ -50,7 +50,8 @@ func TestEveryKeyIsRead(t *testing.T) {
 	const s, ms = time.Second, time.Millisecond
 	want := &Scenario{
 		Name: "every key", Seed: 7, Duration: 180 * s, Nodes: 3,
-		Radio:     Radio{2, ms, 3 * ms, 0.25, 0.5, s, []RangeRate{{10, 100}, {20, 50}}},
+		Radio: Radio{MaxLinks: 2, Latency: ms, Jitter: 3 * ms, Loss: 0.25, LossBurst: 1, ByteShare: 0.5, ConnectTime: s,
+			RateByRange: []RangeRate{{10, 100}, {20, 50}}},
 		Disk:      Disk{9 * ms, 1.5},
 		Positions: []Point{{0, 0}, {5, -5}, {15.5, 0}},
 		Load:      []Load{{0, 10, false, 1024, 1024}, {9 * s, 0, true, 10, 2000}},

@@ -15,6 +15,7 @@ const (
 	MaxPPS       = 1_000_000
 	MinPPS       = 0.001
 	MaxMetres    = 1e8
+	MaxDrift     = 100_000 // parts per million
 	MaxFileBytes = 64 << 20
 )
 
@@ -39,6 +40,11 @@ type Radio struct {
 	Latency     time.Duration // one way, on top of a frame's air time
 	Jitter      time.Duration // uniform extra latency
 	Loss        float64
+	LossBurst   float64 // mean length of a run of lost frames; up to 1, losses are independent
+	NoSignal    bool    // sightings have no signal strength
+	SignalNoise float64 // share of sightings whose signal is one step off
+	ScanLoss    float64 // share of sightings that a scan misses
+	ClockDrift  float64 // the most that a node's clock gains or loses, in parts per million
 	ByteShare   float64 // of a full frame's air time, the share that a shorter frame pays by the byte
 	ConnectTime time.Duration
 	RateByRange []RangeRate // in order of distance
@@ -126,6 +132,7 @@ func New() *Scenario {
 		Name: "unnamed",
 		Radio: Radio{
 			MaxLinks:    4,
+			LossBurst:   1,
 			Latency:     2 * time.Millisecond,
 			ConnectTime: 500 * time.Millisecond,
 			RateByRange: []RangeRate{{300, 400}, {1500, 40}},
@@ -151,6 +158,11 @@ func (r *Radio) RateAt(metres float64) float64 {
 		return near.PPS + float64((far.PPS-near.PPS)*((metres-near.Metres)/(far.Metres-near.Metres)))
 	}
 	return 0
+}
+
+// Drift is the share of each second that a node's clock gains, or loses if negative, in all its lives.
+func (s *Scenario) Drift(node int) float64 {
+	return (2*Fraction(Draw(s.Seed, ForClocks, uint64(node))) - 1) * s.Radio.ClockDrift / 1e6
 }
 
 // CapacityBytes is the size of each disk, or 0 for no limit.

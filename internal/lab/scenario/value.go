@@ -161,6 +161,12 @@ func (v value) whole(fallback, least, most int) int {
 	})
 }
 
+func (v value) truth(fallback bool) bool {
+	return scalar(v, fallback, func() string { return "true or false" }, func(text string) (bool, bool) {
+		return strings.EqualFold(text, "true"), strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
+	})
+}
+
 func (v value) seed() uint64 {
 	return scalar(v, 0, func() string { return "a whole number" }, func(text string) (uint64, bool) {
 		if n, err := strconv.ParseInt(text, 10, 64); err == nil {

@@ -31,7 +31,8 @@ type host struct {
 	end    *air.End
 	node   *core.Node    // nil while it is down
 	now    time.Duration // since the run's start
-	offset time.Duration // of the node's clock
+	offset time.Duration // of the node's clock, at the run's start
+	drift  float64       // what it gains each second
 
 	stepAt, scanAt time.Duration
 	stirred        bool // the node has had an input since its last step
@@ -56,7 +57,7 @@ type host struct {
 }
 
 func newHost(sim *Sim, number int, identity *site.Identity) *host {
-	h := &host{sim: sim, number: number, identity: identity, timer: scenario.Never}
+	h := &host{sim: sim, number: number, identity: identity, timer: scenario.Never, drift: sim.scenario.Drift(number)}
 	h.inbox.next = scenario.Never
 	h.end = sim.rules.NewEnd(number, h, 0)
 	h.reader.record = sim.recorder.Reader(number)
@@ -65,7 +66,21 @@ func newHost(sim *Sim, number int, identity *site.Identity) *host {
 	return h
 }
 
-func (h *host) clock() time.Duration { return h.now + h.offset }
+func (h *host) clock() time.Duration { return h.clockAt(h.now) }
+
+func (h *host) clockAt(at time.Duration) time.Duration {
+	return at + time.Duration(float64(at)*h.drift) + h.offset
+}
+
+// whenClockShows is the inverse of clockAt. It is never early.
+func (h *host) whenClockShows(reading time.Duration) time.Duration {
+	wait := min(reading, h.clock()+scenario.MaxTime) - h.clock()
+	at := h.now + time.Duration(float64(wait)/(1+h.drift))
+	for h.clockAt(at) < h.clock()+wait {
+		at++
+	}
+	return at
+}
 
 func (h *host) running() bool { return h.node != nil && !h.paused }
 
@@ -125,7 +140,7 @@ func (h *host) step() {
 	}
 	h.stirred = false
 
-	h.stepAt = due - h.offset
+	h.stepAt = h.whenClockShows(max(due, h.clock()))
 	if h.stepAt > h.now+tick {
 		h.spins = 0
 	} else if h.stepAt, h.spins = h.now+tick, h.spins+1; h.spins > mostSpins {

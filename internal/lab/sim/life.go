@@ -96,7 +96,7 @@ func (h *host) start() {
 	s := h.sim
 	h.lives++
 	random := s.scenario.Random(scenario.ForNodes, uint64(h.number), h.lives)
-	h.offset = time.Duration(rand.New(random).Int64N(int64(longestUptime))) - h.now
+	h.offset += time.Duration(rand.New(random).Int64N(int64(longestUptime))) - h.clock()
 	radio := &antenna{h.end, h}
 	h.end.Start(radio)
 	node, err := core.New(h.clock(), core.Config{

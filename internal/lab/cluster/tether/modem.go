@@ -102,7 +102,7 @@ func (m *Modem) handle(now time.Duration, entry Entry, node radio.Listener) {
 		if len(entry.Data) > 0 {
 			start := len(m.beacons)
 			m.beacons = append(m.beacons, entry.Data[1:]...)
-			m.scan = append(m.scan, radio.Sighting{Peer: peer, Signal: int(entry.Data[0]), Beacon: m.beacons[start:]})
+			m.scan = append(m.scan, radio.Sighting{Peer: peer, Signal: int(int8(entry.Data[0])), Beacon: m.beacons[start:]})
 		}
 	case ScanEnds:
 		node.Scan(now, m.scan)
