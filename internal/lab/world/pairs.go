@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/lab/scenario"
 )
 
 // Churned rates stay within these, and signal strengths span them.
 const (
-	SlowestPPS = 40
-	FastestPPS = 400
+	SlowestPPS = assume.SlowestLink
+	FastestPPS = assume.FastestLink
 )
 
 // Pair is a peer in reach, as one node has it.

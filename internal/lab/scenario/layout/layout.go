@@ -45,7 +45,8 @@ type draft struct {
 type kind struct {
 	keys       string // of Spec, that it heeds
 	leastNodes int
-	perGroup   int // the fewest nodes for each of Spec.Groups
+	crowded    bool // it lists more pairs for a node than it has slots
+	perGroup   int  // the fewest nodes for each of Spec.Groups
 	place      func(draft) [][2]float64
 	list       func(draft) []Link
 }
@@ -64,10 +65,26 @@ var kinds = map[string]kind{
 	"shortcut": {leastNodes: 8, list: shortcut},
 	"grid":     {keys: "pps", leastNodes: 4, list: grid},
 	"line":     {keys: "pps", leastNodes: 2, list: line},
+
+	"ring":       {keys: "pps", leastNodes: 3, list: ring},
+	"three-ways": {leastNodes: 8, list: threeWays},
+	"loops":      {keys: "groups", leastNodes: 10, perGroup: 4, list: loops},
+	"lake":       {keys: "pps", leastNodes: 6, list: lake},
+	"patchy":     {leastNodes: 4, list: patchy},
+	"chain":      {leastNodes: 2, list: chain},
+	"lasso":      {keys: "pps", leastNodes: 6, list: lasso},
+	"lopsided":   {leastNodes: 6, list: lopsided},
+	"zigzag":     {leastNodes: 6, list: zigzag},
+	"chords":     {leastNodes: 8, list: chords},
+	"dead-ends":  {keys: "groups", leastNodes: 8, perGroup: 2, crowded: true, list: deadEnds},
+	"villages":   {leastNodes: 8, crowded: true, list: villages},
 }
 
 // MaxValue is the greatest size in metres, rate or count in a Spec.
 const MaxValue = 1e6
+
+// LeastNodes is the smallest site of a kind, with the usual number of groups.
+func LeastNodes(kind string) int { return kinds[kind].leastNodes }
 
 const attempts = 40
 

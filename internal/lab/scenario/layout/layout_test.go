@@ -48,7 +48,7 @@ func TestEveryKindIsConnectedAndRepeatableAtAnySize(t *testing.T) {
 			listed := map[[2]int]bool{}
 			for _, link := range site.Links {
 				pair := [2]int{min(link.A, link.B), max(link.A, link.B)}
-				if listed[pair] || link.A == link.B || graph.Degree(link.A) > slots || graph.Degree(link.B) > slots ||
+				if listed[pair] || link.A == link.B || !k.crowded && max(graph.Degree(link.A), graph.Degree(link.B)) > slots ||
 					link.PPS < slowestPPS || link.PPS > fastestPPS {
 					t.Errorf("%s of %d: %v is repeated, past a node's slots or at an odd rate", name, nodes, link)
 				}
@@ -62,7 +62,7 @@ func TestEveryKindIsConnectedAndRepeatableAtAnySize(t *testing.T) {
 }
 
 func TestPPSIsTheSmallestCut(t *testing.T) {
-	for _, name := range []string{"bridges", "tight", "levee", "grid", "line"} {
+	for _, name := range []string{"bridges", "tight", "levee", "grid", "line", "ring", "lake", "lasso"} {
 		for nodes := 16; nodes < 120; nodes++ {
 			site := generate(t, Spec{Kind: name, PPS: 250}, nodes, 3)
 			if cut := graphOf(site, nodes).MinCut(0).Capacity; math.Abs(cut-250) > 1e-6 {

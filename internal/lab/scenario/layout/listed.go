@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"tidecast/internal/base/assume"
 )
 
 // Listed sites give no node more pairs than the usual radio has slots, and keep to its rates.
 const (
 	slots      = 4
-	slowestPPS = 40
-	fastestPPS = 400
+	slowestPPS = assume.SlowestLink
+	fastestPPS = assume.FastestLink
 )
 
 // block is nodes in columns, numbered down each in turn. The last column may be short.
@@ -99,7 +101,7 @@ func tight(d draft) []Link {
 
 // mixed is the same graph with any rates.
 func mixed(d draft) []Link {
-	return d.twoRings(func() float64 { return math.Round(d.between(slowestPPS, fastestPPS)) })
+	return d.twoRings(d.anyRate(slowestPPS, fastestPPS))
 }
 
 // twoRings passes two random cycles, which share no pair, through all nodes.
