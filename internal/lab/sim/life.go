@@ -100,13 +100,13 @@ func (h *host) start() {
 	radio := &antenna{h.end, h}
 	h.end.Start(radio)
 	node, err := core.New(h.clock(), core.Config{
-		Ledger:   ledger.Config{Identity: h.identity, FS: h.disk.files, Disk: &h.disk, Verify: s.verify, Capacity: s.capacity},
-		Radio:    radio,
-		MaxLinks: s.scenario.Radio.MaxLinks,
-		Random:   random,
-		Policy:   s.options.Policy,
-		MinRate:  s.options.MinRate,
-		StandIn:  s.options.StandIn,
+		Ledger:     ledger.Config{Identity: h.identity, FS: h.disk.files, Disk: &h.disk, Verify: s.verify, Capacity: s.capacity},
+		Radio:      radio,
+		MaxLinks:   s.scenario.Radio.MaxLinks,
+		Random:     random,
+		Policy:     s.options.Policy,
+		MinRate:    s.options.MinRate,
+		Primitives: s.primitives(),
 	})
 	if err != nil {
 		h.failToStart(err)

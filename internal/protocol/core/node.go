@@ -32,8 +32,10 @@ type Config struct {
 	Policy string
 	// MinRate lets tablets that cannot take this many packets a second fall behind. Only the post's counts.
 	MinRate float64
-	// StandIn skips the cipher, for large simulations.
-	StandIn bool
+	// Build is the program's version, which neighbours show to people.
+	Build string
+	// Primitives replaces the links' cryptography in a large simulation, and is otherwise nil.
+	Primitives seal.Primitives
 	// Room is for the reports that people read at the post. It may be nil.
 	Room Room
 }
@@ -63,6 +65,7 @@ type Node struct {
 	sealing seal.Config
 	ledger  *ledger.Ledger
 	chooser *peers.Chooser
+	lookout *peers.Lookout
 	parties [partyCount]control.Party
 	policy  schedule.Policy
 	view    schedule.View
@@ -94,7 +97,8 @@ func New(now time.Duration, config Config) (*Node, error) {
 	identity, random := config.Ledger.Identity, rand.New(config.Random)
 	n := &Node{
 		radio:   config.Radio,
-		sealing: seal.Config{Identity: identity, Random: config.Random, Verify: config.Ledger.Verify, StandIn: config.StandIn},
+		sealing: config.sealing(),
+		lookout: peers.NewLookout(identity),
 		view:    schedule.View{Links: make([]schedule.LinkView, config.MaxLinks)},
 		gauge:   admit.NewGauge(now, identity.ID, config.MaxLinks),
 		pacer:   admit.NewPacer(now, config.MinRate),

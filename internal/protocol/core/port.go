@@ -49,6 +49,7 @@ func (n *Node) portOf(peer radio.Addr) *port {
 func (n *Node) Scan(now time.Duration, inReach []radio.Sighting) {
 	n.now = now
 	n.gauge.Scanned(inReach)
+	n.lookout.Scan(now, inReach)
 	n.chooser.Scan(now, inReach)
 }
 

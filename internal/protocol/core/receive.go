@@ -26,7 +26,7 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 		return
 	}
 	if !p.joined {
-		if n.ledger.Shuns(p.session.Peer()) {
+		if !n.welcomes(p.session) {
 			n.reject(p)
 			return
 		}

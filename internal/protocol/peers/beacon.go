@@ -7,13 +7,16 @@ import (
 	"slices"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/seal"
 )
 
 // A beacon is 32 bytes, little-endian:
 //
 //	version 1 | flags 1 | id 4 | root 4 | lag 2 | price 4 | want 4 | bid 4 | tag 8
+//
+// The length, version, id and tag are the same in every wire version, so that any two can name each other.
 const (
-	beaconVersion = 1
+	beaconVersion = seal.Version
 	beaconBody    = 24
 	beaconTag     = 8
 	lagUnit       = 0.01 // seconds

@@ -2,7 +2,6 @@ package seal
 
 import (
 	"bytes"
-	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
@@ -10,20 +9,14 @@ import (
 	"io"
 
 	"github.com/flynn/noise"
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"tidecast/internal/base/site"
 )
 
-// maxHello is more than any hello, whose only part of varying length is a name.
-const maxHello = 256 + site.MaxName
+// maxHello is more than any hello, whose only parts of varying length are a name and a card.
+const maxHello = 256 + site.MaxName + 2*maxLabel
 
-var (
-	realSuite    = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
-	standInSuite = noise.NewCipherSuite(standInDH{}, noise.CipherChaChaPoly, noise.HashSHA256)
-
-	errNotPeer = errors.New("not another member's hello")
-)
+var errNotPeer = errors.New("not another member's hello")
 
 // exchange is the cryptography of a handshake: Noise_IXpsk0_25519_ChaChaPoly_SHA256, once in each
 // role. An end sends under the key of the exchange that it answered.
@@ -41,6 +34,7 @@ type exchange struct {
 type response struct {
 	hello, answer []byte
 	peer          site.Member // claimed, not yet proved
+	card          Card
 	sendKey       [32]byte
 }
 
@@ -61,14 +55,11 @@ func newExchange(config *Config) exchange {
 // start begins the exchange that answers a hello, or with nil this end's own.
 func (e *exchange) start(answering []byte) *noise.HandshakeState {
 	identity := e.config.Identity
-	suite, static := realSuite, noise.DHKey{Private: identity.LinkSecret[:], Public: identity.LinkKey[:]}
-	if e.config.StandIn {
-		suite, static.Private = standInSuite, static.Public
-	}
+	agreement, static := e.config.primitives().Agreement(noise.DHKey{Private: identity.LinkSecret[:], Public: identity.LinkKey[:]})
 	ephemeral := hmac.New(sha256.New, e.seed[:])
 	ephemeral.Write(answering)
 	return must(noise.NewHandshakeState(noise.Config{
-		CipherSuite:   suite,
+		CipherSuite:   noise.NewCipherSuite(agreement, noise.CipherChaChaPoly, noise.HashSHA256),
 		Random:        bytes.NewReader(ephemeral.Sum(nil)),
 		Pattern:       noise.HandshakeIX,
 		Initiator:     answering == nil,
@@ -80,7 +71,7 @@ func (e *exchange) start(answering []byte) *noise.HandshakeState {
 
 func (e *exchange) call() (*noise.HandshakeState, []byte) {
 	state := e.start(nil)
-	hello, _, _, err := state.WriteMessage(nil, e.config.Identity.Certificate)
+	hello, _, _, err := state.WriteMessage(nil, e.config.Card.appendTo(e.config.Identity.Certificate))
 	return state, must(hello, err)
 }
 
@@ -89,10 +80,11 @@ func (e *exchange) respond(hello []byte) (*response, error) {
 		return nil, errNotPeer
 	}
 	state := e.start(hello)
-	certificate, _, _, err := state.ReadMessage(nil, hello)
+	payload, _, _, err := state.ReadMessage(nil, hello)
 	if err != nil {
 		return nil, err
 	}
+	certificate, card := cutCard(payload)
 	peer, err := e.config.Identity.CheckCertificate(certificate, e.config.Verify)
 	if err != nil {
 		return nil, err
@@ -104,7 +96,7 @@ func (e *exchange) respond(hello []byte) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &response{hello: bytes.Clone(hello), answer: answer, peer: peer, sendKey: toCaller.UnsafeKey()}, nil
+	return &response{hello: bytes.Clone(hello), answer: answer, peer: peer, card: card, sendKey: toCaller.UnsafeKey()}, nil
 }
 
 func (e *exchange) finish(answer []byte) (proof, error) {
@@ -118,13 +110,6 @@ func (e *exchange) finish(answer []byte) (proof, error) {
 		return proof{}, err
 	}
 	return proof{linkKey: [32]byte(state.PeerStatic()), hello: hello, receiveKey: toCaller.UnsafeKey()}, nil
-}
-
-func (e *exchange) cipher(key [32]byte) cipher.AEAD {
-	if e.config.StandIn {
-		return newStandInCipher(key)
-	}
-	return must(chacha20poly1305.New(key[:]))
 }
 
 // must is for calls that only a mistake in this node could fail, never a peer's input.

@@ -2,12 +2,9 @@ package seal
 
 import (
 	"bytes"
-	"crypto/cipher"
 	"math"
 	"slices"
 	"time"
-
-	"tidecast/internal/base/site"
 )
 
 const (
@@ -95,30 +92,30 @@ func (h *handshake) owe(now time.Duration, r *response) {
 	}
 }
 
-// hearAnswer returns nils unless the frame settles the handshake.
-func (h *handshake) hearAnswer(now time.Duration, frame []byte) (peer *site.Member, send, receive cipher.AEAD) {
+// hearAnswer returns the response to the peer's live hello if the frame settles the handshake, and otherwise nil.
+func (h *handshake) hearAnswer(now time.Duration, frame []byte) (live *response, receiveKey [32]byte) {
 	answer, ours := bytes.CutPrefix(frame, h.hello[:echoSize])
 	if !ours {
-		return nil, nil, nil
+		return nil, receiveKey
 	}
 	proof, err := h.finish(answer)
 	if err != nil {
-		return nil, nil, nil
+		return nil, receiveKey
 	}
-	live := h.recall(proof.hello)
+	live = h.recall(proof.hello)
 	unheard := live == nil
 	if unheard {
 		if live, err = h.respond(proof.hello); err != nil {
-			return nil, nil, nil
+			return nil, receiveKey
 		}
 	}
 	if live.peer.LinkKey != proof.linkKey {
-		return nil, nil, nil
+		return nil, receiveKey
 	}
 	h.owed = slices.DeleteFunc(h.owed, func(r *response) bool { return r != live })
 	if unheard {
 		h.owe(now, live)
 	}
 	h.heard, h.settled, h.helloDue = []*response{live}, true, math.MaxInt64
-	return &live.peer, h.cipher(live.sendKey), h.cipher(proof.receiveKey)
+	return live, proof.receiveKey
 }

@@ -86,7 +86,7 @@ func TestOutsidersGetNoLinkAndNoAnswer(t *testing.T) {
 		for name, identity := range map[string]*site.Identity{
 			"another site": other[1].Identity, "self-made": &selfMade, "borrowed": &borrowed, "itself": m[0].Identity,
 		} {
-			r := newRig(m[0], &Config{Identity: identity, Random: other[0].Random, StandIn: standIn})
+			r := newRig(m[0], &Config{Identity: identity, Random: other[0].Random, Primitives: primitives(standIn)})
 			r.run(500 * time.Millisecond)
 			if r.ends[0].Peer() != nil || len(r.ends[0].handshake.heard) > 0 {
 				t.Errorf("%s was taken for a member", name)

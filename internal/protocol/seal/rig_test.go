@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/lab/standin"
 )
 
 // members returns a config for each of three members of the site that seed names.
@@ -20,9 +21,16 @@ func members(t testing.TB, seed byte, standIn bool) []*Config {
 	}
 	var configs []*Config
 	for n, identity := range identities {
-		configs = append(configs, &Config{Identity: identity, Random: rand.NewChaCha8([32]byte{seed, 1, byte(n)}), StandIn: standIn})
+		configs = append(configs, &Config{Identity: identity, Random: rand.NewChaCha8([32]byte{seed, 1, byte(n)}), Primitives: primitives(standIn)})
 	}
 	return configs
+}
+
+func primitives(standIn bool) Primitives {
+	if standIn {
+		return standin.Primitives{}
+	}
+	return nil
 }
 
 func bothCiphers(t *testing.T, test func(t *testing.T, standIn bool)) {

@@ -15,20 +15,24 @@ import (
 
 const (
 	// Version is the wire's. It covers all that frames carry: nodes that differ in it cannot link.
-	Version = 1
-	// Header is the bytes before a sealed frame's body: its kind, and the low 32 bits of its number.
-	Header = 5
+	Version = 2
+	// Header is the bytes before a sealed frame's body: a set bit, and the low 15 bits of its number.
+	Header = 2
 	// Overhead is the bytes that sealing adds to a body.
 	Overhead = Header + tagSize
 
 	tagSize = 16
+
+	sealedBit = 1 << 15
+	// A frame's number is taken to lie among the sealedBit numbers that start this far behind the newest.
+	// It is more than the replay filter remembers.
+	furthestBack = 8192
 )
 
-// A frame's first byte.
+// A handshake frame's first byte.
 const (
 	helloFrame = Version<<4 + iota
 	answerFrame
-	sealedFrame
 )
 
 // Config is one end's part in its links.
@@ -36,14 +40,16 @@ type Config struct {
 	Identity *site.Identity
 	Random   io.Reader
 	Verify   site.Verifier
-	// StandIn skips key agreement and the cipher for large simulations. The same frames pass at the same times.
-	StandIn bool
+	Card     Card
+	// Primitives is nil but in a simulation.
+	Primitives Primitives
 }
 
 // Session is one end of one link. It survives loss, reordering, repeats and garbage.
 type Session struct {
 	handshake *handshake   // nil once a sealed frame shows that the peer has finished too
 	peer      *site.Member // set with send and receive, once and for good
+	card      Card         // the peer's
 
 	send, receive cipher.AEAD
 	nonce         [12]byte // kept here so that passing it to the cipher does not allocate
@@ -77,6 +83,9 @@ func (s *Session) Deadline() time.Duration {
 // Peer is the authenticated other end, or nil. Seal may be called once it is known.
 func (s *Session) Peer() *site.Member { return s.peer }
 
+// PeerCard is what the Peer says of its program.
+func (s *Session) PeerCard() Card { return s.card }
+
 // Confirmed reports that the peer has finished its handshake. Frames sealed earlier may find it unready.
 func (s *Session) Confirmed() bool { return s.handshake == nil }
 
@@ -87,8 +96,7 @@ func (s *Session) Seal(number uint64, frame []byte) []byte {
 		panic("seal: a frame number used twice would give away the link's key")
 	}
 	s.sent = number
-	frame[0] = sealedFrame
-	binary.LittleEndian.PutUint32(frame[1:], uint32(number))
+	binary.BigEndian.PutUint16(frame, uint16(number)|sealedBit)
 	// The header needs no tag of its own: its kind is fixed, and its number is the nonce.
 	return s.send.Seal(frame[:Header], s.nonceFor(number), frame[Header:], nil)
 }
@@ -99,18 +107,22 @@ func (s *Session) Receive(now time.Duration, frame []byte) (number uint64, body 
 		return 0, nil
 	}
 	switch {
-	case frame[0] == sealedFrame && s.peer != nil:
+	case binary.BigEndian.Uint16(frame)&sealedBit != 0 && s.peer != nil:
 		return s.open(frame)
 	case frame[0] == helloFrame && s.handshake != nil:
 		s.handshake.hearHello(now, frame[1:])
 	case frame[0] == answerFrame && s.peer == nil:
-		s.peer, s.send, s.receive = s.handshake.hearAnswer(now, frame[1:])
+		if live, receiveKey := s.handshake.hearAnswer(now, frame[1:]); live != nil {
+			primitives := s.handshake.config.primitives()
+			s.peer, s.card = &live.peer, live.card
+			s.send, s.receive = primitives.Cipher(live.sendKey), primitives.Cipher(receiveKey)
+		}
 	}
 	return 0, nil
 }
 
 func (s *Session) open(frame []byte) (uint64, []byte) {
-	number := widen(s.highest, binary.LittleEndian.Uint32(frame[1:]))
+	number := widen(s.highest, binary.BigEndian.Uint16(frame))
 	body, err := s.receive.Open(frame[Header:Header], s.nonceFor(number), frame[Header:], nil)
 	// The filter records what it checks, so it must see only authentic frames.
 	if err != nil || !s.seen.ValidateCounter(number, math.MaxUint64) {
@@ -121,10 +133,11 @@ func (s *Session) open(frame []byte) (uint64, []byte) {
 	return number, body
 }
 
-// widen returns the number nearest to highest that ends in low. The nonce holds all 64 bits, so a
-// wrong guess (a frame from 2³¹ frames ago) fails to open.
-func widen(highest uint64, low uint32) uint64 {
-	return highest + uint64(int32(low-uint32(highest)))
+// widen returns the number around highest that ends in low. The nonce holds all 64 bits, so a wrong
+// guess only fails to open. A link that loses 24,576 frames in a row falls silent, and is made anew.
+func widen(highest uint64, low uint16) uint64 {
+	least := highest - min(highest, furthestBack)
+	return least + (uint64(low)-least)%sealedBit
 }
 
 func (s *Session) nonceFor(number uint64) []byte {

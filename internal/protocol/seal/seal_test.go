@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -20,7 +21,8 @@ func TestReorderedFramesOpenOnceAcrossTheCounterWrap(t *testing.T) {
 	bothCiphers(t, func(t *testing.T, standIn bool) {
 		a, b := linked(t, standIn)
 		early := sealed(a, 2, "held back")
-		for _, start := range []uint64{10, 1 << 30, 1 << 31, 3 << 30, 1<<32 - 100} {
+		// Each round follows the longest run of losses that a link survives.
+		for start := uint64(1<<14 - 100); start < 1<<22; start += sealedBit - furthestBack - 1 {
 			frames := make([][]byte, 200)
 			for n := range frames {
 				frames[n] = sealed(a, start+uint64(n), fmt.Sprint(n))
@@ -39,6 +41,32 @@ func TestReorderedFramesOpenOnceAcrossTheCounterWrap(t *testing.T) {
 			t.Errorf("frame 2 opened as %d", number)
 		}
 	})
+}
+
+func TestAFrameFromAWholeWrapAgoDoesNotOpen(t *testing.T) {
+	a, b := linked(t, false)
+	first := sealed(a, 2, "held back")
+	for number := uint64(3); number < 2+sealedBit; number++ {
+		if _, body := b.Receive(0, sealed(a, number, "")); body == nil {
+			t.Fatalf("frame %d did not open", number)
+		}
+	}
+	if number, body := b.Receive(0, first); body != nil {
+		t.Errorf("frame 2 opened as %d", number)
+	}
+}
+
+func TestEachEndLearnsTheOthersCard(t *testing.T) {
+	m := members(t, 1, false)
+	m[0].Card, m[1].Card = Card{Build: "v2.1.0", Dialect: "mix"}, Card{Build: "a\x00\x1b" + strings.Repeat("b", 500)}
+	r := newRig(m[0], m[1])
+	r.mustLink(t)
+	if got := r.ends[1].PeerCard(); got != m[0].Card {
+		t.Errorf("got %q", got)
+	}
+	if got := r.ends[0].PeerCard(); got != (Card{Build: "a" + strings.Repeat("b", maxLabel-1)}) {
+		t.Errorf("got %q", got)
+	}
 }
 
 func TestAnyFlippedBitIsRejectedAndCostsNothing(t *testing.T) {

@@ -1,6 +1,9 @@
-package seal
+// Package standin replaces the two costly primitives of a link, under the same handshake and framing,
+// so that large simulations run quickly. It keeps sessions apart, and keeps no secret.
+package standin
 
 import (
+	"crypto/cipher"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -9,8 +12,20 @@ import (
 	"github.com/flynn/noise"
 )
 
-// The stand-ins replace the two costly primitives under the same handshake and framing. They keep
-// sessions apart, and keep no secret.
+const tagSize = 16
+
+// Primitives is a seal.Primitives.
+type Primitives struct{}
+
+// Agreement implements seal.Primitives.
+func (Primitives) Agreement(own noise.DHKey) (noise.DHFunc, noise.DHKey) {
+	return standInDH{}, noise.DHKey{Private: own.Public, Public: own.Public}
+}
+
+// Cipher implements seal.Primitives.
+func (Primitives) Cipher(key [32]byte) cipher.AEAD {
+	return &standInCipher{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}
+}
 
 // standInDH agrees on a key as X25519 would, with each public key its own secret.
 type standInDH struct{}
@@ -31,14 +46,10 @@ func (standInDH) DH(private, public []byte) ([]byte, error) {
 }
 
 // standInCipher tags a frame with its key, number and length, without reading the body.
-// It works only in place, as Session uses it.
+// It works only in place, as a seal.Session uses it.
 type standInCipher struct{ a, b uint64 }
 
 var errWrongTag = errors.New("wrong tag")
-
-func newStandInCipher(key [32]byte) *standInCipher {
-	return &standInCipher{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])}
-}
 
 func (*standInCipher) NonceSize() int { return 12 }
 func (*standInCipher) Overhead() int  { return tagSize }

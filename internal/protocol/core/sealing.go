@@ -1,0 +1,50 @@
+package core
+
+import (
+	"cmp"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/peers"
+	"tidecast/internal/protocol/seal"
+)
+
+func (c *Config) sealing() seal.Config {
+	return seal.Config{
+		Identity: c.Ledger.Identity, Random: c.Random, Verify: c.Ledger.Verify, Primitives: c.Primitives,
+		// One policy's data would read as forged to another.
+		Card: seal.Card{Build: c.Build, Dialect: cmp.Or(c.Policy, Policies()[0])},
+	}
+}
+
+// welcomes reports whether the node will trade frames with a peer that has proved who it is.
+func (n *Node) welcomes(session *seal.Session) bool {
+	peer, card := session.Peer(), session.PeerCard()
+	if n.ledger.Shuns(peer) {
+		return false
+	}
+	if card.Dialect != n.sealing.Card.Dialect {
+		n.lookout.Met(peers.Stranger{ID: peer.ID, Name: peer.Name, Wire: seal.Version, Build: card.Build, Policy: card.Dialect})
+		return false
+	}
+	n.lookout.Linked(peer.ID)
+	return true
+}
+
+// Strangers lists the members in reach whose programs cannot link with this one.
+func (n *Node) Strangers() []peers.Stranger { return n.lookout.Strangers() }
+
+// Twins lists the numbers, this node's own included, that two running nodes in reach both go by.
+func (n *Node) Twins() []site.ID { return n.lookout.Twins() }
+
+// Build is the version of this node's program.
+func (n *Node) Build() string { return n.sealing.Card.Build }
+
+// BuildOf is the version of a linked neighbour's program, or empty.
+func (n *Node) BuildOf(neighbour site.ID) string {
+	for _, p := range n.ports {
+		if p != nil && p.joined && p.session.Peer().ID == neighbour {
+			return p.session.PeerCard().Build
+		}
+	}
+	return ""
+}

@@ -1,0 +1,64 @@
+package peers
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
+)
+
+func lookoutAt(t *testing.T, seed byte) *Lookout {
+	members, err := site.Generate(rand.NewChaCha8([32]byte{seed}), []string{"post", "boat"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewLookout(members[1])
+}
+
+// shownBy makes a beacon from the parts that every wire version has, and fills the rest with noise.
+func shownBy(l *Lookout, wire byte, id site.ID) radio.Sighting {
+	body := slices.Repeat([]byte{0xa5}, 24)
+	body[0] = wire
+	binary.LittleEndian.PutUint32(body[2:], uint32(id))
+	return radio.Sighting{Beacon: binary.LittleEndian.AppendUint64(body, l.key.tag(body))}
+}
+
+func TestOtherWiresAreNamedWhileInReach(t *testing.T) {
+	l, otherSite := lookoutAt(t, 1), lookoutAt(t, 2)
+	ours := radio.Sighting{Beacon: (&beacon{id: 3}).appendTo(nil, &l.key)}
+	l.Scan(0, []radio.Sighting{shownBy(l, 9, 7), shownBy(l, 1, 4), shownBy(otherSite, 1, 5), ours, {}})
+	l.Met(Stranger{ID: 3, Wire: beaconVersion, Policy: "push"})
+	want := []Stranger{{ID: 3, Wire: beaconVersion, Policy: "push"}, {ID: 4, Wire: 1}, {ID: 7, Wire: 9}}
+	if got := l.Strangers(); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+	l.Scan(time.Second, []radio.Sighting{shownBy(l, beaconVersion, 4), ours})
+	if got := l.Strangers(); !slices.Equal(got, want[:1]) {
+		t.Errorf("after one was upgraded and one left: %v", got)
+	}
+}
+
+func TestTwinsAreNamedButNotARestart(t *testing.T) {
+	l := lookoutAt(t, 1)
+	for now := time.Duration(0); now <= twinPatience; now += time.Second {
+		if got := l.Twins(); got != nil {
+			t.Fatalf("%v after only %v", got, now)
+		}
+		ids := []site.ID{l.self, 4, 4, 5, 6}
+		if now < 4*time.Second {
+			ids = append(ids, 5)
+		}
+		var inReach []radio.Sighting
+		for _, id := range ids {
+			inReach = append(inReach, shownBy(l, beaconVersion, id))
+		}
+		l.Scan(now, inReach)
+	}
+	if got := l.Twins(); !slices.Equal(got, []site.ID{l.self, 4}) {
+		t.Errorf("got %v", got)
+	}
+}
