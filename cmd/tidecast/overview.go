@@ -19,14 +19,24 @@ const shownTablets = 20
 // printOverview prints the post's view of the site: every tablet, or those that most need attention.
 func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "\nAccepted\t%.0f updates/s, of %.0f offered; %d waiting\n", o.Accepted, o.Offered, o.Waiting)
+	more := ""
+	if o.MoreWaiting {
+		more = " or more"
+	}
+	fmt.Fprintf(table, "\nAccepted\t%.0f updates/s, of %.0f%s offered\n", o.Accepted, o.Offered, more)
+	if o.Waiting > 0 {
+		fmt.Fprintf(table, "Waiting\t%d%s updates, the oldest here for %.1f s\n", o.Waiting, more, o.Waited)
+	}
+	for _, warning := range o.Warnings {
+		fmt.Fprintf(table, "WARNING\t%s\n", warning)
+	}
 	if o.Why != "" {
 		fmt.Fprintf(table, "Held back\t%s\n", o.Why)
 	}
-	if n := o.Narrowest; n != nil {
+	if n := o.Narrowest; n != nil && n.Limiting {
 		fmt.Fprintf(table, "Narrowest\t%.0f packets/s to %s, over:\n", n.Rate, n.Who())
 		for _, link := range n.Links[:min(len(n.Links), shownTablets)] {
-			fmt.Fprintf(table, "\t%s to %s, %.0f/s\n", link.From, link.To, link.Rate)
+			fmt.Fprintf(table, "\t%s to %s, %.0f/s\n", overview.Isolate(link.From), overview.Isolate(link.To), link.Rate)
 		}
 	}
 	if left := diskLeft(o.Post); left != "" {
@@ -57,7 +67,7 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 		if len(t.Trouble) > 0 {
 			state += ": " + strings.Join(t.Trouble, ", ")
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", t.Name, lag, contact, diskLeft(t), state)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", overview.Isolate(t.Name), lag, contact, diskLeft(t), state)
 	}
 	return table.Flush()
 }

@@ -13,6 +13,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/overview"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -28,7 +29,7 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		overview, err := node.Overview(cmd.Context())
+		site, err := node.Overview(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -38,12 +39,12 @@ func newStatusCommand() *cobra.Command {
 			return encoder.Encode(struct {
 				tidecast.Status
 				Overview *tidecast.Overview `json:"overview,omitzero"`
-			}{status, overview})
+			}{status, site})
 		}
-		if err := printStatus(cmd.OutOrStdout(), status); err != nil || overview == nil {
+		if err := printStatus(cmd.OutOrStdout(), status); err != nil || site == nil {
 			return err
 		}
-		return printOverview(cmd.OutOrStdout(), overview, *all)
+		return printOverview(cmd.OutOrStdout(), site, *all)
 	})
 }
 
@@ -54,7 +55,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 			_, _ = fmt.Fprintf(table, format+"\n", args...) // Flush reports it
 		}
 	}
-	row(true, "Node\t%s (%s), up %v", s.Name, s.Role, inSeconds(s.Uptime).Round(time.Second))
+	row(true, "Node\t%s (%s), up %v", overview.Isolate(s.Name), s.Role, inSeconds(s.Uptime).Round(time.Second))
 	row(true, "State\t%s", s.State)
 	row(s.Role != "tablet" && s.Reason != "", "Reason\t%s", s.Reason)
 	row(len(s.Unanswered) > 0, "Unanswered\t%s", countedNames(s.Unanswered, 20))
@@ -72,7 +73,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(len(s.Links) == 0, "Links\tnone: no other node of this site is in reach")
 	row(len(s.Links) > 0, "\nLink to\tCan send\tUseful in\tRound trip\tSilent for")
 	for _, l := range s.Links {
-		row(true, "%s\t%.0f/s\t%.0f/s\t%.1f ms\t%.1f s", l.Peer, l.SendRate, l.UsefulIn, l.RoundTrip*1000, l.Silence)
+		row(true, "%s\t%.0f/s\t%.0f/s\t%.1f ms\t%.1f s", overview.Isolate(l.Peer), l.SendRate, l.UsefulIn, l.RoundTrip*1000, l.Silence)
 	}
 	return table.Flush()
 }

@@ -33,7 +33,7 @@ func TestThePageShowsARealSiteAndThenThatThePostIsGone(t *testing.T) {
 	if err := post.PublishStream(meshtest.Context(t), tidecast.Stream{Bodies: meshtest.Bodies(t.Context(), 1, 100, 100)}); err != nil {
 		t.Fatal(err)
 	}
-	tab.Await("100 updates, term 2", "Current 2", "Nothing has been heard of 1 tablet.", "tablet-1", "The narrowest place is the 2 links to")
+	tab.Await("100 updates, term 2", "Current 2", "Nothing has been heard of 1 tablet: tablet-3.", "tablet-1", "No link is seen to limit the stream.")
 	post.Stop()
 	tab.Await("This node is not answering. What is shown is from")
 	tab.Picture("post-gone")
@@ -47,6 +47,7 @@ const markup = `<img src=x onerror="document.title='run'">`
 func crowd() overview.Overview {
 	const now, tablets, near = time.Hour, 800, 600
 	s := overview.Sources{Now: now, Revoked: map[site.ID]bool{9: true}, Stream: core.Status{Pace: 115, HoldingBack: true}}
+	s.Growth = watch.Growth{Bytes: 480e6, Span: time.Hour}
 	for id := range site.ID(tablets + 1) {
 		s.Roster = append(s.Roster, site.Member{ID: id, Name: fmt.Sprint("Équipe ", id)})
 		report := watch.Report{ID: id, Made: now - time.Duration(id%5)*time.Second, Flags: watch.RoomKnown, Free: 9e9 + 1e8*int64(id%97), Behind: 40, Intake: 115}
@@ -64,6 +65,8 @@ func crowd() overview.Overview {
 	}
 	s.Roster[33].Name = markup
 	s.Contacts[33].Made, s.Contacts[33].Arrived = now-20*time.Minute, now-20*time.Minute
+	s.Roster[41].Name, s.Roster[42].Name, s.Roster[43].Name, s.Roster[48].Name = "Boat 2", "Boat 21", "O’Brien", "Łódź"
+	s.Roster[2].Name, s.Roster[8].Name = "قارب", "סירה"
 	s.Contacts[50].Free = 1e9
 	s.Contacts[720].Behind = 90000
 	s.Roster = append(s.Roster, site.Member{ID: tablets + 1, Name: "Late"})
@@ -76,18 +79,26 @@ func crowd() overview.Overview {
 	return o
 }
 
-func TestThePageIsUsableWith800Tablets(t *testing.T) {
-	t.Parallel()
+// showing opens the page of a real post, with another handler for its overview.
+func showing(t *testing.T, overview http.HandlerFunc) browsertest.Tab {
 	mesh := meshtest.Start(t, 3)
 	routes := http.NewServeMux()
 	routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: mesh.Nodes[0].HTTP}))
-	routes.HandleFunc("/v1/overview", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(crowd()) })
+	routes.HandleFunc("/v1/overview", overview)
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
+	return browsertest.Open(t, server.URL)
+}
 
-	tab := browsertest.Open(t, server.URL)
+func serving(o overview.Overview) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(o) }
+}
+
+func TestThePageIsUsableWith800Tablets(t *testing.T) {
+	t.Parallel()
+	tab := showing(t, serving(crowd()))
 	tab.Await("Holding back: the links to the 200 tablets from Équipe 7", "Équipe 100 to Équipe 700: 60 packets/s", "100 of 801 tablets",
-		"Silent 1", "Trouble 1", "Behind 1", "Not heard yet 1", "Current 796", "Revoked 1",
+		"Reports have stopped from 1 tablet: "+markup, "Nothing has been heard of 1 tablet: Late.", "Silent 1", "Trouble 1", "Behind 1", "Not heard yet 1", "Current 796", "Revoked 1",
 		markup+"\tSilent\t\t20 min ago", "Équipe 50\tTrouble: disk nearly full", "Équipe 720\tBehind\t13 min")
 	tab.Picture("800")
 	background := func(row int) string {
@@ -106,4 +117,47 @@ func TestThePageIsUsableWith800Tablets(t *testing.T) {
 	if tab.Value("document.documentElement.scrollWidth > innerWidth") != "false" {
 		t.Error("the page is wider than a phone")
 	}
+}
+
+func TestThePageWorksByTouchOnATablet(t *testing.T) {
+	t.Parallel()
+	tab := showing(t, serving(crowd()))
+	tab.Await("100 of 801 tablets")
+	for _, width := range []int64{360, 600, 1024, 768} {
+		tab.Touchscreen(width, 1024)
+		if tab.Value(fmt.Sprintf(`[...document.querySelectorAll("th, td")].some(cell => cell.getBoundingClientRect().right > %d)`, width)) != "false" {
+			t.Errorf("the table is wider than a screen of %d pixels", width)
+		}
+	}
+	// Équipe 1 has links to two right-to-left names in a row, and each rate must follow its own name.
+	tab.Until(`(() => {
+		const text = [...document.querySelectorAll("#rows tr")].find(row => row.cells[0].innerText === "Équipe 1").cells[5].firstChild;
+		const left = at => { const r = new Range(); r.setStart(text, at); r.setEnd(text, at + 1); return r.getBoundingClientRect().x; };
+		const s = text.data, order = [s.indexOf("ق"), s.indexOf("400"), s.indexOf("ס"), s.indexOf("400", s.indexOf("ס"))].map(left);
+		return order.every((x, i) => !i || x > order[i - 1]);
+	})()`)
+	tab.Tap("[data-sort=name]")
+	tab.Until(`document.querySelector("[data-sort=name]").ariaPressed === "true"`)
+	tab.Tap("[data-sort=need]")
+	tab.Value(`document.querySelector("table").scrollIntoView()`)
+	tab.Picture("800-tablet")
+	for typed, name := range map[string]string{"boat-2": "Boat 2", "o'brien": "O’Brien", "lodz": "Łódź"} {
+		tab.Type("#search", typed)
+		tab.Until(fmt.Sprintf(`document.querySelector("#rows td")?.innerText === %q && document.querySelectorAll("#rows tr").length < 3`, name))
+	}
+}
+
+func TestTheBannerSaysThatUpdatesWait(t *testing.T) {
+	t.Parallel()
+	o := overview.Overview{Tablets: []overview.Tablet{}, Counts: map[overview.State]int{}, Waiting: 2700, Waited: 71, MoreWaiting: true}
+	o.Warnings = []string{markup}
+	o.SetHistory([]overview.Second{{Offered: 38, Accepted: 38}})
+	tab := showing(t, serving(o))
+	tab.Await("Not keeping up with what is offered. 2,700 updates waiting, the oldest for 71 s. More are waiting", "38 or more", markup)
+	tab.Picture("waiting")
+}
+
+func TestAWrongTokenIsNotShownAsAnOutage(t *testing.T) {
+	t.Parallel()
+	showing(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }).Await("running, but the token is wrong")
 }

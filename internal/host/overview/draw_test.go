@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/watch"
@@ -36,15 +39,55 @@ func TestAMissingReportIsNotTakenForANarrowPlace(t *testing.T) {
 	}
 }
 
-func TestDiskHoursFollowThePace(t *testing.T) {
+func TestDiskHoursFollowTheLastHour(t *testing.T) {
 	s := twoRings(10)
-	s.Stream.Pace = 300
+	s.Growth = watch.Growth{Bytes: 1.25e9, Span: time.Hour}
 	s.Contacts[1].Free, s.Contacts[2].Free = 5e9, 5e9
 	s.Contacts[2].Flags |= watch.Trimming
 	rows := s.Draw().Tablets
 	if low, quota, roomy := rows[0], rows[1], rows[2]; low.State != Trouble || *low.DiskHours != 4 ||
 		quota.State != Current || quota.DiskHours != nil || roomy.State != Current || *roomy.DiskHours != 8 {
 		t.Errorf("the first rows are %+v", rows[:3])
+	}
+}
+
+func TestABurstMarksNoDiskAsNearlyFull(t *testing.T) {
+	for _, span := range []time.Duration{3 * time.Second, time.Minute, time.Hour} {
+		s := twoRings(10)
+		s.Stream.Pace, s.Growth = 20000, watch.Growth{Bytes: 23e6, Span: span}
+		if o := s.Draw(); o.Counts[Current] != 9 || o.Post.Trouble != nil || o.Post.DiskHours != nil && *o.Post.DiskHours < 400 {
+			t.Errorf("with 20 MB in %v, the post's row is %+v", span, o.Post)
+		}
+	}
+}
+
+func TestARelayIsAdvisedOnlyWhereTheLinksAreFull(t *testing.T) {
+	for _, c := range []struct {
+		pace, intake  float64
+		holding, want bool
+	}{{0, 0, false, false}, {1500, 1500, false, false}, {300, 300, true, false}, {4000, 4000, true, false}, {1500, 1500, true, true}} {
+		s := twoRings(100)
+		s.Stream.Pace, s.Stream.HoldingBack = c.pace, c.holding
+		for i := range s.Contacts {
+			s.Contacts[i].Intake = c.intake
+		}
+		if o := s.Draw(); o.Narrowest.Limiting != c.want || strings.Contains(o.Why, "the links to") != c.want {
+			t.Errorf("%+v: a cut of %v is limiting: %v; %s", c, o.Narrowest.Rate, o.Narrowest.Limiting, o.Why)
+		}
+	}
+}
+
+func TestAForgerIsNamedWithItsAccusers(t *testing.T) {
+	s := twoRings(10)
+	s.Contacts[2].Accused, s.Contacts[3].Accused, s.Contacts[7].Accused = []site.ID{7}, []site.ID{7}, []site.ID{2}
+	const want = "Boat 7 is accused of sending forged data by Boat 2, Boat 3."
+	if o := s.Draw(); len(o.Warnings) != 2 || !strings.HasPrefix(o.Warnings[1], want) ||
+		!slices.Equal(o.Tablets[1].Trouble, []string{"accused of sending forged data by Boat 2, Boat 3"}) {
+		t.Errorf("the warnings are %q, and the rows %+v", o.Warnings, o.Tablets[:2])
+	}
+	s.Revoked = map[site.ID]bool{7: true}
+	if o := s.Draw(); o.Warnings != nil {
+		t.Errorf("once it is revoked, the warnings are %q", o.Warnings)
 	}
 }
 

@@ -26,14 +26,17 @@ type Narrows struct {
 	Beyond []string `json:"beyond"`
 	// Partial says that some linked tablets have no fresh report, so there may be a narrower place.
 	Partial bool `json:"partial,omitzero"`
+	// Limiting says that the stream fills these links and needs more, so that a relay would help. A link
+	// is measured by what it carries, so otherwise the rates may be old.
+	Limiting bool `json:"limiting"`
 }
 
 // Who names the tablets beyond the cut.
 func (n *Narrows) Who() string {
 	if len(n.Beyond) == 1 {
-		return n.Beyond[0]
+		return Isolate(n.Beyond[0])
 	}
-	return fmt.Sprintf("the %d tablets from %s onwards", len(n.Beyond), n.Links[0].To)
+	return fmt.Sprintf("the %d tablets from %s onwards", len(n.Beyond), Isolate(n.Links[0].To))
 }
 
 func (n *Narrows) String() string {
@@ -69,7 +72,26 @@ func (d *drawing) narrowest() *Narrows {
 		narrows.Links = append(narrows.Links, Link{d.name(near.ID), d.name(far.ID), rate})
 		narrows.Rate += rate
 	}
+	narrows.Limiting = d.limits(cut.Beyond, narrows.Rate)
 	return narrows
+}
+
+// limits reports whether a cut of that rate holds back the post, or leaves the tablets beyond it behind.
+func (d *drawing) limits(beyond []int, rate float64) (limiting bool) {
+	if d.Stream.Pace < nearly*rate {
+		return false
+	}
+	for _, place := range beyond {
+		c := d.live[place]
+		if c.Made < d.Now-d.patience(c) {
+			continue
+		}
+		if nearly*c.Intake > rate {
+			return false // more gets through than the links are said to carry
+		}
+		limiting = limiting || d.Stream.HoldingBack || d.isBehind(c)
+	}
+	return limiting
 }
 
 // joinUnreported adds the tablets that others are linked to but that have no fresh report. They count
@@ -122,15 +144,15 @@ func (d *drawing) why(narrows *Narrows) string {
 	case !s.HoldingBack:
 		return ""
 	case s.Ceiling > 0 && s.Pace >= 0.9*s.Ceiling:
-		why := fmt.Sprintf("%s is catching up, and has asked for at most %.0f packets/s", d.name(s.Straggler), s.Ceiling)
+		why := fmt.Sprintf("%s is catching up, and has asked for at most %.0f packets/s", Isolate(d.name(s.Straggler)), s.Ceiling)
 		if narrows != nil && slices.Contains(narrows.Beyond, d.name(s.Straggler)) {
 			why += "; " + narrows.String()
 		}
 		return why
-	case narrows != nil && s.Pace >= nearly*narrows.Rate:
+	case narrows != nil && narrows.Limiting:
 		return narrows.String()
 	case s.WorstLag.Seconds() >= 0.5:
-		return fmt.Sprintf("%s is %.1f s behind", d.name(s.Slowest), s.WorstLag.Seconds())
+		return fmt.Sprintf("%s is %.1f s behind", Isolate(d.name(s.Slowest)), s.WorstLag.Seconds())
 	}
 	return "the post is still raising its pace"
 }

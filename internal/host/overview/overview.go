@@ -10,16 +10,8 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/core"
+	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/watch"
-)
-
-const (
-	// slotBytes is the disk that a packet takes.
-	slotBytes = 1156
-	// behindLag is the delay that the mesh promises to stay under.
-	behindLag = 5
-	// A disk is low under lowHours at the present pace, or under lowBytes at any.
-	lowHours, lowBytes = 6, 256 << 20
 )
 
 // State is the one word for a member's condition.
@@ -27,16 +19,18 @@ type State string
 
 // The states, from the one that most needs attention.
 const (
-	Silent  State = "silent"  // its reports have stopped
-	Trouble State = "trouble" // see Tablet.Trouble
-	Behind  State = "behind"
-	Unheard State = "unheard" // no report since this post started
-	Current State = "current"
-	Revoked State = "revoked"
+	Awaited  State = "awaited" // a recovering post waits for its answer
+	Silent   State = "silent"  // its reports have stopped
+	Trouble  State = "trouble" // see Tablet.Trouble
+	Behind   State = "behind"
+	Unheard  State = "unheard"  // no report since this post started
+	Answered State = "answered" // it has answered a recovering post, which gets no reports
+	Current  State = "current"
+	Revoked  State = "revoked"
 )
 
 // States lists every State in that order.
-var States = []State{Silent, Trouble, Behind, Unheard, Current, Revoked}
+var States = []State{Awaited, Silent, Trouble, Behind, Unheard, Answered, Current, Revoked}
 
 // Overview is the site as its post sees it. Times are in seconds, and rates are a second.
 type Overview struct {
@@ -44,13 +38,19 @@ type Overview struct {
 	// post holds back, since publishers then wait. Both are updates, over the last few seconds.
 	Offered  float64 `json:"offered_per_s"`
 	Accepted float64 `json:"accepted_per_s"`
-	// Waiting counts the updates that have reached the post, and are yet to be taken in.
-	Waiting int `json:"waiting"`
+	// Waiting counts the updates that have reached the post, and are yet to be taken in. Waited is
+	// how long the oldest of them has waited. MoreWaiting says that a publisher has been stopped from
+	// sending, so that an unknown number wait behind it, and for longer.
+	Waiting     int     `json:"waiting"`
+	Waited      float64 `json:"waited_s"`
+	MoreWaiting bool    `json:"more_waiting,omitzero"`
 	// History has the updates of each of the last seconds, oldest first.
 	History []Second `json:"history"`
 	// Why says what holds the stream back, and is empty while nothing does.
 	Why string `json:"why,omitzero"`
-	// Narrowest is where one more link would add most. It is nil until a tablet has reported.
+	// Warnings are what somebody must act on, a sentence each.
+	Warnings []string `json:"warnings,omitzero"`
+	// Narrowest is the smallest cut. It is nil until a tablet has reported.
 	Narrowest *Narrows `json:"narrowest,omitzero"`
 	// Post is the post's own row. Tablets has the others, those that need attention first.
 	Post    Tablet        `json:"post"`
@@ -76,8 +76,8 @@ type Tablet struct {
 	Lag    *float64 `json:"lag_s"`
 	Behind uint64   `json:"behind_packets"`
 	Intake float64  `json:"intake_pps"`
-	// DiskHours is how long DiskFree lasts at the present pace. It is nil while the stream is idle,
-	// and where a quota keeps the disk from filling.
+	// DiskHours is how long DiskFree lasts at the pace of the last hour. It is nil while the stream is
+	// idle or the post is new, and where a quota keeps the disk from filling.
 	DiskHours *float64 `json:"disk_hours"`
 	DiskFree  *int64   `json:"disk_free_bytes"`
 	Quota     bool     `json:"quota,omitzero"`
@@ -101,14 +101,25 @@ type Sources struct {
 	Stream   core.Status
 	// Refusal is why the post takes no updates at all, or empty.
 	Refusal string
+	Growth  watch.Growth
+	// Polled is nil unless the post is recovering. Then it has Awaited or Unheard for each member that
+	// has not answered.
+	Polled map[site.ID]State
 }
 
 // Gather copies what Draw needs from a node. Unlike Draw, it must run on the node's loop.
 func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member) *Sources {
 	log := node.Ledger()
+	status := log.Status(now)
 	s := &Sources{
 		Now: now, Post: id, Roster: roster, Revoked: map[site.ID]bool{},
-		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: log.Status(now).Reason,
+		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Growth: node.Watch().Growth(),
+	}
+	if status.State == ledger.StateRecovering || status.State == ledger.StateNeedsPromote {
+		s.Polled = map[site.ID]State{}
+		for _, member := range status.Unanswered {
+			s.Polled[member.ID] = Awaited
+		}
 	}
 	for _, member := range roster {
 		s.Revoked[member.ID] = log.Revoked(member.ID)
@@ -121,8 +132,9 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 
 type drawing struct {
 	*Sources
-	names map[site.ID]string
-	live  []watch.Contact // neither silent nor revoked
+	names    map[site.ID]string
+	accusers map[site.ID][]string // names, by the accused
+	live     []watch.Contact      // neither silent nor revoked
 }
 
 // Draw makes all of an Overview but the counts of updates.
@@ -131,8 +143,15 @@ func (s *Sources) Draw() Overview {
 	for _, member := range s.Roster {
 		d.names[member.ID] = member.Name
 	}
+	d.gatherAccusations()
 	o := Overview{Tablets: make([]Tablet, 0, len(s.Roster)), Counts: map[State]int{}}
 	add := func(id site.ID, tablet Tablet) {
+		if by := d.accusers[id]; by != nil {
+			tablet.addTrouble("accused of sending forged data by " + listed(by))
+		}
+		if s.Polled != nil && id != s.Post {
+			tablet.State, tablet.Lag = cmp.Or(s.Polled[id], Answered), nil
+		}
 		if tablet.Name = d.name(id); s.Revoked[id] {
 			tablet = Tablet{Name: tablet.Name, State: Revoked, Contact: tablet.Contact}
 		}
@@ -157,6 +176,7 @@ func (s *Sources) Draw() Overview {
 		}
 	}
 	slices.SortStableFunc(o.Tablets, byNeed)
+	o.Warnings = d.warnings()
 	o.Narrowest = d.narrowest()
 	o.Why = d.why(o.Narrowest)
 	return o
@@ -175,39 +195,3 @@ func (d *drawing) name(id site.ID) string {
 }
 
 func tenths(value float64) *float64 { return new(math.Round(value*10) / 10) }
-
-func (d *drawing) tablet(c watch.Contact) Tablet {
-	has := func(flag watch.Flags) bool { return c.Flags&flag != 0 }
-	t := Tablet{
-		State: Current, Spare: has(watch.Spare), Quota: has(watch.Trimming), Contact: tenths((d.Now - c.Made).Seconds()),
-		Behind: c.Behind, Intake: math.Round(c.Intake), Lag: tenths(float64(c.Behind) / max(d.Stream.Pace, c.Intake, 1)),
-	}
-	if has(watch.RoomKnown) {
-		if t.DiskFree = &c.Free; !t.Quota && d.Stream.Pace >= 1 {
-			t.DiskHours = tenths(float64(c.Free) / (slotBytes * d.Stream.Pace * time.Hour.Seconds()))
-		}
-	}
-	for _, link := range c.Links {
-		t.Links = append(t.Links, Link{To: d.name(link.Peer), Rate: math.Round(link.Rate)})
-	}
-	note := func(when bool, trouble string) {
-		if when {
-			t.Trouble = append(t.Trouble, trouble)
-		}
-	}
-	low := t.DiskHours != nil && *t.DiskHours < lowHours || t.DiskFree != nil && !t.Quota && c.Free < lowBytes
-	note(has(watch.DiskFailing), "disk full or failing")
-	note(low && !has(watch.DiskFailing), "disk nearly full")
-	note(has(watch.Damaged), "found damage on its disk")
-	note(has(watch.Forgeries), "was sent forged data")
-	note(d.names[c.ID] == "", "not on this post's roster")
-	switch {
-	case d.Now-c.Arrived > watch.Patience(c.Period, len(d.Roster)):
-		t.State, t.Lag = Silent, nil
-	case len(t.Trouble) > 0:
-		t.State = Trouble
-	case has(watch.CatchingUp) || *t.Lag >= behindLag:
-		t.State = Behind
-	}
-	return t
-}

@@ -67,7 +67,7 @@ const crews = `nodes: 8, radio: {loss: 0.01}, links: [[0,1,400], [0,2,400], [1,2
 func TestThePostNamesTheRegionThatLimitsTheStream(t *testing.T) {
 	o := simulate(t, "{duration: 60s, "+crews+"load: [{at: 0s, pps: 300}]}", sim.Options{}).at(45, 0)
 	n := o.Narrowest
-	if n == nil || !slices.Equal(n.Beyond, []string{"n4", "n5", "n6", "n7"}) || n.Rate < 85 || n.Rate > 115 || len(n.Links) != 2 {
+	if n == nil || !slices.Equal(n.Beyond, []string{"n4", "n5", "n6", "n7"}) || n.Rate < 85 || n.Rate > 115 || len(n.Links) != 2 || !n.Limiting {
 		t.Fatalf("the narrowest place is %+v", n)
 	}
 	if !strings.Contains(o.Why, "the links to the 4 tablets from n") {
@@ -99,7 +99,7 @@ func TestSilenceTroubleAndLagReachThePost(t *testing.T) {
 func TestATabletLeftBehindByTheLeastRateIsShown(t *testing.T) {
 	o := simulate(t, `{duration: 60s, nodes: 5, links: [[0,1,400], [0,2,400], [1,2,400], [1,3,400], [2,3,400], [3,4,40]],
 	  load: [{at: 0s, pps: 200}]}`, sim.Options{MinRate: 100}).at(50, 0)
-	if first := o.Tablets[0]; first.Name != "n4" || first.State != overview.Behind || *first.Lag < 10 || o.Narrowest.Who() != "n4" {
+	if first := o.Tablets[0]; first.Name != "n4" || first.State != overview.Behind || *first.Lag < 10 || o.Narrowest.Who() != "n4" || !o.Narrowest.Limiting {
 		t.Errorf("the first row is %+v, and the narrowest place %+v", first, o.Narrowest)
 	}
 }
@@ -109,6 +109,14 @@ func TestReportsFindAPromotedSpare(t *testing.T) {
 	  events: [{at: 10s, do: crash, nodes: [0]}, {at: 12s, do: promote, spare: 6}]}`, sim.Options{}).at(65, 6)
 	if o.Counts[overview.Current] != 6 || stateOf(o, "n0") == overview.Current || o.Post.Name != "n6" {
 		t.Errorf("the spare shows %+v", o)
+	}
+}
+
+func TestARecoveringPostSaysWhomItWaitsFor(t *testing.T) {
+	o := simulate(t, "{duration: 60s, "+crews+`load: [{at: 0s, pps: 20}],
+	  events: [{at: 10s, do: crash, nodes: [0, 7]}, {at: 12s, do: restart, nodes: [0], disk: empty}]}`, sim.Options{}).at(30, 0)
+	if first := o.Tablets[0]; first.Name != "n7" || first.State != overview.Awaited || o.Counts[overview.Answered] != 6 {
+		t.Errorf("the post shows %+v", o)
 	}
 }
 

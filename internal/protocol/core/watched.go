@@ -1,6 +1,7 @@
 package core
 
 import (
+	"encoding/binary"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -27,6 +28,22 @@ type watched struct {
 
 func (w watched) Leads() bool   { return w.leads() }
 func (w watched) Pace() float64 { return w.gauge.Pulse.Pace }
+
+func (w watched) NewLife() (life uint16) {
+	_ = binary.Read(w.sealing.Random, binary.BigEndian, &life) // the node's source never fails
+	return life
+}
+
+func (w watched) LogBytes() int64 { return w.ledger.Status(w.now).Bytes }
+
+func (w watched) Forgers() (peers []site.ID) {
+	for _, link := range w.Status(w.now).Links {
+		if link.Forger {
+			peers = append(peers, link.Peer.ID)
+		}
+	}
+	return peers
+}
 
 func (w watched) Uphill(port control.Port) float64 {
 	if !w.gauge.Uphill(w.now, port) {

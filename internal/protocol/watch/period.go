@@ -15,7 +15,7 @@ const (
 	leastPeriod = 3 * time.Second
 	mostPeriod  = time.Hour
 	// reportSize is a report with four links, and its share of a rider's overhead.
-	reportSize = 26
+	reportSize = 28
 	// fullness is the share of a link's budget that a relay plans to use, so that its queue drains.
 	fullness = 0.8
 	// periodKey is in no rider's use, since theirs count from 1.

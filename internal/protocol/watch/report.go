@@ -11,7 +11,7 @@ import (
 )
 
 // Flags are the yes-or-no parts of a report.
-type Flags uint8
+type Flags uint16
 
 const (
 	CatchingUp  Flags = 1 << iota
@@ -21,11 +21,17 @@ const (
 	Spare             // it holds the post's key
 	Trimming          // its quota will stop the log before the disk is full
 	RoomKnown         // Free is set
+	// The flags from here on cost a second byte, so they are for what is rare.
+	accusing // on the wire, Accused follows
 )
+
+// mostAccused keeps a report within a rider.
+const mostAccused = 4
 
 // Report is what one node says of itself.
 type Report struct {
 	ID     site.ID
+	Life   uint16        // drawn at each start, to tell two nodes that run from one folder
 	Made   time.Duration // on the clock of the node that holds the report
 	Period time.Duration // until its next
 	Flags  Flags
@@ -33,6 +39,8 @@ type Report struct {
 	Intake float64 // packets a second that it is gaining
 	Free   int64   // bytes of disk
 	Links  []Link
+	// Accused are the neighbours that it has caught sending forged data since it started.
+	Accused []site.ID
 }
 
 // Link is a held link, as one end has measured it.
@@ -56,28 +64,39 @@ func unpackRate(code byte) float64 { return math.Exp2(float64(code)/rateSteps) -
 
 // append adds the report to a message, which is any number of these:
 //
-//	id | age | period | flags | behind | intake | free | n | n × (peer | rate)
+//	id | life | age | period | flags | behind | intake | free | n | n × (peer | rate) | [n | n × accused]
 //
-// Flags, rates and n are a byte each, and the rest are varints.
+// Life is two bytes, rates and counts are one, and the rest are varints.
 func (r *Report) append(b []byte, now time.Duration) []byte {
-	b = binary.AppendUvarint(b, uint64(r.ID))
+	flags := r.Flags
+	if len(r.Accused) > 0 {
+		flags |= accusing
+	}
+	b = binary.LittleEndian.AppendUint16(binary.AppendUvarint(b, uint64(r.ID)), r.Life)
 	b = binary.AppendUvarint(b, uint64((now-r.Made+ageUnit/2)/ageUnit))
 	b = binary.AppendUvarint(b, uint64(r.Period/time.Second))
-	b = binary.AppendUvarint(append(b, byte(r.Flags)), r.Behind)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(flags)), r.Behind)
 	b = binary.AppendUvarint(append(b, packRate(r.Intake)), uint64(r.Free/freeUnit))
 	b = append(b, byte(len(r.Links)))
 	for _, link := range r.Links {
 		b = append(binary.AppendUvarint(b, uint64(link.Peer)), packRate(link.Rate))
+	}
+	if flags&accusing != 0 {
+		b = append(b, byte(len(r.Accused)))
+		for _, id := range r.Accused {
+			b = binary.AppendUvarint(b, uint64(id))
+		}
 	}
 	return b
 }
 
 // readReport takes one report off a message. After one that is not ok, the rest cannot be trusted.
 func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
-	id, age := in.Uvarint(), min(in.Uvarint(), uint64(2*oldest/ageUnit))
+	id, life := in.Uvarint(), in.Uint16()
+	age := min(in.Uvarint(), uint64(2*oldest/ageUnit))
 	r = Report{
-		ID: site.ID(id), Made: now - time.Duration(age)*ageUnit, Period: readPeriod(in),
-		Flags: Flags(in.Byte()), Behind: in.Uvarint(),
+		ID: site.ID(id), Life: life, Made: now - time.Duration(age)*ageUnit, Period: readPeriod(in),
+		Flags: Flags(in.Uvarint()), Behind: in.Uvarint(),
 		Intake: unpackRate(in.Byte()), Free: int64(min(in.Uvarint(), math.MaxUint32)) * freeUnit,
 	}
 	count := in.Byte()
@@ -86,7 +105,15 @@ func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
 	}
 	r.Links = make([]Link, count)
 	for i := range r.Links {
-		r.Links[i] = Link{site.ID(min(in.Uvarint(), site.MaxMembers)), unpackRate(in.Byte())}
+		r.Links[i] = Link{readID(in), unpackRate(in.Byte())}
 	}
+	if r.Flags&accusing != 0 {
+		for range min(in.Byte(), mostAccused) {
+			r.Accused = append(r.Accused, readID(in))
+		}
+	}
+	r.Flags &^= accusing
 	return r, in.OK()
 }
+
+func readID(in *wire.Reader) site.ID { return site.ID(min(in.Uvarint(), site.MaxMembers)) }

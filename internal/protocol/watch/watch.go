@@ -7,8 +7,6 @@
 package watch
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -44,8 +42,14 @@ const (
 
 // Host is the node as its Watch sees it.
 type Host interface {
-	// Condition is the node's own report, less the time.
+	// Condition is the node's own report, less what the Watch itself keeps.
 	Condition() Report
+	// NewLife draws a number at random.
+	NewLife() uint16
+	// Forgers lists the neighbours that the node holds to be sending forged data.
+	Forgers() []site.ID
+	// LogBytes is the size of the node's log.
+	LogBytes() int64
 	// Uphill is the frames a second of a link whose peer is nearer the post, and otherwise 0.
 	Uphill(port control.Port) float64
 	// Leads reports whether this node is the post.
@@ -54,10 +58,10 @@ type Host interface {
 	Pace() float64
 }
 
-// Contact is a tablet's newest report, and when it arrived.
-type Contact struct {
-	Report
-	Arrived time.Duration
+// source is one life of one tablet. A relay queues each apart, so that a twin cannot hide the other.
+type source struct {
+	id   site.ID
+	life uint16
 }
 
 // Watch is one node's part in carrying reports. It is a control.Party.
@@ -66,9 +70,13 @@ type Watch struct {
 	outbox control.Outbox
 	ports  []port
 
-	queued map[site.ID]Report
-	order  []site.ID // of queued, first to leave first
+	queued map[source]Report
+	order  []source // of queued, first to leave first
 	heard  map[site.ID]Contact
+	sizes  []logSize
+
+	life    uint16
+	accused []site.ID
 
 	period time.Duration
 	census census
@@ -94,7 +102,7 @@ func New(now time.Duration, id site.ID, ports int, host Host, outbox control.Out
 	first := now + leastPeriod*time.Duration(id*40503%65536)/65536
 	return &Watch{
 		host: host, outbox: outbox, ports: make([]port, ports), reviewAt: first, reportAt: first, sendAt: now, sentAt: now,
-		queued: map[site.ID]Report{}, heard: map[site.ID]Contact{},
+		queued: map[source]Report{}, heard: map[site.ID]Contact{}, life: host.NewLife(),
 		period: leastPeriod, census: census{seen: map[site.ID]struct{}{}},
 	}
 }
@@ -125,18 +133,19 @@ func (w *Watch) Heard(now time.Duration, at control.Port, message []byte) {
 
 func (w *Watch) take(now time.Duration, report Report) {
 	if w.host.Leads() {
-		if last, known := w.heard[report.ID]; !known || report.Made >= last.Made {
-			w.heard[report.ID] = Contact{report, now}
-		}
+		contact := w.heard[report.ID]
+		contact.update(now, report)
+		w.heard[report.ID] = contact
 		return
 	}
 	w.census.note(report.ID)
-	last, known := w.queued[report.ID]
+	from := source{report.ID, report.Life}
+	last, known := w.queued[from]
 	if known && report.Made < last.Made || !known && len(w.order) >= mostQueued {
 		return
 	}
-	if w.queued[report.ID] = report; !known {
-		w.order = append(w.order, report.ID)
+	if w.queued[from] = report; !known {
+		w.order = append(w.order, from)
 	}
 }
 
@@ -152,9 +161,14 @@ func (w *Watch) Deadline() time.Duration {
 func (w *Watch) Wake(now time.Duration) {
 	if now >= w.reviewAt {
 		w.reviewAt = now + leastPeriod
+		w.noteGrowth(now)
+		for _, peer := range w.host.Forgers() {
+			w.Accuse(peer)
+		}
 		if w.reviewPeriod(now); now >= w.reportAt {
 			own := w.host.Condition()
 			own.Made, own.Period, w.reportAt = now, w.period, now+w.period
+			own.Life, own.Accused = w.life, w.accused
 			w.take(now, own)
 		}
 	}
@@ -213,14 +227,16 @@ func (w *Watch) fillRider(now time.Duration) {
 
 func (w *Watch) pop() Report {
 	report := w.queued[w.order[0]]
-	delete(w.queued, report.ID)
+	delete(w.queued, w.order[0])
 	w.order = w.order[1:]
 	return report
 }
 
-// Contacts lists by number what this node has heard while it was the post, its own report included.
-func (w *Watch) Contacts() []Contact {
-	return slices.SortedFunc(maps.Values(w.heard), func(a, b Contact) int { return cmp.Compare(a.ID, b.ID) })
+// Accuse names a neighbour as a forger in this node's reports, until it restarts.
+func (w *Watch) Accuse(peer site.ID) {
+	if !slices.Contains(w.accused, peer) {
+		w.accused = append(w.accused[max(len(w.accused)+1-mostAccused, 0):], peer)
+	}
 }
 
 // Sent counts the bytes of reports given to the link with a peer since it was joined.

@@ -4,6 +4,7 @@ package browsertest
 import (
 	"context"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,6 +73,48 @@ func (tab Tab) Await(wanted ...string) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
+}
+
+// Until waits until a JavaScript expression is true.
+func (tab Tab) Until(expression string) {
+	tab.t.Helper()
+	for deadline := time.Now().Add(time.Minute); tab.Value("Boolean("+expression+")") != "true"; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			tab.t.Fatalf("%s never held:\n%.3000s", expression, tab.Value("document.body.innerText"))
+		}
+	}
+}
+
+// Touchscreen makes the browser that of a tablet or a phone.
+func (tab Tab) Touchscreen(width, height int64) {
+	tab.t.Helper()
+	tab.Do(chromedp.EmulateViewport(width, height, chromedp.EmulateMobile, chromedp.EmulateTouch))
+}
+
+// Tap touches the middle of the first element that a selector matches.
+func (tab Tab) Tap(selector string) {
+	tab.t.Helper()
+	element := fmt.Sprintf("document.querySelector(%q)", selector)
+	tab.Until(element + "?.checkVisibility()")
+	tab.Value(element + `.scrollIntoView({block: "nearest"})`)
+	tab.TapAt("(r => [r.x + r.width / 2, r.y + r.height / 2])(" + element + ".getBoundingClientRect())")
+}
+
+// TapAt touches the place [x, y] that a JavaScript expression gives.
+func (tab Tab) TapAt(expression string) {
+	tab.t.Helper()
+	var x, y float64
+	if _, err := fmt.Sscanf(tab.Value(expression), "%g,%g", &x, &y); err != nil {
+		tab.t.Fatal(err)
+	}
+	tab.Do(chromedp.TapXY(x, y))
+}
+
+// Type replaces what an input holds.
+func (tab Tab) Type(selector, text string) {
+	tab.t.Helper()
+	tab.Value(fmt.Sprintf("document.querySelector(%q).value = ''", selector))
+	tab.Do(chromedp.SendKeys(chromedp.CSS(selector), text))
 }
 
 // Picture saves a screenshot, if the test was run with -screenshots.

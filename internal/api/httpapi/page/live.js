@@ -1,7 +1,18 @@
 // Names are only ever put in with textContent or title, so they stay text.
+import {isolate, plain} from "./names.js";
+
 const $ = id => document.getElementById(id);
-const states = {silent: "Silent", trouble: "Trouble", behind: "Behind", unheard: "Not heard yet", current: "Current", revoked: "Revoked"};
-const pageRows = 100, mostCrossings = 5, refreshMs = 1000, answerMs = 5000;
+const states = {
+  awaited: "Waited for", silent: "Silent", trouble: "Trouble", behind: "Behind", unheard: "Not heard yet",
+  answered: "Answered", current: "Current", revoked: "Revoked",
+};
+const needsAttention = {
+  silent: tablets => `Reports have stopped from ${tablets}`,
+  trouble: tablets => `Trouble at ${tablets}`,
+  behind: tablets => `${tablets} behind`,
+  unheard: tablets => `Nothing has been heard of ${tablets}`, // one that died before this post started never turns silent
+};
+const pageRows = 100, mostCrossings = 5, mostListed = 5, freshSeconds = 5, refreshMs = 1000, answerMs = 5000;
 const collator = new Intl.Collator(undefined, {numeric: true});
 const orders = {
   need: () => 0, // as the post sent them
@@ -17,7 +28,7 @@ const diskLeft = t => t.quota ? Number.MAX_VALUE : t.disk_free_bytes ?? Number.M
 const whole = n => Math.round(n).toLocaleString("en");
 const rate = n => n < 10 ? String(n) : whole(n);
 const count = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
-const plain = text => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase().trim();
+const listed = names => names.slice(0, mostListed).map(isolate).join(", ") + (names.length > mostListed ? ` and ${whole(names.length - mostListed)} more` : "");
 
 function span(seconds) {
   if (seconds < 90) return `${seconds < 10 ? seconds.toFixed(1) : whole(seconds)} s`;
@@ -41,28 +52,48 @@ function fill(parent, items, create, update) {
   [...parent.children].forEach((child, i) => update(child, items[i]));
 }
 
+const fillList = (list, lines) => fill(list, lines, () => make("li"), (item, line) => set(item, "textContent", line));
+
 function set(element, key, value) {
   if (element[key] !== value) element[key] = value;
 }
 
+function ownVerdict(status) {
+  if (!status.post) return ["slow", "This node is not the post, and has yet to hear of one."];
+  const stale = status.stale_s >= freshSeconds;
+  return [stale || status.never_current ? "slow" : "",
+    `This node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}. ` +
+    (status.never_current ? "It has not been up to date since it started. " : stale ? `It was last up to date ${span(status.stale_s)} ago. ` : "") +
+    `The site's page is on ${isolate(status.post)}.`];
+}
+
+const named = state => site.tablets.filter(t => t.state === state).map(t => t.name);
+
+function streamVerdict(status) {
+  const waits = !site.waiting ? "" : ` ${count(site.waiting, "update")} waiting, the oldest for ${span(site.waited_s)}.` +
+    (site.more_waiting ? " More are waiting behind their publisher, which has been made to pause." : "");
+  const awaited = named("awaited");
+  if (!status.accepting) return ["stopped", `Not accepting: ${site.why}.${awaited.length ? ` Waiting for ${listed(awaited)}.` : ""}${waits}`];
+  if (site.why) return ["slow", `Holding back: ${site.why}.${waits}`];
+  if (site.more_waiting || site.waited_s >= 1) return ["slow", `Not keeping up with what is offered.${waits}`];
+  if (waits) return ["good", `Accepting.${waits}`];
+  return ["good", site.offered_per_s + site.accepted_per_s > 0 ? "Accepting all that is offered." : "Ready. Nothing is being offered."];
+}
+
 function verdict(status) {
-  if (!site) return ["", status.post
-    ? `This node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}. The site's page is on ${status.post}.`
-    : "This node is not the post, and has yet to hear of one."];
-  if (!status.accepting) return ["stopped", `Not accepting: ${site.why}.`];
-  if (site.why) return ["slow", `Holding back: ${site.why}.`];
-  const needs = ["silent", "trouble", "behind"].reduce((sum, state) => sum + (site.counts[state] ?? 0), 0);
-  const stream = site.offered_per_s + site.accepted_per_s > 0 ? "Accepting all that is offered." : "Ready. Nothing is being offered.";
-  if (site.post.trouble) return ["slow", `${stream} The post: ${site.post.trouble.join(", ")}.`];
-  if (needs) return ["slow", `${stream} Attention is needed at ${count(needs, "tablet")}.`];
-  // A tablet that died before this post started never turns silent.
-  return site.counts.unheard ? ["slow", `${stream} Nothing has been heard of ${count(site.counts.unheard, "tablet")}.`] : ["good", stream];
+  if (!site) return ownVerdict(status);
+  const [kind, stream] = streamVerdict(status);
+  const needs = Object.entries(needsAttention).filter(([state]) => site.counts[state])
+    .map(([state, words]) => `${words(count(site.counts[state], "tablet"))}: ${listed(named(state))}.`);
+  if (site.post.trouble) needs.unshift(`The post: ${site.post.trouble.join(", ")}.`);
+  return [kind === "good" && (needs.length || site.warnings) ? "slow" : kind, [stream, ...needs].join("\n")];
 }
 
 function drawRates(status) {
   $("accepted").textContent = rate(site.accepted_per_s);
-  $("offered").textContent = rate(site.offered_per_s) + (status.holding_back ? " or more" : "");
-  $("waiting").textContent = whole(site.waiting);
+  $("offered").textContent = rate(site.offered_per_s) + (status.holding_back || site.more_waiting ? " or more" : "");
+  $("waiting").textContent = whole(site.waiting) + (site.more_waiting ? " or more" : "");
+  $("waited").textContent = site.waiting ? `, for up to ${span(site.waited_s)}` : "";
   const history = site.history, seconds = Math.max(history.length - 1, 60);
   // A burst of a second or two runs off the top, or it would flatten the rest.
   const heights = history.map(s => Math.max(s.offered, s.accepted)).filter(n => n > 0).sort((a, b) => a - b);
@@ -76,13 +107,17 @@ function drawRates(status) {
 }
 
 function drawNarrowest(status) {
-  const cut = site.narrowest, links = cut?.links ?? [];
-  $("beyond").hidden = !cut;
-  const lines = links.slice(0, mostCrossings).map(l => `${l.from} to ${l.to}: ${whole(l.rate_pps)} packets/s`);
+  // Only links that the stream fills are measured afresh, and only there would a relay help.
+  const cut = site.narrowest, links = cut?.limiting ? cut.links : [];
+  $("beyond").hidden = !links.length;
+  const lines = links.slice(0, mostCrossings).map(l => `${isolate(l.from)} to ${isolate(l.to)}: ${whole(l.rate_pps)} packets/s`);
   if (links.length > mostCrossings) lines.push(`and ${links.length - mostCrossings} more`);
-  fill($("crossings"), lines, () => make("li"), (item, line) => set(item, "textContent", line));
-  if (!cut) return set($("narrowest"), "textContent", "No tablet has reported its links yet.");
-  const who = cut.beyond.length === 1 ? cut.beyond[0] : count(cut.beyond.length, "tablet");
+  fillList($("crossings"), lines);
+  set($("advice"), "textContent", links.length ? "Where a relay would help most" : "Links");
+  if (!links.length) {
+    return set($("narrowest"), "textContent", cut ? "No link is seen to limit the stream." : "No tablet has reported its links yet.");
+  }
+  const who = cut.beyond.length === 1 ? isolate(cut.beyond[0]) : count(cut.beyond.length, "tablet");
   $("narrowest").textContent = `The narrowest place is the ${links.length === 1 ? "link" : count(links.length, "link")} to ${who}. ` +
     `It can carry ${whole(cut.rate_pps)} packets/s, and the stream is ${whole(status.pace_pps)}.` +
     (cut.partial ? " Some tablets have yet to report, so there may be a narrower one." : "");
@@ -101,23 +136,24 @@ function drawRow(row, t) {
   set(row, "className", t.state);
   set(state.firstChild, "className", t.state);
   const texts = [
-    t.name + (t.spare ? " (spare post)" : ""),
+    isolate(t.name) + (t.spare ? " (spare post)" : ""),
     states[t.state] + (t.trouble ? `: ${t.trouble.join(", ")}` : ""),
     t.lag_s == null ? "" : span(t.lag_s),
     t.contact_s == null ? "" : `${span(Math.round(t.contact_s)).replace(".0", "")} ago`,
     disk(t),
-    (t.state === "silent" && t.links ? "Last: " : "") + (t.links ?? []).map(l => `${l.to} (${l.rate_pps ? whole(l.rate_pps) : "new"})`).join(", "),
+    (t.state === "silent" && t.links ? "Last: " : "") + (t.links ?? []).map(l => `${isolate(l.to)} (${l.rate_pps ? whole(l.rate_pps) : "new"})`).join(", "),
   ];
   [name, state.lastChild, ...rest].forEach((cell, i) => set(cell, "textContent", texts[i]));
 }
 
 function drawTablets() {
   const beyond = new Set(site.narrowest?.beyond), sought = plain($("search").value);
-  const wanted = t => (!sought || plain(t.name).includes(sought)) &&
+  const wanted = t => plain(t.name).includes(sought) &&
     (choice.filter === "all" || (choice.filter === "beyond" ? beyond.has(t.name) : t.state === choice.filter));
   for (const button of $("filters").children) {
     const state = button.dataset.filter, n = state === "all" ? site.tablets.length : site.counts[state] ?? 0;
     set(button.lastChild, "textContent", `${states[state] ?? "All"} ${whole(n)}`);
+    button.hidden = !n && state !== "all" && state !== choice.filter;
   }
   for (const button of document.querySelectorAll("[data-filter], [data-sort]")) {
     button.ariaPressed = button.dataset.filter === choice.filter || button.dataset.sort === choice.sort;
@@ -127,19 +163,21 @@ function drawTablets() {
     set(tile, "title", t.name);
   });
   const rows = site.tablets.filter(wanted).sort(orders[choice.sort]);
+  if (sought) rows.sort((a, b) => (plain(b.name) === sought) - (plain(a.name) === sought));
   fill($("rows"), rows.slice(0, choice.rows), newRow, drawRow);
   $("shown").textContent = `${whole(Math.min(rows.length, choice.rows))} of ${count(rows.length, "tablet")}`;
   $("more").hidden = rows.length <= choice.rows;
 }
 
 function draw(status) {
-  document.title = `${status.name}: tidecast`;
+  document.title = `${isolate(status.name)}: tidecast`;
   set($("name"), "textContent", status.name);
   const own = site && disk(site.post) ? `, disk left: ${disk(site.post)}` : "";
   $("about").textContent = `${count(status.delivered, "update")}, term ${status.term}, up ${span(status.uptime_s)}${own}`;
   const [kind, text] = verdict(status);
   set($("verdict"), "className", kind);
   set($("verdict"), "textContent", text);
+  fillList($("warnings"), site?.warnings ?? []);
   if (!($("site").hidden = !site)) {
     drawRates(status);
     drawNarrowest(status);
@@ -150,7 +188,7 @@ function draw(status) {
 async function ask(path) {
   // Built from the origin, since fetch refuses an address that holds the token as a password.
   const answer = await fetch(location.origin + path, {signal: AbortSignal.timeout(answerMs)});
-  if (!answer.ok) throw new Error(answer.statusText);
+  if (!answer.ok) throw Object.assign(new Error(answer.statusText), {status: answer.status});
   return answer.json();
 }
 
@@ -178,9 +216,12 @@ async function follow() {
       draw(status);
       answeredAt = new Date();
       $("lost").hidden = true;
-    } catch {
-      $("lost").textContent = "This node is not answering." + (answeredAt ? ` What is shown is from ${answeredAt.toLocaleTimeString()}.` : "");
+    } catch (error) {
+      const refused = error.status === 401;
+      $("lost").textContent = (refused ? "This node is running, but the token is wrong. Reload the page, and give the token as the password."
+        : "This node is not answering.") + (answeredAt ? ` What is shown is from ${answeredAt.toLocaleTimeString()}.` : "");
       $("lost").hidden = false;
+      if (refused) return; // or the browser would ask for it every second
     }
     // A large site is asked less often, so that the page never keeps the post busy.
     const took = performance.now() - began;

@@ -1,0 +1,87 @@
+package overview
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/protocol/watch"
+)
+
+const (
+	// behindLag is the delay that the mesh promises to stay under.
+	behindLag = 5
+	// A disk is low under lowHours at the pace of the last hour, or under lowBytes at any.
+	lowHours, lowBytes = 6, 256 << 20
+	// leastTrend is the shortest span whose growth says anything of the hours to come, and not of one burst.
+	leastTrend = 10 * time.Minute
+)
+
+func (d *drawing) patience(c watch.Contact) time.Duration {
+	return watch.Patience(c.Period, len(d.Roster))
+}
+
+func (d *drawing) lag(c watch.Contact) float64 {
+	return float64(c.Behind) / max(d.Stream.Pace, c.Intake, 1)
+}
+
+func (d *drawing) isBehind(c watch.Contact) bool {
+	return c.Flags&watch.CatchingUp != 0 || d.lag(c) >= behindLag
+}
+
+func (d *drawing) hasTwin(c watch.Contact) bool {
+	return c.TwinAt > 0 && d.Now-c.TwinAt <= d.patience(c)
+}
+
+func (d *drawing) tablet(c watch.Contact) Tablet {
+	has := func(flag watch.Flags) bool { return c.Flags&flag != 0 }
+	t := Tablet{
+		State: Current, Spare: has(watch.Spare), Quota: has(watch.Trimming), Contact: tenths((d.Now - c.Made).Seconds()),
+		Behind: c.Behind, Intake: math.Round(c.Intake), Lag: tenths(d.lag(c)),
+	}
+	switch {
+	case d.Now-c.Arrived > d.patience(c):
+		t.State, t.Lag = Silent, nil
+	case d.isBehind(c):
+		t.State = Behind
+	}
+	for _, link := range c.Links {
+		t.Links = append(t.Links, Link{To: d.name(link.Peer), Rate: math.Round(link.Rate)})
+	}
+	low := false
+	if has(watch.RoomKnown) {
+		if t.DiskFree = &c.Free; !t.Quota {
+			t.DiskHours, low = d.diskLife(c.Free)
+		}
+	}
+	note := func(when bool, trouble string) {
+		if when {
+			t.addTrouble(trouble)
+		}
+	}
+	note(has(watch.DiskFailing), "disk full or failing")
+	note(low && !has(watch.DiskFailing), "disk nearly full")
+	note(has(watch.Damaged), "found damage on its disk")
+	note(has(watch.Forgeries), "was sent forged data")
+	note(d.hasTwin(c), "its folder is running on two devices")
+	note(d.names[c.ID] == "", "not on this post's roster")
+	return t
+}
+
+func (t *Tablet) addTrouble(trouble string) {
+	if t.Trouble = append(t.Trouble, trouble); t.State == Current || t.State == Behind {
+		t.State = Trouble
+	}
+}
+
+// diskLife is the hours that free bytes last, where that can be told. A new post spreads its growth
+// over leastTrend, so it warns only of a disk that would be low even if the stream stopped till then.
+func (d *drawing) diskLife(free int64) (hours *float64, low bool) {
+	if d.Growth.Bytes == 0 {
+		return nil, free < lowBytes
+	}
+	left := float64(free) / float64(d.Growth.Bytes) * max(d.Growth.Span, leastTrend).Hours()
+	if d.Growth.Span >= leastTrend {
+		hours = tenths(left)
+	}
+	return hours, left < lowHours || free < lowBytes
+}

@@ -1,0 +1,49 @@
+package watch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Contact is a tablet's newest report, and when it arrived.
+type Contact struct {
+	Report
+	Arrived time.Duration
+	// TwinAt is when reports last showed that its folder runs in two places at once, or 0.
+	TwinAt time.Duration
+
+	// lives are the last two that were heard of, the newer first.
+	lives [2]life
+}
+
+// life is one run of a node, from the making of its first report to that of its last.
+type life struct {
+	id          uint16
+	first, last time.Duration
+	reports     int
+}
+
+// update takes in a report of this tablet.
+func (c *Contact) update(now time.Duration, report Report) {
+	if c.lives[0].reports == 0 || report.Made >= c.Made {
+		c.Report, c.Arrived = report, now
+	}
+	at := slices.IndexFunc(c.lives[:], func(l life) bool { return l.reports > 0 && l.id == report.Life })
+	if at < 0 {
+		at, c.lives = 0, [2]life{{id: report.Life, first: report.Made}, c.lives[0]}
+	}
+	c.lives[at].last = report.Made
+	c.lives[at].reports++
+	// After a restart the old life's last reports may come late, but not for long.
+	newer, older := c.lives[0], c.lives[1]
+	if at == 1 && min(older.last, newer.last)-newer.first > 2*max(report.Period, leastPeriod) {
+		c.TwinAt = now
+	}
+}
+
+// Contacts lists by number what this node has heard while it was the post, its own report included.
+func (w *Watch) Contacts() []Contact {
+	return slices.SortedFunc(maps.Values(w.heard), func(a, b Contact) int { return cmp.Compare(a.ID, b.ID) })
+}

@@ -1,0 +1,53 @@
+package watch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+func (s *station) hear(id site.ID, life uint16) {
+	report := typical(id, s.now)
+	report.Life = life
+	s.Heard(s.now, 0, report.append([]byte{reportsMessage}, s.now))
+}
+
+func TestOneFolderOnTwoTabletsIsToldFromARestart(t *testing.T) {
+	post := newStation(t, 0, 0, nil)
+	relay := newStation(t, 1, 400, post)
+	for second := range uint16(60) {
+		if relay.runUntil(time.Duration(second) * time.Second); second%3 != 0 {
+			continue
+		}
+		relay.hear(5, 1)
+		relay.hear(5, 2)
+		if relay.hear(6, second/15); second > 0 && second%15 == 3 {
+			relay.hear(6, second/15-1) // a late report of its last life
+		}
+	}
+	if twins, restarted := post.heard[5], post.heard[6]; twins.TwinAt < 55*time.Second || restarted.TwinAt != 0 {
+		t.Errorf("twins were last seen at %v, and the restarted tablet taken for twins at %v", twins.TwinAt, restarted.TwinAt)
+	}
+}
+
+func TestAnAccusationOutlastsTheLink(t *testing.T) {
+	post := newStation(t, 0, 0, nil)
+	tablet := newStation(t, 1, 400, post)
+	tablet.forgers = []site.ID{700, 9}
+	tablet.runUntil(5 * time.Second)
+	tablet.forgers = nil
+	tablet.runUntil(time.Minute)
+	if got := post.heard[1]; !slices.Equal(got.Accused, []site.ID{700, 9}) || got.Flags != 0 || got.Made < 55*time.Second {
+		t.Errorf("the post has %+v", got)
+	}
+}
+
+func TestGrowthIsThatOfTheLastHour(t *testing.T) {
+	post := newStation(t, 0, 0, nil)
+	post.runUntil(3 * time.Hour)
+	if got := post.Growth(); got.Span < 58*time.Minute || got.Span > time.Hour || got.Bytes != got.Span.Milliseconds() || len(post.sizes) > 62 {
+		t.Errorf("the log grew by %+v, in %d sizes", got, len(post.sizes))
+	}
+}
