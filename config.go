@@ -23,9 +23,12 @@ type Config struct {
 	// Listen is the UDP address for the mesh. The default is ":7379".
 	Listen string
 	// Peers lists other nodes as host:port. Listing a pair at one of its ends is enough.
+	// A name that does not resolve is tried again, and shows in Status.RadioTrouble meanwhile.
 	Peers []string
 	// NoDiscovery stops the node from finding peers on the LAN, and from announcing itself there.
 	NoDiscovery bool
+	// Radio, if set, starts the program's own radio in place of UDP. Listen, Peers and NoDiscovery are then unused.
+	Radio AttachRadio
 	// MaxLinks is how many links the node holds. The default is 4.
 	MaxLinks int
 	// Policy names the scheduler. Empty is the default one.
@@ -39,10 +42,8 @@ type Config struct {
 	Emulation Emulation
 }
 
-// Emulation puts an emulated world in place of the real one. Any field may be left out.
+// Emulation puts an emulated world in place of the real one. Its air is a Radio. Any field may be left out.
 type Emulation struct {
-	// Modem replaces the plain UDP radio. The node's clock is at 0 when it is called.
-	Modem func(socket udp.Sender) udp.Modem
 	// Disk wraps the log's folder.
 	Disk func(folder vfs.FS) vfs.FS
 	// ClockDrift is the share of each second that the node's clock gains, or loses if negative.

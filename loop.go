@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"runtime/debug"
 	"time"
-
-	"tidecast/internal/host/udp"
 )
 
 // longestSleep keeps a deadline of "never" from overflowing a timer.
@@ -66,13 +64,13 @@ func (n *Node) step(now time.Duration) {
 	due := now
 	// What one part does can make another due at once. Twice round spares a wake-up for that.
 	for pass := 0; pass < 2 && due <= now; pass++ {
-		if n.modem.Deadline() <= now {
-			n.modem.Wake(now, n.core)
+		if n.radio.Deadline() <= now {
+			n.radio.Wake(now, n.core)
 		}
 		resume := n.resumePipelines(now)
-		due = min(n.core.Step(now), n.modem.Deadline(), resume, now+longestSleep)
+		due = min(n.core.Step(now), n.radio.Deadline(), resume, now+longestSleep)
 	}
-	n.socket.Flush()
+	n.radio.Flush()
 	if due != n.armed {
 		n.armed = due
 		n.alarm.Set(due - n.now())
@@ -89,11 +87,3 @@ func (n *Node) step(now time.Duration) {
 }
 
 func (n *Node) ring() { n.turn(func(time.Duration) { n.armed = -1 }) }
-
-func (n *Node) receive(arrivals []udp.Arrival) {
-	n.turn(func(now time.Duration) {
-		for _, a := range arrivals {
-			n.modem.Datagram(now, a.From, a.Datagram, n.core)
-		}
-	})
-}

@@ -7,9 +7,7 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -17,11 +15,11 @@ import (
 
 	"tidecast/internal/base/mailbox"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/alarm"
 	"tidecast/internal/host/overview"
-	"tidecast/internal/host/udp"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
 )
@@ -36,20 +34,18 @@ type Node struct {
 	started  time.Time
 	drift    float64 // of an emulated clock
 	folder   *vfs.Folder
-	socket   *udp.Socket
 	alarm    *alarm.Alarm
 	disk     disk
 
 	life    context.Context // ends when Close begins
 	stop    context.CancelFunc
-	inputs  []io.Closer // closing these ends the workers that call turn
 	workers sync.WaitGroup
 	close   func() error
 
 	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
 	mu        sync.Mutex
 	core      *core.Node // nil once closed
-	modem     udp.Modem
+	radio     radio.Driver
 	roster    []site.Member // empty on a tablet
 	armed     time.Duration // when the alarm will ring
 	paused    []*pipeline   // waiting for room at the post
@@ -72,7 +68,6 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.workers.Go(n.serveDisk)
-	n.workers.Go(func() { n.socket.Serve(n.receive) })
 	n.workers.Go(func() { n.alarm.Serve(n.ring) })
 	return n, nil
 }
@@ -87,18 +82,10 @@ func (n *Node) open(config Config) (err error) {
 	if n.folder, err = vfs.OpenFolder(filepath.Join(config.Dir, site.LogFolder)); err != nil {
 		return err
 	}
-	if n.socket, err = udp.Listen(config.Listen); err != nil {
-		return err
-	}
-	n.inputs = append(n.inputs, n.socket)
 	if n.alarm, err = alarm.New(); err != nil {
 		return err
 	}
-	n.inputs = append(n.inputs, n.alarm)
-
-	if emulated := config.Emulation.Modem; emulated != nil {
-		n.modem = emulated(n.socket)
-	} else if n.modem, err = n.joinNetwork(config); err != nil {
+	if err := n.attachRadio(config); err != nil {
 		return err
 	}
 	var files vfs.FS = n.folder
@@ -110,7 +97,7 @@ func (n *Node) open(config Config) (err error) {
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: ed25519.Verify,
 			Capacity: packet.Capacity, Quota: config.Quota,
 		},
-		Radio: n.modem, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Policy, MinRate: config.MinRate,
+		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Policy, MinRate: config.MinRate,
 		Room: n.room(config.Quota),
 	})
 	if err != nil {
@@ -128,9 +115,6 @@ func freshRandom() *rand.ChaCha8 {
 // Name is the name that the node was enrolled under.
 func (n *Node) Name() string { return n.identity.Name }
 
-// Addr is the UDP address that the node listens on.
-func (n *Node) Addr() netip.AddrPort { return n.socket.Addr() }
-
 // Close leaves the mesh, saves the log and frees the folder. Calls in progress end: publishing as
 // Unknown, and reading with ErrClosed.
 func (n *Node) Close() error { return n.close() }
@@ -139,15 +123,15 @@ func (n *Node) shutDown() error {
 	n.stop()
 	n.mu.Lock()
 	closing := n.core
-	if n.core = nil; closing != nil {
-		n.modem.Close()
-		n.socket.Flush()
-	}
+	n.core = nil
 	n.mu.Unlock()
 
 	var errs []error
-	for _, input := range n.inputs {
-		errs = append(errs, input.Close())
+	if n.radio != nil {
+		errs = append(errs, n.radio.Close())
+	}
+	if n.alarm != nil {
+		errs = append(errs, n.alarm.Close())
 	}
 	n.workers.Wait()
 	if closing != nil {

@@ -54,6 +54,8 @@ type Status struct {
 	LogBytes int64 `json:"log_bytes"`
 	// DiskTrouble is empty while the disk works.
 	DiskTrouble string `json:"disk_trouble,omitzero"`
+	// RadioTrouble says what keeps the node from finding peers or sending to them.
+	RadioTrouble []string `json:"radio_trouble,omitzero"`
 
 	Links    []LinkStatus `json:"links"`
 	Counters Counters     `json:"counters"`
@@ -66,6 +68,9 @@ type LinkStatus struct {
 	UsefulIn  float64 `json:"useful_in_pps"` // packets from the peer that were new here
 	RoundTrip float64 `json:"round_trip_s"`
 	Silence   float64 `json:"silence_s"`
+	// Path is the way that frames to the peer take, and PathBytes the longest datagram that is sent on it.
+	Path      string `json:"path,omitzero"`
+	PathBytes int    `json:"path_bytes,omitzero"`
 }
 
 // Counters are totals since the node started.
@@ -77,21 +82,24 @@ type Counters struct {
 	Damaged        uint64 `json:"damaged_packets"` // found damaged on disk
 	Forged         uint64 `json:"forged_blocks"`   // failed the post's signature
 	BytesRead      uint64 `json:"bytes_read"`      // of updates handed to readers
+	Unsent         uint64 `json:"unsent"`          // datagrams that the system refused to send
 }
 
 // Status returns the node's view. Its only error is ErrClosed.
 func (n *Node) Status() (status Status, err error) {
 	err = n.look(func(now time.Duration) error {
 		stream, log, counted := n.core.Status(now), n.core.Ledger().Status(now), n.core.Counters()
+		air := n.radioReport(now)
 		status = Status{
 			Name: n.Name(), Site: hex.EncodeToString(n.identity.Site[:]), Uptime: now.Seconds(),
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
 			Pace: stream.Pace, HoldingBack: stream.HoldingBack, WorstLag: stream.WorstLag.Seconds(),
-			Waiting: log.Waiting, Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble,
+			Waiting: log.Waiting, Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
 			Links: make([]LinkStatus, len(stream.Links)),
 			Counters: Counters{
 				counted.FramesSent, counted.FramesReceived, counted.DataReceived, counted.DataWasted, log.Damaged, log.Forged, n.bytesRead,
+				air.Unsent,
 			},
 		}
 		stale, known := n.core.Stale(now)
@@ -106,7 +114,8 @@ func (n *Node) Status() (status Status, err error) {
 			status.Slowest = n.nameOf(stream.Slowest, stream.Links)
 		}
 		for i, l := range stream.Links {
-			status.Links[i] = LinkStatus{l.Peer.Name, l.SendRate, l.UsefulIn, l.RoundTrip.Seconds(), l.Silence.Seconds()}
+			path := air.Paths[l.Addr]
+			status.Links[i] = LinkStatus{l.Peer.Name, l.SendRate, l.UsefulIn, l.RoundTrip.Seconds(), l.Silence.Seconds(), path.Name, path.Size}
 		}
 		return nil
 	})

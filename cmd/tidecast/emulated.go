@@ -13,7 +13,7 @@ import (
 )
 
 // addEmulationFlags adds the hidden flags with which the cluster command starts its nodes.
-func addEmulationFlags(cmd *cobra.Command) (emulate func(folder string) tidecast.Emulation) {
+func addEmulationFlags(cmd *cobra.Command) (emulate func(*tidecast.Config)) {
 	var air netip.AddrPort
 	flags := cmd.Flags()
 	flags.TextVar(&air, "air", netip.AddrPort{}, "use the emulated air at this address")
@@ -23,22 +23,20 @@ func addEmulationFlags(cmd *cobra.Command) (emulate func(folder string) tidecast
 	for _, name := range []string{"air", "clock-drift", "disk-bytes", "journal-unsynced"} {
 		flags.Lookup(name).Hidden = true
 	}
-	return func(folder string) tidecast.Emulation {
+	return func(config *tidecast.Config) {
 		if !air.IsValid() {
-			return tidecast.Emulation{}
+			return
 		}
-		return tidecast.Emulation{
-			ClockDrift: *drift,
-			Modem:      func(socket udp.Sender) udp.Modem { return tether.NewModem(socket, air) },
-			Disk: func(log vfs.FS) vfs.FS {
-				if *journal {
-					log = disk.Node(folder).Journal(log)
-				}
-				if *capacity > 0 {
-					log = disk.Node(folder).Limit(log, *capacity)
-				}
-				return log
-			},
+		config.Radio = udp.AttachModem(config.Listen, func(socket udp.Sender) udp.Modem { return tether.NewModem(socket, air) })
+		config.Emulation.ClockDrift = *drift
+		config.Emulation.Disk = func(log vfs.FS) vfs.FS {
+			if *journal {
+				log = disk.Node(config.Dir).Journal(log)
+			}
+			if *capacity > 0 {
+				log = disk.Node(config.Dir).Limit(log, *capacity)
+			}
+			return log
 		}
 	}
 }

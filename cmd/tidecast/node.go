@@ -39,7 +39,8 @@ Once it is ready it prints its name and addresses as one line of JSON.`,
 		if err != nil {
 			return err
 		}
-		config.Dir, config.Emulation = args[0], emulate(args[0])
+		config.Dir = args[0]
+		emulate(&config)
 		return runNode(cmd, config, *address, token)
 	}
 	return cmd

@@ -1,4 +1,5 @@
-// Package radio is the seam between a node and the world: plain UDP, or the emulated air.
+// Package radio is the seam between a node and the world: plain UDP, the emulated air, or an
+// embedding program's own radio.
 package radio
 
 import "time"
@@ -33,7 +34,7 @@ type Radio interface {
 	Answer(peer Addr, accept bool)
 	// Drop lets a link or a dial go and frees its slot at once. No Unlinked follows at this end.
 	Drop(peer Addr)
-	// Send queues one frame on a link. It may be lost or reordered.
+	// Send queues one frame of up to MaxFrame bytes on a link. It may be lost or reordered, but not cut short.
 	Send(peer Addr, frame []byte)
 }
 

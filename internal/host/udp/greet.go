@@ -13,32 +13,44 @@ const (
 	roundTime = time.Second
 	// firstRoundTime is short, so that a node sees the answers to its first calls without waiting.
 	firstRoundTime = 100 * time.Millisecond
-	// reachTime rides out two lost greetings.
-	reachTime = 3*roundTime + roundTime/2
+	// reachRounds rides out two lost greetings.
+	reachRounds = 3
+	reachTime   = reachRounds*roundTime + roundTime/2
 	// freshRounds is how far behind a dial's echo may be.
 	freshRounds = 6
 	// memoryTime outlasts any fresh dial, so a forgotten peer's dials cannot be replayed.
 	memoryTime = 2 * freshRounds * roundTime
 	maxPeers   = 16384
+	// silentCalls is how many listed peers that do not answer are called in a round, and twice as many in the
+	// first two. A datagram to an absent host on the LAN holds 1 KB of the socket's buffer for 3 s, and Linux
+	// grants 416 KB unless told otherwise.
+	silentCalls = 64
 )
 
 // peer is another radio of this site that was heard lately.
 type peer struct {
-	address      netip.AddrPort
+	paths        []*path
+	link         *link // or nil
+	bare         bool  // it knows only bare frames
 	beacon       []byte
 	round, dials uint32        // the highest heard
-	heard        time.Duration // its last new greeting or dial
-	calledUntil  time.Duration // it lists this node, and is owed greetings until then
+	heard        time.Duration // its last new greeting or dial, or probe or echo on the link
 }
 
-// SetTargets replaces the addresses that are greeted.
-func (r *Radio) SetTargets(targets Targets) { r.targets = targets }
+// setListed replaces the addresses that are called.
+func (r *Radio) setListed(listed []netip.AddrPort) {
+	answering := make(map[netip.AddrPort]time.Duration, len(listed))
+	for _, address := range listed {
+		answering[address] = r.answering[address]
+	}
+	r.listed, r.answering = listed, answering
+}
 
 // SetBeacon implements radio.Radio.
 func (r *Radio) SetBeacon(beacon []byte) { r.beacon = append(r.beacon[:0], beacon...) }
 
-func (r *Radio) greet(to netip.AddrPort, as kind) {
-	r.send(to, message{kind: as, round: r.round, beacon: r.beacon})
+func (r *Radio) greet(route Route, as kind) {
+	r.send(route, message{kind: as, round: r.round, beacon: r.beacon})
 }
 
 func (r *Radio) greetAll(now time.Duration) {
@@ -47,52 +59,95 @@ func (r *Radio) greetAll(now time.Duration) {
 	if r.round == 1 {
 		r.nextRound = now + firstRoundTime
 	}
-	for _, to := range r.targets.Listed {
-		r.greet(to, kindCall)
-	}
-	for _, to := range r.targets.Broadcast {
-		r.greet(to, kindHello)
+	for _, b := range r.lan.broadcasts {
+		if !b.standby || r.round%reachRounds == 0 {
+			r.greet(b.Route, kindHello)
+		}
 	}
 	for _, p := range r.peers {
-		if now < p.calledUntil && !slices.Contains(r.targets.Listed, p.address) {
-			r.greet(p.address, kindHello)
+		for _, path := range p.paths {
+			if now < path.calledUntil && (path.Card != 0 || now >= r.answering[path.To]) {
+				r.greet(path.Route, kindHello)
+			}
+		}
+	}
+	r.callListed(now)
+}
+
+// callListed calls every listed peer that answers, and the others in turns.
+func (r *Radio) callListed(now time.Duration) {
+	budget := silentCalls
+	if r.round <= 2 {
+		budget *= 2
+	}
+	first := r.nextCall
+	for i := range r.listed {
+		at := (first + i) % len(r.listed)
+		if to := r.listed[at]; now < r.answering[to] {
+			r.greet(Route{To: to}, kindCall)
+		} else if budget > 0 {
+			budget, r.nextCall = budget-1, at+1
+			r.greet(Route{To: to}, kindCall)
 		}
 	}
 }
 
 // meet finds or makes a peer's record. It returns nil if there is no room.
-func (r *Radio) meet(now time.Duration, name radio.Addr, address netip.AddrPort) *peer {
-	p := r.peers[name]
+func (r *Radio) meet(now time.Duration, m message) *peer {
+	p := r.peers[m.from]
 	if p == nil && len(r.peers) < maxPeers {
-		p = &peer{address: address, heard: now}
-		r.peers[name] = p
+		p = &peer{heard: now, bare: m.flags&flagPaths == 0}
+		r.peers[m.from] = p
 	}
 	return p
 }
 
-func (r *Radio) hearGreeting(now time.Duration, from netip.AddrPort, m message) {
-	p := r.meet(now, m.from, from)
-	if p == nil || m.round < p.round {
+func (r *Radio) hearGreeting(now time.Duration, back Route, m message) {
+	p := r.meet(now, m)
+	if p == nil || m.round+reachRounds < p.round { // a slow path's greetings come after a quick one's
 		return
 	}
 	if m.round > p.round {
-		p.address, p.round, p.heard = from, m.round, now
+		p.round, p.heard = m.round, now
 		p.beacon = append(p.beacon[:0], m.beacon...)
 	}
-	if m.kind == kindCall {
-		if now >= p.calledUntil {
-			r.greet(from, kindHello)
-		}
-		p.calledUntil = p.heard + reachTime
+	if _, listed := r.answering[back.To]; listed && back.Card == 0 {
+		r.answering[back.To] = p.heard + reachTime
 	}
+	if path := p.pathBy(now, back); m.kind == kindCall {
+		if now >= path.calledUntil {
+			r.greet(back, kindHello)
+		}
+		path.calledUntil = p.heard + reachTime
+	}
+}
+
+// hearBroadcast takes a datagram from the discovery port.
+func (r *Radio) hearBroadcast(now time.Duration, a *Arrival, _ radio.Listener) {
+	m, authentic := r.codec.decode(a.Datagram)
+	if !authentic || m.from == r.self || m.kind != kindHello {
+		return
+	}
+	// A node that cannot list its cards learns of them this way, and answers since it may not be heard otherwise.
+	if r.lan.hidden != nil {
+		m.kind = kindCall
+	} else if !r.lan.covers(a) {
+		return
+	}
+	r.hearGreeting(now, Route{To: a.From, Card: a.Card}, m)
 }
 
 // scan lists the peers in reach, and forgets those long gone.
 func (r *Radio) scan(now time.Duration) []radio.Sighting {
 	r.sightings = r.sightings[:0]
 	for name, p := range r.peers {
-		switch silence := now - p.heard; {
-		case silence > memoryTime:
+		p.forgetPaths(now)
+		heard := p.heard
+		if p.link != nil {
+			heard = max(heard, p.link.watch.heardAt)
+		}
+		switch silence := now - heard; {
+		case silence > memoryTime && p.link == nil:
 			delete(r.peers, name)
 		case silence <= reachTime && p.round > 0:
 			r.sightings = append(r.sightings, radio.Sighting{Peer: name, Signal: radio.NoSignal, Beacon: slices.Clone(p.beacon)})

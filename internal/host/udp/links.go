@@ -25,13 +25,19 @@ const (
 )
 
 type link struct {
-	peer    radio.Addr
-	address netip.AddrPort
-	id      uint32
-	state   state
-	due     time.Duration // when tendLinks next acts, in any state but open
-	dial    message       // while dialling
-	tries   int
+	peer  radio.Addr
+	to    *peer // nil in a link that failed from the start
+	path  *path // the one in use; nil until the peer has been heard on this link
+	id    uint32
+	state state
+	due   time.Duration // when tendLinks next acts, in any state but open
+	dial  message       // while dialling
+	tries int
+
+	watch watch
+	choice
+	serial   uint16 // of the last frame sent in pieces
+	partials *[framesApart]partial
 }
 
 func (r *Radio) find(match func(*link) bool) *link {
@@ -45,7 +51,37 @@ func (r *Radio) linkTo(name radio.Addr) *link {
 	return r.find(func(l *link) bool { return l.peer == name })
 }
 
+// linkOf finds the open link that a message is about.
+func (r *Radio) linkOf(m message) *link {
+	return r.find(func(l *link) bool { return l.peer == m.from && l.id == m.link && l.state == open })
+}
+
+func (r *Radio) add(l *link) {
+	if r.links = append(r.links, l); l.to != nil {
+		l.to.link = l
+	}
+}
+
+// leadsTo reports whether the link's frames go by that route, whichever source it has.
+func (l *link) leadsTo(route Route) bool {
+	return l.path != nil && l.path.To == route.To && l.path.Card == route.Card
+}
+
+// tell sends a message about a link by its path, or by all while it has none.
+func (r *Radio) tell(l *link, m message) {
+	if m.link = l.id; l.path != nil {
+		r.send(l.path.Route, m)
+		return
+	}
+	for _, p := range l.to.paths {
+		r.send(p.Route, m)
+	}
+}
+
 func (r *Radio) remove(gone *link) {
+	if gone.to != nil {
+		gone.to.link = nil
+	}
 	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l == gone })
 }
 
@@ -76,35 +112,35 @@ func (r *Radio) Dial(name radio.Addr) {
 	l := &link{peer: name, state: failed}
 	if p := r.peers[name]; p != nil && r.hasSlot() {
 		r.dials++
-		l.address, l.id, l.state = p.address, r.random.Uint32(), dialling
-		l.dial = message{kind: kindDial, link: l.id, to: name, round: p.round, dials: r.dials}
+		l.to, l.id, l.state = p, r.random.Uint32(), dialling
+		l.dial = message{kind: kindDial, to: name, round: p.round, dials: r.dials}
 	}
-	r.links = append(r.links, l)
+	r.add(l)
 }
 
 // Answer implements radio.Radio.
 func (r *Radio) Answer(name radio.Addr, accept bool) {
 	switch l := r.linkTo(name); {
 	case l == nil && accept: // the caller has given up
-		r.links = append(r.links, &link{peer: name, state: failed})
+		r.add(&link{peer: name, state: failed})
 	case l == nil || l.state != asked:
 	case !accept:
 		r.Drop(name)
 	case r.hasSlot():
 		r.accept(l)
 	default:
-		r.send(l.address, message{kind: kindDrop, link: l.id})
+		r.tell(l, message{kind: kindDrop})
 		l.state, l.due = failed, 0
 	}
 }
 
 func (r *Radio) accept(l *link) {
 	l.state, l.due = accepted, 0
-	r.sendAccept(l)
+	r.sendAccept(l, l.path.Route)
 }
 
-func (r *Radio) sendAccept(l *link) {
-	r.send(l.address, message{kind: kindAccept, link: l.id, to: l.peer, dials: r.dials})
+func (r *Radio) sendAccept(l *link, route Route) {
+	r.send(route, message{kind: kindAccept, link: l.id, to: l.peer, dials: r.dials})
 }
 
 // Drop implements radio.Radio.
@@ -112,16 +148,19 @@ func (r *Radio) Drop(name radio.Addr) {
 	if l := r.linkTo(name); l != nil {
 		r.remove(l)
 		if l.state != failed {
-			r.send(l.address, message{kind: kindDrop, link: l.id})
+			r.tell(l, message{kind: kindDrop})
 		}
 	}
 }
 
-// Send implements radio.Radio.
-func (r *Radio) Send(name radio.Addr, frame []byte) {
-	if l := r.linkTo(name); l != nil && l.state == open {
-		r.socket.SendTo(l.address, r.codec.encodeFrame(l.id, frame))
+// open starts a link on the path that was quickest to carry its dial.
+func (r *Radio) open(now time.Duration, l *link, node radio.Listener) {
+	l.state, l.watch.heardAt, l.comparedAt = open, now, now-compareTime
+	for _, p := range l.to.paths {
+		p.up, p.volley = false, volley{}
 	}
+	l.path.up = l.tries > 0 // only the dialler knows that it works both ways
+	node.Linked(now, l.peer)
 }
 
 // tendLinks repeats dials and tells the node what it is owed. The node may change r.links meanwhile.
@@ -131,39 +170,29 @@ func (r *Radio) tendLinks(now time.Duration, node radio.Listener) {
 		case l == nil:
 			return
 		case l.state == accepted:
-			l.state = open
-			node.Linked(now, l.peer)
+			r.open(now, l, node)
 		case l.state == dialling && l.tries < dialTries:
 			l.tries, l.due = l.tries+1, now+redialTime
-			r.send(l.address, l.dial)
+			r.tell(l, l.dial)
 		default:
 			r.end(now, l, node)
 		}
 	}
 }
 
-func (r *Radio) hearFrame(now time.Duration, from netip.AddrPort, id uint32, frame []byte, node radio.Listener) {
-	switch l := r.find(func(l *link) bool { return l.id == id }); {
-	case l == nil && frameHeader+len(frame) >= messageHeader+tagSize: // never answer with more than was sent
-		r.send(from, message{kind: kindDrop, link: id})
-	case l != nil && l.state == open && len(frame) <= radio.MaxFrame:
-		node.Receive(now, l.peer, frame)
-	}
-}
-
-func (r *Radio) hearDial(now time.Duration, from netip.AddrPort, m message, node radio.Listener) {
+func (r *Radio) hearDial(now time.Duration, back Route, m message, node radio.Listener) {
 	if m.to != r.self || r.round-m.round > freshRounds {
 		return
 	}
-	p, held := r.meet(now, m.from, from), r.linkTo(m.from)
+	p, held := r.meet(now, m), r.linkTo(m.from)
 	if p == nil {
 		return
 	}
 	if m.dials <= p.dials {
 		if held != nil && held.id == m.link && held.state == open {
-			r.sendAccept(held)
+			r.sendAccept(held, p.pathBy(now, back).Route)
 		} else if held == nil && m.dials == p.dials {
-			r.send(from, message{kind: kindDrop, link: m.link})
+			r.send(back, message{kind: kindDrop, link: m.link})
 		}
 		return
 	}
@@ -171,40 +200,37 @@ func (r *Radio) hearDial(now time.Duration, from netip.AddrPort, m message, node
 	if held != nil && held.state == dialling {
 		// Both ends dialled. The lower one's link stands.
 		if m.from < r.self {
-			held.id, held.address = m.link, from
+			held.id, held.path, held.tries = m.link, p.pathBy(now, back), 0
 			r.accept(held)
 		}
 		return
 	}
 	// A link to the same peer is over, and so is one to an earlier life at the same address.
 	for _, old := range slices.Clone(r.links) {
-		if (old.peer == m.from || old.address == from) && slices.Contains(r.links, old) {
+		if (old.peer == m.from || old.leadsTo(back)) && slices.Contains(r.links, old) {
 			r.end(now, old, node)
 		}
 	}
 	if r.linkTo(m.from) == nil { // on Unlinked the node may have dialled; the next repeat settles that
-		r.links = append(r.links, &link{peer: m.from, address: from, id: m.link, state: asked, due: now + answerTime})
+		r.add(&link{peer: m.from, to: p, path: p.pathBy(now, back), id: m.link, state: asked, due: now + answerTime})
 		node.Asked(now, m.from)
 	} else {
 		p.dials--
 	}
 }
 
-func (r *Radio) hearAccept(now time.Duration, m message, node radio.Listener) {
+func (r *Radio) hearAccept(now time.Duration, back Route, m message, node radio.Listener) {
 	l := r.linkTo(m.from)
 	if l == nil || l.id != m.link || l.state != dialling {
 		return
 	}
-	if p := r.peers[m.from]; p != nil {
-		p.dials = max(p.dials, m.dials)
-	}
-	l.state = open
-	node.Linked(now, l.peer)
+	l.to.dials, l.path = max(l.to.dials, m.dials), l.to.pathBy(now, back)
+	r.open(now, l, node)
 }
 
 // hearDrop also believes a new life at the link's address, which answers frames that it cannot place.
 func (r *Radio) hearDrop(now time.Duration, from netip.AddrPort, m message, node radio.Listener) {
-	if l := r.find(func(l *link) bool { return l.id == m.link }); l != nil && (l.peer == m.from || l.address == from) {
+	if l := r.find(func(l *link) bool { return l.id == m.link }); l != nil && (l.peer == m.from || l.path != nil && l.path.To == from) {
 		r.end(now, l, node)
 	}
 }

@@ -3,6 +3,7 @@ package udp
 
 import (
 	"net/netip"
+	"sync"
 	"time"
 
 	"tidecast/internal/base/radio"
@@ -17,16 +18,44 @@ type Sender interface {
 	SendTo(to netip.AddrPort, datagram []byte)
 }
 
-// Modem is a radio in real time: one that works by trading datagrams on the node's socket.
-// It is called only from the node's loop, so it needs no lock, goroutine or clock.
+// Modem is a radio that lies elsewhere, and is worked by trading datagrams with it.
+// Its methods are those of a radio.Driver.
 type Modem interface {
 	radio.Radio
 	// Datagram hands over what arrived, valid only during the call. The modem may call node.
 	Datagram(now time.Duration, from netip.AddrPort, datagram []byte, node radio.Listener)
-	// Deadline is when Wake is next due, or math.MaxInt64. It is asked before every sleep.
 	Deadline() time.Duration
-	// Wake does what is due. The modem may call node.
 	Wake(now time.Duration, node radio.Listener)
 	// Close is the last call, when the node stops cleanly. What it sends still leaves.
 	Close()
+}
+
+// AttachModem gives a modem a socket at a host:port.
+func AttachModem(address string, newModem func(Sender) Modem) radio.Attach {
+	return func(loop radio.Loop, _ int) (radio.Driver, error) {
+		socket, err := Listen(address)
+		if err != nil {
+			return nil, err
+		}
+		d := &modemDriver{Modem: newModem(socket), Socket: socket}
+		d.reader.Go(func() {
+			socket.feed(loop, 0, func(now time.Duration, a *Arrival, node radio.Listener) {
+				d.Datagram(now, a.From, a.Datagram, node)
+			})
+		})
+		return d, nil
+	}
+}
+
+type modemDriver struct {
+	Modem
+	*Socket
+	reader sync.WaitGroup
+}
+
+func (d *modemDriver) Close() error {
+	d.Modem.Close()
+	d.Flush()
+	defer d.reader.Wait()
+	return d.Socket.Close()
 }

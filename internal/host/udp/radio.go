@@ -3,7 +3,6 @@ package udp
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -11,29 +10,38 @@ import (
 	"tidecast/internal/base/radio"
 )
 
-// Radio is the Modem for an ordinary network. Peers greet each other once a second, and a link is
-// a number that both ends have agreed on.
+// router is the socket as a Radio sees it.
+type router interface {
+	SendOn(route Route, datagram []byte)
+}
+
+// Radio makes a radio of an ordinary network. Peers greet each other once a second, and a link is
+// a number that both ends have agreed on, whichever path its frames take.
 type Radio struct {
-	socket Sender
+	socket router
 	codec  codec
 	random *rand.Rand
 	// self is drawn at each start, so a restarted node is a new peer and its old frames match no link.
 	self radio.Addr
 
-	targets   Targets
+	lan       lan
+	listed    []netip.AddrPort
+	answering map[netip.AddrPort]time.Duration // for each listed address, until when it counts as answering
+	nextCall  int                              // the listed address whose turn it is, if it is silent
 	beacon    []byte
 	peers     map[radio.Addr]*peer
 	sightings []radio.Sighting
 	round     uint32
 	nextRound time.Duration
 
-	slots int
-	dials uint32
-	links []*link
+	slots   int
+	dials   uint32
+	volleys uint16
+	links   []*link
 }
 
-// NewRadio returns a radio that holds at most slots links, and hears only radios with the same siteKey.
-func NewRadio(socket Sender, siteKey []byte, slots int, random *rand.Rand) *Radio {
+// newRadio returns a radio that holds at most slots links, and hears only radios with the same siteKey.
+func newRadio(socket router, siteKey []byte, slots int, random *rand.Rand) *Radio {
 	return &Radio{
 		socket: socket,
 		codec:  codec{mac: hmac.New(sha256.New, siteKey)},
@@ -44,30 +52,45 @@ func NewRadio(socket Sender, siteKey []byte, slots int, random *rand.Rand) *Radi
 	}
 }
 
-// Datagram implements Modem.
-func (r *Radio) Datagram(now time.Duration, from netip.AddrPort, datagram []byte, node radio.Listener) {
+// back is the route by which to answer a message.
+func (a *Arrival) back(f flags) Route {
+	if f&flagDirect != 0 {
+		return Route{a.From, a.At, a.Card}
+	}
+	return Route{To: a.From, Source: a.At}
+}
+
+// hear takes a datagram from the node's own port.
+func (r *Radio) hear(now time.Duration, a *Arrival, node radio.Listener) {
 	r.tendLinks(now, node) // the node must hear Linked before that link's frames
-	if len(datagram) > frameHeader && kind(datagram[0]) == kindFrame {
-		r.hearFrame(now, from, binary.BigEndian.Uint32(datagram[1:]), datagram[frameHeader:], node)
+	if len(a.Datagram) <= bareHeader {
 		return
 	}
-	m, authentic := r.codec.decode(datagram)
+	if k := kind(a.Datagram[0]); k == kindBareFrame || (k == kindFrame || k == kindPiece) && len(a.Datagram) > frameHeader {
+		r.hearFrame(now, a, node)
+		return
+	}
+	m, authentic := r.codec.decode(a.Datagram)
 	if !authentic || m.from == r.self {
 		return
 	}
-	switch m.kind {
+	switch back := a.back(m.flags); m.kind {
 	case kindHello, kindCall:
-		r.hearGreeting(now, from, m)
+		r.hearGreeting(now, back, m)
 	case kindDial:
-		r.hearDial(now, from, m, node)
+		r.hearDial(now, back, m, node)
 	case kindAccept:
-		r.hearAccept(now, m, node)
+		r.hearAccept(now, back, m, node)
 	case kindDrop:
-		r.hearDrop(now, from, m, node)
+		r.hearDrop(now, a.From, m, node)
+	case kindProbe:
+		r.hearProbe(now, back, m)
+	case kindEcho:
+		r.hearEcho(now, m)
 	}
 }
 
-// Deadline implements Modem.
+// Deadline implements radio.Driver.
 func (r *Radio) Deadline() time.Duration {
 	deadline := r.nextRound
 	for _, l := range r.links {
@@ -78,23 +101,30 @@ func (r *Radio) Deadline() time.Duration {
 	return deadline
 }
 
-// Wake implements Modem.
+// Wake implements radio.Driver.
 func (r *Radio) Wake(now time.Duration, node radio.Listener) {
 	if now >= r.nextRound {
+		for _, l := range r.links {
+			if l.state == open && !l.to.bare {
+				r.tendPaths(now, l)
+			}
+		}
 		r.greetAll(now)
 		node.Scan(now, r.scan(now))
 	}
 	r.tendLinks(now, node)
 }
 
-// Close lets every link go, so that neighbours need not wait out the silence.
-func (r *Radio) Close() {
+// leave lets every link go, so that neighbours need not wait out the silence.
+func (r *Radio) leave() {
 	for len(r.links) > 0 {
 		r.Drop(r.links[0].peer)
 	}
 }
 
-func (r *Radio) send(to netip.AddrPort, m message) {
-	m.from = r.self
-	r.socket.SendTo(to, r.codec.encode(m))
+func (r *Radio) send(route Route, m message) {
+	if m.from, m.flags = r.self, m.flags|flagPaths; route.Card != 0 {
+		m.flags |= flagDirect
+	}
+	r.socket.SendOn(route, r.codec.encode(m))
 }

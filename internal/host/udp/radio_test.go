@@ -49,9 +49,9 @@ func host(number byte) netip.AddrPort {
 // start replaces any station at that host.
 func (n *network) start(number byte, site string, slots int, listed ...byte) *station {
 	s := &station{net: n, address: host(number), linked: map[radio.Addr]bool{}}
-	s.Radio = NewRadio(s, []byte(site), slots, n.random)
+	s.Radio = newRadio(s, []byte(site), slots, n.random)
 	for _, peer := range listed {
-		s.targets.Listed = append(s.targets.Listed, host(peer))
+		s.setListed(append(s.listed, host(peer)))
 	}
 	n.stations = append(slices.DeleteFunc(n.stations, func(old *station) bool { return old.address == s.address }), s)
 	return s
@@ -65,7 +65,7 @@ func (n *network) run(duration time.Duration) {
 			if f.due > n.now {
 				n.flights = append(n.flights, f)
 			} else if i := slices.IndexFunc(n.stations, func(s *station) bool { return s.address == f.to }); i >= 0 {
-				n.stations[i].Datagram(n.now, f.from, bytes.Clone(f.data), n.stations[i])
+				n.stations[i].hear(n.now, &Arrival{From: f.from, Datagram: bytes.Clone(f.data)}, n.stations[i])
 			}
 		}
 		for _, s := range n.stations {
@@ -76,9 +76,9 @@ func (n *network) run(duration time.Duration) {
 	}
 }
 
-func (s *station) SendTo(to netip.AddrPort, datagram []byte) {
+func (s *station) SendOn(route Route, datagram []byte) {
 	n := s.net
-	f := flight{s.address, to, bytes.Clone(datagram), n.now + time.Duration(n.random.Int64N(int64(n.jitter)+1))}
+	f := flight{s.address, route.To, bytes.Clone(datagram), n.now + time.Duration(n.random.Int64N(int64(n.jitter)+1))}
 	if n.sent = append(n.sent, f); n.random.Float64() >= n.loss {
 		n.flights = append(n.flights, f)
 	}
@@ -230,12 +230,12 @@ func TestRestartedPeerReplacesItsOldLifeAndReplaysChangeNothing(t *testing.T) {
 
 func FuzzGarbageChangesNothing(f *testing.F) {
 	f.Add([]byte{})
-	for k := kindFrame; k <= kindDrop; k++ {
+	for k := kindBareFrame; k <= kindEcho; k++ {
 		f.Add(append([]byte{byte(k)}, make([]byte, 40)...))
 	}
 	f.Fuzz(func(t *testing.T, garbage []byte) {
 		n, a, b := linkedPair(t)
-		b.Datagram(n.now, a.address, garbage, b)
+		b.hear(n.now, &Arrival{From: a.address, Datagram: garbage}, b)
 		n.run(10 * time.Millisecond)
 		a.expect(t)
 		b.expect(t)

@@ -4,34 +4,36 @@ package udp
 
 import (
 	"net"
-	"net/netip"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Datagrams of one size to one address leave as a train, which the kernel cuts up after it has
+// Datagrams of one size on one route leave as a train, which the kernel cuts up after it has
 // crossed the network stack once.
 const (
 	longestTrain = 40   // datagrams; the whole must stay under 64 KB
 	longestCar   = 1450 // bytes; the kernel will not cut a train into datagrams that need fragments
+	// trainlessRoutes bounds the routes remembered as unable to take a train.
+	trainlessRoutes = 64
 )
 
-// trainOption is the control message that gives a train's datagram size.
-type trainOption struct {
-	unix.Cmsghdr
-	size uint16
+// departure is what a queued message was made from.
+type departure struct {
+	route   Route
+	car     int // the size of its first datagram
+	options int // the length of its options, without the train's
 }
 
 // batches is the sending side of a Socket.
 type batches struct {
 	raw          syscall.RawConn
 	ipv6, trains bool
+	trainless    map[Route]bool
 	out          *batch
-	options      [batchSize]trainOption
+	departures   [batchSize]departure
 	queued, used int // messages and bytes in out
-	lastTo       netip.AddrPort
 	sendQueued   func(fd uintptr)
 }
 
@@ -40,21 +42,17 @@ func (s *Socket) prepare() (err error) {
 		return err
 	}
 	s.ipv6 = s.conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is6()
-	s.out, s.sendQueued = newBatch(16*MaxDatagram), s.send
-	for i := range s.options {
-		s.options[i].Level, s.options[i].Type = unix.SOL_UDP, unix.UDP_SEGMENT
-		s.options[i].SetLen(unix.CmsgLen(2))
-		s.out.headers[i].Control = (*byte)(unsafe.Pointer(&s.options[i]))
-	}
+	s.out, s.sendQueued, s.trainless = newBatch(16*MaxDatagram), s.send, map[Route]bool{}
 	return s.raw.Control(func(fd uintptr) {
 		_, err := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)
 		s.trains = err == nil
 	})
 }
 
-// SendTo implements Sender.
-func (s *Socket) SendTo(to netip.AddrPort, datagram []byte) {
-	if len(datagram) > MaxDatagram || !s.ipv6 && !to.Addr().Is4() {
+// SendOn is SendTo by a given route.
+func (s *Socket) SendOn(route Route, datagram []byte) {
+	if len(datagram) > MaxDatagram || !s.ipv6 && !route.To.Addr().Is4() {
+		s.refused(route, unix.ENETUNREACH)
 		return
 	}
 	if s.queued == batchSize || s.used+len(datagram) > len(s.out.data) {
@@ -62,33 +60,34 @@ func (s *Socket) SendTo(to netip.AddrPort, datagram []byte) {
 	}
 	copied := append(s.out.data[s.used:s.used], datagram...)
 	s.used += len(datagram)
-	if s.joinTrain(to, len(datagram)) {
+	if s.joinTrain(route, len(datagram)) {
 		return
 	}
+	options := s.out.options[s.queued].putRoute(route)
 	s.out.point(s.queued, copied)
-	s.out.headers[s.queued].SetControllen(0)
-	writeName(&s.out.names[s.queued], to, s.ipv6)
-	s.options[s.queued].size, s.lastTo = uint16(len(datagram)), to
+	s.out.headers[s.queued].SetControllen(options)
+	writeName(&s.out.names[s.queued], route.To, s.ipv6)
+	s.departures[s.queued] = departure{route, len(datagram), options}
 	s.queued++
 }
 
 // joinTrain stretches the last message over the datagram that follows it in memory, if it may.
 // Only a train's last datagram can be shorter than the rest.
-func (s *Socket) joinTrain(to netip.AddrPort, size int) bool {
-	if !s.trains || s.queued == 0 || to != s.lastTo || size == 0 {
+func (s *Socket) joinTrain(route Route, size int) bool {
+	if !s.trains || s.queued == 0 || size == 0 {
 		return false
 	}
 	last := s.queued - 1
-	car, length := int(s.options[last].size), int(s.out.vectors[last].Len)
-	if size > car || car > longestCar || length%car != 0 || length == car*longestTrain {
+	d, length := &s.departures[last], int(s.out.vectors[last].Len)
+	if route != d.route || size > d.car || d.car > longestCar || length%d.car != 0 || length == d.car*longestTrain || s.trainless[route] {
 		return false
 	}
 	s.out.vectors[last].SetLen(length + size)
-	s.out.headers[last].SetControllen(unix.CmsgSpace(2))
+	s.out.headers[last].SetControllen(putOption(&s.out.options[last], d.options, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(d.car)))
 	return true
 }
 
-// Flush sends what SendTo has queued.
+// Flush sends what is queued.
 func (s *Socket) Flush() {
 	if s.queued > 0 {
 		_ = s.raw.Control(s.sendQueued) // fails only once closed
@@ -100,11 +99,43 @@ func (s *Socket) send(fd uintptr) {
 	for next := 0; next < s.queued; {
 		sent, errno := s.out.call(unix.SYS_SENDMMSG, fd, next, s.queued)
 		if errno != 0 {
-			sent = 1 // that message is lost, like any other may be
-			if s.out.headers[next].Controllen > 0 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
-				s.trains = false // the card or the path cannot take them
+			sent = 1
+			if d := &s.departures[next]; int(s.out.vectors[next].Len) > d.car {
+				s.sendCars(fd, next, errno)
+			} else {
+				s.refused(d.route, errno)
 			}
 		}
 		next += sent
 	}
+}
+
+// sendCars sends a refused train's datagrams singly. If the first passes where the train was out of
+// the question, the fault lay with the route's card.
+func (s *Socket) sendCars(fd uintptr, i int, refusal syscall.Errno) {
+	d, train := &s.departures[i], unsafe.Slice(s.out.vectors[i].Base, s.out.vectors[i].Len)
+	s.out.headers[i].SetControllen(d.options)
+	for start := 0; start < len(train); start += d.car {
+		s.out.point(i, train[start:min(start+d.car, len(train))])
+		if _, errno := s.out.call(unix.SYS_SENDMMSG, fd, i, i+1); errno != 0 {
+			s.refused(d.route, errno)
+		} else if start == 0 && refusal != unix.EAGAIN && refusal != unix.ENOBUFS {
+			if len(s.trainless) == trainlessRoutes {
+				clear(s.trainless)
+			}
+			s.trainless[d.route] = true
+		}
+	}
+}
+
+func (s *Socket) refused(route Route, errno syscall.Errno) {
+	var cause error = errno
+	switch errno {
+	case unix.EMSGSIZE:
+		return // the search for a path's size expects these
+	case unix.EAGAIN:
+		cause = unix.ENOBUFS // which is what it means here
+	}
+	s.unsent++
+	s.lastRefusal = &net.OpError{Op: "send to", Addr: net.UDPAddrFromAddrPort(route.To), Err: cause}
 }

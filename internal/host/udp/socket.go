@@ -4,22 +4,40 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
+
+	"tidecast/internal/base/radio"
 )
 
 // socketBuffer rides out a pause of some tens of milliseconds on a fast link. The system may grant less.
 const socketBuffer = 4 << 20
 
+// Route is one way to an address. The system chooses what is left zero.
+type Route struct {
+	To netip.AddrPort
+	// Source is the address to send from. NATs and firewalls pass an answer only from the address that was asked.
+	Source netip.Addr
+	// Card is the index of the interface to leave by, whatever the routing table says.
+	Card int
+}
+
 // Arrival is one datagram that was received.
 type Arrival struct {
 	From     netip.AddrPort
 	Datagram []byte
+	// At and Card are where it came in, on a socket that follows routes.
+	At   netip.Addr
+	Card int
 }
 
-// Socket sends and receives datagrams in batches. One goroutine calls Serve; SendTo and Flush
+// Socket sends and receives datagrams in batches. One goroutine calls Serve; SendTo, SendOn and Flush
 // are called by one at a time.
 type Socket struct {
 	conn *net.UDPConn
 	batches
+
+	unsent      uint64 // datagrams that the system refused
+	lastRefusal error
 }
 
 // Listen opens a socket at a host:port.
@@ -43,5 +61,28 @@ func newSocket(conn *net.UDPConn) (*Socket, error) {
 // Addr is where the socket is bound.
 func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 
+// SendTo implements Sender.
+func (s *Socket) SendTo(to netip.AddrPort, datagram []byte) { s.SendOn(Route{To: to}, datagram) }
+
+// feed hands each batch of arrivals to a node's loop, until the socket is closed. After a short batch it
+// rests, so that more can pile up.
+func (s *Socket) feed(loop radio.Loop, rest time.Duration, hear func(time.Duration, *Arrival, radio.Listener)) {
+	var batch []Arrival
+	input := func(now time.Duration, node radio.Listener) {
+		for i := range batch {
+			hear(now, &batch[i], node)
+		}
+	}
+	s.Serve(func(arrivals []Arrival) {
+		batch = arrivals
+		loop(input)
+		time.Sleep(rest / time.Duration(len(arrivals)))
+	})
+}
+
 // Close ends Serve. It must not be called from Serve's handler, nor while holding what that waits for.
 func (s *Socket) Close() error { return s.conn.Close() }
+
+func unmap(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}

@@ -29,6 +29,7 @@ type batch struct {
 	headers [batchSize]header
 	vectors [batchSize]unix.Iovec
 	names   [batchSize]unix.RawSockaddrInet6
+	options [batchSize]options
 	data    []byte
 }
 
@@ -37,6 +38,7 @@ func newBatch(bytes int) *batch {
 	for i := range b.headers {
 		b.headers[i].Name = (*byte)(unsafe.Pointer(&b.names[i]))
 		b.headers[i].Iov, b.headers[i].Iovlen = &b.vectors[i], 1
+		b.headers[i].Control = &b.options[i].bytes[0]
 	}
 	return b
 }
@@ -57,6 +59,7 @@ func (s *Socket) Serve(handle func([]Arrival)) {
 	in, arrivals := newBatch(batchSize*MaxDatagram), make([]Arrival, batchSize)
 	for i := range batchSize {
 		in.point(i, in.data[i*MaxDatagram:][:MaxDatagram])
+		in.headers[i].SetControllen(optionsSize)
 	}
 	drain := func(fd uintptr) (more bool) {
 		count, errno := in.call(unix.SYS_RECVMMSG, fd, 0, batchSize)
@@ -64,7 +67,10 @@ func (s *Socket) Serve(handle func([]Arrival)) {
 			return errno != unix.EAGAIN
 		}
 		for i := range count {
-			arrivals[i] = Arrival{readName(&in.names[i]), in.data[i*MaxDatagram:][:in.headers[i].size:MaxDatagram]}
+			a := &arrivals[i]
+			a.From, a.Datagram = readName(&in.names[i]), in.data[i*MaxDatagram:][:in.headers[i].size:MaxDatagram]
+			a.At, a.Card = in.options[i].place(int(in.headers[i].Controllen))
+			in.headers[i].SetControllen(optionsSize)
 			in.headers[i].Namelen = unix.SizeofSockaddrInet6
 		}
 		handle(arrivals[:count])

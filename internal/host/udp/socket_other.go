@@ -5,12 +5,14 @@ package udp
 import (
 	"errors"
 	"net"
-	"net/netip"
 )
 
 type batches struct{}
 
 func (s *Socket) prepare() error { return nil }
+
+// followRoutes does nothing: here the routing table alone chooses a datagram's source and card.
+func (s *Socket) followRoutes() error { return nil }
 
 // Serve hands over arrivals, valid only during the call, until the socket is closed.
 func (s *Socket) Serve(handle func([]Arrival)) {
@@ -21,16 +23,18 @@ func (s *Socket) Serve(handle func([]Arrival)) {
 			return
 		}
 		if err == nil {
-			one[0] = Arrival{unmap(from), buffer[:size]}
+			one[0] = Arrival{From: unmap(from), Datagram: buffer[:size]}
 			handle(one)
 		}
 	}
 }
 
-// SendTo implements Sender.
-func (s *Socket) SendTo(to netip.AddrPort, datagram []byte) {
-	_, _ = s.conn.WriteToUDPAddrPort(datagram, to) // a failure is one more lost datagram
+// SendOn is SendTo by a given route.
+func (s *Socket) SendOn(route Route, datagram []byte) {
+	if _, err := s.conn.WriteToUDPAddrPort(datagram, route.To); err != nil {
+		s.unsent, s.lastRefusal = s.unsent+1, err
+	}
 }
 
-// Flush has nothing to do, since SendTo sends at once.
+// Flush has nothing to do, since SendOn sends at once.
 func (s *Socket) Flush() {}

@@ -36,7 +36,7 @@ func TestSocketCarriesMoreThanABatchInOrder(t *testing.T) {
 				defer close(served)
 				to.Serve(func(batch []Arrival) {
 					for _, a := range batch {
-						arrived <- Arrival{a.From, bytes.Clone(a.Datagram)}
+						arrived <- Arrival{From: a.From, Datagram: bytes.Clone(a.Datagram)}
 					}
 				})
 			}()

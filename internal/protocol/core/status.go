@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
 )
 
@@ -24,6 +25,7 @@ type Status struct {
 // LinkStatus is one authenticated link.
 type LinkStatus struct {
 	Peer      site.Member
+	Addr      radio.Addr
 	SendRate  float64 // frames a second that get through; 0 until measured
 	RoundTrip time.Duration
 	Silence   time.Duration
@@ -43,7 +45,7 @@ func (n *Node) Status(now time.Duration) Status {
 		if p != nil && p.joined {
 			measured := host{n}.Link(p.number)
 			status.Links = append(status.Links, LinkStatus{
-				Peer: *p.session.Peer(), SendRate: measured.SendRate, RoundTrip: p.sent.RoundTrip(),
+				Peer: *p.session.Peer(), Addr: p.addr, SendRate: measured.SendRate, RoundTrip: p.sent.RoundTrip(),
 				Silence: now - p.heardAt, UsefulIn: n.view.Links[p.number].UsefulIn,
 			})
 		}

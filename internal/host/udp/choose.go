@@ -1,0 +1,98 @@
+package udp
+
+import "time"
+
+const (
+	// Paths are compared at most every compareTime, and only once the link has sent compareBytes.
+	compareTime  = 5 * time.Second
+	compareBytes = 16 << 10
+	// winsToMove keeps one late wake-up from moving a link.
+	winsToMove = 2
+	// volleyTime is how long a volley's echoes are awaited, at least.
+	volleyTime = roundTime * 9 / 10
+)
+
+// choice is how far a link has got with choosing its path. Each end chooses for what it sends.
+type choice struct {
+	soughtAt, comparedAt time.Duration
+	comparing            bool
+	wins                 int // comparisons in a row that the path in use has lost
+}
+
+// tendPaths is called once a round for each open link.
+func (r *Radio) tendPaths(now time.Duration, l *link) {
+	for _, p := range l.to.paths {
+		if p.volley.flying && now-p.volley.sentAt >= volleyTime {
+			r.endVolley(now, l, p, false)
+		}
+	}
+	doubtful := l.watch.endRound()
+	if l.watch.deaf(now) || !l.path.up && len(l.to.paths) > 1 {
+		r.seekPath(now, l)
+		return
+	}
+	if l.comparing {
+		l.judge(now)
+	}
+	if doubtful {
+		r.probe(now, l, l.path, l.path.size)
+	}
+	r.tendSize(now, l, l.path)
+	if l.wins > 0 || now-l.comparedAt >= compareTime && l.watch.bytes >= compareBytes {
+		r.compare(now, l)
+	}
+}
+
+// seekPath asks every path whether it works. The first to answer is taken.
+func (r *Radio) seekPath(now time.Duration, l *link) {
+	l.soughtAt, l.comparing, l.wins = now, false, 0
+	for _, p := range l.to.paths {
+		p.up = false
+		if p.volley.flying && p.volley.size > bareProbe {
+			continue // it asks the same, and may be behind a long queue
+		}
+		p.volley.flying = false
+		r.probe(now, l, p, bareProbe)
+	}
+}
+
+// consider moves the link to a path that has just come up, if the one in use is down or known to be worse.
+func (l *link) consider(now time.Duration, p *path) {
+	if !l.path.up || p.beats(now, l.path) {
+		l.path = p
+	}
+}
+
+func (r *Radio) compare(now time.Duration, l *link) {
+	rivals := l.to.rivals()
+	if len(rivals) < 2 {
+		l.wins = 0
+		return
+	}
+	l.comparing, l.comparedAt, l.watch.bytes = true, now, 0
+	for _, p := range rivals {
+		if p.up {
+			r.probe(now, l, p, p.size)
+		} else {
+			p.timed = false
+			r.probe(now, l, p, bareProbe)
+		}
+	}
+}
+
+// judge ends a comparison.
+func (l *link) judge(now time.Duration) {
+	var best *path
+	for _, p := range l.to.rivals() {
+		if p != l.path && p.beats(now, l.path) && (best == nil || p.cost(p.air) < best.cost(best.air)) {
+			best = p
+		}
+	}
+	l.comparing = false
+	if l.wins++; best == nil {
+		l.wins = 0
+	} else if l.wins >= winsToMove {
+		l.path.airInUse, l.path.leftAt = l.path.air, now
+		l.path, l.wins, l.comparedAt = best, 0, now-compareTime // the new path is judged in use at once
+	}
+}

@@ -1,0 +1,114 @@
+package udp
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tidecast/internal/base/radio"
+)
+
+const (
+	// fullSize is the datagram that holds the longest frame.
+	fullSize = frameHeader + radio.MaxFrame
+	// leastSize is what every path is taken to carry. It cuts a frame into fewer pieces than a piece can number.
+	leastSize = 128
+	// framesApart is how far a path may reorder pieces before their frame is lost.
+	framesApart = 64
+)
+
+// Send implements radio.Radio.
+func (r *Radio) Send(name radio.Addr, frame []byte) {
+	switch l := r.linkTo(name); {
+	case l == nil || l.state != open:
+	case l.to.bare:
+		r.socket.SendOn(l.path.Route, r.codec.end(r.codec.begin(kindBareFrame, l.id), frame))
+	case frameHeader+len(frame) <= l.path.size:
+		r.transmit(l, r.header(l, kindFrame), frame)
+	default:
+		r.sendPieces(l, frame)
+	}
+}
+
+func (r *Radio) header(l *link, k kind) []byte {
+	return binary.BigEndian.AppendUint16(r.codec.begin(k, l.id), l.watch.report())
+}
+
+func (r *Radio) transmit(l *link, header, body []byte) {
+	l.watch.sent(len(header) + len(body))
+	r.socket.SendOn(l.path.Route, r.codec.end(header, body))
+}
+
+// sendPieces cuts a frame evenly, so that its pieces can leave as one train.
+func (r *Radio) sendPieces(l *link, frame []byte) {
+	l.serial++
+	count := divideUp(len(frame), l.path.size-pieceHeader)
+	for index := range count {
+		header := binary.BigEndian.AppendUint16(r.header(l, kindPiece), l.serial)
+		header = binary.BigEndian.AppendUint16(header, uint16(len(frame)))
+		r.transmit(l, append(header, byte(index<<4|count)), pieceOf(frame, index, count))
+	}
+}
+
+func divideUp(a, b int) int { return (a + b - 1) / b }
+
+func pieceOf(frame []byte, index, count int) []byte {
+	size := divideUp(len(frame), count)
+	return frame[min(index*size, len(frame)):min((index+1)*size, len(frame))]
+}
+
+// hearFrame takes a frame or a piece from any address: the seal above tells whether it is the peer's.
+func (r *Radio) hearFrame(now time.Duration, a *Arrival, node radio.Listener) {
+	id, frame := binary.BigEndian.Uint32(a.Datagram[1:]), a.Datagram[bareHeader:]
+	l := r.find(func(l *link) bool { return l.id == id })
+	if l == nil && len(a.Datagram) >= bareProbe { // never answer with more than was sent
+		r.send(a.back(0), message{kind: kindDrop, link: id})
+	}
+	if l == nil || l.state != open {
+		return
+	}
+	if k := kind(a.Datagram[0]); k != kindBareFrame {
+		l.watch.heard(now, len(a.Datagram), int(binary.BigEndian.Uint16(frame)))
+		if frame = frame[2:]; k == kindPiece {
+			frame = l.assemble(frame)
+		}
+	}
+	if len(frame) > 0 && len(frame) <= radio.MaxFrame {
+		node.Receive(now, l.peer, frame)
+	}
+}
+
+// partial is a frame whose pieces are coming in.
+type partial struct {
+	serial, length uint16
+	count          int
+	missing        uint16 // a bit for each piece
+	bytes          [radio.MaxFrame]byte
+}
+
+// assemble takes a piece from its serial on, and returns the frame if that was its last.
+func (l *link) assemble(piece []byte) []byte {
+	if len(piece) <= pieceHeader-frameHeader {
+		return nil
+	}
+	serial, length := binary.BigEndian.Uint16(piece), binary.BigEndian.Uint16(piece[2:])
+	index, count, body := int(piece[4]>>4), int(piece[4]&15), piece[5:]
+	if length > radio.MaxFrame || index >= count {
+		return nil
+	}
+	if l.partials == nil {
+		l.partials = new([framesApart]partial)
+	}
+	p := &l.partials[serial%framesApart]
+	if p.serial != serial || p.length != length || p.count != count {
+		p.serial, p.length, p.count, p.missing = serial, length, count, 1<<count-1
+	}
+	place := pieceOf(p.bytes[:length], index, count)
+	if p.missing&(1<<index) == 0 || len(place) != len(body) {
+		return nil
+	}
+	copy(place, body)
+	if p.missing &^= 1 << index; p.missing != 0 {
+		return nil
+	}
+	return p.bytes[:length]
+}

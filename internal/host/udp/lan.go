@@ -1,0 +1,125 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// DiscoveryPort is where greetings are broadcast. All nodes on a machine share it.
+const DiscoveryPort = 7378
+
+var (
+	everyIPv4 = netip.AddrPortFrom(netip.AddrFrom4([4]byte{255, 255, 255, 255}), DiscoveryPort)
+	everyIPv6 = netip.AddrPortFrom(netip.IPv6LinkLocalAllNodes(), DiscoveryPort)
+)
+
+// card is a network interface that is running.
+type card struct {
+	index     int
+	name      string
+	addresses []netip.Prefix
+}
+
+// broadcast is a way to greet everybody on a card.
+type broadcast struct {
+	Route
+	standby bool // IPv6 beside IPv4, for peers that IPv4 does not reach; it is used less often
+}
+
+// lan is the networks on which a node looks for peers.
+type lan struct {
+	broadcasts []broadcast
+	names      map[int]string // of the cards
+	hidden     error          // why the cards cannot be listed
+}
+
+// surveyLAN finds the networks of a socket bound to local.
+func surveyLAN(local netip.Addr) lan {
+	cards, err := listCards()
+	if err != nil {
+		return lan{broadcasts: []broadcast{{Route: Route{To: everyIPv4}}}, hidden: err}
+	}
+	found := lan{names: map[int]string{}}
+	for _, c := range cards {
+		found.names[c.index] = c.name
+		found.broadcasts = append(found.broadcasts, c.broadcasts(local)...)
+	}
+	return found
+}
+
+// broadcasts has one for each subnet of the card, since a peer may filter out sources from any but its own.
+func (c card) broadcasts(local netip.Addr) (all []broadcast) {
+	var subnets []netip.Prefix
+	var hasIPv6 bool
+	for _, own := range c.addresses {
+		switch address := own.Addr(); {
+		case !local.IsUnspecified() && local.WithZone("") != address:
+		case address.Is6():
+			hasIPv6 = hasIPv6 || !address.IsLoopback()
+		case !slices.Contains(subnets, own.Masked()):
+			subnets = append(subnets, own.Masked())
+			all = append(all, broadcast{Route: broadcastRoute(c.index, own)})
+		}
+	}
+	if hasIPv6 && local.Is6() {
+		to := netip.AddrPortFrom(everyIPv6.Addr().WithZone(strconv.Itoa(c.index)), DiscoveryPort)
+		all = append(all, broadcast{Route{To: to, Card: c.index}, len(all) > 0})
+	}
+	return all
+}
+
+// covers reports whether a broadcast came from a network that the node itself greets.
+func (l *lan) covers(a *Arrival) bool {
+	return slices.ContainsFunc(l.broadcasts, func(b broadcast) bool {
+		return (b.Card == a.Card || a.Card == 0) && b.To.Addr().Is4() == a.From.Addr().Is4()
+	})
+}
+
+// cardsByLibrary lists the cards as the standard library does.
+func cardsByLibrary() ([]card, error) {
+	interfaces, err := net.Interfaces()
+	var cards []card
+	for _, i := range interfaces {
+		if i.Flags&net.FlagRunning == 0 {
+			continue
+		}
+		addresses, err := i.Addrs()
+		if err != nil {
+			return nil, err
+		}
+		c := card{index: i.Index, name: i.Name}
+		for _, address := range addresses {
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+				c.addresses = append(c.addresses, prefix)
+			}
+		}
+		cards = append(cards, c)
+	}
+	return cards, err
+}
+
+// listenForBroadcasts opens the shared socket on which greetings from the LAN arrive, in both families.
+func listenForBroadcasts() (*Socket, error) {
+	shared := net.ListenConfig{Control: func(_, _ string, conn syscall.RawConn) (err error) {
+		controlErr := conn.Control(func(fd uintptr) {
+			err = errors.Join(
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+			)
+		})
+		return errors.Join(controlErr, err)
+	}}
+	conn, err := shared.ListenPacket(context.Background(), "udp", ":"+strconv.Itoa(DiscoveryPort))
+	if err != nil {
+		return nil, fmt.Errorf("finding peers on the LAN: %w", err)
+	}
+	return newSocket(conn.(*net.UDPConn))
+}

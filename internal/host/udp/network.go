@@ -1,0 +1,214 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"tidecast/internal/base/radio"
+)
+
+const (
+	// surveyTime is how often the machine's cards are listed again.
+	surveyTime = 5 * time.Second
+	// greetingRest lets broadcasts pile up, so that a crowded LAN does not wake the node for each.
+	greetingRest = 20 * time.Millisecond
+	// lookupsAtOnce bounds the sockets that a name server out of reach can tie up.
+	lookupsAtOnce = 32
+	// namesShown is how many names that do not resolve are reported one by one.
+	namesShown = 3
+)
+
+// Network says how a node joins an ordinary network.
+type Network struct {
+	Listen    string   // host:port
+	Peers     []string // host or host:port
+	Discovery bool
+	SiteKey   []byte
+	Random    *rand.Rand
+}
+
+// driver is a Radio with its sockets, kept told of whom to greet.
+type driver struct {
+	*Radio
+	*Socket
+	loop      radio.Loop
+	listings  []*listing
+	discovery *Socket // or nil
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
+
+	unsentSeen   uint64
+	refusedUntil time.Duration // a refusal to send counts as trouble until then
+}
+
+// Attach is a radio.Attach.
+func (n Network) Attach(loop radio.Loop, slots int) (radio.Driver, error) {
+	d := &driver{loop: loop}
+	for _, peer := range n.Peers {
+		l, err := parseListing(peer)
+		if err != nil {
+			return nil, err
+		}
+		if l.isFixed() {
+			l.addresses = []netip.AddrPort{unmap(netip.AddrPortFrom(netip.MustParseAddr(l.host), l.port))}
+		}
+		d.listings = append(d.listings, l)
+	}
+	if err := d.listen(n); err != nil {
+		return nil, errors.Join(err, d.closeSockets())
+	}
+	d.Radio = newRadio(d.Socket, n.SiteKey, slots, n.Random)
+	d.relist()
+
+	var ctx context.Context
+	ctx, d.stop = context.WithCancel(context.Background())
+	d.workers.Go(func() { d.feed(loop, 0, d.hear) })
+	if n.Discovery {
+		first := surveyLAN(d.Addr().Addr())
+		d.lan = first
+		d.workers.Go(func() { d.discovery.feed(loop, greetingRest, d.hearBroadcast) })
+		d.workers.Go(func() { d.followLAN(ctx, first) })
+	}
+	turns := make(chan struct{}, lookupsAtOnce)
+	for _, l := range d.listings {
+		if !l.isFixed() {
+			d.workers.Go(func() { d.followName(ctx, l, turns) })
+		}
+	}
+	return d, nil
+}
+
+func (d *driver) listen(n Network) (err error) {
+	if d.Socket, err = Listen(n.Listen); err != nil {
+		return err
+	}
+	if err := d.followRoutes(); err != nil || !n.Discovery {
+		return err
+	}
+	if d.discovery, err = listenForBroadcasts(); err != nil {
+		return err
+	}
+	return d.discovery.followRoutes()
+}
+
+func (d *driver) followLAN(ctx context.Context, last lan) {
+	for sleep(ctx, surveyTime) {
+		if found := surveyLAN(d.Addr().Addr()); !reflect.DeepEqual(found, last) {
+			last = found
+			d.loop(func(time.Duration, radio.Listener) { d.lan = found })
+		}
+	}
+}
+
+// followName keeps a listed name's addresses up to date. While lookups fail, the last ones stand.
+func (d *driver) followName(ctx context.Context, l *listing, turns chan struct{}) {
+	var last []netip.AddrPort
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		turns <- struct{}{}
+		found, err := l.lookUp(ctx)
+		<-turns
+		if last == nil || err == nil && !slices.Equal(found, last) {
+			last = found
+			d.loop(func(time.Duration, radio.Listener) {
+				if l.addresses, l.trouble = found, err; err == nil {
+					d.relist()
+					for _, to := range found {
+						d.greet(Route{To: to}, kindCall)
+					}
+				}
+			})
+		}
+		if pause = lookupTime; last == nil {
+			pause = retryTime
+		}
+	}
+}
+
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (d *driver) relist() {
+	var all []netip.AddrPort
+	for _, l := range d.listings {
+		all = append(all, l.addresses...)
+	}
+	d.setListed(all)
+}
+
+// Wake implements radio.Driver.
+func (d *driver) Wake(now time.Duration, node radio.Listener) {
+	if d.unsent != d.unsentSeen {
+		d.unsentSeen, d.refusedUntil = d.unsent, now+reachTime
+	}
+	d.Radio.Wake(now, node)
+}
+
+// Report implements radio.Reporter.
+func (d *driver) Report(now time.Duration) radio.Report {
+	report := radio.Report{Trouble: d.trouble(now), Unsent: d.unsent, Paths: map[radio.Addr]radio.Path{}}
+	for _, l := range d.links {
+		if l.state == open {
+			name := l.path.To.String()
+			if card := d.lan.names[l.path.Card]; card != "" {
+				name = fmt.Sprint(netip.AddrPortFrom(l.path.To.Addr().WithZone(""), l.path.To.Port()), " on ", card)
+			}
+			report.Paths[l.peer] = radio.Path{Name: name, Size: l.path.size}
+		}
+	}
+	return report
+}
+
+func (d *driver) trouble(now time.Duration) (all []string) {
+	for _, l := range d.listings {
+		if l.trouble != nil {
+			all = append(all, fmt.Sprintf("%v; still trying", l.trouble))
+		}
+	}
+	if len(all) > namesShown {
+		all = append(all[:namesShown], fmt.Sprintf("%d more listed names do not resolve", len(all)-namesShown))
+	}
+	if now < d.refusedUntil {
+		all = append(all, "cannot "+d.lastRefusal.Error())
+	}
+	if d.discovery == nil || len(d.sightings) > 0 {
+		return all
+	}
+	if d.lan.hidden != nil {
+		return append(all, fmt.Sprintf("the network cards cannot be listed (%v), so greetings leave only by the default route: list a peer with --peer", d.lan.hidden))
+	}
+	if !slices.ContainsFunc(d.lan.broadcasts, func(b broadcast) bool { return !b.Source.IsLoopback() }) {
+		return append(all, fmt.Sprintf("no network card is up with an address that %v listens on, so only this machine is greeted", d.Addr()))
+	}
+	return all
+}
+
+// Close implements radio.Driver.
+func (d *driver) Close() error {
+	d.stop()
+	d.leave()
+	d.Flush()
+	defer d.workers.Wait()
+	return d.closeSockets()
+}
+
+func (d *driver) closeSockets() (err error) {
+	for _, socket := range []*Socket{d.Socket, d.discovery} {
+		if socket != nil {
+			err = errors.Join(err, socket.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+//go:build !portable
+
+package udp
+
+import (
+	"errors"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// optionsSize has room for a datagram's place, and for a train's size.
+const optionsSize = 64
+
+// options holds the control messages of one datagram.
+type options struct {
+	_     [0]unix.Cmsghdr // for its alignment
+	bytes [optionsSize]byte
+}
+
+// followRoutes has the socket say where each datagram came in, and never cut one into IP fragments,
+// which many paths drop and which would hide a path's size.
+func (s *Socket) followRoutes() (err error) {
+	controlErr := s.raw.Control(func(fd uintptr) {
+		set := func(level, option, value int) {
+			err = errors.Join(err, unix.SetsockoptInt(int(fd), level, option, value))
+		}
+		set(unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+		if s.ipv6 {
+			set(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+			set(unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1) // for IPv4 too
+		} else {
+			set(unix.SOL_IP, unix.IP_PKTINFO, 1)
+		}
+	})
+	return errors.Join(controlErr, err)
+}
+
+// putOption writes a control message at an offset, and returns where it ends.
+func putOption[T any](o *options, offset int, level, kind int32, value T) int {
+	size := int(unsafe.Sizeof(value))
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&o.bytes[offset]))
+	header.Level, header.Type = level, kind
+	header.SetLen(unix.CmsgLen(size))
+	*(*T)(unsafe.Pointer(&o.bytes[offset+unix.CmsgLen(0)])) = value
+	return offset + unix.CmsgSpace(size)
+}
+
+// putRoute starts the options with a route's source and card, and returns their length.
+func (o *options) putRoute(route Route) int {
+	switch {
+	case route.Card == 0 && !route.Source.IsValid():
+		return 0
+	case route.To.Addr().Is4():
+		place := unix.Inet4Pktinfo{Ifindex: int32(route.Card)}
+		if route.Source.Is4() {
+			place.Spec_dst = route.Source.As4()
+		}
+		return putOption(o, 0, unix.SOL_IP, unix.IP_PKTINFO, place)
+	}
+	return putOption(o, 0, unix.SOL_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: route.Source.As16(), Ifindex: uint32(route.Card)})
+}
+
+// place reads where a datagram came in, which is the only option that followRoutes asks for.
+func (o *options) place(length int) (at netip.Addr, card int) {
+	value := unsafe.Pointer(&o.bytes[unix.CmsgLen(0)])
+	switch {
+	case length == 0:
+		return netip.Addr{}, 0
+	case (*unix.Cmsghdr)(unsafe.Pointer(o)).Level == unix.SOL_IP:
+		place := (*unix.Inet4Pktinfo)(value)
+		return netip.AddrFrom4(place.Addr), int(place.Ifindex)
+	}
+	place := (*unix.Inet6Pktinfo)(value)
+	return netip.AddrFrom16(place.Addr).Unmap(), int(place.Ifindex)
+}

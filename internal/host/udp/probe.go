@@ -1,0 +1,138 @@
+package udp
+
+import "time"
+
+const (
+	// volleyProbes is how many probes of the size in question are sent together. A bare one follows them.
+	volleyProbes = 3
+	// missesToShrink is how many volleys are lost before a size that used to pass is given up.
+	missesToShrink = 2
+	// regrowTime is how often a path that is short of the full size is tried with more.
+	regrowTime = 30 * time.Second
+)
+
+// volley is the probes under way on a path. The echo of the bare one says that the rest have had their chance,
+// so a search for the size waits for no timer.
+type volley struct {
+	flying      bool
+	number      uint16
+	size        int
+	sentAt      time.Duration
+	echoes      int    // of the padded probes
+	first, last uint32 // when those came in there
+}
+
+// probe starts a volley, unless one is under way. One of size bareProbe only asks whether the path works.
+func (r *Radio) probe(now time.Duration, l *link, p *path, size int) {
+	if p.volley.flying {
+		return
+	}
+	r.volleys++
+	p.volley = volley{flying: true, number: r.volleys, size: size, sentAt: now}
+	m := message{kind: kindProbe, link: l.id, to: l.peer}
+	if l.watch.deaf(now) {
+		m.flags = flagDeaf
+	}
+	if m.round = uint32(r.volleys)<<16 | uint32(size); size > bareProbe {
+		for range volleyProbes {
+			r.send(p.Route, m)
+		}
+	}
+	m.round = uint32(r.volleys)<<16 | bareProbe
+	r.send(p.Route, m)
+}
+
+func (r *Radio) hearProbe(now time.Duration, back Route, m message) {
+	l := r.linkOf(m)
+	if l == nil {
+		return
+	}
+	r.send(back, message{kind: kindEcho, link: l.id, to: l.peer, round: m.round, dials: uint32(now.Microseconds())})
+	l.to.heard = now
+	l.to.pathBy(now, back)
+	if m.flags&flagDeaf != 0 && now-l.soughtAt > roundTime/2 {
+		r.seekPath(now, l)
+	}
+}
+
+func (r *Radio) hearEcho(now time.Duration, m message) {
+	l := r.linkOf(m)
+	if l == nil {
+		return
+	}
+	number, size := m.probed()
+	for _, p := range l.to.paths {
+		v := &p.volley
+		if v.number != number || v.size == 0 {
+			continue
+		}
+		// An echo that comes after its volley has ended still shows that its size passes.
+		p.heard, l.to.heard, p.size, p.ceiling = now, now, max(p.size, size), max(p.ceiling, size)
+		if !p.up {
+			p.up = true
+			l.consider(now, p)
+		}
+		switch {
+		case !v.flying:
+		case size == bareProbe:
+			r.endVolley(now, l, p, true)
+		case v.echoes == 0:
+			v.echoes, v.first, v.last = 1, m.dials, m.dials
+		default:
+			v.echoes, v.last = min(v.echoes+1, volleyProbes), m.dials
+		}
+	}
+}
+
+// endVolley draws its conclusions, and sends the next if the size is still in question.
+func (r *Radio) endVolley(now time.Duration, l *link, p *path, bareEchoed bool) {
+	v := p.volley
+	p.volley.flying = false
+	switch {
+	case !bareEchoed && v.echoes == 0:
+		p.up = false
+		return
+	case v.size == bareProbe:
+		if !p.timed && len(l.to.paths) > 1 {
+			r.probe(now, l, p, p.size)
+		}
+		return
+	case v.echoes > 0:
+		p.misses = 0
+		p.measure(v, bareEchoed)
+	case v.size > p.size:
+		p.ceiling = v.size - 1
+	case p.misses+1 < missesToShrink:
+		p.misses++
+		r.probe(now, l, p, v.size)
+		return
+	default:
+		p.misses, p.size, p.ceiling = 0, leastSize, max(v.size-1, leastSize)
+	}
+	if p.size < p.ceiling {
+		r.probe(now, l, p, (p.size+p.ceiling+1)/2)
+	} else if v.size != p.size {
+		p.sizedAt = now
+	}
+}
+
+func (p *path) measure(v volley, bareEchoed bool) {
+	echoes := v.echoes
+	if bareEchoed {
+		echoes++
+	}
+	p.delivery += (float64(echoes)/(volleyProbes+1) - p.delivery) / 3
+	if spread := time.Duration(int32(v.last-v.first)).Abs() * time.Microsecond; v.echoes > 1 {
+		p.timed, p.air = true, spread*fullSize/time.Duration(v.size*(v.echoes-1))
+	}
+}
+
+// tendSize goes on with a search that loss has interrupted, and now and then asks for one byte more.
+func (r *Radio) tendSize(now time.Duration, l *link, p *path) {
+	if p.size < p.ceiling {
+		r.probe(now, l, p, (p.size+p.ceiling+1)/2)
+	} else if p.size < fullSize && now-p.sizedAt >= regrowTime && !p.volley.flying {
+		p.ceiling = fullSize
+		r.probe(now, l, p, p.size+1)
+	}
+}

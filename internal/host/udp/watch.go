@@ -1,0 +1,67 @@
+package udp
+
+import (
+	"time"
+
+	linklayer "tidecast/internal/protocol/link"
+)
+
+const (
+	// deafTime is a silence that a live peer's heartbeats would have broken.
+	deafTime = linklayer.IdleHeartbeat * 3 / 2
+	// doubtsToProbe is how many datagrams in a row go unreported before loss stops explaining it.
+	doubtsToProbe = 3
+)
+
+// watch tells from a link's own frames whether its path still works, so that a sound path costs no probes.
+type watch struct {
+	heardAt time.Duration
+	longest int // heard since the last report
+	bytes   int // sent since the paths were last compared
+	// What is sent in one round has until the end of the next to be reported.
+	this, last tally
+	doubts     int
+}
+
+// tally is one round of a watch.
+type tally struct {
+	longest  [doubtsToProbe]int // that were sent, in falling order
+	reported int
+}
+
+func (w *watch) sent(size int) {
+	w.bytes += size
+	for i, held := range w.this.longest {
+		w.this.longest[i], size = max(held, size), min(held, size)
+	}
+}
+
+func (w *watch) heard(now time.Duration, size, reported int) {
+	w.heardAt, w.longest, w.this.reported = now, max(w.longest, size), max(w.this.reported, reported)
+}
+
+func (w *watch) report() uint16 {
+	longest := w.longest
+	w.longest = 0
+	return uint16(longest)
+}
+
+func (w *watch) deaf(now time.Duration) bool { return now-w.heardAt > deafTime }
+
+// endRound reports whether the longest datagrams seem not to arrive.
+func (w *watch) endRound() (doubtful bool) {
+	reported := max(w.last.reported, w.this.reported)
+	if w.last.longest[0] <= reported {
+		w.doubts = 0
+	}
+	for _, size := range w.last.longest {
+		if size > reported {
+			w.doubts++
+		}
+	}
+	w.last, w.this = w.this, tally{}
+	if doubtful = w.doubts >= doubtsToProbe; doubtful {
+		w.doubts = 0
+	}
+	return doubtful
+}
