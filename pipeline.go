@@ -84,7 +84,7 @@ func (p *pipeline) feed(now time.Duration) {
 		p.offered++
 		p.offering = s
 		p.log.Offer(now, ledger.Offer{
-			Publisher: p.publisher, Counter: p.settled + uint64(p.offered), Body: s.body,
+			Publisher: p.publisher, Counter: p.settled + uint64(p.offered), Body: s.body, Streamed: len(p.queue) > 1,
 			Done: func(at time.Duration, o ledger.Outcome) {
 				switch {
 				case p.offering == s && o.Verdict == ledger.Refused && o.RetryAfter > 0 && (p.offered > 1 || now-p.refusedSince < roomPatience):

@@ -12,7 +12,7 @@ const (
 	// MaxWindow is the most updates that a stream has unanswered. It holds a few seconds of small ones.
 	MaxWindow = 16384
 	// windowBytes is the same limit in bytes. One more update may pass it.
-	windowBytes = 8 << 20
+	windowBytes = 16 << 20
 )
 
 // Stream is an ordered series of updates to publish.

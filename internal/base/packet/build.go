@@ -65,5 +65,8 @@ func (b *Builder) Add(r Record) (taken int, whole bool) {
 	return len(r.Body), whole
 }
 
+// Prompt asks witnesses to sync the packet at once. It must then be signed.
+func (b *Builder) Prompt() { b.raw[0] |= flagPrompt }
+
 // Bytes is the packet so far, unsigned.
 func (b *Builder) Bytes() []byte { return b.raw }

@@ -18,6 +18,7 @@ const (
 	flagSigned     = 1 << iota // a signature ends the packet
 	flagContinued              // its first record goes on from the packet before
 	flagUnfinished             // its last record goes on in the next packet
+	flagPrompt                 // witnesses are to sync it at once
 	flagBits       = 4
 )
 
@@ -73,6 +74,9 @@ type Packet struct {
 func IsSigned(raw []byte) bool {
 	return len(raw) > fixedHeader+ed25519.SignatureSize && raw[0]&flagSigned != 0
 }
+
+// IsPrompt reports whether raw claims to end a batch that witnesses are to sync at once.
+func IsPrompt(raw []byte) bool { return IsSigned(raw) && raw[0]&flagPrompt != 0 }
 
 // Parse reads a packet's header. It says nothing of whether the post made the packet.
 func Parse(raw []byte) (Packet, error) {

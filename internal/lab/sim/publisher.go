@@ -11,7 +11,7 @@ import (
 const (
 	// The publisher offers until the post refuses, or this much is open. That is seconds of any load,
 	// so the post sets the pace and the publisher never does.
-	mostOpen, mostOpenBytes = 1 << 14, 4 << 20
+	mostOpen, mostOpenBytes = 1 << 16, 16 << 20
 
 	// turnaround is how long the publisher takes to act on an answer.
 	turnaround = 100 * time.Microsecond
@@ -111,7 +111,7 @@ func (p *publisher) send(o *offer) {
 	p.openBytes += o.Size
 	call := p.call
 	p.post.node.Ledger().Offer(p.post.clock(), ledger.Offer{
-		Publisher: p.id, Counter: o.Counter, Body: o.body,
+		Publisher: p.id, Counter: o.Counter, Body: o.body, Streamed: true,
 		Done: func(_ time.Duration, outcome ledger.Outcome) {
 			if call == p.call {
 				p.answered(o, outcome)

@@ -77,7 +77,7 @@ func (s *solo) confirm() {
 	for port := range control.Port(2) {
 		s.Heard(s.now, port+1, message.Encode(message.Receipt{Term: s.term.Term, Held: s.post.released, Marked: s.post.released}, nil))
 	}
-	s.advance(markGap)
+	s.advance(roundGap)
 }
 
 // publish has a batch of updates accepted.
@@ -123,7 +123,7 @@ func BenchmarkStream(b *testing.B) {
 			raw = post.Packet(n, raw[:0])
 			tablet.Put(tablet.now, n, raw)
 		}
-		tablet.advance(markGap)
+		tablet.advance(roundGap)
 		var err error
 		if got, err = tablet.Read(Cursor{Seq: seq}, batch, got[:0]); err != nil || len(got) != batch || !bytes.Equal(got[0].Body, body) {
 			b.Fatal(len(got), err)
@@ -139,7 +139,7 @@ func BenchmarkLongLog(b *testing.B) {
 	s := newSolo(b, 0)
 	body := bytes.Repeat([]byte{7}, packet.Capacity)
 	// It stops just short of a checkpoint, which leaves the most to read.
-	for s.Delivered() < uint64(*longLog) || s.Delivered()+4000 < s.checkpoint.packets+checkpointGap {
+	for s.Delivered() < uint64(*longLog) || s.Delivered()+4000 < s.indexer.checkpoint.packets+checkpointGap {
 		s.publish(2000, body)
 	}
 	total := s.Delivered()

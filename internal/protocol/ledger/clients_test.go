@@ -80,7 +80,7 @@ func (p *publisher) tick() {
 			continue
 		}
 		p.pending[counter] = n.ledger
-		n.ledger.Offer(m.now, Offer{Publisher: p.id, Counter: counter, Body: p.body(counter), Done: func(_ time.Duration, outcome Outcome) {
+		n.ledger.Offer(m.now, Offer{Publisher: p.id, Counter: counter, Body: p.body(counter), Streamed: p.window > 1, Done: func(_ time.Duration, outcome Outcome) {
 			delete(p.pending, counter)
 			if outcome.Verdict == Accepted {
 				p.accepted[counter] = outcome.Cursor

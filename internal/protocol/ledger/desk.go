@@ -38,7 +38,17 @@ type desk struct {
 	packedAt     time.Duration
 	pace         float64
 	blocked      bool // whether there was an obstacle at the last look
+	lookBack     lookBack
 }
+
+func (l *Ledger) newDesk() desk {
+	index := l.indexer.table
+	l.indexer.table = nil
+	return desk{index: index, pace: initialPace, waitingFrom: map[PublisherID]waitingCount{}}
+}
+
+// tickets lists every offer that is still to be answered.
+func (d *desk) tickets() []*ticket { return slices.Concat(d.taken, d.waiting) }
 
 type waitingCount struct {
 	tickets int
@@ -52,6 +62,7 @@ type ticket struct {
 	offeredAt, takenAt time.Duration
 	seq                uint64
 	pieces             uint64 // packets that hold part of it already; Body is the rest
+	awaited            bool   // its publisher does nothing until it is answered
 }
 
 // weight is roughly the share of a packet, in bytes of its capacity, that a ticket will take.
@@ -67,7 +78,7 @@ func (d *desk) busy(reason string) Outcome {
 
 // Offer hands an update to the post. It waits briefly for Admit, or is refused.
 func (l *Ledger) Offer(now time.Duration, offer Offer) {
-	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now}
+	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed}
 	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Body: offer.Body}
 	p := l.post
 	switch {
@@ -88,6 +99,7 @@ func (l *Ledger) Offer(now time.Duration, offer Offer) {
 		delete(l.turnedAway, t.Publisher)
 		p.blocked = false
 		l.enqueue(now, t)
+		l.topUp(now)
 	}
 }
 

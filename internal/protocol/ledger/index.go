@@ -24,10 +24,11 @@ const (
 // indexer keeps the table of repeats at a node that may become the post. The table must cover the
 // whole log: an update that it passed over would be published again when retried.
 type indexer struct {
-	table *repeat.Table // nil while the post has it
-	term  *lineage.Term // the history that it reads
-	next  uint64
-	dueAt time.Duration
+	table      *repeat.Table // nil while the post has it
+	term       *lineage.Term // the history that it reads
+	next       uint64
+	dueAt      time.Duration
+	checkpoint checkpoint
 }
 
 // checkpoint keeps the table on disk, behind a checkpointHeader.
@@ -44,7 +45,7 @@ type checkpointHeader struct {
 
 // dueCheckpoint returns a checkpoint of a table that covers so many packets, if it is time for one.
 func (l *Ledger) dueCheckpoint(table *repeat.Table, packets uint64) []byte {
-	c := &l.checkpoint
+	c := &l.indexer.checkpoint
 	if c.value == nil || packets < c.packets+checkpointGap {
 		return nil
 	}
@@ -66,8 +67,15 @@ func (l *Ledger) followLog(now time.Duration) {
 	if l.advanceIndex(end); x.next < end {
 		x.dueAt = now + indexRest
 	} else if checkpoint := l.dueCheckpoint(x.table, x.next); checkpoint != nil {
-		l.checkpoint.value.Set(checkpoint, nil)
+		l.indexer.checkpoint.value.Set(checkpoint, nil)
 	}
+}
+
+// indexUpTo takes a step towards having the first packets of the log indexed, and reports whether they are.
+func (l *Ledger) indexUpTo(_ time.Duration, packets uint64) bool {
+	l.loadIndex(packets)
+	l.advanceIndex(packets)
+	return l.indexer.next == packets
 }
 
 // advanceIndex takes a step towards packet end, and stops at a hole.
@@ -94,8 +102,8 @@ func (l *Ledger) loadIndex(limit uint64) {
 	}
 	x.table, x.next = repeat.New(repeat.MaxRuns), 0
 	value, data, _ := l.openValue("repeats") // it is only ever a short cut
-	if l.checkpoint.value == nil {
-		l.checkpoint.value = value
+	if l.indexer.checkpoint.value == nil {
+		l.indexer.checkpoint.value = value
 	}
 	var header checkpointHeader
 	if size, err := binary.Decode(data, binary.BigEndian, &header); err == nil && header.Packets <= l.reachIn(l.term, header.Term, limit) {
@@ -103,5 +111,5 @@ func (l *Ledger) loadIndex(limit uint64) {
 			x.table, x.next = table, header.Packets
 		}
 	}
-	l.checkpoint.packets = x.next
+	l.indexer.checkpoint.packets = x.next
 }

@@ -11,7 +11,7 @@ import (
 
 // The least time between two checks of a signature. The first after a pause is never delayed.
 const (
-	promptCheck = 50 * time.Millisecond  // when a reader or the post is waiting
+	promptCheck = 50 * time.Millisecond  // when a reader is waiting
 	lazyCheck   = 500 * time.Millisecond // when nobody is
 )
 
@@ -82,6 +82,7 @@ func (l *Ledger) Put(now time.Duration, n uint64, raw []byte) {
 		return
 	}
 	a.put(n, raw)
+	l.witness.arrived(n, raw)
 	l.intake.putAt = now
 	l.choresBy(now + unsignedPatience)
 	// A whole block cannot wait, since its arrival may be reused. Nor does the repair of a hole.
@@ -101,11 +102,11 @@ func (l *Ledger) planCheck(now time.Duration) {
 		return
 	}
 	gap := lazyCheck
-	switch {
-	case l.witness.duty > 0 && l.witness.quiet():
-		gap = 0
-	case l.witness.duty > 0 || l.poll != nil || l.mark.packets > l.reading.packets:
+	if l.poll != nil || l.mark.packets > l.reading.packets {
 		gap = promptCheck
+	}
+	if l.witness.duty > 0 {
+		gap = min(gap, l.witnessGap())
 	}
 	in.checkAt = max(now, in.checkedAt+gap)
 }

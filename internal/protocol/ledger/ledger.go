@@ -68,7 +68,6 @@ type Ledger struct {
 	poll       *poll
 	post       *post
 	indexer    indexer
-	checkpoint checkpoint
 	outbid     int // see twinBids
 	turnedAway map[PublisherID]owed
 
@@ -170,7 +169,9 @@ func (l *Ledger) choresBy(at time.Duration) { l.choresAt = min(l.choresAt, at) }
 // chores does the saving that nobody waits for, and tries again whatever the disk failed to do.
 func (l *Ledger) chores(now time.Duration) {
 	l.choresAt = control.Never
-	if l.state.stale {
+	if l.state.stale && l.state.err == nil && l.inRound() {
+		l.choresBy(now + lazyMarkSave) // rounds save the state, and one more sync would hold them up
+	} else if l.state.stale {
 		l.saveState(nil)
 	}
 	l.saveFacts()

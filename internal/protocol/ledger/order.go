@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidecast/internal/base/packet"
 )
 
 const (
@@ -109,4 +111,23 @@ func (d *desk) findWaiting(publisher PublisherID, counter uint64) *ticket {
 		}
 	}
 	return nil
+}
+
+// offerRecovered queues an update of a stranded branch, unless the post has it already. It reports
+// false if the post cannot tell yet, and the record must then be offered again.
+func (l *Ledger) offerRecovered(now time.Duration, record packet.Record) (settled bool) {
+	p := l.post
+	if _, held := p.index.Find(record.Publisher, record.Counter); held {
+		return true
+	}
+	record.Recovered = true
+	if t := p.findWaiting(record.Publisher, record.Counter); t != nil {
+		// A retry got here first. It must not now be refused.
+		l.unqueueCount(t)
+		t.Recovered, t.Origin = true, record.Origin
+		p.rescues.waiting++
+		return true
+	}
+	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
+	return true
 }

@@ -196,10 +196,9 @@ func (l *Ledger) refill(now time.Duration, longest uint64) {
 		return
 	}
 	p.waitingFor = "its log to be read"
-	l.loadIndex(first)
-	if l.advanceIndex(first); l.indexer.next == first {
+	if l.indexUpTo(now, first) {
 		l.startOpening(now, first)
-	} else if l.log.Has(l.indexer.next) {
+	} else {
 		p.reviewAt = now + time.Millisecond
 	}
 }

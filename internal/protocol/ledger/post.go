@@ -11,10 +11,8 @@ import (
 const (
 	// reviewGap is how often a post with work in hand looks at its timeouts.
 	reviewGap = 100 * time.Millisecond
-	// stallRefusal is how long acceptance may stand still before new offers are refused.
+	// stallRefusal is how long acceptance may be overdue before new offers are refused.
 	stallRefusal = 6 * time.Second
-	// maxLag is how far numbering may run ahead of acceptance.
-	maxLag = 5 * time.Second
 )
 
 // post is the state of a node that numbers updates. It lasts for one term.
@@ -22,8 +20,7 @@ type post struct {
 	desk
 	press
 	tallies
-	rescues  rescues
-	lookBack lookBack
+	rescues rescues
 	// passedOver lists the tablets whose answers a promotion went without.
 	passedOver []site.ID
 	reviewAt   time.Duration
@@ -31,14 +28,14 @@ type post struct {
 
 func (p *post) reviewBy(at time.Duration) { p.reviewAt = min(p.reviewAt, at) }
 
-// lead starts numbering in the node's term. The indexer and digest stand at its first packet.
+// lead starts numbering in the node's term. The digest stands at its first packet.
 func (l *Ledger) lead(now time.Duration, digest *packet.Digest) {
-	start, index := position{l.term.First, l.term.Before}, l.indexer.table
-	l.outbid, l.indexer.table = 0, nil
+	start := position{l.term.First, l.term.Before}
+	l.outbid = 0
 	l.poll, l.post = nil, &post{
-		desk:     desk{index: index, pace: initialPace, waitingFrom: map[PublisherID]waitingCount{}},
-		press:    press{head: start, digest: digest, released: start.packets, highWater: start.packets},
-		tallies:  tallies{ends: []batchEnd{{start, now}}, reach: 1, markAt: control.Never, markedAt: now - markGap, movedAt: now, reachAt: now},
+		desk:     l.newDesk(),
+		press:    newPress(now, start, digest),
+		tallies:  newTallies(now, start),
 		reviewAt: now,
 	}
 	l.assignDuties(now)
@@ -53,7 +50,7 @@ func (l *Ledger) standDown(now time.Duration) {
 	}
 	l.assignDuties(now)
 	gone := Outcome{Verdict: Unknown, Reason: "the post's term ended before the update was confirmed", RetryAfter: slowRetry}
-	for _, t := range append(p.taken, p.waiting...) {
+	for _, t := range p.tickets() {
 		l.turnAway(now, t, gone)
 	}
 }

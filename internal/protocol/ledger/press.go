@@ -6,12 +6,17 @@ import (
 	"tidecast/internal/base/packet"
 )
 
-// batchGap is the least time between batches while the stream is crowded and a block is not full.
-// Without it a fast disk has the post sign and sync every packet, and its witnesses keep step.
-const batchGap = 15 * time.Millisecond
-
-// crowdMemory is how long the stream counts as crowded after a batch has had to follow an unconfirmed one.
-const crowdMemory = time.Second
+// Batches and rounds set what the stream costs in signatures, wake-ups and writes to flash. A batch is
+// one signature and one sync at the post. A round is a batch marked as prompt, and brings a sync at
+// each witness, a mark, and a sync of that. journal/batches-and-rounds.md has the figures.
+const (
+	// batchGap is the least time between batches, unless a block is full or a publisher waits on an idle post.
+	batchGap = 30 * time.Millisecond
+	// roundGap is the least time between rounds that no publisher waits for.
+	roundGap = 3*batchGap - batchGap/2
+	// roundPatience is how long a batch waits for a round to cover it, before one is made without.
+	roundPatience = 4 * batchGap
+)
 
 // position is a length of the log, in both of its units.
 type position struct{ packets, updates uint64 }
@@ -19,16 +24,24 @@ type position struct{ packets, updates uint64 }
 // press turns offers into packets. A packet is numbered, then signed, then synced and released to the
 // scheduler, then covered by the high-water record, and only then may it be marked.
 type press struct {
-	head      position // of all that is numbered
-	unsigned  [][]byte // the packets before head that wait for the disk to be free
+	head      position       // of all that is numbered
+	unsigned  [][]byte       // the packets before head that wait for the disk to be free
+	last      packet.Builder // of the last unsigned packet
+	awaited   bool           // a publisher waits for an update in unsigned
 	digest    *packet.Digest
 	released  uint64
 	highWater uint64 // as durable
 
-	syncing, saving bool
-	crowdedUntil    time.Duration
-	flushedAt       time.Duration
-	restUntil       time.Duration // after a failure
+	syncing, saving       bool
+	flushedAt, promptedAt time.Duration
+	restUntil             time.Duration // after a failure
+}
+
+func newPress(now time.Duration, start position, digest *packet.Digest) press {
+	return press{
+		head: start, digest: digest, released: start.packets, highWater: start.packets,
+		flushedAt: now - batchGap, promptedAt: now - roundGap,
+	}
 }
 
 // Wanted is roughly how many packets the waiting offers would fill; 0 unless this is a post that may number.
@@ -48,7 +61,7 @@ func (l *Ledger) Admit(now time.Duration, packets int, pace float64) int {
 		return 0
 	}
 	p.pace = max(pace, 1)
-	if p.blocked || p.lag(now) > maxLag {
+	if p.blocked || p.lag(now) > maxLag+p.trip {
 		return 0
 	}
 	if p.confirmed == p.head {
@@ -65,13 +78,29 @@ func (l *Ledger) Admit(now time.Duration, packets int, pace float64) int {
 // pack makes one packet from the front of the waiting room.
 func (l *Ledger) pack(now time.Duration) {
 	p := l.post
-	b := packet.Start(l.capacity, l.term.Term, p.head.updates, p.waiting[0].pieces)
+	p.last = packet.Start(l.capacity, l.term.Term, p.head.updates, p.waiting[0].pieces)
+	p.unsigned = append(p.unsigned, nil)
+	p.head.packets, p.packedAt = p.head.packets+1, now
+	l.fill(now)
+}
+
+// topUp lets a lone offer into the last packet, which admission has paid for, while that waits for its batch.
+func (l *Ledger) topUp(now time.Duration) {
+	if p := l.post; len(p.waiting) == 1 && len(p.unsigned) > 0 {
+		l.fill(now)
+		l.flush(now)
+	}
+}
+
+// fill moves as much of the waiting room as fits into the last packet.
+func (l *Ledger) fill(now time.Duration) {
+	p := l.post
 	for len(p.waiting) > 0 {
 		t := p.waiting[0]
 		if t.pieces == 0 {
 			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
 		}
-		taken, whole := b.Add(t.Record)
+		taken, whole := p.last.Add(t.Record)
 		if whole {
 			l.number()
 			continue
@@ -83,8 +112,7 @@ func (l *Ledger) pack(now time.Duration) {
 		}
 		break
 	}
-	p.unsigned = append(p.unsigned, b.Bytes())
-	p.head.packets, p.packedAt = p.head.packets+1, now
+	p.unsigned[len(p.unsigned)-1] = p.last.Bytes()
 }
 
 // number gives the next number to the first waiting update.
@@ -96,6 +124,7 @@ func (l *Ledger) number() {
 	p.head.updates++
 	t.seq, t.Body = p.head.updates, nil
 	p.index.Add(t.seq, t.Record)
+	p.awaited = p.awaited || t.awaited
 	p.taken = append(p.taken, t)
 }
 
@@ -105,28 +134,40 @@ func (l *Ledger) flush(now time.Duration) {
 	if now < p.restUntil {
 		return
 	}
-	l.raiseHighWater()
-	if p.syncing || p.released == p.head.packets {
+	if packets, _ := p.receipts.agreed(held); packets > p.highWater {
+		l.raiseHighWater(now)
+	}
+	// A batch that queued behind a save would miss all that is admitted meanwhile.
+	if p.syncing || p.saving || p.released == p.head.packets {
 		return
 	}
-	if p.confirmed.packets < p.released {
-		p.crowdedUntil = now + crowdMemory
-	}
-	if due := p.flushedAt + batchGap; now < due && now < p.crowdedUntil && len(p.unsigned) < packet.BlockSize {
+	// Publishers that wait share rounds, back to back, so that several never get less than one alone.
+	hurry := p.awaited && p.confirmed.packets == p.released
+	if due := p.flushedAt + batchGap; now < due && !hurry && len(p.unsigned) < packet.BlockSize {
 		p.reviewBy(due)
 		return
 	}
-	p.flushedAt = now
+	kind := plainBatch
+	if len(p.unsigned) > 0 && (p.awaited || now >= p.promptedAt+roundGap) {
+		if kind, p.promptedAt = promptBatch, now; p.awaited {
+			kind = awaitedBatch
+		}
+		p.last.Prompt()
+	}
+	p.flushedAt, p.awaited = now, false
 	for i, raw := range p.unsigned {
 		n := p.digest.Next()
 		if i == len(p.unsigned)-1 || packet.EndsBlock(n) {
 			raw = p.digest.Sign(raw, l.postSecret(l.term.Term))
 			made, _ := packet.Parse(raw)
-			p.ends = append(p.ends, batchEnd{position{n + 1, made.Through()}, now})
+			p.ends = append(p.ends, batchEnd{position{n + 1, made.Through()}, now, plainBatch})
 		} else {
 			p.digest.Add(raw)
 		}
 		l.log.Put(now, n, raw)
+	}
+	if kind != plainBatch {
+		p.ends[len(p.ends)-1].kind = kind
 	}
 	clear(p.unsigned)
 	p.unsigned, p.syncing = p.unsigned[:0], true
@@ -140,19 +181,26 @@ func (l *Ledger) flush(now time.Duration) {
 			p.reviewBy(now)
 			return
 		}
-		p.released = end
+		if p.released = end; kind != plainBatch {
+			l.raiseHighWater(now) // while the packets travel, so that their mark need not wait for it
+		}
 		if checkpoint != nil {
-			l.checkpoint.value.Set(checkpoint, nil)
+			l.indexer.checkpoint.value.Set(checkpoint, nil)
 		}
 		l.flush(now)
 	})
 }
 
+// inRound reports whether the disk is busy with the post's or a witness's part in acceptance.
+func (l *Ledger) inRound() bool {
+	return l.witness.busy || l.post != nil && (l.post.syncing || l.post.saving)
+}
+
 // raiseHighWater records the log's length apart from the log, so that a later start can tell a
-// damaged end from a torn one. The packets travel meanwhile.
-func (l *Ledger) raiseHighWater() {
+// damaged end from a torn one.
+func (l *Ledger) raiseHighWater(now time.Duration) {
 	p := l.post
-	if p.saving || p.highWater == p.released {
+	if p.saving || p.highWater == p.released || now < p.restUntil {
 		return
 	}
 	p.saving = true
@@ -171,7 +219,6 @@ func (l *Ledger) raiseHighWater() {
 			return
 		}
 		p.highWater = end
-		l.flush(now)
 		l.tally(now)
 	})
 }

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// markGap is the least time between marks, except for one that leaves nothing waiting on a quiet stream.
-	markGap = 70 * time.Millisecond
+	// maxLag is how far numbering may run ahead of acceptance, beyond the usual trip.
+	maxLag = 5 * time.Second
+	// maxTrip bounds what counts as usual, or a backlog that kept growing would never seem late.
+	maxTrip = 5 * time.Second
 	// The post asks one hop further for receipts after reachShort with too few witnesses, or after
 	// reachStall with a batch unconfirmed. Every reachReview it lets go of those that it does not need.
 	reachShort  = 300 * time.Millisecond
@@ -30,6 +32,9 @@ type tallies struct {
 	confirmed position
 	movedAt   time.Duration // when confirmed last grew, or had nothing to wait for
 
+	// trip is the usual time from signing a batch to confirming it: links, queues, decoding and disks.
+	trip time.Duration
+
 	markAt, markedAt time.Duration
 
 	reach   uint8
@@ -39,6 +44,23 @@ type tallies struct {
 type batchEnd struct {
 	position
 	signedAt time.Duration
+	kind     batchKind
+}
+
+// batchKind is how soon a batch is to be marked. Later kinds are more urgent.
+type batchKind uint8
+
+const (
+	plainBatch batchKind = iota
+	promptBatch
+	awaitedBatch
+)
+
+func newTallies(now time.Duration, start position) tallies {
+	return tallies{
+		ends: []batchEnd{{start, now, awaitedBatch}}, reach: 1,
+		markAt: control.Never, markedAt: now, movedAt: now, reachAt: now,
+	}
 }
 
 // lag is the age of the oldest batch that is not confirmed.
@@ -57,11 +79,12 @@ func (p *post) reachAmong(neighbours int) uint8 {
 	return p.reach
 }
 
+// stalledFor is how much longer than a usual trip acceptance has stood still.
 func (p *post) stalledFor(now time.Duration) time.Duration {
 	if p.confirmed == p.head {
 		return 0
 	}
-	return now - p.movedAt
+	return max(0, now-p.movedAt-p.trip)
 }
 
 // witnesses counts the nodes that could vouch for a new update.
@@ -99,24 +122,44 @@ func (t *tallies) endWithin(packets uint64) (end position, count int) {
 func (l *Ledger) tally(now time.Duration) {
 	p := l.post
 	p.markAt = control.Never
-	packets, ok := p.receipts.agreed(held)
-	if !ok {
+	if packets, ok := p.receipts.agreed(held); ok {
+		l.markUpTo(now, min(packets, p.highWater))
+		l.confirm(now)
+	}
+	if l.post == p {
+		l.flush(now)
+	}
+}
+
+func (l *Ledger) markUpTo(now time.Duration, packets uint64) {
+	p := l.post
+	end, count := p.endWithin(packets)
+	if end.packets <= l.mark.packets {
 		return
 	}
-	if end, _ := p.endWithin(min(packets, p.highWater)); end.packets > l.mark.packets {
-		switch {
-		case end == p.head && p.confirmed.packets == l.mark.packets && now >= p.crowdedUntil:
-			l.signMark(now, end.packets, control.Now)
-		case now >= p.markedAt+markGap:
-			l.signMark(now, end.packets, control.Soon)
-		default:
-			p.markAt = p.markedAt + markGap
-		}
+	kind := plainBatch
+	for i := count - 1; i >= 0 && p.ends[i].packets > l.mark.packets; i-- {
+		kind = max(kind, p.ends[i].kind)
 	}
-	packets, _ = p.receipts.agreed(marked)
+	switch due := p.markedAt + roundGap; {
+	case kind == awaitedBatch:
+		l.signMark(now, end.packets, control.Now)
+	case kind == promptBatch || now >= due:
+		l.signMark(now, end.packets, control.Soon)
+	default:
+		p.markAt = due
+	}
+}
+
+func (l *Ledger) confirm(now time.Duration) {
+	p := l.post
+	packets, _ := p.receipts.agreed(marked)
 	end, count := p.endWithin(min(packets, l.mark.packets))
 	if count == 0 {
 		return
+	}
+	if p.confirmed.packets >= l.term.First && end.packets > l.term.First { // the term's opening made no trip
+		p.trip += (min(p.lag(now), maxTrip) - p.trip) / 8
 	}
 	p.confirmed, p.ends, p.movedAt = end, p.ends[count:], now
 	for l.post == p && len(p.taken) > 0 && p.taken[0].seq <= end.updates {

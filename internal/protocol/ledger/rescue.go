@@ -169,7 +169,12 @@ func (l *Ledger) queueBlock(now time.Duration, r *rescue) {
 				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
 			}
 			if r.next >= max(shared, r.done) {
-				l.queueRecovered(now, record)
+				if !l.offerRecovered(now, record) {
+					// Start again from where this update can have begun. What is queued is not queued twice.
+					r.next, r.assembler = packet.BlockStart(r.next-min(r.next, uint64(packet.MaxUpdate/l.capacity+1))), packet.Assembler{}
+					clear(r.block[:])
+					return
+				}
 			}
 		}
 	}
@@ -178,22 +183,6 @@ func (l *Ledger) queueBlock(now time.Duration, r *rescue) {
 	}
 	r.safeAt, l.post.rescues.callAt, l.post.rescues.callGap = 0, now, 0
 	l.post.reviewBy(now)
-}
-
-func (l *Ledger) queueRecovered(now time.Duration, record packet.Record) {
-	p := l.post
-	if _, held := p.index.Find(record.Publisher, record.Counter); held {
-		return
-	}
-	record.Recovered = true
-	if t := p.findWaiting(record.Publisher, record.Counter); t != nil {
-		// A retry got here first. It must not now be refused.
-		l.unqueueCount(t)
-		t.Recovered, t.Origin = true, record.Origin
-		p.rescues.waiting++
-		return
-	}
-	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
 }
 
 // originOf is Update.Origin.

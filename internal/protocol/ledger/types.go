@@ -41,6 +41,9 @@ type Offer struct {
 	Counter   uint64
 	// Body must not change until Done.
 	Body []byte
+	// Streamed says that the publisher goes on without waiting for the answer. The update may then
+	// wait a little for company, which spares batteries and flash.
+	Streamed bool
 	// Done is called once on the node's loop, perhaps before Offer returns.
 	Done func(now time.Duration, outcome Outcome)
 }

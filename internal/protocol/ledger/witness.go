@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -22,16 +23,35 @@ type witness struct {
 	upstream *neighbour // who gave the duty
 	// marked is how far the durable mark reaches in the node's term.
 	marked uint64
+	// prompted is the end of the newest batch that the post wants synced at once.
+	prompted uint64
 	// sent is the last receipt, if upstream has been sent one.
 	sent    message.Receipt
 	relayed receipts
 
-	syncing, saving bool
-	resting         bool // the disk has just failed
+	// A witness gives its disk one job at a time, so that each covers all that has come by its start.
+	busy      bool
+	savedLast bool // the last job was for the mark
+	resting   bool // the disk has just failed
 }
 
 func (w *witness) reset() {
-	*w = witness{syncing: w.syncing, saving: w.saving}
+	*w = witness{busy: w.busy}
+}
+
+// arrived notes a packet that is yet to be verified.
+func (w *witness) arrived(n uint64, raw []byte) {
+	if packet.IsPrompt(raw) {
+		w.prompted = n + 1
+	}
+}
+
+// witnessGap is the least time between a witness's checks of signatures, each of which leads to a sync.
+func (l *Ledger) witnessGap() time.Duration {
+	if w := &l.witness; w.prompted > 0 && !l.log.Has(w.prompted-1) {
+		return 0
+	}
+	return roundPatience
 }
 
 // quiet reports that no update is waiting on this witness.
@@ -102,31 +122,30 @@ func (l *Ledger) vouch(now time.Duration) {
 	w, term := &l.witness, l.term
 	synced := l.log.Unsynced(l.log.Trimmed())
 	l.sendReceipt(message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked)})
-	if w.resting {
+	if w.resting || w.busy {
 		return
 	}
 	done := func(now time.Duration, err error) {
-		if err != nil {
+		if w.busy = false; err != nil {
 			w.resting = true
 			l.choresBy(now + diskRetry)
 		}
 		l.vouch(now)
 	}
-	if packets := l.mark.packets; packets > w.marked && !w.saving {
-		w.saving = true
+	// What the post is in no hurry for shares the sync that follows the next check.
+	syncDue := l.log.Has(synced) && (synced < w.prompted || l.intake.checkAt == control.Never)
+	switch packets := l.mark.packets; {
+	case packets > w.marked && (!syncDue || !w.savedLast):
+		w.busy, w.savedLast = true, true
 		l.saveState(func(now time.Duration, err error) {
-			if w.saving = false; err == nil && l.term == term {
+			if err == nil && l.term == term {
 				w.marked = packets
 			}
 			done(now, err)
 		})
-	}
-	if l.log.Has(synced) && !w.syncing {
-		w.syncing = true
-		l.log.Sync(now, func(now time.Duration, err error) {
-			w.syncing = false
-			done(now, err)
-		})
+	case syncDue:
+		w.busy, w.savedLast = true, false
+		l.log.Sync(now, done)
 	}
 }
 
