@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"tidecast/internal/base/build"
 	"tidecast/internal/base/mailbox"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/radio"
@@ -98,7 +99,7 @@ func (n *Node) open(config Config) (err error) {
 			Capacity: packet.Capacity, Quota: config.Quota,
 		},
 		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Policy, MinRate: config.MinRate,
-		Room: n.room(config.Quota),
+		Room: n.room(config.Quota), Build: build.Version(),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)

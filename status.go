@@ -1,14 +1,18 @@
 package tidecast
 
 import (
+	"cmp"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/seal"
 )
 
 // Status is what a node knows of the stream and its links. Times are in seconds, and rates are a second.
@@ -16,6 +20,10 @@ type Status struct {
 	Name   string  `json:"name"`
 	Site   string  `json:"site"`
 	Uptime float64 `json:"uptime_s"`
+	// Version is that of this node's program.
+	Version string `json:"version"`
+	// Warnings name the nodes in reach that somebody must see to, a sentence each.
+	Warnings []string `json:"warnings,omitzero"`
 	// Role is "post", "spare" or "tablet".
 	Role string `json:"role"`
 	// State is "joining", "following" or "fenced", or on the post "recovering", "waiting for promote",
@@ -71,6 +79,8 @@ type LinkStatus struct {
 	// Path is the way that frames to the peer take, and PathBytes the longest datagram that is sent on it.
 	Path      string `json:"path,omitzero"`
 	PathBytes int    `json:"path_bytes,omitzero"`
+	Version   string `json:"version,omitzero"` // of the peer's program
+	Forger    bool   `json:"forger,omitzero"`  // this node has caught the peer sending forged data
 }
 
 // Counters are totals since the node started.
@@ -104,6 +114,7 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		stale, known := n.core.Stale(now)
 		status.Stale, status.NeverCurrent = stale.Seconds(), !known
+		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
 		if status.Term > 0 {
 			status.Post = n.nameOf(log.Post, stream.Links)
 		}
@@ -115,11 +126,36 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		for i, l := range stream.Links {
 			path := air.Paths[l.Addr]
-			status.Links[i] = LinkStatus{l.Peer.Name, l.SendRate, l.UsefulIn, l.RoundTrip.Seconds(), l.Silence.Seconds(), path.Name, path.Size}
+			status.Links[i] = LinkStatus{
+				Peer: l.Peer.Name, SendRate: l.SendRate, UsefulIn: l.UsefulIn, RoundTrip: l.RoundTrip.Seconds(), Silence: l.Silence.Seconds(),
+				Version: n.core.BuildOf(l.Peer.ID), Forger: l.Forger, Path: path.Name, PathBytes: path.Size,
+			}
 		}
 		return nil
 	})
 	return status, err
+}
+
+func (n *Node) warnings(links []core.LinkStatus) (warnings []string) {
+	add := func(name, format string, args ...any) {
+		warnings = append(warnings, overview.Isolate(name)+fmt.Sprintf(format, args...))
+	}
+	for _, l := range links {
+		if l.Forger {
+			add(l.Peer.Name, " has sent this node forged data.")
+		}
+	}
+	for _, id := range n.core.Twins() {
+		add(n.nameOf(id, links), " is running on two devices at once.")
+	}
+	for _, s := range n.core.Strangers() {
+		if name := cmp.Or(s.Name, n.nameOf(s.ID, links)); s.Wire == seal.Version {
+			add(name, " is in reach but cannot link: it runs version %s with --policy %s, which is not this node's policy.", s.Build, s.Policy)
+		} else {
+			add(name, " is in reach but cannot link: it is another build, which speaks wire %d, and this node speaks wire %d.", s.Wire, seal.Version)
+		}
+	}
+	return warnings
 }
 
 func (n *Node) nameOf(id site.ID, links []core.LinkStatus) string {

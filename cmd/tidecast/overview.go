@@ -67,6 +67,9 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 		if len(t.Trouble) > 0 {
 			state += ": " + strings.Join(t.Trouble, ", ")
 		}
+		if t.Version != "" && t.Version != o.Post.Version {
+			state += " (version " + t.Version + ")"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", overview.Isolate(t.Name), lag, contact, diskLeft(t), state)
 	}
 	return table.Flush()

@@ -56,6 +56,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 		}
 	}
 	row(true, "Node\t%s (%s), up %v", overview.Isolate(s.Name), s.Role, inSeconds(s.Uptime).Round(time.Second))
+	row(s.Version != "", "Version\t%s", s.Version)
 	row(true, "State\t%s", s.State)
 	row(s.Role != "tablet" && s.Reason != "", "Reason\t%s", s.Reason)
 	row(len(s.Unanswered) > 0, "Unanswered\t%s", countedNames(s.Unanswered, 20))
@@ -70,10 +71,19 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(s.Stranded > 0, "Stranded\t%d branches to publish again", s.Stranded)
 	row(true, "Log\t%s", humanize.Bytes(uint64(s.LogBytes)))
 	row(s.DiskTrouble != "", "Disk trouble\t%s", s.DiskTrouble)
-	row(len(s.Links) == 0, "Links\tnone: no other node of this site is in reach")
-	row(len(s.Links) > 0, "\nLink to\tCan send\tUseful in\tRound trip\tSilent for")
+	for _, trouble := range s.RadioTrouble {
+		row(true, "Radio trouble\t%s", trouble)
+	}
+	row(s.Counters.Unsent > 0, "Unsent\t%d datagrams that the system refused", s.Counters.Unsent)
+	for _, warning := range s.Warnings {
+		row(true, "WARNING\t%s", warning)
+	}
+	row(len(s.Links) == 0 && len(s.Warnings) > 0, "Links\tnone")
+	row(len(s.Links) == 0 && len(s.Warnings) == 0, "Links\tnone: no other node of this site is in reach")
+	row(len(s.Links) > 0, "\nLink to\tCan send\tUseful in\tRound trip\tSilent for\tDatagram\tPath\tVersion")
 	for _, l := range s.Links {
-		row(true, "%s\t%.0f/s\t%.0f/s\t%.1f ms\t%.1f s", overview.Isolate(l.Peer), l.SendRate, l.UsefulIn, l.RoundTrip*1000, l.Silence)
+		row(true, "%s\t%.0f/s\t%.0f/s\t%.1f ms\t%.1f s\t%d B\t%s\t%s",
+			overview.Isolate(l.Peer), l.SendRate, l.UsefulIn, l.RoundTrip*1000, l.Silence, l.PathBytes, l.Path, l.Version)
 	}
 	return table.Flush()
 }

@@ -3,22 +3,15 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"tidecast/internal/base/build"
 	"tidecast/internal/protocol/seal"
 )
 
-// version is set by packaging/build. Other builds show what Go recorded.
-var version string
-
 func describeBuild() string {
-	name := version
-	if build, ok := debug.ReadBuildInfo(); ok && name == "" {
-		name = build.Main.Version
-	}
-	return fmt.Sprintf("%s (wire %d, %s, %s/%s)", name, seal.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s (wire %d, %s, %s/%s)", build.Version(), seal.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {

@@ -51,9 +51,11 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	add("disk_trouble", "1 while the disk is full or failing.", oneIf(s.DiskTrouble != ""))
 	add("damaged_packets_total", "Packets found damaged on disk.", float64(s.Counters.Damaged))
 	add("forged_blocks_total", "Blocks that failed the post's signature.", float64(s.Counters.Forged))
+	add("warnings", "Nodes in reach that forge data, run twice, or cannot link. The status names them.", float64(len(s.Warnings)))
 	add("links", "Authenticated links.", float64(len(s.Links)))
 	add("read_bytes_total", "Bytes of updates handed to readers.", float64(s.Counters.BytesRead))
 	add("frames_sent_total", "Frames sent.", float64(s.Counters.FramesSent))
+	add("unsent_datagrams_total", "Datagrams that the system refused to send.", float64(s.Counters.Unsent))
 	add("frames_received_total", "Frames received.", float64(s.Counters.FramesReceived))
 	add("data_received_total", "Frames received that held a packet.", float64(s.Counters.DataReceived))
 	add("data_wasted_total", "Data frames that taught this node nothing.", float64(s.Counters.DataWasted))
@@ -71,6 +73,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	labels = prometheus.Labels{"name": s.Name, "site": s.Site, "role": s.Role, "state": s.State}
 	add("node_info", "Always 1. The labels say what the node is.", 1)
+	labels = prometheus.Labels{"version": s.Version}
+	add("build_info", "Always 1. The label is the program's version.", 1)
 }
 
 func oneIf(condition bool) float64 {

@@ -23,5 +23,5 @@ func TestThePageWarnsOfOneFolderOnTwoTablets(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = twin.Close() })
-	browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP).Await("The folder of tablet-2 is running on two devices.")
+	browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP).Await("tablet-2 is running on two devices at once.")
 }

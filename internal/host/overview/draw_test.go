@@ -79,7 +79,9 @@ func TestARelayIsAdvisedOnlyWhereTheLinksAreFull(t *testing.T) {
 
 func TestAForgerIsNamedWithItsAccusers(t *testing.T) {
 	s := twoRings(10)
-	s.Contacts[2].Accused, s.Contacts[3].Accused, s.Contacts[7].Accused = []site.ID{7}, []site.ID{7}, []site.ID{2}
+	for by, accused := range map[int]site.ID{2: 7, 3: 7, 7: 2} {
+		s.Contacts[by].Remarks = []watch.Remark{{Kind: watch.Forger, About: accused}}
+	}
 	const want = "Boat 7 is accused of sending forged data by Boat 2, Boat 3."
 	if o := s.Draw(); len(o.Warnings) != 2 || !strings.HasPrefix(o.Warnings[1], want) ||
 		!slices.Equal(o.Tablets[1].Trouble, []string{"accused of sending forged data by Boat 2, Boat 3"}) {
@@ -88,6 +90,18 @@ func TestAForgerIsNamedWithItsAccusers(t *testing.T) {
 	s.Revoked = map[site.ID]bool{7: true}
 	if o := s.Draw(); o.Warnings != nil {
 		t.Errorf("once it is revoked, the warnings are %q", o.Warnings)
+	}
+}
+
+func TestTabletsOfAnotherBuildAreNamedInOneWarning(t *testing.T) {
+	s := twoRings(20)
+	s.Contacts = s.Contacts[:10]
+	for i := range s.Contacts {
+		s.Contacts[i].Remarks = []watch.Remark{{Kind: watch.OtherWire, About: site.ID(10 + i), Wire: 1}}
+	}
+	const want = "Boat 10, Boat 11, Boat 12, Boat 13, Boat 14 and 5 more are each running another build, which speaks wire 1"
+	if o := s.Draw(); len(o.Warnings) != 1 || !strings.HasPrefix(o.Warnings[0], want) || len(o.Tablets[9].Trouble) != 1 {
+		t.Errorf("the warnings are %q, and the rows %+v", o.Warnings, o.Tablets)
 	}
 }
 

@@ -70,6 +70,8 @@ type Tablet struct {
 	State   State    `json:"state"`
 	Trouble []string `json:"trouble,omitzero"`
 	Spare   bool     `json:"spare,omitzero"`
+	// Version is that of its program, and empty until a report has named it.
+	Version string `json:"version,omitzero"`
 	// Contact is the age of its last report, and nil where there is none.
 	Contact *float64 `json:"contact_s"`
 	// Lag is the seconds of stream that its Behind packets make up, and nil where it is silent.
@@ -133,8 +135,8 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 type drawing struct {
 	*Sources
 	names    map[site.ID]string
-	accusers map[site.ID][]string // names, by the accused
-	live     []watch.Contact      // neither silent nor revoked
+	findings map[site.ID][]finding // by whom they are about
+	live     []watch.Contact       // neither silent nor revoked
 }
 
 // Draw makes all of an Overview but the counts of updates.
@@ -143,11 +145,12 @@ func (s *Sources) Draw() Overview {
 	for _, member := range s.Roster {
 		d.names[member.ID] = member.Name
 	}
-	d.gatherAccusations()
+	d.gatherFindings()
 	o := Overview{Tablets: make([]Tablet, 0, len(s.Roster)), Counts: map[State]int{}}
 	add := func(id site.ID, tablet Tablet) {
-		if by := d.accusers[id]; by != nil {
-			tablet.addTrouble("accused of sending forged data by " + listed(by))
+		for _, f := range d.findings[id] {
+			trouble, _ := f.words()
+			tablet.addTrouble(trouble)
 		}
 		if s.Polled != nil && id != s.Post {
 			tablet.State, tablet.Lag = cmp.Or(s.Polled[id], Answered), nil

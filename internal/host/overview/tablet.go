@@ -28,18 +28,16 @@ func (d *drawing) isBehind(c watch.Contact) bool {
 	return c.Flags&watch.CatchingUp != 0 || d.lag(c) >= behindLag
 }
 
-func (d *drawing) hasTwin(c watch.Contact) bool {
-	return c.TwinAt > 0 && d.Now-c.TwinAt <= d.patience(c)
-}
+func (d *drawing) isSilent(c watch.Contact) bool { return d.Now-c.Arrived > d.patience(c) }
 
 func (d *drawing) tablet(c watch.Contact) Tablet {
 	has := func(flag watch.Flags) bool { return c.Flags&flag != 0 }
 	t := Tablet{
 		State: Current, Spare: has(watch.Spare), Quota: has(watch.Trimming), Contact: tenths((d.Now - c.Made).Seconds()),
-		Behind: c.Behind, Intake: math.Round(c.Intake), Lag: tenths(d.lag(c)),
+		Version: c.Build, Behind: c.Behind, Intake: math.Round(c.Intake), Lag: tenths(d.lag(c)),
 	}
 	switch {
-	case d.Now-c.Arrived > d.patience(c):
+	case d.isSilent(c):
 		t.State, t.Lag = Silent, nil
 	case d.isBehind(c):
 		t.State = Behind
@@ -62,7 +60,6 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 	note(low && !has(watch.DiskFailing), "disk nearly full")
 	note(has(watch.Damaged), "found damage on its disk")
 	note(has(watch.Forgeries), "was sent forged data")
-	note(d.hasTwin(c), "its folder is running on two devices")
 	note(d.names[c.ID] == "", "not on this post's roster")
 	return t
 }

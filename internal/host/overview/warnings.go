@@ -9,33 +9,82 @@ import (
 	"golang.org/x/text/unicode/bidi"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/seal"
+	"tidecast/internal/protocol/watch"
 )
 
-// mostListed is how many names a sentence holds.
-const mostListed = 5
+// The rows have what is past these: the names in a sentence, and the sentences.
+const mostListed, mostWarnings = 5, 10
 
-// gatherAccusations leaves out what revoked members say, and what is said of them.
-func (d *drawing) gatherAccusations() {
-	d.accusers = map[site.ID][]string{}
+// finding is a remark, and the names of those that make it.
+type finding struct {
+	watch.Remark
+	by []string
+}
+
+// gatherFindings leaves out what revoked members say, and what is said of them. Of a silent tablet's
+// remarks only accusations stand, since the others are about the present.
+func (d *drawing) gatherFindings() {
+	d.findings = map[site.ID][]finding{}
+	add := func(remark watch.Remark, by site.ID) {
+		if d.Revoked[by] || d.Revoked[remark.About] {
+			return
+		}
+		found := d.findings[remark.About]
+		at := slices.IndexFunc(found, func(f finding) bool { return f.Remark == remark })
+		if at < 0 {
+			at, found = len(found), append(found, finding{Remark: remark})
+		}
+		found[at].by = append(found[at].by, d.name(by))
+		d.findings[remark.About] = found
+	}
 	for _, c := range d.Contacts {
-		for _, accused := range c.Accused {
-			if !d.Revoked[c.ID] && !d.Revoked[accused] {
-				d.accusers[accused] = append(d.accusers[accused], d.name(c.ID))
+		for _, remark := range c.Remarks {
+			if remark.Kind == watch.Forger || !d.isSilent(c) {
+				add(remark, c.ID)
 			}
+		}
+		if c.TwinAt > 0 && d.Now-c.TwinAt <= d.patience(c) {
+			add(watch.Remark{Kind: watch.Twin, About: c.ID}, d.Post)
 		}
 	}
 }
 
-func (d *drawing) warnings() (warnings []string) {
-	for _, id := range slices.Sorted(maps.Keys(d.accusers)) {
-		warnings = append(warnings, fmt.Sprintf("%s is accused of sending forged data by %s. If that is believed, revoke it.",
-			Isolate(d.name(id)), listed(d.accusers[id])))
+// words are for the member's row, and what to do about it.
+func (f finding) words() (trouble, cure string) {
+	switch f.Kind {
+	case watch.Forger:
+		return "accused of sending forged data by " + listed(f.by), "If that is believed, revoke it."
+	case watch.Twin:
+		return "running on two devices at once", "Stop one, and enrol it with a folder of its own."
+	case watch.OtherWire:
+		return fmt.Sprintf("running another build, which speaks wire %d and cannot link with this post's wire %d", f.Wire, seal.Version),
+			"Install the same version on both."
+	default:
+		return "running another --policy, and cannot link", "Give every node the same one."
 	}
-	for _, c := range d.live {
-		if d.hasTwin(c) {
-			warnings = append(warnings, fmt.Sprintf("The folder of %s is running on two devices. Stop one, and enrol it under a name of its own.",
-				Isolate(d.name(c.ID))))
+}
+
+// warnings has a sentence for the members that share a trouble, as hundreds do during an upgrade.
+func (d *drawing) warnings() (warnings []string) {
+	names := map[string][]string{}
+	var endings []string
+	for _, id := range slices.Sorted(maps.Keys(d.findings)) {
+		for _, f := range d.findings[id] {
+			trouble, cure := f.words()
+			ending := trouble + ". " + cure
+			if names[ending] == nil {
+				endings = append(endings, ending)
+			}
+			names[ending] = append(names[ending], d.name(id))
 		}
+	}
+	for _, ending := range endings[:min(len(endings), mostWarnings)] {
+		verb := " is "
+		if len(names[ending]) > 1 {
+			verb = " are each "
+		}
+		warnings = append(warnings, listed(names[ending])+verb+ending)
 	}
 	return warnings
 }

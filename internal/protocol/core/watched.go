@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/seal"
 	"tidecast/internal/protocol/watch"
 )
 
@@ -36,13 +37,23 @@ func (w watched) NewLife() (life uint16) {
 
 func (w watched) LogBytes() int64 { return w.ledger.Status(w.now).Bytes }
 
-func (w watched) Forgers() (peers []site.ID) {
+func (w watched) Remarks() (remarks []watch.Remark) {
 	for _, link := range w.Status(w.now).Links {
 		if link.Forger {
-			peers = append(peers, link.Peer.ID)
+			remarks = append(remarks, watch.Remark{Kind: watch.Forger, About: link.Peer.ID})
 		}
 	}
-	return peers
+	for _, id := range w.Twins() {
+		remarks = append(remarks, watch.Remark{Kind: watch.Twin, About: id})
+	}
+	for _, stranger := range w.Strangers() {
+		kind := watch.OtherWire
+		if stranger.Wire == seal.Version {
+			kind = watch.OtherPolicy
+		}
+		remarks = append(remarks, watch.Remark{Kind: kind, About: stranger.ID, Wire: uint8(stranger.Wire)})
+	}
+	return remarks
 }
 
 func (w watched) Uphill(port control.Port) float64 {
@@ -54,7 +65,7 @@ func (w watched) Uphill(port control.Port) float64 {
 
 func (w watched) Condition() watch.Report {
 	pulse, log := &w.gauge.Pulse, w.ledger.Status(w.now)
-	report := watch.Report{ID: w.id, Behind: pulse.Head - min(pulse.Prefix, pulse.Head), Intake: pulse.Intake}
+	report := watch.Report{ID: w.id, Build: w.Build(), Behind: pulse.Head - min(pulse.Prefix, pulse.Head), Intake: pulse.Intake}
 	set := func(flag watch.Flags, when bool) {
 		if when {
 			report.Flags |= flag

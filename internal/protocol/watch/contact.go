@@ -28,6 +28,9 @@ type life struct {
 // update takes in a report of this tablet.
 func (c *Contact) update(now time.Duration, report Report) {
 	if c.lives[0].reports == 0 || report.Made >= c.Made {
+		if report.Life == c.Life {
+			report.Build = cmp.Or(report.Build, c.Build)
+		}
 		c.Report, c.Arrived = report, now
 	}
 	at := slices.IndexFunc(c.lives[:], func(l life) bool { return l.reports > 0 && l.id == report.Life })

@@ -32,14 +32,15 @@ func TestOneFolderOnTwoTabletsIsToldFromARestart(t *testing.T) {
 	}
 }
 
-func TestAnAccusationOutlastsTheLink(t *testing.T) {
+func TestAnAccusationOutlastsTheLinkAndTheBuildItsReport(t *testing.T) {
 	post := newStation(t, 0, 0, nil)
 	tablet := newStation(t, 1, 400, post)
-	tablet.forgers = []site.ID{700, 9}
+	accusation, stranger := Remark{Kind: Forger, About: 700}, Remark{OtherWire, 8, 1}
+	tablet.seen = []Remark{accusation, {Kind: Twin, About: 9}}
 	tablet.runUntil(5 * time.Second)
-	tablet.forgers = nil
+	tablet.seen = []Remark{stranger}
 	tablet.runUntil(time.Minute)
-	if got := post.heard[1]; !slices.Equal(got.Accused, []site.ID{700, 9}) || got.Flags != 0 || got.Made < 55*time.Second {
+	if got := post.heard[1]; !slices.Equal(got.Remarks, []Remark{accusation, stranger}) || got.Build != "1.2" || got.Flags != 0 || got.Made < 55*time.Second {
 		t.Errorf("the post has %+v", got)
 	}
 }

@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -22,25 +24,26 @@ const (
 	Trimming          // its quota will stop the log before the disk is full
 	RoomKnown         // Free is set
 	// The flags from here on cost a second byte, so they are for what is rare.
-	accusing // on the wire, Accused follows
+	remarking // on the wire, Remarks follow
+	versioned // on the wire, Build follows
 )
 
-// mostAccused keeps a report within a rider.
-const mostAccused = 4
+// longestBuild holds the version that Go gives an untagged commit.
+const longestBuild = 40
 
 // Report is what one node says of itself.
 type Report struct {
-	ID     site.ID
-	Life   uint16        // drawn at each start, to tell two nodes that run from one folder
-	Made   time.Duration // on the clock of the node that holds the report
-	Period time.Duration // until its next
-	Flags  Flags
-	Behind uint64  // packets that it has heard of and cannot deliver yet
-	Intake float64 // packets a second that it is gaining
-	Free   int64   // bytes of disk
-	Links  []Link
-	// Accused are the neighbours that it has caught sending forged data since it started.
-	Accused []site.ID
+	ID      site.ID
+	Life    uint16        // drawn at each start, to tell two nodes that run from one folder
+	Made    time.Duration // on the clock of the node that holds the report
+	Period  time.Duration // until its next
+	Flags   Flags
+	Behind  uint64  // packets that it has heard of and cannot deliver yet
+	Intake  float64 // packets a second that it is gaining
+	Free    int64   // bytes of disk
+	Links   []Link
+	Remarks []Remark
+	Build   string // the version of its program, in some reports
 }
 
 // Link is a held link, as one end has measured it.
@@ -64,13 +67,17 @@ func unpackRate(code byte) float64 { return math.Exp2(float64(code)/rateSteps) -
 
 // append adds the report to a message, which is any number of these:
 //
-//	id | life | age | period | flags | behind | intake | free | n | n × (peer | rate) | [n | n × accused]
+//	id | life | age | period | flags | behind | intake | free | n | n × (peer | rate)
+//	| [n | n × (about | kind | wire)] | [n | build]
 //
-// Life is two bytes, rates and counts are one, and the rest are varints.
+// Life is two bytes, rates, kinds, wires and counts are one, and the rest are varints.
 func (r *Report) append(b []byte, now time.Duration) []byte {
 	flags := r.Flags
-	if len(r.Accused) > 0 {
-		flags |= accusing
+	if len(r.Remarks) > 0 {
+		flags |= remarking
+	}
+	if r.Build != "" {
+		flags |= versioned
 	}
 	b = binary.LittleEndian.AppendUint16(binary.AppendUvarint(b, uint64(r.ID)), r.Life)
 	b = binary.AppendUvarint(b, uint64((now-r.Made+ageUnit/2)/ageUnit))
@@ -81,11 +88,15 @@ func (r *Report) append(b []byte, now time.Duration) []byte {
 	for _, link := range r.Links {
 		b = append(binary.AppendUvarint(b, uint64(link.Peer)), packRate(link.Rate))
 	}
-	if flags&accusing != 0 {
-		b = append(b, byte(len(r.Accused)))
-		for _, id := range r.Accused {
-			b = binary.AppendUvarint(b, uint64(id))
+	if flags&remarking != 0 {
+		b = append(b, byte(len(r.Remarks)))
+		for _, remark := range r.Remarks {
+			b = append(binary.AppendUvarint(b, uint64(remark.About)), byte(remark.Kind), remark.Wire)
 		}
+	}
+	if flags&versioned != 0 {
+		build := r.Build[:min(len(r.Build), longestBuild)]
+		b = append(append(b, byte(len(build))), build...)
 	}
 	return b
 }
@@ -107,12 +118,17 @@ func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
 	for i := range r.Links {
 		r.Links[i] = Link{readID(in), unpackRate(in.Byte())}
 	}
-	if r.Flags&accusing != 0 {
-		for range min(in.Byte(), mostAccused) {
-			r.Accused = append(r.Accused, readID(in))
+	if r.Flags&remarking != 0 {
+		for range min(in.Byte(), mostRemarks) {
+			r.Remarks = append(r.Remarks, Remark{About: readID(in), Kind: RemarkKind(in.Byte()), Wire: in.Byte()})
 		}
 	}
-	r.Flags &^= accusing
+	if r.Flags&versioned != 0 {
+		// It is printed in terminals.
+		unprintable := func(b byte) bool { return b < ' ' || b > '~' }
+		r.Build = string(slices.DeleteFunc(bytes.Clone(in.Bytes(int(min(in.Byte(), longestBuild)))), unprintable))
+	}
+	r.Flags &^= remarking | versioned
 	return r, in.OK()
 }
 

@@ -7,7 +7,7 @@
 package watch
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -30,6 +30,8 @@ const (
 	busyPace         = 20
 	// oldest is the age at which a report is dropped, as one that circles while the post is away must be.
 	oldest = 10 * time.Minute
+	// buildEvery is how many reports share one that names the build, which would double each.
+	buildEvery = 16
 	// mostQueued bounds a relay's memory, whatever its neighbours send.
 	mostQueued = 1 << 14
 )
@@ -46,8 +48,8 @@ type Host interface {
 	Condition() Report
 	// NewLife draws a number at random.
 	NewLife() uint16
-	// Forgers lists the neighbours that the node holds to be sending forged data.
-	Forgers() []site.ID
+	// Remarks lists what the node sees amiss in others at present.
+	Remarks() []Remark
 	// LogBytes is the size of the node's log.
 	LogBytes() int64
 	// Uphill is the frames a second of a link whose peer is nearer the post, and otherwise 0.
@@ -75,8 +77,9 @@ type Watch struct {
 	heard  map[site.ID]Contact
 	sizes  []logSize
 
-	life    uint16
-	accused []site.ID
+	life        uint16
+	accusations []Remark
+	reports     int // that this node has made
 
 	period time.Duration
 	census census
@@ -144,6 +147,7 @@ func (w *Watch) take(now time.Duration, report Report) {
 	if known && report.Made < last.Made || !known && len(w.order) >= mostQueued {
 		return
 	}
+	report.Build = cmp.Or(report.Build, last.Build)
 	if w.queued[from] = report; !known {
 		w.order = append(w.order, from)
 	}
@@ -162,13 +166,14 @@ func (w *Watch) Wake(now time.Duration) {
 	if now >= w.reviewAt {
 		w.reviewAt = now + leastPeriod
 		w.noteGrowth(now)
-		for _, peer := range w.host.Forgers() {
-			w.Accuse(peer)
-		}
+		remarks := w.remarks()
 		if w.reviewPeriod(now); now >= w.reportAt {
 			own := w.host.Condition()
 			own.Made, own.Period, w.reportAt = now, w.period, now+w.period
-			own.Life, own.Accused = w.life, w.accused
+			own.Life, own.Remarks = w.life, remarks
+			if w.reports++; w.reports%buildEvery != 1 {
+				own.Build = ""
+			}
 			w.take(now, own)
 		}
 	}
@@ -230,13 +235,6 @@ func (w *Watch) pop() Report {
 	delete(w.queued, w.order[0])
 	w.order = w.order[1:]
 	return report
-}
-
-// Accuse names a neighbour as a forger in this node's reports, until it restarts.
-func (w *Watch) Accuse(peer site.ID) {
-	if !slices.Contains(w.accused, peer) {
-		w.accused = append(w.accused[max(len(w.accused)+1-mostAccused, 0):], peer)
-	}
 }
 
 // Sent counts the bytes of reports given to the link with a peer since it was joined.

@@ -15,11 +15,11 @@ import (
 // station is a node with one link, whose riders reach the next station at once.
 type station struct {
 	*Watch
-	t       *testing.T
-	now     time.Duration
-	rate    float64
-	forgers []site.ID
-	next    *station // nil at the post
+	t    *testing.T
+	now  time.Duration
+	rate float64
+	seen []Remark
+	next *station // nil at the post
 }
 
 func newStation(t *testing.T, id site.ID, rate float64, next *station) *station {
@@ -29,11 +29,11 @@ func newStation(t *testing.T, id site.ID, rate float64, next *station) *station 
 	return s
 }
 
-func (s *station) Condition() Report           { return Report{ID: 1} }
+func (s *station) Condition() Report           { return Report{ID: 1, Build: "1.2\x1b"} }
 func (s *station) Uphill(control.Port) float64 { return s.rate }
 func (s *station) Leads() bool                 { return s.next == nil }
 func (s *station) NewLife() uint16             { return 7 }
-func (s *station) Forgers() []site.ID          { return s.forgers }
+func (s *station) Remarks() []Remark           { return s.seen }
 func (s *station) LogBytes() int64             { return int64(s.now / time.Millisecond) }
 func (s *station) Pace() float64               { return 300 }
 func (s *station) Waiting(control.Port) int    { return 0 }

@@ -141,7 +141,8 @@ function drawRow(row, t) {
     t.lag_s == null ? "" : span(t.lag_s),
     t.contact_s == null ? "" : `${span(Math.round(t.contact_s)).replace(".0", "")} ago`,
     disk(t),
-    (t.state === "silent" && t.links ? "Last: " : "") + (t.links ?? []).map(l => `${isolate(l.to)} (${l.rate_pps ? whole(l.rate_pps) : "new"})`).join(", "),
+    (t.state === "silent" && t.links ? "Last: " : "") + (t.links ?? []).map(l => `${isolate(l.to)} (${l.rate_pps ? whole(l.rate_pps) : "new"})`).join(", ") +
+      (t.version ? `. Version ${t.version}` + (t.version === site.post.version ? "" : ", not the post's") : ""),
   ];
   [name, state.lastChild, ...rest].forEach((cell, i) => set(cell, "textContent", texts[i]));
 }
@@ -173,11 +174,12 @@ function draw(status) {
   document.title = `${isolate(status.name)}: tidecast`;
   set($("name"), "textContent", status.name);
   const own = site && disk(site.post) ? `, disk left: ${disk(site.post)}` : "";
-  $("about").textContent = `${count(status.delivered, "update")}, term ${status.term}, up ${span(status.uptime_s)}${own}`;
+  $("about").textContent = `${count(status.delivered, "update")}, term ${status.term}, up ${span(status.uptime_s)}${own}` +
+    (status.version ? `, version ${status.version}` : "");
   const [kind, text] = verdict(status);
   set($("verdict"), "className", kind);
   set($("verdict"), "textContent", text);
-  fillList($("warnings"), site?.warnings ?? []);
+  fillList($("warnings"), [...(site ?? status).warnings ?? [], ...(status.radio_trouble ?? []).map(trouble => `This node's radio: ${trouble}`)]);
   if (!($("site").hidden = !site)) {
     drawRates(status);
     drawNarrowest(status);
