@@ -1,9 +1,11 @@
 package tidecast
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -15,13 +17,27 @@ import (
 // node has, so it cannot notice another site or a stranded branch.
 type Cursor ledger.Cursor
 
-// String gives the form that ParseCursor reads: "SEQ@SITE.TERM.NONCE", or a bare number.
+// Latest is after whatever the site has accepted so far. A reader from there gets only new updates,
+// with no gap. A node with a backlog goes live for it at once, and fills in its history behind.
+var Latest = Cursor{Seq: math.MaxUint64}
+
+const latestText = "latest"
+
+// Compare orders cursors of one site from the oldest to the newest: by term, and then by number.
+func (c Cursor) Compare(other Cursor) int {
+	return cmp.Or(c.Term.Compare(other.Term), cmp.Compare(c.Seq, other.Seq))
+}
+
+// String gives the form that ParseCursor reads: "SEQ@SITE.TERM.NONCE", a bare number, or "latest".
 func (c Cursor) String() string { return string(c.appendText(nil)) }
 
 // AppendText appends the cursor's String form.
 func (c Cursor) AppendText(text []byte) ([]byte, error) { return c.appendText(text), nil }
 
 func (c Cursor) appendText(text []byte) []byte {
+	if c == Latest {
+		return append(text, latestText...)
+	}
 	text = strconv.AppendUint(text, c.Seq, 10)
 	if c == (Cursor{Seq: c.Seq}) {
 		return text
@@ -42,6 +58,9 @@ func (c *Cursor) UnmarshalText(text []byte) (err error) {
 
 // ParseCursor reads a cursor's String form.
 func ParseCursor(text string) (Cursor, error) {
+	if text == latestText {
+		return Latest, nil
+	}
 	var c Cursor
 	seq, history, whole := strings.Cut(text, "@")
 	var seqErr, siteErr, countErr, nonceErr error

@@ -2,8 +2,6 @@ package tidecast
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"time"
 
@@ -16,40 +14,6 @@ const (
 	// repairPoll is how often a reader looks again at a damaged place in the log.
 	repairPoll = 100 * time.Millisecond
 )
-
-// ErrOtherSite says that a cursor was saved from another site's stream.
-var ErrOtherSite = ledger.ErrOtherSite
-
-// Update is one delivery.
-type Update struct {
-	// Cursor holds the update's number. Save it with your state to resume after this update.
-	Cursor Cursor
-	Body   []byte
-	// Recovered marks an update that was published again from a stranded branch.
-	Recovered bool
-}
-
-// BranchError says that a cursor lies on a history that the site has left behind. The updates that
-// the reader saw after Resume are not in the stream under those numbers; the accepted ones among
-// them come again, marked Recovered.
-type BranchError struct {
-	// Resume is the last update that both histories share. Read on from it.
-	Resume Cursor
-}
-
-func (e *BranchError) Error() string {
-	return fmt.Sprintf("the cursor is on a stranded branch, which left the stream after update %d", e.Resume.Seq)
-}
-
-// TrimmedError says that the node's disk quota has removed the updates asked for.
-type TrimmedError struct {
-	// First is the oldest update that the node still holds.
-	First uint64
-}
-
-func (e *TrimmedError) Error() string {
-	return fmt.Sprintf("this node has trimmed its history: its oldest update is %d", e.First)
-}
 
 // Subscribe yields every update that follows after, in order, and waits for more. The node keeps
 // nothing for a reader, so a slow one costs the mesh nothing. The last pair holds one of Read's errors.
@@ -73,16 +37,17 @@ func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, er
 
 // Read returns one or more of the updates that follow after. It waits while there are none, also
 // where the cursor is beyond this node's log. Its errors are ctx's, ErrClosed, ErrOtherSite,
-// *BranchError and *TrimmedError.
+// *BranchError, *TrimmedError and *HoleError.
 func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
+	var latest ledger.Latest
 	for ctx.Err() == nil {
 		var changed chan struct{}
 		var repaired <-chan time.Time
-		updates, err := n.read(after, func() {
+		updates, err := n.read(after, &latest, func() {
 			if n.changed == nil {
 				n.changed = make(chan struct{})
 			}
-			if changed = n.changed; n.seen.delivered > after.Seq {
+			if changed = n.changed; n.seen.delivered > after.Seq || after == Latest {
 				repaired = time.After(repairPoll)
 			}
 		})
@@ -101,13 +66,22 @@ func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
 }
 
 // Peek is Read without the wait: it returns no updates where there are none yet.
-func (n *Node) Peek(after Cursor) ([]Update, error) { return n.read(after, func() {}) }
+func (n *Node) Peek(after Cursor) ([]Update, error) {
+	return n.read(after, new(ledger.Latest), func() {})
+}
 
 // read calls none, on the loop, if it has nothing to return.
-func (n *Node) read(after Cursor, none func()) ([]Update, error) {
+func (n *Node) read(after Cursor, latest *ledger.Latest, none func()) ([]Update, error) {
 	var found []ledger.Update
-	err := n.look(func(time.Duration) (err error) {
-		if found, err = n.core.Ledger().Read(ledger.Cursor(after), readBatch, nil); len(found) == 0 {
+	err := n.look(func(now time.Duration) (err error) {
+		log, start, started := n.core.Ledger(), ledger.Cursor(after), true
+		if after == Latest {
+			start, started = log.Start(now, latest)
+		}
+		if started {
+			found, err = log.Read(start, readBatch, nil)
+		}
+		if len(found) == 0 {
 			none()
 		}
 		for _, u := range found {
@@ -120,17 +94,7 @@ func (n *Node) read(after Cursor, none func()) ([]Update, error) {
 	}
 	updates := make([]Update, len(found))
 	for i, u := range found {
-		updates[i] = Update{Cursor(u.Cursor), u.Body, u.Recovered}
+		updates[i] = Update{Cursor(u.Cursor), u.Body, u.Recovered, Cursor(u.Origin)}
 	}
 	return updates, nil
-}
-
-func publicError(err error) error {
-	if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok {
-		return &BranchError{Cursor(stranded.Resume)}
-	}
-	if trimmed, ok := errors.AsType[*ledger.TrimmedError](err); ok {
-		return &TrimmedError{trimmed.First}
-	}
-	return err
 }

@@ -216,7 +216,7 @@ func TestAQuotaTrimsTabletsButNeverThePost(t *testing.T) {
 	for _, name := range []string{"one", "late"} {
 		n := s.open(name, 1)
 		_, err := n.Read(ledger.Cursor{Seq: segment - 1}, 1, nil)
-		if trimmed, ok := errors.AsType[*ledger.TrimmedError](err); !ok || trimmed.First != segment+1 || n.Missing(0) != last {
+		if trimmed, ok := errors.AsType[*ledger.GapError](err); !ok || !trimmed.Trimmed || trimmed.Resume.Seq != segment || n.Missing(0) != last {
 			t.Errorf("%s wants packet %d, and a reader of trimmed history got %v", name, n.Missing(0), err)
 		}
 		n.close()

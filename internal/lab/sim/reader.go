@@ -53,6 +53,8 @@ func (h *host) read() bool {
 		if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {
 			r.cursor = stranded.Resume
 			r.record.Notice(h.now, record.Branched, r.cursor.Seq)
+		} else if _, gap := errors.AsType[*ledger.GapError](err); gap {
+			return true // it wants every update, so it waits for a holder to come in reach
 		} else if err != nil {
 			panic(fmt.Errorf("reading after %+v: %w", r.cursor, err))
 		} else if len(updates) == 0 || r.cursor.Seq >= delivered {

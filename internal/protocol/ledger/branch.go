@@ -51,7 +51,7 @@ func (l *Ledger) openBranch(now time.Duration, term TermID) (*branch, error) {
 	if b := l.findBranch(term); b != nil {
 		return b, nil
 	}
-	log, err := l.openLog(now, l.branchFolder(term), 0)
+	log, err := l.openLog(now, l.branchFolder(term))
 	if err != nil {
 		return nil, err
 	}

@@ -146,11 +146,11 @@ func TestQuotaTrimsTabletsButNotThePost(t *testing.T) {
 		m.run(3 * time.Second)
 	}
 	_, err := m.nodes[1].ledger.Read(Cursor{}, 1, nil)
-	trimmed, ok := errors.AsType[*TrimmedError](err)
-	if !ok {
+	trimmed, ok := errors.AsType[*GapError](err)
+	if !ok || !trimmed.Trimmed {
 		t.Fatal(err)
 	}
-	for id, seq := range []uint64{1, trimmed.First} {
+	for id, seq := range []uint64{1, trimmed.Resume.Seq + 1} {
 		if got, err := m.nodes[id].ledger.Read(Cursor{Seq: seq - 1}, 1, nil); err != nil || len(got) != 1 || got[0].Cursor.Seq != seq {
 			t.Errorf("node %d: %v, %v", id, got, err)
 		}

@@ -33,10 +33,10 @@ type intake struct {
 // than by Put or Admit. The scheduler then forgets its unfinished work and asks afresh.
 func (l *Ledger) Revision() uint64 { return l.intake.revision + l.log.Revision() }
 
-// Missing is the first packet at or after from that this node lacks and wants. Packets that were
-// Put count as held before they are verified or written.
+// Missing is the first packet at or after from that the scheduler is to fetch, which is none before
+// the live run. Packets that were Put count as held before they are verified or written.
 func (l *Ledger) Missing(from uint64) uint64 {
-	n := l.log.Missing(from)
+	n := l.log.Missing(max(from, l.history.passed))
 	for a := l.intake.holding(n); a != nil; a = l.intake.holding(n) {
 		n = l.log.Missing(n + uint64(bits.TrailingZeros64(^(a.pending >> (n - a.start)))))
 	}
@@ -48,9 +48,6 @@ func (l *Ledger) Missing(from uint64) uint64 {
 
 // Count is how many verified packets at or after from this node holds.
 func (l *Ledger) Count(from uint64) uint64 { return l.log.Count(from) }
-
-// Floor is the first packet that Packet can still return, above 0 after trimming or on a full disk.
-func (l *Ledger) Floor() uint64 { return l.log.Floor() }
 
 // Impaired reports that this node cannot keep up for reasons of its own, and must not hold the post back.
 func (l *Ledger) Impaired() bool { return l.log.Err() != nil }
@@ -69,7 +66,7 @@ func (l *Ledger) Packet(n uint64, into []byte) []byte {
 // Put copies in packet n, where n is Missing(the start of n's block). It may be forged. The
 // scheduler puts in order at no more than two places: Missing(0), and the live frontier beyond a hole.
 func (l *Ledger) Put(now time.Duration, n uint64, raw []byte) {
-	if l.log.Has(n) {
+	if l.log.Has(n) || n < l.history.passed {
 		return
 	}
 	ownTail := l.post != nil && n >= l.post.released || l.poll != nil && l.poll.opening != nil
@@ -135,7 +132,7 @@ func (l *Ledger) expireUnsigned(now time.Duration) {
 
 // progressed acts on packets that have reached the log.
 func (l *Ledger) progressed(now time.Duration) {
-	l.deliver()
+	l.deliver(now)
 	l.vouch(now)
 	if l.poll != nil {
 		l.refilled(now)
@@ -171,7 +168,7 @@ func (l *Ledger) verify(now time.Duration, a *arrival) {
 			return
 		case n < end-1:
 			a.digest.Add(raw)
-		case !l.inTerm(n, raw) || !a.digest.Verify(raw, l.postKey(l.term.AtPacket(n).ID()), l.notary.Verify):
+		case !l.vouches(a.digest, raw):
 			l.reject(a)
 			return
 		}
@@ -182,6 +179,7 @@ func (l *Ledger) verify(now time.Duration, a *arrival) {
 			a.pending &^= 1 << (n - a.start)
 		}
 	}
+	l.noteGrowth(now, end-first)
 }
 
 func (l *Ledger) reject(a *arrival) {
@@ -195,6 +193,12 @@ func (l *Ledger) arrived(a *arrival, n uint64) []byte {
 		return a.packet(n)
 	}
 	return l.log.Read(n, l.scratch[:0])
+}
+
+// vouches takes raw as the digest's next packet, and reports whether it is signed for the block so far.
+func (l *Ledger) vouches(digest *packet.Digest, raw []byte) bool {
+	n := digest.Next()
+	return l.inTerm(n, raw) && digest.Verify(raw, l.postKey(l.term.AtPacket(n).ID()), l.notary.Verify)
 }
 
 // inTerm reports whether raw is of the term that made packet n. The post's signature on a stranded

@@ -58,6 +58,7 @@ type Ledger struct {
 	intake     intake
 	mark       mark
 	reading    reading
+	history    history
 	witness    witness
 	call       call
 	branches   []*branch
@@ -78,9 +79,6 @@ type Ledger struct {
 
 // Open reads the disk. A post starts its poll.
 func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, error) {
-	if config.Identity.IsPost() {
-		config.Quota = 0
-	}
 	l := &Ledger{
 		me: config.Identity, folder: config.FS, disk: config.Disk, random: config.Random, outbox: outbox,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
@@ -91,9 +89,10 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 		choresAt: control.Never,
 	}
 	var err error
-	if l.log, err = l.openLog(now, config.FS, config.Quota); err != nil {
+	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
 	}
+	l.openHistory(now, config.Quota)
 	if err := errors.Join(l.openState(), l.openFacts(), l.openBranches(now)); err != nil {
 		return nil, errors.Join(err, l.log.Close())
 	}
@@ -104,9 +103,9 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 	return l, nil
 }
 
-func (l *Ledger) openLog(now time.Duration, folder vfs.FS, quota int64) (*store.Log, error) {
+func (l *Ledger) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
 	return store.Open(now, store.Config{
-		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead, Quota: quota,
+		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead,
 	})
 }
 
@@ -124,7 +123,7 @@ func (l *Ledger) Close(now time.Duration) error {
 
 // Deadline is when Wake is next due, or control.Never.
 func (l *Ledger) Deadline() time.Duration {
-	due := min(l.log.Deadline(), l.intake.checkAt, l.choresAt, l.indexer.dueAt)
+	due := min(l.log.Deadline(), l.historyDeadline(), l.intake.checkAt, l.choresAt, l.indexer.dueAt)
 	if l.post != nil {
 		due = min(due, l.post.markAt, l.post.reviewAt)
 	} else if l.poll != nil {
@@ -147,6 +146,7 @@ func (l *Ledger) Wake(now time.Duration) {
 	for _, b := range l.branches {
 		b.log.Wake(now)
 	}
+	l.wakeHistory(now)
 	if l.choresAt <= now {
 		l.chores(now)
 	}
@@ -175,7 +175,6 @@ func (l *Ledger) chores(now time.Duration) {
 		l.saveState(nil)
 	}
 	l.saveFacts()
-	l.log.Trim(now, packet.BlockStart(l.reading.packets))
 	l.expireUnsigned(now)
 	l.noteQuiet(now)
 	l.followLog(now)

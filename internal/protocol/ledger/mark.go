@@ -50,6 +50,7 @@ func (l *Ledger) heardMark(now time.Duration, from *neighbour, raw []byte) {
 		from.marked = max(from.marked, packets)
 	} else if l.signedByPost(heard.Term, raw) {
 		from.marked = packets
+		l.noteLeap(now, packets)
 		l.takeMark(now, mark{heard, packets}, raw, control.Soon)
 	}
 }
@@ -58,12 +59,13 @@ func (l *Ledger) takeMark(now time.Duration, m mark, raw []byte, urgency control
 	l.mark = m
 	l.state.Mark, l.state.stale = append(l.state.Mark[:0], raw...), true
 	l.choresBy(now + lazyMarkSave)
+	l.noteGrowth(now, 0)
 	l.spreadMark(urgency)
 	// A packet that is marked as a batch's end and has no signature is false, and must not be kept.
 	if l.intake.holding(m.packets-1) != nil {
 		l.intake.unchecked = true
 	}
-	l.deliver()
+	l.deliver(now)
 	l.vouch(now)
 	l.planCheck(now)
 }
@@ -89,5 +91,5 @@ func (l *Ledger) rejudgeMarks(now time.Duration) {
 		l.heardMark(now, n, early)
 	}
 	l.spreadMark(control.Soon)
-	l.deliver()
+	l.deliver(now)
 }

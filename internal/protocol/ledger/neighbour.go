@@ -46,6 +46,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
 	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.sum}, nil), control.Now)
 	l.spreadMark(control.Now)
+	l.greetHistory(now, n)
 	l.repeatCall(now, n)
 	l.assignDuties(now)
 }
@@ -57,6 +58,7 @@ func (l *Ledger) Left(now time.Duration, port control.Port) {
 		return
 	}
 	l.byPort[port] = nil
+	l.history.courier.Left(now, port)
 	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
 	if l.call.upstream == n {
 		l.call.upstream = nil
@@ -92,6 +94,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardAnswer(now, raw)
 	case message.KindPiece:
 		l.heardPiece(now, raw)
+	case message.KindFloor, message.KindKeeper, message.KindTrail, message.KindWant, message.KindParcel, message.KindRefusal:
+		l.heardHistory(now, from, raw)
 	default:
 		l.learn(now, from, raw)
 	}

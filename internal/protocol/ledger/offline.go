@@ -58,13 +58,14 @@ func (l *Ledger) Seed(now time.Duration, start uint64, block [][]byte) (held, ad
 		return count
 	}
 	before := countHeld()
-	for n := max(start, l.log.Trimmed()); n < end; n++ {
-		l.Put(now, n, block[n-start])
+	if start < end && start >= l.log.Trimmed() {
+		l.takeBlock(now, start, block[:end-start])
 	}
-	l.check(now)
-	l.intake.reset()
 	held = countHeld()
-	l.log.Trim(now, packet.BlockStart(l.reading.packets))
+	l.deliver(now)
+	if start%l.log.SegmentPackets() == 0 {
+		l.shed(now)
+	}
 	return held, held - before
 }
 

@@ -3,6 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/lineage"
@@ -28,23 +30,26 @@ func (e *StrandedError) Error() string {
 	return fmt.Sprintf("the cursor is on a stranded branch; the stream parted from it after update %d", e.Resume.Seq)
 }
 
-// TrimmedError means that the quota has deleted what a reader asks for.
-type TrimmedError struct {
-	First uint64 // the first update that the node still holds
+// GapError means that the updates after a cursor are not here, and are not on their way.
+type GapError struct {
+	// Resume is the cursor from which the node can go on. Another gap may follow.
+	Resume Cursor
+	// Trimmed says that the node removed them to make room. If not, no node in reach holds them.
+	Trimmed bool
+	// Oldest says that the node holds nothing before the gap.
+	Oldest bool
 }
 
-func (e *TrimmedError) Error() string {
-	return fmt.Sprintf("this node's quota has trimmed the updates before %d", e.First)
+func (e *GapError) Error() string {
+	return fmt.Sprintf("this node does not have the updates before %d", e.Resume.Seq+1)
 }
 
 // reading is how far readers may go, in the node's term.
 type reading struct {
-	// held counts packets that have all been in the log. Damage or a full disk may since have taken some.
-	held uint64
-	// packets is the lesser of held and the mark, and updates is how many end in them.
+	// packets is how far the live run is marked, and updates is how many end in them.
 	packets, updates uint64
 	// bookmarks save readers who keep up from searching the log.
-	bookmarks [8]bookmark
+	bookmarks [16]bookmark
 	oldest    int
 }
 
@@ -52,10 +57,10 @@ type reading struct {
 type bookmark struct{ seq, packet uint64 }
 
 // deliver lets readers have what is both held and marked.
-func (l *Ledger) deliver() {
+func (l *Ledger) deliver(now time.Duration) {
+	l.followHistory(now)
 	r := &l.reading
-	r.held = l.log.Missing(r.held)
-	if packets := min(r.held, l.mark.packets); packets > r.packets {
+	if packets := min(l.frontier(), l.mark.packets); packets > r.packets {
 		if p, ok := l.parsed(packets - 1); ok {
 			r.packets, r.updates = packets, p.Through()
 		}
@@ -71,7 +76,7 @@ func (l *Ledger) cursorAt(seq uint64) Cursor {
 }
 
 // Read appends up to limit updates that follow after. It returns none while the node is behind the
-// cursor or repairing what follows it. Its errors are *StrandedError, *TrimmedError and ErrOtherSite.
+// cursor or fetching what follows it. Its errors are *StrandedError, *GapError and ErrOtherSite.
 func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) {
 	if after.Site != l.me.Site && after.Site != [16]byte{} {
 		return into, ErrOtherSite
@@ -92,16 +97,30 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 	if after.Seq >= r.updates || limit <= 0 {
 		return into, nil
 	}
-	place := l.bookmark(after.Seq)
-	if place.packet < l.log.Trimmed() {
-		return into, l.trimmed()
+	place := bookmark{after.Seq, l.placeOf(after.Seq)}
+	into, err := l.readFrom(&place, after.Seq+min(uint64(limit), r.updates-after.Seq), into)
+	if place.seq == after.Seq {
+		return into, err
 	}
-	last := after.Seq + min(uint64(limit), r.updates-after.Seq)
+	if !slices.Contains(r.bookmarks[:], place) {
+		r.oldest = (r.oldest + 1) % len(r.bookmarks)
+		r.bookmarks[r.oldest] = place
+	}
+	return into, nil
+}
+
+// readFrom appends the updates from place up to last, and moves place past them.
+func (l *Ledger) readFrom(place *bookmark, last uint64, into []Update) ([]Update, error) {
 	var assembler packet.Assembler
 	for n, size := place.packet, 0; place.seq < last && size < maxReadBytes; n++ {
 		p, err := packet.Parse(l.log.Read(n, nil))
 		if err != nil {
-			break
+			next, resume := l.pastGap(n)
+			if resume != place.seq || next >= l.reading.packets {
+				return into, l.gapError(n, next, resume)
+			}
+			n, assembler = next-1, packet.Assembler{} // no update was in it
+			continue
 		}
 		for seq, record := range assembler.Updates(p) {
 			if seq > place.seq+1 {
@@ -123,17 +142,44 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 	return into, nil
 }
 
-// bookmark returns the bookmark for seq, and makes one if need be.
-func (l *Ledger) bookmark(seq uint64) *bookmark {
-	r := &l.reading
-	for i := range r.bookmarks {
-		if b := &r.bookmarks[i]; b.seq == seq && l.log.Has(b.packet) {
-			return b
+// pastGap returns the first packet held after n, and the last update that cannot be read from there.
+func (l *Ledger) pastGap(n uint64) (next, resume uint64) {
+	for next, ok := l.log.NextHeld(n + 1); ok && next < l.reading.packets; next, ok = l.log.NextHeld(next + 1) {
+		if resume, ok := l.resumeAt(next); ok {
+			return next, resume
 		}
 	}
-	r.oldest = (r.oldest + 1) % len(r.bookmarks)
-	r.bookmarks[r.oldest] = bookmark{seq, l.search(seq)}
-	return &r.bookmarks[r.oldest]
+	return l.reading.packets, l.reading.updates
+}
+
+// resumeAt is the number of the update before the first that goes on in packet n and whose start is held.
+func (l *Ledger) resumeAt(n uint64) (uint64, bool) {
+	p, ok := l.parsed(n)
+	if p.Back > n-l.log.RunStart(n) {
+		p.Before++
+	}
+	return p.Before, ok
+}
+
+// gapError tells a reader of the gap from packet n up to next, or is nil while that may be filled.
+func (l *Ledger) gapError(n, next, resume uint64) error {
+	trimmed := n < l.log.Trimmed() && courierLog{l}.Wanted(n) != n
+	lost := courierLog{l}.Wanted(n) == n && l.history.courier.Awaited(n) >= next
+	if !trimmed && !lost {
+		return nil
+	}
+	oldest, _ := l.log.NextHeld(0)
+	return &GapError{l.cursorAt(resume), trimmed, oldest >= next}
+}
+
+// placeOf is search, which readers who keep up are spared.
+func (l *Ledger) placeOf(seq uint64) uint64 {
+	for _, b := range l.reading.bookmarks {
+		if b.seq == seq && l.log.Has(b.packet) {
+			return b.packet
+		}
+	}
+	return l.search(seq)
 }
 
 // search returns the packet where the update after seq starts. If that is not held, it returns one
@@ -159,13 +205,4 @@ func (l *Ledger) search(seq uint64) (start uint64) {
 		}
 	}
 	return start
-}
-
-func (l *Ledger) trimmed() error {
-	n, _ := l.log.NextHeld(l.log.Trimmed())
-	p, _ := l.parsed(n)
-	if p.Back > 0 {
-		return &TrimmedError{p.Before + 2}
-	}
-	return &TrimmedError{p.Before + 1}
 }

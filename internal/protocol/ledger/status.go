@@ -51,6 +51,9 @@ type Status struct {
 	Delivered, Accepted uint64
 	// Held, Synced and Marked count packets from the start of the stream.
 	Held, Synced, Marked uint64
+	// Lacking counts the packets before Held that this node wants and does not have. Scarce is about how
+	// many packets of the site's old history are on fewer than three disks.
+	Lacking, Scarce uint64
 	// Witnesses counts the nodes that give a post receipts, and Waiting its offers that are not yet numbered.
 	Witnesses, Waiting int
 	// Stranded counts the branches whose updates are still to be published again.
@@ -67,7 +70,8 @@ func (l *Ledger) Status(now time.Duration) Status {
 	stats := l.log.Stats()
 	s := Status{
 		Role: RoleTablet, State: StateFollowing, Term: l.term.ID(),
-		Delivered: l.Delivered(), Held: l.log.Missing(0), Synced: l.log.Unsynced(l.log.Trimmed()), Marked: l.mark.packets,
+		Delivered: l.Delivered(), Held: l.frontier(), Synced: l.log.Unsynced(l.Floor()), Marked: l.mark.packets,
+		Lacking: l.lacking(), Scarce: l.history.plan.Scarce(l.log.SegmentPackets()),
 		Stranded: len(l.stranded()), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
 	}
 	if l.term != nil {

@@ -111,7 +111,7 @@ func (l *Ledger) assignDuties(now time.Duration) {
 func (l *Ledger) mayVouch() bool {
 	return l.witness.upstream != nil && l.Epoch() != 0 && !l.closed &&
 		l.term.Term == l.promise() && l.term.Term == l.facts.savedTerm &&
-		l.log.Missing(0)+witnessSlack >= max(l.mark.packets, l.term.First)
+		l.frontier()+witnessSlack >= max(l.mark.packets, l.term.First)
 }
 
 // vouch syncs what a witness holds, and tells the post of what is synced.
@@ -120,7 +120,7 @@ func (l *Ledger) vouch(now time.Duration) {
 		return
 	}
 	w, term := &l.witness, l.term
-	synced := l.log.Unsynced(l.log.Trimmed())
+	synced := l.log.Unsynced(l.Floor())
 	l.sendReceipt(message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked)})
 	if w.resting || w.busy {
 		return

@@ -24,7 +24,7 @@ type header struct {
 	Site           [16]byte
 	MaxPacket      uint32
 	SegmentPackets uint32
-	// Trimmed tells what a quota deleted from what is still to be fetched.
+	// Trimmed tells what was deleted for room from what is still to be fetched.
 	Trimmed uint64
 }
 

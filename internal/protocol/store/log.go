@@ -17,7 +17,6 @@ var ErrTooSlow = errors.New("the disk cannot keep up with the stream")
 type Log struct {
 	layout
 	disk   Runner
-	quota  int64
 	writer writer // only the running job touches it
 	files  openFiles
 	memory memory
@@ -26,11 +25,12 @@ type Log struct {
 	held     spans  // readable, from memory or disk
 	synced   spans  // the part of held that is durable
 	shed     spans  // lost from memory before the disk took them; not wanted until it mends
-	trimmed  uint64 // the quota's floor
+	trimmed  uint64 // see Trimmed
 	revision uint64
 	damaged  uint64
 
 	erase   spans  // ranges that the next job clears from the disk
+	freeing int64  // bytes of those that were trimmed
 	fresh   int    // packets put since the last job began
 	waiting []Done // for the next job
 	flushAt time.Duration
@@ -41,13 +41,13 @@ type Log struct {
 	backoff time.Duration // 0 unless the last job failed
 }
 
-// Put copies in packet n, unless it is held or trimmed. It is written and synced within about 2 s,
+// Put copies in packet n, unless it is held. It is written and synced within about 2 s,
 // or sooner on Sync. A packet longer than MaxPacket is the caller's bug.
 func (l *Log) Put(now time.Duration, n uint64, packet []byte) {
 	if len(packet) > l.maxPacket {
 		panic(fmt.Sprintf("store: packet of %d bytes in a log for %d", len(packet), l.maxPacket))
 	}
-	if n < l.trimmed || n >= numberLimit || l.held.has(n) {
+	if n >= numberLimit || l.held.has(n) {
 		return
 	}
 	if l.memory.isFull(n) {
@@ -133,25 +133,6 @@ func (l *Log) Withdraw(now time.Duration, from, to uint64) {
 	l.flushBy(now, now)
 }
 
-// Trim deletes the oldest whole segments until the rest fit the quota, but keeps keepFrom and all
-// after it, and always the last two segments.
-func (l *Log) Trim(now time.Duration, keepFrom uint64) {
-	if l.quota == 0 || len(l.held) == 0 {
-		return
-	}
-	allowed := uint64(max(2, l.quota/l.sealedSize())) * l.segmentPackets
-	end := l.segment(l.End() - 1).to
-	floor := min(end-min(end, allowed), l.segment(keepFrom).from)
-	if floor <= l.trimmed {
-		return
-	}
-	old := span{l.trimmed, floor}
-	l.trimmed = floor
-	l.drop(old)
-	l.erase.add(old)
-	l.flushBy(now, now)
-}
-
 // Has reports whether packet n is held.
 func (l *Log) Has(n uint64) bool { return l.held.has(n) }
 
@@ -171,6 +152,23 @@ func (l *Log) NextHeld(from uint64) (uint64, bool) {
 	return s.from, !s.empty()
 }
 
+// Run is the first stretch of held packets at or after from. It is empty if there is none.
+func (l *Log) Run(from uint64) (first, end uint64) {
+	s := l.held.next(from)
+	return s.from, s.to
+}
+
+// RunStart is the lowest packet from which all before end are held.
+func (l *Log) RunStart(end uint64) uint64 {
+	if end > 0 && l.held.has(end-1) {
+		return l.held[l.held.search(end-1)].from
+	}
+	return end
+}
+
+// CountWithin is how many packets from from up to to are held.
+func (l *Log) CountWithin(from, to uint64) uint64 { return l.held.within(span{from, to}) }
+
 // Count is how many packets at or after from are held.
 func (l *Log) Count(from uint64) uint64 { return l.held.count(from) }
 
@@ -179,9 +177,6 @@ func (l *Log) End() uint64 { return l.held.end() }
 
 // Unsynced is the first packet at or after from that is not durable here.
 func (l *Log) Unsynced(from uint64) uint64 { return l.synced.gap(from) }
-
-// Trimmed is the packet below which the quota has deleted everything.
-func (l *Log) Trimmed() uint64 { return l.trimmed }
 
 // Floor is the packet after the last that was trimmed or shed.
 func (l *Log) Floor() uint64 { return max(l.trimmed, l.shed.end()) }

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -90,42 +91,37 @@ func TestWithdrawnPacketsStayGone(t *testing.T) {
 	}
 }
 
-func TestQuotaTrimsOnlyOldWholeSegments(t *testing.T) {
+func TestTrimmingDeletesAnySegmentAndOutlivesARestart(t *testing.T) {
 	r := newRig(t, 1)
 	r.fill(0, 1000, 0)
 	must(t, r.sync())
-	r.Trim(r.now, 1000)
-	equal(t, "the floor without a quota", r.Floor(), 0)
-
-	r.config.Quota = 3 * r.sealedSize()
-	r.reopen()
-	r.Trim(r.now, 300)
-	equal(t, "the floor below what must be kept", r.Trimmed(), 256)
-	r.Trim(r.now, 1000)
-	r.fill(0, 10, 0)
+	r.Trim(r.now, 130, true)
+	r.Trim(r.now, 400, true)
+	r.Trim(r.now, 700, false)
+	equal(t, "the bytes being freed", r.Freeing(), r.bytes(3*128))
 	must(t, r.sync())
-	equal(t, "the first missing packet", r.Missing(0), 1000)
+	equal(t, "the bytes being freed after a sync", r.Freeing(), 0)
 	r.cutPower()
-	r.expect(0, span{640, 1000})
-	equal(t, "the first missing packet after a restart", r.Missing(0), 1000)
-	equal(t, "the log's size", r.Stats().Bytes, r.bytes(360))
+	r.expect(0, span{0, 128}, span{256, 384}, span{512, 640}, span{768, 1000})
+	equal(t, "the first missing packet after a restart", r.Missing(0), 640)
+	equal(t, "the log's size", r.Stats().Bytes, r.bytes(1000-3*128))
+	equal(t, "the segments", fmt.Sprint(r.Segments()), "[0 2 4 6 7]")
 
 	r.Withdraw(r.now, 300, math.MaxUint64)
-	equal(t, "the first missing packet after a withdrawal below the floor", r.Missing(0), 256)
-	r.config.Quota = 0
-	r.reopen()
-	equal(t, "the first missing packet without the quota", r.Missing(0), 0)
+	equal(t, "the first missing packet after a withdrawal below the floor", r.Missing(0), 300)
+	r.Untrim()
+	equal(t, "the first missing packet once all is wanted", r.Missing(0), 128)
 }
 
-func TestAQuotaFreesAFullDisk(t *testing.T) {
+func TestTrimmingFreesAFullDisk(t *testing.T) {
 	r := newRig(t, 1)
 	r.fill(0, 1000, 0)
 	must(t, r.sync())
 	r.sim.SetCapacity(r.sim.Used())
-	r.config.Quota = 3 * r.sealedSize()
-	r.reopen()
 	r.fill(1000, 1100, 0)
-	r.Trim(r.now, 1100)
+	for n := uint64(0); n < 768; n += 128 {
+		r.Trim(r.now, n, true)
+	}
 	must(t, r.sync())
 	r.cutPower()
 	r.expect(0, span{768, 1100})

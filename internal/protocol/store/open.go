@@ -24,9 +24,6 @@ type Config struct {
 	Site [16]byte
 	// MaxPacket is the longest packet in bytes. A folder keeps the one it was made with.
 	MaxPacket int
-	// Quota is how many bytes of segments Trim may leave, or 0 to keep everything and to want
-	// back whatever an earlier quota deleted.
-	Quota int64
 	// SegmentPackets is the range of a new log's files: a multiple of 64, or 0 for the default.
 	SegmentPackets uint64
 }
@@ -39,20 +36,13 @@ func Open(now time.Duration, config Config) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{
-		layout: w.layout, writer: w, disk: config.Disk, quota: config.Quota,
+		layout: w.layout, writer: w, disk: config.Disk, trimmed: w.trimmed,
 		files:   openFiles{layout: w.layout, folder: config.FS},
 		memory:  memory{slotSize: w.slotSize(), chunks: map[uint64]*chunk{}},
 		flushAt: never,
 	}
 	if err := l.survey(config.FS); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
-	}
-	if l.quota > 0 {
-		l.trimmed = w.trimmed
-		if old := (span{0, l.trimmed}); l.drop(old) {
-			l.erase.add(old)
-			l.flushAt = now
-		}
 	}
 	l.scrub.begin(now, l.End())
 	if err := l.writer.writeHeader(w.trimmed); err != nil {

@@ -55,6 +55,18 @@ func (set spans) count(from uint64) (total uint64) {
 	return total
 }
 
+// within is how many of the set are in a range.
+func (set spans) within(s span) (total uint64) {
+	for _, other := range set[set.search(s.from):] {
+		part := other.overlap(s)
+		if part.empty() {
+			break
+		}
+		total += part.to - part.from
+	}
+	return total
+}
+
 func (set *spans) add(s span) {
 	if s.empty() {
 		return

@@ -19,6 +19,7 @@ type batch struct {
 	// Only the loop uses these.
 	partial bool // some dirty packets were left out
 	waiting []Done
+	freeing int64
 }
 
 // writer does the log's writing, away from the loop.

@@ -1,0 +1,135 @@
+package courier
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+const (
+	// orderPatience is how long an order may bring nothing. Broken paths are refused at once, so this
+	// is a backstop, long enough for a link that the live stream fills.
+	orderPatience = 20 * time.Second
+	// A node refuses more work past maxOrders, or for a link on which maxQueued messages wait.
+	maxOrders, maxQueued = 1024, 8192
+)
+
+// order is a Want that this node has sent, for itself or for a neighbour.
+type order struct {
+	asker, via control.Port // asker is nobody for the node's own
+	search     *search
+	start      uint64
+	packets    uint64 // a bit for each that is still to come
+
+	placedAt, movedAt time.Duration
+}
+
+// each yields the numbers of a block's packets whose bits are set.
+func each(start, packets uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for ; packets != 0 && yield(start+uint64(bits.TrailingZeros64(packets))); packets &= packets - 1 {
+		}
+	}
+}
+
+func (c *Courier) place(now time.Duration, o order) {
+	o.placedAt, o.movedAt, o.search.usedAt = now, now, now
+	c.orders = append(c.orders, &o)
+	c.serial++
+	want := message.Want{Epoch: c.epoch, From: o.search.from, Start: o.start, Packets: o.packets}
+	c.tell(o.via, c.serial, message.Encode(want, nil), control.Soon)
+	c.wakeBy(now + orderPatience)
+}
+
+// load counts the node's own orders on a link, or else those that it has passed on.
+func (c *Courier) load(via control.Port, own bool) (orders int) {
+	for _, o := range c.orders {
+		if o.via == via && (o.asker == nobody) == own {
+			orders++
+		}
+	}
+	return orders
+}
+
+// heardWant sends what the node holds, and orders the rest from a neighbour that is nearer to it.
+func (c *Courier) heardWant(now time.Duration, asker control.Port, want message.Want) {
+	if want.Start%packet.BlockSize != 0 || c.outbox.Waiting(asker) >= maxQueued {
+		c.refuse(asker, want.Start)
+		return
+	}
+	header := make([]byte, 0, control.MaxMessage)
+	for n := range each(want.Start, want.Packets) {
+		header = append(header[:0], message.Encode(message.Parcel{Epoch: c.epoch, Number: n}, nil)...)
+		if parcel := c.log.Read(n, header); parcel != nil {
+			c.tell(asker, n, parcel, control.Spare)
+			want.Packets &^= 1 << (n - want.Start)
+		}
+	}
+	if want.Packets == 0 {
+		return
+	}
+	s, via := c.findSearch(want.From), nobody
+	first := want.Start + uint64(bits.TrailingZeros64(want.Packets))
+	for _, port := range c.ports {
+		if s == nil || port == asker || !s.leads[port].covers(first) || s.leads[port].hops >= s.best.hops {
+			continue
+		}
+		if via == nobody || c.load(port, false) < c.load(via, false) {
+			via = port
+		}
+	}
+	if via == nobody || len(c.orders) >= maxOrders {
+		c.refuse(asker, want.Start)
+		return
+	}
+	c.place(now, order{asker: asker, via: via, search: s, start: want.Start, packets: want.Packets})
+}
+
+func (c *Courier) refuse(asker control.Port, start uint64) {
+	c.tell(asker, start, message.Encode(message.Refusal{Epoch: c.epoch, Start: start}, nil), control.Soon)
+}
+
+// heardParcel takes a packet that was ordered on that link, for every order that lacks it.
+func (c *Courier) heardParcel(now time.Duration, via control.Port, n uint64, content, raw []byte) {
+	start, bit := packet.BlockStart(n), uint64(1)<<(n%packet.BlockSize)
+	due := func(o *order) bool { return o.start == start && o.packets&bit != 0 }
+	if !slices.ContainsFunc(c.orders, func(o *order) bool { return o.via == via && due(o) }) {
+		return
+	}
+	var filled *order
+	for _, o := range c.orders {
+		if !due(o) {
+			continue
+		}
+		o.packets, o.movedAt = o.packets&^bit, now
+		if o.asker != nobody {
+			c.tell(o.asker, n, raw, control.Spare)
+		} else if c.collect(now, via, n, content); o.packets == 0 && (filled == nil || o.via == via) {
+			filled = o
+		}
+	}
+	c.orders = slices.DeleteFunc(c.orders, func(o *order) bool { return o.packets == 0 })
+	if filled != nil {
+		c.unpack(now, filled)
+	}
+}
+
+// cancel gives up some orders, and the leads that they followed.
+func (c *Courier) cancel(failed func(*order) bool) {
+	c.orders = slices.DeleteFunc(c.orders, func(o *order) bool {
+		if !failed(o) {
+			return false
+		}
+		if o.asker != nobody {
+			c.refuse(o.asker, o.start)
+		}
+		o.search.leads[o.via] = noLead
+		c.fetch.stale = c.fetch.stale || o.asker == nobody
+		return true
+	})
+}

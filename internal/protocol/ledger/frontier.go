@@ -1,0 +1,188 @@
+package ledger
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/courier"
+	"tidecast/internal/protocol/ledger/keep"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// The log has a live run, from Floor to frontier, which the scheduler extends and witnesses vouch for.
+// A gap behind it holds up nothing but a reader in that gap, and the courier fills it:
+//
+//	kept segments   trimmed    hole   gap in filling      live run
+//	###...###.......######..###.###############..........########### . . .
+//	                     ^ Trimmed                       ^ Floor  ^ passed  ^ frontier
+
+const (
+	// stuckAfter is how long the scheduler may stand at a packet that a neighbour is known not to offer.
+	stuckAfter = 3 * time.Second
+	// shortGap is the packets within which it costs the stream little to stay with the scheduler.
+	shortGap = 2048
+)
+
+// history is the node's dealings with what lies behind the live run.
+type history struct {
+	courier *courier.Courier
+	plan    *keep.Plan
+	quota   int64
+
+	epoch uint64 // that the rest is about
+	// passed is a block's start. The scheduler is never again asked for anything before it, whatever
+	// becomes of it. It is within what was accepted, so no receipt that starts there hides a loss.
+	passed uint64
+	// found is the log's length when the node entered its term.
+	found    uint64
+	revision uint64 // the log's, as the courier knows it
+	grown    uint64 // packets taken since the disk was last measured
+
+	stuckOn uint64 // the frontier, while there is a way past it
+	jumpAt  time.Duration
+	shedAt  time.Duration
+
+	floor  message.Floor // as told
+	floors [control.MaxPorts]message.Floor
+	// returns counts the times that the node has found itself behind on hearing a mark.
+	returns  uint64
+	joinedAt time.Duration // of the newest link
+}
+
+func (l *Ledger) openHistory(now time.Duration, quota int64) {
+	l.history = history{
+		courier: courier.New(l.me.ID, courierLog{l}, l.outbox), plan: keep.New(l.me.ID), quota: quota,
+		jumpAt: control.Never, shedAt: now + shedGap,
+	}
+	l.reviewRoom() // before anything takes the trimmed part for unwanted
+}
+
+// frontier is the first packet that the live run lacks.
+func (l *Ledger) frontier() uint64 { return l.log.Missing(l.history.passed) }
+
+// Floor is the first packet of the live run. Packet may return nil for any before it.
+func (l *Ledger) Floor() uint64 { return max(l.log.Floor(), l.log.RunStart(l.history.passed)) }
+
+// historyPending reports whether a gap behind the live run may yet be filled from nodes in reach.
+func (l *Ledger) historyPending() bool { return l.history.courier.Awaited(0) != courier.None }
+
+// pass leaves all before n's block to the courier.
+func (l *Ledger) pass(now time.Duration, n uint64) {
+	h, frontier := &l.history, l.frontier()
+	if h.passed = max(h.passed, packet.BlockStart(n)); h.passed > frontier {
+		l.intake.reset()
+		l.intake.revision++
+		h.courier.Wake(now)
+	}
+}
+
+// followHistory brings the live run up to date with the term, the log and the mark.
+func (l *Ledger) followHistory(now time.Duration) {
+	h := &l.history
+	if epoch := l.Epoch(); epoch != h.epoch {
+		h.epoch, h.passed, h.found, h.jumpAt = epoch, 0, l.log.End(), control.Never
+		h.courier.Enter(epoch)
+	}
+	if revision := l.log.Revision(); revision != h.revision {
+		h.revision = revision
+		l.noteGrowth(now, 0)
+		h.courier.Wake(now)
+	}
+	if h.epoch == 0 {
+		return
+	}
+	// A torn tail is the scheduler's to mend, as a reader is likely to be waiting in it.
+	found := min(h.found, l.log.End())
+	l.pass(now, min(found-min(found, shortGap), l.mark.packets))
+	if l.post != nil {
+		l.pass(now, l.term.First)
+	}
+	frontier := l.frontier()
+	if l.wayPast(frontier) == 0 {
+		h.jumpAt = control.Never
+	} else if h.jumpAt == control.Never || h.stuckOn != frontier {
+		h.stuckOn, h.jumpAt = frontier, now+stuckAfter
+	} else if now >= h.jumpAt {
+		l.pass(now, l.wayPast(frontier))
+		h.jumpAt = now
+	}
+	l.pass(now, min(l.frontier(), l.mark.packets))
+	if floor := l.Floor(); floor != h.floor.Packet || floor > 0 && h.floor.Epoch != h.epoch {
+		h.floor = message.Floor{Epoch: h.epoch, Serial: h.floor.Serial + 1, Packet: floor}
+		l.tellOthers(nil, 0, message.Encode(h.floor, nil), control.Idle)
+	}
+}
+
+// wayPast is where the scheduler could go on if nobody offers it packet n, or 0. Past a long gap it
+// goes to the live stream, which leaves the links free for the courier to bring the oldest first.
+func (l *Ledger) wayPast(n uint64) uint64 {
+	way := uint64(courier.None)
+	if held, ok := l.log.NextHeld(n); ok && held < l.history.found {
+		way = held
+	}
+	for _, neighbour := range l.neighbours {
+		if floor := l.history.floors[neighbour.port]; floor.Epoch == l.history.epoch && floor.Packet > n {
+			way = min(way, floor.Packet)
+		}
+	}
+	if way == courier.None {
+		return 0
+	}
+	if way-n > shortGap {
+		way = max(way, l.mark.packets-min(l.mark.packets, 1))
+	}
+	accepted := max(l.mark.packets, l.term.First)
+	if way = packet.BlockStart(min(min(way, accepted)+packet.BlockSize-1, accepted)); way <= n {
+		return 0
+	}
+	return way
+}
+
+func (l *Ledger) historyDeadline() time.Duration {
+	h := &l.history
+	if h.revision != l.log.Revision() || h.epoch != l.Epoch() {
+		return 0
+	}
+	return min(h.courier.Deadline(), h.jumpAt, h.shedAt)
+}
+
+func (l *Ledger) wakeHistory(now time.Duration) {
+	h := &l.history
+	if l.historyDeadline() > now {
+		return
+	}
+	l.deliver(now)
+	l.vouch(now)
+	if h.shedAt <= now {
+		l.shed(now)
+	}
+	if h.courier.Deadline() <= now {
+		h.courier.Wake(now)
+	}
+}
+
+func (l *Ledger) greetHistory(now time.Duration, n *neighbour) {
+	h := &l.history
+	h.floors[n.port], h.joinedAt = message.Floor{}, now
+	if h.floor.Packet > 0 {
+		l.tell(n, 0, message.Encode(h.floor, nil), control.Soon)
+	}
+	for _, k := range h.plan.Keepers() {
+		l.tell(n, uint64(k.ID), message.Encode(k, nil), control.Spare)
+	}
+	h.courier.Joined(now, n.port)
+}
+
+func (l *Ledger) heardHistory(now time.Duration, from *neighbour, raw []byte) {
+	h := &l.history
+	l.followHistory(now)
+	if floor, _, ok := message.Decode[message.Floor](raw); ok && floor.Serial > h.floors[from.port].Serial {
+		h.floors[from.port] = floor
+		l.followHistory(now)
+	} else if keeper, _, ok := message.Decode[message.Keeper](raw); ok {
+		l.heardKeeper(now, from, keeper)
+	} else {
+		h.courier.Heard(now, from.port, raw)
+	}
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/courier"
+)
+
+// courierLog is the ledger as its courier sees it.
+type courierLog struct{ *Ledger }
+
+func (l courierLog) Held(from uint64) (first, end uint64) { return l.log.Run(from) }
+
+func (l courierLog) Read(n uint64, into []byte) []byte { return l.Packet(n, into) }
+
+func (l courierLog) Wanted(from uint64) uint64 {
+	if n := l.lackedOfOld(from); n != courier.None {
+		return n
+	}
+	if n := l.log.Missing(from); n < l.history.passed {
+		return n
+	}
+	return courier.None
+}
+
+func (l courierLog) Take(now time.Duration, start uint64, block *courier.Block) bool {
+	genuine := l.takeBlock(now, start, block[:])
+	l.progressed(now)
+	return genuine
+}
+
+// lackedOfOld is the first packet, from there up to Trimmed, that is missing from a segment which the
+// node keeps: one that it holds any of, or one of its share.
+func (l *Ledger) lackedOfOld(from uint64) uint64 {
+	size, share := l.log.SegmentPackets(), l.history.plan.Share()
+	for from < l.log.Trimmed() {
+		first, end := l.log.Run(from)
+		if first == from && end > first {
+			from = end
+			continue
+		}
+		if first == end {
+			first = l.log.Trimmed()
+		}
+		// The gap is from from up to first.
+		at, _ := slices.BinarySearch(share, uint32(from/size))
+		before, beforeEnd := l.log.Run(from - from%size)
+		lacked := first - first%size
+		if before < beforeEnd && before < from {
+			lacked = from
+		} else if at < len(share) {
+			lacked = min(lacked, uint64(share[at])*size)
+		}
+		if lacked = max(lacked, from); lacked < min(first, l.log.Trimmed()) {
+			return lacked
+		}
+		from = first
+	}
+	return courier.None
+}
+
+// lacking counts the packets behind the live run that the node wants and does not hold.
+func (l *Ledger) lacking() (packets uint64) {
+	wanted, size := courierLog{l}.Wanted, l.log.SegmentPackets()
+	for n := wanted(0); n != courier.None; {
+		end := min(n-n%size+size, max(l.history.passed, l.log.Trimmed()))
+		if held, ok := l.log.NextHeld(n); ok {
+			end = min(end, held)
+		}
+		packets, n = packets+end-n, wanted(end)
+	}
+	return packets
+}
+
+// takeBlock puts in the log as much of a block as the newest signature vouches for. The packets may be
+// nil where the log has them. It reports false for a forgery, of which it keeps nothing.
+func (l *Ledger) takeBlock(now time.Duration, start uint64, packets [][]byte) bool {
+	var block [][]byte
+	signed := 0
+	for n := start; n < start+packet.BlockSize; n++ {
+		raw := l.log.Read(n, nil)
+		if raw == nil && n-start < uint64(len(packets)) {
+			raw = packets[n-start]
+		}
+		if raw == nil {
+			break
+		}
+		if block = append(block, raw); packet.IsSigned(raw) {
+			signed = len(block)
+		}
+	}
+	whole := len(block) == packet.BlockSize
+	if signed == 0 && !whole {
+		return true
+	}
+	if whole && signed < len(block) || !l.genuine(start, block[:signed]) {
+		l.intake.forged++
+		return false
+	}
+	for i, raw := range block[:signed] {
+		l.log.Put(now, start+uint64(i), raw)
+	}
+	l.noteGrowth(now, uint64(signed))
+	return true
+}
+
+// genuine reports whether the last of a block's first packets vouches for them.
+func (l *Ledger) genuine(start uint64, block [][]byte) bool {
+	digest, last := packet.NewDigest(l.me.Site), len(block)-1
+	digest.Rewind(start)
+	for _, raw := range block[:last] {
+		digest.Add(raw)
+	}
+	return l.vouches(digest, block[last])
+}

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+// Latest is the place of a reader that wants only what is new, until its first update. The zero value
+// is ready. A tablet that was away does not know what is new until it is back, so the place moves on
+// whenever the node finds that it was behind.
+type Latest struct {
+	placed  bool
+	packets uint64 // the mark that it waits beyond
+	returns uint64
+	since   time.Duration
+}
+
+// Start returns the cursor to read on from, once an update follows it. If the node is far behind, it
+// goes to the live stream now, and leaves its backlog to be filled in.
+func (l *Ledger) Start(now time.Duration, place *Latest) (Cursor, bool) {
+	h := &l.history
+	if l.deliver(now); h.epoch == 0 {
+		return Cursor{}, false
+	}
+	if !place.placed || place.returns != h.returns || place.packets > l.mark.packets {
+		*place = Latest{true, l.mark.packets, h.returns, now}
+	}
+	if frontier := l.frontier(); frontier+packet.BlockSize < place.packets && (frontier+shortGap < place.packets || now >= place.since+stuckAfter) {
+		place.packets, place.since = l.mark.packets, now
+		l.pass(now, place.packets)
+	}
+	first, ok := l.log.NextHeld(place.packets)
+	if !ok || first >= l.reading.packets {
+		return Cursor{}, false
+	}
+	seq, ok := l.resumeAt(first)
+	return l.cursorAt(seq), ok && seq < l.reading.updates
+}
+
+// noteLeap counts a mark that shows the node to have been out of touch: one that is well ahead on a
+// new link, or further on than one mark follows another.
+func (l *Ledger) noteLeap(now time.Duration, packets uint64) {
+	h := &l.history
+	if leap := packets - l.mark.packets; leap > packet.BlockSize && now < h.joinedAt+stuckAfter || leap > 2*shortGap {
+		h.returns++
+	}
+}

@@ -1,0 +1,52 @@
+package message
+
+import "tidecast/internal/base/site"
+
+// The kinds that keep and carry old history. None is signed: whoever takes a Parcel checks its block.
+const (
+	KindFloor Kind = iota + 32
+	KindKeeper
+	KindTrail
+	KindWant
+	KindParcel
+	KindRefusal
+)
+
+// Floor says that the sender's scheduler can supply nothing before Packet. The highest Serial stands.
+type Floor struct {
+	Epoch  uint64
+	Serial uint32
+	Packet uint64
+}
+
+// Keeper says how many old segments a member has Room for, and how many packets of its share it is
+// Lacking. Head is the stream's newest segment at the time. The highest Serial stands.
+type Keeper struct {
+	ID                          site.ID
+	Serial, Head, Room, Lacking uint32
+}
+
+// Trail is one step of a search for the first packet at or after From that anybody holds. The best
+// that the sender knows of is the stretch from First up to End, so many Hops beyond it.
+type Trail struct {
+	Epoch, From, Round uint64
+	Stage              uint8
+	First, End         uint64
+	Hops               uint16
+}
+
+// Want asks for the packets of the block at Start whose bits are set, by the trail of the search at From.
+type Want struct{ Epoch, From, Start, Packets uint64 }
+
+// Parcel has packet Number as its tail.
+type Parcel struct{ Epoch, Number uint64 }
+
+// Refusal says that a Want of the block at Start cannot be met.
+type Refusal struct{ Epoch, Start uint64 }
+
+func (Floor) Kind() Kind   { return KindFloor }
+func (Keeper) Kind() Kind  { return KindKeeper }
+func (Trail) Kind() Kind   { return KindTrail }
+func (Want) Kind() Kind    { return KindWant }
+func (Parcel) Kind() Kind  { return KindParcel }
+func (Refusal) Kind() Kind { return KindRefusal }

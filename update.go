@@ -1,0 +1,87 @@
+package tidecast
+
+import (
+	"errors"
+	"fmt"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+// Update is one delivery.
+type Update struct {
+	// Cursor holds the update's number. Save it with your state to resume after this update.
+	Cursor Cursor
+	Body   []byte
+	// Recovered marks an update that was published again from a stranded branch. It comes late, so it
+	// may be older than updates before it: see Place.
+	Recovered bool
+	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
+	// and for one that was recovered into a log of format 1.
+	Origin Cursor
+}
+
+// Place is where the update belongs in the order of publication. Where updates replace each other, keep
+// the Place of the one that you hold, and replace it only if update.Place().Compare(held) >= 0.
+func (u Update) Place() Cursor {
+	if u.Recovered {
+		return u.Origin
+	}
+	return u.Cursor
+}
+
+// ErrOtherSite says that a cursor was saved from another site's stream.
+var ErrOtherSite = ledger.ErrOtherSite
+
+// BranchError says that a cursor lies on a history that the site has left behind. The updates that
+// the reader saw after Resume are not in the stream under those numbers; the accepted ones among
+// them come again, marked Recovered.
+type BranchError struct {
+	// Resume is the last update that both histories share. Read on from it.
+	Resume Cursor
+}
+
+func (e *BranchError) Error() string {
+	return fmt.Sprintf("the cursor is on a stranded branch, which left the stream after update %d", e.Resume.Seq)
+}
+
+// TrimmedError says that the node has removed the updates asked for, to make room. The post has them.
+type TrimmedError struct {
+	// First is the next update that the node holds, and Resume the cursor before it. Another gap may follow.
+	First  uint64
+	Resume Cursor
+	// KeepsOlder says that the node still holds some updates from before those that it removed.
+	KeepsOlder bool
+}
+
+func (e *TrimmedError) Error() string {
+	if e.KeepsOlder {
+		return fmt.Sprintf("this node has trimmed its history: the next update that it holds is %d", e.First)
+	}
+	return fmt.Sprintf("this node has trimmed its history: its oldest update is %d", e.First)
+}
+
+// HoleError says that neither this node nor any in reach has the updates asked for. The node goes on
+// looking, so the same cursor works once a holder is back or a stick has been imported.
+type HoleError struct {
+	// First is the next update that the node holds, and Resume the cursor before it. Another gap may follow.
+	First  uint64
+	Resume Cursor
+}
+
+func (e *HoleError) Error() string {
+	return fmt.Sprintf("there is a hole in the stream that no node in reach can fill: the next update that this node holds is %d", e.First)
+}
+
+func publicError(err error) error {
+	if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok {
+		return &BranchError{Cursor(stranded.Resume)}
+	}
+	switch gap, ok := errors.AsType[*ledger.GapError](err); {
+	case !ok:
+		return err
+	case gap.Trimmed:
+		return &TrimmedError{gap.Resume.Seq + 1, Cursor(gap.Resume), !gap.Oldest}
+	default:
+		return &HoleError{gap.Resume.Seq + 1, Cursor(gap.Resume)}
+	}
+}
