@@ -1,8 +1,10 @@
 package vfs
 
 import (
+	"fmt"
 	"io/fs"
 	"maps"
+	"syscall"
 )
 
 // Op is a kind of call that a Sim can be made to fail.
@@ -19,6 +21,9 @@ func (op Op) String() string { return [...]string{"read", "write", "sync", "chan
 
 // Fault is asked before each call, and fails it by returning an error. It must not use the disk.
 type Fault func(op Op, name string) error
+
+// ErrWritesLost fails a sync so that none of its writes survive. After any other error, some or all may.
+var ErrWritesLost = fmt.Errorf("writes lost: %w", syscall.EIO)
 
 // FailNth fails the nth call of one kind from now, counting from 1, and no other.
 func FailNth(op Op, nth int, err error) Fault {
@@ -69,7 +74,7 @@ func (s *Sim) PowerLoss() {
 		}
 	}
 	for _, name := range survivors.names() {
-		survivors[name].tear(s.random)
+		survivors[name].tear(s.random, false)
 	}
 	s.restart(survivors)
 }

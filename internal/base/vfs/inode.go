@@ -57,11 +57,14 @@ func (n *inode) readSynced(into []byte, offset int64) int {
 
 // tear ends the unsynced changes as a power cut might: all lost, all kept, or each sector of each
 // lost, kept or garbled. Bytes that no change touched stay as they are.
-func (n *inode) tear(random *rand.Rand) {
+func (n *inode) tear(random *rand.Rand, loseAll bool) {
 	if len(n.unsynced) == 0 {
 		return
 	}
 	lossShare := []float64{1, 1, 0.5, 0.1, 0}[random.IntN(5)]
+	if loseAll {
+		lossShare = 1
+	}
 	for _, c := range slices.Backward(n.unsynced) {
 		lost := random.Float64() < lossShare
 		if c.truncation {

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"slices"
@@ -117,7 +118,7 @@ func (f *simFile) Sync() error {
 	}
 	f.disk.syncs++
 	if err := f.disk.inject(OpSync, f.name); err != nil {
-		f.file.tear(f.disk.random)
+		f.file.tear(f.disk.random, errors.Is(err, ErrWritesLost))
 		return err
 	}
 	if f.disk.onSync != nil {

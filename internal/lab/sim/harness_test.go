@@ -26,7 +26,7 @@ func TestASplitUpdateThatIsWrittenAndNotSyncedIsNoEvidence(t *testing.T) {
 	run := start(t, triangle+"duration: 20s, load: [{pps: 4, bytes: 20000}]", quick)
 	const from, to = 4*time.Second + 20*time.Millisecond, 8 * time.Second // from the middle of an update
 	runUntil(t, run, from.Seconds())
-	run.FailDisk(1, failing(vfs.OpSync, syscall.EIO))
+	run.FailDisk(1, failing(vfs.OpSync, vfs.ErrWritesLost))
 	runUntil(t, run, to.Seconds())
 	run.FailDisk(1, nil)
 	syncs := finish(t, run).Syncs

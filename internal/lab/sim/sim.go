@@ -48,8 +48,9 @@ type Action struct {
 	Do func(*Sim)
 }
 
-// standInCapacity is the length of a short payload: its tag, and as much again to mix.
-const standInCapacity = 2 * scenario.TagSize
+// standInCapacity is the length of a short payload: its tag, and more to mix. Its length field and the
+// padding of its mixtures are a full one's, so that every frame of data is shorter by the same bytes.
+const standInCapacity = 32
 
 // Sim is one run. Its methods are for use between calls to RunUntil, or from an Action.
 type Sim struct {

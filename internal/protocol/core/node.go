@@ -3,6 +3,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -72,6 +73,7 @@ type Node struct {
 	gauge   *admit.Gauge
 	pacer   *admit.Pacer
 	cushion link.Cushion
+	shortBy int     // bytes that the ledger's packets lack, if they stand in for full ones
 	ports   []*port // by control.Port; nil where the slot is free
 
 	now             time.Duration // of the latest input
@@ -107,6 +109,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		now:     now, reviewedAt: now,
 	}
 	n.freshness.currentAt = now
+	n.shortBy = packet.Capacity - cmp.Or(config.Ledger.Capacity, packet.Capacity)
 	n.cushion.Sleep(now, control.Never)
 	config.Ledger.Random = config.Random
 	if n.ledger, err = ledger.Open(now, config.Ledger, outbox{n, ledgerParty}); err != nil {

@@ -30,8 +30,16 @@ type port struct {
 	outbox link.Outbox
 	useful admit.Rate
 
+	epoch     uint32 // as this end last sent it,
+	epochFrom uint64 // first in this frame
+	peerEpoch uint32
+	// The frames that brought the peer's epoch when it changed, and its newest ack, pulse and report.
+	peerEpochFrom, ackFrom, pulseFrom, reportFrom uint64
+
 	soonAt, dataAt time.Duration // when a frame last left for a Soon message, and with data
-	pulseOwed      bool          // the last frame had no pulse
+	pulseAt        time.Duration // and with the pulse
+	pulseStamp     uint64        // the stamp in that
+	pulseOwed      bool          // the last frame left out a pulse that was due
 	dataOwed       bool          // the last frame passed over data for messages
 	sparePassed    int           // frames of data in a row that have passed a Spare message
 }

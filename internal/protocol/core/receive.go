@@ -33,26 +33,25 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 		n.join(p)
 	}
 	p.heardAt = now
-	newest := p.got.Note(now, number)
-	if f.InTrain {
-		p.sent.HeardTrain(now, number, len(sealed))
-	}
-	if f.AckNow {
-		p.got.Owe(now, now)
-	} else if f.AckSoon {
-		p.got.Owe(now, now+link.AckDelay)
+	if p.got.Note(now, number, f.Want) && f.HasEpoch && f.Epoch != p.peerEpoch {
+		p.peerEpoch, p.peerEpochFrom = f.Epoch, number
 	}
 	n.takeMessages(p, f.Messages)
 	if n.ports[p.number] != p {
 		return // a party let the link go
 	}
 	n.followLedger()
-	sameHistory := f.Epoch != 0 && f.Epoch == n.wireEpoch()
-	if newest {
-		n.setTrading(p, sameHistory)
-		n.takeState(p, f)
+	n.setTrading(p, p.peerEpoch != 0 && p.peerEpoch == n.wireEpoch())
+	if f.HasAck && number > p.ackFrom {
+		p.ackFrom = number
+		n.takeAck(p, &f.Ack)
 	}
-	if len(f.Data) > 0 && p.trading && sameHistory {
+	// A frame that names no epoch means the last that its sender knew to have arrived.
+	if !p.trading || f.HasEpoch && f.Epoch != p.peerEpoch || !f.HasEpoch && number < p.peerEpochFrom {
+		return
+	}
+	n.takeState(p, number, f)
+	if len(f.Data) > 0 {
 		n.takeData(p, number, f.Data)
 	}
 }
@@ -65,27 +64,33 @@ func (n *Node) takeMessages(p *port, messages []byte) {
 	}
 }
 
-func (n *Node) takeState(p *port, f *wire.Frame) {
+func (n *Node) takeAck(p *port, ack *wire.Ack) {
+	p.sent.Acked(n.now, ack, func(number uint64, cargo link.Cargo, fate link.Fate) {
+		if fate != link.Lost {
+			p.got.Confirmed(cargo.Told)
+		}
+		if cargo.Messages {
+			p.outbox.Settle(number, fate)
+		}
+		if cargo.Tag != 0 && p.trading {
+			n.policy.Settled(n.now, p.number, cargo.Tag, fate)
+		}
+	})
 	view := &n.view.Links[p.number]
-	if f.HasAck {
-		p.sent.Acked(n.now, &f.Ack, func(number uint64, cargo link.Cargo, fate link.Fate) {
-			if cargo.Messages {
-				p.outbox.Settle(number, fate)
-			}
-			if cargo.Tag != 0 && p.trading {
-				n.policy.Settled(n.now, p.number, cargo.Tag, fate)
-			}
-		})
-		view.Goodput, view.RoundTrip = p.sent.Goodput(), p.sent.RoundTrip()
-	}
-	if !p.trading {
-		return
-	}
-	if f.HasPulse {
-		view.Intake, view.CatchingUp = f.Pulse.Intake, f.Pulse.CatchingUp
+	view.Goodput, view.RoundTrip = p.sent.Goodput(), p.sent.RoundTrip()
+}
+
+// takeState passes on a pulse and a report, unless newer ones have overtaken them.
+func (n *Node) takeState(p *port, number uint64, f *wire.Frame) {
+	if f.HasPulse && number > p.pulseFrom {
+		view := &n.view.Links[p.number]
+		p.pulseFrom, view.Intake, view.CatchingUp = number, f.Pulse.Intake, f.Pulse.CatchingUp
 		n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
 	}
-	n.policy.Reported(n.now, p.number, f.Report)
+	if len(f.Report) > 0 && number >= max(p.reportFrom, p.ackFrom) {
+		p.reportFrom = number
+		n.policy.Reported(n.now, p.number, f.Report)
+	}
 }
 
 func (n *Node) takeData(p *port, number uint64, data []byte) {

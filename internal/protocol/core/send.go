@@ -4,10 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/link"
-	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/seal"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -24,8 +21,6 @@ const (
 	spareEvery = 100
 	// greetGap is how often an end says it is ready until it hears the same.
 	greetGap = 60 * time.Millisecond
-	// mostBody is the room in a frame, less the seal's tag and the length of the messages.
-	mostBody = radio.MaxFrame - (seal.Overhead - seal.Header) - 2
 )
 
 // By urgency, how long a message waits before it takes a frame from data: one that is too long to
@@ -48,7 +43,7 @@ func (n *Node) serve(p *port) time.Duration {
 			return min(p.sent.FreeAt(cushion), p.session.Deadline())
 		}
 		data, tag := n.cargo[:0], uint64(0)
-		if p.dataOwed = !p.dataOwed && n.messagesOverdue(p); !p.dataOwed && p.trading && !p.sent.Stalled(n.now) && p.sent.NextShape() != link.Bare {
+		if p.dataOwed = !p.dataOwed && n.messagesOverdue(p); !p.dataOwed && p.trading && !p.sent.Stalled(n.now) {
 			data, tag = n.policy.Next(n.now, p.number, data)
 			n.cargo = data
 		}
@@ -116,50 +111,4 @@ func (n *Node) frameDue(p *port) time.Duration {
 		}
 	}
 	return due
-}
-
-// send builds, seals and sends one frame.
-func (n *Node) send(p *port, data []byte, tag uint64) {
-	f, shape := &n.out, p.sent.NextShape()
-	f.InTrain = shape != link.Any
-	f.Epoch, f.Data, f.Pulse, f.HasPulse = n.wireEpoch(), data, n.gauge.Pulse, true
-	f.HasAck, f.AckNow = p.got.Ack(n.now, &f.Ack), p.sent.WantsAck(n.now)
-	f.AckSoon = tag != 0 || p.outbox.Urgent()
-	if f.Report = n.report[:0]; p.trading {
-		n.report = n.policy.Report(n.now, p.number, f.Report)
-		f.Report = n.report
-	}
-	// Data is charged at its longest, so that the schedule does not depend on what updates hold.
-	room := mostBody
-	if tag != 0 {
-		room -= schedule.MaxData
-		p.dataAt = n.now
-	}
-	frame := f.AppendState(n.frame[:seal.Header])
-	if shape == link.Bare {
-		room = len(frame)
-	}
-	if size := p.outbox.Foremost(); size > room-len(frame) && size <= control.MaxRider+wire.MessageOverhead && !p.pulseOwed && shape != link.Bare {
-		f.HasPulse = false
-		frame = f.AppendState(n.frame[:seal.Header])
-	} else {
-		n.gauge.Told(p.number)
-	}
-	if size, _ := p.outbox.First(control.Soon); size > 0 && tag == 0 {
-		p.soonAt = n.now
-	}
-	if p.sparePassed++; tag == 0 || !p.outbox.Has(control.Spare) {
-		p.sparePassed = 0
-	}
-	number := p.sent.Next()
-	n.riders = p.outbox.Load(n.riders[:0], room-len(frame), number)
-	f.Messages, p.pulseOwed, p.greet = n.riders, !f.HasPulse, false
-	cargo := link.Cargo{Tag: tag, Messages: len(f.Messages) > 0, Awaited: f.AckSoon}
-	if shape == link.Full {
-		n.riders = wire.Pad(n.riders, mostBody-len(frame)-len(data))
-		f.Messages = n.riders
-	}
-	frame = p.session.Seal(number, f.AppendCargo(frame))
-	p.sent.Send(n.now, len(frame), cargo)
-	n.transmit(p, frame)
 }

@@ -3,6 +3,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,67 +14,121 @@ import (
 const (
 	// remembered is how many frames back a receiver accounts for.
 	remembered = 2048
-	// ackEvery bounds the frames between acks, so that one lost ack leaves none undescribed.
-	ackEvery = 20
-	// AckDelay is the longest that a frame with cargo waits for its ack.
-	AckDelay      = 40 * time.Millisecond
-	maxReorder    = 100 * time.Millisecond
-	reorderMemory = 4 // seconds
+	// ackEvery is the most frames that wait for one ack.
+	ackEvery = 32
+	// AckDelay is the longest that a frame marked wire.WantSoon waits for its ack.
+	AckDelay = 40 * time.Millisecond
+	// An ack is worth its bytes beside data once rideEvery frames wait for it, or one has for rideDelay.
+	rideEvery, rideDelay = 12, 100 * time.Millisecond
+	// lossGap is the least time from an ack to one that leaves only to tell of a loss.
+	lossGap = 25 * time.Millisecond
+	// The longest that a frame has come behind a later one is remembered for one or two reorderMemory.
+	maxReorder, reorderMemory = 100 * time.Millisecond, 15 * time.Second
 )
 
-type gap struct {
+// ackWait is how long an ack may wait, by what the frame wants.
+var ackWait = [...]time.Duration{wire.WantLater: Heartbeat, wire.WantSoon: AckDelay, wire.WantNow: 0}
+
+// flaw is a frame that has not arrived, or was wasted.
+type flaw struct {
 	number  uint64
+	wasted  bool
 	noticed time.Duration
 }
 
 // Arrivals is the receiving half of a link.
 type Arrivals struct {
-	highest uint64
-	at      time.Duration // when highest arrived
-	wasted  uint64
-	gaps    []gap         // frames below highest that have not arrived, in order
-	gapAt   time.Duration // when the last one opened
-	told    uint64        // gaps up to here have been reported as lost
-	reorder time.Duration // how late a frame has lately been, behind one sent after it
-	owed    int           // frames with cargo since the last ack
-	ackBy   time.Duration // valid while owed > 0
+	highest   uint64
+	at        time.Duration // when highest arrived
+	times     [256]uint32   // the latest arrivals, in ticks, by number
+	flaws     []flaw        // after confirmed, in order
+	told      uint64        // the fates up to here have been sent
+	confirmed uint64        // and up to here the peer has them
+	wanted    uint64        // the highest frame that wanted an ack
+	toldAt    time.Duration
+	doubtAt   time.Duration // when the first gap after told was noticed; valid while doubt
+	doubt     bool
+
+	reorder      [2]time.Duration // the greatest lateness in this period and the last
+	reorderSince time.Duration
+
+	owed          int           // frames that want an ack, since the last
+	owedAt, ackBy time.Duration // valid while owed > 0
 }
 
-// Note records a frame, and reports whether it is the newest so far, whose state counts.
-func (a *Arrivals) Note(now time.Duration, number uint64) bool {
+func (a *Arrivals) find(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(a.flaws, number, func(f flaw, n uint64) int { return cmp.Compare(f.number, n) })
+}
+
+// Note records a frame, and reports whether it is the newest so far.
+func (a *Arrivals) Note(now time.Duration, number uint64, want wire.Want) (newest bool) {
+	if want != wire.WantNothing {
+		a.owe(now, now+ackWait[want])
+		a.wanted = max(a.wanted, number)
+	}
+	if number+uint64(len(a.times)) > a.highest {
+		a.times[number%uint64(len(a.times))] = uint32(now / wire.Tick)
+	}
 	if number <= a.highest {
-		if i := slices.IndexFunc(a.gaps, func(g gap) bool { return g.number == number }); i >= 0 {
-			a.reorder = min(max(a.reorder, (now-a.gaps[i].noticed)*5/4), maxReorder)
-			a.gaps = slices.Delete(a.gaps, i, i+1)
+		if i, found := a.find(number); found {
+			a.reorder[0] = max(a.reorder[0], now-a.flaws[i].noticed)
+			a.flaws = slices.Delete(a.flaws, i, i+1)
+			a.findDoubt()
 		}
 		return false
 	}
-	for n := max(a.highest+1, number-min(number, remembered)); n < number; n++ {
-		a.gaps = append(a.gaps, gap{n, now})
-	}
 	if number > a.highest+1 {
-		a.reorder -= time.Duration(float64(a.reorder) * min((now-a.gapAt).Seconds()/reorderMemory, 1.0/32))
-		a.gapAt = now
+		if now-a.reorderSince > reorderMemory {
+			a.reorder, a.reorderSince = [2]time.Duration{0, a.reorder[0]}, now
+		}
+		if !a.doubt {
+			a.doubt, a.doubtAt = true, now
+		}
 	}
-	for len(a.gaps) > 0 && a.gaps[0].number+remembered < number {
-		a.gaps = a.gaps[1:]
+	forgotten := number - min(number, remembered)
+	for n := max(a.highest, forgotten) + 1; n < number; n++ {
+		a.flaws = append(a.flaws, flaw{number: n, noticed: now})
 	}
-	a.wasted <<= number - a.highest
 	a.highest, a.at = number, now
+	a.Confirmed(forgotten)
 	return true
 }
 
 // Wasted records that a frame's data taught this node nothing.
-func (a *Arrivals) Wasted(number uint64) { a.wasted |= 1 << (a.highest - number) }
-
-// Owe asks for an ack by the given time.
-func (a *Arrivals) Owe(now, by time.Duration) {
-	if a.owed == 0 || by < a.ackBy {
-		a.ackBy = by
+func (a *Arrivals) Wasted(number uint64) {
+	if i, found := a.find(number); !found && number > a.confirmed {
+		a.flaws = slices.Insert(a.flaws, i, flaw{number: number, wasted: true})
 	}
-	if a.owed++; a.owed >= ackEvery {
+}
+
+// Confirmed says that the peer has an ack which told the fates up to that frame.
+func (a *Arrivals) Confirmed(number uint64) {
+	if number > a.confirmed {
+		i, _ := a.find(number + 1)
+		a.flaws, a.confirmed = slices.Delete(a.flaws, 0, i), number
+	}
+}
+
+func (a *Arrivals) owe(now, by time.Duration) {
+	if a.owed++; a.owed == 1 {
+		a.owedAt, a.ackBy = now, by
+	}
+	if a.ackBy = min(a.ackBy, by); a.owed >= ackEvery {
 		a.ackBy = now
 	}
+}
+
+func (a *Arrivals) findDoubt() {
+	first, _ := a.find(a.told + 1)
+	i := slices.IndexFunc(a.flaws[first:], func(f flaw) bool { return !f.wasted })
+	if a.doubt = i >= 0; a.doubt {
+		a.doubtAt = a.flaws[first+i].noticed
+	}
+}
+
+// lateness is how long a missing frame may yet come.
+func (a *Arrivals) lateness() time.Duration {
+	return min(max(a.reorder[0], a.reorder[1])*5/4, maxReorder)
 }
 
 // AckDue is when an ack must leave. A loss is reported as soon as the frame cannot just be late.
@@ -81,37 +136,49 @@ func (a *Arrivals) AckDue() time.Duration {
 	due := control.Never
 	if a.owed > 0 {
 		due = a.ackBy
-		for i := len(a.gaps) - 1; i >= 0 && a.gaps[i].number > a.told; i-- {
-			due = min(due, a.gaps[i].noticed+a.reorder)
-		}
+	}
+	if a.doubt {
+		due = min(due, max(a.doubtAt+a.lateness(), a.toldAt+lossGap))
 	}
 	return due
 }
 
-// Ack describes what has arrived, for a frame that leaves now. It is false before the first arrival.
-func (a *Arrivals) Ack(now time.Duration, ack *wire.Ack) bool {
-	*ack = wire.Ack{
-		Highest: uint16(a.highest), At: uint32(a.at / time.Microsecond), Held: now - a.at,
-		Wasted: a.wasted & (1<<wire.WasteSpan - 1),
-	}
-	for i := len(a.gaps) - 1; i >= 0 && now < a.gaps[i].noticed+a.reorder; i-- {
-		ack.Pending = a.highest - a.gaps[i].number
-	}
-	skipped := ack.Skipped()
-	ack.Run = remembered - min(wire.AckSpan+skipped, remembered)
-	for _, g := range slices.Backward(a.gaps) {
-		back := a.highest - g.number
-		if back > skipped+wire.AckSpan {
-			ack.Run = back - skipped - wire.AckSpan - 1
-			break
+// AckRides reports whether a frame of data that leaves now should carry an ack. A report is read against
+// the fates of the frames before it, so those go with it until the peer has them.
+func (a *Arrivals) AckRides(now time.Duration, withReport bool) bool {
+	return a.owed >= rideEvery || a.owed > 0 && (a.ackBy-now <= AckDelay || now-a.owedAt >= rideDelay) ||
+		a.doubt && now >= a.doubtAt+a.lateness() || a.highest > a.told && now-a.toldAt >= Heartbeat ||
+		withReport && a.wanted > a.confirmed
+}
+
+// Unconfirmed reports whether an ack could tell the peer anything.
+func (a *Arrivals) Unconfirmed() bool { return a.highest > a.confirmed || a.owed > 0 }
+
+// Ack describes what has arrived, for a frame that leaves now.
+// Once that frame is known to have arrived, told is for Confirmed.
+func (a *Arrivals) Ack(now time.Duration, ack *wire.Ack) (told uint64) {
+	*ack = wire.Ack{Highest: uint16(a.highest), Held: now - a.at, Span: a.highest - a.confirmed, Runs: ack.Runs[:0], Times: ack.Times[:0]}
+	for _, f := range slices.Backward(a.flaws) {
+		back := a.highest - f.number
+		if !f.wasted && f.number > a.told && now < f.noticed+a.lateness() {
+			ack.Open = back + 1
 		}
-		if back > skipped {
-			ack.Missing |= 1 << (back - skipped - 1)
+		if last := len(ack.Runs) - 1; last >= 0 && ack.Runs[last].Wasted == f.wasted && ack.Runs[last].Back+ack.Runs[last].Frames == back {
+			ack.Runs[last].Frames++
+		} else {
+			ack.Runs = append(ack.Runs, wire.Run{Back: back, Frames: 1, Wasted: f.wasted})
 		}
 	}
-	a.told, a.owed = a.highest-ack.Pending, 0
-	if ack.Pending > 0 {
-		a.Owe(now, now+a.reorder)
+	told = a.highest - ack.Open
+	oldest := max(a.told, a.highest-min(ack.Span, uint64(len(a.times))))
+	for n := told; n > oldest && len(ack.Times) < ackEvery+ackEvery/4; n-- {
+		if i, found := a.find(n); !found || a.flaws[i].wasted {
+			ack.Times = append(ack.Times, a.times[n%uint64(len(a.times))])
+		}
 	}
-	return a.highest > 0
+	a.told, a.toldAt, a.owed = told, now, 0
+	if a.findDoubt(); ack.Open > 0 {
+		a.owe(now, now+Heartbeat) // an open frame that does come must be told of too
+	}
+	return told
 }

@@ -8,8 +8,6 @@ const (
 	// cushionStep is the share of an uncovered delay by which the cushion grows.
 	cushionStep = 0.5
 	maxCushion  = 40 * time.Millisecond
-	// cushionFrames keeps a cushion well inside a radio's queue.
-	cushionFrames = 16
 )
 
 // Cushion is how much more a node keeps queued in its radios because it is woken late, as on a busy

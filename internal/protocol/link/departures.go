@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -21,8 +20,10 @@ const (
 const (
 	// Heartbeat is the longest gap between frames, and IdleHeartbeat the same while the stream has stopped.
 	Heartbeat, IdleHeartbeat = 250 * time.Millisecond, 520 * time.Millisecond
-	// patience is how long, beyond a round trip, data goes on into a link that acknowledges nothing.
-	patience = 200 * time.Millisecond
+	// ackGrace is how late an ack may be, beyond a quarter of the round trip, before it is asked for.
+	ackGrace = 30 * time.Millisecond
+	// patience is how long data then goes on, and lossPatience how much longer if every frame were lost.
+	patience, lossPatience = 150 * time.Millisecond, 3 * time.Second
 	// maxUnsettled keeps frame numbers unambiguous in an ack's 16 bits.
 	maxUnsettled = remembered / 2
 )
@@ -30,42 +31,45 @@ const (
 // Cargo is what a frame carried, in its sender's terms.
 type Cargo struct {
 	Tag      uint64 // the scheduler's name for the data, or 0
+	Told     uint64 // what Arrivals.Ack returned, or 0
 	Messages bool
-	Awaited  bool // the peer was asked to acknowledge it soon
 }
 
 type departure struct {
 	Cargo
 	at      time.Duration
-	wait    time.Duration // how long it was expected to queue
+	ackBy   time.Duration // when the peer should answer, but for the round trip; or control.Never
 	bytes   int
-	through int64 // bytes sent up to its end
 	settled bool
+
+	// As the latest ack has it.
+	missing, wasted, timed bool
+	arrival                uint32
 }
 
 // Departures is the sending half of a link.
 type Departures struct {
-	meter
-	log       []departure // frames from number first on
-	first     uint64
-	highest   uint64 // the highest frame acknowledged
-	awaited   int    // unsettled frames that are Awaited
-	lastSent  time.Duration
-	unheard   time.Duration // since when cargo has been awaited with no ack making progress
-	probes    int           // requests for an ack since then
-	loss      float64
-	samples   float64 // frames behind the loss estimate, up to its memory
-	rtt       time.Duration
-	dataBytes float64 // the usual length of a frame with data
+	pace
+	loss     lossMeter
+	log      []departure // frames from number first on; the meter has taken in those before
+	first    uint64
+	highest  uint64        // the highest frame acknowledged
+	awaited  int           // unsettled frames that want an ack
+	ackBy    time.Duration // the earliest of theirs
+	heardAt  time.Duration // when an ack last settled a frame
+	lastSent time.Duration
+	probedAt time.Duration
+	probes   int // requests for an ack since heardAt
+	rtt      time.Duration
 }
 
 // NewDepartures returns a link whose rate is yet to be measured.
 func NewDepartures(now time.Duration) Departures {
-	return Departures{meter: newMeter(now), first: 1, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond, dataBytes: radio.MaxFrame}
+	return Departures{pace: newPace(now), first: 1, ackBy: control.Never, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond}
 }
 
 // Goodput is the frames of data a second that get through, a guess until Measured.
-func (d *Departures) Goodput() float64 { return d.rate * (1 - d.loss) / d.cost(1, d.dataBytes) }
+func (d *Departures) Goodput() float64 { return (1 - d.loss.share()) / d.air }
 
 // RoundTrip is the smoothed time from sending a frame to its earliest possible ack.
 func (d *Departures) RoundTrip() time.Duration { return d.rtt }
@@ -76,129 +80,148 @@ func (d *Departures) LastSent() time.Duration { return d.lastSent }
 // Next is the number of the next frame.
 func (d *Departures) Next() uint64 { return d.first + uint64(len(d.log)) }
 
+// Highest is the number of the newest frame that is known to have arrived.
+func (d *Departures) Highest() uint64 { return d.highest }
+
 // FreeAt is when the next frame may be handed to the radio. A queue that seems long may be frames that
 // the radio has dropped, which only acks can show, so the link never falls silent for it.
 func (d *Departures) FreeAt(cushion time.Duration) time.Duration {
-	return min(max(d.roomAt(cushion), d.drainUntil), d.lastSent+Heartbeat)
+	return min(d.roomAt(cushion), d.lastSent+Heartbeat)
+}
+
+// overdueAt is when an ack should have come.
+func (d *Departures) overdueAt() time.Duration {
+	if d.awaited == 0 {
+		return control.Never
+	}
+	return max(d.ackBy+d.rtt, d.heardAt) + d.rtt/4 + ackGrace
 }
 
 // Stalled reports that acks have stopped, so that data would probably be lost.
 func (d *Departures) Stalled(now time.Duration) bool {
-	return d.awaited > 0 && (now-d.unheard > 2*d.rtt+patience || len(d.log) >= maxUnsettled)
+	return d.awaited > 0 && (len(d.log) >= maxUnsettled ||
+		now-d.overdueAt() > d.rtt+patience+time.Duration(d.loss.share()*float64(lossPatience)))
 }
 
-// ProbeDue is when to send a frame that asks for an ack: to measure a new link, or because the last
-// frames with cargo may have been lost with nothing after them to show it.
+// ProbeDue is when to send a frame if there is no other reason to: to measure the link, or because an
+// ack or the last frames may have been lost with nothing after them to show it.
 func (d *Departures) ProbeDue() time.Duration {
-	switch {
-	case d.burst > 0:
+	if d.train > 0 {
 		return d.lastSent
-	case d.awaited == 0 && (d.measured || d.probes > 8):
-		return control.Never
 	}
-	return min(max(d.lastSent, d.freeAt), d.lastSent+Heartbeat) + min(d.rtt+AckDelay*time.Duration(1+d.probes), Heartbeat)
+	return max(d.overdueAt(), d.probedAt+min(d.rtt+ackGrace*time.Duration(d.probes), Heartbeat))
 }
 
-// WantsAck reports whether a frame that leaves now should ask for an ack at once.
-func (d *Departures) WantsAck(now time.Duration) bool {
-	return !d.measured && d.burst <= 1 || d.burst == 0 && now >= d.ProbeDue()
+// Want is how soon the next frame should be acknowledged, given what its cargo needs.
+func (d *Departures) Want(now time.Duration, cargo wire.Want) wire.Want {
+	switch {
+	case d.train == 1 || d.train == 0 && (d.highest == 0 || now >= d.overdueAt()):
+		return wire.WantNow
+	case d.vague && cargo != wire.WantNothing && d.freeAt > now:
+		return max(cargo, wire.WantSoon)
+	}
+	return cargo
 }
 
 // Send records that frame Next leaves now, and is that long.
-func (d *Departures) Send(now time.Duration, bytes int, cargo Cargo) {
-	if d.burst == 0 && now >= d.ProbeDue() {
-		d.probes++
+func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Cargo) {
+	if now >= d.overdueAt() {
+		d.probes, d.probedAt = d.probes+1, now
 	}
-	if len(d.log) >= 2*maxUnsettled {
-		d.log = d.log[1:] // only heartbeats get here, and only if the peer acknowledges nothing
+	if len(d.log) >= 2*maxUnsettled { // only heartbeats get here, and only if the peer acknowledges nothing
+		d.log[1].ackBy, d.log = min(d.log[0].ackBy, d.log[1].ackBy), d.log[1:]
 		d.first++
-	}
-	if cargo.Awaited {
-		if d.awaited++; d.awaited == 1 {
-			d.unheard = now
-		}
 	}
 	if cargo.Tag != 0 {
 		d.dataBytes += (float64(bytes) - d.dataBytes) / 64
+	} else if d.train > 0 {
+		d.trainsPaid = max(d.trainsPaid, now) + trainCost
 	}
-	wait := d.enqueue(now, d.Next(), bytes)
-	d.log = append(d.log, departure{Cargo: cargo, at: now, wait: wait, bytes: bytes, through: d.through})
-	d.lastSent = now
+	d.enqueue(now, bytes, time.Hour)
+	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, bytes: bytes}
+	if want != wire.WantNothing {
+		frame.ackBy = now + ackWait[want]
+	}
+	d.await(&frame)
+	d.log, d.lastSent, d.train = append(d.log, frame), now, max(d.train-1, 0)
+}
+
+func (d *Departures) await(frame *departure) {
+	if frame.settled || frame.ackBy == control.Never {
+		return
+	}
+	if d.awaited++; d.awaited == ackEvery+ackEvery/4 {
+		d.ackBy = min(d.ackBy, frame.at)
+	}
+	d.ackBy = min(d.ackBy, frame.ackBy)
 }
 
 // Acked takes in an ack, and calls settle once for each frame with cargo whose fate it tells.
+// Acks must come in the order in which they were sent.
 func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number uint64, cargo Cargo, fate Fate)) {
-	last := d.Next() - 1
-	unacked := uint64(uint16(last) - ack.Highest)
-	if unacked >= uint64(len(d.log)) {
+	unacked := int(uint16(d.Next()-1) - ack.Highest)
+	if unacked >= len(d.log) {
 		return
 	}
-	highest := last - unacked
-	top := int(highest - d.first)
-	if highest > d.highest {
-		aired := arrivedShare(ack, highest-d.highest) / (1 - d.loss)
-		d.highest, d.unheard, d.probes = highest, now, 0
-		d.rtt += (max(now-d.log[top].at-ack.Held, 0) - d.rtt) / 8
-		d.observe(now, highest, ack.At, d.log[top:], aired)
+	frames := d.log[:len(d.log)-unacked]
+	if highest := d.Next() - 1 - uint64(unacked); highest > d.highest {
+		trip := max(now-frames[len(frames)-1].at-ack.Held, 0)
+		if d.highest == 0 {
+			d.rtt = trip
+		}
+		d.highest, d.rtt = highest, d.rtt+(trip-d.rtt)/8
 	}
-	done := 0
-	for i := range d.log[:top+1] {
-		frame := &d.log[i]
-		if fate, known := fateOf(ack, uint64(top-i)); known && !frame.settled {
-			frame.settled = true
-			// A link's first frames may beat the handshake to the peer, and those that no ack described may have arrived.
-			// What a swamped radio drops says nothing of the link.
-			if d.measured && frame.wait < surelyQueued && uint64(top-i) <= ack.Skipped()+wire.AckSpan+ack.Run+1 {
-				d.count(fate)
-			}
-			if frame.Awaited {
-				d.awaited--
-			}
-			if frame.Cargo != (Cargo{}) {
-				settle(d.first+uint64(i), frame.Cargo, fate)
+	d.heardAt, d.probes = now, 0
+	annotate(frames, ack)
+	closed := len(frames) - int(min(ack.Open, uint64(len(frames))))
+	for i := range frames {
+		frame := &frames[i]
+		// Neither a frame that beat the handshake to the peer nor one that a swamped radio dropped says anything of the link.
+		if described := uint64(len(frames)-i) <= ack.Span; i < closed && !d.pass(frame, d.loss.share()) && described && d.timed > 0 {
+			d.loss.count(frame.missing)
+		}
+		if !frame.settled && (i < closed || !frame.missing) {
+			if frame.settled = true; frame.Cargo != (Cargo{}) {
+				settle(d.first+uint64(i), frame.Cargo, frame.fate())
 			}
 		}
-		if frame.settled && done == i {
-			done++
+	}
+	d.log = d.log[:copy(d.log, d.log[closed:])]
+	d.first += uint64(closed)
+	d.awaited, d.ackBy = 0, control.Never
+	for i := range d.log {
+		d.await(&d.log[i])
+	}
+	d.replan(d.log)
+	d.considerTrain(now, d.first, d.Next())
+}
+
+func (f *departure) fate() Fate {
+	switch {
+	case f.missing:
+		return Lost
+	case f.wasted:
+		return Wasted
+	}
+	return Arrived
+}
+
+// annotate marks frames, the last of which is an ack's highest, with what it says of them.
+func annotate(frames []departure, ack *wire.Ack) {
+	runs, times := ack.Runs, ack.Times
+	var next uint32 // when the next frame that arrived did
+	for back := range uint64(len(frames)) {
+		frame := &frames[len(frames)-1-int(back)]
+		for len(runs) > 0 && runs[0].Back+runs[0].Frames <= back {
+			runs = runs[1:]
+		}
+		flawed := len(runs) > 0 && runs[0].Back <= back
+		frame.wasted = flawed && runs[0].Wasted
+		frame.missing = back >= ack.Span || flawed && !frame.wasted
+		if frame.timed = !frame.missing && back >= ack.Open && len(times) > 0; frame.timed {
+			// Of frames that a stalled peer read together, only the last can have been on time.
+			frame.arrival, frame.timed = times[0], times[0] != next
+			next, times = times[0], times[1:]
 		}
 	}
-	d.log = d.log[:copy(d.log, d.log[done:])]
-	d.first += uint64(done)
-}
-
-// arrivedShare is the share of an ack's last frames that it does not call lost.
-func arrivedShare(ack *wire.Ack, frames uint64) float64 {
-	frames = min(frames, remembered)
-	arrived := 0
-	for back := range frames {
-		if fate, known := fateOf(ack, back); fate != Lost || !known {
-			arrived++
-		}
-	}
-	return float64(arrived) / float64(frames)
-}
-
-// fateOf reads the frame that is back frames before an ack's highest.
-func fateOf(ack *wire.Ack, back uint64) (fate Fate, known bool) {
-	switch skipped := ack.Skipped(); {
-	case back > 0 && back <= skipped:
-		return Lost, false
-	case back > skipped+wire.AckSpan+ack.Run:
-		return Lost, true
-	case back > 0 && ack.Missing>>(back-skipped-1)&1 != 0:
-		return Lost, back > ack.Pending
-	case ack.Wasted>>back&1 != 0:
-		return Wasted, true
-	}
-	return Arrived, true
-}
-
-func (d *Departures) count(fate Fate) {
-	const memory = 1000 // frames: quotas need the loss to within a point
-	d.samples = min(d.samples+1, memory)
-	lost := 0.0
-	if fate == Lost {
-		lost = 1
-	}
-	d.loss += (lost - d.loss) / max(d.samples, 50)
 }

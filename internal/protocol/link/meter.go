@@ -3,212 +3,184 @@ package link
 import (
 	"math"
 	"time"
+
+	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/wire"
 )
 
+// Times in the meter are in seconds.
 const (
-	firstGuess       = 100 // frames a second, until measured
-	minRate, maxRate = 5, 200_000
-	// standing is the queue kept in a busy radio. It covers a late timer, and finds a rate that has risen.
-	standing = 2500 * time.Microsecond
-	// rateMemory is the busy time over which the rate is averaged.
-	rateMemory = 1500 * time.Millisecond
-	// surelyQueued is a wait that jitter does not explain.
-	surelyQueued = 50 * time.Millisecond
-	// baseMemory is how long the quickest one-way trip is believed, since clocks drift.
-	baseMemory = 8 * time.Second
-	// restMargin covers the queue that drifting clocks can hide between two rests.
-	restMargin = 2 * time.Millisecond
-	// longestDrain is the longest pause for a queue that may have passed for the quickest trip.
-	longestDrain = time.Second
+	typicalBytes = 1170
+	// A frame's air time is firstAir until measured. One over maxAir is taken for a leap in the base.
+	minAir, firstAir, maxAir = 5e-6, 10e-3, 0.2
+	// unknown is the deviation of a time that is yet to be measured.
+	unknown = 50e-3
+	// In a second, the base wanders by baseWander, and the air time by airWander of itself.
+	baseWander, airWander = 0.3e-3, 0.002
+	// The jitter's deviation starts at firstJitter, and is averaged over jitterMemory arrivals.
+	minJitter, firstJitter, jitterMemory = 0.2e-3, 5e-3, 100
+	// Surprises beyond alarmSlack deviations add up, and at alarmLevel the link is taken to have changed.
+	alarmSlack, alarmLevel = 0.75, 7.5
+	// An air time is precise within that share of itself, or within negligible, and rough within that share.
+	precise, rough, negligible = 0.06, 0.25, 0.1e-3
+	// A base that is stale may hide staleRest frames.
+	staleRest = 2
+	// A radio is taken to hold radioFrames, or radioTime of frames on a fast link.
+	radioFrames, radioTime = 32, 0.1
 )
 
-// span is frames that crossed back to back: how many, their bytes, and how long they took.
-type span struct{ frames, bytes, seconds float64 }
-
-func (s *span) add(other span, memory float64) {
-	keep := math.Max(0, 1-other.seconds/memory)
-	s.frames, s.bytes, s.seconds = s.frames*keep+other.frames, s.bytes*keep+other.bytes, s.seconds*keep+other.seconds
-}
-
-// trip is a one-way delay, offset by the difference of two clocks, and the air time thought to be in it.
-type trip struct {
-	delay, air time.Duration
-	bytes      int
-}
-
-// meter learns a link's rate and models the radio's queue, so that the link stays busy and the queue
-// nearly empty. Acks say when a frame arrived. The spacing of frames that queued gives the rate, and a
-// frame's delay over the quickest seen gives the queue.
+// meter learns how long frames take on the air, and how long the radio's queue is, from when they arrive.
 type meter struct {
-	tariff
-	rate     float64       // full frames a second
-	air      time.Duration // 1/rate
-	freeAt   time.Duration // when the radio is expected to finish what it holds
-	jitter   time.Duration // mean error of the model
-	measured bool
-	through  int64 // bytes sent
+	filter
+	sentAt    time.Duration // of the last frame in the filter
+	jitter    float64       // the variance of an arrival about its mean
+	timed     float64       // arrivals so far
+	later     float64       // the evidence that frames have come to arrive later than expected
+	sooner    float64       // and sooner
+	changedAt time.Duration // when the frame was sent that last showed a change
+	staleBase bool          // no frame since then has found the radio idle
 
-	runStart     uint64        // the last frame that found the radio idle
-	runStartAt   time.Duration // when that was
-	restUntil    time.Duration // until then, frames are not queued
-	drainUntil   time.Duration // until then, none are sent
-	burst        int           // frames of the measuring train still to send
-	burstStart   uint64        // its first frame, or 0 if none is under way
-	burstThrough int64         // bytes sent before it
-	burstAt      time.Duration
-
-	offset             uint32 // the first delay seen, so that later ones are small
-	base, nextBase     trip
-	baseSince          time.Duration
-	lastNumber         uint64        // of the last frame whose arrival time is known
-	lastThrough        int64         // bytes sent up to its end
-	lastLeft           time.Duration // when it left the queue
-	lastArrival        uint32
-	slow, medium, fast span
+	// What the sender goes by. It stands until the filter knows better.
+	air, airDeviation float64 // of a frame of dataBytes
+	byteShare         float64 // of that, what radio.MaxFrame more bytes would add
+	dataBytes         float64 // the usual length of a frame with data
+	vague             bool    // the filter's air time is not precise
+	measured          bool
 }
 
 func newMeter(now time.Duration) meter {
-	m := meter{freeAt: now, runStartAt: now, jitter: 300 * time.Microsecond}
-	m.setRate(firstGuess)
+	m := meter{sentAt: now, air: firstAir, airDeviation: unknown, dataBytes: typicalBytes, jitter: firstJitter * firstJitter, vague: true}
+	m.restart()
 	return m
 }
 
-func (m *meter) setRate(rate float64) {
-	m.rate = min(max(rate, minRate), maxRate)
-	m.air = time.Duration(float64(time.Second) / m.rate)
-	m.base.air, m.nextBase.air = min(m.base.air, m.airOf(m.base.bytes)), min(m.nextBase.air, m.airOf(m.nextBase.bytes))
+func (m *meter) restart() {
+	m.mean, m.timed = vector{airTime: firstAir}, 0
+	m.change()
+	m.forget(base, 0)
 }
 
-// airOf is the air time of a frame of that many bytes.
-func (m *meter) airOf(bytes int) time.Duration {
-	return time.Duration(float64(m.air) * m.cost(1, float64(bytes)))
+// change forgets all that a change of rate would. The base is kept until a frame finds the radio idle,
+// so that any delay is first taken for a queue, and drained.
+func (m *meter) change() {
+	m.forget(finish, 10*unknown)
+	m.forget(airTime, unknown)
+	m.forget(perByte, unknown)
+	m.later, m.sooner, m.changedAt, m.staleBase = 0, 0, m.sentAt, true
 }
 
 // Measured reports whether the rate is more than a guess.
 func (m *meter) Measured() bool { return m.measured }
 
-// followSlow sets the rate from the long average, if there is one.
-func (m *meter) followSlow() {
-	if m.slow.seconds > 0 {
-		m.setRate(m.cost(m.slow.frames, m.slow.bytes) / m.slow.seconds)
-	}
+func longerThanTypical(bytes float64) float64 { return (bytes - typicalBytes) / radio.MaxFrame }
+
+// airOf is the air time of a frame of that many bytes.
+func (m *meter) airOf(bytes int) float64 {
+	return m.air * (1 + m.byteShare*(float64(bytes)-m.dataBytes)/radio.MaxFrame)
 }
 
-// roomAt is when the queue is short enough for another frame.
-func (m *meter) roomAt(cushion time.Duration) time.Duration {
-	switch {
-	case m.burst > 0:
-		return m.burstAt
-	case m.needsRest():
-		return m.freeAt + 3*m.jitter + restMargin
-	case m.freeAt < m.restUntil:
-		return m.freeAt
+// pass takes in the next frame whose fate is known, of which that share is lost. It reports whether the
+// radio may have dropped it.
+func (m *meter) pass(frame *departure, loss float64) (swamped bool) {
+	gap := (frame.at - m.sentAt).Seconds()
+	m.sentAt = frame.at
+	m.covariance[base][base] += baseWander * baseWander * gap
+	wander := airWander * airWander * m.air * m.air * gap
+	m.covariance[airTime][airTime] += wander
+	m.covariance[perByte][perByte] += wander
+	if m.staleBase {
+		m.waitWarily(gap)
+	} else {
+		m.wait(gap)
 	}
-	return m.freeAt - standing - m.jitter*3/2 - min(cushion, cushionFrames*m.air)
-}
-
-// needsRest reports that the queue must empty, or it would come to pass for the quickest trip. It then
-// stays empty until an ack or two have timed a frame, since an ack times only the newest.
-func (m *meter) needsRest() bool { return m.freeAt-m.runStartAt > baseMemory/2 }
-
-// enqueue models a frame handed to the radio, and returns its expected wait.
-func (m *meter) enqueue(now time.Duration, number uint64, bytes int) time.Duration {
-	air := m.airOf(bytes)
-	if m.NextShape() == Bare && !m.measured {
-		air = 0 // so that a guess which is too slow does not hold up what follows the train
-	}
-	m.through += int64(bytes)
-	if m.burst > 0 {
-		if m.burst == trainFrames {
-			m.burstStart, m.burstAt, m.burstThrough = number, now, m.through-int64(bytes)
+	// A lost frame takes its air time and a dropped one does not, so here arrivals stand for the lost.
+	frames := 1.0
+	if swamped = m.mean[finish] > max(radioFrames*3/4*m.mean[airTime], radioTime/2); swamped {
+		if frame.missing {
+			return true
 		}
-		m.burst--
+		frames = 1 / (1 - loss)
+		m.covariance[finish][finish] += loss * frames * frames * m.mean[airTime] * m.mean[airTime]
 	}
-	wait := max(m.freeAt-now, 0)
-	if wait == 0 {
-		if m.needsRest() {
-			m.restUntil = now + 2*(AckDelay+m.air)
-		}
-		m.runStart, m.runStartAt = number, now
+	m.transmit(frames, longerThanTypical(float64(frame.bytes)))
+	if frame.timed {
+		m.arrived(frame.arrival)
 	}
-	m.freeAt = now + wait + air
-	return wait
+	return swamped
 }
 
-// observe takes in the arrival time of frames[0]; the rest were sent after it. Of the frames since the
-// last such arrival, the share aired seem to have been on the air.
-func (m *meter) observe(now time.Duration, number uint64, arrival uint32, frames []departure, aired float64) {
-	raw := arrival - uint32(frames[0].at/time.Microsecond)
-	if m.lastNumber == 0 {
-		m.offset, m.baseSince, m.base.air, m.nextBase.air = raw, now, m.air, m.air
-	}
-	delay := time.Duration(int32(raw-m.offset)) * time.Microsecond
-	excess := m.overBase(now, trip{delay, m.airOf(frames[0].bytes), frames[0].bytes})
-	switch {
-	case !m.measured:
-		m.measureFirst(now, number, frames[0].through, frames[0].at+delay-m.base.delay)
-	// A rate put far too high has the model take a swamped radio for idle, so a long queue counts too.
-	case m.runStart <= m.lastNumber, frames[0].at+surelyQueued < m.lastLeft:
-		seconds := float64(int32(arrival-m.lastArrival)) / 1e6
-		if excess < surelyQueued {
-			aired = 1 // only a full radio drops frames, and a lost one takes its air time
-		}
-		s := span{aired * float64(number-m.lastNumber), aired * float64(frames[0].through-m.lastThrough), max(seconds, 0)}
-		// A slower link shows as a queue. Time that no queue explains was idle, after drops that the model missed.
-		if m.overdue(s) < (max(excess, 0) + surelyQueued).Seconds() {
-			m.measure(s, excess < frames[0].wait/2)
-		}
-	}
-	m.lastNumber, m.lastThrough, m.lastArrival = number, frames[0].through, arrival
-
-	waited := max(excess-m.jitter*3/2, 0)
-	if miss := (waited - frames[0].wait).Abs(); m.measured && (miss < m.jitter || !m.disagrees(m.fast, 0.03)) {
-		m.jitter += (min(miss, 2*m.jitter+time.Millisecond/2) - m.jitter) / 16
-	}
-	m.lastLeft = frames[0].at + waited
-	m.freeAt = m.lastLeft + m.airOf(frames[0].bytes)
-	for i := 1; i < len(frames); i++ {
-		frames[i].wait = max(m.freeAt-frames[i].at, 0)
-		m.freeAt = frames[i].at + frames[i].wait + m.airOf(frames[i].bytes)
+// waitWarily is wait while the base may be out. The air time is then learnt only from frames that surely
+// queued, and once it is known the base is learnt afresh from a frame that surely did not.
+func (m *meter) waitWarily(gap float64) {
+	left, doubt := m.mean[finish]-gap, 2*m.deviation(finish)
+	switch air, deviation := m.dataAir(); {
+	case gap == 0 || left > doubt:
+		m.mean[finish] = left
+	case left < -doubt-staleRest*air && deviation <= max(rough*air, negligible):
+		m.mean[finish], m.staleBase = 0, false
+		m.forget(finish, 0)
+		m.forget(base, 10*unknown)
+		// Length costs from nothing to all of the air time.
+		share := vector{perByte: 1, airTime: -0.5}
+		mean, variance, _ := m.project(&share)
+		m.correct(&share, -mean, variance+air*air)
+	default:
+		m.mean[finish] = max(left, 0)
+		m.forget(finish, 10*unknown)
 	}
 }
 
-// overBase is how much of a delay was queueing and jitter.
-func (m *meter) overBase(now time.Duration, seen trip) time.Duration {
-	if now-m.baseSince > baseMemory {
-		// If the quickest trip has grown because of a queue, this pause empties it and shows the true one.
-		if rise := m.nextBase.delay - m.base.delay - (m.nextBase.air - m.base.air); rise > 3*m.jitter+restMargin {
-			m.drainUntil = max(m.freeAt, now) + min(rise, longestDrain)
-		}
-		m.base, m.nextBase, m.baseSince = m.nextBase, seen, now
-	}
-	if seen.delay <= m.base.delay {
-		m.base = seen
-	}
-	if seen.delay <= m.nextBase.delay {
-		m.nextBase = seen
-	}
-	return seen.delay - m.base.delay - (seen.air - m.base.air)
+// dataAir is the filter's air time for a frame of data.
+func (m *meter) dataAir() (air, deviation float64) {
+	air, variance, _ := m.project(&vector{airTime: 1, perByte: longerThanTypical(m.dataBytes)})
+	return min(max(air, minAir), maxAir), math.Sqrt(variance)
 }
 
-// measure averages over a long time for precision, but starts afresh when a short average disagrees
-// by more than jitter explains.
-func (m *meter) measure(s span, ranDry bool) {
-	m.slow.add(s, rateMemory.Seconds())
-	m.medium.add(s, 0.5)
-	m.fast.add(s, max(0.12, 4*m.air.Seconds()))
-	switch {
-	case m.disagrees(m.fast, 0.06), ranDry && m.disagrees(m.fast, 0):
-		m.slow, m.medium = m.fast, m.fast
-	case m.disagrees(m.medium, 0.01):
-		m.slow = m.medium
+// arrived takes in when the last frame arrived, in the peer's ticks.
+func (m *meter) arrived(arrival uint32) {
+	const tick = float64(wire.Tick) / float64(time.Second)
+	expected := int64(m.sentAt/wire.Tick) + int64(m.mean[base]/tick)
+	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), arrival)))*tick - m.sentAt.Seconds()
+	if m.timed++; m.timed == 1 {
+		m.mean[base], m.mean[finish] = delay, 0
 	}
-	m.followSlow()
+	late, variance := m.surprise(delay, m.jitter)
+	deviation := math.Sqrt(variance)
+	// One late arrival is more likely a stall than a change.
+	surprise := min(max(late/deviation, -sure), sure)
+	m.later, m.sooner = max(m.later+surprise-alarmSlack, 0), max(m.sooner-surprise-alarmSlack, 0)
+	if max(m.later, m.sooner) > alarmLevel {
+		m.change()
+		late, variance = m.surprise(delay, m.jitter)
+	} else {
+		late = surprise * deviation
+	}
+	m.correct(&delayWeights, late, variance)
+	if below := m.mean[finish] + 2*m.deviation(finish); below < 0 && m.staleBase {
+		m.mean[base], m.mean[finish] = m.mean[base]+below, m.mean[finish]-below
+	}
+	weight := m.jitter / variance / min(m.timed+2, jitterMemory)
+	m.jitter = max(m.jitter*(1+weight*(surprise*surprise-1)), minJitter*minJitter)
+	if m.mean[airTime]-sure*m.deviation(airTime) > maxAir {
+		m.restart()
+	}
 }
 
-// overdue is the seconds that a span took beyond what the rate allows.
-func (m *meter) overdue(s span) float64 { return s.seconds - m.cost(s.frames, s.bytes)/m.rate }
+// conclude brings what the sender goes by up to date.
+func (m *meter) conclude() {
+	air, deviation := m.dataAir()
+	if m.vague = deviation > max(precise*air, negligible); deviation <= max(m.airDeviation, precise*air/4) && deviation <= max(rough*air, negligible) {
+		m.air, m.airDeviation, m.measured = air, deviation, true
+	} else if nearest := min(max(m.air, air-2*deviation), air+2*deviation); nearest != m.air {
+		m.air, m.airDeviation = nearest, deviation
+	}
+	if m.deviation(perByte) < rough*air {
+		m.byteShare = min(max(m.mean[perByte]/air, 0), radio.MaxFrame/m.dataBytes)
+	}
+}
 
-func (m *meter) disagrees(s span, byShare float64) bool {
-	return math.Abs(m.overdue(s)) > 3*m.jitter.Seconds()+byShare*s.seconds+0.001
+// doubt is the deviation of the queue's length, that many frames after the filter's last.
+func (m *meter) doubt(frames float64) float64 {
+	_, variance, _ := m.project(&vector{finish: 1, airTime: frames, perByte: frames * longerThanTypical(m.dataBytes)})
+	return math.Sqrt(variance)
 }

@@ -12,6 +12,10 @@ import (
 // MaxParties is how many parts of a node may share an Outbox.
 const MaxParties = 4
 
+var wantOf = [...]wire.Want{
+	control.Spare: wire.WantLater, control.Idle: wire.WantNothing, control.Soon: wire.WantLater, control.Now: wire.WantSoon,
+}
+
 type messageKey struct {
 	party uint8
 	key   uint64
@@ -81,11 +85,6 @@ func (o *Outbox) First(urgency control.Urgency) (size int, since time.Duration) 
 // Has reports whether a message of that urgency is waiting.
 func (o *Outbox) Has(urgency control.Urgency) bool { return o.waiting[urgency].Len() > 0 }
 
-// Urgent reports whether a message is waiting that is worth a frame of its own.
-func (o *Outbox) Urgent() bool {
-	return o.Has(control.Spare) || o.Has(control.Soon) || o.Has(control.Now)
-}
-
 // Foremost is the size on the wire of the message that Load would take first, or 0.
 func (o *Outbox) Foremost() int {
 	for urgency := range slices.Backward(o.waiting[:]) {
@@ -97,16 +96,17 @@ func (o *Outbox) Foremost() int {
 }
 
 // Load appends as many waiting messages as fit in room bytes, the most urgent first, for the given frame.
-func (o *Outbox) Load(b []byte, room int, frame uint64) []byte {
+// It also says how soon they need an ack.
+func (o *Outbox) Load(b []byte, room int, frame uint64) (_ []byte, want wire.Want) {
 	for i := range slices.Backward(o.waiting[:]) {
 		urgency := control.Urgency(i)
 		for m := o.next(urgency); m != nil && m.size() <= room; m = o.next(urgency) {
 			b, room, m.frame = wire.AppendMessage(b, m.party, m.body), room-m.size(), frame
 			o.waiting[urgency].Remove(m.place)
-			o.flying[frame] = append(o.flying[frame], m)
+			o.flying[frame], want = append(o.flying[frame], m), max(want, wantOf[urgency])
 		}
 	}
-	return b
+	return b, want
 }
 
 // Settle forgets the messages of a frame that arrived, and queues those of a lost one again.

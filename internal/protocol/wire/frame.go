@@ -1,65 +1,51 @@
 // Package wire turns the body of a sealed frame to and from bytes. The handshake fixes the version.
 //
-//	flags     1 byte
+//	flags     1 byte: which of the next five are there, and how soon an ack is wanted
 //	epoch     4 bytes: the history in which the pulse, report and data are meant
 //	ack       which of the peer's frames arrived, and when
-//	pulse     the stream as this node sees it; left out when a message needs the room
+//	pulse     the stream as this node sees it
 //	report    length, then the scheduler's backlogs
 //	messages  length, then (party, length, bytes) for each
 //	data      the rest: a packet or a mixture, or nothing
 //
-// All but the messages and the data is state that any later frame replaces.
+// All but the messages and the data is state, which holds until a later frame replaces it.
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
-	"math"
-	"time"
 )
 
 const (
-	flagPulse = 1 << iota
-	flagAckNow
+	flagEpoch = 1 << iota
 	flagAck
-	flagAckSoon
-	flagInTrain
+	flagPulse
+	flagReport
+	flagMessages
+	wantShift = iota
 )
 
+// Want is how soon the sender of a frame wants it acknowledged.
+type Want uint8
+
+// Package link says how long each may wait.
 const (
-	// AckSpan is how many frames before the highest Ack.Missing describes.
-	AckSpan = 49
-	// WasteSpan is how many frames up to the highest Ack.Wasted describes.
-	WasteSpan = 28
-	holdUnit  = 256 * time.Microsecond
+	WantNothing Want = iota
+	WantLater
+	WantSoon
+	WantNow
 )
 
-// Ack is a receiver's account of the frames sent to it.
-type Ack struct {
-	Highest uint16        // low bits of the highest frame number received
-	At      uint32        // when it arrived, in microseconds on the receiver's clock
-	Held    time.Duration // from then until this ack left
-	Pending uint64        // frames just before Highest that may only be late
-	Missing uint64        // bit i: frame Highest-Skipped-1-i has not arrived
-	Run     uint64        // frames before those of Missing that all arrived
-	Wasted  uint64        // bit i: frame Highest-i taught the receiver nothing
-}
-
-// Skipped is how many frames just before Highest go undescribed, so that Missing reaches past the
-// pending ones on a link that reorders by many frames.
-func (a *Ack) Skipped() uint64 { return a.Pending - min(a.Pending, AckSpan/4) }
-
-// Frame is a decoded body. Its slices point into the bytes it came from.
+// Frame is a decoded body. Its byte slices point into the bytes it came from.
 type Frame struct {
-	Epoch            uint32
-	AckNow, AckSoon  bool // the sender wants an ack at once, or without waiting for a heartbeat
-	HasAck, HasPulse bool
-	InTrain          bool // it left back to back with others, to measure the link
-	Ack              Ack
-	Pulse            Pulse
-	Report           []byte
-	Messages         []byte
-	Data             []byte
+	HasEpoch, HasAck, HasPulse bool
+	Want                       Want
+	Epoch                      uint32
+	Ack                        Ack
+	Pulse                      Pulse
+	Report                     []byte
+	Messages                   []byte
+	Data                       []byte
 }
 
 // ErrMalformed is returned for a body that is cut short.
@@ -74,44 +60,52 @@ func flagIf(set bool, flag byte) byte {
 
 // AppendState appends all that comes before the messages.
 func (f *Frame) AppendState(b []byte) []byte {
-	b = append(b, flagIf(f.HasPulse, flagPulse)|flagIf(f.AckNow, flagAckNow)|flagIf(f.HasAck, flagAck)|
-		flagIf(f.AckSoon, flagAckSoon)|flagIf(f.InTrain, flagInTrain))
-	b = binary.LittleEndian.AppendUint32(b, f.Epoch)
-	if a := &f.Ack; f.HasAck {
-		b = binary.LittleEndian.AppendUint16(b, a.Highest)
-		b = binary.LittleEndian.AppendUint32(b, a.At)
-		for _, v := range [...]uint64{uint64(a.Held / holdUnit), a.Pending, a.Missing, a.Run, a.Wasted} {
-			b = binary.AppendUvarint(b, v)
-		}
+	b = append(b, 0) // AppendCargo sets the flags
+	if f.HasEpoch {
+		b = binary.LittleEndian.AppendUint32(b, f.Epoch)
+	}
+	if f.HasAck {
+		b = f.Ack.append(b)
 	}
 	if f.HasPulse {
 		b = f.Pulse.Append(b)
 	}
-	return appendSection(b, f.Report)
+	if len(f.Report) > 0 {
+		b = appendSection(b, f.Report)
+	}
+	return b
 }
 
-// AppendCargo appends the messages and the data.
-func (f *Frame) AppendCargo(b []byte) []byte {
-	return append(appendSection(b, f.Messages), f.Data...)
+// AppendCargo appends the messages and the data, to the state that begins at b[start].
+func (f *Frame) AppendCargo(b []byte, start int) []byte {
+	b[start] = flagIf(f.HasEpoch, flagEpoch) | flagIf(f.HasAck, flagAck) | flagIf(f.HasPulse, flagPulse) |
+		flagIf(len(f.Report) > 0, flagReport) | flagIf(len(f.Messages) > 0, flagMessages) | byte(f.Want)<<wantShift
+	if len(f.Messages) > 0 {
+		b = appendSection(b, f.Messages)
+	}
+	return append(b, f.Data...)
 }
 
 // Decode fills f from a body.
 func (f *Frame) Decode(body []byte) error {
 	r := NewReader(body)
 	flags := r.Byte()
-	f.HasPulse, f.AckNow, f.HasAck = flags&flagPulse != 0, flags&flagAckNow != 0, flags&flagAck != 0
-	f.AckSoon, f.InTrain, f.Epoch = flags&flagAckSoon != 0, flags&flagInTrain != 0, r.Uint32()
-	if f.HasAck {
-		f.Ack = Ack{
-			Highest: r.Uint16(), At: r.Uint32(),
-			Held:    time.Duration(min(r.Uvarint(), math.MaxUint32)) * holdUnit,
-			Pending: r.Uvarint(), Missing: r.Uvarint(), Run: r.Uvarint(), Wasted: r.Uvarint(),
-		}
+	f.Want, f.Report, f.Messages = Want(flags>>wantShift)&WantNow, nil, nil
+	if f.HasEpoch = flags&flagEpoch != 0; f.HasEpoch {
+		f.Epoch = r.Uint32()
 	}
-	if f.HasPulse {
+	if f.HasAck = flags&flagAck != 0; f.HasAck {
+		f.Ack.read(&r)
+	}
+	if f.HasPulse = flags&flagPulse != 0; f.HasPulse {
 		f.Pulse.read(&r)
 	}
-	f.Report, f.Messages = r.Section(), r.Section()
+	if flags&flagReport != 0 {
+		f.Report = r.Section()
+	}
+	if flags&flagMessages != 0 {
+		f.Messages = r.Section()
+	}
 	f.Data = r.Bytes(r.Len())
 	if !r.OK() {
 		return ErrMalformed

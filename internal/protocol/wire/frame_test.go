@@ -8,8 +8,11 @@ import (
 
 func sample() Frame {
 	return Frame{
-		Epoch: 0xfeedbeef, AckNow: true, InTrain: true, AckSoon: true, HasAck: true, HasPulse: true,
-		Ack: Ack{Highest: 65535, At: 1<<32 - 1, Held: 40 * holdUnit, Pending: 3, Missing: 1<<AckSpan - 1, Run: 1999, Wasted: 5},
+		Epoch: 0xfeedbeef, HasEpoch: true, Want: WantSoon, HasAck: true, HasPulse: true,
+		Ack: Ack{
+			Highest: 65535, Held: 40 * Tick, Span: 1999, Open: 3,
+			Runs: []Run{{0, 1, true}, {1, 2, false}, {700, 300, false}}, Times: []uint32{5, 9, 1<<TickBits - 200},
+		},
 		Pulse: Pulse{
 			Stamp: uint64(72 * time.Hour / (16 * time.Millisecond)), Head: 78_000_000, Pace: 300.125, MinRate: 100, HoldingBack: true,
 			Changed: 16_199_936, ChangedHead: 77_990_016, Depth: 60, Prefix: 77_999_000, Intake: 299, CatchingUp: true, Impaired: true,
@@ -19,7 +22,7 @@ func sample() Frame {
 	}
 }
 
-func encode(f Frame) []byte { return f.AppendCargo(f.AppendState(nil)) }
+func encode(f Frame) []byte { return f.AppendCargo(f.AppendState(nil), 0) }
 
 func TestFrameSurvivesEncoding(t *testing.T) {
 	var got Frame

@@ -1,0 +1,92 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/radio"
+	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/schedule"
+	"tidecast/internal/protocol/seal"
+	"tidecast/internal/protocol/wire"
+)
+
+const (
+	// mostBody is the room in a frame, less the seal's tag and the length of the messages.
+	mostBody = radio.MaxFrame - (seal.Overhead - seal.Header) - 2
+	// leastAck is the room that an ack has even if a message must wait for it.
+	leastAck = 40
+	// pulseGap is the longest that frames of data go without a pulse that has no news.
+	pulseGap = 100 * time.Millisecond
+)
+
+// send builds, seals and sends one frame.
+func (n *Node) send(p *port, data []byte, tag uint64) {
+	f, number := &n.out, p.sent.Next()
+	// Data is charged at its longest, so that the schedule does not depend on what updates hold.
+	room, want := mostBody, wire.WantNothing
+	if tag != 0 {
+		room, want, p.dataAt = room-schedule.MaxData, wire.WantLater, n.now
+	} else if p.outbox.Has(control.Soon) {
+		p.soonAt = n.now
+	}
+	if p.sparePassed++; tag == 0 || !p.outbox.Has(control.Spare) {
+		p.sparePassed = 0
+	}
+	frame, told := n.appendState(p, room, tag != 0)
+	n.riders, f.Want = p.outbox.Load(n.riders[:0], room-len(frame), number)
+	cargo := link.Cargo{Tag: tag, Told: told, Messages: len(n.riders) > 0}
+	if tag == 0 {
+		n.riders = wire.Pad(n.riders, min(p.sent.Padding(), mostBody)-len(frame))
+	}
+	f.Want, f.Messages, f.Data, p.greet = p.sent.Want(n.now, max(want, f.Want)), n.riders, data, false
+	frame = p.session.Seal(number, f.AppendCargo(frame, seal.Header))
+	bytes := len(frame)
+	if tag != 0 {
+		bytes += n.shortBy // so that a simulation's short packets leave the schedule as it is
+	}
+	p.sent.Send(n.now, bytes, f.Want, cargo)
+	n.transmit(p, frame)
+}
+
+// appendState starts a frame. Beside data it has only what is news or due. It also returns what its ack told.
+func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told uint64) {
+	f := &n.out
+	if epoch := n.wireEpoch(); epoch != p.epoch {
+		p.epoch, p.epochFrom = epoch, p.sent.Next()
+	}
+	f.Epoch, f.HasEpoch, f.HasAck = p.epoch, p.sent.Highest() < p.epochFrom, false
+	if f.Report = n.report[:0]; p.trading {
+		n.report = n.policy.Report(n.now, p.number, f.Report)
+		f.Report = n.report
+	}
+	pulse := &n.gauge.Pulse
+	if f.HasPulse = !withData || pulse.Stamp != p.pulseStamp || n.now-p.pulseAt >= pulseGap || n.gauge.News(p.number); f.HasPulse {
+		f.Pulse = *pulse
+	}
+	frame = f.AppendState(n.frame[:seal.Header])
+	acks := p.got.Unconfirmed() && (!withData || p.got.AckRides(n.now, len(f.Report) > 0))
+
+	// A message that would fit takes the pulse's place, but not twice running.
+	message, ackRoom := p.outbox.Foremost(), 0
+	if withData && message > control.MaxRider+wire.MessageOverhead {
+		message = 0
+	}
+	if acks {
+		ackRoom = leastAck
+	}
+	if p.pulseOwed = f.HasPulse && !p.pulseOwed && message > 0 && len(frame)+ackRoom+message > room; p.pulseOwed {
+		f.HasPulse = false
+		frame = f.AppendState(n.frame[:seal.Header])
+	}
+	if f.HasPulse {
+		p.pulseAt, p.pulseStamp = n.now, pulse.Stamp
+		n.gauge.Told(p.number)
+	}
+	if f.HasAck = acks; acks {
+		told = p.got.Ack(n.now, &f.Ack)
+		f.Ack.Trim(min(max(room-len(frame)-message, leastAck), room-len(frame)))
+		frame = f.AppendState(n.frame[:seal.Header])
+	}
+	return frame, told
+}

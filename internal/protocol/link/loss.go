@@ -1,0 +1,44 @@
+package link
+
+import "math"
+
+const (
+	// The loss is averaged over lossMemory frames, unless the last recentLoss differ by more than chance explains.
+	lossMemory, recentLoss = 20_000, 150
+	// leastLossFrames keeps a new link's first losses from counting for too much.
+	leastLossFrames = 50
+	maxLoss         = 0.9
+)
+
+// lossMeter is the share of a link's frames that are lost.
+type lossMeter struct {
+	long, recent float64
+	frames       float64 // behind long
+	lost, bursts float64 // frames, and runs of them, of late
+	lastLost     bool
+}
+
+func (l *lossMeter) share() float64 { return min(l.long, maxLoss) }
+
+func (l *lossMeter) count(lost bool) {
+	sample := 0.0
+	if lost {
+		const burstMemory = 1 - 1.0/200
+		sample, l.lost, l.bursts = 1, l.lost*burstMemory+1, l.bursts*burstMemory
+		if !l.lastLost {
+			l.bursts++
+		}
+	}
+	l.lastLost, l.frames = lost, min(l.frames+1, lossMemory)
+	l.long += (sample - l.long) / max(l.frames, leastLossFrames)
+	l.recent += (sample - l.recent) / min(max(l.frames, leastLossFrames), recentLoss)
+
+	// Losses that come in bursts are fewer independent draws.
+	const deviations = 5
+	burst := (l.lost + 1) / (l.bursts + 1)
+	draws := 2 * recentLoss / max(2*burst*(1-l.long)-1, 1)
+	middle := (l.long + l.recent) / 2
+	if apart := math.Abs(l.recent - l.long); apart*apart*draws > deviations*deviations*middle*(1-middle)+0.1 {
+		l.long, l.frames = l.recent, recentLoss/2
+	}
+}

@@ -1,0 +1,98 @@
+package link
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// standing is the least queue that is kept in a busy radio. It covers a late timer.
+	standing = 2500 * time.Microsecond
+	// On top comes the doubt about the queue's length, and the node's cushion, up to mostQueued frames.
+	doubts, mostQueued = 2.5, 24
+	// restEvery is how often a busy radio's queue must empty, or drifting clocks would hide one.
+	restEvery = 4 * time.Second
+	// restMargin is how long it then stays empty, beyond the doubt.
+	restMargin = time.Millisecond
+	// A train is frames sent back to back to measure a link: at least leastTrain, and about trainTime of them.
+	leastTrain, trainTime = 4, 0.08
+	// Each padded frame adds trainCost to a debt of time, and none starts while that is over trainDebt.
+	trainCost, trainDebt = 500 * time.Millisecond, 40 * time.Second
+)
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+// pace says when the radio has room, so that it stays busy with a queue that is nearly empty.
+type pace struct {
+	meter
+	freeAt   time.Duration // when the radio is expected to finish what it holds
+	margin   time.Duration // the doubt about that, until the next ack
+	restedAt time.Duration // when a frame last found the radio surely idle
+	restGap  time.Duration // the idle time that is sure
+
+	train      int           // frames of a train still to send
+	trainEnd   uint64        // the last frame of the last train
+	trainsPaid time.Duration // when the debt for trains is paid
+}
+
+func newPace(now time.Duration) pace {
+	return pace{meter: newMeter(now), freeAt: now, restedAt: now, restGap: restMargin, trainsPaid: now}
+}
+
+// roomAt is when the queue is short enough for another frame.
+func (p *pace) roomAt(cushion time.Duration) time.Duration {
+	switch {
+	case p.train > 0:
+		return 0
+	case !p.vague && (p.staleBase && p.restedAt <= p.changedAt || p.freeAt-p.restedAt > restEvery):
+		return p.freeAt + p.restGap
+	}
+	return p.freeAt - standing - min(p.margin+cushion, max(duration(mostQueued*p.air), standing))
+}
+
+// enqueue models a frame that is handed to a radio which holds that much at most.
+func (p *pace) enqueue(at time.Duration, bytes int, most time.Duration) {
+	if at >= p.freeAt+p.restGap {
+		p.restedAt = max(p.restedAt, at)
+	}
+	p.freeAt = min(max(p.freeAt, at)+duration(p.airOf(bytes)), at+most)
+}
+
+// replan works out the queue afresh, from the filter and the frames that it has yet to take in.
+func (p *pace) replan(flying []departure) {
+	p.conclude()
+	untilAck := min(ackEvery, Heartbeat.Seconds()/p.air)
+	p.restGap = restMargin + duration(min(doubts*p.doubt(float64(len(flying))), unknown))
+	if p.staleBase {
+		p.restGap += duration(staleRest * p.air)
+	}
+	p.margin = duration(min(doubts*p.doubt(float64(len(flying))+untilAck), p.trainFrames()*p.air))
+	p.freeAt = p.sentAt + duration(p.mean[finish])
+	most := duration(max(radioFrames*p.air, radioTime, p.mean[finish]))
+	for i := range flying {
+		p.enqueue(flying[i].at, flying[i].bytes, most)
+	}
+}
+
+// trainFrames is enough to measure a link about as fast as this one seems, without a long queue.
+func (p *pace) trainFrames() float64 {
+	return math.Ceil(min(max(trainTime/p.air, leastTrain), mostQueued))
+}
+
+// considerTrain starts one if ordinary frames have left the air time vague. The filter has taken in
+// the frames before first, and next is the next to leave.
+func (p *pace) considerTrain(now time.Duration, first, next uint64) {
+	if !p.vague || first <= p.trainEnd || p.freeAt-now > duration(2*p.air)+standing || p.trainsPaid-now > trainDebt {
+		return
+	}
+	p.train = int(p.trainFrames())
+	p.trainEnd = next + uint64(p.train) - 1
+}
+
+// Padding is the length to which the next frame must be padded, if it has no data.
+func (p *pace) Padding() int {
+	if p.train > 0 {
+		return int(p.dataBytes)
+	}
+	return 0
+}
