@@ -3,9 +3,10 @@ package udp
 import "time"
 
 const (
-	// Paths are compared at most every compareTime, and only once the link has sent compareBytes.
-	compareTime  = 5 * time.Second
-	compareBytes = 16 << 10
+	// Paths are compared at most every compareTime, and only once the link has sent compareBytes,
+	// so that probes take about 3% of a slow path at most.
+	compareTime  = 2 * time.Second
+	compareBytes = 128 << 10
 	// winsToMove keeps one late wake-up from moving a link.
 	winsToMove = 2
 	// volleyTime is how long a volley's echoes are awaited, at least.

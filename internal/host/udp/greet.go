@@ -21,10 +21,11 @@ const (
 	// memoryTime outlasts any fresh dial, so a forgotten peer's dials cannot be replayed.
 	memoryTime = 2 * freshRounds * roundTime
 	maxPeers   = 16384
-	// silentCalls is how many listed peers that do not answer are called in a round, and twice as many in the
-	// first two. A datagram to an absent host on the LAN holds 1 KB of the socket's buffer for 3 s, and Linux
-	// grants 416 KB unless told otherwise.
-	silentCalls = 64
+	// mostSilentCalls is how many listed peers that do not answer are called in a round, at most.
+	mostSilentCalls = 128
+	// callBuffer is the socket's buffer that each such call needs. A datagram to an absent host on the LAN holds
+	// 1 KB of it for three or four rounds, and the stream needs the rest.
+	callBuffer = 6 << 10
 )
 
 // peer is another radio of this site that was heard lately.
@@ -76,11 +77,7 @@ func (r *Radio) greetAll(now time.Duration) {
 
 // callListed calls every listed peer that answers, and the others in turns.
 func (r *Radio) callListed(now time.Duration) {
-	budget := silentCalls
-	if r.round <= 2 {
-		budget *= 2
-	}
-	first := r.nextCall
+	budget, first := r.silentCalls, r.nextCall
 	for i := range r.listed {
 		at := (first + i) % len(r.listed)
 		if to := r.listed[at]; now < r.answering[to] {

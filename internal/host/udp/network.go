@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"tidecast/internal/base/radio"
@@ -65,6 +66,7 @@ func (n Network) Attach(loop radio.Loop, slots int) (radio.Driver, error) {
 		return nil, errors.Join(err, d.closeSockets())
 	}
 	d.Radio = newRadio(d.Socket, n.SiteKey, slots, n.Random)
+	d.silentCalls = min(d.sendBuffer/callBuffer+1, mostSilentCalls)
 	d.relist()
 
 	var ctx context.Context
@@ -119,9 +121,6 @@ func (d *driver) followName(ctx context.Context, l *listing, turns chan struct{}
 			d.loop(func(time.Duration, radio.Listener) {
 				if l.addresses, l.trouble = found, err; err == nil {
 					d.relist()
-					for _, to := range found {
-						d.greet(Route{To: to}, kindCall)
-					}
 				}
 			})
 		}
@@ -180,7 +179,8 @@ func (d *driver) trouble(now time.Duration) (all []string) {
 	if len(all) > namesShown {
 		all = append(all[:namesShown], fmt.Sprintf("%d more listed names do not resolve", len(all)-namesShown))
 	}
-	if now < d.refusedUntil {
+	// Some address or card is nearly always out of reach, which matters only to a node with no link.
+	if now < d.refusedUntil && (len(d.links) == 0 || errors.Is(d.lastRefusal, syscall.ENOBUFS)) {
 		all = append(all, "cannot "+d.lastRefusal.Error())
 	}
 	if d.discovery == nil || len(d.sightings) > 0 {

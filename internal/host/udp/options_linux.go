@@ -21,10 +21,10 @@ type options struct {
 
 // followRoutes has the socket say where each datagram came in, and never cut one into IP fragments,
 // which many paths drop and which would hide a path's size.
-func (s *Socket) followRoutes() (err error) {
-	controlErr := s.raw.Control(func(fd uintptr) {
+func (s *Socket) followRoutes() error {
+	return s.control(func(fd int) (err error) {
 		set := func(level, option, value int) {
-			err = errors.Join(err, unix.SetsockoptInt(int(fd), level, option, value))
+			err = errors.Join(err, unix.SetsockoptInt(fd, level, option, value))
 		}
 		set(unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 		if s.ipv6 {
@@ -33,8 +33,8 @@ func (s *Socket) followRoutes() (err error) {
 		} else {
 			set(unix.SOL_IP, unix.IP_PKTINFO, 1)
 		}
+		return err
 	})
-	return errors.Join(controlErr, err)
 }
 
 // putOption writes a control message at an offset, and returns where it ends.

@@ -14,12 +14,12 @@ const (
 // volley is the probes under way on a path. The echo of the bare one says that the rest have had their chance,
 // so a search for the size waits for no timer.
 type volley struct {
-	flying      bool
-	number      uint16
-	size        int
-	sentAt      time.Duration
-	echoes      int    // of the padded probes
-	first, last uint32 // when those came in there
+	flying           bool
+	number, previous uint16
+	size             int
+	sentAt           time.Duration
+	echoes           int    // of the padded probes
+	first, last      uint32 // when those came in there
 }
 
 // probe starts a volley, unless one is under way. One of size bareProbe only asks whether the path works.
@@ -28,7 +28,7 @@ func (r *Radio) probe(now time.Duration, l *link, p *path, size int) {
 		return
 	}
 	r.volleys++
-	p.volley = volley{flying: true, number: r.volleys, size: size, sentAt: now}
+	p.volley = volley{flying: true, number: r.volleys, previous: p.volley.number, size: size, sentAt: now}
 	m := message{kind: kindProbe, link: l.id, to: l.peer}
 	if l.watch.deaf(now) {
 		m.flags = flagDeaf
@@ -36,6 +36,7 @@ func (r *Radio) probe(now time.Duration, l *link, p *path, size int) {
 	if m.round = uint32(r.volleys)<<16 | uint32(size); size > bareProbe {
 		for range volleyProbes {
 			r.send(p.Route, m)
+			r.socket.Flush() // as one train they would pass a shaper together
 		}
 	}
 	m.round = uint32(r.volleys)<<16 | bareProbe
@@ -63,17 +64,19 @@ func (r *Radio) hearEcho(now time.Duration, m message) {
 	number, size := m.probed()
 	for _, p := range l.to.paths {
 		v := &p.volley
-		if v.number != number || v.size == 0 {
+		if v.size == 0 || number != v.number && number != v.previous {
 			continue
 		}
-		// An echo that comes after its volley has ended still shows that its size passes.
-		p.heard, l.to.heard, p.size, p.ceiling = now, now, max(p.size, size), max(p.ceiling, size)
+		// An echo that the bare probe's has overtaken still shows that its size passes.
+		if p.heard, l.to.heard, p.size = now, now, max(p.size, size); size > p.ceiling {
+			p.ceiling = fullSize
+		}
 		if !p.up {
 			p.up = true
 			l.consider(now, p)
 		}
 		switch {
-		case !v.flying:
+		case !v.flying || number != v.number:
 		case size == bareProbe:
 			r.endVolley(now, l, p, true)
 		case v.echoes == 0:

@@ -13,6 +13,7 @@ import (
 // router is the socket as a Radio sees it.
 type router interface {
 	SendOn(route Route, datagram []byte)
+	Flush()
 }
 
 // Radio makes a radio of an ordinary network. Peers greet each other once a second, and a link is
@@ -24,15 +25,16 @@ type Radio struct {
 	// self is drawn at each start, so a restarted node is a new peer and its old frames match no link.
 	self radio.Addr
 
-	lan       lan
-	listed    []netip.AddrPort
-	answering map[netip.AddrPort]time.Duration // for each listed address, until when it counts as answering
-	nextCall  int                              // the listed address whose turn it is, if it is silent
-	beacon    []byte
-	peers     map[radio.Addr]*peer
-	sightings []radio.Sighting
-	round     uint32
-	nextRound time.Duration
+	lan         lan
+	listed      []netip.AddrPort
+	answering   map[netip.AddrPort]time.Duration // for each listed address, until when it counts as answering
+	nextCall    int                              // the listed address whose turn it is, if it is silent
+	silentCalls int
+	beacon      []byte
+	peers       map[radio.Addr]*peer
+	sightings   []radio.Sighting
+	round       uint32
+	nextRound   time.Duration
 
 	slots   int
 	dials   uint32
@@ -49,6 +51,8 @@ func newRadio(socket router, siteKey []byte, slots int, random *rand.Rand) *Radi
 		self:   radio.Addr(random.Uint64()),
 		peers:  map[radio.Addr]*peer{},
 		slots:  slots,
+
+		silentCalls: mostSilentCalls,
 	}
 }
 

@@ -23,6 +23,7 @@ type network struct {
 	now      time.Duration
 	random   *rand.Rand
 	loss     float64
+	limit    int // the longest datagram, if not 0
 	jitter   time.Duration
 	stations []*station
 	flights  []flight
@@ -79,10 +80,12 @@ func (n *network) run(duration time.Duration) {
 func (s *station) SendOn(route Route, datagram []byte) {
 	n := s.net
 	f := flight{s.address, route.To, bytes.Clone(datagram), n.now + time.Duration(n.random.Int64N(int64(n.jitter)+1))}
-	if n.sent = append(n.sent, f); n.random.Float64() >= n.loss {
+	if n.sent = append(n.sent, f); n.random.Float64() >= n.loss && (n.limit == 0 || len(datagram) <= n.limit) {
 		n.flights = append(n.flights, f)
 	}
 }
+
+func (s *station) Flush() {}
 
 func (s *station) Scan(_ time.Duration, inReach []radio.Sighting) { s.inReach = slices.Clone(inReach) }
 

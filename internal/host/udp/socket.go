@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"tidecast/internal/base/radio"
@@ -36,6 +37,7 @@ type Socket struct {
 	conn *net.UDPConn
 	batches
 
+	sendBuffer  int    // bytes, as granted
 	unsent      uint64 // datagrams that the system refused
 	lastRefusal error
 }
@@ -52,10 +54,22 @@ func Listen(address string) (*Socket, error) {
 func newSocket(conn *net.UDPConn) (*Socket, error) {
 	s := &Socket{conn: conn}
 	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer) // the defaults work too
-	if err := s.prepare(); err != nil {
+	if err := errors.Join(s.prepare(), s.control(func(fd int) (err error) {
+		s.sendBuffer, err = syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_SNDBUF)
+		return err
+	})); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return s, nil
+}
+
+func (s *Socket) control(use func(fd int) error) error {
+	raw, err := s.conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(fd uintptr) { err = use(int(fd)) })
+	return errors.Join(controlErr, err)
 }
 
 // Addr is where the socket is bound.

@@ -1,0 +1,160 @@
+package paths
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"tidecast"
+	"tidecast/internal/testkit/denytest"
+)
+
+const ipv6On = "echo 0 >/proc/sys/net/ipv6/conf/lan/accept_dad; echo 0 >/proc/sys/net/ipv6/conf/lan/disable_ipv6"
+
+func TestDiscoveryWhateverTheAddresses(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ post, tablet, both string }{
+		"single addresses":   {post: "10.0.0.1/32", tablet: "10.0.0.2/32"},
+		"a subnet of two":    {post: "10.0.0.0/31", tablet: "10.0.0.1/31"},
+		"point to point":     {post: "10.0.0.1 peer 10.9.9.9", tablet: "10.9.9.9 peer 10.0.0.1"},
+		"masks that differ":  {post: "10.0.0.1/16", tablet: "10.0.0.2/24"},
+		"unrelated subnets":  {post: "10.0.0.1/24", tablet: "192.168.7.2/24"},
+		"link-local on many": {post: "169.254.0.1/16", tablet: "169.254.0.2/16", both: "ip link add idle type bridge; ip link set idle up; ip route prepend 169.254.0.0/16 dev idle"},
+		"IPv6 alone":         {both: ipv6On},
+		"IPv4 on one only":   {post: "10.0.0.1/24", both: ipv6On},
+		"sources filtered":   {post: "10.0.0.1/32", tablet: "10.0.0.2/32", both: ipv6On + "; echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			cable(s.post, s.tablet, "lan", c.post, c.tablet)
+			s.post.sh("%s", c.both)
+			s.tablet.sh("%s", c.both)
+			s.startBoth()
+			s.stream(100)
+		})
+	}
+}
+
+// behindNAT puts the tablet behind a router, whose outer side is on the post's 10.0.0.0/24.
+func (s *site) behindNAT() (router *host) {
+	router = s.newHost("router")
+	cable(s.post, router, "outer", "10.0.0.1/24", "10.0.0.254/24")
+	cable(router, s.tablet, "inner", "192.168.1.1/24", "192.168.1.2/24")
+	s.tablet.sh("ip route add default via 192.168.1.1")
+	router.sh(`echo 1 >/proc/sys/net/ipv4/ip_forward
+		nft 'add table nat
+		add chain nat out { type nat hook postrouting priority 100; }; add rule nat out oif outer masquerade random
+		add chain nat in { type nat hook prerouting priority -100; }'`)
+	return router
+}
+
+func TestAnswersCrossANATFromTheAddressThatWasAsked(t *testing.T) {
+	t.Parallel()
+	for _, listen := range []string{":7379", "10.0.0.50:7379"} {
+		t.Run(listen, func(t *testing.T) {
+			s := newSite(t)
+			s.behindNAT()
+			s.post.sh("ip address add 10.0.0.50/24 dev outer")
+			s.mate.sh("ip route add default via 172.31.0.1")
+			s.post.start("--listen", listen, "--peer", "172.31.0.2")
+			s.tablet.start("--peer", "10.0.0.50")
+			s.stream(100)
+		})
+	}
+}
+
+func TestForwardedPortToASecondAddress(t *testing.T) {
+	s := newSite(t)
+	s.behindNAT().sh("nft add rule nat in iif outer udp dport 9000 dnat to 192.168.1.50:7379")
+	s.tablet.sh("ip address add 192.168.1.50/24 dev inner")
+	s.post.start("--peer", "10.0.0.254:9000")
+	s.tablet.start()
+	s.stream(100)
+}
+
+func TestLinkFollowsANATThatChangesItsAddress(t *testing.T) {
+	s := newSite(t)
+	router := s.behindNAT()
+	s.post.start()
+	s.tablet.start("--peer", "10.0.0.1")
+	s.stream(100)
+	router.sh("ip address del 10.0.0.254/24 dev outer; ip address add 10.0.0.253/24 dev outer")
+	s.post.awaitLink("the new address", func(l tidecast.LinkStatus) bool { return strings.HasPrefix(l.Path, "10.0.0.253:") })
+	s.stream(100)
+}
+
+func TestAnswersMayReturnByAnotherCard(t *testing.T) {
+	s := newSite(t)
+	s.plainCable("north", 1)
+	s.plainCable("south", 2)
+	s.post.sh("ip address add 10.1.1.1/32 dev lo; ip route add 10.2.2.2 via 10.0.2.2 src 10.1.1.1")
+	s.tablet.sh("ip address add 10.2.2.2/32 dev lo; ip route add 10.1.1.1 via 10.0.1.1 src 10.2.2.2")
+	s.post.start()
+	s.tablet.start("--no-discovery", "--peer", "10.1.1.1")
+	s.stream(100)
+}
+
+func TestNameThatResolvesOnlyLater(t *testing.T) {
+	s := newSite(t)
+	s.plainCable("wan", 1)
+	hosts := filepath.Join(s.dir, "hosts")
+	s.tablet.sh("touch %s; mount --bind %[1]s /etc/hosts", hosts)
+	s.post.start()
+	s.tablet.start("--no-discovery", "--peer", "post.test")
+	s.tablet.awaitTrouble("post.test")
+	if err := os.WriteFile(hosts, []byte("10.0.7.7 post.test\n10.0.1.1 post.test\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s.stream(100)
+}
+
+func TestListedPeersThatAreOffCrowdNothingOut(t *testing.T) {
+	s := newSite(t)
+	s.plainCable("lan", 1)
+	var peers []string
+	for i := 250; i >= 2; i-- {
+		peers = append(peers, fmt.Sprint("10.0.1.", i))
+	}
+	// A machine that grants large buffers would hide the fault.
+	s.post.deny(denytest.SendBuffer)
+	s.post.start("--peer", strings.Join(peers, ","))
+	s.tablet.start("--no-discovery")
+	s.feed()
+	status := s.post.await("three spells of asking for absent hosts", func(s tidecast.Status) bool { return s.Uptime > 10 })
+	if s.awaitProgress(); status.Counters.Unsent > 0 {
+		t.Errorf("%d datagrams were not sent: %q", status.Counters.Unsent, status.RadioTrouble)
+	}
+}
+
+func TestPeerWithNoRouteIsReported(t *testing.T) {
+	s := newSite(t)
+	s.tablet.start("--peer", "10.0.0.1")
+	s.tablet.awaitTrouble("10.0.0.1:7379: network is unreachable")
+	s.tablet.awaitTrouble("no network card is up")
+}
+
+func TestCardsThatCannotBeListedAndNoDefaultRoute(t *testing.T) {
+	t.Parallel()
+	noList := denytest.Rule{Call: unix.SYS_IOCTL, Error: unix.EACCES, Argument: 1, Value: unix.SIOCGIFCONF}
+	t.Run("as on Android, at both ends", func(t *testing.T) {
+		s := newSite(t)
+		s.plainCable("lan", 1)
+		s.post.deny(denytest.Netlink)
+		s.tablet.deny(denytest.Netlink)
+		s.startBoth()
+		s.stream(100)
+	})
+	t.Run("by no means at all", func(t *testing.T) {
+		s := newSite(t)
+		s.plainCable("lan", 1)
+		s.tablet.deny(denytest.Netlink, noList)
+		s.tablet.start()
+		s.tablet.awaitTrouble("cards cannot be listed")
+		s.post.start()
+		s.stream(100)
+	})
+}
