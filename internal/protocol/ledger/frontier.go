@@ -92,9 +92,10 @@ func (l *Ledger) followHistory(now time.Duration) {
 	if h.epoch == 0 {
 		return
 	}
-	// A torn tail is the scheduler's to mend, as a reader is likely to be waiting in it.
-	found := min(h.found, l.log.End())
-	l.pass(now, min(found-min(found, shortGap), l.mark.packets))
+	// Of the gaps found at the start, only a torn tail is the scheduler's: a reader is likely to wait in it.
+	if tail, ok := l.log.NextHeld(h.found - min(h.found, shortGap)); ok && tail < h.found {
+		l.pass(now, min(tail, l.mark.packets))
+	}
 	if l.post != nil {
 		l.pass(now, l.term.First)
 	}
