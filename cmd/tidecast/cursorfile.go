@@ -1,13 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"tidecast"
+	"tidecast/internal/base/vfs"
 )
 
 // cursorWidth pads every cursor to one length within a sector, so that one write replaces it whole.
@@ -16,6 +16,7 @@ const cursorWidth = 90
 // cursorFile is where `subscribe` keeps its place.
 type cursorFile struct {
 	file   *os.File
+	lock   io.Closer
 	output *os.File // the regular file that updates are printed to, if any
 }
 
@@ -39,9 +40,13 @@ func openCursorFile(path string, after *tidecast.Cursor, output io.Writer) (*cur
 }
 
 func (c *cursorFile) load(after *tidecast.Cursor) error {
-	if err := unix.Flock(int(c.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another subscriber is using it (%w)", err)
+	lock, err := vfs.Lock(c.file.Name())
+	if errors.Is(err, vfs.ErrInUse) {
+		return errors.New("another subscriber is using it")
+	} else if err != nil {
+		return fmt.Errorf("locking it: %w", err)
 	}
+	c.lock = lock
 	saved, err := io.ReadAll(io.LimitReader(c.file, 4096))
 	if text := trimSaved(saved); err == nil && text != "" {
 		*after, err = tidecast.ParseCursor(text)
@@ -61,4 +66,9 @@ func (c *cursorFile) save(cursor tidecast.Cursor) error {
 }
 
 // close cannot lose more than the newest place, which only repeats updates.
-func (c *cursorFile) close() { _, _ = c.file.Sync(), c.file.Close() }
+func (c *cursorFile) close() {
+	_, _ = c.file.Sync(), c.file.Close()
+	if c.lock != nil {
+		_ = c.lock.Close()
+	}
+}

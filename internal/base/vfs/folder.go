@@ -3,14 +3,11 @@ package vfs
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
-
-	"github.com/gofrs/flock"
+	"sync"
 )
-
-// ErrInUse means that another node holds a folder.
-var ErrInUse = errors.New("in use by another tidecast process")
 
 // LockName is the file that OpenFolder adds to a directory.
 const LockName = "lock"
@@ -18,24 +15,52 @@ const LockName = "lock"
 // Folder is a directory on a real disk, which one process at a time holds for writing.
 type Folder struct {
 	path string
-	lock *flock.Flock
+
+	mu    sync.Mutex
+	ready bool // the directory is durably there, and its lock file is held
+	locks []io.Closer
 }
 
-// OpenFolder makes the directory if need be and locks it. The system drops the lock when the
-// process ends, however it ends.
+// OpenFolder makes the directory if need be and locks it. If the disk is read-only or full, the folder
+// opens all the same, and is made when a file is first made in it.
 func OpenFolder(path string) (*Folder, error) {
-	if err := makeDurably(filepath.Clean(path)); err != nil {
+	f := &Folder{path: filepath.Clean(path)}
+	err := f.prepare()
+	if unwritable(err) {
+		var lock io.Closer
+		lock, err = lockByName(filepath.Join(f.path, LockName), err)
+		f.locks = append(f.locks, lock)
+	}
+	if errors.Is(err, ErrInUse) {
+		return nil, fmt.Errorf("folder %s is %w: stop that one first, or give this one its own folder", path, ErrInUse)
+	} else if err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(path, LockName))
-	locked, err := lock.TryLock()
+	return f, nil
+}
+
+func (f *Folder) prepare() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ready {
+		return nil
+	}
+	name := filepath.Join(f.path, LockName)
+	if err := makeDurably(f.path); err != nil {
+		return err
+	}
+	// A lock by name alone would not stop a process that finds the disk writable.
+	file, err := os.OpenFile(name, os.O_RDONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("locking folder %s: %w", path, err)
+		return err
 	}
-	if !locked {
-		return nil, fmt.Errorf("folder %s is %w: stop that one first, or give this one its own folder", path, ErrInUse)
+	_ = file.Close() // nothing was written
+	lock, err := Lock(name)
+	if err != nil {
+		return fmt.Errorf("locking folder %s: %w", f.path, err)
 	}
-	return &Folder{path: path, lock: lock}, nil
+	f.ready, f.locks = true, append(f.locks, lock)
+	return nil
 }
 
 // ReadFolder is a read-only view of a directory. It takes no lock, so a node may be running there.
@@ -76,21 +101,36 @@ func makeDurably(path string) error {
 	return SyncDirectory(parent)
 }
 
-// SyncDirectory makes the names in a real directory durable.
+// SyncDirectory makes the names in a real directory durable. A file system that has no such call, as
+// some FUSE and network ones do not, has done all that it can.
 func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	if err = directory.Sync(); unsupported(err) {
+		err = nil
+	}
+	return errors.Join(err, directory.Close())
 }
 
 // Close releases the lock.
-func (f *Folder) Close() error { return f.lock.Close() }
+func (f *Folder) Close() (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, lock := range f.locks {
+		err = errors.Join(err, lock.Close())
+	}
+	f.locks = nil
+	return err
+}
 
 func (f *Folder) Open(name string, create bool) (File, error) {
 	flags := os.O_RDWR
 	if create {
+		if err := f.prepare(); err != nil {
+			return nil, err
+		}
 		flags |= os.O_CREATE
 	}
 	file, err := os.OpenFile(filepath.Join(f.path, name), flags, 0o600)
@@ -108,6 +148,9 @@ func (f *Folder) Rename(from, to string) error {
 
 func (f *Folder) List() ([]string, error) {
 	entries, err := os.ReadDir(f.path)
+	if errors.Is(err, os.ErrNotExist) && f.unmade() {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +161,12 @@ func (f *Folder) List() ([]string, error) {
 		}
 	}
 	return names, nil
+}
+
+func (f *Folder) unmade() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.ready && len(f.locks) > 0
 }
 
 func (f *Folder) SyncDir() error { return SyncDirectory(f.path) }
