@@ -4,137 +4,183 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-	"strings"
+	"slices"
 	"sync"
-	"sync/atomic"
 )
 
-// atlas is the map: what the updates up to its cursor add up to.
-type atlas struct {
-	file      string
-	connected atomic.Bool
+const (
+	mostFeatures = 50_000
+	mostBytes    = 64 << 20
+	// entryBytes is what an entry takes beside its key and feature.
+	entryBytes = 100
+)
 
-	mu      sync.Mutex
-	state   state
-	saved   string // the cursor in the file
-	edition string // changes whenever what a page holds may be ahead of the state
+// atlas is the map: for each id, the feature that was accepted last. That does not depend on the order
+// in which updates come, so old history can be read behind the live stream.
+type atlas struct {
+	mu    sync.Mutex
+	state state
+	drawn int // features that are not removals
+	bytes int
+	// revision counts changes. edition changes when features are forgotten, which no revision can tell.
+	edition  string
+	revision uint64
 }
 
-// state is saved in one piece, so the features and the cursor cannot disagree after a crash.
+// state is saved with the changes that led to it, so the features and the cursors cannot disagree.
 type state struct {
-	Cursor   string           `json:"cursor"`
-	Seq      uint64           `json:"seq"`
-	Skipped  uint64           `json:"skipped"` // updates that were not GeoJSON features
+	Cursor string `json:"cursor"`
+	Seq    uint64 `json:"seq"`
+	Gaps   []gap  `json:"gaps,omitzero"`
+
+	Skipped uint64 `json:"skipped"`           // updates that were not GeoJSON features
+	Bad     uint64 `json:"bad,omitzero"`      // features that could not be drawn
+	LastBad string `json:"last_bad,omitzero"` // why the last could not
+	LeftOut uint64 `json:"left_out,omitzero"` // features that there was no room for
+
 	Features map[string]entry `json:"features"`
 }
 
-// entry is a feature, and the update that last changed it.
+// entry is a feature, and the update that last changed it. A removal is kept too, or an older update
+// that came later would bring its feature back.
 type entry struct {
-	Seq     uint64  `json:"seq"`
-	Feature feature `json:"feature"`
+	Seq       uint64          `json:"seq"`
+	Place     place           `json:"place"`
+	Recovered bool            `json:"recovered,omitzero"`
+	Removed   bool            `json:"removed,omitzero"`
+	Feature   json.RawMessage `json:"feature"`
+
+	revision uint64
 }
 
-// feature is a GeoJSON Feature or FeatureCollection.
-type feature struct {
-	Type       string          `json:"type"`
-	ID         json.RawMessage `json:"id,omitzero"`
-	Geometry   json.RawMessage `json:"geometry"`
-	Properties json.RawMessage `json:"properties"`
-	Features   []feature       `json:"features,omitzero"`
+func newAtlas() *atlas {
+	return &atlas{edition: rand.Text(), state: state{Features: map[string]entry{}}}
 }
 
-func openAtlas(file string) (*atlas, error) {
-	a := &atlas{file: file}
-	a.clear()
-	saved, err := os.ReadFile(file)
-	if err == nil {
-		a.state = state{}
-		// Saving would overwrite a file that was named by mistake.
-		if err = json.Unmarshal(saved, &a.state); err == nil && a.state.Features == nil {
-			err = errors.New("it is not a saved map")
-		}
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w; remove it to draw the map from the start", file, err)
-	}
-	a.saved = a.state.Cursor
-	return a, nil
-}
-
-func (a *atlas) clear() {
+// position is the last update of the live stream that the map has.
+func (a *atlas) position() (cursor string, seq uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.state, a.edition = state{Features: map[string]entry{}}, rand.Text()
+	return cmp.Or(a.state.Cursor, "0"), a.state.Seq
 }
 
-func (a *atlas) cursor() string {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return cmp.Or(a.state.Cursor, "0")
-}
-
-// apply adds an update's features. One with an id replaces the last with that id, and the page takes
-// one with no geometry off the map.
+// apply adds the next update of the live stream.
 func (a *atlas) apply(u update) {
-	var whole feature
-	err := json.Unmarshal([]byte(strings.TrimPrefix(u.Text, "\ufeff")), &whole)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.state.Cursor, a.state.Seq = u.Cursor, u.Seq
-	if err != nil || whole.Type != "Feature" && whole.Type != "FeatureCollection" {
+	a.merge(u)
+}
+
+func (a *atlas) merge(u update) {
+	a.revision++
+	features, ok := members(u.Text)
+	if !ok {
 		a.state.Skipped++
 		return
 	}
-	if whole.Type == "Feature" {
-		whole.Features = []feature{whole}
-	}
-	for i, f := range whole.Features {
-		key := string(f.ID)
-		if key == "" || key == "null" {
-			key = fmt.Sprintf("update %d.%d", u.Seq, i)
-		} else if name := ""; json.Unmarshal(f.ID, &name) == nil {
-			key = "id " + name // the same whether or not its writer escapes accents
-		}
-		a.state.Features[key] = entry{u.Seq, f}
+	for i, raw := range features {
+		a.add(raw, fmt.Sprintf("update %d.%d", u.Seq, i), entry{Seq: u.Seq, Place: u.place(), Recovered: u.Recovered})
 	}
 }
 
-// changes is what a page lacks.
+// add puts a feature on the map under its id, or under key if it has none.
+func (a *atlas) add(raw json.RawMessage, key string, e entry) {
+	f, err := parseFeature(raw)
+	if err != nil {
+		a.state.Bad++
+		a.state.LastBad = fmt.Sprintf("in update %d: %v", e.Seq, err)
+		return
+	}
+	key, e.Feature, e.Removed = cmp.Or(f.key, key), f.json, f.removes
+	old, known := a.state.Features[key]
+	switch {
+	case known && e.Place.before(old.Place) || f.removes && f.key == "":
+	case a.hasRoom(f, known && !old.Removed):
+		a.put(key, e)
+	default:
+		a.state.LeftOut++
+	}
+}
+
+// hasRoom turns away features without an id first, since a feed of them never stops growing, and
+// changes to those on the map last.
+func (a *atlas) hasRoom(f feature, replaces bool) bool {
+	bytes := a.bytes + len(f.json)
+	switch {
+	case replaces:
+		return f.removes || bytes <= 2*mostBytes
+	case f.key == "":
+		return a.drawn < mostFeatures/2 && bytes <= mostBytes/2
+	}
+	return (f.removes || a.drawn < mostFeatures) && bytes <= mostBytes
+}
+
+func (a *atlas) put(key string, e entry) {
+	a.forget(key)
+	e.revision = a.revision
+	a.state.Features[key] = e
+	a.count(key, e, 1)
+}
+
+func (a *atlas) forget(key string) {
+	if old, known := a.state.Features[key]; known {
+		delete(a.state.Features, key)
+		a.count(key, old, -1)
+	}
+}
+
+func (a *atlas) count(key string, e entry, sign int) {
+	if a.bytes += sign * (len(key) + len(e.Feature) + entryBytes); !e.Removed {
+		a.drawn += sign
+	}
+}
+
+// rewind leaves a stranded branch for the last update that it shares with the stream. What the branch
+// had replaced is not kept, so the shared history is read again.
+func (a *atlas) rewind(shared string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.state = state{Features: a.state.Features}
+	a.skipTo(shared, false)
+	for key, e := range a.state.Features {
+		if e.Seq > a.state.Seq {
+			a.forget(key)
+		}
+	}
+	a.edition = rand.Text()
+}
+
+// changes is what a page or the file lacks.
 type changes struct {
 	state
-	Edition   string `json:"edition"`
-	Connected bool   `json:"connected"`
+	Edition  string `json:"edition"`
+	Revision uint64 `json:"revision"`
 }
 
-// changes returns the features that changed after an update, or all of them for a page of another edition.
+// changes returns the features that changed after a revision, or all of them for another edition.
 func (a *atlas) changes(edition string, after uint64) changes {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c := changes{a.state, a.edition, a.connected.Load()}
-	if c.Features = maps.Clone(c.Features); edition == a.edition {
-		maps.DeleteFunc(c.Features, func(_ string, e entry) bool { return e.Seq <= after })
+	c := changes{a.state, a.edition, a.revision}
+	c.Gaps = slices.Clone(c.Gaps)
+	if edition != a.edition {
+		c.Features = maps.Clone(c.Features)
+		return c
+	}
+	c.Features = map[string]entry{}
+	for key, e := range a.state.Features {
+		if e.revision > after {
+			c.Features[key] = e
+		}
 	}
 	return c
 }
 
-// save replaces the file, so that a crash leaves the old state or the new.
-func (a *atlas) save() error {
-	now := a.changes("", 0).state
-	if now.Cursor == a.saved {
-		return nil
-	}
-	file, err := os.Create(a.file + ".new")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(file).Encode(now), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	a.saved = now.Cursor
-	return os.Rename(file.Name(), a.file)
+func (a *atlas) size() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.bytes
 }

@@ -1,80 +1,128 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
+	"errors"
 	"log"
-	"net/http"
-	"net/url"
+	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// longestEvent holds an update of 1 MiB in which every byte is escaped.
-const longestEvent = 7 << 20
+const (
+	// longHistory is how many updates behind its node the map goes to the latest, and reads the rest later.
+	longHistory = 10_000
+	retryGap    = 250 * time.Millisecond
+	// A gap is read for gapTurn, so that one which the node is still fetching does not hold up the others.
+	gapTurn = 5 * time.Second
+	// goneRetry is how often the node is asked again for history that it lacked.
+	goneRetry = time.Minute
+)
 
-// update is the data of one of the node's Server-Sent Events.
-type update struct {
-	Seq    uint64 `json:"seq"`
-	Cursor string `json:"cursor"`
-	Text   string `json:"text"`
+var errOtherSite = errors.New("it is another site's map: remove it, or give another --state")
+
+// follower reads a node's stream into an atlas.
+type follower struct {
+	node   node
+	atlas  *atlas
+	health *health
 }
 
-// follow applies updates until ctx ends or the node refuses for good. It outlasts the node's restarts.
-func follow(ctx context.Context, node string, atlas *atlas) error {
+// follow goes on until ctx ends or the node refuses for good. It outlasts the node's restarts.
+func (f follower) follow(ctx context.Context) error {
 	for {
-		if err := connect(ctx, node, atlas); err != nil {
-			return err
-		}
-		if !pause(ctx, 250*time.Millisecond) {
+		readers, reading := errgroup.WithContext(ctx)
+		readers.Go(func() error { return f.readLive(reading) })
+		readers.Go(func() error { return f.readGaps(reading) })
+		switch r, refused := errors.AsType[*refusal](readers.Wait()); {
+		case !refused:
 			return nil
+		case r.Kind == "branch":
+			log.Printf("%s; reading the stream again", r.Reason)
+			f.atlas.rewind(r.Resume)
+			pause(ctx, retryGap)
+		case r.Kind == "other_site":
+			return errOtherSite
+		default:
+			return r
 		}
 	}
 }
 
-// connect reads one connection. It returns nil where another is worth trying.
-func connect(ctx context.Context, node string, atlas *atlas) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node+"/v1/updates?after="+url.QueryEscape(atlas.cursor()), nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return refused(response, atlas)
-	}
-	atlas.connected.Store(true)
-	defer atlas.connected.Store(false)
-	lines := bufio.NewScanner(response.Body)
-	for lines.Buffer(nil, longestEvent); lines.Scan(); {
-		if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); found {
-			var u update
-			if json.Unmarshal(data, &u) != nil || u.Cursor == "" {
-				break // a line cut short, or a notice, which the next request gets as its answer
+func (f follower) readLive(ctx context.Context) error {
+	for ctx.Err() == nil {
+		cursor, seq := f.atlas.position()
+		connection, hangUp := context.WithCancel(ctx)
+		events, err := f.node.subscribe(connection, cursor)
+		switch r, refused := errors.AsType[*refusal](err); {
+		case refused && r.isGap() && seqOf(r.Resume) > seq:
+			f.atlas.skip(r.Resume, true)
+		case refused && !r.isGap():
+			hangUp()
+			return r
+		case err != nil:
+			pause(ctx, retryGap)
+		default:
+			// Only now is the cursor known to be of this node's history, and safe to leave behind.
+			go func() {
+				for f.latest() == 0 && pause(connection, retryGap) {
+				}
+				hangUp()
+			}()
+			eachUpdate(events, func(u update) bool {
+				f.atlas.apply(u)
+				return true
+			})
+			if latest := f.latest(); latest > 0 {
+				f.atlas.skip(strconv.FormatUint(latest-1, 10), false)
+			} else {
+				pause(ctx, retryGap)
 			}
-			atlas.apply(u)
+		}
+		hangUp()
+	}
+	return nil
+}
+
+// latest is the node's last update if the map is a long history behind it, and otherwise 0.
+func (f follower) latest() uint64 {
+	_, seq := f.atlas.position()
+	if delivered := f.health.delivered(); delivered > seq+longHistory {
+		return delivered
+	}
+	return 0
+}
+
+func (f follower) readGaps(ctx context.Context) error {
+	for askedAt := (time.Time{}); pause(ctx, retryGap); {
+		askAgain := time.Since(askedAt) >= goneRetry
+		if askAgain {
+			askedAt = time.Now()
+		}
+		for _, g := range f.atlas.gaps() {
+			if g.Gone && !askAgain {
+				continue
+			}
+			if err := f.readGap(ctx, g); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func refused(response *http.Response, atlas *atlas) error {
-	var problem struct{ Kind, Reason string }
-	_ = json.NewDecoder(response.Body).Decode(&problem) // without one, the status says enough
-	switch {
-	case problem.Kind == "branch":
-		// The map holds updates that the stream has left behind, and cannot undo them one by one.
-		log.Printf("%s; drawing the map again from the start", problem.Reason)
-		atlas.clear()
-	case problem.Kind == "other_site":
-		return fmt.Errorf("%s is another site's map: remove it, or give another --state", atlas.file)
-	case response.StatusCode != http.StatusServiceUnavailable:
-		return fmt.Errorf("the node answered %s: %s", response.Status, problem.Reason)
+func (f follower) readGap(ctx context.Context, g gap) error {
+	ctx, cancel := context.WithTimeout(ctx, gapTurn)
+	defer cancel()
+	events, err := f.node.subscribe(ctx, g.After)
+	switch r, refused := errors.AsType[*refusal](err); {
+	case refused && r.isGap():
+		f.atlas.giveUp(g.Through, r.Resume)
+	case refused:
+		return r
+	case err == nil:
+		eachUpdate(events, func(u update) bool { return f.atlas.fill(g.Through, u) })
 	}
 	return nil
 }

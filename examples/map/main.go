@@ -1,14 +1,14 @@
 // Command map follows a node's stream onto a live GeoJSON map, which needs no tile server.
 //
 // It shows how an application sees each update exactly once: it saves its cursor in the same file as
-// its state, and asks for what follows that cursor. It uses only the node's HTTP API.
+// its state, and asks for what follows that cursor. It orders changes by where they were first accepted,
+// so that a recovered update never replaces a newer one. It uses only the node's HTTP API.
 package main
 
 import (
 	"cmp"
 	"context"
 	"embed"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,13 +25,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidecast/internal/api/names"
 )
 
 //go:embed page
 var page embed.FS
 
 func main() {
-	node := flag.String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), "127.0.0.1:7380"), "the node's HTTP `host:port`")
+	address := flag.String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), "127.0.0.1:7380"), "the node's HTTP `host:port`")
 	file := flag.String("state", "map.json", "the `file` that keeps the map and its cursor")
 	port := flag.Int("port", 7390, "the loopback `port` of the page")
 	flag.Parse()
@@ -39,7 +41,7 @@ func main() {
 	listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(*port))
 	if err == nil {
 		log.Printf("the map is at http://%s/", listener.Addr())
-		err = run(ctx, *node, *file, listener)
+		err = run(ctx, *address, *file, listener)
 	}
 	if stop(); err != nil {
 		log.Fatal(err)
@@ -47,41 +49,52 @@ func main() {
 }
 
 // run follows the node and serves the page until ctx ends.
-func run(ctx context.Context, node, file string, listener net.Listener) error {
-	atlas, err := openAtlas(file)
-	if _, _, bad := net.SplitHostPort(node); bad != nil || strings.Contains(node, "/") {
-		err = fmt.Errorf("--node %q is not a host:port", node)
+func run(ctx context.Context, address, name string, listener net.Listener) error {
+	if _, _, bad := net.SplitHostPort(address); bad != nil || strings.Contains(address, "/") {
+		return errors.Join(fmt.Errorf("--node %q is not a host:port", address), listener.Close())
 	}
+	file, err := openState(name)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	server := &http.Server{Handler: routes(atlas), ReadHeaderTimeout: 10 * time.Second}
+	f := follower{node(address), file.atlas, &health{}}
+	server := &http.Server{Handler: routes(f.atlas, f.health), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return follow(ctx, node, atlas) })
+	group.Go(func() error {
+		f.health.watch(ctx, f.node, f.atlas)
+		return server.Close()
+	})
+	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
 	})
-	group.Go(func() (err error) {
-		for err == nil && pause(ctx, 2*time.Second) {
-			err = atlas.save()
-		}
-		return errors.Join(err, server.Close())
-	})
-	err = group.Wait()
-	return errors.Join(err, atlas.save())
+	// A disk that is full is no reason to stop showing the map.
+	for wait := saveGap; pause(ctx, wait); f.health.saved(err) {
+		wait, err = file.save()
+	}
+	if err = group.Wait(); errors.Is(err, errOtherSite) {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	_, unsaved := file.save()
+	return errors.Join(err, unsaved)
 }
 
-func routes(atlas *atlas) http.Handler {
+func routes(atlas *atlas, health *health) http.Handler {
 	files, _ := fs.Sub(page, "page") // the name is valid
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
+	mux.Handle("GET /names.js", names.Script)
 	mux.HandleFunc("GET /changes", func(w http.ResponseWriter, r *http.Request) {
 		after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64) // 0 asks for everything
+		c := atlas.changes(r.FormValue("edition"), after)
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(atlas.changes(r.FormValue("edition"), after)) // fails only if the page has gone
+		_ = encode(w, struct { // fails only if the page has gone
+			changes
+			condition
+		}{c, health.condition(c.Seq)})
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A web page that has pointed its own name at 127.0.0.1 still sends that name.
@@ -90,6 +103,7 @@ func routes(atlas *atlas) http.Handler {
 			return
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
 		mux.ServeHTTP(w, r)
 	})
 }

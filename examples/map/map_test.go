@@ -11,14 +11,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/meshtest"
 )
 
 // start runs the program on an address until stop is called.
-func start(t *testing.T, node *meshtest.Node, file, address string) (bound string, stop func()) {
+func start(t *testing.T, node, file, address string) (bound string, stop func()) {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -26,7 +25,7 @@ func start(t *testing.T, node *meshtest.Node, file, address string) (bound strin
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- run(ctx, node.HTTP, file, listener) }()
+	go func() { ended <- run(ctx, node, file, listener) }()
 	stop = sync.OnceFunc(func() {
 		if cancel(); <-ended != nil {
 			t.Error("the program failed")
@@ -50,7 +49,7 @@ func point(name string) string {
 func TestThePageFollowsTheStreamThroughRestarts(t *testing.T) {
 	t.Parallel()
 	mesh, file := meshtest.Start(t, 3), filepath.Join(t.TempDir(), "map.json")
-	address, stop := start(t, mesh.Nodes[2], file, "127.0.0.1:0")
+	address, stop := start(t, mesh.Nodes[2].HTTP, file, "127.0.0.1:0")
 	tab := browsertest.Open(t, "http://"+address)
 	drill, err := os.ReadFile("drill.ndjson")
 	if err != nil {
@@ -58,60 +57,20 @@ func TestThePageFollowsTheStreamThroughRestarts(t *testing.T) {
 	}
 	const markup = `<img src=x onerror="document.title='run'">`
 	publish(t, mesh, string(drill)+point(markup)+"\nbridge 4 is out\n"+`{"type":"Feature","geometry":{"type":"Polygon","coordinates":7}}`)
-	tab.Await("Update 11. Features: 6. Other updates: 1. Bad geometry: 1.", "Boat 7", markup)
+	tab.Await("Update 11. Features: 6. Other updates: 1. Bad geometry: 1. Live.", "Shelter 1", "Boat 7", markup[:30])
 	tab.Picture("map")
 
 	stop()
 	tab.Await("The map's program is not answering")
 	publish(t, mesh, "radio check")
 	mesh.Nodes[2].Stop()
-	start(t, mesh.Nodes[2], file, address)
+	start(t, mesh.Nodes[2].HTTP, file, address)
 	tab.Await("Update 11. Features: 6. Other updates: 1. Bad geometry: 1. The node is not answering")
 	mesh.StartNode(2)
-	tab.Await("Update 12. Features: 6. Other updates: 2.")
-}
-
-// Skipped counts every time that an update is applied, so it shows a repeat.
-func TestAnOlderSaveRepeatsNothing(t *testing.T) {
-	t.Parallel()
-	mesh, file := meshtest.Start(t, 3), filepath.Join(t.TempDir(), "map.json")
-	followTo := func(seq uint64) *atlas {
-		atlas, err := openAtlas(file)
-		if err != nil {
-			t.Fatal(err)
-		}
-		ctx, cancel := context.WithCancel(meshtest.Context(t))
-		go func() {
-			for atlas.changes("", 0).Seq < seq && pause(ctx, time.Millisecond) {
-			}
-			cancel()
-		}()
-		if err := follow(ctx, mesh.Nodes[1].HTTP, atlas); err != nil {
-			t.Fatal(err)
-		}
-		return atlas
-	}
-	publish(t, mesh, "one\n"+point("a"))
-	if err := followTo(2).save(); err != nil {
-		t.Fatal(err)
-	}
-	publish(t, mesh, "two\n"+point("b"))
-	followTo(4) // and dies before it saves
-	if got := followTo(4).state; got.Seq != 4 || got.Skipped != 2 || len(got.Features) != 2 {
-		t.Errorf("the map is %+v", got)
-	}
-}
-
-func TestAnIDIsTheSameHoweverItIsEscaped(t *testing.T) {
-	atlas, err := openAtlas(filepath.Join(t.TempDir(), "map.json"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	atlas.apply(update{Seq: 1, Text: `{"type":"Feature","id":"é/1"}`})
-	atlas.apply(update{Seq: 2, Text: `{"type":"Feature","id":"\u00e9\/1"}`})
-	if len(atlas.state.Features) != 1 {
-		t.Errorf("the map is %+v", atlas.state)
-	}
+	tab.Await("Update 12. Features: 6. Other updates: 2. Bad geometry: 1. Live.")
+	mesh.Nodes[0].Stop()
+	tab.Await("Out of date: last up to date")
+	tab.Picture("map-cut-off")
 }
 
 func TestSlipsEndTheProgramWithTheCause(t *testing.T) {
@@ -121,6 +80,7 @@ func TestSlipsEndTheProgramWithTheCause(t *testing.T) {
 		{"localhost", `{"features":{}}`, "not a host:port"},
 		{"http://" + node, `{"features":{}}`, "not a host:port"},
 		{node, `{"name":"my settings"}`, "not a saved map"},
+		{node, `{"features":{},"format":3}`, "a newer version"},
 		{node, `{"features":{},"cursor":"1@` + strings.Repeat("ab", 16) + `.1.1"}`, "another site's map"},
 	} {
 		file := filepath.Join(t.TempDir(), "map.json")

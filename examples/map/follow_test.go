@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/meshtest"
+)
+
+// fakeNode serves a stream with a history that would take a real mesh hours to get.
+type fakeNode struct {
+	sync.Mutex // a test holds it to freeze the node
+	address    string
+	texts      []string
+	// The node is still fetching the updates up to fetching, and lacks those after lacksAfter up to lacksThrough.
+	fetching, lacksAfter, lacksThrough uint64
+}
+
+func newFakeNode(t *testing.T) *fakeNode {
+	n := &fakeNode{}
+	server := httptest.NewServer(n)
+	t.Cleanup(server.Close)
+	n.address = server.Listener.Addr().String()
+	return n
+}
+
+func (n *fakeNode) change(edit func()) {
+	n.Lock()
+	defer n.Unlock()
+	edit()
+}
+
+func (n *fakeNode) publish(texts ...string) { n.change(func() { n.texts = append(n.texts, texts...) }) }
+
+func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var now fakeNode
+	look := func() {
+		n.change(func() {
+			now.texts, now.fetching, now.lacksAfter, now.lacksThrough = n.texts, n.fetching, n.lacksAfter, n.lacksThrough
+		})
+	}
+	lacks := func(after uint64) bool { return after >= now.lacksAfter && after < now.lacksThrough }
+	after := seqOf(r.FormValue("after"))
+	switch look(); {
+	case r.URL.Path == "/v1/status":
+		fmt.Fprintf(w, `{"delivered":%d,"stale_s":0.3}`, len(now.texts))
+		return
+	case lacks(after):
+		w.WriteHeader(http.StatusGone)
+		fmt.Fprintf(w, `{"kind":"trimmed","resume":%q}`, cursorAt(now.lacksThrough, 1))
+		return
+	}
+	for ; !lacks(after); look() {
+		for ; after >= now.fetching && after < uint64(len(now.texts)) && !lacks(after); after++ {
+			data, _ := json.Marshal(update{Seq: after + 1, Cursor: cursorAt(after+1, 1), Text: now.texts[after]})
+			fmt.Fprintf(w, "data: %s\n\n", data)
+		}
+		if http.NewResponseController(w).Flush() != nil || !pause(r.Context(), 10*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func showMap(t *testing.T, node string) browsertest.Tab {
+	address, _ := start(t, node, holding(t, ""), "127.0.0.1:0")
+	return browsertest.Open(t, "http://"+address)
+}
+
+func TestALongHistoryIsReadBehindTheLiveStream(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.change(func() {
+		node.texts = make([]string, 2*longHistory)
+		node.texts[0], node.texts[1] = unit("shelter", "Shelter", 5, 51), unit("boat", "Boat yesterday", 5.1, 51)
+		node.texts[5000] = unit("call", "Call", 5.1, 51.1)
+		node.texts[2*longHistory-1] = unit("boat", "Boat now", 5.2, 51)
+		node.fetching, node.lacksAfter, node.lacksThrough = 2*longHistory-100, 100, 600
+	})
+	tab := showMap(t, node.address)
+	tab.Await("Features: 1. Live.", "Boat now", "This picture is partial", "still to read: 19,999")
+	tab.Picture("map-partial")
+	node.change(func() { node.fetching = 0 })
+	tab.Await("Features: 3. Other updates: 19496. Live.", "Boat now", "Shelter", "out of date. Earlier updates that this node lacks: 500.")
+}
+
+func TestTrimmedHistoryIsPassedOverAndTakenIfItReturns(t *testing.T) {
+	t.Parallel()
+	node, a := newFakeNode(t), newAtlas()
+	node.publish(unit("shelter", "Shelter", 5, 51), unit("boat", "then", 5, 51), unit("boat", "now", 5, 51))
+	node.change(func() { node.lacksThrough = 2 })
+	followUntil(t, node.address, a, func(s state) bool { return s.Seq == 3 })
+	if gaps := a.gaps(); len(gaps) != 1 || gaps[0] != (gap{"0", 2, true}) || a.drawn != 1 {
+		t.Fatalf("the map is %+v", a.state)
+	}
+	node.change(func() { node.lacksThrough = 0 })
+	followUntil(t, node.address, a, func(s state) bool { return len(s.Gaps) == 0 })
+	if !strings.Contains(shown(a, "boat"), "now") || a.drawn != 2 {
+		t.Errorf("the map is %+v", a.state)
+	}
+}
+
+func followUntil(t *testing.T, address string, a *atlas, done func(state) bool) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(meshtest.Context(t))
+	go func() {
+		for !done(a.changes("", 0).state) && pause(ctx, 5*time.Millisecond) {
+		}
+		cancel()
+	}()
+	if err := (follower{node(address), a, &health{}}).follow(ctx); err != nil || !done(a.state) {
+		t.Fatalf("the map is %+v: %v", a.state, err)
+	}
+}
+
+func TestThePageNoticesAFrozenNode(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	tab := showMap(t, node.address)
+	tab.Await("Live.")
+	node.change(func() { tab.Await("The node is not answering. Out of date: last up to date") })
+	tab.Await("Live.")
+}

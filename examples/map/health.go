@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	statusGap = 500 * time.Millisecond
+	// frozenAfter is how long a node may take to answer. A frozen one keeps its connections open.
+	frozenAfter = 3 * time.Second
+)
+
+// health is how far the map can be trusted.
+type health struct {
+	mu        sync.Mutex
+	status    nodeStatus
+	answering bool
+	// currentAt is when the map last had all that the post had accepted, or zero. It becomes owedAt once
+	// the map has read up to update owed.
+	currentAt, owedAt time.Time
+	owed              uint64
+	unsaved           string
+}
+
+// condition is what the page says of the map's health.
+type condition struct {
+	Connected bool `json:"connected"`
+	// Stale is nil if the map is not known to have been current since the program started.
+	Stale   *float64 `json:"stale_s"`
+	Unsaved string   `json:"unsaved,omitzero"` // why the last save failed
+}
+
+// watch asks the node how it is until ctx ends.
+func (h *health) watch(ctx context.Context, node node, atlas *atlas) {
+	for more := true; more; more = pause(ctx, statusGap) {
+		asked := time.Now()
+		status, err := node.status(ctx)
+		_, seq := atlas.position()
+		h.mu.Lock()
+		h.settle(seq)
+		h.status, h.answering = status, err == nil
+		// What is owed may be of a branch that the node has left.
+		if h.answering && status.Stale != nil && !status.NeverCurrent && (h.owedAt.IsZero() || status.Delivered < h.owed) {
+			h.owed, h.owedAt = status.Delivered, asked.Add(-time.Duration(*status.Stale*float64(time.Second)))
+		}
+		h.mu.Unlock()
+	}
+}
+
+func (h *health) settle(seq uint64) {
+	if !h.owedAt.IsZero() && seq >= h.owed {
+		h.currentAt, h.owedAt = h.owedAt, time.Time{}
+	}
+}
+
+func (h *health) delivered() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.status.Delivered
+}
+
+func (h *health) saved(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.unsaved = ""; err != nil {
+		h.unsaved = err.Error()
+	}
+}
+
+// condition is that of a map which has read up to seq.
+func (h *health) condition(seq uint64) condition {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.settle(seq)
+	c := condition{Connected: h.answering, Unsaved: h.unsaved}
+	if !h.currentAt.IsZero() {
+		c.Stale = new(time.Since(h.currentAt).Seconds())
+	}
+	return c
+}
