@@ -4,7 +4,9 @@ arch: ${ARCH}
 version: ${VERSION}
 version_schema: none
 section: net
-maintainer: The tidecast project
+priority: optional
+maintainer: ${MAINTAINER}
+depends: [passwd]
 description: |
   Ordered, durable broadcast over a mesh of tablets
   A command post publishes updates, and every tablet receives all of them, in
@@ -18,17 +20,24 @@ contents:
     expand: true
     dst: /usr/bin/tidecast-map
     file_info: {mode: 0755}
-  - src: packaging/tidecast.service
-    dst: /usr/lib/systemd/system/tidecast.service
+  - src: packaging/*.service
+    dst: /usr/lib/systemd/system/
     file_info: {mode: 0644}
   - src: packaging/tidecast.default
     dst: /etc/default/tidecast
     type: config|noreplace
     file_info: {mode: 0644}
-  - src: docs/
-    dst: /usr/share/doc/tidecast/
+  - src: packaging/tidecast-map.default
+    dst: /etc/default/tidecast-map
+    type: config|noreplace
+    file_info: {mode: 0644}
+  - src: ${SHARE}
+    expand: true
+    dst: /usr/share
+    type: tree
 scripts:
   postinstall: packaging/postinst
   preremove: packaging/prerm
+  postremove: packaging/postrm
 deb:
   compression: xz

@@ -19,6 +19,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/testkit/programtest"
 )
 
 // patience is so long that a step which takes it must be stuck.
@@ -33,10 +34,7 @@ type shell struct {
 }
 
 func openShell(t *testing.T, net string) *shell {
-	bin := t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", bin, "tidecast/cmd/tidecast").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
+	bin := filepath.Dir(programtest.Build(t))
 	bash := exec.Command("bash")
 	bash.Dir, bash.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Setpgid: true}
 	bash.Env = []string{"net=" + net, "PATH=" + bin + ":" + os.Getenv("PATH")}

@@ -46,8 +46,8 @@ func objection(file, imported string) string {
 		return "imports point downwards"
 	case within(imported, "internal/testkit") && !within(pkg, "internal/testkit"):
 		return "only tests import testkit"
-	case within(pkg, "examples", "radiotest") && within(imported, "internal"):
-		return "it must need only what any program can import"
+	case within(pkg, "examples/radio", "radiotest") && within(imported, "internal"):
+		return "a radio of one's own must need only what any program can import"
 	}
 	return ""
 }

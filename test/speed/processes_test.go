@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/client"
 	"tidecast/internal/testkit/meshtest"
+	"tidecast/internal/testkit/programtest"
 )
 
 const meshSize = 5
@@ -30,13 +30,7 @@ type mesh struct {
 
 // startMesh runs the first embedded nodes in this process, and the others in their own.
 func startMesh(b *testing.B, embedded int) *mesh {
-	m := &mesh{binary: os.Getenv("TIDECAST_BINARY")} // set it to time another build
-	if m.binary == "" {
-		m.binary = filepath.Join(b.TempDir(), "tidecast")
-		if output, err := exec.Command("go", "build", "-o", m.binary, "tidecast/cmd/tidecast").CombinedOutput(); err != nil {
-			b.Fatalf("%v\n%s", err, output)
-		}
-	}
+	m := &mesh{binary: programtest.Build(b)}
 	folders := meshtest.New(b, meshSize)
 	for i, node := range folders.Nodes {
 		if i < embedded {

@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"bytes"
 	"flag"
-	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -19,6 +18,7 @@ import (
 
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/record"
+	"tidecast/internal/testkit/programtest"
 )
 
 // These tests run the real program. They judge what no load on the machine can change: not rate or delay.
@@ -26,17 +26,11 @@ import (
 var program string
 
 func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "tidecast-test-")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	program = filepath.Join(dir, "tidecast")
-	if output, err := exec.Command("go", "build", "-o", program, "tidecast/cmd/tidecast").CombinedOutput(); err != nil {
-		panic(fmt.Sprint(err, string(output)))
-	}
 	_ = flag.Set("test.parallel", "8") // these tests mostly wait; the command line can still say otherwise
-	m.Run()
+	programtest.With(func(built string) {
+		program = built
+		m.Run()
+	})
 }
 
 const sixNodes = `
