@@ -1,6 +1,7 @@
 package core
 
 import (
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/peers"
@@ -30,7 +31,10 @@ type host struct{ *Node }
 
 func (h host) Stream() peers.Stream {
 	pulse := &h.gauge.Pulse
-	return peers.Stream{Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack}
+	return peers.Stream{
+		Post: h.leads(), Lag: float64(pulse.Head-min(pulse.Head, pulse.Prefix)) / max(pulse.Pace, assume.SlowestLink),
+		Intake: pulse.Intake, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
+	}
 }
 
 func (h host) Link(port control.Port) peers.Link {

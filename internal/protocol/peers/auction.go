@@ -2,7 +2,6 @@ package peers
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -25,9 +24,8 @@ const (
 	maxLetDowns = 6
 	// tollKept is the share of the toll that is left after each scan.
 	tollKept = 0.998
-
-	// A free slot goes to the highest rate × (hops apart − 1)^spread, with up to fillJitter more at random.
-	spread, fillJitter = 0.75, 0.5
+	// crowdedAfter is how many scans in a row must show an island that this node has no slot for.
+	crowdedAfter = 5
 )
 
 // auction is this node's part in swapping one link for a better one.
@@ -36,19 +34,20 @@ const (
 // That peer calls if the bid beats its own price, and only then does either give up a link.
 type auction struct {
 	bid          float64
-	want, wanted site.ID // named now, and in the beacon before, which some have yet to see replaced
+	want, wanted name    // named now, and in the beacon before, which some have yet to see replaced
 	limit        float64 // the most that this node would give up for them
 
 	// toll is the worth of the links lately given up, and is added to the price. It ends a tug of war
 	// over this node's slots. A link that is lost or changes rate clears it, since the site has changed.
-	toll     float64
-	restTo   time.Duration
-	letDowns int
+	toll       float64
+	restTo     time.Duration
+	letDowns   int
+	turnedAway int // scans in a row
 }
 
-func (a *auction) awaits(id site.ID) bool { return id == a.want || id == a.wanted }
+func (a *auction) awaits(id site.ID) bool { return nameOf(id) == a.want || nameOf(id) == a.wanted }
 
-func (a *auction) withdraw() { a.bid, a.want, a.wanted = 0, nobody, nobody }
+func (a *auction) withdraw() { a.bid, a.want, a.wanted = 0, nameless, nameless }
 
 // letDown follows a link given up for a peer that never joined. Each in a row doubles the rest, which
 // bounds what someone who repeats a member's beacon can do.
@@ -60,6 +59,7 @@ func (a *auction) letDown(now time.Duration) {
 // choose makes one move: it answers a bid, or fills a slot, or bids.
 func (c *Chooser) choose(now time.Duration) {
 	c.auction.toll *= tollKept
+	c.noteIslands()
 	if c.answerBid(now) || c.fill(now) || now < c.auction.restTo {
 		c.auction.withdraw()
 		return
@@ -67,8 +67,17 @@ func (c *Chooser) choose(now time.Duration) {
 	c.placeBid(now)
 }
 
+// noteIslands counts for how long another island has been in reach while every link here has dependants.
+func (c *Chooser) noteIslands() {
+	waits := func(p peer) bool { return p.root > c.island.root && p.rootAlive }
+	spare := func(s *slot) bool { return s.worth < tabletWeight }
+	if c.auction.turnedAway++; c.free() > 0 || slices.ContainsFunc(c.slots, spare) || !slices.ContainsFunc(c.crowd.peers, waits) {
+		c.auction.turnedAway = 0
+	}
+}
+
 func (c *Chooser) available(now time.Duration, p *peer) bool {
-	return c.slotOf(p.addr) == nil && !c.crowd.skips(now, p.addr)
+	return p.missed == 0 && c.slotOf(p.addr) == nil && !c.crowd.skips(now, p.addr)
 }
 
 // answerBid calls the highest bidder for this node, if it beats the price.
@@ -76,7 +85,7 @@ func (c *Chooser) answerBid(now time.Duration) bool {
 	var best *peer
 	top := c.price(now) + hysteresis
 	for i := range c.crowd.peers {
-		if p := &c.crowd.peers[i]; p.want == c.config.Identity.ID && p.bid > top && c.available(now, p) {
+		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) && p.bid > top && c.available(now, p) {
 			best, top = p, p.bid
 		}
 	}
@@ -99,38 +108,13 @@ func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
 	a, given := &c.auction, c.cheapest()
 	if given != nil {
 		c.drop(now, given, false)
-		a.toll += given.worth
+		a.toll += min(given.worth, given.rate)
 	}
 	a.withdraw()
 	a.restTo = max(a.restTo, now+restTime)
 	s := c.take(now, addr)
 	s.displaced = given != nil
 	return s
-}
-
-// fill gives a free slot to a peer that has one too, and is both fast and far away over held links.
-// In a crowd it dials one at a time, since a dial holds a slot that a caller might need.
-func (c *Chooser) fill(now time.Duration) (dialled bool) {
-	for c.free() > 0 && (!dialled || c.sparse()) {
-		var best *peer
-		top := 0.0
-		for i := range c.crowd.peers {
-			if p := &c.crowd.peers[i]; p.open {
-				far := float64(max(c.view.hops(p.id)-1, 1))
-				score := p.rate * math.Pow(far, spread) * (1 + fillJitter*c.config.Random.Float64())
-				if score > top && c.available(now, p) {
-					best, top = p, score
-				}
-			}
-		}
-		if best == nil {
-			break
-		}
-		c.take(now, best.addr)
-		c.config.Radio.Dial(best.addr)
-		dialled = true
-	}
-	return dialled
 }
 
 // offer is a peer, and the gain from a link to it.
@@ -148,15 +132,15 @@ func (o offer) rank() float64 { return o.net() - (1-o.luck)*min(o.gain, o.rate) 
 // placeBid is the max-weight step: it finds the peer whose link would gain most over what both would give up.
 func (c *Chooser) placeBid(now time.Duration) {
 	a, price := &c.auction, c.price(now)
-	supply := c.view.supply(c.island.root, c.backlog.reserve())
+	supply := c.view.supply(c.island.root.id(), c.backlog.reserve())
 	var offers []offer
-	rivals := 0
+	rivals, shownBid := 0, unpackWeight(packWeight(a.bid))
 	for i := range c.crowd.peers {
 		p := &c.crowd.peers[i]
-		if shown := float32(a.bid); float32(p.bid) > shown || float32(p.bid) == shown && p.id < c.config.Identity.ID {
+		if p.bid > shownBid || p.bid == shownBid && p.id < c.config.Identity.ID {
 			rivals++
 		}
-		if p.id == a.want {
+		if nameOf(p.id) == a.want {
 			c.crowd.skip(now, p.addr) // it has not called
 		}
 		if o := (offer{peer: p, gain: c.gain(p, supply)}); o.net() > price+hysteresis && c.available(now, p) {
@@ -165,14 +149,14 @@ func (c *Chooser) placeBid(now time.Duration) {
 		}
 	}
 	best, shown := c.bestOf(offers, price+hysteresis), a.bid > 0
-	a.bid, a.want, a.wanted = 0, nobody, a.want
+	a.bid, a.want, a.wanted = 0, nameless, a.want
 	if best.peer == nil {
 		return
 	}
 	a.bid = best.gain - price
 	// With so few to choose from there can be no stampede, and a rare pair must not wait behind a crowd.
-	if shown && (rivals < maxRivals || len(offers) <= maxRivals) {
-		a.want, a.limit = best.id, best.net()
+	if shown && rivals < maxRivals || len(offers) <= maxRivals {
+		a.want, a.limit = nameOf(best.id), best.net()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
 )
@@ -93,7 +94,7 @@ func TestConvoyIsHandedFromCrewToCrew(t *testing.T) {
 	p.event(20, "move, by: [3600, 0], speed: 20", p.crew(6, 0, 300, 30)...)
 	m := p.start(t, 1)
 	for second := 20.0; second <= 200; second++ {
-		m.expect(second, bottomRate)
+		m.expect(second, assume.SlowestLink)
 		if m.stream.pile > 300 {
 			t.Fatalf("at %gs the post is holding back %.0f packets", second, m.stream.pile)
 		}
@@ -131,7 +132,7 @@ func tempt(t *testing.T, keys *site.Identity) *mesh {
 	p.event(10, "link, a: 1, b: 5, pps: 400")
 	m := p.start(t, 1)
 	m.expectHeld(9, 10)
-	key, lure := newBeaconKey(keys), beacon{id: 5, rootAlive: true, open: true, want: 1, bid: 2 * islandGain}
+	key, lure := newBeaconKey(keys), beacon{id: 5, rootAlive: true, open: true, want: nameOf(1), bid: tabletWeight}
 	m.nodes[5].stranger = true
 	m.nodes[5].Radio = impostor{m.nodes[5].end, lure.appendTo(nil, &key)}
 	return m

@@ -1,10 +1,12 @@
 package peers
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/base/assume"
+)
 
 const (
-	// designRate is the stream that a site is built for, in packets a second.
-	designRate = 300
 	// demandMemory is how long a high pace is remembered.
 	demandMemory = time.Minute
 
@@ -13,44 +15,39 @@ const (
 	lagNoise, lagDoubt, lagFull = 0.2, 0.2, 0.5
 )
 
-// backlog is this node's virtual queue, smoothed since packets decode in blocks.
+// backlog is the host's Stream, smoothed, since peers compare values that are up to a second old.
 type backlog struct {
-	last   Stream
-	lag    float64 // seconds of stream
-	intake float64 // packets a second by which the prefix advances
-	pace   float64 // the post's
+	Stream
 	// demand is the highest pace of late. The post slows sharply at any trouble, and links that the
 	// stream will need again must not look spare meanwhile.
 	demand float64
 }
 
+// smooth moves a value one tick towards a sample.
+func smooth(value *float64, sample float64, over time.Duration) {
+	*value += (sample - *value) * tick.Seconds() / over.Seconds()
+}
+
 // sample is called once a tick.
 func (b *backlog) sample(s Stream) {
-	smooth := func(value *float64, sample float64, over time.Duration) {
-		*value += (sample - *value) * tick.Seconds() / over.Seconds()
-	}
-	ahead := func(a, b uint64) float64 { return float64(a - min(a, b)) }
-	smooth(&b.intake, ahead(s.Prefix, b.last.Prefix)/tick.Seconds(), 2*time.Second)
-	smooth(&b.pace, s.Pace, 2*time.Second)
-	smooth(&b.lag, ahead(s.Head, s.Prefix)/max(s.Pace, b.pace, bottomRate), time.Second)
+	b.Post, b.HoldingBack = s.Post, s.HoldingBack
+	smooth(&b.Intake, s.Intake, time.Second)
+	smooth(&b.Pace, s.Pace, 2*time.Second)
+	smooth(&b.Lag, s.Lag, time.Second)
 	smooth(&b.demand, 0, demandMemory)
-	b.demand, b.last = max(b.demand, b.pace), s
+	b.demand = max(b.demand, b.Pace)
 }
 
-// catchingUp reports whether the backlog is draining fast enough for the links not to be its cause.
-// Outrunning a post that has slowed down to let it drain proves nothing.
-func (b *backlog) catchingUp() bool {
-	const margin = 1.2
-	if b.last.HoldingBack {
-		return b.intake > margin*max(b.demand, designRate)
+// wellFed reports that the links bring more than the stream needs, and so are not the cause of a lag.
+// Outrunning a post that has slowed down to let a backlog drain proves nothing.
+func (b *backlog) wellFed() bool {
+	if b.HoldingBack {
+		return b.Intake > ample*max(b.demand, assume.Stream)
 	}
-	return b.intake > margin*b.pace+1/tick.Seconds()
+	return b.Intake > ample*b.Pace+1/tick.Seconds()
 }
 
-// pressure is the backlog difference between this node and a peer with that lag, from 0 to 1.
-func (b *backlog) pressure(peerLag float64) float64 {
-	if b.catchingUp() {
-		return 0
-	}
-	return min(1, max(0, (1-lagDoubt)*b.lag-peerLag-lagNoise)/lagFull)
+// pressure is by how much one lag exceeds another, from 0 to 1.
+func pressure(behind, ahead float64) float64 {
+	return min(1, max(0, (1-lagDoubt)*behind-ahead-lagNoise)/lagFull)
 }

@@ -12,7 +12,7 @@ import (
 
 // A beacon is 32 bytes, little-endian:
 //
-//	version 1 | flags 1 | id 4 | root 4 | lag 2 | price 4 | want 4 | bid 4 | tag 8
+//	version 1 | flags 1 | id 4 | root 4 | lag 2 | price 2 | bid 2 | want 2 | hears 3 × 2 | tag 8
 //
 // The length, version, id and tag are the same in every wire version, so that any two can name each other.
 const (
@@ -27,18 +27,45 @@ const (
 const (
 	flagOpen = 1 << iota
 	flagRootAlive
+	flagRootIsPost
+	flagHungry
+	flagCrowded
 )
+
+// name is an ID cut short for a beacon. A mix-up costs a call that is refused.
+type name uint16
+
+const nameless name = 0
+
+func nameOf(id site.ID) name { return name(id%math.MaxUint16) + 1 }
+
+// weightSteps divides each doubling of a weight, so that two bytes span 0 to 2^40.
+const weightSteps = 1600
+
+func packWeight(weight float64) uint16 {
+	return uint16(min(math.Round(weightSteps*math.Log2(1+weight)), math.MaxUint16))
+}
+
+func unpackWeight(packed uint16) float64 {
+	if packed == math.MaxUint16 {
+		return math.Inf(1)
+	}
+	return math.Exp2(float64(packed)/weightSteps) - 1
+}
 
 // beacon is what a node shows to everyone in reach.
 type beacon struct {
 	id        site.ID
-	root      site.ID // names its island
-	rootAlive bool    // the root's beat is still arriving
-	open      bool    // it would take a link without giving one up
-	lag       float64 // seconds of stream that it lacks
-	price     float64 // the worth of the link that it would give up
-	bid       float64 // the most that it could gain from a new link, less its price; 0 if nothing
-	want      site.ID // whom it asks to call, or nobody
+	root      rank             // names its island
+	rootAlive bool             // the root's beat is still arriving
+	open      bool             // it would take a link without giving one up
+	lag       float64          // seconds of stream that it lacks
+	price     float64          // the worth of the link that it would give up
+	bid       float64          // the most that it could gain from a new link, less its price; 0 if nothing
+	want      name             // whom it asks to call, or nameless
+	hungry    bool             // it has slots to fill, and calls without bidding first
+	crowded   bool             // an island waits for a slot of its own, or of a node between it and the root
+	hears     [namesShown]name // some of those in its reach, or nameless before its first scan
 }
 
 // beaconKey tags beacons. It comes from keys that are in every member's folder and never on the air, so
@@ -67,14 +94,18 @@ func flag(set bool, bit byte) byte {
 
 func (b *beacon) appendTo(out []byte, key *beaconKey) []byte {
 	le := binary.LittleEndian
-	flags := flag(b.open, flagOpen) | flag(b.rootAlive, flagRootAlive)
+	flags := flag(b.open, flagOpen) | flag(b.rootAlive, flagRootAlive) | flag(b.root.isPost(), flagRootIsPost) |
+		flag(b.hungry, flagHungry) | flag(b.crowded, flagCrowded)
 	out = append(out, beaconVersion, flags)
 	out = le.AppendUint32(out, uint32(b.id))
-	out = le.AppendUint32(out, uint32(b.root))
+	out = le.AppendUint32(out, uint32(b.root.id()))
 	out = le.AppendUint16(out, uint16(min(b.lag/lagUnit, math.MaxUint16)))
-	out = le.AppendUint32(out, math.Float32bits(float32(b.price)))
-	out = le.AppendUint32(out, uint32(b.want))
-	out = le.AppendUint32(out, math.Float32bits(float32(b.bid)))
+	out = le.AppendUint16(out, packWeight(b.price))
+	out = le.AppendUint16(out, packWeight(b.bid))
+	out = le.AppendUint16(out, uint16(b.want))
+	for _, heard := range b.hears {
+		out = le.AppendUint16(out, uint16(heard))
+	}
 	return le.AppendUint64(out, key.tag(out[len(out)-beaconBody:]))
 }
 
@@ -87,11 +118,16 @@ func parseBeacon(in []byte, key *beaconKey) (beacon, bool) {
 		open:      in[1]&flagOpen != 0,
 		rootAlive: in[1]&flagRootAlive != 0,
 		id:        site.ID(le.Uint32(in[2:])),
-		root:      site.ID(le.Uint32(in[6:])),
+		root:      rankOf(site.ID(le.Uint32(in[6:])), in[1]&flagRootIsPost != 0),
+		hungry:    in[1]&flagHungry != 0,
+		crowded:   in[1]&flagCrowded != 0,
 		lag:       float64(le.Uint16(in[10:])) * lagUnit,
-		price:     float64(math.Float32frombits(le.Uint32(in[12:]))),
-		want:      site.ID(le.Uint32(in[16:])),
-		bid:       float64(math.Float32frombits(le.Uint32(in[20:]))),
+		price:     unpackWeight(le.Uint16(in[12:])),
+		bid:       unpackWeight(le.Uint16(in[14:])),
+		want:      name(le.Uint16(in[16:])),
 	}
-	return b, b.id != nobody && b.price >= 0 && b.bid >= 0
+	for i := range b.hears {
+		b.hears[i] = name(le.Uint16(in[18+2*i:]))
+	}
+	return b, b.id != nobody
 }

@@ -22,25 +22,30 @@ type Chooser struct {
 	slots   []*slot
 	crowd   crowd
 	island  island
+	branch  branch
 	view    view
+	names   [namesShown]name // that the beacon shows
 	backlog backlog
 	auction auction
 
-	told     uint64 // numbers the messages sent, so that a neighbour can tell the newest
-	nextTick time.Duration
-	hurryTo  time.Duration // until when free slots are filled at every tick, and not only at scans
+	told         uint64 // numbers the messages sent, so that a neighbour can tell the newest
+	nextTick     time.Duration
+	nextProbe    time.Duration
+	doubtScansTo time.Duration // until when a scan that misses a peer is not believed
+	hurryTo      time.Duration // until when free slots are filled at every tick, and not only at scans
 }
 
 // New returns a Chooser with no links.
 func New(now time.Duration, config Config, outbox control.Outbox) *Chooser {
 	c := &Chooser{
-		config:   config,
-		outbox:   outbox,
-		key:      newBeaconKey(config.Identity),
-		crowd:    crowd{typical: topRate, history: map[radio.Addr]history{}},
-		island:   newIsland(now, config.Identity.ID, config.Random.Uint32()),
-		auction:  auction{want: nobody, wanted: nobody},
-		nextTick: now + tick,
+		config:    config,
+		outbox:    outbox,
+		key:       newBeaconKey(config.Identity),
+		crowd:     crowd{history: map[radio.Addr]history{}},
+		island:    newIsland(now, config.Identity.ID, config.Random.Uint32()),
+		branch:    branch{place: place{parent: nobody, size: 1}},
+		nextProbe: control.Never,
+		nextTick:  now + tick,
 	}
 	c.announce(now)
 	return c
@@ -49,8 +54,13 @@ func New(now time.Duration, config Config, outbox control.Outbox) *Chooser {
 // Scan makes this second's choice.
 func (c *Chooser) Scan(now time.Duration, inReach []radio.Sighting) {
 	c.crowd.scan(now, inReach, &c.key, c.config.Identity.ID)
+	c.names = c.crowd.drawNames(c.config.Random)
 	for _, s := range c.slots {
-		s.missed = s.missed || c.crowd.find(s.addr) == nil
+		if p := c.crowd.find(s.addr); p == nil || p.missed > 0 {
+			s.miss(now)
+		} else if p.rare() {
+			s.rare = true
+		}
 	}
 	c.tend(now)
 	c.redial(now)
@@ -61,7 +71,7 @@ func (c *Chooser) Scan(now time.Duration, inReach []radio.Sighting) {
 	c.announce(now)
 }
 
-// Asked accepts a caller if there is room, or if this node has bid for it.
+// Asked accepts a caller if there is room, if this node has bid for it, or if it is hungry and a link is cheap.
 func (c *Chooser) Asked(now time.Duration, peer radio.Addr) {
 	s, caller := c.slotOf(peer), c.crowd.find(peer)
 	switch {
@@ -74,6 +84,9 @@ func (c *Chooser) Asked(now time.Duration, peer radio.Addr) {
 		s = c.swapFor(now, peer)
 	case c.free() > 0:
 		s = c.take(now, peer)
+		s.filler = true
+	case caller != nil && caller.hungry && c.affordsSeat(now, caller):
+		s = c.swapFor(now, peer)
 	}
 	c.config.Radio.Answer(peer, s != nil)
 	c.announce(now)
@@ -102,7 +115,7 @@ func (c *Chooser) Unlinked(now time.Duration, peer radio.Addr) {
 		c.crowd.skip(now, peer)
 	}
 	// A peer that lets a silent link go is about to dial again. One that lets a live link go is not.
-	c.vacate(now, s, s.missed || s.silence > 2*goneSilence)
+	c.vacate(now, s, s.missed && s.silence > inFlight || s.silence > doubtSilence)
 	c.announce(now)
 }
 
@@ -127,7 +140,8 @@ func (c *Chooser) Joined(now time.Duration, port control.Port, peer site.Member)
 	s.join(now, port, peer.ID)
 	c.crowd.forgive(s.addr)
 	c.view.stale = true
-	c.tellBeat(now, s, control.Soon)
+	c.climb(now)
+	c.tellBeat(s, control.Soon)
 }
 
 // Left says that a joined link has ended. The slot is held until the radio frees it.
@@ -139,24 +153,28 @@ func (c *Chooser) Left(now time.Duration, port control.Port) {
 }
 
 // Deadline is when Wake is next due.
-func (c *Chooser) Deadline() time.Duration { return c.nextTick }
+func (c *Chooser) Deadline() time.Duration { return min(c.nextTick, c.nextProbe) }
 
 // Wake samples the links and the backlog, and tells the neighbours what has changed.
 func (c *Chooser) Wake(now time.Duration) {
+	if now >= c.Deadline() {
+		c.tend(now)
+	}
 	if now < c.nextTick {
 		return
 	}
 	c.nextTick = now + tick
 	c.backlog.sample(c.config.Host.Stream())
-	c.tend(now)
-	if root := c.island.root; c.island.keep(now) {
+	root := c.island.root
+	beat := c.island.keep(now, rankOf(c.config.Identity.ID, c.backlog.Post), c.branch.size)
+	if moved := c.climb(now); moved || beat {
 		c.spreadBeat(now, root)
 	}
 	if now >= c.view.due || slices.ContainsFunc(c.slots, func(s *slot) bool { return s.state == away }) {
 		c.survey(now)
 		c.review()
 	}
-	if now < c.hurryTo && c.free() > 0 && c.auction.want == nobody {
+	if now < c.hurryTo && c.free() > 0 && c.auction.want == nameless {
 		c.fill(now)
 		c.announce(now)
 	}
@@ -169,7 +187,10 @@ func (c *Chooser) announce(now time.Duration) {
 		root:      c.island.root,
 		rootAlive: c.island.fresh(now),
 		open:      c.free() > 0 || c.sparse(),
-		lag:       c.backlog.lag,
+		lag:       c.backlog.Lag,
+		hungry:    c.hungry(),
+		crowded:   c.branch.crowded,
+		hears:     c.names,
 		price:     c.price(now),
 		want:      c.auction.want,
 		bid:       c.auction.bid,

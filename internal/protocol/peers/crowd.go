@@ -3,6 +3,7 @@ package peers
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -12,9 +13,12 @@ import (
 )
 
 const (
-	// The eight steps of signal strength span these rates, in packets a second.
-	bottomRate, topRate = 40.0, 400.0
-	signalStep          = (topRate - bottomRate) / 8
+	// A peer is forgotten once this many scans in a row have missed it.
+	mostMissed = 3
+	// A signal that differs by up to flicker steps is averaged in, over signalMemory scans.
+	flicker, signalMemory = 1.5, 4
+	// A measured rate holds while the signal stays within sameSignal steps.
+	sameSignal = 0.7
 
 	skipTime    = 1500 * time.Millisecond // after a refusal
 	firstStrike = time.Second             // after a failed handshake; it doubles with each
@@ -22,18 +26,20 @@ const (
 	memory      = 10 * time.Minute
 )
 
-// peer is a member of the site, as the last scan found it.
+// peer is a member of the site, as the last scans found it.
 type peer struct {
 	beacon
 	addr   radio.Addr
-	signal int
+	missed int // scans since it was heard
+	signal float64
 	rate   float64 // what a link to it is expected to carry
+	overlap
 }
 
 // history is what came of earlier dealings with a peer.
 type history struct {
 	rate       float64 // as last measured, or 0
-	signal     int     // when it was measured
+	signal     float64 // when it was measured
 	strikes    int     // failed handshakes in a row
 	skipTo     time.Duration
 	distrustTo time.Duration
@@ -43,33 +49,57 @@ type history struct {
 // crowd is who is in reach.
 type crowd struct {
 	peers   []peer // in order of address
-	scanned time.Duration
+	byName  []namedPeer
 	history map[radio.Addr]history
-	// typical is the rate expected where there is no signal strength. It follows those measured.
-	typical float64
+	rates   rates
 }
 
 func (c *crowd) scan(now time.Duration, inReach []radio.Sighting, key *beaconKey, self site.ID) {
-	c.peers, c.scanned = c.peers[:0], now
+	for i := range c.peers {
+		c.peers[i].missed++
+	}
+	var fresh []peer
 	for _, sighting := range inReach {
-		if b, ok := parseBeacon(sighting.Beacon, key); ok && b.id != self {
-			c.peers = append(c.peers, peer{b, sighting.Peer, sighting.Signal, c.guess(sighting.Signal)})
+		b, ok := parseBeacon(sighting.Beacon, key)
+		if !ok || b.id == self {
+			continue
+		}
+		signal := float64(min(sighting.Signal, topSignal))
+		if sighting.Signal == radio.NoSignal {
+			signal = topSignal
+		}
+		if p := c.find(sighting.Peer); p != nil {
+			p.sight(b, signal)
+		} else {
+			fresh = append(fresh, peer{beacon: b, addr: sighting.Peer, signal: signal})
 		}
 	}
-	slices.SortFunc(c.peers, func(a, b peer) int { return cmp.Compare(a.addr, b.addr) })
+	c.peers = append(slices.DeleteFunc(c.peers, func(p peer) bool { return p.missed >= mostMissed }), fresh...)
+	if len(fresh) > 0 {
+		slices.SortFunc(c.peers, func(a, b peer) int { return cmp.Compare(a.addr, b.addr) })
+	}
+	c.compare()
+	c.expectRates(now)
+}
+
+func (p *peer) sight(b beacon, signal float64) {
+	p.beacon, p.missed = b, 0
+	if math.Abs(signal-p.signal) > flicker {
+		p.signal = signal
+	}
+	p.signal += (signal - p.signal) / signalMemory
+}
+
+func (c *crowd) expectRates(now time.Duration) {
+	for i := range c.peers {
+		c.peers[i].rate = c.rates.at(c.peers[i].signal)
+	}
 	maps.DeleteFunc(c.history, func(_ radio.Addr, h history) bool { return now-h.touched > memory })
 	for addr, h := range c.history {
-		if p := c.find(addr); p != nil && h.rate > 0 && h.signal == p.signal {
+		if p := c.find(addr); p != nil && h.rate > 0 && math.Abs(h.signal-p.signal) < sameSignal {
 			p.rate = h.rate
 		}
 	}
-}
-
-func (c *crowd) guess(signal int) float64 {
-	if signal == radio.NoSignal {
-		return c.typical
-	}
-	return bottomRate + signalStep*(float64(signal)+0.5)
 }
 
 // find returns the peer at that address, or nil. It is valid until the next scan.
@@ -81,6 +111,12 @@ func (c *crowd) find(addr radio.Addr) *peer {
 	return &c.peers[i]
 }
 
+// hears reports whether the last scan found a peer.
+func (c *crowd) hears(addr radio.Addr) bool {
+	p := c.find(addr)
+	return p != nil && p.missed == 0
+}
+
 func (c *crowd) note(now time.Duration, addr radio.Addr, change func(*history)) {
 	h := c.history[addr]
 	change(&h)
@@ -89,8 +125,8 @@ func (c *crowd) note(now time.Duration, addr radio.Addr, change func(*history)) 
 }
 
 func (c *crowd) remember(now time.Duration, addr radio.Addr, rate float64) {
-	c.typical += (rate - c.typical) / 8
 	if p := c.find(addr); p != nil {
+		c.rates.learn(p.signal, rate)
 		c.note(now, addr, func(h *history) { h.rate, h.signal = rate, p.signal })
 	}
 }

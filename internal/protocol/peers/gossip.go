@@ -11,7 +11,7 @@ import (
 
 // A message is its kind, a number that grows with each, and a body, all in unsigned varints:
 //
-//	beat: root | life | count | 1 if the receiver brought the sender a recent beat
+//	beat: root | life | count | island's size | depth | parent | branch's size | checksum | crowded
 //	map:  for each node near the sender: id | hops from the sender | n | n × (peer | rate)
 const (
 	beatMessage = iota
@@ -22,15 +22,11 @@ const (
 // neighbour is what has passed over a joined link.
 type neighbour struct {
 	newest  [messageKinds]uint64
-	records []record      // its map
-	hasMap  bool          // it has been told this node's present map
-	fedUs   time.Duration // until when it counts as having brought this node the beat first
-	fedByUs bool          // it says the same of this node
+	records []record // its map
+	hasMap  bool     // it has been told this node's present map
+	root    rank
+	branch  branch // its size is 0 until the neighbour has told it
 }
-
-// carriesBeat reports whether either end hears the root through this link first. If neither does,
-// both have another way to the root, however long.
-func (n *neighbour) carriesBeat(now time.Duration) bool { return n.fedByUs || now < n.fedUs }
 
 func appendNumbers(out []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {
@@ -62,13 +58,14 @@ func (c *Chooser) tell(s *slot, kind uint64, body []byte, urgency control.Urgenc
 	c.outbox.Tell(s.port, kind, append(appendNumbers(nil, kind, c.told), body...), urgency)
 }
 
-func (c *Chooser) tellBeat(now time.Duration, s *slot, urgency control.Urgency) {
-	b, fed := c.island.beat, flag(now < s.fedUs, 1)
-	c.tell(s, beatMessage, appendNumbers(nil, uint64(b.root), uint64(b.life), uint64(b.count), uint64(fed)), urgency)
+func (c *Chooser) tellBeat(s *slot, urgency control.Urgency) {
+	b, p := c.island.beat, c.branch.place
+	c.tell(s, beatMessage, appendNumbers(nil, uint64(b.root), uint64(b.life), uint64(b.count), uint64(b.size),
+		uint64(p.depth), uint64(p.parent+1), uint64(p.size), uint64(p.checksum), uint64(flag(p.crowded, 1))), urgency)
 }
 
-// spreadBeat passes on a new beat. Only a change of root is worth a frame of its own.
-func (c *Chooser) spreadBeat(now time.Duration, formerRoot site.ID) {
+// spreadBeat passes on a new beat, or this node's new place. Only a change of root is worth a frame of its own.
+func (c *Chooser) spreadBeat(now time.Duration, formerRoot rank) {
 	urgency := control.Idle
 	if c.island.root != formerRoot {
 		urgency = control.Soon
@@ -76,7 +73,7 @@ func (c *Chooser) spreadBeat(now time.Duration, formerRoot site.ID) {
 	}
 	for _, s := range c.slots {
 		if s.state == joined {
-			c.tellBeat(now, s, urgency)
+			c.tellBeat(s, urgency)
 		}
 	}
 }
@@ -100,14 +97,16 @@ func (c *Chooser) Heard(now time.Duration, port control.Port, message []byte) {
 }
 
 func (c *Chooser) heardBeat(now time.Duration, s *slot, in *numbers) {
-	b := beat{label{in.id(), uint32(in.next(math.MaxUint32))}, uint32(in.next(math.MaxUint32))}
-	fed := in.next(1) == 1
+	word, tablets := func() uint32 { return uint32(in.next(math.MaxUint32)) }, func() int { return int(in.next(mostTablets)) }
+	b := beat{label{rank(in.next(uint64(2*notPost - 1))), word()}, word(), tablets()}
+	theirs := place{int(in.next(mostDepth)), site.ID(word()) - 1, tablets(), word(), in.next(1) == 1}
 	if in.bad {
 		return
 	}
-	s.fedByUs = fed
+	s.root = b.root
+	s.branch.update(now, theirs)
 	if root := c.island.root; c.island.hear(now, b) {
-		s.fedUs = now + beatFresh
+		c.climb(now)
 		c.spreadBeat(now, root)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 func TestBeaconSurvivesOnlyIntact(t *testing.T) {
 	key := newBeaconKey(&site.Identity{})
-	want := beacon{id: 9999, root: 3, rootAlive: true, lag: 1.25, price: math.Inf(1), bid: 80, want: nobody}
+	want := beacon{id: 9999, root: 3, rootAlive: true, lag: 1.25, price: math.Inf(1), bid: 63, want: 4, hungry: true, hears: [namesShown]name{1, 2, 3}}
 	encoded := want.appendTo(nil, &key)
 	if got, ok := parseBeacon(encoded, &key); !ok || got != want || len(encoded) > radio.MaxBeacon {
 		t.Fatalf("%d bytes gave %+v, %v", len(encoded), got, ok)
@@ -28,14 +28,14 @@ func TestBeaconSurvivesOnlyIntact(t *testing.T) {
 }
 
 func TestEchoDoesNotReviveALostRoot(t *testing.T) {
-	i, last := newIsland(0, 7, 1), beat{label{0, 5}, 40}
-	if !i.hear(0, last) || !i.keep(beatLost) || i.root != 7 {
+	i, last := newIsland(0, 7, 1), beat{label{0, 5}, 40, 1}
+	if !i.hear(0, last) || !i.keep(beatLost, rankOf(7, false), 1) || i.root.id() != 7 {
 		t.Fatalf("root %d after its beat stopped, want this node", i.root)
 	}
 	if i.hear(beatLost, last) {
 		t.Error("took an old beat as news")
 	}
-	if !i.hear(beatLost, beat{label{0, 6}, 1}) {
+	if !i.hear(beatLost, beat{label{0, 6}, 1, 1}) {
 		t.Error("ignored the root after it restarted")
 	}
 }
@@ -51,7 +51,7 @@ func TestOvertakenMapIsIgnored(t *testing.T) {
 }
 
 func FuzzHeard(f *testing.F) {
-	f.Add(appendNumbers(nil, beatMessage, 1000, 0, 1, 1, 1))
+	f.Add(appendNumbers(nil, beatMessage, 1000, 0, 1, 1, 1, 1, 1, 1, 1, 1))
 	f.Add(appendNumbers(nil, mapMessage, 1000, 2, 0, 3, 1, 100, 2, 100, 7, 1<<31, 7, 1, 2, 2, 0, 2, 0))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		m := ring(6, 400).start(t, 1)
@@ -74,7 +74,7 @@ func BenchmarkScan(b *testing.B) {
 			c := m.nodes[0].chooser
 			sightings := make([]radio.Sighting, size)
 			for i := range sightings {
-				other := beacon{id: site.ID(i + 1), rootAlive: true, want: nobody}
+				other := beacon{id: site.ID(i + 1), rootAlive: true}
 				sightings[i] = radio.Sighting{Peer: radio.Addr(i + 1), Signal: radio.NoSignal, Beacon: other.appendTo(nil, &c.key)}
 			}
 			for b.Loop() {

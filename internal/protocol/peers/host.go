@@ -17,10 +17,11 @@ type Link struct {
 	Silence  time.Duration // since the last authentic frame; a live peer sends about 2 a second or more
 }
 
-// Stream is how the stream looks from this node.
+// Stream is how the stream looks from this node, as the rest of the node measures it.
 type Stream struct {
-	Prefix      uint64  // packets held in order
-	Head        uint64  // packets that the post has made, as last heard
+	Post        bool    // this node is the post
+	Lag         float64 // seconds of stream that it lacks
+	Intake      float64 // packets a second that it is gaining
 	Pace        float64 // packets a second that the post is making, as last heard
 	HoldingBack bool    // the post is offered more than it takes
 }

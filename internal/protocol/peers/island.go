@@ -14,9 +14,24 @@ const (
 	beatKept  = time.Minute             // how long its last beat is remembered, so that no echo revives it
 )
 
-// label names an island by its root, the member with the lowest ID. Life tells the root's starts apart.
+// rank orders the members: the post comes first, and then the rest by ID.
+type rank uint64
+
+const notPost rank = 1 << 32
+
+func rankOf(id site.ID, post bool) rank {
+	if post {
+		return rank(id)
+	}
+	return notPost | rank(id)
+}
+
+func (r rank) id() site.ID  { return site.ID(r) }
+func (r rank) isPost() bool { return r < notPost }
+
+// label names an island by its root, the member of the lowest rank. Life tells the root's starts apart.
 type label struct {
-	root site.ID
+	root rank
 	life uint32
 }
 
@@ -24,6 +39,7 @@ type label struct {
 type beat struct {
 	label
 	count uint32
+	size  int // of the island, as the root has counted it
 }
 
 type heardBeat struct {
@@ -40,13 +56,13 @@ type island struct {
 }
 
 func newIsland(now time.Duration, self site.ID, life uint32) island {
-	own := beat{label{self, life}, 1}
+	own := beat{label{rankOf(self, false), life}, 1, 1}
 	return island{beat: own, at: now, own: own, heard: map[label]heardBeat{}}
 }
 
 // hear reports whether a neighbour's beat is news, and so is now this node's.
 func (i *island) hear(now time.Duration, b beat) bool {
-	if b.root > i.root || b.root == i.own.root || b.count <= i.heard[b.label].count {
+	if b.root > i.root || b.root.id() == i.own.root.id() || b.count <= i.heard[b.label].count {
 		return false
 	}
 	i.beat, i.at = b, now
@@ -55,18 +71,21 @@ func (i *island) hear(now time.Duration, b beat) bool {
 }
 
 // keep reports whether this node has made a beat, as the root or for want of one.
-func (i *island) keep(now time.Duration) bool {
+// It has that rank, and that many nodes reach the root through it.
+func (i *island) keep(now time.Duration, own rank, size int) bool {
 	wait := beatLost
-	if i.label == i.own.label {
+	if i.isRoot() {
 		wait = beatEvery
 	}
-	if now-i.at < wait {
+	if i.own.root = own; now-i.at < wait && own >= i.root {
 		return false
 	}
-	i.own.count++
+	i.own.count, i.own.size = i.own.count+1, size
 	i.beat, i.at = i.own, now
 	maps.DeleteFunc(i.heard, func(_ label, h heardBeat) bool { return now-h.at > beatKept })
 	return true
 }
+
+func (i *island) isRoot() bool { return i.root.id() == i.own.root.id() }
 
 func (i *island) fresh(now time.Duration) bool { return now-i.at < beatFresh }

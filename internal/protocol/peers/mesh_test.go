@@ -22,6 +22,9 @@ const (
 	handshakeWait = 3 * time.Second
 )
 
+// An urgent frame is acknowledged at once.
+const plainFrame, urgentFrame = 0, 1
+
 // mesh runs real Choosers over the emulated air, with a fluid stream in place of packets.
 type mesh struct {
 	t        testing.TB
@@ -65,7 +68,7 @@ func newMesh(t testing.TB, text string) *mesh {
 	rules := air.NewRules(s, m.world)
 	scanner := &air.Scanner{Beacon: func(i int) ([]byte, bool) { return m.nodes[i].end.Beacon() }}
 	for i := range s.Nodes {
-		n := &node{mesh: m, id: i, end: rules.NewEnd(i, m, 0)}
+		n := &node{mesh: m, id: i, end: rules.NewEnd(i, m, 0), carried: map[int]bool{}}
 		m.nodes = append(m.nodes, n)
 		m.at(0, n.start)
 		m.every(n.end.NextScan(0), air.ScanEvery, func() { scanner.Scan(n.end) })
@@ -105,11 +108,12 @@ func (m *mesh) runTo(seconds float64) {
 func (m *mesh) apply(e scenario.Event) {
 	for _, i := range e.Nodes {
 		switch n := m.nodes[i]; e.Do {
-		case scenario.Crash:
+		case scenario.Crash, scenario.PowerLoss:
 			n.end.Stop()
 			n.chooser, n.sessions = nil, nil
 		case scenario.Restart:
 			n.start()
+			n.returning = true
 		case scenario.Pause, scenario.Resume:
 			n.end.Pause(e.Do == scenario.Pause)
 		default:
@@ -125,7 +129,10 @@ func (m *mesh) Carry(message *air.Message) {
 	m.at(kept.At, func() { m.nodes[kept.To].end.Deliver(&kept) })
 }
 
-func (m *mesh) Held(int, int, bool) { m.changes++ }
+func (m *mesh) Held(node, peer int, up bool) {
+	m.changes++
+	m.nodes[node].carried[peer] = up
+}
 
 // session stands in for a link's handshake and outbox.
 type session struct {
@@ -140,15 +147,19 @@ type session struct {
 type node struct {
 	*mesh
 	radio.Radio
-	id       int
-	end      *air.End
-	chooser  *Chooser
-	sessions []*session // by port
-	stranger bool       // its handshakes fail
-	mute     bool       // its frames are lost
-	supply   float64
-	prefix   float64
-	hops     int
+	id             int
+	end            *air.End
+	chooser        *Chooser
+	sessions       []*session   // by port
+	carried        map[int]bool // the air has a link to that peer
+	stranger       bool         // its handshakes fail
+	mute           bool         // its frames are lost
+	supply         float64
+	intake, before float64
+	prefix         float64
+	hops           int
+	sharesACut     bool // its own links are not its narrowest cut
+	returning      bool // it is back from away, and the post does not wait for it
 }
 
 func (n *node) start() {
@@ -168,7 +179,7 @@ func (n *node) start() {
 			if n.running() {
 				chooser.Wake(n.now)
 			}
-			n.at(max(chooser.Deadline(), n.now+tick), wake)
+			n.at(max(chooser.Deadline(), n.now+handshakeTime), wake)
 		}
 	}
 	n.at(chooser.Deadline(), wake)
@@ -184,21 +195,21 @@ func (n *node) portOf(peer int) int {
 func (m *mesh) holds(a, b int) bool {
 	joined := func(n *node, peer int) bool {
 		port := n.portOf(peer)
-		return n.running() && !n.mute && port >= 0 && n.sessions[port].joined && m.now-n.sessions[port].lastHeard < 3*heartbeat
+		return n.running() && !n.mute && port >= 0 && n.sessions[port].joined
 	}
-	return joined(m.nodes[a], b) && joined(m.nodes[b], a) && m.world.Pair(a, b).PPS > 0
+	return joined(m.nodes[a], b) && joined(m.nodes[b], a) && m.nodes[a].carried[b] && m.nodes[b].carried[a]
 }
 
 func (n *node) sendHeartbeats() {
 	for port, s := range n.sessions {
 		if s != nil && n.running() {
-			n.flush(port)
+			n.flush(port, plainFrame)
 		}
 	}
 }
 
 // flush sends a frame, and hands over the waiting messages as if they had ridden on it until one got through.
-func (n *node) flush(port int) {
+func (n *node) flush(port int, kind byte) {
 	s := n.sessions[port]
 	if !s.joined && n.now-s.since > handshakeWait {
 		n.Drop(radio.Addr(s.peer))
@@ -208,7 +219,7 @@ func (n *node) flush(port int) {
 	if n.mute {
 		return
 	}
-	n.end.Send(radio.Addr(s.peer), []byte{0})
+	n.end.Send(radio.Addr(s.peer), []byte{kind})
 	for kind, message := range s.waiting {
 		if peer := n.nodes[s.peer]; message != nil && n.holds(n.id, s.peer) {
 			s.waiting[kind] = nil
@@ -223,7 +234,7 @@ func (n *node) Tell(port control.Port, key uint64, message []byte, urgency contr
 	if urgency != control.Idle {
 		n.at(n.now+handshakeTime/2, func() {
 			if n.running() && n.sessions[port] == s {
-				n.flush(int(port))
+				n.flush(int(port), urgentFrame)
 			}
 		})
 	}
@@ -268,7 +279,7 @@ func (n *node) Asked(now time.Duration, peer radio.Addr) { n.chooser.Asked(now, 
 func (n *node) Linked(now time.Duration, peer radio.Addr) {
 	port := slices.Index(n.sessions, nil)
 	n.sessions[port] = &session{peer: int(peer), since: now}
-	n.flush(port)
+	n.flush(port, urgentFrame)
 	n.chooser.Linked(now, peer)
 }
 
@@ -277,13 +288,15 @@ func (n *node) Unlinked(now time.Duration, peer radio.Addr) {
 	n.chooser.Unlinked(now, peer)
 }
 
-func (n *node) Receive(now time.Duration, peer radio.Addr, _ []byte) {
+func (n *node) Receive(now time.Duration, peer radio.Addr, frame []byte) {
 	port := n.portOf(int(peer))
 	if port < 0 || !n.running() || n.stranger || n.nodes[peer].stranger {
 		return
 	}
 	s := n.sessions[port]
-	s.lastHeard = now
+	if s.lastHeard = now; frame[0] == urgentFrame && !n.mute {
+		n.end.Send(peer, []byte{plainFrame})
+	}
 	if !s.joined {
 		s.joined = true
 		n.chooser.Joined(now, control.Port(port), site.Member{ID: site.ID(peer)})

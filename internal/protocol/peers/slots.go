@@ -10,18 +10,10 @@ import (
 	"tidecast/internal/base/site"
 )
 
-// A live peer sends two to four frames a second however slow or busy the link, so silence is counted in those.
 const (
-	goneSilence = 450 * time.Millisecond  // ends a link whose peer a scan has also missed
-	deadSilence = 3500 * time.Millisecond // ends any link
-	awayLimit   = 7 * time.Second         // how long a slot is kept for a peer that has vanished
-	hurryTime   = 2 * time.Second         // after losing a link
-	joinLimit   = 30 * time.Second        // ends a dial or a handshake that nothing else has ended
-
-	// rateStep is the change in a link's measured rate that is worth telling the neighbours.
-	rateStep = 0.15
-	// measureTime is how long a new link takes to learn its rate.
-	measureTime = 2 * time.Second
+	awayLimit = 7 * time.Second  // how long a slot is kept for a peer that has vanished
+	hurryTime = 2 * time.Second  // after losing a link
+	joinLimit = 30 * time.Second // ends a dial or a handshake that nothing else has ended
 )
 
 type slotState uint8
@@ -45,8 +37,10 @@ type slot struct {
 	rate  float64      // packets a second: a guess, until the link is measured
 	worth float64      // what the mesh would lose without it, as last appraised
 
-	silence time.Duration
-	missed  bool // a scan has missed the peer since its last frame
+	rare   bool // its pair has been seen to be
+	filler bool // it was dialled or accepted only because the slot was free
+
+	health
 
 	neighbour
 }
@@ -56,14 +50,20 @@ func (s *slot) enter(now time.Duration, state slotState) { s.state, s.since = st
 func (s *slot) join(now time.Duration, port control.Port, id site.ID) {
 	s.enter(now, joined)
 	s.port, s.id, s.worth = port, id, math.Inf(1)
-	s.displaced, s.missed, s.silence = false, false, 0
-	s.neighbour = neighbour{fedByUs: true}
+	s.displaced, s.filler, s.health, s.neighbour = false, false, health{}, neighbour{}
 }
 
 func (c *Chooser) free() int { return c.config.MaxLinks - len(c.slots) }
 
 // sparse reports whether there is a slot for everyone in reach.
 func (c *Chooser) sparse() bool { return len(c.crowd.peers) <= c.config.MaxLinks }
+
+// hungry reports whether this node lacks half its links.
+func (c *Chooser) hungry() bool { return 2*c.free() >= c.config.MaxLinks }
+
+func (c *Chooser) isOpening() bool {
+	return slices.ContainsFunc(c.slots, func(s *slot) bool { return s.state == opening })
+}
 
 func (c *Chooser) slotOf(peer radio.Addr) *slot {
 	for _, s := range c.slots {
@@ -85,9 +85,9 @@ func (c *Chooser) slotAt(port control.Port) *slot {
 
 // take gives a free slot to a peer.
 func (c *Chooser) take(now time.Duration, addr radio.Addr) *slot {
-	s := &slot{addr: addr, since: now, id: nobody, rate: topRate}
+	s := &slot{addr: addr, since: now, id: nobody, worth: math.Inf(1), rate: c.crowd.rates.at(topSignal)}
 	if p := c.crowd.find(addr); p != nil {
-		s.id, s.rate = p.id, p.rate
+		s.id, s.rate, s.rare = p.id, p.rate, p.rare()
 	}
 	c.slots = append(c.slots, s)
 	return s
@@ -116,39 +116,6 @@ func (c *Chooser) drop(now time.Duration, s *slot, mayReturn bool) {
 	c.vacate(now, s, mayReturn)
 }
 
-// tend measures the links, and lets go of those that are dead.
-func (c *Chooser) tend(now time.Duration) {
-	for i := len(c.slots) - 1; i >= 0; i-- {
-		switch s := c.slots[i]; {
-		case s.state == joined:
-			c.measure(now, s)
-			if s.silence > deadSilence || s.missed && s.silence > goneSilence {
-				c.drop(now, s, true)
-			}
-		case s.state == away && now-s.since > awayLimit, now-s.since > joinLimit:
-			c.drop(now, s, false)
-		}
-	}
-}
-
-func (c *Chooser) measure(now time.Duration, s *slot) {
-	link := c.config.Host.Link(s.port)
-	s.silence = link.Silence
-	if now-link.Silence > c.crowd.scanned && c.crowd.find(s.addr) != nil {
-		s.missed = false
-	}
-	if link.SendRate == 0 || now-s.since < measureTime {
-		return
-	}
-	if math.Abs(link.SendRate-s.rate) > rateStep*s.rate {
-		s.rate, c.view.stale = link.SendRate, true
-		c.crowd.remember(now, s.addr, s.rate)
-		if now-s.since > 2*measureTime {
-			c.auction.toll = 0
-		}
-	}
-}
-
 // review frees the slots that are not worth keeping for a peer's return. Another link can be had sooner
 // than most pairs return, so a slot is kept only for a link with no bypass in view, and only for one:
 // the weakest, since it was chosen for where it leads and not for its rate.
@@ -165,9 +132,9 @@ func (c *Chooser) review() {
 // redial calls the peers for which a slot was kept, once they are heard again.
 func (c *Chooser) redial(now time.Duration) {
 	for _, s := range c.slots {
-		if p := c.crowd.find(s.addr); p != nil && s.state == away {
+		if p := c.crowd.find(s.addr); s.state == away && c.crowd.hears(s.addr) {
 			s.enter(now, opening)
-			s.rate, s.missed = p.rate, false
+			s.rate, s.health = p.rate, health{}
 			c.config.Radio.Dial(s.addr)
 		}
 	}

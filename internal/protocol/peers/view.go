@@ -150,6 +150,8 @@ func (v *view) shows(id site.ID) bool {
 	return ok
 }
 
+func (v *view) size() int { return len(v.nodes) }
+
 // hops is how far a node is over held links, or one past the rim if it is not in view.
 func (v *view) hops(id site.ID) int {
 	if i, ok := v.index[id]; ok {

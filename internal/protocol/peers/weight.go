@@ -3,6 +3,8 @@ package peers
 import (
 	"math"
 	"time"
+
+	"tidecast/internal/base/assume"
 )
 
 // Weights are in packets a second: a rate, times a pressure from 0 to 1.
@@ -19,55 +21,94 @@ const (
 	// ample times the demand, in view between two nodes, shows that no narrow cut parts them.
 	ample = 1.2
 
-	// islandGain outbids every link that can be spared at all.
-	islandGain = 1e6
+	// hasteWeight is for rate that only shortens the wait of a tablet that is well fed. It outbids
+	// a reserve, and not the weakest pair that the stream needs.
+	hasteWeight = 0.09
+
+	// tabletWeight is for each tablet that a link attaches. A quarter of it outbids every link that can be spared.
+	tabletWeight = 1e6
 )
 
 // reserve is the flow past which more is of next to no use.
 func (b *backlog) reserve() float64 { return max(reserveRate, reserveTimes*b.demand) }
 
 // value is the weight of a link's rate on top of what other paths carry.
-func (b *backlog) value(rate, others float64) float64 {
+// A rare pair is not left until a stream shows the need for it.
+func (b *backlog) value(rate, others float64, rare bool) float64 {
+	demand := b.demand
+	if rare {
+		demand = max(demand, assume.Stream)
+	}
 	below := func(level float64) float64 { return min(rate, max(0, level-others)) }
-	return (1-reserveWeight)*below(headroom*b.demand) + (reserveWeight-spareWeight)*below(b.reserve()) + spareWeight*below(2*b.reserve())
+	return (1-reserveWeight)*below(headroom*demand) + (reserveWeight-spareWeight)*below(b.reserve()) + spareWeight*below(2*b.reserve())
 }
 
 // appraise sets each link's worth: the pressure that its loss would cause. The pressure across it now
 // would not do, since a link that has relieved a cut then looks useless.
 func (c *Chooser) appraise(now time.Duration) {
 	for _, s := range c.slots {
-		s.worth = math.Inf(1)
-		if s.state != joined && s.state != away {
-			continue
-		}
-		bypass := c.view.bypass(s.id, 2*c.backlog.reserve())
-		if mayBeBridge := s.state == joined && bypass == 0 && s.carriesBeat(now); !mayBeBridge {
-			s.worth = c.backlog.value(s.rate, bypass)
+		s.worth = c.worth(now, s)
+	}
+}
+
+func (c *Chooser) worth(now time.Duration, s *slot) float64 {
+	b := &c.backlog
+	switch {
+	case s.state == opening && s.filler && !s.rare:
+		return reserveWeight * s.rate
+	case s.state != joined && s.state != away:
+		return math.Inf(1)
+	}
+	bypass := c.view.bypass(s.id, 2*b.reserve())
+	if s.state == joined && bypass == 0 {
+		if tablets, inTree := c.dependants(now, s); tablets >= mostTablets {
+			return math.Inf(1)
+		} else if inTree {
+			// The half keeps equals from taking turns, and a long loop for an island alone to break.
+			return tabletWeight * (float64(tablets) + 0.5)
 		}
 	}
+	worth := b.value(s.rate, bypass, s.rare)
+	if p := c.crowd.find(s.addr); p != nil {
+		worth = max(worth, hasteWeight*s.rate*pressure(max(b.Lag, p.lag), min(b.Lag, p.lag)))
+	}
+	return worth
 }
 
 // gain is the weight of a new link to a peer, given the supply that this node has now.
 func (c *Chooser) gain(p *peer, supply float64) float64 {
 	b, rate := &c.backlog, p.rate
 	if p.root < c.island.root && p.rootAlive && !c.view.shows(p.id) {
-		return islandGain + rate
+		if c.isOpening() {
+			return 0 // a link that is on its way may lead there
+		}
+		return tabletWeight*float64(max(c.island.size, c.view.size())) + rate
 	}
-	gain := rate * b.pressure(p.lag)
+	if c.branch.crowded && !p.crowded && p.root == c.island.root {
+		return tabletWeight/4 + rate // a second way lets the crowded node spare the first
+	}
+	gain := rate * pressure(b.Lag, p.lag)
+	if b.wellFed() {
+		gain *= hasteWeight
+	}
 	if supply < b.reserve() && c.view.beyond(p.id) {
-		gain = max(gain, foresight*b.value(rate, supply))
+		gain = max(gain, foresight*b.value(rate, supply, false))
+	}
+	if p.rare() {
+		gain = max(gain, foresight*b.value(rate, 0, true))
 	}
 	return gain
 }
 
 // mostGain bounds the gain from a peer in view. Where ample flow joins the two already, a difference in
-// backlog has some other cause, which a new link would not cure.
+// backlog has some other cause, which a new link would only shorten.
 func (c *Chooser) mostGain(p *peer) float64 {
 	b := &c.backlog
-	if bypass := c.view.bypass(p.id, 2*b.reserve()); bypass > ample*b.demand {
-		return b.value(p.rate, bypass)
+	bypass, behind := c.view.bypass(p.id, 2*b.reserve()), pressure(b.Lag, p.lag)
+	if behind > 0 && bypass <= ample*b.demand || c.branch.crowded && !p.crowded {
+		return math.Inf(1)
 	}
-	return math.Inf(1)
+	return max(foresight*b.value(p.rate, bypass, p.rare()), hasteWeight*p.rate*behind)
 }
 
 // cheapest is the slot that this node would give up, or nil if it has a free one or none to spare.
@@ -77,7 +118,7 @@ func (c *Chooser) cheapest() (cheapest *slot) {
 	}
 	least := math.Inf(1)
 	for _, s := range c.slots {
-		if (s.state == joined || s.state == away) && s.worth < least {
+		if s.state != closing && s.worth < least {
 			cheapest, least = s, s.worth
 		}
 	}

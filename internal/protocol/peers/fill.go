@@ -1,0 +1,64 @@
+package peers
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A free slot goes to the highest rate × (hops apart − 1)^spread, with up to fillJitter more at random.
+	spread, fillJitter = 0.75, 0.5
+	// A peer that must give up a link counts for this share of its rate.
+	seatShare = 0.5
+)
+
+// seat is what a hungry node's call is worth to a peer that it reaches at that rate.
+func seat(rate float64) float64 { return hasteWeight*rate - hysteresis }
+
+// affordsSeat reports whether to give up a link for a hungry caller.
+func (c *Chooser) affordsSeat(now time.Duration, caller *peer) bool {
+	c.survey(now)
+	c.appraise(now)
+	return c.price(now) < seat(caller.rate) && c.cheapest().state != opening
+}
+
+// fill gives a free slot to a peer that has one too, and is both fast and far away over held links.
+// In a crowd it dials one such at a time, since a dial holds a slot that a caller might need.
+// Where all the fast peers are full, a hungry node calls several of the cheapest at once.
+func (c *Chooser) fill(now time.Duration) (dialled bool) {
+	for c.free() > 0 {
+		best := c.bestToFill(now)
+		if best == nil {
+			break
+		}
+		c.take(now, best.addr).filler = best.open
+		c.config.Radio.Dial(best.addr)
+		if dialled = true; !best.open {
+			c.hurryTo = now + hurryTime
+		} else if !c.sparse() {
+			break
+		}
+	}
+	return dialled
+}
+
+func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
+	top, hungry := 0.0, c.hungry()
+	for i := range c.crowd.peers {
+		p := &c.crowd.peers[i]
+		if !p.open && (!hungry || p.price >= seat(p.rate)) {
+			continue
+		}
+		far := float64(max(c.view.hops(p.id)-1, 1))
+		score := p.rate * math.Pow(far, spread) * (1 + fillJitter*c.config.Random.Float64())
+		if !p.open {
+			score *= seatShare
+		} else if p.rare() && !c.view.shows(p.id) {
+			score *= tabletWeight
+		}
+		if score > top && c.available(now, p) {
+			best, top = p, score
+		}
+	}
+	return best
+}

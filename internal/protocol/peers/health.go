@@ -1,0 +1,86 @@
+package peers
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+)
+
+// Silence proves little, since an idle link has two frames a second and losses come in runs. So a link in
+// doubt is probed, and let go only when many probes have brought no frame.
+const (
+	// A link is in doubt once a scan has missed its peer, or it has been silent this long.
+	doubtSilence = 1100 * time.Millisecond
+	probeEvery   = 60 * time.Millisecond
+	// After a miss it is probed for this long, or for longer where scans have lately missed a live peer.
+	shortProbing, longProbing = 300 * time.Millisecond, 1200 * time.Millisecond
+	scanDoubt                 = 5 * time.Minute
+	// inFlight is how long frames may still arrive from a peer that has gone.
+	inFlight = 150 * time.Millisecond
+	// deadSilence ends any link, such as one that works one way.
+	deadSilence = 3500 * time.Millisecond
+
+	// rateStep is the change in a link's measured rate that is worth telling the neighbours.
+	rateStep = 0.15
+	// measureTime is how long a new link takes to learn its rate.
+	measureTime = 2 * time.Second
+)
+
+// health is how a joined link is doing.
+type health struct {
+	silence  time.Duration
+	missed   bool // a scan has missed the peer since its last frame
+	missedAt time.Duration
+	measured bool
+}
+
+func (h *health) miss(now time.Duration) {
+	if !h.missed {
+		h.missed, h.missedAt = true, now
+	}
+}
+
+func (h *health) inDoubt() bool { return h.missed || h.silence > doubtSilence }
+
+// tend measures the links, probes those in doubt, and lets go of those that are dead.
+func (c *Chooser) tend(now time.Duration) {
+	c.nextProbe = control.Never
+	for i := len(c.slots) - 1; i >= 0; i-- {
+		switch s := c.slots[i]; {
+		case s.state == joined:
+			link := c.config.Host.Link(s.port)
+			c.measure(now, s, link.SendRate)
+			if c.isDead(now, s, link.Silence) {
+				c.drop(now, s, true)
+			} else if s.inDoubt() {
+				c.tellBeat(s, control.Soon) // the peer acknowledges it
+				c.nextProbe = now + probeEvery
+			}
+		case s.state == away && now-s.since > awayLimit, now-s.since > joinLimit:
+			c.drop(now, s, false)
+		}
+	}
+}
+
+func (c *Chooser) isDead(now time.Duration, s *slot, silence time.Duration) bool {
+	if s.silence = silence; s.missed && now-silence > s.missedAt+inFlight {
+		s.missed, c.doubtScansTo = false, now+scanDoubt
+	}
+	probing := shortProbing
+	if now < c.doubtScansTo {
+		probing = longProbing
+	}
+	return silence > deadSilence || s.missed && now-s.missedAt >= probing
+}
+
+func (c *Chooser) measure(now time.Duration, s *slot, rate float64) {
+	if rate == 0 || now-s.since < measureTime || s.measured && math.Abs(rate-s.rate) <= rateStep*s.rate {
+		return
+	}
+	if now-s.since > 2*measureTime {
+		c.auction.toll = 0
+	}
+	s.rate, s.measured, c.view.stale = rate, true, true
+	c.crowd.remember(now, s.addr, rate)
+}
