@@ -44,6 +44,10 @@ type Status struct {
 	// NeverCurrent it has not known that since it started, so Stale is its uptime, and only a lower limit.
 	Stale        float64 `json:"stale_s"`
 	NeverCurrent bool    `json:"never_current,omitzero"`
+	// LiveStale is the same for the newest updates alone, and nil until it is known. It is less than
+	// Stale while the packets of HistoryMissing fill in behind them.
+	LiveStale      *float64 `json:"live_stale_s"`
+	HistoryMissing uint64   `json:"history_missing"`
 	// Packets is how many this node holds in order, of the PacketsMade by the post as last heard.
 	Packets     uint64 `json:"packets"`
 	PacketsMade uint64 `json:"packets_made"`
@@ -112,8 +116,11 @@ func (n *Node) Status() (status Status, err error) {
 				air.Unsent,
 			},
 		}
-		stale, known := n.core.Stale(now)
-		status.Stale, status.NeverCurrent = stale.Seconds(), !known
+		whole, live := n.core.Stale(now)
+		status.Stale, status.NeverCurrent, status.HistoryMissing = whole.Age.Seconds(), !whole.Known, log.Lacking
+		if live.Known {
+			status.LiveStale = new(live.Age.Seconds())
+		}
 		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
 		if status.Term > 0 {
 			status.Post = n.nameOf(log.Post, stream.Links)

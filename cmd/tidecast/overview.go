@@ -77,8 +77,6 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 
 func diskLeft(t overview.Tablet) string {
 	switch {
-	case t.Quota:
-		return "has a quota"
 	case t.DiskHours != nil:
 		return humanize.CommafWithDigits(*t.DiskHours, 1) + " h"
 	case t.DiskFree != nil:

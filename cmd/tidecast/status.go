@@ -65,6 +65,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(!s.NeverCurrent, "Up to date\tas of %v ago", inSeconds(s.Stale).Round(time.Second/10))
 	row(s.NeverCurrent, "Up to date\tnot since it started")
 	row(s.PacketsMade > s.Packets, "Behind\t%d packets", s.PacketsMade-s.Packets)
+	row(s.HistoryMissing > 0, "History\t%d earlier packets still to come", s.HistoryMissing)
 	row(!s.HoldingBack, "Pace\t%.0f packets/s", s.Pace)
 	row(s.HoldingBack, "Pace\t%.0f packets/s, and the post is holding back", s.Pace)
 	row(s.Slowest != "", "Worst lag\t%.1f s, at %s", s.WorstLag, s.Slowest)

@@ -14,6 +14,8 @@ const (
 	// longHistory is how many updates behind its node the map goes to the latest, and reads the rest later.
 	longHistory = 10_000
 	retryGap    = 250 * time.Millisecond
+	// gapPatience is how long it waits for an update while the node has later ones.
+	gapPatience = 2 * time.Second
 	// A gap is read for gapTurn, so that one which the node is still fetching does not hold up the others.
 	gapTurn = 5 * time.Second
 	// goneRetry is how often the node is asked again for history that it lacked.
@@ -65,17 +67,19 @@ func (f follower) readLive(ctx context.Context) error {
 			pause(ctx, retryGap)
 		default:
 			// Only now is the cursor known to be of this node's history, and safe to leave behind.
+			latest := make(chan uint64, 1)
 			go func() {
-				for f.latest() == 0 && pause(connection, retryGap) {
-				}
+				latest <- f.awaitLeap(connection)
 				hangUp()
 			}()
 			eachUpdate(events, func(u update) bool {
 				f.atlas.apply(u)
 				return true
 			})
-			if latest := f.latest(); latest > 0 {
-				f.atlas.skip(strconv.FormatUint(latest-1, 10), false)
+			hangUp()
+			_, seq := f.atlas.position()
+			if last := <-latest; last > seq+1 {
+				f.atlas.skip(strconv.FormatUint(last-1, 10), false)
 			} else {
 				pause(ctx, retryGap)
 			}
@@ -85,13 +89,34 @@ func (f follower) readLive(ctx context.Context) error {
 	return nil
 }
 
-// latest is the node's last update if the map is a long history behind it, and otherwise 0.
-func (f follower) latest() uint64 {
-	_, seq := f.atlas.position()
-	if delivered := f.health.delivered(); delivered > seq+longHistory {
-		return delivered
+// awaitLeap returns the node's last update once the map should go straight to it: it is a long history
+// away, or beyond a gap that the node is still filling. It returns 0 when ctx ends.
+func (f follower) awaitLeap(ctx context.Context) uint64 {
+	for last, waitingSince := uint64(0), time.Now(); ; {
+		status := f.health.node()
+		_, seq := f.atlas.position()
+		if seq != last || status.Delivered <= seq+1 {
+			last, waitingSince = seq, time.Now()
+		}
+		if status.Delivered > seq+longHistory || time.Since(waitingSince) > gapPatience {
+			return status.Delivered
+		}
+		if status.PacketsMade > status.Packets+longHistory {
+			f.askForLatest(ctx)
+		}
+		if !pause(ctx, retryGap) {
+			return 0
+		}
 	}
-	return 0
+}
+
+// askForLatest makes a node with a long backlog take the live stream first. Its status then tells where that is.
+func (f follower) askForLatest(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, statusGap)
+	defer cancel()
+	if events, err := f.node.subscribe(ctx, "latest"); err == nil {
+		eachUpdate(events, func(update) bool { return false })
+	}
 }
 
 func (f follower) readGaps(ctx context.Context) error {

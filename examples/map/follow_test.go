@@ -51,7 +51,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	after := seqOf(r.FormValue("after"))
 	switch look(); {
 	case r.URL.Path == "/v1/status":
-		fmt.Fprintf(w, `{"delivered":%d,"stale_s":0.3}`, len(now.texts))
+		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.3}`, len(now.texts))
 		return
 	case lacks(after):
 		w.WriteHeader(http.StatusGone)
@@ -91,6 +91,16 @@ func TestALongHistoryIsReadBehindTheLiveStream(t *testing.T) {
 	tab.Await("Features: 3. Other updates: 19496. Live.", "Boat now", "Shelter", "out of date. Earlier updates that this node lacks: 500.")
 }
 
+func TestAShortGapThatIsSlowToFillHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	node, a := newFakeNode(t), newAtlas()
+	node.change(func() { node.texts, node.fetching = make([]string, 500), 400 })
+	followUntil(t, node.address, a, func(s state) bool { return s.Seq == 500 })
+	if gaps := a.gaps(); len(gaps) != 1 || gaps[0] != (gap{After: "0", Through: 499}) {
+		t.Errorf("the gaps are %+v", gaps)
+	}
+}
+
 func TestTrimmedHistoryIsPassedOverAndTakenIfItReturns(t *testing.T) {
 	t.Parallel()
 	node, a := newFakeNode(t), newAtlas()
@@ -115,7 +125,9 @@ func followUntil(t *testing.T, address string, a *atlas, done func(state) bool) 
 		}
 		cancel()
 	}()
-	if err := (follower{node(address), a, &health{}}).follow(ctx); err != nil || !done(a.state) {
+	h := &health{}
+	go h.watch(ctx, node(address), a)
+	if err := (follower{node(address), a, h}).follow(ctx); err != nil || !done(a.state) {
 		t.Fatalf("the map is %+v: %v", a.state, err)
 	}
 }

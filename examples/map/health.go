@@ -42,7 +42,7 @@ func (h *health) watch(ctx context.Context, node node, atlas *atlas) {
 		h.settle(seq)
 		h.status, h.answering = status, err == nil
 		// What is owed may be of a branch that the node has left.
-		if h.answering && status.Stale != nil && !status.NeverCurrent && (h.owedAt.IsZero() || status.Delivered < h.owed) {
+		if status.Stale != nil && (h.owedAt.IsZero() || status.Delivered < h.owed) {
 			h.owed, h.owedAt = status.Delivered, asked.Add(-time.Duration(*status.Stale*float64(time.Second)))
 		}
 		h.mu.Unlock()
@@ -55,10 +55,11 @@ func (h *health) settle(seq uint64) {
 	}
 }
 
-func (h *health) delivered() uint64 {
+// node is the node's last status, or zero while it does not answer.
+func (h *health) node() nodeStatus {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.status.Delivered
+	return h.status
 }
 
 func (h *health) saved(err error) {

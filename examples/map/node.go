@@ -81,9 +81,11 @@ func eachUpdate(events io.ReadCloser, take func(update) bool) {
 
 // nodeStatus is the part of a node's status that the map uses.
 type nodeStatus struct {
-	Delivered    uint64   `json:"delivered"`
-	Stale        *float64 `json:"stale_s"` // nil at a node too old to know
-	NeverCurrent bool     `json:"never_current"`
+	Delivered   uint64 `json:"delivered"`
+	Packets     uint64 `json:"packets"`
+	PacketsMade uint64 `json:"packets_made"`
+	// Stale leaves out history that is still to come, which the map tells of by its gaps.
+	Stale *float64 `json:"live_stale_s"`
 }
 
 func (n node) status(ctx context.Context) (status nodeStatus, err error) {

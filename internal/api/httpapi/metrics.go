@@ -38,6 +38,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	add("delivered_updates", "The number of the last update that can be read here.", float64(s.Delivered))
 	add("stale_seconds", "Time since this node last knew that it had all that the post had accepted.", s.Stale)
+	add("history_missing_packets", "Packets behind the live stream that this node has yet to get.", float64(s.HistoryMissing))
 	add("held_packets", "Packets held in order.", float64(s.Packets))
 	add("made_packets", "Packets made by the post, as last heard.", float64(s.PacketsMade))
 	add("pace_packets_per_second", "The post's pace, as last heard.", s.Pace)

@@ -105,6 +105,14 @@ func TestTabletsOfAnotherBuildAreNamedInOneWarning(t *testing.T) {
 	}
 }
 
+func TestHistoryOnFewerThanThreeDisksIsWarnedOf(t *testing.T) {
+	s := twoRings(10)
+	s.Scarce = 16384
+	if o := s.Draw(); len(o.Warnings) != 1 || !strings.Contains(o.Warnings[0], "16,384 packets, is on fewer than three disks") {
+		t.Errorf("the warnings are %q", o.Warnings)
+	}
+}
+
 func BenchmarkDraw(b *testing.B) {
 	for _, members := range []int{800, 10000} {
 		b.Run(fmt.Sprint(members), func(b *testing.B) {

@@ -48,6 +48,8 @@ type Overview struct {
 	History []Second `json:"history"`
 	// Why says what holds the stream back, and is empty while nothing does.
 	Why string `json:"why,omitzero"`
+	// Scarce is about how many packets of old history are on fewer than three disks.
+	Scarce uint64 `json:"scarce_packets"`
 	// Warnings are what somebody must act on, a sentence each.
 	Warnings []string `json:"warnings,omitzero"`
 	// Narrowest is the smallest cut. It is nil until a tablet has reported.
@@ -79,7 +81,7 @@ type Tablet struct {
 	Behind uint64   `json:"behind_packets"`
 	Intake float64  `json:"intake_pps"`
 	// DiskHours is how long DiskFree lasts at the pace of the last hour. It is nil while the stream is
-	// idle or the post is new, and where a quota keeps the disk from filling.
+	// idle or the post is new, and with Quota: where the node sheds old history to keep its disk from filling.
 	DiskHours *float64 `json:"disk_hours"`
 	DiskFree  *int64   `json:"disk_free_bytes"`
 	Quota     bool     `json:"quota,omitzero"`
@@ -103,6 +105,7 @@ type Sources struct {
 	Stream   core.Status
 	// Refusal is why the post takes no updates at all, or empty.
 	Refusal string
+	Scarce  uint64
 	Growth  watch.Growth
 	// Polled is nil unless the post is recovering. Then it has Awaited or Unheard for each member that
 	// has not answered.
@@ -115,7 +118,7 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 	status := log.Status(now)
 	s := &Sources{
 		Now: now, Post: id, Roster: roster, Revoked: map[site.ID]bool{},
-		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Growth: node.Watch().Growth(),
+		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Scarce: status.Scarce, Growth: node.Watch().Growth(),
 	}
 	if status.State == ledger.StateRecovering || status.State == ledger.StateNeedsPromote {
 		s.Polled = map[site.ID]State{}
@@ -179,7 +182,7 @@ func (s *Sources) Draw() Overview {
 		}
 	}
 	slices.SortStableFunc(o.Tablets, byNeed)
-	o.Warnings = d.warnings()
+	o.Warnings, o.Scarce = d.warnings(), s.Scarce
 	o.Narrowest = d.narrowest()
 	o.Why = d.why(o.Narrowest)
 	return o

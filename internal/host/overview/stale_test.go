@@ -14,8 +14,8 @@ func (m mesh) stale(second, index int) (float64, bool) {
 		m.t.Fatal(err)
 	}
 	node, now := m.Node(index)
-	stale, known := node.Stale(now)
-	return stale.Seconds(), known
+	stale, _ := node.Stale(now)
+	return stale.Age.Seconds(), stale.Known
 }
 
 func (m mesh) wantFresh(from, to int) {

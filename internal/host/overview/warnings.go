@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/text/unicode/bidi"
 
 	"tidecast/internal/base/site"
@@ -85,6 +86,10 @@ func (d *drawing) warnings() (warnings []string) {
 			verb = " are each "
 		}
 		warnings = append(warnings, listed(names[ending])+verb+ending)
+	}
+	if d.Scarce > 0 {
+		warnings = append(warnings, fmt.Sprintf("Some old history, about %s packets, is on fewer than three disks. "+
+			"Export it to a stick, or add a spare or tablets with more room.", humanize.Comma(int64(d.Scarce))))
 	}
 	return warnings
 }

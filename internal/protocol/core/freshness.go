@@ -17,8 +17,8 @@ const (
 // freshness works out when a node last knew that it had all that the post had accepted. It compares
 // no clocks: a head is dated by when it arrived with a rising stamp.
 type freshness struct {
-	currentAt time.Duration // the node's start, until known is set
-	known     bool
+	currentAt   time.Duration // the node's start, which stands in for moments that are not known
+	whole, live moment        // see Stale
 
 	epoch, stamp uint64
 	roseAt       time.Duration
@@ -26,13 +26,18 @@ type freshness struct {
 	owed         []datedHead // those that the node cannot deliver yet, oldest first
 }
 
+type moment struct {
+	at    time.Duration
+	known bool
+}
+
 type datedHead struct {
 	at      time.Duration
 	packets uint64
 }
 
-// follow takes in the post's newest stamp and head in an epoch, and the packets that readers can have.
-func (f *freshness) follow(now time.Duration, epoch, stamp, head, deliverable uint64) {
+// note takes in the post's newest stamp and head in an epoch.
+func (f *freshness) note(now time.Duration, epoch, stamp, head uint64) {
 	if epoch != f.epoch {
 		f.epoch, f.stamp, f.rises, f.owed = epoch, 0, 0, nil
 	}
@@ -45,8 +50,14 @@ func (f *freshness) follow(now time.Duration, epoch, stamp, head, deliverable ui
 			f.owed = append(f.owed, datedHead{now, head})
 		}
 	}
+}
+
+// settle takes in how far readers can go, and whether no gap lies behind that.
+func (f *freshness) settle(deliverable uint64, whole bool) {
 	for len(f.owed) > 0 && f.owed[0].packets <= deliverable {
-		f.currentAt, f.known, f.owed = f.owed[0].at, true, f.owed[1:]
+		if f.live, f.owed = (moment{f.owed[0].at, true}), f.owed[1:]; whole {
+			f.whole = f.live
+		}
 	}
 }
 
@@ -56,19 +67,29 @@ func (f *freshness) worthNoting(now time.Duration) bool {
 
 // followFreshness belongs in every Step.
 func (n *Node) followFreshness() {
+	f := &n.freshness
 	if n.leads() {
-		n.freshness.currentAt, n.freshness.known = n.now, true
+		f.whole, f.live = moment{n.now, true}, moment{n.now, true}
 		return
 	}
-	pulse := &n.gauge.Pulse
-	n.freshness.follow(n.now, n.epoch, pulse.Stamp, pulse.Head, n.ledger.DeliveredPackets())
+	if f.note(n.now, n.epoch, n.gauge.Pulse.Stamp, n.gauge.Pulse.Head); len(f.owed) > 0 {
+		f.settle(n.ledger.DeliveredPackets())
+	}
 }
 
-// Stale is the time since this node last knew that it had all that the post had accepted. If it has
-// not known that since it started, known is false, and the time is since then.
-func (n *Node) Stale(now time.Duration) (stale time.Duration, known bool) {
+// Staleness is the time since a node last knew something. If it has not known it since it started,
+// Known is false, and Age is since then.
+type Staleness struct {
+	Age   time.Duration
+	Known bool
+}
+
+// Stale tells when this node last knew that it had all that the post had accepted, and when that it had
+// the newest of it. They differ while history fills in behind the live stream.
+func (n *Node) Stale(now time.Duration) (whole, live Staleness) {
 	if n.leads() {
-		return 0, true
+		return Staleness{Known: true}, Staleness{Known: true}
 	}
-	return now - n.freshness.currentAt, n.freshness.known
+	age := func(m moment) Staleness { return Staleness{now - max(m.at, n.freshness.currentAt), m.known} }
+	return age(n.freshness.whole), age(n.freshness.live)
 }

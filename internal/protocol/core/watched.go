@@ -65,7 +65,7 @@ func (w watched) Uphill(port control.Port) float64 {
 
 func (w watched) Condition() watch.Report {
 	pulse, log := &w.gauge.Pulse, w.ledger.Status(w.now)
-	report := watch.Report{ID: w.id, Build: w.Build(), Behind: pulse.Head - min(pulse.Prefix, pulse.Head), Intake: pulse.Intake}
+	report := watch.Report{ID: w.id, Build: w.Build(), Behind: pulse.Head - min(pulse.Prefix, pulse.Head) + log.Lacking, Intake: pulse.Intake}
 	set := func(flag watch.Flags, when bool) {
 		if when {
 			report.Flags |= flag

@@ -21,7 +21,7 @@ const (
 	Damaged           // it has found damage on its disk since it started
 	Forgeries         // it has been sent blocks that the post did not sign
 	Spare             // it holds the post's key
-	Trimming          // its quota will stop the log before the disk is full
+	Trimming          // it sheds old history before its disk is full
 	RoomKnown         // Free is set
 	// The flags from here on cost a second byte, so they are for what is rare.
 	remarking // on the wire, Remarks follow

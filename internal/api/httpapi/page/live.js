@@ -24,7 +24,7 @@ const orders = {
 const choice = {filter: "all", sort: "need", rows: pageRows};
 let site = null;
 
-const diskLeft = t => t.quota ? Number.MAX_VALUE : t.disk_free_bytes ?? Number.MAX_VALUE;
+const diskLeft = t => t.disk_free_bytes ?? Number.MAX_VALUE;
 const whole = n => Math.round(n).toLocaleString("en");
 const rate = n => n < 10 ? String(n) : whole(n);
 const count = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
@@ -36,7 +36,6 @@ function span(seconds) {
 }
 
 function disk(t) {
-  if (t.quota) return "has a quota";
   if (t.disk_hours != null) return t.disk_hours > 9999 ? "over a year" : span(t.disk_hours * 3600);
   return t.disk_free_bytes == null ? "" : `${(t.disk_free_bytes / 1e9).toFixed(1)} GB`;
 }
