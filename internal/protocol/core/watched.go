@@ -77,9 +77,9 @@ func (w watched) Condition() watch.Report {
 	set(watch.Forgeries, log.Forged > 0)
 	set(watch.Spare, log.Role == ledger.RoleSpare)
 	if w.room != nil {
-		free, trimming, known := w.room(log.Bytes)
+		free, _, known := w.room(log.Bytes)
 		report.Free = free
-		set(watch.Trimming, trimming)
+		set(watch.Trimming, log.Role == ledger.RoleTablet)
 		set(watch.RoomKnown, known)
 	}
 	for _, link := range w.Status(w.now).Links {

@@ -114,7 +114,8 @@ function drawNarrowest(status) {
   fillList($("crossings"), lines);
   set($("advice"), "textContent", links.length ? "Where a relay would help most" : "Links");
   if (!links.length) {
-    return set($("narrowest"), "textContent", cut ? "No link is seen to limit the stream." : "No tablet has reported its links yet.");
+    const reported = site.tablets.some(t => t.links);
+    return set($("narrowest"), "textContent", reported ? "No link is seen to limit the stream." : "No tablet has reported its links yet.");
   }
   const who = cut.beyond.length === 1 ? isolate(cut.beyond[0]) : count(cut.beyond.length, "tablet");
   $("narrowest").textContent = `The narrowest place is the ${links.length === 1 ? "link" : count(links.length, "link")} to ${who}. ` +
