@@ -65,7 +65,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 		f.Pulse = *pulse
 	}
 	frame = f.AppendState(n.frame[:seal.Header])
-	acks := p.got.Unconfirmed() && (!withData || p.got.AckRides(n.now, len(f.Report) > 0))
+	acks := p.got.Unconfirmed() && (!withData || p.sent.Troubled(n.now) || p.got.AckRides(n.now, len(f.Report) > 0))
 
 	// A message that would fit takes the pulse's place, but not twice running.
 	message, ackRoom := p.outbox.Foremost(), 0

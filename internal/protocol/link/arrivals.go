@@ -16,6 +16,8 @@ const (
 	remembered = 2048
 	// ackEvery is the most frames that wait for one ack.
 	ackEvery = 32
+	// An ack times the frames since the last, up to mostTimes, and leastTimes in case that was lost.
+	leastTimes, mostTimes = 3, 40
 	// AckDelay is the longest that a frame marked wire.WantSoon waits for its ack.
 	AckDelay = 40 * time.Millisecond
 	// An ack is worth its bytes beside data once rideEvery frames wait for it, or one has for rideDelay.
@@ -170,8 +172,8 @@ func (a *Arrivals) Ack(now time.Duration, ack *wire.Ack) (told uint64) {
 		}
 	}
 	told = a.highest - ack.Open
-	oldest := max(a.told, a.highest-min(ack.Span, uint64(len(a.times))))
-	for n := told; n > oldest && len(ack.Times) < ackEvery+ackEvery/4; n-- {
+	oldest := max(a.confirmed, a.highest-min(ack.Span, uint64(len(a.times))))
+	for n := told; n > oldest && len(ack.Times) < mostTimes && (n > a.told || len(ack.Times) < leastTimes); n-- {
 		if i, found := a.find(n); !found || a.flaws[i].wasted {
 			ack.Times = append(ack.Times, a.times[n%uint64(len(a.times))])
 		}

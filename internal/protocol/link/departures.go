@@ -43,14 +43,13 @@ type departure struct {
 	settled bool
 
 	// As the latest ack has it.
-	missing, wasted, timed bool
-	arrival                uint32
+	described, missing, wasted, timed bool
+	arrival                           uint32
 }
 
 // Departures is the sending half of a link.
 type Departures struct {
 	pace
-	loss     lossMeter
 	log      []departure // frames from number first on; the meter has taken in those before
 	first    uint64
 	highest  uint64        // the highest frame acknowledged
@@ -97,9 +96,12 @@ func (d *Departures) overdueAt() time.Duration {
 	return max(d.ackBy+d.rtt, d.heardAt) + d.rtt/4 + ackGrace
 }
 
+// Troubled reports that frames may be overflowing the radio, so that few would get through.
+func (d *Departures) Troubled(now time.Duration) bool { return d.vague || now >= d.overdueAt() }
+
 // Stalled reports that acks have stopped, so that data would probably be lost.
 func (d *Departures) Stalled(now time.Duration) bool {
-	return d.awaited > 0 && (len(d.log) >= maxUnsettled ||
+	return d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && len(d.log) >= mostQueued ||
 		now-d.overdueAt() > d.rtt+patience+time.Duration(d.loss.share()*float64(lossPatience)))
 }
 
@@ -176,9 +178,8 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	closed := len(frames) - int(min(ack.Open, uint64(len(frames))))
 	for i := range frames {
 		frame := &frames[i]
-		// Neither a frame that beat the handshake to the peer nor one that a swamped radio dropped says anything of the link.
-		if described := uint64(len(frames)-i) <= ack.Span; i < closed && !d.pass(frame, d.loss.share()) && described && d.timed > 0 {
-			d.loss.count(frame.missing)
+		if i < closed {
+			d.pass(frame)
 		}
 		if !frame.settled && (i < closed || !frame.missing) {
 			if frame.settled = true; frame.Cargo != (Cargo{}) {
@@ -217,7 +218,8 @@ func annotate(frames []departure, ack *wire.Ack) {
 		}
 		flawed := len(runs) > 0 && runs[0].Back <= back
 		frame.wasted = flawed && runs[0].Wasted
-		frame.missing = back >= ack.Span || flawed && !frame.wasted
+		frame.described = back < ack.Span
+		frame.missing = !frame.described || flawed && !frame.wasted
 		if frame.timed = !frame.missing && back >= ack.Open && len(times) > 0; frame.timed {
 			// Of frames that a stalled peer read together, only the last can have been on time.
 			frame.arrival, frame.timed = times[0], times[0] != next

@@ -7,7 +7,9 @@ const (
 	lossMemory, recentLoss = 20_000, 150
 	// leastLossFrames keeps a new link's first losses from counting for too much.
 	leastLossFrames = 50
-	maxLoss         = 0.9
+	// More than outage frames lost in a row say that the link was gone, and nothing of what it is like.
+	outage  = 48
+	maxLoss = 0.9
 )
 
 // lossMeter is the share of a link's frames that are lost.
@@ -16,9 +18,31 @@ type lossMeter struct {
 	frames       float64 // behind long
 	lost, bursts float64 // frames, and runs of them, of late
 	lastLost     bool
+	silent       int    // frames lost in a row
+	noted        []bool // fates that count once an arrival shows that the radio had room
 }
 
 func (l *lossMeter) share() float64 { return min(l.long, maxLoss) }
+
+func (l *lossMeter) note(lost bool) {
+	if l.silent++; !lost {
+		l.silent = 0
+	}
+	if l.silent > outage {
+		l.discard()
+	} else if len(l.noted) < remembered {
+		l.noted = append(l.noted, lost)
+	}
+}
+
+func (l *lossMeter) discard() { l.noted = l.noted[:0] }
+
+func (l *lossMeter) commit() {
+	for _, lost := range l.noted {
+		l.count(lost)
+	}
+	l.discard()
+}
 
 func (l *lossMeter) count(lost bool) {
 	sample := 0.0

@@ -11,7 +11,7 @@ import (
 // Times in the meter are in seconds.
 const (
 	typicalBytes = 1170
-	// A frame's air time is firstAir until measured. One over maxAir is taken for a leap in the base.
+	// A frame's air time is firstAir until measured.
 	minAir, firstAir, maxAir = 5e-6, 10e-3, 0.2
 	// unknown is the deviation of a time that is yet to be measured.
 	unknown = 50e-3
@@ -32,13 +32,13 @@ const (
 // meter learns how long frames take on the air, and how long the radio's queue is, from when they arrive.
 type meter struct {
 	filter
+	loss      lossMeter
 	sentAt    time.Duration // of the last frame in the filter
 	jitter    float64       // the variance of an arrival about its mean
 	timed     float64       // arrivals so far
 	later     float64       // the evidence that frames have come to arrive later than expected
 	sooner    float64       // and sooner
-	changedAt time.Duration // when the frame was sent that last showed a change
-	staleBase bool          // no frame since then has found the radio idle
+	staleBase bool          // no frame since the last change has found the radio idle
 
 	// What the sender goes by. It stands until the filter knows better.
 	air, airDeviation float64 // of a frame of dataBytes
@@ -50,14 +50,9 @@ type meter struct {
 
 func newMeter(now time.Duration) meter {
 	m := meter{sentAt: now, air: firstAir, airDeviation: unknown, dataBytes: typicalBytes, jitter: firstJitter * firstJitter, vague: true}
-	m.restart()
-	return m
-}
-
-func (m *meter) restart() {
-	m.mean, m.timed = vector{airTime: firstAir}, 0
+	m.mean[airTime] = firstAir
 	m.change()
-	m.forget(base, 0)
+	return m
 }
 
 // change forgets all that a change of rate would. The base is kept until a frame finds the radio idle,
@@ -66,7 +61,7 @@ func (m *meter) change() {
 	m.forget(finish, 10*unknown)
 	m.forget(airTime, unknown)
 	m.forget(perByte, unknown)
-	m.later, m.sooner, m.changedAt, m.staleBase = 0, 0, m.sentAt, true
+	m.later, m.sooner, m.staleBase = 0, 0, true
 }
 
 // Measured reports whether the rate is more than a guess.
@@ -79,9 +74,8 @@ func (m *meter) airOf(bytes int) float64 {
 	return m.air * (1 + m.byteShare*(float64(bytes)-m.dataBytes)/radio.MaxFrame)
 }
 
-// pass takes in the next frame whose fate is known, of which that share is lost. It reports whether the
-// radio may have dropped it.
-func (m *meter) pass(frame *departure, loss float64) (swamped bool) {
+// pass takes in the next frame whose fate is known.
+func (m *meter) pass(frame *departure) {
 	gap := (frame.at - m.sentAt).Seconds()
 	m.sentAt = frame.at
 	m.covariance[base][base] += baseWander * baseWander * gap
@@ -94,19 +88,22 @@ func (m *meter) pass(frame *departure, loss float64) (swamped bool) {
 		m.wait(gap)
 	}
 	// A lost frame takes its air time and a dropped one does not, so here arrivals stand for the lost.
-	frames := 1.0
-	if swamped = m.mean[finish] > max(radioFrames*3/4*m.mean[airTime], radioTime/2); swamped {
-		if frame.missing {
-			return true
+	frames, swamped := 1.0, m.mean[finish] > max(radioFrames*3/4*m.mean[airTime], radioTime/2)
+	if swamped {
+		if m.loss.discard(); frame.missing {
+			return
 		}
+		loss := m.loss.share()
 		frames = 1 / (1 - loss)
 		m.covariance[finish][finish] += loss * frames * frames * m.mean[airTime] * m.mean[airTime]
 	}
 	m.transmit(frames, longerThanTypical(float64(frame.bytes)))
-	if frame.timed {
-		m.arrived(frame.arrival)
+	if frame.described && !swamped && m.timed > 0 { // a link's first frames may beat the handshake to the peer
+		m.loss.note(frame.missing)
 	}
-	return swamped
+	if frame.timed {
+		m.arrived(frame.arrival, gap)
+	}
 }
 
 // waitWarily is wait while the base may be out. The air time is then learnt only from frames that surely
@@ -136,19 +133,29 @@ func (m *meter) dataAir() (air, deviation float64) {
 	return min(max(air, minAir), maxAir), math.Sqrt(variance)
 }
 
-// arrived takes in when the last frame arrived, in the peer's ticks.
-func (m *meter) arrived(arrival uint32) {
+// arrived takes in when the last frame arrived, in the peer's ticks. It left gap after the one before.
+func (m *meter) arrived(arrival uint32, gap float64) {
 	const tick = float64(wire.Tick) / float64(time.Second)
 	expected := int64(m.sentAt/wire.Tick) + int64(m.mean[base]/tick)
 	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), arrival)))*tick - m.sentAt.Seconds()
-	if m.timed++; m.timed == 1 {
-		m.mean[base], m.mean[finish] = delay, 0
-	}
 	late, variance := m.surprise(delay, m.jitter)
+	// A delay that a pause does nothing to shorten is no queue.
+	if m.timed++; m.timed == 1 || m.staleBase && gap > maxAir && m.mean[finish] > m.mean[airTime]+unknown/10 && late > gap/2 {
+		m.change()
+		m.mean[base], m.mean[finish] = delay, 0
+		late, variance = m.surprise(delay, m.jitter)
+	}
 	deviation := math.Sqrt(variance)
 	// One late arrival is more likely a stall than a change.
 	surprise := min(max(late/deviation, -sure), sure)
 	m.later, m.sooner = max(m.later+surprise-alarmSlack, 0), max(m.sooner-surprise-alarmSlack, 0)
+	// A radio that is that far behind may have dropped frames, and must be spared more at once.
+	if surprise == sure && late > radioTime/2 {
+		m.loss.discard()
+		m.later += sure - alarmSlack*3/2
+	} else {
+		m.loss.commit()
+	}
 	if max(m.later, m.sooner) > alarmLevel {
 		m.change()
 		late, variance = m.surprise(delay, m.jitter)
@@ -161,9 +168,6 @@ func (m *meter) arrived(arrival uint32) {
 	}
 	weight := m.jitter / variance / min(m.timed+2, jitterMemory)
 	m.jitter = max(m.jitter*(1+weight*(surprise*surprise-1)), minJitter*minJitter)
-	if m.mean[airTime]-sure*m.deviation(airTime) > maxAir {
-		m.restart()
-	}
 }
 
 // conclude brings what the sender goes by up to date.

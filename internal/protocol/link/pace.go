@@ -14,8 +14,8 @@ const (
 	restEvery = 4 * time.Second
 	// restMargin is how long it then stays empty, beyond the doubt.
 	restMargin = time.Millisecond
-	// A train is frames sent back to back to measure a link: at least leastTrain, and about trainTime of them.
-	leastTrain, trainTime = 4, 0.08
+	// A train is frames sent back to back to measure a link: about trainTime of them, within limits.
+	leastTrain, mostTrain, trainTime = 4, 20, 0.08
 	// Each padded frame adds trainCost to a debt of time, and none starts while that is over trainDebt.
 	trainCost, trainDebt = 500 * time.Millisecond, 40 * time.Second
 )
@@ -44,10 +44,10 @@ func (p *pace) roomAt(cushion time.Duration) time.Duration {
 	switch {
 	case p.train > 0:
 		return 0
-	case !p.vague && (p.staleBase && p.restedAt <= p.changedAt || p.freeAt-p.restedAt > restEvery):
+	case !p.vague && (p.staleBase && p.restedAt <= p.sentAt || p.freeAt-p.restedAt > restEvery):
 		return p.freeAt + p.restGap
 	}
-	return p.freeAt - standing - min(p.margin+cushion, max(duration(mostQueued*p.air), standing))
+	return p.freeAt - standing - min(p.margin+cushion, max(duration(mostQueued*p.air)-2*standing, 0))
 }
 
 // enqueue models a frame that is handed to a radio which holds that much at most.
@@ -66,7 +66,8 @@ func (p *pace) replan(flying []departure) {
 	if p.staleBase {
 		p.restGap += duration(staleRest * p.air)
 	}
-	p.margin = duration(min(doubts*p.doubt(float64(len(flying))+untilAck), p.trainFrames()*p.air))
+	// A queue that jitter could hide would run dry unseen when the rate rises.
+	p.margin = duration(min(math.Sqrt(p.jitter)+doubts*p.doubt(float64(len(flying))+untilAck), p.trainFrames()*p.air))
 	p.freeAt = p.sentAt + duration(p.mean[finish])
 	most := duration(max(radioFrames*p.air, radioTime, p.mean[finish]))
 	for i := range flying {
@@ -76,7 +77,7 @@ func (p *pace) replan(flying []departure) {
 
 // trainFrames is enough to measure a link about as fast as this one seems, without a long queue.
 func (p *pace) trainFrames() float64 {
-	return math.Ceil(min(max(trainTime/p.air, leastTrain), mostQueued))
+	return math.Ceil(min(max(trainTime/p.air, leastTrain), mostTrain))
 }
 
 // considerTrain starts one if ordinary frames have left the air time vague. The filter has taken in

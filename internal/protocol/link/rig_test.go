@@ -43,9 +43,11 @@ type rig struct {
 	now      time.Duration
 	radio    scenario.Radio
 	rate     float64
+	detour   time.Duration // added to the latency
 	random   *rand.Rand
 	queue    []air.Message
 	stations [2]*station
+	watch    func() // called after each event, if set
 }
 
 // station sends data as a node does, with the same frames.
@@ -116,9 +118,12 @@ func (r *rig) Held(int, int, bool) {}
 
 func (r *rig) Carry(m *air.Message) {
 	kept := *m
+	if m.Kind == air.Frame {
+		kept.At += r.detour
+	}
 	kept.Frame = slices.Clone(m.Frame)
 	i := len(r.queue)
-	for i > 0 && r.queue[i-1].At > m.At {
+	for i > 0 && r.queue[i-1].At > kept.At {
 		i--
 	}
 	r.queue = slices.Insert(r.queue, i, kept)
@@ -159,6 +164,9 @@ func (r *rig) run(span time.Duration) *tally {
 			if s.due <= r.now {
 				s.step()
 			}
+		}
+		if r.watch != nil {
+			r.watch()
 		}
 		if r.now >= sampleAt {
 			a.errors, sampleAt = append(a.errors, a.sent.Goodput()/r.goodput()-1), sampleAt+sampleGap
@@ -270,7 +278,7 @@ func (s *station) send(now time.Duration, data bool) {
 	} else {
 		s.bare++
 	}
-	if f.HasAck = s.got.Unconfirmed() && (!data || s.got.AckRides(now, false)); f.HasAck {
+	if f.HasAck = s.got.Unconfirmed() && (!data || s.sent.Troubled(now) || s.got.AckRides(now, false)); f.HasAck {
 		cargo.Told = s.got.Ack(now, &f.Ack)
 		f.Ack.Trim(120)
 	}
