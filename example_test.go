@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 
 	"tidecast"
-	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
 )
 
 // A post and two tablets in one process. In the field each runs on its own machine, with only Dir set.
 func Example() {
-	dir, remove := enrol("post", "boat", "shelter")
+	dir, remove := newSite("post", "boat", "shelter")
 	defer remove()
 
 	var nodes []*tidecast.Node
@@ -54,11 +54,11 @@ func Example() {
 	// 2: use the levee road
 }
 
-// enrol stands in for `tidecast site init boat shelter`.
-func enrol(names ...string) (dir string, remove func()) {
+// newSite stands in for `tidecast site init boat shelter`.
+func newSite(names ...string) (dir string, remove func()) {
 	dir, err := os.MkdirTemp("", "site")
 	if err == nil {
-		_, err = site.Office(dir).Init(names)
+		_, err = enrol.Office(dir).Init(names)
 	}
 	if err != nil {
 		log.Panic(err)

@@ -20,6 +20,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/alarm"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
@@ -76,7 +77,7 @@ func Start(config Config) (*Node, error) {
 func (n *Node) open(config Config) (err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.identity, err = site.Load(config.Dir); err != nil {
+	if n.identity, err = enrol.Open(config.Dir); err != nil {
 		return err
 	}
 	n.roster = n.identity.Roster
@@ -149,7 +150,7 @@ func (n *Node) shutDown() error {
 func (n *Node) Promote() error {
 	// A spare may have run since before the last tablets were enrolled. If its folder cannot be read
 	// now, the roster that it started with is better than no post.
-	saved, err := site.Load(n.dir)
+	saved, err := enrol.Load(n.dir)
 	return n.try(func(now time.Duration) error {
 		if err == nil && saved.IsPost() && n.identity.IsPost() {
 			n.roster = saved.Roster
@@ -174,7 +175,7 @@ func (n *Node) SetRoster(signed []byte) error {
 		err = n.look(func(time.Duration) error { return n.checkNewer(roster) })
 	}
 	if err == nil {
-		err = site.SaveRoster(n.dir, signed)
+		err = enrol.SaveRoster(n.dir, signed)
 	}
 	if err != nil {
 		return err
@@ -192,7 +193,7 @@ func (n *Node) checkNewer(roster []site.Member) error {
 	for _, m := range n.roster {
 		i, listed := slices.BinarySearchFunc(roster, m.ID, func(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) })
 		if listed && !roster[i].SignKey.Equal(m.SignKey) || i == len(roster) && !n.core.Ledger().Revoked(m.ID) {
-			return fmt.Errorf("the roster lacks %s, whom the post does not know to be revoked: it may be from an old copy of %s", m.Name, site.AuthorityFile)
+			return fmt.Errorf("the roster lacks %s, whom the post does not know to be revoked: it may be from an old copy of %s", m.Name, enrol.AuthorityFile)
 		}
 	}
 	return nil

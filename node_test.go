@@ -15,6 +15,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -146,12 +147,12 @@ func TestStartSaysWhatIsWrongAndLeavesTheFolderFree(t *testing.T) {
 	mesh := meshtest.New(t, 2)
 	mesh.StartNode(0)
 	for want, spoil := range map[string]func(*tidecast.Config){
-		"in use":          func(c *tidecast.Config) { c.Dir = mesh.Nodes[0].Config.Dir },
-		"already in use":  func(c *tidecast.Config) { c.Listen = mesh.Nodes[0].Config.Listen },
-		site.IdentityFile: func(c *tidecast.Config) { c.Dir = t.TempDir() },
-		"no policy":       func(c *tidecast.Config) { c.Policy = "fastest" },
-		"1 to 16 links":   func(c *tidecast.Config) { c.MaxLinks = 17 },
-		"peer 127.0.0.1":  func(c *tidecast.Config) { c.Peers = []string{"127.0.0.1:99999"} },
+		"in use":           func(c *tidecast.Config) { c.Dir = mesh.Nodes[0].Config.Dir },
+		"already in use":   func(c *tidecast.Config) { c.Listen = mesh.Nodes[0].Config.Listen },
+		enrol.IdentityFile: func(c *tidecast.Config) { c.Dir = t.TempDir() },
+		"no policy":        func(c *tidecast.Config) { c.Policy = "fastest" },
+		"1 to 16 links":    func(c *tidecast.Config) { c.MaxLinks = 17 },
+		"peer 127.0.0.1":   func(c *tidecast.Config) { c.Peers = []string{"127.0.0.1:99999"} },
 	} {
 		config := mesh.Nodes[1].Config
 		spoil(&config)

@@ -11,6 +11,7 @@ import (
 
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
 )
 
 // enrolment is the flags that say which tablets to enrol.
@@ -47,7 +48,7 @@ func (e *enrolment) listed(typed []string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	names, err := site.ReadNames(file, e.column)
+	names, err := enrol.ReadNames(file, e.column)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", e.roster, err)
 	}
@@ -76,7 +77,7 @@ func (e *enrolment) pick(listed []string, members []site.Member) (names []string
 	return names, again
 }
 
-func siteInit(office *site.Office) *cobra.Command {
+func siteInit(office *enrol.Office) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "init {--roster FILE | --tablets N | NAME...}",
 		Short:   "Make a site: a folder of keys for the post and for each tablet",
@@ -96,7 +97,7 @@ func siteInit(office *site.Office) *cobra.Command {
 			"Copy each member's folder to its machine, and there run `tidecast node FOLDER`.\n"+
 			"The post's is %s, and the first tablet's is %s.\n"+
 			"Keep %s off the tablets: it enrols and revokes.\n",
-			*office, len(names), office.Folder(site.PostName), office.Folder(names[0]), site.AuthorityFile)
+			*office, len(names), office.Folder(site.PostName), office.Folder(names[0]), enrol.AuthorityFile)
 		if len(names) == 1 {
 			notice(cmd, "the post accepts nothing until it reaches two tablets; `tidecast site add` enrols another")
 		}
@@ -105,7 +106,7 @@ func siteInit(office *site.Office) *cobra.Command {
 	return cmd
 }
 
-func siteAdd(office *site.Office) *cobra.Command {
+func siteAdd(office *enrol.Office) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add {--roster FILE | --tablets N | NAME...}",
 		Short: "Enrol more tablets; names in a roster that are already enrolled are passed over",
@@ -147,14 +148,14 @@ func siteAdd(office *site.Office) *cobra.Command {
 		}
 		fmt.Fprintf(out, "If the post or a spare runs from another folder, copy %s there from %s.\n"+
 			"Replace any backup of %s: an older one would give the same numbers out again.\n",
-			site.RosterFile, office.Folder(site.PostName), site.AuthorityFile)
+			enrol.RosterFile, office.Folder(site.PostName), enrol.AuthorityFile)
 		return nil
 	})
 }
 
 // checkUpToDate refuses an old copy of the site's folder, which would give a number to a second tablet.
 // Only the site's running post can show that.
-func checkUpToDate(ctx context.Context, office site.Office, post *client.Client) error {
+func checkUpToDate(ctx context.Context, office enrol.Office, post *client.Client) error {
 	status, statusErr := post.Status(ctx)
 	if statusErr != nil {
 		return nil

@@ -15,16 +15,18 @@ func newPromoteCommand() *cobra.Command {
 		Short: "Let a spare, or a post that lost its log, take over the stream",
 		Long: `Give the operator's word that this node may number updates without hearing from every tablet.
 Updates that only unanswered tablets hold are published again, under new numbers, when those
-tablets return. "tidecast status" shows who has not answered, and changes nothing.`,
+tablets return. "tidecast status" shows who has not answered, and changes nothing.
+It needs the node's token or, if that has none, the right to read the node's folder.`,
 		Args: arguments(0, 0),
 	}
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the node to start accepting")
+	folder := cmd.Flags().String("dir", "", "a `folder` with the node's keys, if it has no token and its own cannot be read from here")
 	return asClient(cmd, func(node *client.Client, _ []string) error {
-		return interruptibly(cmd, func() error { return promote(cmd, node, *wait) })
+		return interruptibly(cmd, func() error { return promote(cmd, node, *folder, *wait) })
 	})
 }
 
-func promote(cmd *cobra.Command, node *client.Client, wait time.Duration) error {
+func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.Duration) error {
 	status, err := node.Status(cmd.Context())
 	if err != nil {
 		return err
@@ -35,7 +37,7 @@ func promote(cmd *cobra.Command, node *client.Client, wait time.Duration) error 
 	}
 	if status.State == "refusing" {
 		notice(cmd, "%s is already the post, so a promotion changes nothing; waiting for it to accept", status.Name)
-	} else if err := node.Promote(cmd.Context()); err != nil {
+	} else if err := node.PromoteWithKeys(cmd.Context(), folder); err != nil {
 		return fmt.Errorf("%s: %w", status.Name, err)
 	} else {
 		notice(cmd, "%s is promoted, and is asking the mesh for the newest updates", status.Name)

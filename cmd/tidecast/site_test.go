@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -69,7 +69,7 @@ func TestSiteGrowsByRosterCountAndName(t *testing.T) {
 	if list := mustRunSite(t, dir, "list"); list != want {
 		t.Errorf("the list is\n%s", list)
 	}
-	spare, err := site.Load(filepath.Join(dir, "raft"))
+	spare, err := enrol.Load(filepath.Join(dir, "raft"))
 	if err != nil || !spare.IsPost() || len(spare.Roster) != 5 || len(rosters) != 3 {
 		t.Fatalf("raft is no spare for all five (%v), or the post got %d rosters", err, len(rosters))
 	}
@@ -98,8 +98,8 @@ func TestSiteAddRefusesAnOldCopyOfTheSite(t *testing.T) {
 	t.Parallel()
 	mesh, backup, other := meshtest.Start(t, 3), t.TempDir(), t.TempDir()
 	post := mesh.Nodes[0].HTTP
-	saved, err := os.ReadFile(filepath.Join(string(mesh.Office), site.AuthorityFile))
-	if err := errors.Join(err, os.WriteFile(filepath.Join(backup, site.AuthorityFile), saved, 0o600)); err != nil {
+	saved, err := os.ReadFile(filepath.Join(string(mesh.Office), enrol.AuthorityFile))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(backup, enrol.AuthorityFile), saved, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	mustRunSite(t, string(mesh.Office), "add", "Boat 31", "--node", post)
@@ -134,7 +134,7 @@ func TestSiteInitWritesNothingOnABadRequest(t *testing.T) {
 func TestSiteRevokeHandsOverASignedStatementAndCanBeRepeated(t *testing.T) {
 	dir := t.TempDir()
 	mustRunSite(t, dir, "init", "Boat 1", "Boat 2")
-	tablet, err := site.Load(filepath.Join(dir, "boat-1"))
+	tablet, err := enrol.Load(filepath.Join(dir, "boat-1"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -147,8 +147,8 @@ func TestSiteRevokeHandsOverASignedStatementAndCanBeRepeated(t *testing.T) {
 		t.Errorf("with no node: %v", err)
 	}
 	mustRunSite(t, dir, "revoke", "boat 2", "--node", node)
-	if id, err := tablet.CheckRevocation(<-revocations, nil); id != 2 {
-		t.Errorf("revoked member %d: %v", id, err)
+	if r, err := tablet.CheckRevocation(<-revocations, nil); r.ID != 2 {
+		t.Errorf("revoked member %d: %v", r.ID, err)
 	}
 	if list := mustRunSite(t, dir, "list"); !strings.HasSuffix(list, "boat-2\trevoked\n") {
 		t.Errorf("the list is\n%s", list)

@@ -3,6 +3,7 @@ package drill
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,14 +80,14 @@ func TestSmallUpdatesSharePackets(t *testing.T) {
 func TestARevocationOvertakesABacklog(t *testing.T) {
 	run, s := chain(t, 40, "duration: 40s, load: [{at: 0s, pps: 200}]", sim.Options{MinRate: 200, StandIn: true})
 	// The same draws give the same site as the simulator's.
-	authority, err := site.NewAuthority(s.Random(scenario.ForKeys))
+	members, err := site.Generate(s.Random(scenario.ForKeys), strings.Fields("post 1 2 3 4 5 6"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	runUntil(t, run, 30*time.Second)
 	backlog := run.Accepted() - run.Cursor(5).Seq
 	post, now := run.Node(0)
-	if err := post.Ledger().Revoke(now, authority.Revoke(6)); err != nil {
+	if err := post.Ledger().Revoke(now, members[0].Post.Authority().Revoke(6)); err != nil {
 		t.Fatal(err)
 	}
 	linked := func() bool {

@@ -13,6 +13,7 @@ import (
 	"tidecast"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/stick"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/meshtest"
@@ -67,7 +68,7 @@ func savedCursors(t *testing.T, dir string) (last, stranded tidecast.Cursor) {
 func TestEachLogOfFormatOneReadsWholeWithNoNeighbour(t *testing.T) {
 	t.Parallel()
 	dir := unpack(t)
-	mesh := meshtest.Open(t, site.Office(filepath.Join(dir, "site")))
+	mesh := meshtest.Open(t, enrol.Office(filepath.Join(dir, "site")))
 	saved, _ := savedCursors(t, dir)
 	for _, i := range []int{0, 1, 2, 4} {
 		mesh.StartNode(i)
@@ -81,7 +82,7 @@ func TestEachLogOfFormatOneReadsWholeWithNoNeighbour(t *testing.T) {
 func TestASiteOfFormatOneGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
 	dir, ctx := unpack(t), meshtest.Context(t)
-	mesh := meshtest.Open(t, site.Office(filepath.Join(dir, "site")))
+	mesh := meshtest.Open(t, enrol.Office(filepath.Join(dir, "site")))
 	post := mesh.Nodes[0]
 	// With tablets 3 and 5 silent, a post that doubted its log would wait for promote.
 	for _, i := range []int{0, 1, 2, 4} {
@@ -107,7 +108,7 @@ func TestASiteOfFormatOneGoesOnWhereItStopped(t *testing.T) {
 func TestAnExportOfFormatOneIsImportedWholeAndBroughtUpToDate(t *testing.T) {
 	t.Parallel()
 	dir, quiet := unpack(t), func(uint64, uint64) {}
-	mesh := meshtest.Open(t, site.Office(filepath.Join(dir, "site")))
+	mesh := meshtest.Open(t, enrol.Office(filepath.Join(dir, "site")))
 	export := filepath.Join(dir, "export")
 	_, err := stick.Import(t.Context(), mesh.Nodes[5].Config.Dir, export, 0, quiet)
 	must(t, err)
@@ -121,7 +122,7 @@ func TestAnExportOfFormatOneIsImportedWholeAndBroughtUpToDate(t *testing.T) {
 func TestKeysOfFormatOneStartASiteAndEnrolMore(t *testing.T) {
 	t.Parallel()
 	dir := unpack(t)
-	office := site.Office(filepath.Join(dir, "new"))
+	office := enrol.Office(filepath.Join(dir, "new"))
 	_, err := office.Add(func(*site.Authority) []string { return []string{"late", "never started"} })
 	must(t, err)
 	mesh := meshtest.Open(t, office)
@@ -130,7 +131,7 @@ func TestKeysOfFormatOneStartASiteAndEnrolMore(t *testing.T) {
 	}
 	mesh.Nodes[0].Await("its first term", func(s tidecast.Status) bool { return s.Accepting })
 
-	authority, err := site.Office(filepath.Join(dir, "site")).Authority()
+	authority, err := enrol.Office(filepath.Join(dir, "site")).Authority()
 	must(t, err)
 	if len(authority.Roster()) != 6 || !authority.Revoked(6) {
 		t.Errorf("the roster is %v", authority.Roster())

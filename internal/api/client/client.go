@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ type Client struct {
 	Trouble func(error)
 
 	address, token string
+	proof          []byte // for a promotion
 }
 
 // New returns a client of the node at address, a host:port. The token may be empty.
@@ -49,6 +51,9 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if c.proof != nil {
+		request.Header.Set(apiwire.ProofHeader, hex.EncodeToString(c.proof))
 	}
 	response, err := roundTrip(request)
 	if err != nil {
@@ -129,11 +134,6 @@ func (c *Client) Status(ctx context.Context) (status tidecast.Status, err error)
 func (c *Client) Overview(ctx context.Context) (overview *tidecast.Overview, err error) {
 	err = c.ask(ctx, http.MethodGet, "/v1/overview", nil, &overview)
 	return overview, err
-}
-
-// Promote gives the operator's word that a spare, or a post which lost its log, may resume.
-func (c *Client) Promote(ctx context.Context) error {
-	return c.ask(ctx, http.MethodPost, "/v1/promote", nil, new(tidecast.Status))
 }
 
 // Revoke hands the node a revocation that the site's key has signed, to spread through the mesh.

@@ -16,7 +16,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
-	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -102,20 +102,16 @@ func TestLastingRefusalsAreNotRetried(t *testing.T) {
 func TestRevocationAndRosterReachTheMesh(t *testing.T) {
 	t.Parallel()
 	mesh, ctx := meshtest.Start(t, 4), meshtest.Context(t)
-	_, revocation, err := mesh.Office.Revoke("tablet-3")
-	if err != nil {
-		t.Fatal(err)
-	}
-	authority, err := mesh.Office.Authority()
+	member, authority, err := mesh.Office.Revoke("tablet-3")
 	if err != nil {
 		t.Fatal(err)
 	}
 	post := client.New(mesh.Nodes[0].HTTP, "")
-	if err := errors.Join(post.Revoke(ctx, revocation), post.SetRoster(ctx, authority.SignedRoster())); err != nil {
+	if err := errors.Join(post.Revoke(ctx, authority.Revoke(member.ID)), post.SetRoster(ctx, authority.SignedRoster())); err != nil {
 		t.Fatal(err)
 	}
 	mesh.Nodes[3].Await("its links to go", func(s tidecast.Status) bool { return len(s.Links) == 0 })
-	if identity, err := site.Load(mesh.Nodes[0].Config.Dir); err != nil || len(identity.Roster) != 3 {
+	if identity, err := enrol.Load(mesh.Nodes[0].Config.Dir); err != nil || len(identity.Roster) != 3 {
 		t.Errorf("the saved roster is wrong: %v", err)
 	}
 }

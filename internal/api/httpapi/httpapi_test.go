@@ -106,7 +106,7 @@ func TestRefusals(t *testing.T) {
 	}
 	expect(t, tablet, "POST /v1/updates", "x", 409, `"refused"`)
 	expect(t, tablet, "POST /v1/updates/stream", "x", 409, `"refused"`)
-	expect(t, tablet, "POST /v1/promote", "", 409, "reason")
+	expect(t, tablet, "POST /v1/promote", "", 403, "proof")
 	expect(t, tablet, "POST /v1/revoke", "forged", 400, "reason")
 	expect(t, post, "POST /v1/roster", "forged", 400, "reason")
 	expect(t, post, "POST /v1/updates", "", 400, "empty")

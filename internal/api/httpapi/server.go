@@ -24,10 +24,11 @@ const maxRoster = 16 << 20
 
 // Server is a node's HTTP API.
 type Server struct {
-	routes   *http.ServeMux
-	node     *tidecast.Node
-	listener net.Listener
-	token    string
+	routes    *http.ServeMux
+	node      *tidecast.Node
+	listener  net.Listener
+	token     string
+	challenge challenge
 }
 
 // Listen binds the address. Anywhere but on loopback it needs a token.
@@ -54,6 +55,9 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	s.routes.Handle("GET /v1/status", viewOf(node.Status))
 	s.routes.Handle("GET /v1/overview", viewOf(node.Overview))
 	s.routes.HandleFunc("POST /v1/promote", s.promote)
+	s.routes.Handle("GET /v1/challenge", viewOf(s.setChallenge))
+	s.routes.HandleFunc("GET /v1/tenure/{key}", s.tenure)
+	s.routes.Handle("POST /v1/appoint", strictly(s.signed(node.Appoint), site.AppointmentSize))
 	s.routes.Handle("POST /v1/revoke", strictly(s.signed(node.Revoke), site.RevocationSize))
 	s.routes.Handle("POST /v1/roster", strictly(s.signed(node.SetRoster), maxRoster))
 	s.routes.Handle("GET /metrics", metricsHandler(node))
@@ -89,14 +93,6 @@ func viewOf[T any](look func() (T, error)) http.HandlerFunc {
 		}
 		reply(w, http.StatusOK, view)
 	}
-}
-
-func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
-	if err := s.node.Promote(); err != nil {
-		fail(w, http.StatusConflict, err)
-		return
-	}
-	viewOf(s.node.Status)(w, r)
 }
 
 // signed hands the node a statement from the site's office.

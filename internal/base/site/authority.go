@@ -4,9 +4,9 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 )
 
@@ -15,10 +15,35 @@ const MaxMembers = 100_000
 
 // Authority holds a site's secrets, and enrols and revokes its members. No node has one.
 type Authority struct {
-	siteSecret, postSecret ed25519.PrivateKey
-	meshSecret             [32]byte
-	members                []Member // indexed by ID, the revoked included
-	revoked                []ID
+	siteSecret ed25519.PrivateKey
+	meshSecret [32]byte
+	sharedKey  ed25519.PublicKey
+	members    []Member // indexed by ID, the revoked included
+	revoked    map[ID]bool
+}
+
+// Record is an Authority as it is kept.
+type Record struct {
+	SiteSeed, MeshSecret [32]byte
+	SharedKey            ed25519.PublicKey
+	Members              []byte
+	Revoked              []ID
+}
+
+// Record returns all that Restore needs.
+func (a *Authority) Record() Record {
+	return Record{[32]byte(a.siteSecret.Seed()), a.meshSecret, a.sharedKey, appendMembers(nil, a.members), slices.Sorted(maps.Keys(a.revoked))}
+}
+
+// Restore returns the authority that was recorded.
+func Restore(r Record) (*Authority, error) {
+	a := &Authority{siteSecret: ed25519.NewKeyFromSeed(r.SiteSeed[:]), meshSecret: r.MeshSecret, sharedKey: r.SharedKey, revoked: map[ID]bool{}}
+	for _, id := range r.Revoked {
+		a.revoked[id] = true
+	}
+	var err error
+	a.members, err = cutMembers(r.Members)
+	return a, err
 }
 
 // Generate makes a site in memory, with keys drawn from random. The first name is the post's.
@@ -32,15 +57,11 @@ func Generate(random io.Reader, names []string) ([]*Identity, error) {
 
 // NewAuthority makes a site with no members.
 func NewAuthority(random io.Reader) (*Authority, error) {
-	var seeds [96]byte
+	var seeds [64]byte
 	if _, err := io.ReadFull(random, seeds[:]); err != nil {
 		return nil, fmt.Errorf("drawing the site's keys: %w", err)
 	}
-	return &Authority{
-		siteSecret: ed25519.NewKeyFromSeed(seeds[:32]),
-		postSecret: ed25519.NewKeyFromSeed(seeds[32:64]),
-		meshSecret: [32]byte(seeds[64:]),
-	}, nil
+	return Restore(Record{SiteSeed: [32]byte(seeds[:32]), MeshSecret: [32]byte(seeds[32:])})
 }
 
 // Enrol makes a member of each name, or of none. A site's first member is its post.
@@ -59,7 +80,7 @@ func (a *Authority) Enrol(random io.Reader, names []string) ([]*Identity, error)
 		a.members = append(a.members, identity.Member)
 	}
 	if len(identities) > 0 && identities[0].ID == PostID {
-		identities[0].PostSecret, identities[0].Roster = a.postSecret, a.Roster()
+		identities[0].Post, identities[0].Roster = &Post{Appointment: a.Appoint(a.members[PostID]), office: a}, a.Roster()
 	}
 	return identities, nil
 }
@@ -73,7 +94,7 @@ func (a *Authority) checkNewNames(names []string) error {
 		taken[FolderName(member.Name)] = member.Name
 	}
 	for _, name := range names {
-		if err := checkName(name); err != nil {
+		if err := CheckName(name); err != nil {
 			return err
 		}
 		folder := FolderName(name)
@@ -100,7 +121,7 @@ func (a *Authority) certify(random io.Reader, id ID, name string) (*Identity, er
 		Member:      member,
 		Site:        a.Site(),
 		SiteKey:     public(a.siteSecret),
-		PostKey:     public(a.postSecret),
+		SharedKey:   a.sharedKey,
 		Certificate: certificateKind.sign(a.siteSecret, appendMember(nil, member)),
 		SignSecret:  sign,
 		LinkSecret:  [32]byte(seeds[32:]),
@@ -109,7 +130,7 @@ func (a *Authority) certify(random io.Reader, id ID, name string) (*Identity, er
 }
 
 // Site names the site, as in an Identity.
-func (a *Authority) Site() [16]byte { return nameOf(public(a.siteSecret)) }
+func (a *Authority) Site() [16]byte { return NameOf(public(a.siteSecret)) }
 
 // Find returns the member, revoked or not, that has this name or this folder.
 func (a *Authority) Find(name string) (Member, error) {
@@ -122,16 +143,18 @@ func (a *Authority) Find(name string) (Member, error) {
 	return Member{}, fmt.Errorf("the site has no member named %q", name)
 }
 
-// Revoke takes a member off the roster, and returns the statement that tells the mesh. It may be repeated.
+// Revoke takes a member off the roster. It returns a statement that ends the member's links, and
+// leaves any term that it may have opened. It may be repeated.
 func (a *Authority) Revoke(id ID) []byte {
-	if !a.Revoked(id) {
-		a.revoked = append(a.revoked, id)
-	}
-	return revocationKind.sign(a.siteSecret, binary.BigEndian.AppendUint32(nil, uint32(id)))
+	a.revoked[id] = true
+	return a.Sign(Revocation{ID: id, Key: a.members[id].SignKey, LastTerm: AnyTerm})
 }
 
 // Revoked reports whether a member has been revoked.
-func (a *Authority) Revoked(id ID) bool { return slices.Contains(a.revoked, id) }
+func (a *Authority) Revoked(id ID) bool { return a.revoked[id] }
+
+// SharedKey is as in an Identity.
+func (a *Authority) SharedKey() ed25519.PublicKey { return a.sharedKey }
 
 // Members lists everyone ever enrolled, by ID.
 func (a *Authority) Members() []Member { return slices.Clone(a.members) }
@@ -148,7 +171,8 @@ func (a *Authority) SignedRoster() []byte {
 
 func public(secret ed25519.PrivateKey) ed25519.PublicKey { return secret.Public().(ed25519.PublicKey) }
 
-func nameOf(siteKey ed25519.PublicKey) [16]byte {
+// NameOf is the name of the site that has this key.
+func NameOf(siteKey ed25519.PublicKey) [16]byte {
 	sum := sha256.Sum256(siteKey)
 	return [16]byte(sum[:16])
 }

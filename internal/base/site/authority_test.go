@@ -36,8 +36,7 @@ func TestGenerateFollowsItsReader(t *testing.T) {
 		if identity.IsPost() != (n == 0) {
 			t.Errorf("member %d: IsPost is %v", n, identity.IsPost())
 		}
-		if !ed25519.Verify(member.SignKey, nil, ed25519.Sign(identity.SignSecret, nil)) ||
-			!ed25519.Verify(identity.PostKey, nil, ed25519.Sign(first[0].PostSecret, nil)) {
+		if !ed25519.Verify(member.SignKey, nil, ed25519.Sign(identity.SignSecret, nil)) {
 			t.Errorf("member %d's keys do not match their secrets", n)
 		}
 	}
@@ -49,8 +48,8 @@ func TestOnlyTheSitesOwnStatementsPass(t *testing.T) {
 	tablet, stranger := members[1], ok(Generate(seeded(3), three))[1]
 	revocation := authority.Revoke(2)
 
-	if id := ok(tablet.CheckRevocation(revocation, nil)); id != 2 || len(revocation) != RevocationSize {
-		t.Errorf("revoked %d in %d bytes", id, len(revocation))
+	if r := ok(tablet.CheckRevocation(revocation, nil)); r.ID != 2 || !r.Key.Equal(members[2].SignKey) || len(revocation) != RevocationSize {
+		t.Errorf("revoked %v in %d bytes", r, len(revocation))
 	}
 	if roster := ok(tablet.CheckRoster(authority.SignedRoster(), nil)); !reflect.DeepEqual(roster, members[0].Roster[:2]) {
 		t.Errorf("the roster is %+v", roster)
@@ -61,8 +60,11 @@ func TestOnlyTheSitesOwnStatementsPass(t *testing.T) {
 	if _, err := tablet.CheckRoster(tablet.Certificate, nil); err == nil {
 		t.Error("a certificate passed for a roster of one")
 	}
-	if _, err := tablet.CheckRevocation(revocationKind.sign(members[0].PostSecret, revocation[1:5]), nil); err == nil {
+	if _, err := tablet.CheckRevocation(revocationKind.sign(members[0].SignSecret, revocation[1:41]), nil); err == nil {
 		t.Error("the post's key revoked a member")
+	}
+	if _, err := tablet.CheckAppointment(appointmentKind.sign(members[0].SignSecret, appendNamed(1, tablet.SignKey)), nil); err == nil {
+		t.Error("the post's key appointed a spare")
 	}
 	for n := range revocation {
 		changed := bytes.Clone(revocation)

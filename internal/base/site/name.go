@@ -37,7 +37,8 @@ func FolderName(name string) string {
 	return strings.Join(words, "-")
 }
 
-func checkName(name string) error {
+// CheckName says why a member cannot have a name.
+func CheckName(name string) error {
 	switch {
 	case !utf8.ValidString(name) || strings.ContainsRune(name, utf8.RuneError):
 		return fmt.Errorf("the name %q is not UTF-8 text; save the file as CSV UTF-8", name)

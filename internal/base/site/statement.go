@@ -13,13 +13,13 @@ type statementKind string
 
 const (
 	certificateKind statementKind = "certificate"
-	revocationKind  statementKind = "revocation"
-	rosterKind      statementKind = "roster"
+	revocationKind  statementKind = "key revocation"
+	// Version 1 revoked by number. Its statements hold for good, but none is made now.
+	numberRevocationKind statementKind = "revocation"
+	appointmentKind      statementKind = "appointment"
+	rosterKind           statementKind = "roster"
 
 	statementVersion = 1
-
-	// RevocationSize is the length of every revocation.
-	RevocationSize = 1 + 4 + ed25519.SignatureSize
 
 	memberHead = 4 + ed25519.PublicKeySize + 32 + 1 // all of an encoded member but its name
 )
@@ -81,19 +81,6 @@ func (i *Identity) CheckCertificate(certificate []byte, verify Verifier) (Member
 	}
 	member, _, err := cutMember(body)
 	return member, err
-}
-
-// CheckRevocation returns the member that this site has revoked. Revocations are for good, and
-// independent of each other, so they may spread in any order.
-func (i *Identity) CheckRevocation(revocation []byte, verify Verifier) (ID, error) {
-	body, err := revocationKind.open(i.SiteKey, verify, revocation)
-	if err != nil {
-		return 0, err
-	}
-	if len(revocation) != RevocationSize {
-		return 0, errMalformed
-	}
-	return ID(binary.BigEndian.Uint32(body)), nil
 }
 
 // CheckRoster returns the members that this site lists in roster.

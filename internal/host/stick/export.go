@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
@@ -28,7 +29,7 @@ type Exported struct {
 
 // Export makes the folder to a copy of the accepted stream that a node holds. The node may be running.
 func Export(ctx context.Context, nodeFolder, to string, progress Progress) (result Exported, err error) {
-	identity, err := site.Load(nodeFolder)
+	identity, err := enrol.Load(nodeFolder)
 	if err != nil {
 		return result, err
 	}

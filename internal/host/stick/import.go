@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
@@ -26,7 +27,7 @@ type Imported struct {
 
 // Import adds an export to the log of a node that is not running. quota is as for the node itself.
 func Import(ctx context.Context, nodeFolder, from string, quota int64, progress Progress) (result Imported, err error) {
-	identity, err := site.Load(nodeFolder)
+	identity, err := enrol.Load(nodeFolder)
 	if err != nil {
 		return result, err
 	}

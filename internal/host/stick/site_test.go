@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -25,7 +26,7 @@ func must(t testing.TB, err error) {
 
 // testSite is a post and two witnesses joined by perfect links, and two late tablets that are not.
 type testSite struct {
-	site.Office
+	enrol.Office
 	t         testing.TB
 	members   []*site.Identity
 	nodes     []*testNode
@@ -54,7 +55,7 @@ func (s *testSite) Run(work func() error, done func(time.Duration, error)) {
 }
 
 func newSite(t testing.TB) *testSite {
-	s := &testSite{Office: site.Office(filepath.Join(t.TempDir(), "site")), t: t}
+	s := &testSite{Office: enrol.Office(filepath.Join(t.TempDir(), "site")), t: t}
 	var err error
 	s.members, err = s.Init([]string{"post", "one", "two", "late", "later"})
 	must(t, err)
@@ -76,7 +77,7 @@ func (s *testSite) start() {
 }
 
 func (s *testSite) open(name string, quota int64) *testNode {
-	identity, err := site.Load(s.Folder(name))
+	identity, err := enrol.Load(s.Folder(name))
 	must(s.t, err)
 	n := &testNode{site: s}
 	n.folder, err = vfs.OpenFolder(logFolder(s.Folder(name)))

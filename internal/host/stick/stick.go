@@ -72,7 +72,7 @@ func logFolder(nodeFolder string) string { return filepath.Join(nodeFolder, site
 // openLedger opens a node's ledger as a tablet's, so that a post neither polls nor opens a term.
 func openLedger(identity *site.Identity, folder vfs.FS, disk ledger.Disk, quota int64) (*ledger.Ledger, error) {
 	tablet := *identity
-	tablet.PostSecret = nil
+	tablet.Post = nil
 	return ledger.Open(0, ledger.Config{Identity: &tablet, FS: folder, Disk: disk, Quota: quota}, nil)
 }
 

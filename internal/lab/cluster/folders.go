@@ -11,6 +11,7 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/lab/cluster/disk"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
@@ -107,13 +108,13 @@ func (f *folders) node(node int) disk.Node { return disk.Node(filepath.Join(f.pa
 
 // write gives a node its keys, and reports whether it had no folder before.
 func (f *folders) write(node int) (fresh bool, err error) {
-	if _, err := site.Load(string(f.node(node))); err == nil {
+	if _, err := enrol.Load(string(f.node(node))); err == nil {
 		return false, nil
 	}
 	if err := os.RemoveAll(string(f.node(node))); err != nil {
 		return true, err
 	}
-	return true, errors.Join(f.authority.WriteFolder(string(f.node(node)), f.identities[node]), f.node(node).Empty())
+	return true, errors.Join(enrol.WriteFolder(f.authority, string(f.node(node)), f.identities[node]), f.node(node).Empty())
 }
 
 // found tells the post that its site is new, and not one whose log it has lost.

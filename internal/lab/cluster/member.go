@@ -12,6 +12,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/lab/cluster/disk"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
@@ -67,7 +68,7 @@ func (m *member) prepare(ctx context.Context, joined time.Duration, earlier []st
 		m.state = m.state.After(step.Do)
 		switch missed := step.At > m.past.until; {
 		case step.Do == scenario.Promote && step.Spare != nil:
-			_, failed := m.folders.authority.MakeSpare(string(m.disk))
+			_, failed := enrol.MakeSpare(m.folders.authority, string(m.disk))
 			err = errors.Join(err, failed)
 			fallthrough
 		case step.Do == scenario.Promote:
@@ -178,7 +179,7 @@ func (m *member) changeDisk(step step) error {
 func (m *member) promote(ctx context.Context, step step) error {
 	if step.Spare != nil {
 		m.kill()
-		if _, err := m.folders.authority.MakeSpare(string(m.disk)); err != nil {
+		if _, err := enrol.MakeSpare(m.folders.authority, string(m.disk)); err != nil {
 			return err
 		}
 		m.publisher.moveTo(m.node)

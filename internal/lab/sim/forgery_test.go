@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/site"
 	"tidecast/internal/lab/air"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/protocol/seal"
@@ -50,10 +49,7 @@ func forging(forge func(data []byte, draw uint64), until time.Duration) Tamper {
 
 func revokeForger(t *testing.T, run *Sim) {
 	t.Helper()
-	authority, err := site.NewAuthority(run.scenario.Random(scenario.ForKeys))
-	if err != nil {
-		t.Fatal(err)
-	}
+	authority := run.hosts[0].identity.Post.Authority()
 	post, now := run.Node(0)
 	if err := post.Ledger().Revoke(now, authority.Revoke(run.hosts[forger].identity.ID)); err != nil {
 		t.Fatal(err)

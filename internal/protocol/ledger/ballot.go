@@ -3,25 +3,63 @@ package ledger
 import (
 	"encoding/binary"
 	"io"
+	"math"
 
 	"tidecast/internal/protocol/ledger/message"
 )
 
-// promotionStep is what a promotion rounds the term's count up to. That puts it beyond all the terms
-// that the old post, out of reach, may open by restarting.
-const promotionStep = 1_000_000
+// A post's restarts count up by one, within a tenure. A promotion goes to the next tenure, which puts
+// it beyond all the terms that the old post, out of reach, may open by restarting.
+const (
+	tenureLength = 1_000_000
+	// Tenures are short from here on, so that the counts last for 298,000 takeovers and not 4,294.
+	shortTenuresFrom  = 4_000_000_000
+	shortTenureLength = 1000
+
+	lastCount = math.MaxUint32 - 1
+)
+
+// tenureEnd is the highest count in the same tenure.
+func tenureEnd(count uint32) uint32 {
+	length := uint64(tenureLength)
+	if count > shortTenuresFrom {
+		length = shortTenureLength
+	}
+	return uint32(min((uint64(max(count, 1))+length-1)/length*length, lastCount-1))
+}
 
 // nextBallot signs a ballot newer than any term that this node knows of.
 func (l *Ledger) nextBallot(promotion bool) ([]byte, TermID) {
-	logTerm, _ := l.lastTerm()
-	count := max(l.promise().Count, l.ownBallot().Count, logTerm.Count)
-	if promotion {
-		count += promotionStep - count%promotionStep
+	opened := l.facts.terms.Newest().ID().Count
+	if logTerm, _ := l.lastTerm(); !l.void(logTerm) {
+		opened = max(opened, logTerm.Count)
+	}
+	count := max(opened, l.promise().Count, l.ownBallot().Count)
+	switch {
+	case promotion && !l.newestBallotIsOwn() || l.sharesTenure(count):
+		count = max(count, tenureEnd(max(opened, l.promise().Count)))
+	case promotion:
+		// Ballots of its own that opened nothing use up no tenure, however often the operator insists.
+		count = max(count, tenureEnd(opened))
 	}
 	var nonce [8]byte
 	if _, err := io.ReadFull(l.random, nonce[:]); err != nil {
 		panic(err) // a term with no nonce could be mistaken for another
 	}
-	term := TermID{Count: count + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
-	return l.notary.Sign(l.me.PostSecret, message.Ballot{Term: term, Holder: l.me.ID}, nil), term
+	term := TermID{Count: min(count, lastCount-1) + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
+	secret := l.me.SignSecret
+	if l.keys.appointment == nil {
+		secret = l.me.Post.SharedSecret
+	}
+	return l.notary.Sign(secret, message.Ballot{Term: term, Holder: l.me.ID}, l.keys.appointment), term
+}
+
+// sharesTenure reports whether a revoked key could still outbid a term with that count.
+func (l *Ledger) sharesTenure(count uint32) bool {
+	for _, r := range l.keys.revoked {
+		if r.LastTerm == tenureEnd(count) {
+			return true
+		}
+	}
+	return false
 }

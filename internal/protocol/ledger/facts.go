@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
@@ -24,7 +23,6 @@ type facts struct {
 	ballot          message.Ballot // the newest
 	promise         []byte         // the fact that holds it
 	terms           lineage.Tree
-	revoked         map[site.ID]bool
 	claims, settled stretches
 
 	value *store.Value
@@ -51,7 +49,8 @@ type savedFacts struct {
 
 func (l *Ledger) openFacts() error {
 	f := &l.facts
-	f.known, f.revoked = map[[16]byte]bool{}, map[site.ID]bool{}
+	f.known = map[[16]byte]bool{}
+	l.openKeys()
 	value, data, err := l.openValue("facts")
 	if err != nil {
 		return err
@@ -123,6 +122,7 @@ func (l *Ledger) learned(now time.Duration) {
 		l.saveState(nil)
 	}
 	l.saveFacts()
+	l.reviewStanding(now)
 	l.chooseRole(now)
 	l.align(now)
 	l.dropSettledBranches()
@@ -134,9 +134,14 @@ func (l *Ledger) learned(now time.Duration) {
 
 func (l *Ledger) heardHello(from *neighbour, raw []byte) {
 	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {
-		// The latest go first, so that a post with an old disk outbids them all at once.
-		for i, fact := range slices.Backward(l.facts.all) {
-			l.tell(from, uint64(i), fact, control.Now)
+		// Revocations go first, so that no void term is followed meanwhile. Then the latest, so that a
+		// post with an old disk outbids them all at once.
+		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment}, {message.KindBallot, message.KindOpening}, {message.KindClaim, message.KindSettlement}} {
+			for i, fact := range slices.Backward(l.facts.all) {
+				if slices.Contains(kinds, message.KindOf(fact)) {
+					l.tell(from, uint64(i), fact, control.Now)
+				}
+			}
 		}
 	}
 }
@@ -155,49 +160,23 @@ func (l *Ledger) addFact(raw []byte) bool {
 	return true
 }
 
-// fromPost decodes a message that the post's key must have signed.
-func fromPost[T message.Fields](l *Ledger, raw []byte) (T, bool) {
-	fields, _, ok := message.Decode[T](raw)
-	return fields, ok && l.notary.Check(l.me.PostKey, raw)
-}
-
 func (l *Ledger) applyFact(raw []byte) bool {
 	f := &l.facts
-	if ballot, ok := fromPost[message.Ballot](l, raw); ok {
-		f.addBallot(ballot, raw)
-		return true
-	}
-	if opening, ok := fromPost[message.Opening](l, raw); ok {
-		f.addBallot(message.Ballot{Term: opening.Term, Holder: opening.Holder}, raw)
-		f.terms.Add(opening)
-		return true
-	}
-	if settlement, ok := fromPost[message.Settlement](l, raw); ok {
-		f.settled = append(f.settled, stretch{settlement.Branch, settlement.From, settlement.To})
-		return true
-	}
-	if _, statement, ok := message.Decode[message.Revocation](raw); ok {
-		id, err := l.me.CheckRevocation(statement, l.notary.Verify)
-		if err == nil {
-			f.revoked[id] = true
+	if settlement, _, ok := message.Decode[message.Settlement](raw); ok {
+		if ok = slices.ContainsFunc(l.keys.bids, func(b bid) bool { return l.notary.Check(b.key, raw) }); ok {
+			f.settled = append(f.settled, stretch{settlement.Branch, settlement.From, settlement.To})
 		}
-		return err == nil
+		return ok
 	}
 	if claim, proof, ok := message.Decode[message.Claim](raw); ok && len(f.claims) < maxClaims {
-		mark, ok := fromPost[message.Mark](l, proof)
-		if ok = ok && claim.From < claim.To && claim.To <= mark.Packets; ok {
+		mark, _, ok := message.Decode[message.Mark](proof)
+		if ok = ok && claim.From < claim.To && claim.To <= mark.Packets && l.signedByPost(mark.Term, proof); ok && !l.void(mark.Term) {
 			f.claims = append(f.claims, stretch{mark.Term, claim.From, claim.To})
 		}
 		return ok
 	}
-	return false
+	return l.applyAuthority(raw)
 }
 
 // promise is the oldest term that may still get receipts from this node.
 func (l *Ledger) promise() TermID { return l.facts.ballot.Term }
-
-func (f *facts) addBallot(ballot message.Ballot, raw []byte) {
-	if ballot.Term.After(f.ballot.Term) {
-		f.ballot, f.promise = ballot, bytes.Clone(raw)
-	}
-}

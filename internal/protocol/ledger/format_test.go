@@ -10,6 +10,7 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 )
 
 // The formats package runs the same site from outside. A node there would get by without these parts.
@@ -18,7 +19,7 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	must(t, err)
 	dir := t.TempDir()
 	must(t, errors.Join(os.CopyFS(dir, archive), archive.Close()))
-	identity, err := site.Load(filepath.Join(dir, "site", "post"))
+	identity, err := enrol.Load(filepath.Join(dir, "site", "post"))
 	must(t, err)
 	s := &solo{random: rand.NewChaCha8([32]byte{})}
 	l, err := Open(0, Config{Identity: identity, FS: vfs.ReadFolder(filepath.Join(dir, "site", "post", site.LogFolder)), Disk: s, Random: s.random}, s)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
-	"tidecast/internal/protocol/ledger/message"
 )
 
 // roster is the members whom a post knows. Only they count as witnesses, since only they would be
@@ -44,20 +43,9 @@ func (l *Ledger) SetRoster(now time.Duration, members []site.Member) {
 
 // tabletKey is the key of another member in good standing, or nil.
 func (l *Ledger) tabletKey(id site.ID) ed25519.PublicKey {
-	if id == l.me.ID || l.Revoked(id) {
+	member := l.roster.members[id]
+	if id == l.me.ID || l.Shuns(&member) {
 		return nil
 	}
-	return l.roster.members[id].SignKey
+	return member.SignKey
 }
-
-// Revoke tells the whole mesh, for good, of a revocation that the site signed.
-func (l *Ledger) Revoke(now time.Duration, revocation []byte) error {
-	if _, err := l.me.CheckRevocation(revocation, l.notary.Verify); err != nil {
-		return err
-	}
-	l.learn(now, nil, message.Encode(message.Revocation{}, revocation))
-	return nil
-}
-
-// Revoked reports whether a member may no longer hold links.
-func (l *Ledger) Revoked(id site.ID) bool { return l.facts.revoked[id] }

@@ -73,8 +73,10 @@ func TestPromiseEndsReceiptsForTheOldTermEvenAfterPowerLoss(t *testing.T) {
 	m := running(t, triangle)
 	m.unheard = func(to int, kind message.Kind) bool { return to == 0 && kind == message.KindBallot }
 	post := m.nodes[0].ledger
-	ballot := message.Ballot{Term: TermID{Count: promotionStep + 1, Nonce: 1}, Holder: 7}
-	m.nodes[2].ledger.Heard(m.now, 1, post.notary.Sign(post.me.PostSecret, ballot, nil))
+	ballot := message.Ballot{Term: TermID{Count: tenureLength + 1, Nonce: 1}, Holder: 7}
+	_, others := testSite(t, 8)
+	spare := others[7].AsSpare(others[0])
+	m.nodes[2].ledger.Heard(m.now, 1, post.notary.Sign(spare.SignSecret, ballot, spare.Post.Appointment))
 	for range 2 {
 		if outcome := m.offer(0, 'a', 1, nil); outcome.Verdict != Unknown || m.status(0).Marked != 0 {
 			t.Fatalf("%+v\n%s", outcome, m)
@@ -89,7 +91,7 @@ func TestSignedPacketOfAnEarlierTermCannotTakeALaterOnesPlace(t *testing.T) {
 	post, tablet := m.nodes[0].identity, m.nodes[1].ledger
 	b := packet.Start(testCapacity, tablet.term.Term, 0, 0)
 	b.Add(packet.Record{Counter: 1, Body: []byte("left behind")})
-	stranded := packet.NewDigest(post.Site).Sign(b.Bytes(), post.PostSecret)
+	stranded := packet.NewDigest(post.Site).Sign(b.Bytes(), post.SignSecret)
 	m.crash(0)
 	m.start(0)
 	m.awaitState(0, StateAccepting)

@@ -73,7 +73,7 @@ type beacon struct {
 type beaconKey [sha256.Size / 2]byte
 
 func newBeaconKey(identity *site.Identity) beaconKey {
-	sum := sha256.Sum256(slices.Concat([]byte("tidecast beacon"), identity.SiteKey, identity.PostKey))
+	sum := sha256.Sum256(slices.Concat([]byte("tidecast beacon"), identity.SiteKey, identity.SharedKey))
 	return beaconKey(sum[:])
 }
 

@@ -11,11 +11,12 @@ import (
 	"tidecast"
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/base/site"
+	"tidecast/internal/host/enrol"
 )
 
 // Mesh is a site whose nodes all list each other. Node 0 is the post.
 type Mesh struct {
-	Office site.Office
+	Office enrol.Office
 	Nodes  []*Node
 }
 
@@ -31,7 +32,7 @@ type Node struct {
 
 // New enrols a post and tablets, size in all, and starts none of them.
 func New(t testing.TB, size int) *Mesh {
-	office := site.Office(filepath.Join(t.TempDir(), "site"))
+	office := enrol.Office(filepath.Join(t.TempDir(), "site"))
 	names := []string{site.PostName}
 	for i := 1; i < size; i++ {
 		names = append(names, fmt.Sprint("tablet-", i))
@@ -43,7 +44,7 @@ func New(t testing.TB, size int) *Mesh {
 }
 
 // Open takes the members of a site that exists, and starts none of them.
-func Open(t testing.TB, office site.Office) *Mesh {
+func Open(t testing.TB, office enrol.Office) *Mesh {
 	authority, err := office.Authority()
 	if err != nil {
 		t.Fatal(err)

@@ -21,6 +21,8 @@ type Tree struct {
 	terms   map[packet.Term]*Term
 	orphans []message.Opening // waiting for their parents
 	newest  *Term
+	// Void, if set, tells which terms may be ancestors but never the Newest. Call Review when it changes.
+	Void func(packet.Term) bool
 }
 
 // Add takes an opening that the post signed, in any order.
@@ -33,11 +35,13 @@ func (t *Tree) Add(opening message.Opening) {
 	if t.terms == nil {
 		t.terms = map[packet.Term]*Term{}
 	}
-	term := &Term{opening, parent}
-	t.terms[opening.Term] = term
-	if t.newest == nil || opening.Term.After(t.newest.Term) {
-		t.newest = term
+	term := t.terms[opening.Term]
+	if term == nil {
+		term = new(Term)
+		t.terms[opening.Term] = term
 	}
+	*term = Term{opening, parent}
+	t.consider(term)
 	for {
 		at := slices.IndexFunc(t.orphans, func(o message.Opening) bool { return o.Parent == opening.Term })
 		if at < 0 {
@@ -49,10 +53,24 @@ func (t *Tree) Add(opening message.Opening) {
 	}
 }
 
+func (t *Tree) consider(term *Term) {
+	if term.Term.After(t.newest.ID()) && (t.Void == nil || !t.Void(term.Term)) {
+		t.newest = term
+	}
+}
+
+// Review finds the Newest afresh.
+func (t *Tree) Review() {
+	t.newest = nil
+	for _, term := range t.terms {
+		t.consider(term)
+	}
+}
+
 // Find returns that term, or nil if it or an ancestor is unknown.
 func (t *Tree) Find(id packet.Term) *Term { return t.terms[id] }
 
-// Newest returns the newest term that Find knows, or nil.
+// Newest returns the newest term that Find knows and is not void, or nil.
 func (t *Tree) Newest() *Term { return t.newest }
 
 // ID is the term's name, or zero for nil.

@@ -33,14 +33,15 @@ const (
 	KindPiece
 )
 
-// Ballot announces that a post wants a term. The post's key signs it.
+// Ballot announces that a post wants a term. Its tail is that post's appointment, whose key signs all
+// that is the term's. Version 1 had no tail, and signed with the site's shared key.
 type Ballot struct {
 	Term   packet.Term
 	Holder site.ID
 }
 
 // Opening starts a term: its history is Parent's up to packet First, which holds Before updates.
-// The post's key signs it.
+// It has a Ballot's tail and signature.
 type Opening struct {
 	Term, Parent  packet.Term
 	Holder        site.ID

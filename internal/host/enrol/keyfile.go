@@ -1,4 +1,4 @@
-package site
+package enrol
 
 import (
 	"bytes"
@@ -13,7 +13,14 @@ import (
 	"tidecast/internal/base/vfs"
 )
 
-const fileVersion = 1
+// fileVersion is written, and every earlier one is read.
+const fileVersion = 2
+
+// The longest key files in bytes. Those that list the members have room for site.MaxMembers.
+const (
+	maxKeyFile  = 64 << 10
+	maxListFile = 32 << 20
+)
 
 // envelope is every key file: JSON that says what it is before it says anything else.
 type envelope struct {
@@ -55,19 +62,23 @@ func writeKeyFile(folder, name string, content any) error {
 
 func readKeyFile(folder, name string, content any) error {
 	path := filepath.Join(folder, name)
-	text, err := os.ReadFile(path)
+	limit := int64(maxKeyFile)
+	if name == RosterFile || name == AuthorityFile {
+		limit = maxListFile
+	}
+	text, err := readSmall(path, limit)
 	if err != nil {
 		return err
 	}
 	var file envelope
-	if err := json.Unmarshal(text, &file); err != nil {
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &file); err != nil {
 		return fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	if file.Format != formatOf(name) {
 		return fmt.Errorf("%s is not a %s file", path, formatOf(name))
 	}
-	if file.Version != fileVersion {
-		return fmt.Errorf("%s has format %d, and this tidecast reads %d", path, file.Version, fileVersion)
+	if file.Version < 1 || file.Version > fileVersion {
+		return fmt.Errorf("%s has format %d, and this tidecast reads up to %d", path, file.Version, fileVersion)
 	}
 	if file.Checksum != checksum(file.Content) {
 		return fmt.Errorf("%s is damaged: its checksum is wrong", path)
@@ -78,8 +89,37 @@ func readKeyFile(folder, name string, content any) error {
 	return nil
 }
 
+// readSmall looks before it opens, since opening a pipe would wait for good.
+func readSmall(path string, limit int64) ([]byte, error) {
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular():
+		return nil, fmt.Errorf("%s is not an ordinary file", path)
+	case info.Size() == 0:
+		return nil, fmt.Errorf("%s is damaged: it is empty; copy it again", path)
+	case info.Size() > limit:
+		return nil, fmt.Errorf("%s is damaged: it is longer than the limit of %d KiB", path, limit>>10)
+	}
+	return os.ReadFile(path)
+}
+
 // key32 is a key or a seed, which in a file must be exactly 32 bytes.
 type key32 [32]byte
+
+func optionalKey(key []byte) *key32 {
+	if key == nil {
+		return nil
+	}
+	return (*key32)(key)
+}
+
+func (k *key32) bytes() []byte {
+	if k == nil {
+		return nil
+	}
+	return k[:]
+}
 
 func (k key32) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 

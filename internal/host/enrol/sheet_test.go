@@ -1,11 +1,14 @@
-package site
+package enrol
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"tidecast/internal/base/site"
 )
 
 func TestSheetsReadTheSameHoweverTheyAreSaved(t *testing.T) {
@@ -63,11 +66,11 @@ func FuzzReadNames(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if err := new(Authority).checkNewNames(append(names, PostName)); err != nil {
+		if _, err := site.Generate(rand.Reader, append(names, site.PostName)); err != nil {
 			t.Fatal(err)
 		}
 		for _, name := range names {
-			if folder := FolderName(name); strings.ContainsAny(folder, `./\: `) || folder[0] == '-' || len(folder) > 255 {
+			if folder := site.FolderName(name); strings.ContainsAny(folder, `./\: `) || folder[0] == '-' || len(folder) > 255 {
 				t.Fatalf("%q has folder %q", name, folder)
 			}
 		}

@@ -1,4 +1,4 @@
-package site
+package enrol
 
 import (
 	"bytes"
@@ -11,15 +11,37 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tidecast/internal/base/site"
 )
 
-func newOffice(t *testing.T) (Office, []*Identity) {
+func ok[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var three = []string{"post", "Équipe 3", "boat"}
+
+// same compares all that a folder holds.
+func same(a, b *site.Identity) bool {
+	x, y := *a, *b
+	for _, identity := range []*site.Identity{&x, &y} {
+		if identity.IsPost() {
+			identity.Post = &site.Post{Appointment: identity.Post.Appointment, SharedSecret: identity.Post.SharedSecret}
+		}
+	}
+	return reflect.DeepEqual(x, y)
+}
+
+func newOffice(t *testing.T) (Office, []*site.Identity) {
 	office := Office(filepath.Join(t.TempDir(), "site"))
 	return office, ok(office.Init(three))
 }
 
-func add(office Office, names ...string) ([]*Identity, error) {
-	return office.Add(func(*Authority) []string { return names })
+func add(office Office, names ...string) ([]*site.Identity, error) {
+	return office.Add(func(*site.Authority) []string { return names })
 }
 
 func wantError(t *testing.T, err error, want string) {
@@ -32,28 +54,28 @@ func wantError(t *testing.T, err error, want string) {
 func TestFoldersLoadAsWrittenAndKeepSecretsApart(t *testing.T) {
 	office, identities := newOffice(t)
 	for _, identity := range identities {
-		if loaded := ok(Load(office.Folder(identity.Name))); !reflect.DeepEqual(loaded, identity) {
+		if loaded := ok(Load(office.Folder(identity.Name))); !same(loaded, identity) {
 			t.Errorf("%s loads differently", identity.Name)
 		}
 	}
-	authority := ok(office.Authority())
+	record := ok(office.Authority()).Record()
 	holders := map[string][]string{}
 	err := fs.WalkDir(os.DirFS(string(office)), ".", func(path string, entry fs.DirEntry, err error) error {
 		if mode := ok(entry.Info()).Mode(); mode.Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v", path, mode)
 		}
 		text, _ := os.ReadFile(filepath.Join(string(office), path))
-		for name, secret := range map[string][]byte{"site": authority.siteSecret.Seed(), "post": authority.postSecret.Seed()} {
+		for name, secret := range map[string][]byte{"site": record.SiteSeed[:], "post": identities[0].SignSecret.Seed()} {
 			if bytes.Contains(text, hex.AppendEncode(nil, secret)) {
 				holders[name] = append(holders[name], path)
 			}
 		}
-		if entry.Name() == NewSiteFile {
+		if entry.Name() == site.NewSiteFile {
 			holders["new"] = append(holders["new"], path)
 		}
 		return err
 	})
-	want := map[string][]string{"site": {"site.key"}, "post": {"post/post.key", "site.key"}, "new": {"post/log/new-site"}}
+	want := map[string][]string{"site": {"site.key"}, "post": {"post/identity.key"}, "new": {"post/log/new-site"}}
 	if err != nil || !reflect.DeepEqual(holders, want) {
 		t.Errorf("got %v, %v", holders, err)
 	}
@@ -67,8 +89,8 @@ func TestNothingIsOverwritten(t *testing.T) {
 	wantError(t, err, "not empty")
 	_, err = add(office, "raft", "BOAT")
 	wantError(t, err, "is taken")
-	wantError(t, ok(office.Authority()).WriteFolder(office.Folder("boat"), identities[1]), "already holds the keys")
-	if !reflect.DeepEqual(ok(Load(office.Folder("post"))), identities[0]) || len(ok(office.Authority()).Members()) != 3 {
+	wantError(t, WriteFolder(ok(office.Authority()), office.Folder("boat"), identities[1]), "already holds the keys")
+	if !same(ok(Load(office.Folder("post"))), identities[0]) || len(ok(office.Authority()).Members()) != 3 {
 		t.Error("the site changed")
 	}
 }
@@ -85,7 +107,7 @@ func TestAddsAtOnceGetDistinctIDs(t *testing.T) {
 		t.Fatalf("the roster has %d members", len(roster))
 	}
 	for n, member := range roster {
-		if id := ok(Load(office.Folder(member.Name))).ID; id != ID(n) {
+		if id := ok(Load(office.Folder(member.Name))).ID; id != site.ID(n) {
 			t.Errorf("%s has ID %d, not %d", member.Name, id, n)
 		}
 	}
@@ -97,19 +119,19 @@ func TestSpareFollowsTheRosterAndLetsThePostBeRevoked(t *testing.T) {
 	wantError(t, err, "only post")
 
 	ok(office.Spare("équipe-3"))
-	if spare := ok(Load(office.Folder("Équipe 3"))); !reflect.DeepEqual(spare, identities[1].AsSpare(identities[0])) {
+	if spare := ok(Load(office.Folder("Équipe 3"))); !same(spare, identities[1].AsSpare(identities[0])) {
 		t.Errorf("the spare is %+v", spare.Member)
 	}
 	for _, name := range []string{"boat", "boat", "post"} {
-		member, revocation, err := office.Revoke(name)
-		if err != nil || member.Name != name || ok(identities[1].CheckRevocation(revocation, nil)) != member.ID {
+		member, _, err := office.Revoke(name)
+		if err != nil || member.Name != name || !ok(office.Authority()).Revoked(member.ID) {
 			t.Fatalf("revoking %s: %+v, %v", name, member, err)
 		}
 	}
 	_, err = office.Spare("boat")
 	wantError(t, err, "is revoked")
 	raft := ok(add(office, "raft"))[0]
-	if roster := ok(Load(office.Folder("Équipe 3"))).Roster; raft.ID != 3 || !reflect.DeepEqual(roster, []Member{identities[1].Member, raft.Member}) {
+	if roster := ok(Load(office.Folder("Équipe 3"))).Roster; raft.ID != 3 || !reflect.DeepEqual(roster, []site.Member{identities[1].Member, raft.Member}) {
 		t.Errorf("the spare's roster is %+v", roster)
 	}
 }
@@ -118,6 +140,7 @@ func TestBadFoldersAreRefusedWithTheCause(t *testing.T) {
 	office, _ := newOffice(t)
 	other, _ := newOffice(t)
 	post := office.Folder("post")
+	ok(office.Spare("boat"))
 	identity := ok(os.ReadFile(filepath.Join(post, IdentityFile)))
 	secret := bytes.Index(identity, []byte(`"link_secret": "`)) + 20
 	flipped := bytes.Clone(identity)
@@ -127,7 +150,10 @@ func TestBadFoldersAreRefusedWithTheCause(t *testing.T) {
 		text []byte
 		want string
 	}{
-		{IdentityFile, bytes.Replace(identity, []byte(`"version": 1`), []byte(`"version": 2`), 1), "has format 2"},
+		{IdentityFile, bytes.Replace(identity, []byte(`"version": 2`), []byte(`"version": 3`), 1), "has format 3"},
+		{IdentityFile, nil, "it is empty"},
+		{IdentityFile, append(bytes.Clone(identity), make([]byte, maxKeyFile)...), "limit of 64 KiB"},
+		{PostFile, ok(os.ReadFile(filepath.Join(office.Folder("boat"), PostFile))), "made for another member"},
 		{IdentityFile, identity[:secret], "damaged"},
 		{IdentityFile, flipped, "damaged"},
 		{PostFile, identity, "is not a tidecast post.key"},

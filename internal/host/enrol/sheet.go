@@ -1,4 +1,4 @@
-package site
+package enrol
 
 import (
 	"encoding/csv"
@@ -11,10 +11,18 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"tidecast/internal/base/site"
 )
 
-// maxSheet is the longest roster file in bytes.
-const maxSheet = 32 << 20
+// The limits of a roster file.
+const (
+	maxSheet      = 32 << 20 // bytes
+	maxCells      = 4_000_000
+	maxHeadingRow = 1000
+
+	separators = "\t;,|"
+)
 
 // A tablet that does not exist would keep a recovering post waiting for its answer.
 var totalRow = regexp.MustCompile(`^(grand-|sub-?)?totals?(-\d+)?$`)
@@ -30,17 +38,24 @@ func ReadNames(file io.Reader, heading string) ([]string, error) {
 		return nil, fmt.Errorf("the roster is longer than %d MiB", maxSheet>>20)
 	}
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(raw))
+	cells := strings.Count(text, "\n")
+	for _, separator := range separators {
+		cells += strings.Count(text, string(separator))
+	}
+	if cells > maxCells {
+		return nil, fmt.Errorf("the roster has more than %d cells; delete its empty rows and other columns", maxCells)
+	}
 
 	// The separator is the one that gives the heading the most columns. A lone column has no
 	// separator; trying tabs first then keeps a comma or a semicolon inside its name.
 	var best *sheet
-	for _, separator := range "\t;,|" {
+	for _, separator := range separators {
 		if s := findHeading(text, separator, heading); s != nil && (best == nil || len(s.header) > len(best.header)) {
 			best = s
 		}
 	}
 	if best == nil {
-		return nil, fmt.Errorf("no column is headed %q: add that heading, or pass --column, and save as CSV UTF-8", heading)
+		return nil, fmt.Errorf("no column is headed %q in the first %d rows: add that heading, or pass --column, and save as CSV UTF-8", heading, maxHeadingRow)
 	}
 	return best.names()
 }
@@ -58,17 +73,19 @@ func findHeading(text string, separator rune, heading string) *sheet {
 	s := &sheet{reader: csv.NewReader(strings.NewReader(text))}
 	s.reader.Comma, s.reader.FieldsPerRecord = separator, -1
 	s.reader.TrimLeadingSpace = separator != '\t'
-	for {
+	heading = site.CleanName(heading)
+	for range maxHeadingRow {
 		cells, err := s.next()
 		if errors.Is(err, io.EOF) {
-			return nil
+			break
 		}
 		// A title that does not parse is no header, and nothing else is wanted of it.
-		if s.column = slices.IndexFunc(cells, func(cell string) bool { return strings.EqualFold(cell, CleanName(heading)) }); s.column >= 0 {
+		if s.column = slices.IndexFunc(cells, func(cell string) bool { return strings.EqualFold(cell, heading) }); s.column >= 0 {
 			s.header = cells
 			return s
 		}
 	}
+	return nil
 }
 
 func (s *sheet) next() ([]string, error) {
@@ -82,7 +99,7 @@ func (s *sheet) next() ([]string, error) {
 	s.row = line - s.wrapped
 	for n, cell := range cells {
 		s.wrapped += strings.Count(cell, "\n")
-		cells[n] = CleanName(cell)
+		cells[n] = site.CleanName(cell)
 	}
 	return cells, nil
 }
@@ -105,14 +122,17 @@ func (s *sheet) names() ([]string, error) {
 		case blank(cells) || slices.Equal(cells, s.header):
 			continue
 		}
+		if len(names) == site.MaxMembers {
+			return nil, fmt.Errorf("row %d: a site has at most %d members", s.row, site.MaxMembers)
+		}
 		name, err := s.nameIn(cells)
 		if err != nil {
 			return nil, fmt.Errorf("row %d: %w", s.row, err)
 		}
-		if earlier, clash := rows[FolderName(name)]; clash {
+		if earlier, clash := rows[site.FolderName(name)]; clash {
 			return nil, fmt.Errorf("row %d: %q repeats row %d (names must differ in more than case and punctuation)", s.row, name, earlier)
 		}
-		rows[FolderName(name)] = s.row
+		rows[site.FolderName(name)] = s.row
 		names = append(names, name)
 	}
 }
@@ -123,12 +143,12 @@ func (s *sheet) nameIn(cells []string) (string, error) {
 		return "", fmt.Errorf("it has more cells than the header; put quotes around a cell that holds %q", s.reader.Comma)
 	case s.column >= len(cells) || cells[s.column] == "":
 		return "", errors.New("it has no name")
-	case totalRow.MatchString(FolderName(cells[s.column])):
+	case totalRow.MatchString(site.FolderName(cells[s.column])):
 		return "", fmt.Errorf("%q looks like a total, not a tablet; delete the row", cells[s.column])
-	case FolderName(cells[s.column]) == PostName:
+	case site.FolderName(cells[s.column]) == site.PostName:
 		return "", fmt.Errorf("%q is the post's name; list only the tablets", cells[s.column])
 	}
-	return cells[s.column], checkName(cells[s.column])
+	return cells[s.column], site.CheckName(cells[s.column])
 }
 
 func blank(cells []string) bool { return strings.Join(cells, "") == "" }

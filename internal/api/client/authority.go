@@ -1,0 +1,44 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/host/enrol"
+)
+
+// Promote gives the operator's word that a spare, or a post which lost its log, may resume.
+func (c *Client) Promote(ctx context.Context) error { return c.PromoteWithKeys(ctx, "") }
+
+// PromoteWithKeys is Promote where the node's keys are not at the path by which the node knows them.
+func (c *Client) PromoteWithKeys(ctx context.Context, folder string) error {
+	var challenge apiwire.Challenge
+	if err := c.ask(ctx, http.MethodGet, "/v1/challenge", nil, &challenge); err != nil {
+		return err
+	}
+	prover := New(c.address, c.token)
+	if challenge.Text != "" {
+		identity, err := enrol.Load(cmp.Or(folder, challenge.Folder))
+		if err != nil {
+			return fmt.Errorf("a node with no token is promoted only by a user who can read its folder; use sudo, or name a copy with --dir: %w", err)
+		}
+		prover.proof = identity.Proof(challenge.Text)
+	}
+	return prover.ask(ctx, http.MethodPost, "/v1/promote", nil, new(tidecast.Status))
+}
+
+// Tenure asks which terms a key has opened.
+func (c *Client) Tenure(ctx context.Context, key ed25519.PublicKey) (tenure tidecast.Tenure, err error) {
+	err = c.ask(ctx, http.MethodGet, fmt.Sprintf("/v1/tenure/%x", key), nil, &tenure)
+	return tenure, err
+}
+
+// Appoint hands the node an appointment that the site's key has signed, to spread through the mesh.
+func (c *Client) Appoint(ctx context.Context, signed []byte) error {
+	return c.ask(ctx, http.MethodPost, "/v1/appoint", signed, new(tidecast.Status))
+}

@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"sync"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+)
+
+var errNoProof = errors.New("promoting needs the node's token, or proof that the caller can read the node's folder, which `tidecast promote` gives")
+
+// challenge is the text that the next proof must answer. Each is good for one promotion.
+type challenge struct {
+	mu   sync.Mutex
+	text string
+}
+
+func (c *challenge) current() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.text == "" {
+		c.text = rand.Text()
+	}
+	return c.text
+}
+
+func (c *challenge) spend(answered func(text string) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.text == "" || !answered(c.text) {
+		return false
+	}
+	c.text = ""
+	return true
+}
+
+// setChallenge sets none where the guard has already seen the token.
+func (s *Server) setChallenge() (apiwire.Challenge, error) {
+	if s.token != "" {
+		return apiwire.Challenge{}, nil
+	}
+	folder, err := s.node.Dir()
+	return apiwire.Challenge{Text: s.challenge.current(), Folder: folder}, err
+}
+
+func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
+	proof, _ := hex.DecodeString(r.Header.Get(apiwire.ProofHeader))
+	if s.token == "" && !s.challenge.spend(func(text string) bool { return s.node.CheckProof(text, proof) }) {
+		fail(w, http.StatusForbidden, errNoProof)
+		return
+	}
+	if err := s.node.Promote(); err != nil {
+		fail(w, http.StatusConflict, err)
+		return
+	}
+	viewOf(s.node.Status)(w, r)
+}
+
+func (s *Server) tenure(w http.ResponseWriter, r *http.Request) {
+	key, err := hex.DecodeString(r.PathValue("key"))
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		fail(w, http.StatusBadRequest, errors.New("a key is 64 hex digits"))
+		return
+	}
+	viewOf(func() (tidecast.Tenure, error) { return s.node.Tenure(key) })(w, r)
+}

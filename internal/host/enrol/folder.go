@@ -1,0 +1,187 @@
+// Package enrol keeps a site's keys in files: the site's own folder, and a folder for each member.
+package enrol
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+)
+
+// The files that enrolment puts in a node's folder. Only a post or a spare has the last two.
+const (
+	IdentityFile = "identity.key"
+	PostFile     = "post.key"
+	RosterFile   = "roster.key"
+)
+
+type identityContent struct {
+	Name        string `json:"name"` // for a person; the certificate is what counts
+	SiteKey     key32  `json:"site_key"`
+	SharedKey   *key32 `json:"post_key,omitempty"`
+	Certificate []byte `json:"certificate"`
+	SignSecret  key32  `json:"sign_secret"`
+	LinkSecret  key32  `json:"link_secret"`
+	MeshSecret  key32  `json:"mesh_secret"`
+}
+
+type postContent struct {
+	Appointment  []byte `json:"appointment"`
+	SharedSecret *key32 `json:"post_secret,omitempty"` // in its place, in version 1
+}
+
+type rosterContent struct {
+	Signed []byte `json:"signed"`
+}
+
+// Open is Load for a node that is about to run. Keys that were just copied in may be only in memory,
+// and a power cut would leave them empty beside a synced log.
+func Open(folder string) (*site.Identity, error) {
+	identity, err := Load(folder)
+	if err != nil {
+		return nil, err
+	}
+	// A disk that cannot sync is no reason to stay down, and the log will report it.
+	for _, name := range []string{IdentityFile, PostFile, RosterFile, ".", ".."} {
+		if file, err := os.Open(filepath.Join(folder, name)); err == nil {
+			_, _ = file.Sync(), file.Close()
+		}
+	}
+	return identity, nil
+}
+
+// Load reads the identity in a node's folder.
+func Load(folder string) (*site.Identity, error) {
+	var content identityContent
+	if err := readKeyFile(folder, IdentityFile, &content); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a node's folder (`tidecast site init` makes one for each node): %w", folder, err)
+	} else if err != nil {
+		return nil, err
+	}
+	identity := &site.Identity{
+		Site:        site.NameOf(content.SiteKey[:]),
+		SiteKey:     content.SiteKey[:],
+		SharedKey:   content.SharedKey.bytes(),
+		Certificate: content.Certificate,
+		SignSecret:  ed25519.NewKeyFromSeed(content.SignSecret[:]),
+		LinkSecret:  content.LinkSecret,
+		MeshSecret:  content.MeshSecret,
+	}
+	var err error
+	if identity.Member, err = identity.CheckCertificate(content.Certificate, nil); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(folder, IdentityFile), err)
+	}
+	if err := loadPost(folder, identity); err != nil {
+		return nil, err
+	}
+	return identity, nil
+}
+
+func loadPost(folder string, identity *site.Identity) error {
+	var content postContent
+	err := readKeyFile(folder, PostFile, &content)
+	if errors.Is(err, fs.ErrNotExist) && identity.ID != site.PostID {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if identity.Post, err = content.heldBy(identity); err != nil {
+		return fmt.Errorf("%s %w", filepath.Join(folder, PostFile), err)
+	}
+	var roster rosterContent
+	if err := readKeyFile(folder, RosterFile, &roster); err != nil {
+		return err
+	}
+	if identity.Roster, err = identity.CheckRoster(roster.Signed, nil); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(folder, RosterFile), err)
+	}
+	return nil
+}
+
+var errOtherSite = errors.New("belongs to another site")
+
+func (c postContent) heldBy(identity *site.Identity) (*site.Post, error) {
+	if c.SharedSecret != nil {
+		secret := ed25519.NewKeyFromSeed(c.SharedSecret[:])
+		if !identity.SharedKey.Equal(secret.Public()) {
+			return nil, errOtherSite
+		}
+		return &site.Post{SharedSecret: secret}, nil
+	}
+	appointed, err := identity.CheckAppointment(c.Appointment, nil)
+	if err != nil {
+		return nil, errOtherSite
+	}
+	if !appointed.Key.Equal(identity.SignKey) {
+		return nil, fmt.Errorf("was made for another member: delete it, or make %q its own with `tidecast site spare`", identity.Name)
+	}
+	return &site.Post{Appointment: c.Appointment}, nil
+}
+
+// WriteFolder makes a node's folder if need be, and writes a member of the site into it, appointed if
+// it is a post. It refuses a folder that belongs to another node.
+func WriteFolder(a *site.Authority, folder string, identity *site.Identity) error {
+	if held, err := Load(folder); err == nil && !held.SignKey.Equal(identity.SignKey) {
+		return fmt.Errorf("%s already holds the keys of %q", folder, held.Name)
+	}
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	if identity.IsPost() {
+		if err := writePost(a, folder, identity.Member); err != nil {
+			return err
+		}
+	}
+	return writeKeyFile(folder, IdentityFile, identityContent{
+		Name:        identity.Name,
+		SiteKey:     key32(identity.SiteKey),
+		SharedKey:   optionalKey(identity.SharedKey),
+		Certificate: identity.Certificate,
+		SignSecret:  key32(identity.SignSecret.Seed()),
+		LinkSecret:  identity.LinkSecret,
+		MeshSecret:  identity.MeshSecret,
+	})
+}
+
+// MakeSpare appoints the tablet whose folder this is, and gives it the roster.
+func MakeSpare(a *site.Authority, folder string) (site.Member, error) {
+	identity, err := Load(folder)
+	switch {
+	case err != nil:
+		return site.Member{}, err
+	case identity.Site != a.Site():
+		return site.Member{}, fmt.Errorf("%s %w", folder, errOtherSite)
+	case a.Revoked(identity.ID):
+		return site.Member{}, fmt.Errorf("%q is revoked", identity.Name)
+	}
+	return identity.Member, writePost(a, folder, identity.Member)
+}
+
+// writePost writes the appointment last, so that a folder never holds it without a roster.
+func writePost(a *site.Authority, folder string, member site.Member) error {
+	if err := SaveRoster(folder, a.SignedRoster()); err != nil {
+		return err
+	}
+	return writeKeyFile(folder, PostFile, postContent{Appointment: a.Appoint(member)})
+}
+
+// SaveRoster replaces the roster that a post or spare reads at its next start. Check it first.
+func SaveRoster(folder string, signed []byte) error {
+	return writeKeyFile(folder, RosterFile, rosterContent{signed})
+}
+
+func markNewSite(postFolder string) error {
+	log := filepath.Join(postFolder, site.LogFolder)
+	if err := os.Mkdir(log, 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(log, site.NewSiteFile), nil, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(vfs.SyncDirectory(log), vfs.SyncDirectory(postFolder))
+}
