@@ -18,7 +18,7 @@ func newExportCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "export FOLDER DESTINATION",
 		Short: "Copy a node's stream to a USB stick",
-		Long: `Copy the accepted stream from a node's folder into a new folder, or bring an earlier export up to date.
+		Long: `Copy the accepted stream from a node's folder into a new folder, or add it to an earlier export.
 The node may be running. The export holds no keys, but its updates are not encrypted.`,
 		Example: "  tidecast export site/post /media/usb/stream",
 		Args:    arguments(2, 2),
@@ -31,7 +31,7 @@ func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FOLDER SOURCE",
 		Short: "Seed a node from a USB stick",
-		Long: `Add an export to the log of a node that is not running. Only what the post signed and marked is kept.
+		Long: `Add an export to the log of a node that is not running. Only what the post signed is kept.
 The node fetches the rest from the mesh once it starts.`,
 		Example: "  tidecast import site/boat-7 /media/usb/stream",
 		Args:    arguments(2, 2),
@@ -46,9 +46,14 @@ func runExport(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	summary := fmt.Sprintf("%s holds %d packets, %d of them new. The stick can be removed.\n", args[1], result.Packets, result.Written)
+	summary := fmt.Sprintf("%s holds %d packets, %d of them new.", args[1], result.Packets, result.Written)
+	if result.SameDisk {
+		summary += " It is on the same disk as this node or its system, so it is no backup. If you meant a stick, mount it and export again.\n"
+	} else {
+		summary += " The stick can be removed.\n"
+	}
 	if result.Lacking > 0 {
-		summary += fmt.Sprintf("It lacks %d that this node has trimmed or has yet to store.\n", result.Lacking)
+		summary += fmt.Sprintf("It lacks %d that this node has trimmed, has lost or has yet to store.\n", result.Lacking)
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), summary)
 	return err
@@ -59,7 +64,11 @@ func runImport(cmd *cobra.Command, args []string, quota int64) error {
 	if err != nil && !errors.Is(err, stick.ErrPartial) {
 		return err
 	}
-	_, printErr := fmt.Fprintf(cmd.OutOrStdout(), "Verified and added %d packets. Readers of %s can have updates up to %d.\n", result.Added, args[0], result.Delivered)
+	summary := fmt.Sprintf("Verified and added %d packets. Readers of %s can have updates up to %d.\n", result.Added, args[0], result.Delivered)
+	if result.Stranded > 0 {
+		summary += fmt.Sprintf("It keeps %d packets of a stranded branch. Once it runs, the post publishes what the stream lacks of them.\n", result.Stranded)
+	}
+	_, printErr := fmt.Fprint(cmd.OutOrStdout(), summary)
 	return errors.Join(err, printErr)
 }
 

@@ -1,17 +1,16 @@
 package stick
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"strings"
 
-	"tidecast/internal/base/packet"
+	"golang.org/x/sys/unix"
+
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
@@ -22,12 +21,15 @@ import (
 // Exported is what an export holds.
 type Exported struct {
 	Packets uint64
-	// Written counts those that were not there already, and Lacking the accepted ones that the node
-	// did not have.
+	// Written counts those that were not there already, and Lacking the accepted ones that neither the
+	// export nor the node had.
 	Written, Lacking uint64
+	// SameDisk says that the folder is on the node's disk or the system's, and so on no stick.
+	SameDisk bool
 }
 
-// Export makes the folder to a copy of the accepted stream that a node holds. The node may be running.
+// Export adds to the folder to the accepted stream that a node holds, and its stranded branches. The node
+// may be running.
 func Export(ctx context.Context, nodeFolder, to string, progress Progress) (result Exported, err error) {
 	identity, err := enrol.Load(nodeFolder)
 	if err != nil {
@@ -51,11 +53,18 @@ func Export(ctx context.Context, nodeFolder, to string, progress Progress) (resu
 	if err != nil {
 		return result, err
 	}
-	e := exporter{source: source}
-	if err = errors.Join(e.run(ctx, identity, folder, progress), folder.Close()); err != nil {
-		err = fmt.Errorf("exporting to %s: %w", to, err)
+	result, err = addTo(ctx, identity, source, folder, progress)
+	if err = errors.Join(err, folder.Close()); err != nil {
+		return result, fmt.Errorf("exporting to %s: %w", to, err)
 	}
-	return e.Exported, err
+	// A stick that is not mounted leaves an ordinary folder, on the system's disk.
+	result.SameDisk = onOneDisk(to, nodeFolder) || onOneDisk(to, "/")
+	return result, nil
+}
+
+func onOneDisk(a, b string) bool {
+	var statA, statB unix.Stat_t
+	return unix.Stat(a, &statA) == nil && unix.Stat(b, &statB) == nil && statA.Dev == statB.Dev
 }
 
 // checkTarget refuses a folder with anything but an export in it: it might be a node's own log.
@@ -72,77 +81,41 @@ func checkTarget(path string) error {
 	return err
 }
 
-type exporter struct {
-	Exported
-	source  *ledger.Ledger
-	target  *store.Log
-	disk    jobs
-	scratch []byte
-}
-
-func (e *exporter) run(ctx context.Context, identity *site.Identity, folder vfs.FS, progress Progress) (err error) {
-	value, earlier, err := openManifest(folder, &e.disk)
+func addTo(ctx context.Context, identity *site.Identity, source *ledger.Ledger, folder vfs.FS, progress Progress) (result Exported, err error) {
+	var stick receiver
+	value, earlier, err := openManifest(folder, &stick.disk)
 	if err != nil && !errors.Is(err, store.ErrDamaged) {
-		return err
+		return result, err
 	}
-	save := func(finished bool) error {
-		data, err := json.Marshal(manifest{manifestVersion, e.source.Proofs(), finished, e.Packets})
+	save := func(m manifest) error {
+		m.Version = manifestVersion
+		data, err := json.Marshal(m)
 		if err != nil {
 			return err
 		}
-		return e.disk.await(func(done store.Done) { value.Set(data, done) })
+		return stick.disk.await(func(done store.Done) { value.Set(data, done) })
 	}
 	// A new export's manifest comes before its log, so that an interrupted one is known for what it is.
 	// An earlier one's changes only once its log has shown that it is of this site.
 	if earlier.Version == 0 {
-		if err := save(false); err != nil {
-			return err
+		if err := save(manifest{}); err != nil {
+			return result, err
 		}
 	}
-	if e.target, err = openLog(identity, folder, &e.disk); err != nil {
-		return err
+	if stick.Ledger, err = openStick(identity, folder, &stick.disk); err != nil {
+		return result, err
 	}
-	defer func() { err = errors.Join(err, e.target.Close()) }()
-	if err := save(false); err != nil {
-		return err
+	defer func() { err = errors.Join(err, stick.Close(0)) }()
+	if err := stick.adopt(slices.Concat(earlier.Proofs, source.Proofs())); err != nil {
+		return result, err
 	}
-	marked := e.source.Status(0).Marked
-	for start := uint64(0); start < marked; start += packet.BlockSize {
-		e.copyBlock(start)
-		if err := errors.Join(e.target.Err(), context.Cause(ctx)); err != nil {
-			return err
-		}
-		progress(min(start+packet.BlockSize, marked), marked)
+	if err := save(manifest{Proofs: stick.Proofs()}); err != nil {
+		return result, err
 	}
-	e.Lacking = marked - e.Packets
-	e.clear(marked, math.MaxUint64)
-	if err := e.disk.await(func(done store.Done) { e.target.Sync(0, done) }); err != nil {
-		return err
+	if err := stick.copy(ctx, source, progress); err != nil {
+		return result, err
 	}
-	return save(true)
-}
-
-// copyBlock reads what is there before it writes, which also mends a stick that has been damaged.
-func (e *exporter) copyBlock(start uint64) {
-	block := e.source.MarkedBlock(start)
-	for i, raw := range block {
-		n := start + uint64(i)
-		if there := e.target.Read(n, e.scratch[:0]); there != nil {
-			if e.scratch = there; bytes.Equal(there, raw) {
-				continue
-			}
-			e.clear(n, math.MaxUint64) // the earlier export was of a branch
-		}
-		e.target.Put(0, n, raw)
-		e.Written++
-	}
-	e.Packets += uint64(len(block))
-	e.clear(start+uint64(len(block)), start+packet.BlockSize)
-	e.disk.finish()
-}
-
-func (e *exporter) clear(from, to uint64) {
-	if n, held := e.target.NextHeld(from); held && n < to {
-		e.target.Withdraw(0, n, to)
-	}
+	marked, stranded := stick.Holding()
+	result = Exported{Packets: marked + stranded, Written: stick.added, Lacking: stick.Status(0).Marked - marked}
+	return result, save(manifest{Proofs: stick.Proofs(), Finished: true, Packets: result.Packets})
 }

@@ -1,11 +1,13 @@
 // Package stick carries the stream from one node to another on a USB stick.
 //
-// An export is a folder with an ordinary log in it, and a manifest of the post's signed terms and
-// mark. So its files suit FAT32, and a second export writes only what has changed. Nothing in it is
-// trusted: an import hands it to the node's own ledger, which checks it as it would a neighbour's.
+// An export is a folder with a ledger's files in it, and a manifest of the post's signed terms and mark.
+// So its files suit FAT32, and exports and imports are one operation, which only ever adds: the receiving
+// ledger checks each block as it would a neighbour's, and keeps aside what is of a stranded branch.
 package stick
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,7 +35,7 @@ type manifest struct {
 	Packets  uint64
 }
 
-// Progress hears, block by block, how many packet numbers of all have been dealt with.
+// Progress hears, block by block, how many packets of all have been dealt with.
 type Progress func(done, all uint64)
 
 // jobs is a disk's queue, for a caller that has nothing else to do while it waits.
@@ -76,12 +78,53 @@ func openLedger(identity *site.Identity, folder vfs.FS, disk ledger.Disk, quota 
 	return ledger.Open(0, ledger.Config{Identity: &tablet, FS: folder, Disk: disk, Quota: quota}, nil)
 }
 
-func openLog(identity *site.Identity, folder vfs.FS, disk store.Runner) (*store.Log, error) {
-	log, err := store.Open(0, store.Config{FS: folder, Disk: disk, Site: identity.Site, MaxPacket: packet.MaxSize})
+// untrimmed hides how full a disk is, so that a ledger never deletes history to make room on it.
+type untrimmed struct{ vfs.FS }
+
+// openStick opens an export as a ledger. Only its manifest need say what its terms are.
+func openStick(identity *site.Identity, folder vfs.FS, disk ledger.Disk) (*ledger.Ledger, error) {
+	stick, err := openLedger(identity, untrimmed{folder}, disk, 0)
 	if errors.Is(err, store.ErrOtherSite) {
 		err = ErrOtherSite
 	}
-	return log, err
+	return stick, err
+}
+
+// receiver is the ledger that a copy adds to.
+type receiver struct {
+	*ledger.Ledger
+	disk        jobs
+	held, added uint64 // of the packets offered
+}
+
+// adopt takes terms and marks, and puts aside whatever they strand.
+func (r *receiver) adopt(proofs [][]byte) (err error) {
+	for _, proof := range proofs {
+		r.Adopt(0, proof)
+		r.disk.finish()
+	}
+	for more := true; more && err == nil; r.disk.finish() {
+		more, err = r.Shelve(0)
+	}
+	return err
+}
+
+// copy adds all that it can verify of a source, and saves that even if it is interrupted.
+func (r *receiver) copy(ctx context.Context, source *ledger.Ledger, progress Progress) (err error) {
+	marked, stranded := source.Holding()
+	done := uint64(0)
+	for block := range source.Blocks {
+		held, added, seedErr := r.Seed(0, block)
+		r.held, r.added = r.held+uint64(held), r.added+uint64(added)
+		r.disk.finish()
+		_, diskErr := r.Shelve(0)
+		if err = cmp.Or(seedErr, diskErr, context.Cause(ctx)); err != nil {
+			break
+		}
+		done = min(done+packet.BlockSize, marked+stranded)
+		progress(done, marked+stranded)
+	}
+	return cmp.Or(err, r.disk.await(func(done store.Done) { r.Flush(0, done) }))
 }
 
 // ErrOtherSite means that an export and a node belong to different sites.

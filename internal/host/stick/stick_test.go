@@ -24,6 +24,10 @@ func (s *testSite) export(name, to string) Exported {
 	s.t.Helper()
 	result, err := Export(s.t.Context(), s.Folder(name), to, quiet)
 	must(s.t, err)
+	if !result.SameDisk {
+		s.t.Error("a folder beside the node's was taken for a stick")
+	}
+	result.SameDisk = false
 	return result
 }
 
@@ -44,7 +48,7 @@ func (s *testSite) alter(stick string, change func(*store.Log, *manifest)) {
 	folder, err := vfs.OpenFolder(stick)
 	must(s.t, err)
 	var disk jobs
-	log, err := openLog(s.members[0], folder, &disk)
+	log, err := store.Open(0, store.Config{FS: folder, Disk: &disk, Site: s.members[0].Site, MaxPacket: packet.MaxSize})
 	must(s.t, err)
 	value, m, err := openManifest(folder, &disk)
 	must(s.t, err)
@@ -221,8 +225,11 @@ func TestAQuotaTrimsTabletsButNeverThePost(t *testing.T) {
 		}
 		n.close()
 	}
-	if got := s.export("one", stick); got != (Exported{Packets: last - segment, Lacking: segment}) {
+	if got := s.export("one", t.TempDir()); got != (Exported{Packets: last - segment, Written: last - segment, Lacking: segment}) {
 		t.Errorf("the export of a trimmed tablet gave %+v", got)
+	}
+	if got := s.export("one", stick); got != (Exported{Packets: last}) {
+		t.Errorf("a trimmed tablet left the post's export as %+v", got)
 	}
 }
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"time"
 
 	"tidecast/internal/protocol/ledger/lineage"
@@ -10,17 +9,14 @@ import (
 // Epoch names the history in which packet numbers are meant: neighbours trade packets only while
 // theirs are equal and not 0. It changes with the term.
 func (l *Ledger) Epoch() uint64 {
-	if l.term == nil || l.salvage != nil {
-		return 0
-	}
-	return l.term.Term.Nonce
+	return l.term.ID().Nonce
 }
 
 // align moves the node into the newest term that it knows. After a start it goes by the terms written
 // in the log's own packets, so a crash at any point, or the loss of the facts, only makes it start again.
 func (l *Ledger) align(now time.Duration) {
 	newest := l.facts.terms.Newest()
-	if newest == l.term || newest == nil || l.salvage != nil {
+	if newest == l.term || newest == nil {
 		return
 	}
 	if p := l.poll; p != nil && p.opening != nil && p.term.After(newest.Term) {
@@ -36,13 +32,11 @@ func (l *Ledger) align(now time.Duration) {
 	keep := uint64(0)
 	if from := l.facts.terms.Find(logTerm); from != nil {
 		keep = lineage.Share(from, newest).Packets
-		if l.startSalvage(now, from, keep) {
-			return
-		}
 	} else if held {
 		keep = l.searchFork(newest)
 	}
-	l.enter(now, newest, keep)
+	l.strand(now, logTerm, keep)
+	l.enter(now, newest)
 }
 
 // lastTerm is the term of the last packet that can be read.
@@ -66,14 +60,15 @@ func (l *Ledger) searchFork(term *lineage.Term) uint64 {
 	return end
 }
 
-// enter makes term the node's history, of which the log holds the first keep packets at most.
-func (l *Ledger) enter(now time.Duration, term *lineage.Term, keep uint64) {
-	// Even beyond the log's end: packets that could not be read may be readable after a restart.
-	l.log.Withdraw(now, keep, math.MaxUint64)
+// enter makes term the node's history. The log holds nothing of any other.
+func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.term = term
 	l.intake.reset()
 	l.reading = reading{}
 	l.witness.reset()
+	l.trail.Enter(term.Term)
+	l.shelf.sweeper = sweeper{}
+	l.shelf.tendBy(now)
 	l.rejudgeMarks(now)
 	l.assignDuties(now)
 	l.answerPoll(now)

@@ -5,11 +5,16 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // callLife is how long a call is passed to new neighbours. The post repeats one sooner while it matters.
 const callLife = 3 * mostCallGap
+
+// answerRoom is what an answer has for the list of its voter's packets.
+const answerRoom = 1000
 
 // call is the post's latest question to the whole mesh. Replies go back the way that it first came.
 // A reply that a broken link loses is asked for again by the next round, which finds new ways.
@@ -19,8 +24,8 @@ type call struct {
 	raw      []byte
 	heardAt  time.Duration
 	upstream *neighbour
-	// passed holds the members or packets that have gone upstream in this round.
-	passed map[uint64]bool
+	// passed holds the members whose answers have gone upstream in this round.
+	passed map[site.ID]bool
 }
 
 // skips has a bit set for each reply that the post does not need.
@@ -51,9 +56,8 @@ func (l *Ledger) heardCall(now time.Duration, from *neighbour, raw []byte) {
 	if !ok || !newer || fields.Term != l.promise() || !l.signedByPost(fields.Term, raw) {
 		return
 	}
-	l.call = call{Call: fields, skip: bytes.Clone(skip), raw: bytes.Clone(raw), heardAt: now, upstream: from, passed: map[uint64]bool{}}
-	// A node that can supply a branch spares those behind it, who would mostly send the same.
-	if l.callIsOpen(now) && !l.supplyBranch() {
+	l.call = call{Call: fields, skip: bytes.Clone(skip), raw: bytes.Clone(raw), heardAt: now, upstream: from, passed: map[site.ID]bool{}}
+	if l.callIsOpen(now) {
 		l.tellOthers(from, 0, raw, control.Now)
 	}
 	l.answerPoll(now)
@@ -70,7 +74,7 @@ func (l *Ledger) takeEarlyCalls(now time.Duration) {
 // callIsOpen reports whether the post may still be waiting for replies.
 func (l *Ledger) callIsOpen(now time.Duration) bool {
 	c := &l.call
-	answered := c.Branch.IsZero() && !c.Term.After(l.facts.terms.Newest().ID())
+	answered := !c.Term.After(l.facts.terms.Newest().ID())
 	return c.raw != nil && now-c.heardAt < callLife && !answered && c.Term == l.promise()
 }
 
@@ -80,47 +84,40 @@ func (l *Ledger) repeatCall(now time.Duration, to *neighbour) {
 	}
 }
 
-// passUp sends the reply about a member or packet towards the post, once in a round.
-func (l *Ledger) passUp(about uint64, raw []byte, urgency control.Urgency) {
-	if c := &l.call; c.upstream != nil && c.skip.wants(about-c.Start) && !c.passed[about] {
-		c.passed[about] = true
-		l.tell(c.upstream, about, raw, urgency)
+// passUp sends a member's answer towards the post, once in a round.
+func (l *Ledger) passUp(voter site.ID, raw []byte) {
+	if l.call.wants(voter) {
+		l.call.passed[voter] = true
+		l.tell(l.call.upstream, uint64(voter), raw, control.Now)
 	}
+}
+
+func (c *call) wants(voter site.ID) bool {
+	return c.upstream != nil && c.skip.wants(uint64(voter)-c.Start) && !c.passed[voter]
 }
 
 // answerPoll tells a polling post what this node knows, once its promise is durable.
 func (l *Ledger) answerPoll(now time.Duration) {
-	c, id := &l.call, uint64(l.me.ID)
-	if !l.callIsOpen(now) || !c.Branch.IsZero() || c.Term != l.state.promised || !c.skip.wants(id-c.Start) || c.passed[id] || l.salvage != nil {
+	c := &l.call
+	if !l.callIsOpen(now) || c.Term != l.state.promised || !c.wants(l.me.ID) {
 		return
 	}
-	answer := message.Answer{Poll: c.Term, Voter: l.me.ID, Term: l.term.ID(), Packets: l.signedEnd(l.log.Missing(0))}
+	sound, end := l.soundRuns()
+	// Damage may have shortened the log, but the mark still tells how much was accepted.
+	answer := message.Answer{Poll: c.Term, Voter: l.me.ID, Term: l.term.ID(), Packets: max(end, l.mark.packets)}
 	if l.term == nil {
 		answer.Term, _ = l.lastTerm()
 	}
-	// Damage may have shortened the log, but the mark still tells how much was accepted.
-	answer.Packets = max(answer.Packets, l.mark.packets)
-	l.passUp(id, l.notary.Sign(l.me.SignSecret, answer, nil), control.Now)
+	l.passUp(l.me.ID, l.notary.Sign(l.me.SignSecret, answer, sound.Encode(answerRoom)))
 }
 
 func (l *Ledger) heardAnswer(now time.Duration, raw []byte) {
-	answer, _, ok := message.Decode[message.Answer](raw)
+	answer, sound, ok := message.Decode[message.Answer](raw)
 	switch {
 	case !ok:
 	case l.poll != nil && answer.Poll == l.poll.term:
-		l.countAnswer(now, answer, raw)
-	case l.callIsOpen(now) && l.call.Branch.IsZero() && answer.Poll == l.call.Term:
-		l.passUp(uint64(answer.Voter), raw, control.Now)
-	}
-}
-
-func (l *Ledger) heardPiece(now time.Duration, raw []byte) {
-	piece, body, ok := message.Decode[message.Piece](raw)
-	switch {
-	case !ok || piece.Branch.IsZero():
-	case l.post != nil:
-		l.takePiece(now, piece, body)
-	case piece.Branch == l.call.Branch:
-		l.passUp(piece.Number, raw, control.Now)
+		l.countAnswer(now, vote{answer, stretch.Decode(sound)}, raw)
+	case l.callIsOpen(now) && answer.Poll == l.call.Term:
+		l.passUp(answer.Voter, raw)
 	}
 }

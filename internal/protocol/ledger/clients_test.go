@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
 
@@ -135,7 +136,7 @@ func (m *mesh) settle(publishers ...*publisher) (recovered int) {
 			if n.ledger == nil || n.reader.paused {
 				continue
 			}
-			if len(n.reader.got) < total || stream != nil && total > 0 && n.reader.cursor != stream[len(stream)-1].Cursor || len(n.ledger.stranded()) > 0 {
+			if len(n.reader.got) < total || stream != nil && total > 0 && n.reader.cursor != stream[len(stream)-1].Cursor || n.ledger.Leads() && n.ledger.stranded() > 0 {
 				return false
 			}
 			stream = n.reader.got
@@ -149,10 +150,7 @@ func (m *mesh) settle(publishers ...*publisher) (recovered int) {
 			}
 		}
 	}
-	branched := false
-	for _, n := range m.nodes {
-		branched = branched || n.ledger != nil && len(n.ledger.facts.claims) > 0
-	}
+	branched := m.told[message.KindClaim] > 0
 	seen, last := map[string]bool{}, map[byte]uint64{}
 	for _, u := range stream {
 		p, counter := byName[u.Body[0]], uint64(binary.BigEndian.Uint32(u.Body[1:]))

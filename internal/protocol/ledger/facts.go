@@ -20,10 +20,9 @@ type facts struct {
 	known map[[16]byte]bool // by hash
 	sum   [16]byte          // of the hashes, by exclusive or
 
-	ballot          message.Ballot // the newest
-	promise         []byte         // the fact that holds it
-	terms           lineage.Tree
-	claims, settled stretches
+	ballot  message.Ballot // the newest
+	promise []byte         // the fact that holds it
+	terms   lineage.Tree
 
 	value *store.Value
 	// saving and saved count how many of all have been handed to the disk, and are durable.
@@ -36,8 +35,6 @@ type facts struct {
 }
 
 const (
-	// maxClaims bounds the only facts that a tablet can make by itself.
-	maxClaims = 4096
 	// factsQuiet is how long after a start, or the last news, the facts count as complete.
 	factsQuiet = 5 * time.Second
 )
@@ -88,7 +85,6 @@ func (l *Ledger) saveFacts() {
 			l.saveFacts()
 			l.vouch(now)
 		}
-		l.endSalvage(now)
 	})
 }
 
@@ -125,7 +121,7 @@ func (l *Ledger) learned(now time.Duration) {
 	l.reviewStanding(now)
 	l.chooseRole(now)
 	l.align(now)
-	l.dropSettledBranches()
+	l.trail.Review()
 	l.takeEarlyCalls(now)
 	if l.post != nil {
 		l.post.reviewBy(now)
@@ -136,7 +132,7 @@ func (l *Ledger) heardHello(from *neighbour, raw []byte) {
 	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {
 		// Revocations go first, so that no void term is followed meanwhile. Then the latest, so that a
 		// post with an old disk outbids them all at once.
-		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment}, {message.KindBallot, message.KindOpening}, {message.KindClaim, message.KindSettlement}} {
+		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment}, {message.KindBallot, message.KindOpening}} {
 			for i, fact := range slices.Backward(l.facts.all) {
 				if slices.Contains(kinds, message.KindOf(fact)) {
 					l.tell(from, uint64(i), fact, control.Now)
@@ -151,31 +147,13 @@ func (l *Ledger) addFact(raw []byte) bool {
 	f := &l.facts
 	hash := sha256.Sum256(raw)
 	name := [16]byte(hash[:])
-	if f.known[name] || !l.applyFact(raw) {
+	if f.known[name] || !l.applyAuthority(raw) {
 		return false
 	}
 	f.known[name] = true
 	f.all = append(f.all, bytes.Clone(raw))
 	subtle.XORBytes(f.sum[:], f.sum[:], name[:])
 	return true
-}
-
-func (l *Ledger) applyFact(raw []byte) bool {
-	f := &l.facts
-	if settlement, _, ok := message.Decode[message.Settlement](raw); ok {
-		if ok = slices.ContainsFunc(l.keys.bids, func(b bid) bool { return l.notary.Check(b.key, raw) }); ok {
-			f.settled = append(f.settled, stretch{settlement.Branch, settlement.From, settlement.To})
-		}
-		return ok
-	}
-	if claim, proof, ok := message.Decode[message.Claim](raw); ok && len(f.claims) < maxClaims {
-		mark, _, ok := message.Decode[message.Mark](proof)
-		if ok = ok && claim.From < claim.To && claim.To <= mark.Packets && l.signedByPost(mark.Term, proof); ok && !l.void(mark.Term) {
-			f.claims = append(f.claims, stretch{mark.Term, claim.From, claim.To})
-		}
-		return ok
-	}
-	return l.applyAuthority(raw)
 }
 
 // promise is the oldest term that may still get receipts from this node.

@@ -29,16 +29,7 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	if l.state.HighWater != l.log.End() || l.state.Doubt != "" || len(l.state.Neighbours) != 2 || l.ownTerm() != l.term.Term {
 		t.Errorf("the state is %+v", l.state.state)
 	}
-	if !l.Revoked(6) || len(l.facts.claims) != 1 || len(l.facts.settled) != 1 {
+	if !l.Revoked(6) {
 		t.Errorf("the facts are %+v", l.facts)
-	}
-	if l.loadIndex(l.log.End()); l.indexer.next == 0 {
-		t.Fatal("the checkpoint was not used")
-	}
-	first, _ := l.parsed(0)
-	for seq, record := range first.Ends() {
-		if found, _ := l.indexer.table.Find(record.Publisher, record.Counter); found != seq {
-			t.Errorf("the checkpoint has update %d as %d", seq, found)
-		}
 	}
 }

@@ -14,8 +14,8 @@ func FuzzHeard(f *testing.F) {
 	seed := running(f, triangle).nodes[1].ledger
 	term := seed.term.Term
 	for _, fields := range []message.Fields{
-		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{To: 1},
-		message.Settlement{Branch: term}, message.Hello{}, message.Mark{Term: term, Packets: 99},
+		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{Serial: 1, Search: message.Search{Term: term}, Lost: true},
+		message.Settlement{Term: term}, message.Request{Branch: term, Count: 9}, message.Hello{}, message.Mark{Term: term, Packets: 99},
 		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
 		message.Relayed{Nonce: term.Nonce, Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
 		message.Answer{Poll: term, Voter: 1}, message.Piece{Branch: term},

@@ -29,6 +29,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/trail"
 	"tidecast/internal/protocol/store"
 )
 
@@ -61,8 +62,8 @@ type Ledger struct {
 	history    history
 	witness    witness
 	call       call
-	branches   []*branch
-	salvage    *salvage // set while a stranded tail is being copied aside
+	shelf      shelf
+	trail      *trail.Trail
 
 	roster roster
 	// At most one of poll and post is set: while this node recovers as the post, and while it is the post.
@@ -88,12 +89,13 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 		indexer:  indexer{dueAt: control.Never},
 		choresAt: control.Never,
 	}
+	l.trail = trail.New(l.me.ID, trailHost{l}, outbox)
 	var err error
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
 	}
 	l.openHistory(now, config.Quota)
-	if err := errors.Join(l.openState(), l.openFacts(), l.openBranches(now)); err != nil {
+	if err := errors.Join(l.openState(), l.openFacts(), l.openShelf(now)); err != nil {
 		return nil, errors.Join(err, l.log.Close())
 	}
 	l.restoreMark()
@@ -114,11 +116,7 @@ func (l *Ledger) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
 func (l *Ledger) Close(now time.Duration) error {
 	l.closed = true
 	l.standDown(now)
-	err := l.log.Close()
-	for _, b := range l.branches {
-		err = errors.Join(err, b.log.Close())
-	}
-	return err
+	return errors.Join(l.log.Close(), l.shelf.close())
 }
 
 // Deadline is when Wake is next due, or control.Never.
@@ -129,10 +127,7 @@ func (l *Ledger) Deadline() time.Duration {
 	} else if l.poll != nil {
 		due = min(due, l.poll.reviewAt)
 	}
-	for _, b := range l.branches {
-		due = min(due, b.log.Deadline())
-	}
-	return due
+	return min(due, l.shelf.deadline())
 }
 
 // Wake does what is due.
@@ -143,9 +138,7 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.log.Deadline() <= now {
 		l.log.Wake(now)
 	}
-	for _, b := range l.branches {
-		b.log.Wake(now)
-	}
+	l.wakeShelf(now)
 	l.wakeHistory(now)
 	if l.choresAt <= now {
 		l.chores(now)
@@ -196,7 +189,7 @@ func (l *Ledger) parsed(n uint64) (packet.Packet, bool) {
 // signedEnd is the most packets, up to limit, that end in a held signature. Only there can
 // another node verify them.
 func (l *Ledger) signedEnd(limit uint64) uint64 {
-	for ; limit > l.log.Trimmed() && limit%packet.BlockSize != 0; limit-- {
+	for ; limit%packet.BlockSize != 0; limit-- {
 		if p, ok := l.parsed(limit - 1); ok && p.Signed {
 			break
 		}

@@ -39,7 +39,7 @@ func (l *Ledger) heardMark(now time.Duration, from *neighbour, raw []byte) {
 	if !ok {
 		return
 	}
-	if heard.Term.After(l.term.ID()) || l.salvage != nil {
+	if heard.Term.After(l.term.ID()) {
 		if early, _, ok := message.Decode[message.Mark](from.early); !ok || heard.Term != early.Term || heard.Packets > early.Packets {
 			from.early = bytes.Clone(raw)
 		}

@@ -32,7 +32,7 @@ type mesh struct {
 	serial int
 	nodes  []*node
 	pairs  [][2]int
-	cut    map[int]bool // one side of a partition
+	cut    map[int]int // the island of each node
 	loss   float64
 	pace   int  // packets that the post may make, and a link move, in each hop's time
 	halted bool // the post admits nothing
@@ -237,9 +237,9 @@ func (m *mesh) wipe(ids ...int) {
 
 // partition cuts those nodes off from the rest. With none, it heals.
 func (m *mesh) partition(ids ...int) {
-	m.cut = map[int]bool{}
+	m.cut = map[int]int{}
 	for _, id := range ids {
-		m.cut[id] = true
+		m.cut[id] = 1
 	}
 	m.relink()
 }

@@ -48,6 +48,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.spreadMark(control.Now)
 	l.greetHistory(now, n)
 	l.repeatCall(now, n)
+	l.trail.Joined(port, peer.ID)
 	l.assignDuties(now)
 }
 
@@ -59,6 +60,7 @@ func (l *Ledger) Left(now time.Duration, port control.Port) {
 	}
 	l.byPort[port] = nil
 	l.history.courier.Left(now, port)
+	l.trail.Left(now, port)
 	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
 	if l.call.upstream == n {
 		l.call.upstream = nil
@@ -92,8 +94,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardCall(now, from, raw)
 	case message.KindAnswer:
 		l.heardAnswer(now, raw)
-	case message.KindPiece:
-		l.heardPiece(now, raw)
+	case message.KindClaim, message.KindRequest, message.KindPiece, message.KindSettlement:
+		l.heardTrail(now, from, raw)
 	case message.KindFloor, message.KindKeeper, message.KindTrail, message.KindWant, message.KindParcel, message.KindRefusal:
 		l.heardHistory(now, from, raw)
 	default:

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -55,7 +54,7 @@ func (l *Ledger) continueOpening(now time.Duration, p *poll) {
 	switch {
 	case !o.synced:
 		l.log.Sync(now, then(func(now time.Duration) {
-			if o.synced = l.log.Unsynced(l.log.Trimmed()) >= o.First; !o.synced {
+			if o.synced = l.log.Unsynced(packet.BlockStart(max(o.First, 1)-1)) >= o.First; !o.synced {
 				p.opening = nil
 				l.align(now)
 				return
@@ -76,11 +75,10 @@ func (l *Ledger) continueOpening(now time.Duration, p *poll) {
 func (l *Ledger) finishOpening(now time.Duration, p *poll) {
 	l.learn(now, nil, l.state.Opening)
 	if l.term.ID() != p.term {
-		// The node's own stranded tail is being put aside first.
+		// A newer term, or a revocation, came while the record was being saved.
 		p.reviewAt = now + reviewGap
 		return
 	}
-	l.log.Withdraw(now, p.opening.First, math.MaxUint64)
 	silent := l.silent(l.roster.ids)
 	l.lead(now, p.opening.digest)
 	if p.opening.promoted {

@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 const (
@@ -14,8 +15,6 @@ const (
 	neighbourPatience = 30 * time.Second
 	// promotedQuiet is how long a promoted post waits after the latest answer, for more.
 	promotedQuiet = 3 * time.Second
-	// refillPatience is how long a refill may stand still before the post asks again or, if promoted, gives up.
-	refillPatience = 10 * time.Second
 	// Calls are repeated after leastCallGap, and more slowly while they bring nothing.
 	leastCallGap = time.Second
 	mostCallGap  = 4 * time.Second
@@ -29,12 +28,13 @@ type poll struct {
 	// balloted says that the ballot is durable and has gone out; saving that it is on its way to the disk.
 	balloted, saving bool
 	tries            int // see promotionTries
-	answers          map[site.ID]message.Answer
+	answers          map[site.ID]vote
 	// end is the length of the log when the poll began. Anything longer shows that it is old.
 	end     uint64
 	opening *opening // set once the history is chosen
-	// waitingFor is what holds the poll up, for the operator.
+	// waitingFor is what holds the poll up, for the operator, and awaited whose answers would end that.
 	waitingFor   string
+	awaited      []site.ID
 	needsPromote bool
 
 	round   uint32
@@ -44,11 +44,17 @@ type poll struct {
 	startedAt, answeredAt, refilledAt, reviewAt time.Duration
 }
 
+// vote is an answer, and the packets of its term's history that its voter can supply.
+type vote struct {
+	message.Answer
+	sound stretch.Set
+}
+
 func (l *Ledger) startPoll(now time.Duration, promotion bool) {
 	ballot, term := l.nextBallot(promotion)
 	l.state.Ballot = ballot
 	next := &poll{
-		term: term, answers: map[site.ID]message.Answer{}, end: l.log.End(), waitingFor: "its disk",
+		term: term, answers: map[site.ID]vote{}, end: l.log.End(), waitingFor: "its disk",
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
 	}
 	if l.poll != nil {
@@ -80,7 +86,7 @@ func (l *Ledger) sendBallot(p *poll) {
 	})
 }
 
-func (l *Ledger) countAnswer(now time.Duration, answer message.Answer, raw []byte) {
+func (l *Ledger) countAnswer(now time.Duration, answer vote, raw []byte) {
 	p := l.poll
 	if _, heard := p.answers[answer.Voter]; heard || answer.Poll != p.term || !l.notary.Check(l.tabletKey(answer.Voter), raw) {
 		return
@@ -131,7 +137,7 @@ func (l *Ledger) reviewPoll(now time.Duration) {
 	if longest > p.end || l.term.ID().After(l.ownTerm()) {
 		l.doubt(doubtOld)
 	}
-	p.needsPromote = false
+	p.needsPromote, p.awaited = false, nil
 	switch {
 	case len(silent) > 0 && !l.heardEnough(now):
 		p.refilledAt = now
@@ -143,24 +149,28 @@ func (l *Ledger) reviewPoll(now time.Duration) {
 		if l.state.Doubt == "" && len(silent) > 0 {
 			longest = max(longest, l.state.HighWater)
 		}
-		l.refill(now, longest)
+		l.refill(now, longest, silent)
 	}
 }
 
 // heardEnough reports whether the post may go on without the tablets that are silent.
 func (l *Ledger) heardEnough(now time.Duration) bool {
 	p := l.poll
+	p.awaited = l.roster.ids
 	switch {
 	case l.state.Doubt != "" && !l.state.Promoted:
 		p.waitingFor, p.needsPromote = "every tablet's answer, or for `tidecast promote`, because "+l.state.Doubt, true
 	case len(p.answers) < quorum:
 		p.waitingFor = "answers: fewer than two other nodes are in reach"
 	case l.state.Doubt != "":
-		p.waitingFor = "the last answers"
+		p.waitingFor, p.awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet
 	default:
-		p.waitingFor = "the answers of its last neighbours"
-		return len(l.silent(l.state.Neighbours)) <= 1 || now-p.startedAt >= neighbourPatience
+		p.waitingFor, p.awaited = "the answers of its last neighbours", l.state.Neighbours
+		if len(l.silent(p.awaited)) <= 1 || now-p.startedAt >= neighbourPatience {
+			p.awaited = nil
+			return true
+		}
 	}
 	return false
 }
@@ -170,50 +180,13 @@ func (l *Ledger) heardEnough(now time.Duration) bool {
 func (l *Ledger) longestTail() (longest uint64, known bool) {
 	logTerm, _ := l.lastTerm()
 	term := l.term.ID()
-	known = l.salvage == nil && !logTerm.After(term) && !l.ownTerm().After(term)
+	known = !logTerm.After(term) && !l.ownTerm().After(term)
 	longest = l.mark.packets
 	for _, answer := range l.poll.answers {
 		known = known && !answer.Term.After(term)
 		longest = max(longest, l.reachIn(l.term, answer.Term, answer.Packets))
 	}
 	return longest, known
-}
-
-// refill waits for the scheduler to bring the log up to longest, and then opens the term.
-func (l *Ledger) refill(now time.Duration, longest uint64) {
-	p := l.poll
-	first := l.signedEnd(l.log.Missing(0))
-	if l.term == nil {
-		first = 0
-	}
-	stuck := now-p.refilledAt >= refillPatience
-	if first < longest && (!stuck || !l.state.Promoted) || l.salvage != nil {
-		p.waitingFor = "its log to be refilled"
-		if stuck {
-			p.waitingFor, p.needsPromote = "packets that no node in reach holds, or for `tidecast promote`", true
-			l.askAgain(now, first)
-		}
-		return
-	}
-	p.waitingFor = "its log to be read"
-	if l.indexUpTo(now, first) {
-		l.startOpening(now, first)
-	} else {
-		p.reviewAt = now + time.Millisecond
-	}
-}
-
-// askAgain forgets the answers that promised more than has come: those tablets may have lost it since.
-func (l *Ledger) askAgain(now time.Duration, held uint64) {
-	p := l.poll
-	if now-p.answeredAt < refillPatience {
-		return
-	}
-	for id, answer := range p.answers {
-		if answer.Term.After(l.term.ID()) || l.reachIn(l.term, answer.Term, answer.Packets) > held {
-			delete(p.answers, id)
-		}
-	}
 }
 
 // callRoster floods a call for the answers of silent tablets, a window at a time.

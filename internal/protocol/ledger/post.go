@@ -92,7 +92,7 @@ func (l *Ledger) reviewPost(now time.Duration) {
 	l.adjustReach(now)
 	l.rescue(now)
 	l.expireOffers(now)
-	if p.blocked || p.reach > 1 || p.confirmed != p.head || len(p.waiting) > 0 || p.rescues.active() {
+	if p.blocked || p.reach > 1 || p.confirmed != p.head || len(p.waiting) > 0 {
 		p.reviewBy(now + reviewGap)
 	}
 }

@@ -2,187 +2,286 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/ledger/trail"
 )
 
-// rescues is the post's work of publishing again what stranded branches accepted. It calls for a
-// branch one block at a time, checks the signatures, and queues each update that the log lacks.
+const (
+	// searchGap is the least time between searches.
+	searchGap = time.Second
+	// pieceGap is how long the post lets pieces gather before it looks at them.
+	pieceGap = 10 * time.Millisecond
+	// fetchAhead is how far fetching may run ahead of publishing, so that a slow way does not stop the others.
+	fetchAhead = 4 * trail.MaxWants
+	// fetchSpan is how much of the recent flow of pieces may be awaited, beyond one block.
+	fetchSpan = 2 * time.Second
+	// gapPatience is how long a stretch that follows a gap waits for it to fill, which keeps each publisher's
+	// order. The first rest after a failure is as long.
+	gapPatience = 10 * time.Second
+	longestRest = time.Hour
+)
+
+// rescues is the post's work of publishing again what stranded branches hold and the log lacks.
 type rescues struct {
-	open    []*rescue // the first has the current call
-	waiting int       // recovered updates in the waiting room
-	round   uint32
-	callAt  time.Duration
-	callGap time.Duration
+	all                  []*rescue // the first that can move does
+	waiting              int       // recovered updates in the waiting room
+	searchAt, reviewedAt time.Duration
+	// arrivals lists when pieces came, within the last fetchSpan.
+	arrivals []time.Duration
 }
 
-func (rs *rescues) active() bool { return len(rs.open) > 0 }
-
-// rescue is the progress on one branch.
+// rescue goes through one unbroken stretch of a branch, in order. A gap starts another.
 type rescue struct {
-	stretch
-	done      uint64 // packets before this are settled
-	next      uint64 // packets before this have been queued
-	block     [packet.BlockSize][]byte
+	// Stretch starts at a block and ends at a signature. Each update within it is in the log, the waiting
+	// room or ready.
+	stretch.Stretch
+	pieces    map[uint64][]byte // unverified, from the start of the block at To
 	assembler packet.Assembler
-	// safeAt is how many updates must be accepted for everything before next to be; 0 until that is known.
-	safeAt uint64
-}
+	ready     []packet.Record
 
-// wanted is the part of the block at next that lies in the stretch.
-func (r *rescue) wanted() [][]byte {
-	return r.block[:min(packet.BlockSize, r.to-min(r.to, packet.BlockStart(r.next)))]
-}
+	// settled is the To of the latest settlement, and since the log's length when work went on from there.
+	settled, since uint64
+	// next is the settlement to make once its Packets are confirmed. Its To is 0 while there is none.
+	next message.Settlement
 
-func (r *rescue) gathered() bool {
-	return !slices.ContainsFunc(r.wanted(), func(raw []byte) bool { return raw == nil })
+	movedAt time.Duration
+	// It rests until restUntil, or after a failure only until more than failedAt can be had.
+	rest, restUntil time.Duration
+	failedAt        uint64
 }
 
 // rescue moves every rescue on, as far as it can just now.
 func (l *Ledger) rescue(now time.Duration) {
 	p, rs := l.post, &l.post.rescues
-	l.findRescues()
-	// The next block travels while the last is admitted, unless the waiting room is half full.
-	if !rs.active() || rs.waiting > 0 && p.waitingBytes >= p.room()*l.capacity/2 {
-		return
+	if search, needed := l.trail.NextSearch(); needed && now >= rs.searchAt {
+		rs.searchAt = now + searchGap
+		l.trail.Start(l.signAsPost(search.Term, search, nil))
+	} else if needed {
+		p.reviewBy(rs.searchAt)
 	}
-	for _, r := range rs.open {
-		if rs.waiting > 0 {
-			break
-		}
-		if r.safeAt == 0 {
-			r.safeAt = p.head.updates
-		}
-		// Part of a branch is settled once the rest has stopped coming, so that its holders can let it go.
-		stopped := r.next >= r.to || rs.callGap == mostCallGap
-		if stopped && r.next > r.done && p.confirmed.updates >= r.safeAt {
-			r.done = r.next
-			l.learn(now, nil, l.signAsPost(l.term.Term, message.Settlement{Branch: r.branch, From: r.from, To: r.next}, nil))
+	l.findRescues(now)
+	busy := false
+	for _, r := range rs.all {
+		reach := l.reach(r)
+		switch {
+		case p.blocked: // time stands still
+			r.movedAt, r.restUntil = now, r.restUntil+now-rs.reviewedAt
+		case len(r.ready) == 0 && reach <= r.To:
+			r.movedAt = now
+			l.settle(now, r)
+		case len(r.ready) == 0 && now < r.restUntil && (r.failedAt == 0 || reach <= r.failedAt):
+			r.movedAt = now
+			l.settle(now, r)
+			p.reviewBy(r.restUntil)
+		case busy:
+			r.movedAt = now
+		default:
+			busy = true
+			l.advance(now, r, reach)
+			p.reviewBy(now + reviewGap)
 		}
 	}
-	if now < rs.callAt || p.blocked {
-		return
-	}
-	l.queueBlock(now, rs.open[0]) // whatever an unfinished round brought
-	rs.open = append(rs.open[1:], rs.open[0])
-	rs.callGap = min(max(2*rs.callGap, leastCallGap), mostCallGap)
-	rs.callAt = now + rs.callGap
-	l.callBranch(now, rs.open[0])
+	rs.reviewedAt = now
 }
 
-// findRescues keeps a rescue open for each stranded stretch.
-func (l *Ledger) findRescues() {
-	rs, stranded := &l.post.rescues, l.stranded()
-	rs.open = slices.DeleteFunc(rs.open, func(r *rescue) bool {
-		return !slices.ContainsFunc(stranded, func(s stretch) bool { return s.branch == r.branch && s.from == r.from })
-	})
-	for _, s := range stranded {
-		at := slices.IndexFunc(rs.open, func(r *rescue) bool { return r.branch == s.branch })
-		if at < 0 {
-			// After a settled part, go back only as far as an update that straddles its end can have begun.
-			done := l.facts.settled.reach(s.branch, s.from)
-			next := max(s.from, done-min(done, uint64(packet.MaxUpdate/l.capacity+1)))
-			r := &rescue{stretch: stretch{s.branch, s.from, 0}, done: done, next: packet.BlockStart(next)}
-			at, rs.open = len(rs.open), append(rs.open, r)
+// findRescues starts a rescue for each claim that no other will come to.
+func (l *Ledger) findRescues(now time.Duration) {
+	p, rs := l.post, &l.post.rescues
+	rs.all = slices.DeleteFunc(rs.all, func(r *rescue) bool { return l.void(r.Branch) || r.To == r.From && l.reach(r) == r.From })
+	for _, claim := range l.trail.Claimed() {
+		if !l.rescuable(claim) {
+			continue
 		}
-		if r := rs.open[at]; r.to != s.to {
-			r.to, rs.callAt, rs.callGap = s.to, 0, 0
+		r := &rescue{Stretch: claim, pieces: map[uint64][]byte{}, since: p.head.packets, movedAt: now, rest: gapPatience}
+		if r.To = packet.BlockStart(claim.From); l.reach(r) < claim.From {
+			r.To += packet.BlockSize // a block cannot be verified without its start
 		}
+		r.From, r.settled = r.To, r.To
+		if r.From > l.reachIn(l.term, r.Branch, r.From) {
+			r.restUntil = now + gapPatience
+		}
+		covered := slices.ContainsFunc(rs.all, func(other *rescue) bool {
+			return other.Branch == r.Branch && other.From <= r.From && r.From < l.reach(other)
+		})
+		if r.From < claim.To && !covered {
+			rs.all = append(rs.all, r)
+		}
+	}
+	slices.SortStableFunc(rs.all, func(a, b *rescue) int { return cmp.Or(a.Branch.Compare(b.Branch), cmp.Compare(a.From, b.From)) })
+}
+
+// reach is the first packet that a rescue lacks and cannot get just now.
+func (l *Ledger) reach(r *rescue) uint64 {
+	claimed := l.trail.Claimed()
+	for n := r.To; ; {
+		next := max(claimed.Reach(r.Branch, n), l.reachIn(l.term, r.Branch, l.log.Unsynced(n)))
+		if next <= n && r.pieces[n] == nil {
+			return n
+		}
+		n = max(next, n+1)
 	}
 }
 
-// callBranch gathers the block at r.next from this node's own logs, and calls for the rest.
-func (l *Ledger) callBranch(now time.Duration, r *rescue) {
-	if r.next >= r.to {
-		return
-	}
-	start, own := packet.BlockStart(r.next), l.findBranch(r.branch)
-	shared := l.reachIn(l.term, r.branch, r.to)
-	skip := newSkips(packet.BlockSize)
-	for n := start; n < min(start+packet.BlockSize, r.to); n++ {
-		slot := &r.block[n-start]
-		if *slot == nil && n < shared {
-			*slot = l.log.Read(n, nil)
+// advance fetches, verifies and queues what it can of the packets before reach.
+func (l *Ledger) advance(now time.Duration, r *rescue, reach uint64) {
+	l.fetch(now, r, reach)
+	for blocks := 0; l.queueReady(now, r) && r.To < reach && blocks < shelfStep/packet.BlockSize; blocks++ {
+		end := min(reach, packet.BlockStart(r.To)+packet.BlockSize)
+		gathered := r.To
+		for gathered < end && r.pieces[gathered] != nil {
+			gathered++
 		}
-		if *slot == nil && own != nil {
-			*slot = own.log.Read(n, nil)
+		if gathered < end && now-r.movedAt < 2*trail.WantLife {
+			return
 		}
-		if *slot == nil {
-			skip.want(n - start)
+		if l.takePieces(r, gathered); r.To < end {
+			// The rest is damaged, false or not coming. Its holder may only have said so, and others must go on.
+			maps.DeleteFunc(r.pieces, func(n uint64, _ []byte) bool { return n >= r.To })
+			r.restUntil, r.failedAt, r.rest = now+r.rest, reach, min(2*r.rest, longestRest)
+			return
 		}
+		r.movedAt, r.rest, r.restUntil, r.failedAt = now, gapPatience, 0, 0
 	}
-	if r.gathered() {
-		l.queueBlock(now, r)
-		return
-	}
+	r.movedAt = now
+}
+
+// fetch gathers the packets ahead from this node's own logs, and asks for the rest.
+func (l *Ledger) fetch(now time.Duration, r *rescue, reach uint64) {
 	rs := &l.post.rescues
-	rs.round++
-	l.sendCall(now, message.Call{Term: l.term.Term, Round: maxPollRounds + rs.round, Branch: r.branch, Start: start}, skip)
+	rs.arrivals = slices.DeleteFunc(rs.arrivals, func(at time.Duration) bool { return now-at > fetchSpan })
+	awaited := l.trail.Awaited(now)
+	room := min(packet.BlockSize+len(rs.arrivals), trail.MaxWants) - len(awaited)
+	shared := l.reachIn(l.term, r.Branch, reach)
+	var wanted []stretch.Stretch
+	for n := r.To; n < min(reach, r.To+fetchAhead); n++ {
+		if r.pieces[n] != nil || awaited[message.Piece{Branch: r.Branch, Number: n}] {
+			continue
+		}
+		raw := l.shelf.read(r.Branch, n)
+		if raw == nil && n < shared {
+			raw = l.log.Read(n, nil)
+		}
+		if raw != nil {
+			r.pieces[n] = raw
+		} else if room--; room >= 0 {
+			wanted = append(wanted, stretch.Stretch{Branch: r.Branch, From: n, To: n + 1})
+		}
+	}
+	for _, s := range stretch.Join(wanted) {
+		l.trail.Fetch(now, s)
+	}
 }
 
-// maxPollRounds puts a term's calls for branches after those of its poll.
-const maxPollRounds = 1 << 31
-
-func (l *Ledger) takePiece(now time.Duration, piece message.Piece, raw []byte) {
-	for _, r := range l.post.rescues.open {
-		wanted := r.wanted()
-		if i := piece.Number - packet.BlockStart(r.next); r.branch == piece.Branch && i < uint64(len(wanted)) && wanted[i] == nil && len(raw) > 0 {
-			if wanted[i] = bytes.Clone(raw); r.gathered() {
-				l.queueBlock(now, r)
-			}
+func (l *Ledger) takePiece(now time.Duration, branch TermID, n uint64, raw []byte) {
+	rs := &l.post.rescues
+	rs.arrivals = append(rs.arrivals, now)
+	for _, r := range rs.all {
+		if r.Branch == branch && n-r.To < fetchAhead && r.pieces[n] == nil {
+			r.pieces[n] = bytes.Clone(raw)
 		}
 	}
 }
 
-// queueBlock verifies as much of r's block as has come in order, and queues its updates.
-func (l *Ledger) queueBlock(now time.Duration, r *rescue) {
-	start, count := packet.BlockStart(r.next), uint64(0)
-	for i := 0; i < packet.BlockSize && r.block[i] != nil; i++ {
-		if packet.IsSigned(r.block[i]) {
-			count = uint64(i) + 1
-		}
+// takePieces verifies the block at r.To as far as the last signature before end, and makes its updates ready.
+func (l *Ledger) takePieces(r *rescue, end uint64) {
+	start := packet.BlockStart(r.To)
+	var block [][]byte
+	for n := start; n < end; n++ {
+		block = append(block, r.pieces[n])
 	}
-	if start+count <= r.next {
-		if r.next < r.to && r.gathered() {
-			clear(r.block[:]) // the post signed the last, so this one is false
-		}
-		return
-	}
-	digest := packet.NewDigest(l.me.Site)
-	digest.Rewind(start)
-	for _, raw := range r.block[:count-1] {
-		digest.Add(raw)
-	}
-	last, _ := packet.Parse(r.block[count-1])
-	if last.Term != l.facts.terms.Find(r.branch).AtPacket(start+count-1).ID() || !digest.Verify(r.block[count-1], l.postKey(last.Term), l.notary.Verify) {
-		clear(r.block[:])
-		return
-	}
-	shared := l.reachIn(l.term, r.branch, r.to)
-	for ; r.next < start+count; r.next++ {
-		p, _ := packet.Parse(r.block[r.next-start])
+	end = start + uint64(len(l.verified(r.Branch, start, block)))
+	for shared := l.reachIn(l.term, r.Branch, end); r.To < end; r.To++ {
+		p, _ := packet.Parse(r.pieces[r.To])
 		for seq, record := range r.assembler.Updates(p) {
 			if !record.Recovered {
 				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
 			}
-			if r.next >= max(shared, r.done) {
-				if !l.offerRecovered(now, record) {
-					// Start again from where this update can have begun. What is queued is not queued twice.
-					r.next, r.assembler = packet.BlockStart(r.next-min(r.next, uint64(packet.MaxUpdate/l.capacity+1))), packet.Assembler{}
-					clear(r.block[:])
-					return
-				}
+			if r.To >= shared {
+				r.ready = append(r.ready, record)
 			}
 		}
 	}
-	if count == packet.BlockSize {
-		clear(r.block[:])
+	for n := start; n < packet.BlockStart(r.To); n++ {
+		delete(r.pieces, n)
 	}
-	r.safeAt, l.post.rescues.callAt, l.post.rescues.callGap = 0, now, 0
-	l.post.reviewBy(now)
+}
+
+// verified returns as much of a block of a branch's history as its last signature vouches for.
+func (l *Ledger) verified(branch TermID, start uint64, block [][]byte) [][]byte {
+	for len(block) > 0 && !packet.IsSigned(block[len(block)-1]) {
+		block = block[:len(block)-1]
+	}
+	if len(block) == 0 {
+		return nil
+	}
+	last := len(block) - 1
+	digest := packet.NewDigest(l.me.Site)
+	digest.Rewind(start)
+	for _, raw := range block[:last] {
+		digest.Add(raw)
+	}
+	maker := l.facts.terms.Find(branch).AtPacket(start + uint64(last)).ID()
+	if p, _ := packet.Parse(block[last]); p.Term != maker || !digest.Verify(block[last], l.postKey(maker), l.notary.Verify) {
+		return nil
+	}
+	return block
+}
+
+// queueReady reports whether all of a rescue's ready updates have gone to the waiting room. Where
+// publishers keep that full, recovered updates get about half of the pace.
+func (l *Ledger) queueReady(now time.Duration, r *rescue) bool {
+	p := l.post
+	half := p.room() / 2
+	for ; len(r.ready) > 0; r.ready = r.ready[1:] {
+		crowded := p.waitingBytes >= half*l.capacity && p.rescues.waiting >= half || p.waitingBytes >= 3*half*l.capacity
+		if crowded && p.rescues.waiting > 0 || !l.offerRecovered(now, r.ready[0]) {
+			return false
+		}
+	}
+	return true
+}
+
+// settle tells the holders of a stretch that has stopped growing, once all its updates are accepted.
+func (l *Ledger) settle(now time.Duration, r *rescue) {
+	p := l.post
+	if r.settled == r.To {
+		r.since = p.head.packets
+		return
+	}
+	if p.reviewBy(now + reviewGap); r.next.To != r.To && p.rescues.waiting == 0 {
+		r.next = message.Settlement{Stretch: r.Stretch, Term: l.term.Term, Since: r.since, Packets: p.head.packets}
+	}
+	if r.next.To == r.To && p.confirmed.packets >= r.next.Packets {
+		r.settled = r.To
+		l.trail.Settle(l.signAsPost(l.term.Term, r.next, nil))
+		l.shelf.tendBy(now)
+	}
+}
+
+// stranded counts the branches that the post is publishing again, or that another node is keeping for it.
+func (l *Ledger) stranded() int {
+	branches := map[TermID]bool{}
+	if l.post == nil {
+		for _, s := range (trailHost{l}).Stranded() {
+			if !l.trail.IsSettled(s) {
+				branches[s.Branch] = true
+			}
+		}
+		return len(branches)
+	}
+	for _, r := range l.post.rescues.all {
+		if r.settled < r.To || l.reach(r) > max(r.To, r.failedAt) {
+			branches[r.Branch] = true
+		}
+	}
+	return len(branches)
 }
 
 // originOf is Update.Origin.

@@ -5,93 +5,102 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/lineage"
-	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
 
-// salvagePatience is how long writes may fail before the main log makes room for a branch's copy.
-// The node relays nothing meanwhile, so it cannot wait for good.
-const salvagePatience = 5 * time.Second
+const (
+	// shelfStep is how many packets are moved or read at a time, and so the free room that a salvage needs.
+	shelfStep = 16 * packet.BlockSize
+	// shelfRest follows each step of reading.
+	shelfRest = 10 * time.Millisecond
+	// readTries is how often a salvage tries again, in all, for packets that the disk fails to read.
+	readTries = 60
+)
 
-// salvage is the move of a branch out of the main log, which keeps it until the copy and the claim on
-// it are durable. It goes from the end backwards, so that on a full disk each step frees room for itself.
+// salvage is the move of a stranded tail from the log's files to the shelf. It goes from the end
+// backwards, and each step frees its room only once its copy is synced. Meanwhile the node takes part in
+// its new term from memory, and the tail is claimed and served from where it lies, however long that takes.
 type salvage struct {
-	log        *store.Log // the branch's
-	from, next uint64     // what is still to be copied, in whole blocks but for the last
-	keep       uint64     // of the main log
-	claimed    int        // how many facts must be saved for the claim to be
-	copied     bool       // as far as the disk allows
-
-	syncedAt, movedAt time.Duration
+	term     TermID
+	tail     *store.Tail
+	syncing  bool
+	failures int // to read
 }
 
-// startSalvage begins to put aside any marked packets beyond keep, and reports whether there are some.
-func (l *Ledger) startSalvage(now time.Duration, logTerm *lineage.Term, keep uint64) bool {
-	to := min(l.reachIn(logTerm, l.mark.Term, l.mark.Packets), l.log.End())
-	if to <= keep {
-		return false
+// strand cuts the log back to its first keep packets, and saves the rest as a branch of logTerm.
+func (l *Ledger) strand(now time.Duration, logTerm TermID, keep uint64) {
+	end := l.log.End()
+	if end <= keep {
+		// Even beyond the log's end: packets that could not be read may be readable after a restart.
+		l.log.Withdraw(now, keep, math.MaxUint64)
+		return
 	}
 	from := keep
 	if p, ok := l.parsed(keep); ok {
 		from -= p.Back // the fork fell inside an update
 	}
-	lost := stretch{l.mark.Term, packet.BlockStart(from), l.signedEnd(to)}
-	if lost.to <= keep || l.facts.settled.cover(lost) {
-		return false
+	// A salvage that a crash cut short may have left only packets of an earlier term.
+	for _, b := range l.shelf.branches {
+		if b.log.Has(end) && l.reachIn(l.facts.terms.Find(logTerm), b.term, end) == end {
+			logTerm = b.term
+		}
 	}
-	b, err := l.openBranch(now, l.mark.Term)
-	if err != nil {
-		return false // a folder that cannot be read has lost its copy, like an emptied one
-	}
-	s := &salvage{log: b.log, from: lost.from, next: lost.to, keep: keep, syncedAt: now, movedAt: now}
-	l.salvage = s
-	if !l.facts.claims.cover(lost) {
-		l.learn(now, nil, message.Encode(message.Claim{From: lost.from, To: lost.to}, l.state.Mark))
-	}
-	s.claimed = len(l.facts.all)
-	l.copyBranch(now)
-	return true
+	l.shelf.salvages = append(l.shelf.salvages, &salvage{term: logTerm, tail: l.log.Detach(now, packet.BlockStart(from), keep)})
+	l.shelf.tendBy(now)
 }
 
-// copyBranch copies as much as the branch's log has memory for, and syncs it.
-func (l *Ledger) copyBranch(now time.Duration) {
-	s := l.salvage
-	end := packet.BlockStart(s.next + packet.BlockSize - 1)
-	for first := end - min(uint64(s.log.Room()), end-s.from); s.next > first; s.movedAt = now {
-		s.next--
-		if raw := l.log.Read(s.next, l.scratch[:0]); raw != nil {
-			s.log.Put(now, s.next, raw)
-		}
-	}
-	s.log.Sync(now, func(now time.Duration, err error) {
-		if l.closed {
-			return
-		}
-		if err == nil {
-			s.syncedAt = now
-		}
-		pressed := now-s.syncedAt > salvagePatience
-		// What a full disk cannot take at the end stays in memory until there is room.
-		s.copied = s.next == s.from && (err == nil || pressed) || now-s.movedAt > 2*salvagePatience && pressed
-		if s.copied {
-			l.endSalvage(now)
-			return
-		}
-		if pressed {
-			l.log.Withdraw(now, max(s.keep, s.next), math.MaxUint64)
-		}
-		l.copyBranch(now)
-	})
-}
-
-// endSalvage lets the main log drop the branch once it is copied and the claim is saved, or cannot be.
-func (l *Ledger) endSalvage(now time.Duration) {
-	s := l.salvage
-	if s == nil || !s.copied || l.facts.saved < s.claimed && now-s.syncedAt <= salvagePatience {
+// moveTail takes the oldest salvage one step on.
+func (l *Ledger) moveTail(now time.Duration) {
+	s := l.shelf.salvages[0]
+	if s.syncing {
 		return
 	}
-	l.salvage = nil
-	l.log.Withdraw(now, s.keep, math.MaxUint64)
-	l.learned(now)
+	end := s.tail.End()
+	if end == 0 {
+		l.shelf.salvages = l.shelf.salvages[1:]
+		l.shelf.sweeper = sweeper{} // the branch has gained packets
+		s.tail.Close(now)
+		l.shelf.tendBy(now)
+		return
+	}
+	from := (end - 1) / shelfStep * shelfStep
+	moved := func(now time.Duration, err error) {
+		if s.syncing = false; l.closed {
+			return
+		}
+		if err != nil {
+			s.tail.Stall(err)
+			l.shelf.tendBy(now + diskRetry)
+			return
+		}
+		s.tail.Release(from)
+		l.shelf.tendBy(now)
+	}
+	b, err := l.openBranch(now, s.term)
+	if err == nil {
+		err = s.copyTo(now, b.log, from, end)
+	}
+	if err != nil {
+		moved(now, err)
+		return
+	}
+	s.syncing = true
+	b.log.Sync(now, moved)
+}
+
+func (s *salvage) copyTo(now time.Duration, log *store.Log, from, to uint64) error {
+	for n := from; n < to; n++ {
+		if log.Read(n, nil) != nil {
+			continue
+		}
+		raw, err := s.tail.Read(n)
+		if err != nil && s.failures < readTries {
+			s.failures++
+			return err
+		}
+		if raw != nil {
+			log.Put(now, n, raw)
+		}
+	}
+	return nil
 }

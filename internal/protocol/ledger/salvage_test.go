@@ -87,12 +87,13 @@ func TestAFalseLastPieceOfABranchIsCalledForAgain(t *testing.T) {
 	m, old, moved := splitSite(t)
 	m.partition()
 	post := m.nodes[5].ledger
-	m.await("the last block", time.Minute, func() bool {
-		open := post.post.rescues.open
-		return len(open) > 0 && open[0].to-packet.BlockStart(open[0].next) < packet.BlockSize
+	var r *rescue
+	m.await("a rescue", time.Minute, func() bool {
+		for _, r = range post.post.rescues.all {
+		}
+		return r != nil
 	})
-	r := post.post.rescues.open[0]
-	post.Heard(m.now, 4, message.Encode(message.Piece{Branch: r.branch, Number: r.to - 1}, []byte("junk")))
+	post.takePiece(m.now, r.Branch, post.reach(r)-1, []byte("junk"))
 	m.settle(old, moved)
 }
 

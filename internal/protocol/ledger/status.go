@@ -46,6 +46,8 @@ type Status struct {
 	// Unanswered lists the tablets that a recovering post has not heard from, and during the term
 	// that a promotion opened, those that it went without.
 	Unanswered []site.Member
+	// Awaited lists those of them that hold the post up just now.
+	Awaited []site.Member
 
 	// Delivered counts the updates that readers can have, and Accepted those that a post has confirmed.
 	Delivered, Accepted uint64
@@ -72,7 +74,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 		Role: RoleTablet, State: StateFollowing, Term: l.term.ID(),
 		Delivered: l.Delivered(), Held: l.frontier(), Synced: l.log.Unsynced(l.Floor()), Marked: l.mark.packets,
 		Lacking: l.lacking(), Scarce: l.history.plan.Scarce(l.log.SegmentPackets()),
-		Stranded: len(l.stranded()), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
+		Stranded: l.stranded(), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
 	}
 	if l.term != nil {
 		s.Post = l.term.Holder
@@ -99,7 +101,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 		if l.poll.needsPromote {
 			s.State = StateNeedsPromote
 		}
-		s.Unanswered = l.roster.find(l.silent(l.roster.ids))
+		s.Unanswered, s.Awaited = l.roster.find(l.silent(l.roster.ids)), l.roster.find(l.silent(l.poll.awaited))
 	case l.fenced():
 		s.State = StateFenced
 	case l.term == nil:

@@ -36,7 +36,7 @@ func (l *Log) Sync(now time.Duration, done Done) {
 // Deadline is when Wake is next due. It may change with any call or finished job.
 func (l *Log) Deadline() time.Duration {
 	switch {
-	case l.busy || l.closed:
+	case l.busy || l.closed || l.tails > 0:
 		return never
 	case len(l.synced) == 0:
 		return l.flushAt

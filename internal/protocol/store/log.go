@@ -37,6 +37,7 @@ type Log struct {
 	running *batch // the job that is writing, if any
 	busy    bool   // with that or with scrubbing
 	closed  bool
+	tails   int // that are detached and not closed
 	err     error
 	backoff time.Duration // 0 unless the last job failed
 }

@@ -16,7 +16,7 @@ import (
 // Kind is a message's first byte.
 type Kind uint8
 
-// The kinds. The first five are facts: they hold for good, and every node keeps them all.
+// The kinds. The first three are facts: they hold for good, and every node keeps them all.
 const (
 	KindBallot Kind = iota + 1
 	KindOpening
@@ -51,17 +51,6 @@ type Opening struct {
 // Revocation has no fields. Its tail is the site's own signed statement.
 type Revocation struct{}
 
-// Claim says that some node has kept the packets from From up to To of a stranded branch.
-// Its tail is a signed Mark that covers them.
-type Claim struct{ From, To uint64 }
-
-// Settlement says that the updates in a stretch of a stranded branch were accepted again.
-// The post's key signs it.
-type Settlement struct {
-	Branch   packet.Term
-	From, To uint64
-}
-
 // Hello sums up the sender's facts, so that a new link repeats them only if the two ends differ.
 type Hello struct{ Facts [16]byte }
 
@@ -94,28 +83,20 @@ type Relayed struct {
 	Unmarked uint32 // how far the mark trails Held
 }
 
-// Call floods from the post, and leaves a way back to it. With no Branch it polls the members from
-// Start on; otherwise it asks for a stranded branch's block at Start. Its tail has a bit set for each
-// member or packet that need not come. The post's key signs it.
+// Call floods from a post that polls the members from Start on, and leaves a way back to it. Its tail has
+// a bit set for each member whose answer need not come. The post's key signs it.
 type Call struct {
-	Term   packet.Term
-	Round  uint32
-	Branch packet.Term
-	Start  uint64
+	Term  packet.Term
+	Round uint32
+	Start uint64
 }
 
 // Answer is a synced promise to give terms before Poll no more receipts. Voter signs it, and knows
-// of the first Packets of Term's history.
+// of the first Packets of Term's history. Its tail lists those that it can supply.
 type Answer struct {
 	Poll, Term packet.Term
 	Voter      site.ID
 	Packets    uint64
-}
-
-// Piece has packet Number of a stranded branch as its tail.
-type Piece struct {
-	Branch packet.Term
-	Number uint64
 }
 
 // Fields is the fixed part of a message.
@@ -124,8 +105,6 @@ type Fields interface{ Kind() Kind }
 func (Ballot) Kind() Kind     { return KindBallot }
 func (Opening) Kind() Kind    { return KindOpening }
 func (Revocation) Kind() Kind { return KindRevocation }
-func (Claim) Kind() Kind      { return KindClaim }
-func (Settlement) Kind() Kind { return KindSettlement }
 func (Hello) Kind() Kind      { return KindHello }
 func (Mark) Kind() Kind       { return KindMark }
 func (Duty) Kind() Kind       { return KindDuty }
@@ -133,7 +112,6 @@ func (Receipt) Kind() Kind    { return KindReceipt }
 func (Relayed) Kind() Kind    { return KindRelayed }
 func (Call) Kind() Kind       { return KindCall }
 func (Answer) Kind() Kind     { return KindAnswer }
-func (Piece) Kind() Kind      { return KindPiece }
 
 // KindOf is raw's kind, or 0 if it is empty.
 func KindOf(raw []byte) Kind {
@@ -145,7 +123,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindBallot, KindOpening, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer:
+	case KindBallot, KindOpening, KindSettlement, KindSearch, KindMark, KindRelayed, KindCall, KindAnswer:
 		return ed25519.SignatureSize
 	}
 	return 0

@@ -1,0 +1,80 @@
+package stick
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidecast/internal/base/packet"
+)
+
+// rot flips a bit of packet n in a folder's first segment.
+func rot(t *testing.T, folder string, n int) {
+	segment := filepath.Join(folder, "000000000000.seg")
+	data, err := os.ReadFile(segment)
+	must(t, err)
+	data[n*(6+packet.MaxSize)+500] ^= 1
+	must(t, os.WriteFile(segment, data, 0o600))
+}
+
+// The segment is full and sealed, so the post takes it for whole until it reads it.
+func TestAStickOutlivesAndMendsABadBitAtThePost(t *testing.T) {
+	const last = 16384 + 100
+	s, stick := newSite(t), t.TempDir()
+	s.publish(last)
+	s.stop()
+	s.export("post", stick)
+	rot(t, logFolder(s.Folder("post")), 100)
+	if got := s.export("post", stick); got != (Exported{Packets: last}) {
+		t.Fatalf("the second export gave %+v", got)
+	}
+	if got, err := s.seed("post", stick); err != nil || got != (Imported{Added: 1, Delivered: last}) {
+		t.Fatalf("the import gave %+v, %v", got, err)
+	}
+	s.expect("post", 0, 0, last)
+}
+
+func TestTwoDamagedCopiesOfABlockMendEachOther(t *testing.T) {
+	s, stick := exported(t)
+	s.stop()
+	rot(t, logFolder(s.Folder("post")), 100)
+	rot(t, stick, 110)
+	s.export("post", stick)
+	_, err := s.seed("post", stick)
+	must(t, err)
+	s.expect("post", 0, 0, 300)
+}
+
+// The whole site goes back to old disks and carries on, so a stick has the only copy of 100 updates.
+func TestAStrandedBranchOnAStickIsKeptAndPublishedAgain(t *testing.T) {
+	for _, exportAgain := range []bool{false, true} {
+		s, stick := exported(t)
+		s.stop()
+		site, old := filepath.Dir(s.Folder("post")), filepath.Join(t.TempDir(), "old")
+		must(t, os.CopyFS(old, os.DirFS(site)))
+		s.start()
+		s.publish(100)
+		s.export("post", stick)
+		s.stop()
+		for _, name := range []string{"post", "one", "two"} {
+			must(t, os.RemoveAll(logFolder(s.Folder(name))))
+			must(t, os.Rename(logFolder(filepath.Join(old, name)), logFolder(s.Folder(name))))
+		}
+		for s.published = 300; s.published < 320; s.stop() { // two terms, to be the newer side
+			s.start()
+			s.publish(10)
+		}
+		if exportAgain {
+			s.export("post", stick)
+		}
+		if got, err := s.seed("one", stick); err != nil || got.Stranded < 100 || got.Delivered != 320 {
+			t.Fatalf("the import gave %+v, %v", got, err)
+		}
+		s.start()
+		for range 100 {
+			s.step()
+		}
+		s.stop()
+		s.expect("two", 0, 0, 400)
+	}
+}

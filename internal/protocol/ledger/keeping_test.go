@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// strandCamp has the first camp accept that many updates alone, and then promotes the other's spare.
+func strandCamp(t *testing.T, updates int) *story {
+	s := newStory(t, twoCamps, 5)
+	s.pace = 16
+	s.partition(0, 1, 2)
+	for ; updates > 0; updates -= 250 {
+		s.publishAt(0, min(updates, 250))
+	}
+	s.run(3 * time.Second)
+	s.takeOver(5)
+	return s
+}
+
+func (s *story) expectEmptyShelves() {
+	s.t.Helper()
+	s.await("empty shelves", time.Minute, func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return len(n.ledger.shelf.branches) > 0 })
+	})
+}
+
+func TestBranchesThatSettleEachOtherAreNotBothDropped(t *testing.T) {
+	s := threeIslands(t)
+	s.takeOver(3)
+	// A tablet carries the first island's updates to the second, which publishes them again.
+	s.cut[2] = s.cut[3]
+	s.relink()
+	s.await("a rescue", time.Minute, func() bool { return s.lacking(3) == 0 })
+	s.run(6 * time.Second)
+	s.crash(2)
+	s.nodes[2].disk = vfs.NewSim(1)
+	s.meet()
+	s.start(2)
+	for _, post := range []int{0, 0, 6, 6, 6} {
+		s.takeOver(post)
+	}
+	s.meet(0, 1)
+	s.expectState(0, StateAccepting)
+	if post := s.end(); post != 6 {
+		t.Fatalf("node %d won", post)
+	}
+	s.expectEmptyShelves()
+}
+
+func TestATailWhoseOnlyMarkDiedWithThePostComesBack(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	s.partition(0, 1, 2)
+	s.takeOver(5)
+	s.publishAt(0, 1)
+	s.powerLoss(0)
+	s.wipe(1, 2)
+	s.start(0)
+	s.nodes[0].ledger.mark, s.nodes[0].ledger.state.Mark = mark{}, nil // as if it was never saved
+	s.end()
+	s.expectEmptyShelves()
+}
+
+func TestABadBitCostsABranchOnlyItsBlock(t *testing.T) {
+	for _, place := range []string{"log", "shelf"} {
+		s := strandCamp(t, 1000)
+		segment := "000000000000.seg"
+		if s.destroy(func() { s.wipe(0, 2) }); place == "shelf" {
+			s.crash(5)
+			s.partition()
+			s.run(time.Second)
+			segment = fmt.Sprintf(branchPrefix, 1, s.nodes[1].ledger.shelf.branches[0].term.Nonce) + segment
+		}
+		s.destroy(func() { s.crash(1); flipBit(s.nodes[1].disk, segment, 100) })
+		s.end()
+		if s.run(10 * time.Second); len(s.owed) <= 1000-packet.BlockSize {
+			t.Errorf("%d updates are back", len(s.owed))
+		}
+		if kept := s.nodes[1].ledger.shelf.held(); len(kept) != 2 || kept[0].From != 64 || kept[1].To != 128 {
+			t.Errorf("the holder kept %v", kept)
+		}
+	}
+}
+
+func TestTwoDamagedCopiesOfABranchMakeAWholeOne(t *testing.T) {
+	s := strandCamp(t, 300)
+	s.wipe(0)
+	s.rot(100, 1)
+	s.rot(120, 2)
+	s.partition()
+	s.await("every update", time.Minute, func() bool { return s.lacking(5) == 0 })
+}
+
+func TestAHolderKeepsItsBranchThroughAnyTimeOnABadDisk(t *testing.T) {
+	for name, spoil := range map[string]func(*vfs.Sim){
+		"full": func(disk *vfs.Sim) { disk.SetCapacity(1) },
+		"failing": func(disk *vfs.Sim) {
+			disk.SetFault(func(op vfs.Op, _ string) error { return map[vfs.Op]error{vfs.OpWrite: syscall.EIO}[op] })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := strandCamp(t, 20_000) // more than a log's memory holds
+			s.wipe(0, 2)
+			spoil(s.nodes[1].disk)
+			s.halted = true
+			s.partition()
+			s.run(2 * time.Minute)
+			s.powerLoss(1)
+			s.start(1)
+			s.halted = false
+			s.await("every update, at the holder too", 2*time.Minute, func() bool { return s.status(1).Delivered == 20_000 })
+			s.nodes[1].disk.SetFault(nil)
+			s.end()
+			s.expectEmptyShelves()
+		})
+	}
+}
+
+func TestAFalseSettlementDeletesNothing(t *testing.T) {
+	s := strandCamp(t, 100)
+	branch, post := s.status(0).Term, s.nodes[5].ledger
+	s.publishAt(5, 100)
+	s.halted = true
+	s.partition()
+	post.trail.Settle(post.signAsPost(post.term.Term, message.Settlement{Stretch: stretch.Stretch{Branch: branch, To: 100}, Term: post.term.Term, Packets: 100}, nil))
+	s.run(time.Minute)
+	if kept := s.nodes[1].ledger.shelf.held(); len(s.nodes[1].ledger.trail.Settlements()) != 1 || len(kept) != 1 || kept[0].To-kept[0].From != 100 {
+		t.Fatalf("the holder kept %v", kept)
+	}
+}
+
+func TestAClaimThatIsNeverMetHoldsUpNoOtherBranch(t *testing.T) {
+	s := strandCamp(t, 100)
+	post := s.nodes[5].ledger
+	s.unheard = func(to int, kind message.Kind) bool { return to == 3 && kind == message.KindRequest }
+	lie := message.Claim{Serial: 1000, Search: message.Search{Term: post.term.Term, Round: 1}, Hops: 9}
+	s.partition()
+	s.await("a search", time.Second, func() bool { next, _ := post.trail.NextSearch(); return next.Round > 1 })
+	post.Heard(s.now, 3, message.Encode(lie, stretch.Set{{Branch: s.nodes[1].ledger.shelf.held()[0].Branch, To: 1 << 40}}.Encode(100)))
+	s.await("every update", 2*time.Minute, func() bool { return s.lacking(5) == 0 })
+}
+
+func TestABranchThatIsTheHistoryAgainRefillsTheLog(t *testing.T) {
+	s := threeIslands(t)
+	s.takeOver(3)
+	s.crash(3)
+	s.cut[2] = s.cut[3] // it shelves the first island's updates, and finds no post
+	s.relink()
+	s.run(time.Second)
+	s.start(3)
+	s.crash(3)
+	s.cut[7], s.cut[2] = s.cut[0], -1
+	s.pairs = append(s.pairs, [2]int{1, 7})
+	s.relink()
+	s.takeOver(0)
+	s.takeOver(0)
+	s.run(3 * time.Second)
+	s.destroy(func() { s.wipe(0, 1) })
+	s.destroy(func() { s.rot(4, 7) })
+	if post := s.end(); post != 0 || len(s.owed) != 7 {
+		t.Fatalf("node %d won, and has %d updates", post, len(s.owed))
+	}
+	s.expectEmptyShelves()
+}
+
+func TestAnIdleMeshSaysNothingOfAStrandedBranch(t *testing.T) {
+	s := strandCamp(t, 100)
+	s.crash(5)
+	s.partition()
+	s.run(10 * time.Second)
+	clear(s.told)
+	if s.run(time.Minute); len(s.told) > 0 {
+		t.Fatal(s.told)
+	}
+	s.end()
+}
+
+func TestARecoveredUpdateKeepsItsFirstCursor(t *testing.T) {
+	m, old, moved := splitSite(t)
+	m.partition()
+	m.settle(old, moved)
+	origins := map[Cursor]bool{}
+	for _, u := range m.nodes[4].reader.got {
+		origins[u.Origin] = u.Recovered
+	}
+	if origins[Cursor{}] || !origins[old.accepted[200]] || !origins[old.accepted[100]] {
+		t.Fatal(origins)
+	}
+}

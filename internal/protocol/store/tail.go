@@ -1,0 +1,94 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+)
+
+// Tail is the end of a log that has been withdrawn, and stays on the disk until its keeper has it
+// elsewhere. While a log has any, it writes nothing and lives in memory as on a full disk. So after a
+// crash the folder holds the log as it was, less what was released.
+type Tail struct {
+	log      *Log
+	keep     uint64 // packets before this are the log's too
+	held     spans
+	unsynced map[uint64][]byte
+}
+
+// Detach withdraws the packets from keep on, and returns those from from on. A log's tails must be
+// released in the order in which they were made.
+func (l *Log) Detach(now time.Duration, from, keep uint64) *Tail {
+	t := &Tail{log: l, keep: keep, held: slices.Clone(l.held), unsynced: map[uint64][]byte{}}
+	t.held.remove(span{0, from})
+	for _, c := range l.memory.order {
+		for run := range c.runs(c.unsynced()) {
+			for n := max(from, run.from); n < run.to; n++ {
+				t.unsynced[n] = bytes.Clone(content(l.memory.find(n)))
+			}
+		}
+	}
+	l.tails++
+	l.Withdraw(now, keep, math.MaxUint64)
+	return t
+}
+
+// Runs yields each stretch of packets that the tail holds, in order.
+func (t *Tail) Runs(yield func(from, to uint64) bool) { t.held.each(yield) }
+
+// Runs yields each stretch of packets that the log holds, in order.
+func (l *Log) Runs(yield func(from, to uint64) bool) { l.held.each(yield) }
+
+func (set *spans) each(yield func(from, to uint64) bool) {
+	for s := set.next(0); !s.empty() && yield(s.from, s.to); s = set.next(s.to) {
+	}
+}
+
+// End is one more than the highest packet that the tail holds, or 0.
+func (t *Tail) End() uint64 { return t.held.end() }
+
+// Read returns packet n, or nil if it is not held or is damaged. After an error it may yet be read.
+func (t *Tail) Read(n uint64) ([]byte, error) {
+	if !t.held.has(n) {
+		return nil, nil
+	}
+	if raw, ok := t.unsynced[n]; ok {
+		return raw, nil
+	}
+	l := t.log
+	slot := make([]byte, l.slotSize())
+	file, err := l.files.fileOf(n)
+	if err == nil {
+		err = l.readSlots(file, n, slot)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if !l.valid(slot, n) {
+		t.held.remove(span{n, n + 1})
+		l.damaged++
+		return nil, nil
+	}
+	return content(slot), nil
+}
+
+// Release gives the room of the packets from from on back to the disk.
+func (t *Tail) Release(from uint64) {
+	l := t.log
+	t.held.remove(span{from, numberLimit})
+	gone := spans{{max(from, t.keep), numberLimit}}
+	// If this fails, the log erases them along with the rest once it may write.
+	l.disk.Run(func() error { return l.writer.eraseAll(gone) }, func(time.Duration, error) { l.files.close() })
+}
+
+// Stall says why the tail cannot be released just now, which is then the log's Err.
+func (t *Tail) Stall(err error) { t.log.err = err }
+
+// Close releases all that is left, and lets the log write again.
+func (t *Tail) Close(now time.Duration) {
+	t.log.tails--
+	t.log.Wake(now)
+}
