@@ -155,7 +155,7 @@ func TestRepeatOfAWaitingOfferSharesItsFate(t *testing.T) {
 	m.run(maxWait)
 	accepted := 0
 	for i := 0; i < 2*offers; i += 2 {
-		if outcomes[i] != outcomes[i+1] {
+		if outcomes[i+1].Repeat = false; outcomes[i] != outcomes[i+1] {
 			t.Fatalf("%+v and %+v", outcomes[i], outcomes[i+1])
 		}
 		if outcomes[i].Verdict == Accepted {
@@ -180,7 +180,7 @@ func TestLaterCounterWaitsForARefusedOne(t *testing.T) {
 			}
 			m.awaitState(0, StateAccepting)
 		}
-		if outcome := m.offer(0, name, 2, nil); outcome.Verdict != Refused || outcome.RetryAfter == 0 {
+		if outcome := m.offer(0, name, 2, nil); outcome.Verdict != Refused || restart != (outcome.RetryAfter > 0) {
 			t.Fatalf("out of order: %+v", outcome)
 		}
 		if first, second := m.offer(0, name, 1, nil), m.offer(0, name, 2, nil); second.Cursor.Seq != first.Cursor.Seq+1 {

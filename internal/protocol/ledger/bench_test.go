@@ -139,7 +139,7 @@ func BenchmarkLongLog(b *testing.B) {
 	s := newSolo(b, 0)
 	body := bytes.Repeat([]byte{7}, packet.Capacity)
 	// It stops just short of a checkpoint, which leaves the most to read.
-	for s.Delivered() < uint64(*longLog) || s.Delivered()+4000 < s.indexer.checkpoint.packets+checkpointGap {
+	for s.Delivered() < uint64(*longLog) || s.indexer.unsaved+4000 < checkpointGap {
 		s.publish(2000, body)
 	}
 	total := s.Delivered()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/repeat"
 )
 
 const (
@@ -29,31 +28,30 @@ const (
 
 // desk is where offers wait: for admission, and then for their receipts.
 type desk struct {
-	index   *repeat.Table // of every update that has a number
-	waiting []*ticket     // for admission, in order
-	// waitingFrom sums up waiting by publisher, leaving out recovered updates.
-	waitingFrom  map[PublisherID]waitingCount
+	waiting      []*ticket // for admission, in order
 	waitingBytes int
-	taken        []*ticket // numbered and not yet accepted, by number
-	packedAt     time.Duration
-	pace         float64
-	blocked      bool // whether there was an obstacle at the last look
-	lookBack     lookBack
+	// byName has the tickets of waiting. All but one under a name are recovered, and all differ in content.
+	byName   map[name][]*ticket
+	taken    []*ticket // numbered and not yet accepted, by number
+	packedAt time.Duration
+	pace     float64
+	blocked  bool // whether there was an obstacle at the last look
+
+	mendingUntil, holesForgottenAt time.Duration
+}
+
+type name struct {
+	publisher PublisherID
+	counter   uint64
 }
 
 func (l *Ledger) newDesk() desk {
-	index := l.indexer.table
-	l.indexer.table = nil
-	return desk{index: index, pace: initialPace, waitingFrom: map[PublisherID]waitingCount{}}
+	l.index().extend(l.term.First)
+	return desk{pace: initialPace, byName: map[name][]*ticket{}}
 }
 
 // tickets lists every offer that is still to be answered.
 func (d *desk) tickets() []*ticket { return slices.Concat(d.taken, d.waiting) }
-
-type waitingCount struct {
-	tickets int
-	highest uint64
-}
 
 // ticket is an offer in the post's hands.
 type ticket struct {
@@ -61,12 +59,16 @@ type ticket struct {
 	done               func(time.Duration, Outcome)
 	offeredAt, takenAt time.Duration
 	seq                uint64
-	pieces             uint64 // packets that hold part of it already; Body is the rest
+	pieces             uint64 // packets that hold part of it already
+	packed             int    // bytes of Body that are in those
 	awaited            bool   // its publisher does nothing until it is answered
+	repeat             bool   // of an update that another offer brought
 }
 
+func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
+
 // weight is roughly the share of a packet, in bytes of its capacity, that a ticket will take.
-func (l *Ledger) weight(t *ticket) int { return max(len(t.Body), 1+l.capacity/32) }
+func (l *Ledger) weight(t *ticket) int { return max(len(t.Body)-t.packed, 1+l.capacity/32) }
 
 func (d *desk) room() int { return min(max(leastRoom, int(d.pace*roomTime.Seconds())), mostRoom) }
 
@@ -87,16 +89,16 @@ func (l *Ledger) Offer(now time.Duration, offer Offer) {
 	case t.Counter == 0:
 		t.done(now, Outcome{Verdict: Refused, Reason: "a publisher's counter starts at 1"})
 	case p == nil:
-		l.turnAway(now, t, l.notLeading())
-	case l.joinEarlier(now, t):
+		outcome := l.notLeading()
+		outcome.Untaken = true
+		l.turnAway(now, t, outcome)
+	case l.joinEarlier(now, t), l.refuseOutOfOrder(now, t):
 	case l.obstacle(now) != "":
 		l.turnAway(now, t, Outcome{Verdict: Refused, Reason: l.obstacle(now), RetryAfter: slowRetry})
 	case p.waitingBytes >= p.room()*l.capacity:
 		l.turnAway(now, t, p.busy(meshIsFull))
-	case !l.inOrder(now, t):
-		l.turnAway(now, t, p.busy("an earlier update of this publisher has not been taken"))
 	default:
-		delete(l.turnedAway, t.Publisher)
+		l.repaid(now, t)
 		p.blocked = false
 		l.enqueue(now, t)
 		l.topUp(now)
@@ -107,34 +109,29 @@ func (l *Ledger) enqueue(now time.Duration, t *ticket) {
 	p := l.post
 	p.waiting = append(p.waiting, t)
 	p.waitingBytes += l.weight(t)
+	p.byName[t.name()] = append(p.byName[t.name()], t)
 	if t.Recovered {
 		p.rescues.waiting++
-	} else {
-		count := p.waitingFrom[t.Publisher]
-		p.waitingFrom[t.Publisher] = waitingCount{count.tickets + 1, max(count.highest, t.Counter)}
 	}
 	p.reviewBy(now + reviewGap)
 }
 
 // unqueue does the sums for a ticket that has left the waiting room.
 func (l *Ledger) unqueue(t *ticket) {
-	l.post.waitingBytes -= l.weight(t)
-	l.unqueueCount(t)
-}
-
-func (l *Ledger) unqueueCount(t *ticket) {
 	p := l.post
+	p.waitingBytes -= l.weight(t)
+	if twins := p.byName[t.name()]; len(twins) > 1 {
+		p.byName[t.name()] = slices.DeleteFunc(twins, func(twin *ticket) bool { return twin == t })
+	} else {
+		delete(p.byName, t.name())
+	}
 	if t.Recovered {
 		p.rescues.waiting--
-	} else if count := p.waitingFrom[t.Publisher]; count.tickets > 1 {
-		p.waitingFrom[t.Publisher] = waitingCount{count.tickets - 1, count.highest}
-	} else {
-		delete(p.waitingFrom, t.Publisher)
 	}
 }
 
 func (l *Ledger) accept(now time.Duration, t *ticket) {
-	t.done(now, Outcome{Verdict: Accepted, Cursor: l.cursorAt(t.seq), Waited: t.takenAt - t.offeredAt})
+	t.done(now, Outcome{Verdict: Accepted, Cursor: l.cursorAt(t.seq), Waited: t.takenAt - t.offeredAt, Repeat: t.repeat})
 }
 
 // expireOffers answers the offers that have waited too long.
@@ -148,10 +145,6 @@ func (l *Ledger) expireOffers(now time.Duration) {
 		p.waiting, refused = partition(p.waiting, stays)
 		for _, t := range refused {
 			l.unqueue(t)
-		}
-		clear(p.waitingFrom)
-		if len(p.waiting) > 0 && !p.waiting[0].Recovered {
-			p.waitingFrom[p.waiting[0].Publisher] = waitingCount{1, p.waiting[0].Counter}
 		}
 	}
 	if p.stalledFor(now) > maxConfirm {

@@ -174,7 +174,7 @@ func TestPostStartsFromItsCheckpoint(t *testing.T) {
 	m.powerLoss(0)
 	m.start(0)
 	m.awaitState(0, StateAccepting)
-	if m.nodes[0].ledger.indexer.checkpoint.packets < checkpointGap {
+	if x := &m.nodes[0].ledger.indexer; x.unsaved > 3000 || x.Saving() {
 		t.Error("the checkpoint was not used")
 	}
 	for _, counter := range []uint64{1, p.total} {

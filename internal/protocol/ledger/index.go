@@ -1,15 +1,13 @@
 package ledger
 
 import (
-	"encoding/binary"
-	"math"
+	"errors"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/repeat"
-	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -17,99 +15,184 @@ const (
 	checkpointGap = 1 << 16
 	// indexStep is how many packets are read before the node sees to its links again.
 	indexStep = 4096
-	// indexRest follows each step that nobody waits for.
-	indexRest = 40 * time.Millisecond
+	// indexRest follows each step at a spare, where nobody waits for it, and indexHurry at the post.
+	indexRest, indexHurry = 40 * time.Millisecond, time.Millisecond
+	// holeCounters is how many of a publisher's counters, before its first after a hole, may lie in the hole.
+	holeCounters = 4096
 )
 
-// indexer keeps the table of repeats at a node that may become the post. The table must cover the
-// whole log: an update that it passed over would be published again when retried.
+// indexer keeps the index of updates at a node that may become the post. The index must cover every
+// packet that the log holds: an update that it passed over would be published again when retried.
 type indexer struct {
-	table      *repeat.Table // nil while the post has it
-	term       *lineage.Term // the history that it reads
-	next       uint64
-	dueAt      time.Duration
-	checkpoint checkpoint
+	*repeat.Index // nil until it is first needed
+	covered       repeat.Coverage
+	unsaved       uint64 // packets covered since the last save
+	dueAt         time.Duration
+	restUntil     time.Duration // after a failed write
+
+	lastFound uint64   // the packet in which a search last ended
+	blocks    []uint64 // scratch
 }
 
-// checkpoint keeps the table on disk, behind a checkpointHeader.
-type checkpoint struct {
-	value   *store.Value
-	packets uint64 // that the last one covers
-}
-
-// checkpointHeader says that a checkpoint covers the first Packets of Term's history.
-type checkpointHeader struct {
-	Term    TermID
-	Packets uint64
-}
-
-// dueCheckpoint returns a checkpoint of a table that covers so many packets, if it is time for one.
-func (l *Ledger) dueCheckpoint(table *repeat.Table, packets uint64) []byte {
-	c := &l.indexer.checkpoint
-	if c.value == nil || packets < c.packets+checkpointGap {
-		return nil
+// index returns the indexer, with no claim to cover packets that the node's history has left behind.
+func (l *Ledger) index() *indexer {
+	x := &l.indexer
+	if x.Index == nil {
+		x.Index, x.covered = repeat.Open(l.folder, l.disk)
 	}
-	c.packets = packets
-	header, _ := binary.Append(nil, binary.BigEndian, checkpointHeader{l.term.Term, packets})
-	return table.Append(header)
+	if c := &x.covered; c.Term != l.term.ID() {
+		c.Term, c.End = l.term.ID(), l.reachIn(l.term, c.Term, c.End)
+		c.Gaps = slices.DeleteFunc(c.Gaps, func(gap repeat.Span) bool { return gap.From >= c.End })
+		if n := len(c.Gaps); n > 0 {
+			c.Gaps[n-1].To = min(c.Gaps[n-1].To, c.End)
+		}
+	}
+	return x
 }
 
-// followLog indexes what a spare or a refilling post has gained, so that its term need not wait for that.
+// extend adds the packets up to end as a gap that is yet to be read.
+func (x *indexer) extend(end uint64) {
+	c := &x.covered
+	if n := len(c.Gaps); end > c.End && n > 0 && c.Gaps[n-1].To == c.End {
+		c.Gaps[n-1].To = end
+	} else if end > c.End {
+		c.Gaps = append(c.Gaps, repeat.Span{From: c.End, To: end})
+	}
+	c.End = max(c.End, end)
+}
+
+// noteReleased covers packets whose updates the post added as it numbered them.
+func (l *Ledger) noteReleased(now time.Duration, from, to uint64) {
+	x := l.index()
+	x.extend(from)
+	x.covered.End, x.unsaved = max(x.covered.End, to), x.unsaved+to-from
+	l.saveIndex(now)
+}
+
+// indexFailed has the whole log read again if the index has lost what it knew.
+func (l *Ledger) indexFailed(now time.Duration, err error) {
+	if x := &l.indexer; errors.Is(err, repeat.ErrLost) {
+		end := x.covered.End
+		if l.post != nil {
+			l.addUnreleased()
+		}
+		x.covered.End, x.covered.Gaps, x.dueAt = 0, nil, now
+		x.extend(end)
+	}
+}
+
+func (l *Ledger) addUnreleased() {
+	for n := l.post.released; n < l.post.head.packets; n++ {
+		p, _ := l.ownPacket(n)
+		l.indexer.addPacket(n, p)
+	}
+}
+
+func (x *indexer) addPacket(n uint64, p packet.Packet) {
+	for _, record := range p.Ends() {
+		x.Add(record.Publisher, record.Counter, n/packet.BlockSize)
+	}
+}
+
+// followLog indexes what a spare has gained, so that its term need not wait for that, and what a post has mended.
 func (l *Ledger) followLog(now time.Duration) {
-	x := &l.indexer
-	x.dueAt = control.Never
-	if !l.me.IsPost() || l.term == nil || l.post != nil || l.poll != nil && l.poll.opening != nil {
+	l.indexer.dueAt = control.Never
+	if !l.me.IsPost() || l.term == nil || l.closed {
 		return
 	}
-	// No term that this node opens can start before end.
-	end := packet.BlockStart(min(l.reading.packets, l.log.Missing(0)))
-	l.loadIndex(math.MaxUint64)
-	if l.advanceIndex(end); x.next < end {
-		x.dueAt = now + indexRest
-	} else if checkpoint := l.dueCheckpoint(x.table, x.next); checkpoint != nil {
-		l.indexer.checkpoint.value.Set(checkpoint, nil)
+	l.indexUpTo(now, min(l.mark.packets, l.log.End()))
+	l.saveIndex(now)
+}
+
+// indexUpTo takes a step towards having the first packets of the log indexed, and reports whether
+// all that are held are. Holes are read once they are mended.
+func (l *Ledger) indexUpTo(now time.Duration, packets uint64) bool {
+	x := l.index()
+	x.extend(packets)
+	for budget := indexStep; ; {
+		gap, n, found := l.nextUnread()
+		switch {
+		case !found:
+			return true
+		case x.Full() && x.Saving() && now >= x.restUntil:
+			return false // the end of the disk's job brings the next step
+		case budget == 0:
+			l.saveIndex(now)
+			x.dueAt = min(x.dueAt, now+l.indexPause())
+			return false
+		}
+		budget -= l.readGap(gap, n, budget)
 	}
 }
 
-// indexUpTo takes a step towards having the first packets of the log indexed, and reports whether they are.
-func (l *Ledger) indexUpTo(_ time.Duration, packets uint64) bool {
-	l.loadIndex(packets)
-	l.advanceIndex(packets)
-	return l.indexer.next == packets
+func (l *Ledger) indexPause() time.Duration {
+	if l.post != nil {
+		return indexHurry
+	}
+	return indexRest
 }
 
-// advanceIndex takes a step towards packet end, and stops at a hole.
-func (l *Ledger) advanceIndex(end uint64) {
+// nextUnread finds the first held packet in a gap.
+func (l *Ledger) nextUnread() (gap int, n uint64, found bool) {
+	for i, gap := range l.indexer.covered.Gaps {
+		if n, ok := l.log.NextHeld(gap.From); ok && n < gap.To {
+			return i, n, true
+		}
+	}
+	return 0, 0, false
+}
+
+// readGap indexes up to limit packets of a gap from packet from, and returns how many it tried.
+func (l *Ledger) readGap(at int, from uint64, limit int) (tried int) {
 	x := &l.indexer
-	for stop := min(end, x.next+indexStep); x.next < stop; x.next++ {
-		p, ok := l.parsed(x.next)
-		if !ok {
-			return
+	gap, n := x.covered.Gaps[at], from
+	for ; n < gap.To && tried < limit; n++ {
+		tried++
+		p, ok := l.parsed(n)
+		if !ok && !l.log.Has(n) {
+			break
 		}
-		for seq, record := range p.Ends() {
-			x.table.Add(seq, record)
+		if x.addPacket(n, p); n == from && n > gap.From {
+			x.suspectHole(n-1, p)
 		}
+	}
+	if n > from {
+		left := []repeat.Span{{From: gap.From, To: from}, {From: n, To: gap.To}}
+		left = slices.DeleteFunc(left, func(s repeat.Span) bool { return s.From == s.To })
+		x.covered.Gaps, x.unsaved = slices.Replace(x.covered.Gaps, at, at+1, left...), x.unsaved+n-from
+	}
+	return tried
+}
+
+// suspectHole points at a hole for the updates that come before those in the packet after it, so
+// that a retry of one is not taken for new.
+func (x *indexer) suspectHole(hole uint64, after packet.Packet) {
+	var last packet.Record
+	for _, r := range after.Ends() {
+		if r.Publisher != last.Publisher || r.Counter != last.Counter+1 {
+			for counter := r.Counter - min(r.Counter-1, holeCounters); counter < r.Counter; counter++ {
+				x.Add(r.Publisher, counter, hole/packet.BlockSize)
+			}
+		}
+		last = r
 	}
 }
 
-// loadIndex makes sure that the table covers only the node's own history, and at most limit packets
-// of it. It falls back on the checkpoint, and then on an empty table.
-func (l *Ledger) loadIndex(limit uint64) {
+// saveIndex starts a save if one is due, and moves it on by one job.
+func (l *Ledger) saveIndex(now time.Duration) {
 	x := &l.indexer
-	covered := x.term.ID()
-	if x.term = l.term; x.table != nil && x.next <= l.reachIn(l.term, covered, limit) {
+	if !x.Saving() && (x.Full() || x.unsaved >= checkpointGap) {
+		x.Save(x.covered)
+		x.unsaved = 0
+	}
+	if now < x.restUntil {
+		x.dueAt = min(x.dueAt, x.restUntil)
 		return
 	}
-	x.table, x.next = repeat.New(repeat.MaxRuns), 0
-	value, data, _ := l.openValue("repeats") // it is only ever a short cut
-	if l.indexer.checkpoint.value == nil {
-		l.indexer.checkpoint.value = value
-	}
-	var header checkpointHeader
-	if size, err := binary.Decode(data, binary.BigEndian, &header); err == nil && header.Packets <= l.reachIn(l.term, header.Term, limit) {
-		if table, err := repeat.Load(repeat.MaxRuns, data[size:]); err == nil {
-			x.table, x.next = table, header.Packets
+	x.Step(func(now time.Duration, err error) {
+		if x.dueAt = now; err != nil {
+			x.restUntil = now + diskRetry
+			l.indexFailed(now, err)
 		}
-	}
-	l.indexer.checkpoint.packets = x.next
+	})
 }

@@ -1,52 +1,126 @@
 package ledger
 
-import "time"
+import (
+	"bytes"
+	"time"
 
-const (
-	// lookBackStep is how many packets all searches together may read in each indexRest.
-	lookBackStep = 4 * indexStep
-	// maxSearches bounds lookBack.searches.
-	maxSearches = 1024
+	"tidecast/internal/base/packet"
 )
 
-// lookBack finds in the log the numbers that the index has forgotten. A publisher that starts its
-// input again retries in order, so each search goes on from where its last one ended.
-type lookBack struct {
-	searches map[PublisherID]search
-	budget   int
-	renewAt  time.Duration
+// standing is what the log says of an update, which is its publisher, its counter and its content.
+// Where several apply, the highest stands.
+type standing uint8
+
+const (
+	absent standing = iota
+	// outdone: only a recovered update has that publisher and counter, with other content.
+	outdone
+	// unreadable: the update may lie in a hole.
+	unreadable
+	// different: this history took other content under that publisher and counter.
+	different
+	present
+	// unindexed: the node cannot tell until it has read more of its log.
+	unindexed
+)
+
+// findUpdate looks for an update in the log, and returns the number of the one that it has found.
+// It is for nodes that may lead.
+func (l *Ledger) findUpdate(now time.Duration, r packet.Record) (seq uint64, s standing) {
+	return l.searchLog(now, r.Publisher, r.Counter, func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing {
+		body, whole := found.Body, true
+		if seq == p.Before+1 && p.Back > 0 {
+			body, whole = l.assemble(n-p.Back, n)
+		}
+		switch {
+		case !whole:
+			return unreadable
+		case bytes.Equal(body, r.Body):
+			return present
+		case found.Recovered:
+			return outdone
+		}
+		return different
+	})
 }
 
-// search is the progress towards one counter. It wraps round, since a recovered update is out of order.
-type search struct{ counter, next, read uint64 }
+// findCounter is findUpdate for any content.
+func (l *Ledger) findCounter(now time.Duration, publisher PublisherID, counter uint64) standing {
+	_, s := l.searchLog(now, publisher, counter, func(uint64, packet.Packet, uint64, packet.Record) standing { return present })
+	return s
+}
 
-// searchLog returns the number of t's update, or 0 and whether there is more of the log to search.
-func (l *Ledger) searchLog(now time.Duration, t *ticket) (seq uint64, more bool) {
-	b := &l.post.lookBack
-	if now >= b.renewAt {
-		b.budget, b.renewAt = lookBackStep, now+indexRest
+// judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
+type judge func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing
+
+func (l *Ledger) searchLog(now time.Duration, publisher PublisherID, counter uint64, judge judge) (seq uint64, s standing) {
+	written, end := l.log.End(), l.log.End()
+	if p := l.post; p != nil {
+		written, end = p.released, p.head.packets
 	}
-	s, begun := b.searches[t.Publisher]
-	if b.searches == nil || !begun && len(b.searches) >= maxSearches {
-		b.searches = map[PublisherID]search{}
+	if !l.indexUpTo(now, written) {
+		return 0, unindexed
 	}
-	if t.Counter < s.counter {
-		s = search{counter: t.Counter}
-	} else if t.Counter > s.counter {
-		s.counter, s.read = t.Counter, 0
+	x := &l.indexer
+	var err error
+	if x.blocks, err = x.Blocks(publisher, counter, x.blocks[:0]); err != nil {
+		l.indexFailed(now, err)
+		return 0, unindexed
 	}
-	defer func() { b.searches[t.Publisher] = s }()
-	for end := l.post.released; s.read < end; s.next, s.read = (s.next+1)%end, s.read+1 {
-		if b.budget--; b.budget < 0 {
-			return 0, true
-		}
-		p, _ := l.parsed(s.next)
-		for seq, record := range p.Ends() {
-			if record.Counter == t.Counter && record.Publisher == t.Publisher {
-				return seq, false
+	for _, block := range x.blocks {
+		// Retries come in order, so the search goes round the block from where the last one ended.
+		for i := range uint64(packet.BlockSize) {
+			n := block*packet.BlockSize + (x.lastFound+i)%packet.BlockSize
+			if n >= end {
+				continue
+			}
+			p, ok := l.ownPacket(n)
+			if !ok {
+				s = max(s, unreadable)
+			}
+			for number, found := range p.Ends() {
+				if found.Counter != counter || found.Publisher != publisher {
+					continue
+				}
+				if verdict := judge(n, p, number, found); verdict > s {
+					seq, s = number, verdict
+				}
+				if s == present {
+					x.lastFound = n
+					return seq, s
+				}
 			}
 		}
 	}
-	s.read = 0 // a hole may be mended by the next try
-	return 0, false
+	return seq, s
+}
+
+// ownPacket is parsed, for the packets that wait for their batch too.
+func (l *Ledger) ownPacket(n uint64) (packet.Packet, bool) {
+	if raw := l.unsignedPacket(n); raw != nil {
+		p, err := packet.Parse(raw)
+		return p, err == nil
+	}
+	return l.parsed(n)
+}
+
+// assemble returns the body of the update that begins in packet from and ends in packet to.
+func (l *Ledger) assemble(from, to uint64) (body []byte, whole bool) {
+	var assembler packet.Assembler
+	for n := from; n <= to; n++ {
+		raw := l.unsignedPacket(n)
+		if raw == nil {
+			raw = l.log.Read(n, nil) // the caller still needs what parsed gave it
+		}
+		p, err := packet.Parse(raw)
+		if err != nil {
+			break
+		}
+		for seq, record := range assembler.Updates(p) {
+			if n == to && seq == p.Before+1 {
+				return record.Body, true
+			}
+		}
+	}
+	return nil, false
 }

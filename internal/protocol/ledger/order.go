@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,6 +16,11 @@ const (
 	owedLife = 30 * time.Second
 	// maxTurnedAway bounds Ledger.turnedAway.
 	maxTurnedAway = 1 << 16
+	// mendPatience is how long recovered updates wait for a hole that may hold them to be mended.
+	// After that they are published again, since no reader could get them from there.
+	mendPatience = 30 * time.Second
+
+	nameReused = "this key or publisher's name was already used for a different update"
 )
 
 // owed is the lowest counter that a publisher was told to offer again, and when it was last told.
@@ -38,75 +45,98 @@ func (l *Ledger) turnAway(now time.Duration, t *ticket, outcome Outcome) {
 	t.done(now, outcome)
 }
 
-// inOrder reports whether taking t keeps its publisher's order.
-func (l *Ledger) inOrder(now time.Duration, t *ticket) bool {
-	p := l.post
-	highest, seq := p.index.Latest(t.Publisher)
-	waiting := p.waitingFrom[t.Publisher]
-	if t.Counter-1 <= max(highest, waiting.highest) {
-		return true
+// repaid notes that the post has t, so that its publisher owes only what follows.
+func (l *Ledger) repaid(now time.Duration, t *ticket) {
+	if lowest, told := l.owedBy(now, t.Publisher); told && t.Counter >= lowest {
+		l.turnedAway[t.Publisher] = owed{t.Counter + 1, l.turnedAway[t.Publisher].at}
 	}
-	// A publisher's first offer in a term may skip counters: a stranded branch may have accepted
-	// them, or the index forgotten them. But it may not skip one that it was told to offer again.
-	lowest, told := l.owedBy(now, t.Publisher)
-	first := seq <= l.term.Before && waiting.tickets == 0
-	return first && (!told || t.Counter <= lowest) && (l.term.Term.Count > 1 || p.index.Full())
 }
 
-// joinEarlier reports whether t is or may be a repeat, and if so gives it the fate of the first.
+// refuseOutOfOrder reports whether taking t would break its publisher's order, and if so answers it.
+func (l *Ledger) refuseOutOfOrder(now time.Duration, t *ticket) bool {
+	p, before := l.post, t.Counter-1
+	if before == 0 || p.byName[name{t.Publisher, before}] != nil {
+		return false
+	}
+	s := l.findCounter(now, t.Publisher, before)
+	lowest, told := l.owedBy(now, t.Publisher)
+	switch {
+	case s == unindexed:
+		l.turnAway(now, t, stillReading)
+	case s == present:
+		return false
+	case told && t.Counter > lowest:
+		l.turnAway(now, t, p.busy("an earlier update of this publisher has not been taken"))
+	case s == unreadable || l.term.Term.Count > 1:
+		return false // a hole may hold those before it, or a stranded branch may have accepted them
+	default:
+		reason := fmt.Sprintf("the post has no update %d of this publisher: check its name, and how many it has sent", before)
+		t.done(now, Outcome{Verdict: Refused, Reason: reason})
+	}
+	return true
+}
+
+var stillReading = Outcome{Verdict: Unknown, Untaken: true, Reason: "the post is looking through its log", RetryAfter: slowRetry}
+
+// joinEarlier reports whether t's publisher and counter are or may be taken. If so it gives t the
+// fate of the first, or refuses it where their contents differ.
 func (l *Ledger) joinEarlier(now time.Duration, t *ticket) bool {
 	p := l.post
-	seq, held := p.index.Find(t.Publisher, t.Counter)
-	if !held && p.joinWaiting(t) {
+	if first := p.findWaiting(t.Record); first != nil {
+		l.repaid(now, t)
+		first.share(t)
 		return true
 	}
-	// A full index may have forgotten a publisher, and then met it again at a later counter.
-	if highest, _ := p.index.Latest(t.Publisher); !held && (t.Counter > highest || !p.index.Full()) {
-		return false
-	}
-	if lowest, told := l.owedBy(now, t.Publisher); told && t.Counter >= lowest {
-		l.turnedAway[t.Publisher] = owed{t.Counter + 1, now}
-	}
-	more := false
-	if seq == 0 {
-		seq, more = l.searchLog(now, t)
-	}
-	switch t.seq = seq; {
-	case more:
-		t.done(now, Outcome{Verdict: Unknown, Reason: "the post is looking through its log for this old update", RetryAfter: indexRest})
-	case seq == 0:
-		t.done(now, Outcome{Verdict: Unknown, Reason: "the post has taken later updates of this publisher, and cannot find this one"})
-	case seq <= p.confirmed.updates:
-		l.accept(now, t)
+	var s standing
+	t.seq, s = l.findUpdate(now, t.Record)
+	rival := slices.ContainsFunc(p.byName[t.name()], func(other *ticket) bool { return !other.Recovered })
+	switch {
+	case s == unindexed:
+		l.turnAway(now, t, stillReading)
+	case s == present:
+		l.repaid(now, t)
+		l.awaitAcceptance(now, t)
+	case s == different:
+		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf("%s, number %d", nameReused, t.seq)})
+	case rival:
+		t.done(now, Outcome{Verdict: Refused, Reason: nameReused + ", which is waiting"})
+	case s == unreadable:
+		reason := "the part of the post's log that may hold this update is damaged, and not yet mended"
+		l.turnAway(now, t, Outcome{Verdict: Unknown, Untaken: true, Reason: reason, RetryAfter: time.Second})
 	default:
-		at, _ := slices.BinarySearchFunc(p.taken, seq+1, func(t *ticket, seq uint64) int { return cmp.Compare(t.seq, seq) })
-		p.taken = slices.Insert(p.taken, at, t)
-		p.reviewBy(now + reviewGap)
+		return false
 	}
 	return true
 }
 
-// joinWaiting reports whether t repeats an update in the waiting room, and if so has both answered together.
-func (p *post) joinWaiting(t *ticket) bool {
-	if t.Counter > p.waitingFrom[t.Publisher].highest && p.rescues.waiting == 0 {
-		return false
+// awaitAcceptance answers a repeat of a numbered update when the first is answered.
+func (l *Ledger) awaitAcceptance(now time.Duration, t *ticket) {
+	p := l.post
+	if t.repeat, t.Body = true, nil; t.seq <= p.confirmed.updates {
+		l.accept(now, t)
+		return
 	}
-	first := p.findWaiting(t.Publisher, t.Counter)
-	if first == nil {
-		return false
-	}
-	firstDone := first.done
-	first.done = func(now time.Duration, outcome Outcome) {
-		firstDone(now, outcome)
-		outcome.Waited = max(0, outcome.Waited-(t.offeredAt-first.offeredAt))
-		t.done(now, outcome)
-	}
-	return true
+	at, _ := slices.BinarySearchFunc(p.taken, t.seq+1, func(t *ticket, seq uint64) int { return cmp.Compare(t.seq, seq) })
+	p.taken = slices.Insert(p.taken, at, t)
+	p.reviewBy(now + reviewGap)
 }
 
-func (d *desk) findWaiting(publisher PublisherID, counter uint64) *ticket {
-	for _, t := range d.waiting {
-		if t.Counter == counter && t.Publisher == publisher {
+// share has a repeat of a waiting update answered along with it.
+func (t *ticket) share(repeat *ticket) {
+	done, later := t.done, repeat.offeredAt-t.offeredAt
+	repeatDone := repeat.done
+	t.awaited = t.awaited || repeat.awaited
+	t.done = func(now time.Duration, outcome Outcome) {
+		done(now, outcome)
+		outcome.Waited, outcome.Repeat = max(0, outcome.Waited-later), true
+		repeatDone(now, outcome)
+	}
+}
+
+// findWaiting returns the ticket of that very update, if it is in the waiting room.
+func (d *desk) findWaiting(r packet.Record) *ticket {
+	for _, t := range d.byName[name{r.Publisher, r.Counter}] {
+		if bytes.Equal(t.Body, r.Body) {
 			return t
 		}
 	}
@@ -117,17 +147,30 @@ func (d *desk) findWaiting(publisher PublisherID, counter uint64) *ticket {
 // false if the post cannot tell yet, and the record must then be offered again.
 func (l *Ledger) offerRecovered(now time.Duration, record packet.Record) (settled bool) {
 	p := l.post
-	if _, held := p.index.Find(record.Publisher, record.Counter); held {
+	record.Recovered = true
+	if t := p.findWaiting(record); t != nil {
+		// A retry got here first. It must not now be refused.
+		if !t.Recovered {
+			t.Recovered, t.Origin = true, record.Origin
+			p.rescues.waiting++
+		}
 		return true
 	}
-	record.Recovered = true
-	if t := p.findWaiting(record.Publisher, record.Counter); t != nil {
-		// A retry got here first. It must not now be refused.
-		l.unqueueCount(t)
-		t.Recovered, t.Origin = true, record.Origin
-		p.rescues.waiting++
+	switch _, s := l.findUpdate(now, record); {
+	case s == present:
 		return true
+	case s == unindexed || s == unreadable && p.awaitsMending(now):
+		return false
 	}
 	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
 	return true
+}
+
+// awaitsMending reports whether a hole is still worth waiting for. Holes met in a row share one patience.
+func (d *desk) awaitsMending(now time.Duration) bool {
+	if now >= d.holesForgottenAt {
+		d.mendingUntil = now + mendPatience
+	}
+	d.holesForgottenAt = now + mendPatience
+	return now < d.mendingUntil
 }

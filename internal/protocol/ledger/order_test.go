@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
-	"tidecast/internal/protocol/ledger/repeat"
 )
 
 func TestAnUpdateHalfPackedWhenTheWitnessesLeaveIsAnswered(t *testing.T) {
@@ -59,29 +58,18 @@ func TestAnOldRefusalDoesNotBarAPublisherWhoseUpdatesAreStranded(t *testing.T) {
 	m.settle(p)
 }
 
-func TestARetryFromBeforeItsPublisherWasForgottenIsNotPublishedAgain(t *testing.T) {
+func TestAPublisherThatStartsItsInputAgainGetsEveryNumber(t *testing.T) {
 	m := running(t, triangle)
-	m.nodes[0].ledger.post.index = repeat.New(2)
-	for _, name := range []byte("abc") {
-		m.offer(0, name, 1, nil)
+	m.pace = 256
+	for _, n := range m.nodes {
+		n.reader.paused = true
 	}
-	if later, retry := m.offer(0, 'a', 2, nil), m.offer(0, 'a', 1, nil); later.Cursor.Seq != 4 || retry.Cursor.Seq != 1 {
-		t.Fatalf("%+v, and then %+v", later, retry)
-	}
-	if skip, skipped := m.offer(0, 'd', 9, nil), m.offer(0, 'd', 1, nil); skip.Verdict != Accepted || skipped.Verdict != Unknown || skipped.RetryAfter != 0 {
-		t.Fatalf("%+v, and then %+v", skip, skipped)
-	}
-}
-
-func TestAPublisherThatStartsItsInputAgainGetsEveryForgottenNumber(t *testing.T) {
-	m := running(t, triangle)
-	m.nodes[0].ledger.post.index, m.pace = repeat.New(8), 256
 	sparse, dense := m.publisher('s'), m.publisher('d')
 	dense.window = 2000
 	for round := range 12 {
 		sparse.publish(3)
 		if dense.publish(10); round == 5 {
-			dense.publish(lookBackStep + 1000) // more than one step of a search
+			dense.publish(checkpointGap + 1000) // what came before is now on disk
 		}
 	}
 	for _, p := range []*publisher{sparse, dense} {
@@ -91,7 +79,9 @@ func TestAPublisherThatStartsItsInputAgainGetsEveryForgottenNumber(t *testing.T)
 			t.Errorf("publisher %c got other numbers", p.id[0])
 		}
 	}
-	m.settle(sparse, dense)
+	if got := m.status(0).Accepted; got != sparse.total+dense.total {
+		t.Errorf("the stream has %d updates", got)
+	}
 }
 
 var retryAfter = flag.Uint64("retry-after", checkpointGap+3000, "how many packets TestASpareKnowsEveryUpdateInALongLog publishes")

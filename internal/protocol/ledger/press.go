@@ -100,19 +100,29 @@ func (l *Ledger) fill(now time.Duration) {
 		if t.pieces == 0 {
 			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
 		}
-		taken, whole := p.last.Add(t.Record)
+		rest := t.Record
+		rest.Body = t.Body[t.packed:]
+		taken, whole := p.last.Add(rest)
 		if whole {
 			l.number()
 			continue
 		}
 		if taken > 0 {
 			p.waitingBytes -= l.weight(t)
-			t.Body, t.pieces = t.Body[taken:], t.pieces+1
+			t.packed, t.pieces = t.packed+taken, t.pieces+1
 			p.waitingBytes += l.weight(t)
 		}
 		break
 	}
 	p.unsigned[len(p.unsigned)-1] = p.last.Bytes()
+}
+
+// unsignedPacket is packet n if it waits for its batch, and otherwise nil.
+func (l *Ledger) unsignedPacket(n uint64) []byte {
+	if p := l.post; p != nil && n >= p.digest.Next() && n < p.head.packets {
+		return p.unsigned[n-p.digest.Next()]
+	}
+	return nil
 }
 
 // number gives the next number to the first waiting update.
@@ -123,7 +133,7 @@ func (l *Ledger) number() {
 	l.unqueue(t)
 	p.head.updates++
 	t.seq, t.Body = p.head.updates, nil
-	p.index.Add(t.seq, t.Record)
+	l.indexer.Add(t.Publisher, t.Counter, (p.head.packets-1)/packet.BlockSize)
 	p.awaited = p.awaited || t.awaited
 	p.taken = append(p.taken, t)
 }
@@ -171,7 +181,7 @@ func (l *Ledger) flush(now time.Duration) {
 	}
 	clear(p.unsigned)
 	p.unsigned, p.syncing = p.unsigned[:0], true
-	end, checkpoint := p.head.packets, l.dueCheckpoint(p.index, p.head.packets)
+	end := p.head.packets
 	l.log.Sync(now, func(now time.Duration, err error) {
 		if p.syncing = false; l.post != p {
 			return
@@ -181,11 +191,9 @@ func (l *Ledger) flush(now time.Duration) {
 			p.reviewBy(now)
 			return
 		}
+		l.noteReleased(now, p.released, end)
 		if p.released = end; kind != plainBatch {
 			l.raiseHighWater(now) // while the packets travel, so that their mark need not wait for it
-		}
-		if checkpoint != nil {
-			l.indexer.checkpoint.value.Set(checkpoint, nil)
 		}
 		l.flush(now)
 	})

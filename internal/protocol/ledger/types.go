@@ -34,7 +34,7 @@ type PublisherID = packet.Publisher
 type TermID = packet.Term
 
 // Offer is one update on its way in. A publisher counts its updates from 1, and they are accepted in
-// that order, each once however often it is offered. So after an offer that was not accepted, the
+// that order, each once however often it is offered. Other content under a counter that is taken is refused. So after an offer that was not accepted, the
 // publisher goes on from that counter.
 type Offer struct {
 	Publisher PublisherID
@@ -67,6 +67,10 @@ type Outcome struct {
 	Waited     time.Duration // from this offer until the post took it in
 	Reason     string        // why it was not accepted
 	RetryAfter time.Duration // zero where a retry cannot help
+	// Repeat says that an earlier offer brought the update.
+	Repeat bool
+	// Untaken says that this offer took nothing, and is Unknown only because an earlier one may have.
+	Untaken bool
 }
 
 // Cursor names the last update that a reader has seen. The zero Cursor is before the first update.

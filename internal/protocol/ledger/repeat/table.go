@@ -1,138 +1,129 @@
-// Package repeat remembers which updates are in the log, so that the post takes a retried one once.
 package repeat
 
 import (
-	"slices"
-	"sort"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math"
 
-	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
 )
 
-// MaxRuns is how many runs a table remembers. A run is any number of one publisher's updates with
-// nobody else's between them. A publisher is forgotten with its last run.
-const MaxRuns = 1 << 18
+// A table's file is its entries in order, in pages of
+//
+//	CRC-32C (4) | up to pageEntries of: key (8) | block (6) | low (1) | high (1)
+//
+// The CRC starts from the table's and the page's numbers, so a page is valid nowhere else.
+const (
+	entrySize   = 16
+	pageEntries = 64
+	pageSize    = 4 + pageEntries*entrySize
+	tablePrefix = "index-"
+)
 
-// run is count updates whose counters and numbers both go up by one.
-type run struct {
-	owner        *publisher
-	counter, seq uint64
-	count        uint64
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// table is a file that never changes.
+type table struct{ ID, Entries uint64 }
+
+func (t table) name() string { return fmt.Sprintf("%s%06d", tablePrefix, t.ID) }
+
+func (t table) pages() uint64 { return (t.Entries + pageEntries - 1) / pageEntries }
+
+func (e entry) place() uint64 { return e.block<<16 | uint64(e.low)<<8 | uint64(e.high) }
+
+func (e entry) compare(other entry) int {
+	return cmp.Or(cmp.Compare(e.key, other.key), cmp.Compare(e.place(), other.place()))
 }
 
-// span is count counters from first.
-type span struct{ first, count uint64 }
-
-func (s span) has(counter uint64) bool { return counter-s.first < s.count }
-
-type publisher struct {
-	id        packet.Publisher
-	runs      []uint64 // positions, in the order of their counters
-	latest    uint64   // position of its newest run
-	highest   uint64   // counter
-	lastFresh uint64   // number of its newest update that was not recovered
-	dropped   []span   // counters whose runs are gone
+func (t table) sum(page uint64, entries []byte) uint32 {
+	return crc32.Update(uint32(t.ID<<22^page), castagnoli, entries)
 }
 
-// Table is an index of the log by publisher and counter.
-type Table struct {
-	limit      int
-	runs       []run  // oldest first; positions count from 1
-	gone       uint64 // runs dropped
-	publishers map[packet.Publisher]*publisher
-}
-
-// New returns an empty table of at most limit runs.
-func New(limit int) *Table {
-	return &Table{limit: limit, publishers: map[packet.Publisher]*publisher{}}
-}
-
-// Add notes that the log holds r as update seq. Calls come in the log's order.
-func (t *Table) Add(seq uint64, r packet.Record) {
-	p := t.add(r.Publisher, r.Counter, seq, 1)
-	if !r.Recovered {
-		p.lastFresh = seq
+func (t table) appendPage(into []byte, page uint64, entries []entry) []byte {
+	start := len(into)
+	into = append(into, 0, 0, 0, 0)
+	for _, e := range entries {
+		into = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(into, e.key), e.place())
 	}
+	binary.BigEndian.PutUint32(into[start:], t.sum(page, into[start+4:]))
+	return into
 }
 
-func (t *Table) add(id packet.Publisher, counter, seq, count uint64) *publisher {
-	p := t.publishers[id]
-	if p == nil {
-		p = &publisher{id: id}
-		t.publishers[id] = p
+func (t table) open(folder vfs.FS) (vfs.File, error) {
+	file, err := folder.Open(t.name(), false)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrLost
 	}
-	p.highest = max(p.highest, counter+count-1)
-	if n := len(t.runs); n > 0 {
-		if last := &t.runs[n-1]; last.owner == p && last.counter+last.count == counter && last.seq+last.count == seq {
-			last.count += count
-			return p
+	return file, err
+}
+
+// read replaces into with the entries of one page.
+func (t table) read(file vfs.File, page uint64, into []entry) ([]entry, error) {
+	var buffer [pageSize]byte
+	raw := buffer[:4+min(pageEntries, t.Entries-page*pageEntries)*entrySize]
+	if n, _ := file.ReadAt(raw, int64(page)*pageSize); n < len(raw) || binary.BigEndian.Uint32(raw) != t.sum(page, raw[4:]) {
+		return nil, ErrLost
+	}
+	into = into[:0]
+	for raw = raw[4:]; len(raw) > 0; raw = raw[entrySize:] {
+		place := binary.BigEndian.Uint64(raw[8:])
+		into = append(into, entry{binary.BigEndian.Uint64(raw), place >> 16, uint8(place >> 8), uint8(place)})
+	}
+	return into, nil
+}
+
+// find appends the entries with that key.
+func (t table) find(folder vfs.FS, key uint64, into []entry) ([]entry, error) {
+	file, err := t.open(folder)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // it was only read
+	page, err := t.seek(file, key)
+	entries := make([]entry, 0, pageEntries)
+	for ; err == nil && page < t.pages(); page++ {
+		entries, err = t.read(file, page, entries)
+		for _, e := range entries {
+			if e.key > key {
+				return into, nil
+			}
+			if e.key == key {
+				into = append(into, e)
+			}
 		}
 	}
-	t.runs = append(t.runs, run{p, counter, seq, count})
-	p.latest = t.gone + uint64(len(t.runs))
-	p.runs = slices.Insert(p.runs, t.runsUpTo(p, counter), p.latest)
-	if len(t.runs) > t.limit {
-		t.dropOldest()
-	}
-	return p
+	return into, err
 }
 
-func (t *Table) at(position uint64) *run { return &t.runs[position-t.gone-1] }
-
-// runsUpTo is how many of a publisher's runs start at or before counter.
-func (t *Table) runsUpTo(p *publisher, counter uint64) int {
-	return sort.Search(len(p.runs), func(i int) bool { return t.at(p.runs[i]).counter > counter })
-}
-
-func (t *Table) dropOldest() {
-	old := t.runs[0]
-	t.runs[0] = run{}
-	t.runs = t.runs[1:]
-	t.gone++
-	p := old.owner
-	if p.latest == t.gone {
-		delete(t.publishers, p.id)
-		return
-	}
-	// It is the first, or soon after a few recovered ones, so those are what moves.
-	at := slices.Index(p.runs, t.gone)
-	copy(p.runs[1:], p.runs[:at])
-	p.runs = p.runs[1:]
-	for i := range p.dropped {
-		if s := &p.dropped[i]; s.first+s.count == old.counter {
-			s.count += old.count
-			return
+// seek returns the first page that ends at or after key. Keys are hashes, so a guess in proportion
+// finds it in about three reads. Should that fail, halving bounds the cost.
+func (t table) seek(file vfs.File, key uint64) (uint64, error) {
+	const guesses = 6
+	low, high := uint64(0), t.pages()
+	lowKey, highKey := uint64(0), uint64(math.MaxUint64)
+	entries := make([]entry, 0, pageEntries)
+	for try := 0; low < high; try++ {
+		share := 0.5
+		if try < guesses && highKey > lowKey {
+			share = float64(key-lowKey) / float64(highKey-lowKey)
+		}
+		page := min(low+uint64(share*float64(high-low)), high-1)
+		var err error
+		if entries, err = t.read(file, page, entries); err != nil {
+			return 0, err
+		}
+		switch first, last := entries[0].key, entries[len(entries)-1].key; {
+		case last < key:
+			low, lowKey = page+1, last
+		case first < key:
+			return page, nil
+		default:
+			high, highKey = page, first
 		}
 	}
-	p.dropped = append(p.dropped, span{old.counter, old.count})
+	return low, nil
 }
-
-// Find reports whether the log holds that update, and its number, or 0 where that is forgotten.
-func (t *Table) Find(id packet.Publisher, counter uint64) (seq uint64, held bool) {
-	p := t.publishers[id]
-	if p == nil || counter > p.highest {
-		return 0, false
-	}
-	for _, s := range p.dropped {
-		if s.has(counter) {
-			return 0, true
-		}
-	}
-	if before := t.runsUpTo(p, counter); before > 0 {
-		if r := t.at(p.runs[before-1]); counter-r.counter < r.count {
-			return r.seq + counter - r.counter, true
-		}
-	}
-	return 0, false
-}
-
-// Latest returns a publisher's highest counter, and the number of its newest update that was not
-// recovered. Both are 0 for a stranger.
-func (t *Table) Latest(id packet.Publisher) (counter, seq uint64) {
-	if p := t.publishers[id]; p != nil {
-		return p.highest, p.lastFresh
-	}
-	return 0, 0
-}
-
-// Full reports whether publishers may have been forgotten.
-func (t *Table) Full() bool { return len(t.runs) >= t.limit }
