@@ -33,10 +33,13 @@ type Outcome struct {
 	Reason string
 	// RetryAfter is how long to wait before another attempt, or zero where none can help.
 	RetryAfter time.Duration
+	// Untaken says that this attempt delivers nothing, and is Unknown only because an earlier one may have.
+	Untaken bool
 }
 
 // Publisher is one sender's place in its own ordered series of updates. The post accepts each
 // (Name, counter) once and in order, however often it is offered, across restarts of either side.
+// Other content under a counter that is taken is refused.
 type Publisher struct {
 	// Name tells this series from all others on the site. Empty draws a fresh one.
 	Name string

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
 	"time"
+
+	"tidecast/internal/protocol/publish"
 )
 
-const (
-	// MaxWindow is the most updates that a stream has unanswered. It holds a few seconds of small ones.
-	MaxWindow = 16384
-	// windowBytes is the same limit in bytes. One more update may pass it.
-	windowBytes = 16 << 20
-)
+// MaxWindow is the most updates that a stream has unanswered. It has no more than about 16 MiB of them.
+const MaxWindow = publish.MaxWindow
 
 // Stream is an ordered series of updates to publish.
 type Stream struct {
@@ -55,20 +52,17 @@ type Pipeline interface {
 // *PublishError when a retry cannot help or Patience has run out. Callbacks run on the caller's goroutine.
 func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 	s.Publisher.Name = cmp.Or(s.Publisher.Name, rand.Text())
-	if s.Window <= 0 || s.Window > MaxWindow {
-		s.Window = MaxWindow
-	}
-	r := streamRun{Stream: s}
+	r := streamRun{Stream: s, window: publish.Window{Limit: s.Window, Settled: s.Publisher.Sent}, start: time.Now()}
 	for {
 		setback, done := r.round(ctx, open)
 		switch {
 		case done && r.overLimit != nil:
-			r.report(*r.overLimit, 1, time.Now())
+			r.report(*r.overLimit, publish.Attempt{Counter: r.window.Settled + 1, Sent: time.Since(r.start)})
 			r.flush()
 			return &PublishError{*r.overLimit}
 		case done:
 			return nil
-		case len(r.bodies) == 0 && ctx.Err() == nil && setback.RetryAfter > 0:
+		case r.window.Len() == 0 && ctx.Err() == nil && setback.RetryAfter > 0:
 			continue // an idle connection broke; the next update opens another
 		}
 		setback = r.reportAll(setback)
@@ -88,13 +82,11 @@ func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 	}
 }
 
-// streamRun holds the updates that have been taken from a Stream and not yet accepted.
+// streamRun moves updates from a Stream through its window to a pipeline.
 type streamRun struct {
 	Stream
-	bodies     [][]byte
-	sent       []time.Time
-	bytes      int
-	doubtful   int // how many of bodies have had an Unknown attempt
+	window     publish.Window
+	start      time.Time
 	stuckSince time.Time
 	overLimit  *Outcome // ends the stream, once all before it are accepted
 }
@@ -104,15 +96,13 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 	var p Pipeline
 	var ready <-chan struct{}
 	var outcomes []Outcome
-	r.sent = r.sent[:0]
-	for r.Bodies != nil || len(r.bodies) > 0 {
-		if fresh := r.bodies[len(r.sent):]; len(fresh) > 0 {
+	for r.Bodies != nil || r.window.Len() > 0 {
+		if fresh := r.window.Send(time.Since(r.start)); len(fresh) > 0 {
 			if p == nil {
-				p = open(r.Publisher)
+				p = open(Publisher{r.Publisher.Name, r.window.Settled})
 				defer p.Close()
 				ready = p.Ready()
 			}
-			r.sent = append(r.sent, slices.Repeat([]time.Time{time.Now()}, len(fresh))...)
 			p.Send(fresh)
 		}
 		select {
@@ -125,7 +115,7 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 		case <-ready:
 			outcomes = p.Take(outcomes)
 			if setback, failed := r.settle(outcomes); failed {
-				return setback, r.Bodies == nil && len(r.bodies) == 0
+				return setback, r.Bodies == nil && r.window.Len() == 0
 			}
 		}
 	}
@@ -134,7 +124,7 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 
 // source is Bodies while the window has room, or else nil.
 func (r *streamRun) source() <-chan []byte {
-	if len(r.bodies) >= r.Window || r.bytes >= windowBytes {
+	if !r.window.HasRoom() {
 		return nil
 	}
 	return r.Bodies
@@ -147,10 +137,10 @@ func (r *streamRun) take(body []byte, more bool) {
 	case len(body) > MaxUpdate:
 		r.Bodies, r.overLimit = nil, new(tooLong(len(body)))
 	default:
-		if len(r.bodies) == 0 {
+		if r.window.Len() == 0 {
 			r.stuckSince = time.Now()
 		}
-		r.bodies, r.bytes = append(r.bodies, body), r.bytes+len(body)
+		r.window.Add(body)
 	}
 }
 
@@ -159,15 +149,11 @@ func (r *streamRun) settle(outcomes []Outcome) (setback Outcome, failed bool) {
 	defer r.flush()
 	now := time.Now()
 	for _, o := range outcomes {
-		if o.Verdict != Accepted || len(r.sent) == 0 {
+		if o.Verdict != Accepted || r.window.Open() == 0 {
 			return o, true
 		}
-		r.report(o, 1, r.sent[0])
-		r.Publisher.Sent++
-		r.bytes -= len(r.bodies[0])
-		r.bodies[0] = nil
-		r.bodies, r.sent = r.bodies[1:], r.sent[1:]
-		r.doubtful, r.stuckSince = max(r.doubtful-1, 0), now
+		r.report(o, r.window.Accept())
+		r.stuckSince = now
 	}
 	return Outcome{}, false
 }
@@ -176,26 +162,23 @@ func (r *streamRun) settle(outcomes []Outcome) (setback Outcome, failed bool) {
 func (r *streamRun) reportAll(setback Outcome) Outcome {
 	defer r.flush()
 	doubt := setback
-	doubt.Verdict = Unknown // a refusal cannot take back an earlier attempt
-	if setback.Verdict == Unknown {
-		r.doubtful = len(r.sent)
-	}
-	for i, sent := range r.sent {
-		if i < r.doubtful {
-			r.report(doubt, i+1, sent)
+	doubt.Verdict, doubt.Untaken = Unknown, setback.Untaken || setback.Verdict == Refused
+	for attempt, inDoubt := range r.window.Fail(setback.Verdict == Unknown) {
+		if inDoubt {
+			r.report(doubt, attempt)
 		} else {
-			r.report(setback, i+1, sent)
+			r.report(setback, attempt)
 		}
 	}
-	if r.doubtful > 0 {
+	if r.window.InDoubt() {
 		return doubt
 	}
 	return setback
 }
 
-func (r *streamRun) report(o Outcome, place int, sent time.Time) {
+func (r *streamRun) report(o Outcome, attempt publish.Attempt) {
 	if r.Report != nil {
-		r.Report(Attempt{o, r.Publisher.Sent + uint64(place), sent})
+		r.Report(Attempt{o, attempt.Counter, r.start.Add(attempt.Sent)})
 	}
 }
 

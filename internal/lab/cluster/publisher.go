@@ -144,14 +144,14 @@ func (p *publisher) offerTo(ctx context.Context, node int, post *life) {
 	})
 }
 
-// window is three seconds of the fastest link. Answers come a block at a time across a narrow cut, so
-// less can starve the post, and more is only left waiting when the load ends.
+// window is six seconds of the fastest link. Answers can be seconds late round a loop, so less can
+// starve the post, and more is only left waiting when the load ends.
 func window(s *scenario.Scenario) int {
 	fastest := 400.0
 	for _, link := range s.Links {
 		fastest = max(fastest, link.PPS)
 	}
-	return int(3 * fastest)
+	return int(6 * fastest)
 }
 
 func (p *publisher) feed(ctx context.Context, again []scenario.Update, bodies chan<- []byte) {

@@ -50,6 +50,14 @@ func (l *Ledger) newDesk() desk {
 	return desk{pace: initialPace, byName: map[name][]*ticket{}}
 }
 
+// Waiting counts the offers that wait for admission, and gives the time of the first.
+func (l *Ledger) Waiting() (count int, since time.Duration) {
+	if l.post == nil || len(l.post.waiting) == 0 {
+		return 0, 0
+	}
+	return len(l.post.waiting), l.post.waiting[0].offeredAt
+}
+
 // tickets lists every offer that is still to be answered.
 func (d *desk) tickets() []*ticket { return slices.Concat(d.taken, d.waiting) }
 

@@ -1,0 +1,121 @@
+package publish
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger"
+)
+
+const (
+	// returnTime is how long after its Retry-After a publisher is still expected back.
+	returnTime = 3 * time.Second
+	// maxSetbacks bounds Intake.setbacks.
+	maxSetbacks = 64
+)
+
+// Post is the part of a ledger that publishers use.
+type Post interface {
+	Offer(now time.Duration, offer ledger.Offer)
+	// Waiting counts the offers that wait for admission, and gives the time of the first.
+	Waiting() (count int, since time.Duration)
+}
+
+// Intake is all the pipelines into one ledger. It belongs to the node's loop.
+type Intake struct {
+	Post Post
+	// OnAccept, if set, hears of each update that is accepted, but not of its repeats.
+	OnAccept func(now time.Duration)
+
+	paused   []*Pipeline
+	setbacks map[ledger.PublisherID]setback
+}
+
+// setback is what a publisher was told to offer again.
+type setback struct {
+	settled uint64
+	first   []time.Duration // when each update after that was first sent
+	full    bool            // they filled its window
+	until   time.Duration
+}
+
+// Open starts a pipeline for the updates that follow a publisher's first sent. report hears their
+// outcomes in order. The first that is not an acceptance ends the pipeline, and stands for all later ones.
+func (in *Intake) Open(now time.Duration, publisher ledger.PublisherID, sent uint64, report func(ledger.Outcome)) *Pipeline {
+	p := &Pipeline{intake: in, publisher: publisher, report: report, settled: sent, openedAt: now, streamsUntil: now}
+	if s, ok := in.setbacks[publisher]; ok && s.settled == sent && now < s.until {
+		p.earlier = s.first
+	}
+	delete(in.setbacks, publisher)
+	return p
+}
+
+func (in *Intake) remember(now time.Duration, p *Pipeline, retryAfter time.Duration) {
+	maps.DeleteFunc(in.setbacks, func(_ ledger.PublisherID, s setback) bool { return now >= s.until })
+	if retryAfter == 0 || len(in.setbacks) >= maxSetbacks {
+		return
+	}
+	s := setback{settled: p.settled, full: p.weight >= WindowBytes, until: now + retryAfter + returnTime}
+	for _, open := range p.queue {
+		s.first = append(s.first, open.first)
+	}
+	s.first = append(s.first, p.earlier...)
+	if in.setbacks == nil {
+		in.setbacks = map[ledger.PublisherID]setback{}
+	}
+	in.setbacks[p.publisher] = s
+}
+
+// Resume feeds the pipelines that are due.
+func (in *Intake) Resume(now time.Duration) {
+	due := func(p *Pipeline) bool { return p.resumeAt <= now }
+	for i := slices.IndexFunc(in.paused, due); i >= 0; i = slices.IndexFunc(in.paused, due) {
+		p := in.paused[i]
+		in.paused = slices.Delete(in.paused, i, i+1)
+		p.feed(now)
+	}
+}
+
+// Deadline is when Resume is next due, or control.Never.
+func (in *Intake) Deadline() time.Duration {
+	next := control.Never
+	for _, p := range in.paused {
+		next = min(next, p.resumeAt)
+	}
+	return next
+}
+
+// Backlog is what publishers have sent and the post has not taken in.
+type Backlog struct {
+	Updates int
+	// Oldest is the longest that one has waited, from its first sending.
+	Oldest time.Duration
+	// More says that a publisher's window is full, so that more may wait unseen behind it.
+	More bool
+}
+
+func (b *Backlog) add(updates int, waited time.Duration, more bool) {
+	if updates > 0 {
+		*b = Backlog{b.Updates + updates, max(b.Oldest, waited), b.More || more}
+	}
+}
+
+// Backlog counts what waits in the ledger, in pipelines, and at publishers that were told to come back.
+func (in *Intake) Backlog(now time.Duration) (b Backlog) {
+	count, since := in.Post.Waiting()
+	b.add(count, now-since, false)
+	for _, p := range in.paused {
+		if !p.halted {
+			// Answers on their way to the publisher leave a full window a little short here.
+			b.add(len(p.queue)-p.offered, now-p.queue[p.offered].first, p.weight >= WindowBytes*7/8)
+		}
+	}
+	for _, s := range in.setbacks {
+		if now < s.until {
+			b.add(len(s.first), now-s.first[0], s.full)
+		}
+	}
+	return b
+}

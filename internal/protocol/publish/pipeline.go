@@ -1,0 +1,123 @@
+package publish
+
+import (
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+const (
+	// roomPatience is how long a pipeline keeps offering an update that the post has no room for. Passing
+	// each such refusal on would make the publisher send its whole window again.
+	roomPatience = time.Second
+	// streamTime is how long a publisher must have been sending, and how lately without waiting for an
+	// answer, to count as one that does not wait.
+	streamTime = time.Second
+)
+
+// Pipeline is the post's end of one connection from a publisher.
+type Pipeline struct {
+	intake    *Intake
+	publisher ledger.PublisherID
+	report    func(ledger.Outcome)
+
+	settled  uint64     // the counter before queue[0]
+	queue    []*sending // not yet reported
+	weight   int        // of queue
+	offered  int        // how many of queue the ledger has seen
+	offering *sending   // during its call to Offer
+	// earlier is when the updates after queue were first sent, if that was over a pipeline that failed.
+	earlier []time.Duration
+
+	// While the post has no room, the pipeline is in intake.paused until resumeAt.
+	paused                 bool
+	resumeAt, refusedSince time.Duration
+	halted                 bool // an offer has failed, and no later one may pass it
+	ended                  bool // nothing more is reported
+
+	openedAt, streamsUntil time.Duration
+}
+
+type sending struct {
+	body        []byte
+	first, sent time.Duration
+	outcome     ledger.Outcome
+	answered    bool
+}
+
+// Paused reports that the post has no room for what the pipeline holds already.
+func (p *Pipeline) Paused() bool { return p.paused }
+
+// Close stops the offers and the reports. What the post has taken in goes on.
+func (p *Pipeline) Close() { p.halted, p.ended = true, true }
+
+// Send offers the next updates. It does not keep the outer slice.
+func (p *Pipeline) Send(now time.Duration, bodies [][]byte) {
+	if p.ended {
+		return
+	}
+	if p.offered == len(p.queue) {
+		p.refusedSince = now
+	}
+	if len(p.queue) > 0 && now-p.openedAt >= streamTime {
+		p.streamsUntil = now + streamTime
+	}
+	batch := make([]sending, len(bodies))
+	for i, body := range bodies {
+		batch[i] = sending{body: body, first: now, sent: now}
+		if len(p.earlier) > 0 {
+			batch[i].first, p.earlier = p.earlier[0], p.earlier[1:]
+		}
+		p.queue, p.weight = append(p.queue, &batch[i]), p.weight+Weight(len(body))
+	}
+	if !p.paused {
+		p.feed(now)
+	}
+}
+
+// feed offers updates until the post has no room.
+func (p *Pipeline) feed(now time.Duration) {
+	for p.paused = false; !p.halted && p.offered < len(p.queue); p.refusedSince = now {
+		s := p.queue[p.offered]
+		p.offered++
+		p.offering = s
+		p.intake.Post.Offer(now, ledger.Offer{
+			Publisher: p.publisher, Counter: p.settled + uint64(p.offered), Body: s.body, Streamed: now < p.streamsUntil,
+			Done: func(at time.Duration, o ledger.Outcome) {
+				if p.offering == s && o.Verdict == ledger.Refused && o.RetryAfter > 0 && (p.offered > 1 || now-p.refusedSince < roomPatience) {
+					p.paused, p.resumeAt = true, now+min(o.RetryAfter, roomPatience)
+					return
+				}
+				o.Waited += now - s.sent
+				p.answer(at, s, o)
+			},
+		})
+		if p.offering = nil; p.paused {
+			p.offered--
+			p.intake.paused = append(p.intake.paused, p)
+			return
+		}
+	}
+}
+
+// answer reports outcomes in order. The first that is not an acceptance is the last.
+func (p *Pipeline) answer(now time.Duration, s *sending, outcome ledger.Outcome) {
+	s.outcome, s.answered = outcome, true
+	if outcome.Verdict != ledger.Accepted {
+		p.halted = true
+	} else if count := p.intake.OnAccept; count != nil && !outcome.Repeat {
+		count(now)
+	}
+	for !p.ended && len(p.queue) > 0 && p.queue[0].answered {
+		first := p.queue[0]
+		if first.outcome.Verdict == ledger.Accepted {
+			p.queue[0], p.weight = nil, p.weight-Weight(len(first.body))
+			p.queue, p.offered, p.settled = p.queue[1:], p.offered-1, p.settled+1
+			first.body = nil // the rest of its batch keeps it alive
+		} else {
+			p.ended = true
+			p.intake.remember(now, p, first.outcome.RetryAfter)
+		}
+		p.report(first.outcome)
+	}
+}

@@ -1,0 +1,96 @@
+package publish
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+// post takes offers while it has room, and answers them when it is told to.
+type post struct {
+	room  int
+	taken []ledger.Offer
+	// objection, if set, is the answer at once to an offer.
+	objection func(ledger.Offer) *ledger.Outcome
+}
+
+func (p *post) Waiting() (int, time.Duration) { return 0, 0 }
+
+func (p *post) Offer(now time.Duration, o ledger.Offer) {
+	switch {
+	case p.objection != nil && p.objection(o) != nil:
+		o.Done(now, *p.objection(o))
+	case p.room == 0:
+		o.Done(now, ledger.Outcome{Verdict: ledger.Refused, RetryAfter: 250 * time.Millisecond})
+	default:
+		p.room, p.taken = p.room-1, append(p.taken, o)
+	}
+}
+
+func (p *post) accept(now time.Duration) {
+	for _, o := range p.taken {
+		o.Done(now, ledger.Outcome{Verdict: ledger.Accepted, Cursor: ledger.Cursor{Seq: o.Counter}})
+	}
+	p.taken = nil
+}
+
+type verdicts []ledger.Verdict
+
+func (v *verdicts) add(o ledger.Outcome) { *v = append(*v, o.Verdict) }
+
+func TestNothingIsOfferedBehindAnUpdateThatFailed(t *testing.T) {
+	post := &post{room: 9, objection: func(o ledger.Offer) *ledger.Outcome {
+		return map[uint64]*ledger.Outcome{2: {Verdict: ledger.Refused}}[o.Counter]
+	}}
+	var got verdicts
+	p := (&Intake{Post: post}).Open(0, ledger.PublisherID{}, 0, got.add)
+	p.Send(0, make([][]byte, 3))
+	p.Send(0, make([][]byte, 1))
+	if len(post.taken) != 1 || len(got) != 0 {
+		t.Fatalf("the post took %d, and the publisher heard %v", len(post.taken), got)
+	}
+	if post.accept(0); !slices.Equal(got, verdicts{ledger.Accepted, ledger.Refused}) {
+		t.Errorf("the publisher heard %v", got)
+	}
+}
+
+func TestTheBacklogKeepsItsAgeThroughRetries(t *testing.T) {
+	in := &Intake{Post: &post{}}
+	var window Window
+	for window.HasRoom() {
+		window.Add(make([]byte, 1<<16))
+	}
+	var p *Pipeline
+	opened := 0
+	for now := time.Duration(0); now <= time.Minute; now += 250 * time.Millisecond {
+		if p == nil {
+			p, opened = in.Open(now, ledger.PublisherID{}, 0, func(ledger.Outcome) { p = nil; window.Fail(false) }), opened+1
+			p.Send(now, window.Send(now))
+		}
+		if in.Resume(now); in.Backlog(now) != (Backlog{window.Len(), now, true}) {
+			t.Fatalf("at %v the backlog is %+v", now, in.Backlog(now))
+		}
+	}
+	p.Close()
+	if left := in.Backlog(2 * time.Minute); opened < 10 || left != (Backlog{}) {
+		t.Errorf("after %d pipelines, a publisher that has gone leaves %+v", opened, left)
+	}
+}
+
+func TestOnlyAPublisherThatRunsAheadOfItsAnswersCountsAsStreaming(t *testing.T) {
+	for _, waits := range []bool{false, true} {
+		post := &post{room: 1000}
+		p := (&Intake{Post: post}).Open(0, ledger.PublisherID{}, 0, func(ledger.Outcome) {})
+		for now := time.Duration(0); now < 5*streamTime; now += streamTime / 10 {
+			p.Send(now, make([][]byte, 2))
+			if streamed := post.taken[len(post.taken)-1].Streamed; streamed != (!waits && now >= streamTime) {
+				t.Fatalf("at %v a publisher that waits (%v) counts as streaming: %v", now, waits, streamed)
+			}
+			if waits {
+				post.accept(now)
+			}
+		}
+	}
+}
