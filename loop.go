@@ -67,8 +67,8 @@ func (n *Node) step(now time.Duration) {
 		if n.radio.Deadline() <= now {
 			n.radio.Wake(now, n.core)
 		}
-		resume := n.resumePipelines(now)
-		due = min(n.core.Step(now), n.radio.Deadline(), resume, now+longestSleep)
+		n.intake.Resume(now)
+		due = min(n.core.Step(now), n.radio.Deadline(), n.intake.Deadline(), now+longestSleep)
 	}
 	n.radio.Flush()
 	if due != n.armed {

@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/publish"
 )
 
 // Overview is the site as its post sees it: rates, what limits them, and each tablet's last report.
@@ -17,18 +18,14 @@ type Overview = overview.Overview
 func (n *Node) Overview() (*Overview, error) {
 	var sources *overview.Sources
 	var history []overview.Second
-	var waiting int
+	var backlog publish.Backlog
 	err := n.look(func(now time.Duration) error {
 		log := n.core.Ledger().Status(now)
 		if log.Role != ledger.RolePost {
 			return nil
 		}
-		sources, history, waiting = overview.Gather(now, n.core, n.identity.ID, n.roster), n.tally.History(now), log.Waiting
-		for _, p := range n.paused {
-			if !p.ended {
-				waiting += len(p.queue) - p.offered
-			}
-		}
+		sources, history = overview.Gather(now, n.core, n.identity.ID, n.roster), n.tally.History(now)
+		backlog = n.intake.Backlog(now)
 		return nil
 	})
 	if sources == nil {
@@ -36,7 +33,7 @@ func (n *Node) Overview() (*Overview, error) {
 	}
 	drawn := sources.Draw()
 	drawn.SetHistory(history)
-	drawn.Waiting = waiting
+	drawn.Waiting = backlog.Updates
 	return &drawn, nil
 }
 

@@ -4,7 +4,6 @@ package apiwire
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -12,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"tidecast"
 )
@@ -28,6 +28,9 @@ const (
 	Framed Format = "framed"
 )
 
+// bufferSize is all that a reader holds beyond the bytes that it has been sent.
+const bufferSize = 16 << 10
+
 // ErrTooLong marks an update over the limit.
 var ErrTooLong = fmt.Errorf("over the limit of %d bytes for an update", tidecast.MaxUpdate)
 
@@ -38,8 +41,12 @@ func ReadBodies(r io.Reader, format Format) iter.Seq2[[]byte, error] {
 		return func(yield func([]byte, error) bool) { readLines(r, format, yield) }
 	case Framed:
 		return func(yield func([]byte, error) bool) {
-			for buffered := bufio.NewReaderSize(r, 64<<10); ; {
+			buffered := bufio.NewReaderSize(r, bufferSize)
+			for number := 1; ; number++ {
 				body, err := readFrame(buffered, nil)
+				if err == nil && len(body) == 0 { // as a run of zeros would read
+					err = fmt.Errorf("frame %d has a length of 0, and an update cannot be empty", number)
+				}
 				if errors.Is(err, io.EOF) || !yield(body, err) || err != nil {
 					return
 				}
@@ -51,42 +58,55 @@ func ReadBodies(r io.Reader, format Format) iter.Seq2[[]byte, error] {
 	}
 }
 
+// longestLine is the longest update in base64, with a byte-order mark.
+var longestLine = base64.StdEncoding.EncodedLen(tidecast.MaxUpdate) + len("\ufeff")
+
+// readLine returns a line in its own memory, and the byte that ended it. Only a clean end of the
+// input completes a line without one: half an update is not an update.
+func readLine(r *bufio.Reader) (line []byte, end byte, _ error) {
+	for len(line) <= longestLine {
+		if _, err := r.Peek(1); err == io.EOF && len(line) > 0 {
+			return line, 0, nil
+		} else if err != nil {
+			return nil, 0, err
+		}
+		data, _ := r.Peek(r.Buffered())
+		if at := bytes.IndexAny(data, "\r\n"); at >= 0 {
+			line, end = append(line, data[:at]...), data[at]
+			_, _ = r.Discard(at + 1) // they are buffered
+			return line, end, nil
+		}
+		line = append(line, data...)
+		_, _ = r.Discard(len(data))
+	}
+	return nil, 0, ErrTooLong
+}
+
 func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
-	lines := bufio.NewScanner(r)
-	lines.Buffer(make([]byte, 64<<10), base64.StdEncoding.EncodedLen(tidecast.MaxUpdate)+len("\ufeff\r\n"))
-	lines.Split(func(data []byte, atEnd bool) (int, []byte, error) {
-		// Only a clean end completes a line that has no line end: half an update is not one.
-		size, _, _ := bufio.ScanLines(data, atEnd && lines.Err() == nil)
-		if carriage := bytes.IndexByte(data[:cmp.Or(size, len(data))], '\r'); carriage >= 0 {
-			size = carriage + 1
-		}
-		if size == 0 {
-			return 0, nil, nil
-		}
-		return size, data[:size], nil
-	})
-	number := 0
+	buffered, number := bufio.NewReaderSize(r, bufferSize), 0
 	fail := func(err error) { yield(nil, fmt.Errorf("line %d: %w", number, err)) }
-	for last := byte(0); lines.Scan(); {
-		line := lines.Bytes()
-		if last != '\r' || line[0] != '\n' { // or it is the rest of the last line's end
+	for last := byte(0); ; {
+		line, end, err := readLine(buffered)
+		if last != '\r' || end != '\n' || len(line) > 0 { // or it is the rest of the last line's end
 			number++
 		}
-		last = line[len(line)-1]
+		if last = end; err != nil {
+			if err != io.EOF {
+				fail(err)
+			}
+			return
+		}
 		if number == 1 && (bytes.HasPrefix(line, []byte{0xff, 0xfe}) || bytes.HasPrefix(line, []byte{0xfe, 0xff})) {
 			fail(errors.New("the text is UTF-16: save it as UTF-8"))
 			return
 		}
 		// Files that were joined have a mark at the start of each.
-		body := bytes.TrimPrefix(bytes.TrimRight(line, "\r\n"), []byte("\ufeff"))
+		body := bytes.TrimPrefix(line, []byte("\ufeff"))
 		if len(bytes.TrimSpace(body)) == 0 {
 			continue
 		}
-		var err error
 		if format == Base64 {
 			body, err = base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(body))
-		} else {
-			body = bytes.Clone(body)
 		}
 		if err == nil && len(body) > tidecast.MaxUpdate {
 			err = ErrTooLong
@@ -98,12 +118,6 @@ func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
 		if !yield(body, nil) {
 			return
 		}
-	}
-	number++
-	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		fail(ErrTooLong)
-	} else if err != nil {
-		fail(err)
 	}
 }
 
@@ -126,9 +140,13 @@ func readFrame(r *bufio.Reader, into []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%d bytes is %w", size, ErrTooLong)
 	}
 	_, _ = r.Discard(len(header)) // they are buffered
-	into = append(into, make([]byte, size)...)
-	if _, err = io.ReadFull(r, into[len(into)-int(size):]); err == io.EOF {
-		err = io.ErrUnexpectedEOF
+	// It grows as the bytes come, or four bytes could claim a megabyte.
+	for left := int(size); left > 0 && err == nil; {
+		step := min(left, max(len(into), bufferSize))
+		into, left = slices.Grow(into, step)[:len(into)+step], left-step
+		if _, err = io.ReadFull(r, into[len(into)-step:]); err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
 	}
 	return into, err
 }

@@ -2,8 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,20 +12,13 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/protocol/publish"
 )
 
 const (
 	maxBatchBytes   = 16 << 20
-	maxBatchUpdates = tidecast.MaxWindow
-	lingerTime      = time.Second
+	maxBatchUpdates = 16384
 )
-
-// idempotencyKey gives the request's key, or a fresh one, and echoes it so that any request can be retried.
-func idempotencyKey(w http.ResponseWriter, r *http.Request) string {
-	key := cmp.Or(r.Header.Get("Idempotency-Key"), rand.Text())
-	w.Header().Set("Idempotency-Key", key)
-	return key
-}
 
 func bodyFormat(r *http.Request) apiwire.Format {
 	return cmp.Or(apiwire.Format(r.URL.Query().Get("format")), apiwire.Lines)
@@ -58,22 +49,57 @@ func (s *Server) publishOne(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	outcome, _ := s.node.Publish(r.Context(), idempotencyKey(w, r), body)
-	reply(w, codeFor(w, outcome), apiwire.NewOutcome(outcome))
+	code, outcomes := s.publish(w, r, [][]byte{body})
+	reply(w, code, apiwire.NewOutcome(outcomes[0]))
 }
 
 func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 	bodies, err := readBatch(r.Body, bodyFormat(r))
+	if err == nil {
+		// Each update has its books kept, and then its answer.
+		err = shareOf(r).take(r.Context(), int64(2*len(bodies)*publish.Weight(0)))
+	}
 	if err != nil {
 		refuse(w, err)
 		return
 	}
-	outcomes, _ := s.node.PublishMany(r.Context(), idempotencyKey(w, r), bodies)
+	code, outcomes := s.publish(w, r, bodies)
 	answers := make([]apiwire.Outcome, len(outcomes))
 	for i, outcome := range outcomes {
 		answers[i] = apiwire.NewOutcome(outcome)
 	}
-	reply(w, codeFor(w, outcomes[len(outcomes)-1]), answers)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallPatience)) // fails only as the reply would
+	reply(w, code, answers)
+}
+
+// publish makes one attempt for a client that can safely make another. For one without a key, it makes the others too.
+func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte) (code int, _ []tidecast.Outcome) {
+	key, drawn := idempotencyKey(w, r)
+	giveUpAt, last := time.Now().Add(keylessPatience), len(bodies)-1
+	outcomes, _ := s.node.PublishMany(r.Context(), key, bodies)
+	if !drawn {
+		return codeFor(w, outcomes[last]), outcomes
+	}
+	taken := mayHaveTaken(outcomes[0])
+	for taken && outcomes[last].RetryAfter > 0 && time.Now().Before(giveUpAt) && r.Context().Err() == nil {
+		select {
+		case <-time.After(outcomes[last].RetryAfter):
+		case <-r.Context().Done():
+		}
+		again, _ := s.node.PublishMany(r.Context(), key, bodies)
+		for i, o := range again {
+			if outcomes[i].Verdict == tidecast.Unknown && o.Verdict == tidecast.Refused {
+				o.Verdict = tidecast.Unknown // a refusal cannot take back an earlier attempt
+			}
+			if outcomes[i].Verdict != tidecast.Accepted {
+				outcomes[i] = o
+			}
+		}
+	}
+	for i, o := range outcomes {
+		code, outcomes[i] = withoutKey(0, o, taken)
+	}
+	return cmp.Or(code, codeFor(w, outcomes[last])), outcomes
 }
 
 func readBatch(r io.Reader, format apiwire.Format) (bodies [][]byte, _ error) {
@@ -90,65 +116,4 @@ func readBatch(r io.Reader, format apiwire.Format) (bodies [][]byte, _ error) {
 		return nil, errors.New("the request holds no updates")
 	}
 	return bodies, nil
-}
-
-// publishStream answers each update with a line while it is still reading later ones.
-func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
-	connection := http.NewResponseController(w)
-	w.Header().Set("Connection", "close") // the body may be left half read
-	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), r.Header.Get("Idempotency-Key"))}
-	var err error
-	if from.Sent, err = number(r, "sent", 0); err == nil && from.Sent > 0 && from.Name == "" {
-		err = errors.New("sent needs the publisher that sent them")
-	}
-	if err = cmp.Or(err, connection.EnableFullDuplex()); err != nil {
-		refuse(w, err)
-		return
-	}
-	if from.Name == "" {
-		from.Name = idempotencyKey(w, r)
-	}
-	w.Header().Set("Content-Type", apiwire.OutcomeLines)
-
-	ctx := r.Context()
-	bodies, readErr := apiwire.Feed(ctx, apiwire.ReadBodies(r.Body, bodyFormat(r)))
-	// Closing on a client that is still sending would reset the connection, and lose it the last answer.
-	defer func() {
-		_ = connection.SetReadDeadline(time.Now().Add(lingerTime))
-		for range bodies {
-		}
-		_, _ = io.Copy(io.Discard, r.Body)
-	}()
-
-	// Writes fail only if the client has gone, which ends ctx.
-	answers, started := json.NewEncoder(w), false
-	err = s.node.PublishStream(ctx, tidecast.Stream{
-		Publisher: from, Bodies: bodies, Patience: -1,
-		Report: func(a tidecast.Attempt) {
-			if a.Verdict == tidecast.Accepted {
-				_ = answers.Encode(apiwire.NewOutcome(a.Outcome))
-				started = true
-			}
-		},
-		Flush: func() {
-			if started {
-				_ = connection.Flush()
-			}
-		},
-	})
-	end := func(code int, last apiwire.Outcome) {
-		if !started {
-			w.WriteHeader(code)
-		}
-		_ = answers.Encode(last)
-	}
-	if setback, ok := errors.AsType[*tidecast.PublishError](err); ok {
-		end(codeFor(w, setback.Outcome), apiwire.NewOutcome(setback.Outcome))
-	} else if err != nil {
-		closing := tidecast.Outcome{Verdict: tidecast.Unknown, Reason: err.Error(), RetryAfter: time.Second}
-		end(codeFor(w, closing), apiwire.NewOutcome(closing))
-	} else if readErr() != nil {
-		end(refusal(readErr()))
-	}
-	_ = connection.Flush()
 }

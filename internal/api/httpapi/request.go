@@ -4,26 +4,35 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 )
 
+const lingerTime = time.Second
+
 var errTooLarge = errors.New("the request is over its limit")
 
 // strictly refuses a request that next would misread, or whose body is over limit bytes.
 func strictly(next http.HandlerFunc, limit int64, parameters ...string) http.HandlerFunc {
+	limited := http.MaxBytesHandler(next, limit)
+	if limit > 0 && limit < math.MaxInt64 { // a stream has no length, and keeps its own accounts
+		limited = withinBudget(limited, limit)
+	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		if err := cmp.Or(checkQuery(r, parameters), checkBody(r, limit)); err != nil {
 			refuse(w, err)
 			return
 		}
-		http.MaxBytesHandler(next, limit).ServeHTTP(w, r)
+		limited.ServeHTTP(w, r)
 	}
 }
 
@@ -66,19 +75,41 @@ func number(r *http.Request, name string, absent uint64) (uint64, error) {
 	return value, nil
 }
 
-// refusal is the answer to a request that is at fault.
-func refusal(err error) (code int, _ apiwire.Outcome) {
+// refusal is the answer to a request that is at fault, or that there is no room for.
+func refusal(err error) (code int, _ tidecast.Outcome) {
 	if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = fmt.Errorf("%w of %d bytes", errTooLarge, over.Limit)
 	}
-	code = http.StatusBadRequest
-	if errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong) {
-		code = http.StatusRequestEntityTooLarge
+	outcome := tidecast.Outcome{Verdict: tidecast.Refused, Reason: err.Error()}
+	switch {
+	case errors.Is(err, errTooLarge) || errors.Is(err, apiwire.ErrTooLong):
+		return http.StatusRequestEntityTooLarge, outcome
+	case errors.Is(err, errBusy) || errors.Is(err, errStalled):
+		outcome.RetryAfter = time.Second
+		return http.StatusServiceUnavailable, outcome
 	}
-	return code, apiwire.Outcome{Verdict: tidecast.Refused, Reason: err.Error()}
+	return http.StatusBadRequest, outcome
 }
 
 func refuse(w http.ResponseWriter, err error) {
 	code, outcome := refusal(err)
-	reply(w, code, outcome)
+	reply(w, cmp.Or(code, codeFor(w, outcome)), apiwire.NewOutcome(outcome))
+}
+
+// refuseUnread is refuse for a client that may well send all of its body before it looks for an answer.
+func refuseUnread(w http.ResponseWriter, r *http.Request, err error) {
+	_ = http.NewResponseController(w).EnableFullDuplex() // failing that, the answer follows the reading
+	w.Header().Set("Connection", "close")
+	refuse(w, err)
+	linger(w, r, func() {})
+}
+
+// linger reads on for a moment, once others have stopped. Closing on a client that is still sending
+// would reset the connection, and lose it the last answer. Errors mean that it has gone.
+func linger(w http.ResponseWriter, r *http.Request, awaitOthers func()) {
+	connection := http.NewResponseController(w)
+	_ = connection.Flush()
+	_ = connection.SetReadDeadline(time.Now().Add(lingerTime))
+	awaitOthers()
+	_, _ = io.Copy(io.Discard, r.Body)
 }

@@ -27,7 +27,7 @@ func (s *Sim) sample() {
 	if s.now == 0 || s.now%time.Second != 0 {
 		return
 	}
-	now := totals{frames: s.totals.frames, accepted: s.publisher.accepted, refused: s.publisher.refused}
+	now := totals{frames: s.totals.frames, accepted: s.Accepted(), refused: s.publisher.refused}
 	var counts []air.Traffic
 	for _, h := range s.hosts {
 		counts = h.end.TakeTraffic(counts[:0])
