@@ -33,7 +33,7 @@ func (n *Node) Overview() (*Overview, error) {
 	}
 	drawn := sources.Draw()
 	drawn.SetHistory(history)
-	drawn.Waiting = backlog.Updates
+	drawn.Waiting, drawn.Waited, drawn.MoreWaiting = backlog.Updates, backlog.Oldest.Round(time.Second/10).Seconds(), backlog.More
 	return &drawn, nil
 }
 

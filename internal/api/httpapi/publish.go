@@ -24,11 +24,15 @@ func bodyFormat(r *http.Request) apiwire.Format {
 	return cmp.Or(apiwire.Format(r.URL.Query().Get("format")), apiwire.Lines)
 }
 
-// codeFor also sets Retry-After.
-func codeFor(w http.ResponseWriter, o tidecast.Outcome) int {
+func setRetryAfter(w http.ResponseWriter, o tidecast.Outcome) {
 	if o.RetryAfter > 0 {
 		w.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(o.RetryAfter.Seconds()))))
 	}
+}
+
+// codeFor also sets Retry-After.
+func codeFor(w http.ResponseWriter, o tidecast.Outcome) int {
+	setRetryAfter(w, o)
 	switch {
 	case o.Verdict == tidecast.Accepted:
 		return http.StatusOK

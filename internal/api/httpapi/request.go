@@ -93,7 +93,8 @@ func refusal(err error) (code int, _ tidecast.Outcome) {
 
 func refuse(w http.ResponseWriter, err error) {
 	code, outcome := refusal(err)
-	reply(w, cmp.Or(code, codeFor(w, outcome)), apiwire.NewOutcome(outcome))
+	setRetryAfter(w, outcome)
+	reply(w, code, apiwire.NewOutcome(outcome))
 }
 
 // refuseUnread is refuse for a client that may well send all of its body before it looks for an answer.
