@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -47,12 +48,30 @@ func TestARequestWithoutAKeyIsRefusedWhereNothingIsTaken(t *testing.T) {
 	}
 }
 
+// stallingFolder holds up the log's first write for as long as its lock is held.
+type stallingFolder struct {
+	vfs.FS
+	stall *sync.RWMutex
+}
+
+func (f stallingFolder) SyncDir() error {
+	f.stall.RLock()
+	defer f.stall.RUnlock()
+	return f.FS.SyncDir()
+}
+
 // It takes the 10 s for which a post waits on its witnesses.
 func TestARequestWithoutAKeyIsNeverInvitedToRetryWhatIsTaken(t *testing.T) {
 	t.Parallel()
-	m := meshtest.Start(t, 3)
+	m := meshtest.New(t, 3)
+	var stall sync.RWMutex
+	m.Nodes[1].Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { return stallingFolder{folder, &stall} }
+	for i := range m.Nodes {
+		m.StartNode(i)
+	}
 	post := m.Nodes[0]
-	m.Nodes[1].Stop()
+	post.Await("its term", func(s tidecast.Status) bool { return s.Accepting })
+	stall.Lock()
 	var held, answered sync.WaitGroup
 	held.Go(func() { expect(t, post, "POST /v1/updates", "one", 200, `"accepted"`) })
 	held.Go(func() { expect(t, post, "POST /v1/updates/batch", "two\nthree", 200, `"accepted"`) })
@@ -62,7 +81,7 @@ func TestARequestWithoutAKeyIsNeverInvitedToRetryWhatIsTaken(t *testing.T) {
 		t.Errorf("%v %s", answer.Header, text)
 	}
 	answered.Wait()
-	m.StartNode(1)
+	stall.Unlock()
 	held.Wait()
 	expect(t, post, "POST /v1/updates/stream", "five", 200, `"accepted"`, "Idempotency-Key", answer.Header.Get("Idempotency-Key"))
 	expect(t, post, "POST /v1/updates", "six", 200, `"seq":6,`)

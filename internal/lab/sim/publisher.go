@@ -60,6 +60,9 @@ func (p *publisher) next() time.Duration {
 // offer sends all that is due and has room.
 func (p *publisher) offer() {
 	h := p.post
+	if p.pipeline != nil && h.now >= p.sim.scenario.Duration {
+		p.pipeline.Withdraw(h.clock())
+	}
 	p.intake.Resume(h.clock())
 	for h.now >= p.pausedTo && h.now < p.sim.scenario.Duration && (p.window.Open() < p.window.Len() || p.takeFromPile()) {
 		if p.pipeline == nil {

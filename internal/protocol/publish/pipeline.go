@@ -51,6 +51,13 @@ func (p *Pipeline) Paused() bool { return p.paused }
 // Close stops the offers and the reports. What the post has taken in goes on.
 func (p *Pipeline) Close() { p.halted, p.ended = true, true }
 
+// Withdraw refuses the updates that the post has yet to be offered. The others get their answers first.
+func (p *Pipeline) Withdraw(now time.Duration) {
+	if !p.halted && p.offered < len(p.queue) {
+		p.answer(now, p.queue[p.offered], ledger.Outcome{Verdict: ledger.Refused, Reason: "the publisher withdrew the update"})
+	}
+}
+
 // Send offers the next updates. It does not keep the outer slice.
 func (p *Pipeline) Send(now time.Duration, bodies [][]byte) {
 	if p.ended {
