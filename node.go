@@ -24,6 +24,7 @@ import (
 	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/publish"
 )
 
 // ErrClosed is the error of a call on a node that has been closed.
@@ -50,7 +51,7 @@ type Node struct {
 	radio     radio.Driver
 	roster    []site.Member // empty on a tablet
 	armed     time.Duration // when the alarm will ring
-	paused    []*pipeline   // waiting for room at the post
+	intake    publish.Intake
 	tally     overview.Tally
 	bytesRead uint64
 	seen      progress
@@ -105,6 +106,7 @@ func (n *Node) open(config Config) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)
 	}
+	n.intake = publish.Intake{Post: n.core.Ledger(), OnAccept: n.tally.Accepted}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"archive/zip"
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -31,5 +32,14 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	}
 	if !l.Revoked(6) {
 		t.Errorf("the facts are %+v", l.facts)
+	}
+	for !l.indexUpTo(0, l.log.End()) {
+	}
+	first, _ := l.parsed(0)
+	for seq, record := range first.Ends() {
+		record.Body = bytes.Clone(record.Body)
+		if found, s := l.findUpdate(0, record); found != seq || s != present {
+			t.Errorf("update %d was found as %d", seq, found)
+		}
 	}
 }
