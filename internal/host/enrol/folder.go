@@ -41,18 +41,25 @@ type rosterContent struct {
 
 // Open is Load for a node that is about to run. Keys that were just copied in may be only in memory,
 // and a power cut would leave them empty beside a synced log.
-func Open(folder string) (*site.Identity, error) {
+func Open(folder string) (*site.Identity, error) { return open(folder, syncPath) }
+
+func open(folder string, sync func(path string) error) (*site.Identity, error) {
 	identity, err := Load(folder)
 	if err != nil {
 		return nil, err
 	}
-	// A disk that cannot sync is no reason to stay down, and the log will report it.
 	for _, name := range []string{IdentityFile, PostFile, RosterFile, ".", ".."} {
-		if file, err := os.Open(filepath.Join(folder, name)); err == nil {
-			_, _ = file.Sync(), file.Close()
-		}
+		_ = sync(filepath.Join(folder, name)) // a disk that cannot sync is no reason to stay down, and the log reports it
 	}
 	return identity, nil
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // Load reads the identity in a node's folder.

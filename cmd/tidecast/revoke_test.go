@@ -1,0 +1,240 @@
+package main
+
+import (
+	"archive/zip"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/client"
+	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func noError(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func refusedWith(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want %q", err, want)
+	}
+}
+
+func copyKeys(t *testing.T, from, to string, names ...string) {
+	for _, name := range names {
+		text, err := os.ReadFile(filepath.Join(from, name))
+		noError(t, err, os.WriteFile(filepath.Join(to, name), text, 0o600))
+	}
+}
+
+func accepting(s tidecast.Status) bool { return s.Accepting }
+
+// startWithSpare runs a site whose last node is a spare.
+func startWithSpare(t *testing.T, size int) (*meshtest.Mesh, *meshtest.Node) {
+	mesh := meshtest.New(t, size)
+	spare := mesh.Nodes[size-1]
+	mustRunSite(t, string(mesh.Office), "spare", filepath.Base(spare.Config.Dir))
+	for i := range size {
+		mesh.StartNode(i)
+	}
+	mesh.Nodes[0].Await("its term", accepting)
+	return mesh, spare
+}
+
+func TestPromotingNeedsTheFolderOrTheToken(t *testing.T) {
+	t.Parallel()
+	mesh, spare := startWithSpare(t, 4)
+	ask := func(method, path string, proof []byte, into any) int {
+		request, err := http.NewRequestWithContext(t.Context(), method, "http://"+spare.HTTP+path, nil)
+		noError(t, err)
+		request.Header.Set(apiwire.ProofHeader, hex.EncodeToString(proof))
+		response, err := http.DefaultClient.Do(request)
+		noError(t, err)
+		noError(t, json.NewDecoder(response.Body).Decode(into), response.Body.Close())
+		return response.StatusCode
+	}
+	identity, err := enrol.Load(spare.Config.Dir)
+	noError(t, err)
+	for _, proof := range [][]byte{nil, identity.Proof("")} {
+		if code := ask("POST", "/v1/promote", proof, new(any)); code != http.StatusForbidden {
+			t.Errorf("proof %x got %d", proof, code)
+		}
+	}
+	node := client.New(spare.HTTP, "")
+	refusedWith(t, node.PromoteWithKeys(t.Context(), mesh.Nodes[1].Config.Dir), "proof")
+	refusedWith(t, node.PromoteWithKeys(t.Context(), t.TempDir()), "can read its folder")
+	if status, _ := spare.Status(); status.Role != "spare" {
+		t.Fatalf("the spare is now a %s", status.Role)
+	}
+
+	var challenge apiwire.Challenge
+	ask("GET", "/v1/challenge", nil, &challenge)
+	for _, want := range []int{http.StatusOK, http.StatusForbidden} {
+		if code := ask("POST", "/v1/promote", identity.Proof(challenge.Text), new(any)); code != want {
+			t.Errorf("got %d, want %d", code, want)
+		}
+	}
+	spare.Await("its term", accepting)
+
+	post := mesh.Nodes[0]
+	post.Stop()
+	post.Token = "a-token-of-some-length"
+	mesh.StartNode(0)
+	refusedWith(t, client.New(post.HTTP, "").Promote(t.Context()), "token")
+	noError(t, client.New(post.HTTP, post.Token).PromoteWithKeys(t.Context(), "no such folder"))
+}
+
+func TestASparesPostKeyDoesNotWorkInAnotherFolder(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 3)
+	mustRunSite(t, string(mesh.Office), "spare", "tablet-2")
+	copyKeys(t, mesh.Nodes[2].Config.Dir, mesh.Nodes[1].Config.Dir, enrol.PostFile, enrol.RosterFile)
+	_, err := tidecast.Start(mesh.Nodes[1].Config)
+	refusedWith(t, err, "made for another member")
+}
+
+func TestARevokedSparesPromotionDoesNotComeBackWithItsTablets(t *testing.T) {
+	t.Parallel()
+	mesh, spare := startWithSpare(t, 6)
+	post, ctx := mesh.Nodes[0], meshtest.Context(t)
+	turn := func(stop, start []int) {
+		for _, i := range stop {
+			mesh.Nodes[i].Stop()
+		}
+		for _, i := range start {
+			mesh.StartNode(i)
+		}
+	}
+	turn([]int{3, 4, 5}, nil)
+	mustRunSite(t, string(mesh.Office), "revoke", "tablet-5", "--node", mesh.Nodes[1].HTTP)
+	turn([]int{0, 1, 2}, []int{3, 4, 5})
+	noError(t, client.New(spare.HTTP, "").Promote(ctx))
+	spare.Await("its term", accepting)
+	_, err := spare.Publish(ctx, "", []byte("false"))
+	noError(t, err)
+	turn(nil, []int{1, 2, 0})
+	post.Await("its term", accepting)
+	outcome, err := post.Publish(ctx, "", []byte("true"))
+	noError(t, err)
+	for _, tablet := range mesh.Nodes[1:5] {
+		tablet.Await("the post's term", func(s tidecast.Status) bool { return s.Term < 1_000_000 && s.Delivered == outcome.Cursor.Seq })
+		if updates, err := tablet.Read(ctx, tidecast.Cursor{}); err != nil || len(updates) != 1 || string(updates[0].Body) != "true" {
+			t.Errorf("%s has %+v, %v", tablet.Name(), updates, err)
+		}
+	}
+}
+
+func TestANodeThatHearsNoPostVoidsNoTerm(t *testing.T) {
+	t.Parallel()
+	mesh, spare := startWithSpare(t, 5)
+	stale, ctx := mesh.Nodes[1], meshtest.Context(t)
+	stale.Stop()
+	noError(t, spare.Promote())
+	spare.Await("its term", accepting)
+	_, err := spare.Publish(ctx, "", []byte("accepted"))
+	noError(t, err)
+	for _, node := range mesh.Nodes {
+		node.Stop()
+	}
+	mesh.StartNode(1)
+	out, err := program(t, "site", "revoke", "tablet-4", "--dir", string(mesh.Office), "--node", stale.HTTP).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "Run this again") {
+		t.Errorf("%v: %s", err, out)
+	}
+	for _, i := range []int{0, 2, 3} {
+		mesh.StartNode(i)
+	}
+	if updates, err := stale.Read(ctx, tidecast.Cursor{}); err != nil || string(updates[0].Body) != "accepted" {
+		t.Errorf("got %+v, %v", updates, err)
+	}
+}
+
+func TestRevokingFromAnOldCopyOfTheSiteCutsOffOnlyItsOwnTablet(t *testing.T) {
+	t.Parallel()
+	office, old := meshtest.New(t, 2).Office, t.TempDir()
+	copyKeys(t, string(office), old, enrol.AuthorityFile)
+	nobody, _ := fakeNode(t)
+	mustRunSite(t, string(office), "add", "Boat", "--node", nobody)
+	mustRunSite(t, old, "add", "Raft", "--node", nobody)
+	mesh := meshtest.Open(t, office)
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	post := mesh.Nodes[0]
+	post.Await("its term", accepting)
+	mustRunSite(t, old, "revoke", "Raft", "--node", post.HTTP)
+	if _, err := post.Publish(meshtest.Context(t), "", []byte("which needs Boat as a witness")); err != nil {
+		t.Error(err)
+	}
+}
+
+// releasedSite runs what the first release stored: test/formats says what that is. Tablet 3 is its spare.
+func releasedSite(t *testing.T) *meshtest.Mesh {
+	archive, err := zip.OpenReader("../../test/formats/testdata/format1.zip")
+	noError(t, err)
+	dir := t.TempDir()
+	noError(t, os.CopyFS(dir, archive), archive.Close())
+	mesh := meshtest.Open(t, enrol.Office(filepath.Join(dir, "site")))
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	mesh.Nodes[0].Await("its term", accepting)
+	return mesh
+}
+
+// stolenKeyFails moves a shared post.key into tablet 5's folder, and tries to promote that.
+func stolenKeyFails(t *testing.T, mesh *meshtest.Mesh, loot string) {
+	post, thief := mesh.Nodes[0], mesh.Nodes[5]
+	status := post.Await("a term under its own key", func(s tidecast.Status) bool { return s.Accepting && s.Term > 3_000_000 })
+	thief.Await("that term", func(s tidecast.Status) bool { return s.Term == status.Term })
+	thief.Stop()
+	copyKeys(t, loot, thief.Config.Dir, enrol.PostFile, enrol.RosterFile)
+	mesh.StartNode(5)
+	refusedWith(t, thief.Promote(), "retired")
+}
+
+func TestRevokingASpareOfAnOlderSiteEndsTheSharedKey(t *testing.T) {
+	t.Parallel()
+	mesh := releasedSite(t)
+	mustRunSite(t, string(mesh.Office), "revoke", "tablet-3", "--node", mesh.Nodes[1].HTTP)
+	stolenKeyFails(t, mesh, mesh.Nodes[3].Config.Dir)
+}
+
+func TestAnOlderSiteIsUpgradedWithNoFileCarried(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := releasedSite(t), meshtest.Context(t)
+	office, spare := t.TempDir(), mesh.Nodes[3] // apart from the nodes, whose folders stay as they were
+	copyKeys(t, string(mesh.Office), office, enrol.AuthorityFile)
+	noError(t, os.Mkdir(filepath.Join(office, "tablet-3"), 0o700))
+	copyKeys(t, spare.Config.Dir, filepath.Join(office, "tablet-3"), enrol.PostFile)
+	for range 2 {
+		if out := mustRunSite(t, office, "upgrade", "--node", mesh.Nodes[2].HTTP); !strings.Contains(out, "own: post, tablet-3.") {
+			t.Errorf("it said %s", out)
+		}
+	}
+	stolenKeyFails(t, mesh, spare.Config.Dir)
+
+	mesh.Nodes[0].Stop()
+	noError(t, spare.Promote())
+	spare.Await("its term", accepting)
+	outcome, err := spare.Publish(ctx, "", []byte("new"))
+	noError(t, err)
+	// A tablet that starts from nothing checks the whole history, under all three keys.
+	tablet := mesh.Nodes[2]
+	tablet.Stop()
+	noError(t, os.RemoveAll(filepath.Join(tablet.Config.Dir, "log")))
+	mesh.StartNode(2)
+	tablet.Await("everything", func(s tidecast.Status) bool { return s.Delivered >= max(outcome.Cursor.Seq, 67) })
+}
