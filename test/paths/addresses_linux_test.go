@@ -39,6 +39,33 @@ func TestDiscoveryWhateverTheAddresses(t *testing.T) {
 	}
 }
 
+func TestDiscoveryOnALineThatCarriesNoBroadcasts(t *testing.T) {
+	t.Parallel()
+	for name, addresses := range map[string][2]string{
+		"a subnet of two": {"10.0.0.0/31", "10.0.0.1/31"},
+		"point to point":  {"10.0.0.1 peer 10.9.9.9", "10.9.9.9 peer 10.0.0.1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			cable(s.post, s.tablet, "line", addresses[0], addresses[1])
+			s.post.filter("line", "ip daddr 255.255.255.255")
+			s.tablet.filter("line", "ip daddr 255.255.255.255")
+			s.startBoth()
+			s.stream(100)
+		})
+	}
+}
+
+func TestLinkOutlivesNewAddressesAtBothEnds(t *testing.T) {
+	s := newSite(t)
+	s.plainCable("lan", 1)
+	s.startBoth()
+	s.stream(100)
+	s.post.sh("ip address flush dev lan; ip address add 10.0.5.1/24 dev lan")
+	s.tablet.sh("ip address flush dev lan; ip address add 10.0.5.2/24 dev lan")
+	s.stream(100)
+}
+
 // behindNAT puts the tablet behind a router, whose outer side is on the post's 10.0.0.0/24.
 func (s *site) behindNAT() (router *host) {
 	router = s.newHost("router")
@@ -73,6 +100,16 @@ func TestForwardedPortToASecondAddress(t *testing.T) {
 	s.tablet.sh("ip address add 192.168.1.50/24 dev inner")
 	s.post.start("--peer", "10.0.0.254:9000")
 	s.tablet.start()
+	s.stream(100)
+}
+
+func TestBothEndsListEachOtherThroughAFirewall(t *testing.T) {
+	s := newSite(t)
+	s.plainCable("lan", 1)
+	s.post.sh("ip address add 10.0.1.50/24 dev lan")
+	s.tablet.filter("lan", "ip saddr 10.0.1.1")
+	s.post.start("--peer", "10.0.1.2")
+	s.tablet.start("--no-discovery", "--peer", "10.0.1.50")
 	s.stream(100)
 }
 

@@ -86,6 +86,17 @@ func TestCableIsUsedBesideAWiFiThatIsolatesItsClients(t *testing.T) {
 	}
 }
 
+func TestPathThatWorksOneWayIsPassedOver(t *testing.T) {
+	s := newSite(t)
+	s.plainCable("north", 1)
+	s.plainCable("south", 2)
+	s.plainCable("cable", 3)
+	s.post.filter("north", "meta pkttype host")
+	s.tablet.filter("south", "meta pkttype host")
+	s.startBoth()
+	s.stream(300)
+}
+
 func TestLinkMovesToACableAndBackWhenThatIsCut(t *testing.T) {
 	s := newSite(t)
 	s.plainCable("radio", 1)

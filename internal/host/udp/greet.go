@@ -38,9 +38,27 @@ type peer struct {
 	heard        time.Duration // its last new greeting or dial, or probe or echo on the link
 }
 
+// answer is the last sign of life from a listed address.
+type answer struct {
+	until time.Duration // it counts as answering
+	at    netip.Addr    // where it came in, and so where the next call leaves from
+}
+
+// setLAN replaces the networks that are greeted. Paths forget a source that this host no longer has.
+func (r *Radio) setLAN(found lan) {
+	r.lan = found
+	for _, p := range r.peers {
+		for _, path := range p.paths {
+			if path.Card != 0 && !slices.Contains(found.own, path.Source) {
+				path.Source = netip.Addr{}
+			}
+		}
+	}
+}
+
 // setListed replaces the addresses that are called.
 func (r *Radio) setListed(listed []netip.AddrPort) {
-	answering := make(map[netip.AddrPort]time.Duration, len(listed))
+	answering := make(map[netip.AddrPort]answer, len(listed))
 	for _, address := range listed {
 		answering[address] = r.answering[address]
 	}
@@ -67,7 +85,7 @@ func (r *Radio) greetAll(now time.Duration) {
 	}
 	for _, p := range r.peers {
 		for _, path := range p.paths {
-			if now < path.calledUntil && (path.Card != 0 || now >= r.answering[path.To]) {
+			if now < path.calledUntil && (path.Card != 0 || now >= r.answering[path.To].until) {
 				r.greet(path.Route, kindHello)
 			}
 		}
@@ -80,8 +98,8 @@ func (r *Radio) callListed(now time.Duration) {
 	budget, first := r.silentCalls, r.nextCall
 	for i := range r.listed {
 		at := (first + i) % len(r.listed)
-		if to := r.listed[at]; now < r.answering[to] {
-			r.greet(Route{To: to}, kindCall)
+		if to := r.listed[at]; now < r.answering[to].until {
+			r.greet(Route{To: to, Source: r.answering[to].at}, kindCall)
 		} else if budget > 0 {
 			budget, r.nextCall = budget-1, at+1
 			r.greet(Route{To: to}, kindCall)
@@ -109,7 +127,7 @@ func (r *Radio) hearGreeting(now time.Duration, back Route, m message) {
 		p.beacon = append(p.beacon[:0], m.beacon...)
 	}
 	if _, listed := r.answering[back.To]; listed && back.Card == 0 {
-		r.answering[back.To] = p.heard + reachTime
+		r.answering[back.To] = answer{p.heard + reachTime, back.Source}
 	}
 	if path := p.pathBy(now, back); m.kind == kindCall {
 		if now >= path.calledUntil {

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -26,6 +27,8 @@ type card struct {
 	index     int
 	name      string
 	addresses []netip.Prefix
+	tunnel    bool       // it has no broadcasts of its own
+	farEnd    netip.Addr // on a point-to-point card
 }
 
 // broadcast is a way to greet everybody on a card.
@@ -37,6 +40,7 @@ type broadcast struct {
 // lan is the networks on which a node looks for peers.
 type lan struct {
 	broadcasts []broadcast
+	own        []netip.Addr
 	names      map[int]string // of the cards
 	hidden     error          // why the cards cannot be listed
 }
@@ -50,6 +54,9 @@ func surveyLAN(local netip.Addr) lan {
 	found := lan{names: map[int]string{}}
 	for _, c := range cards {
 		found.names[c.index] = c.name
+		for _, own := range c.addresses {
+			found.own = append(found.own, own.Addr())
+		}
 		found.broadcasts = append(found.broadcasts, c.broadcasts(local)...)
 	}
 	return found
@@ -66,7 +73,9 @@ func (c card) broadcasts(local netip.Addr) (all []broadcast) {
 			hasIPv6 = hasIPv6 || !address.IsLoopback()
 		case !slices.Contains(subnets, own.Masked()):
 			subnets = append(subnets, own.Masked())
-			all = append(all, broadcast{Route: broadcastRoute(c.index, own)})
+			for _, to := range c.audience(own) {
+				all = append(all, broadcast{Route: Route{netip.AddrPortFrom(to, DiscoveryPort), address, c.index}})
+			}
 		}
 	}
 	if hasIPv6 && local.Is6() {
@@ -74,6 +83,26 @@ func (c card) broadcasts(local netip.Addr) (all []broadcast) {
 		all = append(all, broadcast{Route{To: to, Card: c.index}, len(all) > 0})
 	}
 	return all
+}
+
+// audience is whom to greet from an IPv4 address. A greeting to all, sent by the card itself, needs no route
+// and no agreement on subnets or masks. A tunnel may carry only addresses that it knows, so those are added.
+func (c card) audience(own netip.Prefix) (all []netip.Addr) {
+	if choosesCards {
+		all = append(all, everyIPv4.Addr())
+	}
+	ip := own.Addr().As4()
+	switch number, hosts := binary.BigEndian.Uint32(ip[:]), ^uint32(0)>>own.Bits(); {
+	case c.farEnd.IsValid():
+		return append(all, c.farEnd)
+	case hosts == 1:
+		binary.BigEndian.PutUint32(ip[:], number^1)
+	case hosts > 1 && (c.tunnel || !choosesCards):
+		binary.BigEndian.PutUint32(ip[:], number|hosts)
+	default:
+		return all
+	}
+	return append(all, netip.AddrFrom4(ip))
 }
 
 // covers reports whether a broadcast came from a network that the node itself greets.
@@ -95,7 +124,7 @@ func cardsByLibrary() ([]card, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := card{index: i.Index, name: i.Name}
+		c := card{index: i.Index, name: i.Name, tunnel: i.Flags&(net.FlagBroadcast|net.FlagLoopback) == 0}
 		for _, address := range addresses {
 			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
 				c.addresses = append(c.addresses, prefix)

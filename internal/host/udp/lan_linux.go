@@ -3,29 +3,47 @@
 package udp
 
 import (
-	"errors"
 	"net/netip"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// broadcastRoute leaves by the card itself, so it needs no route, and no agreement on subnets or masks.
-func broadcastRoute(card int, own netip.Prefix) Route {
-	return Route{To: everyIPv4, Source: own.Addr(), Card: card}
-}
+// choosesCards is whether a socket can send by a card of its choice.
+const choosesCards = true
 
 // listCards falls back on the calls that Android still allows. They show only IPv4.
-func listCards() ([]card, error) {
-	cards, err := cardsByLibrary()
-	if err == nil {
-		return cards, nil
+func listCards() (cards []card, err error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
 	}
-	if cards, ioctlErr := cardsByIoctl(); ioctlErr == nil {
-		return cards, nil
+	defer func() { _ = unix.Close(fd) }() // nothing was sent
+	if cards, err = cardsByLibrary(); err != nil {
+		if cards = cardsByIoctl(fd); len(cards) == 0 {
+			return nil, err
+		}
 	}
-	return nil, err
+	for i, c := range cards {
+		if first := slices.IndexFunc(c.addresses, func(own netip.Prefix) bool { return own.Addr().Is4() }); first >= 0 {
+			cards[i].farEnd = farEnd(fd, c.name, c.addresses[first].Addr())
+		}
+	}
+	return cards, nil
+}
+
+// farEnd is the peer that was configured with an address, which the standard library leaves out. It may be zero.
+func farEnd(fd int, name string, own netip.Addr) netip.Addr {
+	request, err := unix.NewIfreq(name)
+	if err != nil || request.SetInet4Addr(own.AsSlice()) != nil || unix.IoctlIfreq(fd, unix.SIOCGIFDSTADDR, request) != nil {
+		return netip.Addr{}
+	}
+	if far, err := request.Inet4Addr(); err == nil && netip.AddrFrom4([4]byte(far)) != own {
+		return netip.AddrFrom4([4]byte(far))
+	}
+	return netip.Addr{}
 }
 
 // ifreq is the kernel's, as SIOCGIFCONF fills it in.
@@ -36,19 +54,14 @@ type ifreq struct {
 }
 
 // cardsByIoctl gives a card once for each of its addresses.
-func cardsByIoctl() (cards []card, err error) {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, unix.Close(fd)) }()
+func cardsByIoctl(fd int) (cards []card) {
 	var entries [256]ifreq
 	list := struct {
 		bytes   int32
 		entries *ifreq
 	}{int32(unsafe.Sizeof(entries)), &entries[0]}
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCGIFCONF, uintptr(unsafe.Pointer(&list))); errno != 0 {
-		return nil, os.NewSyscallError("SIOCGIFCONF", errno)
+		return nil
 	}
 	for _, entry := range entries[:uintptr(list.bytes)/unsafe.Sizeof(ifreq{})] {
 		request, err := unix.NewIfreq(unix.ByteSliceToString(entry.name[:]))
@@ -57,8 +70,8 @@ func cardsByIoctl() (cards []card, err error) {
 		}
 		if unix.IoctlIfreq(fd, unix.SIOCGIFINDEX, request) == nil {
 			own := netip.PrefixFrom(netip.AddrFrom4(entry.address.Addr), 32)
-			cards = append(cards, card{int(request.Uint32()), request.Name(), []netip.Prefix{own}})
+			cards = append(cards, card{index: int(request.Uint32()), name: request.Name(), addresses: []netip.Prefix{own}})
 		}
 	}
-	return cards, nil
+	return cards
 }

@@ -157,9 +157,8 @@ func (r *Radio) Drop(name radio.Addr) {
 func (r *Radio) open(now time.Duration, l *link, node radio.Listener) {
 	l.state, l.watch.heardAt, l.comparedAt = open, now, now-compareTime
 	for _, p := range l.to.paths {
-		p.up, p.volley = false, volley{}
+		p.up, p.volley = p == l.path, volley{}
 	}
-	l.path.up = l.tries > 0 // only the dialler knows that it works both ways
 	node.Linked(now, l.peer)
 }
 
@@ -200,7 +199,7 @@ func (r *Radio) hearDial(now time.Duration, back Route, m message, node radio.Li
 	if held != nil && held.state == dialling {
 		// Both ends dialled. The lower one's link stands.
 		if m.from < r.self {
-			held.id, held.path, held.tries = m.link, p.pathBy(now, back), 0
+			held.id, held.path = m.link, p.pathBy(now, back)
 			r.accept(held)
 		}
 		return

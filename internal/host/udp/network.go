@@ -104,7 +104,7 @@ func (d *driver) followLAN(ctx context.Context, last lan) {
 	for sleep(ctx, surveyTime) {
 		if found := surveyLAN(d.Addr().Addr()); !reflect.DeepEqual(found, last) {
 			last = found
-			d.loop(func(time.Duration, radio.Listener) { d.lan = found })
+			d.loop(func(time.Duration, radio.Listener) { d.setLAN(found) })
 		}
 	}
 }

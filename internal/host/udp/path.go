@@ -22,11 +22,11 @@ type path struct {
 	Route
 	heard       time.Duration // the last message that came by it
 	calledUntil time.Duration // the peer is owed greetings by it until then
-	up          bool          // it has carried a message there and back, and has not failed since
+	up          bool          // it has carried a dial or an echo, and has not failed since
 
 	// Datagrams up to size are sent whole, and those over ceiling do not pass. Between them a search is on.
 	size, ceiling int
-	sizedAt       time.Duration // when the last search ended
+	resizeAt      time.Duration // when the size is next in question
 	misses        int           // volleys in a row that were lost at a size that used to pass
 
 	timed    bool

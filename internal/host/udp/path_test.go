@@ -28,9 +28,10 @@ func (n *network) probes() int {
 	return len(slices.DeleteFunc(slices.Clone(n.sent), func(f flight) bool { return kind(f.data[0]) != kindProbe }))
 }
 
-func TestSoundPathIsNeverProbed(t *testing.T) {
+func TestSoundPathIsProbedOnlyAtFirst(t *testing.T) {
 	n, a, b := linkedPair(t)
-	n.loss = 0.2
+	chat(n, a, b, radio.MaxFrame, 2*time.Second)
+	n.loss, n.sent = 0.2, nil
 	chat(n, a, b, radio.MaxFrame, time.Minute)
 	if n.probes() > 0 || a.links[0].path.size != fullSize {
 		t.Errorf("%d probes, and a size of %d", n.probes(), a.links[0].path.size)
@@ -46,9 +47,23 @@ func TestSizeIsFoundToTheByteAndGrowsBack(t *testing.T) {
 			t.Errorf("found %d for %d", size, limit)
 		}
 		n.limit = 0
-		if chat(n, a, b, radio.MaxFrame, regrowTime+2*time.Second); a.links[0].path.size != fullSize {
+		if chat(n, a, b, radio.MaxFrame, resizeTime+2*time.Second); a.links[0].path.size != fullSize {
 			t.Errorf("grew from %d to only %d", limit, a.links[0].path.size)
 		}
+	}
+}
+
+func TestSizeIsKnownThoughNoFrameIsThatLong(t *testing.T) {
+	n, a, b := linkedPair(t)
+	n.limit = 1252
+	if chat(n, a, b, 40, 2*time.Second); a.links[0].path.size != 1252 {
+		t.Errorf("a new link has %d", a.links[0].path.size)
+	}
+	n.limit = 0
+	chat(n, a, b, 1100, resizeTime+2*time.Second)
+	n.limit = 1200
+	if chat(n, a, b, 1100, resizeTime+2*time.Second); a.links[0].path.size != 1200 {
+		t.Errorf("a busy link has %d", a.links[0].path.size)
 	}
 }
 

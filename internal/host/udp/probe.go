@@ -7,8 +7,8 @@ const (
 	volleyProbes = 3
 	// missesToShrink is how many volleys are lost before a size that used to pass is given up.
 	missesToShrink = 2
-	// regrowTime is how often a path that is short of the full size is tried with more.
-	regrowTime = 30 * time.Second
+	// resizeTime is how long a size is believed while no frame calls it in question.
+	resizeTime = 30 * time.Second
 )
 
 // volley is the probes under way on a path. The echo of the bare one says that the rest have had their chance,
@@ -114,8 +114,8 @@ func (r *Radio) endVolley(now time.Duration, l *link, p *path, bareEchoed bool) 
 	}
 	if p.size < p.ceiling {
 		r.probe(now, l, p, (p.size+p.ceiling+1)/2)
-	} else if v.size != p.size {
-		p.sizedAt = now
+	} else if v.size != p.size || p.size == fullSize {
+		p.resizeAt = now + resizeTime
 	}
 }
 
@@ -130,12 +130,19 @@ func (p *path) measure(v volley, bareEchoed bool) {
 	}
 }
 
-// tendSize goes on with a search that loss has interrupted, and now and then asks for one byte more.
+// tendSize goes on with a search that loss has interrupted. Now and then it asks a narrow path for one byte
+// more, and proves the full size if the link's own frames are too short to.
 func (r *Radio) tendSize(now time.Duration, l *link, p *path) {
-	if p.size < p.ceiling {
+	switch round := &l.watch.last; {
+	case p.size < p.ceiling:
 		r.probe(now, l, p, (p.size+p.ceiling+1)/2)
-	} else if p.size < fullSize && now-p.sizedAt >= regrowTime && !p.volley.flying {
+	case p.size == fullSize && round.reported == fullSize:
+		p.resizeAt = now + resizeTime
+	case now < p.resizeAt || p.volley.flying:
+	case p.size < fullSize:
 		p.ceiling = fullSize
 		r.probe(now, l, p, p.size+1)
+	case p.resizeAt == 0 || round.longest[0] > fullSize/2: // an idle link is asked only once
+		r.probe(now, l, p, fullSize)
 	}
 }

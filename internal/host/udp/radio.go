@@ -27,8 +27,8 @@ type Radio struct {
 
 	lan         lan
 	listed      []netip.AddrPort
-	answering   map[netip.AddrPort]time.Duration // for each listed address, until when it counts as answering
-	nextCall    int                              // the listed address whose turn it is, if it is silent
+	answering   map[netip.AddrPort]answer // has a key for each listed address
+	nextCall    int                       // the listed address whose turn it is, if it is silent
 	silentCalls int
 	beacon      []byte
 	peers       map[radio.Addr]*peer
