@@ -1,20 +1,20 @@
 package stick
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/store"
 )
 
-// rot flips a bit of packet n in a folder's first segment.
-func rot(t *testing.T, folder string, n int) {
-	segment := filepath.Join(folder, "000000000000.seg")
-	data, err := os.ReadFile(segment)
+// rot flips a bit of packet n in a folder's log.
+func rot(t *testing.T, folder string, n uint64) {
+	files, err := vfs.OpenFolder(folder)
 	must(t, err)
-	data[n*(6+packet.MaxSize)+500] ^= 1
-	must(t, os.WriteFile(segment, data, 0o600))
+	must(t, errors.Join(store.Flip(files, n), files.Close()))
 }
 
 // The segment is full and sealed, so the post takes it for whole until it reads it.

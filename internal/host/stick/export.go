@@ -36,7 +36,7 @@ func Export(ctx context.Context, nodeFolder, to string, progress Progress) (resu
 		return result, err
 	}
 	nothing := fmt.Errorf("%s has no accepted updates to export", nodeFolder)
-	source, err := openLedger(identity, vfs.ReadFolder(logFolder(nodeFolder)), readOnly{}, 0)
+	source, err := openLedger(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))}, readOnly{})
 	if errors.Is(err, fs.ErrNotExist) {
 		return result, nothing
 	} else if err != nil {

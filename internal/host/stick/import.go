@@ -40,12 +40,8 @@ func Import(ctx context.Context, nodeFolder, from string, quota int64, progress 
 		return result, err
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
-	var files vfs.FS = folder
-	if identity.IsPost() {
-		files, quota = untrimmed{folder}, 0
-	}
 	var node receiver
-	if node.Ledger, err = openLedger(identity, files, &node.disk, quota); err != nil {
+	if node.Ledger, err = openLedger(ledger.Config{Identity: identity, FS: folder, Quota: quota}, &node.disk); err != nil {
 		return result, fmt.Errorf("%s: %w", nodeFolder, err)
 	}
 	defer func() { err = errors.Join(err, node.Close(0)) }()

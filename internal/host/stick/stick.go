@@ -72,10 +72,30 @@ func (readOnly) Run(func() error, store.Done) {}
 func logFolder(nodeFolder string) string { return filepath.Join(nodeFolder, site.LogFolder) }
 
 // openLedger opens a node's ledger as a tablet's, so that a post neither polls nor opens a term.
-func openLedger(identity *site.Identity, folder vfs.FS, disk ledger.Disk, quota int64) (*ledger.Ledger, error) {
-	tablet := *identity
-	tablet.Post = nil
-	return ledger.Open(0, ledger.Config{Identity: &tablet, FS: folder, Disk: disk, Quota: quota}, nil)
+func openLedger(config ledger.Config, disk ledger.Disk) (*ledger.Ledger, error) {
+	tablet := *config.Identity
+	if tablet.IsPost() {
+		config.FS, config.Quota = untrimmed{config.FS}, 0
+	}
+	tablet.Post, config.Identity, config.Disk = nil, &tablet, disk
+	return ledger.Open(0, config, nil)
+}
+
+// Carry adds all that one ledger's folder holds to another's, which must not be in use.
+func Carry(ctx context.Context, from, to ledger.Config) (err error) {
+	source, err := openLedger(from, readOnly{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, source.Close(0)) }()
+	var r receiver
+	if r.Ledger, err = openLedger(to, &r.disk); err != nil {
+		return err
+	}
+	if err = r.adopt(source.Proofs()); err == nil {
+		err = r.copy(ctx, source, func(_, _ uint64) {})
+	}
+	return errors.Join(err, r.Close(0))
 }
 
 // untrimmed hides how full a disk is, so that a ledger never deletes history to make room on it.
@@ -83,7 +103,7 @@ type untrimmed struct{ vfs.FS }
 
 // openStick opens an export as a ledger. Only its manifest need say what its terms are.
 func openStick(identity *site.Identity, folder vfs.FS, disk ledger.Disk) (*ledger.Ledger, error) {
-	stick, err := openLedger(identity, untrimmed{folder}, disk, 0)
+	stick, err := openLedger(ledger.Config{Identity: identity, FS: untrimmed{folder}}, disk)
 	if errors.Is(err, store.ErrOtherSite) {
 		err = ErrOtherSite
 	}

@@ -139,6 +139,9 @@ func (h *host) step() {
 		due = h.node.Step(h.clock())
 	}
 	h.stirred = false
+	if err := h.node.Ledger().Check(); err != nil {
+		panic(err)
+	}
 
 	h.stepAt = h.whenClockShows(max(due, h.clock()))
 	if h.stepAt > h.now+tick {

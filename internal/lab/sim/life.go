@@ -100,7 +100,7 @@ func (h *host) start() {
 	radio := &antenna{h.end, h}
 	h.end.Start(radio)
 	node, err := core.New(h.clock(), core.Config{
-		Ledger:     ledger.Config{Identity: h.identity, FS: h.disk.files, Disk: &h.disk, Verify: s.verify, Capacity: s.capacity},
+		Ledger:     h.ledgerConfig(),
 		Radio:      radio,
 		MaxLinks:   s.scenario.Radio.MaxLinks,
 		Random:     random,

@@ -40,6 +40,7 @@ type Options struct {
 	// Actions are done at their times, after the scenario's events.
 	Actions []Action
 	Tamper  Tamper
+	Storage Storage
 }
 
 // Action is something done to a run from outside its scenario.

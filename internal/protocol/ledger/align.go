@@ -67,7 +67,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.reading = reading{}
 	l.witness.reset()
 	l.trail.Enter(term.Term)
-	l.shelf.sweeper = sweeper{}
+	l.shelf.sweeper = sweeper{} // it was reading another history
 	l.shelf.tendBy(now)
 	l.rejudgeMarks(now)
 	l.assignDuties(now)

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/store"
 )
 
 // strandCamp has the first camp accept that many updates alone, and then promotes the other's spare.
@@ -72,14 +73,14 @@ func TestATailWhoseOnlyMarkDiedWithThePostComesBack(t *testing.T) {
 func TestABadBitCostsABranchOnlyItsBlock(t *testing.T) {
 	for _, place := range []string{"log", "shelf"} {
 		s := strandCamp(t, 1000)
-		segment := "000000000000.seg"
+		prefix := ""
 		if s.destroy(func() { s.wipe(0, 2) }); place == "shelf" {
 			s.crash(5)
 			s.partition()
 			s.run(time.Second)
-			segment = fmt.Sprintf(branchPrefix, 1, s.nodes[1].ledger.shelf.branches[0].term.Nonce) + segment
+			prefix = fmt.Sprintf(branchPrefix, 1, s.nodes[1].ledger.shelf.branches[0].term.Nonce)
 		}
-		s.destroy(func() { s.crash(1); flipBit(s.nodes[1].disk, segment, 100) })
+		s.destroy(func() { s.crash(1); must(t, store.Flip(vfs.Prefixed(s.nodes[1].disk, prefix), 100)) })
 		s.end()
 		if s.run(10 * time.Second); len(s.owed) <= 1000-packet.BlockSize {
 			t.Errorf("%d updates are back", len(s.owed))

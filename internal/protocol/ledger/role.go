@@ -10,6 +10,31 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 )
 
+// role is a node's part in the making of terms. Only the become methods change it:
+//
+//	follower  -> candidate   it starts as the holder of the newest ballot, or is promoted
+//	candidate -> candidate   it is outbid in its own name, or promoted, and bids higher
+//	candidate -> post        enough have answered, its log is refilled and its opening is durable
+//	post      -> candidate   it must open a term without a damaged packet, or under another key
+//	either    -> follower    another holds a newer ballot, or its key is revoked
+type role string
+
+const (
+	follower  role = "follower"
+	candidate role = "candidate" // Ledger.poll is set
+	leader    role = "post"      // Ledger.post is set
+)
+
+func (l *Ledger) role() role {
+	switch {
+	case l.post != nil:
+		return leader
+	case l.poll != nil:
+		return candidate
+	}
+	return follower
+}
+
 // NewSiteFile, in the post's folder, says that the site has never had a term. Nothing else tells a
 // first start from one with an emptied disk.
 const NewSiteFile = site.NewSiteFile

@@ -46,7 +46,6 @@ func (l *Ledger) strand(now time.Duration, logTerm TermID, keep uint64) {
 		}
 	}
 	l.shelf.salvages = append(l.shelf.salvages, &salvage{term: logTerm, tail: l.log.Detach(now, packet.BlockStart(from), keep)})
-	l.shelf.tendBy(now)
 }
 
 // moveTail takes the oldest salvage one step on.
@@ -58,7 +57,6 @@ func (l *Ledger) moveTail(now time.Duration) {
 	end := s.tail.End()
 	if end == 0 {
 		l.shelf.salvages = l.shelf.salvages[1:]
-		l.shelf.sweeper = sweeper{} // the branch has gained packets
 		s.tail.Close(now)
 		l.shelf.tendBy(now)
 		return

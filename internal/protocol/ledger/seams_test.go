@@ -60,6 +60,7 @@ func (n *node) step() {
 		}
 		l.Wake(m.now)
 	}
+	must(m.t, l.Check())
 	if due := l.Deadline(); due < n.wakeAt {
 		n.wakeAt = due
 		m.after(due-m.now, func() {

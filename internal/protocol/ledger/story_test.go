@@ -109,22 +109,11 @@ func (s *story) publishAt(id, count int) bool {
 }
 
 // rot flips a bit of packet n in the log of each of those nodes, and restarts them.
-func (s *story) rot(n int64, ids ...int) {
+func (s *story) rot(n uint64, ids ...int) {
 	for _, id := range ids {
 		s.crash(id)
-		flipBit(s.nodes[id].disk, "000000000000.seg", n)
+		_ = store.Flip(s.nodes[id].disk, n) // it may have no such packet
 		s.start(id)
-	}
-}
-
-// flipBit damages packet n of a segment, if that is there.
-func flipBit(disk *vfs.Sim, segment string, n int64) {
-	if file, err := disk.Open(segment, false); err == nil {
-		bit, at := []byte{0}, n*slotBytes+30
-		if read, _ := file.ReadAt(bit, at); read == 1 {
-			_, _ = file.WriteAt([]byte{bit[0] | 0x80}, at)
-			_ = file.Sync()
-		}
 	}
 }
 

@@ -1,0 +1,37 @@
+package sim
+
+import "tidecast/internal/base/site"
+
+// Revoke has the site's office revoke a member, and gives that to a node which is running. As at a real
+// site, the office knows of the member's terms what that node does.
+func (s *Sim) Revoke(member, at int) {
+	h, revoked := s.hosts[at], s.hosts[member].identity
+	if !h.running() {
+		return
+	}
+	defer h.catch()
+	log := h.node.Ledger()
+	statement := s.hosts[0].identity.Post.Authority().Sign(site.Revocation{ID: revoked.ID, Key: revoked.SignKey, LastTerm: log.LastTerm(revoked.SignKey)})
+	if err := log.Revoke(h.clock(), statement); err != nil {
+		h.fail(err)
+	}
+	h.stir()
+}
+
+// Usurp restarts a running tablet as a spare and promotes it, as whoever took it might. The publisher
+// stays where it is.
+func (s *Sim) Usurp(node int) {
+	h := s.hosts[node]
+	if !h.running() {
+		return
+	}
+	defer h.catch()
+	h.identity = h.identity.AsSpare(s.hosts[0].identity)
+	h.crash()
+	if h.start(); h.running() {
+		_ = h.node.Ledger().Promote(h.clock()) // it refuses if it has heard that it is revoked
+	}
+}
+
+// Post is the node that the publisher offers to.
+func (s *Sim) Post() int { return s.publisher.post.number }

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/stick"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
+)
+
+// Storage is how logs are kept, where a run wants something that no scenario can say.
+type Storage struct {
+	// SegmentPackets, unless 0, makes files so small that a short run fills many.
+	SegmentPackets uint64
+	// Quotas has how many segments some of the nodes keep.
+	Quotas map[int]int64
+}
+
+func (s *Sim) maxPacket() int { return s.capacity + packet.MaxOverhead }
+
+// ledgerConfig is for a life of the node. It starts a log with small segments on a disk that has none.
+func (h *host) ledgerConfig() ledger.Config {
+	s, storage := h.sim, h.sim.options.Storage
+	config := ledger.Config{Identity: h.identity, FS: h.disk.files, Disk: &h.disk, Verify: s.verify, Capacity: s.capacity}
+	if storage.SegmentPackets == 0 {
+		return config
+	}
+	if _, err := store.OpenReader(config.FS); errors.Is(err, fs.ErrNotExist) {
+		// A disk that fails here gets the usual segments.
+		_, _ = store.Open(0, store.Config{FS: config.FS, Site: h.identity.Site, MaxPacket: s.maxPacket(), SegmentPackets: storage.SegmentPackets})
+	}
+	config.Quota = storage.Quotas[h.number] * (store.SlotOffset(storage.SegmentPackets, s.maxPacket()) + 1)
+	return config
+}
+
+// Export adds a node's stream to a stick.
+func (s *Sim) Export(node int, to *vfs.Sim) error {
+	from := s.hosts[node].ledgerConfig()
+	from.FS = s.Disk(node).Snapshot()
+	return s.carry(from, to, 0)
+}
+
+// Import adds a stick to the disk of a node that is down.
+func (s *Sim) Import(node int, from *vfs.Sim) error {
+	h := s.hosts[node]
+	if h.node != nil {
+		return fmt.Errorf("node %d is running", node)
+	}
+	config := h.ledgerConfig()
+	config.FS = from
+	return s.carry(config, h.disk.files, config.Quota)
+}
+
+func (s *Sim) carry(from ledger.Config, to vfs.FS, quota int64) error {
+	target := from
+	from.Quota, target.FS, target.Quota = 0, to, quota
+	return stick.Carry(context.Background(), from, target)
+}
+
+// Stored returns packet n of a log as a power cut would leave it, or nil.
+func Stored(disk *vfs.Sim, n uint64) []byte {
+	log, err := store.OpenReader(disk.Synced())
+	if err != nil {
+		return nil
+	}
+	return log.Read(n, nil)
+}
+
+// Rot flips a bit of packet n in a node's log.
+func (s *Sim) Rot(node int, n uint64) error { return store.Flip(s.Disk(node), n) }
