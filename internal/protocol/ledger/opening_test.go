@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/protocol/ledger/message"
+)
+
+func TestATermOpensPastAHoleAndUpdatesKeepTheirNumbers(t *testing.T) {
+	for _, fault := range []string{"a bad bit", "an emptied disk"} {
+		t.Run(fault, func(t *testing.T) {
+			m, p := shortOfRoom(t, triangle, 2)
+			p.publish(5000)
+			m.run(5 * time.Second)
+			gaps := []string{"1-3072 lost"}
+			if fault == "a bad bit" {
+				m.nodes[0].flip(100)
+				m.crash(0)
+				gaps = []string{"101-101 lost"}
+			} else {
+				m.wipe(0)
+				m.nodes[0].useSmallSegments()
+			}
+			m.start(0)
+			p.publish(100)
+			if p.accepted[5001].Seq != 5001 || m.told[message.KindClaim] > 0 {
+				t.Fatalf("the next update is %v", p.accepted[5001])
+			}
+			p.expectGaps(0, 0, gaps...)
+			p.expectGaps(1, 3500)
+		})
+	}
+}
+
+func TestAPostWithANewHoleWaitsForTheTabletThatMayFillIt(t *testing.T) {
+	s := newStory(t, twoCamps)
+	s.publishAt(0, 200)
+	s.run(3 * time.Second)
+	s.crash(5)
+	s.rot(100, 0, 1, 2, 3, 4)
+	s.awaitState(0, StateNeedsPromote)
+	if awaited := s.status(0).Awaited; len(awaited) != 1 || awaited[0].ID != 5 {
+		t.Fatalf("it waits for %v", awaited)
+	}
+	s.promote(0)
+	s.awaitState(0, StateAccepting)
+	s.crash(0)
+	s.start(0) // the hole is an old one now
+	s.awaitState(0, StateAccepting)
+	s.end()
+}
+
+func TestAPostSaysWhomItWaitsFor(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}, {4, 5}})
+	m.publisher('a').publish(10)
+	m.crash(0, 3, 4)
+	m.start(0)
+	m.run(time.Second)
+	if s := m.status(0); len(s.Unanswered) != 3 || len(s.Awaited) != 2 || s.Awaited[0].ID+s.Awaited[1].ID != 3+4 {
+		t.Fatalf("%+v", s)
+	}
+}
