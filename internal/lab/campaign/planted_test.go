@@ -21,7 +21,7 @@ var bugs = []struct {
 }{
 	{
 		"an acknowledgement before the sync", "ledger/witness.go",
-		"synced := l.log.Unsynced(l.Floor())", "synced := l.log.Missing(0)", "durable", 1,
+		"synced := l.synced()", "synced := l.log.Missing(0)", "durable", 1,
 	},
 	{
 		"one receipt counted twice", "ledger/receipts.go",

@@ -42,6 +42,7 @@ type history struct {
 	stuckOn uint64 // the frontier, while there is a way past it
 	jumpAt  time.Duration
 	shedAt  time.Duration
+	readAt  time.Duration // when the hindmost reader was last seen to read
 
 	floor  message.Floor // as told
 	floors [control.MaxPorts]message.Floor
@@ -52,8 +53,8 @@ type history struct {
 
 func (l *Ledger) openHistory(now time.Duration, quota int64) {
 	l.history = history{
-		courier: courier.New(l.me.ID, courierLog{l}, l.outbox), plan: keep.New(l.me.ID), quota: quota,
-		jumpAt: control.Never, shedAt: now + shedGap,
+		courier: courier.New(l.me.ID, courierLog{l}, l.outbox, l.capacity), plan: keep.New(l.me.ID), quota: quota,
+		jumpAt: control.Never, shedAt: now + shedGap, readAt: now - shedGap,
 	}
 	l.reviewRoom() // before anything takes the trimmed part for unwanted
 }
@@ -63,6 +64,9 @@ func (l *Ledger) frontier() uint64 { return l.log.Missing(l.history.passed) }
 
 // Floor is the first packet of the live run. Packet may return nil for any before it.
 func (l *Ledger) Floor() uint64 { return max(l.log.Floor(), l.log.RunStart(l.history.passed)) }
+
+// synced is how far the live run is durable. What a full disk has dropped beyond passed is no gap to step over.
+func (l *Ledger) synced() uint64 { return l.log.Unsynced(min(l.Floor(), l.history.passed)) }
 
 // historyPending reports whether a gap behind the live run may yet be filled from nodes in reach.
 func (l *Ledger) historyPending() bool { return l.history.courier.Awaited(0) != courier.None }

@@ -183,7 +183,7 @@ func TestAHoleIsFilledOnceAHolderIsBackFarAway(t *testing.T) {
 }
 
 func TestATabletWithLittleRoomHandsItsReaderAllHistory(t *testing.T) {
-	const segment = 16384 // the real size, since the courier brings 4,096 packets at once
+	const segment = 16384 // the real size, since the courier brings 8,192 packets at once
 	m := newMesh(t, 1, chain)
 	m.quota, m.pace = 1, 256
 	for _, n := range m.nodes {
@@ -202,7 +202,7 @@ func TestATabletWithLittleRoomHandsItsReaderAllHistory(t *testing.T) {
 		if bytes := m.nodes[4].disk.Used(); bytes > 5*segment*slotBytes {
 			t.Fatalf("the log takes %d bytes", bytes)
 		}
-		for range 40 {
+		for range 10 {
 			m.nodes[4].reader.follow(t, m.nodes[4].ledger)
 		}
 		return len(m.nodes[4].reader.got) == int(p.total)

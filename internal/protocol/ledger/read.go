@@ -51,6 +51,9 @@ type reading struct {
 	// bookmarks save readers who keep up from searching the log.
 	bookmarks [16]bookmark
 	oldest    int
+	// hindmost is the packet that the reader furthest behind is at. Each look at the disk clears hindmostMoved.
+	hindmost      uint64
+	hindmostMoved bool
 }
 
 // bookmark says that the update after seq starts in that packet or a later one.
@@ -98,7 +101,11 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 		return into, nil
 	}
 	place := bookmark{after.Seq, l.placeOf(after.Seq)}
+	hindmost := place.packet <= r.hindmost || !r.hindmostMoved
 	into, err := l.readFrom(&place, after.Seq+min(uint64(limit), r.updates-after.Seq), into)
+	if hindmost && err == nil && place.packet >= l.log.Trimmed() {
+		r.hindmost, r.hindmostMoved = place.packet, true
+	}
 	if place.seq == after.Seq {
 		return into, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
 )
@@ -69,13 +70,27 @@ func (l *Ledger) shed(now time.Duration) {
 			h.plan.Advance(head, l.Revoked)
 		}
 	}
-	for _, segment := range h.plan.Surplus(held, int(min(room, math.MaxInt32)), uint32(min(awaited, l.mark.packets)/size)) {
+	needed, limit := min(awaited, l.mark.packets), uint64(courier.None)
+	if reader, ok := l.hindmostReader(now); ok && len(held) >= int(room) && reader+size < needed {
+		// History that came faster than its reader takes it would be shed unread.
+		needed, limit = reader+size, reader-reader%size+keep.Recent*size
+		h.shedAt = now + shedGap/10
+	}
+	for _, segment := range h.plan.Surplus(held, int(room), uint32(needed/size), uint32(min(awaited, l.mark.packets)/size)) {
 		start := uint64(segment) * size
 		l.log.Trim(now, start, start < awaited)
 	}
-	if h.epoch != 0 {
-		h.courier.Wake(now)
+	h.courier.Limit(limit)
+	h.courier.Wake(now)
+}
+
+// hindmostReader is the packet that the reader furthest behind is at, if one has read lately.
+func (l *Ledger) hindmostReader(now time.Duration) (uint64, bool) {
+	h, r := &l.history, &l.reading
+	if r.hindmostMoved {
+		h.readAt, r.hindmostMoved = now, false
 	}
+	return r.hindmost, now < h.readAt+shedGap && r.hindmost >= l.log.Trimmed()
 }
 
 // lackedOfShare counts the packets of the node's share that it does not hold.

@@ -120,7 +120,7 @@ func (l *Ledger) vouch(now time.Duration) {
 		return
 	}
 	w, term := &l.witness, l.term
-	synced := l.log.Unsynced(l.Floor())
+	synced := l.synced()
 	l.sendReceipt(message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked)})
 	if w.resting || w.busy {
 		return

@@ -29,6 +29,15 @@ func (l *limited) Open(name string, create bool) (vfs.File, error) {
 	return &limitedFile{file, l}, nil
 }
 
+// Space implements vfs.Sized.
+func (l *limited) Space() (free, size int64) {
+	_, used, err := l.node.files()
+	if err != nil {
+		return 0, 0
+	}
+	return max(0, l.capacity-used), l.capacity
+}
+
 func (l *limited) makeRoom(file vfs.File, end int64) error {
 	size, err := file.Size()
 	if err != nil || end <= size {

@@ -2,7 +2,8 @@
 // through nodes that do not. It uses only the frames that the live stream leaves free.
 //
 //	search.go  finds the nearest holders of a packet, or that there are none in reach
-//	fetch.go   asks for blocks through all neighbours at once, and collects them
+//	lanes.go   turns searches into paths, until more bring no more
+//	fetch.go   asks for blocks on all those paths at once, and collects them
 //	order.go   serves what others ask for, or passes it along
 //	lost.go    remembers what nobody had, and looks again
 package courier
@@ -37,10 +38,11 @@ type Log interface {
 
 // Courier is one node's part in carrying history. It belongs to the node's loop.
 type Courier struct {
-	id     site.ID
-	log    Log
-	outbox control.Outbox
-	ports  []control.Port
+	id      site.ID
+	log     Log
+	outbox  control.Outbox
+	ports   []control.Port
+	padding int
 	// epoch is the history in which packets are numbered, or 0.
 	epoch uint64
 
@@ -48,18 +50,20 @@ type Courier struct {
 	orders   []*order
 	fetch    fetch
 	losses   losses
+	limit    uint64
 	serial   uint64 // keeps one Want from replacing another
 	dueAt    time.Duration
 }
 
-// New returns a courier with no neighbours and no epoch.
-func New(id site.ID, log Log, outbox control.Outbox) *Courier {
-	return &Courier{id: id, log: log, outbox: outbox, dueAt: control.Never}
+// New returns a courier with no neighbours and no epoch. Where packets are stand-ins of less than the
+// full capacity, it pads them, so that they cost a link what real ones would.
+func New(id site.ID, log Log, outbox control.Outbox, capacity int) *Courier {
+	return &Courier{id: id, log: log, outbox: outbox, padding: packet.Capacity - capacity, limit: None, dueAt: control.Never}
 }
 
 // Enter drops all work in hand, for a history in which the numbers mean other packets.
 func (c *Courier) Enter(epoch uint64) {
-	*c = Courier{id: c.id, log: c.log, outbox: c.outbox, ports: c.ports, serial: c.serial, epoch: epoch}
+	*c = Courier{id: c.id, log: c.log, outbox: c.outbox, ports: c.ports, padding: c.padding, serial: c.serial, epoch: epoch, limit: None}
 }
 
 // Joined says that there is a new neighbour, who may have what nobody had.
@@ -78,13 +82,14 @@ func (c *Courier) Left(now time.Duration, port control.Port) {
 		c.conclude(now, s)
 	}
 	c.cancel(func(o *order) bool { return o.via == port })
+	c.fetch.lanes = slices.DeleteFunc(c.fetch.lanes, func(l *lane) bool { return l.via == port })
 	c.dueAt = now
 }
 
 // Heard takes a Trail, Want, Parcel or Refusal, and ignores anything else.
 func (c *Courier) Heard(now time.Duration, port control.Port, raw []byte) {
-	if parcel, content, ok := message.Decode[message.Parcel](raw); ok && parcel.Epoch == c.epoch {
-		c.heardParcel(now, port, parcel.Number, content, raw)
+	if parcel, tail, ok := message.Decode[message.Parcel](raw); ok && parcel.Epoch == c.epoch && int(parcel.Padding) < len(tail) {
+		c.heardParcel(now, port, parcel.Number, tail[parcel.Padding:], raw)
 	} else if want, _, ok := message.Decode[message.Want](raw); ok && want.Epoch == c.epoch {
 		c.heardWant(now, port, want)
 	} else if trail, _, ok := message.Decode[message.Trail](raw); ok {
@@ -94,6 +99,9 @@ func (c *Courier) Heard(now time.Duration, port control.Port, raw []byte) {
 		c.dueAt = now
 	}
 }
+
+// Limit has the node ask for no packet from n on, until the next call. None is no limit.
+func (c *Courier) Limit(n uint64) { c.limit = n }
 
 // Deadline is when Wake is next due, or control.Never.
 func (c *Courier) Deadline() time.Duration { return c.dueAt }

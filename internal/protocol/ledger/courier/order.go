@@ -23,6 +23,7 @@ const (
 type order struct {
 	asker, via control.Port // asker is nobody for the node's own
 	search     *search
+	lane       *lane // of the node's own
 	start      uint64
 	packets    uint64 // a bit for each that is still to come
 
@@ -46,25 +47,15 @@ func (c *Courier) place(now time.Duration, o order) {
 	c.wakeBy(now + orderPatience)
 }
 
-// load counts the node's own orders on a link, or else those that it has passed on.
-func (c *Courier) load(via control.Port, own bool) (orders int) {
-	for _, o := range c.orders {
-		if o.via == via && (o.asker == nobody) == own {
-			orders++
-		}
-	}
-	return orders
-}
-
-// heardWant sends what the node holds, and orders the rest from a neighbour that is nearer to it.
+// heardWant sends what the node holds, and orders the rest along the search's best lead.
 func (c *Courier) heardWant(now time.Duration, asker control.Port, want message.Want) {
 	if want.Start%packet.BlockSize != 0 || c.outbox.Waiting(asker) >= maxQueued {
 		c.refuse(asker, want.Start)
 		return
 	}
-	header := make([]byte, 0, control.MaxMessage)
+	padding := make([]byte, c.padding)
 	for n := range each(want.Start, want.Packets) {
-		header = append(header[:0], message.Encode(message.Parcel{Epoch: c.epoch, Number: n}, nil)...)
+		header := message.Encode(message.Parcel{Epoch: c.epoch, Number: n, Padding: uint16(c.padding)}, padding)
 		if parcel := c.log.Read(n, header); parcel != nil {
 			c.tell(asker, n, parcel, control.Spare)
 			want.Packets &^= 1 << (n - want.Start)
@@ -73,21 +64,13 @@ func (c *Courier) heardWant(now time.Duration, asker control.Port, want message.
 	if want.Packets == 0 {
 		return
 	}
-	s, via := c.findSearch(want.From), nobody
+	s := c.findSearch(want.From)
 	first := want.Start + uint64(bits.TrailingZeros64(want.Packets))
-	for _, port := range c.ports {
-		if s == nil || port == asker || !s.leads[port].covers(first) || s.leads[port].hops >= s.best.hops {
-			continue
-		}
-		if via == nobody || c.load(port, false) < c.load(via, false) {
-			via = port
-		}
-	}
-	if via == nobody || len(c.orders) >= maxOrders {
+	if s == nil || s.via == nobody || !s.best.covers(first) || len(c.orders) >= maxOrders {
 		c.refuse(asker, want.Start)
 		return
 	}
-	c.place(now, order{asker: asker, via: via, search: s, start: want.Start, packets: want.Packets})
+	c.place(now, order{asker: asker, via: s.via, search: s, start: want.Start, packets: want.Packets})
 }
 
 func (c *Courier) refuse(asker control.Port, start uint64) {
@@ -109,7 +92,12 @@ func (c *Courier) heardParcel(now time.Duration, via control.Port, n uint64, con
 		o.packets, o.movedAt = o.packets&^bit, now
 		if o.asker != nobody {
 			c.tell(o.asker, n, raw, control.Spare)
-		} else if c.collect(now, via, n, content); o.packets == 0 && (filled == nil || o.via == via) {
+			continue
+		}
+		if c.collect(n, content); o.via == via {
+			o.lane.pace.at(now).latest++
+		}
+		if o.packets == 0 && (filled == nil || o.via == via) {
 			filled = o
 		}
 	}
@@ -119,7 +107,7 @@ func (c *Courier) heardParcel(now time.Duration, via control.Port, n uint64, con
 	}
 }
 
-// cancel gives up some orders, and the leads that they followed.
+// cancel gives up some orders, and the lanes that they were on.
 func (c *Courier) cancel(failed func(*order) bool) {
 	c.orders = slices.DeleteFunc(c.orders, func(o *order) bool {
 		if !failed(o) {
@@ -128,8 +116,7 @@ func (c *Courier) cancel(failed func(*order) bool) {
 		if o.asker != nobody {
 			c.refuse(o.asker, o.start)
 		}
-		o.search.leads[o.via] = noLead
-		c.fetch.stale = c.fetch.stale || o.asker == nobody
+		c.fetch.close(o.lane)
 		return true
 	})
 }

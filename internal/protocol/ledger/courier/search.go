@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -22,6 +23,8 @@ const (
 	searchGap = time.Second
 	// searchPatience is how long a first round may take. Each that is given up doubles it.
 	searchPatience, mostPatience = 5 * time.Second, 3 * time.Minute
+	// usualRate, in frames a second, is the scale of costs.
+	usualRate = 400
 )
 
 // The stages of a Trail.
@@ -29,6 +32,7 @@ const (
 	asking   = iota // the sender waits for the receiver's word
 	looking         // early news for a parent, whose word is still to come
 	answered        // the sender's word
+	holding         // the same from a holder, which keeps no search
 	over            // the origin has heard everyone
 )
 
@@ -38,13 +42,13 @@ const nobody control.Port = -1
 // lead is the way to a held stretch of packets.
 type lead struct {
 	first, end uint64
-	hops       uint16
+	cost       uint32 // see linkCost
 }
 
 var noLead = lead{first: None}
 
 func (a lead) before(b lead) bool {
-	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.hops, b.hops)) < 0
+	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.cost, b.cost)) < 0
 }
 
 func (a lead) covers(n uint64) bool { return a.first <= n && n < a.end }
@@ -54,8 +58,10 @@ type search struct {
 	origin      bool
 	parent      control.Port
 	awaited     uint32 // a bit for each port that has yet to speak
+	holders     uint32
 	over        bool
 	best        lead
+	via         control.Port           // who told best
 	leads       [control.MaxPorts]lead // as each neighbour told it
 
 	at       time.Duration // when it began, or ended if it is over
@@ -64,7 +70,10 @@ type search struct {
 }
 
 func (s *search) forget(port control.Port) {
-	s.leads[port], s.awaited = noLead, s.awaited&^(1<<port)
+	s.leads[port], s.awaited, s.holders = noLead, s.awaited&^(1<<port), s.holders&^(1<<port)
+	if s.via == port {
+		s.via = nobody
+	}
 	if s.parent == port {
 		s.parent = nobody
 	}
@@ -108,7 +117,7 @@ func (c *Courier) originate(now time.Duration, from uint64) *search {
 // join takes part in a round, in place of any earlier one.
 func (c *Courier) join(now time.Duration, from, round uint64, parent control.Port) *search {
 	s := &search{
-		from: from, round: round, origin: parent == nobody, parent: parent, best: c.ownLead(from),
+		from: from, round: round, origin: parent == nobody, parent: parent, via: nobody, best: c.ownLead(from),
 		at: now, usedAt: now, patience: searchPatience,
 	}
 	for port := range s.leads {
@@ -142,7 +151,7 @@ func (c *Courier) heardTrail(now time.Duration, port control.Port, t message.Tra
 	}
 	if t.Epoch != c.epoch || own.first == t.From {
 		if t.Stage == asking {
-			c.tellTrail(port, t, answered, own)
+			c.tellTrail(port, t, holding, own)
 		}
 		return
 	}
@@ -160,11 +169,13 @@ func (c *Courier) heardTrail(now time.Duration, port control.Port, t message.Tra
 		s.awaited &^= 1 << port
 		news = news || s.awaited == 0
 	}
+	if t.Stage == holding {
+		s.holders |= 1 << port
+	}
 	// What an origin hears after the end may lead back through itself.
-	if told := (lead{t.First, t.End, t.Hops}); told.before(s.leads[port]) && told.hops < math.MaxUint16 && !(s.origin && s.over) {
-		s.leads[port] = told
-		if told.hops++; told.before(s.best) {
-			s.best, news = told, news || !s.origin
+	if told := (lead{t.First, t.End, t.Cost}); told.first >= s.from && told.before(s.leads[port]) && !(s.origin && s.over) {
+		if s.leads[port] = told; told.before(s.best) {
+			s.best, s.via, news = told, port, news || !s.origin
 		}
 		c.dueAt = now
 	}
@@ -196,9 +207,9 @@ func (c *Courier) spread(now time.Duration, s *search) {
 	}
 	for _, port := range c.ports {
 		stage, told := uint8(asking), s.best
-		switch theirs := s.leads[port]; {
-		case theirs.first == s.from && theirs.hops == 0:
-			continue // a holder keeps no search
+		switch {
+		case s.holders>>port&1 != 0:
+			continue
 		case s.over:
 			stage = over
 		case port == s.parent && s.awaited == 0:
@@ -216,6 +227,17 @@ func (c *Courier) spread(now time.Duration, s *search) {
 }
 
 func (c *Courier) tellTrail(port control.Port, t message.Trail, stage uint8, l lead) {
-	t.Stage, t.First, t.End, t.Hops = stage, l.first, l.end, l.hops
+	t.Stage, t.First, t.End, t.Cost = stage, l.first, l.end, uint32(min(float64(l.cost)+c.linkCost(port), math.MaxUint32))
 	c.tell(port, t.From, message.Encode(t, nil), control.Soon)
+}
+
+// linkCost grows with the time that one more block would take to leave by a link. Being its square, it
+// makes the cheapest way nearly the widest, and leads each search round the links that are already full.
+func (c *Courier) linkCost(port control.Port) float64 {
+	rate := float64(usualRate)
+	if metered, ok := c.outbox.(control.Metered); ok {
+		rate = max(metered.Goodput(port), 1)
+	}
+	wait := float64(c.outbox.Waiting(port)+packet.BlockSize) / rate / (packet.BlockSize / float64(usualRate))
+	return 1 + 4*wait*wait
 }

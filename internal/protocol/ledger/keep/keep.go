@@ -21,7 +21,7 @@ const (
 	// Recent is how many of the newest segments every node keeps.
 	Recent = 2
 	// Unlimited is the room of a node that sheds nothing.
-	Unlimited = math.MaxUint32
+	Unlimited = math.MaxInt32
 	// maxKeepers bounds the list, which holds the roomiest members.
 	maxKeepers = 128
 	// A keeper repeats itself every refresh segments, and is dropped after expiry: two hours at 300
@@ -145,23 +145,28 @@ func (p *Plan) Scarce(segmentPackets uint64) uint64 {
 	return min(packets, uint64(max(p.head+1, Recent)-Recent)*segmentPackets)
 }
 
-// Surplus chooses which of the held segments to shed, so that at most room are left. History is
-// filling in at the segment awaited. Readers have yet to see what lies beyond, so that goes only after
-// what lies behind, and the Recent segments up to it stay, even if they leave too many.
-func (p *Plan) Surplus(held []uint32, room int, awaited uint32) []uint32 {
+// Surplus chooses which of the held segments to shed, so that at most room are left. History is filling
+// in at the segment awaited, and readers are about to need the segment needed, which is no later. Those
+// stay, like the Recent ones, even if that leaves too many. What readers have passed goes first, and then
+// what will be fetched again for them.
+func (p *Plan) Surplus(held []uint32, room int, needed, awaited uint32) []uint32 {
 	excess := len(held) - room
 	if excess <= 0 {
 		return nil
 	}
 	recent := func(segment, last uint32) bool { return segment <= last && last-segment < Recent }
-	candidates := slices.DeleteFunc(slices.Clone(held), func(s uint32) bool { return recent(s, p.head) || recent(s, awaited) })
+	candidates := slices.DeleteFunc(slices.Clone(held), func(s uint32) bool { return recent(s, p.head) || recent(s, needed) || s == awaited })
 	worth := func(segment uint32) (rank int, value float64) {
-		if _, shared := slices.BinarySearch(p.share, segment); shared {
-			return 2, float64(segment)
-		} else if segment > awaited {
+		value = -float64(p.head-segment) * (1 - draw(p.me, segment))
+		switch _, shared := slices.BinarySearch(p.share, segment); {
+		case shared:
+			return 3, value
+		case segment > awaited:
 			return 1, -float64(segment)
+		case segment > needed:
+			return 2, value
 		}
-		return 0, -float64(p.head-segment) * (1 - draw(p.me, segment))
+		return 0, value
 	}
 	slices.SortFunc(candidates, func(a, b uint32) int {
 		rankA, valueA := worth(a)

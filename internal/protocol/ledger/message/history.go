@@ -27,19 +27,22 @@ type Keeper struct {
 }
 
 // Trail is one step of a search for the first packet at or after From that anybody holds. The best
-// that the sender knows of is the stretch from First up to End, so many Hops beyond it.
+// that the sender knows of is the stretch from First up to End, at that Cost to the receiver.
 type Trail struct {
 	Epoch, From, Round uint64
 	Stage              uint8
 	First, End         uint64
-	Hops               uint16
+	Cost               uint32
 }
 
 // Want asks for the packets of the block at Start whose bits are set, by the trail of the search at From.
 type Want struct{ Epoch, From, Start, Packets uint64 }
 
-// Parcel has packet Number as its tail.
-type Parcel struct{ Epoch, Number uint64 }
+// Parcel has as its tail so many bytes of Padding, and then packet Number.
+type Parcel struct {
+	Epoch, Number uint64
+	Padding       uint16
+}
 
 // Refusal says that a Want of the block at Start cannot be met.
 type Refusal struct{ Epoch, Start uint64 }
