@@ -134,11 +134,26 @@ func (f *Folder) Open(name string, create bool) (File, error) {
 		flags |= os.O_CREATE
 	}
 	file, err := os.OpenFile(filepath.Join(f.path, name), flags, 0o600)
+	if unwritable(err) && !create {
+		if file, readErr := os.Open(filepath.Join(f.path, name)); readErr == nil {
+			return frozenFile{realFile{file}, err}, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	return realFile{file}, nil
 }
+
+// frozenFile is a file on a disk that has become read-only. It can still be read.
+type frozenFile struct {
+	realFile
+	why error
+}
+
+func (f frozenFile) WriteAt([]byte, int64) (int, error) { return 0, f.why }
+func (f frozenFile) Truncate(int64) error               { return f.why }
+func (f frozenFile) Sync() error                        { return f.why }
 
 func (f *Folder) Remove(name string) error { return os.Remove(filepath.Join(f.path, name)) }
 

@@ -116,6 +116,7 @@ func (l *Log) flushed(now time.Duration, b *batch, err error) {
 		} else {
 			for run := range c.runs(c.writing) {
 				l.synced.add(run)
+				l.unproven = nil
 			}
 		}
 		c.writing = 0
@@ -153,7 +154,7 @@ func (l *Log) caughtUp(b *batch, now time.Duration) (err error) {
 	if len(l.waiting) > 0 {
 		l.flushAt = now
 	}
-	l.err, l.backoff = nil, 0
+	l.err, l.backoff = l.unproven, 0
 	l.memory.shrink()
 	return err
 }

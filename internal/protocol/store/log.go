@@ -28,6 +28,7 @@ type Log struct {
 	trimmed  uint64 // see Trimmed
 	revision uint64
 	damaged  uint64
+	unproven error // why Open could not sync what it found; nil once any packet has been synced
 
 	erase   spans  // ranges that the next job clears from the disk
 	freeing int64  // bytes of those that were trimmed
@@ -177,7 +178,12 @@ func (l *Log) Count(from uint64) uint64 { return l.held.count(from) }
 func (l *Log) End() uint64 { return l.held.end() }
 
 // Unsynced is the first packet at or after from that is not durable here.
-func (l *Log) Unsynced(from uint64) uint64 { return l.synced.gap(from) }
+func (l *Log) Unsynced(from uint64) uint64 {
+	if l.unproven != nil {
+		return from
+	}
+	return l.synced.gap(from)
+}
 
 // Floor is the packet after the last that was trimmed or shed.
 func (l *Log) Floor() uint64 { return max(l.trimmed, l.shed.end()) }

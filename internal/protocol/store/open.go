@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"tidecast/internal/base/vfs"
@@ -29,7 +30,7 @@ type Config struct {
 }
 
 // Open reads a folder's log, or starts one. All that it finds is synced. A torn or damaged slot is
-// a hole like any other. A full disk opens, with Err set.
+// a hole like any other. A full or read-only disk opens, with Err set.
 func Open(now time.Duration, config Config) (*Log, error) {
 	w, err := openWriter(config)
 	if err != nil {
@@ -45,7 +46,7 @@ func Open(now time.Duration, config Config) (*Log, error) {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	l.scrub.begin(now, l.End())
-	if err := l.writer.writeHeader(w.trimmed); err != nil {
+	if err := cmp.Or(l.unproven, l.writer.writeHeader(w.trimmed)); err != nil {
 		l.failed(now, err)
 	}
 	return l, nil
@@ -76,7 +77,7 @@ func (l *Log) survey(folder vfs.FS) error {
 	if err != nil || len(segments) == 0 {
 		return err
 	}
-	if err := persist(folder.SyncDir); err != nil {
+	if err := unlessReadOnly(persist(folder.SyncDir)); err != nil {
 		return err
 	}
 	for _, segment := range segments {
@@ -103,8 +104,8 @@ func (l *Log) surveySegment(file vfs.File, segment span) (spans, error) {
 	if size == l.sealedSize() {
 		return spans{segment}, nil
 	}
-	if err := persist(file.Sync); err != nil {
-		return nil, err
+	if l.unproven = cmp.Or(persist(file.Sync), l.unproven); unlessReadOnly(l.unproven) != nil {
+		return nil, l.unproven
 	}
 	found := l.intact(file, segment.overlap(span{0, segment.from + uint64(size/l.bytes(1))}))
 	if found.covers(segment) {
@@ -118,6 +119,14 @@ func persist(sync func() error) (err error) {
 		if err = sync(); err == nil {
 			break
 		}
+	}
+	return err
+}
+
+// unlessReadOnly lets a node start on a disk that has become read-only, and so cannot be synced.
+func unlessReadOnly(err error) error {
+	if errors.Is(err, syscall.EROFS) {
+		return nil
 	}
 	return err
 }

@@ -12,6 +12,8 @@ const (
 	// scrubPackets are checked every scrubInterval, which outruns a stream of 300 a second.
 	scrubPackets  = 1024
 	scrubInterval = 2 * time.Second
+	// On a slow disk the scrub takes one part in scrubShare of the time, since syncs wait behind it.
+	scrubShare = 50
 	// scrubRest follows each pass, so that a small log is not read without pause.
 	scrubRest = time.Minute
 )
@@ -47,8 +49,9 @@ func (l *Log) startScrub(now time.Duration) {
 			return nil
 		})
 	}
+	began := now
 	l.disk.Run(work, func(now time.Duration, err error) {
-		l.busy = false
+		l.busy, l.scrub.at = false, max(l.scrub.at, began+min(scrubShare*(now-began), scrubRest))
 		// No job has written meanwhile, so whatever still counts as synced should have been found.
 		if errors.Is(err, fs.ErrNotExist) {
 			l.lose(l.segment(window.from))

@@ -42,7 +42,7 @@ type Value struct {
 func OpenValue(folder vfs.FS, disk Runner, name string) (*Value, []byte, error) {
 	v := &Value{disk: disk, file: valueFile{folder: folder, name: name + valueSuffix}}
 	var data []byte
-	err := v.file.settle()
+	err := unlessReadOnly(v.file.settle())
 	if err == nil {
 		data, err = v.file.load()
 	}

@@ -96,13 +96,9 @@ func (w *writer) syncDir() error {
 	return err
 }
 
-// seal marks a segment whose every slot has been synced.
-func (y *layout) seal(file vfs.File) error {
-	if err := file.Truncate(y.sealedSize()); err != nil {
-		return err
-	}
-	return file.Sync()
-}
+// seal marks a segment whose every slot has been synced. It needs no sync of its own: without it, the
+// next start only reads the file.
+func (y *layout) seal(file vfs.File) error { return file.Truncate(y.sealedSize()) }
 
 // eraseAll goes by the files, not by what the log holds: a failed job may have left good slots.
 func (w *writer) eraseAll(ranges spans) error {
