@@ -46,16 +46,17 @@ type Node struct {
 	close   func() error
 
 	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
-	mu        sync.Mutex
-	core      *core.Node // nil once closed
-	radio     radio.Driver
-	roster    []site.Member // empty on a tablet
-	armed     time.Duration // when the alarm will ring
-	intake    publish.Intake
-	tally     overview.Tally
-	bytesRead uint64
-	seen      progress
-	changed   chan struct{} // closed when seen changes; nil while no reader waits
+	mu           sync.Mutex
+	core         *core.Node // nil once closed
+	radio        radio.Driver
+	roster       []site.Member // empty on a tablet
+	armed        time.Duration // when the alarm will ring
+	intake       publish.Intake
+	tally        overview.Tally
+	historyReads historyReads
+	bytesRead    uint64
+	seen         progress
+	changed      chan struct{} // closed when seen changes; nil while no reader waits
 }
 
 // Start opens the node's folder and joins the mesh. It does not wait for links.

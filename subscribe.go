@@ -11,16 +11,21 @@ import (
 const (
 	// readBatch bounds how long a reader keeps the node's loop, and what a frozen one holds in memory.
 	readBatch = 256
-	// repairPoll is how often a reader looks again at a damaged place in the log.
-	repairPoll = 100 * time.Millisecond
+	// gapPoll is how often a reader looks again at a gap in the log.
+	gapPoll = 100 * time.Millisecond
+	// historyCost is how many times its own length a batch of history keeps the next one waiting, where
+	// readers compete. Encoding and sending a batch take about five times as long as reading it.
+	historyCost = 10
+	// longestRead bounds what a batch is charged for, since the process may have been stopped during it.
+	longestRead = 10 * time.Millisecond
 )
 
 // Subscribe yields every update that follows after, in order, and waits for more. The node keeps
 // nothing for a reader, so a slow one costs the mesh nothing. The last pair holds one of Read's errors.
 func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
-		for at := after; ; {
-			updates, err := n.Read(ctx, at)
+		for reader := n.NewReader(after); ; {
+			updates, err := reader.Read(ctx)
 			if err != nil {
 				yield(Update{}, err)
 				return
@@ -29,26 +34,42 @@ func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, er
 				if !yield(update, nil) {
 					return
 				}
-				at = update.Cursor
 			}
 		}
 	}
 }
 
 // Read returns one or more of the updates that follow after. It waits while there are none, also
-// where the cursor is beyond this node's log. Its errors are ctx's, ErrClosed, ErrOtherSite,
-// *BranchError, *TrimmedError and *HoleError.
+// where the cursor is beyond this node's log or in history that is still being fetched. Its errors are
+// ctx's, ErrClosed, ErrOtherSite, *BranchError, *TrimmedError and *HoleError.
 func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
-	var latest ledger.Latest
-	for ctx.Err() == nil {
+	return n.NewReader(after).Read(ctx)
+}
+
+// Peek is Read without the wait: it returns no updates where there are none yet.
+func (n *Node) Peek(after Cursor) ([]Update, error) { return n.NewReader(after).Peek() }
+
+// Reader is a place in the stream, which each call moves on. It is for one goroutine, and needs no closing.
+type Reader struct {
+	node   *Node
+	after  Cursor
+	latest ledger.Latest
+}
+
+// NewReader returns a reader of the updates that follow after. Latest means as of its first call.
+func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: after} }
+
+// Read is Node.Read from the reader's place.
+func (r *Reader) Read(ctx context.Context) ([]Update, error) {
+	for n := r.node; ctx.Err() == nil; {
 		var changed chan struct{}
-		var repaired <-chan time.Time
-		updates, err := n.read(after, &latest, func() {
+		var filled <-chan time.Time
+		updates, err := r.read(func() {
 			if n.changed == nil {
 				n.changed = make(chan struct{})
 			}
-			if changed = n.changed; n.seen.delivered > after.Seq || after == Latest {
-				repaired = time.After(repairPoll)
+			if changed = n.changed; n.seen.delivered > r.after.Seq || r.after == Latest {
+				filled = time.After(gapPoll)
 			}
 		})
 		if len(updates) > 0 || err != nil {
@@ -56,7 +77,7 @@ func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
 		}
 		select {
 		case <-changed:
-		case <-repaired:
+		case <-filled:
 		case <-ctx.Done():
 		case <-n.life.Done():
 			return nil, ErrClosed
@@ -65,36 +86,60 @@ func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
 	return nil, ctx.Err()
 }
 
-// Peek is Read without the wait: it returns no updates where there are none yet.
-func (n *Node) Peek(after Cursor) ([]Update, error) {
-	return n.read(after, new(ledger.Latest), func() {})
-}
+// Peek is Read without the wait.
+func (r *Reader) Peek() ([]Update, error) { return r.read(func() {}) }
 
 // read calls none, on the loop, if it has nothing to return.
-func (n *Node) read(after Cursor, latest *ledger.Latest, none func()) ([]Update, error) {
+func (r *Reader) read(none func()) ([]Update, error) {
 	var found []ledger.Update
+	var rest time.Duration
+	n := r.node
 	err := n.look(func(now time.Duration) (err error) {
-		log, start, started := n.core.Ledger(), ledger.Cursor(after), true
-		if after == Latest {
-			start, started = log.Start(now, latest)
+		log, after, started := n.core.Ledger(), ledger.Cursor(r.after), true
+		if r.after == Latest {
+			after, started = log.Start(now, &r.latest)
 		}
 		if started {
-			found, err = log.Read(start, readBatch, nil)
+			found, err = log.Read(after, readBatch, nil)
 		}
 		if len(found) == 0 {
 			none()
+			return err
 		}
 		for _, u := range found {
 			n.bytesRead += uint64(len(u.Body))
 		}
-		return err
+		if last := found[len(found)-1].Cursor.Seq; last < log.Delivered() {
+			rest = n.historyReads.charge(now, n.now(), after.Seq, last)
+		}
+		return nil
 	})
 	if len(found) == 0 {
 		return nil, publicError(err)
 	}
+	time.Sleep(rest)
 	updates := make([]Update, len(found))
 	for i, u := range found {
 		updates[i] = Update{Cursor(u.Cursor), u.Body, u.Recovered, Cursor(u.Origin)}
 	}
+	r.after = updates[len(updates)-1].Cursor
 	return updates, nil
+}
+
+// historyReads rations the node's loop among readers that are behind. A lone one cannot crowd out the
+// mesh, which gets the loop after each batch. A hundred would take all the node's time between them.
+type historyReads struct {
+	last   uint64        // the update at which the latest batch ended
+	freeAt time.Duration // when the batches so far are paid for
+}
+
+// charge returns how long a reader must rest for the batch after update from, which ended at update to.
+func (h *historyReads) charge(began, ended time.Duration, from, to uint64) time.Duration {
+	alone := from == h.last && h.freeAt <= ended
+	if h.last = to; alone {
+		return 0
+	}
+	rest := max(h.freeAt-ended, 0)
+	h.freeAt = ended + rest + historyCost*min(ended-began, longestRead)
+	return rest
 }

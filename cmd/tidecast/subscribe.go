@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -20,9 +21,35 @@ import (
 )
 
 type subscribeOptions struct {
-	from, count       uint64
-	cursorPath        string
-	json, crossBranch bool
+	from                        start
+	count                       uint64
+	cursorPath                  string
+	json, crossBranch, skipGaps bool
+}
+
+// start is the value of --from: the cursor before the first update.
+type start tidecast.Cursor
+
+func (s *start) Type() string { return "number" }
+
+func (s *start) String() string {
+	if after := tidecast.Cursor(*s); after == tidecast.Latest {
+		return after.String()
+	}
+	return strconv.FormatUint(s.Seq+1, 10)
+}
+
+func (s *start) Set(typed string) error {
+	if strings.EqualFold(typed, tidecast.Latest.String()) {
+		*s = start(tidecast.Latest)
+		return nil
+	}
+	first, err := strconv.ParseUint(typed, 10, 64)
+	if err != nil {
+		return errors.New(`want an update's number, or "latest"`)
+	}
+	*s = start{Seq: max(first, 1) - 1}
+	return nil
 }
 
 func newSubscribeCommand() *cobra.Command {
@@ -31,16 +58,18 @@ func newSubscribeCommand() *cobra.Command {
 		Use:   "subscribe",
 		Short: "Print updates in order, and wait for more",
 		Long: `Print each update on a line, from any node. It reconnects by itself with nothing skipped or
-repeated, and waits while the node is behind it.`,
-		Example: "  tidecast subscribe --from 1\n  tidecast subscribe --json --cursor map.cursor >> map.ndjson",
+repeated, and waits while the node is behind it. An update that was recovered from a stranded branch
+comes late, and a line on standard error says so.`,
+		Example: "  tidecast subscribe --from 1\n  tidecast subscribe --from latest\n  tidecast subscribe --json --cursor map.cursor >> map.ndjson",
 		Args:    arguments(0, 0),
 	}
 	flags := cmd.Flags()
-	flags.Uint64Var(&options.from, "from", 1, "`number` of the first update, where there is no saved cursor")
+	flags.Var(&options.from, "from", "`number` of the first update, or \"latest\" for only new ones, where there is no saved cursor")
 	flags.Uint64Var(&options.count, "count", 0, "stop after this `many` updates; 0 is never")
 	flags.StringVar(&options.cursorPath, "cursor", "", "resume from this `file`, and keep it up to date")
 	flags.BoolVar(&options.json, "json", false, "print JSON with each update's number; safe for line breaks and binary")
 	flags.BoolVar(&options.crossBranch, "cross-branch", false, "on a stranded branch, say so and go on from where it left the stream")
+	flags.BoolVar(&options.skipGaps, "skip-gaps", false, "where the node has trimmed updates or nobody in reach has them, say so and go on")
 	return asClient(cmd, func(node *client.Client, _ []string) error {
 		return interruptibly(cmd, func() error { return options.run(cmd, node) })
 	})
@@ -49,7 +78,7 @@ repeated, and waits while the node is behind it.`,
 var errCounted = errors.New("enough updates")
 
 func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
-	out, after := cmd.OutOrStdout(), tidecast.Cursor{Seq: max(o.from, 1) - 1}
+	out, after := cmd.OutOrStdout(), tidecast.Cursor(o.from)
 	save := func(tidecast.Cursor) error { return nil }
 	if o.cursorPath != "" {
 		file, err := openCursorFile(o.cursorPath, &after, out)
@@ -77,6 +106,12 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
 			updates = updates[:min(uint64(len(updates)), o.count-printed)]
 		}
 		for _, update := range updates {
+			if update.Recovered && !o.json {
+				if _, err := text.WriteTo(out); err != nil {
+					return err
+				}
+				notice(cmd, "%s", describeRecovered(update))
+			}
 			format(update)
 		}
 		if _, err := text.WriteTo(out); err != nil {
@@ -92,20 +127,31 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
 	}
 	for {
 		err := node.Subscribe(cmd.Context(), after, deliver)
-		branch, stranded := errors.AsType[*tidecast.BranchError](err)
-		switch {
-		case errors.Is(err, errCounted) || errors.Is(err, cmd.Context().Err()):
+		if errors.Is(err, errCounted) || errors.Is(err, cmd.Context().Err()) {
 			return nil
-		case !stranded:
+		}
+		problem := apiwire.NewProblem(err)
+		switch {
+		case problem.Resume == nil:
 			return err
-		case !o.crossBranch:
+		case problem.Kind == apiwire.Branch && !o.crossBranch:
 			return fmt.Errorf("%w; discard what you read after it, and run again with --cross-branch", err)
+		case problem.Kind != apiwire.Branch && !o.skipGaps:
+			return fmt.Errorf("%w; to go on from there, run again with --from %d or --skip-gaps", err, problem.First)
 		}
 		notice(cmd, "%v; going on from there", err)
-		if after = branch.Resume; o.json {
-			_ = json.NewEncoder(&text).Encode(apiwire.NewProblem(err)) // printed with the next batch
+		if after = *problem.Resume; o.json {
+			_ = json.NewEncoder(&text).Encode(problem) // printed with the next batch
 		}
 	}
+}
+
+func describeRecovered(u tidecast.Update) string {
+	text := fmt.Sprintf("update %d is recovered from a stranded branch, and may be older than those before it", u.Cursor.Seq)
+	if u.Origin != (tidecast.Cursor{}) {
+		text += ": it was first accepted as " + u.Origin.String()
+	}
+	return text
 }
 
 // formatter returns a function that adds one update's line to text.

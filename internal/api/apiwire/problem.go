@@ -8,11 +8,15 @@ import (
 
 // The kinds of Problem that a reader can act on.
 const (
-	Branch    = "branch"
-	Trimmed   = "trimmed"
-	Hole      = "hole"
-	OtherSite = "other_site"
+	Branch         = "branch"
+	Trimmed        = "trimmed"
+	Hole           = "hole"
+	OtherSite      = "other_site"
+	TooManyReaders = "too_many_readers"
 )
+
+// ErrTooManyReaders says that a node serves as many readers as it can.
+var ErrTooManyReaders = errors.New("too many readers")
 
 // Problem is an error as JSON.
 type Problem struct {
@@ -34,6 +38,8 @@ func NewProblem(err error) Problem {
 		problem.Kind, problem.First, problem.Resume = Hole, hole.First, &hole.Resume
 	} else if errors.Is(err, tidecast.ErrOtherSite) {
 		problem.Kind = OtherSite
+	} else if errors.Is(err, ErrTooManyReaders) {
+		problem.Kind = TooManyReaders
 	}
 	return problem
 }

@@ -12,7 +12,7 @@ import (
 
 // Subscribe hands deliver the updates that follow after, in batches that are valid only during the
 // call. It reconnects by itself, and returns on ctx's end, deliver's error, a *tidecast.BranchError
-// (subscribe again from its Resume), a *tidecast.TrimmedError or another lasting refusal.
+// (subscribe again from its Resume), a *tidecast.TrimmedError, a *tidecast.HoleError or another refusal.
 func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
 	for {
 		var deliverErr error
@@ -43,7 +43,7 @@ func (c *Client) follow(ctx context.Context, after tidecast.Cursor, deliver func
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
-	answer, err := c.open(ctx, http.MethodGet, "/v1/updates?format=framed&after="+after.String(), nil)
+	answer, err := c.open(ctx, http.MethodGet, "/v1/updates?format=framed2&after="+after.String(), nil)
 	if frozen.Stop(); err != nil {
 		return err
 	}

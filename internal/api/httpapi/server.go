@@ -27,6 +27,7 @@ type Server struct {
 	routes    *http.ServeMux
 	node      *tidecast.Node
 	listener  net.Listener
+	door      *door
 	token     string
 	challenge challenge
 }
@@ -47,7 +48,7 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, token: token}
+	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, door: newDoor(), token: token}
 	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate))
 	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format"))
 	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64, "format", "publisher", "sent"))
@@ -72,6 +73,8 @@ func (s *Server) Addr() string { return s.listener.Addr().String() }
 func (s *Server) Serve(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           guard(s.token, s.routes),
+		ConnState:         s.door.track,
+		ConnContext:       withConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,

@@ -8,56 +8,85 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 )
 
-// subscribe streams updates as Server-Sent Events, or Framed. It holds one batch at a time, so a
-// reader that stops reading only blocks this goroutine. TCP keep-alive finds one that has vanished.
+// heartbeat is the longest silence on a stream, well within what proxies wait for.
+const heartbeat = 10 * time.Second
+
+// encoding is one format of the stream of updates.
+type encoding struct {
+	contentType  string
+	appendUpdate func([]byte, tidecast.Update) []byte
+	heartbeat    []byte
+}
+
+var encodings = map[apiwire.Format]encoding{
+	"":              {"text/event-stream", appendUpdateEvent, []byte(":\n\n")},
+	apiwire.Framed:  {"application/octet-stream", apiwire.AppendDelivery, nil},
+	apiwire.Framed2: {"application/octet-stream", apiwire.AppendDelivery2, []byte{apiwire.Heartbeat}},
+}
+
+// subscribe streams updates as Server-Sent Events, or framed. It holds one batch at a time, so a
+// reader that stops reading only blocks this goroutine.
 func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	after, err := startingCursor(r)
 	left, countErr := number(r, "count", math.MaxUint64)
 	format := apiwire.Format(r.URL.Query().Get("format"))
-	if format != "" && format != apiwire.Framed {
-		err = fmt.Errorf("format is %.40q: leave it out for events, or ask for %s", format, apiwire.Framed)
+	encoding, known := encodings[format]
+	if !known {
+		err = fmt.Errorf("format is %.40q: leave it out for events, or ask for %s", format, apiwire.Framed2)
 	}
 	if err = cmp.Or(err, countErr); err != nil {
 		fail(w, http.StatusBadRequest, err)
 		return
 	}
-	updates, err := s.node.Peek(after)
+	if err := s.door.admitReader(); err != nil {
+		w.Header().Set("Connection", "close")
+		w.Header().Set("Retry-After", "5")
+		fail(w, http.StatusTooManyRequests, err)
+		return
+	}
+	defer s.door.readerLeft()
+	reader := s.node.NewReader(after)
+	updates, err := reader.Peek()
 	if err != nil {
 		fail(w, readErrorCode(err), err)
 		return
 	}
-	contentType, appendUpdate := "text/event-stream", appendUpdateEvent
-	if format == apiwire.Framed {
-		contentType, appendUpdate = "application/octet-stream", apiwire.AppendDelivery
-	}
-	w.Header().Set("Content-Type", contentType)
-	// Unchunked, a batch is one write and not three. The connection's end marks the stream's.
-	w.Header().Set("Transfer-Encoding", "identity")
+	w.Header().Set("Content-Type", encoding.contentType)
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back
 	if r.Method == http.MethodHead {
 		return
 	}
 
-	connection := http.NewResponseController(w)
-	var out []byte
-	for ; err == nil; updates, err = s.node.Read(r.Context(), after) {
-		out = out[:0]
-		for _, update := range updates[:min(uint64(len(updates)), left)] {
-			out, after = appendUpdate(out, update), update.Cursor
-			left--
+	out := openStream(w, r, encoding.heartbeat)
+	var batch []byte
+	for ; err == nil; updates, err = reader.Read(r.Context()) {
+		updates = updates[:min(uint64(len(updates)), left)]
+		batch, left = batch[:0], left-uint64(len(updates))
+		for _, update := range updates {
+			batch = encoding.appendUpdate(batch, update)
 		}
-		if _, err := w.Write(out); err != nil || connection.Flush() != nil || left == 0 {
+		if !out.send(batch) {
+			break
+		}
+		if left == 0 {
+			out.end()
 			return
 		}
 	}
 	// The notice has no id, so a reader that misses it and reconnects is refused with the same words.
-	if problem := apiwire.NewProblem(err); problem.Kind != "" && format != apiwire.Framed {
-		_, _ = w.Write(appendData(fmt.Appendf(nil, "event: %s\n", problem.Kind), problem))
+	if err != nil && format == "" {
+		if problem := apiwire.NewProblem(err); problem.Kind != "" {
+			out.send(appendData(fmt.Appendf(nil, "event: %s\n", problem.Kind), problem))
+		}
 	}
+	out.cut()
 }
 
 func startingCursor(r *http.Request) (tidecast.Cursor, error) {
@@ -68,13 +97,16 @@ func startingCursor(r *http.Request) (tidecast.Cursor, error) {
 	if text := cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("after")); text != "" {
 		return tidecast.ParseCursor(text)
 	}
+	if query.Get("from") == tidecast.Latest.String() {
+		return tidecast.Latest, nil
+	}
 	from, err := number(r, "from", 1)
 	return tidecast.Cursor{Seq: max(from, 1) - 1}, err
 }
 
 func readErrorCode(err error) int {
 	switch apiwire.NewProblem(err).Kind {
-	case apiwire.Trimmed:
+	case apiwire.Trimmed, apiwire.Hole:
 		return http.StatusGone
 	case apiwire.Branch, apiwire.OtherSite:
 		return http.StatusConflict

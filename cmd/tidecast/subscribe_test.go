@@ -1,0 +1,110 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func TestPlainSubscribeSaysThatAnUpdateIsRecovered(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 5)
+	post := mesh.Nodes[0]
+	mesh.Nodes[3].Stop()
+	mesh.Nodes[4].Stop()
+	first, err := post.Publish(meshtest.Context(t), "", []byte("OPEN"))
+	for _, node := range mesh.Nodes {
+		node.Stop()
+	}
+	if err := errors.Join(err, os.RemoveAll(filepath.Join(post.Config.Dir, site.LogFolder))); err != nil {
+		t.Fatal(err)
+	}
+	for _, i := range []int{0, 3, 4} {
+		mesh.StartNode(i)
+	}
+	post.Await("two answers", func(s tidecast.Status) bool { return len(s.Unanswered) == 2 })
+	use(t, post, newPromoteCommand(), "", "is the post in term")
+	use(t, post, newPublishCommand(), "", "1\n", "CLOSED")
+	mesh.StartNode(1)
+
+	use(t, post, newSubscribeCommand(), "", `"recovered":true,"origin":"`+first.Cursor.String(), "--json", "--count=2")
+	var both bytes.Buffer
+	cmd := newSubscribeCommand()
+	cmd.SetArgs([]string{"--count=2", "--node", post.HTTP})
+	cmd.SetOut(&both)
+	cmd.SetErr(&both)
+	err = cmd.ExecuteContext(meshtest.Context(t))
+	lines := strings.Split(both.String(), "\n")
+	if err != nil || len(lines) != 4 || lines[0] != "CLOSED" || lines[2] != "OPEN" ||
+		!strings.Contains(lines[1], "update 2 is recovered") || !strings.Contains(lines[1], first.Cursor.String()) {
+		t.Errorf("it printed %q, %v", lines, err)
+	}
+
+	// The pattern in docs/api.md.
+	var state string
+	var held tidecast.Cursor
+	for update, err := range post.Subscribe(meshtest.Context(t), tidecast.Cursor{}) {
+		if update.Place().Compare(held) >= 0 {
+			state, held = string(update.Body), update.Place()
+		}
+		if err != nil || update.Recovered {
+			break
+		}
+	}
+	if state != "CLOSED" {
+		t.Errorf("the bridge is %q", state)
+	}
+}
+
+// Every copy of one packet has a flipped bit.
+func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
+	t.Parallel()
+	const updates, slot = 300, 1156
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	post, tablet := mesh.Nodes[0], mesh.Nodes[1]
+	if err := post.PublishStream(ctx, tidecast.Stream{Bodies: meshtest.Bodies(ctx, 1, updates, 1024)}); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range mesh.Nodes {
+		node.Await("all", func(s tidecast.Status) bool { return s.Delivered == updates })
+	}
+	// Memory still holds the newest four blocks.
+	for _, node := range mesh.Nodes {
+		file, err := os.OpenFile(filepath.Join(node.Config.Dir, site.LogFolder, "000000000000.seg"), os.O_WRONLY, 0)
+		if err == nil {
+			_, err = file.WriteAt([]byte("rot"), 10*slot+500)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	use(t, tablet, newSubscribeCommand(), "", "error: there is a hole in the stream that no node in reach can fill: "+
+		"the next update that this node holds is 12; to go on from there, run again with --from 12 or --skip-gaps")
+	use(t, tablet, newSubscribeCommand(), "", `"kind":"hole"`, "--json", "--skip-gaps", "--count=11")
+	use(t, post, newPublishCommand(), "", "301\n", "after the hole")
+	use(t, tablet, newSubscribeCommand(), "", "after the hole\n", "--skip-gaps", "--count=300")
+	_, err := tablet.Read(ctx, tidecast.Cursor{Seq: 10})
+	if hole, ok := errors.AsType[*tidecast.HoleError](err); !ok || hole.First != 12 || hole.Resume.Seq != 11 {
+		t.Errorf("Read gave %v", err)
+	}
+}
+
+func TestFromTakesANumberOrLatest(t *testing.T) {
+	for typed, want := range map[string]tidecast.Cursor{"0": {}, "7": {Seq: 6}, "latest": tidecast.Latest, "Latest": tidecast.Latest} {
+		var from start
+		if err := from.Set(typed); err != nil || tidecast.Cursor(from) != want {
+			t.Errorf("%q gave %v, %v", typed, from, err)
+		}
+	}
+	if err := new(start).Set("newest"); err == nil || !strings.Contains(err.Error(), `"latest"`) {
+		t.Error(err)
+	}
+}

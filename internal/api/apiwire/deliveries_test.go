@@ -1,0 +1,38 @@
+package apiwire_test
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"testing/iotest"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+)
+
+func TestFramed2CarriesOriginsAndHeartbeatsAndFramedKeepsItsLayout(t *testing.T) {
+	cursor := tidecast.Cursor{Site: [16]byte{7}, Seq: 9}
+	cursor.Term.Count, cursor.Term.Nonce = 3, 4
+	origin := cursor
+	origin.Seq, origin.Term.Count = 12, 2
+	sent := []tidecast.Update{{Cursor: cursor, Body: []byte("late"), Recovered: true, Origin: origin}, {Cursor: cursor, Body: []byte("plain")}}
+	stream := []byte{apiwire.Heartbeat}
+	for _, u := range sent {
+		stream = append(apiwire.AppendDelivery2(stream, u), apiwire.Heartbeat)
+	}
+	for _, reader := range []*apiwire.DeliveryReader{
+		apiwire.NewDeliveryReader(bytes.NewReader(stream)), apiwire.NewDeliveryReader(iotest.OneByteReader(bytes.NewReader(stream))),
+	} {
+		for _, want := range sent {
+			if got, err := reader.Next(); err != nil || !reflect.DeepEqual(got, []tidecast.Update{want}) {
+				t.Errorf("got %+v, %v, want %+v", got, err, want)
+			}
+		}
+	}
+	if old := apiwire.AppendDelivery(nil, sent[0]); old[0] != 1 || len(old) != 1+16+4+8+8+4+len("late") {
+		t.Errorf("a recovered update is framed as %x", old)
+	}
+	if sent[0].Place().Compare(sent[1].Place()) >= 0 {
+		t.Error("a recovered update would replace a newer one")
+	}
+}

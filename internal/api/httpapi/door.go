@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+
+	"tidecast/internal/api/apiwire"
+)
+
+const (
+	mostConnections = 4096
+	mostReaders     = 512
+	// ownFiles is how many of the process's open files are kept for the log and the mesh.
+	ownFiles = 64
+	// At the limit, a connection with no request for idleGrace makes way for a new one. A new one that
+	// has found no place after twice that is refused.
+	idleGrace = time.Second
+	doorPoll  = 5 * time.Millisecond
+)
+
+// door keeps clients from using up the node's open files, and readers from using up the clients' share.
+type door struct {
+	connections, readers int // the limits
+
+	mu      sync.Mutex
+	open    map[net.Conn]time.Time // since when each has had no request, or zero during one
+	reading int
+}
+
+func newDoor() *door {
+	files := syscall.Rlimit{Cur: mostConnections + ownFiles}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only for a bad argument
+	return doorFor(int(min(files.Cur, mostConnections+ownFiles)))
+}
+
+func doorFor(files int) *door {
+	connections := max(files-ownFiles, files/4)
+	return &door{connections: connections, readers: min(mostReaders, connections*3/4), open: map[net.Conn]time.Time{}}
+}
+
+// track follows a connection's state. For a new one it runs in the server's accepting loop, so while it
+// waits, further clients queue in the kernel and take no file.
+func (d *door) track(connection net.Conn, state http.ConnState) {
+	if state == http.StateNew {
+		for since := time.Now(); !d.enter(connection); time.Sleep(doorPoll) {
+			if time.Since(since) > 2*idleGrace {
+				d.turnAway(connection)
+				return
+			}
+		}
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch _, known := d.open[connection]; {
+	case known && state == http.StateActive:
+		d.open[connection] = time.Time{}
+	case known && state == http.StateIdle:
+		d.open[connection] = time.Now()
+	default:
+		delete(d.open, connection)
+	}
+}
+
+func (d *door) enter(connection net.Conn) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for other, idleSince := range d.open {
+		if len(d.open) < d.connections {
+			break
+		}
+		if !idleSince.IsZero() && time.Since(idleSince) > idleGrace {
+			_ = other.Close()
+			delete(d.open, other)
+		}
+	}
+	if len(d.open) >= d.connections {
+		return false
+	}
+	d.open[connection] = time.Now()
+	return true
+}
+
+func (d *door) turnAway(connection net.Conn) {
+	reason := fmt.Sprintf("this node serves at most %d connections at once", d.connections)
+	body, _ := json.Marshal(apiwire.Problem{Reason: reason}) // always encodes
+	_, _ = fmt.Fprintf(connection, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
+		"Retry-After: 5\r\nConnection: close\r\n\r\n%s", len(body), body)
+	_ = connection.Close()
+}
+
+func (d *door) admitReader() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.reading == d.readers {
+		return fmt.Errorf("%w: this node serves at most %d at once; close one, or read from another node", apiwire.ErrTooManyReaders, d.readers)
+	}
+	d.reading++
+	return nil
+}
+
+func (d *door) readerLeft() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reading--
+}

@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestAFullDoorDropsSilentClientsAndRefusesInWords(t *testing.T) {
+	t.Parallel()
+	const places = 3
+	entered, release := make(chan struct{}, places), make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		entered <- struct{}{}
+		<-release
+	}))
+	server.Config.ConnState = doorFor(4 * places).track
+	server.Start()
+	defer server.Close()
+	defer close(release)
+	dial := func(request string) net.Conn {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err == nil {
+			_, err = io.WriteString(connection, request)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = connection.Close() })
+		return connection
+	}
+	for range places {
+		dial("")
+	}
+	for range places {
+		dial("GET / HTTP/1.0\r\n\r\n")
+		<-entered
+	}
+	if answer, _ := io.ReadAll(dial("")); !strings.Contains(string(answer), "503") || !strings.Contains(string(answer), "at most 3 connections") {
+		t.Errorf("the answer is %q", answer)
+	}
+}

@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// outStream is an answer that goes on for long. It is never silent, and its reader can tell its end
+// from a break: a chunked one lacks its last chunk, and any other is reset.
+type outStream struct {
+	w         http.ResponseWriter
+	unchunked *net.TCPConn // set for HTTP/1.0, which nginx speaks by default
+
+	mu     sync.Mutex
+	beat   *time.Timer
+	closed bool
+}
+
+// openStream starts an answer that sends idle, unless that is empty, after each heartbeat of silence.
+func openStream(w http.ResponseWriter, r *http.Request, idle []byte) *outStream {
+	s := &outStream{w: w}
+	if connection, ok := r.Context().Value(connectionKey{}).(*net.TCPConn); ok && !r.ProtoAtLeast(1, 1) {
+		s.unchunked = connection
+		_ = connection.SetLinger(0) // it also holds if the process is killed
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.beat = time.AfterFunc(heartbeat, func() { s.send(idle) })
+	return s
+}
+
+// send reports whether the reader is still there.
+func (s *outStream) send(data []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return false
+	}
+	_, err := s.w.Write(data)
+	if err == nil {
+		err = http.NewResponseController(s.w).Flush()
+	}
+	s.beat.Reset(heartbeat)
+	return err == nil
+}
+
+func (s *outStream) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	s.beat.Stop()
+}
+
+// end lets the answer finish as a whole one.
+func (s *outStream) end() {
+	if s.close(); s.unchunked != nil {
+		_ = s.unchunked.SetLinger(-1) // at worst the reader takes a whole answer for a broken one
+	}
+}
+
+// cut breaks the answer off. It does not return.
+func (s *outStream) cut() {
+	s.close()
+	panic(http.ErrAbortHandler)
+}
