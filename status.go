@@ -152,6 +152,9 @@ func (n *Node) warnings(links []core.LinkStatus) (warnings []string) {
 			add(l.Peer.Name, " has sent this node forged data.")
 		}
 	}
+	if n.core.Ledger().LeadsUnderSharedKey() {
+		add(n.Name(), " signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
+	}
 	for _, id := range n.core.Twins() {
 		add(n.nameOf(id, links), " is running on two devices at once.")
 	}

@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"os"
@@ -53,13 +55,28 @@ func addTokenFlag(cmd *cobra.Command) (read func() (string, error)) {
 	return func() (string, error) {
 		token := strings.TrimSpace(os.Getenv("TIDECAST_TOKEN"))
 		if *path != "" {
-			saved, err := os.ReadFile(*path)
+			saved, err := readTokenFile(*path)
 			if token = trimSaved(saved); token == "" {
 				return "", cmp.Or(err, fmt.Errorf("the token file %s is empty", *path))
 			}
 		}
 		return token, httpapi.CheckToken(token)
 	}
+}
+
+// maxTokenFile is in bytes. It is less than a node takes in a request's headers.
+const maxTokenFile = 4096
+
+func readTokenFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := io.ReadAll(io.LimitReader(file, maxTokenFile+1))
+	if len(saved) > maxTokenFile {
+		saved, err = nil, fmt.Errorf("the token file %s is longer than the limit of %d bytes", path, maxTokenFile)
+	}
+	return saved, errors.Join(err, file.Close())
 }
 
 // trimSaved removes what editors put around a one-line file.

@@ -190,14 +190,16 @@ func releasedSite(t *testing.T) *meshtest.Mesh {
 	for i := range mesh.Nodes {
 		mesh.StartNode(i)
 	}
-	mesh.Nodes[0].Await("its term", accepting)
+	if status := mesh.Nodes[0].Await("its term", accepting); !strings.Contains(strings.Join(status.Warnings, ""), "site upgrade") {
+		t.Errorf("the warnings are %q", status.Warnings)
+	}
 	return mesh
 }
 
 // stolenKeyFails moves a shared post.key into tablet 5's folder, and tries to promote that.
 func stolenKeyFails(t *testing.T, mesh *meshtest.Mesh, loot string) {
 	post, thief := mesh.Nodes[0], mesh.Nodes[5]
-	status := post.Await("a term under its own key", func(s tidecast.Status) bool { return s.Accepting && s.Term > 3_000_000 })
+	status := post.Await("a term under its own key", func(s tidecast.Status) bool { return s.Accepting && len(s.Warnings) == 0 })
 	thief.Await("that term", func(s tidecast.Status) bool { return s.Term == status.Term })
 	thief.Stop()
 	copyKeys(t, loot, thief.Config.Dir, enrol.PostFile, enrol.RosterFile)
@@ -237,4 +239,11 @@ func TestAnOlderSiteIsUpgradedWithNoFileCarried(t *testing.T) {
 	noError(t, os.RemoveAll(filepath.Join(tablet.Config.Dir, "log")))
 	mesh.StartNode(2)
 	tablet.Await("everything", func(s tidecast.Status) bool { return s.Delivered >= max(outcome.Cursor.Seq, 67) })
+}
+
+func TestATokenFilePastItsLimitIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "token")
+	noError(t, os.WriteFile(path, nil, 0o600), os.Truncate(path, 1<<36))
+	_, err := runSite(t, t.TempDir(), "revoke", "boat", "--token-file", path)
+	refusedWith(t, err, "limit of 4096 bytes")
 }

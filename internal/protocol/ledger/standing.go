@@ -66,6 +66,11 @@ func (l *Ledger) LastTerm(key ed25519.PublicKey) (count uint32) {
 // FirstTenure is the least LastTerm for a key of the first post, which needed no promotion.
 const FirstTenure = tenureLength
 
+// LeadsUnderSharedKey reports that this node is the post, and that others hold the key of its term.
+func (l *Ledger) LeadsUnderSharedKey() bool {
+	return l.post != nil && l.postKey(l.term.Term).Equal(l.me.SharedKey)
+}
+
 // mayLead says why this node cannot bid for a term, or returns nil.
 func (l *Ledger) mayLead() error {
 	switch {
