@@ -149,24 +149,22 @@ func (l *Ledger) offerRecovered(now time.Duration, record packet.Record) (settle
 	p := l.post
 	record.Recovered = true
 	if t := p.findWaiting(record); t != nil {
-		// A retry got here first. It must not now be refused.
-		if !t.Recovered {
-			t.Recovered, t.Origin = true, record.Origin
-			p.rescues.waiting++
-		}
-		return true
+		return t.Recovered // a retry may yet be refused
 	}
+	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
+	owed, told := l.turnedAway[record.Publisher]
+	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
 	switch _, s := l.findUpdate(now, record); {
 	case s == present:
 		return true
-	case s == unindexed || s == unreadable && p.awaitsMending(now):
+	case s == unindexed || (s == unreadable || retrying) && p.awaitsMending(now):
 		return false
 	}
 	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
 	return true
 }
 
-// awaitsMending reports whether a hole is still worth waiting for. Holes met in a row share one patience.
+// awaitsMending reports whether a hole or a retry is still worth waiting for. Those met in a row share one patience.
 func (d *desk) awaitsMending(now time.Duration) bool {
 	if now >= d.holesForgottenAt {
 		d.mendingUntil = now + mendPatience

@@ -20,18 +20,13 @@ type sweeper struct {
 	hint     *trail.Settlement
 	from, to uint64
 	// sought is what the lot holds and the history has yet to show. It is nil between lots.
-	sought map[updateName][]soughtPiece
+	sought map[name][]soughtPiece
 
 	// The history is read from where the last update was found, since they mostly come in order, and
 	// then once from the fork.
 	next, lastFound uint64
 	fromFork        bool
 	assembler       packet.Assembler
-}
-
-type updateName struct {
-	publisher PublisherID
-	counter   uint64
 }
 
 // soughtPiece is as much of an update as one stranded packet holds.
@@ -119,16 +114,16 @@ func (l *Ledger) loadLot(b *branch) bool {
 	}
 	s.from = packet.BlockStart(first)
 	s.to = min(s.from+lotSize, packet.BlockStart(s.hint.To+packet.BlockSize-1))
-	s.sought, s.next, s.fromFork, s.assembler = map[updateName][]soughtPiece{}, s.lastFound, false, packet.Assembler{}
+	s.sought, s.next, s.fromFork, s.assembler = map[name][]soughtPiece{}, s.lastFound, false, packet.Assembler{}
 	for n := max(s.from, l.reachIn(l.term, b.term, s.to)); n < s.to; n++ {
 		held := b.log.Has(n)
 		p, err := packet.Parse(b.log.Read(n, nil))
 		if err != nil && held {
-			s.sought[updateName{}] = append(s.sought[updateName{}], soughtPiece{packet: n}) // no update has counter 0
+			s.sought[name{}] = append(s.sought[name{}], soughtPiece{packet: n}) // no update has counter 0
 		}
 		for record, whole := range p.Pieces() {
-			name := updateName{record.Publisher, record.Counter}
-			s.sought[name] = append(s.sought[name], soughtPiece{n, record.Body, whole})
+			update := name{record.Publisher, record.Counter}
+			s.sought[update] = append(s.sought[update], soughtPiece{n, record.Body, whole})
 		}
 	}
 	return true
@@ -149,11 +144,11 @@ func (l *Ledger) seek() bool {
 		}
 		p, _ := l.parsed(s.next)
 		for _, record := range s.assembler.Updates(p) {
-			name := updateName{record.Publisher, record.Counter}
-			if pieces, sought := s.sought[name]; sought {
+			update := name{record.Publisher, record.Counter}
+			if pieces, sought := s.sought[update]; sought {
 				s.lastFound = s.next - p.Back
-				if s.sought[name] = slices.DeleteFunc(pieces, func(p soughtPiece) bool { return p.isIn(record.Body) }); len(s.sought[name]) == 0 {
-					delete(s.sought, name)
+				if s.sought[update] = slices.DeleteFunc(pieces, func(p soughtPiece) bool { return p.isIn(record.Body) }); len(s.sought[update]) == 0 {
+					delete(s.sought, update)
 				}
 			}
 		}
