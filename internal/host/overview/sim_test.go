@@ -142,7 +142,8 @@ type cost struct {
 	mostFrames            float64 // a second, in one direction of a link
 	meanFrames            float64
 	medianAge, worstAge   float64
-	mostMissing           int // tablets shown as silent or unheard
+	worstStale            float64 // the highest stale_s of any running node
+	mostMissing           int     // tablets shown as silent or unheard
 }
 
 func (m mesh) cost(from, to int) (c cost) {
@@ -152,6 +153,12 @@ func (m mesh) cost(from, to int) (c cost) {
 	for second := from + 1; second <= to; second++ {
 		o := m.at(second, 0)
 		c.mostMissing = max(c.mostMissing, o.Counts[overview.Silent]+o.Counts[overview.Unheard])
+		for index := range m.roster {
+			if node, _ := m.Node(index); node != nil {
+				stale, _ := m.stale(second, index)
+				c.worstStale = max(c.worstStale, stale)
+			}
+		}
 		for _, tablet := range o.Tablets {
 			if tablet.Contact != nil {
 				ages = append(ages, *tablet.Contact)
