@@ -37,6 +37,8 @@ type Status struct {
 	Post string `json:"post,omitzero"`
 	// Unanswered names the tablets that a recovering post has not heard from, or that a promotion passed over.
 	Unanswered []string `json:"unanswered,omitzero"`
+	// Awaited names those of them that a recovering post is waiting for.
+	Awaited []string `json:"awaited,omitzero"`
 
 	// Delivered is the number of the last update that can be read here.
 	Delivered uint64 `json:"delivered"`
@@ -127,6 +129,9 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		for _, member := range log.Unanswered {
 			status.Unanswered = append(status.Unanswered, member.Name)
+		}
+		for _, member := range log.Awaited {
+			status.Awaited = append(status.Awaited, member.Name)
 		}
 		if stream.WorstLag > 0 {
 			status.Slowest = n.nameOf(stream.Slowest, stream.Links)

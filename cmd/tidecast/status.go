@@ -60,6 +60,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(true, "State\t%s", s.State)
 	row(s.Role != "tablet" && s.Reason != "", "Reason\t%s", s.Reason)
 	row(len(s.Unanswered) > 0, "Unanswered\t%s", countedNames(s.Unanswered, 20))
+	row(len(s.Awaited) > 0, "Waiting for\t%s", countedNames(s.Awaited, 20))
 	row(s.Term > 0, "Term\t%d, held by %s", s.Term, s.Post)
 	row(true, "Delivered\t%d updates", s.Delivered)
 	row(!s.NeverCurrent, "Up to date\tas of %v ago", inSeconds(s.Stale).Round(time.Second/10))

@@ -123,6 +123,9 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 	if status.State == ledger.StateRecovering || status.State == ledger.StateNeedsPromote {
 		s.Polled = map[site.ID]State{}
 		for _, member := range status.Unanswered {
+			s.Polled[member.ID] = Unheard
+		}
+		for _, member := range status.Awaited {
 			s.Polled[member.ID] = Awaited
 		}
 	}

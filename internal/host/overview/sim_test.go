@@ -120,6 +120,14 @@ func TestARecoveringPostSaysWhomItWaitsFor(t *testing.T) {
 	}
 }
 
+func TestAPostWithAWholeLogWaitsOnlyForItsNeighbours(t *testing.T) {
+	o := simulate(t, `{duration: 60s, nodes: 7, links: [[0,1,400], [0,2,400], [0,3,400], [0,4,400], [1,2,400], [1,5,400], [5,6,400]],
+	  load: [{at: 0s, pps: 20}], events: [{at: 15s, do: crash, nodes: [0, 3, 4, 6]}, {at: 17s, do: restart, nodes: [0]}]}`, sim.Options{}).at(30, 0)
+	if o.Counts[overview.Awaited] != 2 || stateOf(o, "n3") != overview.Awaited || stateOf(o, "n6") != overview.Unheard || o.Counts[overview.Answered] != 3 {
+		t.Errorf("the post shows %+v", o)
+	}
+}
+
 type direction struct{ from, to int }
 
 // spending has the bytes of reports sent on each link so far, and its measured rate.

@@ -1,6 +1,8 @@
 package overview_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,14 @@ func (m mesh) wantFresh(from, to int) {
 func TestAHealthyMeshIsFreshIdleOrBusy(t *testing.T) {
 	simulate(t, `{duration: 80s, nodes: 40, layout: {kind: corridor}, radio: {loss: 0.1},
 	  load: [{at: 0s, pps: 0}, {at: 40s, pps: 30}, {at: 55s, pps: 0}]}`, sim.Options{}).wantFresh(25, 80)
+}
+
+func TestTheFarEndOfALongLossyChainIsFreshWhileIdle(t *testing.T) {
+	var links []string
+	for i := range 79 {
+		links = append(links, fmt.Sprintf("[%d,%d,200]", i, i+1))
+	}
+	simulate(t, "{duration: 150s, nodes: 80, radio: {loss: 0.05}, load: [{at: 0s, pps: 0}], links: ["+strings.Join(links, ",")+"]}", sim.Options{}).wantFresh(60, 150)
 }
 
 func TestStalenessGrowsWhileThePostIsUnheard(t *testing.T) {

@@ -10,6 +10,9 @@ const (
 	// stampLook is the least time between looks at the stamp. Frames that queued while the node was
 	// frozen then count as one rise.
 	stampLook = 200 * time.Millisecond
+	// A rise that comes lateRise after the last is passed on at once. On a long idle chain each lost
+	// heartbeat would otherwise widen the same pause in the stamps.
+	lateRise = 1500 * time.Millisecond
 	// headPrecision spaces the remembered heads by their age, so that days of backlog take a few hundred.
 	headPrecision = 32
 )
@@ -36,13 +39,13 @@ type datedHead struct {
 	packets uint64
 }
 
-// note takes in the post's newest stamp and head in an epoch.
-func (f *freshness) note(now time.Duration, epoch, stamp, head uint64) {
+// note takes in the post's newest stamp and head in an epoch, and reports a late rise.
+func (f *freshness) note(now time.Duration, epoch, stamp, head uint64) (late bool) {
 	if epoch != f.epoch {
 		f.epoch, f.stamp, f.rises, f.owed = epoch, 0, 0, nil
 	}
 	if stamp > f.stamp && now-f.roseAt >= stampLook {
-		if now-f.roseAt > riseGap {
+		if late = now-f.roseAt > lateRise; now-f.roseAt > riseGap {
 			f.rises = 0
 		}
 		f.stamp, f.roseAt, f.rises = stamp, now, f.rises+1
@@ -50,6 +53,7 @@ func (f *freshness) note(now time.Duration, epoch, stamp, head uint64) {
 			f.owed = append(f.owed, datedHead{now, head})
 		}
 	}
+	return late
 }
 
 // settle takes in how far readers can go, and whether no gap lies behind that.
@@ -72,7 +76,14 @@ func (n *Node) followFreshness() {
 		f.whole, f.live = moment{n.now, true}, moment{n.now, true}
 		return
 	}
-	if f.note(n.now, n.epoch, n.gauge.Pulse.Stamp, n.gauge.Pulse.Head); len(f.owed) > 0 {
+	if f.note(n.now, n.epoch, n.gauge.Pulse.Stamp, n.gauge.Pulse.Head) {
+		for _, p := range n.ports {
+			if p != nil && p.trading {
+				p.greet = true
+			}
+		}
+	}
+	if len(f.owed) > 0 {
 		f.settle(n.ledger.DeliveredPackets())
 	}
 }
