@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidecast/internal/host/overview"
-	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/publish"
 )
@@ -38,16 +37,8 @@ func (n *Node) Overview() (*Overview, error) {
 }
 
 // room looks at the disk that holds the node's folder.
-func (n *Node) room(quota int64) core.Room {
-	if n.identity.IsPost() {
-		quota = 0
-	}
-	return func(logBytes int64) (free int64, trimming, known bool) {
-		var disk unix.Statfs_t
-		if unix.Statfs(n.dir, &disk) != nil {
-			return 0, false, false
-		}
-		free = int64(disk.Bavail * uint64(disk.Bsize))
-		return free, quota > 0 && quota-logBytes < free, true
-	}
+func (n *Node) room() (free int64, known bool) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(n.dir, &disk)
+	return int64(disk.Bavail * uint64(disk.Bsize)), err == nil
 }

@@ -14,8 +14,8 @@ import (
 // deadLink is the silence after which a node leaves a link out of its report.
 const deadLink = 2 * time.Second
 
-// Room tells how many bytes the disk has free, and whether a quota will stop the log before they run out.
-type Room func(logBytes int64) (free int64, trimming, known bool)
+// Room tells how many bytes the disk has free.
+type Room func() (free int64, known bool)
 
 // Watch holds what the tablets have reported, on the post.
 func (n *Node) Watch() *watch.Watch { return n.parties[watchParty].(*watch.Watch) }
@@ -77,7 +77,7 @@ func (w watched) Condition() watch.Report {
 	set(watch.Forgeries, log.Forged > 0)
 	set(watch.Spare, log.Role == ledger.RoleSpare)
 	if w.room != nil {
-		free, _, known := w.room(log.Bytes)
+		free, known := w.room()
 		report.Free = free
 		set(watch.Trimming, log.Role == ledger.RoleTablet)
 		set(watch.RoomKnown, known)
