@@ -24,8 +24,8 @@ const (
 	maxLetDowns = 6
 	// tollKept is the share of the toll that is left after each scan.
 	tollKept = 0.998
-	// crowdedAfter is how many scans in a row must show an island that this node has no slot for.
-	crowdedAfter = 5
+	// squeezeAfter is how many scans in a row must show an island that this node has no slot for.
+	squeezeAfter = 5
 )
 
 // auction is this node's part in swapping one link for a better one.
@@ -80,12 +80,14 @@ func (c *Chooser) available(now time.Duration, p *peer) bool {
 	return p.missed == 0 && c.slotOf(p.addr) == nil && !c.crowd.skips(now, p.addr)
 }
 
-// answerBid calls the highest bidder for this node, if it beats the price.
+// answerBid calls the highest bidder for this node, if it beats the price. It does so even if its own bid for that
+// peer has just gone unanswered, or two that want each other could miss each other for ever.
 func (c *Chooser) answerBid(now time.Duration) bool {
 	var best *peer
 	top := c.price(now) + hysteresis
 	for i := range c.crowd.peers {
-		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) && p.bid > top && c.available(now, p) {
+		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) && p.bid > top &&
+			c.slotOf(p.addr) == nil && p.missed == 0 && !c.crowd.distrusts(now, p.addr) {
 			best, top = p, p.bid
 		}
 	}
@@ -108,7 +110,10 @@ func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
 	a, given := &c.auction, c.cheapest()
 	if given != nil {
 		c.drop(now, given, false)
-		a.toll += min(given.worth, given.rate)
+		// A link given up to try out a peer is no tug of war.
+		if p := c.crowd.find(addr); !a.awaits(p.id) || !p.blind || p.tried {
+			a.toll += min(given.worth, given.rate)
+		}
 	}
 	a.withdraw()
 	a.restTo = max(a.restTo, now+restTime)

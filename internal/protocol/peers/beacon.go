@@ -29,7 +29,7 @@ const (
 	flagRootAlive
 	flagRootIsPost
 	flagHungry
-	flagCrowded
+	flagSqueeze // and the two bits above it
 )
 
 // name is an ID cut short for a beacon. A mix-up costs a call that is refused.
@@ -56,15 +56,15 @@ func unpackWeight(packed uint16) float64 {
 // beacon is what a node shows to everyone in reach.
 type beacon struct {
 	id        site.ID
-	root      rank             // names its island
-	rootAlive bool             // the root's beat is still arriving
-	open      bool             // it would take a link without giving one up
-	lag       float64          // seconds of stream that it lacks
-	price     float64          // the worth of the link that it would give up
-	bid       float64          // the most that it could gain from a new link, less its price; 0 if nothing
-	want      name             // whom it asks to call, or nameless
-	hungry    bool             // it has slots to fill, and calls without bidding first
-	crowded   bool             // an island waits for a slot of its own, or of a node between it and the root
+	root      rank    // names its island
+	rootAlive bool    // the root's beat is still arriving
+	open      bool    // it would take a link without giving one up
+	lag       float64 // seconds of stream that it lacks
+	price     float64 // the worth of the link that it would give up
+	bid       float64 // the most that it could gain from a new link, less its price; 0 if nothing
+	want      name    // whom it asks to call, or nameless
+	hungry    bool    // it has slots to fill, and calls without bidding first
+	squeeze   squeeze
 	hears     [namesShown]name // some of those in its reach, or nameless before its first scan
 }
 
@@ -95,7 +95,7 @@ func flag(set bool, bit byte) byte {
 func (b *beacon) appendTo(out []byte, key *beaconKey) []byte {
 	le := binary.LittleEndian
 	flags := flag(b.open, flagOpen) | flag(b.rootAlive, flagRootAlive) | flag(b.root.isPost(), flagRootIsPost) |
-		flag(b.hungry, flagHungry) | flag(b.crowded, flagCrowded)
+		flag(b.hungry, flagHungry) | byte(b.squeeze)*flagSqueeze
 	out = append(out, beaconVersion, flags)
 	out = le.AppendUint32(out, uint32(b.id))
 	out = le.AppendUint32(out, uint32(b.root.id()))
@@ -120,7 +120,7 @@ func parseBeacon(in []byte, key *beaconKey) (beacon, bool) {
 		id:        site.ID(le.Uint32(in[2:])),
 		root:      rankOf(site.ID(le.Uint32(in[6:])), in[1]&flagRootIsPost != 0),
 		hungry:    in[1]&flagHungry != 0,
-		crowded:   in[1]&flagCrowded != 0,
+		squeeze:   squeeze(in[1]/flagSqueeze) & mostSqueeze,
 		lag:       float64(le.Uint16(in[10:])) * lagUnit,
 		price:     unpackWeight(le.Uint16(in[12:])),
 		bid:       unpackWeight(le.Uint16(in[14:])),

@@ -189,7 +189,7 @@ func (c *Chooser) announce(now time.Duration) {
 		open:      c.free() > 0 || c.sparse(),
 		lag:       c.backlog.Lag,
 		hungry:    c.hungry(),
-		crowded:   c.branch.crowded,
+		squeeze:   c.branch.squeeze,
 		hears:     c.names,
 		price:     c.price(now),
 		want:      c.auction.want,

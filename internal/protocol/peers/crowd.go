@@ -32,6 +32,8 @@ type peer struct {
 	addr   radio.Addr
 	missed int // scans since it was heard
 	signal float64
+	blind  bool    // the radio gives no signal, so the overlap stands in for it
+	tried  bool    // its rate has been measured
 	rate   float64 // what a link to it is expected to carry
 	overlap
 }
@@ -65,13 +67,10 @@ func (c *crowd) scan(now time.Duration, inReach []radio.Sighting, key *beaconKey
 			continue
 		}
 		signal := float64(min(sighting.Signal, topSignal))
-		if sighting.Signal == radio.NoSignal {
-			signal = topSignal
-		}
 		if p := c.find(sighting.Peer); p != nil {
 			p.sight(b, signal)
 		} else {
-			fresh = append(fresh, peer{beacon: b, addr: sighting.Peer, signal: signal})
+			fresh = append(fresh, peer{beacon: b, addr: sighting.Peer, signal: signal, blind: sighting.Signal == radio.NoSignal})
 		}
 	}
 	c.peers = append(slices.DeleteFunc(c.peers, func(p peer) bool { return p.missed >= mostMissed }), fresh...)
@@ -92,12 +91,16 @@ func (p *peer) sight(b beacon, signal float64) {
 
 func (c *crowd) expectRates(now time.Duration) {
 	for i := range c.peers {
-		c.peers[i].rate = c.rates.at(c.peers[i].signal)
+		p := &c.peers[i]
+		if p.blind {
+			p.signal = topSignal * p.share()
+		}
+		p.rate, p.tried = c.rates.at(p.signal), false
 	}
 	maps.DeleteFunc(c.history, func(_ radio.Addr, h history) bool { return now-h.touched > memory })
 	for addr, h := range c.history {
-		if p := c.find(addr); p != nil && h.rate > 0 && math.Abs(h.signal-p.signal) < sameSignal {
-			p.rate = h.rate
+		if p := c.find(addr); p != nil && h.rate > 0 && (p.blind || math.Abs(h.signal-p.signal) < sameSignal) {
+			p.rate, p.tried = h.rate, true
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // A message is its kind, a number that grows with each, and a body, all in unsigned varints:
 //
-//	beat: root | life | count | island's size | depth | parent | branch's size | checksum | crowded
+//	beat: root | life | count | island's size | depth | parent | branch's size | checksum | squeeze
 //	map:  for each node near the sender: id | hops from the sender | n | n × (peer | rate)
 const (
 	beatMessage = iota
@@ -61,7 +61,7 @@ func (c *Chooser) tell(s *slot, kind uint64, body []byte, urgency control.Urgenc
 func (c *Chooser) tellBeat(s *slot, urgency control.Urgency) {
 	b, p := c.island.beat, c.branch.place
 	c.tell(s, beatMessage, appendNumbers(nil, uint64(b.root), uint64(b.life), uint64(b.count), uint64(b.size),
-		uint64(p.depth), uint64(p.parent+1), uint64(p.size), uint64(p.checksum), uint64(flag(p.crowded, 1))), urgency)
+		uint64(p.depth), uint64(p.parent+1), uint64(p.size), uint64(p.checksum), uint64(c.squeezeFor(s))), urgency)
 }
 
 // spreadBeat passes on a new beat, or this node's new place. Only a change of root is worth a frame of its own.
@@ -99,7 +99,7 @@ func (c *Chooser) Heard(now time.Duration, port control.Port, message []byte) {
 func (c *Chooser) heardBeat(now time.Duration, s *slot, in *numbers) {
 	word, tablets := func() uint32 { return uint32(in.next(math.MaxUint32)) }, func() int { return int(in.next(mostTablets)) }
 	b := beat{label{rank(in.next(uint64(2*notPost - 1))), word()}, word(), tablets()}
-	theirs := place{int(in.next(mostDepth)), site.ID(word()) - 1, tablets(), word(), in.next(1) == 1}
+	theirs := place{int(in.next(mostDepth)), site.ID(word()) - 1, tablets(), word(), squeeze(in.next(mostSqueeze))}
 	if in.bad {
 		return
 	}

@@ -13,9 +13,9 @@ const (
 	// A link is in doubt once a scan has missed its peer, or it has been silent this long.
 	doubtSilence = 1100 * time.Millisecond
 	probeEvery   = 60 * time.Millisecond
-	// After a miss it is probed for this long, or for longer where scans have lately missed a live peer.
-	shortProbing, longProbing = 300 * time.Millisecond, 1200 * time.Millisecond
-	scanDoubt                 = 5 * time.Minute
+	// After a miss it ends at goneSilence. But for scanDoubt after a scan has missed a peer that was
+	// there, it is probed for longProbing first.
+	goneSilence, longProbing, scanDoubt = 550 * time.Millisecond, 1200 * time.Millisecond, 5 * time.Minute
 	// inFlight is how long frames may still arrive from a peer that has gone.
 	inFlight = 150 * time.Millisecond
 	// deadSilence ends any link, such as one that works one way.
@@ -67,11 +67,13 @@ func (c *Chooser) isDead(now time.Duration, s *slot, silence time.Duration) bool
 	if s.silence = silence; s.missed && now-silence > s.missedAt+inFlight {
 		s.missed, c.doubtScansTo = false, now+scanDoubt
 	}
-	probing := shortProbing
-	if now < c.doubtScansTo {
-		probing = longProbing
+	switch {
+	case !s.missed:
+		return silence > deadSilence
+	case now < c.doubtScansTo:
+		return now-s.missedAt >= longProbing
 	}
-	return silence > deadSilence || s.missed && now-s.missedAt >= probing
+	return silence > goneSilence
 }
 
 func (c *Chooser) measure(now time.Duration, s *slot, rate float64) {

@@ -14,19 +14,23 @@ const (
 	beatKept  = time.Minute             // how long its last beat is remembered, so that no echo revives it
 )
 
-// rank orders the members: the post comes first, and then the rest by ID.
+// rank orders the members: the post comes first, and then the rest by a shuffle of their IDs. In plain order,
+// each tablet of a road that was numbered from one end would take every lower number for its root in turn.
 type rank uint64
 
-const notPost rank = 1 << 32
+const (
+	notPost            rank = 1 << 32
+	shuffle, unshuffle      = 0x9e3779b1, 0x0e8b2f51 // inverses modulo 2^32
+)
 
 func rankOf(id site.ID, post bool) rank {
 	if post {
-		return rank(id)
+		return rank(id * shuffle)
 	}
-	return notPost | rank(id)
+	return notPost | rank(id*shuffle)
 }
 
-func (r rank) id() site.ID  { return site.ID(r) }
+func (r rank) id() site.ID  { return site.ID(r) * unshuffle }
 func (r rank) isPost() bool { return r < notPost }
 
 // label names an island by its root, the member of the lowest rank. Life tells the root's starts apart.

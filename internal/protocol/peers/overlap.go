@@ -22,6 +22,9 @@ type overlap struct{ signs, scans float64 }
 
 func (o overlap) rare() bool { return o.scans >= leastScans && o.signs < rareBelow*o.scans }
 
+// share is about how much of their reach the two have in common, which falls with distance. It starts from 1.
+func (o overlap) share() float64 { return min(1, (o.signs/(2*namesShown)+0.5)/(o.scans+0.5)) }
+
 type namedPeer struct {
 	name name
 	*peer

@@ -19,7 +19,6 @@ const (
 
 // rates learns what a link carries for each step of signal. It begins with a hunch that the rate is in
 // proportion to the signal, and scales that by the links measured at that step or near it.
-// On a radio with no signal strength, every peer is at the top step.
 type rates struct {
 	steps [topSignal + 1]struct{ count, scale float64 }
 	known [topSignal + 1]float64 // 0 until something is measured

@@ -18,13 +18,19 @@ const (
 	loopProof = deadSilence + beatEvery
 )
 
+// squeeze is 0, or names a branch whose bridge holds a slot that an island waits for. A link from that
+// branch to any node with another squeeze makes the bridge one that can be spared.
+type squeeze uint8
+
+const mostSqueeze = 7
+
 // place is where a node stands in the tree.
 type place struct {
 	depth    int
 	parent   site.ID // or nobody
 	size     int     // of its branch, itself included
 	checksum uint32
-	crowded  bool // as in its beacon
+	squeeze  squeeze
 }
 
 // branch is a place, and since when its checksum has stood.
@@ -63,11 +69,23 @@ func (c *Chooser) climb(now time.Duration) bool {
 		case theirs.parent == self:
 			own.size, own.checksum = min(own.size+theirs.size, mostTablets), own.checksum^theirs.checksum
 		case theirs.depth+1 < own.depth, theirs.depth+1 == own.depth && s.id == c.branch.parent:
-			own.depth, own.parent, own.crowded = theirs.depth+1, s.id, theirs.crowded
+			own.depth, own.parent, own.squeeze = theirs.depth+1, s.id, theirs.squeeze
 		}
 	}
-	own.crowded = own.crowded || c.auction.turnedAway >= crowdedAfter
 	return c.branch.update(now, own)
+}
+
+// squeezeFor is what a neighbour is to take as its squeeze, if this node is its parent.
+func (c *Chooser) squeezeFor(s *slot) squeeze {
+	if c.auction.turnedAway >= squeezeAfter && s.branch.checksum == mark(c.config.Identity.ID, s.id) {
+		return (c.branch.squeeze+squeeze(s.port))%mostSqueeze + 1
+	}
+	return c.branch.squeeze
+}
+
+// relieves reports whether a link to a peer would give this node's branch the second way that it is asked to find.
+func (c *Chooser) relieves(p *peer) bool {
+	return c.branch.squeeze != 0 && p.squeeze != c.branch.squeeze && p.root == c.island.root
 }
 
 // dependants is how many tablets the root would lose with a link, or mostTablets if that cannot be told

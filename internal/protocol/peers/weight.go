@@ -84,8 +84,8 @@ func (c *Chooser) gain(p *peer, supply float64) float64 {
 		}
 		return tabletWeight*float64(max(c.island.size, c.view.size())) + rate
 	}
-	if c.branch.crowded && !p.crowded && p.root == c.island.root {
-		return tabletWeight/4 + rate // a second way lets the crowded node spare the first
+	if c.relieves(p) {
+		return tabletWeight/4 + rate
 	}
 	gain := rate * pressure(b.Lag, p.lag)
 	if b.wellFed() {
@@ -105,7 +105,7 @@ func (c *Chooser) gain(p *peer, supply float64) float64 {
 func (c *Chooser) mostGain(p *peer) float64 {
 	b := &c.backlog
 	bypass, behind := c.view.bypass(p.id, 2*b.reserve()), pressure(b.Lag, p.lag)
-	if behind > 0 && bypass <= ample*b.demand || c.branch.crowded && !p.crowded {
+	if behind > 0 && bypass <= ample*b.demand || c.relieves(p) {
 		return math.Inf(1)
 	}
 	return max(foresight*b.value(p.rate, bypass, p.rare()), hasteWeight*p.rate*behind)
