@@ -96,7 +96,9 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	j.readStream()
 	j.readSyncs()
 	j.stream.dateIntake()
-	j.playMesh()
+	if err := j.playMesh(); err != nil {
+		return nil, err
+	}
 	j.readReaders()
 	j.findJudgedTime()
 

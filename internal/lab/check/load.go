@@ -17,10 +17,23 @@ type offering struct {
 	meanBytes, mostBytes int
 }
 
+// loadAt is the index of the load's entry that holds at a time, or 0 before the first.
+func (j *judge) loadAt(at time.Duration) int {
+	loads := j.scenario.Load
+	return max(sort.Search(len(loads), func(i int) bool { return loads[i].At > at })-1, 0)
+}
+
+// loadsAround is the entries that hold at some time from one to another.
+func (j *judge) loadsAround(from, to time.Duration) []scenario.Load {
+	loads := j.scenario.Load
+	return loads[j.loadAt(from):min(j.loadAt(max(from, to))+1, len(loads))]
+}
+
 // offered takes the times from from up to, but not including, to.
 func (j *judge) offered(from, to time.Duration) (sum offering) {
 	loads := j.scenario.Load
-	for i, load := range loads {
+	for i := j.loadAt(from); i < len(loads) && loads[i].At < to; i++ {
+		load := loads[i]
 		start, stop := max(from, load.At), min(to, j.scenario.Duration)
 		if i+1 < len(loads) {
 			stop = min(stop, loads[i+1].At)
@@ -62,7 +75,7 @@ func (j *judge) meanBytes(load scenario.Load, from, to time.Duration) float64 {
 // capacity and load, for each entry of the load in turn. In the judged time a numbered load is also due
 // on the links that the checker found, so that poor links cannot flatter the share.
 func (j *judge) target(from, to time.Duration, capacity float64) (sum float64) {
-	for _, load := range j.scenario.Load {
+	for _, load := range j.loadsAround(from, to) {
 		if from < load.At && load.At < to {
 			sum += j.target(from, load.At, capacity)
 			from = load.At

@@ -74,7 +74,7 @@ type player struct {
 	rollbacks []time.Duration
 }
 
-func (j *judge) playMesh() {
+func (j *judge) playMesh() error {
 	p := &player{
 		judge: j, world: world.New(j.scenario), events: j.scenario.Events, mishaps: j.boxes.mishaps, holds: j.run.Holds,
 		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, logLost: -1,
@@ -89,7 +89,9 @@ func (j *judge) playMesh() {
 	}
 	var now *moment
 	for at := time.Duration(0); at < j.end+time.Second; at += time.Second {
-		if changed := p.advance(min(at, j.end)); changed || now == nil {
+		if changed := p.advance(min(at, j.end)); p.world.Err() != nil {
+			return p.world.Err()
+		} else if changed || now == nil {
 			now = p.moment()
 		}
 		m.moments = append(m.moments, now)
@@ -101,6 +103,7 @@ func (j *judge) playMesh() {
 			m.branchFrom = min(m.branchFrom, at)
 		}
 	}
+	return nil
 }
 
 func (p *player) advance(to time.Duration) (changed bool) {

@@ -116,7 +116,7 @@ func (j *judge) due(from, to time.Duration, capacity float64) (due float64, ease
 	if load := j.offered(from, to); due < fewUpdates*packets(int64(load.meanBytes)) {
 		spared = packets(int64(load.mostBytes))
 	}
-	for _, load := range j.scenario.Load {
+	for _, load := range j.loadsAround(from, to) {
 		if from < load.At && load.At < to {
 			span := min(delayLimit, to-load.At)
 			spared += max(0, j.target(load.At, load.At+span, capacity)-j.target(load.At-span, load.At, capacity))

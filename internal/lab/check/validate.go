@@ -15,6 +15,10 @@ func validate(s *scenario.Scenario, run *record.Run) error {
 	if len(run.Boxes) == 0 || len(run.Beats) == 0 {
 		return errors.New("the records are empty: the run never started")
 	}
+	// The checker keeps a figure for each second, so one wrong time must not make it keep years of them.
+	if end := run.Beats[len(run.Beats)-1].At; end > time.Hour+time.Duration(len(run.Beats))*time.Minute {
+		return fmt.Errorf("beats.csv ends at second %.0f, and has only %d rows for them", end.Seconds(), len(run.Beats))
+	}
 	var first error
 	within := func(file, what string, limit int, values ...int) {
 		for _, value := range values {

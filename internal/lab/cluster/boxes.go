@@ -4,21 +4,25 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
+
+	"tidecast/internal/base/bounded"
 )
 
 // MaxBoxes is the most boxes in a run.
 const MaxBoxes = 1000
 
+// maxList is the most bytes in a file of boxes.
+const maxList = 1 << 20
+
 // ParseBoxes reads host:port addresses, given with commas between them or as the name of a file.
 // In a file, spaces and new lines also part them, and # starts a comment.
 func ParseBoxes(text string) ([]netip.AddrPort, error) {
 	if !strings.Contains(text, ":") {
-		content, err := os.ReadFile(text)
+		content, err := bounded.ReadFile(text, maxList)
 		if err != nil {
 			return nil, fmt.Errorf("want host:port,... or a file of them: %w", err)
 		}

@@ -60,6 +60,9 @@ type Status struct {
 	Unheard         []int // boxes that this one needs and does not hear
 }
 
+// mostNodes is the most processes that one box starts.
+const mostNodes = 2000
+
 // box is a run under way.
 type box struct {
 	Config
@@ -84,6 +87,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	b := &box{Config: config, byNode: map[int]*member{}, began: make(chan struct{})}
 	b.boxOf = placement.Place(b.Scenario, max(len(b.Boxes), 1))
 	meta := b.meta()
+	if len(meta.Owns) > mostNodes {
+		return fmt.Errorf("this box would run %d nodes, and the limit is %d: give more --boxes, or use sim", len(meta.Owns), mostNodes)
+	}
 	// Many small boxes may share a machine, and each would otherwise keep threads for all its cores.
 	// The air keeps one processor to itself, even asleep.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0)+1, 3+len(meta.Owns)/nodesPerCore)))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidecast/internal/base/bounded"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
@@ -78,7 +79,7 @@ func (f *folders) claim(marker string, mayRejoin bool) error {
 	if err != nil {
 		return err
 	}
-	found, err := os.ReadFile(filepath.Join(f.path, markerFile))
+	found, err := bounded.ReadFile(filepath.Join(f.path, markerFile), int64(len(marker)))
 	if errors.Is(err, fs.ErrNotExist) && len(entries) > 1 { // one is the lock
 		return fmt.Errorf("%s holds files that no run made; choose another folder for the nodes", f.path)
 	}

@@ -97,6 +97,10 @@ func (l *life) freeze(frozen bool) {
 // lastWords says how a process ended by itself.
 func (l *life) lastWords() error {
 	const most = 2000
-	text, _ := os.ReadFile(l.output) // the exit status alone will do
-	return fmt.Errorf("%v: %s", l.command.ProcessState, strings.TrimSpace(string(text[:min(len(text), most)])))
+	var text []byte
+	if file, err := os.Open(l.output); err == nil { // the exit status alone will do
+		text, _ = io.ReadAll(io.LimitReader(file, most))
+		_ = file.Close()
+	}
+	return fmt.Errorf("%v: %s", l.command.ProcessState, strings.TrimSpace(string(text)))
 }

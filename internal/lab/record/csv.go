@@ -60,7 +60,11 @@ func (t tableOf[T]) load(dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	in := csv.NewReader(io.NewSectionReader(file, 0, size))
+	if size > maxTable {
+		return fmt.Errorf("%s is larger than the limit of %d GiB", file.Name(), maxTable>>30)
+	}
+	rest := &io.LimitedReader{R: io.NewSectionReader(file, 0, size), N: maxRow}
+	in := csv.NewReader(rest)
 	in.ReuseRecord = true
 	if header, err := in.Read(); err != nil || strings.Join(header, ",") != t.header {
 		return fmt.Errorf("%s: the first line is not %q", file.Name(), t.header)
@@ -68,8 +72,11 @@ func (t tableOf[T]) load(dir string) (err error) {
 	var row T
 	cells := t.cells(&row)
 	for {
+		rest.N = maxRow
 		fields, err := in.Read()
-		if err == io.EOF {
+		if rest.N == 0 {
+			return errLongRow(file)
+		} else if err == io.EOF {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", file.Name(), err)
@@ -84,13 +91,20 @@ func (t tableOf[T]) load(dir string) (err error) {
 	}
 }
 
+func errLongRow(file *os.File) error {
+	return fmt.Errorf("%s has a row longer than the limit of %d MiB", file.Name(), maxRow>>20)
+}
+
 // wholeLines is the file's size less any last row that a dying box left unfinished.
 func wholeLines(file *os.File) (int64, error) {
 	end, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return 0, err
 	}
-	for buffer := make([]byte, 512); end > 0; {
+	for buffer, size := make([]byte, 512), end; end > 0; {
+		if size-end > maxRow {
+			return 0, errLongRow(file)
+		}
 		chunk := buffer[:min(end, int64(len(buffer)))]
 		end -= int64(len(chunk))
 		if _, err := file.ReadAt(chunk, end); err != nil {

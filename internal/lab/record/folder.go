@@ -9,11 +9,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"tidecast/internal/base/bounded"
+	"tidecast/internal/lab/scenario"
 )
 
 const (
 	metaFile     = "run.json"
 	scenarioFile = "scenario.yaml"
+
+	// Limits in bytes on run.json, on a table, and on one of its rows.
+	maxMeta, maxTable, maxRow = 1 << 20, 8 << 30, 1 << 20
 )
 
 // Write replaces any records in dir with what one Take returned. A run begins with it.
@@ -61,7 +67,7 @@ func (m Meta) SameRun(other Meta) bool {
 // ReadMeta says whose records are in dir. The error is fs.ErrNotExist if there are none.
 func ReadMeta(dir string) (Meta, error) {
 	var meta Meta
-	text, err := os.ReadFile(filepath.Join(dir, metaFile))
+	text, err := bounded.ReadFile(filepath.Join(dir, metaFile), maxMeta)
 	if err != nil {
 		return meta, fmt.Errorf("%s holds no run's records: %w", dir, err)
 	}
@@ -71,7 +77,7 @@ func ReadMeta(dir string) (Meta, error) {
 	if meta.Version != Version {
 		return meta, fmt.Errorf("%s holds records of format %d, and this program reads %d", dir, meta.Version, Version)
 	}
-	meta.Scenario, err = os.ReadFile(filepath.Join(dir, scenarioFile))
+	meta.Scenario, err = bounded.ReadFile(filepath.Join(dir, scenarioFile), scenario.MaxFileBytes)
 	return meta, err
 }
 

@@ -5,13 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"regexp"
 	"slices"
 
 	"go.yaml.in/yaml/v4"
 
+	"tidecast/internal/base/bounded"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 )
@@ -21,12 +20,8 @@ var surrogatePair = regexp.MustCompile(`\\u[dD][89abAB][[:xdigit:]]{2}\\u[dD][c-
 
 // Read parses a scenario file.
 func Read(path string) (*Scenario, error) {
-	file, err := os.Open(path)
+	text, err := bounded.ReadFile(path, MaxFileBytes)
 	if err != nil {
-		return nil, err
-	}
-	text, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
-	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	s, err := Parse(text)
@@ -38,8 +33,8 @@ func Read(path string) (*Scenario, error) {
 
 // Parse reads a scenario from YAML or JSON. An error names the line and the cause.
 func Parse(text []byte) (*Scenario, error) {
-	if len(text) > MaxFileBytes {
-		return nil, fmt.Errorf("a scenario is at most %d MiB", MaxFileBytes>>20)
+	if err := checkLength(text); err != nil {
+		return nil, err
 	}
 	// Text pasted from a page or a word processor has no-break spaces, which look like any other.
 	text = bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" "))
@@ -58,6 +53,9 @@ func Parse(text []byte) (*Scenario, error) {
 	}
 	if len(documents) > 1 {
 		return nil, fmt.Errorf("line %d: a second scenario starts here; a file holds one", documents[1].Line)
+	}
+	if err := checkAliases(documents[0].Content[0]); err != nil {
+		return nil, err
 	}
 	var err error
 	top := value{documents[0].Content[0], "the scenario", &err}
@@ -126,8 +124,8 @@ func (r *Radio) read(v value) {
 		}
 		points = append(points, point)
 	}
-	if len(points) == 0 {
-		table.fail("rate_by_range needs at least one [metres, pps]")
+	if len(points) == 0 || len(points) > MaxRanges {
+		table.fail("rate_by_range needs at least one [metres, pps], and at most %d", MaxRanges)
 		return
 	}
 	r.RateByRange = points

@@ -57,6 +57,8 @@ func (s *Scenario) readPositions(v value) {
 	} else if inDegrees(s.Positions, s.Radio.RateByRange[0].Metres) {
 		v.fail("these positions look like degrees of latitude and longitude, and would put the whole site within a metre or two: " +
 			"give metres east and north of any point, at about 111,000 m to a degree of latitude")
+	} else if layout.TooDense(s.Positions, s.Radio.Reach()) {
+		v.fail("%v", layout.ErrTooDense)
 	}
 }
 

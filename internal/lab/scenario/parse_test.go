@@ -130,7 +130,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		least + "load: [{at: 2s, pps: 1}, {pps: 1}]":             `line 4: .*order of time`,
 		"nodes: 2\nlinks: []":                                    `line 1: the scenario needs the key "duration"`,
 		"duration: 1s\nnodes: 2":                                 `line 1: .*one of links, positions or layout`,
-		"duration: 1s\nnodes: 1e9\nlinks: []":                    `line 2: nodes must be a whole number from 1 to 100000`,
+		"duration: 1s\nnodes: 1e9\nlinks: []":                    `line 2: nodes must be a whole number from 1 to 20000`,
 		"duration: 1s\nnodes: 2\nlinks:\n- [0, 2, 9]":            `line 4: node b must be a whole number from 0 to 1`,
 		"duration: 1s\nnodes: 2\nlinks:\n- [0, 1]":               `line 4: .*\[node a, node b, pps\], not a list of 2`,
 		"duration: 1s\nnodes: 2\nlinks:\n- [1, 1, 9]":            `line 4: node 1 is linked to itself`,

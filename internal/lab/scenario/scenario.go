@@ -10,7 +10,10 @@ import (
 
 // Limits on a scenario, beyond which a run would not fit in memory or in a time.Duration.
 const (
-	MaxNodes     = 100_000
+	MaxNodes     = 20_000
+	MaxPairs     = layout.MaxPairs // in reach
+	MaxValues    = 1_000_000       // in a file, with its aliases written out
+	MaxRanges    = 100             // points of rate_by_range
 	MaxTime      = 365 * 24 * time.Hour
 	MaxPPS       = 1_000_000
 	MinPPS       = 0.001

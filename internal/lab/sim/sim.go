@@ -164,7 +164,7 @@ func (s *Sim) RunUntil(until time.Duration) error {
 // run early and is among the records.
 func (s *Sim) Finish(ctx context.Context) (*record.Run, error) {
 	for s.RunUntil(s.now.Truncate(time.Second)+time.Second) == nil && !s.drained() {
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(ctx.Err(), s.world.Err()); err != nil {
 			return nil, err
 		}
 	}

@@ -27,7 +27,11 @@ func arrival(move scenario.Event) time.Duration {
 }
 
 func (w *World) setOut(move scenario.Event) {
-	w.journeys = slices.DeleteFunc(w.journeys, func(j journey) bool { return slices.Contains(move.Nodes, j.node) })
+	movers := slices.Sorted(slices.Values(move.Nodes))
+	w.journeys = slices.DeleteFunc(w.journeys, func(j journey) bool {
+		_, moves := slices.BinarySearch(movers, j.node)
+		return moves
+	})
 	if move.By == (scenario.Point{}) {
 		return
 	}
@@ -77,7 +81,7 @@ func (w *World) measure(moved func(node int) bool) {
 	}
 	var near []int
 	for a := range w.positions {
-		if !moved(a) {
+		if !moved(a) || w.Err() != nil {
 			continue
 		}
 		near = near[:0]

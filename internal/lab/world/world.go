@@ -3,10 +3,13 @@
 package world
 
 import (
+	"fmt"
 	"time"
 
 	"tidecast/internal/lab/scenario"
 )
+
+const mostPairsEver = 2 * scenario.MaxPairs
 
 // State is what the scenario has done to a node.
 type State uint8
@@ -58,6 +61,14 @@ func New(s *scenario.Scenario) *World {
 	}
 	w.changes = nil
 	return w
+}
+
+// Err says that moves have brought too many pairs into reach. The world is then not the scenario's.
+func (w *World) Err() error {
+	if len(w.pairs) > mostPairsEver {
+		return fmt.Errorf("the moves bring more than %d pairs of nodes into reach of each other; spread them out, or use fewer", mostPairsEver)
+	}
+	return nil
 }
 
 // State is whether a node runs. Reach takes no account of it.

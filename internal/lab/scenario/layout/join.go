@@ -1,6 +1,20 @@
 package layout
 
-import "math"
+import (
+	"fmt"
+	"math"
+)
+
+// MaxPairs is the most pairs in reach that a site may have, as when 2,000 nodes all hear each other.
+const MaxPairs = 2_000_000
+
+// ErrTooDense refuses a site with more.
+var ErrTooDense = fmt.Errorf("more than %d pairs of nodes are in reach of each other; spread them out, or use fewer", MaxPairs)
+
+// TooDense reports whether more than MaxPairs are in reach. It takes no longer than counting that many.
+func TooDense(positions [][2]float64, reach float64) bool {
+	return !eachPair(positions, reach, func(int, int, float64) {})
+}
 
 // parts is a union-find over nodes.
 type parts []int
@@ -45,9 +59,12 @@ func joinsAll(nodes int, links []Link) bool {
 	return len(p.apart()) == 0
 }
 
+// strays lists the nodes with no path to the post, or none if the site is too dense to look.
 func strays(positions [][2]float64, reach float64) []int {
 	p := newParts(len(positions))
-	eachPair(positions, reach, func(a, b int, _ float64) { p.join(a, b) })
+	if !eachPair(positions, reach, func(a, b int, _ float64) { p.join(a, b) }) {
+		return nil
+	}
 	return p.apart()
 }
 
@@ -57,17 +74,23 @@ func distance(a, b [2]float64) float64 {
 }
 
 // eachPair visits the pairs in reach, looking only in neighbouring squares of a grid.
-func eachPair(positions [][2]float64, reach float64, visit func(a, b int, metres float64)) {
-	squares := map[[2]int][]int{}
+// It reports false if it gave up past MaxPairs.
+func eachPair(positions [][2]float64, reach float64, visit func(a, b int, metres float64)) bool {
+	squares, pairs, width := map[[2]int][]int{}, 0, max(reach, 1e-6)
 	for b, at := range positions {
-		x, y := int(math.Floor(at[0]/reach)), int(math.Floor(at[1]/reach))
+		x, y := int(math.Floor(at[0]/width)), int(math.Floor(at[1]/width))
 		for i := range 9 {
 			for _, a := range squares[[2]int{x + i/3 - 1, y + i%3 - 1}] {
 				if metres := distance(positions[a], at); metres <= reach {
 					visit(a, b, metres)
+					pairs++
 				}
 			}
 		}
 		squares[[2]int{x, y}] = append(squares[[2]int{x, y}], b)
+		if pairs > MaxPairs {
+			return false
+		}
 	}
+	return true
 }

@@ -86,7 +86,8 @@ const MaxValue = 1e6
 // LeastNodes is the smallest site of a kind, with the usual number of groups.
 func LeastNodes(kind string) int { return kinds[kind].leastNodes }
 
-const attempts = 40
+// A site is drawn up to attempts times, but a large one no more than takes a few seconds.
+const attempts, attemptedNodes = 40, 40_000
 
 // Generate returns the site that spec and seed name. Node 0 is the post. reach is the distance in
 // metres past which a pair cannot hear each other; every site is connected at that reach.
@@ -102,12 +103,16 @@ func Generate(spec Spec, nodes int, seed uint64, reach float64) (Site, error) {
 		return Site{}, fmt.Errorf("a %s layout needs a radio that reaches 10 m or more", spec.Kind)
 	}
 	d := draft{spec, nodes, reach, rand.New(rand.NewPCG(seed, 0x6c61796f7574))}
-	for range attempts {
+	for range max(1, min(attempts, attemptedNodes/nodes)) {
 		if k.place != nil {
-			if positions := k.place(d); len(strays(positions, reach)) == 0 {
+			if positions := k.place(d); TooDense(positions, reach) {
+				return Site{}, ErrTooDense
+			} else if len(strays(positions, reach)) == 0 {
 				return Site{Positions: positions}, nil
 			}
-		} else if links := k.list(d); joinsAll(nodes, links) {
+		} else if links := k.list(d); len(links) > MaxPairs {
+			return Site{}, ErrTooDense
+		} else if joinsAll(nodes, links) {
 			return Site{Links: links}, nil
 		}
 	}

@@ -127,6 +127,9 @@ func spread(d draft) (links []Link) {
 	eachPair(even(d), reach, func(a, b int, metres float64) {
 		pairs = append(pairs, Link{a, b, math.Round(fastestPPS - (fastestPPS-slowestPPS)*max(metres-near, 0)/(reach-near))})
 	})
+	if len(pairs) > MaxPairs {
+		return pairs // for Generate to refuse
+	}
 	d.random.Shuffle(len(pairs), func(i, j int) { pairs[i], pairs[j] = pairs[j], pairs[i] })
 	slices.SortStableFunc(pairs, func(a, b Link) int { return cmp.Compare(b.PPS, a.PPS) })
 
