@@ -19,7 +19,7 @@ not measured.
 - **A frame for an unknown link is answered with a drop**, no longer than the frame. That repairs a lost drop and tells of a
   restart within one round trip, so drops need no retries.
 - **Broadcast, not multicast.** A multicast group must be joined on each interface as it appears, and Android hides its
-  interfaces. A broadcast needs only an address. IPv6-only networks must list their peers.
+  interfaces. A broadcast needs only an address. IPv6 and odd addresses came later: see [untidy networks](untidy-networks.md).
 
 ## Limits
 
