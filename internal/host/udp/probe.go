@@ -125,7 +125,7 @@ func (p *path) measure(v volley, bareEchoed bool) {
 		echoes++
 	}
 	p.delivery += (float64(echoes)/(volleyProbes+1) - p.delivery) / 3
-	if spread := time.Duration(int32(v.last-v.first)).Abs() * time.Microsecond; v.echoes > 1 {
+	if spread := (time.Duration(int32(v.last-v.first)) * time.Microsecond).Abs(); v.echoes > 1 {
 		p.timed, p.air = true, spread*fullSize/time.Duration(v.size*(v.echoes-1))
 	}
 }
