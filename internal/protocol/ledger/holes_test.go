@@ -366,3 +366,35 @@ func TestATabletGivenRoomFetchesWhatItTrimmed(t *testing.T) {
 	m.start(3)
 	p.expectGaps(3, 0)
 }
+func TestAHoleAtThePostThatNobodyCanFillCostsOnlyItself(t *testing.T) {
+	m, p := shortOfRoom(t, triangle, 2)
+	p.publish(3300)
+	m.run(5 * time.Second)
+	m.nodes[0].flip(100)
+	p.publish(100)
+	p.expectGaps(0, 0, "101-101 lost")
+	p.expectGaps(1, 0, "1-2048 trimmed")
+
+	m.powerLoss(0)
+	m.start(0)
+	m.nodes[0].ledger.log.Read(100, nil)
+	p.publish(100)
+	p.expectGaps(0, 0, "101-101 lost")
+	p.expectGaps(2, 2048)
+}
+
+func TestAnEmptiedPostGoesOnFromWhatTrimmedTabletsHold(t *testing.T) {
+	m, p := shortOfRoom(t, triangle, 2)
+	p.publish(3300)
+	m.run(5 * time.Second)
+	m.wipe(0)
+	m.nodes[0].useSmallSegments()
+	m.start(0)
+	m.promote(0)
+	p.publish(100)
+	p.expectGaps(0, 0, "1-2048 lost")
+	p.expectGaps(1, 0, "1-2048 trimmed")
+	if got := p.accepted[p.total].Seq; got != p.total {
+		t.Errorf("the last update has the number %d", got)
+	}
+}
