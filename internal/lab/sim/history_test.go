@@ -3,9 +3,11 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"tidecast/internal/base/flow"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
@@ -28,35 +30,58 @@ func giveDisks(run *Sim, sizes ...float64) {
 	}
 }
 
-// lateArrival has the last node come when the others have shed most of the stream, and publishing
-// stop then. So the checker holds the whole backlog to the deadline of `eventual`.
+// lateArrival has the last node come when the others have shed most of the stream, and publishing stop
+// then. It holds that node to the deadline of `eventual`, by its max-flow from the post. The checker
+// would count from its neighbours, since it takes whoever has read an update for a holder.
 func lateArrival(t *testing.T, site string, nodes, seconds int) {
 	t.Helper()
-	run := start(t, fmt.Sprintf(`%s, nodes: %d, duration: %ds, load: [{pps: 250}],
-		events: [{at: 0s, do: crash, nodes: [%d]}, {at: %[3]ds, do: restart, nodes: [%[4]d]}]`, site, nodes, seconds, nodes-1), quick)
+	late := nodes - 1
+	run := start(t, fmt.Sprintf(`%s, nodes: %d, duration: 9h, load: [{pps: max}, {at: %ds, pps: 0}],
+		events: [{at: 0s, do: crash, nodes: [%d]}, {at: %[3]ds, do: restart, nodes: [%[4]d]}]`, site, nodes, seconds, late), quick)
 	giveDisks(run, 2.5)
-	run.Disk(nodes - 1).SetCapacity(0)
+	run.Disk(late).SetCapacity(0)
 	runUntil(t, run, float64(seconds))
 	backlog, frames := run.Accepted(), run.totals.frames
 	if backlog < 3*segmentPackets {
 		t.Fatalf("%d updates are too few to be shed", backlog)
 	}
-	keepsPromises(t, run, backlog)
-	took := run.Now().Seconds() - float64(seconds)
-	t.Logf("%d updates in %.0f s, %.0f a second, for %.1f frames each", backlog, took, float64(backlog)/took, float64(run.totals.frames-frames)/float64(backlog))
+	took := 30.0
+	runUntil(t, run, float64(seconds)+took)
+	maxFlow := flowFromPost(run, late)
+	for deadline := 60 + 2*float64(backlog)/maxFlow; run.Cursor(late).Seq < backlog; runUntil(t, run, float64(seconds)+took) {
+		if took++; took > deadline {
+			t.Fatalf("after %.0f s it has %d of %d updates, with a max-flow of %.0f", deadline, run.Cursor(late).Seq, backlog, maxFlow)
+		}
+	}
+	t.Logf("%d updates in %.0f s: %.0f%% of the max-flow of %.0f, for %.1f frames each",
+		backlog, took, 100*float64(backlog)/took/maxFlow, maxFlow, float64(run.totals.frames-frames)/float64(backlog))
+}
+
+// flowFromPost is the max-flow to a node over the links that are held, as the nodes have measured them.
+func flowFromPost(run *Sim, to int) float64 {
+	var edges []flow.Edge
+	for a := range run.hosts {
+		node, now := run.Node(a)
+		for _, link := range node.Status(now).Links {
+			if b := int(link.Peer.ID); a < b {
+				edges = append(edges, flow.Edge{A: a, B: b, Capacity: link.SendRate})
+			}
+		}
+	}
+	return flow.New(len(run.hosts), edges).MaxFlow([]int{0}, to, math.Inf(1))
 }
 
 func TestHistoryCrossesOnAllPathsAtOnce(t *testing.T) {
 	t.Parallel()
 	// Three ways of two, three and four hops, each a third of the max-flow.
-	lateArrival(t, "radio: {loss: 0.02}, links: [[0,1,400], [1,7,400], [0,2,400], [2,3,400], [3,7,400], [0,4,400], [4,5,400], [5,6,400], [6,7,400]]", 8, 300)
+	lateArrival(t, "radio: {loss: 0.02}, links: [[0,1,400], [1,7,400], [0,2,400], [2,3,400], [3,7,400], [0,4,400], [4,5,400], [5,6,400], [6,7,400]]", 8, 200)
 }
 
 func TestHistoryCrossesWideSites(t *testing.T) {
 	for seed := range *wideSites {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			lateArrival(t, fmt.Sprintf("seed: %d, radio: {loss: 0.02}, layout: {kind: %s}", seed, []string{"even", "river", "spread", "grid", "tight", "mixed", "bridges", "levee"}[seed%8]), 40, 600)
+			lateArrival(t, fmt.Sprintf("seed: %d, radio: {loss: 0.02}, layout: {kind: %s}", seed, []string{"even", "river", "spread", "grid", "tight", "mixed", "bridges", "levee"}[seed%8]), 40, 540)
 		})
 	}
 }
@@ -93,7 +118,7 @@ func TestALatestReaderIsLiveSoonAfterLinking(t *testing.T) {
 	keepsPromises(t, run, 170*300)
 }
 
-// copies counts the disks that hold the whole of the least-held segment, by a packet in each block.
+// fewestCopies counts the disks that hold the whole of the least-held segment, by a packet in each block.
 func fewestCopies(t *testing.T, run *Sim) int {
 	fewest := len(run.hosts)
 	for first := uint64(0); first+segmentPackets < run.Accepted(); first += segmentPackets {

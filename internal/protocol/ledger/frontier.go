@@ -18,8 +18,9 @@ import (
 //	                     ^ Trimmed                       ^ Floor  ^ passed  ^ frontier
 
 const (
-	// stuckAfter is how long the scheduler may stand at a packet that a neighbour is known not to offer.
-	stuckAfter = 3 * time.Second
+	// stuckAfter is how long the scheduler, or a reader, may be held up before the node asks what its
+	// neighbours offer. It acts on their answers after as long again.
+	stuckAfter = 1500 * time.Millisecond
 	// shortGap is the packets within which it costs the stream little to stay with the scheduler.
 	shortGap = 2048
 )
@@ -31,20 +32,24 @@ type history struct {
 	quota   int64
 
 	epoch uint64 // that the rest is about
-	// passed is a block's start. The scheduler is never again asked for anything before it, whatever
-	// becomes of it. It is within what was accepted, so no receipt that starts there hides a loss.
+	// passed is a block's start. The scheduler is not asked for anything before it, whatever
+	// becomes of that. It is within what was accepted, so no receipt that starts there hides a loss.
 	passed uint64
 	// found is the log's length when the node entered its term.
-	found    uint64
-	revision uint64 // the log's, as the courier knows it
-	grown    uint64 // packets taken since the disk was last measured
+	found     uint64
+	tailFound bool
+	revision  uint64 // the log's, as the courier knows it
+	grown     uint64 // packets taken since the disk was last measured
 
 	stuckOn uint64 // the frontier, while there is a way past it
+	asked   bool
 	jumpAt  time.Duration
+	race    race
 	shedAt  time.Duration
 	readAt  time.Duration // when the hindmost reader was last seen to read
 
-	floor  message.Floor // as told
+	told   uint64 // Floor, as all neighbours know it
+	serial uint32
 	floors [control.MaxPorts]message.Floor
 	// returns counts the times that the node has found itself behind on hearing a mark.
 	returns  uint64
@@ -85,7 +90,7 @@ func (l *Ledger) pass(now time.Duration, n uint64) {
 func (l *Ledger) followHistory(now time.Duration) {
 	h := &l.history
 	if epoch := l.Epoch(); epoch != h.epoch {
-		h.epoch, h.passed, h.found, h.jumpAt = epoch, 0, l.log.End(), control.Never
+		h.epoch, h.passed, h.found, h.tailFound, h.told, h.jumpAt = epoch, 0, l.log.End(), false, 0, control.Never
 		h.courier.Enter(epoch)
 	}
 	if revision := l.log.Revision(); revision != h.revision {
@@ -97,51 +102,26 @@ func (l *Ledger) followHistory(now time.Duration) {
 		return
 	}
 	// Of the gaps found at the start, only a torn tail is the scheduler's: a reader is likely to wait in it.
-	if tail, ok := l.log.NextHeld(h.found - min(h.found, shortGap)); ok && tail < h.found {
+	if tail, ok := l.log.NextHeld(h.found - min(h.found, shortGap)); ok && tail < h.found && !h.tailFound {
 		l.pass(now, min(tail, l.mark.packets))
+		h.tailFound = tail <= l.mark.packets
 	}
 	if l.post != nil {
 		l.pass(now, l.term.First)
 	}
-	frontier := l.frontier()
-	if l.wayPast(frontier) == 0 {
-		h.jumpAt = control.Never
-	} else if h.jumpAt == control.Never || h.stuckOn != frontier {
-		h.stuckOn, h.jumpAt = frontier, now+stuckAfter
-	} else if now >= h.jumpAt {
-		l.pass(now, l.wayPast(frontier))
-		h.jumpAt = now
-	}
+	l.jumpIfStuck(now)
+	l.returnIfStarved(now)
 	l.pass(now, min(l.frontier(), l.mark.packets))
-	if floor := l.Floor(); floor != h.floor.Packet || floor > 0 && h.floor.Epoch != h.epoch {
-		h.floor = message.Floor{Epoch: h.epoch, Serial: h.floor.Serial + 1, Packet: floor}
-		l.tellOthers(nil, 0, message.Encode(h.floor, nil), control.Idle)
+	if floor := l.Floor(); floor != h.told {
+		h.told = floor
+		l.tellOthers(nil, 0, l.floorMessage(false), control.Idle)
 	}
 }
 
-// wayPast is where the scheduler could go on if nobody offers it packet n, or 0. Past a long gap it
-// goes to the live stream, which leaves the links free for the courier to bring the oldest first.
-func (l *Ledger) wayPast(n uint64) uint64 {
-	way := uint64(courier.None)
-	if held, ok := l.log.NextHeld(n); ok && held < l.history.found {
-		way = held
-	}
-	for _, neighbour := range l.neighbours {
-		if floor := l.history.floors[neighbour.port]; floor.Epoch == l.history.epoch && floor.Packet > n {
-			way = min(way, floor.Packet)
-		}
-	}
-	if way == courier.None {
-		return 0
-	}
-	if way-n > shortGap {
-		way = max(way, l.mark.packets-min(l.mark.packets, 1))
-	}
-	accepted := max(l.mark.packets, l.term.First)
-	if way = packet.BlockStart(min(min(way, accepted)+packet.BlockSize-1, accepted)); way <= n {
-		return 0
-	}
-	return way
+func (l *Ledger) floorMessage(asks bool) []byte {
+	h := &l.history
+	h.serial++
+	return message.Encode(message.Floor{Epoch: h.epoch, Serial: h.serial, Packet: l.Floor(), Frontier: l.frontier(), Asks: asks}, nil)
 }
 
 func (l *Ledger) historyDeadline() time.Duration {
@@ -170,8 +150,8 @@ func (l *Ledger) wakeHistory(now time.Duration) {
 func (l *Ledger) greetHistory(now time.Duration, n *neighbour) {
 	h := &l.history
 	h.floors[n.port], h.joinedAt = message.Floor{}, now
-	if h.floor.Packet > 0 {
-		l.tell(n, 0, message.Encode(h.floor, nil), control.Soon)
+	if h.told > 0 {
+		l.tell(n, 0, l.floorMessage(false), control.Soon)
 	}
 	for _, k := range h.plan.Keepers() {
 		l.tell(n, uint64(k.ID), message.Encode(k, nil), control.Spare)
@@ -182,8 +162,13 @@ func (l *Ledger) greetHistory(now time.Duration, n *neighbour) {
 func (l *Ledger) heardHistory(now time.Duration, from *neighbour, raw []byte) {
 	h := &l.history
 	l.followHistory(now)
-	if floor, _, ok := message.Decode[message.Floor](raw); ok && floor.Serial > h.floors[from.port].Serial {
-		h.floors[from.port] = floor
+	if floor, _, ok := message.Decode[message.Floor](raw); ok {
+		if floor.Serial > h.floors[from.port].Serial {
+			h.floors[from.port] = floor
+		}
+		if floor.Asks {
+			l.tell(from, 0, l.floorMessage(false), control.Soon)
+		}
 		l.followHistory(now)
 	} else if keeper, _, ok := message.Decode[message.Keeper](raw); ok {
 		l.heardKeeper(now, from, keeper)

@@ -398,3 +398,34 @@ func TestAnEmptiedPostGoesOnFromWhatTrimmedTabletsHold(t *testing.T) {
 		t.Errorf("the last update has the number %d", got)
 	}
 }
+
+func TestAStarvedReadersGapGoesBackToTheSchedulerUnlessAnotherReaderIsLive(t *testing.T) {
+	m, p := shortOfRoom(t, chain, 0, 4)
+	p.publish(6000)
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.start(4)
+	p.total, p.window = 1<<20, 2
+	tablet := m.nodes[4]
+	var place Latest
+	var live Cursor
+	m.await("a start", 5*time.Second, func() (ok bool) {
+		live, ok = tablet.ledger.Start(m.now, &place)
+		return ok
+	})
+	tablet.reader.paused = false
+	for range 100 {
+		due := m.status(0).Delivered
+		m.run(200 * time.Millisecond)
+		updates, err := tablet.ledger.Read(live, 1000, nil)
+		if must(t, err); len(updates) > 0 {
+			live = updates[len(updates)-1].Cursor
+		}
+		if live.Seq < due {
+			t.Fatalf("the live reader is held up at %d\n%s", live.Seq, m)
+		}
+	}
+	if got := len(tablet.reader.got); got > 1000 {
+		t.Fatalf("the test has let %d updates of history through", got)
+	}
+	m.await("history by the scheduler", 15*time.Second, func() bool { return tablet.reader.cursor.Seq > live.Seq })
+}

@@ -6,6 +6,9 @@ import (
 	"tidecast/internal/base/packet"
 )
 
+// latestPatience is how long a reader of the latest waits for a short backlog, and a new link for its mark.
+const latestPatience = 3 * time.Second
+
 // Latest is the place of a reader that wants only what is new, until its first update. The zero value
 // is ready. A tablet that was away does not know what is new until it is back, so the place moves on
 // whenever the node finds that it was behind.
@@ -23,10 +26,11 @@ func (l *Ledger) Start(now time.Duration, place *Latest) (Cursor, bool) {
 	if l.deliver(now); h.epoch == 0 {
 		return Cursor{}, false
 	}
+	l.reading.live = true
 	if !place.placed || place.returns != h.returns || place.packets > l.mark.packets {
 		*place = Latest{true, l.mark.packets, h.returns, now}
 	}
-	if frontier := l.frontier(); frontier+packet.BlockSize < place.packets && (frontier+shortGap < place.packets || now >= place.since+stuckAfter) {
+	if frontier := l.frontier(); frontier+packet.BlockSize < place.packets && (frontier+shortGap < place.packets || now >= place.since+latestPatience) {
 		place.packets, place.since = l.mark.packets, now
 		l.pass(now, place.packets)
 	}
@@ -42,7 +46,7 @@ func (l *Ledger) Start(now time.Duration, place *Latest) (Cursor, bool) {
 // new link, or further on than one mark follows another.
 func (l *Ledger) noteLeap(now time.Duration, packets uint64) {
 	h := &l.history
-	if leap := packets - l.mark.packets; leap > packet.BlockSize && now < h.joinedAt+stuckAfter || leap > 2*shortGap {
+	if leap := packets - l.mark.packets; leap > packet.BlockSize && now < h.joinedAt+latestPatience || leap > 2*shortGap {
 		h.returns++
 	}
 }

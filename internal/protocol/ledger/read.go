@@ -54,6 +54,9 @@ type reading struct {
 	// hindmost is the packet that the reader furthest behind is at. Each look at the disk clears hindmostMoved.
 	hindmost      uint64
 	hindmostMoved bool
+	// Since returnIfStarved last looked, a reader has been at the end of the live run, or waiting at that packet.
+	live, waiting bool
+	waitingAt     uint64
 }
 
 // bookmark says that the update after seq starts in that packet or a later one.
@@ -98,11 +101,13 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 	}
 	r := &l.reading
 	if after.Seq >= r.updates || limit <= 0 {
+		r.live = true
 		return into, nil
 	}
 	place := bookmark{after.Seq, l.placeOf(after.Seq)}
 	hindmost := place.packet <= r.hindmost || !r.hindmostMoved
 	into, err := l.readFrom(&place, after.Seq+min(uint64(limit), r.updates-after.Seq), into)
+	r.live = r.live || place.seq == r.updates
 	if hindmost && err == nil && place.packet >= l.log.Trimmed() {
 		r.hindmost, r.hindmostMoved = place.packet, true
 	}
@@ -173,6 +178,7 @@ func (l *Ledger) gapError(n, next, resume uint64) error {
 	trimmed := n < l.log.Trimmed() && courierLog{l}.Wanted(n) != n
 	lost := courierLog{l}.Wanted(n) == n && l.history.courier.Awaited(n) >= next
 	if !trimmed && !lost {
+		l.reading.waiting, l.reading.waitingAt = true, n
 		return nil
 	}
 	oldest, _ := l.log.NextHeld(0)

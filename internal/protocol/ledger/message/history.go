@@ -12,11 +12,13 @@ const (
 	KindRefusal
 )
 
-// Floor says that the sender's scheduler can supply nothing before Packet. The highest Serial stands.
+// Floor says that the sender's scheduler can supply the packets from Packet up to Frontier, and none
+// before. One that Asks is answered with another. The highest Serial stands.
 type Floor struct {
-	Epoch  uint64
-	Serial uint32
-	Packet uint64
+	Epoch            uint64
+	Serial           uint32
+	Packet, Frontier uint64
+	Asks             bool
 }
 
 // Keeper says how many old segments a member has Room for, and how many packets of its share it is

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/courier"
+)
+
+// A backlog belongs with the scheduler wherever a neighbour offers it: the post makes room for the
+// scheduler, and the courier gets only what is left over. These rules move it between the two.
+
+// jumpIfStuck takes the scheduler past packets that no neighbour offers.
+func (l *Ledger) jumpIfStuck(now time.Duration) {
+	h, frontier := &l.history, l.frontier()
+	switch way := l.wayPast(frontier); {
+	case way == 0:
+		h.jumpAt = control.Never
+	case h.jumpAt == control.Never || h.stuckOn != frontier:
+		h.stuckOn, h.asked, h.jumpAt = frontier, false, now+stuckAfter
+	case now < h.jumpAt:
+	case !h.asked || l.offered(frontier, frontier+1):
+		l.askForFloors()
+		h.asked, h.jumpAt = true, now+stuckAfter
+	default:
+		l.pass(now, way)
+		h.jumpAt = now
+	}
+}
+
+func (l *Ledger) askForFloors() { l.tellOthers(nil, 1, l.floorMessage(true), control.Soon) }
+
+// offered reports whether some neighbour's scheduler can supply all the packets from from up to to.
+func (l *Ledger) offered(from, to uint64) bool {
+	return slices.ContainsFunc(l.neighbours, func(n *neighbour) bool {
+		floor := l.history.floors[n.port]
+		return floor.Epoch == l.history.epoch && floor.Packet <= packet.BlockStart(from) && floor.Frontier >= to
+	})
+}
+
+// wayPast is where the scheduler could go on if nobody offers it packet n, or 0. Past a long gap it
+// goes to the live stream, which leaves the links free for the courier to bring the oldest first.
+func (l *Ledger) wayPast(n uint64) uint64 {
+	way := uint64(courier.None)
+	if held, ok := l.log.NextHeld(n); ok && held < l.history.found {
+		way = held
+	}
+	for _, neighbour := range l.neighbours {
+		if floor := l.history.floors[neighbour.port]; floor.Epoch == l.history.epoch && floor.Packet > n {
+			way = min(way, floor.Packet)
+		}
+	}
+	if way == courier.None {
+		return 0
+	}
+	if way-n > shortGap {
+		way = max(way, l.mark.packets-min(l.mark.packets, 1))
+	}
+	accepted := max(l.mark.packets, l.term.First)
+	if way = packet.BlockStart(min(min(way, accepted)+packet.BlockSize-1, accepted)); way <= n {
+		return 0
+	}
+	return way
+}
+
+// race is where a reader in a gap and the live run stood at the last look.
+type race struct {
+	at               time.Duration
+	waiting          bool
+	reader, frontier uint64
+}
+
+// returnIfStarved gives a gap back to the scheduler if a reader in it is losing ground, as on links that
+// the stream fills. Readers of the live run come first.
+func (l *Ledger) returnIfStarved(now time.Duration) {
+	h, r := &l.history, &l.reading
+	if r.live && r.packets > l.frontier() {
+		l.pass(now, r.packets)
+	}
+	if now < h.race.at+2*stuckAfter {
+		return
+	}
+	last := h.race
+	h.race = race{now, r.waiting && !r.live && l.post == nil && l.poll == nil, r.waitingAt, l.frontier()}
+	r.waiting, r.live = false, false
+	switch gap := h.race.reader; {
+	case !h.race.waiting || gap >= h.passed || gap < l.log.Trimmed():
+	case last.waiting && gap+last.frontier < last.reader+h.race.frontier && l.offered(gap, last.frontier):
+		h.passed = packet.BlockStart(gap)
+		l.intake.reset()
+		l.intake.revision++
+		h.courier.Wake(now)
+	default:
+		l.askForFloors()
+	}
+}
