@@ -160,6 +160,9 @@ func (n *Node) warnings(links []core.LinkStatus) (warnings []string) {
 	if n.core.Ledger().LeadsUnderSharedKey() {
 		add(n.Name(), " signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
 	}
+	if err := n.core.Ledger().Disqualified(); err != nil {
+		add(n.Name(), " cannot be promoted: %v.", err)
+	}
 	for _, id := range n.core.Twins() {
 		add(n.nameOf(id, links), " is running on two devices at once.")
 	}

@@ -44,15 +44,17 @@ from a lost post's last accepted updates, and I chose to keep those.
 
 ## What the tests found
 
-Void terms break the assumption that a newer term is one to wait for. I had changed the promise, the newest term and alignment, and missed two:
+Void terms break the assumption that a newer term is one to wait for. I had changed the promise, the newest term and alignment, and missed three:
 
 - A reader whose cursor was in a void term waited for ever, where it should have had a branch notice.
 - A spare with an emptied disk signed with the shared key, and heard of that key's end while the ballot was on its way to the disk. Nothing made it bid again.
+- A void branch can hold the only copy of a lost post's last updates, beneath the thief's. Ignoring the branch lost 100 accepted updates; that part is now claimed under its own term.
 
 ## The overflow
 
-A wider count would change every stored packet. Instead a node's own ballots that opened nothing use up no tenure, so 4,400 promotions of an isolated
-spare stay in one. Above 4,000,000,000 a tenure is 1,000 long, which gives 298,000 real takeovers, and 967 more to a site that the old arithmetic had driven to its last million.
+A wider count would change every stored packet. Instead promotions may use up only 16 tenures beyond the newest term that really opened. After that a
+repeated one makes no ballot, which matters too, since every node keeps each for good. I first allowed one tenure, but insisting is how an operator outranks a
+promotion that is out of reach. Above 4,000,000,000 a tenure is 1,000 long, which gives 298,000 real takeovers, and 967 more to a site that the old arithmetic had driven to its last million.
 
 ## Proof for a promotion
 

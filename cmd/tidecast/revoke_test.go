@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
@@ -86,6 +88,11 @@ func TestPromotingNeedsTheFolderOrTheToken(t *testing.T) {
 			t.Errorf("got %d, want %d", code, want)
 		}
 	}
+	var callers errgroup.Group
+	for range 8 {
+		callers.Go(func() error { return node.Promote(t.Context()) })
+	}
+	noError(t, callers.Wait())
 	spare.Await("its term", accepting)
 
 	post := mesh.Nodes[0]
@@ -205,6 +212,9 @@ func stolenKeyFails(t *testing.T, mesh *meshtest.Mesh, loot string) {
 	copyKeys(t, loot, thief.Config.Dir, enrol.PostFile, enrol.RosterFile)
 	mesh.StartNode(5)
 	refusedWith(t, thief.Promote(), "retired")
+	thief.Await("a warning", func(s tidecast.Status) bool {
+		return strings.Contains(strings.Join(s.Warnings, ""), "cannot be promoted")
+	})
 }
 
 func TestRevokingASpareOfAnOlderSiteEndsTheSharedKey(t *testing.T) {

@@ -12,15 +12,32 @@ import (
 	"tidecast/internal/host/enrol"
 )
 
+// promoteTries is how many callers can promote a node at once, each using up the challenge of the rest.
+const promoteTries = 32
+
 // Promote gives the operator's word that a spare, or a post which lost its log, may resume.
 func (c *Client) Promote(ctx context.Context) error { return c.PromoteWithKeys(ctx, "") }
 
 // PromoteWithKeys is Promote where the node's keys are not at the path by which the node knows them.
 func (c *Client) PromoteWithKeys(ctx context.Context, folder string) error {
-	var challenge apiwire.Challenge
-	if err := c.ask(ctx, http.MethodGet, "/v1/challenge", nil, &challenge); err != nil {
-		return err
+	var answered string
+	var refusal error
+	for range promoteTries {
+		var challenge apiwire.Challenge
+		if err := c.ask(ctx, http.MethodGet, "/v1/challenge", nil, &challenge); err != nil {
+			return err
+		}
+		if refusal != nil && challenge.Text == answered {
+			break // nobody used it up, so that was not the cause
+		}
+		if answered, refusal = challenge.Text, c.promote(ctx, challenge, folder); refusal == nil {
+			break
+		}
 	}
+	return refusal
+}
+
+func (c *Client) promote(ctx context.Context, challenge apiwire.Challenge, folder string) error {
 	prover := New(c.address, c.token)
 	if challenge.Text != "" {
 		identity, err := enrol.Load(cmp.Or(folder, challenge.Folder))

@@ -16,6 +16,9 @@ const (
 	shortTenuresFrom  = 4_000_000_000
 	shortTenureLength = 1000
 
+	// emptyTenures is how many in a row promotions may use up without opening a term.
+	emptyTenures = 16
+
 	lastCount = math.MaxUint32 - 1
 )
 
@@ -28,19 +31,29 @@ func tenureEnd(count uint32) uint32 {
 	return uint32(min((uint64(max(count, 1))+length-1)/length*length, lastCount-1))
 }
 
+// newestOpened is the count of the newest term that has had a post, as far as this node knows.
+func (l *Ledger) newestOpened() uint32 {
+	count := l.facts.terms.Newest().ID().Count
+	if logTerm, _ := l.lastTerm(); !l.void(logTerm) {
+		count = max(count, logTerm.Count)
+	}
+	return count
+}
+
+// tenureLimit is the highest count from which a promotion still goes to the next tenure.
+func (l *Ledger) tenureLimit() uint32 {
+	limit := tenureEnd(l.newestOpened())
+	for range emptyTenures - 1 {
+		limit = tenureEnd(limit + 1)
+	}
+	return limit
+}
+
 // nextBallot signs a ballot newer than any term that this node knows of.
 func (l *Ledger) nextBallot(promotion bool) ([]byte, TermID) {
-	opened := l.facts.terms.Newest().ID().Count
-	if logTerm, _ := l.lastTerm(); !l.void(logTerm) {
-		opened = max(opened, logTerm.Count)
-	}
-	count := max(opened, l.promise().Count, l.ownBallot().Count)
-	switch {
-	case promotion && !l.newestBallotIsOwn() || l.sharesTenure(count):
-		count = max(count, tenureEnd(max(opened, l.promise().Count)))
-	case promotion:
-		// Ballots of its own that opened nothing use up no tenure, however often the operator insists.
-		count = max(count, tenureEnd(opened))
+	count := max(l.newestOpened(), l.promise().Count, l.ownBallot().Count)
+	if promotion && count <= l.tenureLimit() || l.sharesTenure(count) {
+		count = max(count, tenureEnd(count))
 	}
 	var nonce [8]byte
 	if _, err := io.ReadFull(l.random, nonce[:]); err != nil {

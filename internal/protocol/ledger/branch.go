@@ -192,10 +192,10 @@ func removeAll(folder vfs.FS) error {
 type trailHost struct{ l *Ledger }
 
 func (h trailHost) Stranded() []stretch.Stretch {
-	return slices.DeleteFunc(h.l.shelf.held(), func(s stretch.Stretch) bool { return !h.l.rescuable(s) })
+	return slices.DeleteFunc(h.l.standingShelf(), func(s stretch.Stretch) bool { return !h.l.rescuable(s) })
 }
 
-func (h trailHost) Packet(branch TermID, n uint64) []byte { return h.l.shelf.read(branch, n) }
+func (h trailHost) Packet(branch TermID, n uint64) []byte { return h.l.shelved(branch, n) }
 
 func (h trailHost) Fetched(now time.Duration, branch TermID, n uint64, raw []byte) {
 	if h.l.post != nil {

@@ -160,15 +160,22 @@ func TestARevokedKeyCannotTakeAnothersTerm(t *testing.T) {
 func TestPromotionsOutOfReachUseUpNoTerms(t *testing.T) {
 	m, p := campsWithSpare(t)
 	m.partition(5)
-	for range 4400 {
-		m.promote(5) // most of these overtake the last one's write
-		m.run(time.Duration(m.random.IntN(100)/99) * time.Second)
+	facts := len(m.nodes[0].ledger.facts.all)
+	for i := range 4400 {
+		if i%100 == 0 {
+			m.crash(5)
+			m.start(5)
+		}
+		m.promote(5)
+		m.run(4 * syncTime)
 	}
-	m.run(time.Second)
 	m.partition()
 	m.awaitState(5, StateAccepting)
-	if count := m.status(5).Term.Count; count > 2*tenureLength {
+	if count := m.status(5).Term.Count; count > (emptyTenures+1)*tenureLength {
 		t.Errorf("the term is %d", count)
+	}
+	if grown := len(m.nodes[0].ledger.facts.all) - facts; grown > 44+emptyTenures+1 {
+		t.Errorf("every node must keep %d more facts", grown)
 	}
 	m.promote(0)
 	p.publish(5)

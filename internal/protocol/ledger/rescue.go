@@ -164,7 +164,7 @@ func (l *Ledger) fetch(now time.Duration, r *rescue, reach uint64) {
 		if r.pieces[n] != nil || awaited[message.Piece{Branch: r.Branch, Number: n}] {
 			continue
 		}
-		raw := l.shelf.read(r.Branch, n)
+		raw := l.shelved(r.Branch, n)
 		if raw == nil && n < shared {
 			raw = l.log.Read(n, nil)
 		}

@@ -155,8 +155,11 @@ func (l *Ledger) Promote(now time.Duration) error {
 	if l.poll == nil {
 		l.doubt(doubtTakeover)
 	}
-	l.state.Promoted, l.outbid = true, 0
-	l.startPoll(now, true)
+	// Every ballot is kept for good at every node, so a word repeated past the limit makes no more.
+	if l.outbid = 0; l.poll == nil || !l.state.Promoted || l.ownBallot().Count <= l.tenureLimit() {
+		l.state.Promoted = true
+		l.startPoll(now, true)
+	}
 	l.poll.tries = promotionTries
 	return nil
 }

@@ -71,6 +71,14 @@ func (l *Ledger) LeadsUnderSharedKey() bool {
 	return l.post != nil && l.postKey(l.term.Term).Equal(l.me.SharedKey)
 }
 
+// Disqualified says why a post or spare can no longer be promoted. It is nil at any other node.
+func (l *Ledger) Disqualified() error {
+	if !l.me.IsPost() {
+		return nil
+	}
+	return l.mayLead()
+}
+
 // mayLead says why this node cannot bid for a term, or returns nil.
 func (l *Ledger) mayLead() error {
 	switch {

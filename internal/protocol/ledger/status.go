@@ -125,6 +125,8 @@ func (l *Ledger) notLeading() Outcome {
 			reason += "; its disk is full or failing: " + err.Error()
 		}
 		return Outcome{Verdict: Unknown, Reason: reason, RetryAfter: slowRetry}
+	case l.Disqualified() != nil && l.fenced():
+		return Outcome{Verdict: Unknown, Reason: l.Disqualified().Error()}
 	case l.fenced():
 		holder := l.facts.ballot.Holder
 		name := cmp.Or(l.roster.members[holder].Name, fmt.Sprint("member ", holder))

@@ -41,3 +41,29 @@ func TestALateRevocationUndoesATermAndLosesNothingOfThePosts(t *testing.T) {
 		})
 	}
 }
+
+// The post's last updates are only on the tablets that the thief has, beneath its own.
+func TestAcceptedUpdatesBeneathAVoidTermAreRecovered(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}, {2, 4}, {4, 5}, {5, 6}, {4, 6}})
+	m.makeSpare(3)
+	m.makeSpare(6)
+	p := m.publisher('a')
+	p.publish(40)
+	m.settle(p)
+	m.partition(4, 5, 6)
+	p.publish(100)
+	m.crash(0)
+	m.promote(3)
+	m.awaitState(3, StateAccepting)
+	m.offer(3, 'x', 1, []byte("x from a thief"))
+	m.crash(3)
+	m.promote(6)
+	m.awaitState(6, StateAccepting)
+	m.revokeAt(6, 3)
+	m.partition()
+	if recovered := m.settle(p); recovered != 100 {
+		t.Errorf("%d recovered", recovered)
+	}
+	m.run(time.Minute)
+	m.settle(p)
+}
