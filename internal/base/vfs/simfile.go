@@ -133,9 +133,9 @@ func (f *simFile) report() {
 	buffer := reportBuffers.Get().(*[]byte)
 	defer reportBuffers.Put(buffer)
 	for _, c := range f.file.unsynced {
-		if !c.truncation {
-			*buffer = slices.Grow((*buffer)[:0], int(c.length))[:c.length]
-			f.disk.onSync(f.name, c.offset, (*buffer)[:f.file.read(*buffer, c.offset)])
+		if !c.Truncation {
+			*buffer = slices.Grow((*buffer)[:0], int(c.Length))[:c.Length]
+			f.disk.onSync(f.name, c.Offset, (*buffer)[:f.file.read(*buffer, c.Offset)])
 		}
 	}
 }

@@ -60,7 +60,7 @@ func contents(t *testing.T, n Node) map[string]string {
 
 func TestAPowerCutKeepsWhatWasSyncedAndLosesOrTearsTheRest(t *testing.T) {
 	outcomes := map[string]bool{}
-	for seed := range uint64(16) {
+	for seed := range uint64(40) {
 		n := Node(t.TempDir())
 		live(t, n, func(log vfs.FS) {
 			write(t, log, "log", 0, "synced..", true)
@@ -70,17 +70,31 @@ func TestAPowerCutKeepsWhatWasSyncedAndLosesOrTearsTheRest(t *testing.T) {
 		live(t, n, func(log vfs.FS) { write(t, log, "log", 10, "BBBB", false) }) // a crash syncs nothing
 		must(t, n.CutPower(rand.New(rand.NewPCG(seed, 0))))
 		text := contents(t, n)["log"]
-		if text != "syncedA." && text != "synced.." && (len(text) < 8 || !strings.HasPrefix("syncedAAAABBB", text)) {
+		if !strings.HasPrefix(text, "synced") || len(text) != 8 && len(text) != 10 && len(text) != 14 {
 			t.Fatalf("seed %d left %q", seed, text)
 		}
 		outcomes[text] = true
 	}
-	if !outcomes["synced.."] || len(outcomes) < 3 {
+	if !outcomes["synced.."] || !outcomes["syncedAAAABBBB"] || len(outcomes) < 4 {
 		t.Errorf("cuts left only %v", outcomes)
 	}
 }
 
-func TestAPowerCutUndoesUnsyncedNamesAndTruncations(t *testing.T) {
+func TestAPowerCutUndoesUnsyncedNamesAndMayUndoTruncations(t *testing.T) {
+	outcomes := map[string]bool{}
+	for seed := range uint64(16) {
+		got := cutAfterRenames(t, seed)
+		if want := (map[string]string{"removed": "removed", "replaced": "replaced", "truncated": got["truncated"]}); !maps.Equal(got, want) {
+			t.Errorf("the cut left %v, want %v", got, want)
+		}
+		outcomes[got["truncated"]] = true
+	}
+	if !maps.Equal(outcomes, map[string]bool{"truncated": true, "tr": true}) {
+		t.Errorf("cuts left the truncated file as %v", outcomes)
+	}
+}
+
+func cutAfterRenames(t *testing.T, seed uint64) map[string]string {
 	n := Node(t.TempDir())
 	live(t, n, func(log vfs.FS) {
 		for _, name := range []string{"removed", "replaced", "truncated", "gone"} {
@@ -93,11 +107,8 @@ func TestAPowerCutUndoesUnsyncedNamesAndTruncations(t *testing.T) {
 		must(t, err)
 		must(t, file.Truncate(2), file.Close(), log.Remove("removed"), log.Rename("next", "replaced"))
 	})
-	must(t, n.CutPower(rand.New(rand.NewPCG(1, 1))))
-	want := map[string]string{"removed": "removed", "replaced": "replaced", "truncated": "truncated"}
-	if got := contents(t, n); !maps.Equal(got, want) {
-		t.Errorf("the cut left %v, want %v", got, want)
-	}
+	must(t, n.CutPower(rand.New(rand.NewPCG(seed, 1))))
+	return contents(t, n)
 }
 
 func TestSnapshotsAndFlippedBits(t *testing.T) {

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
+
+	"tidecast/internal/base/vfs"
 )
 
 // truncation is the Length of a change that set the file's size to its Offset.
@@ -16,11 +18,6 @@ const truncation = -1
 
 // change is one unsynced write or truncation. In an undo file, Replaced bytes follow it.
 type change struct{ Offset, Length, SizeBefore, Replaced int64 }
-
-type undoRecord struct {
-	change
-	old []byte
-}
 
 // note records a change that is about to be made.
 func (f *journalledFile) note(offset, length int64) error {
@@ -42,7 +39,7 @@ func (f *journalledFile) note(offset, length int64) error {
 }
 
 // readUndo returns an undo file's whole records, and their length. A kill may have cut the last short.
-func readUndo(path string) (records []undoRecord, length int64, err error) {
+func readUndo(path string) (records []vfs.Change, length int64, err error) {
 	rest, err := os.ReadFile(path)
 	for {
 		var c change
@@ -51,7 +48,10 @@ func readUndo(path string) (records []undoRecord, length int64, err error) {
 		if short != nil || end > int64(len(rest)) {
 			return records, length, err
 		}
-		records, rest, length = append(records, undoRecord{c, rest[header:end]}), rest[end:], length+end
+		records = append(records, vfs.Change{
+			Offset: c.Offset, Length: c.Length, SizeBefore: c.SizeBefore, Before: rest[header:end], Truncation: c.Length == truncation,
+		})
+		rest, length = rest[end:], length+end
 	}
 }
 
@@ -74,8 +74,7 @@ func (n Node) eachUndo(visit func(path string) error) error {
 }
 
 // CutPower leaves a dead node's log as a power cut might. Creations, removals and renames that were
-// not synced are undone. Half the files lose every unsynced write; the others keep their first few,
-// the last of those torn.
+// not synced are undone. Unsynced writes fare as on a simulated disk.
 func (n Node) CutPower(random *rand.Rand) error {
 	text, err := os.ReadFile(n.journal(namesFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -104,21 +103,13 @@ func undo(path string, random *rand.Rand) error {
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	if random.IntN(2) == 0 {
-		records = records[random.IntN(len(records)):]
-		if torn := &records[0]; torn.Length > 0 {
-			kept := random.Int64N(torn.Length)
-			torn.Offset, torn.old = torn.Offset+kept, torn.old[min(kept, torn.Replaced):]
-			torn.SizeBefore = max(torn.SizeBefore, torn.Offset)
-		}
-	}
 	file, err := os.OpenFile(strings.TrimSuffix(path, undoSuffix), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	for _, record := range slices.Backward(records) {
-		_, failed := file.WriteAt(record.old, record.Offset)
-		err = errors.Join(err, failed, file.Truncate(record.SizeBefore))
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		err = vfs.Tear(file, size, records, random)
 	}
 	return errors.Join(err, file.Close())
 }
