@@ -15,8 +15,6 @@ const (
 	lullAfter = 12 * time.Millisecond
 	// lagGap is the least time before a frame that only passes on a changed lag.
 	lagGap = 15 * time.Millisecond
-	// headroom is how far ahead a node that is awake anyway fills a link, to save being woken for it.
-	headroom = 2500 * time.Microsecond
 	// spareEvery is how many frames of data may pass a Spare message.
 	spareEvery = 100
 	// greetGap is how often an end says it is ready until it hears the same.
@@ -39,7 +37,7 @@ func (n *Node) serve(p *port) time.Duration {
 		return n.serveNew(p)
 	}
 	for {
-		if cushion := n.cushion.Size(); p.sent.FreeAt(cushion+headroom) > n.now {
+		if cushion := n.cushion.Size(); !p.sent.Free(n.now, cushion) {
 			return min(p.sent.FreeAt(cushion), p.session.Deadline())
 		}
 		data, tag := n.cargo[:0], uint64(0)

@@ -18,6 +18,8 @@ const (
 	ackEvery = 32
 	// An ack times the frames since the last, up to mostTimes, and leastTimes in case that was lost.
 	leastTimes, mostTimes = 3, 40
+	// lullFrames is how many frames could have come, at the pace of late, while an ack waits.
+	lullFrames = 4 * ackEvery
 	// AckDelay is the longest that a frame marked wire.WantSoon waits for its ack.
 	AckDelay = 40 * time.Millisecond
 	// An ack is worth its bytes beside data once rideEvery frames wait for it, or one has for rideDelay.
@@ -41,18 +43,22 @@ type flaw struct {
 // Arrivals is the receiving half of a link.
 type Arrivals struct {
 	highest   uint64
-	at        time.Duration // when highest arrived
-	times     [256]uint32   // the latest arrivals, in ticks, by number
-	flaws     []flaw        // after confirmed, in order
-	told      uint64        // the fates up to here have been sent
-	confirmed uint64        // and up to here the peer has them
-	wanted    uint64        // the highest frame that wanted an ack
+	at        time.Duration        // when highest arrived
+	times     [maxUnsettled]uint32 // the latest arrivals, in ticks, by number
+	flaws     []flaw               // after confirmed, in order
+	told      uint64               // the fates up to here have been sent
+	confirmed uint64               // and up to here the peer has them
+	wanted    uint64               // the highest frame that wanted an ack
 	toldAt    time.Duration
 	doubtAt   time.Duration // when the first gap after told was noticed; valid while doubt
 	doubt     bool
 
 	reorder      [2]time.Duration // the greatest lateness in this period and the last
 	reorderSince time.Duration
+
+	// Frames that want an ack are timed in lots of lullFrames.
+	flow             int
+	flowAt, flowTook time.Duration
 
 	owed          int           // frames that want an ack, since the last
 	owedAt, ackBy time.Duration // valid while owed > 0
@@ -65,7 +71,7 @@ func (a *Arrivals) find(number uint64) (int, bool) {
 // Note records a frame, and reports whether it is the newest so far.
 func (a *Arrivals) Note(now time.Duration, number uint64, want wire.Want) (newest bool) {
 	if want != wire.WantNothing {
-		a.owe(now, now+ackWait[want])
+		a.owe(now, now+min(ackWait[want], a.lull(now)))
 		a.wanted = max(a.wanted, number)
 	}
 	if number+uint64(len(a.times)) > a.highest {
@@ -118,6 +124,20 @@ func (a *Arrivals) owe(now, by time.Duration) {
 	if a.ackBy = min(a.ackBy, by); a.owed >= ackEvery {
 		a.ackBy = now
 	}
+}
+
+// lull is how long an ack may wait for more frames. When a quick flow stops, its sender may be waiting for one.
+func (a *Arrivals) lull(now time.Duration) time.Duration {
+	if a.flow == 0 {
+		a.flowAt = now
+	}
+	if a.flow++; a.flow == lullFrames {
+		a.flow, a.flowTook = 0, now-a.flowAt
+	}
+	if a.flowTook == 0 || now-a.flowAt > Heartbeat {
+		return Heartbeat
+	}
+	return a.flowTook
 }
 
 func (a *Arrivals) findDoubt() {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -85,7 +86,14 @@ func (d *Departures) Highest() uint64 { return d.highest }
 // FreeAt is when the next frame may be handed to the radio. A queue that seems long may be frames that
 // the radio has dropped, which only acks can show, so the link never falls silent for it.
 func (d *Departures) FreeAt(cushion time.Duration) time.Duration {
-	return min(d.roomAt(cushion), d.lastSent+Heartbeat)
+	at, _ := d.roomAt(cushion)
+	return min(at, d.lastSent+Heartbeat)
+}
+
+// Free reports whether a node that is awake may send a frame now, which is from a little before FreeAt.
+func (d *Departures) Free(now, cushion time.Duration) bool {
+	_, at := d.roomAt(cushion)
+	return now >= min(at, d.lastSent+Heartbeat)
 }
 
 // overdueAt is when an ack should have come.
@@ -172,9 +180,13 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 			d.rtt = trip
 		}
 		d.highest, d.rtt = highest, d.rtt+(trip-d.rtt)/8
+		d.longTrip = 2 * max(trip, d.rtt).Seconds()
 	}
 	d.heardAt, d.probes = now, 0
 	annotate(frames, ack)
+	if d.vague {
+		d.boundAir(frames, now-ack.Held)
+	}
 	closed := len(frames) - int(min(ack.Open, uint64(len(frames))))
 	for i := range frames {
 		frame := &frames[i]
@@ -195,6 +207,17 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	}
 	d.replan(d.log)
 	d.considerTrain(now, d.first, d.Next())
+}
+
+// boundAir finds a cable at once, whose frames are read in batches and so tell the filter little.
+func (d *Departures) boundAir(frames []departure, ackedAt time.Duration) {
+	arrived := 0
+	for _, frame := range slices.Backward(frames) {
+		if !frame.missing && float64(frame.bytes) > 0.9*d.dataBytes {
+			arrived++
+			d.crossed(arrived, (ackedAt - frame.at).Seconds())
+		}
+	}
 }
 
 func (f *departure) fate() Fate {

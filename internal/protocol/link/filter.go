@@ -68,9 +68,9 @@ func (f *filter) wait(gap float64) {
 	}
 }
 
-// transmit adds to finish the air time of that many frames, each longer than typical by that share of radio.MaxFrame.
-func (f *filter) transmit(frames, longer float64) {
-	mean, variance, with := f.project(&vector{finish: 1, airTime: frames, perByte: frames * longer})
+// transmit adds to finish the air time of a frame that is longer than typical by that share of radio.MaxFrame.
+func (f *filter) transmit(longer float64) {
+	mean, variance, with := f.project(&vector{finish: 1, airTime: 1, perByte: longer})
 	for i := range unknowns {
 		f.covariance[finish][i], f.covariance[i][finish] = with[i], with[i]
 	}

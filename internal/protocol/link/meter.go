@@ -23,8 +23,6 @@ const (
 	alarmSlack, alarmLevel = 0.75, 7.5
 	// An air time is precise within that share of itself, or within negligible, and rough within that share.
 	precise, rough, negligible = 0.06, 0.25, 0.1e-3
-	// A base that is stale may hide staleRest frames.
-	staleRest = 2
 	// A radio is taken to hold radioFrames, or radioTime of frames on a fast link.
 	radioFrames, radioTime = 32, 0.1
 )
@@ -34,10 +32,12 @@ type meter struct {
 	filter
 	loss      lossMeter
 	sentAt    time.Duration // of the last frame in the filter
+	longTrip  float64       // about the longest round trip of late, which bounds both waits and jitter
 	jitter    float64       // the variance of an arrival about its mean
 	timed     float64       // arrivals so far
 	later     float64       // the evidence that frames have come to arrive later than expected
 	sooner    float64       // and sooner
+	swamped   bool          // the radio has been full since the last timed arrival
 	staleBase bool          // no frame since the last change has found the radio idle
 
 	// What the sender goes by. It stands until the filter knows better.
@@ -49,7 +49,7 @@ type meter struct {
 }
 
 func newMeter(now time.Duration) meter {
-	m := meter{sentAt: now, air: firstAir, airDeviation: unknown, dataBytes: typicalBytes, jitter: firstJitter * firstJitter, vague: true}
+	m := meter{sentAt: now, air: firstAir, airDeviation: unknown, dataBytes: typicalBytes, jitter: firstJitter * firstJitter, vague: true, longTrip: unknown}
 	m.mean[airTime] = firstAir
 	m.change()
 	return m
@@ -59,8 +59,8 @@ func newMeter(now time.Duration) meter {
 // so that any delay is first taken for a queue, and drained.
 func (m *meter) change() {
 	m.forget(finish, 10*unknown)
-	m.forget(airTime, unknown)
-	m.forget(perByte, unknown)
+	m.forget(airTime, min(unknown, m.longTrip))
+	m.forget(perByte, min(unknown, m.longTrip))
 	m.later, m.sooner, m.staleBase = 0, 0, true
 }
 
@@ -87,23 +87,26 @@ func (m *meter) pass(frame *departure) {
 	} else {
 		m.wait(gap)
 	}
-	// A lost frame takes its air time and a dropped one does not, so here arrivals stand for the lost.
-	frames, swamped := 1.0, m.mean[finish] > max(radioFrames*3/4*m.mean[airTime], radioTime/2)
-	if swamped {
-		if m.loss.discard(); frame.missing {
-			return
-		}
-		loss := m.loss.share()
-		frames = 1 / (1 - loss)
-		m.covariance[finish][finish] += loss * frames * frames * m.mean[airTime] * m.mean[airTime]
-	}
-	m.transmit(frames, longerThanTypical(float64(frame.bytes)))
-	if frame.described && !swamped && m.timed > 0 { // a link's first frames may beat the handshake to the peer
+	// A lost frame takes its air time and one that the radio dropped does not, and they look alike.
+	if m.swamped = m.swamped || m.full(); m.swamped {
+		m.loss.discard()
+	} else if frame.described && m.timed > 0 { // a link's first frames may beat the handshake to the peer
 		m.loss.note(frame.missing)
 	}
+	if m.swamped && frame.missing {
+		m.forget(finish, m.longTrip)
+		return
+	}
+	m.transmit(longerThanTypical(float64(frame.bytes)))
 	if frame.timed {
 		m.arrived(frame.arrival, gap)
+		m.swamped = m.full()
 	}
+}
+
+// full reports that the radio may have no room for another frame.
+func (m *meter) full() bool {
+	return m.mean[finish] > max(radioFrames*3/4*m.mean[airTime], radioTime/2)
 }
 
 // waitWarily is wait while the base may be out. The air time is then learnt only from frames that surely
@@ -113,7 +116,7 @@ func (m *meter) waitWarily(gap float64) {
 	switch air, deviation := m.dataAir(); {
 	case gap == 0 || left > doubt:
 		m.mean[finish] = left
-	case left < -doubt-staleRest*air && deviation <= max(rough*air, negligible):
+	case left < -doubt-hidden(air) && deviation <= max(rough*air, negligible):
 		m.mean[finish], m.staleBase = 0, false
 		m.forget(finish, 0)
 		m.forget(base, 10*unknown)
@@ -123,9 +126,12 @@ func (m *meter) waitWarily(gap float64) {
 		m.correct(&share, -mean, variance+air*air)
 	default:
 		m.mean[finish] = max(left, 0)
-		m.forget(finish, 10*unknown)
+		m.forget(finish, m.longTrip)
 	}
 }
+
+// hidden is the queue that a stale base may include, such as the handshake's frames.
+func hidden(air float64) float64 { return max(2*air, min(radioFrames*air, 10e-3)) }
 
 // dataAir is the filter's air time for a frame of data.
 func (m *meter) dataAir() (air, deviation float64) {
@@ -138,6 +144,7 @@ func (m *meter) arrived(arrival uint32, gap float64) {
 	const tick = float64(wire.Tick) / float64(time.Second)
 	expected := int64(m.sentAt/wire.Tick) + int64(m.mean[base]/tick)
 	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), arrival)))*tick - m.sentAt.Seconds()
+	m.jitter = max(min(m.jitter, m.longTrip*m.longTrip/4), minJitter*minJitter)
 	late, variance := m.surprise(delay, m.jitter)
 	// A delay that a pause does nothing to shorten is no queue.
 	if m.timed++; m.timed == 1 || m.staleBase && gap > maxAir && m.mean[finish] > m.mean[airTime]+unknown/10 && late > gap/2 {
@@ -167,7 +174,14 @@ func (m *meter) arrived(arrival uint32, gap float64) {
 		m.mean[base], m.mean[finish] = m.mean[base]+below, m.mean[finish]-below
 	}
 	weight := m.jitter / variance / min(m.timed+2, jitterMemory)
-	m.jitter = max(m.jitter*(1+weight*(surprise*surprise-1)), minJitter*minJitter)
+	m.jitter *= 1 + weight*(surprise*surprise-1)
+}
+
+// crossed says that so many frames of data went there, and word came back, in that time.
+func (m *meter) crossed(frames int, took float64) {
+	if most := max(took/float64(frames), minAir); frames >= leastTrain && most < m.air {
+		m.air, m.airDeviation, m.measured = most, most, m.measured || most < negligible
+	}
 }
 
 // conclude brings what the sender goes by up to date.

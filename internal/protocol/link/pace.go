@@ -8,8 +8,11 @@ import (
 const (
 	// standing is the least queue that is kept in a busy radio. It covers a late timer.
 	standing = 2500 * time.Microsecond
-	// On top comes the doubt about the queue's length, and the node's cushion, up to mostQueued frames.
-	doubts, mostQueued = 2.5, 24
+	// On top comes the doubt about the queue's length, and the node's cushion, up to mostQueued frames or cableQueue in all.
+	doubts, mostQueued = 2.5, 26
+	cableQueue         = 20 * time.Millisecond
+	// headroom is how much further a node that is awake anyway fills a link, to save being woken for it.
+	headroom = 2500 * time.Microsecond
 	// restEvery is how often a busy radio's queue must empty, or drifting clocks would hide one.
 	restEvery = 4 * time.Second
 	// restMargin is how long it then stays empty, beyond the doubt.
@@ -27,6 +30,7 @@ type pace struct {
 	meter
 	freeAt   time.Duration // when the radio is expected to finish what it holds
 	margin   time.Duration // the doubt about that, until the next ack
+	most     time.Duration // the longest queue that the radio surely has room for
 	restedAt time.Duration // when a frame last found the radio surely idle
 	restGap  time.Duration // the idle time that is sure
 
@@ -36,26 +40,27 @@ type pace struct {
 }
 
 func newPace(now time.Duration) pace {
-	return pace{meter: newMeter(now), freeAt: now, restedAt: now, restGap: restMargin, trainsPaid: now}
+	return pace{meter: newMeter(now), freeAt: now, restedAt: now, restGap: restMargin, most: duration(mostQueued * firstAir), trainsPaid: now}
 }
 
-// roomAt is when the queue is short enough for another frame.
-func (p *pace) roomAt(cushion time.Duration) time.Duration {
+// roomAt is when the queue is short enough for another frame: to be woken for it, and if awake anyway.
+func (p *pace) roomAt(cushion time.Duration) (asleep, awake time.Duration) {
 	switch {
 	case p.train > 0:
-		return 0
-	case !p.vague && (p.staleBase && p.restedAt <= p.sentAt || p.freeAt-p.restedAt > restEvery):
-		return p.freeAt + p.restGap
+		return 0, 0
+	case !p.vague && (p.staleBase && p.air >= negligible && p.restedAt <= p.sentAt || p.freeAt-p.restedAt > restEvery):
+		return p.freeAt + p.restGap, p.freeAt + p.restGap
 	}
-	return p.freeAt - standing - min(p.margin+cushion, max(duration(mostQueued*p.air)-2*standing, 0))
+	asleep = p.freeAt - min(standing+p.margin+cushion, p.most*3/4)
+	return asleep, asleep - min(headroom, p.most/4)
 }
 
 // enqueue models a frame that is handed to a radio which holds that much at most.
-func (p *pace) enqueue(at time.Duration, bytes int, most time.Duration) {
+func (p *pace) enqueue(at time.Duration, bytes int, holds time.Duration) {
 	if at >= p.freeAt+p.restGap {
 		p.restedAt = max(p.restedAt, at)
 	}
-	p.freeAt = min(max(p.freeAt, at)+duration(p.airOf(bytes)), at+most)
+	p.freeAt = min(max(p.freeAt, at)+duration(p.airOf(bytes)), at+holds)
 }
 
 // replan works out the queue afresh, from the filter and the frames that it has yet to take in.
@@ -64,14 +69,18 @@ func (p *pace) replan(flying []departure) {
 	untilAck := min(ackEvery, Heartbeat.Seconds()/p.air)
 	p.restGap = restMargin + duration(min(doubts*p.doubt(float64(len(flying))), unknown))
 	if p.staleBase {
-		p.restGap += duration(staleRest * p.air)
+		p.restGap += duration(hidden(p.air))
 	}
 	// A queue that jitter could hide would run dry unseen when the rate rises.
 	p.margin = duration(min(math.Sqrt(p.jitter)+doubts*p.doubt(float64(len(flying))+untilAck), p.trainFrames()*p.air))
+	p.most = max(duration(mostQueued*p.air-2*math.Sqrt(p.jitter))-restMargin, duration(mostQueued/3*p.air))
+	if p.air < negligible { // no radio, but a cable with deep buffers
+		p.most = cableQueue
+	}
 	p.freeAt = p.sentAt + duration(p.mean[finish])
-	most := duration(max(radioFrames*p.air, radioTime, p.mean[finish]))
+	holds := duration(max(radioFrames*p.air, radioTime, p.mean[finish]))
 	for i := range flying {
-		p.enqueue(flying[i].at, flying[i].bytes, most)
+		p.enqueue(flying[i].at, flying[i].bytes, holds)
 	}
 }
 

@@ -245,7 +245,6 @@ func (s *station) step() {
 }
 
 func (s *station) serve(now time.Duration) (wake time.Duration) {
-	const headroom = 2500 * time.Microsecond
 	if wake = now + time.Second; s.load == flatOut {
 		s.backlog = math.MaxInt
 	} else if s.load > 0 {
@@ -257,7 +256,7 @@ func (s *station) serve(now time.Duration) (wake time.Duration) {
 	} else {
 		s.backlog = 0
 	}
-	for s.sent.FreeAt(s.cushion.Size()+headroom) <= now {
+	for s.sent.Free(now, s.cushion.Size()) {
 		data := s.backlog > 0 && !s.sent.Stalled(now)
 		if due := min(s.sent.LastSent()+Heartbeat, s.got.AckDue(), s.sent.ProbeDue()); !data && due > now {
 			return min(wake, due)
