@@ -105,7 +105,7 @@ func (d *drawing) corrupt(from, to time.Duration) {
 
 // promoteSpare replaces a post that is dead, or only cut off and so goes on accepting where it can.
 func (d *drawing) promoteSpare(from, to time.Duration) {
-	if slices.ContainsFunc(d.Scenario.Events, func(e scenario.Event) bool { return e.Spare != nil }) {
+	if len(d.posts()) > 1 {
 		return
 	}
 	spare := 1 + d.IntN(d.Scenario.Nodes-1)
@@ -215,6 +215,10 @@ func (d *drawing) noise(from, to time.Duration) {
 func (d *drawing) mend() {
 	d.faultsEnd += time.Millisecond
 	d.do(d.faultsEnd, scenario.Heal)
+	if d.lastWord {
+		d.faultsEnd += lastWordAfter
+		d.do(d.faultsEnd, scenario.Promote)
+	}
 	if len(d.damaged) < mostDamaged && d.oneIn(5) {
 		d.do(d.faultsEnd, d.death(), d.victim())
 	}

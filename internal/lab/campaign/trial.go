@@ -29,6 +29,8 @@ type drawing struct {
 	faultsEnd time.Duration
 	damaged   []int // nodes whose disks lose data
 	tampers   []sim.Tamper
+	// lastWord says that the operator promotes the publisher's post once more, when all is mended.
+	lastWord bool
 }
 
 const (
@@ -51,6 +53,7 @@ func Draw(seed uint64) Trial {
 	for range 1 + d.IntN(7) {
 		d.drawFault()
 	}
+	d.drawUpheaval()
 	d.mend()
 	s.Duration = d.faultsEnd + d.between(time.Second, 8*time.Second)
 	if d.oneIn(judgedOneIn) {

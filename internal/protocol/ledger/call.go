@@ -57,10 +57,9 @@ func (l *Ledger) heardCall(now time.Duration, from *neighbour, raw []byte) {
 		return
 	}
 	l.call = call{Call: fields, skip: bytes.Clone(skip), raw: bytes.Clone(raw), heardAt: now, upstream: from, passed: map[site.ID]bool{}}
-	if l.callIsOpen(now) {
-		l.tellOthers(from, 0, raw, control.Now)
-	}
+	l.tellOthers(from, 0, raw, control.Now)
 	l.answerPoll(now)
+	l.contest(now, fields.Promoted)
 }
 
 func (l *Ledger) takeEarlyCalls(now time.Duration) {

@@ -70,7 +70,8 @@ type Ledger struct {
 	poll       *poll
 	post       *post
 	indexer    indexer
-	outbid     int // see twinBids
+	outbid     int            // see twinBids
+	promotedAt *time.Duration // the operator's latest word in this life, or nil
 	turnedAway map[PublisherID]owed
 
 	choresAt time.Duration // when chores is next due

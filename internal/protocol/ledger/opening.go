@@ -81,6 +81,7 @@ func (l *Ledger) finishOpening(now time.Duration, p *poll) {
 	}
 	silent := l.silent(l.roster.ids)
 	l.lead(now, p.opening.digest)
+	l.announcePromotion(now)
 	if p.opening.promoted {
 		l.post.passedOver = silent
 	}

@@ -61,3 +61,24 @@ func TestAPostSaysWhomItWaitsFor(t *testing.T) {
 		t.Fatalf("%+v", s)
 	}
 }
+
+// The first waits alone, or has opened a term on an island of its own, when the operator turns to the second.
+func TestTheLaterOfTwoPromotionsStands(t *testing.T) {
+	for seed := range uint64(12) { // either may draw the higher nonce
+		m := newMesh(t, seed, twoCamps)
+		m.startAll()
+		m.makeSpare(5)
+		m.awaitState(0, StateAccepting)
+		m.crash(0)
+		m.partition([][]int{{0}, {0, 1}, {0, 1, 2}}[seed%3]...)
+		m.start(0)
+		m.promote(0)
+		m.run(time.Second)
+		m.promote(5)
+		m.run([]time.Duration{time.Second, 20 * time.Second}[seed%2])
+		m.partition()
+		m.run(20 * time.Second)
+		m.expectState(5, StateAccepting)
+		m.expectState(0, StateFenced)
+	}
+}

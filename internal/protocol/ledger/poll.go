@@ -200,5 +200,5 @@ func (l *Ledger) callRoster(now time.Duration, silent []site.ID) {
 	}
 	p.round++
 	p.callAt, p.callGap = now+p.callGap/time.Duration(windows), min(p.callGap*2, mostCallGap)
-	l.sendCall(now, message.Call{Term: p.term, Round: p.round, Start: uint64(start)}, skip)
+	l.sendCall(now, message.Call{Term: p.term, Round: p.round, Start: uint64(start), Promoted: l.sincePromotion(now)}, skip)
 }

@@ -113,7 +113,9 @@ func (l *Ledger) restorePost(now time.Duration) {
 func (l *Ledger) chooseRole(now time.Duration) {
 	newest := l.facts.ballot
 	switch {
-	case l.mayLead() != nil || !newest.Term.After(l.ownBallot()):
+	case l.mayLead() != nil:
+	case !newest.Term.After(l.ownBallot()):
+		l.announcePromotion(now) // the news may be of a rival's ballot
 	case l.newestBallotIsOwn() && (l.outbid < twinBids || l.state.Promoted && l.outbid < 2*twinBids):
 		// It is from a life that this disk does not remember.
 		if l.poll != nil && l.poll.balloted {
@@ -146,9 +148,37 @@ func (l *Ledger) Promote(now time.Duration) error {
 	if err := l.mayLead(); err != nil {
 		return err
 	}
-	if l.post != nil {
-		return nil
+	if l.post == nil {
+		l.promotedAt = &now
+		l.takeOver(now)
 	}
+	return nil
+}
+
+// contest answers the call of a rival that has outbid this node. Of two promotions the later stands,
+// since the operator has moved the publishers there. Each end measures its own on its own clock, and the
+// call's trip only makes the rival's look later, so they cannot both insist.
+func (l *Ledger) contest(now, rivalPromoted time.Duration) {
+	if l.promotedAt != nil && rivalPromoted > now-*l.promotedAt && l.role() == follower && l.mayLead() == nil {
+		l.takeOver(now)
+	}
+}
+
+// announcePromotion lets any rival that this post has fenced contest that.
+func (l *Ledger) announcePromotion(now time.Duration) {
+	if l.post != nil && l.promotedAt != nil {
+		l.sendCall(now, message.Call{Term: l.term.Term, Round: l.call.Round + 1, Promoted: l.sincePromotion(now)}, nil)
+	}
+}
+
+func (l *Ledger) sincePromotion(now time.Duration) time.Duration {
+	if l.promotedAt == nil {
+		return 0
+	}
+	return now - *l.promotedAt
+}
+
+func (l *Ledger) takeOver(now time.Duration) {
 	if len(l.roster.ids) == 0 {
 		l.roster = newRoster(l.me.Roster)
 	}
@@ -161,7 +191,6 @@ func (l *Ledger) Promote(now time.Duration) error {
 		l.startPoll(now, true)
 	}
 	l.poll.tries = promotionTries
-	return nil
 }
 
 func (l *Ledger) neighbourIDs() []site.ID {

@@ -8,6 +8,7 @@ package message
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
@@ -89,6 +90,8 @@ type Call struct {
 	Term  packet.Term
 	Round uint32
 	Start uint64
+	// Promoted is how long ago the operator promoted this post, as far as it remembers, or 0.
+	Promoted time.Duration
 }
 
 // Answer is a synced promise to give terms before Poll no more receipts. Voter signs it, and knows

@@ -1,0 +1,197 @@
+package campaign
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/sim"
+)
+
+// lastWordAfter is how long the operator looks on, after the last heal, before promoting a post that has lost.
+const lastWordAfter = 6 * time.Second
+
+// upheavals are troubles that touch the whole site. Each keeps one copy of every accepted update alive.
+var upheavals = []func(*drawing){
+	(*drawing).rivalPosts, (*drawing).badDisks, (*drawing).rotEverywhere, (*drawing).carryStick, (*drawing).revoke, (*drawing).setQuotas,
+}
+
+// drawUpheaval adds one or more to every third seed.
+func (d *drawing) drawUpheaval() {
+	if d.Scenario.Seed%3 != 0 {
+		return
+	}
+	always := d.IntN(len(upheavals))
+	for i, upheaval := range upheavals {
+		if i == always || d.oneIn(4) {
+			upheaval(d)
+		}
+	}
+}
+
+// span draws two times in order, within the faults.
+func (d *drawing) span() (from, to time.Duration) {
+	from = d.between(0, d.faultsEnd-time.Second)
+	return from, min(from+d.between(time.Second, 15*time.Second), d.faultsEnd)
+}
+
+// posts lists the nodes that are ever the post.
+func (d *drawing) posts() []int {
+	posts := []int{0}
+	for _, event := range d.Scenario.Events {
+		if event.Spare != nil {
+			posts = append(posts, *event.Spare)
+		}
+	}
+	return posts
+}
+
+func (d *drawing) act(at time.Duration, do func(*sim.Sim)) {
+	d.Options.Actions = append(d.Options.Actions, sim.Action{At: at, Do: do})
+}
+
+// rivalPosts hands the site from node to node, each promoted on an island of its own.
+func (d *drawing) rivalPosts() {
+	for range 2 + d.IntN(3) {
+		from, to := d.span()
+		island := d.island()
+		d.do(from, scenario.Partition, island...)
+		d.add(scenario.Event{At: from + (to-from)/4, Do: scenario.Promote, Spare: &island[0]})
+		if d.oneIn(2) {
+			d.do(to, scenario.Heal)
+		}
+	}
+	d.lastWord = true
+}
+
+// island draws a node and about half of the others, joined to it if the scenario lists links.
+func (d *drawing) island() []int {
+	nodes, size := d.Perm(d.Scenario.Nodes), max(3, d.Scenario.Nodes/2)
+	island := []int{nodes[0]}
+	for range nodes {
+		for _, node := range nodes {
+			joined := d.Scenario.Links == nil || slices.ContainsFunc(d.Scenario.Links, func(l scenario.Link) bool {
+				return l.A == node && slices.Contains(island, l.B) || l.B == node && slices.Contains(island, l.A)
+			})
+			if joined && len(island) < size && !slices.Contains(island, node) {
+				island = append(island, node)
+			}
+		}
+	}
+	return island
+}
+
+// badDisks has many disks full or failing at once, which by itself destroys nothing.
+func (d *drawing) badDisks() {
+	from, to := d.span()
+	for range d.Scenario.Nodes {
+		pick(d, (*drawing).fillDisk, (*drawing).failDisk)(d, from, to)
+	}
+}
+
+// rotEverywhere flips bits of the same few packets in every log but a keeper's. The keeper may be a stick,
+// which a node imports afterwards.
+func (d *drawing) rotEverywhere() {
+	keeper := d.IntN(d.Scenario.Nodes)
+	if slices.Contains(d.damaged, keeper) {
+		return
+	}
+	d.spare(keeper)
+	from, to := d.span()
+	var stick *vfs.Sim
+	if d.oneIn(2) {
+		stick = vfs.NewSim(0)
+		d.importAt(to, keeper, stick)
+	}
+	places := []float64{d.Float64(), d.Float64(), d.Float64()}
+	d.note(from, from, fmt.Sprintf("packets rot on every disk but node %d's (or with a stick, %t, on that too)", keeper, stick != nil))
+	d.act(from, func(run *sim.Sim) {
+		kept := run.Disk(keeper)
+		if stick != nil && run.Export(keeper, stick) == nil {
+			kept = stick
+		}
+		for _, place := range places {
+			n := uint64(place * float64(run.Accepted()))
+			good := sim.Stored(kept, n)
+			for node := range d.Scenario.Nodes {
+				// Only a whole block is sure to be of use to others.
+				whole := sim.Stored(kept, packet.BlockStart(n)) != nil && sim.Stored(kept, packet.BlockStart(n)+packet.BlockSize-1) != nil
+				if whole && run.Disk(node) != kept && good != nil && bytes.Equal(sim.Stored(run.Disk(node), n), good) {
+					_ = run.Rot(node, n) // a disk that fails its writes is spared
+				}
+			}
+		}
+	})
+}
+
+// spare makes sure that no later draw damages a node's disk or ends its life, or any other's.
+func (d *drawing) spare(node int) {
+	for len(d.damaged) < mostDamaged {
+		d.damaged = append(d.damaged, (node+1)%d.Scenario.Nodes)
+	}
+}
+
+// importAt stops a node for a moment, and gives it a stick. An operator would try again if that failed.
+func (d *drawing) importAt(at time.Duration, node int, stick *vfs.Sim) {
+	for _, at := range []time.Duration{at, d.faultsEnd + time.Millisecond} {
+		d.do(at, scenario.Crash, node)
+		d.act(at, func(run *sim.Sim) { _ = run.Import(node, stick) })
+		d.restart(at+time.Millisecond, scenario.DiskKept, node)
+	}
+	d.faultsEnd += 2 * time.Millisecond
+}
+
+// carryStick takes one stick from node to node, whatever branches they are on.
+func (d *drawing) carryStick() {
+	stick := vfs.NewSim(0)
+	for range 1 + d.IntN(3) {
+		from, to := d.span()
+		source, target := d.victim(), d.victim()
+		d.note(from, to, fmt.Sprintf("a stick goes from node %d to node %d", source, target))
+		d.act(from, func(run *sim.Sim) { _ = run.Export(source, stick) }) // it may have nothing, or a log that cannot be read
+		d.importAt(to, target, stick)
+	}
+}
+
+// revoke drops a tablet for good. Sometimes it is a spare, which whoever took it promotes.
+func (d *drawing) revoke() {
+	node := 1 + d.IntN(d.Scenario.Nodes-1)
+	if slices.Contains(d.posts(), node) || len(d.damaged) == mostDamaged {
+		return
+	}
+	d.damaged = append(d.damaged, node)
+	from, to := d.span()
+	d.note(from, to, fmt.Sprintf("node %d is revoked", node))
+	if d.oneIn(2) {
+		d.do(from, scenario.Promote) // it changes nothing at a working post, and lets the checker expect a branch
+		d.do(from, scenario.Partition, append(d.victims(), node)...)
+		d.act(from+time.Millisecond, func(run *sim.Sim) { run.Usurp(node) })
+		d.lastWord = true
+	}
+	d.act(from, func(run *sim.Sim) { run.Revoke(node, run.Post()) })
+	d.faultsEnd += time.Millisecond
+	d.do(d.faultsEnd, scenario.Crash, node)
+	d.act(d.faultsEnd, func(run *sim.Sim) { run.Revoke(node, run.Post()) })
+}
+
+// setQuotas lets tablets keep only a few small segments. The posts keep all, unless one loses its disk.
+func (d *drawing) setQuotas() {
+	frozen := slices.ContainsFunc(d.Notes, func(note string) bool { return strings.Contains(note, "frozen") })
+	if frozen || slices.ContainsFunc(d.posts(), func(post int) bool { return slices.Contains(d.damaged, post) }) {
+		return
+	}
+	d.spare(0)
+	storage := sim.Storage{SegmentPackets: uint64(pick(d, 2, 4, 16)) * packet.BlockSize, Quotas: map[int]int64{}}
+	for node := range d.Scenario.Nodes {
+		if !d.oneIn(4) {
+			storage.Quotas[node] = pick[int64](d, 2, 2, 3, 6)
+		}
+	}
+	d.Options.Storage = storage
+	d.note(0, d.faultsEnd, fmt.Sprintf("and after, tablets keep so many segments of %d packets: %v", storage.SegmentPackets, storage.Quotas))
+}
