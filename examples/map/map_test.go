@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -59,6 +61,8 @@ func TestThePageFollowsTheStreamThroughRestarts(t *testing.T) {
 	publish(t, mesh, string(drill)+point(markup)+"\nbridge 4 is out\n"+`{"type":"Feature","geometry":{"type":"Polygon","coordinates":7}}`)
 	tab.Await("Update 11. Features: 6. Other updates: 1. Bad geometry: 1. Live.", "Shelter 1", "Boat 7", markup[:30])
 	tab.Picture("map")
+	tab.Do(chromedp.Click("#status"))
+	tab.Await("The last bad geometry was in update 11: its geometry has too few positions.")
 
 	stop()
 	tab.Await("The map's program is not answering")

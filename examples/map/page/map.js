@@ -6,7 +6,7 @@ import "./search.js";
 
 const refreshMs = 500, freshSeconds = 5, silentMs = 3000;
 const [status, notice] = ["status", "notice"].map(id => document.getElementById(id));
-let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, steered = false;
+let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, steered = false, explained = false, drawingMs = 0;
 
 const whole = n => Math.round(n).toLocaleString("en");
 const span = s => s < 90 ? `${whole(s)} s` : s < 5400 ? `${whole(s / 60)} min` : `${whole(s / 3600)} h`;
@@ -36,6 +36,7 @@ function notices() {
     unread + gone > 0 && "This picture is partial: features may be missing or out of date." +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : ""),
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
+    explained && last.last_bad && `The last bad geometry was ${last.last_bad}.`,
     last.unsaved && `The map cannot be saved: ${last.unsaved}`,
   ].filter(Boolean).join("\n");
 }
@@ -44,7 +45,6 @@ function say(silent) {
   const [stale, words] = freshness(silent), noticed = notices();
   status.textContent = `Update ${last.seq}. Features: ${features.size}.` + (last.skipped ? ` Other updates: ${last.skipped}.` : "") +
     (last.bad ? ` Bad geometry: ${last.bad}.` : "") + ` ${words}`;
-  status.title = last.bad ? `The last bad geometry was ${last.last_bad}` : "";
   status.parentNode.className = stale ? "stale" : "";
   if (notice.textContent !== noticed) notice.textContent = noticed;
   notice.hidden = !noticed;
@@ -53,6 +53,7 @@ function say(silent) {
 async function refresh() {
   const answer = await fetch(`changes?edition=${last.edition}&after=${last.revision}`, {signal: AbortSignal.timeout(60_000)});
   const {features: entries, ...changes} = await answer.json(), changed = Object.entries(entries), anew = changes.edition !== last.edition;
+  const began = performance.now();
   if (anew) [...features.keys()].forEach(erase);
   for (const [key, entry] of changed) draw(key, entry);
   [last, answeredAt] = [changes, Date.now()];
@@ -60,6 +61,7 @@ async function refresh() {
   if (!steered) fit(anew);
   placeLabels();
   refreshDetails();
+  drawingMs = performance.now() - began;
 }
 
 // The view follows the features until the user takes it over.
@@ -70,6 +72,7 @@ document.getElementById("fit").onclick = () => {
   closeDetails();
   fit(true);
 };
+status.onclick = () => explained = !explained;
 // The bar and the notice change their height with their words.
 new ResizeObserver(() => map.invalidateSize({pan: false})).observe(map.getContainer());
 
@@ -78,6 +81,7 @@ setInterval(() => Date.now() - answeredAt > silentMs && say(true), 1000);
 (async () => {
   for (;;) {
     await refresh().then(() => say(false), () => say(true));
-    await new Promise(resolve => setTimeout(resolve, refreshMs));
+    // A crowded map is drawn less often, which leaves time for the user's fingers.
+    await new Promise(resolve => setTimeout(resolve, Math.min(Math.max(refreshMs, 4 * drawingMs), silentMs / 2)));
   }
 })();

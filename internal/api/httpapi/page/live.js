@@ -141,7 +141,7 @@ function drawRow(row, t) {
     t.lag_s == null ? "" : span(t.lag_s),
     t.contact_s == null ? "" : `${span(Math.round(t.contact_s)).replace(".0", "")} ago`,
     disk(t),
-    (t.state === "silent" && t.links ? "Last: " : "") + (t.links ?? []).map(l => `${isolate(l.to)} (${l.rate_pps ? whole(l.rate_pps) : "new"})`).join(", ") +
+    (t.state === "silent" && t.links ? "Last: " : "") + (t.links ?? []).map(l => `${isolate(l.to)} (${l.rate_pps ? whole(l.rate_pps) : "not measured"})`).join(", ") +
       (t.version ? `. Version ${t.version}` + (t.version === site.post.version ? "" : ", not the post's") : ""),
   ];
   [name, state.lastChild, ...rest].forEach((cell, i) => set(cell, "textContent", texts[i]));
