@@ -16,7 +16,7 @@ type progress struct {
 }
 
 func (n *Node) now() time.Duration {
-	elapsed := time.Since(n.started)
+	elapsed := n.clock.Now()
 	return elapsed + time.Duration(float64(elapsed)*n.drift)
 }
 

@@ -20,6 +20,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/alarm"
+	"tidecast/internal/host/clock"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/core"
@@ -34,7 +35,7 @@ var ErrClosed = errors.New("the node is closed")
 type Node struct {
 	identity *site.Identity
 	dir      string
-	started  time.Time
+	clock    *clock.Clock
 	drift    float64 // of an emulated clock
 	folder   *vfs.Folder
 	alarm    *alarm.Alarm
@@ -65,7 +66,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dir: config.Dir, started: time.Now(), drift: config.Emulation.ClockDrift, disk: disk{mailbox.New[job]()}}
+	n := &Node{dir: config.Dir, clock: clock.Start(), drift: config.Emulation.ClockDrift, disk: disk{mailbox.New[job]()}}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(config); err != nil {
