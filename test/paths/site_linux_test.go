@@ -27,36 +27,11 @@ import (
 // patience is so long that a test which waits for it must have hung.
 const patience = time.Minute
 
-const insideVariable = "TIDECAST_TEST_IN_NAMESPACE"
+var program = programtest.Inside()
 
-var program = os.Getenv(insideVariable)
-
-// TestMain runs the tests again in a user namespace, where anybody may make networks.
 func TestMain(m *testing.M) {
-	if program != "" {
-		_ = flag.Set("test.parallel", "16") // these tests mostly wait; the command line can still say otherwise
-		m.Run()
-		return
-	}
-	code := 0
-	programtest.With(func(program string) {
-		again := exec.Command(os.Args[0], os.Args[1:]...)
-		again.Env = append(os.Environ(), insideVariable+"="+program, "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
-		again.Stdout, again.Stderr = os.Stdout, os.Stderr
-		again.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,
-			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-			Pdeathsig:   syscall.SIGKILL,
-		}
-		if err := again.Run(); again.Process == nil {
-			fmt.Println("cannot make namespaces:", err)
-			code = m.Run() // in which each test skips
-		} else if err != nil {
-			code = 1
-		}
-	})
-	os.Exit(code)
+	_ = flag.Set("test.parallel", "16") // these tests mostly wait; the command line can still say otherwise
+	os.Exit(programtest.RunInNamespaces(m))
 }
 
 // site is a post, a mate that it is well linked to, and a tablet whose network the test lays out.

@@ -1,0 +1,109 @@
+package daytwo
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidecast"
+)
+
+var quota = []string{"--quota=40MB"}
+
+// Each tablet has room for four old segments and the newest two, so six old ones fit three times.
+func TestSmallDisksKeepRoomAndThreeCopiesByDefault(t *testing.T) {
+	const size = 7 * segmentBytes
+	s := newSite(t, 4)
+	post, tablets := s.nodes[0], s.nodes[1:]
+	for _, n := range tablets {
+		n.insertDisk(size)
+	}
+	s.startLinked(4)
+	scarce := func() uint64 {
+		overview, err := post.Overview(s.ctx)
+		s.must(err)
+		return overview.Scarce
+	}
+	s.publish(8*segment - 100)
+	for _, n := range tablets {
+		n.await("its share", func(status tidecast.Status) bool { return status.HistoryMissing == 0 && status.LogBytes < size*9/10 })
+	}
+	copies := make([]int, s.published+1)
+	for _, n := range s.nodes {
+		for seq := range n.read(1) {
+			copies[seq]++
+		}
+	}
+	for seq, count := range copies[1:] {
+		if count < 3 {
+			t.Fatalf("update %d is on %d disks", seq+1, count)
+		}
+	}
+	post.await("no warning", func(tidecast.Status) bool { return scarce() == 0 })
+
+	s.publish(segment)
+	post.await("a warning", func(tidecast.Status) bool { return scarce() > 0 })
+	for _, n := range tablets {
+		n.await("free room", func(status tidecast.Status) bool { return status.DiskTrouble == "" && status.LogBytes < size*9/10 })
+	}
+}
+
+func TestHistoryCrossesTrimmedTabletsAndAFlippedBitStopsNothing(t *testing.T) {
+	s := newSite(t, 4)
+	post, late := s.nodes[0], s.nodes[3]
+	s.startLinked(3, quota...)
+	s.publish(52_000)
+	began := time.Now()
+	late.start(nil, s.nodes[2])
+	late.expectAll(1)
+	t.Logf("the late tablet had all after %v", time.Since(began).Round(100*time.Millisecond))
+
+	flip := func(n *node) {
+		file, err := os.OpenFile(filepath.Join(n.dir, "log", "000000000000.seg"), os.O_WRONLY, 0)
+		s.must(err)
+		_, err = file.WriteAt([]byte("!"), 100*1156+500)
+		s.must(err)
+		s.must(file.Close())
+	}
+	flip(late)
+	late.expectAll(1)
+	s.publish(100)
+
+	late.stop()
+	flip(post)
+	if held := post.read(1); len(held) != s.published-1 || held[101] {
+		t.Fatalf("the post has %d of %d updates", len(held), s.published)
+	}
+	s.publish(100)
+	late.start(nil, s.nodes[2])
+	post.await("its hole to be filled", func(status tidecast.Status) bool { return status.HistoryMissing == 0 })
+	post.expectAll(1)
+}
+
+func TestATabletWhoseCardIsReadOnlyRelaysFromMemory(t *testing.T) {
+	s := newSite(t, 5)
+	relay, beyond := s.nodes[3], s.nodes[4]
+	relay.insertDisk(10 * segmentBytes)
+	s.startLinked(4)
+	s.publish(1000)
+	relay.stop()
+	s.must(unix.Mount("", relay.dir, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+
+	relay.start(nil, s.nodes[2])
+	beyond.start(nil, relay)
+	s.publish(1000)
+	relay.expectAll(1)
+	for range 20 { // more than its memory holds
+		s.publish(1000)
+	}
+	beyond.expectAll(1)
+	relay.await("word of the trouble", func(status tidecast.Status) bool { return strings.Contains(status.DiskTrouble, "read-only") })
+
+	s.must(unix.Mount("", relay.dir, "", unix.MS_REMOUNT, ""))
+	relay.await("mending", func(status tidecast.Status) bool { return status.DiskTrouble == "" })
+	relay.expectAll(1)
+}

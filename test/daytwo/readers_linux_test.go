@@ -1,0 +1,108 @@
+package daytwo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func (n *node) openEvents(ctx context.Context, query string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/v1/updates?"+query, nil)
+	if err != nil {
+		return nil, err
+	}
+	return http.DefaultClient.Do(request)
+}
+
+func TestIdleReadersCannotUseUpThePostsFiles(t *testing.T) {
+	s := newSite(t, 3)
+	post := s.nodes[0]
+	post.openFiles = 256
+	s.startLinked(3)
+	var readers sync.WaitGroup
+	var served, refused atomic.Int64
+	for range 300 {
+		readers.Go(func() {
+			switch answer, err := post.openEvents(s.ctx, "from=1000000"); { //nolint:bodyclose // it ends with the test
+			case err != nil:
+				t.Error(err)
+			case answer.StatusCode == http.StatusOK:
+				served.Add(1)
+			case answer.StatusCode == http.StatusTooManyRequests:
+				refused.Add(1)
+			}
+		})
+	}
+	if readers.Wait(); served.Load() != 144 || refused.Load() != 156 {
+		t.Errorf("%d readers are served, and %d refused", served.Load(), refused.Load())
+	}
+	s.publish(segment + 1000)
+}
+
+// BenchmarkHistoryReaders publishes 300 updates a second through a tablet that many read history from,
+// and times them to the tablet behind it.
+func BenchmarkHistoryReaders(b *testing.B) {
+	for _, readers := range []int{0, 1, 100} {
+		b.Run(fmt.Sprint(readers), func(b *testing.B) { historyReaders(b, readers) })
+	}
+}
+
+func historyReaders(b *testing.B, readers int) {
+	const history, rate, seconds = 50_000, 300, 15
+	s := newSite(b, 3)
+	post, busy, beyond := s.nodes[0], s.nodes[1], s.nodes[2]
+	post.start(nil)
+	busy.start(nil, post)
+	beyond.start(nil, busy)
+	s.publish(history)
+
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	for range readers {
+		go func() {
+			for ctx.Err() == nil {
+				if answer, err := busy.openEvents(ctx, fmt.Sprint("count=", history)); err == nil {
+					_, _ = io.Copy(io.Discard, answer.Body)
+					_ = answer.Body.Close()
+				}
+			}
+		}()
+	}
+	before, err := busy.Status(ctx)
+	s.must(err)
+	began, bodies := time.Now(), make(chan []byte, rate*seconds)
+	due := func(i int) time.Time { return began.Add(time.Duration(i) * time.Second / rate) }
+	go func() {
+		for i := range rate * seconds {
+			time.Sleep(time.Until(due(i)))
+			bodies <- meshtest.Body(i, updateBytes)
+		}
+	}()
+	go func() { _ = post.Publish(ctx, tidecast.Stream{Bodies: bodies, Patience: time.Minute}) }()
+	var delays []time.Duration
+	limit, cancel := context.WithTimeout(ctx, seconds*time.Second)
+	defer cancel()
+	_ = beyond.Subscribe(limit, tidecast.Cursor{Seq: history}, func(updates []tidecast.Update) error {
+		for range updates {
+			delays = append(delays, time.Since(due(len(delays))))
+		}
+		return nil
+	})
+	after, err := busy.Status(ctx)
+	if s.must(err); len(delays) == 0 {
+		b.Fatal("nothing got through")
+	}
+	slices.Sort(delays)
+	b.ReportMetric(float64(len(delays))/seconds, "live/s")
+	b.ReportMetric(delays[len(delays)*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(float64(after.Counters.BytesRead-before.Counters.BytesRead)/updateBytes/(after.Uptime-before.Uptime), "history/s")
+}
