@@ -28,6 +28,9 @@ are followed by a bare one, whose echo says that the others have had their chanc
 
 - **Reordering broke that at first.** With 15% loss and 5 ms of jitter, 7 seeds in 50 settled at 436 to 703 bytes on a
   path of 1,252, because the bare probe overtook the rest. A late echo now reopens the search; none of the 50 misses.
+- **Overload looks like a narrow path.** A policer at 62 KB/s, or a queue of two frames, drops long datagrams and passes
+  short ones, and the search settled at 128 to 493 bytes on a path that took 1,407. A volley now holds a control of the
+  longest size known to pass, and a loss counts only if the control arrives. Both then stay at 1,407.
 - **I first probed only on doubt.** That worked while the link layer padded its first frames. When it stopped, data
   frames fitted a tunnel of 1,280, nothing was doubted, and status showed 1,407. A path is now asked once, and every
   30 s while it carries data too short to prove it.
@@ -39,7 +42,7 @@ within the noise.
 
 Round trips do not tell an idle radio from a cable, and would prefer a near, slow path to a far, fast one. The measure is
 the spacing of three full probes at the far end, over the square of the share that is echoed. A move takes two
-comparisons in a row won by 1.5 times.
+comparisons won by 1.5 times.
 
 - **The link never moved**, in 60 s. I suspected tokens left in the shaper's bucket. The probes had left as one GSO train,
   which the shaper passed whole. Flushing after each fixed it: 3 to 5 s.
@@ -47,6 +50,8 @@ comparisons in a row won by 1.5 times.
   between two limited paths: 157 a second on 2 Mbit/s beside 500 kbit/s. Remembering the rate that a path showed in use
   gives 217. A fixed memory is either too short for that, or too long when the rates swap. So it lasts 10 s times the
   square of the ratio, which is the one rule that bounds both. I did not measure other shapes.
+- A shaper in use saves up tokens too, and then wins a comparison. With two wins needed in a row, moves between 500 kbit/s
+  and 20 Mbit/s took 10 and 17 s. With four rounds allowed for the second win, they took 3 and 6 s.
 - Comparing every 5 s took 27 s to leave a path that lost 40%. Every 2 s, but only after 128 KB, takes 12 s, and an idle
   link compares next to never.
 

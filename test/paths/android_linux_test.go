@@ -16,7 +16,7 @@ func TestCommandsWorkAndStillExcludeEachOtherWithoutFlock(t *testing.T) {
 	s.startBoth()
 	s.stream(10)
 	s.post.run(nil, program, "site", "add", "late")
-	s.post.run(nil, program, "export", "site/post", "stick")
+	s.post.run(nil, program, "export", "site/tablet-2", "stick") // it synced the mark before the publisher was answered
 	s.post.run(nil, program, "import", "site/late", "stick")
 	for number := range 2 {
 		if read := s.tablet.run(nil, program, "subscribe", "--cursor", "place", "--count", "1"); string(read) != update(number) {

@@ -7,8 +7,9 @@ const (
 	// so that probes take about 3% of a slow path at most.
 	compareTime  = 2 * time.Second
 	compareBytes = 128 << 10
-	// winsToMove keeps one late wake-up from moving a link.
-	winsToMove = 2
+	// A rival must win twice, so that one late wake-up moves nothing. It has a few rounds for the second, since
+	// a shaper that has saved up some tokens hides its rate.
+	rematches = 4
 	// volleyTime is how long a volley's echoes are awaited, at least.
 	volleyTime = roundTime * 9 / 10
 )
@@ -17,7 +18,7 @@ const (
 type choice struct {
 	soughtAt, comparedAt time.Duration
 	comparing            bool
-	wins                 int // comparisons in a row that the path in use has lost
+	rematches            int // that are left, after the path in use has lost a comparison
 }
 
 // tendPaths is called once a round for each open link.
@@ -39,14 +40,14 @@ func (r *Radio) tendPaths(now time.Duration, l *link) {
 		r.probe(now, l, l.path, l.path.size)
 	}
 	r.tendSize(now, l, l.path)
-	if l.wins > 0 || now-l.comparedAt >= compareTime && l.watch.bytes >= compareBytes {
+	if l.rematches > 0 || now-l.comparedAt >= compareTime && l.watch.bytes >= compareBytes {
 		r.compare(now, l)
 	}
 }
 
 // seekPath asks every path whether it works. The first to answer is taken.
 func (r *Radio) seekPath(now time.Duration, l *link) {
-	l.soughtAt, l.comparing, l.wins = now, false, 0
+	l.soughtAt, l.comparing, l.rematches = now, false, 0
 	for _, p := range l.to.paths {
 		p.up = false
 		if p.volley.flying && p.volley.size > bareProbe {
@@ -60,14 +61,14 @@ func (r *Radio) seekPath(now time.Duration, l *link) {
 // consider moves the link to a path that has just come up, if the one in use is down or known to be worse.
 func (l *link) consider(now time.Duration, p *path) {
 	if !l.path.up || p.beats(now, l.path) {
-		l.path = p
+		l.path, p.resizeAt = p, 0
 	}
 }
 
 func (r *Radio) compare(now time.Duration, l *link) {
 	rivals := l.to.rivals()
 	if len(rivals) < 2 {
-		l.wins = 0
+		l.rematches = 0
 		return
 	}
 	l.comparing, l.comparedAt, l.watch.bytes = true, now, 0
@@ -89,11 +90,14 @@ func (l *link) judge(now time.Duration) {
 			best = p
 		}
 	}
-	l.comparing = false
-	if l.wins++; best == nil {
-		l.wins = 0
-	} else if l.wins >= winsToMove {
+	switch l.comparing = false; {
+	case best == nil:
+		l.rematches = max(l.rematches-1, 0)
+	case l.rematches == 0:
+		l.rematches = rematches
+	default:
 		l.path.airInUse, l.path.leftAt = l.path.air, now
-		l.path, l.wins, l.comparedAt = best, 0, now-compareTime // the new path is judged in use at once
+		l.path, l.rematches, l.comparedAt = best, 0, now-compareTime // the new path is judged in use at once
+		best.resizeAt = 0
 	}
 }

@@ -79,6 +79,27 @@ func TestSizeIsFoundDespiteLossAndReordering(t *testing.T) {
 	}
 }
 
+// A policer drops long datagrams and passes short ones, as a narrow path does.
+func TestOverloadIsNotTakenForANarrowPath(t *testing.T) {
+	for _, bytesPerSecond := range []float64{9_000, 21_000, 47_000} {
+		n, a, b := linkedPair(t)
+		tokens, filled := 0.0, n.now
+		n.admit = func(f flight) bool {
+			tokens, filled = min(tokens+bytesPerSecond*(n.now-filled).Seconds(), 3000), n.now
+			passes := f.from != a.address || tokens >= float64(len(f.data))
+			if passes && f.from == a.address {
+				tokens -= float64(len(f.data))
+			}
+			return passes
+		}
+		for range 100 {
+			if chat(n, a, b, 1150, time.Second); a.links[0].path.size < frameHeader+1150 {
+				t.Fatalf("at %v bytes a second, frames are cut to %d after %v", bytesPerSecond, a.links[0].path.size, n.now)
+			}
+		}
+	}
+}
+
 func TestFramesOfEverySizeAreJoinedOnceFromShuffledRepeatedPieces(t *testing.T) {
 	for _, size := range []int{leastSize, 700, 1252} {
 		n, a, b := linkedPair(t)

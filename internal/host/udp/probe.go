@@ -13,10 +13,15 @@ const (
 
 // volley is the probes under way on a path. The echo of the bare one says that the rest have had their chance,
 // so a search for the size waits for no timer.
+//
+// A full queue or a policer also drops long datagrams and passes short ones. So a control, of a size that is known
+// to pass, follows the probes in question, and their loss counts only if it arrives.
 type volley struct {
 	flying           bool
 	number, previous uint16
 	size             int
+	control          int  // its size; bareProbe if none is known, and the bare probe is the control
+	controlled       bool // it has been echoed
 	sentAt           time.Duration
 	echoes           int    // of the padded probes
 	first, last      uint32 // when those came in there
@@ -28,7 +33,7 @@ func (r *Radio) probe(now time.Duration, l *link, p *path, size int) {
 		return
 	}
 	r.volleys++
-	p.volley = volley{flying: true, number: r.volleys, previous: p.volley.number, size: size, sentAt: now}
+	p.volley = volley{flying: true, number: r.volleys, previous: p.volley.number, size: size, control: l.known(p, size), sentAt: now}
 	m := message{kind: kindProbe, link: l.id, to: l.peer}
 	if l.watch.deaf(now) {
 		m.flags = flagDeaf
@@ -39,8 +44,23 @@ func (r *Radio) probe(now time.Duration, l *link, p *path, size int) {
 			r.socket.Flush() // as one train they would pass a shaper together
 		}
 	}
+	if control := p.volley.control; bareProbe < control && control < size {
+		m.round = uint32(r.volleys)<<16 | uint32(control)
+		r.send(p.Route, m)
+	}
 	m.round = uint32(r.volleys)<<16 | bareProbe
 	r.send(p.Route, m)
+}
+
+// known is the longest datagram that a path is known to pass, when that of a given size is in question.
+func (l *link) known(p *path, size int) int {
+	if size > p.size {
+		return p.size
+	}
+	if p == l.path {
+		return min(max(l.watch.reported(), bareProbe), size)
+	}
+	return bareProbe
 }
 
 func (r *Radio) hearProbe(now time.Duration, back Route, m message) {
@@ -75,10 +95,13 @@ func (r *Radio) hearEcho(now time.Duration, m message) {
 			p.up = true
 			l.consider(now, p)
 		}
-		switch {
-		case !v.flying || number != v.number:
+		if !v.flying || number != v.number {
+			continue
+		}
+		switch v.controlled = v.controlled || size == v.control; {
 		case size == bareProbe:
 			r.endVolley(now, l, p, true)
+		case size != v.size:
 		case v.echoes == 0:
 			v.echoes, v.first, v.last = 1, m.dials, m.dials
 		default:
@@ -92,7 +115,7 @@ func (r *Radio) endVolley(now time.Duration, l *link, p *path, bareEchoed bool) 
 	v := p.volley
 	p.volley.flying = false
 	switch {
-	case !bareEchoed && v.echoes == 0:
+	case !bareEchoed && !v.controlled && v.echoes == 0:
 		p.up = false
 		return
 	case v.size == bareProbe:
@@ -103,6 +126,8 @@ func (r *Radio) endVolley(now time.Duration, l *link, p *path, bareEchoed bool) 
 	case v.echoes > 0:
 		p.misses = 0
 		p.measure(v, bareEchoed)
+	case !v.controlled:
+		return // the next round asks again
 	case v.size > p.size:
 		p.ceiling = v.size - 1
 	case p.misses+1 < missesToShrink:
@@ -110,7 +135,7 @@ func (r *Radio) endVolley(now time.Duration, l *link, p *path, bareEchoed bool) 
 		r.probe(now, l, p, v.size)
 		return
 	default:
-		p.misses, p.size, p.ceiling = 0, leastSize, max(v.size-1, leastSize)
+		p.misses, p.size, p.ceiling = 0, max(v.control, leastSize), max(v.size-1, leastSize)
 	}
 	if p.size < p.ceiling {
 		r.probe(now, l, p, (p.size+p.ceiling+1)/2)
@@ -140,8 +165,7 @@ func (r *Radio) tendSize(now time.Duration, l *link, p *path) {
 		p.resizeAt = now + resizeTime
 	case now < p.resizeAt || p.volley.flying:
 	case p.size < fullSize:
-		p.ceiling = fullSize
-		r.probe(now, l, p, p.size+1)
+		r.probe(now, l, p, p.size+1) // its echo would reopen the search
 	case p.resizeAt == 0 || round.longest[0] > fullSize/2: // an idle link is asked only once
 		r.probe(now, l, p, fullSize)
 	}

@@ -23,7 +23,8 @@ type network struct {
 	now      time.Duration
 	random   *rand.Rand
 	loss     float64
-	limit    int // the longest datagram, if not 0
+	limit    int               // the longest datagram, if not 0
+	admit    func(flight) bool // if set, it may drop a datagram too
 	jitter   time.Duration
 	stations []*station
 	flights  []flight
@@ -80,7 +81,7 @@ func (n *network) run(duration time.Duration) {
 func (s *station) SendOn(route Route, datagram []byte) {
 	n := s.net
 	f := flight{s.address, route.To, bytes.Clone(datagram), n.now + time.Duration(n.random.Int64N(int64(n.jitter)+1))}
-	if n.sent = append(n.sent, f); n.random.Float64() >= n.loss && (n.limit == 0 || len(datagram) <= n.limit) {
+	if n.sent = append(n.sent, f); n.random.Float64() >= n.loss && (n.limit == 0 || len(datagram) <= n.limit) && (n.admit == nil || n.admit(f)) {
 		n.flights = append(n.flights, f)
 	}
 }

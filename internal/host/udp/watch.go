@@ -46,11 +46,14 @@ func (w *watch) report() uint16 {
 	return uint16(longest)
 }
 
+// reported is the longest datagram that has lately reached the peer.
+func (w *watch) reported() int { return max(w.last.reported, w.this.reported) }
+
 func (w *watch) deaf(now time.Duration) bool { return now-w.heardAt > deafTime }
 
 // endRound reports whether the longest datagrams seem not to arrive.
 func (w *watch) endRound() (doubtful bool) {
-	reported := max(w.last.reported, w.this.reported)
+	reported := w.reported()
 	if w.last.longest[0] <= reported {
 		w.doubts = 0
 	}
