@@ -1,0 +1,13 @@
+package store
+
+import "tidecast/internal/base/vfs"
+
+// reserveStep is how much room is set aside at a time ahead of a segment's small writes.
+const reserveStep = 1 << 20
+
+// reserve sets aside the next step of a segment's file, if a small write is the first to reach it.
+func (y *layout) reserve(file vfs.File, offset, size int64) {
+	if next := (offset + reserveStep - 1) / reserveStep * reserveStep; next < offset+size && size < reserveStep/8 {
+		vfs.Reserve(file, next, min(reserveStep, y.sealedSize()-next))
+	}
+}
