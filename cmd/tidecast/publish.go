@@ -39,7 +39,7 @@ func newPublishCommand() *cobra.Command {
 		Long: `Publish each argument, each --file, or else each line of standard input, as one update.
 A number is printed once its update is on three disks. Whatever is refused or unanswered is
 offered again in order, and is never published twice.`,
-		Example: "  tidecast publish 'bridge 4 is out'\n  tidecast publish --file flood.geojson\n  tail -f gauges.log | tidecast publish",
+		Example: "  tidecast publish 'bridge 4 is out'\n  tidecast publish --file flood.geojson\n  tail -F gauges.log | tidecast publish",
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.files, "file", nil, "publish this whole `file` as one update (- is standard input); repeat for more")
@@ -121,7 +121,7 @@ func (p *publishing) explain(err error) error {
 		err = fmt.Errorf("%w; accepted so far: %d", err, accepted)
 	}
 	if p.key != "" {
-		return fmt.Errorf("%w; the same --key publishes nothing twice", err)
+		return fmt.Errorf("%w; the same --key with the same input publishes nothing twice", err)
 	}
 	return fmt.Errorf("%w; to publish nothing twice, run it again with --key %s", err, p.name)
 }

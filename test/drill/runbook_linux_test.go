@@ -126,11 +126,14 @@ func TestTheRunbookWordForWord(t *testing.T) {
 	// Lines that were written after the promotion must reach every tablet but the revoked one.
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	feed, err := os.ReadFile(filepath.Join(s.dir, "gauges.log"))
-	if err != nil {
-		t.Fatal(err)
+	lines := 0
+	for _, name := range []string{"gauges.log.1", "gauges.log"} {
+		feed, err := os.ReadFile(filepath.Join(s.dir, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines += strings.Count(string(feed), "\n")
 	}
-	lines := strings.Count(string(feed), "\n")
 	const revoked = 5
 	for tablet := 1; tablet <= 31; tablet++ {
 		node := client.New(fmt.Sprintf("%s.%d:7380", net, tablet+1), "")

@@ -20,7 +20,7 @@ const (
 	// After that they are published again, since no reader could get them from there.
 	mendPatience = 30 * time.Second
 
-	nameReused = "this key or publisher's name was already used for a different update"
+	nameReused = "this key or publisher's name was already used for a different update, %s: send this one and the rest under a new one"
 )
 
 // owed is the lowest counter that a publisher was told to offer again, and when it was last told.
@@ -97,9 +97,9 @@ func (l *Ledger) joinEarlier(now time.Duration, t *ticket) bool {
 		l.repaid(now, t)
 		l.awaitAcceptance(now, t)
 	case s == different:
-		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf("%s, number %d", nameReused, t.seq)})
+		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, fmt.Sprint("number ", t.seq))})
 	case rival:
-		t.done(now, Outcome{Verdict: Refused, Reason: nameReused + ", which is waiting"})
+		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, "which is waiting")})
 	case s == unreadable:
 		reason := "the part of the post's log that may hold this update is damaged, and not yet mended"
 		l.turnAway(now, t, Outcome{Verdict: Unknown, Untaken: true, Reason: reason, RetryAfter: time.Second})

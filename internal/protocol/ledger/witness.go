@@ -132,8 +132,12 @@ func (l *Ledger) vouch(now time.Duration) {
 		}
 		l.vouch(now)
 	}
-	// What the post is in no hurry for shares the sync that follows the next check.
-	syncDue := l.log.Has(synced) && (synced < w.prompted || l.intake.checkAt == control.Never)
+	syncDue := l.log.Has(synced)
+	if syncDue && synced >= w.prompted && now != l.intake.checkedAt {
+		// What the post is in no hurry for shares the sync that follows the next check.
+		syncDue, l.intake.unchecked = false, true
+		l.planCheck(now)
+	}
 	switch packets := l.mark.packets; {
 	case packets > w.marked && (!syncDue || !w.savedLast):
 		w.busy, w.savedLast = true, true

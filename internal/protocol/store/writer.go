@@ -44,6 +44,7 @@ func (w *writer) commit(b *batch) error {
 		err := w.withSegment(segment, func(file vfs.File) error {
 			for ; !next.overlap(segment).empty(); next = b.packets.next(min(next.to, segment.to)) {
 				size := w.bytes(min(next.to, segment.to) - next.from)
+				w.reserve(file, w.offset(next.from), size)
 				if _, err := file.WriteAt(rest[:size], w.offset(next.from)); err != nil {
 					return err
 				}
