@@ -23,7 +23,7 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 	if o.MoreWaiting {
 		more = " or more"
 	}
-	fmt.Fprintf(table, "\nAccepted\t%.0f updates/s, of %.0f%s offered\n", o.Accepted, o.Offered, more)
+	fmt.Fprintf(table, "\nAccepted\t%.0f updates/s, of %.0f%s offered; %d waiting\n", o.Accepted, o.Offered, more, o.Waiting)
 	if o.Waiting > 0 {
 		fmt.Fprintf(table, "Waiting\t%d%s updates, the oldest here for %.1f s\n", o.Waiting, more, o.Waited)
 	}
