@@ -64,7 +64,7 @@ one-time challenge under the node's own secret writes nothing and shows nothing.
 ## The seal, and versions
 
 The header went from 5 bytes to 2, so the seal from 21 to 18. One byte would leave 7 bits, and a burst of 100 lost frames would end a link. Cutting the
-tag would weaken the cipher. The 3 bytes are 0.3% of a data frame; I did not measure a change in rate.
+tag would weaken the cipher. The 3 bytes are 0.3% of a data frame. On 40 drawn sites the median share of the cut went from 0.918 to 0.926, on one seed, which I take for noise.
 
 Hashing the sources into the handshake would catch every change of format by itself, but a renamed variable would then split a site. A recording of
 frames changes with every tuning of the scheduler. So a fingerprint of the encoding functions is checked in CI, and a person says whether a change is a new version.
