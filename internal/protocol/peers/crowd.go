@@ -93,7 +93,7 @@ func (c *crowd) expectRates(now time.Duration) {
 	for i := range c.peers {
 		p := &c.peers[i]
 		if p.blind {
-			p.signal = topSignal * p.share()
+			p.signal = topSignal * p.nearness()
 		}
 		p.rate, p.tried = c.rates.at(p.signal), false
 	}

@@ -35,7 +35,6 @@ type mesh struct {
 	queue    agenda
 	added    int
 	stream   stream
-	noSignal bool
 	changes  int // links that have come or gone, counted at both ends
 }
 
@@ -265,14 +264,7 @@ func (n *node) endSession(peer radio.Addr) {
 	}
 }
 
-func (n *node) Scan(now time.Duration, inReach []radio.Sighting) {
-	for i := range inReach {
-		if n.noSignal {
-			inReach[i].Signal = radio.NoSignal
-		}
-	}
-	n.chooser.Scan(now, inReach)
-}
+func (n *node) Scan(now time.Duration, inReach []radio.Sighting) { n.chooser.Scan(now, inReach) }
 
 func (n *node) Asked(now time.Duration, peer radio.Addr) { n.chooser.Asked(now, peer) }
 

@@ -18,12 +18,20 @@ const (
 )
 
 // overlap counts the signs that others hear both a peer and this node.
-type overlap struct{ signs, scans float64 }
+type overlap struct {
+	scans     float64
+	signs     float64 // names that it showed and this node hears, and times that others named it
+	strangers float64 // names that it showed and this node does not hear
+}
 
-func (o overlap) rare() bool { return o.scans >= leastScans && o.signs < rareBelow*o.scans }
+func (o overlap) rare() bool { return o.scans > leastScans-1 && o.signs < rareBelow*o.scans }
 
-// share is about how much of their reach the two have in common, which falls with distance. It starts from 1.
-func (o overlap) share() float64 { return min(1, (o.signs/(2*namesShown)+0.5)/(o.scans+0.5)) }
+// nearness falls from 1, where this node hears all that the peer does, towards 0 at the edge of reach.
+func (o overlap) nearness() float64 {
+	const firstGuess = 0.2 // as if of one name more
+	shared := 1 - (o.strangers+firstGuess)/(namesShown*o.scans+1)
+	return shared * shared * shared
+}
 
 type namedPeer struct {
 	name name
@@ -42,13 +50,14 @@ func (c *crowd) compare() {
 		if p.missed > 0 || p.hears[0] == nameless {
 			continue
 		}
-		if p.scans++; p.scans > overlapMemory {
-			p.overlap = overlap{p.signs * overlapMemory / p.scans, overlapMemory}
-		}
+		const kept = 1 - 1.0/overlapMemory
+		p.overlap = overlap{kept*p.scans + 1, kept * p.signs, kept * p.strangers}
 		for _, heard := range p.hears {
 			if at, found := slices.BinarySearchFunc(c.byName, heard, func(n namedPeer, heard name) int { return cmp.Compare(n.name, heard) }); found {
 				p.signs++
 				c.byName[at].signs++
+			} else {
+				p.strangers++
 			}
 		}
 	}

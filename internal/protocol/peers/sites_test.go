@@ -70,9 +70,9 @@ func (p *plan) start(t testing.TB, seed int) *mesh {
 func (p *plan) eachRadio(t *testing.T, test func(*mesh)) {
 	for seed := range 4 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			m := p.start(t, seed)
-			m.noSignal = seed%2 == 1
-			test(m)
+			variant := *p
+			variant.radio = fmt.Sprintf("signal: %v, %s", seed%2 == 0, p.radio)
+			test(variant.start(t, seed))
 		})
 	}
 }

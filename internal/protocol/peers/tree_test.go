@@ -1,0 +1,74 @@
+package peers
+
+import (
+	"fmt"
+	"testing"
+)
+
+// road puts that many more tablets in a line from a node, and returns the last.
+func (p *plan) road(from, count int) int {
+	for range count {
+		next := max(p.nodes, 1)
+		p.link(from, next, 400)
+		from = next
+	}
+	return from
+}
+
+// expectServed checks how many tablets have a path to the post by that time, and that it stays so.
+func (m *mesh) expectServed(seconds float64, want int) {
+	m.t.Helper()
+	m.runTo(seconds)
+	if got := len(m.nodes) - 1 - m.stream.detached; got != want {
+		m.t.Fatalf("%d tablets are attached at %gs, want %d", got, seconds, want)
+	}
+	m.expectCalm(seconds + 120)
+}
+
+func TestSlotsGoToTheDistrictAndNotToLoneTablets(t *testing.T) {
+	p := &plan{}
+	for range 12 {
+		p.road(0, 1)
+	}
+	p.road(0, 30)
+	p.eachRadio(t, func(m *mesh) { m.expectServed(20, 33) })
+}
+
+func TestSlotsGoToTheLargestDistrictsBeyondTheView(t *testing.T) {
+	p := &plan{}
+	for _, size := range []int{8, 14, 9, 13, 10, 12, 11} {
+		p.road(0, size)
+	}
+	p.eachRadio(t, func(m *mesh) { m.expectServed(50, 14+13+12+11) })
+}
+
+func TestAPromotedPostIsNotCutOffForALargerIsland(t *testing.T) {
+	p := &plan{}
+	hub := p.road(0, 1)
+	for range 2 {
+		p.road(hub, 6)
+	}
+	p.road(hub, 1)
+	p.event(0, "promote, spare: 14")
+	p.link(15, 16, 400)
+	p.road(16, 2)
+	p.event(20, "link, a: 1, b: 15, pps: 400")
+	// The hub gives up node 0, and keeps the post, which is as lone and has a higher number.
+	p.eachRadio(t, func(m *mesh) { m.expectServed(40, 17) })
+}
+
+func TestABranchFindsASecondWaySoThatAnIslandGetsItsSlot(t *testing.T) {
+	// The hub's slots are all bridges. The far end of one road comes to hear a full clique, for too little to want it.
+	p := &plan{load: "0"}
+	p.clique(6)
+	hub := p.road(1, 1)
+	end := p.road(hub, 8)
+	p.road(hub, 2)
+	p.road(hub, 2)
+	lone := p.nodes
+	p.nodes++
+	p.event(10, fmt.Sprintf("link, a: %d, b: 2, pps: 40", end))
+	p.event(10, fmt.Sprintf("link, a: %d, b: 3, pps: 40", end))
+	p.event(20, fmt.Sprintf("link, a: %d, b: %d, pps: 400", hub, lone))
+	p.eachRadio(t, func(m *mesh) { m.expectServed(50, lone) })
+}
