@@ -35,7 +35,8 @@ type Config struct {
 	Policy string
 	// MinRate, on the post, lets tablets that cannot take this many packets a second fall behind.
 	MinRate float64
-	// Quota is the most bytes of log that a tablet keeps; older history is trimmed. Zero keeps all.
+	// Quota is the most bytes of log that a tablet keeps; older history is trimmed. With zero,
+	// and in any case, it trims to leave part of its disk free.
 	Quota int64
 
 	// Emulation is for this module's own emulator.

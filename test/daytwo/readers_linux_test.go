@@ -48,16 +48,18 @@ func TestIdleReadersCannotUseUpThePostsFiles(t *testing.T) {
 	s.publish(segment + 1000)
 }
 
-// BenchmarkHistoryReaders publishes 300 updates a second through a tablet that many read history from,
-// and times them to the tablet behind it.
-func BenchmarkHistoryReaders(b *testing.B) {
-	for _, readers := range []int{0, 1, 100} {
-		b.Run(fmt.Sprint(readers), func(b *testing.B) { historyReaders(b, readers) })
-	}
+// BenchmarkReaders publishes 300 updates a second through a tablet that many read from, and times them
+// to the tablet behind it.
+func BenchmarkReaders(b *testing.B) {
+	b.Run("none", func(b *testing.B) { pastReaders(b, 0, "") })
+	b.Run("100-of-history", func(b *testing.B) { pastReaders(b, 100, fmt.Sprint("count=", history)) })
+	b.Run("500-live", func(b *testing.B) { pastReaders(b, 500, "from=latest") })
 }
 
-func historyReaders(b *testing.B, readers int) {
-	const history, rate, seconds = 50_000, 300, 15
+const history = 50_000
+
+func pastReaders(b *testing.B, readers int, query string) {
+	const rate, seconds = 300, 15
 	s := newSite(b, 3)
 	post, busy, beyond := s.nodes[0], s.nodes[1], s.nodes[2]
 	post.start(nil)
@@ -70,7 +72,7 @@ func historyReaders(b *testing.B, readers int) {
 	for range readers {
 		go func() {
 			for ctx.Err() == nil {
-				if answer, err := busy.openEvents(ctx, fmt.Sprint("count=", history)); err == nil {
+				if answer, err := busy.openEvents(ctx, query); err == nil {
 					_, _ = io.Copy(io.Discard, answer.Body)
 					_ = answer.Body.Close()
 				}
@@ -104,5 +106,5 @@ func historyReaders(b *testing.B, readers int) {
 	slices.Sort(delays)
 	b.ReportMetric(float64(len(delays))/seconds, "live/s")
 	b.ReportMetric(delays[len(delays)*99/100].Seconds()*1e3, "p99-ms")
-	b.ReportMetric(float64(after.Counters.BytesRead-before.Counters.BytesRead)/updateBytes/(after.Uptime-before.Uptime), "history/s")
+	b.ReportMetric(float64(after.Counters.BytesRead-before.Counters.BytesRead)/updateBytes/(after.Uptime-before.Uptime), "read/s")
 }

@@ -73,9 +73,6 @@ func (l *Ledger) Floor() uint64 { return max(l.log.Floor(), l.log.RunStart(l.his
 // synced is how far the live run is durable. What a full disk has dropped beyond passed is no gap to step over.
 func (l *Ledger) synced() uint64 { return l.log.Unsynced(min(l.Floor(), l.history.passed)) }
 
-// historyPending reports whether a gap behind the live run may yet be filled from nodes in reach.
-func (l *Ledger) historyPending() bool { return l.history.courier.Awaited(0) != courier.None }
-
 // pass leaves all before n's block to the courier.
 func (l *Ledger) pass(now time.Duration, n uint64) {
 	h, frontier := &l.history, l.frontier()

@@ -26,7 +26,7 @@ func (l courierLog) Wanted(from uint64) uint64 {
 }
 
 func (l courierLog) Take(now time.Duration, start uint64, block *courier.Block) bool {
-	genuine := l.takeBlock(now, start, block[:])
+	genuine := l.takeBlock(now, start, block)
 	l.progressed(now)
 	return genuine
 }
@@ -75,43 +75,26 @@ func (l *Ledger) lacking() (packets uint64) {
 }
 
 // takeBlock puts in the log as much of a block as the newest signature vouches for. The packets may be
-// nil where the log has them. It reports false for a forgery, of which it keeps nothing.
-func (l *Ledger) takeBlock(now time.Duration, start uint64, packets [][]byte) bool {
+// nil where the log has them. It reports false for a forgery.
+func (l *Ledger) takeBlock(now time.Duration, start uint64, packets *courier.Block) bool {
 	var block [][]byte
-	signed := 0
-	for n := start; n < start+packet.BlockSize; n++ {
-		raw := l.log.Read(n, nil)
-		if raw == nil && n-start < uint64(len(packets)) {
-			raw = packets[n-start]
-		}
-		if raw == nil {
+	for i, raw := range packets {
+		if own := l.log.Read(start+uint64(i), nil); own != nil {
+			raw = own
+		} else if raw == nil {
 			break
 		}
-		if block = append(block, raw); packet.IsSigned(raw) {
-			signed = len(block)
-		}
+		block = append(block, raw)
 	}
-	whole := len(block) == packet.BlockSize
-	if signed == 0 && !whole {
-		return true
+	good := l.verified(l.term.Term, start, block)
+	for i, raw := range good {
+		l.log.Put(now, start+uint64(i), raw)
 	}
-	if whole && signed < len(block) || !l.genuine(start, block[:signed]) {
+	l.noteGrowth(now, uint64(len(good)))
+	rest := block[len(good):]
+	if slices.ContainsFunc(rest, packet.IsSigned) || len(rest) > 0 && len(block) == packet.BlockSize {
 		l.intake.forged++
 		return false
 	}
-	for i, raw := range block[:signed] {
-		l.log.Put(now, start+uint64(i), raw)
-	}
-	l.noteGrowth(now, uint64(signed))
 	return true
-}
-
-// genuine reports whether the last of a block's first packets vouches for them.
-func (l *Ledger) genuine(start uint64, block [][]byte) bool {
-	digest, last := packet.NewDigest(l.me.Site), len(block)-1
-	digest.Rewind(start)
-	for _, raw := range block[:last] {
-		digest.Add(raw)
-	}
-	return l.vouches(digest, block[last])
 }
