@@ -41,6 +41,7 @@ type driver struct {
 	*Socket
 	loop      radio.Loop
 	listings  []*listing
+	relisting bool    // a lookup has ended since the radio was last told
 	discovery *Socket // or nil
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
@@ -51,6 +52,9 @@ type driver struct {
 
 // Attach is a radio.Attach.
 func (n Network) Attach(loop radio.Loop, slots int) (radio.Driver, error) {
+	if len(n.Peers) > maxPeers {
+		return nil, fmt.Errorf("a node lists up to %d peers, not %d", maxPeers, len(n.Peers))
+	}
 	d := &driver{loop: loop}
 	for _, peer := range n.Peers {
 		l, err := parseListing(peer)
@@ -119,9 +123,7 @@ func (d *driver) followName(ctx context.Context, l *listing, turns chan struct{}
 		if last == nil || err == nil && !slices.Equal(found, last) {
 			last = found
 			d.loop(func(time.Duration, radio.Listener) {
-				if l.addresses, l.trouble = found, err; err == nil {
-					d.relist()
-				}
+				l.addresses, l.trouble, d.relisting = found, err, true
 			})
 		}
 		if pause = lookupTime; last == nil {
@@ -145,12 +147,16 @@ func (d *driver) relist() {
 		all = append(all, l.addresses...)
 	}
 	d.setListed(all)
+	d.relisting = false
 }
 
 // Wake implements radio.Driver.
 func (d *driver) Wake(now time.Duration, node radio.Listener) {
 	if d.unsent != d.unsentSeen {
 		d.unsentSeen, d.refusedUntil = d.unsent, now+reachTime
+	}
+	if d.relisting {
+		d.relist()
 	}
 	d.Radio.Wake(now, node)
 }
