@@ -110,6 +110,9 @@ func (l *Ledger) followHistory(now time.Duration) {
 	l.returnIfStarved(now)
 	l.pass(now, min(l.frontier(), l.mark.packets))
 	if floor := l.Floor(); floor != h.told {
+		if floor < h.told {
+			l.intake.revision++ // the scheduler may remember a block as it was with its hole
+		}
 		h.told = floor
 		l.tellOthers(nil, 0, l.floorMessage(false), control.Idle)
 	}

@@ -100,8 +100,12 @@ func TestAnOldHoleAtATabletIsMendedThroughTrimmedNeighbours(t *testing.T) {
 	p.publish(100)
 	p.expectGaps(4, 101) // the live stream has not waited
 
+	revision := m.nodes[4].ledger.Revision()
 	m.unheard = nil
 	p.expectGaps(4, 0)
+	if l := m.nodes[4].ledger; l.Floor() != 0 || l.Revision() == revision {
+		t.Error("the scheduler has not been told of the mend")
+	}
 	if parcels := m.told[message.KindParcel]; parcels > 8 {
 		t.Errorf("one packet took %d parcels over four hops", parcels)
 	}
