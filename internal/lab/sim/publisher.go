@@ -39,7 +39,7 @@ func newPublisher(sim *Sim) *publisher {
 
 // wantsMore leaves updates in the pile while the post has no room, so that the load ends when the scenario says.
 func (p *publisher) wantsMore() bool {
-	return p.window.HasRoom() && (p.pipeline == nil || !p.pipeline.Paused())
+	return p.window.HasRoom() && (p.pipeline == nil || !p.pipeline.Holding())
 }
 
 // next is when offer next has something to do, unless an answer comes first.

@@ -43,10 +43,11 @@ type sending struct {
 	first, sent time.Duration
 	outcome     ledger.Outcome
 	answered    bool
+	rewinds     int // so that the answer to an offer from before the last is ignored
 }
 
-// Paused reports that the post has no room for what the pipeline holds already.
-func (p *Pipeline) Paused() bool { return p.paused }
+// Holding reports that what is sent now will not be offered at once.
+func (p *Pipeline) Holding() bool { return p.paused || p.halted }
 
 // Close stops the offers and the reports. What the post has taken in goes on.
 func (p *Pipeline) Close() { p.halted, p.ended = true, true }
@@ -84,27 +85,47 @@ func (p *Pipeline) Send(now time.Duration, bodies [][]byte) {
 
 // feed offers updates until the post has no room.
 func (p *Pipeline) feed(now time.Duration) {
-	for p.paused = false; !p.halted && p.offered < len(p.queue); p.refusedSince = now {
-		s := p.queue[p.offered]
-		p.offered++
-		p.offering = s
-		p.intake.Post.Offer(now, ledger.Offer{
-			Publisher: p.publisher, Counter: p.settled + uint64(p.offered), Body: s.body, Streamed: now < p.streamsUntil,
-			Done: func(at time.Duration, o ledger.Outcome) {
-				if p.offering == s && o.Verdict == ledger.Refused && o.RetryAfter > 0 && (p.offered > 1 || now-p.refusedSince < roomPatience) {
-					p.paused, p.resumeAt = true, now+min(o.RetryAfter, roomPatience)
-					return
-				}
-				o.Waited += now - s.sent
-				p.answer(at, s, o)
-			},
-		})
-		if p.offering = nil; p.paused {
-			p.offered--
-			p.intake.paused = append(p.intake.paused, p)
-			return
+	for p.paused = false; !p.Holding() && p.offered < len(p.queue); {
+		if p.offer(now); !p.paused {
+			p.refusedSince = now
 		}
 	}
+}
+
+func (p *Pipeline) offer(now time.Duration) {
+	s := p.queue[p.offered]
+	p.offered++
+	counter, rewinds := p.settled+uint64(p.offered), s.rewinds
+	p.offering = s
+	p.intake.Post.Offer(now, ledger.Offer{
+		Publisher: p.publisher, Counter: counter, Body: s.body, Streamed: now < p.streamsUntil,
+		Done: func(at time.Duration, o ledger.Outcome) {
+			// While earlier updates are open, a refusal could not even be reported, and the post would idle.
+			place, busy := int(counter-p.settled-1), o.Verdict == ledger.Refused && o.RetryAfter > 0 && !p.halted
+			switch atOnce := p.offering == s; {
+			case s.rewinds != rewinds:
+			case busy && atOnce && (place > 0 || now-p.refusedSince < roomPatience):
+				p.rewind(place, now+min(o.RetryAfter, roomPatience))
+			case busy && !atOnce && place > 0:
+				p.rewind(place, at) // the post has emptied its waiting room
+			default:
+				o.Waited += now - s.sent
+				p.answer(at, s, o)
+			}
+		},
+	})
+	p.offering = nil
+}
+
+// rewind has the updates from that place in the queue offered again later.
+func (p *Pipeline) rewind(place int, at time.Duration) {
+	for _, s := range p.queue[place:p.offered] {
+		s.rewinds, s.answered = s.rewinds+1, false
+	}
+	if !p.paused {
+		p.intake.paused = append(p.intake.paused, p)
+	}
+	p.offered, p.paused, p.resumeAt = place, true, at
 }
 
 // answer reports outcomes in order. The first that is not an acceptance is the last.

@@ -56,6 +56,24 @@ func TestNothingIsOfferedBehindAnUpdateThatFailed(t *testing.T) {
 	}
 }
 
+func TestAnUpdateThatWaitedTooLongIsOfferedAgainWhileEarlierOnesAreOpen(t *testing.T) {
+	post := &post{room: 9}
+	in := &Intake{Post: post}
+	var got verdicts
+	in.Open(0, ledger.PublisherID{}, 0, got.add).Send(0, make([][]byte, 4))
+	expired, stays := post.taken[1:3], post.taken[3]
+	for _, o := range expired {
+		o.Done(3*time.Second, ledger.Outcome{Verdict: ledger.Refused, RetryAfter: time.Second})
+	}
+	post.taken = []ledger.Offer{post.taken[0], stays}
+	if in.Resume(in.Deadline()); len(post.taken) != 5 || post.taken[2].Counter != 2 {
+		t.Fatalf("the post has %+v", post.taken)
+	}
+	if post.accept(4 * time.Second); !slices.Equal(got, slices.Repeat(verdicts{ledger.Accepted}, 4)) {
+		t.Errorf("the publisher heard %v", got)
+	}
+}
+
 func TestTheBacklogKeepsItsAgeThroughRetries(t *testing.T) {
 	in := &Intake{Post: &post{}}
 	var window Window
