@@ -186,7 +186,7 @@ func (d *drawing) setQuotas() {
 		return
 	}
 	d.spare(0)
-	storage := sim.Storage{SegmentPackets: uint64(pick(d, 2, 4, 16)) * packet.BlockSize, Quotas: map[int]int64{}}
+	storage := sim.Storage{SegmentPackets: uint64(pick(d, 8, 16, 32)) * packet.BlockSize, Quotas: map[int]int64{}}
 	for node := range d.Scenario.Nodes {
 		if !d.oneIn(4) {
 			storage.Quotas[node] = pick[int64](d, 2, 2, 3, 6)

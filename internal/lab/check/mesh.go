@@ -23,6 +23,8 @@ type mesh struct {
 	disks   []disk
 	// branchFrom is the first time at which the history may rightly fork.
 	branchFrom time.Duration
+	// returnFrom is the second such time, after which a stranded history may rightly be the stream again.
+	returnFrom time.Duration
 }
 
 // disk is what has happened to a node's copy of the log.
@@ -30,6 +32,10 @@ type disk struct {
 	stops     []time.Duration // at which unsynced writes may have been lost
 	wiped     time.Duration   // when it was last emptied or rolled back, or -1
 	corrupted time.Duration   // when it was last damaged, or -1
+}
+
+func (m *mesh) mayBranch(at time.Duration) {
+	m.branchFrom, m.returnFrom = min(m.branchFrom, at), min(m.returnFrom, max(m.branchFrom, at))
 }
 
 func (m *mesh) second(at time.Duration) int {
@@ -80,7 +86,7 @@ func (j *judge) playMesh() error {
 		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, logLost: -1,
 	}
 	m := &j.mesh
-	m.settled, m.branchFrom = p.world.Settled(), never
+	m.settled, m.branchFrom, m.returnFrom = p.world.Settled(), never, never
 	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1}}, j.scenario.Nodes)
 	for _, mishap := range p.mishaps {
 		if mishap.at < j.scenario.Duration {
@@ -100,7 +106,7 @@ func (j *judge) playMesh() error {
 	// A rolled-back post can fork the history only while some copy is out of its reach.
 	for _, at := range p.rollbacks {
 		if slices.ContainsFunc(m.moments[m.second(at+time.Second-1):m.second(at+settleTime)+1], func(m *moment) bool { return !m.whole() }) {
-			m.branchFrom = min(m.branchFrom, at)
+			m.mayBranch(at)
 		}
 	}
 	return nil
@@ -133,7 +139,8 @@ func (p *player) holdUntil(to time.Duration) (changed bool) {
 
 func (p *player) noteEvent(event scenario.Event) {
 	if event.Do == scenario.Promote {
-		p.logLost, p.mesh.branchFrom = -1, min(p.mesh.branchFrom, event.At)
+		p.logLost = -1
+		p.mesh.mayBranch(event.At)
 	}
 	for _, node := range event.Nodes {
 		d := &p.mesh.disks[node]

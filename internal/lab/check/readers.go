@@ -117,7 +117,7 @@ func (j *judge) viewsOf(node int) (views []view) {
 		if span.First != now.length()+1 {
 			j.misread.add("node %d's reader got number %d after %d, at %s", node, span.First, now.length(), clock(span.Began))
 			moveTo(max(span.First, 1) - 1)
-		} else if stranded.last > 0 && !stranded.unrecorded && stranded.term == span.Term {
+		} else if stranded.last > 0 && !stranded.unrecorded && stranded.term == span.Term && span.Began+j.slack < j.mesh.returnFrom {
 			j.misread.add("node %d's reader was sent back to number %d, and given the same term's update again", node, span.First)
 		}
 		stranded = stretch{}

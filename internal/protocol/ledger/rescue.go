@@ -26,6 +26,10 @@ const (
 	// order. The first rest after a failure is as long.
 	gapPatience = 10 * time.Second
 	longestRest = time.Hour
+	// Against publishers that would take all of the pace, a rescue gets leastShare of it. It gets mostShare
+	// while that is what ends it within rescueTime, so that the site is current a minute after a heal.
+	leastShare, mostShare = 0.5, 0.9
+	rescueTime            = 50 * time.Second
 )
 
 // rescues is the post's work of publishing again what stranded branches hold and the log lacks.
@@ -51,7 +55,7 @@ type rescue struct {
 	// next is the settlement to make once its Packets are confirmed. Its To is 0 while there is none.
 	next message.Settlement
 
-	movedAt time.Duration
+	movedAt, dueAt time.Duration
 	// It rests until restUntil, or after a failure only until more than failedAt can be had.
 	rest, restUntil time.Duration
 	failedAt        uint64
@@ -99,7 +103,7 @@ func (l *Ledger) findRescues(now time.Duration) {
 		if !l.rescuable(claim) {
 			continue
 		}
-		r := &rescue{Stretch: claim, pieces: map[uint64][]byte{}, since: p.head.packets, movedAt: now, rest: gapPatience}
+		r := &rescue{Stretch: claim, pieces: map[uint64][]byte{}, since: p.head.packets, movedAt: now, dueAt: now + rescueTime, rest: gapPatience}
 		if r.To = packet.BlockStart(claim.From); l.reach(r) < claim.From {
 			r.To += packet.BlockSize // a block cannot be verified without its start
 		}
@@ -132,7 +136,7 @@ func (l *Ledger) reach(r *rescue) uint64 {
 // advance fetches, verifies and queues what it can of the packets before reach.
 func (l *Ledger) advance(now time.Duration, r *rescue, reach uint64) {
 	l.fetch(now, r, reach)
-	for blocks := 0; l.queueReady(now, r) && r.To < reach && blocks < shelfStep/packet.BlockSize; blocks++ {
+	for blocks := 0; l.queueReady(now, r, reach) && r.To < reach && blocks < shelfStep/packet.BlockSize; blocks++ {
 		end := min(reach, packet.BlockStart(r.To)+packet.BlockSize)
 		gathered := r.To
 		for gathered < end && r.pieces[gathered] != nil {
@@ -234,13 +238,17 @@ func (l *Ledger) verified(branch TermID, start uint64, block [][]byte) [][]byte 
 	return block
 }
 
-// queueReady reports whether all of a rescue's ready updates have gone to the waiting room. Where
-// publishers keep that full, recovered updates get about half of the pace.
-func (l *Ledger) queueReady(now time.Duration, r *rescue) bool {
+// queueReady reports whether all of a rescue's ready updates have gone to the waiting room. Where publishers
+// keep that full, its share of the room is its share of the pace.
+func (l *Ledger) queueReady(now time.Duration, r *rescue, reach uint64) bool {
 	p := l.post
-	half := p.room() / 2
+	room, share := p.room(), leastShare
+	if needed := float64(reach-r.To) / p.pace / (r.dueAt - now).Seconds(); needed > leastShare && needed <= 1 {
+		share = mostShare
+	}
+	own := int(share * float64(room))
 	for ; len(r.ready) > 0; r.ready = r.ready[1:] {
-		crowded := p.waitingBytes >= half*l.capacity && p.rescues.waiting >= half || p.waitingBytes >= 3*half*l.capacity
+		crowded := p.waitingBytes >= own*l.capacity && p.rescues.waiting >= own || p.waitingBytes >= (room+own)*l.capacity
 		if crowded && p.rescues.waiting > 0 || !l.offerRecovered(now, r.ready[0]) {
 			return false
 		}

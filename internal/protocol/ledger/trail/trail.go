@@ -22,8 +22,13 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-// claimRoom is what a message.Claim has left for its tail.
-const claimRoom = control.MaxMessage - control.MaxRider
+const (
+	// claimRoom is what a message.Claim has left for its tail.
+	claimRoom = control.MaxMessage - control.MaxRider
+	// holderHops is the least height of a node with stranded packets. It puts holders above every node
+	// that has a way round them, so that each link out of their island leads down, however far it is.
+	holderHops = 1 << 15
+)
 
 // Host is the node that a Trail runs in.
 type Host interface {
@@ -146,8 +151,9 @@ func (t *Trail) slope(p *peer) int {
 
 // Review works out the node's place and claim again, and tells each peer what has changed for it.
 func (t *Trail) Review() {
-	t.followSearch()
-	claims, led := t.host.Stranded(), t.place.Round > 0 && t.place.Hops == 0
+	claims := slices.DeleteFunc(t.host.Stranded(), t.IsSettled)
+	t.followSearch(len(claims) > 0)
+	led := t.place.Round > 0 && t.place.Hops == 0
 	for _, p := range t.peers {
 		if led = led || t.slope(p) < 0; t.slope(p) > 0 {
 			claims = append(claims, p.claim...)
@@ -162,16 +168,20 @@ func (t *Trail) Review() {
 	}
 }
 
-// followSearch takes a place behind the peer that brings a newer round.
-func (t *Trail) followSearch() {
+// followSearch takes the lowest place that any peer offers in the newest round. It never rises within one.
+func (t *Trail) followSearch(holder bool) {
 	for _, p := range t.peers {
-		heard := p.place
-		if heard.Term != t.place.Term || heard.Round <= t.place.Round || heard.Hops == math.MaxUint16 {
-			continue
+		heard, hops := p.place, p.place.Hops+1
+		if holder {
+			hops = max(hops, holderHops)
 		}
-		if t.host.SignedByPost(heard.Term, message.Encode(heard.Search, heard.Signature[:])) {
-			t.place = message.Claim{Search: heard.Search, Signature: heard.Signature, Hops: heard.Hops + 1}
-		} else {
+		switch {
+		case heard.Term != t.place.Term || heard.Round < t.place.Round || heard.Hops == math.MaxUint16:
+		case heard.Round == t.place.Round:
+			t.place.Hops = min(t.place.Hops, hops)
+		case t.host.SignedByPost(heard.Term, message.Encode(heard.Search, heard.Signature[:])):
+			t.place = message.Claim{Search: heard.Search, Signature: heard.Signature, Hops: hops}
+		default:
 			p.place.Search = message.Search{}
 		}
 	}
