@@ -4,9 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
 
@@ -76,5 +79,25 @@ func TestAStrandedBranchOnAStickIsKeptAndPublishedAgain(t *testing.T) {
 		}
 		s.stop()
 		s.expect("two", 0, 0, 400)
+	}
+}
+
+func TestAnExportWaitsForTheMarkOfWhatWasJustAccepted(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	accepted := false
+	for !accepted {
+		s.nodes[0].Offer(s.now, ledger.Offer{Counter: 1, Body: body(1), Done: func(_ time.Duration, o ledger.Outcome) { accepted = o.Verdict == ledger.Accepted }})
+		s.step()
+	}
+	var running sync.WaitGroup
+	running.Go(func() {
+		time.Sleep(200 * time.Millisecond)
+		for range 30 {
+			s.step()
+		}
+	})
+	defer running.Wait()
+	if got := s.export("post", stick); got.Packets != 1 {
+		t.Fatalf("the export gave %+v", got)
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,7 +38,7 @@ func Export(ctx context.Context, nodeFolder, to string, progress Progress) (resu
 		return result, err
 	}
 	nothing := fmt.Errorf("%s has no accepted updates to export", nodeFolder)
-	source, err := openLedger(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))}, readOnly{})
+	source, err := openSource(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))})
 	if errors.Is(err, fs.ErrNotExist) {
 		return result, nothing
 	} else if err != nil {
@@ -60,6 +62,27 @@ func Export(ctx context.Context, nodeFolder, to string, progress Progress) (resu
 	// A stick that is not mounted leaves an ordinary folder, on the system's disk.
 	result.SameDisk = onOneDisk(to, nodeFolder) || onOneDisk(to, "/")
 	return result, nil
+}
+
+// openSource waits for a running node to save the mark of what its log held at the start, which it does
+// some time after it has said that those updates are accepted.
+func openSource(config ledger.Config) (*ledger.Ledger, error) {
+	const tries, pause = 6, 500 * time.Millisecond
+	held := uint64(math.MaxUint64)
+	for try := 0; ; try++ {
+		source, err := openLedger(config, readOnly{})
+		if err != nil {
+			return nil, err
+		}
+		status := source.Status(0)
+		if held = min(held, status.Held); status.Marked >= held || try == tries {
+			return source, nil
+		}
+		if err := source.Close(0); err != nil {
+			return nil, err
+		}
+		time.Sleep(pause)
+	}
 }
 
 func onOneDisk(a, b string) bool {

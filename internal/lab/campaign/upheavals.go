@@ -18,7 +18,8 @@ const lastWordAfter = 6 * time.Second
 
 // upheavals are troubles that touch the whole site. Each keeps one copy of every accepted update alive.
 var upheavals = []func(*drawing){
-	(*drawing).rivalPosts, (*drawing).badDisks, (*drawing).rotEverywhere, (*drawing).carryStick, (*drawing).revoke, (*drawing).setQuotas,
+	(*drawing).reuseKey, (*drawing).rivalPosts,
+	(*drawing).badDisks, (*drawing).rotEverywhere, (*drawing).carryStick, (*drawing).revoke, (*drawing).setQuotas,
 }
 
 // drawUpheaval adds one or more to every third seed.
@@ -53,6 +54,22 @@ func (d *drawing) posts() []int {
 
 func (d *drawing) act(at time.Duration, do func(*sim.Sim)) {
 	d.Options.Actions = append(d.Options.Actions, sim.Action{At: at, Do: do})
+}
+
+// reuseKey publishes different updates under one key and the same counters, on both sides of a promotion.
+func (d *drawing) reuseKey() {
+	from, to := d.span()
+	island := d.island()
+	if len(d.posts()) > 1 || slices.Contains(island, 0) {
+		return
+	}
+	d.do(from, scenario.Partition, island...)
+	d.act(from, func(run *sim.Sim) { run.ReuseKey(false) })
+	d.act(from+(to-from)/3, func(run *sim.Sim) { run.ReuseKey(true) })
+	d.add(scenario.Event{At: from + (to-from)/2, Do: scenario.Promote, Spare: &island[0]})
+	d.do(to, scenario.Heal)
+	d.act(to, func(run *sim.Sim) { run.ReuseKey(false) }) // and once more, which the post must refuse
+	d.note(from, to, "one key is used on both sides")
 }
 
 // rivalPosts hands the site from node to node, each promoted on an island of its own.

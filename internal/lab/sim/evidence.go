@@ -23,7 +23,8 @@ type place struct{ packet, counter uint64 }
 
 // evidence says where to look. It changes only between windows.
 type evidence struct {
-	firstOpen uint64 // the first update that is not acknowledged
+	firstOpen uint64   // the first update that is not acknowledged
+	bases     []uint64 // see keys
 	places    []place
 	from      uint64 // the least of the places' packets
 }
@@ -34,7 +35,7 @@ func (e *evidence) collect(h *host) {
 }
 
 func (e *evidence) settle(p *publisher) {
-	e.firstOpen = p.firstUnsettled()
+	e.firstOpen, e.bases = p.firstUnsettled(), p.keys.bases
 	e.places = slices.DeleteFunc(e.places, func(p place) bool { return p.counter < e.firstOpen })
 	for i, p := range e.places {
 		if i == 0 || p.packet < e.from {
@@ -116,13 +117,8 @@ func (w *witness) read(h *host, n uint64) []byte {
 
 // examine notes the open updates that end in packet n.
 func (w *witness) examine(h *host, n uint64, p packet.Packet) {
-	scratch := &h.worker.scratch
 	for _, update := range w.assembler.Updates(p) {
-		if update.Counter < h.sim.evidence.firstOpen {
-			continue
-		}
-		scratch.payload = h.sim.payload(scratch.payload[:0], update.Counter, len(update.Body))
-		if !bytes.Equal(scratch.payload, update.Body) {
+		if update.Counter = h.openID(update); update.Counter == 0 {
 			continue
 		}
 		if w.firstRun == 0 || update.Counter != w.lastRun+1 {
@@ -138,6 +134,19 @@ func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 			w.found[len(w.found)-1].counter = update.Counter
 		}
 	}
+}
+
+// openID is the ID of the open update with that counter and those bytes, or 0.
+func (h *host) openID(update packet.Record) uint64 {
+	scratch := &h.worker.scratch
+	for _, base := range slices.Backward(h.sim.evidence.bases) {
+		if id := base + update.Counter; id >= h.sim.evidence.firstOpen {
+			if scratch.payload = h.sim.payload(scratch.payload[:0], id, len(update.Body)); bytes.Equal(scratch.payload, update.Body) {
+				return id
+			}
+		}
+	}
+	return 0
 }
 
 func (w *witness) flush(h *host) {

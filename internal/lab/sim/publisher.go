@@ -28,18 +28,20 @@ type publisher struct {
 	pipeline *publish.Pipeline // nil between connections
 	pausedTo time.Duration
 
+	keys keys
+
 	refused      uint64 // offers
 	lastAccepted ledger.Cursor
 	lastReason   string
 }
 
 func newPublisher(sim *Sim) *publisher {
-	return &publisher{sim: sim, post: sim.hosts[0], pile: sim.scenario.NewPile()}
+	return &publisher{sim: sim, post: sim.hosts[0], pile: sim.scenario.NewPile(), keys: keys{id: ledger.PublisherID{1}, bases: []uint64{0}}}
 }
 
 // wantsMore leaves updates in the pile while the post has no room, so that the load ends when the scenario says.
 func (p *publisher) wantsMore() bool {
-	return p.window.HasRoom() && (p.pipeline == nil || !p.pipeline.Holding())
+	return p.keys.letsIn(p) && p.window.HasRoom() && (p.pipeline == nil || !p.pipeline.Holding())
 }
 
 // next is when offer next has something to do, unless an answer comes first.
@@ -67,7 +69,7 @@ func (p *publisher) offer() {
 	for h.now >= p.pausedTo && h.now < p.sim.scenario.Duration && (p.window.Open() < p.window.Len() || p.takeFromPile()) {
 		if p.pipeline == nil {
 			p.intake.Post = h.node.Ledger()
-			p.pipeline = p.intake.Open(h.clock(), ledger.PublisherID{1}, p.window.Settled, p.answered)
+			p.pipeline = p.intake.Open(h.clock(), p.keys.id, p.window.Settled-p.keys.base, p.answered)
 		}
 		p.pipeline.Send(h.clock(), p.window.Send(h.now))
 	}
@@ -104,6 +106,9 @@ func (p *publisher) answered(outcome ledger.Outcome) {
 		return
 	}
 	p.fail(outcome.Verdict == ledger.Unknown, record.Unknown)
+	if p.keys.id == reusedKey && outcome.Verdict == ledger.Refused && outcome.RetryAfter == 0 && p.post.node.Ledger().Leads() {
+		p.rekey(ledger.PublisherID{3})
+	}
 	if p.pausedTo, p.lastReason = p.post.now+outcome.RetryAfter, outcome.Reason; outcome.RetryAfter == 0 {
 		p.pausedTo += rerunPause
 	}
@@ -138,7 +143,7 @@ func (p *publisher) hangUp(verdict record.Verdict) {
 
 func (p *publisher) moveTo(post *host) {
 	p.hangUp(record.Unknown)
-	p.post.promoting, p.post = false, post
+	p.post.promoting, p.post, p.keys.awaitsMove = false, post, false
 	post.stir()
 }
 

@@ -144,14 +144,14 @@ func (l *Ledger) wakeShelf(now time.Duration) {
 // restore gives the log what it lacks of a branch that has become the stream's history again.
 func (l *Ledger) restore(now time.Duration) {
 	room, restored := min(l.log.Room(), shelfStep), false
-	for _, s := range l.shelf.held() {
+	for _, s := range l.standingShelf() {
 		end := l.reachIn(l.term, s.Branch, s.To)
 		for n := l.log.Missing(s.From); n < end; n = l.log.Missing(n + 1) {
 			if room--; room < 0 {
 				l.shelf.tendBy(now + shelfRest)
 				break
 			}
-			if raw := l.shelf.read(s.Branch, n); raw != nil {
+			if raw := l.shelved(s.Branch, n); raw != nil {
 				l.log.Put(now, n, raw)
 				restored = true
 			}
