@@ -3,11 +3,21 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"tidecast/internal/lab/scenario"
 )
 
 func expectEveryPromiseKept(t *testing.T, text string) {
 	t.Helper()
-	keepsPromises(t, start(t, text, Options{StandIn: true, Workers: 1}), 1)
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, err := New(s, Options{StandIn: true, Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	keepsPromises(t, run, 1)
 }
 
 // Three bridges of 100 packets/s join the old post's island to the spare's, and one of them is far round.
