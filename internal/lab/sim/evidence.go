@@ -138,8 +138,11 @@ func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 
 // openID is the ID of the open update with that counter and those bytes, or 0.
 func (h *host) openID(update packet.Record) uint64 {
-	scratch := &h.worker.scratch
-	for _, base := range slices.Backward(h.sim.evidence.bases) {
+	scratch, bases := &h.worker.scratch, h.sim.evidence.bases
+	if p := h.sim.publisher; p.post == h {
+		bases = p.keys.bases // it may have changed its key within this window
+	}
+	for _, base := range slices.Backward(bases) {
 		if id := base + update.Counter; id >= h.sim.evidence.firstOpen {
 			if scratch.payload = h.sim.payload(scratch.payload[:0], id, len(update.Body)); bytes.Equal(scratch.payload, update.Body) {
 				return id
