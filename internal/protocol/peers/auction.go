@@ -24,8 +24,6 @@ const (
 	maxLetDowns = 6
 	// tollKept is the share of the toll that is left after each scan.
 	tollKept = 0.998
-	// squeezeAfter is how many scans in a row must show an island that this node has no slot for.
-	squeezeAfter = 5
 )
 
 // auction is this node's part in swapping one link for a better one.
@@ -67,15 +65,6 @@ func (c *Chooser) choose(now time.Duration) {
 	c.placeBid(now)
 }
 
-// noteIslands counts for how long another island has been in reach while every link here has dependants.
-func (c *Chooser) noteIslands() {
-	waits := func(p peer) bool { return p.root > c.island.root && p.rootAlive }
-	spare := func(s *slot) bool { return s.worth < tabletWeight }
-	if c.auction.turnedAway++; c.free() > 0 || slices.ContainsFunc(c.slots, spare) || !slices.ContainsFunc(c.crowd.peers, waits) {
-		c.auction.turnedAway = 0
-	}
-}
-
 func (c *Chooser) available(now time.Duration, p *peer) bool {
 	return p.missed == 0 && c.slotOf(p.addr) == nil && !c.crowd.skips(now, p.addr)
 }
@@ -107,11 +96,14 @@ func (c *Chooser) affordsCall(now time.Duration) bool {
 
 // swapFor gives a peer a slot, at the cost of the cheapest link if none is free. The price must be finite.
 func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
-	a, given := &c.auction, c.cheapest()
+	a, p, given := &c.auction, c.crowd.find(addr), c.cheapest()
+	if parent := c.handsOver(now, p); parent != nil && a.awaits(p.id) {
+		given = parent
+	}
 	if given != nil {
 		c.drop(now, given, false)
 		// A link given up to try out a peer is no tug of war.
-		if p := c.crowd.find(addr); !a.awaits(p.id) || !p.blind || p.tried {
+		if !a.awaits(p.id) || !p.blind || p.tried {
 			a.toll += min(given.worth, given.rate)
 		}
 	}
@@ -148,7 +140,7 @@ func (c *Chooser) placeBid(now time.Duration) {
 		if nameOf(p.id) == a.want {
 			c.crowd.skip(now, p.addr) // it has not called
 		}
-		if o := (offer{peer: p, gain: c.gain(p, supply)}); o.net() > price+hysteresis && c.available(now, p) {
+		if o := (offer{peer: p, gain: c.gain(now, p, supply)}); o.net() > price+hysteresis && c.available(now, p) {
 			o.luck = 1 - jitter*c.config.Random.Float64()
 			offers = append(offers, o)
 		}

@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -30,6 +29,7 @@ type Chooser struct {
 
 	told         uint64 // numbers the messages sent, so that a neighbour can tell the newest
 	nextTick     time.Duration
+	aloneAt      time.Duration // when it last had no joined link
 	nextProbe    time.Duration
 	doubtScansTo time.Duration // until when a scan that misses a peer is not believed
 	hurryTo      time.Duration // until when free slots are filled at every tick, and not only at scans
@@ -45,6 +45,7 @@ func New(now time.Duration, config Config, outbox control.Outbox) *Chooser {
 		island:    newIsland(now, config.Identity.ID, config.Random.Uint32()),
 		branch:    branch{place: place{parent: nobody, size: 1}},
 		nextProbe: control.Never,
+		aloneAt:   now,
 		nextTick:  now + tick,
 	}
 	c.announce(now)
@@ -165,12 +166,15 @@ func (c *Chooser) Wake(now time.Duration) {
 	}
 	c.nextTick = now + tick
 	c.backlog.sample(c.config.Host.Stream())
+	if !c.holds(joined) {
+		c.aloneAt = now
+	}
 	root := c.island.root
 	beat := c.island.keep(now, rankOf(c.config.Identity.ID, c.backlog.Post), c.branch.size)
 	if moved := c.climb(now); moved || beat {
 		c.spreadBeat(now, root)
 	}
-	if now >= c.view.due || slices.ContainsFunc(c.slots, func(s *slot) bool { return s.state == away }) {
+	if now >= c.view.due || c.holds(away) {
 		c.survey(now)
 		c.review()
 	}
@@ -188,7 +192,7 @@ func (c *Chooser) announce(now time.Duration) {
 		rootAlive: c.island.fresh(now),
 		open:      c.free() > 0 || c.sparse(),
 		lag:       c.backlog.Lag,
-		hungry:    c.hungry(),
+		hungry:    c.hungry(now),
 		squeeze:   c.branch.squeeze,
 		hears:     c.names,
 		price:     c.price(now),

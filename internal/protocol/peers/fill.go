@@ -8,7 +8,7 @@ import (
 const (
 	// A free slot goes to the highest rate × (hops apart − 1)^spread, with up to fillJitter more at random.
 	spread, fillJitter = 0.75, 0.5
-	// A peer that must give up a link counts for this share of its rate.
+	// A peer that must give up a link counts for this share of its rate, and less the dearer that link is.
 	seatShare = 0.5
 )
 
@@ -43,7 +43,7 @@ func (c *Chooser) fill(now time.Duration) (dialled bool) {
 }
 
 func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
-	top, hungry := 0.0, c.hungry()
+	top, hungry := 0.0, c.hungry(now)
 	for i := range c.crowd.peers {
 		p := &c.crowd.peers[i]
 		if !p.open && (!hungry || p.price >= seat(p.rate)) {
@@ -52,7 +52,7 @@ func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
 		far := float64(max(c.view.hops(p.id)-1, 1))
 		score := p.rate * math.Pow(far, spread) * (1 + fillJitter*c.config.Random.Float64())
 		if !p.open {
-			score *= seatShare
+			score *= seatShare * (1 - p.price/seat(p.rate)/2)
 		} else if p.rare() && !c.view.shows(p.id) {
 			score *= tabletWeight
 		}

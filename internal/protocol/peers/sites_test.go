@@ -70,6 +70,7 @@ func (p *plan) start(t testing.TB, seed int) *mesh {
 func (p *plan) eachRadio(t *testing.T, test func(*mesh)) {
 	for seed := range 4 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			variant := *p
 			variant.radio = fmt.Sprintf("signal: %v, %s", seed%2 == 0, p.radio)
 			test(variant.start(t, seed))

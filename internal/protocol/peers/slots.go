@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	awayLimit = 7 * time.Second  // how long a slot is kept for a peer that has vanished
-	hurryTime = 2 * time.Second  // after losing a link
-	joinLimit = 30 * time.Second // ends a dial or a handshake that nothing else has ended
+	awayLimit  = 7 * time.Second  // how long a slot is kept for a peer that has vanished
+	hurryTime  = 2 * time.Second  // after losing a link
+	hungerTime = 3 * time.Second  // after having none
+	joinLimit  = 30 * time.Second // ends a dial or a handshake that nothing else has ended
 )
 
 type slotState uint8
@@ -58,11 +59,13 @@ func (c *Chooser) free() int { return c.config.MaxLinks - len(c.slots) }
 // sparse reports whether there is a slot for everyone in reach.
 func (c *Chooser) sparse() bool { return len(c.crowd.peers) <= c.config.MaxLinks }
 
-// hungry reports whether this node lacks half its links.
-func (c *Chooser) hungry() bool { return 2*c.free() >= c.config.MaxLinks }
+// hungry reports whether this node has just had no link at all, and still lacks half of them.
+func (c *Chooser) hungry(now time.Duration) bool {
+	return now-c.aloneAt < hungerTime && 2*c.free() >= c.config.MaxLinks
+}
 
-func (c *Chooser) isOpening() bool {
-	return slices.ContainsFunc(c.slots, func(s *slot) bool { return s.state == opening })
+func (c *Chooser) holds(state slotState) bool {
+	return slices.ContainsFunc(c.slots, func(s *slot) bool { return s.state == state })
 }
 
 func (c *Chooser) slotOf(peer radio.Addr) *slot {

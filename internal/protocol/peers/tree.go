@@ -18,12 +18,6 @@ const (
 	loopProof = deadSilence + beatEvery
 )
 
-// squeeze is 0, or names a branch whose bridge holds a slot that an island waits for. A link from that
-// branch to any node with another squeeze makes the bridge one that can be spared.
-type squeeze uint8
-
-const mostSqueeze = 7
-
 // place is where a node stands in the tree.
 type place struct {
 	depth    int
@@ -36,12 +30,16 @@ type place struct {
 // branch is a place, and since when its checksum has stood.
 type branch struct {
 	place
-	since time.Duration
+	since        time.Duration
+	squeezeSince time.Duration
 }
 
 func (b *branch) update(now time.Duration, p place) (changed bool) {
 	if p.checksum != b.checksum || p.parent != b.parent {
 		b.since = now
+	}
+	if p.squeeze != b.squeeze {
+		b.squeezeSince = now
 	}
 	changed, b.place = p != b.place, p
 	return changed
@@ -73,19 +71,6 @@ func (c *Chooser) climb(now time.Duration) bool {
 		}
 	}
 	return c.branch.update(now, own)
-}
-
-// squeezeFor is what a neighbour is to take as its squeeze, if this node is its parent.
-func (c *Chooser) squeezeFor(s *slot) squeeze {
-	if c.auction.turnedAway >= squeezeAfter && s.branch.checksum == mark(c.config.Identity.ID, s.id) {
-		return (c.branch.squeeze+squeeze(s.port))%mostSqueeze + 1
-	}
-	return c.branch.squeeze
-}
-
-// relieves reports whether a link to a peer would give this node's branch the second way that it is asked to find.
-func (c *Chooser) relieves(p *peer) bool {
-	return c.branch.squeeze != 0 && p.squeeze != c.branch.squeeze && p.root == c.island.root
 }
 
 // dependants is how many tablets the root would lose with a link, or mostTablets if that cannot be told

@@ -57,18 +57,19 @@ func TestAPromotedPostIsNotCutOffForALargerIsland(t *testing.T) {
 	p.eachRadio(t, func(m *mesh) { m.expectServed(40, 17) })
 }
 
-func TestABranchFindsASecondWaySoThatAnIslandGetsItsSlot(t *testing.T) {
-	// The hub's slots are all bridges. The far end of one road comes to hear a full clique, for too little to want it.
+func TestABranchMovesSoThatAnIslandGetsItsSlot(t *testing.T) {
+	// Every link of the hub and of the fork is a bridge. The fork also comes to hear the post, which has a slot free.
 	p := &plan{load: "0"}
-	p.clique(6)
-	hub := p.road(1, 1)
-	end := p.road(hub, 8)
+	hub := p.road(0, 1)
 	p.road(hub, 2)
 	p.road(hub, 2)
+	fork := p.road(hub, 1)
+	for range 3 {
+		p.road(fork, 1)
+	}
 	lone := p.nodes
 	p.nodes++
-	p.event(10, fmt.Sprintf("link, a: %d, b: 2, pps: 40", end))
-	p.event(10, fmt.Sprintf("link, a: %d, b: 3, pps: 40", end))
+	p.event(10, fmt.Sprintf("link, a: 0, b: %d, pps: 40", fork))
 	p.event(20, fmt.Sprintf("link, a: %d, b: %d, pps: 400", hub, lone))
-	p.eachRadio(t, func(m *mesh) { m.expectServed(50, lone) })
+	p.eachRadio(t, func(m *mesh) { m.expectServed(45, lone) })
 }

@@ -25,7 +25,7 @@ const (
 	// a reserve, and not the weakest pair that the stream needs.
 	hasteWeight = 0.09
 
-	// tabletWeight is for each tablet that a link attaches. A quarter of it outbids every link that can be spared.
+	// tabletWeight is for each tablet that a link attaches. It outbids every link that can be spared.
 	tabletWeight = 1e6
 )
 
@@ -76,16 +76,19 @@ func (c *Chooser) worth(now time.Duration, s *slot) float64 {
 }
 
 // gain is the weight of a new link to a peer, given the supply that this node has now.
-func (c *Chooser) gain(p *peer, supply float64) float64 {
+func (c *Chooser) gain(now time.Duration, p *peer, supply float64) float64 {
 	b, rate := &c.backlog, p.rate
 	if p.root < c.island.root && p.rootAlive && !c.view.shows(p.id) {
-		if c.isOpening() {
+		if c.holds(opening) {
 			return 0 // a link that is on its way may lead there
 		}
 		return tabletWeight*float64(max(c.island.size, c.view.size())) + rate
 	}
+	if c.handsOver(now, p) != nil && !math.IsInf(c.price(now), 1) {
+		return reliefWeight + rate + c.price(now) // which it will not have to pay
+	}
 	if c.relieves(p) {
-		return tabletWeight/4 + rate
+		return reliefWeight + rate
 	}
 	gain := rate * pressure(b.Lag, p.lag)
 	if b.wellFed() {

@@ -1,0 +1,62 @@
+package peers
+
+import (
+	"slices"
+	"time"
+)
+
+// A node whose every link is a bridge has no slot for an island. It then squeezes its branches: each looks
+// for another way to the root, which makes its bridge one that can be spared.
+
+// squeeze is 0, or names such a branch. Each node takes its parent's, and shows it in its beacon.
+type squeeze uint8
+
+const (
+	mostSqueeze = 7
+	// squeezeAfter is how many scans in a row must show the island.
+	squeezeAfter = 5
+	// squeezeSpread is time enough for a whole branch to show its squeeze.
+	squeezeSpread = 4 * time.Second
+	// reliefWeight outbids every link that can be spared, and none that has dependants.
+	reliefWeight = tabletWeight / 4
+)
+
+// noteIslands counts for how long another island has been in reach while every link here has dependants.
+func (c *Chooser) noteIslands() {
+	waits := func(p peer) bool { return p.root > c.island.root && p.rootAlive }
+	if c.auction.turnedAway++; !c.isTight() || !slices.ContainsFunc(c.crowd.peers, waits) {
+		c.auction.turnedAway = 0
+	}
+}
+
+// squeezeFor is what a neighbour is to take as its squeeze, if this node is its parent.
+func (c *Chooser) squeezeFor(s *slot) squeeze {
+	if c.auction.turnedAway >= squeezeAfter && s.branch.checksum == mark(c.config.Identity.ID, s.id) {
+		return (c.branch.squeeze+squeeze(s.port))%mostSqueeze + 1
+	}
+	return c.branch.squeeze
+}
+
+// relieves reports whether a link to a peer would give this node's branch the other way that it is asked to find.
+func (c *Chooser) relieves(p *peer) bool {
+	return c.branch.squeeze != 0 && p.squeeze != c.branch.squeeze && p.root == c.island.root
+}
+
+// handsOver returns the link to the squeezed node, if this node holds it, has no other to spare, and may give it
+// up for a peer. That peer must surely be outside this branch.
+func (c *Chooser) handsOver(now time.Duration, p *peer) *slot {
+	if !c.relieves(p) || p.squeeze != 0 || now-c.branch.squeezeSince < squeezeSpread || !c.isTight() {
+		return nil
+	}
+	for _, s := range c.slots {
+		if parent := c.crowd.find(s.addr); s.id == c.branch.parent && parent != nil && parent.squeeze != c.branch.squeeze {
+			return s
+		}
+	}
+	return nil
+}
+
+// isTight reports whether every slot has dependants, or may have.
+func (c *Chooser) isTight() bool {
+	return c.free() == 0 && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.worth < tabletWeight })
+}
