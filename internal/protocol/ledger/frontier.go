@@ -43,9 +43,12 @@ type history struct {
 
 	stuckOn uint64 // the frontier, while there is a way past it
 	asked   bool
+	leans   bool // on neighbours that went live for it
 	jumpAt  time.Duration
 	race    race
 	shedAt  time.Duration
+	// crowded says that what readers need next is taking room from the share, which would be shed as it came.
+	crowded bool
 	readAt  time.Duration // when the hindmost reader was last seen to read
 
 	told   uint64 // Floor, as all neighbours know it
@@ -121,7 +124,7 @@ func (l *Ledger) followHistory(now time.Duration) {
 func (l *Ledger) floorMessage(asks bool) []byte {
 	h := &l.history
 	h.serial++
-	return message.Encode(message.Floor{Epoch: h.epoch, Serial: h.serial, Packet: l.Floor(), Frontier: l.frontier(), Asks: asks}, nil)
+	return message.Encode(message.Floor{Epoch: h.epoch, Serial: h.serial, Packet: l.Floor(), Frontier: l.frontier(), Asks: asks, Leans: asks && h.leans}, nil)
 }
 
 func (l *Ledger) historyDeadline() time.Duration {
@@ -165,6 +168,9 @@ func (l *Ledger) heardHistory(now time.Duration, from *neighbour, raw []byte) {
 	if floor, _, ok := message.Decode[message.Floor](raw); ok {
 		if floor.Serial > h.floors[from.port].Serial {
 			h.floors[from.port] = floor
+		}
+		if floor.Leans && floor.Epoch == h.epoch {
+			l.follow(now, floor.Frontier)
 		}
 		if floor.Asks {
 			l.tell(from, 0, l.floorMessage(false), control.Soon)

@@ -35,6 +35,9 @@ func (l courierLog) Take(now time.Duration, start uint64, block *courier.Block) 
 // node keeps: one that it holds any of, or one of its share.
 func (l *Ledger) lackedOfOld(from uint64) uint64 {
 	size, share := l.log.SegmentPackets(), l.history.plan.Share()
+	if l.history.crowded {
+		share = nil
+	}
 	for from < l.log.Trimmed() {
 		first, end := l.log.Run(from)
 		if first == from && end > first {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -432,4 +433,28 @@ func TestAStarvedReadersGapGoesBackToTheSchedulerUnlessAnotherReaderIsLive(t *te
 		t.Fatalf("the test has let %d updates of history through", got)
 	}
 	m.await("history by the scheduler", 15*time.Second, func() bool { return tablet.reader.cursor.Seq > live.Seq })
+}
+
+func TestALatestReaderIsLiveBehindOtherTabletsThatWereAway(t *testing.T) {
+	m, p := shortOfRoom(t, append(slices.Clone(triangle), [2]int{2, 3}, [2]int{3, 4}, [2]int{4, 5}), 0, 3, 4, 5)
+	p.publish(20_000)
+	m.pace, p.total, p.window = 2, 1<<20, 10
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.start(3, 4, 5)
+	var place Latest
+	var cursor Cursor
+	m.await("a start", 6*time.Second, func() (ok bool) {
+		cursor, ok = m.nodes[5].ledger.Start(m.now, &place)
+		return ok
+	})
+	m.nodes[3].reader.paused = false // it is starved, and must not take its tablet back
+	m.run(5 * time.Second)
+	for range 30 {
+		due := m.status(0).Delivered
+		if m.run(time.Second); m.status(5).Delivered < due {
+			t.Fatalf("the reader is not live\n%s", m)
+		}
+		p.readRange(5, cursor.Seq, m.status(5).Delivered)
+		cursor.Seq = m.status(5).Delivered
+	}
 }

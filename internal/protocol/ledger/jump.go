@@ -12,21 +12,38 @@ import (
 // A backlog belongs with the scheduler wherever a neighbour offers it: the post makes room for the
 // scheduler, and the courier gets only what is left over. These rules move it between the two.
 
-// jumpIfStuck takes the scheduler past packets that no neighbour offers.
+// jumpIfStuck takes the scheduler past packets that no neighbour offers. If it has gone to the live stream
+// for a reader and finds its neighbours still behind, as when a crew returns together, it takes them along.
 func (l *Ledger) jumpIfStuck(now time.Duration) {
 	h, frontier := &l.history, l.frontier()
 	switch way := l.wayPast(frontier); {
-	case way == 0:
+	case way == 0 && !(l.aheadOfHistory() && frontier+packet.BlockSize < l.mark.packets):
 		h.jumpAt = control.Never
 	case h.jumpAt == control.Never || h.stuckOn != frontier:
 		h.stuckOn, h.asked, h.jumpAt = frontier, false, now+stuckAfter
 	case now < h.jumpAt:
+	case way == 0:
+		h.leans, h.jumpAt = true, now+stuckAfter
+		l.askForFloors()
 	case !h.asked || l.offered(frontier, frontier+1):
 		l.askForFloors()
 		h.asked, h.jumpAt = true, now+stuckAfter
 	default:
 		l.pass(now, way)
 		h.jumpAt = now
+	}
+}
+
+// aheadOfHistory reports that a reader follows the live run, with a long gap behind it.
+func (l *Ledger) aheadOfHistory() bool {
+	h := &l.history
+	return (l.reading.live || h.race.live) && l.log.Missing(0)+shortGap < l.Floor()
+}
+
+// follow goes to where a neighbour that leans on this node is, and keeps it from going back.
+func (l *Ledger) follow(now time.Duration, frontier uint64) {
+	if l.reading.live = true; l.frontier()+shortGap < frontier {
+		l.pass(now, min(frontier, l.mark.packets))
 	}
 }
 
@@ -68,7 +85,7 @@ func (l *Ledger) wayPast(n uint64) uint64 {
 // race is where a reader in a gap and the live run stood at the last look.
 type race struct {
 	at               time.Duration
-	waiting          bool
+	waiting, live    bool
 	reader, frontier uint64
 }
 
@@ -83,8 +100,11 @@ func (l *Ledger) returnIfStarved(now time.Duration) {
 		return
 	}
 	last := h.race
-	h.race = race{now, r.waiting && !r.live && l.post == nil && l.poll == nil, r.waitingAt, l.frontier()}
+	h.race = race{now, r.waiting && !r.live && !last.live && l.post == nil && l.poll == nil, r.live, r.waitingAt, l.frontier()}
 	r.waiting, r.live = false, false
+	if h.leans = h.leans && l.aheadOfHistory(); h.leans {
+		l.askForFloors()
+	}
 	switch gap := h.race.reader; {
 	case !h.race.waiting || gap >= h.passed || gap < l.log.Trimmed():
 	case last.waiting && gap+last.frontier < last.reader+h.race.frontier && l.offered(gap, last.frontier):

@@ -76,6 +76,7 @@ func (l *Ledger) shed(now time.Duration) {
 		needed, limit = reader+size, reader-reader%size+keep.Recent*size
 		h.shedAt = now + shedGap/10
 	}
+	h.crowded = needed < min(l.frontier(), l.mark.packets)
 	for _, segment := range h.plan.Surplus(held, int(room), uint32(needed/size), uint32(min(awaited, l.mark.packets)/size)) {
 		start := uint64(segment) * size
 		l.log.Trim(now, start, start < awaited)

@@ -13,12 +13,13 @@ const (
 )
 
 // Floor says that the sender's scheduler can supply the packets from Packet up to Frontier, and none
-// before. One that Asks is answered with another. The highest Serial stands.
+// before. One that Asks is answered with another. One that Leans has a reader waiting at Frontier, so a
+// neighbour that is far behind is to go on from there too. The highest Serial stands.
 type Floor struct {
 	Epoch            uint64
 	Serial           uint32
 	Packet, Frontier uint64
-	Asks             bool
+	Asks, Leans      bool
 }
 
 // Keeper says how many old segments a member has Room for, and how many packets of its share it is
