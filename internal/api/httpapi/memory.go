@@ -17,6 +17,8 @@ const (
 	ownBytes = 64 << 10
 	// sharedBytes serves whatever is beyond that. Only streams may use its last streamBytes.
 	sharedBytes, streamBytes = 128 << 20, 32 << 20
+	// perUpdate is what an update costs beside its body: its books in the pipeline and the ledger, and its answer.
+	perUpdate = 640
 
 	// A request waits memoryPatience for memory. A stream waits streamPatience, since its client must
 	// otherwise send its whole window again.

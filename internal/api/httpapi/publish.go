@@ -12,7 +12,6 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
-	"tidecast/internal/protocol/publish"
 )
 
 const (
@@ -60,8 +59,7 @@ func (s *Server) publishOne(w http.ResponseWriter, r *http.Request) {
 func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 	bodies, err := readBatch(r.Body, bodyFormat(r))
 	if err == nil {
-		// Each update has its books kept, and then its answer.
-		err = shareOf(r).take(r.Context(), int64(2*len(bodies)*publish.Weight(0)))
+		err = shareOf(r).take(r.Context(), int64(len(bodies)*perUpdate))
 	}
 	if err != nil {
 		refuse(w, err)

@@ -13,7 +13,6 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/base/mailbox"
-	"tidecast/internal/protocol/publish"
 )
 
 // publishStream answers each update with a line while it is still reading later ones.
@@ -116,7 +115,7 @@ func (m *meter) Read(into []byte) (int, error) {
 func (m *meter) updates(format apiwire.Format) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for body, err := range apiwire.ReadBodies(m, format) {
-			weight := publish.Weight(len(body))
+			weight := len(body) + perUpdate
 			m.memory.give(int64(m.inHand))
 			if m.inHand = 0; err == nil {
 				err = m.memory.take(m.ctx, int64(weight))
