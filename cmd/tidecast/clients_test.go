@@ -172,7 +172,9 @@ func TestPromoteClaimsNothingOfAPostThatLacksTablets(t *testing.T) {
 
 func TestPublishGivesUpWithTheReason(t *testing.T) {
 	t.Parallel()
-	got := use(t, meshtest.Start(t, 2).Nodes[0], newPublishCommand(), "", "error: ", "--patience=100ms", "x")
+	post := meshtest.Start(t, 2).Nodes[0]
+	post.Await("its ballot to be saved", func(s tidecast.Status) bool { return strings.Contains(s.Reason, "two") })
+	got := use(t, post, newPublishCommand(), "", "error: ", "--patience=100ms", "x")
 	if !strings.Contains(got, "two") {
 		t.Errorf("%q does not say that the post needs two other nodes", got)
 	}

@@ -1,38 +1,73 @@
 package speed
 
 import (
+	"flag"
 	"fmt"
-	"io"
-	"net/http"
+	"os/exec"
+	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 
 	"tidecast/internal/testkit/meshtest"
+	"tidecast/internal/testkit/programtest"
 )
 
-// BenchmarkWear reports what 300 updates a second for 20 s write to disk: bytes for each byte of the
-// stream, as the kernel charges them to a process, and the log's growth. Every tablet is the post's neighbour.
+var loopDevices = flag.Bool("loop-devices", false, "let BenchmarkWear mount loop devices, which needs root; run it under `unshare -m`")
+
+// BenchmarkWear reports what 300 updates a second for 40 s cost a disk: device bytes for each byte of
+// the stream, and the log's growth. Each node has a journalled ext4 of its own, since the journal is
+// most of the cost and no process is charged for it. Nodes 1 and 2 are the post's neighbours.
 func BenchmarkWear(b *testing.B) {
+	if !*loopDevices {
+		b.Skip("it needs -loop-devices")
+	}
 	for _, size := range []int{1024, 100} {
 		b.Run(fmt.Sprint("bytes=", size), func(b *testing.B) {
-			all := span{b, startMesh(b, 0), 1, b.N * 6000, size}
-			before := all.written()
+			m := &mesh{binary: programtest.Build(b)}
+			var devices []string
+			for i, node := range meshtest.New(b, meshSize).Nodes {
+				dir, device := onOwnDevice(b, node.Config.Dir)
+				peers := mesh{binary: m.binary, processes: m.processes}
+				if i > 2 {
+					peers.processes = m.processes[1:]
+				}
+				m.processes, devices = append(m.processes, peers.startProcess(b, dir)), append(devices, device)
+			}
+			// The links and the first segment are made meanwhile.
+			start := span{b, m, 1, 1500, size}
+			start.carryFrom(start.evenly(300))
+			all := span{b, m, start.last + 1, start.last + b.N*12000, size}
+			before, logBefore := all.written(devices), all.logBytes()
 			b.ResetTimer()
 			all.carryFrom(all.evenly(300))
 			all.report()
-			after, stream := all.written(), float64(all.count()*size)
-			b.ReportMetric((after[0]-before[0])/stream, "post-B/B")
-			b.ReportMetric((after[1]-before[1])/stream, "neighbour-B/B")
-			status, err := all.client(0).Status(b.Context())
-			all.must(err)
-			b.ReportMetric(float64(status.LogBytes)/1e9*24/b.Elapsed().Hours(), "log-GB/day")
+			after, stream := all.written(devices), float64(all.count()*size)
+			for node, name := range map[int]string{0: "post", 1: "neighbour", 3: "other"} {
+				b.ReportMetric((after[node]-before[node])/stream, name+"-B/B")
+			}
+			b.ReportMetric((all.logBytes()-logBefore)/1e9*24/b.Elapsed().Hours(), "log-GB/day")
 		})
 	}
+}
+
+// onOwnDevice copies a node's folder to a new file system.
+func onOwnDevice(b *testing.B, from string) (dir, device string) {
+	run := func(name string, args ...string) string {
+		output, err := exec.Command(name, args...).CombinedOutput()
+		if err != nil {
+			b.Fatalf("%s: %v\n%s", name, err, output)
+		}
+		return strings.TrimSpace(string(output))
+	}
+	image, mount := filepath.Join(b.TempDir(), "image"), b.TempDir()
+	run("mkfs.ext4", "-q", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0", image, "4G")
+	run("mount", "-o", "loop", image, mount)
+	b.Cleanup(func() { run("umount", mount) })
+	run("cp", "-a", from, mount)
+	return filepath.Join(mount, filepath.Base(from)), filepath.Base(run("findmnt", "-no", "SOURCE", mount))
 }
 
 // evenly yields the span's updates at that many a second.
@@ -48,47 +83,19 @@ func (s span) evenly(rate time.Duration) <-chan []byte {
 	return bodies
 }
 
-func (s span) written() (bytes []float64) {
-	for _, p := range s.processes {
-		process, err := procfs.NewProc(p.pid)
+func (s span) written(devices []string) (bytes []float64) {
+	system, err := blockdevice.NewDefaultFS()
+	s.must(err)
+	for _, device := range devices {
+		counts, _, err := system.SysBlockDeviceStat(device)
 		s.must(err)
-		counts, err := process.IO()
-		s.must(err)
-		bytes = append(bytes, float64(counts.WriteBytes))
+		bytes = append(bytes, float64(counts.WriteSectors)*512)
 	}
 	return bytes
 }
 
-// BenchmarkWaiters totals what programs get that each POST an update and wait for its answer.
-func BenchmarkWaiters(b *testing.B) {
-	for _, programs := range []int{1, 2, 3, 8, 64} {
-		b.Run(fmt.Sprint("programs=", programs), func(b *testing.B) {
-			address := "http://" + startMesh(b, 0).processes[0].HTTP + "/v1/updates"
-			web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: programs}}
-			defer web.CloseIdleConnections()
-			var accepted atomic.Int64
-			var running sync.WaitGroup
-			b.ResetTimer()
-			end := time.Now().Add(time.Duration(b.N) * 4 * time.Second)
-			for range programs {
-				running.Go(func() {
-					for time.Now().Before(end) {
-						answer, err := web.Post(address, "text/plain", strings.NewReader(strings.Repeat("x", 1024)))
-						if err != nil {
-							b.Error(err)
-							return
-						}
-						text, _ := io.ReadAll(answer.Body)
-						if _ = answer.Body.Close(); answer.StatusCode != http.StatusOK {
-							b.Errorf("%s %s", answer.Status, text)
-							return
-						}
-						accepted.Add(1)
-					}
-				})
-			}
-			running.Wait()
-			b.ReportMetric(float64(accepted.Load())/b.Elapsed().Seconds(), "updates/s")
-		})
-	}
+func (s span) logBytes() float64 {
+	status, err := s.client(0).Status(s.Context())
+	s.must(err)
+	return float64(status.LogBytes)
 }
