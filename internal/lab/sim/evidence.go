@@ -65,11 +65,17 @@ type witness struct {
 // forget starts afresh, on what may be another disk.
 func (w *witness) forget() { *w = witness{found: w.found} }
 
+// numbers reports whether new updates may turn up anywhere in the host's log. A former post is a tablet,
+// whose log may have long gaps.
+func (h *host) numbers() bool {
+	return h.sim.publisher.post == h || h.node != nil && h.node.Ledger().Leads()
+}
+
 // inspect records the open updates that the host's disk has synced since the last look.
 func (w *witness) inspect(h *host) {
 	e := &h.sim.evidence
 	from, holes := e.from, uint64(0)
-	if h.identity.IsPost() {
+	if h.numbers() {
 		from = 0
 	} else if len(e.places) == 0 {
 		return
@@ -84,7 +90,7 @@ func (w *witness) inspect(h *host) {
 	mended := func(n uint64) bool { return w.read(h, n) != nil }
 	if w.next <= from || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) || slices.ContainsFunc(w.skipped, mended) {
 		w.next, w.skipped, w.assembler = from, nil, packet.Assembler{}
-		if h.identity.IsPost() {
+		if h.numbers() {
 			holes = longestHole
 		}
 	}
@@ -124,13 +130,13 @@ func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 		if w.firstRun == 0 || update.Counter != w.lastRun+1 {
 			w.flush(h)
 			w.firstRun = update.Counter
-			if h.identity.IsPost() {
+			if h.numbers() {
 				// The update may have begun in the tail of the packet before those that it fills.
 				w.found = append(w.found, place{packet: n - min(n, uint64(len(update.Body)/h.sim.capacity+1))})
 				h.markChanged()
 			}
 		}
-		if w.lastRun = update.Counter; h.identity.IsPost() {
+		if w.lastRun = update.Counter; h.numbers() {
 			w.found[len(w.found)-1].counter = update.Counter
 		}
 	}

@@ -107,7 +107,7 @@ func (p *publisher) answered(outcome ledger.Outcome) {
 	}
 	p.fail(outcome.Verdict == ledger.Unknown, record.Unknown)
 	if p.keys.id == reusedKey && outcome.Verdict == ledger.Refused && outcome.RetryAfter == 0 && p.post.node.Ledger().Leads() {
-		p.rekey(ledger.PublisherID{3})
+		p.rekey(ledger.PublisherID{3, byte(len(p.keys.bases))})
 	}
 	if p.pausedTo, p.lastReason = p.post.now+outcome.RetryAfter, outcome.Reason; outcome.RetryAfter == 0 {
 		p.pausedTo += rerunPause
