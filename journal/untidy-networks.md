@@ -50,6 +50,9 @@ comparisons won by 1.5 times.
   between two limited paths: 157 a second on 2 Mbit/s beside 500 kbit/s. Remembering the rate that a path showed in use
   gives 217. A fixed memory is either too short for that, or too long when the rates swap. So it lasts 10 s times the
   square of the ratio, which is the one rule that bounds both. I did not measure other shapes.
+- I first remembered only the volley that decided a move. That could be a flattered one, and a link that left because
+  its probes were lost remembered nothing: 1 run in 6 went back to the slow path for 3 s. The bytes sent are no better a
+  measure, since the link layer overdrives a path at times (3 runs in 14). The recent worst volley is kept now, and 1 run in 14 went back within 40 s.
 - A shaper in use saves up tokens too, and then wins a comparison. With two wins needed in a row, moves between 500 kbit/s
   and 20 Mbit/s took 10 and 17 s. With four rounds allowed for the second win, they took 3 and 6 s.
 - Comparing every 5 s took 27 s to leave a path that lost 40%. Every 2 s, but only after 128 KB, takes 12 s, and an idle

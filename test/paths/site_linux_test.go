@@ -44,6 +44,7 @@ type site struct {
 }
 
 func newSite(t testing.TB) *site {
+	programtest.Track()
 	if program == "" {
 		t.Skip("namespaces cannot be made here")
 	}

@@ -96,7 +96,6 @@ func (l *link) judge(now time.Duration) {
 	case l.rematches == 0:
 		l.rematches = rematches
 	default:
-		l.path.airInUse, l.path.leftAt = l.path.air, now
 		l.path, l.rematches, l.comparedAt = best, 0, now-compareTime // the new path is judged in use at once
 		best.resizeAt = 0
 	}

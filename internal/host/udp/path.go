@@ -32,8 +32,9 @@ type path struct {
 	timed    bool
 	air      time.Duration // between full datagrams sent together
 	delivery float64       // the share of probes that are echoed
-	// A shaper lets a few probes through at any speed. Only in use does it show its rate, so that is kept.
-	airInUse, leftAt time.Duration
+	// A shaper lets a few probes through at any speed. Only in use does it show its rate, and then not to
+	// every volley, so the recent worst is kept.
+	airInUse, usedAt time.Duration
 
 	volley volley
 }
@@ -81,7 +82,7 @@ func (p *path) cost(air time.Duration) float64 {
 // beats reports whether p is clearly better than the path in use.
 func (p *path) beats(now time.Duration, used *path) bool {
 	air, slower := p.air, p.cost(p.airInUse)/used.cost(used.air)
-	if (now - p.leftAt).Seconds() < min(slowMemory.Seconds()*slower*slower, longestSlowMemory.Seconds()) {
+	if (now - p.usedAt).Seconds() < min(slowMemory.Seconds()*slower*slower, longestSlowMemory.Seconds()) {
 		air = max(air, p.airInUse)
 	}
 	return p.up && p.timed && used.timed && p.cost(air)*betterBy < used.cost(used.air)

@@ -125,7 +125,9 @@ func (r *Radio) endVolley(now time.Duration, l *link, p *path, bareEchoed bool) 
 		return
 	case v.echoes > 0:
 		p.misses = 0
-		p.measure(v, bareEchoed)
+		if p.measure(v, bareEchoed); p == l.path {
+			p.airInUse, p.usedAt = max(p.air, p.airInUse*3/4), now
+		}
 	case !v.controlled:
 		return // the next round asks again
 	case v.size > p.size:

@@ -3,9 +3,12 @@ package programtest
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 )
 
@@ -15,6 +18,7 @@ const Variable = "TIDECAST_BINARY"
 // Build puts the program in a folder of the test's own, and returns its path.
 func Build(t testing.TB) string {
 	t.Helper()
+	Track()
 	program, err := buildIn(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +26,7 @@ func Build(t testing.TB) string {
 	return program
 }
 
-// With builds the program once for as long as run takes, as a TestMain needs.
+// With builds the program once for as long as run takes, as a TestMain needs. Its tests call Track.
 func With(run func(program string)) {
 	dir, err := os.MkdirTemp("", "tidecast-test-")
 	if err != nil {
@@ -35,6 +39,17 @@ func With(run func(program string)) {
 	}
 	run(program)
 }
+
+// Track reads the program's folders, so that go test, which notes what a test reads, does not reuse a result
+// from before they changed. It must be called from a test.
+var Track = sync.OnceFunc(func() {
+	_, here, _, _ := runtime.Caller(0)
+	top := filepath.Join(filepath.Dir(here), "../../..")
+	_, _ = os.ReadDir(top) // away from the sources there is no cache to mind
+	for _, folder := range []string{"cmd", "internal"} {
+		_ = filepath.WalkDir(filepath.Join(top, folder), func(string, fs.DirEntry, error) error { return nil })
+	}
+})
 
 func buildIn(dir string) (string, error) {
 	program := filepath.Join(dir, "tidecast")
