@@ -47,6 +47,7 @@ type site struct {
 }
 
 func newSite(t *testing.T, scenario string) site {
+	programtest.Track()
 	t.Parallel()
 	s := site{t, t.TempDir()}
 	if err := os.WriteFile(s.path("scenario.yaml"), []byte(scenario), 0o600); err != nil {
