@@ -35,7 +35,7 @@ func (l *Ledger) align(now time.Duration) {
 	} else if held {
 		keep = l.searchFork(newest)
 	}
-	l.strand(now, logTerm, keep)
+	l.shelf.Strand(now, logTerm, keep)
 	l.enter(now, newest)
 }
 
@@ -66,9 +66,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.intake.reset()
 	l.reading = reading{}
 	l.witness.reset()
-	l.trail.Enter(term.Term)
-	l.shelf.sweeper = sweeper{} // it was reading another history
-	l.shelf.tendBy(now)
+	l.shelf.Enter(now)
 	l.rejudgeMarks(now)
 	l.assignDuties(now)
 	l.answerPoll(now)

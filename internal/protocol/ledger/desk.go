@@ -30,6 +30,7 @@ const (
 type desk struct {
 	waiting      []*ticket // for admission, in order
 	waitingBytes int
+	recovered    int // of waiting
 	// byName has the tickets of waiting. All but one under a name are recovered, and all differ in content.
 	byName   map[name][]*ticket
 	taken    []*ticket // numbered and not yet accepted, by number
@@ -119,7 +120,7 @@ func (l *Ledger) enqueue(now time.Duration, t *ticket) {
 	p.waitingBytes += l.weight(t)
 	p.byName[t.name()] = append(p.byName[t.name()], t)
 	if t.Recovered {
-		p.rescues.waiting++
+		p.recovered++
 	}
 	p.reviewBy(now + reviewGap)
 }
@@ -134,7 +135,7 @@ func (l *Ledger) unqueue(t *ticket) {
 		delete(p.byName, t.name())
 	}
 	if t.Recovered {
-		p.rescues.waiting--
+		p.recovered--
 	}
 }
 

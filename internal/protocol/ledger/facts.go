@@ -121,7 +121,7 @@ func (l *Ledger) learned(now time.Duration) {
 	l.reviewStanding(now)
 	l.chooseRole(now)
 	l.align(now)
-	l.trail.Review()
+	l.shelf.Trail.Review()
 	l.takeEarlyCalls(now)
 	if l.post != nil {
 		l.post.reviewBy(now)

@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"fmt"
-
-	"tidecast/internal/base/packet"
-)
+import "fmt"
 
 // Check reports the first invariant that does not hold. They hold between any two calls into the ledger.
 // It reads no disk and changes nothing, so a simulation can call it after every step.
@@ -30,8 +26,6 @@ func (l *Ledger) brokenInvariant() string {
 		return "a duty comes from a neighbour"
 	case w.sent.Marked > w.sent.Held || w.marked > l.mark.packets:
 		return "a witness vouches for no mark beyond its data, and none that it has not seen"
-	case len(l.shelf.salvages) > 0 && l.shelf.sweeper.hint != nil:
-		return "nothing is swept from a shelf that is being filled"
 	case l.poll != nil:
 		return l.brokenAsCandidate()
 	case l.post != nil:
@@ -64,13 +58,8 @@ func (l *Ledger) brokenAsPost() string {
 		return "a packet is numbered, signed, released and recorded, in that order"
 	case l.log.End() > p.digest.Next():
 		return "a post's log has nothing beyond what it signed"
-	case p.rescues.waiting < 0 || p.rescues.waiting > len(p.waiting):
+	case p.recovered < 0 || p.recovered > len(p.waiting):
 		return "recovered updates are counted as they wait"
-	}
-	for _, r := range l.post.rescues.all {
-		if r.From != packet.BlockStart(r.From) || r.From > r.settled || r.settled > r.To {
-			return "a rescue starts at a block, and settles only what it has queued"
-		}
 	}
 	return ""
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,8 +31,14 @@ func strandCamp(t *testing.T, updates int) *story {
 func (s *story) expectEmptyShelves() {
 	s.t.Helper()
 	s.await("empty shelves", time.Minute, func() bool {
-		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return len(n.ledger.shelf.branches) > 0 })
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasBranch() })
 	})
+}
+
+func (n *node) hasBranch() bool {
+	names, err := n.disk.List()
+	must(n.mesh.t, err)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "stranded-") })
 }
 
 func TestBranchesThatSettleEachOtherAreNotBothDropped(t *testing.T) {
@@ -78,14 +85,14 @@ func TestABadBitCostsABranchOnlyItsBlock(t *testing.T) {
 			s.crash(5)
 			s.partition()
 			s.run(time.Second)
-			prefix = fmt.Sprintf(branchPrefix, 1, s.nodes[1].ledger.shelf.branches[0].term.Nonce)
+			prefix = fmt.Sprintf("stranded-%v-", s.nodes[1].ledger.shelf.Held()[0].Branch)
 		}
 		s.destroy(func() { s.crash(1); must(t, store.Flip(vfs.Prefixed(s.nodes[1].disk, prefix), 100)) })
 		s.end()
 		if s.run(10 * time.Second); len(s.owed) <= 1000-packet.BlockSize {
 			t.Errorf("%d updates are back", len(s.owed))
 		}
-		if kept := s.nodes[1].ledger.shelf.held(); len(kept) != 2 || kept[0].From != 64 || kept[1].To != 128 {
+		if kept := s.nodes[1].ledger.shelf.Held(); len(kept) != 2 || kept[0].From != 64 || kept[1].To != 128 {
 			t.Errorf("the holder kept %v", kept)
 		}
 	}
@@ -131,9 +138,9 @@ func TestAFalseSettlementDeletesNothing(t *testing.T) {
 	s.publishAt(5, 100)
 	s.halted = true
 	s.partition()
-	post.trail.Settle(post.signAsPost(post.term.Term, message.Settlement{Stretch: stretch.Stretch{Branch: branch, To: 100}, Term: post.term.Term, Packets: 100}, nil))
+	post.shelf.Trail.Settle(post.signAsPost(post.term.Term, message.Settlement{Stretch: stretch.Stretch{Branch: branch, To: 100}, Term: post.term.Term, Packets: 100}, nil))
 	s.run(time.Minute)
-	if kept := s.nodes[1].ledger.shelf.held(); len(s.nodes[1].ledger.trail.Settlements()) != 1 || len(kept) != 1 || kept[0].To-kept[0].From != 100 {
+	if kept := s.nodes[1].ledger.shelf.Held(); len(s.nodes[1].ledger.shelf.Trail.Settlements()) != 1 || len(kept) != 1 || kept[0].To-kept[0].From != 100 {
 		t.Fatalf("the holder kept %v", kept)
 	}
 }
@@ -144,8 +151,8 @@ func TestAClaimThatIsNeverMetHoldsUpNoOtherBranch(t *testing.T) {
 	s.unheard = func(to int, kind message.Kind) bool { return to == 3 && kind == message.KindRequest }
 	lie := message.Claim{Serial: 1000, Search: message.Search{Term: post.term.Term, Round: 1}, Hops: 9}
 	s.partition()
-	s.await("a search", time.Second, func() bool { next, _ := post.trail.NextSearch(); return next.Round > 1 })
-	post.Heard(s.now, 3, message.Encode(lie, stretch.Set{{Branch: s.nodes[1].ledger.shelf.held()[0].Branch, To: 1 << 40}}.Encode(100)))
+	s.await("a search", time.Second, func() bool { next, _ := post.shelf.Trail.NextSearch(); return next.Round > 1 })
+	post.Heard(s.now, 3, message.Encode(lie, stretch.Set{{Branch: s.nodes[1].ledger.shelf.Held()[0].Branch, To: 1 << 40}}.Encode(100)))
 	s.await("every update", 2*time.Minute, func() bool { return s.lacking(5) == 0 })
 }
 

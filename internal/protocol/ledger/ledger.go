@@ -29,7 +29,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/trail"
+	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/store"
 )
 
@@ -62,8 +62,7 @@ type Ledger struct {
 	history    history
 	witness    witness
 	call       call
-	shelf      shelf
-	trail      *trail.Trail
+	shelf      *rescue.Shelf
 
 	roster roster
 	// At most one of poll and post is set: while this node recovers as the post, and while it is the post.
@@ -90,7 +89,6 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 		indexer:  indexer{dueAt: control.Never},
 		choresAt: control.Never,
 	}
-	l.trail = trail.New(l.me.ID, trailHost{l}, outbox)
 	var err error
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
@@ -117,7 +115,7 @@ func (l *Ledger) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
 func (l *Ledger) Close(now time.Duration) error {
 	l.closed = true
 	l.standDown(now)
-	return errors.Join(l.log.Close(), l.shelf.close())
+	return errors.Join(l.log.Close(), l.shelf.Close())
 }
 
 // Deadline is when Wake is next due, or control.Never.
@@ -128,7 +126,7 @@ func (l *Ledger) Deadline() time.Duration {
 	} else if l.poll != nil {
 		due = min(due, l.poll.reviewAt)
 	}
-	return min(due, l.shelf.deadline())
+	return min(due, l.shelf.Deadline())
 }
 
 // Wake does what is due.
@@ -139,7 +137,7 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.log.Deadline() <= now {
 		l.log.Wake(now)
 	}
-	l.wakeShelf(now)
+	l.shelf.Wake(now)
 	l.wakeHistory(now)
 	if l.choresAt <= now {
 		l.chores(now)

@@ -28,10 +28,7 @@ func (l *Ledger) restoreMark() {
 
 // reachIn is how many of the first packets of term id's history are also in's.
 func (l *Ledger) reachIn(in *lineage.Term, id TermID, packets uint64) uint64 {
-	if in != nil && id == in.Term {
-		return packets
-	}
-	return min(packets, lineage.Share(l.facts.terms.Find(id), in).Packets)
+	return l.facts.terms.Reach(in, id, packets)
 }
 
 func (l *Ledger) heardMark(now time.Duration, from *neighbour, raw []byte) {

@@ -48,7 +48,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.spreadMark(control.Now)
 	l.greetHistory(now, n)
 	l.repeatCall(now, n)
-	l.trail.Joined(port, peer.ID)
+	l.shelf.Trail.Joined(port, peer.ID)
 	l.assignDuties(now)
 }
 
@@ -60,7 +60,7 @@ func (l *Ledger) Left(now time.Duration, port control.Port) {
 	}
 	l.byPort[port] = nil
 	l.history.courier.Left(now, port)
-	l.trail.Left(now, port)
+	l.shelf.Trail.Left(now, port)
 	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
 	if l.call.upstream == n {
 		l.call.upstream = nil
@@ -95,7 +95,7 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 	case message.KindAnswer:
 		l.heardAnswer(now, raw)
 	case message.KindClaim, message.KindRequest, message.KindPiece, message.KindSettlement:
-		l.heardTrail(now, from, raw)
+		l.heardOfBranch(now, from, raw)
 	case message.KindFloor, message.KindKeeper, message.KindTrail, message.KindWant, message.KindParcel, message.KindRefusal:
 		l.heardHistory(now, from, raw)
 	default:

@@ -62,7 +62,7 @@ func (l *Ledger) Blocks(yield func(Block) bool) {
 		}
 		return true
 	}
-	_ = each(l.markedRuns(), func(_ TermID, n uint64) []byte { return l.log.Read(n, nil) }) && each(l.shelf.held(), l.shelf.read)
+	_ = each(l.markedRuns(), func(_ TermID, n uint64) []byte { return l.log.Read(n, nil) }) && each(l.shelf.Held(), l.shelf.Read)
 }
 
 func (l *Ledger) markedRuns() (marked stretch.Set) {
@@ -76,7 +76,7 @@ func (l *Ledger) markedRuns() (marked stretch.Set) {
 
 // Holding counts the packets that Blocks has: those of the history, and those of branches.
 func (l *Ledger) Holding() (marked, stranded uint64) {
-	return l.markedRuns().Count(), l.shelf.held().Count()
+	return l.markedRuns().Count(), l.shelf.Held().Count()
 }
 
 // Seed takes one of another node's Blocks, into the log as far as it is this node's history, and otherwise
@@ -96,11 +96,11 @@ func (l *Ledger) Seed(now time.Duration, b Block) (held, added int, err error) {
 		}
 	}
 	if shared < end && l.facts.terms.Find(b.Term) != nil {
-		branch, err := l.openBranch(now, b.Term)
+		branch, err := l.shelf.Branch(now, b.Term)
 		if err != nil {
 			return 0, 0, err
 		}
-		held, added = l.seedLog(now, branch.log, b.Term, b.Start, b.Packets)
+		held, added = l.seedLog(now, branch, b.Term, b.Start, b.Packets)
 	}
 	return held, added, nil
 }
@@ -139,21 +139,18 @@ func (l *Ledger) seedLog(now time.Duration, log *store.Log, term TermID, start u
 // Shelve takes a step towards putting aside what Adopt has stranded, and reports whether there is more
 // to do, and any trouble with the disk. Let the disk finish between calls.
 func (l *Ledger) Shelve(now time.Duration) (more bool, err error) {
-	if len(l.shelf.salvages) > 0 {
-		l.moveTail(now)
+	more, err = l.shelf.Salvage(now), l.diskTrouble()
+	for log := range l.shelf.Logs {
+		err = cmp.Or(err, log.Err())
 	}
-	err = l.diskTrouble()
-	for _, b := range l.shelf.branches {
-		err = cmp.Or(err, b.log.Err())
-	}
-	return len(l.shelf.salvages) > 0, err
+	return more, err
 }
 
 // Flush saves all that the node holds and knows. done hears first of the log and then of the rest.
 func (l *Ledger) Flush(now time.Duration, done store.Done) {
 	l.log.Sync(now, done)
-	for _, b := range l.shelf.branches {
-		b.log.Sync(now, done)
+	for log := range l.shelf.Logs {
+		log.Sync(now, done)
 	}
 	l.saveFacts()
 	l.saveState(done)

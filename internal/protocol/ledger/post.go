@@ -6,6 +6,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/rescue"
 )
 
 const (
@@ -20,7 +21,7 @@ type post struct {
 	desk
 	press
 	tallies
-	rescues rescues
+	rescuer *rescue.Rescuer
 	// passedOver lists the tablets whose answers a promotion went without.
 	passedOver []site.ID
 	reviewAt   time.Duration
@@ -36,6 +37,7 @@ func (l *Ledger) lead(now time.Duration, digest *packet.Digest) {
 		desk:     l.newDesk(),
 		press:    newPress(now, start, digest),
 		tallies:  newTallies(now, start),
+		rescuer:  rescue.NewRescuer(l.shelf, rescueHost{l}),
 		reviewAt: now,
 	}
 	l.assignDuties(now)
@@ -90,7 +92,7 @@ func (l *Ledger) reviewPost(now time.Duration) {
 	p.blocked = l.obstacle(now) != ""
 	l.flush(now)
 	l.adjustReach(now)
-	l.rescue(now)
+	p.reviewBy(p.rescuer.Review(now))
 	l.expireOffers(now)
 	if p.blocked || p.reach > 1 || p.confirmed != p.head || len(p.waiting) > 0 {
 		p.reviewBy(now + reviewGap)

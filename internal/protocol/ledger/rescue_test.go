@@ -41,7 +41,7 @@ func TestStrandedUpdatesComeAgainOnceAndReadersAreTold(t *testing.T) {
 	m.run(5 * time.Second)
 	m.powerLoss(1)
 	m.start(1)
-	if len(m.nodes[1].ledger.shelf.branches) != 0 {
+	if m.nodes[1].hasBranch() {
 		t.Error("a settled branch was kept")
 	}
 	m.settle(old, moved)
@@ -100,7 +100,7 @@ func TestRescueGoesOnWhenTheLongestCopyReturns(t *testing.T) {
 	m.start(3, 5)
 	m.pace = 4
 	m.run(time.Minute)
-	if s := m.status(5); s.Delivered != 100 || len(m.nodes[3].ledger.shelf.branches) != 0 {
+	if s := m.status(5); s.Delivered != 100 || m.nodes[3].hasBranch() {
 		t.Fatalf("%s", m)
 	}
 	m.powerLoss(5)

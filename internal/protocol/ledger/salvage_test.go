@@ -87,13 +87,14 @@ func TestAFalseLastPieceOfABranchIsCalledForAgain(t *testing.T) {
 	m, old, moved := splitSite(t)
 	m.partition()
 	post := m.nodes[5].ledger
-	var r *rescue
-	m.await("a rescue", time.Minute, func() bool {
-		for _, r = range post.post.rescues.all {
+	var last message.Piece
+	m.await("a want of the last packet", time.Minute, func() bool {
+		for _, claim := range post.shelf.Trail.Claimed() {
+			last = message.Piece{Branch: claim.Branch, Number: claim.To - 1}
 		}
-		return r != nil
+		return post.shelf.Trail.Awaited(m.now)[last]
 	})
-	post.takePiece(m.now, r.Branch, post.reach(r)-1, []byte("junk"))
+	post.Heard(m.now, 4, message.Encode(last, []byte("junk")))
 	m.settle(old, moved)
 }
 

@@ -100,12 +100,12 @@ func (t *Trail) route(now time.Duration, by *peer, s stretch.Stretch) {
 // quickest picks, of the peers that claim a stretch's first packet, the one that owes least and least
 // long. A narrow place anywhere behind a peer shows in both, so each way gets what it can carry.
 func (t *Trail) quickest(now time.Duration, s stretch.Stretch) (best *peer) {
-	var least time.Duration
+	var least float64
 	for _, p := range t.peers {
 		if t.slope(p) <= 0 || p.claim.Reach(s.Branch, s.From) == s.From {
 			continue
 		}
-		owed, wait := time.Duration(1), time.Duration(0)
+		owed, wait := 1.0, time.Duration(0)
 		if now < p.doubtedUntil {
 			owed, wait = wantRun, WantLife
 		}
@@ -114,7 +114,7 @@ func (t *Trail) quickest(now time.Duration, s stretch.Stretch) (best *peer) {
 				owed, wait = owed+1, max(wait, now-w.at)
 			}
 		}
-		if cost := owed * (wait + leastWait); best == nil || cost < least {
+		if cost := owed * (wait + leastWait).Seconds(); best == nil || cost < least {
 			best, least = p, cost
 		}
 	}

@@ -1,0 +1,211 @@
+package rescue
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/rescue/trail"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+const (
+	// searchGap is the least time between searches.
+	searchGap = time.Second
+	// reviewGap is how often a rescue that waits for the post or for pieces looks again.
+	reviewGap = 100 * time.Millisecond
+	// gapPatience is how long a stretch that follows a gap waits for it to fill, which keeps each publisher's
+	// order. The first rest after a failure is as long.
+	gapPatience = 10 * time.Second
+	longestRest = time.Hour
+	// Against publishers that would take all of the pace, a rescue gets leastShare of it. It gets mostShare
+	// while that is what ends it within rescueTime, so that the site is current a minute after a heal.
+	leastShare, mostShare = 0.5, 0.9
+	rescueTime            = 50 * time.Second
+)
+
+// Post is the node in the term that it leads.
+type Post interface {
+	Load() Load
+	// Recover queues an update unless the post has it. After false it must be offered again.
+	Recover(now time.Duration, record packet.Record) bool
+	Sign(fields message.Fields) []byte
+}
+
+// Load is how busy a post is.
+type Load struct {
+	Blocked bool // it takes no updates just now
+	Pace    float64
+	// Waiting is the packets' worth of updates in its waiting room, which is full at Room.
+	// Recovered counts the recovered updates there.
+	Waiting         float64
+	Room, Recovered int
+	// Head counts the packets that it has made, and Confirmed those that are accepted.
+	Head, Confirmed uint64
+}
+
+// Rescuer is the post's work of publishing again what stranded branches hold and its log lacks. It lasts for one term.
+type Rescuer struct {
+	shelf                *Shelf
+	post                 Post
+	rescues              []*rescue // by branch and number; the first that can move does
+	searchAt, reviewedAt time.Duration
+	// arrivals lists when pieces came, within the last fetchSpan.
+	arrivals []time.Duration
+}
+
+// NewRescuer returns a rescuer with nothing to do yet.
+func NewRescuer(shelf *Shelf, post Post) *Rescuer { return &Rescuer{shelf: shelf, post: post} }
+
+// rescue goes through one unbroken stretch of a branch, in order. A gap starts another.
+type rescue struct {
+	// Stretch starts at a block and ends at a signature. Each update within it is in the log, the waiting
+	// room or ready.
+	stretch.Stretch
+	pieces    map[uint64][]byte // unverified, from the start of the block at To
+	assembler packet.Assembler
+	ready     []packet.Record
+
+	// settled is the To of the latest settlement, and since the log's length when work went on from there.
+	settled, since uint64
+	// next is the settlement to make once its Packets are confirmed. Its To is 0 while there is none.
+	next message.Settlement
+
+	movedAt, dueAt time.Duration
+	// It rests until restUntil, or after a failure only until more than failedAt can be had.
+	rest, restUntil time.Duration
+	failedAt        uint64
+}
+
+// Review moves every rescue on as far as it can just now, and returns when to look again. Call it also
+// after the shelf has heard anything, and when the post stops being blocked.
+func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
+	due = control.Never
+	if search, needed := rs.shelf.Trail.NextSearch(); needed && now >= rs.searchAt {
+		rs.searchAt = now + searchGap
+		rs.shelf.Trail.Start(rs.post.Sign(search))
+	} else if needed {
+		due = rs.searchAt
+	}
+	rs.findRescues(now)
+	blocked, busy := rs.post.Load().Blocked, false
+	for _, r := range rs.rescues {
+		reach := rs.reach(r)
+		resting := now < r.restUntil && (r.failedAt == 0 || reach <= r.failedAt)
+		switch {
+		case blocked: // time stands still
+			r.movedAt, r.restUntil = now, r.restUntil+now-rs.reviewedAt
+		case len(r.ready) == 0 && (reach <= r.To || resting):
+			if r.movedAt = now; !rs.settle(now, r) {
+				due = min(due, now+reviewGap)
+			} else if reach > r.To {
+				due = min(due, r.restUntil)
+			}
+		case busy:
+			r.movedAt = now
+		default:
+			rs.advance(now, r, reach)
+			busy, due = true, min(due, now+reviewGap)
+		}
+	}
+	rs.reviewedAt = now
+	return due
+}
+
+// findRescues starts a rescue for each claim that no other will come to.
+func (rs *Rescuer) findRescues(now time.Duration) {
+	rs.rescues = slices.DeleteFunc(rs.rescues, func(r *rescue) bool { return rs.shelf.terms.Void(r.Branch) || r.To == r.From && rs.reach(r) == r.From })
+	for _, claim := range rs.shelf.Trail.Claimed() {
+		if !rs.shelf.rescuable(claim) {
+			continue
+		}
+		r := &rescue{Stretch: claim, pieces: map[uint64][]byte{}, since: rs.post.Load().Head, movedAt: now, dueAt: now + rescueTime, rest: gapPatience}
+		if r.To = packet.BlockStart(claim.From); rs.reach(r) < claim.From {
+			r.To += packet.BlockSize // a block cannot be verified without its start
+		}
+		r.From, r.settled = r.To, r.To
+		if r.From > rs.shelf.shared(r.Branch, r.From) {
+			r.restUntil = now + gapPatience
+		}
+		covered := slices.ContainsFunc(rs.rescues, func(other *rescue) bool {
+			return other.Branch == r.Branch && other.From <= r.From && r.From < rs.reach(other)
+		})
+		if r.From < claim.To && !covered {
+			rs.rescues = append(rs.rescues, r)
+		}
+	}
+	slices.SortStableFunc(rs.rescues, func(a, b *rescue) int { return cmp.Or(a.Branch.Compare(b.Branch), cmp.Compare(a.From, b.From)) })
+}
+
+// advance fetches, verifies and queues what it can of the packets before reach.
+func (rs *Rescuer) advance(now time.Duration, r *rescue, reach uint64) {
+	rs.fetch(now, r, reach)
+	for blocks := 0; rs.queueReady(now, r, reach) && r.To < reach && blocks < step/packet.BlockSize; blocks++ {
+		end := min(reach, packet.BlockStart(r.To)+packet.BlockSize)
+		gathered := r.To
+		for gathered < end && r.pieces[gathered] != nil {
+			gathered++
+		}
+		if gathered < end && now-r.movedAt < 2*trail.WantLife {
+			return
+		}
+		if rs.takePieces(r, gathered); r.To < end {
+			// The rest is damaged, false or not coming. Its holder may only have said so, and others must go on.
+			maps.DeleteFunc(r.pieces, func(n uint64, _ []byte) bool { return n >= r.To })
+			r.restUntil, r.failedAt, r.rest = now+r.rest, reach, min(2*r.rest, longestRest)
+			return
+		}
+		r.movedAt, r.rest, r.restUntil, r.failedAt = now, gapPatience, 0, 0
+	}
+	r.movedAt = now
+}
+
+// queueReady reports whether all of a rescue's ready updates have gone to the waiting room. Where publishers
+// keep that full, its share of the room is its share of the pace.
+func (rs *Rescuer) queueReady(now time.Duration, r *rescue, reach uint64) bool {
+	for ; len(r.ready) > 0; r.ready = r.ready[1:] {
+		load, share := rs.post.Load(), leastShare
+		if needed := float64(reach-r.To) / load.Pace / (r.dueAt - now).Seconds(); needed > leastShare && needed <= 1 {
+			share = mostShare
+		}
+		own := share * float64(load.Room)
+		crowded := min(load.Waiting, float64(load.Recovered)) >= own || load.Waiting >= float64(load.Room)+own
+		if crowded && load.Recovered > 0 || !rs.post.Recover(now, r.ready[0]) {
+			return false
+		}
+	}
+	return true
+}
+
+// settle tells the holders of a stretch that has stopped growing, once all its updates are accepted. It
+// reports whether that is done.
+func (rs *Rescuer) settle(now time.Duration, r *rescue) bool {
+	load := rs.post.Load()
+	if r.settled == r.To {
+		r.since = load.Head
+		return true
+	}
+	if r.next.To != r.To && load.Recovered == 0 {
+		r.next = message.Settlement{Stretch: r.Stretch, Term: rs.shelf.replica.Term().Term, Since: r.since, Packets: load.Head}
+	}
+	if r.next.To == r.To && load.Confirmed >= r.next.Packets {
+		r.settled = r.To
+		rs.shelf.Trail.Settle(rs.post.Sign(r.next))
+		rs.shelf.tendBy(now)
+	}
+	return r.settled == r.To
+}
+
+// unfinished lists the rescues that have more to do.
+func (rs *Rescuer) unfinished() (open []stretch.Stretch) {
+	for _, r := range rs.rescues {
+		if r.settled < r.To || rs.reach(r) > max(r.To, r.failedAt) {
+			open = append(open, r.Stretch)
+		}
+	}
+	return open
+}

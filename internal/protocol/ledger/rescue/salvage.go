@@ -1,0 +1,114 @@
+package rescue
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	// step is how many packets are moved or read at a time, and so the free room that a salvage needs.
+	step = 16 * packet.BlockSize
+	// stepRest follows each step of reading.
+	stepRest = 10 * time.Millisecond
+	// diskRetry is how long after a failure the next try comes.
+	diskRetry = time.Second
+	// readTries is how often a salvage tries again, in all, for packets that the disk fails to read.
+	readTries = 60
+)
+
+// salvage is the move of a stranded tail from the log's files to the shelf. It goes from the end
+// backwards, and each step frees its room only once its copy is synced. Meanwhile the node takes part in
+// its new term from memory, and the tail is claimed and served from where it lies, however long that takes.
+type salvage struct {
+	term     packet.Term
+	tail     *store.Tail
+	syncing  bool
+	failures int // to read
+}
+
+// Strand cuts the log back to its first keep packets, and saves the rest as a branch of logTerm.
+func (s *Shelf) Strand(now time.Duration, logTerm packet.Term, keep uint64) {
+	end := s.log.End()
+	if end <= keep {
+		// Even beyond the log's end: packets that could not be read may be readable after a restart.
+		s.log.Withdraw(now, keep, math.MaxUint64)
+		return
+	}
+	from := keep
+	if p, ok := s.parsed(keep); ok {
+		from -= p.Back // the fork fell inside an update
+	}
+	// A salvage that a crash cut short may have left only packets of an earlier term.
+	for _, b := range s.branches {
+		if b.log.Has(end) && s.terms.Reach(s.terms.Find(logTerm), b.term, end) == end {
+			logTerm = b.term
+		}
+	}
+	s.salvages = append(s.salvages, &salvage{term: logTerm, tail: s.log.Detach(now, packet.BlockStart(from), keep)})
+}
+
+// Salvage takes a step of any salvage at once, for a caller that keeps no time, and reports whether there is more.
+func (s *Shelf) Salvage(now time.Duration) bool {
+	if len(s.salvages) > 0 {
+		s.moveTail(now)
+	}
+	return len(s.salvages) > 0
+}
+
+// moveTail takes the oldest salvage one step on.
+func (s *Shelf) moveTail(now time.Duration) {
+	m := s.salvages[0]
+	if m.syncing {
+		return
+	}
+	end := m.tail.End()
+	if end == 0 {
+		s.salvages = s.salvages[1:]
+		m.tail.Close(now)
+		s.tendBy(now)
+		return
+	}
+	from := (end - 1) / step * step
+	moved := func(now time.Duration, err error) {
+		if m.syncing = false; s.closed {
+			return
+		}
+		if err != nil {
+			m.tail.Stall(err)
+			s.tendBy(now + diskRetry)
+			return
+		}
+		m.tail.Release(from)
+		s.tendBy(now)
+	}
+	b, err := s.openBranch(now, m.term)
+	if err == nil {
+		err = m.copyTo(now, b.log, from, end)
+	}
+	if err != nil {
+		moved(now, err)
+		return
+	}
+	m.syncing = true
+	b.log.Sync(now, moved)
+}
+
+func (m *salvage) copyTo(now time.Duration, log *store.Log, from, to uint64) error {
+	for n := from; n < to; n++ {
+		if log.Read(n, nil) != nil {
+			continue
+		}
+		raw, err := m.tail.Read(n)
+		if err != nil && m.failures < readTries {
+			m.failures++
+			return err
+		}
+		if raw != nil {
+			log.Put(now, n, raw)
+		}
+	}
+	return nil
+}

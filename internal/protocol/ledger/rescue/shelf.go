@@ -1,0 +1,235 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/rescue/trail"
+	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/store"
+)
+
+// branchPrefix starts the names of the files of a branch's log.
+const branchPrefix = "stranded-%d-%016x-"
+
+var errRemoving = errors.New("an earlier branch's files are still being removed")
+
+// Shelf is all that a node holds of histories that the stream has left. A packet comes here by a salvage,
+// and leaves only by a sweep, which has found its updates in the node's own synced history.
+type Shelf struct {
+	replica Replica
+	log     *store.Log
+	terms   *lineage.Tree
+	folder  vfs.FS
+	disk    store.Runner
+	// Trail is the node's part in carrying branches to the post.
+	Trail *trail.Trail
+
+	branches []*branch
+	salvages []*salvage    // oldest first; only the first moves
+	sweeper  sweeper       // at rest while there is a salvage
+	removing int           // branches whose files are on their way off the disk
+	dueAt    time.Duration // of the next step
+	closed   bool
+}
+
+// branch holds verified packets of one term's history, marked or not: the only mark may have died with
+// the post.
+type branch struct {
+	term packet.Term
+	log  *store.Log
+}
+
+func (s *Shelf) tendBy(at time.Duration) { s.dueAt = min(s.dueAt, at) }
+
+// Deadline is when Wake is next due, or control.Never.
+func (s *Shelf) Deadline() time.Duration {
+	due := s.dueAt
+	for _, b := range s.branches {
+		due = min(due, b.log.Deadline())
+	}
+	return due
+}
+
+// Close lets go of the files.
+func (s *Shelf) Close() (err error) {
+	s.closed = true
+	for _, b := range s.branches {
+		err = errors.Join(err, b.log.Close())
+	}
+	return err
+}
+
+func (s *Shelf) find(term packet.Term) *branch {
+	for _, b := range s.branches {
+		if b.term == term {
+			return b
+		}
+	}
+	return nil
+}
+
+// Held lists every packet on the shelf or on its way there.
+func (s *Shelf) Held() stretch.Set {
+	var all []stretch.Stretch
+	for _, b := range s.branches {
+		for from, to := range b.log.Runs {
+			all = append(all, stretch.Stretch{Branch: b.term, From: from, To: to})
+		}
+	}
+	for _, m := range s.salvages {
+		for from, to := range m.tail.Runs {
+			all = append(all, stretch.Stretch{Branch: m.term, From: from, To: to})
+		}
+	}
+	return stretch.Join(all)
+}
+
+// Read returns a packet that Held lists, or nil.
+func (s *Shelf) Read(term packet.Term, n uint64) (raw []byte) {
+	if b := s.find(term); b != nil {
+		raw = b.log.Read(n, nil)
+	}
+	for _, m := range s.salvages {
+		if raw == nil && m.term == term {
+			raw, _ = m.tail.Read(n) // whoever wants it asks again
+		}
+	}
+	return raw
+}
+
+// Open finds the branches in a node's folder.
+func Open(now time.Duration, c Config) (*Shelf, error) {
+	s := &Shelf{replica: c.Replica, log: c.Log, terms: c.Terms, folder: c.FS, disk: c.Disk, dueAt: control.Never}
+	s.Trail = trail.New(c.ID, trailHost{s}, c.Outbox)
+	names, err := s.folder.List()
+	for _, name := range names {
+		var term packet.Term
+		if _, scanErr := fmt.Sscanf(name, branchPrefix, &term.Count, &term.Nonce); scanErr == nil && err == nil {
+			_, err = s.openBranch(now, term)
+		}
+	}
+	return s, err
+}
+
+// Enter follows the node into a new term, once Strand has cut its log back.
+func (s *Shelf) Enter(now time.Duration) {
+	s.Trail.Enter(s.replica.Term().Term)
+	s.sweeper = sweeper{} // it was reading another history
+	s.tendBy(now)
+}
+
+// Heard takes a neighbour's message about stranded packets.
+func (s *Shelf) Heard(now time.Duration, port control.Port, raw []byte) {
+	if s.Trail.Heard(now, port, raw); message.KindOf(raw) == message.KindSettlement {
+		s.tendBy(now)
+	}
+}
+
+// Branch returns the log of a branch, for packets that the caller has verified.
+func (s *Shelf) Branch(now time.Duration, term packet.Term) (*store.Log, error) {
+	b, err := s.openBranch(now, term)
+	if err != nil {
+		return nil, err
+	}
+	return b.log, nil
+}
+
+// Logs yields the log of each branch.
+func (s *Shelf) Logs(yield func(*store.Log) bool) {
+	for _, b := range s.branches {
+		if !yield(b.log) {
+			return
+		}
+	}
+}
+
+func (s *Shelf) branchFolder(term packet.Term) vfs.FS {
+	return vfs.Prefixed(s.folder, fmt.Sprintf(branchPrefix, term.Count, term.Nonce))
+}
+
+func (s *Shelf) openBranch(now time.Duration, term packet.Term) (*branch, error) {
+	if b := s.find(term); b != nil {
+		return b, nil
+	}
+	if s.removing > 0 {
+		return nil, errRemoving
+	}
+	log, err := s.replica.OpenLog(now, s.branchFolder(term))
+	if err != nil {
+		return nil, err
+	}
+	b := &branch{term, log}
+	s.branches = append(s.branches, b)
+	return b, nil
+}
+
+// Wake does what is due of the shelf's slow work, a bounded step at a time.
+func (s *Shelf) Wake(now time.Duration) {
+	for _, b := range s.branches {
+		b.log.Wake(now)
+	}
+	if now < s.dueAt {
+		return
+	}
+	s.dueAt = control.Never
+	s.restore(now)
+	if len(s.salvages) > 0 {
+		s.moveTail(now)
+		return
+	}
+	s.sweep(now)
+	s.removeEmptyBranches()
+}
+
+// restore gives the log what it lacks of a branch that has become the stream's history again.
+func (s *Shelf) restore(now time.Duration) {
+	room, restored := min(s.log.Room(), step), false
+	for _, run := range s.standing() {
+		end := s.shared(run.Branch, run.To)
+		for n := s.log.Missing(run.From); n < end; n = s.log.Missing(n + 1) {
+			if room--; room < 0 {
+				s.tendBy(now + stepRest)
+				break
+			}
+			if raw := s.shelved(run.Branch, n); raw != nil {
+				s.log.Put(now, n, raw)
+				restored = true
+			}
+		}
+	}
+	if restored {
+		s.replica.Restored(now)
+	}
+}
+
+func (s *Shelf) removeEmptyBranches() {
+	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool {
+		if b.log.End() > 0 || b.log.Stats().Damaged > 0 { // what could not be read may be readable after a restart
+			return false
+		}
+		folder, err := s.branchFolder(b.term), b.log.Close()
+		// Files that a failure leaves behind are swept again after the next start.
+		s.removing++
+		s.disk.Run(func() error { return errors.Join(err, removeAll(folder)) }, func(now time.Duration, _ error) {
+			s.removing--
+			s.tendBy(now)
+		})
+		return true
+	})
+}
+
+func removeAll(folder vfs.FS) error {
+	names, err := folder.List()
+	for _, name := range names {
+		err = errors.Join(err, folder.Remove(name))
+	}
+	return errors.Join(err, folder.SyncDir())
+}
