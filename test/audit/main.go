@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidecast/test/audit/cases"
 	"tidecast/test/audit/disk"
 	"tidecast/test/audit/history"
 )
@@ -27,15 +28,19 @@ import (
 // longest bounds a run in which the product keeps missing deadlines.
 const longest = 10 * time.Minute
 
+var errTooLong = fmt.Errorf("not finished in %v", longest)
+
 type options struct {
 	seed                 uint64
+	jobs                 int
 	stories, binary, out string
 }
 
 func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "draws the links, faults and updates")
-	flag.StringVar(&o.stories, "stories", "crashes,tablet-disks,post-disks,promotion,absence,links", "which to run, side by side; quick is the short one")
+	flag.StringVar(&o.stories, "stories", "load,cases", "which to run: names, load for all those under load, or cases for all the scripted ones")
+	flag.IntVar(&o.jobs, "jobs", 8, "how many cases run at once")
 	flag.StringVar(&o.binary, "binary", "", "the program to audit (default: build this checkout's)")
 	flag.StringVar(&o.out, "out", "", "a folder for each story's diary and record (default: a temporary one, kept on failure)")
 	flag.Parse()
@@ -48,11 +53,9 @@ func main() {
 func audit(o options) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
-	names := strings.Split(o.stories, ",")
-	for _, name := range names {
-		if !slices.ContainsFunc(stories, func(s story) bool { return s.name == name }) {
-			return fmt.Errorf("there is no story %q", name)
-		}
+	slots, scripts, err := choose(strings.Split(o.stories, ","))
+	if err != nil {
+		return err
 	}
 	scratch, err := os.MkdirTemp("", "tidecast-audit-")
 	if err != nil {
@@ -72,7 +75,83 @@ func audit(o options) (err error) {
 			return fmt.Errorf("%w: %s", err, out)
 		}
 	}
-	mountPoint := filepath.Join(scratch, "disks")
+	if o.binary, err = filepath.Abs(o.binary); err != nil {
+		return err
+	}
+	// The cases come first and alone, since their bulk would spoil the others' rates.
+	return errors.Join(playCases(ctx, o, scripts), tellStories(ctx, o, slots, filepath.Join(scratch, "disks")))
+}
+
+func choose(names []string) (slots []int, scripts []cases.Case, err error) {
+	for _, name := range names {
+		before := len(slots) + len(scripts)
+		for slot, s := range stories {
+			if name == s.name || name == "load" && !s.quick {
+				slots = append(slots, slot)
+			}
+		}
+		for _, c := range cases.All {
+			if name == c.Name || name == "cases" {
+				scripts = append(scripts, c)
+			}
+		}
+		if len(slots)+len(scripts) == before {
+			return nil, nil, fmt.Errorf("there is no story %q", name)
+		}
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots), scripts, nil
+}
+
+func playCases(ctx context.Context, o options, scripts []cases.Case) error {
+	failures := make([]error, len(scripts))
+	turns := make(chan struct{}, max(1, o.jobs))
+	var running sync.WaitGroup
+	for i, c := range scripts {
+		turns <- struct{}{}
+		running.Go(func() {
+			failures[i] = playCase(ctx, o, c)
+			<-turns
+		})
+	}
+	running.Wait()
+	return errors.Join(failures...)
+}
+
+func playCase(ctx context.Context, o options, c cases.Case) error {
+	diary, dir, err := newDiary(o, c.Name)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithTimeoutCause(ctx, longest, errTooLong)
+	defer stop()
+	began := time.Now()
+	broken := c.Run(ctx, cases.Setting{Binary: o.binary, Seed: o.seed, Host: ownAddress(250), Diary: diary})
+	if broken == nil {
+		fmt.Printf("%s, %.0f s: passed\n", c.Name, time.Since(began).Seconds())
+		return diary.Close()
+	}
+	fmt.Printf("%s, %.0f s: BROKEN: %v\n", c.Name, time.Since(began).Seconds(), broken)
+	return errors.Join(diary.Close(), brokenIn(o, c.Name, dir))
+}
+
+func newDiary(o options, name string) (diary *os.File, dir string, err error) {
+	dir = filepath.Join(o.out, fmt.Sprintf("%s-%d", name, o.seed))
+	if err = os.MkdirAll(dir, 0o700); err == nil {
+		diary, err = os.Create(filepath.Join(dir, "diary.txt"))
+	}
+	return diary, dir, err
+}
+
+func brokenIn(o options, name, dir string) error {
+	return fmt.Errorf("a promise is broken; see %s, and rerun with -stories %s -seed %d", dir, name, o.seed)
+}
+
+// tellStories runs stories under load, side by side.
+func tellStories(ctx context.Context, o options, slots []int, mountPoint string) error {
+	if len(slots) == 0 {
+		return nil
+	}
 	if err := os.Mkdir(mountPoint, 0o700); err != nil {
 		return err
 	}
@@ -80,14 +159,12 @@ func audit(o options) (err error) {
 	if err != nil {
 		return err
 	}
-	ctx, stop = context.WithTimeoutCause(ctx, longest, fmt.Errorf("not finished in %v", longest))
+	ctx, stop := context.WithTimeoutCause(ctx, longest, errTooLong)
 	defer stop()
 	failures := make([]error, len(stories))
 	var running sync.WaitGroup
-	for slot, s := range stories {
-		if slices.Contains(names, s.name) {
-			running.Go(func() { failures[slot] = tell(ctx, o, mount, slot) })
-		}
+	for _, slot := range slots {
+		running.Go(func() { failures[slot] = tell(ctx, o, mount, slot) })
 	}
 	running.Wait()
 	return errors.Join(append(failures, mount.Close())...)
@@ -96,11 +173,7 @@ func audit(o options) (err error) {
 // tell runs one story, and judges and saves its record.
 func tell(ctx context.Context, o options, mount *disk.Mount, slot int) error {
 	s := stories[slot]
-	dir := filepath.Join(o.out, fmt.Sprintf("%s-%d", s.name, o.seed))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	diary, err := os.Create(filepath.Join(dir, "diary.txt"))
+	diary, dir, err := newDiary(o, s.name)
 	if err != nil {
 		return err
 	}
@@ -124,7 +197,7 @@ func tell(ctx context.Context, o options, mount *disk.Mount, slot int) error {
 		err = os.WriteFile(filepath.Join(dir, "record.json"), record, 0o600)
 	}
 	if len(result.Breaches) > 0 {
-		return errors.Join(err, fmt.Errorf("a promise is broken; see %s, and rerun with -stories %s -seed %d", dir, s.name, o.seed))
+		return errors.Join(err, brokenIn(o, s.name, dir))
 	}
 	return err
 }

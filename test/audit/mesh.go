@@ -66,7 +66,13 @@ func (m *mesh) command(ctx context.Context, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// build enrols a site, and lays out its links and disks. Nodes get loopback addresses that belong to this process.
+// ownAddress returns a loopback address that belongs to this process.
+func ownAddress(n int) netip.Addr {
+	pid := os.Getpid()
+	return netip.AddrFrom4([4]byte{127, 128 + byte(pid>>8)%127, byte(pid), byte(n)})
+}
+
+// build enrols a site, and lays out its links and disks.
 func (m *mesh) build(slot int) error {
 	site := filepath.Join(m.dir, "site")
 	for _, args := range [][]string{{"init", "--tablets", fmt.Sprint(nodeCount - 1)}, {"spare", fmt.Sprint("tablet-", spare)}} {
@@ -83,9 +89,8 @@ func (m *mesh) build(slot int) error {
 		if err != nil {
 			return err
 		}
-		pid := os.Getpid()
 		m.nodes[i] = &node{
-			index: i, host: netip.AddrFrom4([4]byte{127, 128 + byte(pid>>8)%127, byte(pid), byte(slot*nodeCount + i + 1)}),
+			index: i, host: ownAddress(slot*nodeCount + i + 1),
 			syncTime: time.Duration(2+m.random.IntN(20)) * time.Millisecond,
 		}
 		m.insert(i, image)

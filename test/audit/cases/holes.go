@@ -1,0 +1,269 @@
+package cases
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// The log's documented format.
+const (
+	block, segment, slot = 64, 16384, 1156
+	// longLog is just over three segments, so a tablet with the least quota keeps none of the first two.
+	longLog = 52000
+	// perHole is the most updates that one lost packet may cost: its block, and one that straddles its edge.
+	perHole = block + 1
+)
+
+var holeCases = []Case{
+	{"rot-at-the-post", rotAtThePost},
+	{"emptied-post", emptiedPost},
+	{"rot-beyond-quotas", rotBeyondQuotas},
+	{"lost-segments", lostSegments},
+	{"shared-history", sharedHistory},
+	{"late-small-tablet", lateSmallTablet},
+	{"rot-everywhere", rotEverywhere},
+	{"holder-returns", holderReturns},
+}
+
+func (s *site) log(i int) string { return filepath.Join(s.nodes[i].folder, "log") }
+
+func segmentOf(folder string, packet int) string {
+	return filepath.Join(folder, fmt.Sprintf("%012d.seg", packet/segment*segment))
+}
+
+// rot flips a bit in each of these packets.
+func (s *site) rot(folder string, packets ...int) {
+	s.note("rot in packets %v of %s", packets, folder)
+	for _, packet := range packets {
+		file := must(os.OpenFile(segmentOf(folder, packet), os.O_RDWR, 0))
+		one, at := make([]byte, 1), int64(packet%segment*slot+200)
+		must(file.ReadAt(one, at))
+		expect(one[0] != 0, "packet %d of %s is not where the manual says", packet, folder)
+		one[0] ^= 1
+		must(file.WriteAt(one, at))
+		check(file.Close())
+	}
+}
+
+func (s *site) logSize(i int) (size int64) {
+	_ = filepath.WalkDir(s.log(i), func(_ string, entry fs.DirEntry, err error) error { // a file may go meanwhile
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return nil
+	})
+	return size
+}
+
+func (s *site) limit(quota string, nodes ...int) {
+	for _, i := range nodes {
+		s.nodes[i].flags = []string{"--quota", quota}
+	}
+}
+
+// fill publishes a long log, and waits until the nodes have it.
+func (s *site) fill(nodes ...int) {
+	labels := series("old", longLog)
+	s.publish(post, labels...)
+	s.reaches(labels[longLog-1], nodes...)
+}
+
+func (s *site) awaitShedding(nodes ...int) {
+	for _, i := range nodes {
+		s.await(patience, func() string {
+			return unless(s.logSize(i) <= 40<<20, "the log of node %d takes %d bytes, over its quota", i, s.logSize(i))
+		})
+	}
+}
+
+// smallTablets leaves the first two segments on the post alone.
+func (s *site) smallTablets() {
+	s.enrol(2)
+	s.limit("40MB", 1, 2)
+	s.start(s.all()...)
+	s.fill(1, 2)
+	s.awaitShedding(1, 2)
+}
+
+// goesOn needs a new update to be accepted at the post, and to reach these nodes.
+func (s *site) goesOn(nodes ...int) {
+	label := fmt.Sprint("new-", len(s.accepted))
+	s.publish(post, label)
+	s.reaches(label, nodes...)
+}
+
+func rotAtThePost(s *site) {
+	s.smallTablets()
+	s.rot(s.log(post), 100)
+	v := s.allBut(perHole, post)
+	expect(len(v.gaps) == 1 && v.gaps[0].Kind == "hole", "a reader at the post has %v, and not one hole", v)
+	s.goesOn(1, 2)
+	s.restart(post)
+	s.promote(post)
+	s.goesOn(1, 2)
+	s.allBut(perHole, post)
+	r := s.try("", "subscribe", s.at(post), "--count", "200")
+	expect(r.err != nil, "subscribe crossed a hole unasked: %v", r)
+	r = s.run("subscribe", s.at(post), "--count", "200", "--skip-gaps")
+	expect(r.notices != "", "subscribe skipped a hole in silence")
+}
+
+func emptiedPost(s *site) {
+	s.smallTablets()
+	s.wipe(post)
+	s.start(post)
+	s.promote(post)
+	s.goesOn(post, 1, 2)
+	expect(s.accepted[fmt.Sprint("new-", longLog)][0] == longLog+1, "the emptied post did not go on after update %d", longLog)
+	for _, i := range s.all() {
+		s.allBut(2*segment+1, i)
+	}
+}
+
+// rotBeyondQuotas has a tablet mend its log from the post, through neighbours that have shed that part.
+func rotBeyondQuotas(s *site) {
+	s.enrol(3)
+	s.limit("40MB", 1, 2)
+	s.split([]int{post, 1, 2}, []int{1, 2, 3})
+	s.start(s.all()...)
+	s.fill(1, 2, 3)
+	s.awaitShedding(1, 2)
+	s.allBut(0, 3)
+	s.rot(s.log(3), 100, 20000)
+	s.follow(3, "1")
+	s.sleep(time.Second)
+	s.goesOn(3)
+	s.whole(3)
+	// An emptied tablet there needs everything that way.
+	s.wipe(3)
+	s.start(3)
+	s.goesOn(3)
+	s.whole(3)
+}
+
+// lostSegments damages a stopped post in larger ways. It finds out only after it has started.
+func lostSegments(s *site) {
+	s.smallTablets()
+	s.stop(post)
+	check(os.Remove(segmentOf(s.log(post), 0)))
+	check(os.Truncate(segmentOf(s.log(post), segment), 10000*slot+7))
+	s.rot(s.log(post), segment+500, 2*segment+500, longLog-2)
+	s.start(post)
+	s.promote(post)
+	s.goesOn(1, 2)
+	s.allBut(2*segment-10000+3*perHole, post)
+	// The post cannot look for this key's update in the part that is gone, and must not stop for that.
+	s.put(post, "a new key", "keyed")
+	s.restart(s.all()...)
+	s.goesOn(1, 2)
+}
+
+// sharedHistory loses the post where no tablet has room for the whole stream, but together they have it twice over.
+func sharedHistory(s *site) {
+	s.enrol(5)
+	tablets := s.all()[1:]
+	s.limit("60MB", tablets...)
+	s.start(s.all()...)
+	s.fill(tablets...)
+	s.sleep(10 * time.Second)
+	s.await(patience, func() string {
+		var copies [2]int
+		for _, i := range tablets {
+			for n := range copies {
+				if info, err := os.Stat(segmentOf(s.log(i), n*segment)); err == nil && info.Size() > segment*slot {
+					copies[n]++
+				}
+			}
+		}
+		return unless(min(copies[0], copies[1]) >= 2, "the two old segments are on %v tablets", copies)
+	})
+	s.wipe(post, s.random.IntN(len(tablets))+1)
+	for _, i := range s.all() {
+		if s.nodes[i].process == nil {
+			s.start(i)
+		}
+	}
+	s.goesOn(tablets...)
+	s.whole(post)
+}
+
+func lateSmallTablet(s *site) {
+	s.enrol(3)
+	s.limit("40MB", 3)
+	s.start(post, 1, 2)
+	s.fill(1, 2)
+	r := s.follow(3, "1")
+	s.start(3)
+	v := r.awaitUpdate(fmt.Sprint("old-", longLog))
+	expect(len(v.updates) == longLog, "a late tablet shed what its reader was waiting for: %v", v)
+	s.awaitShedding(3)
+	v = s.allBut(2*segment+1, 3)
+	expect(len(v.gaps) > 0 && v.gaps[0].Kind == "trimmed", "a reader of shed history has %v", v)
+	// With room again it fetches that back.
+	s.stop(3)
+	s.nodes[3].flags = nil
+	s.start(3)
+	s.awaitMended(3)
+}
+
+// awaitMended gives a node its time to find a holder, and then needs all of the stream from it.
+func (s *site) awaitMended(i int) {
+	s.await(patience, func() string {
+		r := s.follow(i, "1")
+		defer r.stop()
+		v := r.await(func(v view) string { return unless(len(v.gaps) > 0 || len(v.updates) >= len(s.accepted), "waits") })
+		return unless(len(v.gaps) == 0, "node %d still has %v", i, v)
+	})
+	s.whole(i)
+}
+
+// rotEverywhere damages every copy: one block in a different packet on each disk, and another in the same one.
+func rotEverywhere(s *site) {
+	s.open(3)
+	s.publish(post, series("old", 1000)...)
+	s.reaches("old-1000", s.all()...)
+	s.stop(s.all()...)
+	for _, i := range s.all() {
+		s.rot(s.log(i), 2*block+5+i, 10*block+5)
+	}
+	s.start(s.all()...)
+	s.promote(post)
+	s.goesOn(s.all()...)
+	readers := []*reader{s.follow(post, "1"), s.follow(1, "1"), s.follow(2, "1"), s.follow(3, "1")}
+	for _, r := range readers {
+		v := r.awaitUpdate("old-1000")
+		s.judge(r.node, v)
+		early := slices.ContainsFunc(v.gaps, func(gap event) bool { return gap.Seq < 10*block })
+		expect(!early, "every packet of the third block has three good copies in reach, but node %d has %v", r.node, v)
+		s.allBut(perHole, r.node)
+	}
+	s.wipe(3)
+	s.start(3)
+	s.goesOn(3)
+	s.allBut(perHole, 3)
+}
+
+// holderReturns has the only good copy of a packet away while the rest go on without it.
+func holderReturns(s *site) {
+	s.open(3)
+	s.publish(post, series("old", 1000)...)
+	s.reaches("old-1000", s.all()...)
+	s.stop(3)
+	s.sleep(3 * time.Second)
+	for _, i := range []int{post, 1, 2} {
+		s.rot(s.log(i), 300)
+	}
+	v := s.allBut(perHole, 1)
+	expect(len(v.gaps) == 1, "a reader at a hole has %v", v)
+	s.goesOn(1, 2)
+	s.start(3)
+	for _, i := range s.all() {
+		s.awaitMended(i)
+	}
+}

@@ -1,0 +1,177 @@
+package cases
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+var keyCases = []Case{
+	{"old-key", oldKey},
+	{"one-key-two-bodies", oneKeyTwoBodies},
+	{"one-key-two-sides", oneKeyTwoSides},
+	{"keys-outlive-posts", keysOutlivePosts},
+	{"curl-retries", curlRetries},
+	{"zeros", zeros},
+}
+
+func oneKeyTwoBodies(s *site) {
+	s.open(2)
+	s.signal(syscall.SIGSTOP, 1, 2)
+	labels := []string{"one", "two"}
+	var results [2]result
+	var answers [2]answer
+	var publishers sync.WaitGroup
+	for n, label := range labels {
+		publishers.Go(func() { results[n] = s.try(bodyOf(label), "publish", s.at(post), "--key", "k") })
+		publishers.Go(func() { answers[n] = s.request(post, "POST", "/v1/updates", "h", bodyOf("http-"+label)) })
+		s.sleep(500 * time.Millisecond)
+	}
+	s.signal(syscall.SIGCONT, 1, 2)
+	publishers.Wait()
+	for n, label := range labels {
+		s.told(results[n], label)
+		seq := s.put(post, "h", "http-"+label)
+		expect(answers[n].code != http.StatusOK || answers[n].seq() == seq, "http-%s was answered %v, and then as number %d", label, answers[n], seq)
+	}
+	expect(results[0].err == nil || results[1].err == nil, "neither was published: %v", results)
+	s.whole(s.all()...)
+}
+
+func oneKeyTwoSides(s *site) {
+	s.open(5, spare)
+	s.publishAs("gauges", post, "a", "b")
+	s.reaches("b", s.all()...)
+	s.split(west, east)
+	s.promote(spare)
+	s.publishAs("gauges", post, "a", "b", "both", "west-1", "west-2", "west-3")
+	s.publishAs("gauges", spare, "a", "b", "both", "east-1", "east-2")
+	for _, i := range []int{post, spare} {
+		s.put(i, "same", "same")
+		s.put(i, "differs", fmt.Sprint("differs-", i))
+	}
+	s.heal()
+	s.whole(s.all()...)
+	// Either side's publisher may run again. It may be refused, but may not be told a lie or publish twice.
+	before := len(s.accepted)
+	s.put(spare, "differs", "differs-0")
+	s.offer(spare, []string{"a", "b", "both", "west-1", "west-2", "west-3"}, "--key", "gauges")
+	s.publishAs("gauges", spare, "a", "b", "both", "east-1", "east-2", "east-3")
+	stream := s.whole(spare, post)
+	expect(len(stream.updates) == before+1, "the stream has %d updates, and not %d", len(stream.updates), before+1)
+}
+
+// keysOutlivePosts repeats a key, a batch and a named input wherever the post's memory of them could have gone.
+func keysOutlivePosts(s *site) {
+	s.open(3, spare)
+	seq := s.put(post, "abc", "keyed")
+	input, batch := series("input", 300), series("batch", 100)
+	again := func(i int, when string) {
+		got := s.put(i, `"abc"`, "keyed")
+		expect(got == seq, "%s, a repeat of number %d became number %d", when, seq, got)
+		s.publishAs("input", i, input...)
+		s.await(patience, func() string {
+			a := s.request(i, "POST", "/v1/updates/batch", "batch", lines(batch))
+			return unless(a.code == http.StatusOK, "%s, a batch is answered with %v", when, a)
+		})
+		s.publish(i, strings.ReplaceAll(when, " ", "-"))
+	}
+	for _, label := range batch {
+		s.doubtful[label] = true
+	}
+	again(post, "at first")
+	s.restart(post)
+	again(post, "after a crash")
+	s.stop(post)
+	for _, file := range must(filepath.Glob(filepath.Join(s.log(post), "index*"))) {
+		check(os.Truncate(file, 10))
+	}
+	s.start(post)
+	again(post, "with a damaged index")
+	s.rot(s.log(post), seq-1, 100, 350)
+	again(post, "with a damaged log")
+	s.wipe(post)
+	s.start(post)
+	again(post, "on an empty disk")
+	s.kill(post)
+	s.promote(spare)
+	again(spare, "at a spare")
+	stream := s.whole(1, 2, spare)
+	expect(len(stream.updates) == len(s.accepted)+len(batch), "the batch is not whole: %v", stream)
+}
+
+func oldKey(s *site) {
+	const others = 263000
+	s.open(2)
+	seq := s.put(post, "abc", "keyed")
+	var next atomic.Int64
+	var publishers sync.WaitGroup
+	for range 500 {
+		publishers.Go(func() {
+			for n := next.Add(1); n <= others && s.ctx.Err() == nil; n = next.Add(1) {
+				for s.request(post, "POST", "/v1/updates", fmt.Sprint("key-", n), "x").code != http.StatusOK && s.ctx.Err() == nil {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+	publishers.Wait()
+	for range 2 {
+		got := s.put(post, "abc", "keyed")
+		expect(got == seq, "after %d other keys, a repeat of number %d became number %d", others, seq, got)
+		s.restart(post)
+	}
+	got := s.put(post, "abd", "last")
+	expect(got == seq+others+1, "%d keys made %d updates", others, got-seq-1)
+}
+
+// curlRetries has no key. The witnesses stall for longer than each of the post's waits.
+func curlRetries(s *site) {
+	s.open(2)
+	for _, stall := range []time.Duration{16 * time.Second, 35 * time.Second} {
+		s.signal(syscall.SIGSTOP, 1, 2)
+		labels := series(fmt.Sprint("curl", stall), 3)
+		var curls []*exec.Cmd
+		for path, body := range map[string]string{"": bodyOf(labels[0]), "/batch": lines(labels[1:])} {
+			curl := exec.CommandContext(s.ctx, "curl", "-q", "-sS", "--noproxy", "*", "--retry", "20", "--retry-delay", "1",
+				"--data-binary", body, "http://"+s.nodes[post].http.String()+"/v1/updates"+path)
+			curl.Stdout, curl.Stderr = s.Diary, s.Diary
+			check(curl.Start())
+			curls = append(curls, curl)
+		}
+		s.sleep(stall)
+		s.signal(syscall.SIGCONT, 1, 2)
+		for _, curl := range curls {
+			check(curl.Wait())
+		}
+		for _, label := range labels {
+			s.doubtful[label] = true
+		}
+		s.goesOn(1, 2)
+	}
+	stream := s.whole(s.all()...)
+	expect(stream.has("curl16s-1") && stream.has("curl16s-3"), "curl's updates were not published: %v", stream)
+}
+
+func zeros(s *site) {
+	s.open(2)
+	for path, body := range map[string]string{
+		"":                       "",
+		"/batch?format=framed":   strings.Repeat("\x00", 4096),
+		"/stream?format=framed":  strings.Repeat("\x00", 4096),
+		"/batch?format=framed&":  "\x00\x00\x00\x01a\x00\x00\x00\x00",
+		"/batch?format=framed&&": "\x00\x00\x00\x01a\x00\x00\x00\x09cut",
+	} {
+		a := s.request(post, "POST", "/v1/updates"+path, "", body)
+		expect(strings.Contains(string(a.body), `"refused"`) && !strings.Contains(string(a.body), `"accepted"`), "%.20q at %s is answered with %v", body, path, a)
+	}
+	s.goesOn(1, 2)
+	s.whole(post)
+}
