@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,7 +16,7 @@ import (
 
 // message is an update or an error, as events and `subscribe --json` give them.
 type message struct {
-	Cursor, Text         string
+	Cursor, Origin, Text string
 	Base64               []byte
 	Recovered            bool
 	Kind, Resume, Reason string
@@ -54,6 +55,30 @@ func (m *mesh) roam() {
 			stop()
 		}
 	})
+}
+
+// watch records what a node says of how current it is.
+func (m *mesh) watch(node int) {
+	for sleep(m.ctx, time.Second) {
+		request, err := http.NewRequestWithContext(m.ctx, http.MethodGet, "http://"+m.nodes[node].address()+"/v1/status", nil)
+		if err != nil {
+			return
+		}
+		asked := m.now()
+		response, err := client.Do(request)
+		if err != nil {
+			continue // the node is down
+		}
+		var status struct {
+			Stale        float64 `json:"stale_s"`
+			NeverCurrent bool    `json:"never_current"`
+			Delivered    int
+		}
+		if errors.Join(json.NewDecoder(response.Body).Decode(&status), response.Body.Close()) == nil && response.StatusCode == http.StatusOK && !status.NeverCurrent {
+			claim := history.Claim{At: asked, Node: node, Stale: time.Duration(status.Stale * float64(time.Second)), Delivered: status.Delivered}
+			m.with(func(r *history.Record) { r.Claims = append(r.Claims, claim) })
+		}
+	}
 }
 
 func (r *reader) request(ctx context.Context, node int) {
@@ -97,7 +122,7 @@ func (r *reader) consume(from io.Reader, prefix string) {
 			r.m.surprise("%s got %.200s", r.reading.Name, data)
 		default:
 			r.cursor = got.Cursor
-			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Cursor), Recovered: got.Recovered}, append(got.Base64, got.Text...))
+			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Cursor), Recovered: got.Recovered, Origin: parseCursor(got.Origin)}, append(got.Base64, got.Text...))
 		}
 	}
 }

@@ -14,6 +14,7 @@ func (m *mesh) play(s story) {
 	m.start(everyone...)
 	for i := range m.nodes {
 		m.follow("the first reader", i)
+		m.clients.Go(func() { m.watch(i) })
 	}
 	m.roam()
 

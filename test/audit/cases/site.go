@@ -316,14 +316,22 @@ func (s *site) noteStatus() {
 
 func (s *site) promote(i int) { s.run("promote", s.at(i)) }
 
-// promoteAbove promotes a node that is out of the other's reach until its term is the higher.
+// promoteAbove gives a node that is out of the other's reach the higher term. Each promotion that finds
+// nobody in reach takes it a million higher.
 func (s *site) promoteAbove(i, other int) {
-	for range 6 {
-		if s.promote(i); s.status(i).Term > s.status(other).Term+1000 {
-			return
-		}
+	islands := s.air.islands
+	var without [][]int
+	for _, island := range islands {
+		without = append(without, slices.DeleteFunc(slices.Clone(island), func(n int) bool { return n == i }))
 	}
-	expect(false, "six promotions did not take node %d above node %d", i, other)
+	s.split(without...)
+	s.restart(i)
+	for range s.status(other).Term/1e6 + 1 {
+		s.try("", "promote", s.at(i), "--wait", "500ms")
+	}
+	s.split(islands...)
+	s.promote(i)
+	expect(s.status(i).Term > s.status(other).Term+1000, "promotions did not take node %d above node %d", i, other)
 }
 
 func (s *site) revoke(member, through int) {

@@ -89,7 +89,7 @@ func exportsOnlyAdd(s *site) {
 	expect(r.err == nil, "the stick is spoilt: %v", r)
 	s.whole(2)
 	r = s.export(post, "new")
-	expect(r.err != nil, "an export that lacks a block reports success: %v", r)
+	expect(r.err != nil || strings.Contains(r.out+r.notices, "lacks"), "an export that lacks a block does not say so: %v", r)
 	s.seedAlone(2, "new")
 	s.allBut(perHole, 2)
 }

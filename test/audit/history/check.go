@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -48,6 +49,7 @@ func Check(record *Record) Result {
 			}
 		}
 	}
+	c.checkClaims()
 	c.checkSpeed()
 	for _, surprise := range c.Surprises {
 		c.breach("operation", "%s", surprise)
@@ -75,6 +77,7 @@ func (c *checker) checkStream() {
 			if !c.MayBranch {
 				c.breach("prefix/branch", "number %d is flagged as recovered, with no cause for a branch", index+1)
 			}
+			c.checkOrigin(event)
 			continue
 		}
 		sequence := c.Updates[event.Update].Sequence
@@ -82,6 +85,45 @@ func (c *checker) checkStream() {
 			c.breach("prefix/order", "update %d of %s comes after update %d", event.Update, sequence, latest[sequence])
 		}
 		latest[sequence] = event.Update
+	}
+}
+
+func (c *checker) checkOrigin(event Event) {
+	if event.Origin.Seq == 0 || c.inStream(event.Origin) {
+		c.breach("prefix/origin", "number %d is said to be recovered from %v", event.Cursor.Seq, event.Origin)
+		return
+	}
+	for _, attempt := range c.Updates[event.Update].Attempts {
+		old := attempt.Cursor
+		if attempt.Verdict == Accepted && old.Term != "" && old != event.Cursor && old != event.Origin {
+			c.breach("prefix/origin", "number %d was accepted as %v, but is said to be recovered from %v", event.Cursor.Seq, old, event.Origin)
+		}
+	}
+}
+
+// crossing is the most that the post's word may take to reach a node, which its staleness does not count.
+const crossing = 5 * time.Second
+
+// checkClaims holds each node to its word that it had everything. Across a branch there are two posts to mean.
+func (c *checker) checkClaims() {
+	if c.MayBranch {
+		return
+	}
+	// soonest is when the first of the updates after each number was accepted.
+	soonest := make([]Time, len(c.stream)+1)
+	soonest[len(c.stream)] = math.MaxInt64
+	for index, event := range slices.Backward(c.stream) {
+		soonest[index] = soonest[index+1]
+		if event.Update != Foreign {
+			if attempt, ok := c.Updates[event.Update].Acceptance(); ok {
+				soonest[index] = min(soonest[index], attempt.Ended)
+			}
+		}
+	}
+	for _, claim := range c.Claims {
+		if lacked := soonest[min(claim.Delivered, len(c.stream))]; lacked < claim.At-claim.Stale-crossing {
+			c.breach("status/stale", "at %v node %d gave a staleness of %v, but lacked an update accepted at %v", claim.At, claim.Node, claim.Stale, lacked)
+		}
 	}
 }
 

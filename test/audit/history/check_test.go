@@ -43,10 +43,14 @@ func strand(r *Record) {
 	id, last := len(r.Updates), len(r.Updates)
 	r.Updates = append(r.Updates, Update{Attempts: []Attempt{{Verdict: Accepted, Cursor: Cursor{last, "0"}}}})
 	inEveryReading(r, func(e []Event) []Event {
-		return append(e, Event{At: r.End, Cursor: Cursor{last + 1, "1"}, Update: id, Recovered: true})
+		return append(e, Event{At: r.End, Cursor: Cursor{last + 1, "1"}, Update: id, Recovered: true, Origin: Cursor{last, "0"}})
 	})
 	b := r.Readings[1]
 	b.Events = slices.Insert(b.Events, last-1, Event{Cursor: Cursor{last, "0"}, Update: id}, Event{Cursor: Cursor{last - 1, "1"}, Notice: true})
+}
+
+func setOrigin(r *Record, origin Cursor) {
+	inEveryReading(r, func(e []Event) []Event { e[len(e)-1].Origin = origin; return e })
 }
 
 // startAfresh has reader b read update 1 and another of that term, and then undo both.
@@ -75,6 +79,23 @@ func longAway(r *Record) {
 		r.Updates[id] = Update{Size: 1024, Offered: at, Attempts: []Attempt{{Ended: at, Verdict: Accepted, Cursor: cursor}}}
 		inEveryReading(r, func(e []Event) []Event { return append(e, Event{At: at, Cursor: cursor, Update: id}) })
 	}
+}
+
+// longUpdate has 4 s of the stream in the judged time come as one update of that many packets.
+func longUpdate(r *Record, packets int) {
+	r.Updates[839].Size = packets * 1024
+	r.Updates[839].Offered = r.Updates[800].Offered
+	for id := 800; id < 839; id++ {
+		r.Updates[id] = Update{}
+	}
+	inEveryReading(r, func(e []Event) []Event {
+		e = slices.Delete(e, 800, 839)
+		for i := range e {
+			e[i].Cursor.Seq = i + 1
+			r.Updates[e[i].Update].Attempts[0].Cursor = e[i].Cursor
+		}
+		return e
+	})
 }
 
 func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
@@ -155,6 +176,12 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 			}
 		}, nil},
 		{"80% of the cut, flat out", func(r *Record) { *r = *steady(62500*time.Microsecond, 40) }, []string{"rate"}},
+		{"4 s spent on one long update", func(r *Record) { longUpdate(r, 40) }, nil},
+		{"a freeze of 4 s that ends in an update of two packets", func(r *Record) { longUpdate(r, 2) }, []string{"rate"}},
+		{"a recovered update with no old cursor", func(r *Record) { strand(r); setOrigin(r, Cursor{}) }, []string{"prefix/origin"}},
+		{"a recovered update with another's old cursor", func(r *Record) { strand(r); setOrigin(r, Cursor{3, "0"}) }, []string{"prefix/origin"}},
+		{"a node that is behind and says so", func(r *Record) { r.Claims = []Claim{{At: 20 * time.Second, Stale: 6 * time.Second, Delivered: 100}} }, nil},
+		{"a node that is behind and looks live", func(r *Record) { r.Claims = []Claim{{At: 20 * time.Second, Stale: time.Second, Delivered: 100}} }, []string{"status/stale"}},
 		{"a node that exits", func(r *Record) { r.Surprises = []string{"exit status 2"} }, []string{"operation"}},
 	} {
 		record := light()

@@ -52,7 +52,9 @@ type Event struct {
 	Cursor    Cursor
 	Update    int
 	Recovered bool `json:",omitempty"`
-	Notice    bool `json:",omitempty"`
+	// Origin is the cursor that a recovered update is said to have had.
+	Origin Cursor `json:",omitzero"`
+	Notice bool   `json:",omitempty"`
 	// Node gave the notice.
 	Node int `json:",omitempty"`
 }
@@ -76,6 +78,14 @@ type Bar struct {
 // Outage is a time in which the post was down, and the other nodes in reach of each other. It ends
 // when their readers seem to have every accepted update, or at the deadline for that.
 type Outage struct{ From, To Time }
+
+// Claim is what a node's status said, when asked at that time, of how current it was.
+type Claim struct {
+	At        Time
+	Node      int
+	Stale     time.Duration
+	Delivered int
+}
 
 // Link carries Rate packets a second each way, after loss.
 type Link struct {
@@ -104,6 +114,7 @@ type Record struct {
 	Readings []*Reading
 	Bars     []Bar
 	Outages  []Outage
+	Claims   []Claim
 	// Surprises are what a client or operator met that the documents rule out, such as a node that exits by itself.
 	Surprises []string
 	// Stalls are when the audit itself was kept from running, and for how long.

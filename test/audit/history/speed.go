@@ -32,6 +32,8 @@ type Speed struct {
 type progress struct {
 	times  []Time
 	totals []float64
+	// long marks the updates of several packets.
+	long []bool
 }
 
 func (c *checker) progressOf(events []Event) progress {
@@ -41,16 +43,24 @@ func (c *checker) progressOf(events []Event) progress {
 		if event.Update != Foreign {
 			total += c.Updates[event.Update].Packets()
 			p.times, p.totals = append(p.times, event.At), append(p.totals, total)
+			p.long = append(p.long, c.Updates[event.Update].Packets() > 1)
 		}
 	}
 	return p
 }
 
+// by counts the packets up to a time. A long update is seen only once it is whole, so its packets are spread
+// over the time since the update before it.
 func (p progress) by(t Time) float64 {
-	if n := sort.Search(len(p.times), func(i int) bool { return p.times[i] > t }); n > 0 {
-		return p.totals[n-1]
+	n := sort.Search(len(p.times), func(i int) bool { return p.times[i] > t })
+	if n == 0 {
+		return 0
 	}
-	return 0
+	total := p.totals[n-1]
+	if n < len(p.times) && p.long[n] {
+		total += (p.totals[n] - total) * float64(t-p.times[n-1]) / float64(p.times[n]-p.times[n-1])
+	}
+	return total
 }
 
 func (c *checker) checkSpeed() {
