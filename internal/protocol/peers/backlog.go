@@ -20,7 +20,8 @@ type backlog struct {
 	Stream
 	// demand is the highest pace of late. The post slows sharply at any trouble, and links that the
 	// stream will need again must not look spare meanwhile.
-	demand float64
+	demand   float64
+	heldBack float64 // the share of the last seconds in which the post has held back
 }
 
 // smooth moves a value one tick towards a sample.
@@ -34,6 +35,7 @@ func (b *backlog) sample(s Stream) {
 	smooth(&b.Intake, s.Intake, time.Second)
 	smooth(&b.Pace, s.Pace, 2*time.Second)
 	smooth(&b.Lag, s.Lag, time.Second)
+	smooth(&b.heldBack, float64(flag(s.HoldingBack, 1)), 4*time.Second)
 	smooth(&b.demand, 0, demandMemory)
 	b.demand = max(b.demand, b.Pace)
 }

@@ -42,16 +42,21 @@ func (c *Chooser) relieves(p *peer) bool {
 	return c.branch.squeeze != 0 && p.squeeze != c.branch.squeeze && p.root == c.island.root
 }
 
-// handsOver returns the link to the squeezed node, if this node holds it, has no other to spare, and may give it
-// up for a peer. That peer must surely be outside this branch.
+// handsOver returns the link to this node's parent, if it has no other to spare and may give that one up for
+// a peer: the parent squeezes it, or feeds it too slowly. The peer must surely be outside this branch, which
+// its squeeze or its lag shows.
 func (c *Chooser) handsOver(now time.Duration, p *peer) *slot {
-	if !c.relieves(p) || p.squeeze != 0 || now-c.branch.squeezeSince < squeezeSpread || !c.isTight() {
+	i := slices.IndexFunc(c.slots, func(s *slot) bool { return s.state == joined && s.id == c.branch.parent })
+	if i < 0 || p.root != c.island.root || !c.isTight() {
 		return nil
 	}
-	for _, s := range c.slots {
-		if parent := c.crowd.find(s.addr); s.id == c.branch.parent && parent != nil && parent.squeeze != c.branch.squeeze {
-			return s
-		}
+	link := c.slots[i]
+	parent := c.crowd.find(link.addr)
+	squeezed := c.relieves(p) && p.squeeze == 0 && now-c.branch.squeezeSince >= squeezeSpread &&
+		parent != nil && parent.squeeze != c.branch.squeeze
+	starved := pressure(c.backlog.Lag, p.lag) > 0 && p.lag < lagFull && !c.backlog.wellFed() && p.rate > ample*link.rate
+	if squeezed || starved {
+		return link
 	}
 	return nil
 }

@@ -73,3 +73,14 @@ func TestABranchMovesSoThatAnIslandGetsItsSlot(t *testing.T) {
 	p.event(20, fmt.Sprintf("link, a: %d, b: %d, pps: 400", hub, lone))
 	p.eachRadio(t, func(m *mesh) { m.expectServed(45, lone) })
 }
+
+func TestAStarvedBranchMovesToAFasterParent(t *testing.T) {
+	p := &plan{}
+	p.road(0, 1)
+	p.link(1, 2, 60)
+	for range 3 {
+		p.road(2, 1)
+	}
+	p.event(10, "link, a: 0, b: 2, pps: 400")
+	p.start(t, 1).expect(25, 400)
+}

@@ -33,10 +33,10 @@ const (
 func (b *backlog) reserve() float64 { return max(reserveRate, reserveTimes*b.demand) }
 
 // value is the weight of a link's rate on top of what other paths carry.
-// A rare pair is not left until a stream shows the need for it.
+// A rare pair is valued for the usual stream, until the post runs into a cut and so shows what is needed.
 func (b *backlog) value(rate, others float64, rare bool) float64 {
 	demand := b.demand
-	if rare {
+	if rare && b.heldBack < 0.5 {
 		demand = max(demand, assume.Stream)
 	}
 	below := func(level float64) float64 { return min(rate, max(0, level-others)) }
@@ -84,11 +84,15 @@ func (c *Chooser) gain(now time.Duration, p *peer, supply float64) float64 {
 		}
 		return tabletWeight*float64(max(c.island.size, c.view.size())) + rate
 	}
-	if c.handsOver(now, p) != nil && !math.IsInf(c.price(now), 1) {
-		return reliefWeight + rate + c.price(now) // which it will not have to pay
-	}
+	relief := 0.0
 	if c.relieves(p) {
-		return reliefWeight + rate
+		relief = reliefWeight
+	}
+	if parent := c.handsOver(now, p); parent != nil && !math.IsInf(c.price(now), 1) {
+		return relief + rate - parent.rate + c.price(now) // it pays with that link, and not the price
+	}
+	if relief > 0 {
+		return relief + rate
 	}
 	gain := rate * pressure(b.Lag, p.lag)
 	if b.wellFed() {
