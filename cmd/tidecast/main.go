@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newSiteCommand(), newNodeCommand(), newExportCommand(), newImportCommand(),
 		newPublishCommand(), newSubscribeCommand(), newStatusCommand(), newPromoteCommand(), newBridgeCommand(),
-		newSimCommand(), newClusterCommand(), newCheckCommand(), newDemoCommand(), newThrottleCommand(), newVersionCommand(),
+		newPlanCommand(), newSimCommand(), newClusterCommand(), newCheckCommand(), newDemoCommand(), newThrottleCommand(), newVersionCommand(),
 	)
 	return root
 }

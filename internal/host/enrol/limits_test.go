@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast/internal/base/sheet"
 	"tidecast/internal/base/site"
 )
 
@@ -66,8 +67,8 @@ func TestSheetsPastTheirLimitsAreRefused(t *testing.T) {
 		crowd = fmt.Appendf(crowd, "b%d\n", n)
 	}
 	for want, text := range map[string]string{
-		"4000000 cells":          "name" + strings.Repeat(",", maxCells+1),
-		"first 1000 rows":        strings.Repeat("title\n", maxHeadingRow) + "name\nboat\n",
+		"4000000 cells":          "name" + strings.Repeat(",", sheet.MaxCells+1),
+		"first 1000 rows":        strings.Repeat("title\n", sheet.MaxHeadingRow) + "name\nboat\n",
 		"at most 100000 members": string(crowd),
 	} {
 		_, err := ReadNames(strings.NewReader(text), "name")

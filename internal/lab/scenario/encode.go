@@ -30,6 +30,9 @@ func (s *Scenario) Encode() []byte {
 	for _, event := range s.Events {
 		fmt.Fprintf(&out, "  - %v\n", event)
 	}
+	if s.Names != nil {
+		fmt.Fprintf(&out, "names: %s\n", flowList(s.Names, strconv.Quote))
+	}
 	if s.Positions != nil {
 		fmt.Fprintf(&out, "positions: %s\n", flowList(s.Positions, func(p Point) string { return numbers(p[:]...) }))
 	} else {

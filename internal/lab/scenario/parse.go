@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 
@@ -24,7 +25,7 @@ func Read(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := Parse(text)
+	s, err := parseIn(filepath.Dir(path), text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -32,7 +33,9 @@ func Read(path string) (*Scenario, error) {
 }
 
 // Parse reads a scenario from YAML or JSON. An error names the line and the cause.
-func Parse(text []byte) (*Scenario, error) {
+func Parse(text []byte) (*Scenario, error) { return parseIn("", text) }
+
+func parseIn(folder string, text []byte) (*Scenario, error) {
 	if err := checkLength(text); err != nil {
 		return nil, err
 	}
@@ -59,7 +62,7 @@ func Parse(text []byte) (*Scenario, error) {
 	}
 	var err error
 	top := value{documents[0].Content[0], "the scenario", &err}
-	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "positions", "layout", "load", "events")
+	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "positions", "layout", "places", "post", "names", "load", "events")
 
 	s := New()
 	s.Name = top.key("name").text(s.Name)
@@ -68,12 +71,17 @@ func Parse(text []byte) (*Scenario, error) {
 	if s.Duration == 0 {
 		top.key("duration").mustBe("longer than 0s")
 	}
-	s.Nodes = top.required("nodes").whole(1, 1, MaxNodes)
+	if !top.key("places").present() {
+		top.required("nodes")
+		top.key("post").fail("post goes with places; otherwise the post is node 0")
+	}
+	s.Nodes = top.key("nodes").whole(1, 1, MaxNodes)
 	s.Radio.read(top.key("radio"))
 	s.Disk.read(top.key("disk"))
-	s.readSite(top)
+	s.readSite(top, folder)
 	s.readLoad(top.key("load"))
 	s.readEvents(top.key("events"))
+	s.numbers = nil
 	if err != nil {
 		return nil, err
 	}

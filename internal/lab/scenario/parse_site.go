@@ -8,28 +8,32 @@ import (
 )
 
 // readSite reads who can hear whom.
-func (s *Scenario) readSite(top value) {
+func (s *Scenario) readSite(top value, folder string) {
+	if top.key("places").present() {
+		top.key("names").fail("names cannot be given with places, which has its own")
+	}
+	s.readNames(top.key("names"))
 	var given []value
-	for _, key := range []string{"links", "positions", "layout"} {
+	for _, key := range []string{"links", "positions", "layout", "places"} {
 		if v := top.key(key); v.present() {
 			given = append(given, v)
 		}
 	}
 	switch {
 	case len(given) == 0:
-		top.fail("the scenario needs one of links, positions or layout")
+		top.fail("the scenario needs one of links, positions or layout, or a file of places")
 	case len(given) > 1:
-		given[1].fail("%s cannot be given with %s: use one of links, positions or layout", given[1].name, given[0].name)
+		given[1].fail("%s cannot be given with %s: use one of links, positions, layout or places", given[1].name, given[0].name)
 	case given[0].name == "links":
 		s.readLinks(given[0])
 	case given[0].name == "positions":
 		s.readPositions(given[0])
+	case given[0].name == "places":
+		s.readPlaces(top, folder)
 	default:
 		s.readLayout(given[0])
 	}
 }
-
-func (s *Scenario) node(v value) int { return v.whole(0, 0, s.Nodes-1) }
 
 func (s *Scenario) readLinks(v value) {
 	listed := map[[2]int]bool{}
@@ -56,7 +60,7 @@ func (s *Scenario) readPositions(v value) {
 		v.fail("there are %d positions for %d nodes", len(s.Positions), s.Nodes)
 	} else if inDegrees(s.Positions, s.Radio.RateByRange[0].Metres) {
 		v.fail("these positions look like degrees of latitude and longitude, and would put the whole site within a metre or two: " +
-			"give metres east and north of any point, at about 111,000 m to a degree of latitude")
+			"give metres east and north of any point, at about 111,000 m to a degree of latitude, or list them in a file of places")
 	} else if layout.TooDense(s.Positions, s.Radio.Reach()) {
 		v.fail("%v", layout.ErrTooDense)
 	}

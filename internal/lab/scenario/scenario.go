@@ -28,6 +28,7 @@ type Scenario struct {
 	Seed      uint64
 	Duration  time.Duration // publishing stops here; the run then drains
 	Nodes     int           // node 0 is the post
+	Names     []string      // one for each node, or none
 	Radio     Radio
 	Disk      Disk
 	Links     []Link
@@ -35,6 +36,8 @@ type Scenario struct {
 	Layout    *layout.Spec
 	Load      []Load  // in order of time
 	Events    []Event // in order of time, then of the file
+
+	numbers map[string]int // of Names, while the file is read
 }
 
 // Radio is what every node's radio has in common.

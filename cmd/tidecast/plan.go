@@ -1,0 +1,148 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/plan"
+	"tidecast/internal/lab/report"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/scenario/places"
+	"tidecast/internal/lab/sim"
+)
+
+const (
+	maxPlanRate = 10_000
+	// A plan that its trial does not confirm is made again for a cut that is wider by this factor.
+	widerCut   = 1.25
+	mostTrials = 3
+)
+
+type planFlags struct {
+	rate             float64
+	post, radio, out string
+	noTrial          bool
+}
+
+func newPlanCommand() *cobra.Command {
+	var f planFlags
+	cmd := &cobra.Command{
+		Use:   "plan FILE",
+		Short: "Say whether a site can carry a rate, and propose relays",
+		Long: `Read named places in latitude and longitude, from CSV or GeoJSON. Say who is out of reach and where the
+narrowest cut is, propose the fewest relays that can be found, and try the whole in the simulator.
+Rates follow from distance alone: hills and buildings are not known. It exits 0 if it has a plan that works.`,
+		Example: "  tidecast plan places.csv --rate 300",
+		Args:    arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return interruptibly(cmd, func() error { return f.run(cmd, args[0]) })
+		},
+	}
+	flags := cmd.Flags()
+	flags.Float64Var(&f.rate, "rate", 300, "`updates` of 1 KB a second")
+	flags.StringVar(&f.post, "post", "", "the post's `name` (default the place named \"post\" or \"command post\", or else the first)")
+	flags.StringVar(&f.radio, "radio", "", "take the radio's range, loss and links from this `scenario`")
+	flags.StringVar(&f.out, "out", "plan", "`folder` for relays.geojson, scenario.yaml and report.html")
+	flags.BoolVar(&f.noTrial, "no-trial", false, "do not confirm the plan in the simulator")
+	return cmd
+}
+
+func (f *planFlags) run(cmd *cobra.Command, path string) error {
+	p, err := f.survey(path)
+	if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	fmt.Fprint(out, p.Findings())
+	for trials, cut := 1, plan.Need(f.rate); ; trials, cut = trials+1, widerCut*max(cut, p.RelievedCut) {
+		if trials > 1 || !p.Enough() {
+			if !p.Propose(cut) {
+				return fmt.Errorf("found no way to a cut of %.0f with up to %d relays; try a lower --rate", cut, plan.MaxRelays)
+			}
+			fmt.Fprint(out, "\n", p.Proposal())
+		}
+		s, err := f.save(p, filepath.Base(path))
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "\nSaved relays.geojson and scenario.yaml in %s.\n", f.out)
+		if f.noTrial {
+			return nil
+		}
+		result, err := f.try(cmd, s)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "%sReport: %s\n", p.Outcome(result), filepath.Join(f.out, "report.html"))
+		if p.ConfirmedBy(result) {
+			return nil
+		} else if trials == mostTrials {
+			return errors.New("the simulator confirmed no plan; try a lower --rate")
+		}
+	}
+}
+
+func (f *planFlags) survey(path string) (*plan.Plan, error) {
+	if !(f.rate >= 1 && f.rate <= maxPlanRate) {
+		return nil, fmt.Errorf("--rate must be from 1 to %d", maxPlanRate)
+	}
+	all, err := places.Read(path, f.post)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"relays.geojson", "scenario.yaml"} {
+		if written := filepath.Join(f.out, name); sameFile(written, path) || sameFile(written, f.radio) {
+			return nil, fmt.Errorf("%s would be overwritten: give another --out", written)
+		}
+	}
+	model := scenario.New()
+	if f.radio != "" {
+		if model, err = scenario.Read(f.radio); err != nil {
+			return nil, err
+		}
+	}
+	return plan.Survey(all, model.Radio, f.rate)
+}
+
+func sameFile(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// save also removes the report of an earlier plan.
+func (f *planFlags) save(p *plan.Plan, name string) (*scenario.Scenario, error) {
+	s, err := p.Scenario(name)
+	if err == nil {
+		err = os.MkdirAll(f.out, 0o755)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, _ = os.Remove(filepath.Join(f.out, "report.html")), os.Remove(filepath.Join(f.out, "result.json"))
+	return s, errors.Join(
+		os.WriteFile(filepath.Join(f.out, "relays.geojson"), places.GeoJSON(p.Relays), 0o644),
+		os.WriteFile(filepath.Join(f.out, "scenario.yaml"), s.Encode(), 0o644))
+}
+
+func (f *planFlags) try(cmd *cobra.Command, s *scenario.Scenario) (*check.Result, error) {
+	notice(cmd, "simulating %d nodes for %v", s.Nodes, s.Duration)
+	run, err := sim.New(s, sim.Options{StandIn: true})
+	if err != nil {
+		return nil, err
+	}
+	records, err := run.Finish(cmd.Context())
+	if err != nil {
+		return nil, err
+	}
+	result, err := check.Judge(s, records)
+	if err != nil {
+		return nil, err
+	}
+	return result, report.Save(f.out, result)
+}
