@@ -156,25 +156,20 @@ func TestAClaimThatIsNeverMetHoldsUpNoOtherBranch(t *testing.T) {
 	s.await("every update", 2*time.Minute, func() bool { return s.lacking(5) == 0 })
 }
 
-func TestABranchThatIsTheHistoryAgainRefillsTheLog(t *testing.T) {
-	s := threeIslands(t)
-	s.takeOver(3)
-	s.crash(3)
-	s.cut[2] = s.cut[3] // it shelves the first island's updates, and finds no post
-	s.relink()
-	s.run(time.Second)
-	s.start(3)
-	s.crash(3)
-	s.cut[7], s.cut[2] = s.cut[0], -1
-	s.pairs = append(s.pairs, [2]int{1, 7})
-	s.relink()
-	s.takeOver(0)
-	s.takeOver(0)
+func TestABranchThatIsTheHistoryAgainMendsTheStream(t *testing.T) {
+	s := newStory(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 3}, {2, 4}, {4, 5}, {4, 6}, {5, 6}}, 6)
+	s.partition(4, 5, 6)
+	s.publishAt(0, 200)
 	s.run(3 * time.Second)
-	s.destroy(func() { s.wipe(0, 1) })
-	s.destroy(func() { s.rot(4, 7) })
-	if post := s.end(); post != 0 || len(s.owed) != 7 {
-		t.Fatalf("node %d won, and has %d updates", post, len(s.owed))
+	s.takeOver(6)
+	s.crash(6)
+	s.partition(2, 4, 5, 6) // node 2 shelves the updates, and finds no post
+	s.run(time.Second)
+	s.destroy(func() { s.rot(10, 0, 1, 3) })
+	s.takeOver(0)
+	s.takeOver(0)
+	if post := s.end(); post != 0 || len(s.owed) != 201 || s.status(0).Delivered != 201 {
+		t.Fatalf("%d updates are owed\n%s", len(s.owed), s.mesh)
 	}
 	s.expectEmptyShelves()
 }
