@@ -1,0 +1,93 @@
+# Keeping a stranded branch until it is seen in the stream
+
+## The problem
+
+Ten thousand random seeds lost nothing, yet five short stories each lost accepted updates. They had one root: a node deleted something
+because of what it had been told, or had not been told.
+
+| Story | What was believed |
+| --- | --- |
+| Three islands settle each other's branches, and a fourth term has neither | A settlement held for good, though the history with the new copies had itself been stranded. |
+| A post says accepted, dies before saving its mark, and its witnesses are wiped | A tail with no mark was never accepted. |
+| A holder's disk is full for 10 s | Joining the new term mattered more than the copy. |
+| One bad bit in a branch of 1,000 | Blocks had to return in order, so 872 good updates waited for ever. |
+| A second export from a damaged post | The stick should match the node. |
+
+Each is a test in `keeping_test.go` or `stick/adding_test.go`. The first three fail at the earlier ledger, and so do 14 of its sequences of up
+to three coarse moves.
+
+## Choices
+
+**A holder reads the new copies itself.**
+
+| Option | Outcome |
+| --- | --- |
+| Never delete a branch | Not built. It is safe, but each branch would cost its size for good, on tablets that are short of room. |
+| A settlement names the history that holds the copies, and a node in that history believes it | Sound if the post is right. But the post had just been shown to take two different updates for one. |
+| The settlement only says where to look | Chosen. A node compares 8,192 packets at a time, so memory is flat. Recovered updates come in order, so each search starts where the last ended. |
+
+A settlement that is only a hint need not be saved or flooded. So claims and settlements stopped being facts, and with them went the cap of
+4,096 claims, which any tablet could fill, and the call every 4 s for a holder that had drowned. The price: a post that restarts in the middle
+of a rescue fetches the branch again from its start. It publishes nothing twice.
+
+Pieces are compared, not whole updates. I first planned to assemble them, but an update that straddles two searches then looks like a
+fragment to both, and keeps its blocks for ever.
+
+**Unmarked tails come back too.** Saving the post's mark before it answers would add a sync to every acceptance, and would not help a tablet
+that holds the packets and never heard the mark. An unmarked update ended as Unknown, so delivering it is allowed.
+
+That had a cost which I had not foreseen. In seed 453 a rolled-back post rescued a tail that its publisher was retrying at that moment, so
+ordinary retries came out flagged as recovered, and might have passed earlier ones. A recovered update now waits while its publisher is working
+up to it.
+
+**The tail stays in the log's files until its copy is synced.** Before, a node left the mesh while it copied, and three timeouts decided when to
+give up. Now the log forgets the tail at once but writes nothing, as on a full disk, so the node joins its new term immediately. After a crash the
+folder is simply the old log, a little shorter. Renaming segments would need no room, but the fork's segment must still be split, and a disk that
+refuses writes may refuse renames.
+
+**A term opens past a hole.** Answers list what each voter can supply, so the post knows without a timeout that nobody has a block. It still wants
+every tablet's answer, or a promotion, for a hole from its last term: a publisher may be retrying an update that lies in it.
+
+I did not open a term beyond a damaged *last* block. The new term cannot sign the rest of that block. Starting at the next one would leave
+numbers that an unmarked tail on some absent tablet also uses.
+
+**A post still refills before it accepts.** In seed 213284 that takes 73 s over one link of 40 packets/s, and breaks `rate`. Opening at once and
+filling in behind would pass, but the post could not tell a retry of an old key from a new update. Finding a publisher's previous counter in the
+recent log is nearly a proof, and fails after a branch.
+
+**A stick is a ledger.** Export and import were two copies with different rules, and each had a bug. They are now one operation, so a stick
+that is given another history shelves its own tail as a node would.
+
+## Getting a branch to the post
+
+Twelve nodes, with three bridges of 100 packets/s between the islands, one of them far round, and a branch of 21,239 packets
+(`TestALongBranchReturnsOverTheWholeCut`):
+
+| Way | Packets/s |
+| --- | --- |
+| A flooded call for each block, answered along one path | 83 |
+| Heights from one flood; wants go to whichever neighbour owes least and least long | 143 |
+| The same, with holders ranked above all other nodes | 297 |
+
+The middle row surprised me. The flood reached the far bridge through the holders' own island first, so that bridge pointed the wrong way.
+With equal shares and no memory, a neighbour that claimed packets and never sent them was also asked first every time; a lapsed want now counts
+against it. On real processes, the audit's `long-branch` at seed 101 had missed `eventual` by 3 s, and now passes.
+
+Beside a flat-out publisher the old rescue queued one block for each turn of the waiting room, and got about 50 packets/s of 300. It now gets half,
+or nine tenths while that ends it in 50 s. Giving it everything would keep `admission` for a somewhat longer branch, but would stop fresh
+updates for as long as an hour's branch takes.
+
+The courier, which fetches old history, solves a similar problem. It finds holders by asking, within one history. Here the holders must speak
+first, and relays are in another history than the packets, so the two stayed apart.
+
+## Two promotions
+
+In seed 403621 the post was promoted, was held up by its disk, and then outbid the spare that the operator had turned to. Terms cannot tell
+which word came later, and clocks do not agree. But each node knows how long ago its own came, so calls now carry that age, and a fenced node
+with a younger promotion takes over again. Putting the age in the ballot does not work: a ballot may wait out a partition, and then looks new.
+
+## What the wider campaign found
+
+The first 800 seeds with upheavals failed 17 times. Five were one product bug: a hole mended behind the scheduler's back left a neighbour standing
+at that block for good. Ten had quotas of a third of a second of the stream, which no reader can keep up with; segments are now at least 512
+packets. Two were the checker, which did not know that a second promotion can make a stranded history the stream again.
