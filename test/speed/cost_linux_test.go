@@ -15,7 +15,7 @@ import (
 func BenchmarkCost(b *testing.B) {
 	const gap = time.Second / 300
 	all := span{b, startMesh(b, 0), 1, b.N * 9000, 1024}
-	cpuBefore, _ := all.usage()
+	before := all.usage()
 	bodies := make(chan []byte)
 	b.ResetTimer()
 	go func() {
@@ -27,27 +27,51 @@ func BenchmarkCost(b *testing.B) {
 	}()
 	all.carryFrom(bodies)
 	all.report()
-
-	cpu, megabytes := all.usage()
-	for i := range cpu {
-		cpu[i] = 100 * (cpu[i] - cpuBefore[i]) / b.Elapsed().Seconds()
-	}
-	b.ReportMetric(cpu[0], "post-%core")
-	b.ReportMetric(megabytes[0], "post-MB")
-	b.ReportMetric(slices.Max(cpu[1:]), "worst-tablet-%core")
-	b.ReportMetric(slices.Max(megabytes[1:]), "worst-tablet-MB")
+	all.reportUsage(before)
 }
 
-// usage is each node's CPU seconds, and its peak resident memory.
-func (s span) usage() (cpu, megabytes []float64) {
-	for _, p := range s.processes {
-		process, err := procfs.NewProc(p.pid)
-		s.must(err)
-		stat, err := process.Stat()
-		s.must(err)
-		status, err := process.NewStatus()
-		s.must(err)
-		cpu, megabytes = append(cpu, stat.CPUTime()), append(megabytes, float64(status.VmHWM)/1e6)
+// BenchmarkIdle reports what nodes use in 20 s with nothing to carry, once the mesh has settled.
+func BenchmarkIdle(b *testing.B) {
+	all := span{b, startMesh(b, 0), 1, 100, 1024}
+	all.carry()
+	time.Sleep(10 * time.Second)
+	before := all.usage()
+	b.ResetTimer()
+	time.Sleep(time.Duration(b.N) * 20 * time.Second)
+	b.StopTimer()
+	all.reportUsage(before)
+}
+
+// use is what a node has taken so far. A wake-up is any of its threads getting a core after sleeping.
+type use struct{ cpuSeconds, wakeUps, peakMegabytes float64 }
+
+func (s span) reportUsage(before []use) {
+	var cpu, wakeUps, megabytes []float64
+	for i, after := range s.usage() {
+		cpu = append(cpu, 100*(after.cpuSeconds-before[i].cpuSeconds)/s.Elapsed().Seconds())
+		wakeUps = append(wakeUps, (after.wakeUps-before[i].wakeUps)/s.Elapsed().Seconds())
+		megabytes = append(megabytes, after.peakMegabytes)
 	}
-	return cpu, megabytes
+	for unit, byNode := range map[string][]float64{"%core": cpu, "wakeups/s": wakeUps, "MB": megabytes} {
+		s.ReportMetric(byNode[0], "post-"+unit)
+		s.ReportMetric(slices.Max(byNode[1:]), "worst-tablet-"+unit)
+	}
+	s.ReportMetric(slices.Min(cpu[1:]), "best-tablet-%core")
+}
+
+func (s span) usage() (byNode []use) {
+	for _, p := range s.processes {
+		threads, err := procfs.AllThreads(p.pid)
+		s.must(err)
+		var u use
+		for _, thread := range threads {
+			stat, err := thread.Schedstat()
+			s.must(err)
+			status, err := thread.NewStatus()
+			s.must(err)
+			u = use{u.cpuSeconds + float64(stat.RunningNanoseconds)/1e9, u.wakeUps + float64(status.VoluntaryCtxtSwitches), float64(status.VmHWM) / 1e6}
+		}
+		byNode = append(byNode, u)
+	}
+	return byNode
 }
