@@ -127,7 +127,7 @@ func (d *Departures) Want(now time.Duration, cargo wire.Want) wire.Want {
 	switch {
 	case d.train == 1 || d.train == 0 && (d.highest == 0 || now >= d.overdueAt()):
 		return wire.WantNow
-	case d.vague && cargo != wire.WantNothing && d.freeAt > now:
+	case (d.vague || d.unchecked()) && cargo != wire.WantNothing && d.freeAt > now:
 		return max(cargo, wire.WantSoon)
 	}
 	return cargo

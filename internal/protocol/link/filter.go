@@ -85,9 +85,10 @@ func (f *filter) surprise(delay, noise float64) (late, variance float64) {
 	return delay - f.mean[finish] - f.mean[base], max(c[finish][finish]+2*c[finish][base]+c[base][base], 0) + noise
 }
 
-// correct takes in a surprise in a weighted sum of the unknowns.
-func (f *filter) correct(weights *vector, late, variance float64) {
-	_, _, with := f.project(weights)
+// correct takes in a surprise in a weighted sum of the unknowns, which was seen with that variance.
+func (f *filter) correct(weights *vector, late, noise float64) {
+	_, variance, with := f.project(weights)
+	variance += noise
 	for i := range unknowns {
 		gain := with[i] / variance
 		f.mean[i] += gain * late

@@ -30,6 +30,8 @@ const (
 // meter learns how long frames take on the air, and how long the radio's queue is, from when they arrive.
 type meter struct {
 	filter
+	ceiling   ceiling
+	bucket    bucket
 	loss      lossMeter
 	sentAt    time.Duration // of the last frame in the filter
 	longTrip  float64       // about the longest round trip of late, which bounds both waits and jitter
@@ -59,8 +61,13 @@ func newMeter(now time.Duration) meter {
 // so that any delay is first taken for a queue, and drained.
 func (m *meter) change() {
 	m.forget(finish, 10*unknown)
-	m.forget(airTime, min(unknown, m.longTrip))
-	m.forget(perByte, min(unknown, m.longTrip))
+	doubt := unknown
+	if m.air < negligible {
+		doubt = min(unknown, m.longTrip)
+	}
+	m.forget(airTime, doubt)
+	m.forget(perByte, doubt)
+	m.ceiling.deepest = 0
 	m.later, m.sooner, m.staleBase = 0, 0, true
 }
 
@@ -82,24 +89,34 @@ func (m *meter) pass(frame *departure) {
 	wander := airWander * airWander * m.air * m.air * gap
 	m.covariance[airTime][airTime] += wander
 	m.covariance[perByte][perByte] += wander
-	if m.staleBase {
+	switch {
+	case m.bucket.tokens: // no more is known until a frame queues
+		m.mean[finish] = max(m.mean[finish]-gap, 0)
+		m.forget(finish, m.longTrip+m.air)
+	case m.staleBase:
 		m.waitWarily(gap)
-	} else {
+	default:
 		m.wait(gap)
 	}
 	// A lost frame takes its air time and one that the radio dropped does not, and they look alike.
+	full := m.ceiling.near(m.mean[finish], m.air)
+	if full {
+		m.ceiling.count(frame.missing)
+	}
 	if m.swamped = m.swamped || m.full(); m.swamped {
 		m.loss.discard()
-	} else if frame.described && m.timed > 0 { // a link's first frames may beat the handshake to the peer
+	} else if frame.described && !full && m.timed > 0 { // a link's first frames may beat the handshake to the peer
 		m.loss.note(frame.missing)
 	}
-	if m.swamped && frame.missing {
-		m.forget(finish, m.longTrip)
+	if frame.missing && (full || m.swamped) {
+		m.forget(finish, m.longTrip+m.air)
 		return
 	}
 	m.transmit(longerThanTypical(float64(frame.bytes)))
+	m.bucket.floor += floorRise * gap
+	m.bucket.excess = max(m.bucket.excess-gap, 0) + surelyTaken*m.airOf(frame.bytes)
 	if frame.timed {
-		m.arrived(frame.arrival, gap)
+		m.arrived(frame, gap)
 		m.swamped = m.full()
 	}
 }
@@ -122,8 +139,8 @@ func (m *meter) waitWarily(gap float64) {
 		m.forget(base, 10*unknown)
 		// Length costs from nothing to all of the air time.
 		share := vector{perByte: 1, airTime: -0.5}
-		mean, variance, _ := m.project(&share)
-		m.correct(&share, -mean, variance+air*air)
+		mean, _, _ := m.project(&share)
+		m.correct(&share, -mean, air*air)
 	default:
 		m.mean[finish] = max(left, 0)
 		m.forget(finish, m.longTrip)
@@ -139,19 +156,34 @@ func (m *meter) dataAir() (air, deviation float64) {
 	return min(max(air, minAir), maxAir), math.Sqrt(variance)
 }
 
-// arrived takes in when the last frame arrived, in the peer's ticks. It left gap after the one before.
-func (m *meter) arrived(arrival uint32, gap float64) {
+// arrived takes in when the last frame arrived. It left gap after the one before.
+func (m *meter) arrived(frame *departure, gap float64) {
 	const tick = float64(wire.Tick) / float64(time.Second)
 	expected := int64(m.sentAt/wire.Tick) + int64(m.mean[base]/tick)
-	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), arrival)))*tick - m.sentAt.Seconds()
+	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - m.sentAt.Seconds()
 	m.jitter = max(min(m.jitter, m.longTrip*m.longTrip/4), minJitter*minJitter)
-	late, variance := m.surprise(delay, m.jitter)
-	// A delay that a pause does nothing to shorten is no queue.
-	if m.timed++; m.timed == 1 || m.staleBase && gap > maxAir && m.mean[finish] > m.mean[airTime]+unknown/10 && late > gap/2 {
+	// A delay that a long pause does nothing to shorten is no queue.
+	if late, _ := m.surprise(delay, m.jitter); m.timed == 0 || m.staleBase && gap > maxAir && late > gap/2 {
 		m.change()
-		m.mean[base], m.mean[finish] = delay, 0
-		late, variance = m.surprise(delay, m.jitter)
+		m.mean[base], m.mean[finish], m.bucket = delay, 0, bucket{floor: delay}
 	}
+	if m.timed++; m.tookTokens(delay, m.airOf(frame.bytes)) {
+		m.mean[base], m.mean[finish] = m.bucket.floor-m.air, m.air
+		m.forget(base, minJitter)
+		m.forget(finish, 0)
+		m.loss.commit()
+		return
+	}
+	m.ceiling.waited(delay-m.bucket.floor, m.air)
+	m.weigh(delay)
+	if below := delay + 2*math.Sqrt(m.jitter) - m.mean[base]; below < 0 && m.staleBase {
+		m.mean[base], m.mean[finish] = m.mean[base]+below, m.mean[finish]-below
+	}
+}
+
+// weigh corrects the filter by a delay, and starts it afresh once delays show that the link has changed.
+func (m *meter) weigh(delay float64) {
+	late, variance := m.surprise(delay, m.jitter)
 	deviation := math.Sqrt(variance)
 	// One late arrival is more likely a stall than a change.
 	surprise := min(max(late/deviation, -sure), sure)
@@ -165,21 +197,16 @@ func (m *meter) arrived(arrival uint32, gap float64) {
 	}
 	if max(m.later, m.sooner) > alarmLevel {
 		m.change()
-		late, variance = m.surprise(delay, m.jitter)
-	} else {
-		late = surprise * deviation
+		m.correct(&delayWeights, late, m.jitter)
+		return
 	}
-	m.correct(&delayWeights, late, variance)
-	if below := m.mean[finish] + 2*m.deviation(finish); below < 0 && m.staleBase {
-		m.mean[base], m.mean[finish] = m.mean[base]+below, m.mean[finish]-below
-	}
-	weight := m.jitter / variance / min(m.timed+2, jitterMemory)
-	m.jitter *= 1 + weight*(surprise*surprise-1)
+	m.correct(&delayWeights, surprise*deviation, m.jitter)
+	m.jitter *= 1 + m.jitter/variance/min(m.timed+2, jitterMemory)*(surprise*surprise-1)
 }
 
 // crossed says that so many frames of data went there, and word came back, in that time.
 func (m *meter) crossed(frames int, took float64) {
-	if most := max(took/float64(frames), minAir); frames >= leastTrain && most < m.air {
+	if most := max(took/float64(frames), minAir); frames >= leastTrain && most < m.air && !m.bucket.shaped {
 		m.air, m.airDeviation, m.measured = most, most, m.measured || most < negligible
 	}
 }
@@ -188,7 +215,7 @@ func (m *meter) crossed(frames int, took float64) {
 func (m *meter) conclude() {
 	air, deviation := m.dataAir()
 	if m.vague = deviation > max(precise*air, negligible); deviation <= max(m.airDeviation, precise*air/4) && deviation <= max(rough*air, negligible) {
-		m.air, m.airDeviation, m.measured = air, deviation, true
+		m.air, m.airDeviation, m.measured, m.bucket.moved = air, deviation, true, false
 	} else if nearest := min(max(m.air, air-2*deviation), air+2*deviation); nearest != m.air {
 		m.air, m.airDeviation = nearest, deviation
 	}

@@ -48,7 +48,7 @@ func (p *pace) roomAt(cushion time.Duration) (asleep, awake time.Duration) {
 	switch {
 	case p.train > 0:
 		return 0, 0
-	case !p.vague && (p.staleBase && p.air >= negligible && p.restedAt <= p.sentAt || p.freeAt-p.restedAt > restEvery):
+	case !p.vague && (p.staleBase && !p.bucket.shaped && p.air >= negligible && p.restedAt <= p.sentAt || p.freeAt-p.restedAt > restEvery):
 		return p.freeAt + p.restGap, p.freeAt + p.restGap
 	}
 	asleep = p.freeAt - min(standing+p.margin+cushion, p.most*3/4)
@@ -73,8 +73,11 @@ func (p *pace) replan(flying []departure) {
 	}
 	// A queue that jitter could hide would run dry unseen when the rate rises.
 	p.margin = duration(min(math.Sqrt(p.jitter)+doubts*p.doubt(float64(len(flying))+untilAck), p.trainFrames()*p.air))
+	p.margin += duration(p.probe())
 	p.most = max(duration(mostQueued*p.air-2*math.Sqrt(p.jitter))-restMargin, duration(mostQueued/3*p.air))
-	if p.air < negligible { // no radio, but a cable with deep buffers
+	if p.ceiling.wait > 0 && !p.unchecked() {
+		p.most = min(p.most, duration(max(p.ceiling.wait-p.air/2, p.air/2)))
+	} else if p.air < negligible { // no radio, but a cable with deep buffers
 		p.most = cableQueue
 	}
 	p.freeAt = p.sentAt + duration(p.mean[finish])

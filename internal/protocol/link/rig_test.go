@@ -47,7 +47,8 @@ type rig struct {
 	random   *rand.Rand
 	queue    []air.Message
 	stations [2]*station
-	watch    func() // called after each event, if set
+	shaper   *shaper // if set, it limits the link in place of the air
+	watch    func()  // called after each event, if set
 }
 
 // station sends data as a node does, with the same frames.
@@ -74,10 +75,12 @@ type station struct {
 	stallEvery, longestStall, stalledUntil, nextStall time.Duration
 	unread                                            [][]byte
 
-	freeAt  time.Duration // when the radio truly is
-	leaving []time.Duration
-	arrived map[uint64]bool // of this station's frames
-	aired   map[uint64]time.Duration
+	freeAt   time.Duration // when the radio truly is
+	tokensAt time.Duration // when the shaper's bucket was or will be empty
+	queued   []queuedFrame
+	leaving  []time.Duration
+	arrived  map[uint64]bool // of this station's frames
+	aired    map[uint64]time.Duration
 	tally
 }
 
@@ -140,6 +143,9 @@ func (r *rig) tune(rate, loss float64) {
 }
 
 func (r *rig) airOf(bytes int) time.Duration {
+	if r.shaper != nil {
+		return duration(float64(bytes+shapedHeader) * 8 / r.shaper.bits)
+	}
 	return duration((1 - r.radio.ByteShare*(1-float64(bytes)/radio.MaxFrame)) / r.rate)
 }
 
@@ -289,6 +295,10 @@ func (s *station) send(now time.Duration, data bool) {
 	}
 	frame = f.AppendCargo(frame, rigHeader)
 	s.sent.Send(now, len(frame), f.Want, cargo)
+	if s.shaper != nil {
+		s.shape(number, frame)
+		return
+	}
 	s.end.Send(s.peer, frame)
 
 	s.leaving = slices.DeleteFunc(s.leaving, func(at time.Duration) bool { return at <= s.now })
