@@ -112,11 +112,12 @@ func (m *meter) pass(frame *departure) {
 		m.forget(finish, m.longTrip+m.air)
 		return
 	}
+	wait := m.mean[finish]
 	m.transmit(longerThanTypical(float64(frame.bytes)))
 	m.bucket.floor += floorRise * gap
 	m.bucket.excess = max(m.bucket.excess-gap, 0) + surelyTaken*m.airOf(frame.bytes)
 	if frame.timed {
-		m.arrived(frame, gap)
+		m.arrived(frame, gap, wait)
 		m.swamped = m.full()
 	}
 }
@@ -134,7 +135,7 @@ func (m *meter) waitWarily(gap float64) {
 	case gap == 0 || left > doubt:
 		m.mean[finish] = left
 	case left < -doubt-hidden(air) && deviation <= max(rough*air, negligible):
-		m.mean[finish], m.staleBase = 0, false
+		m.mean[finish], m.staleBase, m.bucket.floor = 0, false, math.Inf(1)
 		m.forget(finish, 0)
 		m.forget(base, 10*unknown)
 		// Length costs from nothing to all of the air time.
@@ -156,8 +157,8 @@ func (m *meter) dataAir() (air, deviation float64) {
 	return min(max(air, minAir), maxAir), math.Sqrt(variance)
 }
 
-// arrived takes in when the last frame arrived. It left gap after the one before.
-func (m *meter) arrived(frame *departure, gap float64) {
+// arrived takes in when the last frame arrived. It left gap after the one before, and was expected to wait so long.
+func (m *meter) arrived(frame *departure, gap, wait float64) {
 	const tick = float64(wire.Tick) / float64(time.Second)
 	expected := int64(m.sentAt/wire.Tick) + int64(m.mean[base]/tick)
 	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - m.sentAt.Seconds()
@@ -167,7 +168,7 @@ func (m *meter) arrived(frame *departure, gap float64) {
 		m.change()
 		m.mean[base], m.mean[finish], m.bucket = delay, 0, bucket{floor: delay}
 	}
-	if m.timed++; m.tookTokens(delay, m.airOf(frame.bytes)) {
+	if m.timed++; m.tookTokens(delay, wait, m.airOf(frame.bytes)) {
 		m.mean[base], m.mean[finish] = m.bucket.floor-m.air, m.air
 		m.forget(base, minJitter)
 		m.forget(finish, 0)
@@ -215,7 +216,7 @@ func (m *meter) crossed(frames int, took float64) {
 func (m *meter) conclude() {
 	air, deviation := m.dataAir()
 	if m.vague = deviation > max(precise*air, negligible); deviation <= max(m.airDeviation, precise*air/4) && deviation <= max(rough*air, negligible) {
-		m.air, m.airDeviation, m.measured, m.bucket.moved = air, deviation, true, false
+		m.air, m.airDeviation, m.measured = air, deviation, true
 	} else if nearest := min(max(m.air, air-2*deviation), air+2*deviation); nearest != m.air {
 		m.air, m.airDeviation = nearest, deviation
 	}

@@ -116,6 +116,19 @@ func TestChangesOfRateAreFollowed(t *testing.T) {
 	}
 }
 
+func TestAQuietLinkFollowsALargeChangeOfRate(t *testing.T) {
+	onEachLink(t, []float64{400}, func(t *testing.T, r *rig) {
+		r.stations[0].load = 20
+		r.run(20 * time.Second)
+		for _, rate := range []float64{40, 400, 100} {
+			r.tune(rate, r.radio.Loss)
+			if took := r.run(10 * time.Second).settledAfter(0.1 + r.chance(400)); took > 2500*ms {
+				t.Errorf("a change to %g took %v to follow", rate, took)
+			}
+		}
+	})
+}
+
 func TestAChangeOfPathIsFollowed(t *testing.T) {
 	r := newRig(t, radios()["near"], 400, 1)
 	r.stations[0].load = flatOut
