@@ -77,6 +77,11 @@ func TestHistoryCrossesOnAllPathsAtOnce(t *testing.T) {
 	lateArrival(t, "radio: {loss: 0.02}, links: [[0,1,400], [1,7,400], [0,2,400], [2,3,400], [3,7,400], [0,4,400], [4,5,400], [5,6,400], [6,7,400]]", 8, 200)
 }
 
+func TestHistoryComesOnAllLinksWhereOneNeighbourHoldsIt(t *testing.T) {
+	t.Parallel()
+	lateArrival(t, "links: [[0,4,100], [0,1,400], [0,2,400], [0,3,400], [1,4,400], [2,4,400], [3,4,400]]", 5, 150)
+}
+
 func TestHistoryCrossesWideSites(t *testing.T) {
 	for seed := range *wideSites {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -110,7 +110,7 @@ func (l *Ledger) followHistory(now time.Duration) {
 		l.pass(now, l.term.First)
 	}
 	l.jumpIfStuck(now)
-	l.returnIfStarved(now)
+	l.reviewRace(now)
 	l.pass(now, min(l.frontier(), l.mark.packets))
 	if floor := l.Floor(); floor != h.told {
 		if floor < h.told {

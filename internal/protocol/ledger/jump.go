@@ -73,7 +73,7 @@ func (l *Ledger) wayPast(n uint64) uint64 {
 		return 0
 	}
 	if way-n > shortGap {
-		way = max(way, l.mark.packets-min(l.mark.packets, 1))
+		way = max(way, l.liveStart())
 	}
 	accepted := max(l.mark.packets, l.term.First)
 	if way = packet.BlockStart(min(min(way, accepted)+packet.BlockSize-1, accepted)); way <= n {
@@ -82,16 +82,17 @@ func (l *Ledger) wayPast(n uint64) uint64 {
 	return way
 }
 
-// race is where a reader in a gap and the live run stood at the last look.
+// race is how a reader in a gap, the live run and the stream stood at the last look.
 type race struct {
-	at               time.Duration
-	waiting, live    bool
-	reader, frontier uint64
+	at                     time.Duration
+	waiting, live          bool
+	reader, frontier, mark uint64
+	// starvedAt is how far the stream went between two looks when a gap was last given back, or 0.
+	starvedAt uint64
 }
 
-// returnIfStarved gives a gap back to the scheduler if a reader in it is losing ground, as on links that
-// the stream fills. Readers of the live run come first.
-func (l *Ledger) returnIfStarved(now time.Duration) {
+// reviewRace looks now and then at whether the backlog is with the one that brings it sooner.
+func (l *Ledger) reviewRace(now time.Duration) {
 	h, r := &l.history, &l.reading
 	if r.live && r.packets > l.frontier() {
 		l.pass(now, r.packets)
@@ -100,19 +101,53 @@ func (l *Ledger) returnIfStarved(now time.Duration) {
 		return
 	}
 	last := h.race
-	h.race = race{now, r.waiting && !r.live && !last.live && l.post == nil && l.poll == nil, r.live, r.waitingAt, l.frontier()}
+	h.race = race{now, r.waiting && !r.live && !last.live, r.live, r.waitingAt, l.frontier(), l.mark.packets, last.starvedAt}
 	r.waiting, r.live = false, false
 	if h.leans = h.leans && l.aheadOfHistory(); h.leans {
 		l.askForFloors()
 	}
+	made := l.mark.packets - min(last.mark, l.mark.packets)
+	if 2*made < h.race.starvedAt {
+		h.race.starvedAt = 0
+	}
 	switch gap := h.race.reader; {
-	case !h.race.waiting || gap >= h.passed || gap < l.log.Trimmed():
-	case last.waiting && gap+last.frontier < last.reader+h.race.frontier && l.offered(gap, last.frontier):
-		h.passed = packet.BlockStart(gap)
+	case l.post != nil:
+	case h.race.starvedAt == 0 && l.fewOffer(h.race.frontier):
+		l.pass(now, l.liveStart())
+	case !h.race.waiting || l.poll != nil || gap >= h.passed || gap < l.log.Trimmed():
+	case last.waiting && gap < last.reader+made && l.offered(gap, last.frontier):
+		// The reader is losing ground, as on links that the stream fills, and no reader of the live run needs it.
+		h.passed, h.race.starvedAt = packet.BlockStart(gap), made
 		l.intake.reset()
 		l.intake.revision++
 		h.courier.Wake(now)
 	default:
 		l.askForFloors()
 	}
+}
+
+// fewOffer reports that over a third of the node's links lead to neighbours which have shed a long
+// stretch from packet n on. The scheduler would leave those links idle, and the courier would not.
+func (l *Ledger) fewOffer(n uint64) bool {
+	var idle, all float64
+	for _, neighbour := range l.neighbours {
+		rate := l.history.courier.LinkRate(neighbour.port)
+		if floor := l.history.floors[neighbour.port]; floor.Epoch == l.history.epoch && min(floor.Packet, l.mark.packets) > n+shortGap {
+			idle += rate
+		}
+		all += rate
+	}
+	return 3*idle > all
+}
+
+// liveStart is where to join the live stream: at the mark, or just before it if a neighbour has joined
+// there, since that one may be waiting for this node.
+func (l *Ledger) liveStart() uint64 {
+	start := l.mark.packets
+	for _, neighbour := range l.neighbours {
+		if floor := l.history.floors[neighbour.port]; floor.Epoch == l.history.epoch && floor.Packet > 0 && floor.Packet+shortGap > l.mark.packets {
+			start = min(start, floor.Packet)
+		}
+	}
+	return packet.BlockStart(start)
 }

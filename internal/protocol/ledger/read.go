@@ -54,7 +54,7 @@ type reading struct {
 	// hindmost is the packet that the reader furthest behind is at. Each look at the disk clears hindmostMoved.
 	hindmost      uint64
 	hindmostMoved bool
-	// Since returnIfStarved last looked, a reader has been at the end of the live run, or waiting at that packet.
+	// Since reviewRace last looked, a reader has been at the end of the live run, or waiting at that packet.
 	live, waiting bool
 	waitingAt     uint64
 }

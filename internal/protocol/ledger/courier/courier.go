@@ -90,7 +90,7 @@ func (c *Courier) Left(now time.Duration, port control.Port) {
 func (c *Courier) Heard(now time.Duration, port control.Port, raw []byte) {
 	if parcel, tail, ok := message.Decode[message.Parcel](raw); ok && parcel.Epoch == c.epoch && int(parcel.Padding) < len(tail) {
 		c.heardParcel(now, port, parcel.Number, tail[parcel.Padding:], raw)
-	} else if want, _, ok := message.Decode[message.Want](raw); ok && want.Epoch == c.epoch {
+	} else if want, _, ok := message.Decode[message.Want](raw); ok {
 		c.heardWant(now, port, want)
 	} else if trail, _, ok := message.Decode[message.Trail](raw); ok {
 		c.heardTrail(now, port, trail)

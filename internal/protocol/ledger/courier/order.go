@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// orderPatience is how long an order may bring nothing. Broken paths are refused at once, so this
-	// is a backstop, long enough for a link that the live stream fills.
-	orderPatience = 20 * time.Second
+	// orderPatience is how long a link with orders may bring nothing. Broken paths are refused at once,
+	// so this is a backstop, long enough to wait behind other orders on a link that the stream fills.
+	orderPatience = time.Minute
 	// A node refuses more work past maxOrders, or for a link on which maxQueued messages wait.
 	maxOrders, maxQueued = 1024, 8192
 )
@@ -49,8 +49,8 @@ func (c *Courier) place(now time.Duration, o order) {
 
 // heardWant sends what the node holds, and orders the rest along the search's best lead.
 func (c *Courier) heardWant(now time.Duration, asker control.Port, want message.Want) {
-	if want.Start%packet.BlockSize != 0 || c.outbox.Waiting(asker) >= maxQueued {
-		c.refuse(asker, want.Start)
+	if want.Epoch != c.epoch || want.Start%packet.BlockSize != 0 || c.outbox.Waiting(asker) >= maxQueued {
+		c.refuse(asker, want.Epoch, want.Start)
 		return
 	}
 	padding := make([]byte, c.padding)
@@ -67,14 +67,14 @@ func (c *Courier) heardWant(now time.Duration, asker control.Port, want message.
 	s := c.findSearch(want.From)
 	first := want.Start + uint64(bits.TrailingZeros64(want.Packets))
 	if s == nil || s.via == nobody || !s.best.covers(first) || len(c.orders) >= maxOrders {
-		c.refuse(asker, want.Start)
+		c.refuse(asker, want.Epoch, want.Start)
 		return
 	}
 	c.place(now, order{asker: asker, via: s.via, search: s, start: want.Start, packets: want.Packets})
 }
 
-func (c *Courier) refuse(asker control.Port, start uint64) {
-	c.tell(asker, start, message.Encode(message.Refusal{Epoch: c.epoch, Start: start}, nil), control.Soon)
+func (c *Courier) refuse(asker control.Port, epoch, start uint64) {
+	c.tell(asker, start, message.Encode(message.Refusal{Epoch: epoch, Start: start}, nil), control.Soon)
 }
 
 // heardParcel takes a packet that was ordered on that link, for every order that lacks it.
@@ -86,10 +86,13 @@ func (c *Courier) heardParcel(now time.Duration, via control.Port, n uint64, con
 	}
 	var filled *order
 	for _, o := range c.orders {
+		if o.via == via {
+			o.movedAt = now
+		}
 		if !due(o) {
 			continue
 		}
-		o.packets, o.movedAt = o.packets&^bit, now
+		o.packets &^= bit
 		if o.asker != nobody {
 			c.tell(o.asker, n, raw, control.Spare)
 			continue
@@ -114,7 +117,7 @@ func (c *Courier) cancel(failed func(*order) bool) {
 			return false
 		}
 		if o.asker != nobody {
-			c.refuse(o.asker, o.start)
+			c.refuse(o.asker, c.epoch, o.start)
 		}
 		c.fetch.close(o.lane)
 		return true

@@ -234,10 +234,14 @@ func (c *Courier) tellTrail(port control.Port, t message.Trail, stage uint8, l l
 // linkCost grows with the time that one more block would take to leave by a link. Being its square, it
 // makes the cheapest way nearly the widest, and leads each search round the links that are already full.
 func (c *Courier) linkCost(port control.Port) float64 {
-	rate := float64(usualRate)
-	if metered, ok := c.outbox.(control.Metered); ok {
-		rate = max(metered.Goodput(port), 1)
-	}
-	wait := float64(c.outbox.Waiting(port)+packet.BlockSize) / rate / (packet.BlockSize / float64(usualRate))
+	wait := float64(c.outbox.Waiting(port)+packet.BlockSize) / c.LinkRate(port) / (packet.BlockSize / float64(usualRate))
 	return 1 + 4*wait*wait
+}
+
+// LinkRate is the frames a second that a link carries, or the same for all if the outbox cannot tell.
+func (c *Courier) LinkRate(port control.Port) float64 {
+	if metered, ok := c.outbox.(control.Metered); ok {
+		return max(metered.Goodput(port), 1)
+	}
+	return usualRate
 }
