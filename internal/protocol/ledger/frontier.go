@@ -43,7 +43,6 @@ type history struct {
 
 	stuckOn uint64 // the frontier, while there is a way past it
 	asked   bool
-	leans   bool // on neighbours that went live for it
 	jumpAt  time.Duration
 	race    race
 	shedAt  time.Duration
@@ -124,7 +123,9 @@ func (l *Ledger) followHistory(now time.Duration) {
 func (l *Ledger) floorMessage(asks bool) []byte {
 	h := &l.history
 	h.serial++
-	return message.Encode(message.Floor{Epoch: h.epoch, Serial: h.serial, Packet: l.Floor(), Frontier: l.frontier(), Asks: asks, Leans: asks && h.leans}, nil)
+	return message.Encode(message.Floor{
+		Epoch: h.epoch, Serial: h.serial, Packet: l.Floor(), Frontier: l.frontier(), Asks: asks, Lean: l.lean(), Stuck: asks && h.asked,
+	}, nil)
 }
 
 func (l *Ledger) historyDeadline() time.Duration {
@@ -169,8 +170,8 @@ func (l *Ledger) heardHistory(now time.Duration, from *neighbour, raw []byte) {
 		if floor.Serial > h.floors[from.port].Serial {
 			h.floors[from.port] = floor
 		}
-		if floor.Leans && floor.Epoch == h.epoch {
-			l.follow(now, floor.Frontier)
+		if floor.Lean > 0 && floor.Epoch == h.epoch {
+			l.support(now, floor)
 		}
 		if floor.Asks {
 			l.tell(from, 0, l.floorMessage(false), control.Soon)

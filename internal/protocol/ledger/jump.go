@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/courier"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // A backlog belongs with the scheduler wherever a neighbour offers it: the post makes room for the
@@ -17,33 +18,42 @@ import (
 func (l *Ledger) jumpIfStuck(now time.Duration) {
 	h, frontier := &l.history, l.frontier()
 	switch way := l.wayPast(frontier); {
-	case way == 0 && !(l.aheadOfHistory() && frontier+packet.BlockSize < l.mark.packets):
-		h.jumpAt = control.Never
+	case way == 0 && (frontier+packet.BlockSize >= l.mark.packets || l.lean() == 0):
+		h.asked, h.jumpAt = false, control.Never
 	case h.jumpAt == control.Never || h.stuckOn != frontier:
 		h.stuckOn, h.asked, h.jumpAt = frontier, false, now+stuckAfter
 	case now < h.jumpAt:
-	case way == 0:
-		h.leans, h.jumpAt = true, now+stuckAfter
-		l.askForFloors()
-	case !h.asked || l.offered(frontier, frontier+1):
-		l.askForFloors()
+	case way == 0 || !h.asked || l.offered(frontier, frontier+1):
 		h.asked, h.jumpAt = true, now+stuckAfter
+		l.askForFloors()
 	default:
 		l.pass(now, way)
 		h.jumpAt = now
 	}
 }
 
-// aheadOfHistory reports that a reader follows the live run, with a long gap behind it.
-func (l *Ledger) aheadOfHistory() bool {
-	h := &l.history
-	return (l.reading.live || h.race.live) && l.log.Missing(0)+shortGap < l.Floor()
+// mostLean is the Lean of a node with a reader of its own. It falls by one at each hop, so that two
+// neighbours cannot keep each other live once the reader has gone.
+const mostLean = 8
+
+// demand is above 0 while some reader, here or beyond, needs this node to follow the live stream.
+func (l *Ledger) demand() uint8 {
+	return max(l.reading.demand, l.history.race.demand)
 }
 
-// follow goes to where a neighbour that leans on this node is, and keeps it from going back.
-func (l *Ledger) follow(now time.Duration, frontier uint64) {
-	if l.reading.live = true; l.frontier()+shortGap < frontier {
-		l.pass(now, min(frontier, l.mark.packets))
+// lean is demand, while the node has a long gap behind the live run.
+func (l *Ledger) lean() uint8 {
+	if demand := l.demand(); demand > 0 && l.log.Missing(0)+shortGap < l.Floor() {
+		return demand
+	}
+	return 0
+}
+
+// support does what a neighbour that leans on this node needs.
+func (l *Ledger) support(now time.Duration, floor message.Floor) {
+	l.reading.demand = max(l.reading.demand, min(floor.Lean, mostLean)-1)
+	if floor.Stuck && l.frontier()+shortGap < floor.Frontier {
+		l.pass(now, min(floor.Frontier, l.mark.packets))
 	}
 }
 
@@ -85,7 +95,8 @@ func (l *Ledger) wayPast(n uint64) uint64 {
 // race is how a reader in a gap, the live run and the stream stood at the last look.
 type race struct {
 	at                     time.Duration
-	waiting, live          bool
+	waiting                bool
+	demand                 uint8
 	reader, frontier, mark uint64
 	// starvedAt is how far the stream went between two looks when a gap was last given back, or 0.
 	starvedAt uint64
@@ -94,17 +105,17 @@ type race struct {
 // reviewRace looks now and then at whether the backlog is with the one that brings it sooner.
 func (l *Ledger) reviewRace(now time.Duration) {
 	h, r := &l.history, &l.reading
-	if r.live && r.packets > l.frontier() {
+	if r.demand == mostLean && r.packets > l.frontier() {
 		l.pass(now, r.packets)
 	}
 	if now < h.race.at+2*stuckAfter {
 		return
 	}
 	last := h.race
-	h.race = race{now, r.waiting && !r.live && !last.live, r.live, r.waitingAt, l.frontier(), l.mark.packets, last.starvedAt}
-	r.waiting, r.live = false, false
-	if h.leans = h.leans && l.aheadOfHistory(); h.leans {
-		l.askForFloors()
+	h.race = race{now, r.waiting && l.demand() == 0, r.demand, r.waitingAt, l.frontier(), l.mark.packets, last.starvedAt}
+	r.waiting, r.demand = false, 0
+	if l.lean() > 0 {
+		l.tellOthers(nil, 0, l.floorMessage(false), control.Soon)
 	}
 	made := l.mark.packets - min(last.mark, l.mark.packets)
 	if 2*made < h.race.starvedAt {

@@ -26,7 +26,7 @@ func (l *Ledger) Start(now time.Duration, place *Latest) (Cursor, bool) {
 	if l.deliver(now); h.epoch == 0 {
 		return Cursor{}, false
 	}
-	l.reading.live = true
+	l.reading.demand = mostLean
 	if !place.placed || place.returns != h.returns || place.packets > l.mark.packets {
 		*place = Latest{true, l.mark.packets, h.returns, now}
 	}

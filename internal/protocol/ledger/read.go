@@ -54,9 +54,10 @@ type reading struct {
 	// hindmost is the packet that the reader furthest behind is at. Each look at the disk clears hindmostMoved.
 	hindmost      uint64
 	hindmostMoved bool
-	// Since reviewRace last looked, a reader has been at the end of the live run, or waiting at that packet.
-	live, waiting bool
-	waitingAt     uint64
+	// Since reviewRace last looked: the demand for the live run, and whether a reader has waited in a gap, and where.
+	demand    uint8
+	waiting   bool
+	waitingAt uint64
 }
 
 // bookmark says that the update after seq starts in that packet or a later one.
@@ -101,13 +102,15 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 	}
 	r := &l.reading
 	if after.Seq >= r.updates || limit <= 0 {
-		r.live = true
+		l.noteLiveReader()
 		return into, nil
 	}
 	place := bookmark{after.Seq, l.placeOf(after.Seq)}
 	hindmost := place.packet <= r.hindmost || !r.hindmostMoved
 	into, err := l.readFrom(&place, after.Seq+min(uint64(limit), r.updates-after.Seq), into)
-	r.live = r.live || place.seq == r.updates
+	if place.seq == r.updates {
+		l.noteLiveReader()
+	}
 	if hindmost && err == nil && place.packet >= l.log.Trimmed() {
 		r.hindmost, r.hindmostMoved = place.packet, true
 	}
@@ -119,6 +122,13 @@ func (l *Ledger) Read(after Cursor, limit int, into []Update) ([]Update, error) 
 		r.bookmarks[r.oldest] = place
 	}
 	return into, nil
+}
+
+// noteLiveReader takes note of a reader that has all there is, unless that ends before a jump.
+func (l *Ledger) noteLiveReader() {
+	if r := &l.reading; r.packets >= l.history.passed {
+		r.demand = mostLean
+	}
 }
 
 // readFrom appends the updates from place up to last, and moves place past them.

@@ -173,7 +173,7 @@ func (c *Courier) heardTrail(now time.Duration, port control.Port, t message.Tra
 		s.holders |= 1 << port
 	}
 	// What an origin hears after the end may lead back through itself.
-	if told := (lead{t.First, t.End, t.Cost}); told.first >= s.from && told.before(s.leads[port]) && !(s.origin && s.over) {
+	if told := (lead{t.First, t.End, t.Cost}); told.first >= s.from && told.before(s.leads[port]) && (!s.origin || !s.over) {
 		if s.leads[port] = told; told.before(s.best) {
 			s.best, s.via, news = told, port, news || !s.origin
 		}

@@ -13,13 +13,17 @@ const (
 )
 
 // Floor says that the sender's scheduler can supply the packets from Packet up to Frontier, and none
-// before. One that Asks is answered with another. One that Leans has a reader waiting at Frontier, so a
-// neighbour that is far behind is to go on from there too. The highest Serial stands.
+// before. The highest Serial stands.
 type Floor struct {
 	Epoch            uint64
 	Serial           uint32
 	Packet, Frontier uint64
-	Asks, Leans      bool
+	// Asks wants a Floor in answer.
+	Asks bool
+	// Lean is above 0 while the sender has left a backlog behind for a reader of the live stream, its own
+	// or a neighbour's. If it is Stuck as well, a neighbour that is far behind is to do the same.
+	Lean  uint8
+	Stuck bool
 }
 
 // Keeper says how many old segments a member has Room for, and how many packets of its share it is
