@@ -73,7 +73,7 @@ The middle row surprised me. The flood reached the far bridge through the holder
 With equal shares and no memory, a neighbour that claimed packets and never sent them was also asked first every time; a lapsed want now counts
 against it. On real processes, the audit's `long-branch` at seed 101 had missed `eventual` by 3 s, and now passes.
 
-Beside a flat-out publisher the old rescue queued one block for each turn of the waiting room, and got about 50 packets/s of 300. It now gets half,
+Beside a flat-out publisher the old rescue queued one block for each turn of the waiting room, and got about 40 packets/s of 300. It now gets half,
 or nine tenths while that ends it in 50 s. Giving it everything would keep `admission` for a somewhat longer branch, but would stop fresh
 updates for as long as an hour's branch takes.
 
@@ -88,6 +88,7 @@ with a younger promotion takes over again. Putting the age in the ballot does no
 
 ## What the wider campaign found
 
-The first 800 seeds with upheavals failed 17 times. Five were one product bug: a hole mended behind the scheduler's back left a neighbour standing
-at that block for good. Ten had quotas of a third of a second of the stream, which no reader can keep up with; segments are now at least 512
-packets. Two were the checker, which did not know that a second promotion can make a stranded history the stream again.
+The first 800 seeds with upheavals failed 17 times. Five had the same packets rot on many disks, and in the four that I traced a node stood at one
+block for good after its neighbour's hole was mended. Ten had quotas of about a second of the stream; where I looked, a reader had been told that its
+updates were trimmed, which is right. Segments are now at least 512 packets. Two were the checker, which did not know that a second promotion can
+make a stranded history the stream again.
