@@ -2,6 +2,7 @@ package cases
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,7 +10,11 @@ import (
 )
 
 var branchCases = []Case{
-	{"upheaval", upheaval},
+	{"branch-beyond-quotas", branchBeyondQuotas},
+	{"rot-in-a-kept-branch", rotInAKeptBranch},
+	{"rolled-back-post", rolledBackPost},
+	{"two-copies-of-the-post", twoCopiesOfThePost},
+	{"promotion-ends-the-wait", promotionEndsTheWait},
 	{"three-islands", threeIslands},
 	{"recovered-twice", recoveredTwice},
 	{"rotten-branch", rottenBranch},
@@ -177,45 +182,86 @@ func oldCursors(s *site) {
 	expect(r.out == lines([]string{"closed", "open"}), "subscribe crossed the branch with %v", r)
 }
 
-// upheaval draws islands, promotions, restarts and reused keys. No disk loses anything, so no update may be lost.
-func upheaval(s *site) {
-	s.open(8, spare, secondSpare)
-	posts := []int{post, spare, secondSpare}
-	var readers []*reader
-	for _, i := range s.all() {
-		readers = append(readers, s.follow(i, "1"))
-	}
-	for round := range 7 {
-		tablets := []int{1, 2, 4, 5, 7, 8}
-		s.random.Shuffle(len(tablets), func(a, b int) { tablets[a], tablets[b] = tablets[b], tablets[a] })
-		islands := make([][]int, len(posts))
-		for n, p := range posts {
-			to := []int{n, n, s.random.IntN(len(posts))}[s.random.IntN(3)]
-			islands[to] = append(islands[to], p, tablets[2*n], tablets[2*n+1])
-		}
-		s.split(islands...)
-		s.restart(s.random.IntN(len(s.nodes)))
-		s.sleep(time.Duration(s.random.IntN(4000)) * time.Millisecond)
-		promoted := posts[s.random.IntN(len(posts))]
-		s.try("", "promote", s.at(promoted), "--wait", "15s")
-		for _, p := range posts {
-			if s.status(p).Accepting {
-				s.offer(p, series(fmt.Sprint("round", round, "at", p), 1+s.random.IntN(150)), "--patience", "5s")
-				for _, label := range []string{fmt.Sprint("same-", round/2), fmt.Sprint("other-", round, "-", p)} {
-					s.doubtful[label] = true
-					if a := s.request(p, "POST", "/v1/updates", "one key", bodyOf(label)); a.seq() > 0 {
-						s.accepted[label] = append(s.accepted[label], a.seq())
-					}
-				}
-			}
-		}
-	}
-	s.heal()
-	s.sleep(8 * time.Second)
+// branchBeyondQuotas strands more than its tablets have room for, so that only the old post has all of it.
+func branchBeyondQuotas(s *site) {
+	s.enrol(5, spare)
+	s.limit("40MB", 1, 2, 4, 5)
+	s.start(s.all()...)
+	s.goesOn(s.all()...)
+	s.split(west, east)
 	s.promote(spare)
-	s.publish(spare, "last")
-	stream := s.whole(s.all()...)
-	for _, r := range readers {
-		r.await(func(v view) string { return unless(slices.Equal(v.updates, stream.updates), "differs from a new one") })
+	s.publish(spare, "east")
+	s.fill(1, 2)
+	s.awaitShedding(1, 2)
+	s.kill(post)
+	s.heal()
+	s.allBut(2*segment, spare)
+	s.start(post)
+	s.whole(spare, post)
+}
+
+// rotInAKeptBranch damages a branch that its holders have put aside while the new post is down.
+func rotInAKeptBranch(s *site) {
+	s.strandOn(1, 2)
+	s.kill(spare)
+	s.heal()
+	s.start(1, 2)
+	s.reaches("east", 1, 2)
+	s.sleep(3 * time.Second)
+	s.stop(1, 2)
+	for _, i := range []int{1, 2} {
+		s.rotUpdate(i, fmt.Sprint("west-", 300*i))
 	}
+	s.start(post, 1, 2, spare)
+	s.whole(s.all()...)
+}
+
+// keep copies a node's folder, as a backup of a stopped node would.
+func (s *site) keep(i int) (copied string) {
+	copied = must(os.MkdirTemp(s.dir, "copy-"))
+	check(os.CopyFS(copied, os.DirFS(s.nodes[i].folder)))
+	return copied
+}
+
+// rolledBackPost has the post restored from a backup while every newer copy is away.
+func rolledBackPost(s *site) {
+	s.open(4)
+	s.stop(post)
+	backup := s.keep(post)
+	s.start(post)
+	s.goesOn(s.all()...)
+	s.split(west, []int{3, 4})
+	s.publishAs("gauges", post, append([]string{"both"}, series("before", 100)...)...)
+	s.kill(post)
+	s.nodes[post].folder = backup
+	s.split([]int{post, 3, 4}, []int{1, 2})
+	s.start(post)
+	s.promote(post)
+	s.publishAs("gauges", post, append([]string{"both"}, series("after", 70)...)...)
+	s.heal()
+	s.whole(s.all()...)
+}
+
+func twoCopiesOfThePost(s *site) {
+	s.open(4)
+	s.stop(post)
+	twin := s.place("site", "post")
+	s.nodes[twin].folder = s.keep(post)
+	s.split(west, []int{twin, 3, 4})
+	s.start(post, twin)
+	s.publish(post, series("west", 100)...)
+	s.publish(twin, series("east", 70)...)
+	s.heal()
+	s.whole(1, 2, 3, 4)
+}
+
+// promotionEndsTheWait holds `promote` to its 3 s at a post with a whole log, which has lost its last neighbours.
+func promotionEndsTheWait(s *site) {
+	s.open(4)
+	s.sleep(5 * time.Second)
+	s.goesOn(s.all()...)
+	s.kill(post, 3, 4)
+	s.start(post)
+	s.run("promote", s.at(post), "--wait", "15s")
+	s.goesOn(1, 2)
 }

@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
@@ -27,6 +28,8 @@ var holeCases = []Case{
 	{"late-small-tablet", lateSmallTablet},
 	{"rot-everywhere", rotEverywhere},
 	{"holder-returns", holderReturns},
+	{"hole-at-the-head", holeAtTheHead},
+	{"holes-in-long-updates", holesInLongUpdates},
 }
 
 func (s *site) log(i int) string { return filepath.Join(s.nodes[i].folder, "log") }
@@ -47,6 +50,26 @@ func (s *site) rot(folder string, packets ...int) {
 		must(file.WriteAt(one, at))
 		check(file.Close())
 	}
+}
+
+// rotUpdate flips a bit in every copy of an update in a stopped node's folder.
+func (s *site) rotUpdate(i int, label string) {
+	copies := 0
+	check(filepath.WalkDir(s.log(i), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data := must(os.ReadFile(path))
+		at := bytes.Index(data, []byte(" "+label+" "))
+		if at < 0 {
+			return nil
+		}
+		s.note("rot in %s of %s", label, path)
+		copies++
+		data[at] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}))
+	expect(copies > 0, "node %d has no copy of %s", i, label)
 }
 
 func (s *site) logSize(i int) (size int64) {
@@ -265,5 +288,50 @@ func holderReturns(s *site) {
 	s.start(3)
 	for _, i := range s.all() {
 		s.awaitMended(i)
+	}
+}
+
+// holeAtTheHead has the post start a term with its last packets damaged on every disk in reach.
+func holeAtTheHead(s *site) {
+	s.open(3)
+	s.written()
+	s.stop(s.all()...)
+	for _, i := range west {
+		s.rot(s.log(i), 990, 1000)
+	}
+	s.start(west...)
+	s.promote(post)
+	s.publish(post, "next")
+	expect(s.accepted["next"][0] == 1002, "a hole made the post give number %d again", s.accepted["next"][0])
+	s.reaches("next", 1, 2)
+	s.allBut(perHole, 1)
+	s.start(3)
+	for _, i := range s.all() {
+		s.awaitMended(i)
+	}
+}
+
+// holesInLongUpdates loses packets from the middle of updates, and packets that hold many. No part of one may be delivered.
+func holesInLongUpdates(s *site) {
+	s.open(2)
+	labels := series(anySize+"old", 3000)
+	s.publish(post, labels...)
+	s.reaches(labels[len(labels)-1], 1, 2)
+	s.stop(s.all()...)
+	lost := []string{labels[s.random.IntN(1000)], labels[1000+s.random.IntN(1000)], labels[2000+s.random.IntN(900)]}
+	for _, i := range s.all() {
+		for _, label := range lost {
+			s.rotUpdate(i, label)
+		}
+	}
+	s.start(s.all()...)
+	s.promote(post)
+	s.publish(post, "next")
+	s.wipe(2)
+	s.start(2)
+	for _, i := range s.all() {
+		s.judge(i, s.follow(i, "1").awaitUpdate("next"))
+		// A block of these holds about 80 updates.
+		s.allBut(len(lost)*2*block, i)
 	}
 }

@@ -18,6 +18,9 @@ var keyCases = []Case{
 	{"one-key-two-bodies", oneKeyTwoBodies},
 	{"one-key-two-sides", oneKeyTwoSides},
 	{"keys-outlive-posts", keysOutlivePosts},
+	{"key-in-a-hole", keyInAHole},
+	{"key-in-a-hole-of-a-new-post", keyInAHoleOfANewPost},
+	{"recovery-beside-a-hole", recoveryBesideAHole},
 	{"curl-retries", curlRetries},
 	{"zeros", zeros},
 }
@@ -174,4 +177,74 @@ func zeros(s *site) {
 	}
 	s.goesOn(1, 2)
 	s.whole(post)
+}
+
+// hideKeyed leaves a keyed update and a named input in a block that only tablet 3, which is stopped, can supply.
+func (s *site) hideKeyed() {
+	s.open(3)
+	s.put(post, "k", "keyed")
+	s.publishAs("input", post, "a", "b")
+	s.written()
+	s.stop(s.all()...)
+	for _, i := range west {
+		s.rot(s.log(i), 1, 2, 3)
+	}
+}
+
+// repeatHidden may get any answer but a second number.
+func (s *site) repeatHidden() {
+	s.promote(post)
+	s.allBut(perHole, post)
+	for range 3 {
+		a := s.request(post, "POST", "/v1/updates", "k", bodyOf("keyed"))
+		s.note("the repeat is answered with %v", a)
+		expect(a.seq() == 0 || a.seq() == 2, "a repeat of number 2, whose holder is away, is answered with %v", a)
+		s.sleep(3 * time.Second)
+	}
+	s.try(lines([]string{"a", "b"}), "publish", s.at(post), "--key", "input", "--patience", "5s")
+	s.put(post, "a new key", "new")
+	s.start(3)
+	s.awaitMended(post)
+	expect(s.put(post, "k", "keyed") == 2, "a repeat got a new number once its block was back")
+	s.whole(post)
+}
+
+func keyInAHole(s *site) {
+	s.hideKeyed()
+	s.start(west...)
+	s.repeatHidden()
+}
+
+// keyInAHoleOfANewPost has a post that never saw the update. It cannot tell a repeat from a new update, and must go on,
+// so only a repeat after the holder's return is judged.
+func keyInAHoleOfANewPost(s *site) {
+	s.hideKeyed()
+	s.wipe(post)
+	s.start(west...)
+	s.promote(post)
+	s.allBut(perHole, post)
+	s.put(post, "a new key", "new")
+	s.start(3)
+	s.awaitMended(post)
+	expect(s.put(post, "k", "keyed") == 2, "a repeat got a new number although the post's log holds its update")
+	s.publishAs("input", post, "a", "b", "c")
+	s.whole(post)
+}
+
+// recoveryBesideAHole strands an update whose retry is in a part of the new post's log that is damaged.
+func recoveryBesideAHole(s *site) {
+	s.fork()
+	for _, i := range []int{post, spare} {
+		s.put(i, "k", "keyed")
+		s.publish(i, series(fmt.Sprint("at", i), 200)...)
+	}
+	s.reaches("at3-200", east...)
+	s.stop(5)
+	s.sleep(3 * time.Second)
+	s.rot(s.log(spare), 1)
+	s.rot(s.log(4), 1)
+	s.heal()
+	s.sleep(20 * time.Second)
+	s.start(5)
+	s.awaitMended(spare)
 }

@@ -28,8 +28,8 @@ type Case struct {
 	play func(*site)
 }
 
-// All has every case, the longest first.
-var All = slices.Concat(holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases)
+// All has every case.
+var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases)
 
 // Setting is what a case needs from its caller.
 type Setting struct {
@@ -168,7 +168,7 @@ type result struct {
 }
 
 func (r result) String() string {
-	return fmt.Sprintf("%.300q, %.600q, exit: %v", r.out, r.notices, r.err)
+	return fmt.Sprintf("%.150q, %.400q, exit: %v", r.out, r.notices, r.err)
 }
 
 // try runs a command to its end. It may be called beside the script.

@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"context"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,8 @@ var stickCases = []Case{
 	{"exports-only-add", exportsOnlyAdd},
 	{"two-bad-sticks", twoBadSticks},
 	{"stick-of-a-branch", stickOfABranch},
+	{"interrupted-sticks", interruptedSticks},
+	{"another-sites-stick", anotherSitesStick},
 	{"same-disk", sameDisk},
 }
 
@@ -135,4 +138,39 @@ func sameDisk(s *site) {
 	expect(strings.Contains(said, "same disk") && !strings.Contains(said, "can be removed"), "an export to the post's own disk says %v", r)
 	r = s.export(post, "stick")
 	expect(r.err == nil && !strings.Contains(r.out+r.notices, "same disk"), "an export to another disk says %v", r)
+}
+
+// interruptedSticks kills exports and imports at drawn moments, and then runs each again.
+func interruptedSticks(s *site) {
+	s.open(2)
+	s.publish(post, series("old", 20000)...)
+	s.sleep(4 * time.Second)
+	s.wipe(2)
+	for _, args := range [][]string{{"export", s.nodes[post].folder, s.stick("stick")}, {"import", s.nodes[2].folder, s.stick("stick")}} {
+		for range 8 {
+			ctx, stop := context.WithTimeout(s.ctx, time.Duration(10+s.random.IntN(120))*time.Millisecond)
+			s.note("%s: %v", args[0], s.command(ctx, args...).Run())
+			stop()
+		}
+		s.run(args...)
+	}
+	s.split(west[:2])
+	s.start(2)
+	s.whole(2)
+}
+
+func anotherSitesStick(s *site) {
+	s.open(2)
+	s.written()
+	s.mustExport(post, "stick")
+	s.run("site", "--dir", "other", "init", "--tablets", "2")
+	stranger := s.place("other", "post")
+	s.start(stranger)
+	s.stop(stranger)
+	r := s.try("", "import", s.nodes[stranger].folder, s.stick("stick"))
+	expect(r.err != nil, "another site's stick was imported: %v", r)
+	r = s.export(stranger, "stick")
+	expect(r.err != nil, "an export went onto another site's stick: %v", r)
+	s.seedAlone(2, "stick")
+	s.whole(2)
 }

@@ -1,0 +1,119 @@
+package cases
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+var drawnCases = []Case{
+	{"upheaval", func(s *site) { upheaval(s, 0) }},
+	{"upheaval-with-bad-disks", func(s *site) { upheaval(s, 2) }},
+}
+
+var posts = []int{post, spare, secondSpare}
+
+// upheaval draws islands, promotions and crashes, with publishers at every post that share their keys. Links are slow, so
+// that most moves come in the middle of a recovery. Each accepted update was on three disks, so two may fail.
+func upheaval(s *site, badDisks int) {
+	const rounds = 8
+	s.open(8, spare, secondSpare)
+	var readers []*reader
+	for _, i := range s.all() {
+		readers = append(readers, s.follow(i, "1"))
+	}
+	bad, backups := s.random.Perm(len(s.nodes))[:badDisks], map[int]string{}
+	for round := range rounds {
+		s.slowTo(100 << s.random.IntN(4))
+		s.drawIslands()
+		s.sleep(time.Duration(s.random.IntN(3000)) * time.Millisecond)
+		s.try("", "promote", s.at(posts[s.random.IntN(len(posts))]), "--wait", "6s")
+		s.offerEverywhere(round, func() {
+			s.sleep(time.Duration(s.random.IntN(1500)) * time.Millisecond)
+			s.restart(s.random.IntN(len(s.nodes)))
+			for _, i := range bad {
+				if s.random.IntN(2) == 0 {
+					s.harm(i, backups)
+				}
+			}
+		})
+	}
+	s.slowTo(100000)
+	s.heal()
+	s.sleep(8 * time.Second)
+	s.promote(spare)
+	s.publish(spare, "last")
+	stream := s.whole(s.all()...)
+	for _, r := range readers {
+		r.await(func(v view) string { return unless(slices.Equal(v.updates, stream.updates), "differs from a new one") })
+	}
+}
+
+// drawIslands gives each possible post two tablets, and joins some of those groups.
+func (s *site) drawIslands() {
+	tablets := []int{1, 2, 4, 5, 7, 8}
+	s.random.Shuffle(len(tablets), func(a, b int) { tablets[a], tablets[b] = tablets[b], tablets[a] })
+	islands := make([][]int, len(posts))
+	for n, p := range posts {
+		to := []int{n, n, s.random.IntN(len(posts))}[s.random.IntN(3)]
+		islands[to] = append(islands[to], p, tablets[2*n], tablets[2*n+1])
+	}
+	s.split(islands...)
+}
+
+// offerEverywhere publishes at each post that will have it. Two rounds share a named input's start, and all share one key.
+func (s *site) offerEverywhere(round int, meanwhile func()) {
+	var publishers sync.WaitGroup
+	var record []func()
+	for _, p := range posts {
+		if !s.status(p).Accepting {
+			continue
+		}
+		name := fmt.Sprint(anySize, "input", round/2)
+		labels := append(series(name, 20), series(fmt.Sprint(anySize, "round", round, "at", p), s.random.IntN(150))...)
+		var r result
+		publishers.Go(func() { r = s.try(lines(labels), "publish", s.at(p), "--key", name, "--patience", "2s") })
+		record = append(record, func() { s.told(r, labels...) })
+		for _, label := range []string{fmt.Sprint("same-", round/3), fmt.Sprint("other-", round, "-", p)} {
+			var a answer
+			publishers.Go(func() { a = s.request(p, "POST", "/v1/updates", "one key", bodyOf(label)) })
+			record = append(record, func() {
+				if a.seq() > 0 {
+					s.accepted[label] = append(s.accepted[label], a.seq())
+				} else {
+					s.doubtful[label] = true
+				}
+			})
+		}
+	}
+	meanwhile()
+	publishers.Wait()
+	for _, note := range record {
+		note()
+	}
+}
+
+// harm restarts a node on a disk that is empty, damaged, or as it was when it was last harmed.
+func (s *site) harm(i int, backups map[int]string) {
+	s.kill(i)
+	backup := s.keep(i)
+	switch draw := s.random.IntN(3); {
+	case draw == 0:
+		s.wipe(i)
+	case draw == 1 && backups[i] != "":
+		s.note("old disk at %d", i)
+		s.nodes[i].folder = backups[i]
+	default:
+		if data, err := os.ReadFile(segmentOf(s.log(i), 0)); err == nil && len(data) > 0 {
+			s.note("rot at %d", i)
+			for range 4 {
+				data[s.random.IntN(len(data))] ^= 1
+			}
+			check(os.WriteFile(segmentOf(s.log(i), 0), data, 0o600))
+		}
+	}
+	backups[i] = backup
+	s.start(i)
+}
