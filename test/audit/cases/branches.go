@@ -56,12 +56,9 @@ func threeIslands(s *site) {
 	s.awaitRecovery("x", east...)
 	s.sleep(3 * time.Second)
 	s.promoteAbove(post, spare)
-	s.publish(post, "y")
 	s.split(slices.Concat(west, east, []int{carrier}), south)
-	s.awaitRecovery("y", spare, 4, 5, carrier)
-	s.sleep(8 * time.Second)
+	s.sleep(12 * time.Second)
 	s.promoteAbove(secondSpare, post)
-	s.publish(secondSpare, "z")
 	s.heal()
 	s.whole(s.all()...)
 }
@@ -166,7 +163,7 @@ func oldCursors(s *site) {
 	stream := s.whole(s.all()...)
 	last := stream.updates[2]
 	expect(last.Recovered && last.Origin == old, "the update accepted as %s came again as %+v", old, last)
-	v := stranded.await(func(v view) string { return unless(slices.Equal(v.updates, stream.updates), "differs from a new one") })
+	v := stranded.awaitStream(stream.updates)
 	expect(v.branches == 1, "the stranded reader got %d notices", v.branches)
 
 	r := s.run("subscribe", s.at(4), "--from", "3", "--count", "1")

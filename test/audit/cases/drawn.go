@@ -3,7 +3,6 @@ package cases
 import (
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"time"
 )
@@ -47,7 +46,7 @@ func upheaval(s *site, badDisks int) {
 	s.publish(spare, "last")
 	stream := s.whole(s.all()...)
 	for _, r := range readers {
-		r.await(func(v view) string { return unless(slices.Equal(v.updates, stream.updates), "differs from a new one") })
+		r.awaitStream(stream.updates)
 	}
 }
 

@@ -291,9 +291,11 @@ func holderReturns(s *site) {
 	}
 }
 
-// holeAtTheHead has the post start a term with its last packets damaged on every disk in reach.
+// holeAtTheHead has the post start a term with its last packets damaged on every disk in reach. That may make
+// a branch of their block, and of no more.
 func holeAtTheHead(s *site) {
 	s.open(3)
+	early := s.follow(1, "1")
 	s.written()
 	s.stop(s.all()...)
 	for _, i := range west {
@@ -302,13 +304,14 @@ func holeAtTheHead(s *site) {
 	s.start(west...)
 	s.promote(post)
 	s.publish(post, "next")
-	expect(s.accepted["next"][0] == 1002, "a hole made the post give number %d again", s.accepted["next"][0])
+	expect(s.accepted["next"][0] > 1001-block, "one bad block made the post give number %d again", s.accepted["next"][0])
 	s.reaches("next", 1, 2)
 	s.allBut(perHole, 1)
 	s.start(3)
 	for _, i := range s.all() {
 		s.awaitMended(i)
 	}
+	early.awaitStream(s.whole(post).updates)
 }
 
 // holesInLongUpdates loses packets from the middle of updates, and packets that hold many. No part of one may be delivered.

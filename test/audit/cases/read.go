@@ -163,6 +163,10 @@ func (r *reader) awaitUpdate(label string) view {
 	return r.await(func(v view) string { return unless(v.has(label), "lacks %s", label) })
 }
 
+func (r *reader) awaitStream(updates []event) view {
+	return r.await(func(v view) string { return unless(slices.Equal(v.updates, updates), "differs from a new one") })
+}
+
 // reaches needs each node to deliver an update under the number that its publisher was last given.
 func (s *site) reaches(label string, nodes ...int) {
 	numbers := s.accepted[label]

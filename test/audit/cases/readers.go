@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -125,9 +124,7 @@ func latestOnABranch(s *site) {
 	s.heal()
 	stream := s.whole(s.all()...)
 	for _, r := range readers {
-		r.await(func(v view) string {
-			return unless(slices.Equal(v.updates, stream.updates[1:]), "differs from the stream")
-		})
+		r.awaitStream(stream.updates[1:])
 	}
 }
 
