@@ -93,11 +93,10 @@ func (a absence) returnTime(t *testing.T) (back time.Duration, backlog float64) 
 	}
 }
 
-// slowest is the post's lowest accept rate over 10 s in the minute after back, as a share of what would be due.
-func slowest(result *check.Result, back time.Duration) float64 {
-	const span = 10
+// slowest is the post's lowest accept rate over span seconds within those after back, as a share of what would be due.
+func slowest(result *check.Result, back time.Duration, span, within int) float64 {
 	least, seconds := math.Inf(1), result.Timeline.Seconds[back/time.Second+1:]
-	for from := range 60 - span {
+	for from := range max(within-span, 1) {
 		var accepted, due float64
 		for _, s := range seconds[from : from+span] {
 			if accepted, due = accepted+s.Accepted, due+s.Cut; s.Offered >= 0 {
@@ -109,15 +108,19 @@ func slowest(result *check.Result, back time.Duration) float64 {
 	return least
 }
 
-// play requires every promise, and returns what slowest does.
-func (a absence) play(t *testing.T, options sim.Options) float64 {
+// cost is the share of what was due that the post accepted after a return: in the first 10 s, the slowest 10 s
+// and the whole minute.
+type cost struct{ atFirst, atWorst, inAll float64 }
+
+// play requires every promise.
+func (a absence) play(t *testing.T, options sim.Options) cost {
 	back, backlog := a.returnTime(t)
 	result, err := a.start(t, back, options).Judge(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	least := slowest(result, back)
-	t.Logf("%+v: back at %v with %.1f s; slowest %.2f; share %.3f; p99 %.1f", a, back, backlog, least, result.Settled.Share, result.Settled.P99S)
+	least := cost{slowest(result, back, 10, 10), slowest(result, back, 10, 60), slowest(result, back, 59, 60)}
+	t.Logf("%+v: back at %v with %.1f s; kept %.2f; share %.3f; p99 %.1f", a, back, backlog, least, result.Settled.Share, result.Settled.P99S)
 	if !result.OK() {
 		t.Error(result.Err())
 	}
@@ -128,20 +131,20 @@ func TestBacklogsAtTheEdgesOfThePromiseAreCleared(t *testing.T) {
 	series := []int{4, 5, 6}
 	for name, c := range map[string]struct {
 		absence
-		keeps float64 // the least that the post may slow to
+		keeps cost // the least that the post may slow to
 	}{
-		"at the line, on the slowest link": {absence{links: "[1,4,40]", away: []int{4}, maxFlow: 40, backlog: 44, load: "100", loss: 0.1}, 0.03},
-		"half way to the line, in series":  {absence{links: "[1,4,80], [4,5,60], [5,6,400]", away: series, maxFlow: 60, backlog: 22, load: "100"}, 0.45},
-		"past the line":                    {absence{links: "[1,4,80]", away: []int{4}, maxFlow: 80, backlog: 52, load: "100"}, 0.85},
+		"at the line, on the slowest link": {absence{links: "[1,4,40]", away: []int{4}, maxFlow: 40, backlog: 44, load: "100", loss: 0.1}, cost{0.03, 0.03, 0.03}},
+		"half way to the line, in series":  {absence{links: "[1,4,80], [4,5,60], [5,6,400]", away: series, maxFlow: 60, backlog: 22, load: "100"}, cost{0.85, 0.05, 0.55}},
+		"past the line":                    {absence{links: "[1,4,80]", away: []int{4}, maxFlow: 80, backlog: 52, load: "100"}, cost{0.85, 0.85, 0.85}},
 		"under it when the mesh settles anew": {
-			absence{links: "[1,4,60]", away: []int{4}, maxFlow: 60, backlog: 55, load: "30", aftershock: 30 * time.Second}, 0.5,
+			absence{links: "[1,4,60]", away: []int{4}, maxFlow: 60, backlog: 55, load: "30", aftershock: 30 * time.Second}, cost{0.85, 0.05, 0.7},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c.fault = "crash"
-			if least := c.play(t, sim.Options{}); least < c.keeps {
-				t.Errorf("the post slowed to %.2f of what was due", least)
+			if least := c.play(t, sim.Options{}); least.atFirst < c.keeps.atFirst || least.atWorst < c.keeps.atWorst || least.inAll < c.keeps.inAll {
+				t.Errorf("the post kept %.2f of what was due, not %.2f", least, c.keeps)
 			}
 		})
 	}

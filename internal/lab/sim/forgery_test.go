@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"tidecast/internal/lab/air"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/protocol/seal"
+	"tidecast/internal/protocol/watch"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -47,6 +49,19 @@ func forging(forge func(data []byte, draw uint64), until time.Duration) Tamper {
 	}
 }
 
+// accused lists the nodes that the post has heard named as forgers.
+func accused(run *Sim) (nodes []int) {
+	post, _ := run.Node(0)
+	for node, host := range run.hosts {
+		if slices.ContainsFunc(post.Watch().Contacts(), func(c watch.Contact) bool {
+			return slices.Contains(c.Remarks, watch.Remark{Kind: watch.Forger, About: host.identity.ID})
+		}) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 func revokeForger(t *testing.T, run *Sim) {
 	t.Helper()
 	authority := run.hosts[0].identity.Post.Authority()
@@ -64,28 +79,31 @@ func outlastForger(t *testing.T, pps int, forge func(data []byte, draw uint64), 
 		// The checker knows nothing of revocation, so the forger dies before the end.
 		event, until = "{at: 41s, do: crash, nodes: [3]}", scenario.Never
 	}
-	var plain, mixed int
+	var forged int
 	run := start(t, fmt.Sprintf(forgeable, pps, event), Options{StandIn: true, Workers: 1, Tamper: forging(func(data []byte, draw uint64) {
-		if data[1] < packet.BlockSize {
-			plain++
-		} else {
-			mixed++
+		if plain := data[1] < packet.BlockSize; plain == (pps > 100) {
+			forged++
 		}
 		forge(data, draw)
 	}, until)})
 	runUntil(t, run, forgingFrom.Seconds())
-	t.Logf("node 4 got %d of 1,000 updates during the forgery", gained(t, run, 4, forgingTo.Seconds()))
+	if got := gained(t, run, 4, forgingTo.Seconds()); got < 900 {
+		t.Errorf("node 4 got %d of 1,000 updates during the forgery, though honest links came half way", got)
+	}
 	noticed := func(node int) bool {
 		victim, now := run.Node(node)
 		return victim.Ledger().Status(now).Forged > 0
 	}
-	if !noticed(4) && !noticed(5) || pps < 100 && mixed < 100 || pps > 100 && plain < 100 {
-		t.Fatalf("the forgery was not met as meant: %d packets and %d mixtures", plain, mixed)
+	if !noticed(4) && !noticed(5) || forged == 0 {
+		t.Fatalf("the forgery was not met as meant: %d frames of its kind", forged)
 	}
 	if revoked {
 		revokeForger(t, run)
 	}
 	runUntil(t, run, 40)
+	if accused := accused(run); !slices.Equal(accused, []int{forger}) {
+		t.Errorf("the accused are %v", accused)
+	}
 	for node := 4; node < 7; node++ {
 		if got := run.Cursor(node).Seq; got < 3900 {
 			t.Errorf("25 s after the forgery, node %d has %d of the 4,000 updates offered", node, got)
@@ -101,5 +119,66 @@ func TestAMemberThatForgesFoolsNobodyAndTheMeshRecovers(t *testing.T) {
 			t.Run(fmt.Sprintf("%s at %d", name, pps), func(t *testing.T) { outlastForger(t, pps, forge, false) })
 		}
 		t.Run(fmt.Sprintf("revoked at %d", pps), func(t *testing.T) { outlastForger(t, pps, forgeries["every payload"], true) })
+	}
+}
+
+func TestHonestLinksGetTheStreamPastAForgerThatNeverStops(t *testing.T) {
+	t.Parallel()
+	for name, forge := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			run := start(t, fmt.Sprintf(forgeable, 80, ""), Options{StandIn: true, Workers: 1, Tamper: forging(forge, scenario.Never)})
+			runUntil(t, run, 20)
+			if got := gained(t, run, 5, 40); got < 1900 {
+				t.Errorf("the forger's neighbour got %d of 2,000 updates", got)
+			}
+			if accused := accused(run); !slices.Equal(accused, []int{forger}) {
+				t.Errorf("the accused are %v", accused)
+			}
+		})
+	}
+}
+
+// lying changes the pulses that a node sends for a second.
+func lying(liar int, lie func(*wire.Pulse)) Tamper {
+	return func(m *air.Message) bool {
+		var f wire.Frame
+		end := len(m.Frame) - (seal.Overhead - seal.Header)
+		if int(m.From) == liar && m.At >= forgingFrom && m.At < forgingFrom+time.Second &&
+			end > seal.Header && f.Decode(m.Frame[seal.Header:end]) == nil && f.HasPulse {
+			lie(&f.Pulse)
+			m.Frame = append(f.AppendCargo(f.AppendState(slices.Clone(m.Frame[:seal.Header])), seal.Header), m.Frame[end:]...)
+		}
+		return true
+	}
+}
+
+func TestAFalsePulseEndsWithItsLast(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]func(*wire.Pulse){
+		"head":           func(p *wire.Pulse) { p.Head += 1 << 40 },
+		"stamp":          func(p *wire.Pulse) { p.Stamp += 1 << 40 },
+		"a likely stamp": func(p *wire.Pulse) { p.Stamp, p.Head = p.Stamp+30, p.Head+1<<40 },
+		"as the post":    func(p *wire.Pulse) { p.Depth, p.Stamp, p.Head, p.Changed = 0, 1<<40, 1<<40, 1<<40 },
+		"backlogs":       func(p *wire.Pulse) { p.Held, p.Lag, p.Queue, p.Shortfall, p.Inflow = 0, 1<<40, 1e9, 1e9, 1 },
+		"a ceiling":      func(p *wire.Pulse) { p.Ceiling, p.Reach = 1, 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var told int
+			run := start(t, `nodes: 7, duration: 40s, load: [{pps: 300}],
+				links: [[0,1,400], [0,2,400], [1,3,400], [2,3,400], [3,4,400], [3,5,400], [4,5,400], [4,6,400], [5,6,400]]`,
+				Options{StandIn: true, Workers: 1, Tamper: lying(3, func(p *wire.Pulse) { told++; lie(p) })})
+			runUntil(t, run, 25)
+			if got := gained(t, run, 6, 30); got < 1450 || told == 0 {
+				t.Errorf("20 s after %d false pulses, the far tablet got %d of 1,500 updates", told, got)
+			}
+			post, now := run.Node(0)
+			head := post.Status(now).Head
+			for node := 1; node < 7; node++ {
+				tablet, now := run.Node(node)
+				if stale, _ := tablet.Stale(now); tablet.Status(now).Head > head || stale.Age > 2*time.Second {
+					t.Errorf("node %d has a head of %d, against %d, and is %v stale", node, tablet.Status(now).Head, head, stale)
+				}
+			}
+		})
 	}
 }

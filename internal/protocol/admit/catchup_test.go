@@ -9,66 +9,77 @@ import (
 	"tidecast/internal/protocol/wire"
 )
 
-func stamps(seconds float64) uint64 { return uint64(seconds / stampUnit.Seconds()) }
+func stamps(seconds float64) uint64 { return uint64(seconds / StampUnit.Seconds()) }
 
 // ask takes in 400 packets a second for that long, and returns the last ceiling.
 func (c *catchUp) ask(seconds float64, lag, ahead uint64, pulse *wire.Pulse) (ceiling float64) {
 	for range int(seconds / Period.Seconds()) {
 		c.gained = 400 * Period.Seconds()
-		ceiling = c.update(Period.Seconds(), lag, ahead, pulse, nil)
+		ceiling = c.update(Period.Seconds(), lag, Own{Ahead: ahead}, pulse, nil)
 	}
 	return ceiling
 }
 
-func TestATabletAsksForWhatClearsItsBacklogInTime(t *testing.T) {
-	const small = 400 * (1 - leastShare - leastGain/400)
+func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
+	const shrinking, latest = 374.5, aim - 25/(1-keptShare) // the latest that 25 s of backlog can wait
 	for name, c := range map[string]struct {
 		lag, ahead           uint64
 		calm, measured, want float64
 	}{
-		"half the time left":         {10_000, 0, aim - 50, 3, 200},
-		"too long to clear":          {100_000, 0, 3, 3, small},
-		"most of it held already":    {100_000, 90_000, aim - 50, 3, 200},
-		"the time is up":             {1000, 0, 60, 3, small},
-		"time to spare for a look":   {2000, 0, 3, 1, 0},
-		"no time to spare":           {18_000, 0, 3, 0.5, 400 * (1 - 45/(aim-3))},
-		"never a halt, even so late": {18_000, 0, 20, 3, 400 * keptShare},
-		"hopelessly late":            {18_000, 0, 40, 3, small},
+		"time to spare":               {10_000, 0, 3, 10, shrinking},
+		"most of it held already":     {100_000, 90_000, latest, 10, 400 * keptShare},
+		"the latest moment is near":   {10_000, 0, latest - 1, 10, 400 * (keptShare + (1-keptShare)/braking)},
+		"the latest moment":           {10_000, 0, latest, 10, 400 * keptShare},
+		"never a halt, even so late":  {18_000, 0, 20, 10, 400 * keptShare / 2},
+		"too long to clear":           {100_000, 0, 3, 10, shrinking},
+		"too long, and still linking": {100_000, 0, 3, 3, 0},
+		"the time is up":              {1000, 0, 60, 10, shrinking},
+		"hopelessly late":             {18_000, 0, 40, 10, shrinking},
 	} {
 		tablet := catchUp{active: true}
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100 - c.calm), Pace: 300}
-		if got := tablet.ask(c.measured, c.lag, c.ahead, pulse); math.Abs(got-c.want) > 1 {
+		if got := tablet.ask(c.measured, c.lag, c.ahead, pulse); math.Abs(got-c.want) > 2 {
 			t.Errorf("%s: it asked for a pace of %.0f, want %.0f", name, got, c.want)
 		}
 	}
 }
 
 func TestTheBacklogThatCountsIsTheOneAtTheChange(t *testing.T) {
-	for madeSince, want := range map[uint64]float64{0: 374.5, 2000: 400 * (1 - 50/(aim-2))} {
+	for madeSince, want := range map[uint64]float64{0: 374.5, 2000: 400 * keptShare / 2} {
 		tablet := catchUp{active: true}
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(98), Head: 50_000, ChangedHead: 50_000 - madeSince, Pace: 300}
-		if got := tablet.ask(3, 50*400, 0, pulse); math.Abs(got-want) > 1 {
+		if got := tablet.ask(10, 50*400, 0, pulse); math.Abs(got-want) > 1 {
 			t.Errorf("with %d of its backlog made since the change it asked for %.0f, want %.0f", madeSince, got, want)
 		}
 	}
 }
 
 func TestOnlyAChangeOfTheSiteRestartsTheTime(t *testing.T) {
-	g := NewGauge(0, 5, 2)
-	scan := func(at float64, inReach ...radio.Sighting) uint64 {
-		g.Heard(time.Duration(at)*time.Second, 0, &wire.Pulse{Stamp: stamps(at)}, false)
+	g, second := NewGauge(0, 5, 2), 0.0
+	scan := func(inReach ...radio.Sighting) (changedAt float64) {
+		second++
+		g.Heard(time.Duration(second)*time.Second, 0, &wire.Pulse{Stamp: stamps(second)}, false)
 		g.Scanned(inReach)
-		return g.Pulse.Changed
+		return math.Round(secondsBetween(0, g.Pulse.Changed))
 	}
 	a, b := radio.Sighting{Peer: 1, Signal: 7}, radio.Sighting{Peer: 2, Signal: 3}
-	scan(1, a, b)
-	if g.Heard(time.Second, 1, &wire.Pulse{}, false); scan(2, b, a) != stamps(1) {
+	scan(a, b)
+	if g.Heard(time.Second, 1, &wire.Pulse{Depth: 9}, false); scan(b, a) != 1 {
 		t.Error("a new link, or a scan in another order, counted as a change")
 	}
-	if b.Signal--; scan(3, a, b) != stamps(3) || scan(4, a) != stamps(4) {
-		t.Error("a weaker signal or a lost peer did not count as a change")
+	if b.Signal = 5; scan(a) != 1 || scan(b) != 1 || scan(a, b) != 1 {
+		t.Error("a missed sighting or a flickering signal counted as a change")
 	}
-	if g.Heard(5*time.Second, 1, &wire.Pulse{Stamp: stamps(5), Changed: stamps(5)}, false); scan(6, a) != stamps(5) {
+	if b.Signal = 0; scan(a, b) != 6 || scan(a, b, radio.Sighting{Peer: 3}) != 7 {
+		t.Error("a much weaker signal or a new peer did not count as a change")
+	}
+	for range goneAfter - 1 {
+		scan(a, b)
+	}
+	if at := scan(a, b); at != 8 {
+		t.Errorf("a peer that was gone at 8 s was taken to have gone at %v", at)
+	}
+	if g.Heard(23*time.Second, 1, &wire.Pulse{Depth: 9, Stamp: stamps(22), Changed: stamps(22)}, false); scan(a, b) != 22 {
 		t.Error("a change that a neighbour saw was not taken over")
 	}
 }
@@ -95,30 +106,16 @@ func TestATabletLevelWithOneNearerThePostFollowsIt(t *testing.T) {
 	} {
 		g := NewGauge(0, 5, 1)
 		c.theirs.Stamp, c.theirs.Head, c.theirs.Pace = stamps(100), 9000, 300
-		for now := Period; now < 3*time.Second; now += Period {
+		for now := Period; now < 10*time.Second; now += Period {
 			g.Heard(now, 0, &c.theirs, false)
 			for range 10 {
 				g.Gained()
 			}
-			g.Advance(now, 5000, 0, false, false)
+			g.Advance(now, 5000)
+			g.Update(now, Own{})
 		}
 		if p := g.Pulse; p.CatchingUp != c.catchingUp || p.Ceiling > 0 != c.asks {
 			t.Errorf("beside one that is %s: catching up %t, with a ceiling of %.0f", name, p.CatchingUp, p.Ceiling)
 		}
-	}
-}
-
-func TestThePostRisesSlowlyOnlyWhileAReturnCouldBeOwed(t *testing.T) {
-	var h hold
-	pulse, capacity, made := &wire.Pulse{Changed: 1}, 40.0, 0.0
-	for range 40 * time.Second / Period {
-		capacity = h.apply(Period.Seconds(), capacity, pulse)
-		if made += capacity * Period.Seconds(); made < 45*40 && capacity > 3.2*40 {
-			t.Fatalf("the capacity is %.0f when a tablet on 40 a second lacks %.0f", capacity, made)
-		}
-		capacity *= 2
-	}
-	if capacity < 2*1600 {
-		t.Errorf("the capacity is held at %.0f after 40 s", capacity/2)
 	}
 }

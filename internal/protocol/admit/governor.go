@@ -1,127 +1,136 @@
 package admit
 
 import (
+	"math"
+
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/wire"
 )
 
+// phase is how the governor finds the capacity.
+type phase uint8
+
 const (
-	// leastPace keeps the stream alive whatever tablets report.
-	leastPace = 5
-	// leastFlow is the least rate by which backlogs are judged, since mixtures are read a block at a time.
-	leastFlow = 2 * packet.BlockSize
+	// While seeking, links plan for more than the mesh has carried, so that it shows what it can carry. Only a
+	// large step does that: after a small one, the near side of a loop makes up the difference alone.
+	seeking phase = iota
+	// While cruising, the capacity stays just short of the pace at which quotas fall short.
+	cruising
 )
 
-// Times are in seconds.
-//
-// Tuning. journal/queues-at-links.md has the measurements.
-const (
-	// opening is the share of the post's best link that it starts at, or of all its links up to usualPace.
-	opening, usualPace = 0.8, 300.0
-
-	// forgetting is how quickly an unused capacity goes back to that.
-	forgetting = 15.0
-
-	// The limit is the capacity, plus gain and rise (cubed) for slack, less brake (cubed) for its lack,
-	// and less drainGain for a standing slack under drainFrom.
-	gain, rise, brake    = 0.1, 0.1, 0.02
-	drainGain, drainFrom = 0.15, 0.2
-	// The limit falls to nothing over the last third of fullQueue packets, which the slowest radio link can
-	// clear within a minute. On a LAN that is a moment's delay, so it is at least fullTime of the post's links.
-	fullQueue, fullTime = 1600.0, 0.25
-
-	// Links plan to clear the queue past planFrom in planTime, but for no more than the capacity and overPlan
-	// of it for each second of that queue, up to mostOver.
-	planFrom, planTime, overPlan, mostOver = 0.22, 8.0, 0.08, 0.15
-	// For curiousFor after a change of the site, that queue counts curiosity times.
-	curiousFor, curiosity = 30.0, 2.5
-)
-
-// demand is what the post sees of its publishers and its own links. Rates are in packets a second.
-type demand struct {
-	admitted    float64
-	easing      bool    // offers wait, but ever fewer
-	best, total float64 // the goodputs of its best link and of all its links
-}
-
-// governor sets the post's pace from the worst backlogs in the mesh.
+// governor sets the post's pace. Rates are in packets a second, and times in seconds.
 type governor struct {
 	reading
-	capacity capacity
-	hold     hold
-	least    float64
+	phase    phase
+	capacity float64 // what the smallest cut is thought to carry
+	least    float64 // what is admitted whatever tablets report
+	eased    float64 // the share of the capacity that the backlogs last allowed
+
+	// While seeking, mark is the peak when it last grew, and since is the time from then.
+	// While cruising, since counts the loop's turns.
+	mark, since float64
+	restraint   restraint
+	// While cruising, edge is the capacity at the last shortfall, and climb the share by which it rises in a turn.
+	edge, climb float64
+	changed     uint64 // the site's last change that a search has seen
 }
 
-// steer returns the rate to admit, and the pace that links should plan for.
-func (g *governor) steer(dt float64, d demand, pulse *wire.Pulse) (limit, pace float64) {
-	g.follow(dt, d.admitted, pulse)
-	c := &g.capacity
-	guess := max(opening*d.best, min(opening*d.total, usualPace))
-	if !c.tried {
-		c.rate = max(c.rate, guess)
-	}
-	m := g.judge(dt, g.flow(pulse.HoldingBack))
-	if c.failed == 0 && c.rate < guess && !pulse.HoldingBack && m.room > 0.75 {
-		smooth(&c.rate, guess, dt, forgetting) // what held before the site changed may not hold now
-	}
-	testing := pulse.HoldingBack && !d.easing && c.rate < d.total && (pulse.Ceiling == 0 || pulse.Ceiling > c.rate)
-	c.learn(dt, &g.reading, m, pulse, testing)
-	if c.rate = max(c.rate, g.least); c.tried {
-		c.rate = g.hold.apply(dt, c.rate, pulse)
-	}
-
-	full := max(fullQueue, fullTime*d.total)
-	limit = min(g.limit(m, d), d.total) * min((full-float64(pulse.Queue))/(full/3), 1)
-	if limit = max(limit, g.least); pulse.Ceiling > 0 {
-		limit = min(limit, max(pulse.Ceiling, pulse.MinRate, 1)) // leastPace alone would be 7 s of a slow link in a minute
-	}
-	if pace = limit; !pulse.HoldingBack {
-		pace = g.made
-	}
-	if limit == pulse.Ceiling {
-		return limit, pace // a tablet in catch-up has its links plan for its own intake
-	}
-	return limit, g.plan(pace, m, pulse)
-}
-
-// flow is the rate by which backlogs are turned into seconds.
-func (g *governor) flow(holding bool) float64 {
-	flow := max(g.lately, g.made, min(g.capacity.rate, leastFlow), 1)
-	if holding {
-		flow = max(flow, g.capacity.rate)
-	}
-	flow = min(flow, max(3*g.drain, leastFlow)) // a far slower tablet must be felt before it is minutes behind
-	if g.capacity.guessing() {
-		flow = min(flow, max(g.carried(), leastFlow))
-	}
-	return flow
-}
-
-func (g *governor) limit(m margin, d demand) float64 {
-	steep := rise * g.capacity.boldness(&g.reading)
+// steer returns the rate to admit, and the pace that links should plan for. total is the goodput of the post's links.
+func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64) (limit, pace float64) {
+	g.follow(dt, admitted, pulse, total, g.phase == cruising)
 	switch {
-	case m.slack <= leastSlack:
-		return min(g.capacity.rate/5, g.drain/10) // the capacity may be many times too high
-	case m.slack < 0:
-		steep = brake
-	case d.easing:
-		steep /= 2
+	case pulse.Ceiling > 0 && pulse.Ceiling < 1.1*g.made && pulse.Reach < 1.1*g.capacity:
+		// The tablet that holds the post back will be the smallest cut once it is current.
+		g.peak = pulse.Reach
+		g.becomeCruising(pulse.Reach, pulse)
+	case g.phase == seeking:
+		g.seek(dt, pulse)
+	default:
+		g.cruise(dt, pulse)
 	}
-	change := g.firmness()*(gain*max(m.slack, 0)+drainGain*min(m.room-drainFrom, 0)) + steep*m.slack*m.slack*m.slack
-	return g.capacity.rate * (1 + max(change, -0.8))
+	// A link that is gone for a moment leaves the capacity as it was.
+	g.capacity = max(min(g.capacity, max(g.bound, g.capacity*(1-dt/boundMemory))), g.least)
+	rate := max(min(g.capacity, g.bound), g.least)
+
+	g.eased = g.ease()
+	if limit = max(rate*g.eased, g.least); g.fill > 2 && pulse.MinRate == 0 {
+		limit = 1 // the least pace would be an eighth of a slow link
+	}
+	if pulse.Ceiling > 0 {
+		limit = min(limit, max(pulse.Ceiling, pulse.MinRate, 1))
+	}
+	if pulse.HoldingBack && limit != pulse.Ceiling {
+		return limit, rate
+	}
+	return limit, min(rate, headroom*max(g.made, g.carried))
 }
 
-// plan raises the pace for a queue. Links fill their quotas whether or not a cut needs them all, so a
-// queue drains, and shows what room there is, only while they plan for more than is admitted. With no
-// queue they must not, since quotas that fall short cost a repair at every cut.
-func (g *governor) plan(pace float64, m margin, pulse *wire.Pulse) float64 {
-	excess := m.queued - planFrom
-	if excess <= 0 {
-		return pace
+// ease is the share of the capacity to admit. Queues and lag take a little, and the window all.
+func (g *governor) ease() float64 {
+	slowing := margin + max(g.queue-quietQueue, 0)/queueTime + max(g.lag+g.trip/2-mostLag, 0)/lagTime
+	return (1 - min(slowing, mostSlowing)) * min(max(1-(g.fill-1)/closing, 0), 1)
+}
+
+func (g *governor) becomeSeeking() {
+	g.phase, g.mark, g.since = seeking, g.peak, 0
+	g.restraint = restraint{base: max(g.edge, assume.SlowestLink*0.9)}
+	g.capacity = stretch * g.peak
+}
+
+func (g *governor) becomeCruising(capacity float64, pulse *wire.Pulse) {
+	g.phase, g.capacity, g.edge, g.climb, g.since = cruising, capacity, capacity, slowClimb, 0
+	if secondsBetween(pulse.Changed, pulse.Stamp) > doubtTime {
+		g.changed = pulse.Changed
 	}
-	if secondsBetween(pulse.Changed, pulse.Stamp) < curiousFor {
-		excess *= curiosity
+}
+
+// seek stays ahead of what the mesh has carried, until that stops growing.
+func (g *governor) seek(dt float64, pulse *wire.Pulse) {
+	floor := min(g.capacity, opening)
+	switch {
+	case g.fill > 1:
+		smooth(&floor, min(floor, blind), dt, openingMemory)
+	case !pulse.HoldingBack && g.fill < 0.5:
+		floor = opening
 	}
-	most := max(pace, g.capacity.rate) * (1 + min(overPlan*excess, mostOver))
-	return min(pace+g.queue.value*excess/m.queued/planTime, most)
+	g.capacity = max(stretch*g.peak, floor)
+	if most := g.restraint.allow(dt, g.made); g.capacity > most {
+		g.capacity, g.since = most, 0
+	}
+	if g.since += dt; g.peak > growth*g.mark || g.peak < g.mark/growth || !pulse.HoldingBack {
+		g.mark, g.since = g.peak, 0
+	}
+	wait := plateauTrips*g.trip + plateauTime
+	if calm := secondsBetween(pulse.Changed, pulse.Stamp); calm > thoroughFrom && calm < thoroughUntil {
+		wait += thoroughWait // there is time to wait for a long loop before the promises fall due
+	} else if pulse.Shortfall > grossShortfall {
+		wait *= grossWait
+	}
+	if g.since > wait {
+		g.becomeCruising(above*g.peak, pulse)
+	}
+}
+
+// cruise steers by the shortfall, and seeks again on a sign that the cut is far from the capacity.
+func (g *governor) cruise(dt float64, pulse *wire.Pulse) {
+	collapsed := g.fill > 1 && g.peak < collapse*g.capacity
+	widened := g.bound > surprise*g.usualBound && g.capacity > 0.95*g.usualBound
+	outrun := g.capacity > surprise*g.edge && g.capacity < g.bound
+	if collapsed || widened || outrun || pulse.Changed != g.changed && secondsBetween(pulse.Changed, pulse.Stamp) > doubtTime {
+		g.becomeSeeking()
+		return
+	}
+	// A turn is the time that a change of pace takes to show.
+	turn := dt / (g.trip + sensing + min(g.lag+packet.BlockSize/g.flow(), mostLag))
+	g.since += turn
+	room := 1 - pulse.Shortfall/aimedShortfall
+	switch {
+	case room < 0 && g.since > aftermath:
+		g.edge, g.climb = g.capacity, slowClimb/caution
+		g.capacity *= math.Exp(-gain * min(pulse.Shortfall-aimedShortfall, mostShortfall) * turn)
+	case room > 0 && g.eased > 1-0.8*mostSlowing:
+		g.climb = min(max(g.climb*math.Exp(haste*(room-0.5)*turn), slowClimb/caution), fastClimb)
+		g.capacity *= math.Exp(max(g.climb, slowClimb) * room * turn)
+	}
 }

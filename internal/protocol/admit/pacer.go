@@ -10,14 +10,12 @@ import (
 // Pacer is the post's side of admission: it lets packets in evenly, at the rate that its governor sets.
 type Pacer struct {
 	governor
-	minRate    float64
-	limit      float64 // packets a second that may be admitted now
-	tokens     float64
-	admitted   int           // packets since the last update
-	held       time.Duration // time since the last update for which offers waited
-	waiting    int           // packets of offers that the limit keeps out
-	offers     trend
-	mostOffers float64 // the most that have waited lately
+	minRate  float64
+	limit    float64 // packets a second that may be admitted now
+	tokens   float64
+	admitted int           // packets since the last update
+	held     time.Duration // time since the last update for which offers waited
+	waiting  int           // packets of offers that the limit keeps out
 
 	filledAt, updatedAt, startedAt time.Duration
 }
@@ -52,21 +50,12 @@ func (p *Pacer) Spend(now time.Duration, packets, waiting int) time.Duration {
 	return now + max(time.Duration((1-p.tokens)/p.limit*float64(time.Second)), 500*time.Microsecond)
 }
 
-// Update sets the pace from the worst backlogs, and writes it into the pulse. best and total are the
-// goodputs of the post's own best link and of all its links.
-func (p *Pacer) Update(now time.Duration, pulse *wire.Pulse, best, total float64) {
+// Update sets the pace from the worst backlogs, and writes it into the pulse. total is the goodput
+// of all the post's own links.
+func (p *Pacer) Update(now time.Duration, pulse *wire.Pulse, total float64) {
 	dt := (now - p.updatedAt).Seconds()
 	pulse.HoldingBack = p.held.Seconds() > dt/2
-	d := demand{admitted: float64(p.admitted) / dt, easing: p.easing(dt), best: best, total: total}
-	p.limit, pulse.Pace = p.steer(dt, d, pulse)
-	pulse.Stamp, pulse.MinRate = uint64((now-p.startedAt)/stampUnit)+1, p.minRate
+	p.limit, pulse.Pace = p.steer(dt, float64(p.admitted)/dt, pulse, total)
+	pulse.Stamp, pulse.MinRate = uint64((now-p.startedAt)/StampUnit)+1, p.minRate
 	p.updatedAt, p.admitted, p.held = now, 0, 0
-}
-
-// easing reports that a short line of offers is clearing at this pace. A faster one would only flood the mesh.
-func (p *Pacer) easing(dt float64) bool {
-	p.offers.follow(float64(p.waiting), dt)
-	smooth(&p.mostOffers, 0, dt, 5)
-	p.mostOffers = max(p.mostOffers, p.offers.value)
-	return p.mostOffers < 0.9*p.limit && p.offers.growth() < -0.02*p.limit
 }

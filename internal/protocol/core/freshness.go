@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/protocol/admit"
+)
 
 const (
 	// Neighbours repeat a dead post's last stamp for ever, and may each have a different one. So the
@@ -43,6 +47,11 @@ type datedHead struct {
 func (f *freshness) note(now time.Duration, epoch, stamp, head uint64) (late bool) {
 	if epoch != f.epoch {
 		f.epoch, f.stamp, f.rises, f.owed = epoch, 0, 0, nil
+	}
+	// The gauge takes back a stamp or head that was false.
+	f.stamp = min(f.stamp, stamp+uint64(riseGap/admit.StampUnit))
+	for len(f.owed) > 0 && f.owed[len(f.owed)-1].packets > head {
+		f.owed = f.owed[:len(f.owed)-1]
 	}
 	if stamp > f.stamp && now-f.roseAt >= stampLook {
 		if late = now-f.roseAt > lateRise; now-f.roseAt > riseGap {

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/link"
@@ -73,7 +74,8 @@ type Node struct {
 	gauge   *admit.Gauge
 	pacer   *admit.Pacer
 	cushion link.Cushion
-	shortBy int     // bytes that the ledger's packets lack, if they stand in for full ones
+	shortBy int // bytes that the ledger's packets lack, if they stand in for full ones
+	bans    map[site.ID]ban
 	ports   []*port // by control.Port; nil where the slot is free
 
 	now             time.Duration // of the latest input
@@ -104,6 +106,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		view:    schedule.View{Links: make([]schedule.LinkView, config.MaxLinks)},
 		gauge:   admit.NewGauge(now, identity.ID, config.MaxLinks),
 		pacer:   admit.NewPacer(now, config.MinRate),
+		bans:    map[site.ID]ban{},
 		ports:   make([]*port, config.MaxLinks),
 		frame:   make([]byte, 0, radio.MaxFrame),
 		now:     now, reviewedAt: now,
@@ -122,7 +125,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room}, outbox{n, watchParty})
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
 	n.policy = newPolicy(now, schedule.Config{
-		Store: n.ledger, View: &n.view, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
+		Store: n.ledger, View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
 	})
 	return n, nil
 }

@@ -19,7 +19,7 @@ func (c *Config) sealing() seal.Config {
 // welcomes reports whether the node will trade frames with a peer that has proved who it is.
 func (n *Node) welcomes(session *seal.Session) bool {
 	peer, card := session.Peer(), session.PeerCard()
-	if n.ledger.Shuns(peer) {
+	if n.shuns(peer) {
 		return false
 	}
 	if card.Dialect != n.sealing.Card.Dialect {

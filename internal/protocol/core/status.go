@@ -39,14 +39,14 @@ func (n *Node) Status(now time.Duration) Status {
 	status := Status{
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
-		WorstLag: time.Duration(float64(pulse.Lag) / max(pulse.Pace, pulse.Drain, 1) * float64(time.Second)),
+		WorstLag: n.gauge.WorstLag(),
 	}
 	for _, p := range n.ports {
 		if p != nil && p.joined {
 			measured := host{n}.Link(p.number)
 			status.Links = append(status.Links, LinkStatus{
 				Peer: *p.session.Peer(), Addr: p.addr, SendRate: measured.SendRate, RoundTrip: p.sent.RoundTrip(),
-				Silence: now - p.heardAt, UsefulIn: n.view.Links[p.number].UsefulIn,
+				Forger: n.bans[p.session.Peer().ID] != ban{}, Silence: now - p.heardAt, UsefulIn: n.view.Links[p.number].UsefulIn,
 			})
 		}
 	}

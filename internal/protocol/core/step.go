@@ -60,13 +60,13 @@ func (n *Node) followLedger() {
 		}
 		n.gauge.Restart(n.ledger.Missing(0))
 	}
-	n.policy.Reset(n.now, sameHistory)
+	n.policy.Reset(n.now)
 }
 
 // followStream brings the running values up to date and, at the post, admits what the pace allows.
 func (n *Node) followStream() (due time.Duration) {
 	pulse, leads := &n.gauge.Pulse, n.leads()
-	if prefix := n.ledger.Missing(0); n.gauge.Advance(n.now, prefix, n.ledger.Count(prefix), leads, n.ledger.Impaired()) {
+	if n.gauge.Advance(n.now, n.ledger.Missing(0)) {
 		n.review(leads)
 	}
 	view := &n.view
@@ -84,30 +84,31 @@ func (n *Node) followStream() (due time.Duration) {
 
 // review is the slow part of a step.
 func (n *Node) review(leads bool) {
-	var best, total float64
+	var total float64
 	measured := true
 	for _, p := range n.ports {
 		if p == nil || !p.joined {
 			continue
 		}
-		if n.ledger.Shuns(p.session.Peer()) {
+		if n.shuns(p.session.Peer()) {
 			n.reject(p)
 			continue
 		}
 		view := &n.view.Links[p.number]
 		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
-		best, total = max(best, view.Goodput), total+view.Goodput
+		total += view.Goodput
 		measured = measured && p.sent.Measured()
 		if p.trading {
-			n.gauge.Queued(p.number, n.policy.Backlog(p.number))
+			n.gauge.Queued(p.number, n.policy.Pressure(p.number))
 		}
 	}
+	prefix := n.gauge.Pulse.Prefix
+	self := admit.Own{Partial: n.policy.Partial(), Ahead: n.ledger.Count(prefix), Post: leads, Impaired: n.ledger.Impaired()}
 	if n.reviewedAt = n.now; measured {
-		n.gauge.Measured(total)
-	} else {
-		n.gauge.Measured(0)
+		self.Inflow = total
 	}
+	n.gauge.Update(n.now, self)
 	if leads {
-		n.pacer.Update(n.now, &n.gauge.Pulse, best, total)
+		n.pacer.Update(n.now, &n.gauge.Pulse, total)
 	}
 }

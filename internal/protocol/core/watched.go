@@ -38,11 +38,6 @@ func (w watched) NewLife() (life uint16) {
 func (w watched) LogBytes() int64 { return w.ledger.Status(w.now).Bytes }
 
 func (w watched) Remarks() (remarks []watch.Remark) {
-	for _, link := range w.Status(w.now).Links {
-		if link.Forger {
-			remarks = append(remarks, watch.Remark{Kind: watch.Forger, About: link.Peer.ID})
-		}
-	}
 	for _, id := range w.Twins() {
 		remarks = append(remarks, watch.Remark{Kind: watch.Twin, About: id})
 	}

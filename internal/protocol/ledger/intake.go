@@ -27,6 +27,7 @@ type intake struct {
 	checkedAt time.Duration
 	putAt     time.Duration // of the latest packet
 	forged    uint64        // blocks that failed
+	rejected  uint64        // those of them that the scheduler brought
 }
 
 // Revision changes whenever held packets are withdrawn (forged, damaged or stranded) or gained other
@@ -45,6 +46,12 @@ func (l *Ledger) Missing(from uint64) uint64 {
 	}
 	return n
 }
+
+// Verified is the first packet at or after from that this node cannot vouch for.
+func (l *Ledger) Verified(from uint64) uint64 { return min(l.log.Missing(from), l.Missing(from)) }
+
+// Forgeries counts the blocks that were Put and failed their signature.
+func (l *Ledger) Forgeries() uint64 { return l.intake.rejected }
 
 // Count is how many verified packets at or after from this node holds.
 func (l *Ledger) Count(from uint64) uint64 { return l.log.Count(from) }
@@ -184,6 +191,7 @@ func (l *Ledger) verify(now time.Duration, a *arrival) {
 
 func (l *Ledger) reject(a *arrival) {
 	l.intake.forged++
+	l.intake.rejected++
 	l.intake.discard(a)
 }
 

@@ -66,3 +66,6 @@ func (l *lossMeter) count(lost bool) {
 		l.long, l.frames = l.recent, recentLoss/2
 	}
 }
+
+// Loss is the share of frames that do not get through.
+func (d *Departures) Loss() float64 { return d.loss.share() }

@@ -21,6 +21,8 @@ const (
 // Store is the node's copy of the stream. Package ledger documents its methods.
 type Store interface {
 	Missing(from uint64) uint64
+	Verified(from uint64) uint64
+	Forgeries() uint64
 	Floor() uint64
 	Packet(n uint64, into []byte) []byte
 	Put(now time.Duration, n uint64, packet []byte)
@@ -29,7 +31,7 @@ type Store interface {
 // View is what the node has measured and heard. The node keeps it current, and a policy only reads it.
 type View struct {
 	Head        uint64  // packets that the post has made
-	Pace        float64 // packets a second that links should plan for; above the real rate while a backlog drains
+	Pace        float64 // packets a second that links should plan for
 	Intake      float64 // packets a second that this node is gaining
 	HoldingBack bool    // the post is offered more than it takes
 	CatchingUp  bool    // this node is far behind
@@ -39,6 +41,7 @@ type View struct {
 // LinkView is one neighbour, indexed by port.
 type LinkView struct {
 	Goodput    float64 // frames a second that get through to it
+	Loss       float64 // the share of frames that do not
 	RoundTrip  time.Duration
 	UsefulIn   float64 // packets a second from it that taught this node something
 	Intake     float64 // packets a second that it is gaining from all its links
@@ -51,7 +54,26 @@ type Config struct {
 	View      *View
 	Random    *rand.Rand
 	MaxPacket int // the longest packet in bytes
+	// Convict says that a neighbour has vouched for forged data. It must not call the policy.
+	Convict func(control.Port)
 }
+
+// Pressure is what the post needs to know of a link.
+type Pressure struct {
+	// Queue is the seconds that the link needs for what it owes within its quotas. It grows when more is admitted than planned for.
+	Queue float64
+	// Shortfall is the share of its symbols that make up for short quotas. It grows when the plan is past the cut.
+	Shortfall float64
+}
+
+// Unmetered gives a policy with no quotas or mixtures its Pressure and Partial.
+type Unmetered struct{}
+
+// Pressure implements Policy.
+func (Unmetered) Pressure(control.Port) Pressure { return Pressure{} }
+
+// Partial implements Policy.
+func (Unmetered) Partial() uint64 { return 0 }
 
 // Policy is a scheduler. The node joins a port only while both ends mean the same history.
 type Policy interface {
@@ -59,8 +81,7 @@ type Policy interface {
 	Joined(now time.Duration, port control.Port)
 	Left(now time.Duration, port control.Port)
 	// Reset says that the store changed behind the policy's back, and drops all unfinished work.
-	// Suspect is set when packets were withdrawn, so that what neighbours hold may be forged too.
-	Reset(now time.Duration, suspect bool)
+	Reset(now time.Duration)
 
 	// Settled tells the fate of data that Next tagged, before the report that came with that news.
 	Settled(now time.Duration, port control.Port, tag uint64, fate link.Fate)
@@ -73,10 +94,12 @@ type Policy interface {
 	Step(now time.Duration) time.Duration
 	// Next appends the data for a free link and gives it a tag that is not 0, or returns tag 0.
 	Next(now time.Duration, port control.Port, b []byte) (data []byte, tag uint64)
-	// Report appends this node's backlogs, for a frame that leaves now.
+	// Report appends this node's backlogs for a frame that leaves now. Beside data, it may append nothing.
 	Report(now time.Duration, port control.Port, b []byte) []byte
-	// Backlog is how many packets of the stream wait for a link, or 0 if the policy cannot tell.
-	Backlog(port control.Port) float64
+	// Pressure is how hard a link is pressed, or zero if the policy cannot tell.
+	Pressure(port control.Port) Pressure
+	// Partial is the rank that this node holds past its prefix, which the store cannot take yet.
+	Partial() uint64
 	// ReportGap is how long after the last frame a report is worth a frame of its own, or control.Never.
 	ReportGap(port control.Port) time.Duration
 }

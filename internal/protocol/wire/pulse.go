@@ -11,17 +11,21 @@ const (
 	pulseHoldingBack = 1 << iota
 	pulseCatchingUp
 	pulseImpaired
+	pulseMinRate
+	pulseChanged
+	pulseCeiling
+	pulseWorst
 )
 
 // Pulse.Changed travels as its age in units of changeUnit, with its head. From oldestChange on, it arrives as 0.
 const changeUnit, oldestChange = 32, 127
 
-// Pulse is the running values that neighbours pass on.
+// Pulse is the running values that neighbours pass on. Rates are in packets a second.
 type Pulse struct {
-	// From the post outwards; the highest Stamp is the newest.
-	Stamp       uint64
-	Head        uint64  // packets made
-	Pace        float64 // packets a second
+	// From the post outwards.
+	Stamp       uint64  // the post's time
+	Head        uint64  // packets that it has released
+	Pace        float64 // the rate that links are to plan for
 	MinRate     float64 // tablets slower than this may fall behind
 	HoldingBack bool
 
@@ -32,61 +36,98 @@ type Pulse struct {
 	// The sender's own.
 	Depth      uint64 // hops from the post
 	Prefix     uint64
-	Intake     float64 // packets a second that it is gaining
+	Intake     float64 // what it is gaining
 	CatchingUp bool
 	Impaired   bool // it cannot keep up for its own reasons
 
-	// Towards the post: the worst at or beyond the sender.
-	Lag       uint64 // packets, among tablets that are current
-	Laggard   site.ID
-	Echo      uint64  // the newest Stamp that the laggard had
-	Queue     uint64  // packets that wait for one link
-	Drain     float64 // the laggard's intake
-	Ceiling   float64 // the lowest pace that a tablet in catch-up asks for, or 0
-	Straggler site.ID
-	Reach     float64 // the straggler's intake
+	// Worst goes towards the post. HasWorst is false on a pulse that goes another way.
+	HasWorst bool
+	Worst
 }
+
+// Worst is the most pressing of each value at a node or beyond it.
+type Worst struct {
+	// Laggard is the current tablet whose prefix is furthest behind the Head that it knows, by Lag packets.
+	Laggard site.ID
+	Lag     uint64
+	// Held is the least rank that a current tablet holds in all, and Echo the Stamp that it had then.
+	Held, Echo uint64
+	// Queue is the seconds that a link needs for what it owes within its quotas, and Shortfall the share of a
+	// link that goes on making up for quotas that fell short.
+	Queue, Shortfall float64
+	// Inflow is the least that all of one node's links can bring it, or 0.
+	Inflow float64
+	// Ceiling is the lowest pace that a tablet in catch-up asks for, or 0. That Straggler can take in Reach.
+	Ceiling   float64
+	Straggler site.ID
+	Reach     float64
+}
+
+// The units in which fractions travel.
+const (
+	rateUnit      = 1.0 / 8
+	queueUnit     = 1.0 / 64
+	shortfallUnit = 1.0 / 1024
+)
 
 // Append appends the pulse as it travels.
 func (p *Pulse) Append(b []byte) []byte {
-	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|flagIf(p.Impaired, pulseImpaired))
-	for _, v := range [...]uint64{
-		p.Stamp, p.Head, fromRate(p.Pace), fromRate(p.MinRate), p.Depth, p.Stamp - min(p.Echo, p.Stamp), p.Queue,
-		p.Head - min(p.Prefix, p.Head), fromRate(p.Intake), p.Lag, uint64(p.Laggard), fromRate(p.Drain), fromRate(p.Ceiling),
-		min(p.Stamp/changeUnit-p.Changed/changeUnit, oldestChange),
-	} {
-		b = binary.AppendUvarint(b, v)
+	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
+	changed, ceiling := p.Changed > 0 && changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
+	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|flagIf(p.Impaired, pulseImpaired)|
+		flagIf(p.MinRate > 0, pulseMinRate)|flagIf(changed, pulseChanged)|flagIf(ceiling, pulseCeiling)|flagIf(p.HasWorst, pulseWorst))
+	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
+	if p.MinRate > 0 {
+		b = appendNumbers(b, fromRate(p.MinRate))
 	}
-	if p.Stamp/changeUnit-p.Changed/changeUnit < oldestChange {
-		b = binary.AppendUvarint(b, p.Head/changeUnit-p.ChangedHead/changeUnit)
+	if changed {
+		b = appendNumbers(b, changeAge, before(p.Head/changeUnit, p.ChangedHead/changeUnit))
 	}
-	if p.Ceiling > 0 {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Straggler)), fromRate(p.Reach))
+	if p.HasWorst {
+		b = appendNumbers(b, uint64(p.Laggard), before(p.Head, p.Held), before(p.Stamp, p.Echo), p.Lag,
+			uint64(p.Queue/queueUnit), uint64(p.Shortfall/shortfallUnit), fromRate(p.Inflow))
+	}
+	if ceiling {
+		b = appendNumbers(b, fromRate(p.Ceiling), uint64(p.Straggler), fromRate(p.Reach))
 	}
 	return b
 }
 
 func (p *Pulse) read(r *Reader) {
 	flags := r.Byte()
-	p.HoldingBack, p.CatchingUp, p.Impaired = flags&pulseHoldingBack != 0, flags&pulseCatchingUp != 0, flags&pulseImpaired != 0
-	p.Stamp, p.Head, p.Pace, p.MinRate = r.Uvarint(), r.Uvarint(), toRate(r.Uvarint()), toRate(r.Uvarint())
-	p.Depth, p.Echo, p.Queue = r.Uvarint(), p.Stamp-min(r.Uvarint(), p.Stamp), r.Uvarint()
-	p.Prefix = p.Head - min(r.Uvarint(), p.Head)
-	p.Intake, p.Lag, p.Laggard = toRate(r.Uvarint()), r.Uvarint(), site.ID(r.Uvarint())
-	p.Drain, p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), toRate(r.Uvarint()), 0, 0
-	age := r.Uvarint()
-	if p.Changed, p.ChangedHead = 0, 0; age < oldestChange {
-		p.Changed, p.ChangedHead = unitsBefore(p.Stamp, age), unitsBefore(p.Head, r.Uvarint())
+	*p = Pulse{
+		HoldingBack: flags&pulseHoldingBack != 0, CatchingUp: flags&pulseCatchingUp != 0, Impaired: flags&pulseImpaired != 0,
+		HasWorst: flags&pulseWorst != 0,
+		Stamp:    r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Depth: r.Uvarint(),
 	}
-	if p.Ceiling > 0 {
-		p.Straggler, p.Reach = site.ID(r.Uvarint()), toRate(r.Uvarint())
+	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
+	if flags&pulseMinRate != 0 {
+		p.MinRate = toRate(r.Uvarint())
+	}
+	if flags&pulseChanged != 0 {
+		p.Changed = before(p.Stamp/changeUnit, r.Uvarint()) * changeUnit
+		p.ChangedHead = before(p.Head/changeUnit, r.Uvarint()) * changeUnit
+	}
+	if p.HasWorst {
+		p.Laggard, p.Held, p.Echo = site.ID(r.Uvarint()), before(p.Head, r.Uvarint()), before(p.Stamp, r.Uvarint())
+		p.Lag, p.Queue, p.Shortfall = r.Uvarint(), float64(r.Uvarint())*queueUnit, float64(r.Uvarint())*shortfallUnit
+		p.Inflow = toRate(r.Uvarint())
+	}
+	if flags&pulseCeiling != 0 {
+		p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), site.ID(r.Uvarint()), toRate(r.Uvarint())
 	}
 }
 
-// Rates travel in eighths of a packet a second, rounded up so that a small one is not 0.
-func fromRate(pps float64) uint64 { return uint64(math.Ceil(pps * 8)) }
-func toRate(v uint64) float64     { return float64(v) / 8 }
+// Rates are rounded up, so that a small one is not 0.
+func fromRate(pps float64) uint64 { return uint64(math.Ceil(pps / rateUnit)) }
+func toRate(v uint64) float64     { return float64(v) * rateUnit }
 
-func unitsBefore(v, units uint64) uint64 {
-	return (v/changeUnit - min(units, v/changeUnit)) * changeUnit
+// before is a less b, or 0.
+func before(a, b uint64) uint64 { return a - min(a, b) }
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, v := range numbers {
+		b = binary.AppendUvarint(b, v)
+	}
+	return b
 }

@@ -48,6 +48,7 @@ type neighbour struct {
 
 // Pusher is a schedule.Policy in which senders choose, and nobody asks.
 type Pusher struct {
+	schedule.Unmetered
 	schedule.Config
 	rule   Rule
 	buffer *reorder.Buffer
@@ -66,7 +67,7 @@ func (p *Pusher) Joined(_ time.Duration, port control.Port) { p.ports[port] = &n
 func (p *Pusher) Left(_ time.Duration, port control.Port) { p.ports[port] = nil }
 
 // Reset implements schedule.Policy.
-func (p *Pusher) Reset(time.Duration, bool) {
+func (p *Pusher) Reset(time.Duration) {
 	p.buffer.Reset()
 	p.announce()
 }
@@ -127,9 +128,6 @@ func (p *Pusher) Report(_ time.Duration, port control.Port, b []byte) []byte {
 	}
 	return b
 }
-
-// Backlog implements schedule.Policy.
-func (*Pusher) Backlog(control.Port) float64 { return 0 }
 
 // ReportGap implements schedule.Policy.
 func (p *Pusher) ReportGap(port control.Port) time.Duration {

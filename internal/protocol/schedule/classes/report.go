@@ -23,9 +23,6 @@ func reachOf(classes int) uint64 {
 // tell has the neighbour sent a report within gap of the last frame.
 func (n *neighbour) tell(gap time.Duration) { n.gap = min(n.gap, gap) }
 
-// Backlog implements schedule.Policy.
-func (*Scheduler) Backlog(control.Port) float64 { return 0 }
-
 // ReportGap implements schedule.Policy.
 func (s *Scheduler) ReportGap(port control.Port) time.Duration { return s.ports[port].gap }
 

@@ -38,6 +38,7 @@ type neighbour struct {
 
 // Scheduler is a schedule.Policy.
 type Scheduler struct {
+	schedule.Unmetered
 	schedule.Config
 	classes    uint64
 	reach      uint64 // how many rows of a class can be asked for at once
@@ -85,7 +86,7 @@ func (s *Scheduler) Left(_ time.Duration, port control.Port) {
 }
 
 // Reset implements schedule.Policy.
-func (s *Scheduler) Reset(time.Duration, bool) {
+func (s *Scheduler) Reset(time.Duration) {
 	s.buffer.Reset()
 	s.follow()
 }

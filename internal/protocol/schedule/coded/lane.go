@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/schedule/mix"
 )
 
@@ -13,14 +12,16 @@ type block struct {
 	*mix.Block
 	index            uint64
 	gainedAt, usedAt time.Duration
-	// credit is, by port, how many more symbols that link may send after those that have arrived.
-	credit [control.MaxPorts]uint8
 }
 
 // slot is one block of a lane's window. Its block is nil until a symbol arrives.
 type slot struct {
 	rank  uint8
 	block *block
+	// got and asked are the symbols that have helped, and those that are wanted.
+	got, asked byPort
+	behind     bool          // a neighbour holds more of it
+	movedAt    time.Duration // when it last gained, fell behind or was asked for
 }
 
 // lane is a window of blocks that this node is receiving.
@@ -70,6 +71,12 @@ func (s *Scheduler) stored(index uint64) uint8 {
 	return uint8(min(s.Store.Missing(first)-first, mix.Size))
 }
 
+// verified is how many of a block's packets the store can vouch for.
+func (s *Scheduler) verified(index uint64) uint8 {
+	first := index * mix.Size
+	return uint8(min(s.Store.Verified(first)-first, uint64(s.rank(index))))
+}
+
 func (s *Scheduler) openLane(now time.Duration, l *lane, next uint64) {
 	base := next / mix.Size
 	*l = lane{open: true, start: base, base: base, top: base, next: next, gainedAt: now}
@@ -100,6 +107,7 @@ func (s *Scheduler) advance(now time.Duration, l *lane) {
 		case missing > l.next:
 			s.adopt(now, l, missing)
 		case missing == l.next && b != nil && b.Plain()>>i&1 != 0:
+			s.handingOver(l.slot(l.base))
 			s.Store.Put(now, l.next, b.Packet(i))
 			s.moveTo(l, l.next+1)
 		default:
@@ -133,9 +141,15 @@ func (s *Scheduler) adopt(now time.Duration, l *lane, to uint64) {
 	}
 	l.top, l.gainedAt = max(l.top, (to+mix.Size-1)/mix.Size), now
 	s.top = max(s.top, l.top)
-	for _, n := range s.neighbours {
-		n.news = true
-		n.peer.adopt(from, to)
+	if to-from > windowBlocks*mix.Size { // too many to be news: neighbours start afresh, and ask
+		for _, n := range s.neighbours {
+			n.peer = peerState{}
+		}
+		s.announce()
+		return
+	}
+	for n := from; n < to; n++ {
+		s.gained(now, n/mix.Size, uint8(n%mix.Size)+1, len(s.ports), int(n%mix.Size))
 	}
 }
 
@@ -150,9 +164,6 @@ func (s *Scheduler) block(now time.Duration, index uint64) *block {
 			b = &block{Block: mix.New(s.MaxPacket)}
 		}
 		b.index, b.gainedAt = index, now
-		for port := range b.credit {
-			b.credit[port] = unlimited
-		}
 		s.blocks[index], s.cached = b, append(s.cached, b)
 		s.load(b, int(s.stored(index)))
 	}
@@ -196,4 +207,14 @@ func (s *Scheduler) evict(unused func(*block) bool) {
 		}
 		return true
 	})
+}
+
+// Partial implements schedule.Policy.
+func (s *Scheduler) Partial() uint64 {
+	l := &s.lanes[0]
+	held := l.base * mix.Size
+	for index := l.base; index < l.top; index++ {
+		held += uint64(l.slot(index).rank)
+	}
+	return held - min(held, l.next)
 }

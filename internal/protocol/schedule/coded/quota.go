@@ -1,122 +1,123 @@
 package coded
 
 import (
-	"time"
+	"math"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/schedule/mix"
 )
 
-const (
-	// tierDelay outweighs any difference in age, so that tiers are strict.
-	tierDelay = 1 << 12
-	// withheld is the delay of a queue that must not be served, even by a link with nothing else to send.
-	withheld = 4 * tierDelay
-)
+// source is what a link has learnt of the gains that reach its node by one port, or from the store.
+// A block passes a node in waves, one for each way from the post. Each has its own port, so this tells them apart.
+type source struct {
+	worth  float64 // how far such a gain is news to the peer
+	news   float64 // the recent gains, each by its worth
+	weight float64 // the symbols that a unit of that news earns
+}
 
-// stride is how much rank one symbol on this link stands for. A link's quota of a block is
-// mix.Size/stride, so the quotas of any cut as fast as the pace add up to the block.
-func (s *Scheduler) stride(n *neighbour) float32 {
-	if n.peer.sole {
-		return 0
+var unknownSource = source{worth: 1, weight: 1}
+
+// plan is how a link turns its node's gains into symbols.
+type plan struct {
+	sources    []source // by port, and last the store
+	gains, fed float64  // the node's recent gains, and those that the peer brought
+	quota      float64  // symbols a block
+	full       bool     // there is more news than quota
+	carry      float64  // the part of a symbol that earlier quotas left over
+}
+
+func (p *plan) forget() {
+	for i := range p.sources {
+		p.sources[i] = unknownSource
 	}
-	rate := max(s.View.Pace, 1)
+	p.gains, p.fed = 1, 0
+}
+
+// learn takes in the fate of a symbol that a source earned.
+func (s *source) learn(fate link.Fate) {
+	switch fate {
+	case link.Arrived:
+		s.worth = min(s.worth+worthRise, mostWorth)
+	case link.Wasted:
+		s.worth = max(s.worth-worthFall, 0)
+	case link.Lost:
+	}
+}
+
+// quota is a block's quota as a whole number, rounded so that the link's average is right.
+func (q *queue) quota(p *plan) int16 { return max(int16(p.quota+float64(q.dither)), 1) }
+
+// watchPace has links start afresh when the load leaps, since those that had nothing to add may now be needed.
+func (s *Scheduler) watchPace(elapsed float64) {
+	pace := max(s.View.Pace, assume.SlowestLink/2)
+	s.usualPace += (pace - s.usualPace) * elapsed / (usualMemory + elapsed)
+	if pace > leap*s.usualPace {
+		s.usualPace = pace
+		for _, n := range s.neighbours {
+			n.plan.forget()
+		}
+	}
+}
+
+// pace is the rate that a link's quotas are planned for.
+func (s *Scheduler) pace(n *neighbour) float64 {
 	if n.link.CatchingUp && n.peer.windows[1].width == 0 {
-		rate = max(s.View.Pace, n.link.Intake, 1) * boost
-	} else if intake := s.View.Intake; intake > 0 && n.oneWay() {
-		// Behind a cut that is short of the pace, quotas for all of it would leave a repair to every later cut.
-		rate = min(rate, max(intake*intakeMargin, rate*leastPlan)+max(n.backlog-quietBacklog, 0)/clearIn.Seconds())
+		return max(n.link.Intake*boost, 1)
 	}
-	// Quotas that cannot fill the peer's blocks would leave every one of them to repairs.
-	rate = min(rate, inflowShare*max(n.peer.inflow, n.link.Goodput))
-	return float32(rate / n.link.Goodput)
+	return max(s.View.Pace, 1)
 }
 
-// inflow is what all of this node's links could bring it. Links are taken to be as fast both ways.
-func (s *Scheduler) inflow() (total float64) {
-	for _, n := range s.neighbours {
-		total += n.link.Goodput
-	}
-	return total
-}
-
-// delay is how many blocks' worth of priority a queue loses. The tiers are: in step with this node's
-// own gains, within the quota, and the rest.
-func (s *Scheduler) delay(now time.Duration, n *neighbour, index uint64, q *queue) float64 {
-	credited := q.flying < q.credit&^firm
-	if q.credit&firm != 0 {
-		if credited || now-q.movedAt > firmPatience {
-			return 0
+// replan sets a link's quota, and the weights with which its usual news just fills that.
+func (s *Scheduler) replan(n *neighbour) {
+	p, pace := &n.plan, s.pace(n)
+	part := min(n.link.Goodput/pace, 2)
+	kept := min(newsMemory/p.gains, 1)
+	p.quota, p.gains, p.fed = part*mix.Size, p.gains*kept, p.fed*kept
+	var supplies, favours [control.MaxPorts + 1]float64
+	total := 0.0
+	for i := range p.sources {
+		p.sources[i].news, p.sources[i].weight = p.sources[i].news*kept, 1
+		supplies[i] = p.sources[i].news / p.gains
+		if i < len(s.ports) && s.ports[i] != nil {
+			// Past its own part, a supply is left over from a lighter load. It would thin a wave at every hop.
+			supplies[i] = min(supplies[i], s.ports[i].link.Goodput/pace)
 		}
-		return 3 * tierDelay
+		total += supplies[i]
 	}
-	if q.mine == mix.Size && now-q.movedAt > n.repairAfter {
-		s.repair(now, n, q)
+	if p.full = total > part; !p.full {
+		return
 	}
-	if s.tooEarly(now, n, index, q) {
-		return withheld
-	}
-	paced, delay := q.paced < float32(q.mine), 0.0
-	if !paced {
-		if delay = tierDelay; q.quota >= mix.Size {
-			delay = 2 * tierDelay
+	// News from a wider link counts least: the node that it came from has had it for longer, and has its own
+	// links over the cut. So side-by-side lanes each pass on their own symbols, and wait for no other.
+	for i := range p.sources {
+		if favours[i] = 1; i < len(s.ports) && s.ports[i] != nil && s.ports[i].link.Goodput > n.link.Goodput {
+			favours[i] = math.Pow(n.link.Goodput/s.ports[i].link.Goodput, narrowFirst)
 		}
 	}
-	if !credited && (!paced || !q.repairing) {
-		delay += uncreditedDelay
-	}
-	return delay
-}
-
-// repair has a link send its share of what a block still lacks. Every link of a cut rounds that share up,
-// which is quick, but sends four symbols for one. So a link that is behind first rounds at random.
-func (s *Scheduler) repair(now time.Duration, n *neighbour, q *queue) {
-	from := float32(q.theirs + q.flying)
-	if !q.repairing {
-		n.repairAfter = min(n.repairAfter+repairRise, slowestRepair)
-		thrift := min(max(n.backlog/mix.Size-thriftFrom, 0), 1)
-		from += float32(thrift) * s.stride(n) * s.Random.Float32()
-	}
-	q.paced, q.repairing, q.movedAt = min(q.paced, from), true, now
-}
-
-// tooEarly keeps a narrow link from spending its quota before the dimensions that it stands for are here,
-// above all the block's last. A link that also brings data cannot wait, since the peer may be waiting too.
-func (s *Scheduler) tooEarly(now time.Duration, n *neighbour, index uint64, q *queue) bool {
-	if q.mine == mix.Size || q.closing || !n.oneWay() {
-		return false
-	}
-	stride, patience := s.stride(n), stepPatience
-	switch {
-	case stride <= narrowStride:
-		return false
-	case q.paced+stride >= mix.Size:
-		patience = closingPatience
-	case q.paced < float32(q.mine):
-		return false
-	}
-	b := s.blocks[index]
-	return b != nil && now-b.gainedAt < patience && s.View.Head > index*mix.Size+uint64(q.mine)
-}
-
-// Backlog implements schedule.Policy.
-func (s *Scheduler) Backlog(port control.Port) float64 { return s.ports[port].backlog }
-
-// owed is the rank that a link has still to send within its quotas.
-func (s *Scheduler) owed(n *neighbour) float64 {
-	if !n.peer.eager {
-		return 0
-	}
-	w, stride, owed := &n.peer.windows[0], max(s.stride(n), 1), float32(0)
-	for i := w.base; i < min(w.base+w.width, s.top); i++ {
-		if q := w.queue(i); q.useful() {
-			theirs := int16(q.theirs + q.flying)
-			symbols := max(int16(q.mine)-theirs, q.novel)
-			owed += max(min(float32(q.mine)-q.quota, float32(symbols)*stride, float32(mix.Size-theirs)), 0)
+	scale := fillLevel(part, supplies[:len(p.sources)], favours[:])
+	for i := range p.sources {
+		if weight := scale * favours[i]; weight < passOn || i == len(s.ports) && weight < 1 {
+			p.sources[i].weight = weight
 		}
 	}
-	if end := w.base + w.width; s.lanes[0].base > end && w.width == windowBlocks {
-		owed += float32((s.lanes[0].base - end) * mix.Size)
+}
+
+// fillLevel is the scale at which the supplies, each times its favour but never more than whole, add up to room.
+func fillLevel(room float64, supplies, favours []float64) (scale float64) {
+	for range supplies {
+		left, rest := room, 0.0
+		for i, supply := range supplies {
+			if scale*favours[i] >= 1 {
+				left -= supply
+			} else {
+				rest += supply * favours[i]
+			}
+		}
+		if rest > 0 {
+			scale = left / rest
+		}
 	}
-	return float64(owed)
+	return scale
 }

@@ -5,67 +5,99 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/schedule/mix"
 	"tidecast/internal/protocol/wire"
 )
 
-// A report is a byte of flags, the inflow, and then each open lane: its base, how far before that its whole
-// blocks start, a count, and a rank and a credit for that many blocks.
+// A report is a byte of flags and the node's life, and then each open lane: its base, how far before that its
+// whole blocks start, a count, and a rank for that many blocks. A rank with askFollows set is followed by
+// the symbols that this link is asked for.
 const (
-	flagEager = 1 << iota
-	flagSole
-	flagRoomy
-	flagStarved
+	flagStarved = 1 << iota
 	flagTwoLanes
+	flagWary
+	lifeShift  = 3
+	askFollows = 0x80
+	// mostBlock keeps a block's index within a tag.
+	mostBlock = 1 << 39
 )
 
-// Data is a block's index, then a packet's place in it and the packet, or a mark and a mixture.
+// A symbol is a block's index, then a packet's place in it and the packet, or a mark and a mixture.
 const (
 	mixtureMark = 0xff
-	closingMark = 0xfe // the last of a narrow link's quota
+	vouchedMark = 0xfe // a mixture of packets that the sender has verified
 )
 
-func parseData(data []byte) (index uint64, which int, closing bool, content []byte, ok bool) {
+type symbol struct {
+	index   uint64
+	place   int // or mix.NotPlain
+	vouched bool
+	content []byte
+}
+
+func appendHeader(b []byte, index uint64, placeOrMark byte) []byte {
+	return append(binary.AppendUvarint(b, index), placeOrMark)
+}
+
+func parseSymbol(data []byte) (s symbol, ok bool) {
 	r := wire.NewReader(data)
-	index, which = r.Uvarint(), int(r.Byte())
-	if closing = which == closingMark; closing || which == mixtureMark {
-		which = mix.NotPlain
+	s.index, s.place = r.Uvarint(), int(r.Byte())
+	if s.vouched = s.place == vouchedMark; s.vouched || s.place == mixtureMark {
+		s.place = mix.NotPlain
 	}
-	content = r.Bytes(r.Len())
-	return index, which, closing, content, r.OK() && which < mix.Size
+	s.content = r.Bytes(r.Len())
+	return s, r.OK() && s.place < mix.Size
+}
+
+// told is what has happened since a neighbour was last sent a report.
+type told struct {
+	gains     float64
+	news      bool // this node's ranks or requests have changed
+	urgent    bool // the neighbour should hear at once
+	supplying bool // data has come from it
+	riding    bool // the frame that is being built has data
 }
 
 // Report implements schedule.Policy.
 func (s *Scheduler) Report(now time.Duration, port control.Port, b []byte) []byte {
-	n := s.ports[port]
-	n.news, n.urgent, n.mixturesIn = false, false, false
-	var flags byte
-	for i, set := range [...]bool{
-		n.supply.eager, n.supply.eager && s.suppliers() == 1,
-		s.View.Pace < roomyLoad*n.link.Goodput, s.starved(now), s.lanes[1].open,
-	} {
+	told := &s.ports[port].told
+	if riding := told.riding; riding && !told.urgent && told.gains < ridingGains {
+		told.riding = false
+		return b
+	}
+	told.gains, told.news, told.urgent, told.supplying, told.riding = 0, false, false, false, false
+	flags := s.life << lifeShift
+	for i, set := range [...]bool{s.starved(now), s.lanes[1].open, s.wary.on} {
 		if set {
 			flags |= 1 << i
 		}
 	}
-	b = binary.AppendUvarint(append(b, flags), uint64(s.inflow()))
-	for i := range s.lanes {
-		l := &s.lanes[i]
-		if !l.open {
-			break
-		}
-		start := l.start
-		if i == 0 {
-			start = min((s.Store.Floor()+mix.Size-1)/mix.Size, l.base)
-		}
-		count := min(l.top-l.base, s.width(l))
-		b = append(binary.AppendUvarint(binary.AppendUvarint(b, l.base), l.base-start), byte(count))
-		for index := l.base; index < l.base+count; index++ {
-			slot, credit := l.slot(index), uint8(unlimited)
-			if slot.block != nil {
-				credit = s.creditFor(slot.block, port)
-			}
-			b = append(b, slot.rank, credit)
+	b = s.appendLane(append(b, flags), port, &s.lanes[0])
+	if s.lanes[1].open {
+		b = s.appendLane(b, port, &s.lanes[1])
+	}
+	return b
+}
+
+func (s *Scheduler) appendLane(b []byte, port control.Port, l *lane) []byte {
+	start := l.start
+	if l == &s.lanes[0] {
+		start = min((s.Store.Floor()+mix.Size-1)/mix.Size, l.base)
+	}
+	end := l.base + s.width(l)
+	for end > l.top && l.slot(end - 1).asked[port] == 0 {
+		end--
+	}
+	b = binary.AppendUvarint(binary.AppendUvarint(b, l.base), l.base-start)
+	end = min(end, l.base+uint64(max(schedule.MaxReport-1-len(b), 0)))
+	b = append(b, byte(end-l.base))
+	for index := l.base; index < end; index++ {
+		slot := l.slot(index)
+		if asked := slot.asked[port]; asked > 0 && len(b)+int(end-index) < schedule.MaxReport {
+			b = append(b, slot.rank|askFollows, asked)
+		} else {
+			b = append(b, slot.rank)
 		}
 	}
 	return b
@@ -73,78 +105,60 @@ func (s *Scheduler) Report(now time.Duration, port control.Port, b []byte) []byt
 
 // ReportGap implements schedule.Policy.
 func (s *Scheduler) ReportGap(port control.Port) time.Duration {
-	switch n := s.ports[port]; {
-	case n.urgent:
+	n, gains := s.ports[port], idleGains
+	switch {
+	case n.told.urgent:
 		return 0
-	case n.mixturesIn && s.suppliers() > 1 && s.View.HoldingBack:
-		return mixtureGap
-	case !n.news:
+	case !n.told.news:
 		return control.Never
-	case n.supply.eager:
-		return eagerGap
+	case n.told.supplying, n.peer.wary:
+		gains = supplierGains
 	}
-	return restingGap
+	return time.Duration(gains / max(s.View.Pace, s.View.Intake, 1) * float64(time.Second))
 }
 
 // Reported implements schedule.Policy.
-func (s *Scheduler) Reported(now time.Duration, port control.Port, report []byte) {
+func (s *Scheduler) Reported(_ time.Duration, port control.Port, report []byte) {
 	p := &s.ports[port].peer
 	r := wire.NewReader(report)
 	flags := r.Byte()
-	p.inflow = float64(r.Uvarint())
-	invited := !p.eager && flags&flagEager != 0
-	p.eager, p.sole = flags&flagEager != 0, flags&flagSole != 0
-	p.roomy, p.starved, p.idle = flags&flagRoomy != 0, flags&flagStarved != 0, false
+	if life, wary := flags>>lifeShift, flags&flagWary != 0; life != p.life || wary != p.wary {
+		*p = peerState{life: life, wary: wary}
+	}
+	p.starved, p.idle = flags&flagStarved != 0, false
 	if flags&flagTwoLanes != 0 {
-		s.readWindow(now, &r, p, &p.windows[0], narrowBlocks)
-		s.readWindow(now, &r, p, &p.windows[1], windowBlocks)
+		s.readWindow(&r, &p.windows[0], narrowBlocks)
+		s.readWindow(&r, &p.windows[1], windowBlocks)
 		return
 	}
-	s.readWindow(now, &r, p, &p.windows[0], windowBlocks)
-	if invited {
-		p.resume()
-	}
+	s.readWindow(&r, &p.windows[0], windowBlocks)
 	second := &p.windows[1]
 	second.start, second.base, second.width = 0, 0, 0
 }
 
-func (s *Scheduler) readWindow(now time.Duration, r *wire.Reader, p *peerState, w *window, width uint64) {
-	base, whole := r.Uvarint(), r.Uvarint()
-	pairs := r.Bytes(2 * int(r.Byte()))
-	if !r.OK() {
+func (s *Scheduler) readWindow(r *wire.Reader, w *window, width uint64) {
+	base, whole, count := r.Uvarint(), r.Uvarint(), min(uint64(r.Byte()), width)
+	if !r.OK() || base > mostBlock {
 		return
 	}
 	if base != w.base || width != w.width {
 		for index := base; index < base+width; index++ {
 			if index-w.base >= w.width {
-				*w.queue(index) = s.newQueue(index, p, 2*(index-base) >= uint64(len(pairs)))
+				mine := int16(s.rank(index))
+				*w.queue(index) = queue{mine: mine, novel: mine}
 			}
 		}
 	}
-	count := uint64(len(pairs) / 2)
 	stale := w.base + w.reported
 	w.start, w.base, w.width, w.reported = base-min(whole, base), base, width, count
-	for i := uint64(0); i < width && (i < count || base+i < stale); i++ {
-		q, rank, credit := w.queue(base+i), uint8(0), uint8(unlimited)
+	for i := uint64(0); i < width && (i < count || base+i < max(stale, s.top)); i++ {
+		var rank, asked uint8
 		if i < count {
-			rank, credit = min(pairs[2*i], mix.Size), pairs[2*i+1]
+			if rank = r.Byte(); rank&askFollows != 0 {
+				asked = r.Byte()
+			}
 		}
-		if rank != q.theirs {
-			q.movedAt = now
-		}
-		q.theirs, q.credit = rank, credit
+		q := w.queue(base + i)
+		q.theirs, q.asked = int16(min(rank&^askFollows, mix.Size)), int16(asked)
 	}
-}
-
-// newQueue starts the queue of a block that has come into the peer's window.
-func (s *Scheduler) newQueue(index uint64, p *peerState, untouched bool) queue {
-	q := queue{credit: unlimited, mine: s.rank(index)}
-	q.novel = int16(q.mine)
-	if p.sole && untouched && q.mine > 0 {
-		q.fresh = firstBits(q.mine)
-		if b := s.blocks[index]; b != nil {
-			q.fresh = b.Plain()
-		}
-	}
-	return q
 }

@@ -1,9 +1,18 @@
-// Package coded is the default scheduler: back-pressure over blocks, with plain packets where links
-// have room and random mixtures where they are full.
+// Package coded is the default scheduler: back-pressure over blocks, with plain packets where links have
+// room and random mixtures where they are full.
 //
 // The virtual queue of a link and block is the rank that the sender holds and the receiver may lack.
-// Far-apart links of one cut cannot agree on who carries which packet, but two mixtures are almost
-// never the same, so they need only agree on how many each carries: its rate's share of the pace.
+// Far-apart links of one cut cannot agree on who carries which packet, but two mixtures are almost never
+// the same, so they need only agree on how many each carries: its quota, which is its rate's share of the pace.
+//
+//	quota.go    a link learns which of its node's gains are news to the peer, and spreads its quota over them
+//	earn.go     so each gain makes part of a symbol due, with no wait for a report
+//	ask.go      the receiver asks for what a block still lacks
+//	send.go     a free link serves the oldest block, and puts off what is past its quota
+//	report.go   ranks and requests on the wire
+//	lane.go     the window of blocks that a node is receiving
+//	relay.go    a second window, for a node far behind that others depend on
+//	wary.go     finding a forger
 package coded
 
 import (
@@ -16,21 +25,14 @@ import (
 
 // neighbour is both directions of one port.
 type neighbour struct {
-	port    control.Port
-	link    *schedule.LinkView
-	peer    peerState
-	supply  supply
-	backlog float64 // what the link owed at the last tick
-	// repairAfter is how long a block may stand still before this link sends its share of what is missing.
-	repairAfter time.Duration
-	// news is set when this node's backlogs changed since it last reported them on this port, and
-	// urgent when the peer should hear of that at once.
-	news, urgent bool
-	mixturesIn   bool // mixtures arrived since the last report
+	port control.Port
+	link *schedule.LinkView
+	peer peerState
+	plan plan
+	told told
+	// helped counts the recent symbols that taught the peer something, and repairs those that a short quota left it needing.
+	helped, repairs float64
 }
-
-// oneWay reports that the neighbour gives this node next to nothing.
-func (n *neighbour) oneWay() bool { return n.link.UsefulIn < n.link.Goodput/10 }
 
 // Scheduler is a schedule.Policy.
 type Scheduler struct {
@@ -40,57 +42,51 @@ type Scheduler struct {
 	// lanes[0] is at the node's prefix. lanes[1] is open only while the node, far behind, relays the live stream.
 	lanes  [2]lane
 	relay  relay
+	wary   wariness
 	blocks map[uint64]*block
 	cached []*block // the values of blocks, in a fixed order
 	spare  []*block
 	// top is one past the newest block of which this node holds anything.
 	top       uint64
-	tally     tally
-	tickAt    time.Duration
-	waryUntil time.Duration // until then, mixtures are taken only from peers that have verified the block
+	life      uint8 // counts resets, so that neighbours forget what they sent before
+	usualPace float64
+	tickedAt  time.Duration
 	buffer    []byte
 }
 
 // New returns a scheduler with no neighbours.
 func New(now time.Duration, config schedule.Config) *Scheduler {
-	s := &Scheduler{Config: config, ports: make([]*neighbour, len(config.View.Links)), blocks: map[uint64]*block{}}
-	s.Reset(now, false)
+	s := &Scheduler{Config: config, ports: make([]*neighbour, len(config.View.Links)), blocks: map[uint64]*block{}, tickedAt: now}
+	s.Reset(now)
 	return s
 }
 
 // Joined implements schedule.Policy.
-func (s *Scheduler) Joined(now time.Duration, port control.Port) {
-	n := &neighbour{port: port, link: &s.View.Links[port], urgent: true, repairAfter: firstRepair, supply: supply{eager: true, changedAt: now}}
+func (s *Scheduler) Joined(_ time.Duration, port control.Port) {
+	n := &neighbour{port: port, link: &s.View.Links[port], told: told{urgent: true}}
+	n.plan = plan{sources: make([]source, len(s.ports)+1), quota: mix.Size, carry: s.Random.Float64()}
+	n.plan.forget()
 	s.ports[port], s.neighbours = n, append(s.neighbours, n)
-	s.announce()
 }
 
 // Left implements schedule.Policy.
-func (s *Scheduler) Left(now time.Duration, port control.Port) {
-	gone := s.ports[port]
+func (s *Scheduler) Left(_ time.Duration, port control.Port) {
 	s.ports[port], s.neighbours = nil, s.neighbours[:0]
 	for _, n := range s.ports {
 		if n != nil {
 			s.neighbours = append(s.neighbours, n)
+			n.plan.sources[port] = unknownSource
 		}
 	}
-	for _, b := range s.cached {
-		b.credit[port] = unlimited
-	}
-	if gone.supply.eager {
-		s.inviteAll(now)
-	}
-	s.announce()
+	s.wary.left(port)
 }
 
 // Reset implements schedule.Policy.
-func (s *Scheduler) Reset(now time.Duration, suspect bool) {
+func (s *Scheduler) Reset(now time.Duration) {
+	s.blame(now)
 	s.evict(func(*block) bool { return true })
-	s.lanes, s.top, s.waryUntil = [2]lane{}, 0, now
+	s.lanes, s.top, s.life = [2]lane{}, 0, s.life+1
 	s.openLane(now, &s.lanes[0], s.Store.Missing(0))
-	if suspect {
-		s.waryUntil = now + waryFor
-	}
 	for _, n := range s.neighbours {
 		n.peer = peerState{}
 	}
@@ -100,90 +96,76 @@ func (s *Scheduler) Reset(now time.Duration, suspect bool) {
 // announce has every neighbour told of a change in what this node wants.
 func (s *Scheduler) announce() {
 	for _, n := range s.neighbours {
-		n.urgent = true
+		n.told.urgent = true
 	}
 }
 
 // Step implements schedule.Policy.
 func (s *Scheduler) Step(now time.Duration) time.Duration {
-	s.advance(now, &s.lanes[0])
-	if now >= s.tickAt {
-		s.tickAt = now + tick
-		s.watchSupply(now)
-		s.watchRelay(now)
-		s.evictUnused(now)
-		for _, n := range s.neighbours {
-			n.backlog = s.owed(n)
-			n.peer.idle = false // waits for repairs may have ended
-		}
+	l := &s.lanes[0]
+	s.advance(now, l)
+	if elapsed := now - s.tickedAt; elapsed >= tick {
+		s.tickedAt = now
+		s.review(now, elapsed.Seconds())
 	}
-	if s.View.Head <= s.lanes[0].next {
+	if s.View.Head <= l.next && now-l.gainedAt > pause+tick {
 		return control.Never // what neighbours lack is looked at whenever they report
 	}
-	return s.tickAt + tick // frames usually come sooner, and save a wake-up
+	return s.tickedAt + 2*tick // frames usually come sooner, and save a wake-up
+}
+
+// review is the slow part of a step.
+func (s *Scheduler) review(now time.Duration, elapsed float64) {
+	s.watchPace(elapsed)
+	s.watchWariness(now)
+	s.watchRelay(now)
+	s.evictUnused(now)
+	for i := range s.lanes {
+		s.ask(now, &s.lanes[i])
+	}
+	kept := shortfallMemory / (shortfallMemory + elapsed)
+	for _, n := range s.neighbours {
+		n.helped, n.repairs = n.helped*kept, n.repairs*kept
+		s.replan(n)
+		s.closeWaves(now, n)
+	}
 }
 
 // Received implements schedule.Policy.
 func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) bool {
 	n := s.ports[port]
-	index, which, closing, content, ok := parseData(data)
+	symbol, ok := parseSymbol(data)
 	if !ok {
 		return false
 	}
-	n.supply.arrived++
-	n.mixturesIn = n.mixturesIn || which == mix.NotPlain
-	l := s.laneOf(index)
-	if l == nil || now < s.waryUntil && n.peer.rank(index) < mix.Size {
+	n.told.supplying, n.told.news = true, true
+	l := s.laneOf(symbol.index)
+	if l == nil {
 		return false
 	}
-	slot, grew, plain := l.slot(index), false, which
+	slot, grew, plain := l.slot(symbol.index), false, symbol.place
+	if s.wary.on && (!symbol.vouched || slot.asked[port] == 0) {
+		return false
+	}
 	if slot.rank < mix.Size {
 		if slot.block == nil {
-			slot.block = s.block(now, index)
+			slot.block = s.block(now, symbol.index)
 		}
-		if which == mix.NotPlain {
-			grew, plain = slot.block.AddMixture(content)
+		if symbol.place == mix.NotPlain {
+			grew, plain = slot.block.AddMixture(symbol.content)
 		} else {
-			grew = slot.block.AddPacket(which, content)
+			grew = slot.block.AddPacket(symbol.place, symbol.content)
 		}
 		slot.rank = uint8(slot.block.Rank())
-		s.spendCredit(slot.block, n)
+		s.arrived(now, slot, port, grew)
 	}
 	if !grew {
-		n.peer.heardBack(index, which)
+		n.peer.heardBack(symbol.index, symbol.place)
 		return false
 	}
-	n.supply.useful++
-	s.tally.count(which != mix.NotPlain)
-	s.gained(now, l, slot.block, n, plain, closing)
+	slot.block.gainedAt, l.gainedAt = now, now
+	l.top, s.top = max(l.top, symbol.index+1), max(s.top, symbol.index+1)
+	s.gained(now, symbol.index, slot.rank, int(port), plain)
 	s.advance(now, l)
 	return true
-}
-
-// gained adds a new dimension of a block to the queue of every link but the one it came by.
-func (s *Scheduler) gained(now time.Duration, l *lane, b *block, from *neighbour, plain int, closing bool) {
-	rank := b.Rank()
-	late := rank > mix.Size/2 && now-b.gainedAt > lateAfter
-	b.gainedAt, l.gainedAt = now, now
-	l.top, s.top = max(l.top, b.index+1), max(s.top, b.index+1)
-	for _, n := range s.neighbours {
-		n.news = true
-		q := n.peer.queue(b.index)
-		if q == nil {
-			continue
-		}
-		q.mine = uint8(rank)
-		if n == from {
-			continue
-		}
-		n.peer.idle = false
-		q.novel, q.closing = q.novel+1, q.closing || closing
-		if plain != mix.NotPlain && n.peer.eager {
-			q.fresh |= 1 << plain
-		}
-		if late {
-			// A dimension that a cut upstream had to repair must not wait again at every later cut.
-			q.paced = min(q.paced, float32(rank)-0.5)
-		}
-	}
 }

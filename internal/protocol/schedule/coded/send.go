@@ -1,95 +1,185 @@
 package coded
 
 import (
-	"encoding/binary"
+	"math"
 	"math/bits"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/schedule/mix"
 )
 
-// A tag is a block's index, then a byte: tagPlain and the packet's place, or the sender's rank for a mixture.
+// reason is why a symbol is sent.
+type reason uint8
+
+const (
+	earned    reason = iota
+	requested        // by the peer
+	repair           // requested, past the quota, and too small a gap for another wave to be coming
+	ahead            // within the quota, before gains have earned it
+	hedge            // against a loss that has not been heard of yet
+)
+
+// A tag is a block's index, then a byte each for the source, the reason, and either tagPlain and the packet's
+// place or the sender's rank.
 const tagPlain = 0x80
 
-// pick chooses the queue to serve: the oldest block, after each has been given its delay.
-func (s *Scheduler) pick(now time.Duration, n *neighbour, w *window) (index uint64, found bool) {
-	best, onSchedule := float64(withheld), false
+// idleOnly outweighs any difference in age.
+const idleOnly = 1 << 20
+
+// pick chooses the queue to serve: the oldest block, once each has been given its delay.
+func (s *Scheduler) pick(n *neighbour, w *window) (index uint64, why reason, found bool) {
+	best := math.Inf(1)
 	for i := w.base; i < min(w.base+w.width, s.top) && float64(i-w.base) < best; i++ {
 		q := w.queue(i)
-		if !q.useful() {
-			continue
+		if n.peer.wary {
+			q.mine, q.due = int16(s.verified(i)), 0
 		}
-		if !q.started {
-			q.started, q.movedAt = true, now
-			n.repairAfter = max(n.repairAfter-repairFall, quickestRepair)
-			q.paced = s.stride(n) * s.Random.Float32() // rounds the quota without bias
-			q.quota = q.paced
-		}
-		delay := s.delay(now, n, i, q)
-		if key := float64(i-w.base) + delay; key < best {
-			index, found, best, onSchedule = i, true, key, delay == 0
+		if delay, reason, ok := s.delay(n, i, q); ok && float64(i-w.base)+delay < best {
+			index, why, found, best = i, reason, true, float64(i-w.base)+delay
 		}
 	}
-	if onSchedule {
-		w.queue(index).movedAt = now
+	return index, why, found
+}
+
+// delay is how many blocks' worth of priority a queue loses, and why it is served, if it is.
+func (s *Scheduler) delay(n *neighbour, index uint64, q *queue) (blocks float64, why reason, ok bool) {
+	p, useful := &n.plan, q.useful()
+	q.due = min(q.due, useful)
+	quota := q.quota(p)
+	if q.wanted() > 0 {
+		if why = earned; q.due == 0 {
+			why = requested
+		}
+		if q.sent < quota {
+			return 0, why, true
+		}
+		if why == requested && float64(q.lack()) <= nearlyWhole {
+			why = repair
+		}
+		// A large lack is most likely a wave that is coming round the other way. Serving it would have the near
+		// side of a loop carry everything. A small one is asked of every link of the cut, so they take turns.
+		excess := (float64(q.sent+1) - p.quota - float64(q.dither)) / p.quota
+		seconds := min(lackPatience*float64(q.lack())/mix.Size+excessPatience*excess, mostPatience)
+		return seconds * s.pace(n) / mix.Size, why, true
 	}
-	return index, found
+	// Where all links are full both ways, each node's last gains would otherwise wait for its neighbours' last.
+	if useful > 0 && p.full && q.sent < quota && float32(q.sent+1) <= runAhead*q.earned &&
+		p.fed > feeding*p.gains && p.sources[q.source].worth >= proven && !n.peer.wary {
+		return idleOnly, ahead, true
+	}
+	// A block's last symbols have no later ones to cover for them, and each loss would cost a round trip.
+	if float64(s.top-index) > hedgeAge && q.theirs < mix.Size &&
+		float64(q.flying)*n.link.Loss-float64(q.hedged) >= hedgeFrom {
+		return idleOnly, hedge, true
+	}
+	return 0, 0, false
 }
 
 // Next implements schedule.Policy.
 func (s *Scheduler) Next(now time.Duration, port control.Port, out []byte) (data []byte, tag uint64) {
 	n := s.ports[port]
-	if !n.peer.eager || n.peer.idle {
+	if n.peer.idle {
 		return out, 0
 	}
-	index, found := s.pick(now, n, &n.peer.windows[1]) // others wait for what the peer relays
+	index, why, found := s.pick(n, &n.peer.windows[1]) // others wait for what the peer relays
 	if !found {
-		if index, found = s.pick(now, n, &n.peer.windows[0]); !found {
-			n.peer.idle = true
+		if index, why, found = s.pick(n, &n.peer.windows[0]); !found {
+			n.peer.idle = !n.peer.wary
 			return out, 0
 		}
 	}
 	q, b := n.peer.queue(index), s.block(now, index)
-	if b.Rank() < int(q.mine) { // the store could not read it all
-		q.mine, q.novel = uint8(b.Rank()), 0
-		return s.Next(now, port, out)
+	if int16(b.Rank()) < q.mine { // the store could not read it all
+		q.mine, q.novel, q.asked, q.hedged = int16(b.Rank()), 0, 0, q.flying
+		return out, 0
 	}
-	stride := s.stride(n)
-	q.flying, q.novel = q.flying+1, max(q.novel-1, 0)
-	q.paced, q.quota = q.paced+stride, q.quota+stride
-	out = binary.AppendUvarint(out, index)
-	if q.fresh &= b.Plain(); q.fresh != 0 && stride <= 1 {
-		which := bits.TrailingZeros64(q.fresh)
-		q.fresh &^= 1 << which
-		return append(append(out, byte(which)), b.Packet(which)...), index<<8 | tagPlain | uint64(which)
+	q.spend(why)
+	n.told.riding = true
+	tag = index<<24 | uint64(q.source)<<16 | uint64(why)<<8
+	switch q.fresh &= b.Plain(); {
+	case n.peer.wary:
+		return b.AppendMixture(appendHeader(out, index, vouchedMark), int(q.mine), s.Random), tag | uint64(q.mine)
+	case q.fresh != 0 && why == earned:
+		place := bits.TrailingZeros64(q.fresh)
+		q.fresh &^= 1 << place
+		return append(appendHeader(out, index, byte(place)), b.Packet(place)...), tag | tagPlain | uint64(place)
 	}
-	q.fresh = 0
-	mark := byte(mixtureMark)
-	if stride > narrowStride && q.paced >= mix.Size && (q.mine == mix.Size || q.closing) {
-		mark = closingMark
-	}
-	return b.AppendMixture(append(out, mark), s.Random), index<<8 | uint64(q.mine)
+	return b.AppendMixture(appendHeader(out, index, mixtureMark), mix.Size, s.Random), tag | uint64(q.mine)
 }
 
-// Settled implements schedule.Policy.
+// spend accounts for a symbol that is leaving.
+func (q *queue) spend(why reason) {
+	q.flying++
+	switch why {
+	case hedge:
+		q.hedged++
+		return
+	case earned:
+		q.due--
+	case ahead:
+		q.change--
+	case requested, repair:
+		q.change = max(q.change-1, min(q.change, -0.99)) // it does the work of one that is being earned
+	}
+	q.sent, q.novel = q.sent+1, max(q.novel-1, 0)
+}
+
+// Settled implements schedule.Policy. Only a symbol that helped counts against the quota.
 func (s *Scheduler) Settled(_ time.Duration, port control.Port, tag uint64, fate link.Fate) {
-	n, index, detail := s.ports[port], tag>>8, uint8(tag)
+	n, index, source, why, detail := s.ports[port], tag>>24, uint8(tag>>16), reason(tag>>8), uint8(tag)
+	if why != hedge && !n.peer.wary {
+		n.plan.sources[source].learn(fate)
+	}
+	if fate == link.Arrived {
+		if n.helped++; why == repair && !n.peer.wary {
+			n.repairs++
+		}
+	}
 	q := n.peer.queue(index)
 	if q == nil || q.flying == 0 {
 		return
 	}
-	q.flying--
-	switch plain := detail&tagPlain != 0; {
+	q.flying, n.peer.idle = q.flying-1, false
+	plain := detail&tagPlain != 0
+	switch {
+	case q.hedged > 0 && (fate == link.Lost || fate == link.Wasted && why == hedge):
+		q.hedged--
 	case fate == link.Lost:
-		stride := s.stride(n)
-		q.novel, q.paced, q.quota = q.novel+1, q.paced-stride, q.quota-stride
+		if q.sent, q.novel = q.sent-1, q.novel+1; why == earned || why == hedge {
+			q.due++
+		} else {
+			q.change++
+		}
 		if plain {
 			q.fresh |= 1 << (detail &^ tagPlain)
 		}
-	case fate == link.Wasted && !plain:
-		// The peer had all that this node had then.
-		q.novel = min(q.novel, int16(q.mine)-int16(detail))
+	case fate == link.Wasted:
+		if q.sent--; !plain { // the peer had all that this node had then
+			q.novel = min(q.novel, q.mine-int16(detail))
+		}
+	default:
+		q.theirs = min(q.theirs+1, mix.Size)
 	}
+	if q.hedged = min(q.hedged, q.flying); fate != link.Lost {
+		q.asked = max(q.asked-1, 0)
+	}
+}
+
+// Pressure implements schedule.Policy.
+func (s *Scheduler) Pressure(port control.Port) schedule.Pressure {
+	n := s.ports[port]
+	w, owed := &n.peer.windows[0], int16(0)
+	for i := w.base; i < min(w.base+w.width, s.top); i++ {
+		q := w.queue(i)
+		owed += max(min(q.wanted(), q.useful(), q.quota(&n.plan)-q.sent), 0)
+	}
+	// One repair is only the rounding of a quota.
+	pressure := schedule.Pressure{Queue: float64(owed) / n.link.Goodput, Shortfall: max(n.repairs-1, 0) / max(n.helped, 1)}
+	if end := w.base + w.width; s.lanes[0].base > end && w.width == windowBlocks {
+		pressure.Queue += float64((s.lanes[0].base-end)*mix.Size) / s.pace(n)
+	}
+	return pressure
 }

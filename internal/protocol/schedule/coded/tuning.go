@@ -1,72 +1,67 @@
 package coded
 
-import "time"
+import (
+	"time"
+
+	"tidecast/internal/base/promise"
+)
 
 // Part of the wire format.
 const (
 	// windowBlocks is how many blocks a lane takes at once, from its oldest unfinished one.
-	windowBlocks = 20
+	windowBlocks = 40
 	// narrowBlocks is the width of the history lane while the live lane is open.
 	narrowBlocks = 4
-	// unlimited is the credit of a link that may send as much as it has.
-	unlimited = 127
-	// firm is set in a credit when all the links with credit hold the whole block, and so can use it.
-	firm = 128
 )
 
-// Tuning. journal/mixtures-and-quotas.md has the measurements.
+// Tuning. Times that are not durations are in seconds. journal/learnt-quotas.md has what each rule gains.
 const (
 	tick = 20 * time.Millisecond
-	// inflowShare is the most of a peer's inflow that a link plans for.
-	inflowShare = 0.995
-	// A one-way link plans for no more than intakeMargin times its node's intake, and for clearing a backlog past
-	// quietBacklog packets in clearIn, down to leastPlan of the post's pace.
-	intakeMargin, leastPlan, quietBacklog = 1.02, 0.8, 12.0
-	clearIn                               = 2 * time.Second
+
+	// A source's worth rises with each symbol that helps and falls with each that does not, so it holds
+	// while four in five help. From proven it counts as 1, and up to mostWorth it absorbs bad luck.
+	worthRise = 0.018
+	worthFall = 0.07
+	proven    = 0.9
+	mostWorth = 1.2
+	// What was learnt is forgotten when the pace leaps by this factor over its average of usualMemory.
+	leap        = 1.4
+	usualMemory = 5.0
+
+	// newsMemory is the gains over which a link averages where its news comes from.
+	newsMemory = 512.0
+	// narrowFirst is how steeply a full link prefers news that came over a link no faster than itself.
+	narrowFirst = 8.0
+	// passOn is the weight from which gains are passed on one for one. It allows for error in two rates.
+	passOn = 0.9
+	// pause is how long news may stop before part of a symbol is sent as a whole one.
+	pause = 50 * time.Millisecond
+	// An idle link that brings feeding of its node's gains may send runAhead times what it has earned.
+	feeding  = 0.05
+	runAhead = 3.0
+	// hedgeFrom is the frames in flight that an idle link must expect to lose before it sends one more.
+	hedgeFrom = 0.15
+	hedgeAge  = 2.0
+
+	// A symbol past its quota is put off by lackPatience for a whole block that the peer lacks, and by
+	// excessPatience for a whole quota that the link has overrun, up to mostPatience.
+	lackPatience   = 6.0
+	excessPatience = 16.0
+	mostPatience   = float64(promise.Delay/time.Second) / 2
+	// nearlyWhole is the lack under which no other wave is expected, so that such a symbol shows a shortfall.
+	nearlyWhole     = 12.0
+	shortfallMemory = 2.0
+
+	// stillTurns is how long a block must stand still before a node asks for it, in round trips of its slowest link.
+	stillTurns = 1.25
+	// News is worth a frame of its own once so many packets have passed: to a neighbour that is sending, and
+	// to one that is not. It rides beside data every ridingGains.
+	supplierGains = 16.0
+	idleGains     = 64.0
+	ridingGains   = 1.0
+
 	// boost is the multiple of its own intake for which a peer far behind is given quotas.
 	boost = 1.15
-	// A link that repairs block after block is most likely only ahead of the other links of its cut. So its
-	// wait rises with each repair, and falls with each block.
-	firstRepair, quickestRepair, slowestRepair = 200 * time.Millisecond, 130 * time.Millisecond, 220 * time.Millisecond
-	repairRise, repairFall                     = 20 * time.Millisecond, 4 * time.Millisecond
-	// thriftFrom is the backlog, in blocks, from which a link saves air time rather than delay in a repair.
-	thriftFrom = 0.75
-	// narrowStride is the stride beyond which a link is well short of the stream.
-	narrowStride = float32(1.1)
-	// stepPatience and closingPatience are how long a block may stand still before a narrow link gets
-	// ahead of it, and before it sends the last of its quota.
-	stepPatience, closingPatience = 100 * time.Millisecond, 400 * time.Millisecond
-	// lateAfter is the silence after which a block's next dimension is passed on whatever the quota.
-	lateAfter = 40 * time.Millisecond
-	// uncreditedDelay is the number of blocks by which a block loses priority without credit.
-	uncreditedDelay = 1.5
-	// firmPatience is how long a block may stand still before a link sends without a firm credit.
-	firmPatience = 500 * time.Millisecond
-	// roomyLoad is the largest share of a link that the stream may take for it to be a sole supplier.
-	roomyLoad = 0.92
-
-	// mixtureGap, eagerGap and restingGap are the least times before a frame with only a report: after
-	// mixtures have arrived while the post is holding back, to a neighbour that sends data, and to one that does not.
-	mixtureGap, eagerGap, restingGap = 10 * time.Millisecond, 50 * time.Millisecond, 55 * time.Millisecond
-	// inviteAfter is how long a resting neighbour may stay ahead before it is asked to send; inviteThinAfter
-	// is the same for one whose link cannot carry the whole stream.
-	inviteAfter, inviteThinAfter = 70 * time.Millisecond, 500 * time.Millisecond
-	// quietAfter is how long a lane may gain nothing, and stalledAfter its oldest block, before all are asked.
-	quietAfter   = 60 * time.Millisecond
-	stalledAfter = 150 * time.Millisecond
-	// firstBackoff and maxBackoff bound how long a link that had to be invited is left sending.
-	firstBackoff, maxBackoff = 400 * time.Millisecond, 2 * time.Minute
-	// A stream counts as plain from mostlyPlain of its gains. One link may then supply all of it if it
-	// brings partLead of them first, or wholeLead while sending nearly all.
-	mostlyPlain, partLead, wholeLead = 0.4, 0.5, 0.3
-	// mistakeWithin is how soon a rested link must be needed again for the rest to count as a mistake.
-	mistakeWithin = 2 * time.Second
-
-	// spareInflow is the multiple of the pace that a node's links must add up to before it gives credits
-	// that are not firm.
-	spareInflow = 1.25
-	// waryFor is how long after a forgery only verified blocks are taken.
-	waryFor = 3 * time.Second
 	// cacheFor is how long a block that nobody uses stays in memory.
 	cacheFor = time.Second
 	// firstRelay is how long a node far behind first relays the live stream before it tries stopping.

@@ -152,11 +152,13 @@ func (b *Block) solve() {
 	b.plain |= solvable
 }
 
-// AppendMixture appends a random combination of all rows: a count, that many coefficients, and the payload.
-func (b *Block) AppendMixture(out []byte, random *rand.Rand) []byte {
+// AppendMixture appends a random combination of the rows held before end: a count, that many coefficients,
+// and the payload.
+func (b *Block) AppendMixture(out []byte, end int, random *rand.Rand) []byte {
+	rows := b.held & below(end)
 	var factors [Size]byte
 	var drawn uint64
-	for n, todo := 0, b.held; todo != 0; n, todo = n+1, todo&(todo-1) {
+	for n, todo := 0, rows; todo != 0; n, todo = n+1, todo&(todo-1) {
 		if drawn >>= 8; n%8 == 0 {
 			drawn = random.Uint64()
 		}
@@ -164,8 +166,8 @@ func (b *Block) AppendMixture(out []byte, random *rand.Rand) []byte {
 	}
 	work := b.blank()
 	copy(work, factors[:])
-	length := max(b.addRows(work, b.held, &factors), Size)
-	count := bits.Len64(b.held)
+	length := max(b.addRows(work, rows, &factors), Size)
+	count := bits.Len64(rows)
 	out = append(append(out, byte(count)), work[:count]...)
 	return append(out, work[Size:length]...)
 }

@@ -31,12 +31,12 @@ func TestPacketsSurviveRecodingInAnyOrder(t *testing.T) {
 			if sent > 3*Size {
 				t.Fatalf("seed %d: rank %d after %d symbols", seed, sink.Rank(), sent)
 			}
-			relay.AddMixture(source.AppendMixture(nil, random))
+			relay.AddMixture(source.AppendMixture(nil, Size, random))
 			before, grew := sink.Rank(), false
 			if i := random.IntN(Size); random.IntN(3) == 0 {
 				grew = sink.AddPacket(i, packets[i])
 			} else {
-				grew, _ = sink.AddMixture(relay.AppendMixture(nil, random))
+				grew, _ = sink.AddMixture(relay.AppendMixture(nil, Size, random))
 			}
 			if grew != (sink.Rank() == before+1) {
 				t.Fatalf("seed %d: grew is %v, and the rank went from %d to %d", seed, grew, before, sink.Rank())
@@ -62,7 +62,7 @@ func TestOneMixtureRepairsOneLoss(t *testing.T) {
 			sink.AddPacket(i, content)
 		}
 	}
-	if grew, index := sink.AddMixture(source.AppendMixture(nil, random)); !grew || index != 9 || !bytes.Equal(sink.Packet(9), packets[9]) {
+	if grew, index := sink.AddMixture(source.AppendMixture(nil, Size, random)); !grew || index != 9 || !bytes.Equal(sink.Packet(9), packets[9]) {
 		t.Fatalf("grew %v, gained packet %d", grew, index)
 	}
 }
@@ -88,7 +88,7 @@ func BenchmarkRelay(b *testing.B) {
 	source, _ := fullBlock(random, packet.MaxSize)
 	var mixtures [Size][]byte
 	for i := range mixtures {
-		mixtures[i] = source.AppendMixture(nil, random)
+		mixtures[i] = source.AppendMixture(nil, Size, random)
 	}
 	relay, out := New(packet.MaxSize), make([]byte, 0, 2*packet.MaxSize)
 	for i := 0; b.Loop(); i++ {
@@ -96,7 +96,7 @@ func BenchmarkRelay(b *testing.B) {
 			relay.Reset()
 		}
 		relay.AddMixture(mixtures[i%Size])
-		relay.AppendMixture(out, random)
+		relay.AppendMixture(out, Size, random)
 	}
 }
 
@@ -108,7 +108,7 @@ func TestEveryProcessorAddsRowsAlike(t *testing.T) {
 		if i := random.IntN(Size); i%3 == 0 {
 			b.AddPacket(i, packets[i])
 		} else {
-			b.AddMixture(source.AppendMixture(nil, random))
+			b.AddMixture(source.AppendMixture(nil, Size, random))
 		}
 		got, which := make([]byte, b.width), b.held&random.Uint64()
 		for i := range got {

@@ -27,6 +27,7 @@ type Node struct {
 	Policy schedule.Policy
 	// Useful and Wasted count the data frames that taught it something, and nothing.
 	Useful, Wasted int
+	Convicted      []control.Port
 
 	view schedule.View
 	ends []*end
@@ -85,7 +86,9 @@ func New(t testing.TB, nodes int, newPolicy NewPolicy) *Mesh {
 func (m *Mesh) Restart(node int, prefix uint64) {
 	n := m.Nodes[node]
 	n.Prefix = prefix
-	n.Policy = m.newPolicy(schedule.Config{Store: &n.Store, View: &n.view, Random: m.random, MaxPacket: 32})
+	n.Policy = m.newPolicy(schedule.Config{Store: &n.Store, View: &n.view, Random: m.random, MaxPacket: 32, Convict: func(port control.Port) {
+		n.Convicted = append(n.Convicted, port)
+	}})
 	for _, e := range n.ends {
 		e.peer.node.Policy.Left(m.Now, e.peer.port)
 		m.join(e)
@@ -151,7 +154,9 @@ func (e *end) airTime() time.Duration { return time.Duration(float64(time.Second
 
 func (m *Mesh) receive(e *end) {
 	policy := e.node.Policy
-	e.node.view.Links[e.port].Goodput, e.node.view.Links[e.port].RoundTrip = e.PPS, 2*(e.Latency+e.airTime())
+	view := &e.node.view.Links[e.port]
+	view.Loss = min(e.Loss, 0.9)
+	view.Goodput, view.RoundTrip = e.PPS*(1-view.Loss), 2*(e.Latency+e.airTime())
 	for len(e.peer.flying) > 0 && e.peer.flying[0].arrives <= m.Now {
 		f := e.peer.flying[0]
 		e.peer.flying, e.highest = e.peer.flying[1:], f.number
@@ -161,7 +166,9 @@ func (m *Mesh) receive(e *end) {
 			}
 			return sent.number <= f.ack
 		})
-		policy.Reported(m.Now, e.port, f.report)
+		if len(f.report) > 0 {
+			policy.Reported(m.Now, e.port, f.report)
+		}
 		if len(e.peer.unsettled) > 0 {
 			e.ackBy = min(e.ackBy, m.Now+link.AckDelay)
 		}

@@ -15,11 +15,18 @@ type Store struct {
 	T          testing.TB
 	Prefix     uint64
 	Trimmed    uint64
+	Forged     uint64
 	Unreadable bool
 }
 
 // Missing implements schedule.Store.
 func (s *Store) Missing(from uint64) uint64 { return max(from, s.Prefix) }
+
+// Verified implements schedule.Store.
+func (s *Store) Verified(from uint64) uint64 { return s.Missing(from) }
+
+// Forgeries implements schedule.Store.
+func (s *Store) Forgeries() uint64 { return s.Forged }
 
 // Floor implements schedule.Store.
 func (s *Store) Floor() uint64 { return s.Trimmed }

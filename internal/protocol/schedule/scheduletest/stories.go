@@ -31,7 +31,8 @@ func Delivers(t *testing.T, newPolicy NewPolicy) {
 		"an empty disk":      func(m *Mesh, _ []*Link) { m.Restart(relay, 0) },
 		"withdrawn packets": func(m *Mesh, _ []*Link) {
 			m.Nodes[relay].Prefix -= 100
-			m.Nodes[relay].Policy.Reset(m.Now, true)
+			m.Nodes[relay].Forged++
+			m.Nodes[relay].Policy.Reset(m.Now)
 		},
 		"a neighbour has trimmed": func(m *Mesh, _ []*Link) {
 			m.Nodes[relay].Trimmed = m.Nodes[relay].Prefix

@@ -1,0 +1,272 @@
+// Package admit carries the mesh's running values between neighbours, and sets the post's pace from them.
+//
+// The post's values pass from shallower nodes to deeper ones, and the worst backlogs the other way. So none
+// can circle, and each lasts only while its source repeats it: a false one ends when its sender stops or is revoked.
+package admit
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/schedule"
+	"tidecast/internal/protocol/wire"
+)
+
+const (
+	// maxDepth stands for no known way to the post.
+	maxDepth = 1<<14 - 1
+	// staleAfter is the silence after which a neighbour's values no longer count.
+	staleAfter = 800 * time.Millisecond
+	// postSilence is how long the post's pace is believed without a new stamp.
+	postSilence = 3 * time.Second
+	// mostLead is how much newer than the nearest neighbour's a stamp can be believed.
+	mostLead = time.Second
+	// The worst values go towards the post every pressedGap while it is holding back, and otherwise every easyGap.
+	pressedGap = 192 * time.Millisecond
+	easyGap    = 384 * time.Millisecond
+	// Period is how often running values are brought up to date.
+	Period = 50 * time.Millisecond
+	// StampUnit is the resolution of the post's stamps.
+	StampUnit = 16 * time.Millisecond
+)
+
+// secondsBetween is the time from one of the post's stamps to a later one.
+func secondsBetween(from, to uint64) float64 { return float64(to-min(from, to)) * StampUnit.Seconds() }
+
+// neighbour is what is known of one port.
+type neighbour struct {
+	pulse    wire.Pulse
+	heardAt  time.Duration
+	valid    bool
+	pressure schedule.Pressure // on the link to it
+	told     wire.Worst
+}
+
+// Own is what a node knows of itself. Past its prefix it holds Partial in mixtures, and Ahead in its
+// store. Inflow is what its links carry in all, or 0 until they are measured.
+type Own struct {
+	Partial, Ahead uint64
+	Inflow         float64
+	Post, Impaired bool
+}
+
+// Gauge is one node's running values.
+type Gauge struct {
+	// Pulse is what this node tells its neighbours.
+	Pulse wire.Pulse
+
+	id        site.ID
+	ports     []neighbour
+	own       wire.Worst // this node's part in Pulse.Worst
+	intake    Rate
+	catchUp   catchUp
+	scans     scans
+	blockLag  uint64 // the lag when the last block was finished
+	stampedAt time.Duration
+	updatedAt time.Duration
+}
+
+// NewGauge returns the gauge of a node that has heard nothing.
+func NewGauge(now time.Duration, id site.ID, ports int) *Gauge {
+	g := &Gauge{id: id, ports: make([]neighbour, ports), updatedAt: now}
+	g.Restart(0)
+	return g
+}
+
+// Restart forgets the values of an earlier term.
+func (g *Gauge) Restart(prefix uint64) {
+	g.Pulse = wire.Pulse{Depth: maxDepth, Prefix: prefix, Head: prefix, ChangedHead: prefix}
+	g.own = wire.Worst{Held: unbounded}
+	clear(g.ports)
+}
+
+// unbounded is the Held of a node that the post is not to wait for.
+const unbounded = 1<<64 - 1
+
+// Left forgets a neighbour.
+func (g *Gauge) Left(port control.Port) { g.ports[port] = neighbour{} }
+
+// Heard takes in a neighbour's pulse.
+func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, post bool) {
+	n := &g.ports[port]
+	n.pulse, n.heardAt, n.valid = *pulse, now, true
+	g.gather(now, post)
+	own := &g.Pulse
+	own.Changed = max(own.Changed, min(pulse.Changed, own.Stamp))
+	own.ChangedHead = max(own.ChangedHead, min(pulse.ChangedHead, own.Head))
+}
+
+// Idle reports that the post is making next to nothing, and that this node has all it made.
+func (g *Gauge) Idle() bool {
+	own := &g.Pulse
+	return own.Pace < 3 && own.Prefix == own.Head && own.Depth < maxDepth
+}
+
+// Queued takes in the pressure on a link.
+func (g *Gauge) Queued(port control.Port, pressure schedule.Pressure) {
+	g.ports[port].pressure = pressure
+}
+
+// Gained counts a packet's worth of new data.
+func (g *Gauge) Gained() {
+	g.intake.Add(1)
+	g.catchUp.gained++
+}
+
+// Advance takes in this node's prefix, and reports whether Update is due.
+func (g *Gauge) Advance(now time.Duration, prefix uint64) bool {
+	own := &g.Pulse
+	own.Head = max(own.Head, prefix)
+	if prefix/packet.BlockSize > own.Prefix/packet.BlockSize {
+		g.blockLag = own.Head - packet.BlockStart(prefix)
+	}
+	g.catchUp.away = g.catchUp.away || prefix < own.Prefix
+	own.Prefix = prefix
+	return now-g.updatedAt >= Period
+}
+
+// Update brings the running values up to date.
+func (g *Gauge) Update(now time.Duration, self Own) {
+	own, elapsed := &g.Pulse, now-g.updatedAt
+	g.updatedAt, own.Intake, own.Impaired = now, g.intake.Update(elapsed), self.Impaired
+	lag := g.Lag()
+	ceiling := g.catchUp.update(elapsed.Seconds(), lag, self, own, g.leader(now))
+	own.CatchingUp = g.catchUp.active
+	g.own = wire.Worst{Held: unbounded}
+	switch {
+	case own.Impaired:
+	case own.CatchingUp:
+		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, g.catchUp.reach
+	case own.Stamp > 0:
+		g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: min(own.Prefix+max(self.Partial, self.Ahead), own.Head), Echo: own.Stamp, Inflow: self.Inflow}
+	}
+	g.gather(now, self.Post)
+}
+
+// Lag is how many packets this node is behind the post. A block of mixtures is read all at once, so lag is
+// taken from its end, and held between blocks.
+func (g *Gauge) Lag() uint64 {
+	own := &g.Pulse
+	lag := own.Head - min(own.Head, packet.BlockStart(own.Prefix)+packet.BlockSize)
+	return max(lag, min(g.blockLag, own.Head-own.Prefix))
+}
+
+func (g *Gauge) fresh(now time.Duration, n *neighbour) bool {
+	return n.valid && (now-n.heardAt < staleAfter || g.Idle() && now-n.heardAt < 2*staleAfter)
+}
+
+// Uphill reports whether a neighbour is nearer the post than this node is.
+func (g *Gauge) Uphill(now time.Duration, port control.Port) bool {
+	n := &g.ports[port]
+	return g.fresh(now, n) && n.pulse.Depth < g.Pulse.Depth
+}
+
+// gather takes the post's values from the nearest neighbours, and the worst from the deeper ones.
+func (g *Gauge) gather(now time.Duration, post bool) {
+	own := &g.Pulse
+	if own.Depth = 0; !post {
+		g.follow(now)
+	}
+	worst := g.own
+	for i := range g.ports {
+		n := &g.ports[i]
+		if !g.fresh(now, n) {
+			continue
+		}
+		if !n.pulse.CatchingUp && !n.pulse.Impaired && !own.CatchingUp {
+			worst.Queue, worst.Shortfall = max(worst.Queue, n.pressure.Queue), max(worst.Shortfall, n.pressure.Shortfall)
+		}
+		if n.pulse.HasWorst && n.pulse.Depth > own.Depth {
+			merge(&worst, &n.pulse.Worst)
+		}
+	}
+	own.Worst = worst
+}
+
+// follow takes this node's depth, and the post's values, from the neighbour with the newest news of those nearest the post.
+func (g *Gauge) follow(now time.Duration) {
+	own := &g.Pulse
+	var nearest *wire.Pulse
+	for i := range g.ports {
+		p := &g.ports[i].pulse
+		if g.fresh(now, &g.ports[i]) && p.Depth < maxDepth &&
+			(nearest == nil || p.Depth < nearest.Depth || p.Depth == nearest.Depth && p.Stamp > nearest.Stamp) {
+			nearest = p
+		}
+	}
+	if own.Depth = maxDepth; nearest != nil {
+		own.Depth = nearest.Depth + 1
+		// A longer way may be quicker. A stamp from there can circle, so it counts only while it is plausible.
+		for i, limit := 0, nearest.Stamp+uint64(mostLead/StampUnit); i < len(g.ports); i++ {
+			if p := &g.ports[i].pulse; g.fresh(now, &g.ports[i]) && p.Stamp > nearest.Stamp && p.Stamp <= limit {
+				nearest = p
+			}
+		}
+		if nearest.Stamp > own.Stamp {
+			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || secondsBetween(own.Stamp, nearest.Stamp) > awayAfter.Seconds()
+			g.stampedAt, own.CatchingUp = now, own.CatchingUp || g.catchUp.away // those that follow must not think it current
+		}
+		own.Stamp, own.Head = nearest.Stamp, max(nearest.Head, own.Prefix)
+		own.Pace, own.MinRate, own.HoldingBack = nearest.Pace, nearest.MinRate, nearest.HoldingBack
+		own.Changed, own.ChangedHead = min(own.Changed, own.Stamp), min(own.ChangedHead, own.Head)
+	}
+	if now-g.stampedAt > postSilence {
+		own.Pace, own.HoldingBack = 0, false
+	}
+}
+
+func merge(worst, other *wire.Worst) {
+	if other.Echo > 0 && (other.Held < worst.Held || other.Held == worst.Held && other.Echo < worst.Echo) {
+		worst.Held, worst.Echo = other.Held, other.Echo
+	}
+	if other.Lag > worst.Lag {
+		worst.Laggard, worst.Lag = other.Laggard, other.Lag
+	}
+	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
+	if lower(other.Inflow, worst.Inflow) {
+		worst.Inflow = other.Inflow
+	}
+	if lower(other.Ceiling, worst.Ceiling) {
+		worst.Ceiling, worst.Straggler, worst.Reach = other.Ceiling, other.Straggler, other.Reach
+	}
+}
+
+// lower compares two limits, of which 0 is none.
+func lower(a, b float64) bool { return a > 0 && (b == 0 || a < b) }
+
+// WorstLag is how far behind the post the slowest current tablet at or beyond this node is.
+func (g *Gauge) WorstLag() time.Duration {
+	own := &g.Pulse
+	return time.Duration(float64(own.Lag) / max(own.Pace, 1) * float64(time.Second))
+}
+
+// News reports whether a neighbour nearer the post should soon hear of the worst values.
+func (g *Gauge) News(port control.Port) bool {
+	n, own := &g.ports[port], &g.Pulse
+	if !n.valid || n.pulse.Depth >= own.Depth {
+		return false
+	}
+	// Every node passes the same moments on, so that they cross the mesh without waiting at each hop.
+	moment := uint64(easyGap / StampUnit)
+	if own.HoldingBack {
+		moment = uint64(pressedGap / StampUnit)
+	}
+	return !g.Idle() && own.Echo/moment > n.told.Echo/moment || lower(own.Ceiling*1.25, n.told.Ceiling)
+}
+
+// Tell returns the pulse that is leaving on a port.
+func (g *Gauge) Tell(port control.Port) wire.Pulse {
+	n, pulse := &g.ports[port], g.Pulse
+	pulse.HasWorst = n.valid && n.pulse.Depth < pulse.Depth
+	return pulse
+}
+
+// Told notes that the pulse has left on a port.
+func (g *Gauge) Told(port control.Port) {
+	n := &g.ports[port]
+	echo := min(max(n.told.Echo, g.Pulse.Echo), g.Pulse.Stamp)
+	n.told = g.Pulse.Worst
+	n.told.Echo = echo
+}

@@ -1,0 +1,75 @@
+package admit
+
+import (
+	"time"
+
+	"tidecast/internal/base/assume"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/promise"
+)
+
+// leastPace keeps the stream alive whatever tablets report.
+const leastPace = 5
+
+// The governor's tuning. Times are in seconds. journal/steering-by-shortfall.md has the measurements.
+const (
+	// How long readings are remembered.
+	carriedMemory = 0.3
+	queueMemory   = 2.0
+	peakMemory    = 3.0
+	fullMemory    = 0.7
+	boundMemory   = 5.0
+	usualMemory   = 8.0
+
+	// The window is windowTime beyond the trip, or blind packets and a second. It is at most mostSurge packets
+	// more than usual, and shuts over a further share, closing.
+	windowTime = 1.9
+	blind      = 3.0 * packet.BlockSize
+	mostSurge  = 15 * assume.SlowestLink
+	closing    = 0.3
+
+	// The post admits margin less than links plan for. It clears a queue past quietQueue in queueTime, and a
+	// delay past mostLag in lagTime, but slows by no more than mostSlowing for them.
+	margin      = 0.008
+	quietQueue  = 0.1
+	queueTime   = 10.0
+	mostLag     = 0.68 * float64(promise.Delay/time.Second)
+	lagTime     = 8.0
+	mostSlowing = 0.1
+	// headroom is the multiple of a load that fits for which links plan.
+	headroom = 1.05
+
+	// A search starts at opening, which it gives up over openingMemory if the window fills, and plans for stretch
+	// times the peak. It ends, at above times the peak, when that has not risen by growth for plateauTrips and
+	// plateauTime, or for grossWait of that with a grossShortfall.
+	opening        = 1.07 * assume.Stream
+	openingMemory  = 0.3
+	stretch        = 1.3
+	above          = 1.02
+	growth         = 1.07
+	plateauTrips   = 1.5
+	plateauTime    = 1.0
+	grossShortfall = 0.05
+	grossWait      = 0.4
+	// Another starts doubtTime after a change, when the mesh carries under collapse of the capacity, or when
+	// the capacity or its bound has risen by surprise.
+	doubtTime     = 4.0
+	thoroughFrom  = 2.0
+	thoroughUntil = 30.0
+	thoroughWait  = 2.0
+	collapse      = 0.55
+	surprise      = 1.15
+
+	// A shortfall takes sensing to show at a link. For aftermath turns, it may be left over from the search.
+	sensing   = 0.7
+	aftermath = 2.0
+	// Past aimedShortfall, the capacity falls each turn by gain times the excess, up to mostShortfall.
+	aimedShortfall = 0.012
+	gain           = 0.4
+	mostShortfall  = 0.1
+	// Under it, it rises by slowClimb a turn. That quickens by haste, from a start that caution sets back, to fastClimb.
+	slowClimb = 0.003
+	fastClimb = 0.03
+	haste     = 2.0
+	caution   = 10.0
+)

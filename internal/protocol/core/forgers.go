@@ -1,0 +1,30 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+)
+
+// firstBan is how long a forger is refused a link. It doubles each time, and is not for ever because the
+// forger may be the only way to the post, and may have been mended.
+const firstBan = 15 * time.Second
+
+type ban struct{ until, length time.Duration }
+
+// convict names a neighbour that has vouched for forged data. The next review lets its link go.
+func (n *Node) convict(port control.Port) {
+	id := n.ports[port].session.Peer().ID
+	n.Watch().Accuse(id)
+	if old := n.bans[id]; n.now >= old.until {
+		length := min(max(2*old.length, firstBan), time.Hour)
+		n.bans[id] = ban{n.now + length, length}
+	}
+}
+
+// shuns reports that a member is revoked, or banned for now.
+func (n *Node) shuns(peer *site.Member) bool {
+	b, banned := n.bans[peer.ID]
+	return banned && n.now < b.until || n.ledger.Shuns(peer)
+}

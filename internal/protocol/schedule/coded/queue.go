@@ -1,0 +1,96 @@
+package coded
+
+import (
+	"time"
+
+	"tidecast/internal/protocol/schedule/mix"
+)
+
+// queue is the virtual queue of one link and one block in the peer's window. All but fresh count symbols or dimensions.
+type queue struct {
+	mine   int16 // this node's rank
+	theirs int16 // the peer's, as last reported, and raised by each ack since
+	asked  int16 // what the peer has asked for and not yet received
+	flying int16 // sent, with no word yet of their fate
+	hedged int16 // those of them that stand in for losses not yet heard of
+	novel  int16 // gained elsewhere, and not yet covered by a symbol on this link
+	sent   int16 // sent, less those that were lost or useless
+	due    int16 // earned by gains, and yet to leave
+
+	source    uint8 // whose gain earned the last symbol
+	started   bool  // dither is set
+	uncovered bool  // news has come since a symbol was last earned
+	dither    float32
+	earned    float32 // in all
+	change    float32 // what has been earned beyond whole symbols; negative after running ahead
+	fresh     uint64  // a bit for each due symbol that can go as a plain packet
+	newsAt    time.Duration
+}
+
+// lack is how many more symbols the peer needs.
+func (q *queue) lack() int16 { return mix.Size - q.theirs - q.flying + q.hedged }
+
+// lead is how many dimensions this node holds that the peer lacks for sure, if its report is fresh.
+func (q *queue) lead() int16 { return q.mine - q.theirs - q.flying + q.hedged }
+
+// useful is the most symbols that could help the peer.
+func (q *queue) useful() int16 { return max(q.lead(), min(q.novel, q.lack()), 0) }
+
+// wanted is how many symbols are due or asked for.
+func (q *queue) wanted() int16 { return max(q.due, min(q.asked-q.flying+q.hedged, q.lead())) }
+
+// window is a peer's lane.
+type window struct {
+	start, base, width uint64
+	reported           uint64 // blocks from base whose ranks were in the last report
+	queues             [windowBlocks]queue
+}
+
+func (w *window) queue(index uint64) *queue { return &w.queues[index%windowBlocks] }
+
+// peerState is what a neighbour last reported, and this node's queues towards it.
+type peerState struct {
+	windows [2]window
+	life    uint8
+	wary    bool // it takes only what it asks for, and only if this node has verified it
+	starved bool // no neighbour gives it the block that it needs next
+	idle    bool // nothing was found to send, and nothing has changed since
+}
+
+// queue finds a block's queue, or nil if the peer is not taking that block.
+func (p *peerState) queue(index uint64) *queue {
+	for i := range p.windows {
+		if w := &p.windows[i]; index-w.base < w.width {
+			return w.queue(index)
+		}
+	}
+	return nil
+}
+
+// rank is what the peer is known to hold of a block.
+func (p *peerState) rank(index uint64) uint8 {
+	for i := range p.windows {
+		switch w := &p.windows[i]; {
+		case index-w.base < w.width:
+			return uint8(w.queue(index).theirs)
+		case index >= w.start && index < w.base:
+			return mix.Size
+		}
+	}
+	return 0
+}
+
+// heardBack notes that the peer sent what this node had, so that one dimension need not go the other way.
+func (p *peerState) heardBack(index uint64, place int) {
+	q := p.queue(index)
+	if q == nil {
+		return
+	}
+	if place != mix.NotPlain {
+		if q.fresh>>place&1 == 0 {
+			return
+		}
+		q.fresh, q.due = q.fresh&^(1<<place), max(q.due-1, 0)
+	}
+	q.novel = max(q.novel-1, 0)
+}

@@ -1,0 +1,94 @@
+package coded
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+)
+
+const (
+	// A node is wary for firstWary after a forgery. That doubles, up to longestWary, while the next comes
+	// within as long again.
+	firstWary, longestWary = 3 * time.Second, 10 * time.Minute
+	// vouchTime is the longest that a neighbour may need to verify what it holds.
+	vouchTime = 600 * time.Millisecond
+)
+
+// wariness is a node's defence against forgery. One false symbol spoils every mixture made from it, and honest
+// nodes pass those on, so a failed block names nobody. A wary node therefore takes each block from one
+// neighbour, who vouches that it has verified it. If such a block fails, that neighbour is a forger.
+type wariness struct {
+	on        bool
+	until     time.Duration
+	spell     time.Duration
+	forgeries uint64 // the store's count, as last seen
+	// suppliers is what each port gave to the block last handed to the store, and vouched whether all vouched for it.
+	suppliers byPort
+	vouched   bool
+	// turns counts the blocks that each port has been asked for. Suspects start with the fewest.
+	turns [control.MaxPorts]float64
+}
+
+func (w *wariness) left(port control.Port) { w.vouched, w.turns[port] = false, 0 }
+
+// blame acts on a forgery, if that is why packets were withdrawn.
+func (s *Scheduler) blame(now time.Duration) {
+	w := &s.wary
+	seen := w.forgeries
+	if w.forgeries = s.Store.Forgeries(); w.forgeries == seen {
+		return
+	}
+	var suspects []*neighbour
+	for _, n := range s.neighbours {
+		if w.turns[n.port] = 1; w.suppliers[n.port] > 0 {
+			w.turns[n.port], suspects = 0, append(suspects, n)
+		}
+	}
+	if w.vouched && len(suspects) == 1 {
+		s.Convict(suspects[0].port)
+	}
+	if now > w.until+w.spell {
+		w.spell = 0
+	}
+	if !w.on {
+		w.spell = min(max(2*w.spell, firstWary), longestWary)
+	}
+	w.on, w.until, w.vouched = true, now+w.spell, false
+}
+
+// handingOver notes who supplied a block whose packets are going to the store.
+func (s *Scheduler) handingOver(slot *slot) {
+	s.wary.suppliers, s.wary.vouched = slot.got, s.wary.on && !s.lanes[1].open
+}
+
+func (s *Scheduler) watchWariness(now time.Duration) {
+	if w := &s.wary; w.on && now > w.until {
+		w.on = false
+		s.announce()
+	}
+}
+
+// askOne requests a block from a single neighbour, and from another only if that one brings nothing.
+func (s *Scheduler) askOne(now time.Duration, index uint64, slot *slot, leads byPort, turn float64) {
+	var best *neighbour
+	turns := &s.wary.turns
+	patient := now-slot.movedAt < vouchTime+time.Duration(2*turn*float64(time.Second))
+	for _, n := range s.neighbours {
+		chosen := slot.asked[n.port] > 0 || slot.got[n.port] > 0 && slot.asked == byPort{}
+		switch {
+		case chosen && (patient || slot.asked[n.port] > 0 && index > s.lanes[0].base):
+			s.request(slot, only(n.port, leads))
+			return
+		case leads[n.port] > 0 && (best == nil || turns[n.port]/n.link.Goodput < turns[best.port]/best.link.Goodput):
+			best = n
+		}
+	}
+	turns[best.port]++
+	slot.movedAt = now
+	s.request(slot, only(best.port, leads))
+}
+
+func only(port control.Port, leads byPort) (asked byPort) {
+	asked[port] = leads[port]
+	return asked
+}
