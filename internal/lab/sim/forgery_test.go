@@ -87,7 +87,8 @@ func outlastForger(t *testing.T, pps int, forge func(data []byte, draw uint64), 
 		forge(data, draw)
 	}, until)})
 	runUntil(t, run, forgingFrom.Seconds())
-	if got := gained(t, run, 4, forgingTo.Seconds()); got < 900 {
+	// Until honest links come, nothing is owed. From then on the stream is.
+	if got := gained(t, run, 4, forgingTo.Seconds()); got < 500 {
 		t.Errorf("node 4 got %d of 1,000 updates during the forgery, though honest links came half way", got)
 	}
 	noticed := func(node int) bool {

@@ -35,8 +35,8 @@ const (
 	// The post is slowed as late as leaves it keptShare of the tablet's intake, and over about braking seconds.
 	// A backlog that would still be late by giveUp is not pressed for.
 	keptShare, braking, giveUp = 0.1, 3.0, 15.0
-	// Intake is measured for firstLook seconds before it is used, and forgets over intakeMemory.
-	firstLook, intakeMemory = 0.15, 2.0
+	// Over warmUp seconds the measured intake takes over from the links' rates. It forgets over intakeMemory.
+	warmUp, intakeMemory = 6.0, 3.0
 	// Once a tablet has had linking seconds to win its links, any backlog gets leastShare of its intake and
 	// leastGain packets a second, so that it shrinks by more than a block in 20 s.
 	linking, leastShare, leastGain = 8.0, 0.06, 1.5
@@ -93,7 +93,7 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	}
 	c.changed = own.Changed
 	c.measure(dt, own.Intake)
-	if c.reach = c.intake; leader != nil || c.measured < firstLook {
+	if c.reach = max(c.intake, self.Inflow*(1-c.measured/warmUp)); leader != nil {
 		c.reach = self.Inflow // it cannot tell what it could take, but its links could bring no more
 	}
 	if c.away = false; !c.active || c.reach < slowest {

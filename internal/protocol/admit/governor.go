@@ -33,17 +33,24 @@ type governor struct {
 	restraint   restraint
 	// While cruising, edge is the capacity at the last shortfall, and climb the share by which it rises in a turn.
 	edge, climb float64
-	changed     uint64 // the site's last change that a search has seen
+	// straggling is how long a tablet that can take in reach has set the pace.
+	straggling, reach float64
+	changed           uint64 // the site's last change that a search has seen
 }
 
 // steer returns the rate to admit, and the pace that links should plan for. total is the goodput of the post's links.
 func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64) (limit, pace float64) {
 	g.follow(dt, admitted, pulse, total, g.phase == cruising)
 	switch {
-	case pulse.Ceiling > 0 && pulse.Ceiling < 1.1*g.made && pulse.Reach < 1.1*g.capacity:
-		// The tablet that holds the post back will be the smallest cut once it is current.
-		g.peak = pulse.Reach
-		g.becomeCruising(pulse.Reach, pulse)
+	case pulse.Ceiling > 0 && pulse.Ceiling < g.capacity && pulse.HoldingBack:
+		// Nothing is learnt while a straggler holds the post back.
+		g.straggling, g.reach, g.peak = g.straggling+dt, pulse.Reach, min(pulse.Reach, g.capacity)
+	case g.straggling > 0:
+		// Now that it is current, it may be the smallest cut.
+		if g.straggling > stragglerTime && g.reach < g.capacity {
+			g.becomeCruising(g.reach, pulse)
+		}
+		g.straggling = 0
 	case g.phase == seeking:
 		g.seek(dt, pulse)
 	default:
@@ -74,7 +81,7 @@ func (g *governor) ease() float64 {
 
 func (g *governor) becomeSeeking() {
 	g.phase, g.mark, g.since = seeking, g.peak, 0
-	g.restraint = restraint{base: max(g.edge, assume.SlowestLink*0.9)}
+	g.restraint = restraint{base: max(g.edge, g.peak, assume.SlowestLink*0.9)}
 	g.capacity = stretch * g.peak
 }
 

@@ -51,14 +51,17 @@ const (
 	plateauTime    = 1.0
 	grossShortfall = 0.05
 	grossWait      = 0.4
-	// Another starts doubtTime after a change, when the mesh carries under collapse of the capacity, or when
-	// the capacity or its bound has risen by surprise.
-	doubtTime     = 4.0
+	// From thoroughFrom to thoroughUntil after a change, it waits thoroughWait longer.
 	thoroughFrom  = 2.0
 	thoroughUntil = 30.0
 	thoroughWait  = 2.0
-	collapse      = 0.55
-	surprise      = 1.15
+	// Another starts doubtTime after a change, when the mesh carries under collapse of the capacity, or when
+	// the capacity or its bound has risen by surprise.
+	doubtTime = 4.0
+	collapse  = 0.55
+	surprise  = 1.15
+	// A tablet that has set the pace for stragglerTime while catching up has shown its own capacity.
+	stragglerTime = 3.0
 
 	// A shortfall takes sensing to show at a link. For aftermath turns, it may be left over from the search.
 	sensing   = 0.7

@@ -20,6 +20,7 @@ type slot struct {
 	block *block
 	// got and asked are the symbols that have helped, and those that are wanted.
 	got, asked byPort
+	unvouched  bool          // it was opened with packets that nobody had verified
 	behind     bool          // a neighbour holds more of it
 	movedAt    time.Duration // when it last gained, fell behind or was asked for
 }
@@ -91,6 +92,7 @@ func (s *Scheduler) fillSlots(l *lane, from uint64) {
 			s.load(b, int(fresh.rank))
 			fresh.rank = uint8(b.Rank())
 		}
+		fresh.unvouched = fresh.rank > 0 && s.Store.Verified(index*mix.Size) < index*mix.Size+uint64(fresh.rank)
 		if *l.slot(index) = fresh; fresh.rank > 0 {
 			l.top = max(l.top, index+1)
 		}
@@ -100,7 +102,8 @@ func (s *Scheduler) fillSlots(l *lane, from uint64) {
 
 // advance hands decoded packets to the store, and moves the window past whatever the store holds.
 func (s *Scheduler) advance(now time.Duration, l *lane) {
-	for {
+	// After a forgery a Reset is due, and must know who supplied the block that failed.
+	for s.Store.Forgeries() == s.wary.forgeries {
 		b := l.slot(l.base).block
 		missing := s.Store.Missing(l.base * mix.Size)
 		switch i := int(l.next % mix.Size); {

@@ -50,8 +50,9 @@ func parseSymbol(data []byte) (s symbol, ok bool) {
 	return s, r.OK() && s.place < mix.Size
 }
 
-// told is what has happened since a neighbour was last sent a report.
-type told struct {
+// lastReport is when a neighbour was last sent a report, and what has happened since.
+type lastReport struct {
+	at        time.Duration
 	gains     float64
 	news      bool // this node's ranks or requests have changed
 	urgent    bool // the neighbour should hear at once
@@ -62,11 +63,11 @@ type told struct {
 // Report implements schedule.Policy.
 func (s *Scheduler) Report(now time.Duration, port control.Port, b []byte) []byte {
 	told := &s.ports[port].told
-	if riding := told.riding; riding && !told.urgent && told.gains < ridingGains {
+	if told.riding && !told.urgent && told.gains < ridingGains && now-told.at < ridingGap {
 		told.riding = false
 		return b
 	}
-	told.gains, told.news, told.urgent, told.supplying, told.riding = 0, false, false, false, false
+	*told = lastReport{at: now}
 	flags := s.life << lifeShift
 	for i, set := range [...]bool{s.starved(now), s.lanes[1].open, s.wary.on} {
 		if set {

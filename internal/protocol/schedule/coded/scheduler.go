@@ -29,7 +29,7 @@ type neighbour struct {
 	link *schedule.LinkView
 	peer peerState
 	plan plan
-	told told
+	told lastReport
 	// helped counts the recent symbols that taught the peer something, and repairs those that a short quota left it needing.
 	helped, repairs float64
 }
@@ -63,7 +63,7 @@ func New(now time.Duration, config schedule.Config) *Scheduler {
 
 // Joined implements schedule.Policy.
 func (s *Scheduler) Joined(_ time.Duration, port control.Port) {
-	n := &neighbour{port: port, link: &s.View.Links[port], told: told{urgent: true}}
+	n := &neighbour{port: port, link: &s.View.Links[port], told: lastReport{urgent: true}}
 	n.plan = plan{sources: make([]source, len(s.ports)+1), quota: mix.Size, carry: s.Random.Float64()}
 	n.plan.forget()
 	s.ports[port], s.neighbours = n, append(s.neighbours, n)

@@ -55,10 +55,11 @@ const (
 	// stillTurns is how long a block must stand still before a node asks for it, in round trips of its slowest link.
 	stillTurns = 1.25
 	// News is worth a frame of its own once so many packets have passed: to a neighbour that is sending, and
-	// to one that is not. It rides beside data every ridingGains.
+	// to one that is not. It rides beside data every ridingGains, or ridingGap.
 	supplierGains = 16.0
 	idleGains     = 64.0
 	ridingGains   = 1.0
+	ridingGap     = 100 * time.Millisecond
 
 	// boost is the multiple of its own intake for which a peer far behind is given quotas.
 	boost = 1.15

@@ -58,7 +58,7 @@ func (s *Scheduler) blame(now time.Duration) {
 
 // handingOver notes who supplied a block whose packets are going to the store.
 func (s *Scheduler) handingOver(slot *slot) {
-	s.wary.suppliers, s.wary.vouched = slot.got, s.wary.on && !s.lanes[1].open
+	s.wary.suppliers, s.wary.vouched = slot.got, s.wary.on && !slot.unvouched && !s.lanes[1].open
 }
 
 func (s *Scheduler) watchWariness(now time.Duration) {
