@@ -79,6 +79,8 @@ func (w *witness) inspect(h *host) {
 		from = 0
 	} else if len(e.places) == 0 {
 		return
+	} else if h.node != nil {
+		from = max(from, h.node.Ledger().Floor()) // a tablet bears witness beyond a gap
 	}
 	if w.log == nil {
 		var err error
