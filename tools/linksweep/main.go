@@ -1,4 +1,4 @@
-// Command sweep simulates fresh generated sites on which tablets choose their own links, and prints
+// Command linksweep simulates fresh generated sites on which tablets choose their own links, and prints
 // a table of how each did. It exits 1 if any misses a target.
 package main
 
@@ -31,6 +31,7 @@ func main() {
 	count := flag.Int("sites", len(kinds)*len(motions), "how many sites")
 	nodes := flag.Int("nodes", 800, "tablets on each")
 	pps := flag.String("pps", "300", "the load: packets a second, or max")
+	radio := flag.String("radio", "", "more radio keys, such as 'signal: false'")
 	jobs := flag.Int("jobs", runtime.GOMAXPROCS(0), "sites to run at once")
 	show := flag.Int("show", -1, "print this site's scenario, counting from 0, and run nothing")
 	flag.Parse()
@@ -38,7 +39,7 @@ func main() {
 	sites := make([]*scenario.Scenario, max(*count, *show+1))
 	for i := range sites {
 		var err error
-		if sites[i], err = drawSite(i, *seed+uint64(i), *nodes, *pps); err != nil {
+		if sites[i], err = drawSite(i, *seed+uint64(i), *nodes, *pps, *radio); err != nil {
 			log.Fatal(err)
 		}
 	}

@@ -22,13 +22,13 @@ const (
 	settleAndJudge    = 90 * time.Second
 )
 
-func drawSite(index int, seed uint64, nodes int, pps string) (*scenario.Scenario, error) {
-	kind, motion, radio := kinds[index%len(kinds)], motions[index%len(motions)], ""
+func drawSite(index int, seed uint64, nodes int, pps, radio string) (*scenario.Scenario, error) {
+	kind, motion := kinds[index%len(kinds)], motions[index%len(motions)]
 	if kind == "corridor" {
-		radio = ", rate_by_range: [[120, 400], [600, 40]]"
+		radio = "rate_by_range: [[120, 400], [600, 40]], " + radio
 	}
 	s, err := scenario.Parse(fmt.Appendf(nil,
-		"name: %s %s\nseed: %d\nduration: %s\nnodes: %d\nlayout: {kind: %s}\nradio: {loss: 0.01, jitter: 2ms%s}\nload: [{at: 0s, pps: %s}]\n",
+		"name: %s %s\nseed: %d\nduration: %s\nnodes: %d\nlayout: {kind: %s}\nradio: {loss: 0.01, jitter: 2ms, %s}\nload: [{at: 0s, pps: %s}]\n",
 		kind, motion.name, seed, settleAndJudge, nodes, kind, radio, pps))
 	if err == nil && motion.events != nil {
 		s.Events = motion.events(s)

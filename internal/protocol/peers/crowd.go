@@ -66,11 +66,11 @@ func (c *crowd) scan(now time.Duration, inReach []radio.Sighting, key *beaconKey
 		if !ok || b.id == self {
 			continue
 		}
-		signal := float64(min(sighting.Signal, topSignal))
+		signal, blind := float64(min(max(sighting.Signal, 0), topSignal)), sighting.Signal == radio.NoSignal
 		if p := c.find(sighting.Peer); p != nil {
-			p.sight(b, signal)
+			p.sight(b, signal, blind)
 		} else {
-			fresh = append(fresh, peer{beacon: b, addr: sighting.Peer, signal: signal, blind: sighting.Signal == radio.NoSignal})
+			fresh = append(fresh, peer{beacon: b, addr: sighting.Peer, signal: signal, blind: blind})
 		}
 	}
 	c.peers = append(slices.DeleteFunc(c.peers, func(p peer) bool { return p.missed >= mostMissed }), fresh...)
@@ -81,8 +81,8 @@ func (c *crowd) scan(now time.Duration, inReach []radio.Sighting, key *beaconKey
 	c.expectRates(now)
 }
 
-func (p *peer) sight(b beacon, signal float64) {
-	p.beacon, p.missed = b, 0
+func (p *peer) sight(b beacon, signal float64, blind bool) {
+	p.beacon, p.missed, p.blind = b, 0, blind
 	if math.Abs(signal-p.signal) > flicker {
 		p.signal = signal
 	}

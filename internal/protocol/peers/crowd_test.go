@@ -3,6 +3,9 @@ package peers
 import (
 	"math"
 	"testing"
+
+	"tidecast/internal/base/radio"
+	"tidecast/internal/base/site"
 )
 
 const noisy = "loss: 0.01, loss_burst: 4, signal_noise: 0.2, scan_loss: 0.05"
@@ -40,8 +43,8 @@ func TestAStillSiteOnANoisyRadioKeepsItsLinks(t *testing.T) {
 
 func TestGoodLinksAreFoundWithNoSignal(t *testing.T) {
 	for _, kind := range []string{"crews", "shelter"} {
-		site := "{seed: 900, duration: 1h, nodes: 160, layout: {kind: " + kind + "}, radio: {signal: false}, load: [{pps: 300}]}"
-		newMesh(t, site).expect(45, 300)
+		text := "{seed: 900, duration: 1h, nodes: 160, layout: {kind: " + kind + "}, radio: {signal: false}, load: [{pps: 300}]}"
+		newMesh(t, text).expect(45, 300)
 	}
 }
 
@@ -82,6 +85,18 @@ func TestAWalkerReplacesLinksBeforeTheyFade(t *testing.T) {
 	for second := 20.0; second <= 560; second++ {
 		if m.runTo(second); m.nodes[48].supply < 330 {
 			t.Fatalf("at %gs the walker can get only %.0f packets/s", second, m.nodes[48].supply)
+		}
+	}
+}
+
+func TestASignalThatComesAndGoesKeepsARateInRange(t *testing.T) {
+	key, c := newBeaconKey(&site.Identity{}), crowd{}
+	c.rates.learn(3, 200)
+	other := beacon{id: 1}
+	for _, signal := range []int{5, radio.NoSignal, 99, -9, radio.NoSignal, 0} {
+		c.scan(0, []radio.Sighting{{Peer: 1, Signal: signal, Beacon: other.appendTo(nil, &key)}}, &key, 0)
+		if rate := c.peers[0].rate; rate < 50 || rate > 400 {
+			t.Errorf("at signal %d it expects %.0f", signal, rate)
 		}
 	}
 }
