@@ -19,6 +19,7 @@ var keyCases = []Case{
 	{"one-key-two-sides", oneKeyTwoSides},
 	{"keys-outlive-posts", keysOutlivePosts},
 	{"key-in-a-hole", keyInAHole},
+	{"key-in-a-hole-after-a-restart", keyInAHoleAfterARestart},
 	{"key-in-a-hole-of-a-new-post", keyInAHoleOfANewPost},
 	{"recovery-beside-a-hole", recoveryBesideAHole},
 	{"curl-retries", curlRetries},
@@ -185,7 +186,7 @@ func (s *site) hideKeyed() {
 	s.put(post, "k", "keyed")
 	s.publishAs("input", post, "a", "b")
 	s.written()
-	s.stop(s.all()...)
+	s.stop(3)
 	for _, i := range west {
 		s.rot(s.log(i), 1, 2, 3)
 	}
@@ -193,7 +194,6 @@ func (s *site) hideKeyed() {
 
 // repeatHidden may get any answer but a second number.
 func (s *site) repeatHidden() {
-	s.promote(post)
 	s.allBut(perHole, post)
 	for range 3 {
 		a := s.request(post, "POST", "/v1/updates", "k", bodyOf("keyed"))
@@ -211,7 +211,13 @@ func (s *site) repeatHidden() {
 
 func keyInAHole(s *site) {
 	s.hideKeyed()
-	s.start(west...)
+	s.repeatHidden()
+}
+
+func keyInAHoleAfterARestart(s *site) {
+	s.hideKeyed()
+	s.restart(post)
+	s.promote(post)
 	s.repeatHidden()
 }
 
@@ -220,7 +226,7 @@ func keyInAHole(s *site) {
 func keyInAHoleOfANewPost(s *site) {
 	s.hideKeyed()
 	s.wipe(post)
-	s.start(west...)
+	s.start(post)
 	s.promote(post)
 	s.allBut(perHole, post)
 	s.put(post, "a new key", "new")
@@ -244,7 +250,7 @@ func recoveryBesideAHole(s *site) {
 	s.rot(s.log(spare), 1)
 	s.rot(s.log(4), 1)
 	s.heal()
-	s.sleep(20 * time.Second)
+	s.sleep(45 * time.Second)
 	s.start(5)
 	s.awaitMended(spare)
 }
