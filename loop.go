@@ -76,6 +76,9 @@ func (n *Node) step(now time.Duration) {
 		n.alarm.Set(due - n.now())
 	}
 
+	counted := n.core.Counters()
+	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10)
+
 	log := n.core.Ledger()
 	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed()}); seen != n.seen {
 		n.seen = seen

@@ -23,6 +23,7 @@ import (
 	"tidecast/internal/host/clock"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/overview"
+	"tidecast/internal/host/threads"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/publish"
@@ -55,6 +56,7 @@ type Node struct {
 	intake       publish.Intake
 	tally        overview.Tally
 	historyReads historyReads
+	load         threads.Load
 	bytesRead    uint64
 	seen         progress
 	changed      chan struct{} // closed when seen changes; nil while no reader waits

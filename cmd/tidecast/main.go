@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"tidecast/internal/host/threads"
 )
 
 // graceTime is how long a command has to itself after a signal.
 const graceTime = time.Second
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		threads.Slacken()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A later signal kills. One that comes at once does not, since timeout(1) sends two.
 	context.AfterFunc(ctx, func() { time.AfterFunc(graceTime, stop) })

@@ -9,6 +9,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/httpapi"
+	"tidecast/internal/host/threads"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -65,6 +66,6 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) 
 	if err := json.NewEncoder(cmd.OutOrStdout()).Encode(ready); err != nil {
 		return err
 	}
-	go fitThreads(node)
+	threads.Fit()
 	return server.Serve(cmd.Context())
 }

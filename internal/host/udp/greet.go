@@ -74,7 +74,7 @@ func (r *Radio) greet(route Route, as kind) {
 
 func (r *Radio) greetAll(now time.Duration) {
 	r.round++
-	r.nextRound = now + roundTime
+	r.nextRound = now.Round(roundTime) + roundTime // with an idle link's heartbeat, so that peers wake once for both
 	if r.round == 1 {
 		r.nextRound = now + firstRoundTime
 	}

@@ -94,16 +94,16 @@ func (n *Node) frameDue(p *port) time.Duration {
 	if p.outbox.Has(control.Spare) && !p.sent.Stalled(n.now) {
 		return n.now
 	}
-	heartbeat := link.Heartbeat
-	if n.gauge.Idle() {
-		heartbeat = link.IdleHeartbeat
+	heartbeat := last + link.Heartbeat
+	if n.gauge.Idle() { // all links beat together, so that the node wakes once
+		heartbeat = last.Truncate(link.IdleHeartbeat) + link.IdleHeartbeat
 	}
-	due := min(last+heartbeat, p.got.AckDue(), p.sent.ProbeDue())
+	due := min(heartbeat, p.got.AckDue(), p.sent.ProbeDue())
 	if size, _ := p.outbox.First(control.Soon); size > 0 {
 		due = min(due, max(p.soonAt+soonGap, p.dataAt+lullAfter))
 	}
 	if p.trading {
-		due = min(due, last+min(n.policy.ReportGap(p.number), heartbeat))
+		due = min(due, last+min(n.policy.ReportGap(p.number), link.IdleHeartbeat))
 		if n.gauge.News(p.number) {
 			due = min(due, last+lagGap)
 		}

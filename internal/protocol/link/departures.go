@@ -20,7 +20,7 @@ const (
 
 const (
 	// Heartbeat is the longest gap between frames, and IdleHeartbeat the same while the stream has stopped.
-	Heartbeat, IdleHeartbeat = 250 * time.Millisecond, 520 * time.Millisecond
+	Heartbeat, IdleHeartbeat = 250 * time.Millisecond, 500 * time.Millisecond
 	// ackGrace is how late an ack may be, beyond a quarter of the round trip, before it is asked for.
 	ackGrace = 30 * time.Millisecond
 	// patience is how long data then goes on, and lossPatience how much longer if every frame were lost.
