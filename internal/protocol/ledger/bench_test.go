@@ -77,7 +77,7 @@ func (s *solo) confirm() {
 	for port := range control.Port(2) {
 		s.Heard(s.now, port+1, message.Encode(message.Receipt{Term: s.term.Term, Held: s.post.released, Marked: s.post.released}, nil))
 	}
-	s.advance(roundGap)
+	s.advance(roundPatience)
 }
 
 // publish has a batch of updates accepted.
@@ -123,7 +123,7 @@ func BenchmarkStream(b *testing.B) {
 			raw = post.Packet(n, raw[:0])
 			tablet.Put(tablet.now, n, raw)
 		}
-		tablet.advance(roundGap)
+		tablet.advance(roundPatience)
 		var err error
 		if got, err = tablet.Read(Cursor{Seq: seq}, batch, got[:0]); err != nil || len(got) != batch || !bytes.Equal(got[0].Body, body) {
 			b.Fatal(len(got), err)

@@ -11,7 +11,7 @@ import (
 // each witness, a mark, and a sync of that. journal/batches-and-rounds.md has the figures.
 const (
 	// batchGap is the least time between batches, unless a block is full or a publisher waits on an idle post.
-	batchGap = 30 * time.Millisecond
+	batchGap = 33 * time.Millisecond
 	// roundGap is the least time between rounds that no publisher waits for.
 	roundGap = 3*batchGap - batchGap/2
 	// roundPatience is how long a batch waits for a round to cover it, before one is made without.

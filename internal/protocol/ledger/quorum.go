@@ -141,7 +141,7 @@ func (l *Ledger) markUpTo(now time.Duration, packets uint64) {
 	for i := count - 1; i >= 0 && p.ends[i].packets > l.mark.packets; i-- {
 		kind = max(kind, p.ends[i].kind)
 	}
-	switch due := p.markedAt + roundGap; {
+	switch due := p.markedAt + roundPatience; {
 	case kind == awaitedBatch:
 		l.signMark(now, end.packets, control.Now)
 	case kind == promptBatch || now >= due:
