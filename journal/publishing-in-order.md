@@ -41,3 +41,20 @@ bytes differ. Only repeats pay for that.
   everything again. A stream also ignored `Idempotency-Key`. The API now refuses any parameter that it would not read.
 - The client's timer for a frozen node ran from the last answer, so an update after 59 idle seconds had one second. It now
   starts with the first unanswered update.
+
+## The simulator on the same pipeline
+
+The simulator had a publisher of its own, which offered each update singly. Moving it to the product's window and pipeline showed
+two faults in those, the first on reading and the second in the campaign:
+
+- After a refusal for good, the pipeline went on offering later updates while earlier ones were open. It now halts at once.
+- When the pace fell and the waiting room expired, the refusal could not be reported until the earlier updates were answered, and
+  the post idled for that whole trip. The pipeline now offers those again by itself.
+
+## Memory
+
+53 stalled batches of 16 MB killed a post with 1 GB. A request now sets its length aside before it is read. One pool alone would let
+stalled batches stop the main feed, so each request has 64 KiB of its own, and a quarter of the pool is for streams. Streams are
+charged byte by byte, since most are idle, which needed readers that hold only what they have been sent: `bufio.Scanner` keeps its
+largest buffer, and a frame's four bytes could claim a megabyte. The post peaks at 126 MB under those 53 batches. The worst that I
+found is 900 streams that each hold a 1.3 MB line and then close together: 665 MB, half of it garbage.

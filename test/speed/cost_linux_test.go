@@ -6,26 +6,15 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-
-	"tidecast/internal/testkit/meshtest"
 )
 
 // BenchmarkCost reports what nodes use while updates of 1 KB flow at 300 a second for 30 s. Every
 // tablet holds four links, feeds a reader over HTTP and, as the post's neighbour, syncs promptly.
 func BenchmarkCost(b *testing.B) {
-	const gap = time.Second / 300
 	all := span{b, startMesh(b, 0), 1, b.N * 9000, 1024}
 	before := all.usage()
-	bodies := make(chan []byte)
 	b.ResetTimer()
-	go func() {
-		defer close(bodies)
-		for i, start := 1, time.Now(); i <= all.last; i++ {
-			time.Sleep(time.Until(start.Add(time.Duration(i) * gap)))
-			bodies <- meshtest.Body(i, all.size)
-		}
-	}()
-	all.carryFrom(bodies)
+	all.carryFrom(all.evenly(300))
 	all.report()
 	all.reportUsage(before)
 }

@@ -36,7 +36,7 @@ func BenchmarkWear(b *testing.B) {
 				}
 				m.processes, devices = append(m.processes, peers.startProcess(b, dir)), append(devices, device)
 			}
-			// The links and the first segment are made meanwhile.
+			// The links and the log are made meanwhile.
 			start := span{b, m, 1, 1500, size}
 			start.carryFrom(start.evenly(300))
 			all := span{b, m, start.last + 1, start.last + b.N*12000, size}

@@ -91,7 +91,7 @@ func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
 			number++
 		}
 		if last = end; err != nil {
-			if err != io.EOF {
+			if !errors.Is(err, io.EOF) {
 				fail(err)
 			}
 			return

@@ -67,6 +67,7 @@ func (l *Ledger) searchLog(now time.Duration, publisher PublisherID, counter uin
 		l.indexFailed(now, err)
 		return 0, unindexed
 	}
+	s = absent
 	for _, block := range x.blocks {
 		// Retries come in order, so the search goes round the block from where the last one ended.
 		for i := range uint64(packet.BlockSize) {
