@@ -82,3 +82,13 @@ func TestTheLaterOfTwoPromotionsStands(t *testing.T) {
 		m.expectState(0, StateFenced)
 	}
 }
+
+func TestAPromotionEndsTheWaitForLastNeighbours(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}})
+	m.publisher('a').publish(10)
+	m.crash(0, 3, 4)
+	m.start(0)
+	m.promote(0)
+	m.run(promotedQuiet + time.Second)
+	m.expectState(0, StateAccepting)
+}

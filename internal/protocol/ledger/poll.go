@@ -162,7 +162,7 @@ func (l *Ledger) heardEnough(now time.Duration) bool {
 		p.waitingFor, p.needsPromote = "every tablet's answer, or for `tidecast promote`, because "+l.state.Doubt, true
 	case len(p.answers) < quorum:
 		p.waitingFor = "answers: fewer than two other nodes are in reach"
-	case l.state.Doubt != "":
+	case l.state.Promoted:
 		p.waitingFor, p.awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet
 	default:
