@@ -38,6 +38,8 @@ const (
 	Soon
 	// Now messages take the link's next frame.
 	Now
+	// Onward is for what spreads from the post: Soon to a neighbour that is further from it, and Idle to others.
+	Onward
 )
 
 // Outbox sends one party's messages.

@@ -34,12 +34,13 @@ func (n *Node) send(p *port, data []byte, tag uint64) {
 		p.sparePassed = 0
 	}
 	frame, told := n.appendState(p, room, tag != 0)
-	n.riders, f.Want = p.outbox.Load(n.riders[:0], room-len(frame), number)
+	n.riders, f.Want = p.outbox.Load(n.riders[:0], room-len(frame), number, p.sent.Loss())
 	cargo := link.Cargo{Tag: tag, Told: told, Messages: len(n.riders) > 0}
 	if tag == 0 {
 		n.riders = wire.Pad(n.riders, min(p.sent.Padding(), mostBody)-len(frame))
 	}
 	f.Want, f.Messages, f.Data, p.greet = p.sent.Want(n.now, max(want, f.Want)), n.riders, data, false
+	f.Awaiting = p.sent.Awaiting()
 	frame = p.session.Seal(number, f.AppendCargo(frame, seal.Header))
 	bytes := len(frame)
 	if tag != 0 {
@@ -84,7 +85,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 		n.gauge.Told(p.number)
 	}
 	if f.HasAck = acks; acks {
-		told = p.got.Ack(n.now, &f.Ack)
+		told = p.got.Ack(n.now, &f.Ack, !withData || p.sent.Troubled(n.now))
 		f.Ack.Trim(min(max(room-len(frame)-message, leastAck), room-len(frame)))
 		frame = f.AppendState(n.frame[:seal.Header])
 	}

@@ -14,9 +14,16 @@ type outbox struct {
 }
 
 func (o outbox) Tell(port control.Port, key uint64, message []byte, urgency control.Urgency) {
-	if p := o.node.ports[port]; p != nil {
-		p.outbox.Put(o.node.now, o.party, key, message, urgency)
+	p := o.node.ports[port]
+	if p == nil {
+		return
 	}
+	if urgency == control.Onward {
+		if urgency = control.Idle; p.peerDepth > o.node.gauge.Pulse.Depth {
+			urgency = control.Soon
+		}
+	}
+	p.outbox.Put(o.node.now, o.party, key, message, urgency)
 }
 
 func (o outbox) Waiting(port control.Port) int {

@@ -33,6 +33,7 @@ type port struct {
 	epoch     uint32 // as this end last sent it,
 	epochFrom uint64 // first in this frame
 	peerEpoch uint32
+	peerDepth uint64 // hops from the post
 	// The frames that brought the peer's epoch when it changed, and its newest ack, pulse and report.
 	peerEpochFrom, ackFrom, pulseFrom, reportFrom uint64
 

@@ -33,7 +33,7 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 		n.join(p)
 	}
 	p.heardAt = now
-	if p.got.Note(now, number, f.Want) && f.HasEpoch && f.Epoch != p.peerEpoch {
+	if p.got.Note(now, number, f.Want, f.Awaiting) && f.HasEpoch && f.Epoch != p.peerEpoch {
 		p.peerEpoch, p.peerEpochFrom = f.Epoch, number
 	}
 	n.takeMessages(p, f.Messages)
@@ -85,6 +85,7 @@ func (n *Node) takeState(p *port, number uint64, f *wire.Frame) {
 	if f.HasPulse && number > p.pulseFrom {
 		view := &n.view.Links[p.number]
 		p.pulseFrom, view.Intake, view.CatchingUp = number, f.Pulse.Intake, f.Pulse.CatchingUp
+		p.peerDepth = f.Pulse.Depth
 		n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
 	}
 	if len(f.Report) > 0 && number >= max(p.reportFrom, p.ackFrom) {

@@ -13,6 +13,8 @@ const (
 	soonGap = 50 * time.Millisecond
 	// lullAfter is how long after data a link is taken to have no more for now.
 	lullAfter = 12 * time.Millisecond
+	// echoGap is how long the next copy of a message on a lossy link waits for a frame that is going anyway.
+	echoGap = 25 * time.Millisecond
 	// lagGap is the least time before a frame that only passes on a changed lag.
 	lagGap = 15 * time.Millisecond
 	// spareEvery is how many frames of data may pass a Spare message.
@@ -101,6 +103,9 @@ func (n *Node) frameDue(p *port) time.Duration {
 	due := min(heartbeat, p.got.AckDue(), p.sent.ProbeDue())
 	if size, _ := p.outbox.First(control.Soon); size > 0 {
 		due = min(due, max(p.soonAt+soonGap, p.dataAt+lullAfter))
+	}
+	if p.outbox.Echoing() {
+		due = min(due, last+echoGap)
 	}
 	if p.trading {
 		due = min(due, last+min(n.policy.ReportGap(p.number), link.IdleHeartbeat))

@@ -79,7 +79,10 @@ func (n *Node) followStream() (due time.Duration) {
 	if allowed := n.pacer.Allowance(n.now); allowed > 0 && n.ledger.Wanted() > 0 {
 		admitted = n.ledger.Admit(n.now, allowed, n.pacer.Limit())
 	}
-	return min(n.pacer.Spend(n.now, admitted, n.ledger.Wanted()), n.reviewedAt+2*admit.Period)
+	if due = n.pacer.Spend(n.now, admitted, n.ledger.Wanted()); n.gauge.Idle() && n.ledger.Wanted() == 0 {
+		return due // heartbeats wake it often enough
+	}
+	return min(due, n.reviewedAt+2*admit.Period)
 }
 
 // review is the slow part of a step.

@@ -48,7 +48,7 @@ func (l *Ledger) heardMark(now time.Duration, from *neighbour, raw []byte) {
 	} else if l.signedByPost(heard.Term, raw) {
 		from.marked = packets
 		l.noteLeap(now, packets)
-		l.takeMark(now, mark{heard, packets}, raw, control.Soon)
+		l.takeMark(now, mark{heard, packets}, raw, control.Onward)
 	}
 }
 

@@ -38,6 +38,7 @@ type flaw struct {
 	number  uint64
 	wasted  bool
 	noticed time.Duration
+	awaited bool // it may have had cargo
 }
 
 // Arrivals is the receiving half of a link.
@@ -68,8 +69,8 @@ func (a *Arrivals) find(number uint64) (int, bool) {
 	return slices.BinarySearchFunc(a.flaws, number, func(f flaw, n uint64) int { return cmp.Compare(f.number, n) })
 }
 
-// Note records a frame, and reports whether it is the newest so far.
-func (a *Arrivals) Note(now time.Duration, number uint64, want wire.Want) (newest bool) {
+// Note records a frame, and reports whether it is the newest so far. awaiting is as wire.Frame has it.
+func (a *Arrivals) Note(now time.Duration, number uint64, want wire.Want, awaiting bool) (newest bool) {
 	if want != wire.WantNothing {
 		a.owe(now, now+min(ackWait[want], a.lull(now)))
 		a.wanted = max(a.wanted, number)
@@ -85,17 +86,18 @@ func (a *Arrivals) Note(now time.Duration, number uint64, want wire.Want) (newes
 		}
 		return false
 	}
+	awaiting = awaiting || want != wire.WantNothing
 	if number > a.highest+1 {
 		if now-a.reorderSince > reorderMemory {
 			a.reorder, a.reorderSince = [2]time.Duration{0, a.reorder[0]}, now
 		}
-		if !a.doubt {
+		if !a.doubt && awaiting {
 			a.doubt, a.doubtAt = true, now
 		}
 	}
 	forgotten := number - min(number, remembered)
 	for n := max(a.highest, forgotten) + 1; n < number; n++ {
-		a.flaws = append(a.flaws, flaw{number: n, noticed: now})
+		a.flaws = append(a.flaws, flaw{number: n, noticed: now, awaited: awaiting})
 	}
 	a.highest, a.at = number, now
 	a.Confirmed(forgotten)
@@ -142,7 +144,7 @@ func (a *Arrivals) lull(now time.Duration) time.Duration {
 
 func (a *Arrivals) findDoubt() {
 	first, _ := a.find(a.told + 1)
-	i := slices.IndexFunc(a.flaws[first:], func(f flaw) bool { return !f.wasted })
+	i := slices.IndexFunc(a.flaws[first:], func(f flaw) bool { return f.awaited })
 	if a.doubt = i >= 0; a.doubt {
 		a.doubtAt = a.flaws[first+i].noticed
 	}
@@ -177,8 +179,8 @@ func (a *Arrivals) AckRides(now time.Duration, withReport bool) bool {
 func (a *Arrivals) Unconfirmed() bool { return a.highest > a.confirmed || a.owed > 0 }
 
 // Ack describes what has arrived, for a frame that leaves now.
-// Once that frame is known to have arrived, told is for Confirmed.
-func (a *Arrivals) Ack(now time.Duration, ack *wire.Ack) (told uint64) {
+// With repeat, it times a few frames again. Once that frame is known to have arrived, told is for Confirmed.
+func (a *Arrivals) Ack(now time.Duration, ack *wire.Ack, repeat bool) (told uint64) {
 	*ack = wire.Ack{Highest: uint16(a.highest), Held: now - a.at, Span: a.highest - a.confirmed, Runs: ack.Runs[:0], Times: ack.Times[:0]}
 	for _, f := range slices.Backward(a.flaws) {
 		back := a.highest - f.number
@@ -193,13 +195,13 @@ func (a *Arrivals) Ack(now time.Duration, ack *wire.Ack) (told uint64) {
 	}
 	told = a.highest - ack.Open
 	oldest := max(a.confirmed, a.highest-min(ack.Span, uint64(len(a.times))))
-	for n := told; n > oldest && len(ack.Times) < mostTimes && (n > a.told || len(ack.Times) < leastTimes); n-- {
+	for n := told; n > oldest && len(ack.Times) < mostTimes && (n > a.told || repeat && len(ack.Times) < leastTimes); n-- {
 		if i, found := a.find(n); !found || a.flaws[i].wasted {
 			ack.Times = append(ack.Times, a.times[n%uint64(len(a.times))])
 		}
 	}
 	a.told, a.toldAt, a.owed = told, now, 0
-	if a.findDoubt(); ack.Open > 0 {
+	if a.findDoubt(); ack.Open > 0 && a.wanted > told {
 		a.owe(now, now+Heartbeat) // an open frame that does come must be told of too
 	}
 	return told

@@ -104,6 +104,9 @@ func (d *Departures) overdueAt() time.Duration {
 	return max(d.ackBy+d.rtt, d.heardAt) + d.rtt/4 + ackGrace
 }
 
+// Awaiting reports whether frames that want an ack are unsettled.
+func (d *Departures) Awaiting() bool { return d.awaited > 0 }
+
 // Troubled reports that frames may be overflowing the radio, so that few would get through.
 func (d *Departures) Troubled(now time.Duration) bool { return d.vague || now >= d.overdueAt() }
 

@@ -26,17 +26,31 @@ type message struct {
 	body    []byte
 	urgency control.Urgency
 	since   time.Duration // when it began to wait; kept when it is replaced
-	frame   uint64        // the frame that carries it, or 0 while it waits
 	place   *list.Element // in its queue, while it waits
+	round   uint64        // counts the times that it was queued or finished, which makes earlier copies void
+	copies  int           // of this round, that are on their way
+	risk    float64       // that all of those are lost
 }
+
+// ride is one copy of a message.
+type ride struct {
+	*message
+	round uint64
+}
+
+func (r ride) void() bool { return r.round != r.message.round }
 
 // Outbox holds one link's control messages until they are known to have arrived.
 type Outbox struct {
 	byKey   map[messageKey]*message
 	waiting [control.Now + 1]list.List
-	flying  map[uint64][]*message // by frame, with any that have since been replaced
+	flying  map[uint64][]ride // by frame
+	echoes  []ride            // short and urgent, and still too likely to be lost
 	counts  [MaxParties]int
 }
+
+// echoRisk is the chance of losing every copy at which a short, urgent message is no longer repeated unasked.
+const echoRisk = 0.03
 
 // Put queues a copy of body, in place of any message with the same party and key.
 func (o *Outbox) Put(now time.Duration, party uint8, key uint64, body []byte, urgency control.Urgency) {
@@ -45,19 +59,19 @@ func (o *Outbox) Put(now time.Duration, party uint8, key uint64, body []byte, ur
 	switch {
 	case m == nil:
 		if o.byKey == nil {
-			o.byKey, o.flying = map[messageKey]*message{}, map[uint64][]*message{}
+			o.byKey, o.flying = map[messageKey]*message{}, map[uint64][]ride{}
 		}
 		m = &message{messageKey: id}
 		o.byKey[id] = m
 		o.counts[party]++
-	case m.frame != 0:
+	case m.place == nil:
 	case m.urgency >= urgency:
 		m.body = append(m.body[:0], body...)
 		return
 	default:
 		o.waiting[m.urgency].Remove(m.place)
 	}
-	m.body, m.urgency, m.since, m.frame = append(m.body[:0], body...), urgency, now, 0
+	m.body, m.urgency, m.since, m.round = append(m.body[:0], body...), urgency, now, m.round+1
 	m.place = o.waiting[urgency].PushBack(m)
 }
 
@@ -95,31 +109,54 @@ func (o *Outbox) Foremost() int {
 	return 0
 }
 
-// Load appends as many waiting messages as fit in room bytes, the most urgent first, for the given frame.
-// It also says how soon they need an ack.
-func (o *Outbox) Load(b []byte, room int, frame uint64) (_ []byte, want wire.Want) {
+// Echoing reports whether a message should be repeated.
+func (o *Outbox) Echoing() bool {
+	return slices.ContainsFunc(o.echoes, func(r ride) bool { return !r.void() })
+}
+
+// Load appends as many waiting messages as fit in room bytes, the most urgent first, for a frame that has
+// that chance of being lost. It also says how soon they need an ack.
+func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64) (_ []byte, want wire.Want) {
+	board := func(m *message) {
+		b, room, want = wire.AppendMessage(b, m.party, m.body), room-m.size(), max(want, wantOf[m.urgency])
+		m.copies, m.risk = m.copies+1, m.risk*loss
+		o.flying[frame] = append(o.flying[frame], ride{m, m.round})
+	}
+	earlier := len(o.echoes)
 	for i := range slices.Backward(o.waiting[:]) {
 		urgency := control.Urgency(i)
+		if urgency == control.Idle {
+			for _, echo := range o.echoes[:earlier] {
+				if !echo.void() && echo.size() <= room {
+					board(echo.message)
+				}
+			}
+		}
 		for m := o.next(urgency); m != nil && m.size() <= room; m = o.next(urgency) {
-			b, room, m.frame = wire.AppendMessage(b, m.party, m.body), room-m.size(), frame
 			o.waiting[urgency].Remove(m.place)
-			o.flying[frame], want = append(o.flying[frame], m), max(want, wantOf[urgency])
+			m.place, m.copies, m.risk = nil, 0, 1
+			if board(m); urgency >= control.Soon && len(m.body) <= control.MaxRider {
+				o.echoes = append(o.echoes, ride{m, m.round})
+			}
 		}
 	}
+	o.echoes = slices.DeleteFunc(o.echoes, func(r ride) bool { return r.void() || r.risk <= echoRisk })
 	return b, want
 }
 
-// Settle forgets the messages of a frame that arrived, and queues those of a lost one again.
+// Settle forgets the messages of a frame that arrived, and queues again those whose last copy was lost.
 func (o *Outbox) Settle(frame uint64, fate Fate) {
-	for _, m := range o.flying[frame] {
-		if m.frame != frame {
+	for _, r := range o.flying[frame] {
+		if r.void() {
 			continue
 		}
-		if m.frame = 0; fate == Lost {
-			m.place = o.waiting[m.urgency].PushFront(m)
-		} else {
+		m := r.message
+		if m.copies--; fate != Lost {
+			m.round++
 			delete(o.byKey, m.messageKey)
 			o.counts[m.party]--
+		} else if m.copies == 0 {
+			m.round, m.place = m.round+1, o.waiting[m.urgency].PushFront(m)
 		}
 	}
 	delete(o.flying, frame)

@@ -10,7 +10,7 @@ import (
 func TestOutboxResendsOnlyTheLatest(t *testing.T) {
 	var o Outbox
 	load := func(frame uint64) string {
-		messages, _ := o.Load(nil, 100, frame)
+		messages, _ := o.Load(nil, 100, frame, 0)
 		r := wire.NewReader(messages)
 		_, body := r.Message()
 		return string(body)
@@ -31,5 +31,49 @@ func TestOutboxResendsOnlyTheLatest(t *testing.T) {
 	o.Settle(3, Arrived)
 	if got := load(4); got != "" || o.Count(1) != 0 {
 		t.Fatalf("frame 4 has %q, with %d waiting", got, o.Count(1))
+	}
+}
+
+func TestAShortUrgentMessageIsRepeatedAsTheLossNeeds(t *testing.T) {
+	for _, c := range []struct {
+		urgency control.Urgency
+		bytes   int
+		loss    float64
+		copies  uint64
+	}{{control.Soon, 80, 0.02, 1}, {control.Soon, 80, 0.05, 2}, {control.Now, 80, 0.3, 3}, {control.Idle, 80, 0.3, 1}, {control.Now, 500, 0.3, 1}} {
+		var o Outbox
+		o.Put(0, 1, 7, make([]byte, c.bytes), c.urgency)
+		copies := uint64(0)
+		for frame := uint64(1); frame < 10; frame++ {
+			if loaded, _ := o.Load(nil, 1000, frame, c.loss); len(loaded) > 0 {
+				copies++
+			}
+		}
+		if copies != c.copies || o.Echoing() {
+			t.Errorf("%+v went %d times", c, copies)
+		}
+		for frame := uint64(1); frame <= copies; frame++ {
+			if o.Settle(frame, Lost); o.Has(c.urgency) != (frame == copies) {
+				t.Errorf("%+v: with %d copies lost, queued again is %v", c, frame, o.Has(c.urgency))
+			}
+		}
+	}
+}
+
+func TestSpareMessagesGoLastAndInOrder(t *testing.T) {
+	var o Outbox
+	for key := range uint64(500) {
+		o.Put(0, 1, key, append(make([]byte, control.MaxMessage-1), byte(key)), control.Spare)
+	}
+	o.Put(0, 2, 0, make([]byte, control.MaxMessage), control.Idle)
+	for frame := range uint64(501) {
+		loaded, _ := o.Load(nil, 1300, frame+1, 0.2)
+		if frame == 0 && loaded[0] != 2 || frame > 0 && loaded[len(loaded)-1] != byte(frame-1) {
+			t.Fatalf("frame %d has party %d's message %d", frame+1, loaded[0], loaded[len(loaded)-1])
+		}
+		o.Settle(frame+1, Arrived)
+	}
+	if o.Count(1) != 0 || len(o.flying) != 0 {
+		t.Errorf("%d messages and %d frames are left", o.Count(1), len(o.flying))
 	}
 }

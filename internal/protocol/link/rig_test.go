@@ -206,7 +206,7 @@ func (s *station) read(frame []byte) {
 		panic(err)
 	}
 	number := binary.LittleEndian.Uint64(frame)
-	if s.got.Note(s.time(), number, f.Want); f.HasAck && number > s.ackFrom {
+	if s.got.Note(s.time(), number, f.Want, f.Awaiting); f.HasAck && number > s.ackFrom {
 		s.ackFrom = number
 		s.sent.Acked(s.time(), &f.Ack, s.settle)
 	}
@@ -284,10 +284,10 @@ func (s *station) send(now time.Duration, data bool) {
 		s.bare++
 	}
 	if f.HasAck = s.got.Unconfirmed() && (!data || s.sent.Troubled(now) || s.got.AckRides(now, false)); f.HasAck {
-		cargo.Told = s.got.Ack(now, &f.Ack)
+		cargo.Told = s.got.Ack(now, &f.Ack, !data || s.sent.Troubled(now))
 		f.Ack.Trim(120)
 	}
-	f.Want = s.sent.Want(now, f.Want)
+	f.Want, f.Awaiting = s.sent.Want(now, f.Want), s.sent.Awaiting()
 	number := s.sent.Next()
 	frame := f.AppendState(binary.LittleEndian.AppendUint64(make([]byte, 0, radio.MaxFrame), number)[:rigHeader])
 	if cargo.Tag == 0 {

@@ -164,7 +164,7 @@ func (c *Chooser) Wake(now time.Duration) {
 	if now < c.nextTick {
 		return
 	}
-	c.nextTick = now + tick
+	c.nextTick = now.Truncate(tick) + tick // with an idle link's heartbeat, to share its wake-up
 	c.backlog.sample(c.config.Host.Stream())
 	if !c.holds(joined) {
 		c.aloneAt = now

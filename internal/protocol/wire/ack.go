@@ -26,7 +26,7 @@ type Ack struct {
 	Span    uint64        // how many frames up to Highest are described
 	Open    uint64        // how many of the newest of those may only be late
 	Runs    []Run         // newest first; all other frames of the span arrived and were of use
-	Times   []uint32      // in ticks on the receiver's clock, of the arrivals before the open frames, newest first
+	Times   []uint32      // in ticks on the receiver's clock, of the arrivals before the open frames, newest first; MaxTimes at most
 }
 
 const (
@@ -43,8 +43,12 @@ func (r Run) append(b []byte, described uint64) []byte {
 	return b
 }
 
-func appendTime(b []byte, at, later uint32) []byte {
-	return binary.AppendVarint(b, int64(TicksBetween(at, later)))
+func (a *Ack) appendTime(b []byte, i int) []byte {
+	at := a.Times[i]
+	if i == 0 {
+		return append(b, byte(at), byte(at>>8), byte(at>>16))
+	}
+	return binary.AppendVarint(b, int64(TicksBetween(at, a.Times[i-1])))
 }
 
 // Trim leaves out the oldest times, and then the oldest runs, until the ack takes at most room bytes.
@@ -52,7 +56,7 @@ func (a *Ack) Trim(room int) {
 	const longestHeader = 2 + 5 + 2 + 2 + 2 + 1
 	var scratch [2 * binary.MaxVarintLen64]byte
 	room -= longestHeader
-	described, later := uint64(0), uint32(0)
+	described := uint64(0)
 	for i, run := range a.Runs {
 		if room -= len(run.append(scratch[:0], described)); room < 0 {
 			a.Span, a.Runs = run.Back, a.Runs[:i]
@@ -60,35 +64,51 @@ func (a *Ack) Trim(room int) {
 		}
 		described = run.Back + run.Frames
 	}
-	for i, at := range a.Times {
-		if room -= len(appendTime(scratch[:0], at, later)); room < 0 {
+	for i := range a.Times {
+		if room -= len(a.appendTime(scratch[:0], i)); room < 0 {
 			a.Times = a.Times[:i]
 			break
 		}
-		later = at
 	}
 }
 
+// An ack's third byte counts its times, and says whether it has runs and open frames.
+const (
+	MaxTimes = 1<<6 - 1
+	hasRuns  = 1 << 6
+	hasOpen  = 1 << 7
+)
+
 func (a *Ack) append(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint16(b, a.Highest)
-	for _, v := range [...]uint64{min(uint64(a.Held/Tick), math.MaxUint32), a.Span, a.Open, uint64(len(a.Runs)), uint64(len(a.Times))} {
-		b = binary.AppendUvarint(b, v)
+	b = append(b, byte(len(a.Times))|flagIf(len(a.Runs) > 0, hasRuns)|flagIf(a.Open > 0, hasOpen))
+	b = appendNumbers(b, min(uint64(a.Held/Tick), math.MaxUint32), a.Span)
+	if a.Open > 0 {
+		b = appendNumbers(b, a.Open)
+	}
+	if len(a.Runs) > 0 {
+		b = appendNumbers(b, uint64(len(a.Runs)))
 	}
 	described := uint64(0)
 	for _, run := range a.Runs {
 		b, described = run.append(b, described), run.Back+run.Frames
 	}
-	later := uint32(0)
-	for _, at := range a.Times {
-		b, later = appendTime(b, at, later), at
+	for i := range a.Times {
+		b = a.appendTime(b, i)
 	}
 	return b
 }
 
 func (a *Ack) read(r *Reader) {
-	a.Highest, a.Held = r.Uint16(), time.Duration(min(r.Uvarint(), math.MaxUint32))*Tick
-	a.Span, a.Open, a.Runs, a.Times = r.Uvarint(), r.Uvarint(), a.Runs[:0], a.Times[:0]
-	runs, times := r.Uvarint(), r.Uvarint()
+	*a = Ack{Highest: r.Uint16(), Runs: a.Runs[:0], Times: a.Times[:0]}
+	counts, runs := r.Byte(), uint64(0)
+	a.Held, a.Span = time.Duration(min(r.Uvarint(), math.MaxUint32))*Tick, r.Uvarint()
+	if counts&hasOpen != 0 {
+		a.Open = r.Uvarint()
+	}
+	if counts&hasRuns != 0 {
+		runs = r.Uvarint()
+	}
 	for described := uint64(0); runs > 0 && r.OK(); runs-- {
 		head := r.Uvarint()
 		run := Run{Back: described + min(head>>runFlagBits, math.MaxUint16), Frames: 1, Wasted: head&runWasted != 0}
@@ -97,9 +117,14 @@ func (a *Ack) read(r *Reader) {
 		}
 		a.Runs, described = append(a.Runs, run), run.Back+run.Frames
 	}
-	for at := uint32(0); times > 0 && r.OK(); times-- {
-		zigzag := uint32(r.Uvarint())
-		at = (at - (zigzag>>1 ^ -(zigzag & 1))) & (1<<TickBits - 1)
+	var at uint32
+	for i := range counts & MaxTimes {
+		if i == 0 {
+			at = uint32(r.Uint16()) | uint32(r.Byte())<<16
+		} else {
+			zigzag := uint32(r.Uvarint())
+			at = (at - (zigzag>>1 ^ -(zigzag & 1))) & (1<<TickBits - 1)
+		}
 		a.Times = append(a.Times, at)
 	}
 }

@@ -22,6 +22,7 @@ const (
 	flagPulse
 	flagReport
 	flagMessages
+	flagAwaiting
 	wantShift = iota
 )
 
@@ -40,6 +41,7 @@ const (
 type Frame struct {
 	HasEpoch, HasAck, HasPulse bool
 	Want                       Want
+	Awaiting                   bool // the sender has earlier frames whose loss it should hear of at once
 	Epoch                      uint32
 	Ack                        Ack
 	Pulse                      Pulse
@@ -79,7 +81,7 @@ func (f *Frame) AppendState(b []byte) []byte {
 // AppendCargo appends the messages and the data, to the state that begins at b[start].
 func (f *Frame) AppendCargo(b []byte, start int) []byte {
 	b[start] = flagIf(f.HasEpoch, flagEpoch) | flagIf(f.HasAck, flagAck) | flagIf(f.HasPulse, flagPulse) |
-		flagIf(len(f.Report) > 0, flagReport) | flagIf(len(f.Messages) > 0, flagMessages) | byte(f.Want)<<wantShift
+		flagIf(len(f.Report) > 0, flagReport) | flagIf(len(f.Messages) > 0, flagMessages) | flagIf(f.Awaiting, flagAwaiting) | byte(f.Want)<<wantShift
 	if len(f.Messages) > 0 {
 		b = appendSection(b, f.Messages)
 	}
@@ -91,6 +93,7 @@ func (f *Frame) Decode(body []byte) error {
 	r := NewReader(body)
 	flags := r.Byte()
 	f.Want, f.Report, f.Messages = Want(flags>>wantShift)&WantNow, nil, nil
+	f.Awaiting = flags&flagAwaiting != 0
 	if f.HasEpoch = flags&flagEpoch != 0; f.HasEpoch {
 		f.Epoch = r.Uint32()
 	}

@@ -8,7 +8,7 @@ import (
 
 func sample() Frame {
 	return Frame{
-		Epoch: 0xfeedbeef, HasEpoch: true, Want: WantSoon, HasAck: true, HasPulse: true,
+		Epoch: 0xfeedbeef, HasEpoch: true, Want: WantSoon, Awaiting: true, HasAck: true, HasPulse: true,
 		Ack: Ack{
 			Highest: 65535, Held: 40 * Tick, Span: 1999, Open: 3,
 			Runs: []Run{{0, 1, true}, {1, 2, false}, {700, 300, false}}, Times: []uint32{5, 9, 1<<TickBits - 200},
