@@ -32,7 +32,7 @@ const (
 	// Spare messages are for bulk. They take every frame that data leaves free, and a few of the others.
 	// The party bounds them with Waiting.
 	Spare Urgency = iota
-	// Idle messages wait for the next frame with room, a heartbeat at the latest.
+	// Idle messages wait for a frame with room, about a heartbeat.
 	Idle
 	// Soon messages go at once on a quiet link, and are thinned to some tens a second on a busy one.
 	Soon

@@ -16,6 +16,8 @@ const (
 	mostBody = radio.MaxFrame - (seal.Overhead - seal.Header) - 2
 	// leastAck is the room that an ack has even if a message must wait for it.
 	leastAck = 40
+	// idleRide is how long an Idle message waits before it rides beside data, in case a newer one replaces it.
+	idleRide = 200 * time.Millisecond
 	// pulseGap is the longest that frames of data go without a pulse that has no news.
 	pulseGap = 100 * time.Millisecond
 )
@@ -24,9 +26,9 @@ const (
 func (n *Node) send(p *port, data []byte, tag uint64) {
 	f, number := &n.out, p.sent.Next()
 	// Data is charged at its longest, so that the schedule does not depend on what updates hold.
-	room, want := mostBody, wire.WantNothing
+	room, want, idleSince := mostBody, wire.WantNothing, n.now
 	if tag != 0 {
-		room, want, p.dataAt = room-schedule.MaxData, wire.WantLater, n.now
+		room, want, idleSince, p.dataAt = room-schedule.MaxData, wire.WantLater, n.now-idleRide, n.now
 	} else if p.outbox.Has(control.Soon) {
 		p.soonAt = n.now
 	}
@@ -34,7 +36,7 @@ func (n *Node) send(p *port, data []byte, tag uint64) {
 		p.sparePassed = 0
 	}
 	frame, told := n.appendState(p, room, tag != 0)
-	n.riders, f.Want = p.outbox.Load(n.riders[:0], room-len(frame), number, p.sent.Loss())
+	n.riders, f.Want = p.outbox.Load(n.riders[:0], room-len(frame), number, p.sent.Loss(), idleSince)
 	cargo := link.Cargo{Tag: tag, Told: told, Messages: len(n.riders) > 0}
 	if tag == 0 {
 		n.riders = wire.Pad(n.riders, min(p.sent.Padding(), mostBody)-len(frame))

@@ -31,7 +31,7 @@ func (m *meter) tookTokens(delay, wait, air float64) bool {
 	if math.IsInf(b.floor, 1) { // the frame that found the link idle may have been lost
 		b.floor, b.moved = delay-max(wait, 0), false
 	}
-	b.moved = b.moved || delay < b.floor-tolerance
+	b.moved = b.moved || delay < b.floor-tolerance/2-2*floorRise*restEvery.Seconds()
 	b.floor = min(b.floor, delay)
 	queued := delay > b.floor+tolerance
 	if queued {
@@ -47,7 +47,7 @@ func (m *meter) tookTokens(delay, wait, air float64) bool {
 	}
 	// A radio that gets a little faster spares frames too, and is then measured as faster.
 	b.shaped = (b.shaped || spared) && math.Abs(m.air-b.air) < precise*b.air &&
-		!b.moved && m.measured && m.air >= negligible && tolerance < max(m.air, standing.Seconds())
+		!b.moved && m.measured && m.air >= negligible && tolerance < max(m.air/2, standing.Seconds())
 	b.tokens = b.shaped && !queued
 	return b.tokens
 }

@@ -217,8 +217,8 @@ func (m *meter) conclude() {
 	air, deviation := m.dataAir()
 	if m.vague = deviation > max(precise*air, negligible); deviation <= max(m.airDeviation, precise*air/4) && deviation <= max(rough*air, negligible) {
 		m.air, m.airDeviation, m.measured = air, deviation, true
-	} else if nearest := min(max(m.air, air-2*deviation), air+2*deviation); nearest != m.air {
-		m.air, m.airDeviation = nearest, deviation
+	} else if math.Abs(m.air-air) > sure*deviation {
+		m.air, m.airDeviation = min(max(m.air, air-2*deviation), air+2*deviation), deviation
 	}
 	if m.deviation(perByte) < rough*air {
 		m.byteShare = min(max(m.mean[perByte]/air, 0), radio.MaxFrame/m.dataBytes)

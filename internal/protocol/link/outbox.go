@@ -115,8 +115,8 @@ func (o *Outbox) Echoing() bool {
 }
 
 // Load appends as many waiting messages as fit in room bytes, the most urgent first, for a frame that has
-// that chance of being lost. It also says how soon they need an ack.
-func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64) (_ []byte, want wire.Want) {
+// that chance of being lost. Idle ones go only if they have waited since idleSince. It also says how soon they need an ack.
+func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64, idleSince time.Duration) (_ []byte, want wire.Want) {
 	board := func(m *message) {
 		b, room, want = wire.AppendMessage(b, m.party, m.body), room-m.size(), max(want, wantOf[m.urgency])
 		m.copies, m.risk = m.copies+1, m.risk*loss
@@ -132,7 +132,7 @@ func (o *Outbox) Load(b []byte, room int, frame uint64, loss float64) (_ []byte,
 				}
 			}
 		}
-		for m := o.next(urgency); m != nil && m.size() <= room; m = o.next(urgency) {
+		for m := o.next(urgency); m != nil && m.size() <= room && (urgency != control.Idle || m.since <= idleSince); m = o.next(urgency) {
 			o.waiting[urgency].Remove(m.place)
 			m.place, m.copies, m.risk = nil, 0, 1
 			if board(m); urgency >= control.Soon && len(m.body) <= control.MaxRider {

@@ -10,7 +10,7 @@ import (
 func TestOutboxResendsOnlyTheLatest(t *testing.T) {
 	var o Outbox
 	load := func(frame uint64) string {
-		messages, _ := o.Load(nil, 100, frame, 0)
+		messages, _ := o.Load(nil, 100, frame, 0, 0)
 		r := wire.NewReader(messages)
 		_, body := r.Message()
 		return string(body)
@@ -45,7 +45,7 @@ func TestAShortUrgentMessageIsRepeatedAsTheLossNeeds(t *testing.T) {
 		o.Put(0, 1, 7, make([]byte, c.bytes), c.urgency)
 		copies := uint64(0)
 		for frame := uint64(1); frame < 10; frame++ {
-			if loaded, _ := o.Load(nil, 1000, frame, c.loss); len(loaded) > 0 {
+			if loaded, _ := o.Load(nil, 1000, frame, c.loss, 0); len(loaded) > 0 {
 				copies++
 			}
 		}
@@ -67,7 +67,7 @@ func TestSpareMessagesGoLastAndInOrder(t *testing.T) {
 	}
 	o.Put(0, 2, 0, make([]byte, control.MaxMessage), control.Idle)
 	for frame := range uint64(501) {
-		loaded, _ := o.Load(nil, 1300, frame+1, 0.2)
+		loaded, _ := o.Load(nil, 1300, frame+1, 0.2, 0)
 		if frame == 0 && loaded[0] != 2 || frame > 0 && loaded[len(loaded)-1] != byte(frame-1) {
 			t.Fatalf("frame %d has party %d's message %d", frame+1, loaded[0], loaded[len(loaded)-1])
 		}
