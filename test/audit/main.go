@@ -40,7 +40,7 @@ func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "draws the links, faults and updates")
 	flag.StringVar(&o.stories, "stories", "load,cases", "which to run: names, load for all those under load, or cases for all the scripted ones")
-	flag.IntVar(&o.jobs, "jobs", 8, "how many cases run at once")
+	flag.IntVar(&o.jobs, "jobs", 16, "how many cases run at once")
 	flag.StringVar(&o.binary, "binary", "", "the program to audit (default: build this checkout's)")
 	flag.StringVar(&o.out, "out", "", "a folder for each story's diary and record (default: a temporary one, kept on failure)")
 	flag.Parse()

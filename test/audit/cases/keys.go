@@ -249,6 +249,7 @@ func recoveryBesideAHole(s *site) {
 	s.sleep(3 * time.Second)
 	s.rot(s.log(spare), 1)
 	s.rot(s.log(4), 1)
+	s.follow(spare, "1").await(func(v view) string { return unless(len(v.gaps) > 0, "meets no hole") })
 	s.heal()
 	s.sleep(45 * time.Second)
 	s.start(5)
