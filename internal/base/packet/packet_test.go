@@ -49,7 +49,7 @@ func unpack(t interface{ Fatal(...any) }, packets [][]byte) (seqs []uint64, reco
 
 func TestUpdatesComeBackAsPacked(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		capacity := rapid.SampledFrom([]int{24, 64, Capacity}).Draw(t, "capacity")
+		capacity := rapid.SampledFrom([]int{8, 64, Capacity}).Draw(t, "capacity")
 		before := rapid.Uint64Max(math.MaxInt64).Draw(t, "before")
 		counter := rapid.Uint64Max(math.MaxUint64-100).Draw(t, "counter")
 		records := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Record {

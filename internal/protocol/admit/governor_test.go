@@ -7,7 +7,7 @@ import (
 	"tidecast/internal/protocol/wire"
 )
 
-// funnel is a mesh reduced to its smallest cut, whose news reaches the post half a second late.
+// funnel is a mesh reduced to its smallest cut, whose news reaches the post a second late.
 type funnel struct {
 	now     time.Duration
 	pacer   *Pacer
@@ -37,7 +37,7 @@ func (f *funnel) run(cut float64, span time.Duration) (rate, longest float64) {
 			worst.Queue, worst.Shortfall = f.backlog/cut, max(1-cut/f.pulse.Pace, 0)
 		}
 		f.news = append(f.news, worst)
-		f.pulse.Worst = f.news[max(len(f.news)-int(time.Second/2/Period), 0)]
+		f.pulse.Worst = f.news[max(len(f.news)-int(time.Second/Period), 0)]
 		f.pacer.Update(f.now, &f.pulse, 1600)
 	}
 	return rate, longest

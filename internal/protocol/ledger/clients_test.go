@@ -136,7 +136,7 @@ func (m *mesh) settle(publishers ...*publisher) (recovered int) {
 			if n.ledger == nil || n.reader.paused {
 				continue
 			}
-			if len(n.reader.got) < total || stream != nil && total > 0 && n.reader.cursor != stream[len(stream)-1].Cursor || n.ledger.Leads() && n.ledger.shelf.Stranded() > 0 {
+			if len(n.reader.got) < total || stream != nil && total > 0 && n.reader.cursor != stream[len(stream)-1].Cursor || n.ledger.shelf.Stranded() > 0 {
 				return false
 			}
 			stream = n.reader.got

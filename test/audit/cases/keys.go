@@ -242,9 +242,9 @@ func recoveryBesideAHole(s *site) {
 	s.fork()
 	for _, i := range []int{post, spare} {
 		s.put(i, "k", "keyed")
-		s.publish(i, series(fmt.Sprint("at", i), 200)...)
+		s.publish(i, series(fmt.Sprint("at", i), 1500)...)
 	}
-	s.reaches("at3-200", east...)
+	s.reaches("at3-1500", east...)
 	s.stop(5)
 	s.sleep(3 * time.Second)
 	s.rot(s.log(spare), 1)

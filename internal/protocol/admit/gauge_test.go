@@ -1,0 +1,20 @@
+package admit
+
+import (
+	"testing"
+
+	"tidecast/internal/protocol/wire"
+)
+
+func TestLagPassesOnlyTowardsThePostAndExpires(t *testing.T) {
+	g := NewGauge(0, 5, 3)
+	g.Heard(0, 0, &wire.Pulse{Stamp: 1, Pace: 300, Depth: 2, HasWorst: true, Worst: wire.Worst{Lag: 900, Laggard: 1}}, false)
+	g.Heard(0, 1, &wire.Pulse{Depth: 3, HasWorst: true, Worst: wire.Worst{Lag: 800, Laggard: 2}}, false)
+	g.Heard(0, 2, &wire.Pulse{Depth: 4, HasWorst: true, Worst: wire.Worst{Lag: 70, Laggard: 3}}, false)
+	if p := g.Pulse; p.Depth != 3 || p.Lag != 70 || p.Laggard != 3 {
+		t.Fatalf("depth %d, lag %d of tablet %d", p.Depth, p.Lag, p.Laggard)
+	}
+	if g.Update(staleAfter, Own{}); g.Pulse.Lag != 0 {
+		t.Errorf("a silent neighbour's lag of %d is still passed on", g.Pulse.Lag)
+	}
+}
