@@ -2,9 +2,7 @@
 package mix
 
 import (
-	"encoding/binary"
 	"math/bits"
-	"math/rand/v2"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -14,11 +12,11 @@ import (
 // Size is the number of packets in a block.
 const Size = packet.BlockSize
 
-// A row is Size coefficients, then a packet's length and bytes, padded with zeros for the vector code.
+// A row is Size coefficients, then a packet and its endMark, and then zeros.
 const (
-	lengthBytes = 2
-	rowAlign    = 32
-	column      = 64 // a block's width is a multiple of this
+	endMark = 1
+	column  = 64 // a block's width is a multiple of this
+	vector  = 32 // the library takes what is left over from a multiple of this a byte at a time
 )
 
 // NotPlain is returned by Add for a gain that is not one packet by itself.
@@ -26,7 +24,7 @@ const NotPlain = -1
 
 var field reedsolomon.LowLevel
 
-func rowLength(payload int) int { return Size + (payload+rowAlign-1)/rowAlign*rowAlign }
+func roundUp(length, unit int) int { return (length + unit - 1) / unit * unit }
 
 // Block is a subspace in echelon form: row i, if held, has coefficient 1 for packet i and 0 for all
 // later ones. So packet i can be read as soon as rows 0 to i are held. That 1 is stored as 0, so that
@@ -40,7 +38,7 @@ type Block struct {
 
 // New returns an empty block for packets of up to maxPacket bytes.
 func New(maxPacket int) *Block {
-	width := (Size + lengthBytes + maxPacket + column - 1) / column * column
+	width := roundUp(Size+maxPacket+1, column)
 	return &Block{width: width, rows: make([]byte, (Size+1)*width)}
 }
 
@@ -54,11 +52,7 @@ func (b *Block) Rank() int { return bits.OnesCount64(b.held) }
 func (b *Block) Plain() uint64 { return b.plain }
 
 // Packet returns packet i, whose bit in Plain is set. It is valid until the block changes.
-func (b *Block) Packet(i int) []byte {
-	payload := b.row(i)[Size:b.lengths[i]]
-	length := int(binary.LittleEndian.Uint16(payload))
-	return payload[lengthBytes:min(lengthBytes+length, len(payload))]
-}
+func (b *Block) Packet(i int) []byte { return b.row(i)[Size : b.lengths[i]-1] }
 
 func (b *Block) row(i int) []byte { return b.rows[i*b.width:][:b.width] }
 
@@ -71,7 +65,7 @@ func (b *Block) blank() []byte {
 
 // AddPacket adds packet i, and reports whether the rank grew. One that is too long is ignored.
 func (b *Block) AddPacket(i int, content []byte) bool {
-	length := rowLength(lengthBytes + len(content))
+	length := Size + len(content) + 1
 	if b.plain>>i&1 != 0 || length > b.width {
 		return false
 	}
@@ -85,36 +79,12 @@ func (b *Block) AddPacket(i int, content []byte) bool {
 	b.lengths[i] = uint16(length)
 	row := b.row(i)
 	clear(row)
-	binary.LittleEndian.PutUint16(row[Size:], uint16(len(content)))
-	copy(row[Size+lengthBytes:], content)
+	copy(row[Size:], content)
+	row[length-1] = endMark
 	b.held, b.plain = b.held|1<<i, b.plain|1<<i
 	grew := displaced == 0 || b.insert(work, displaced, i) >= 0
 	b.solve()
 	return grew
-}
-
-// AddMixture adds what AppendMixture made, and reports whether the rank grew. If the block held only
-// plain packets and still does, index is the one gained.
-func (b *Block) AddMixture(mixture []byte) (grew bool, index int) {
-	if len(mixture) == 0 || b.Rank() == Size {
-		return false, NotPlain
-	}
-	count := int(mixture[0])
-	length := rowLength(len(mixture) - 1 - count)
-	if count > Size || len(mixture) < 1+count+lengthBytes || length > b.width {
-		return false, NotPlain
-	}
-	work := b.blank()
-	copy(work, mixture[1:1+count])
-	copy(work[Size:], mixture[1+count:])
-	wasPlain := b.held == b.plain
-	if index = b.insert(work, length, count-1); index < 0 {
-		return false, NotPlain
-	}
-	if b.solve(); !wasPlain || b.held != b.plain {
-		index = NotPlain
-	}
-	return true, index
 }
 
 // insert reduces work, whose last coefficient is at most top, and keeps what is left. It returns the
@@ -146,30 +116,14 @@ func (b *Block) solve() {
 	for todo := solvable &^ b.plain; todo != 0; todo &= todo - 1 {
 		i := bits.TrailingZeros64(todo)
 		row := b.row(i)
-		b.lengths[i] = max(b.lengths[i], uint16(b.addRows(row, below(i), (*[Size]byte)(row))))
+		length := max(int(b.lengths[i]), b.addRows(row, below(i), (*[Size]byte)(row)))
 		clear(row[:Size])
+		for length > Size+1 && row[length-1] == 0 {
+			length--
+		}
+		b.lengths[i] = uint16(length)
 	}
 	b.plain |= solvable
-}
-
-// AppendMixture appends a random combination of the rows held before end: a count, that many coefficients,
-// and the payload.
-func (b *Block) AppendMixture(out []byte, end int, random *rand.Rand) []byte {
-	rows := b.held & below(end)
-	var factors [Size]byte
-	var drawn uint64
-	for n, todo := 0, rows; todo != 0; n, todo = n+1, todo&(todo-1) {
-		if drawn >>= 8; n%8 == 0 {
-			drawn = random.Uint64()
-		}
-		factors[bits.TrailingZeros64(todo)] = max(byte(drawn), 1)
-	}
-	work := b.blank()
-	copy(work, factors[:])
-	length := max(b.addRows(work, rows, &factors), Size)
-	count := bits.Len64(rows)
-	out = append(append(out, byte(count)), work[:count]...)
-	return append(out, work[Size:length]...)
 }
 
 // addRowsPortably adds those rows to work, each times its factor, the last row first. The factors may
@@ -179,7 +133,7 @@ func (b *Block) addRowsPortably(work []byte, which uint64, factors *[Size]byte) 
 		i := bits.Len64(which) - 1
 		if which &^= 1 << i; factors[i] != 0 {
 			length = max(length, int(b.lengths[i]))
-			field.GalMulSliceXor(factors[i], b.row(i)[:b.lengths[i]], work)
+			field.GalMulSliceXor(factors[i], b.row(i)[:roundUp(int(b.lengths[i]), vector)], work)
 		}
 	}
 	return length

@@ -1,0 +1,133 @@
+package mix
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
+)
+
+// A mixture is a count of coefficients, those coefficients in the shortest of three forms, and the payload.
+// The first byte is the count plus the form. journal/bytes-of-a-frame.md has what the forms save.
+//
+// A sender may give any coefficient that it likes to each row that it holds, so those come from a seed.
+// Only the coefficients of its gaps, the rows that it lacks, follow from the others and must travel.
+const (
+	listed = iota * Size // every coefficient
+	seeded               // a seed
+	gapped               // a seed, a bit for each gap, and what to add to each gap's coefficient
+
+	// With two bytes, one block in 30 would bring the same mixture twice.
+	seedBytes = 3
+)
+
+// expand fills in coefficients from a seed. None is 0, so a mixture always holds its sender's newest packet.
+func expand(coefficients []byte, seed uint32) {
+	var source rand.PCG
+	source.Seed(uint64(seed), 0)
+	var drawn uint64
+	for i := range coefficients {
+		if drawn >>= 8; i%8 == 0 {
+			drawn = source.Uint64()
+		}
+		coefficients[i] = max(byte(drawn), 1)
+	}
+}
+
+func maskBytes(count int) int { return (count + 7) / 8 }
+
+// appendLow appends the low bytes of a number.
+func appendLow(out []byte, number uint64, size int) []byte {
+	return binary.LittleEndian.AppendUint64(out, number)[:len(out)+size]
+}
+
+// cutLow takes what appendLow made from the front of in, which is long enough.
+func cutLow(in []byte, size int) (number uint64, rest []byte) {
+	var whole [8]byte
+	copy(whole[:size], in)
+	return binary.LittleEndian.Uint64(whole[:]), in[size:]
+}
+
+// AppendMixture appends a random combination of the rows held before end, or nothing if there are none.
+func (b *Block) AppendMixture(out []byte, end int, random *rand.Rand) []byte {
+	rows := b.held & below(end)
+	if rows == 0 {
+		return out
+	}
+	count, seed := bits.Len64(rows), random.Uint32()>>(32-8*seedBytes)
+	var drawn [Size]byte
+	expand(drawn[:count], seed)
+	// Reducing the drawn coefficients adds up the payload, and leaves at each gap how far they are out.
+	work := b.blank()
+	copy(work, drawn[:])
+	length, gaps := b.addRows(work, rows, (*[Size]byte)(work)), below(count)&^rows
+
+	form, size := seeded, seedBytes
+	if gaps != 0 {
+		form, size = gapped, seedBytes+maskBytes(count)+bits.OnesCount64(gaps)
+	}
+	if size >= count {
+		form = listed
+	}
+	if out = append(out, byte(form+count-1)); form != listed {
+		out = appendLow(out, uint64(seed), seedBytes)
+	}
+	if form == gapped {
+		out = appendLow(out, gaps, maskBytes(count))
+	}
+	for ; gaps != 0; gaps &= gaps - 1 {
+		i := bits.TrailingZeros64(gaps)
+		if drawn[i] ^= work[i]; form == gapped {
+			out = append(out, work[i])
+		}
+	}
+	if form == listed {
+		out = append(out, drawn[:count]...)
+	}
+	return append(out, work[Size:length]...)
+}
+
+// readCoefficients fills in a blank row's coefficients from a mixture. The payload is empty if that is malformed.
+func readCoefficients(row, mixture []byte) (count int, payload []byte) {
+	if len(mixture) == 0 {
+		return 0, nil
+	}
+	count, rest := int(mixture[0])%Size+1, mixture[1:]
+	form := int(mixture[0]) / Size * Size
+	switch {
+	case form == listed:
+		return count, rest[copy(row[:count], rest):]
+	case form > gapped, len(rest) < seedBytes, form == gapped && len(rest) < seedBytes+maskBytes(count):
+		return 0, nil
+	}
+	seed, rest := cutLow(rest, seedBytes)
+	if expand(row[:count], uint32(seed)); form == gapped {
+		var gaps uint64
+		gaps, rest = cutLow(rest, maskBytes(count))
+		for gaps &= below(count); gaps != 0 && len(rest) > 0; gaps, rest = gaps&(gaps-1), rest[1:] {
+			row[bits.TrailingZeros64(gaps)] ^= rest[0]
+		}
+	}
+	return count, rest
+}
+
+// AddMixture adds what AppendMixture made, and reports whether the rank grew. If the block held only
+// plain packets and still does, index is the one gained.
+func (b *Block) AddMixture(mixture []byte) (grew bool, index int) {
+	if b.Rank() == Size {
+		return false, NotPlain
+	}
+	work := b.blank()
+	count, payload := readCoefficients(work, mixture)
+	if len(payload) == 0 || Size+len(payload) > b.width {
+		return false, NotPlain
+	}
+	copy(work[Size:], payload)
+	wasPlain := b.held == b.plain
+	if index = b.insert(work, Size+len(payload), count-1); index < 0 {
+		return false, NotPlain
+	}
+	if b.solve(); !wasPlain || b.held != b.plain {
+		index = NotPlain
+	}
+	return true, index
+}
