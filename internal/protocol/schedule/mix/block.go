@@ -31,6 +31,7 @@ func roundUp(length, unit int) int { return (length + unit - 1) / unit * unit }
 // reducing by a row leaves behind the factor that was used.
 type Block struct {
 	held, plain uint64 // rows held, and those that are a packet by itself
+	newest      int    // the row that was last gained
 	lengths     [Size]uint16
 	width       int
 	rows        []byte // Size rows, each zero past its length, and one to work in
@@ -81,7 +82,7 @@ func (b *Block) AddPacket(i int, content []byte) bool {
 	clear(row)
 	copy(row[Size:], content)
 	row[length-1] = endMark
-	b.held, b.plain = b.held|1<<i, b.plain|1<<i
+	b.held, b.plain, b.newest = b.held|1<<i, b.plain|1<<i, i
 	grew := displaced == 0 || b.insert(work, displaced, i) >= 0
 	b.solve()
 	return grew
@@ -100,7 +101,7 @@ func (b *Block) insert(work []byte, length, top int) int {
 			row := b.row(gap)
 			field.GalMulSlice(reedsolomon.Inv(work[gap]), work, row)
 			clear(row[gap:Size])
-			b.lengths[gap], b.held = uint16(length), b.held|1<<gap
+			b.lengths[gap], b.held, b.newest = uint16(length), b.held|1<<gap, gap
 			return gap
 		}
 		top = gap - 1

@@ -47,19 +47,31 @@ func cutLow(in []byte, size int) (number uint64, rest []byte) {
 	return binary.LittleEndian.Uint64(whole[:]), in[size:]
 }
 
+// draw picks a seed's coefficients, and reduces them by those rows. That adds up a mixture's payload, and
+// leaves each row's factor in its place, and at each gap how far the drawn coefficient is out.
+func (b *Block) draw(rows uint64, drawn []byte, random *rand.Rand) (seed uint32, work []byte) {
+	for {
+		seed, work = random.Uint32()>>(32-8*seedBytes), b.blank()
+		expand(drawn, seed)
+		copy(work, drawn)
+		length := b.addRows(work, rows, (*[Size]byte)(work))
+		// Without the newest row, a peer that has all the others would learn nothing.
+		if rows>>b.newest&1 == 0 || work[b.newest] != 0 {
+			return seed, work[:length]
+		}
+	}
+}
+
 // AppendMixture appends a random combination of the rows held before end, or nothing if there are none.
 func (b *Block) AppendMixture(out []byte, end int, random *rand.Rand) []byte {
 	rows := b.held & below(end)
 	if rows == 0 {
 		return out
 	}
-	count, seed := bits.Len64(rows), random.Uint32()>>(32-8*seedBytes)
 	var drawn [Size]byte
-	expand(drawn[:count], seed)
-	// Reducing the drawn coefficients adds up the payload, and leaves at each gap how far they are out.
-	work := b.blank()
-	copy(work, drawn[:])
-	length, gaps := b.addRows(work, rows, (*[Size]byte)(work)), below(count)&^rows
+	count := bits.Len64(rows)
+	seed, work := b.draw(rows, drawn[:count], random)
+	gaps := below(count) &^ rows
 
 	form, size := seeded, seedBytes
 	if gaps != 0 {
@@ -83,7 +95,7 @@ func (b *Block) AppendMixture(out []byte, end int, random *rand.Rand) []byte {
 	if form == listed {
 		out = append(out, drawn[:count]...)
 	}
-	return append(out, work[Size:length]...)
+	return append(out, work[Size:]...)
 }
 
 // readCoefficients fills in a blank row's coefficients from a mixture. The payload is empty if that is malformed.

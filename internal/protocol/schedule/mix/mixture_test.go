@@ -39,3 +39,18 @@ func TestPacketsThatEndInZerosKeepTheirLength(t *testing.T) {
 		}
 	}
 }
+
+func TestEachGainIsPassedOnByOneMixture(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 0))
+	source, _ := fullBlock(random, 0)
+	for range 30 {
+		relay, sink := New(packet.MaxSize), New(packet.MaxSize)
+		for relay.Rank() < Size-1 {
+			if grew, _ := relay.AddMixture(source.AppendMixture(nil, Size, random)); grew && relay.Plain() == 0 {
+				if sink.AddMixture(relay.AppendMixture(nil, Size, random)); sink.Rank() != relay.Rank() {
+					t.Fatalf("the sink did not follow the relay to rank %d", relay.Rank())
+				}
+			}
+		}
+	}
+}
