@@ -12,7 +12,6 @@ type queue struct {
 	theirs int16 // the peer's, as last reported, and raised by each ack since
 	asked  int16 // what the peer has asked for and not yet received
 	flying int16 // sent, with no word yet of their fate
-	hedged int16 // those of them that stand in for losses not yet heard of
 	novel  int16 // gained elsewhere, and not yet covered by a symbol on this link
 	sent   int16 // sent, less those that were lost or useless
 	due    int16 // earned by gains, and yet to leave
@@ -28,16 +27,16 @@ type queue struct {
 }
 
 // lack is how many more symbols the peer needs.
-func (q *queue) lack() int16 { return mix.Size - q.theirs - q.flying + q.hedged }
+func (q *queue) lack() int16 { return mix.Size - q.theirs - q.flying }
 
 // lead is how many dimensions this node holds that the peer lacks for sure, if its report is fresh.
-func (q *queue) lead() int16 { return q.mine - q.theirs - q.flying + q.hedged }
+func (q *queue) lead() int16 { return q.mine - q.theirs - q.flying }
 
 // useful is the most symbols that could help the peer.
 func (q *queue) useful() int16 { return max(q.lead(), min(q.novel, q.lack()), 0) }
 
 // wanted is how many symbols are due or asked for.
-func (q *queue) wanted() int16 { return max(q.due, min(q.asked-q.flying+q.hedged, q.lead())) }
+func (q *queue) wanted() int16 { return max(q.due, min(q.asked-q.flying, q.lead())) }
 
 // window is a peer's lane.
 type window struct {

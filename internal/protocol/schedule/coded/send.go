@@ -19,7 +19,6 @@ const (
 	requested        // by the peer
 	repair           // requested, past the quota, and too small a gap for another wave to be coming
 	ahead            // within the quota, before gains have earned it
-	hedge            // against a loss that has not been heard of yet
 )
 
 // A tag is a block's index, then a byte each for the source, the reason, and either tagPlain and the packet's
@@ -37,7 +36,7 @@ func (s *Scheduler) pick(n *neighbour, w *window) (index uint64, why reason, fou
 		if n.peer.wary {
 			q.mine, q.due = int16(s.verified(i)), 0
 		}
-		if delay, reason, ok := s.delay(n, i, q); ok && float64(i-w.base)+delay < best {
+		if delay, reason, ok := s.delay(n, q); ok && float64(i-w.base)+delay < best {
 			index, why, found, best = i, reason, true, float64(i-w.base)+delay
 		}
 	}
@@ -45,7 +44,7 @@ func (s *Scheduler) pick(n *neighbour, w *window) (index uint64, why reason, fou
 }
 
 // delay is how many blocks' worth of priority a queue loses, and why it is served, if it is.
-func (s *Scheduler) delay(n *neighbour, index uint64, q *queue) (blocks float64, why reason, ok bool) {
+func (s *Scheduler) delay(n *neighbour, q *queue) (blocks float64, why reason, ok bool) {
 	p, useful := &n.plan, q.useful()
 	q.due = min(q.due, useful)
 	quota := q.quota(p)
@@ -66,14 +65,9 @@ func (s *Scheduler) delay(n *neighbour, index uint64, q *queue) (blocks float64,
 		return seconds * s.pace(n) / mix.Size, why, true
 	}
 	// Where all links are full both ways, each node's last gains would otherwise wait for its neighbours' last.
-	if useful > 0 && p.full && q.sent < quota && float32(q.sent+1) <= runAhead*q.earned &&
-		p.fed > feeding*p.gains && p.sources[q.source].worth >= proven && !n.peer.wary {
+	if source := &p.sources[q.source]; useful > 0 && source.weight < 1 && source.worth >= proven && !n.peer.wary &&
+		q.sent < quota && float32(q.sent+1) <= runAhead*q.earned && p.fed > feeding*p.gains {
 		return idleOnly, ahead, true
-	}
-	// A block's last symbols have no later ones to cover for them, and each loss would cost a round trip.
-	if float64(s.top-index) > hedgeAge && q.theirs < mix.Size &&
-		float64(q.flying)*n.link.Loss-float64(q.hedged) >= hedgeFrom {
-		return idleOnly, hedge, true
 	}
 	return 0, 0, false
 }
@@ -93,7 +87,7 @@ func (s *Scheduler) Next(now time.Duration, port control.Port, out []byte) (data
 	}
 	q, b := n.peer.queue(index), s.block(now, index)
 	if int16(b.Rank()) < q.mine { // the store could not read it all
-		q.mine, q.novel, q.asked, q.hedged = int16(b.Rank()), 0, 0, q.flying
+		q.mine, q.novel, q.asked = int16(b.Rank()), 0, 0
 		return out, 0
 	}
 	q.spend(why)
@@ -114,9 +108,6 @@ func (s *Scheduler) Next(now time.Duration, port control.Port, out []byte) (data
 func (q *queue) spend(why reason) {
 	q.flying++
 	switch why {
-	case hedge:
-		q.hedged++
-		return
 	case earned:
 		q.due--
 	case ahead:
@@ -130,7 +121,7 @@ func (q *queue) spend(why reason) {
 // Settled implements schedule.Policy. Only a symbol that helped counts against the quota.
 func (s *Scheduler) Settled(_ time.Duration, port control.Port, tag uint64, fate link.Fate) {
 	n, index, source, why, detail := s.ports[port], tag>>24, uint8(tag>>16), reason(tag>>8), uint8(tag)
-	if why != hedge && !n.peer.wary {
+	if !n.peer.wary {
 		n.plan.sources[source].learn(fate)
 	}
 	if fate == link.Arrived {
@@ -144,11 +135,9 @@ func (s *Scheduler) Settled(_ time.Duration, port control.Port, tag uint64, fate
 	}
 	q.flying, n.peer.idle = q.flying-1, false
 	plain := detail&tagPlain != 0
-	switch {
-	case q.hedged > 0 && (fate == link.Lost || fate == link.Wasted && why == hedge):
-		q.hedged--
-	case fate == link.Lost:
-		if q.sent, q.novel = q.sent-1, q.novel+1; why == earned || why == hedge {
+	switch fate {
+	case link.Lost:
+		if q.sent, q.novel = q.sent-1, q.novel+1; why == earned {
 			q.due++
 		} else {
 			q.change++
@@ -156,14 +145,14 @@ func (s *Scheduler) Settled(_ time.Duration, port control.Port, tag uint64, fate
 		if plain {
 			q.fresh |= 1 << (detail &^ tagPlain)
 		}
-	case fate == link.Wasted:
+	case link.Wasted:
 		if q.sent--; !plain { // the peer had all that this node had then
 			q.novel = min(q.novel, q.mine-int16(detail))
 		}
-	default:
+	case link.Arrived:
 		q.theirs = min(q.theirs+1, mix.Size)
 	}
-	if q.hedged = min(q.hedged, q.flying); fate != link.Lost {
+	if fate != link.Lost {
 		q.asked = max(q.asked-1, 0)
 	}
 }

@@ -39,9 +39,6 @@ const (
 	// An idle link that brings feeding of its node's gains may send runAhead times what it has earned.
 	feeding  = 0.05
 	runAhead = 3.0
-	// hedgeFrom is the frames in flight that an idle link must expect to lose before it sends one more.
-	hedgeFrom = 0.15
-	hedgeAge  = 2.0
 
 	// A symbol past its quota is put off by lackPatience for a whole block that the peer lacks, and by
 	// excessPatience for a whole quota that the link has overrun, up to mostPatience.

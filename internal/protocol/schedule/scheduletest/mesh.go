@@ -155,8 +155,7 @@ func (e *end) airTime() time.Duration { return time.Duration(float64(time.Second
 func (m *Mesh) receive(e *end) {
 	policy := e.node.Policy
 	view := &e.node.view.Links[e.port]
-	view.Loss = min(e.Loss, 0.9)
-	view.Goodput, view.RoundTrip = e.PPS*(1-view.Loss), 2*(e.Latency+e.airTime())
+	view.Goodput, view.RoundTrip = e.PPS*(1-min(e.Loss, 0.9)), 2*(e.Latency+e.airTime())
 	for len(e.peer.flying) > 0 && e.peer.flying[0].arrives <= m.Now {
 		f := e.peer.flying[0]
 		e.peer.flying, e.highest = e.peer.flying[1:], f.number
