@@ -37,8 +37,8 @@ func (r *reading) flow() float64 { return max(r.peak, leastPace) }
 // follow takes in a pulse. The peak fades only once the capacity is known, or while the window is full.
 func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64, known bool) {
 	smooth(&r.made, admitted, dt, carriedMemory)
-	if r.bound = total; lower(pulse.Inflow, total) {
-		r.bound = pulse.Inflow
+	if r.bound = total; lower(inflowSlack*pulse.Inflow, total) {
+		r.bound = inflowSlack * pulse.Inflow
 	}
 	smooth(&r.usualBound, r.bound, dt, boundMemory)
 	// A queue that empties now and then is only a burst.
@@ -51,8 +51,8 @@ func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64,
 		r.carried = min(r.carried, total)
 	}
 	switch {
-	case r.fill > 1:
-		smooth(&r.peak, r.carried, dt, fullMemory)
+	case r.fill > 1 && r.carried < collapse*r.peak:
+		smooth(&r.peak, r.carried, dt, fullMemory+fullTrips*r.trip)
 	case known:
 		smooth(&r.peak, r.carried, dt, peakMemory)
 	}
@@ -81,5 +81,5 @@ func (r *reading) followWorst(dt, held, echo, trip float64) {
 	}
 	r.held.follow(held, dt)
 	r.stamped.follow(echo, dt)
-	smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), carriedMemory/2), dt, carriedMemory)
+	smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), carriedMemory/2), dt, carriedMemory+carriedTrips*r.trip)
 }

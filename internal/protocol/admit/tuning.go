@@ -17,7 +17,10 @@ const (
 	carriedMemory = 0.3
 	queueMemory   = 2.0
 	peakMemory    = 3.0
-	fullMemory    = 0.7
+	fullMemory    = 0.5
+	fullTrips     = 1.0
+	carriedTrips  = 0.15
+	inflowSlack   = 1.05
 	boundMemory   = 5.0
 	usualMemory   = 8.0
 
@@ -45,7 +48,7 @@ const (
 	opening        = 1.07 * assume.Stream
 	openingMemory  = 0.3
 	stretch        = 1.3
-	above          = 1.02
+	above          = 1.03
 	growth         = 1.07
 	plateauTrips   = 1.5
 	plateauTime    = 1.0

@@ -1,10 +1,7 @@
 package coded
 
 import (
-	"math"
-
 	"tidecast/internal/base/assume"
-	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/schedule/mix"
 )
@@ -75,49 +72,43 @@ func (s *Scheduler) replan(n *neighbour) {
 	part := min(n.link.Goodput/pace, 2)
 	kept := min(newsMemory/p.gains, 1)
 	p.quota, p.gains, p.fed = part*mix.Size, p.gains*kept, p.fed*kept
-	var supplies, favours [control.MaxPorts + 1]float64
-	total := 0.0
+	var narrow, wide float64 // the news, as shares of a block, by the kind of link that brings it
 	for i := range p.sources {
-		p.sources[i].news, p.sources[i].weight = p.sources[i].news*kept, 1
-		supplies[i] = p.sources[i].news / p.gains
-		if i < len(s.ports) && s.ports[i] != nil {
+		p.sources[i].news *= kept
+		supply, from := p.sources[i].news/p.gains, s.portAt(i)
+		if from != nil {
 			// Past its own part, a supply is left over from a lighter load. It would thin a wave at every hop.
-			supplies[i] = min(supplies[i], s.ports[i].link.Goodput/pace)
+			supply = min(supply, from.link.Goodput/pace)
 		}
-		total += supplies[i]
+		if n.inLaneWith(from) {
+			narrow += supply
+		} else {
+			wide += supply
+		}
 	}
-	if p.full = total > part; !p.full {
-		return
-	}
-	// News from a wider link counts least: the node that it came from has had it for longer, and has its own
+	// News from a wider link comes last: the node that it came from has had it for longer, and has its own
 	// links over the cut. So side-by-side lanes each pass on their own symbols, and wait for no other.
+	p.full = narrow+wide > part
 	for i := range p.sources {
-		if favours[i] = 1; i < len(s.ports) && s.ports[i] != nil && s.ports[i].link.Goodput > n.link.Goodput {
-			favours[i] = math.Pow(n.link.Goodput/s.ports[i].link.Goodput, narrowFirst)
+		room, supply, from := max(part-narrow, 0), wide, s.portAt(i)
+		if n.inLaneWith(from) {
+			room, supply = part, narrow
 		}
-	}
-	scale := fillLevel(part, supplies[:len(p.sources)], favours[:])
-	for i := range p.sources {
-		if weight := scale * favours[i]; weight < passOn || i == len(s.ports) && weight < 1 {
-			p.sources[i].weight = weight
+		if p.sources[i].weight = 1; room < supply && (from == nil || room < passOn*supply) {
+			p.sources[i].weight = room / supply
 		}
 	}
 }
 
-// fillLevel is the scale at which the supplies, each times its favour but never more than whole, add up to room.
-func fillLevel(room float64, supplies, favours []float64) (scale float64) {
-	for range supplies {
-		left, rest := room, 0.0
-		for i, supply := range supplies {
-			if scale*favours[i] >= 1 {
-				left -= supply
-			} else {
-				rest += supply * favours[i]
-			}
-		}
-		if rest > 0 {
-			scale = left / rest
-		}
+// portAt is the neighbour that a source stands for, or nil for the store or a free port.
+func (s *Scheduler) portAt(source int) *neighbour {
+	if source == len(s.ports) {
+		return nil
 	}
-	return scale
+	return s.ports[source]
+}
+
+// inLaneWith reports that news from a neighbour, or from the store if nil, comes no faster than this link could pass it on.
+func (n *neighbour) inLaneWith(from *neighbour) bool {
+	return from == nil || from.link.Goodput < laneWidth*n.link.Goodput
 }

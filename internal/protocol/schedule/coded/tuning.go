@@ -23,15 +23,15 @@ const (
 	worthRise = 0.018
 	worthFall = 0.07
 	proven    = 0.9
-	mostWorth = 1.2
+	mostWorth = 2.0
 	// What was learnt is forgotten when the pace leaps by this factor over its average of usualMemory.
 	leap        = 1.4
 	usualMemory = 5.0
 
 	// newsMemory is the gains over which a link averages where its news comes from.
 	newsMemory = 512.0
-	// narrowFirst is how steeply a full link prefers news that came over a link no faster than itself.
-	narrowFirst = 8.0
+	// laneWidth is how much faster than a link another may be, and still count as part of its lane.
+	laneWidth = 1.2
 	// passOn is the weight from which gains are passed on one for one. It allows for error in two rates.
 	passOn = 0.9
 	// pause is how long news may stop before part of a symbol is sent as a whole one.
