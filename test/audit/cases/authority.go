@@ -13,6 +13,7 @@ var authorityCases = []Case{
 	{"moved-post-key", movedPostKey},
 	{"revoked-out-of-reach", revokedOutOfReach},
 	{"revoked-old-post", revokedOldPost},
+	{"revoked-acting-post", revokedActingPost},
 	{"revocation-lasts", revocationLasts},
 	{"shared-number", sharedNumber},
 }
@@ -152,4 +153,20 @@ func sharedNumber(s *site) {
 	s.goesOn(1, boat)
 	s.whole(post, 1, boat)
 	expect(len(revoked.now().updates) == 0, "a revoked tablet got %v", revoked.now())
+}
+
+// revokedActingPost revokes a spare that has taken over. The first post, which heard of neither, then takes the site back.
+func revokedActingPost(s *site) {
+	s.fork()
+	s.publish(post, series("west", 100)...)
+	s.publish(spare, series("east", 100)...)
+	s.reaches("east-100", east...)
+	s.revoke(spare, 4)
+	s.sleep(2 * time.Second)
+	s.barred(spare, "it is revoked")
+	s.heal()
+	s.sleep(8 * time.Second)
+	s.promote(post)
+	s.publish(post, "last")
+	s.whole(post, 1, 2, 4, 5)
 }

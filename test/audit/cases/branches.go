@@ -12,6 +12,8 @@ import (
 var branchCases = []Case{
 	{"branch-beyond-quotas", branchBeyondQuotas},
 	{"rot-in-a-kept-branch", rotInAKeptBranch},
+	{"holder-loses-its-mark", holderLosesItsMark},
+	{"branch-on-slow-links", branchOnSlowLinks},
 	{"rolled-back-post", rolledBackPost},
 	{"two-copies-of-the-post", twoCopiesOfThePost},
 	{"promotion-ends-the-wait", promotionEndsTheWait},
@@ -261,4 +263,31 @@ func promotionEndsTheWait(s *site) {
 	s.start(post)
 	s.run("promote", s.at(post), "--wait", "15s")
 	s.goesOn(1, 2)
+}
+
+// holderLosesItsMark leaves a branch on one tablet, which has lost the record that it was accepted.
+func holderLosesItsMark(s *site) {
+	s.strandOn(1)
+	check(os.Remove(filepath.Join(s.log(1), "ledger.state")))
+	s.heal()
+	s.start(west...)
+	s.whole(s.all()...)
+}
+
+// branchOnSlowLinks crashes the only holder and the new post by turns while a branch is on its way, and then changes the post.
+func branchOnSlowLinks(s *site) {
+	s.strandOn(1)
+	s.slowTo(100)
+	s.split(east, []int{1, 4}, west)
+	s.start(west...)
+	for range 4 {
+		s.sleep(time.Duration(1000+s.random.IntN(2000)) * time.Millisecond)
+		s.restart([]int{1, spare, 4}[s.random.IntN(3)])
+	}
+	s.wipe(spare)
+	s.slowTo(100000)
+	s.heal()
+	s.promote(post)
+	s.start(spare)
+	s.whole(s.all()...)
 }

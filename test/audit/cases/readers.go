@@ -14,6 +14,8 @@ var readerCases = []Case{
 	{"latest-with-a-backlog", latestWithABacklog},
 	{"latest-while-cut-off", latestWhileCutOff},
 	{"latest-on-a-branch", latestOnABranch},
+	{"frozen-tablet", frozenTablet},
+	{"latest-at-a-hole", latestAtAHole},
 	{"cut-short", cutShort},
 }
 
@@ -141,4 +143,41 @@ func cutShort(s *site) {
 		s.start(1)
 	}
 	check(s.request(1, "GET", "/v1/updates?count=1", "", "").err)
+}
+
+// frozenTablet wakes out of reach, and finds the post's old frames waiting in its socket.
+func frozenTablet(s *site) {
+	s.open(3)
+	s.awaitFresh(3)
+	s.signal(syscall.SIGSTOP, 3)
+	s.publish(post, "heard-late")
+	s.sleep(time.Second)
+	s.split(west)
+	cut := time.Now()
+	s.publish(post, "unheard")
+	s.sleep(15 * time.Second)
+	s.signal(syscall.SIGCONT, 3)
+	for range 4 {
+		s.staleSince(cut, 3)
+		s.sleep(500 * time.Millisecond)
+	}
+}
+
+// latestAtAHole joins a tablet to a site whose early history is lost for good.
+func latestAtAHole(s *site) {
+	s.enrol(3)
+	s.start(west...)
+	s.publish(post, series("old", 1000)...)
+	s.reaches("old-1000", west...)
+	s.sleep(3 * time.Second)
+	for _, i := range west {
+		s.rot(s.log(i), 0, 300)
+	}
+	s.start(3)
+	r := s.follow(3, "latest")
+	s.sleep(10 * time.Second)
+	s.publish(post, series("new", 100)...)
+	v := r.awaitUpdate("new-100")
+	expect(len(v.updates) == 100 && len(v.gaps) == 0, "a reader from latest has %v", v)
+	s.allBut(2*perHole, 3)
 }
