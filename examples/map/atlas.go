@@ -76,7 +76,7 @@ func (a *atlas) apply(u update) {
 
 func (a *atlas) merge(u update) {
 	a.revision++
-	features, ok := members(u.Text)
+	features, ok := featuresOf(u.Text)
 	if !ok {
 		a.state.Skipped++
 		return

@@ -25,37 +25,32 @@ type Bridge struct {
 	// Notice tells the operator of something.
 	Notice func(text string)
 
-	mu    sync.Mutex
-	kinds map[string]*noticeKind
+	mu       sync.Mutex
+	withheld map[string]int // by format, since its last notice
 }
 
-type noticeKind struct {
-	last     time.Time
-	withheld int
-}
-
-// say keeps a faulty sender from flooding the log.
+// say keeps a faulty sender from flooding the log. Repeats are counted, and told of together.
 func (b *Bridge) say(format string, args ...any) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.kinds == nil {
-		b.kinds = map[string]*noticeKind{}
-	}
-	kind := b.kinds[format]
-	if kind == nil {
-		kind = &noticeKind{}
-		b.kinds[format] = kind
-	}
-	if time.Since(kind.last) < noticeGap {
-		kind.withheld++
+	if _, recent := b.withheld[format]; recent {
+		b.withheld[format]++
 		return
 	}
-	text := fmt.Sprintf(format, args...)
-	if kind.withheld > 0 {
-		text += fmt.Sprintf(" (and %d like it before)", kind.withheld)
+	if b.withheld == nil {
+		b.withheld = map[string]int{}
 	}
-	*kind = noticeKind{last: time.Now()}
+	text := fmt.Sprintf(format, args...)
+	b.withheld[format] = 0
 	b.Notice(text)
+	time.AfterFunc(noticeGap, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if more := b.withheld[format]; more > 0 {
+			b.Notice(fmt.Sprintf("%d more like this in %v: %s", more, noticeGap, text))
+		}
+		delete(b.withheld, format)
+	})
 }
 
 // status waits for the node to answer.

@@ -10,8 +10,8 @@ import (
 	"tidecast"
 )
 
-// StopTime is how long a bridge that is told to stop waits for the mesh to accept what it has taken.
-const StopTime = 5 * time.Second
+// stopTime is how long a bridge that is told to stop waits for the mesh to accept what it has taken.
+const stopTime = 5 * time.Second
 
 // feed publishes what a source offers, in order.
 type feed struct {
@@ -30,7 +30,7 @@ func (b *Bridge) publish(ctx context.Context, source func(context.Context, *feed
 	taking, stopTaking := context.WithCancel(ctx)
 	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopSending()
-	context.AfterFunc(taking, func() { time.AfterFunc(StopTime, stopSending) })
+	context.AfterFunc(taking, func() { time.AfterFunc(stopTime, stopSending) })
 	sourceErr := make(chan error, 1)
 	go func() {
 		sourceErr <- source(taking, f)

@@ -6,8 +6,10 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"html"
 	"io"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -36,7 +38,7 @@ var (
 
 // Event is one event, and the parts of it that decide where it goes.
 type Event struct {
-	XML               []byte // from <event to </event>, as it was sent
+	XML               []byte // from <event to </event>
 	UID, Type         string
 	Stale             time.Time
 	Lat, Lon          float64
@@ -63,7 +65,7 @@ type element struct {
 	Remarks string `xml:"detail>remarks"`
 }
 
-// Parse reads one event, with or without a declaration. The Event's XML is part of text.
+// Parse reads one event, with or without a declaration. The Event's XML may be part of text.
 func Parse(text []byte) (Event, error) {
 	if text = bytes.Trim(text, padding); !bytes.HasPrefix(text, []byte("<")) {
 		return Event{}, ErrNotXML
@@ -79,10 +81,38 @@ func Parse(text []byte) (Event, error) {
 	if !bytes.HasPrefix(text, []byte("<event")) || bytes.Index(text, []byte(end)) != len(text)-len(end) {
 		return Event{}, errors.New("it is not one <event>…</event>")
 	}
+	event, err := decode(text)
+	if errors.As(err, new(*xml.SyntaxError)) {
+		if mended := attribute.ReplaceAllFunc(text, escapeBare); len(mended) <= MaxEvent {
+			event, err = decode(mended)
+		}
+	}
+	if err != nil {
+		return Event{}, fmt.Errorf("%.400s", err.Error())
+	}
+	return event, nil
+}
+
+var (
+	attribute = regexp.MustCompile(`\s[\w:.-]+="[^"]*"`)
+	markup    = regexp.MustCompile(`<|&(#\d+;|#x[[:xdigit:]]+;|(amp|lt|gt|quot|apos);)?`)
+)
+
+// escapeBare mends a callsign such as "S&R <1>", which node-cot writes as it is and no XML parser reads.
+func escapeBare(text []byte) []byte {
+	return markup.ReplaceAllFunc(text, func(found []byte) []byte {
+		if len(found) > 1 {
+			return found
+		}
+		return []byte(html.EscapeString(string(found)))
+	})
+}
+
+func decode(text []byte) (Event, error) {
 	var e element
 	decoder := xml.NewDecoder(bytes.NewReader(text))
 	if err := decoder.Decode(&e); err != nil {
-		return Event{}, fmt.Errorf("%.200s", err.Error())
+		return Event{}, err
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return Event{}, errors.New("something follows the event")

@@ -18,8 +18,9 @@ type Choice struct {
 type Chooser struct {
 	Nodes, Slots int
 	Pairs        []flow.Edge // fastest first
-	Enough       float64     // the cut at which to stop
-	Work         int         // the most to do, in links visited
+	Capacity     func(a, b int) float64
+	Enough       float64 // the cut at which to stop
+	Work         int     // the most to do, in links visited
 }
 
 // Afresh chooses links from none.
@@ -42,7 +43,41 @@ func (c Chooser) From(links, wanted []flow.Edge) Choice {
 			}
 		}
 	}
-	s.run()
-	cut, side := s.narrowest(s.draw(s.links))
-	return Choice{s.links, cut, side, s.work - (searchWork - c.Work)}
+	for {
+		s.run()
+		graph := s.draw(s.links)
+		if cut, side := s.narrowest(graph); cut >= c.Enough || !c.exchange(&s, graph, cut, side) {
+			return Choice{s.links, cut, side, s.work - (searchWork - c.Work)}
+		}
+	}
+}
+
+// exchange links a pair across the cut whose ends can spare no link, by joining the two neighbours that they let go.
+func (c Chooser) exchange(s *linkSearch, graph *flow.Graph, cut float64, side []bool) bool {
+	for _, pair := range c.Pairs {
+		if side[pair.A] == side[pair.B] || joins(graph, pair) {
+			continue
+		}
+		for x := range graph.Neighbours(pair.A) {
+			for y := range graph.Neighbours(pair.B) {
+				bypass := flow.Edge{A: x, B: y, Capacity: c.Capacity(x, y)}
+				if s.work > searchWork {
+					return false
+				} else if x == y || bypass.Capacity == 0 || joins(graph, bypass) {
+					continue
+				}
+				parted := [][2]int{{pair.A, x}, {pair.B, y}}
+				links := append(slices.DeleteFunc(slices.Clone(s.links), func(e flow.Edge) bool {
+					return slices.Contains(parted, [2]int{e.A, e.B}) || slices.Contains(parted, [2]int{e.B, e.A})
+				}), pair, bypass)
+				after, least := s.draw(links), cut*widening+1e-6
+				narrow := func(ends [2]int) bool { return after.MaxFlow(ends[:1], ends[1], least+1) <= least }
+				if !slices.ContainsFunc(append(parted, [2]int{pair.A, pair.B}), narrow) {
+					s.links = links
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

@@ -82,7 +82,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	}
 	meta := run.Boxes[0]
 	result := &Result{
-		Scenario: s.Name, Nodes: s.Nodes, Driver: meta.Driver, Seed: meta.Seed, Policy: meta.Policy,
+		Scenario: s.Name, Nodes: s.Nodes, Names: s.Names, Driver: meta.Driver, Seed: meta.Seed, Policy: meta.Policy,
 		Why: map[string][]string{}, Problems: []string{}, Notes: []string{},
 	}
 	j := &judge{scenario: s, run: run, result: result, end: run.Beats[len(run.Beats)-1].At}
@@ -119,6 +119,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	j.wholeRunFigures()
 	result.Unserved = j.unserved()
 	result.Verdict = j.inWords()
+	j.nameNodes()
 	return result, nil
 }
 

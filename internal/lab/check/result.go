@@ -22,9 +22,10 @@ type Result struct {
 	FramesPerDelivery *float64 `json:"frames_per_delivery"`
 	WastedDataShare   *float64 `json:"wasted_data_share"`
 
-	Driver string `json:"driver"`
-	Seed   uint64 `json:"seed"`
-	Policy string `json:"policy"`
+	Names  []string `json:"names,omitempty"` // of the nodes, where the scenario has them
+	Driver string   `json:"driver"`
+	Seed   uint64   `json:"seed"`
+	Policy string   `json:"policy"`
 	// Verdict says in sentences how the run went. The first is whether it passed.
 	Verdict []string `json:"verdict"`
 	// Why gives the first few breaches of each broken promise.
@@ -37,6 +38,8 @@ type Result struct {
 	Boxes    *Boxes   `json:"boxes,omitempty"`
 
 	Timeline Timeline `json:"-"`
+
+	phrases map[string][]Phrase // of each sentence above
 }
 
 // Promises holds true for kept, false for broken, and nil where the run has no judged time.
@@ -173,7 +176,7 @@ func (r *Result) OK() bool { return r.Err() == nil }
 // Err gives the first reason for each thing that fails the run.
 func (r *Result) Err() error {
 	if len(r.Unserved) > 0 {
-		return errors.Join(r.Broken(), errors.New(r.whoIsUnserved()))
+		return errors.Join(r.Broken(), errors.New(joined(r.parse(r.whoIsUnserved()))))
 	}
 	return r.Broken()
 }

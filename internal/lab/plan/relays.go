@@ -14,7 +14,7 @@ const (
 	// gapsTried is how many of the shortest ways across a cut are tried for a row of relays.
 	gapsTried = 6
 	// The most work for adding relays, and then for doing without some, in links visited.
-	addWork, thinWork = 600_000_000, 100_000_000
+	addWork, thinWork = 120_000_000, 40_000_000
 )
 
 // relieved adds relays across each narrowest cut in turn, and then takes out all that it can.
@@ -26,7 +26,12 @@ func (s site) relieved() (site, bool) {
 		if row.points == nil || work > addWork {
 			return s, false
 		}
-		s = s.with(row.points...).mended(row.links...)
+		piled := slices.Contains(s.points, row.points[0]) // then the links are at fault, and no relay helps
+		if s = s.with(row.points...); piled {
+			s = s.linkedAfresh()
+		} else {
+			s = s.mended(row.links...)
+		}
 	}
 	return s.thinned(places), true
 }

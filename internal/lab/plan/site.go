@@ -85,7 +85,8 @@ func (s site) only(keep func(node int) bool) site {
 }
 
 func (s *site) chooser(work int) check.Chooser {
-	return check.Chooser{Nodes: len(s.points), Slots: s.radio.MaxLinks, Pairs: s.pairs, Enough: s.need, Work: work}
+	capacity := func(a, b int) float64 { return s.capacity(s.points[a], s.points[b]) }
+	return check.Chooser{Nodes: len(s.points), Slots: s.radio.MaxLinks, Pairs: s.pairs, Capacity: capacity, Enough: s.need, Work: work}
 }
 
 func (s site) linkedAfresh() site {

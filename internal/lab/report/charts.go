@@ -60,8 +60,10 @@ func chartsOf(result *check.Result) charts {
 		text := string(e.Do)
 		if len(e.Nodes) > 3 {
 			text += fmt.Sprintf(" %d nodes", len(e.Nodes))
-		} else if len(e.Nodes) > 0 {
-			text += fmt.Sprintf(" %v", e.Nodes)
+		} else {
+			for i, node := range e.Nodes {
+				text += ","[:min(i, 1)] + " " + result.Timeline.Scenario.NameOf(node)
+			}
 		}
 		c.Events = append(c.Events, event{e.At.Seconds(), text})
 		if e.For > 0 {

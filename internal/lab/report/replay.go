@@ -16,6 +16,7 @@ type replay struct {
 	Metres bool     `json:"metres"` // else the places are only a drawing
 	Pairs  [][2]int `json:"pairs"`  // every pair that is held in some frame
 	Frames []frame  `json:"frames"`
+	Names  []string `json:"names"`
 }
 
 type frame struct {
@@ -34,7 +35,7 @@ type frame struct {
 }
 
 func replayOf(t check.Timeline) replay {
-	r := replay{Metres: t.Scenario.Positions != nil, Pairs: [][2]int{}}
+	r := replay{Metres: t.Scenario.Positions != nil, Pairs: [][2]int{}, Names: t.Scenario.Names}
 	index, traffic := map[[2]int]int{}, t.Traffic
 	var placed []scenario.Point
 	for i, f := range t.Frames {

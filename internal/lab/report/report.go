@@ -48,9 +48,12 @@ func render(result *check.Result) ([]byte, error) {
 		"seconds": check.Seconds,
 		"percent": func(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) },
 		"number":  func(figure float64) string { return fmt.Sprintf("%.2f", figure) },
-		"text":    inline[string],
-		"script":  inline[template.JS],
-		"style":   inline[template.CSS],
+		"tablet": func(node int) []check.Phrase {
+			return []check.Phrase{{Text: result.Timeline.Scenario.NameOf(node), Node: &node}}
+		},
+		"text":   inline[string],
+		"script": inline[template.JS],
+		"style":  inline[template.CSS],
 	}).ParseFS(files, "page/report.html")
 	if err != nil {
 		return nil, err
@@ -78,6 +81,9 @@ func pack(data any) (string, error) {
 
 // opensAt is the second that the map shows first.
 func opensAt(result *check.Result) float64 {
+	if second, broken := result.FirstBreach(); broken {
+		return second
+	}
 	if result.Settled != nil {
 		return (result.Settled.FromS + result.Settled.ToS) / 2
 	}

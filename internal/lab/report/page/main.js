@@ -35,5 +35,21 @@ unpack(document.body.dataset.run).then(({ charts, replay, opensAt }) => {
   slider.oninput = () => show(slider.value);
   addEventListener("resize", () => map.draw());
   drawLegend(legend, replay.metres);
+
+  const nodeOf = mention => +mention.dataset.node, isNode = mention => nodeOf(mention) < frames[0].lags.length;
+  map.marked = [...document.querySelectorAll(".finding [data-node]")].filter(isNode).map(nodeOf);
+  for (const at of new Set([...document.querySelectorAll("[data-at]")].map(mention => +mention.dataset.at))) {
+    const tick = document.createElement("i");
+    tick.style.left = `calc(8px + (100% - 16px) * ${Math.min(at / frames.at(-1).second, 1)})`;
+    document.getElementById("track").append(tick);
+  }
+  for (const mention of document.querySelectorAll(".mention")) mention.onclick = () => {
+    const sentence = mention.parentElement;
+    const [tablet, moment] = ["[data-node]", "[data-at]"].map(kind => mention.matches(kind) ? mention : sentence.querySelector(kind));
+    if (tablet && isNode(tablet)) map.pointed = nodeOf(tablet);
+    setPlaying(false);
+    showSecond(moment ? +moment.dataset.at : frames[slider.value].second);
+    canvas.scrollIntoView({ block: "nearest" });
+  };
   showSecond(opensAt);
 });

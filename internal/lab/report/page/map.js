@@ -1,7 +1,7 @@
 // The replay: tablets by lag, links by load, and the smallest cut.
 
 const NOT_RUNNING = -1, CUT_OFF = -2;
-const CUT_COLOUR = "#d0009c";
+const CUT_COLOUR = "#d0009c", MARK_COLOUR = "#1d5fbf";
 // Each band is the most that it holds, its colour and its name.
 const LAG_BANDS = [ // in hundredths of a second
   [NOT_RUNNING, "#b4bac3", "down or paused"], [50, "#1a9c8a", "lag under 0.5 s"], [200, "#e3c000", "2 s"],
@@ -14,7 +14,7 @@ const bandOf = (bands, value) => bands.findIndex(band => value <= band[0]);
 
 class SiteMap {
   constructor(canvas, caption, replay) {
-    Object.assign(this, { canvas, caption, replay, zoom: 1, pan: [0, 0], pointed: -1 });
+    Object.assign(this, { canvas, caption, replay, zoom: 1, pan: [0, 0], pointed: -1, marked: [] });
     this.box = [Infinity, Infinity, -Infinity, -Infinity];
     let places;
     for (const frame of replay.frames) {
@@ -23,9 +23,16 @@ class SiteMap {
       }
       places = frame.places ??= places;
     }
-    canvas.onpointermove = event => this.point(event);
-    canvas.onpointerleave = () => { this.pointed = -1; this.draw(); };
+    canvas.onpointermove = canvas.onpointerdown = event => this.point(event);
+    canvas.onpointerleave = event => {
+      if (event.pointerType === "mouse") this.pointed = -1;
+      this.draw();
+    };
     canvas.ondblclick = event => this.zoomAt(event, event.shiftKey || this.zoom >= 27 ? 1 / this.zoom : 3);
+  }
+
+  nameOf(node) {
+    return this.replay.names?.[node] ?? `node ${node}`;
   }
 
   show(frame) {
@@ -109,25 +116,48 @@ class SiteMap {
     const [x, y] = spots[frame.post];
     Object.assign(pen, { strokeStyle: "#000", lineWidth: 2.5 });
     pen.strokeRect(x - 7, y - 7, 14, 14);
-    label("post", x - 14, y - 13, "#000");
+    const taken = [];
+    const name = (node, text, always) => { // in the first corner where it covers no other name
+      const [x, y] = spots[node], wide = pen.measureText(text).width;
+      const corners = [[x + 12, y - 8], [x - 12 - wide, y - 8], [x + 12, y + 18], [x - 12 - wide, y + 18]]
+        .filter(([x, y]) => x >= 0 && x + wide <= this.width && y >= 12 && y <= this.height);
+      const free = corners.find(([x, y]) => taken.every(([left, right, line]) => x > right || x + wide < left || Math.abs(y - line) > 14));
+      const corner = free ?? (always && corners[0]);
+      if (!corner) return;
+      taken.push([corner[0], corner[0] + wide, corner[1]]);
+      label(text, ...corner, "#000");
+    };
+    if (this.pointed >= 0) {
+      const lag = frame.lags[this.pointed];
+      const state = lag === NOT_RUNNING ? "down or paused" : lag === CUT_OFF ? "cut off" : this.pointed === frame.post ? "the post" : `lag ${lag / 100} s`;
+      name(this.pointed, `${this.nameOf(this.pointed)}: ${state}`, true);
+    }
+    const postName = this.replay.names?.[frame.post] ?? "post", named = new Set([this.pointed, frame.post]);
+    if (this.pointed !== frame.post) name(frame.post, /post/i.test(postName) ? postName : postName + " (post)", true);
+    for (const node of this.marked) {
+      Object.assign(pen, { strokeStyle: MARK_COLOUR, lineWidth: 2.5 });
+      pen.beginPath();
+      pen.arc(...spots[node], radius + 5, 0, 2 * Math.PI);
+      pen.stroke();
+    }
+    for (const node of [...this.marked, ...frame.cut.slice(0, 8).flatMap(([a, b]) => [a, b])]) {
+      if (!named.has(node)) name(node, this.nameOf(node));
+      named.add(node);
+    }
     if (this.replay.metres) {
       const metres = 10 ** Math.floor(Math.log10(200 / this.scale));
       pen.fillRect(14, this.height - 12, metres * this.scale, 2);
       label(metres >= 1000 ? metres / 1000 + " km" : metres + " m", 14, this.height - 17, "#000");
     }
-    if (this.pointed >= 0) {
-      const lag = frame.lags[this.pointed], [x, y] = spots[this.pointed];
-      const state = lag === NOT_RUNNING ? "down or paused" : lag === CUT_OFF ? "cut off" : `lag ${lag / 100} s`;
-      label(`node ${this.pointed}: ${state}`, Math.min(x + 10, this.width - 190), Math.max(y - 10, 16), "#000");
-    }
     this.caption.textContent = this.describe();
   }
 
   describe() {
-    const { cut, cutPPS, beyond, lags } = this.frame;
-    const links = cut.slice(0, 8).map(([a, b, pps]) => `${a}–${b} (${pps})`).join(", ") + (cut.length > 8 ? ", …" : "");
+    const { cut, cutPPS, beyond, post } = this.frame, end = node => this.replay.names?.[node] ?? node;
+    const lags = this.frame.lags.map((lag, node) => node === post ? 0 : lag);
+    const links = cut.slice(0, 8).map(([a, b, pps]) => `${end(a)}–${end(b)} (${pps})`).join(", ") + (cut.length > 8 ? ", …" : "");
     const worst = lags.reduce((most, lag) => Math.max(most, lag), 0);
-    const behind = worst ? ` Furthest behind: node ${lags.indexOf(worst)}, by ${worst / 100} s.` : "";
+    const behind = worst ? ` Furthest behind: ${this.nameOf(lags.indexOf(worst))}, by ${worst / 100} s.` : "";
     return cut.length ? `Smallest cut: ${cutPPS} packets/s over ${links}, with ${beyond} node${beyond > 1 ? "s" : ""} beyond it.${behind}`
       : "The post is down, or holds no link.";
   }
@@ -143,6 +173,7 @@ function drawLegend(legend, metres) {
   };
   [...LAG_BANDS.slice(1), LAG_BANDS[0], [CUT_OFF, "#000", "cut off"]].forEach(([, colour, name]) => key(colour, name, ""));
   [...LOAD_BANDS, [0, CUT_COLOUR, "smallest cut"]].forEach(([, colour, name]) => key(colour, name, "link"));
+  key(MARK_COLOUR, "named above", "ring");
   legend.append(document.createElement("br"), "Double-click to zoom in, with Shift to zoom out.",
     metres ? "" : " This scenario has no positions, so distance on the map follows hops.");
 }

@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidecast/internal/base/flow"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/scenario/places"
+)
+
+func survey(t testing.TB, rate float64, points ...scenario.Point) *Plan {
+	var all []places.Place
+	for i, point := range points {
+		place := places.Place{Lat: 51.5, Lon: -2.6}.At(point)
+		place.Name = fmt.Sprint("Boat ", i)
+		all = append(all, place)
+	}
+	p, err := Survey(all, scenario.New().Radio, rate)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func scattered(count int, metres float64) (points []scenario.Point) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range count {
+		points = append(points, scenario.Point{metres * random.Float64(), metres * random.Float64()})
+	}
+	return points
+}
+
+func TestAPlanNamesTheCutAndWhoIsOutOfReach(t *testing.T) {
+	p := survey(t, 300, scenario.Point{0, 0}, scenario.Point{-1400, 0}, scenario.Point{0, 3000}, scenario.Point{1300, 0})
+	for _, want := range []string{"cannot carry 300", "Out of reach: Boat 2.", "Beyond it: Boat 1.", "Boat 0 to Boat 1: 1400 m, 70 packets"} {
+		if !strings.Contains(p.Findings(), want) {
+			t.Errorf("%q is not in:\n%s", want, p.Findings())
+		}
+	}
+}
+
+func TestOneRelayIsProposedWhereOneWillDo(t *testing.T) {
+	p := survey(t, 300, scenario.Point{0, 0}, scenario.Point{0, 100}, scenario.Point{1600, 0}, scenario.Point{1600, 100})
+	if p.Enough() || !p.Propose(Need(300)) || len(p.Relays) != 1 || !strings.Contains(p.Proposal(), "51.500449, -2.588479 (802 m") {
+		t.Errorf("%s", p.Proposal())
+	}
+	if p.Propose(Need(1400)) {
+		t.Error("four links of 400 were found enough for 1,647")
+	}
+}
+
+// The links that stand behind a proposal are checked here by a max-flow to every node.
+func TestProposalsHoldWithinTheSlots(t *testing.T) {
+	for _, metres := range []float64{7000, 12000, 20000} {
+		p := survey(t, 300, scattered(60, metres)...)
+		s, found := p.site(Need(300)).linkedAfresh().relieved()
+		if !found || len(s.points) == 60 {
+			t.Fatalf("%v m: found %v, with %d nodes", metres, found, len(s.points))
+		}
+		graph := flow.New(len(s.points), s.Links)
+		for node := range s.points {
+			peers := map[int]bool{}
+			for peer := range graph.Neighbours(node) {
+				peers[peer] = true
+			}
+			if got := graph.MaxFlow([]int{0}, node, 1000); got < Need(300) || graph.Degree(node) > 4 || len(peers) < graph.Degree(node) {
+				t.Errorf("%v m: node %d gets %.0f over %d links to %d peers", metres, node, got, graph.Degree(node), len(peers))
+			}
+		}
+		if slices.ContainsFunc(s.Links, func(e flow.Edge) bool { return e.Capacity != s.radio.RateAt(distance(s.points[e.A], s.points[e.B])) }) {
+			t.Errorf("%v m: a link does not have the rate of its length", metres)
+		}
+	}
+}
+
+func BenchmarkPlanFor800(b *testing.B) {
+	for _, km := range []float64{2, 16, 28, 45} {
+		b.Run(fmt.Sprint(km, "km"), func(b *testing.B) {
+			for b.Loop() {
+				p := survey(b, 300, scattered(800, 1000*km)...)
+				if !p.Enough() && !p.Propose(Need(300)) {
+					b.Fatal("no plan")
+				}
+				b.ReportMetric(float64(len(p.Relays)), "relays")
+			}
+		})
+	}
+}

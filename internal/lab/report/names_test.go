@@ -1,0 +1,50 @@
+package report
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/sim"
+	"tidecast/internal/testkit/browsertest"
+)
+
+func TestThePageNamesAndMarksItsTabletsAndOpensAtTheFirstBreach(t *testing.T) {
+	dir := saved(t, `nodes: 5
+names: [Town hall, Boat 1, node 4, "<b>Łódź</b>", O'Brien]
+links: [[0,1,400],[0,2,400],[1,3,160],[2,3,40]]`)
+	if result := read(t, dir, "result.json"); !strings.Contains(result, "Still cut off at the end: 1 tablet (O'Brien).") {
+		t.Errorf("result.json does not use the names:\n%s", result)
+	}
+	tab := browsertest.Open(t, "file://"+filepath.Join(dir, "report.html"))
+	tab.Await("Boat 1–<b>Łódź</b> (160), node 4–<b>Łódź</b> (40)", "Boat 1 got 0 packets/s from 60 s to 80 s", "The narrowest place")
+	tab.Until(`document.querySelectorAll("#track i").length >= 2 && document.getElementById("now").textContent === "0 s"`)
+	tab.Tap(`.findings [data-at="80"]`)
+	tab.Until(`document.getElementById("now").textContent === "80 s"`)
+	tab.Picture("report")
+}
+
+func TestThePostIsNeverTheFurthestBehind(t *testing.T) {
+	s := parse(t, "duration: 5s\nnodes: 3\nlinks: [[0,1,400],[0,2,400]]\nload: [{at: 0s, pps: 20}]")
+	run, err := sim.New(s, sim.Options{StandIn: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	records, err := run.Finish(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := check.Judge(s, records)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, frame := range result.Timeline.Frames {
+		copy(frame.LagS, []float32{3, 1, 2})
+	}
+	dir := t.TempDir()
+	if err := Save(dir, result); err != nil {
+		t.Fatal(err)
+	}
+	browsertest.Open(t, "file://"+filepath.Join(dir, "report.html")).Await("Furthest behind: node 2, by 2 s")
+}

@@ -1,0 +1,204 @@
+package bridges
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	// Readings and events each come at half of 300 a second.
+	gap   = time.Second / 150
+	count = 1200
+	units = 20
+)
+
+func numbersIn(text, pattern string) (numbers []int) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		number, _ := strconv.Atoi(match[1])
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
+// repeatsIn fails unless numbers has each of 1 to last, and first has them in order.
+func repeatsIn(t *testing.T, what string, numbers []int, last int) int {
+	t.Helper()
+	next := 1
+	for _, number := range numbers {
+		if number > next {
+			t.Fatalf("%s %d came before %d", what, number, next)
+		}
+		next = max(next, number+1)
+	}
+	if next != last+1 {
+		t.Fatalf("%d of %d %ss came", next-1, last, what)
+	}
+	return len(numbers) - last
+}
+
+// sendEvents is a sender that holds its events while its connection is down.
+func sendEvents(t *testing.T, address string, events []string) {
+	for began, sent := time.Now(), 0; sent < len(events) && time.Since(began) < patience; time.Sleep(gap) {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			continue
+		}
+		ended := make(chan struct{})
+		go func() { _, _ = io.Copy(io.Discard, connection); close(ended) }()
+		for open := true; open && sent < len(events); {
+			select {
+			case <-ended:
+				open = false
+			case <-time.After(time.Until(began.Add(time.Duration(sent) * gap))):
+				if _, err := io.WriteString(connection, events[sent]); err != nil {
+					t.Error(err)
+				}
+				sent++
+			}
+		}
+		_ = connection.Close()
+	}
+}
+
+func reading(n int) string {
+	return fmt.Sprintf(`{"reading":%d,"lat":51.5,"lon":-2.6,"note":"%900s"}`, n, "")
+}
+
+const readingPattern = `(?m)^\{"topic":"gauges/4","json":\{"reading":(\d+),`
+
+func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
+	if _, err := os.Stat("testdata/tak/node_modules"); err != nil {
+		t.Skip("node-cot is not installed: see .ci/run")
+	}
+	_, brokerPort := startBroker(t)
+	made, err := exec.Command("node", "testdata/tak/events.js", fmt.Sprint(count+1), fmt.Sprint(units)).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	events, mapProgram := slices.Collect(strings.Lines(string(made))), filepath.Join(t.TempDir(), "map")
+	if printed, err := exec.Command("go", "build", "-o", mapProgram, "tidecast/examples/map").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, printed)
+	}
+	r, inAddress, outPort := startRow(t), "127.0.0.1:"+freePort(t), freePort(t)
+	mqtt := start(t, r.program, "bridge", "mqtt", "--node", r.post, "--broker", "127.0.0.1:"+brokerPort, "--topic", "gauges/#")
+	cotIn := start(t, r.program, "bridge", "cot-in", "--node", r.post, "--listen", inAddress)
+	cotOut := start(t, r.program, "bridge", "cot-out", "--node", r.far, "--port", outPort)
+	mapAddress := start(t, mapProgram, "--node", r.far, "--port", "0", "--state", filepath.Join(t.TempDir(), "map.json")).await(`http://\S+`)
+	tak, stream := start(t, "node", "testdata/tak/client.js", outPort), r.follow(t)
+	mqtt.await("subscribed")
+	cotIn.await("taking events")
+	tak.await(`"type":"t-x-c-t-r"`)
+
+	sensor := exec.Command("mosquitto_pub", "-h", "127.0.0.1", "-p", brokerPort, "-q", "1", "-t", "gauges/4", "-l")
+	readings, err := sensor.StdinPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	launch(t, sensor)
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	began := time.Now()
+	senders.Go(func() { sendEvents(t, inAddress, events[:count]) })
+	senders.Go(func() {
+		for n := 1; n <= count; n++ {
+			time.Sleep(time.Until(began.Add(time.Duration(n) * gap)))
+			fmt.Fprintln(readings, reading(n))
+		}
+	})
+	for _, restart := range []struct {
+		bridge **process
+		signal syscall.Signal
+	}{{&mqtt, syscall.SIGKILL}, {&cotIn, syscall.SIGTERM}, {&cotOut, syscall.SIGKILL}} {
+		time.Sleep(count * gap / 5)
+		(*restart.bridge).stop(restart.signal)
+		time.Sleep(count * gap / 20)
+		*restart.bridge = (*restart.bridge).again()
+	}
+	senders.Wait()
+	tak.await(fmt.Sprintf(`"number":%d\}`, count))
+	eventually(t, "the last reading", func() bool { return strings.Contains(stream.String(), reading(count)) })
+	t.Logf("%d updates were offered in %v, and had all come after %v", 2*count, count*gap, time.Since(began))
+
+	datagram, err := net.Dial("udp", inAddress)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.WriteString(datagram, events[count])
+	_ = datagram.Close()
+	last := fmt.Sprintf(`{"id":"boat-%d","type":"a-f-G","callsign":"Łódź S&R <%[1]d>","number":%d}`, (count+1)%units, count+1)
+	tak.await(regexp.QuoteMeta(last))
+	eventually(t, "the last event", func() bool { return strings.Contains(stream.String(), fmt.Sprintf(">%d x", count+1)) })
+
+	t.Logf("killing the MQTT bridge repeated %d readings", repeatsIn(t, "reading", numbersIn(stream.String(), readingPattern), count))
+	if repeats := repeatsIn(t, "event", numbersIn(stream.String(), `>(\d+) x`), count+1); repeats > 0 {
+		t.Errorf("%d events came twice", repeats)
+	}
+	for unit := range units {
+		numbers := numbersIn(tak.printed.String(), fmt.Sprintf(`"boat-%d",.*"number":(\d+)`, unit))
+		if !slices.IsSorted(numbers) || len(numbers) == 0 || numbers[len(numbers)-1] <= count+1-units {
+			t.Errorf("the TAK client saw boat %d go back, or missed its latest: %v", unit, numbers)
+		}
+	}
+	eventually(t, "both on the map", func() bool {
+		answer, err := http.Get(mapAddress + "changes")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = answer.Body.Close() }()
+		shown, _ := io.ReadAll(answer.Body)
+		return strings.Contains(string(shown), fmt.Sprintf(`"reading":%d`, count)) && strings.Contains(string(shown), fmt.Sprintf(`"remarks":"%d x`, count+1))
+	})
+}
+
+func TestAMessageIsAcknowledgedOnlyOnceTheMeshHasIt(t *testing.T) {
+	broker, port := startBroker(t)
+	r := startRow(t)
+	stream, sent := r.follow(t), 0
+	send := func(flags ...string) {
+		sent++
+		args := []string{"-h", "127.0.0.1", "-p", port, "-q", "1", "-t", "gauges/4", "-m", reading(sent)}
+		if printed, err := exec.Command("mosquitto_pub", append(args, flags...)...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, printed)
+		}
+	}
+	repeats := func() int {
+		eventually(t, fmt.Sprint("reading ", sent), func() bool { return strings.Contains(stream.String(), reading(sent)) })
+		return repeatsIn(t, "reading", numbersIn(stream.String(), readingPattern), sent)
+	}
+	send("--retain")
+	mqtt := start(t, r.program, "bridge", "mqtt", "--node", r.post, "--broker", "127.0.0.1:"+port, "--topic", "gauges/#")
+	repeats()
+
+	mqtt.stop(syscall.SIGTERM)
+	send()
+	broker.stop(syscall.SIGTERM)
+	broker.again().await(" running")
+	mqtt = mqtt.again()
+	if repeats() > 0 {
+		t.Error("an orderly restart of the bridge and the broker repeated a reading")
+	}
+
+	// A post that is frozen accepts nothing, and one that is then killed has lost what it was sent.
+	post := r.nodes[0]
+	_ = post.Process.Signal(syscall.SIGSTOP)
+	send()
+	time.Sleep(300 * time.Millisecond)
+	mqtt.stop(syscall.SIGKILL)
+	post.stop(syscall.SIGKILL)
+	start(t, r.program, append(post.Args[1:], "--http", r.post, "--listen", post.await(`"udp":"(.*?)"`))...)
+	mqtt.again()
+	repeats()
+}

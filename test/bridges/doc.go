@@ -1,0 +1,2 @@
+// Package bridges tests the bridges as real processes, against mosquitto and the node-cot library.
+package bridges
