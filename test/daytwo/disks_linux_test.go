@@ -107,3 +107,23 @@ func TestATabletWhoseCardIsReadOnlyRelaysFromMemory(t *testing.T) {
 	relay.await("mending", func(status tidecast.Status) bool { return status.DiskTrouble == "" })
 	relay.expectAll(1)
 }
+
+func TestAnEmptiedPostGoesOnFromWhatTrimmedTabletsHold(t *testing.T) {
+	const first = 2*segment + 1
+	s := newSite(t, 3)
+	post, tablets := s.nodes[0], s.nodes[1:]
+	s.startLinked(3, quota...)
+	s.publish(52_000)
+	for _, n := range tablets {
+		n.await("trimming", func(status tidecast.Status) bool { return status.LogBytes < 2*segmentBytes })
+	}
+	post.stop()
+	s.must(os.RemoveAll(filepath.Join(post.dir, "log")))
+	post.start(nil, tablets...)
+	s.publish(100) // all have answered, so it needs no promotion
+	for _, n := range s.nodes {
+		if held := n.read(1); len(held) != s.published+1-first || !held[first] {
+			t.Errorf("%s has %d of %d updates", n.dir, len(held), s.published)
+		}
+	}
+}

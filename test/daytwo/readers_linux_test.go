@@ -1,11 +1,14 @@
 package daytwo
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -107,4 +110,38 @@ func pastReaders(b *testing.B, readers int, query string) {
 	b.ReportMetric(float64(len(delays))/seconds, "live/s")
 	b.ReportMetric(delays[len(delays)*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric(float64(after.Counters.BytesRead-before.Counters.BytesRead)/updateBytes/(after.Uptime-before.Uptime), "read/s")
+}
+
+func TestALatestReaderOnALateTabletGetsOnlyNewUpdatesAndHistoryFollows(t *testing.T) {
+	const backlog, count = 2 * segment, 50
+	s := newSite(t, 4)
+	late := s.nodes[3]
+	s.startLinked(3)
+	s.publish(backlog)
+	late.start(nil, s.nodes[2])
+	reader := exec.CommandContext(s.ctx, program, "subscribe", "--from=latest", fmt.Sprint("--count=", count), "--node", late.HTTP)
+	printed := make(chan []byte)
+	go func() {
+		lines, _ := reader.Output()
+		printed <- lines
+	}()
+	var lines [][]byte
+	for lines == nil {
+		select {
+		case all := <-printed:
+			lines = append([][]byte{}, bytes.Fields(all)...)
+		default:
+			s.publish(10)
+		}
+	}
+	if len(lines) != count {
+		t.Fatalf("it printed %d updates", len(lines))
+	}
+	first, err := strconv.Atoi(string(lines[0][:8]))
+	for i, line := range lines {
+		if err != nil || first <= backlog || !bytes.Equal(line, meshtest.Body(first+i, updateBytes)) {
+			t.Fatalf("line %d is %.8s, and the first %.8s", i+1, line, lines[0])
+		}
+	}
+	late.expectAll(1)
 }

@@ -159,8 +159,8 @@ func (c *Courier) heardTrail(now time.Duration, port control.Port, t message.Tra
 	switch {
 	case t.Stage == asking && (s == nil || t.Round > s.round):
 		s, news = c.join(now, t.From, t.Round, port), true
-	case t.Stage == asking && s.over && t.Round < s.round:
-		c.originate(now, t.From) // the asker missed the last round, whose result may be old
+	case t.Stage == asking && t.Round < s.round && (s.over || now >= s.spentAt()):
+		c.originate(now, t.From) // the asker missed the last round, which is old or has lost its origin
 		return
 	case s == nil || t.Round != s.round:
 		return
