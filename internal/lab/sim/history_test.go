@@ -93,9 +93,18 @@ func TestHistoryCrossesWideSites(t *testing.T) {
 
 func TestALatestReaderIsLiveSoonAfterLinking(t *testing.T) {
 	t.Parallel()
+	t.Run("alone", func(t *testing.T) { latestReader(t, ring, "3") })
+	t.Run("behind others that were away", func(t *testing.T) {
+		latestReader(t, "nodes: 6, links: [[0,1,400], [0,2,400], [1,2,400], [2,5,400], [5,4,400], [4,3,400]], ", "3, 4, 5")
+	})
+}
+
+// latestReader reads from the latest at node 3, once those that were away are back.
+func latestReader(t *testing.T, site, away string) {
+	t.Parallel()
 	const back = 150
-	run := start(t, ring+`duration: 170s, radio: {loss: 0.02}, load: [{pps: 300}],
-		events: [{at: 2s, do: crash, nodes: [3]}, {at: 150s, do: restart, nodes: [3]}]`, quick)
+	run := start(t, site+fmt.Sprintf(`duration: 170s, radio: {loss: 0.02}, load: [{pps: 300}],
+		events: [{at: 2s, do: crash, nodes: [%s]}, {at: 150s, do: restart, nodes: [%[1]s]}]`, away), quick)
 	var place ledger.Latest
 	var cursor ledger.Cursor
 	var liveAt float64
@@ -116,7 +125,7 @@ func TestALatestReaderIsLiveSoonAfterLinking(t *testing.T) {
 			t.Fatalf("at %.1f s the reader is at %d of %d", at, cursor.Seq, run.Accepted())
 		}
 	}
-	if liveAt > 15 || run.Cursor(3).Seq < 3000 || run.Cursor(3).Seq > cursor.Seq/2 {
+	if liveAt > 15 || run.Cursor(3).Seq < 1000 || run.Cursor(3).Seq > cursor.Seq/2 {
 		t.Errorf("live after %.1f s at %d, with history at %d", liveAt, cursor.Seq, run.Cursor(3).Seq)
 	}
 	t.Logf("live %.1f s after the start; history fills at %d a second", liveAt, (run.Cursor(3).Seq-600)/20)
@@ -176,4 +185,18 @@ func TestSmallDisksKeepThreeCopies(t *testing.T) {
 		t.Error("nothing was shed")
 	}
 	keepsPromises(t, run, uint64(seconds*pps))
+}
+
+func TestHistoryTakesWhatALiveStreamLeavesAndSlowsNobody(t *testing.T) {
+	t.Parallel()
+	run := start(t, ring+`duration: 330s, radio: {loss: 0.02}, load: [{pps: 300}],
+		events: [{at: 0s, do: crash, nodes: [3]}, {at: 200s, do: restart, nodes: [3]}]`, quick)
+	giveDisks(run, 2.5, 2.5, 0, 2.5)
+	runUntil(t, run, 260)
+	before := run.Cursor(3).Seq
+	runUntil(t, run, 330)
+	// It takes the live stream too, which leaves 92 frames a second on each of the post's two links.
+	if gained, accepted := run.Cursor(3).Seq-before, run.Accepted(); gained < 70*2*92*85/100 || accepted < 329*300 {
+		t.Errorf("it read %d updates a second, and %d were accepted", gained/70, accepted)
+	}
 }

@@ -13,9 +13,9 @@ import (
 // The log has a live run, from Floor to frontier, which the scheduler extends and witnesses vouch for.
 // A gap behind it holds up nothing but a reader in that gap, and the courier fills it:
 //
-//	kept segments   trimmed    hole   gap in filling      live run
-//	###...###.......######..###.###############..........########### . . .
-//	                     ^ Trimmed                       ^ Floor  ^ passed  ^ frontier
+//	####......####..######.#########..............###############
+//	   trimmed      ^      hole      being filled ^ Floor   ^    ^ frontier
+//	                Trimmed                                 passed
 
 const (
 	// stuckAfter is how long the scheduler, or a reader, may be held up before the node asks what its
@@ -28,40 +28,29 @@ const (
 // history is the node's dealings with what lies behind the live run.
 type history struct {
 	courier *courier.Courier
-	plan    *keep.Plan
-	quota   int64
+	jumping
+	shedding
+	leaps
 
 	epoch uint64 // that the rest is about
 	// passed is a block's start. The scheduler is not asked for anything before it, whatever
 	// becomes of that. It is within what was accepted, so no receipt that starts there hides a loss.
 	passed uint64
-	// found is the log's length when the node entered its term.
+	// found is the log's length when the node entered its term. tailFound says that passed has gone up to its tail.
 	found     uint64
 	tailFound bool
 	revision  uint64 // the log's, as the courier knows it
-	grown     uint64 // packets taken since the disk was last measured
-
-	stuckOn uint64 // the frontier, while there is a way past it
-	asked   bool
-	jumpAt  time.Duration
-	race    race
-	shedAt  time.Duration
-	// crowded says that what readers need next is taking room from the share, which would be shed as it came.
-	crowded bool
-	readAt  time.Duration // when the hindmost reader was last seen to read
 
 	told   uint64 // Floor, as all neighbours know it
 	serial uint32
 	floors [control.MaxPorts]message.Floor
-	// returns counts the times that the node has found itself behind on hearing a mark.
-	returns  uint64
-	joinedAt time.Duration // of the newest link
 }
 
 func (l *Ledger) openHistory(now time.Duration, quota int64) {
 	l.history = history{
-		courier: courier.New(l.me.ID, courierLog{l}, l.outbox, l.capacity), plan: keep.New(l.me.ID), quota: quota,
-		jumpAt: control.Never, shedAt: now + shedGap, readAt: now - shedGap,
+		courier:  courier.New(l.me.ID, courierLog{l}, l.outbox, l.capacity),
+		jumping:  jumping{jumpAt: control.Never},
+		shedding: shedding{plan: keep.New(l.me.ID), quota: quota, shedAt: now + shedGap, readAt: now - shedGap},
 	}
 	l.reviewRoom() // before anything takes the trimmed part for unwanted
 }

@@ -13,6 +13,13 @@ import (
 // A backlog belongs with the scheduler wherever a neighbour offers it: the post makes room for the
 // scheduler, and the courier gets only what is left over. These rules move it between the two.
 
+type jumping struct {
+	stuckOn uint64 // the frontier, while jumpAt is set
+	asked   bool   // the neighbours, since it has been there
+	jumpAt  time.Duration
+	race    race
+}
+
 // jumpIfStuck takes the scheduler past packets that no neighbour offers. If it has gone to the live stream
 // for a reader and finds its neighbours still behind, as when a crew returns together, it takes them along.
 func (l *Ledger) jumpIfStuck(now time.Duration) {

@@ -42,6 +42,11 @@ func (l *Ledger) Start(now time.Duration, place *Latest) (Cursor, bool) {
 	return l.cursorAt(seq), ok && seq < l.reading.updates
 }
 
+type leaps struct {
+	returns  uint64        // how often the node has found itself behind on hearing a mark
+	joinedAt time.Duration // of the newest link
+}
+
 // noteLeap counts a mark that shows the node to have been out of touch: one that is well ahead on a
 // new link, or further on than one mark follows another.
 func (l *Ledger) noteLeap(now time.Duration, packets uint64) {

@@ -18,6 +18,16 @@ const (
 	shedGap = 2 * time.Second
 )
 
+type shedding struct {
+	plan   *keep.Plan
+	quota  int64
+	grown  uint64 // packets taken since the disk was last measured
+	shedAt time.Duration
+	readAt time.Duration // when the hindmost reader was last seen to read
+	// crowded says that what readers need next is taking room from the share, which would be shed as it came.
+	crowded bool
+}
+
 // room is how many segments the node may keep.
 func (l *Ledger) room() uint32 {
 	if l.me.IsPost() {
