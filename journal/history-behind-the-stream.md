@@ -48,7 +48,7 @@ messages from idle nodes.
 
 - **The first simulated figure was 6,000 packets/s on 400 packets/s links.** Stand-in packets are short, and several shared a frame. Parcels are now padded.
 - **I thought a jump could be final.** Under a flat-out publisher the courier gets one frame in a hundred, and a campaign seed left a reader still for 90 s.
-  A gap now goes back to the scheduler, which the post slows for, if its reader is losing ground and a neighbour offers it. Giving the courier
+  A gap now goes back to the scheduler, which the post slows for, if a reader waits in it, none is live, and a neighbour offers it. Giving the courier
   a fixed share would have slowed the whole site for any tablet that reads old history.
 - **A mend is news to the scheduler.** It kept its copy of the block with the hole in it, and a neighbour waited there for good, on four seeds of a few hundred.
 - **One tablet cannot go live alone.** Behind others that were away too, it has nobody to get the stream from. It now takes them along.

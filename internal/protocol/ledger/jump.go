@@ -133,8 +133,9 @@ func (l *Ledger) reviewRace(now time.Duration) {
 	case h.race.starvedAt == 0 && l.fewOffer(h.race.frontier):
 		l.pass(now, l.liveStart())
 	case !h.race.waiting || l.poll != nil || gap >= h.passed || gap < l.log.Trimmed():
-	case last.waiting && gap < last.reader+made && l.offered(gap, last.frontier):
-		// The reader is losing ground, as on links that the stream fills, and no reader of the live run needs it.
+	case last.waiting && l.offered(gap, last.frontier) && (gap < last.reader+made || l.witness.duty == 0 && !l.fewOffer(gap)):
+		// No reader needs the live run, so the links are better spent on this one. A witness would stop
+		// vouching, so it goes back only if its reader is losing ground, as on links that the stream fills.
 		h.passed, h.race.starvedAt = packet.BlockStart(gap), made
 		l.intake.reset()
 		l.intake.revision++
