@@ -28,7 +28,7 @@ func (n *Node) send(p *port, data []byte, tag uint64) {
 	// Data is charged at its longest, so that the schedule does not depend on what updates hold.
 	room, want, idleSince := mostBody, wire.WantNothing, n.now
 	if tag != 0 {
-		room, want, idleSince, p.dataAt = room-schedule.MaxData, wire.WantLater, n.now-idleRide, n.now
+		room, want, idleSince = room-schedule.MaxData, wire.WantLater, n.now-idleRide
 	} else if p.outbox.Has(control.Soon) {
 		p.soonAt = n.now
 	}

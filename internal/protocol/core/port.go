@@ -37,12 +37,12 @@ type port struct {
 	// The frames that brought the peer's epoch when it changed, and its newest ack, pulse and report.
 	peerEpochFrom, ackFrom, pulseFrom, reportFrom uint64
 
-	soonAt, dataAt time.Duration // when a frame last left for a Soon message, and with data
-	pulseAt        time.Duration // and with the pulse
-	pulseStamp     uint64        // the stamp in that
-	pulseOwed      bool          // the last frame left out a pulse that was due
-	dataOwed       bool          // the last frame passed over data for messages
-	sparePassed    int           // frames of data in a row that have passed a Spare message
+	soonAt      time.Duration // when a frame last left for a Soon message
+	pulseAt     time.Duration // and with the pulse
+	pulseStamp  uint64        // the stamp in that
+	pulseOwed   bool          // the last frame left out a pulse that was due
+	dataOwed    bool          // the last frame passed over data for messages
+	sparePassed int           // frames of data in a row that have passed a Spare message
 }
 
 func (n *Node) portOf(peer radio.Addr) *port {
@@ -76,7 +76,7 @@ func (n *Node) Linked(now time.Duration, peer radio.Addr) {
 		if p == nil {
 			n.ports[i] = &port{
 				number: control.Port(i), addr: peer, session: seal.New(now, &n.sealing), linkedAt: now,
-				greet: true, sent: link.NewDepartures(now), soonAt: now - soonGap, dataAt: now - soonGap,
+				greet: true, sent: link.NewDepartures(now), soonAt: now - soonGap,
 			}
 			n.handshake(n.ports[i])
 			break

@@ -11,8 +11,6 @@ import (
 const (
 	// soonGap is the least time between frames sent only for Soon messages.
 	soonGap = 50 * time.Millisecond
-	// lullAfter is how long after data a link is taken to have no more for now.
-	lullAfter = 12 * time.Millisecond
 	// echoGap is how long the next copy of a message on a lossy link waits for a frame that is going anyway.
 	echoGap = 25 * time.Millisecond
 	// lagGap is the least time before a frame that only passes on a changed lag.
@@ -102,13 +100,18 @@ func (n *Node) frameDue(p *port) time.Duration {
 	}
 	due := min(heartbeat, p.got.AckDue(), p.sent.ProbeDue())
 	if size, _ := p.outbox.First(control.Soon); size > 0 {
-		due = min(due, max(p.soonAt+soonGap, p.dataAt+lullAfter))
+		due = min(due, p.soonAt+soonGap)
 	}
 	if p.outbox.Echoing() {
 		due = min(due, last+echoGap)
 	}
 	if p.trading {
-		due = min(due, last+min(n.policy.ReportGap(p.number), link.IdleHeartbeat))
+		// A report leaves a little early or late, to share a wake-up.
+		gap := min(n.policy.ReportGap(p.number), 2*link.IdleHeartbeat)
+		if n.now >= last+gap-gap/8 {
+			return n.now
+		}
+		due = min(due, last+gap+gap/4)
 		if n.gauge.News(p.number) {
 			due = min(due, last+lagGap)
 		}

@@ -45,7 +45,7 @@ func (l *Ledger) heardMark(now time.Duration, from *neighbour, raw []byte) {
 	packets := l.reachIn(l.term, heard.Term, heard.Packets)
 	if packets <= l.mark.packets {
 		from.marked = max(from.marked, packets)
-	} else if l.signedByPost(heard.Term, raw) {
+	} else if key := l.postKey(heard.Term); key != nil && key.Equal(from.key) || l.signedByPost(heard.Term, raw) { // the post's own link vouches for it
 		from.marked = packets
 		l.noteLeap(now, packets)
 		l.takeMark(now, mark{heard, packets}, raw, control.Onward)
