@@ -15,6 +15,8 @@ type Digest struct {
 	site    [16]byte
 	hash    hash.Hash
 	next    uint64
+	shares  []byte // of signatures, since the last signed packet
+	spoilt  bool   // the block has a packet that no post would make
 	scratch []byte
 }
 
@@ -27,7 +29,7 @@ func (d *Digest) Next() uint64 { return d.next }
 // Rewind goes to the start of the block that holds packet n.
 func (d *Digest) Rewind(n uint64) {
 	d.hash.Reset()
-	d.next = BlockStart(n)
+	d.next, d.shares, d.spoilt = BlockStart(n), d.shares[:0], false
 }
 
 // BlockStart is the first packet of the block that holds packet n.
@@ -37,40 +39,79 @@ func BlockStart(n uint64) uint64 { return n - n%BlockSize }
 func EndsBlock(n uint64) bool { return n%BlockSize == BlockSize-1 }
 
 // Add takes the next packet without checking it.
-func (d *Digest) Add(raw []byte) {
-	unsigned, signature := split(raw)
-	d.open(unsigned)
-	d.close(signature)
-}
+func (d *Digest) Add(raw []byte) { d.close(d.open(raw)) }
 
 // Sign takes the next packet, unsigned, and returns it signed. It changes raw.
 func (d *Digest) Sign(raw []byte, secret ed25519.PrivateKey) []byte {
-	raw[0] |= flagSigned
-	d.open(raw)
-	signature := ed25519.Sign(secret, d.statement())
+	run := [][]byte{raw}
+	d.SignRun(run, secret)
+	return run[0]
+}
+
+// SignRun takes the next packets, all unsigned and of one block, and replaces them with packets that one signature
+// covers. Each carries an equal share of it, because a mixture is as long as the longest packet in it.
+func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
+	last := len(run) - 1
+	run[last][0] |= flagSigned
+	shareAt := func(i int) int { return ed25519.SignatureSize * i / len(run) }
+	var signature []byte
+	for i, raw := range run {
+		size := shareAt(i+1) - shareAt(i)
+		if raw = append(raw, make([]byte, size)...); last > 0 {
+			raw[0] = raw[0]&(1<<flagBits-1) | versionWithShare<<flagBits
+			raw = append(raw, byte(size))
+		}
+		if run[i], signature = raw, d.open(raw); i < last {
+			d.close(nil)
+		}
+	}
+	copy(signature, ed25519.Sign(secret, d.statement()))
+	for i, raw := range run {
+		_, share, _ := split(raw)
+		copy(share, signature[shareAt(i):])
+	}
 	d.close(signature)
-	return append(raw, signature...)
 }
 
 // Verify takes the next packet, and reports whether its signature vouches for the block so far.
 func (d *Digest) Verify(raw []byte, key ed25519.PublicKey, verify func(key ed25519.PublicKey, message, signature []byte) bool) bool {
-	unsigned, signature := split(raw)
-	d.open(unsigned)
-	good := signature != nil && verify(key, d.statement(), signature)
+	signature := d.open(raw)
+	good := signature != nil && !d.spoilt && verify(key, d.statement(), signature)
 	d.close(signature)
 	return good
 }
 
-func (d *Digest) open(unsigned []byte) {
+// open hashes a packet but for its share, and returns the signature that it completes, or nil.
+func (d *Digest) open(raw []byte) (signature []byte) {
+	unsigned, share, ok := split(raw)
+	if !ok {
+		d.spoilt = true
+		return nil
+	}
 	d.scratch = binary.BigEndian.AppendUint16(d.scratch[:0], uint16(len(unsigned)))
 	d.hash.Write(d.scratch)
 	d.hash.Write(unsigned)
+	d.hash.Write(raw[len(unsigned)+len(share):])
+	if d.shares = append(d.shares, share...); raw[0]&flagSigned == 0 {
+		return nil
+	}
+	// A term that ends within a run leaves shares that no signature takes.
+	left := len(d.shares) - ed25519.SignatureSize
+	if left < 0 {
+		d.spoilt = true
+		return nil
+	}
+	d.hash.Write(d.shares[:left])
+	return d.shares[left:]
 }
 
 func (d *Digest) close(signature []byte) {
-	d.hash.Write(signature)
+	if signature != nil {
+		d.hash.Write(signature)
+		d.shares = d.shares[:0]
+	}
 	if d.next++; d.next%BlockSize == 0 {
-		d.hash.Reset()
+		d.Rewind(d.next)
 	}
 }
 

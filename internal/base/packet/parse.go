@@ -13,9 +13,12 @@ const Version = 2
 // versionWithoutOrigins is still read. Its recovered records do not say where they were first accepted.
 const versionWithoutOrigins = 1
 
+// versionWithShare is Version, ended by a share of a signature and that share's length.
+const versionWithShare = 3
+
 // The low half of a packet's first byte.
 const (
-	flagSigned     = 1 << iota // a signature ends the packet
+	flagSigned     = 1 << iota // a signature, or the last share of one, ends the packet
 	flagContinued              // its first record goes on from the packet before
 	flagUnfinished             // its last record goes on in the next packet
 	flagPrompt                 // witnesses are to sync it at once
@@ -72,7 +75,8 @@ type Packet struct {
 
 // IsSigned reports whether raw claims to end in a signature.
 func IsSigned(raw []byte) bool {
-	return len(raw) > fixedHeader+ed25519.SignatureSize && raw[0]&flagSigned != 0
+	_, _, ok := split(raw)
+	return ok && raw[0]&flagSigned != 0
 }
 
 // IsPrompt reports whether raw claims to end a batch that witnesses are to sync at once.
@@ -80,19 +84,16 @@ func IsPrompt(raw []byte) bool { return IsSigned(raw) && raw[0]&flagPrompt != 0 
 
 // Parse reads a packet's header. It says nothing of whether the post made the packet.
 func Parse(raw []byte) (Packet, error) {
-	if len(raw) <= fixedHeader || raw[0]>>flagBits != Version && raw[0]>>flagBits != versionWithoutOrigins {
+	unsigned, _, ok := split(raw)
+	if !ok || raw[0]>>flagBits < versionWithoutOrigins || raw[0]>>flagBits > versionWithShare {
 		return Packet{}, ErrMalformed
 	}
 	p := Packet{
 		Term:       readTerm(raw[1:]),
-		origins:    raw[0]>>flagBits == Version,
+		origins:    raw[0]>>flagBits != versionWithoutOrigins,
 		Signed:     raw[0]&flagSigned != 0,
 		Unfinished: raw[0]&flagUnfinished != 0,
 	}
-	if p.Signed != IsSigned(raw) {
-		return Packet{}, ErrMalformed
-	}
-	unsigned, _ := split(raw)
 	rest, ok := number(unsigned[fixedHeader:], &p.Before)
 	if ok && raw[0]&flagContinued != 0 {
 		rest, ok = number(rest, &p.Back)
@@ -108,13 +109,23 @@ func readTerm(from []byte) Term {
 	return Term{binary.BigEndian.Uint32(from), binary.BigEndian.Uint64(from[4:])}
 }
 
-func split(raw []byte) (unsigned, signature []byte) {
-	if !IsSigned(raw) {
-		return raw, nil
+// split parts a packet from as much of a signature as it carries, unless it is too short for both.
+func split(raw []byte) (unsigned, share []byte, ok bool) {
+	size := 0
+	switch {
+	case len(raw) == 0:
+	case hasShare(raw):
+		raw, size = raw[:len(raw)-1], int(raw[len(raw)-1])
+	case raw[0]&flagSigned != 0:
+		size = ed25519.SignatureSize
 	}
-	at := len(raw) - ed25519.SignatureSize
-	return raw[:at], raw[at:]
+	if at := len(raw) - size; at > fixedHeader {
+		return raw[:at], raw[at:], true
+	}
+	return nil, nil, false
 }
+
+func hasShare(raw []byte) bool { return raw[0]>>flagBits == versionWithShare }
 
 func number(from []byte, into *uint64) (rest []byte, ok bool) {
 	value, size := binary.Uvarint(from)

@@ -165,16 +165,15 @@ func (l *Ledger) flush(now time.Duration) {
 		p.last.Prompt()
 	}
 	p.flushedAt, p.awaited = now, false
-	for i, raw := range p.unsigned {
+	for rest := p.unsigned; len(rest) > 0; {
 		n := p.digest.Next()
-		if i == len(p.unsigned)-1 || packet.EndsBlock(n) {
-			raw = p.digest.Sign(raw, l.postSecret(l.term.Term))
-			made, _ := packet.Parse(raw)
-			p.ends = append(p.ends, batchEnd{position{n + 1, made.Through()}, now, plainBatch})
-		} else {
-			p.digest.Add(raw)
+		run := rest[:min(len(rest), leftOfBlock(n))]
+		p.digest.SignRun(run, l.postSecret(l.term.Term))
+		for i, raw := range run {
+			l.log.Put(now, n+uint64(i), raw)
 		}
-		l.log.Put(now, n, raw)
+		made, _ := packet.Parse(run[len(run)-1])
+		p.ends, rest = append(p.ends, batchEnd{position{p.digest.Next(), made.Through()}, now, plainBatch}), rest[len(run):]
 	}
 	if kind != plainBatch {
 		p.ends[len(p.ends)-1].kind = kind
@@ -198,6 +197,9 @@ func (l *Ledger) flush(now time.Duration) {
 		l.flush(now)
 	})
 }
+
+// leftOfBlock counts the packets from n to the end of its block.
+func leftOfBlock(n uint64) int { return packet.BlockSize - int(n%packet.BlockSize) }
 
 // inRound reports whether the disk is busy with the post's or a witness's part in acceptance.
 func (l *Ledger) inRound() bool {
