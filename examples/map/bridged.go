@@ -56,7 +56,9 @@ func eventFeature(e cot.Event) json.RawMessage {
 	return newFeature(e.UID, properties, pointAt(e.Lon, e.Lat))
 }
 
-func pointAt(lon, lat any) any { return map[string]any{"type": "Point", "coordinates": []any{lon, lat}} }
+func pointAt(lon, lat any) any {
+	return map[string]any{"type": "Point", "coordinates": []any{lon, lat}}
+}
 
 func newFeature(id string, properties, geometry any) json.RawMessage {
 	text, _ := json.Marshal(map[string]any{"type": "Feature", "id": id, "properties": properties, "geometry": geometry}) // all were read from valid input

@@ -1,21 +1,15 @@
 package bridge
 
 import (
-	"bufio"
-	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
-	"tidecast/internal/testkit/meshtest"
 )
 
 func eventText(uid, remarks string, life time.Duration) string {
@@ -72,56 +66,6 @@ func TestAFullPictureSaysSoAndLetsNothingOutdatedBackIn(t *testing.T) {
 	p.add(cot.Event{UID: "0", Stale: later, XML: []byte("outdated")}, place(1, 1), false)
 	if _, back := p.entries["0"]; back || len(p.entries) != maxUIDs*3/4 || p.bytes != len(p.entries) || forgotten != maxUIDs/4+1 {
 		t.Errorf("%d entries of %d bytes, %d forgotten, and the outdated one is back: %v", len(p.entries), p.bytes, forgotten, back)
-	}
-}
-
-func TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew(t *testing.T) {
-	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
-	publish := func(texts ...string) {
-		bodies := make(chan []byte, len(texts))
-		for _, text := range texts {
-			bodies <- []byte(text)
-		}
-		close(bodies)
-		if err := client.New(mesh.Nodes[0].HTTP, "").Publish(ctx, client.Stream{Bodies: bodies}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	history := []string{eventText("shelter", "the very first", time.Hour), eventText("raft", "outlived", time.Hour)}
-	for n := range 3 * historyStep {
-		history = append(history, eventText("boat", fmt.Sprint(n), time.Hour))
-	}
-	history = append(history, "no event", eventText("raft", "expired", -time.Hour))
-	publish(history...)
-	mesh.Nodes[2].Await("the history", func(s tidecast.Status) bool { return s.Delivered == uint64(len(history)) })
-
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	serving, stop := context.WithCancel(ctx)
-	served := make(chan error)
-	go func() {
-		served <- (&Bridge{Node: client.New(mesh.Nodes[2].HTTP, ""), Notice: func(string) {}}).ToCoT(serving, listener)
-	}()
-	defer func() { stop(); <-served }()
-	connection, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = connection.Close() }()
-	events := bufio.NewScanner(connection)
-	events.Split(cot.Split)
-	next := func() string {
-		events.Scan()
-		return remarksOf(t, events.Bytes())[0]
-	}
-	if got := slices.Sorted(slices.Values([]string{next(), next()})); !slices.Equal(got, []string{fmt.Sprint(3*historyStep - 1), "the very first"}) {
-		t.Errorf("it began with %q", got)
-	}
-	_, _ = io.WriteString(connection, eventText("me", "for nobody", time.Hour))
-	if publish(eventText("boat", "new", time.Hour)); next() != "new" {
-		t.Errorf("then came %s", events.Bytes())
 	}
 }
 

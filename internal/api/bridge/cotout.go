@@ -107,10 +107,11 @@ func (b *Bridge) follow(ctx context.Context, p *picture) error {
 		add(u, true)
 		return true
 	})
-	onward(tidecast.Cursor{Seq: status.Delivered}, func(u tidecast.Update) bool {
+	// Reading the last update again gives a whole cursor, which notices a branch while nothing is new.
+	onward(tidecast.Cursor{Seq: max(status.Delivered, 1) - 1}, func(u tidecast.Update) bool {
 		last := beforeLive.Load()
 		if u.Cursor.Seq <= last {
-			add(u, last == math.MaxUint64)
+			add(u, last == math.MaxUint64 && u.Cursor.Seq > status.Delivered)
 		}
 		return u.Cursor.Seq < last
 	})

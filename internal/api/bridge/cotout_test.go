@@ -1,0 +1,144 @@
+package bridge
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/client"
+	"tidecast/internal/api/cot"
+	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/meshtest"
+)
+
+func publish(t *testing.T, mesh *meshtest.Mesh, texts ...string) {
+	bodies := make(chan []byte, len(texts))
+	for _, text := range texts {
+		bodies <- []byte(text)
+	}
+	close(bodies)
+	if err := client.New(mesh.Nodes[0].HTTP, "").Publish(meshtest.Context(t), client.Stream{Bodies: bodies}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// connect starts a bridge on a node, and returns a check of what its client gets next, in any order.
+func connect(t *testing.T, node *meshtest.Node) (expect func(remarks ...string)) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, served := meshtest.Context(t), make(chan error)
+	go func() {
+		served <- (&Bridge{Node: client.New(node.HTTP, ""), Notice: func(string) {}}).ToCoT(ctx, listener)
+	}()
+	t.Cleanup(func() {
+		if err := <-served; !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = connection.Close() })
+	events := bufio.NewScanner(connection)
+	events.Split(cot.Split)
+	return func(want ...string) {
+		t.Helper()
+		var got []string
+		for len(got) < len(want) && events.Scan() {
+			got = append(got, remarksOf(t, events.Bytes())...)
+		}
+		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+			t.Fatalf("the client got %q, not %q", got, want)
+		}
+	}
+}
+
+func awaitUpdate(node *meshtest.Node, seq int) {
+	node.Await("an update", func(s tidecast.Status) bool { return s.Delivered >= uint64(seq) })
+}
+
+func TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew(t *testing.T) {
+	mesh := meshtest.Start(t, 3)
+	history := []string{eventText("shelter", "the very first", time.Hour), eventText("raft", "outlived", time.Hour)}
+	for n := range 3 * historyStep {
+		history = append(history, eventText("boat", fmt.Sprint(n), time.Hour))
+	}
+	history = append(history, "no event", eventText("raft", "expired", -time.Hour))
+	publish(t, mesh, history...)
+	awaitUpdate(mesh.Nodes[2], len(history))
+
+	expect := connect(t, mesh.Nodes[2])
+	expect(fmt.Sprint(3*historyStep-1), "the very first")
+	publish(t, mesh, eventText("boat", "new", time.Hour))
+	expect("new")
+}
+
+// The post loses its disk while the only other holders of the last updates are away.
+func TestClientsOnBothSidesOfABranchEndWithTheNewPostsWord(t *testing.T) {
+	mesh := meshtest.Start(t, 5)
+	post := mesh.Nodes[0]
+	publish(t, mesh, "radio check")
+	for _, node := range mesh.Nodes[3:] {
+		awaitUpdate(node, 1)
+		node.Stop()
+	}
+	publish(t, mesh, eventText("bridge", "open", time.Hour), eventText("road", "flooded", time.Hour))
+	awaitUpdate(mesh.Nodes[1], 3)
+	onBranch := connect(t, mesh.Nodes[1])
+	onBranch("open", "flooded")
+	for _, node := range mesh.Nodes {
+		node.Stop()
+	}
+	if err := os.RemoveAll(filepath.Join(post.Config.Dir, site.LogFolder)); err != nil {
+		t.Fatal(err)
+	}
+	for _, i := range []int{0, 3, 4} {
+		mesh.StartNode(i)
+	}
+	post.Await("two answers", func(s tidecast.Status) bool { return len(s.Unanswered) == 2 })
+	if err := post.Promote(); err != nil {
+		t.Fatal(err)
+	}
+	onStream := connect(t, mesh.Nodes[3])
+	publish(t, mesh, eventText("bridge", "closed", time.Hour))
+	onStream("closed")
+	mesh.StartNode(1)
+	onStream("flooded")
+	onBranch("closed")
+	publish(t, mesh, eventText("boat", "last", time.Hour))
+	onStream("last")
+	onBranch("last")
+}
+
+func TestEventsOnBothSidesOfAHoleAreServed(t *testing.T) {
+	const updates, slotBytes = 300, 1156
+	mesh, history := meshtest.Start(t, 3), []string{eventText("shelter", "before", time.Hour)}
+	for n := range updates {
+		history = append(history, string(meshtest.Body(n, 1024)))
+	}
+	publish(t, mesh, append(history, eventText("boat", "after", time.Hour))...)
+	for _, node := range mesh.Nodes {
+		awaitUpdate(node, updates+2)
+	}
+	for _, node := range mesh.Nodes {
+		file, err := os.OpenFile(filepath.Join(node.Config.Dir, site.LogFolder, "000000000000.seg"), os.O_WRONLY, 0)
+		if err == nil {
+			_, err = file.WriteAt([]byte("rot"), 10*slotBytes+500)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	connect(t, mesh.Nodes[1])("before", "after")
+}
