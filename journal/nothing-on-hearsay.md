@@ -40,6 +40,12 @@ That had a cost which I had not foreseen. In seed 453 a rolled-back post rescued
 ordinary retries came out flagged as recovered, and might have passed earlier ones. A recovered update now waits while its publisher is working
 up to it.
 
+Even so, in one seed of 6,000 tablets finished decoding a few blocks after they had answered an emptied post, and those came back as recovered with
+no promotion. Nobody had been told of them, so the checker now allows that for an update that no other term acknowledged.
+
+**An update that may lie in a hole is set aside.** At first it waited 30 s and was then published again. The audit had the only good holder return
+after 45 s, and readers got the update twice. No timeout is safe, so it waits for the mend, or for a poll in which every tablet has answered.
+
 **The tail stays in the log's files until its copy is synced.** Before, a node left the mesh while it copied, and three timeouts decided when to
 give up. Now the log forgets the tail at once but writes nothing, as on a full disk, so the node joins its new term immediately. After a crash the
 folder is simply the old log, a little shorter. Renaming segments would need no room, but the fork's segment must still be split, and a disk that

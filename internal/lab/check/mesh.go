@@ -25,6 +25,8 @@ type mesh struct {
 	branchFrom time.Duration
 	// returnFrom is the second such time, after which a stranded history may rightly be the stream again.
 	returnFrom time.Duration
+	// tailFrom is the first time at which a post may have lost updates that it had sent and not acknowledged.
+	tailFrom time.Duration
 }
 
 // disk is what has happened to a node's copy of the log.
@@ -86,7 +88,7 @@ func (j *judge) playMesh() error {
 		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, logLost: -1,
 	}
 	m := &j.mesh
-	m.settled, m.branchFrom, m.returnFrom = p.world.Settled(), never, never
+	m.settled, m.branchFrom, m.returnFrom, m.tailFrom = p.world.Settled(), never, never, never
 	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1}}, j.scenario.Nodes)
 	for _, mishap := range p.mishaps {
 		if mishap.at < j.scenario.Duration {
@@ -155,7 +157,7 @@ func (p *player) noteEvent(event scenario.Event) {
 				d.wiped = event.At
 			}
 			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At) {
-				p.logLost = event.At
+				p.logLost, p.mesh.tailFrom = event.At, min(p.mesh.tailFrom, event.At)
 			}
 			if node == p.world.Post() && event.Disk == scenario.DiskOld {
 				p.rollbacks = append(p.rollbacks, event.At)

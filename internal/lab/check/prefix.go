@@ -40,10 +40,19 @@ func (j *judge) checkNumber(seq uint64, found *breaches) {
 			found.add("number %d was delivered with bytes that nobody published", seq)
 		case slices.ContainsFunc(claims[:i], differs):
 			found.add("number %d holds both update %d and another, with no branch to allow it", seq, c.update.ID)
-		case c.recovered && j.stream.born[c.term]+j.slack < j.mesh.branchFrom:
+		case c.recovered && j.stream.born[c.term]+j.slack < j.recoverableFrom(c):
 			found.add("number %d is marked as recovered, with no branch to recover it from", seq)
 		}
 	}
+}
+
+// recoverableFrom is the first time at which a term may have to publish that update again. One that no other
+// term acknowledged needs no branch: a tablet may have had it when the post lost it.
+func (j *judge) recoverableFrom(c claim) time.Duration {
+	if c.update.ack == nil || c.update.ack.Term == c.term {
+		return min(j.mesh.branchFrom, j.mesh.tailFrom)
+	}
+	return j.mesh.branchFrom
 }
 
 // mayFork reports whether two terms may give one number to different updates.

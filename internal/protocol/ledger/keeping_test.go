@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -197,4 +198,32 @@ func TestARecoveredUpdateKeepsItsFirstCursor(t *testing.T) {
 	if origins[Cursor{}] || !origins[old.accepted[200]] || !origins[old.accepted[100]] {
 		t.Fatal(origins)
 	}
+}
+
+// The update was accepted on both sides. The new post's copy rots, and the only other is away.
+func TestAStrandedUpdateThatMayLieInAHoleWaitsWhileTheRestComesBack(t *testing.T) {
+	s := newStory(t, append([][2]int{{5, 6}}, twoCamps...), 5)
+	s.partition(0, 1, 2)
+	s.takeOver(5)
+	for _, post := range []int{0, 5} {
+		if o := s.offer(post, 'k', 1, bytes.Repeat([]byte{'x'}, testCapacity)); o.Verdict != Accepted {
+			t.Fatal(o)
+		}
+		for range 4 {
+			s.publishAt(post, 250)
+		}
+	}
+	s.run(5 * time.Second)
+	s.crash(6)
+	for _, n := range s.nodes[3:6] {
+		must(t, store.Flip(n.disk, 0))
+		n.ledger.log.Read(0, nil)
+	}
+	s.partition()
+	s.run(2 * time.Minute)
+	if status := s.status(5); s.lacking(5) > 0 || status.Stranded != 1 || status.Accepted != 2001 {
+		t.Fatalf("%+v", status)
+	}
+	s.end()
+	s.expectEmptyShelves()
 }

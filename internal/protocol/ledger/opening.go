@@ -81,6 +81,7 @@ func (l *Ledger) finishOpening(now time.Duration, p *poll) {
 	}
 	silent := l.silent(l.roster.ids)
 	l.lead(now, p.opening.digest)
+	l.post.heardAll, l.post.damaged = len(silent) == 0 && !l.anyOffersMore(p), l.log.Stats().Damaged
 	l.announcePromotion(now)
 	if p.opening.promoted {
 		l.post.passedOver = silent

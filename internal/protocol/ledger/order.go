@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/rescue"
 )
 
 const (
@@ -16,9 +17,8 @@ const (
 	owedLife = 30 * time.Second
 	// maxTurnedAway bounds Ledger.turnedAway.
 	maxTurnedAway = 1 << 16
-	// mendPatience is how long recovered updates wait for a hole that may hold them to be mended.
-	// After that they are published again, since no reader could get them from there.
-	mendPatience = 30 * time.Second
+	// retryPatience is how long recovered updates wait for their publisher to bring them itself.
+	retryPatience = 30 * time.Second
 
 	nameReused = "this key or publisher's name was already used for a different update, %s: send this one and the rest under a new one"
 )
@@ -143,32 +143,35 @@ func (d *desk) findWaiting(r packet.Record) *ticket {
 	return nil
 }
 
-// offerRecovered queues an update of a stranded branch, unless the post has it already. It reports
-// false if the post cannot tell yet, and the record must then be offered again.
-func (l *Ledger) offerRecovered(now time.Duration, record packet.Record) (settled bool) {
+// offerRecovered queues an update of a stranded branch, unless the post has it already or cannot tell.
+func (l *Ledger) offerRecovered(now time.Duration, record packet.Record) rescue.Fate {
 	p := l.post
 	record.Recovered = true
-	if t := p.findWaiting(record); t != nil {
-		return t.Recovered // a retry may yet be refused
+	if t := p.findWaiting(record); t != nil && t.Recovered {
+		return rescue.Taken
+	} else if t != nil {
+		return rescue.Busy // a retry may yet be refused
 	}
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
 	owed, told := l.turnedAway[record.Publisher]
 	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
 	switch _, s := l.findUpdate(now, record); {
 	case s == present:
-		return true
-	case s == unindexed || (s == unreadable || retrying) && p.awaitsMending(now):
-		return false
+		return rescue.Taken
+	case s == unreadable && !l.holesAreFinal():
+		return rescue.InHole
+	case s == unindexed || retrying && p.awaitsRetry(now):
+		return rescue.Busy
 	}
 	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
-	return true
+	return rescue.Taken
 }
 
-// awaitsMending reports whether a hole or a retry is still worth waiting for. Those met in a row share one patience.
-func (d *desk) awaitsMending(now time.Duration) bool {
+// awaitsRetry reports whether a publisher's retry is still worth waiting for. Those met in a row share one patience.
+func (d *desk) awaitsRetry(now time.Duration) bool {
 	if now >= d.holesForgottenAt {
-		d.mendingUntil = now + mendPatience
+		d.mendingUntil = now + retryPatience
 	}
-	d.holesForgottenAt = now + mendPatience
+	d.holesForgottenAt = now + retryPatience
 	return now < d.mendingUntil
 }

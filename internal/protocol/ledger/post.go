@@ -24,7 +24,15 @@ type post struct {
 	rescuer *rescue.Rescuer
 	// passedOver lists the tablets whose answers a promotion went without.
 	passedOver []site.ID
-	reviewAt   time.Duration
+	// heardAll says that every tablet answered the term's poll, and damaged is the log's count of damage then.
+	heardAll bool
+	damaged  uint64
+	reviewAt time.Duration
+}
+
+// holesAreFinal reports that no tablet at all can fill any hole in the post's log.
+func (l *Ledger) holesAreFinal() bool {
+	return l.post.heardAll && l.post.damaged == l.log.Stats().Damaged
 }
 
 func (p *post) reviewBy(at time.Duration) { p.reviewAt = min(p.reviewAt, at) }

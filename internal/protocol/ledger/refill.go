@@ -38,6 +38,10 @@ func (l *Ledger) offersMore(v vote) bool {
 	return slices.ContainsFunc(v.sound, func(s stretch.Stretch) bool { return l.log.Missing(s.From) < l.reachIn(l.term, v.Term, s.To) })
 }
 
+func (l *Ledger) anyOffersMore(p *poll) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.answers)), l.offersMore)
+}
+
 // refill waits until the log reaches longest and has all that the voters have, and then opens the term.
 func (l *Ledger) refill(now time.Duration, longest uint64, silent []site.ID) {
 	p, revision := l.poll, l.log.Revision()
@@ -45,7 +49,7 @@ func (l *Ledger) refill(now time.Duration, longest uint64, silent []site.ID) {
 	if l.term == nil {
 		first = 0
 	}
-	short := first < longest || slices.ContainsFunc(slices.Collect(maps.Values(p.answers)), l.offersMore)
+	short := first < longest || l.anyOffersMore(p)
 	// A publisher may be retrying an update that lies in a new hole, and a silent tablet may hold it.
 	own, _, _ := message.Decode[message.Opening](l.state.Opening)
 	unsure := len(silent) > 0 && l.log.Missing(own.First) < first && !l.state.Promoted

@@ -64,7 +64,7 @@ func (h rescueHost) Load() rescue.Load {
 	}
 }
 
-func (h rescueHost) Recover(now time.Duration, record packet.Record) bool {
+func (h rescueHost) Recover(now time.Duration, record packet.Record) rescue.Fate {
 	return h.l.offerRecovered(now, record)
 }
 

@@ -31,10 +31,21 @@ const (
 // Post is the node in the term that it leads.
 type Post interface {
 	Load() Load
-	// Recover queues an update unless the post has it. After false it must be offered again.
-	Recover(now time.Duration, record packet.Record) bool
+	Recover(now time.Duration, record packet.Record) Fate
 	Sign(fields message.Fields) []byte
 }
+
+// Fate is what a post does with a stranded update.
+type Fate uint8
+
+const (
+	// Taken updates are in the post's log or its waiting room.
+	Taken Fate = iota
+	// Busy ones are to be offered again, before any that follow.
+	Busy
+	// InHole ones may be in a part of the log that is lost for now. To publish one could be to publish it twice.
+	InHole
+)
 
 // Load is how busy a post is.
 type Load struct {
@@ -64,11 +75,14 @@ func NewRescuer(shelf *Shelf, post Post) *Rescuer { return &Rescuer{shelf: shelf
 // rescue goes through one unbroken stretch of a branch, in order. A gap starts another.
 type rescue struct {
 	// Stretch starts at a block and ends at a signature. Each update within it is in the log, the waiting
-	// room or ready.
+	// room, ready or aside.
 	stretch.Stretch
 	pieces    map[uint64][]byte // unverified, from the start of the block at To
 	assembler packet.Assembler
 	ready     []packet.Record
+	// aside are the updates that were InHole. They are offered again at asideAt, and nothing is settled meanwhile.
+	aside   []packet.Record
+	asideAt time.Duration
 
 	// settled is the To of the latest settlement, and since the log's length when work went on from there.
 	settled, since uint64
@@ -94,6 +108,9 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	rs.findRescues(now)
 	blocked, busy := rs.post.Load().Blocked, false
 	for _, r := range rs.rescues {
+		if len(r.aside) > 0 && len(r.ready) == 0 && now >= r.asideAt {
+			r.ready, r.aside = r.aside, nil
+		}
 		reach := rs.reach(r)
 		resting := now < r.restUntil && (r.failedAt == 0 || reach <= r.failedAt)
 		switch {
@@ -174,8 +191,14 @@ func (rs *Rescuer) queueReady(now time.Duration, r *rescue, reach uint64) bool {
 		}
 		own := share * float64(load.Room)
 		crowded := min(load.Waiting, float64(load.Recovered)) >= own || load.Waiting >= float64(load.Room)+own
-		if crowded && load.Recovered > 0 || !rs.post.Recover(now, r.ready[0]) {
+		if crowded && load.Recovered > 0 {
 			return false
+		}
+		switch rs.post.Recover(now, r.ready[0]) {
+		case Busy:
+			return false
+		case InHole:
+			r.aside, r.asideAt = append(r.aside, r.ready[0]), now+gapPatience
 		}
 	}
 	return true
@@ -189,7 +212,7 @@ func (rs *Rescuer) settle(now time.Duration, r *rescue) bool {
 		r.since = load.Head
 		return true
 	}
-	if r.next.To != r.To && load.Recovered == 0 {
+	if r.next.To != r.To && load.Recovered == 0 && len(r.aside) == 0 {
 		r.next = message.Settlement{Stretch: r.Stretch, Term: rs.shelf.replica.Term().Term, Since: r.since, Packets: load.Head}
 	}
 	if r.next.To == r.To && load.Confirmed >= r.next.Packets {
