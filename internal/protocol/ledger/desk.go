@@ -48,6 +48,7 @@ type name struct {
 
 func (l *Ledger) newDesk() desk {
 	l.index().extend(l.term.First)
+	l.indexer.saveAt = 0
 	return desk{pace: initialPace, byName: map[name][]*ticket{}}
 }
 

@@ -185,3 +185,24 @@ func TestARetryThatMayLieInAHoleWaitsForItsMending(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyInAHoleIsStillKnownAfterAPowerLoss(t *testing.T) {
+	m := running(t, triangle)
+	m.run(time.Minute)
+	for i := range 3 {
+		m.insist(0, keyNumber(i), 1, strings.Repeat("x", testCapacity))
+	}
+	m.run(postSaveGap + time.Second)
+	for _, n := range m.nodes {
+		n.reader.paused = true
+		n.ledger.log.Withdraw(m.now, 1, 2)
+	}
+	m.run(time.Second)
+	m.powerLoss(0)
+	m.start(0)
+	m.promote(0)
+	m.awaitState(0, StateAccepting)
+	if o := m.send(0, keyNumber(1), 1, strings.Repeat("x", testCapacity)); o.Verdict != Unknown || !strings.Contains(o.Reason, "damaged") {
+		t.Errorf("%+v", o)
+	}
+}

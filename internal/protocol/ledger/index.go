@@ -17,6 +17,11 @@ const (
 	indexStep = 4096
 	// indexRest follows each step at a spare, where nobody waits for it, and indexHurry at the post.
 	indexRest, indexHurry = 40 * time.Millisecond, time.Millisecond
+	// What the index has not saved is read from the log at a start, and is forgotten if a hole has come
+	// there meanwhile. So it is saved this often at the post and at a spare, unless that would take
+	// more than one part in saveShare of the disk's time.
+	postSaveGap, spareSaveGap = 2 * time.Second, 20 * time.Second
+	saveShare, mostSaveGap    = 50, 5 * time.Minute
 	// holeCounters is how many of a publisher's counters, before its first after a hole, may lie in the hole.
 	holeCounters = 4096
 )
@@ -24,11 +29,12 @@ const (
 // indexer keeps the index of updates at a node that may become the post. The index must cover every
 // packet that the log holds: an update that it passed over would be published again when retried.
 type indexer struct {
-	*repeat.Index // nil until it is first needed
-	covered       repeat.Coverage
-	unsaved       uint64 // packets covered since the last save
-	dueAt         time.Duration
-	restUntil     time.Duration // after a failed write
+	*repeat.Index   // nil until it is first needed
+	covered         repeat.Coverage
+	unsaved         uint64 // packets covered since the last save
+	dueAt           time.Duration
+	restUntil       time.Duration // after a failed write
+	savedAt, saveAt time.Duration // when the last save began, and the soonest for the next
 
 	lastFound uint64   // the packet in which a search last ended
 	blocks    []uint64 // scratch
@@ -66,7 +72,10 @@ func (l *Ledger) noteReleased(now time.Duration, from, to uint64) {
 	x := l.index()
 	x.extend(from)
 	x.covered.End, x.unsaved = max(x.covered.End, to), x.unsaved+to-from
-	l.saveIndex(now)
+	// The batch's own round comes first.
+	if x.dueAt = min(x.dueAt, max(x.saveAt, now+roundPatience)); x.Full() || x.unsaved >= checkpointGap {
+		l.saveIndex(now)
+	}
 }
 
 // indexFailed has the whole log read again if the index has lost what it knew.
@@ -181,16 +190,24 @@ func (x *indexer) suspectHole(hole uint64, after packet.Packet) {
 // saveIndex starts a save if one is due, and moves it on by one job.
 func (l *Ledger) saveIndex(now time.Duration) {
 	x := &l.indexer
-	if !x.Saving() && (x.Full() || x.unsaved >= checkpointGap) {
+	switch {
+	case x.Saving() || x.unsaved == 0 && !x.Full():
+	case x.Full() || x.unsaved >= checkpointGap || now >= x.saveAt:
 		x.Save(x.covered)
-		x.unsaved = 0
+		x.unsaved, x.savedAt = 0, now
+	default:
+		x.dueAt = min(x.dueAt, x.saveAt)
 	}
 	if now < x.restUntil {
 		x.dueAt = min(x.dueAt, x.restUntil)
 		return
 	}
 	x.Step(func(now time.Duration, err error) {
-		if x.dueAt = now; err != nil {
+		gap := spareSaveGap
+		if l.post != nil {
+			gap = postSaveGap
+		}
+		if x.dueAt, x.saveAt = now, now+min(max(gap, saveShare*(now-x.savedAt)), mostSaveGap); err != nil {
 			x.restUntil = now + diskRetry
 			l.indexFailed(now, err)
 		}
