@@ -138,8 +138,7 @@ func BenchmarkStream(b *testing.B) {
 func BenchmarkLongLog(b *testing.B) {
 	s := newSolo(b, 0)
 	body := bytes.Repeat([]byte{7}, packet.Capacity)
-	// It stops just short of a checkpoint, which leaves the most to read.
-	for s.Delivered() < uint64(*longLog) || s.indexer.unsaved+4000 < checkpointGap {
+	for s.Delivered() < uint64(*longLog) {
 		s.publish(2000, body)
 	}
 	total := s.Delivered()

@@ -170,12 +170,13 @@ func TestPostStartsFromItsCheckpoint(t *testing.T) {
 	p := m.publisher('a')
 	p.window = 2000
 	p.publish(checkpointGap + 3000)
-	m.run(time.Second)
+	m.run(postSaveGap + time.Second)
 	m.powerLoss(0)
 	m.start(0)
+	reads := m.countReads(0)
 	m.awaitState(0, StateAccepting)
-	if x := &m.nodes[0].ledger.indexer; x.unsaved > 3000 || x.Saving() {
-		t.Error("the checkpoint was not used")
+	if *reads > 3000 {
+		t.Errorf("the checkpoint was not used: the post made %d reads", *reads)
 	}
 	for _, counter := range []uint64{1, p.total} {
 		if outcome := m.offer(0, 'a', counter, p.body(counter)); outcome.Cursor != p.accepted[counter] {

@@ -149,9 +149,17 @@ func TestADamagedIndexIsMadeAgainFromTheLog(t *testing.T) {
 	m := running(t, triangle)
 	m.publishKeys(count)
 	m.run(time.Second)
-	file, err := m.nodes[0].disk.Open("index-000001", false)
+	names, err := m.nodes[0].disk.List()
 	must(t, err)
-	must(t, file.Truncate(5000))
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "index-") })
+	if len(names) == 0 {
+		t.Fatal("the index has no files")
+	}
+	for _, name := range names {
+		file, err := m.nodes[0].disk.Open(name, false)
+		must(t, err)
+		must(t, file.Truncate(10))
+	}
 	m.expectKeys(count)
 }
 
@@ -192,6 +200,7 @@ func TestAKeyInAHoleIsStillKnownAfterAPowerLoss(t *testing.T) {
 	for i := range 3 {
 		m.insist(0, keyNumber(i), 1, strings.Repeat("x", testCapacity))
 	}
+	m.publisher('a').publish(2 * packet.BlockSize)
 	m.run(postSaveGap + time.Second)
 	for _, n := range m.nodes {
 		n.reader.paused = true

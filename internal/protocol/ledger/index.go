@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// checkpointGap is how many packets a start of the post may have to read.
-	checkpointGap = 1 << 16
 	// indexStep is how many packets are read before the node sees to its links again.
 	indexStep = 4096
 	// indexRest follows each step at a spare, where nobody waits for it, and indexHurry at the post.
@@ -31,7 +29,7 @@ const (
 type indexer struct {
 	*repeat.Index   // nil until it is first needed
 	covered         repeat.Coverage
-	unsaved         uint64 // packets covered since the last save
+	unsaved         bool // it covers more than the last save did
 	dueAt           time.Duration
 	restUntil       time.Duration // after a failed write
 	savedAt, saveAt time.Duration // when the last save began, and the soonest for the next
@@ -71,9 +69,9 @@ func (x *indexer) extend(end uint64) {
 func (l *Ledger) noteReleased(now time.Duration, from, to uint64) {
 	x := l.index()
 	x.extend(from)
-	x.covered.End, x.unsaved = max(x.covered.End, to), x.unsaved+to-from
+	x.covered.End, x.unsaved = max(x.covered.End, to), true
 	// The batch's own round comes first.
-	if x.dueAt = min(x.dueAt, max(x.saveAt, now+roundPatience)); x.Full() || x.unsaved >= checkpointGap {
+	if x.dueAt = min(x.dueAt, max(x.saveAt, now+roundPatience)); x.Full() {
 		l.saveIndex(now)
 	}
 }
@@ -168,7 +166,7 @@ func (l *Ledger) readGap(at int, from uint64, limit int) (tried int) {
 	if n > from {
 		left := []repeat.Span{{From: gap.From, To: from}, {From: n, To: gap.To}}
 		left = slices.DeleteFunc(left, func(s repeat.Span) bool { return s.From == s.To })
-		x.covered.Gaps, x.unsaved = slices.Replace(x.covered.Gaps, at, at+1, left...), x.unsaved+n-from
+		x.covered.Gaps, x.unsaved = slices.Replace(x.covered.Gaps, at, at+1, left...), true
 	}
 	return tried
 }
@@ -191,10 +189,10 @@ func (x *indexer) suspectHole(hole uint64, after packet.Packet) {
 func (l *Ledger) saveIndex(now time.Duration) {
 	x := &l.indexer
 	switch {
-	case x.Saving() || x.unsaved == 0 && !x.Full():
-	case x.Full() || x.unsaved >= checkpointGap || now >= x.saveAt:
+	case x.Saving() || !x.unsaved && !x.Full():
+	case x.Full() || now >= x.saveAt:
 		x.Save(x.covered)
-		x.unsaved, x.savedAt = 0, now
+		x.unsaved, x.savedAt = false, now
 	default:
 		x.dueAt = min(x.dueAt, x.saveAt)
 	}

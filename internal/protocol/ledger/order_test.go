@@ -10,6 +10,9 @@ import (
 	"tidecast/internal/base/vfs"
 )
 
+// checkpointGap is a log so long that a start must not read it all.
+const checkpointGap = 1 << 16
+
 func TestAnUpdateHalfPackedWhenTheWitnessesLeaveIsAnswered(t *testing.T) {
 	m := running(t, triangle)
 	m.after(10*hop, func() { m.halted = true }) // so all that is packed gets confirmed
@@ -84,6 +87,17 @@ func TestAPublisherThatStartsItsInputAgainGetsEveryNumber(t *testing.T) {
 	}
 }
 
+func (m *mesh) countReads(id int) *int {
+	reads := new(int)
+	m.nodes[id].disk.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			*reads++
+		}
+		return nil
+	})
+	return reads
+}
+
 var retryAfter = flag.Uint64("retry-after", checkpointGap+3000, "how many packets TestASpareKnowsEveryUpdateInALongLog publishes")
 
 func TestASpareKnowsEveryUpdateInALongLog(t *testing.T) {
@@ -96,22 +110,16 @@ func TestASpareKnowsEveryUpdateInALongLog(t *testing.T) {
 	p := m.publisher('a')
 	p.window = 2000
 	p.publish(*retryAfter)
-	m.run(10 * time.Second)
+	m.run(spareSaveGap + 5*time.Second)
 	m.powerLoss(0, 3)
 	m.start(3)
-	reads := 0
-	m.nodes[3].disk.SetFault(func(op vfs.Op, _ string) error {
-		if op == vfs.OpRead {
-			reads++
-		}
-		return nil
-	})
+	reads := m.countReads(3)
 	m.promote(3)
 	m.awaitState(3, StateAccepting)
 	if outcome := m.offer(3, 'a', 1, p.body(1)); outcome.Cursor != p.accepted[1] {
 		t.Errorf("the retry of update 1: %+v", outcome)
 	}
-	if reads > checkpointGap {
-		t.Errorf("the spare had no checkpoint, and made %d reads", reads)
+	if *reads > checkpointGap/2 {
+		t.Errorf("the spare had no checkpoint, and made %d reads", *reads)
 	}
 }

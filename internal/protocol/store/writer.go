@@ -58,6 +58,7 @@ func (w *writer) commit(b *batch) error {
 		if err != nil {
 			return err
 		}
+		w.prepareNext(b, segment)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package repeat
 
 import (
 	"encoding/json"
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +53,6 @@ const (
 	merging stage = iota
 	naming
 	recording
-	sweeping
 )
 
 // Open returns what was last saved. An index that cannot be read is an empty one: it is only a short cut.
@@ -124,19 +122,17 @@ func (x *Index) Step(done store.Done) {
 	case naming:
 		x.disk.Run(x.folder.SyncDir, then(func() { s.stage++ }))
 	case recording:
-		x.record(manifest{manifestVersion, s.coverage, x.tables}, then(func() { s.stage++ }))
-	case sweeping:
-		tables := slices.Clone(x.tables)
-		x.disk.Run(func() error { return sweep(x.folder, tables) }, then(func() { x.saving = nil }))
+		x.record(manifest{manifestVersion, s.coverage, x.tables}, then(func() { x.saving = nil }))
 	}
 }
 
 func (x *Index) mergeStep(s *save, then func(next func()) store.Done) {
-	id, m, inputs := x.lastID+1, s.merge, slices.Clone(x.tables[s.kept:])
+	id, m, tables := x.lastID+1, s.merge, slices.Clone(x.tables)
 	var finished bool
 	x.disk.Run(func() (err error) {
 		if m == nil {
-			m = newMerge(x.folder, id, s.frozen, inputs)
+			sweep(x.folder, tables)
+			m = newMerge(x.folder, id, s.frozen, tables[s.kept:])
 		}
 		if finished, err = m.step(); err != nil {
 			_ = x.folder.Remove(m.out.name()) // a full disk needs the room; failing that, the next sweep takes it
@@ -163,14 +159,13 @@ func (x *Index) record(m manifest, done store.Done) {
 	x.manifest.Set(data, done)
 }
 
-// sweep removes the files that the manifest does not name.
-func sweep(folder vfs.FS, tables []table) error {
-	names, err := folder.List()
+// sweep removes the files that the last save left behind. What it fails to remove, it meets again.
+func sweep(folder vfs.FS, tables []table) {
+	names, _ := folder.List()
 	for _, name := range names {
 		named := slices.ContainsFunc(tables, func(t table) bool { return t.name() == name })
 		if name == oldCheckpoint || strings.HasPrefix(name, tablePrefix) && !named {
-			err = errors.Join(err, folder.Remove(name))
+			_ = folder.Remove(name)
 		}
 	}
-	return err
 }
