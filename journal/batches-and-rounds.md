@@ -67,6 +67,12 @@ from 1.8% to 1.5%. The p99 delay on `steady` rose from 0.48 to 0.50 s with batch
 With a sync of 400 ms, a node's log and its state take turns on one disk. A sync that was queued behind the other missed all that
 came meanwhile, and the lazy save and the scrub each took a turn too. The post and witnesses now give the disk one job at a time.
 
+Each extra sync idles the links for as long, and two that meet the same packets add up. So a save of the index takes three turns,
+not four, at a time that has nothing to do with segments, and the next segment's file is made half a segment early. On that scenario the
+two took p99 from 5.5 s to 4.0 and then 3.3. Spreading a save's syncs far apart made it worse (up to 4.9 s): each could then meet a
+segment's end. Running the log's and the state's syncs side by side would halve the waits in the simulator, but only by assuming that
+a slow card can do two at once.
+
 Admission stopped when a batch was 5 s unconfirmed, and refusals began at 6 s. Both now count from the measured trip, as round a long
 loop 4 s is usual. The window went from 8 MiB (4 in the simulator) to 16 for the same reason.
 

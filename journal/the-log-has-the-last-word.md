@@ -34,6 +34,13 @@ busy machine.
 A damaged file of the index has the whole log read again, and meanwhile the post takes nothing new: about 13 minutes for 80 GB at the
 pace of a spare, by arithmetic. The index is at most 1.4% of the disk, so I did not keep two copies.
 
+## Holes
+
+I first saved the index every 65,536 packets, as the old table was. The audit then rotted a keyed update on every disk in reach and
+restarted the post, which read its log round the hole and took the retry for new. The post now saves within 2 s, and a spare within 20.
+A hole that was never indexed is blamed for the counters just before the first ones after it, which covers a stream. A lone key in
+such a hole cannot be told from a new one, and refusing every new key would let one block stop the site.
+
 ## Other content under a taken counter
 
 It is refused, as documented, with one exception. If the only twin is a recovered update, the offer is taken. Otherwise a heal would

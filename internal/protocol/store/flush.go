@@ -78,7 +78,7 @@ func (l *Log) flush() {
 // gather copies out what is dirty, since the loop goes on changing memory while the job runs. After
 // a failure it takes one chunk only: a full disk is asked often, and must be cheap to ask.
 func (l *Log) gather(buffer *[]byte) *batch {
-	b := &batch{trimmed: l.trimmed, erase: l.erase, waiting: l.waiting, freeing: l.freeing}
+	b := &batch{trimmed: l.trimmed, erase: l.erase, waiting: l.waiting, awaited: len(l.waiting) > 0, freeing: l.freeing}
 	l.erase, l.waiting, l.freeing = nil, nil, 0
 	var dirty []*chunk
 	for _, c := range l.memory.order {

@@ -15,6 +15,7 @@ type batch struct {
 	packets  spans
 	slots    []byte // those packets' slots, end to end
 	complete spans  // segments that this fills
+	awaited  bool   // somebody waited for it as it began
 
 	// Only the loop uses these.
 	partial bool // some dirty packets were left out
@@ -55,10 +56,12 @@ func (w *writer) commit(b *batch) error {
 			}
 			return w.seal(file)
 		})
+		if err == nil {
+			err = w.prepareNext(b, segment)
+		}
 		if err != nil {
 			return err
 		}
-		w.prepareNext(b, segment)
 	}
 	return nil
 }
