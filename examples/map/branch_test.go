@@ -1,13 +1,10 @@
 package main
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidecast"
-	"tidecast/internal/base/site"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -15,7 +12,7 @@ import (
 func TestABridgeClosedAtTheNewPostStaysClosedAfterTheHeal(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.Start(t, 5)
-	post, onBranch, onStream := mesh.Nodes[0], newAtlas(), newAtlas()
+	onBranch, onStream := newAtlas(), newAtlas()
 	publish(t, mesh, unit("road", "DRY", 5, 51)+"\nradio check")
 	for _, node := range mesh.Nodes[3:] {
 		node.Await("the shared updates", func(s tidecast.Status) bool { return s.Delivered == 2 })
@@ -23,20 +20,7 @@ func TestABridgeClosedAtTheNewPostStaysClosedAfterTheHeal(t *testing.T) {
 	}
 	publish(t, mesh, unit("bridge", "OPEN", 5, 51)+"\n"+unit("road", "FLOODED", 5, 51)+"\n"+point("a call"))
 	followUntil(t, mesh.Nodes[1].HTTP, onBranch, func(s state) bool { return s.Seq == 5 })
-	for _, node := range mesh.Nodes {
-		node.Stop()
-	}
-	if err := os.RemoveAll(filepath.Join(post.Config.Dir, site.LogFolder)); err != nil {
-		t.Fatal(err)
-	}
-	for _, i := range []int{0, 3, 4} {
-		mesh.StartNode(i)
-	}
-	post.Await("two answers", func(s tidecast.Status) bool { return len(s.Unanswered) == 2 })
-	if err := post.Promote(); err != nil {
-		t.Fatal(err)
-	}
-	post.Await("its term", func(s tidecast.Status) bool { return s.Accepting })
+	mesh.Strand(3, 4)
 	publish(t, mesh, unit("bridge", "CLOSED", 5, 51))
 	mesh.StartNode(1)
 

@@ -87,7 +87,6 @@ func TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew(t *testing.T) {
 // The post loses its disk while the only other holders of the last updates are away.
 func TestClientsOnBothSidesOfABranchEndWithTheNewPostsWord(t *testing.T) {
 	mesh := meshtest.Start(t, 5)
-	post := mesh.Nodes[0]
 	publish(t, mesh, "radio check")
 	for _, node := range mesh.Nodes[3:] {
 		awaitUpdate(node, 1)
@@ -97,19 +96,7 @@ func TestClientsOnBothSidesOfABranchEndWithTheNewPostsWord(t *testing.T) {
 	awaitUpdate(mesh.Nodes[1], 3)
 	onBranch := connect(t, mesh.Nodes[1])
 	onBranch("open", "flooded")
-	for _, node := range mesh.Nodes {
-		node.Stop()
-	}
-	if err := os.RemoveAll(filepath.Join(post.Config.Dir, site.LogFolder)); err != nil {
-		t.Fatal(err)
-	}
-	for _, i := range []int{0, 3, 4} {
-		mesh.StartNode(i)
-	}
-	post.Await("two answers", func(s tidecast.Status) bool { return len(s.Unanswered) == 2 })
-	if err := post.Promote(); err != nil {
-		t.Fatal(err)
-	}
+	mesh.Strand(3, 4)
 	onStream := connect(t, mesh.Nodes[3])
 	publish(t, mesh, eventText("bridge", "closed", time.Hour))
 	onStream("closed")
