@@ -55,5 +55,6 @@ messages from idle nodes.
 
 ## What is left
 
-Where no neighbour offers a gap and the stream fills every link, the gap closes at one frame in a hundred. The cure is for the governor to count it as a backlog.
+Where no neighbour offers a gap and the stream fills every link, the gap closes at one frame in a hundred. The cure is for the governor to count it as a backlog,
+which needs the courier's gains in its measure of intake. The campaign meets this on about one seed in 2,000, with quotas of a few small segments (603171, 603525).
 A tablet that lies about a path can delay history, though never falsify it.

@@ -80,10 +80,18 @@ func (l *Ledger) shed(now time.Duration) {
 			h.plan.Advance(head, l.Revoked)
 		}
 	}
+	reader, reading := l.hindmostReader(now)
 	needed, limit := min(awaited, l.mark.packets), uint64(courier.None)
-	if reader, ok := l.hindmostReader(now); ok && len(held) >= int(room) && reader+size < needed {
-		// History that came faster than its reader takes it would be shed unread.
-		needed, limit = reader+size, reader-reader%size+keep.Recent*size
+	if len(held) >= int(room) {
+		// On a full disk, history that came further ahead than this would be shed unread and fetched again.
+		if awaited < h.passed {
+			limit = awaited - awaited%size + size
+		}
+		if reading && reader+size < needed {
+			needed, limit = reader+size, reader-reader%size+keep.Recent*size
+		}
+	}
+	if limit != courier.None {
 		h.shedAt = now + shedGap/10
 	}
 	h.crowded = needed < min(l.frontier(), l.mark.packets)
