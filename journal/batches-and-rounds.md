@@ -48,7 +48,8 @@ The last packet stays open until its batch leaves, and later small updates go in
 These leave out a stream's first second, in which it still counts as a waiter. `BenchmarkWear` has it in, and reads 0.15 higher. I
 took that for a fault at the witness, and wrote a second rule against it, which gained 0.04 at most and is gone.
 
-One to 64 waiters got 257, 29, 43, 114 and 911 a second at 1, 2, 3, 8 and 64; now 317, 391, 560, 1,313 and 5,814. A far tablet
+One to 64 waiters got 257, 29, 43, 114 and 911 a second at 1, 2, 3, 8 and 64; now 317, 391, 560, 1,313 and 5,814, under
+the same governor. A far tablet
 checks 28 signatures a second in place of 42, but that is 0.1% of a core. A witness's CPU fell from 4.5% to 2.8%, a far tablet's
 from 1.8% to 1.5%. The p99 delay on `steady` rose from 0.48 to 0.50 s with batches of 30 ms.
 
@@ -60,6 +61,7 @@ from 1.8% to 1.5%. The p99 delay on `steady` rose from 0.48 to 0.50 s with batch
 | Releasing packets often and signing seldom | A stream that stops leaves packets with no signature to follow, unless the last is always held back. |
 | Hurrying while few updates are open | Any threshold has a number of waiters at which one more makes the total fall. |
 | Writing zeros ahead, so that a sync needs no journal | It doubles the data: 2.6 at a witness. |
+| Receipts that take the next frame, in place of within 50 ms | No gain to be seen on ten sites with the far radio: median p99 2.9 s against 3.1, worst 4.3 against 3.8. |
 | Rounds of 120 ms | 0.562 s on `steady` against 0.545 (under a draft of the next scheduler), for flash that was within its target. |
 
 ## Slow disks and late answers
