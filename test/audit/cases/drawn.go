@@ -3,6 +3,7 @@ package cases
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -46,7 +47,12 @@ func upheaval(s *site, badDisks int) {
 	s.publish(spare, "last")
 	stream := s.whole(s.all()...)
 	for _, r := range readers {
-		r.awaitStream(stream.updates)
+		// The only good copy of a damaged packet may have been on another island when this reader came to it.
+		gaps := r.awaitUpdate("last").gaps
+		expect(badDisks > 0 || len(gaps) == 0, "with no bad disk, the reader at node %d has %v", r.node, r.now())
+		r.awaitStream(slices.DeleteFunc(slices.Clone(stream.updates), func(u event) bool {
+			return slices.ContainsFunc(gaps, func(gap event) bool { return gap.Seq <= u.Seq && u.Seq < gap.First })
+		}))
 	}
 }
 

@@ -53,6 +53,7 @@ func (v *view) take(e event) {
 	case "branch":
 		v.branches++
 		v.updates = slices.DeleteFunc(v.updates, func(u event) bool { return u.Seq > numberOf(e.Resume) })
+		v.gaps = slices.DeleteFunc(v.gaps, func(gap event) bool { return gap.Seq > numberOf(e.Resume) })
 		v.cursor = strconv.Itoa(0)
 		if e.Resume != "" {
 			v.cursor = e.Resume
