@@ -7,6 +7,8 @@ const (
 	floorRise = 0.2e-3
 	// surelyTaken is the share of the measured air time that a frame surely takes.
 	surelyTaken = 0.99
+	// A bucket is looked for where the tolerance is under half a frame, or under widestTolerance.
+	widestTolerance = 7.5e-3
 	// mostBurst is the most frames that a shaper is believed to let through at once.
 	mostBurst = 128
 )
@@ -47,7 +49,7 @@ func (m *meter) tookTokens(delay, wait, air float64) bool {
 	}
 	// A radio that gets a little faster spares frames too, and is then measured as faster.
 	b.shaped = (b.shaped || spared) && math.Abs(m.air-b.air) < precise*b.air &&
-		!b.moved && m.measured && m.air >= negligible && tolerance < max(m.air/2, standing.Seconds())
+		!b.moved && m.measured && m.air >= negligible && tolerance < max(m.air/2, widestTolerance)
 	b.tokens = b.shaped && !queued
 	return b.tokens
 }

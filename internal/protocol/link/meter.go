@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/radio"
-	"tidecast/internal/protocol/wire"
 )
 
 // Times in the meter are in seconds.
@@ -17,10 +16,6 @@ const (
 	unknown = 50e-3
 	// In a second, the base wanders by baseWander, and the air time by airWander of itself.
 	baseWander, airWander = 0.3e-3, 0.002
-	// The jitter's deviation starts at firstJitter, and is averaged over jitterMemory arrivals.
-	minJitter, firstJitter, jitterMemory = 0.2e-3, 5e-3, 100
-	// Surprises beyond alarmSlack deviations add up, and at alarmLevel the link is taken to have changed.
-	alarmSlack, alarmLevel = 0.75, 7.5
 	// An air time is precise within that share of itself, or within negligible, and rough within that share.
 	precise, rough, negligible = 0.06, 0.25, 0.1e-3
 	// A radio is taken to hold radioFrames, or radioTime of frames on a fast link.
@@ -155,54 +150,6 @@ func hidden(air float64) float64 { return max(2*air, min(radioFrames*air, 10e-3)
 func (m *meter) dataAir() (air, deviation float64) {
 	air, variance, _ := m.project(&vector{airTime: 1, perByte: longerThanTypical(m.dataBytes)})
 	return min(max(air, minAir), maxAir), math.Sqrt(variance)
-}
-
-// arrived takes in when the last frame arrived. It left gap after the one before, and was expected to wait so long.
-func (m *meter) arrived(frame *departure, gap, wait float64) {
-	const tick = float64(wire.Tick) / float64(time.Second)
-	expected := int64(m.sentAt/wire.Tick) + int64(m.mean[base]/tick)
-	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - m.sentAt.Seconds()
-	m.jitter = max(min(m.jitter, m.longTrip*m.longTrip/4), minJitter*minJitter)
-	// A delay that a long pause does nothing to shorten is no queue.
-	if late, _ := m.surprise(delay, m.jitter); m.timed == 0 || m.staleBase && gap > maxAir && late > gap/2 {
-		m.change()
-		m.mean[base], m.mean[finish], m.bucket = delay, 0, bucket{floor: delay}
-	}
-	if m.timed++; m.tookTokens(delay, wait, m.airOf(frame.bytes)) {
-		m.mean[base], m.mean[finish] = m.bucket.floor-m.air, m.air
-		m.forget(base, minJitter)
-		m.forget(finish, 0)
-		m.loss.commit()
-		return
-	}
-	m.ceiling.waited(delay-m.bucket.floor, m.air)
-	m.weigh(delay)
-	if below := delay + 2*math.Sqrt(m.jitter) - m.mean[base]; below < 0 && m.staleBase {
-		m.mean[base], m.mean[finish] = m.mean[base]+below, m.mean[finish]-below
-	}
-}
-
-// weigh corrects the filter by a delay, and starts it afresh once delays show that the link has changed.
-func (m *meter) weigh(delay float64) {
-	late, variance := m.surprise(delay, m.jitter)
-	deviation := math.Sqrt(variance)
-	// One late arrival is more likely a stall than a change.
-	surprise := min(max(late/deviation, -sure), sure)
-	m.later, m.sooner = max(m.later+surprise-alarmSlack, 0), max(m.sooner-surprise-alarmSlack, 0)
-	// A radio that is that far behind may have dropped frames, and must be spared more at once.
-	if surprise == sure && late > radioTime/2 {
-		m.loss.discard()
-		m.later += sure - alarmSlack*3/2
-	} else {
-		m.loss.commit()
-	}
-	if max(m.later, m.sooner) > alarmLevel {
-		m.change()
-		m.correct(&delayWeights, late, m.jitter)
-		return
-	}
-	m.correct(&delayWeights, surprise*deviation, m.jitter)
-	m.jitter *= 1 + m.jitter/variance/min(m.timed+2, jitterMemory)*(surprise*surprise-1)
 }
 
 // crossed says that so many frames of data went there, and word came back, in that time.
