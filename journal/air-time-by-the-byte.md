@@ -1,5 +1,7 @@
 # Radios that charge by the byte
 
+[A later design](a-filter-for-link-rates.md) replaced this one.
+
 ## The problem
 
 The scenarios' radio charges every frame alike, and the [link meter](link-rates.md) was built on that. Real radios charge a fixed

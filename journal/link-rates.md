@@ -1,5 +1,7 @@
 # Learning a link's rate, and keeping its queue empty
 
+[A later design](a-filter-for-link-rates.md) replaced this one.
+
 ## The problem
 
 Quotas need each link's goodput to about 1%. The radio never says it, and queues 32 frames, which is 0.8 s on a slow link. A frame

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 )
 
 // LockName is the file that OpenFolder adds to a directory.
@@ -127,7 +126,7 @@ func (f *Folder) Close() (err error) {
 }
 
 func (f *Folder) Open(name string, create bool) (File, error) {
-	flags := os.O_RDWR | syscall.O_NONBLOCK // which means nothing to a file, and spares package os four calls
+	flags := os.O_RDWR
 	if create {
 		if err := f.prepare(); err != nil {
 			return nil, err
