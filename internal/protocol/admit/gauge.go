@@ -45,10 +45,10 @@ type neighbour struct {
 }
 
 // Own is what a node knows of itself. Past its prefix it holds Partial in mixtures, and Ahead in its
-// store. Inflow is what its links carry in all, or 0 until they are measured.
+// store. Narrowest and Inflow are what its slowest link and all its links carry, or 0 until they are measured.
 type Own struct {
 	Partial, Ahead uint64
-	Inflow         float64
+	Narrowest, Inflow float64
 	Post, Impaired bool
 }
 
@@ -140,7 +140,7 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 	case own.CatchingUp:
 		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, g.catchUp.reach
 	case own.Stamp > 0:
-		g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: min(own.Prefix+max(self.Partial, self.Ahead), own.Head), Echo: own.Stamp, Inflow: self.Inflow}
+		g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: min(own.Prefix+max(self.Partial, self.Ahead), own.Head), Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
 	}
 	g.gather(now, self.Post)
 }
@@ -225,6 +225,9 @@ func merge(worst, other *wire.Worst) {
 		worst.Laggard, worst.Lag = other.Laggard, other.Lag
 	}
 	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
+	if lower(other.Narrowest, worst.Narrowest) {
+		worst.Narrowest = other.Narrowest
+	}
 	if lower(other.Inflow, worst.Inflow) {
 		worst.Inflow = other.Inflow
 	}

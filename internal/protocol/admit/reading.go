@@ -19,7 +19,7 @@ func (t *trend) growth() float64 { return t.value - t.past }
 type reading struct {
 	made float64 // the rate admitted
 	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut. peak is its recent best.
-	carried, peak float64
+	carried, lately, peak float64
 	held, stamped trend
 	// bound is the least that any node's own links bring it. No cut is wider.
 	bound, usualBound float64
@@ -27,6 +27,9 @@ type reading struct {
 	trip  float64 // to the worst tablet and back
 	queue float64 // the longest that stands at a link
 	lag   float64 // of the worst prefix
+	backlog float64 // of the worst rank
+	// calm is the time since the site last changed, and unsettled how long it has kept changing.
+	calm, unsettled float64
 	// usual is the packets that the worst tablet is normally not known to hold, and fill the share of the window that they now take.
 	usual, fill float64
 }
@@ -35,7 +38,10 @@ type reading struct {
 func (r *reading) flow() float64 { return max(r.peak, leastPace) }
 
 // follow takes in a pulse. The peak fades only once the capacity is known, or while the window is full.
-func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64, known bool) {
+func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64, phase phase) {
+	if r.calm, r.unsettled = secondsBetween(pulse.Changed, pulse.Stamp), r.unsettled+dt; r.calm > calmTime {
+		r.unsettled = 0
+	}
 	smooth(&r.made, admitted, dt, carriedMemory)
 	if r.bound = total; lower(inflowSlack*pulse.Inflow, total) {
 		r.bound = inflowSlack * pulse.Inflow
@@ -51,25 +57,29 @@ func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64,
 		r.carried = min(r.carried, total)
 	}
 	switch {
+	case phase == tracking:
+		smooth(&r.peak, r.carried, dt, trackMemory)
 	case r.fill > 1 && r.carried < collapse*r.peak:
 		smooth(&r.peak, r.carried, dt, fullMemory+fullTrips*r.trip)
-	case known:
+	case phase == cruising:
 		smooth(&r.peak, r.carried, dt, peakMemory)
 	}
 	r.peak = max(r.peak, r.carried)
+	smooth(&r.lately, r.carried, dt, latelyMemory)
 	flow := r.flow()
 	smooth(&r.lag, min(float64(pulse.Lag)/flow, 4*mostLag), dt, 1)
 
 	// The window bounds what is admitted before an overload shows. It is in seconds of what the mesh carries, but
 	// never so many packets more than usual that the slowest link could not clear them in a minute.
 	outstanding := float64(pulse.Head - held)
+	r.backlog = outstanding/flow - r.trip
 	smooth(&r.usual, outstanding, dt, usualMemory)
-	least := blind
-	if known {
+	least, surge := max(blind, pulse.Narrowest/4), max(mostSurge, flow/4, pulse.Narrowest/4)
+	if phase != seeking {
 		least = packet.BlockSize
 	}
 	window := flow*r.trip + max(least+flow, windowTime*flow)
-	r.fill = outstanding / min(window, r.usual+max(mostSurge, flow/4))
+	r.fill = outstanding / min(window, r.usual+surge)
 }
 
 func (r *reading) followWorst(dt, held, echo, trip float64) {

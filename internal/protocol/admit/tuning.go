@@ -42,11 +42,12 @@ const (
 	// headroom is the multiple of a load that fits for which links plan.
 	headroom = 1.05
 
-	// A search starts at opening, which it gives up over openingMemory if the window fills, and plans for stretch
+	// A search starts at firstGuess, which it gives up over guessMemory if the window fills, and plans for stretch
 	// times the peak. It ends, at above times the peak, when that has not risen by growth for plateauTrips and
-	// plateauTime, or for grossWait of that with a grossShortfall.
-	opening        = 1.07 * assume.Stream
-	openingMemory  = 0.3
+	// plateauTime, or for grossWait of that with a grossShortfall. Until thoroughUntil after a change it waits
+	// thoroughWait longer.
+	firstGuess     = 1.07 * assume.Stream
+	guessMemory    = 0.3
 	stretch        = 1.3
 	above          = 1.03
 	growth         = 1.07
@@ -54,17 +55,24 @@ const (
 	plateauTime    = 1.0
 	grossShortfall = 0.05
 	grossWait      = 0.4
-	// From thoroughFrom to thoroughUntil after a change, it waits thoroughWait longer.
-	thoroughFrom  = 2.0
-	thoroughUntil = 30.0
-	thoroughWait  = 2.0
-	// Another starts doubtTime after a change, when the mesh carries under collapse of the capacity, or when
-	// the capacity or its bound has risen by surprise.
-	doubtTime = 4.0
-	collapse  = 0.55
-	surprise  = 1.15
+	thoroughUntil  = 30.0
+	thoroughWait   = 2.0
+	// Cruising ends when the mesh carries under collapse of the capacity, or when that or its bound has risen by surprise.
+	collapse = 0.55
+	surprise = 1.15
 	// A tablet that has set the pace for stragglerTime while catching up has shown its own capacity.
 	stragglerTime = 3.0
+
+	// Until the site has been still for calmTime, the post keeps trackedBacklog waiting, makes good an error in
+	// trackTime, and plans for trackedStretch times what is carried. After longestTrack it seeks anyway.
+	calmTime       = 5.0
+	trackedBacklog = 1.2
+	trackTime      = 2.5
+	trackedStretch = 1.08
+	trackMemory = 4.0
+	latelyMemory = 0.7
+	trackFloor = 0.4
+	longestTrack   = 30.0
 
 	// A shortfall takes sensing to show at a link. For aftermath turns, it may be left over from the search.
 	sensing   = 0.7

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -87,7 +88,7 @@ func (n *Node) followStream() (due time.Duration) {
 
 // review is the slow part of a step.
 func (n *Node) review(leads bool) {
-	var total float64
+	total, narrowest := 0.0, math.Inf(1)
 	measured := true
 	for _, p := range n.ports {
 		if p == nil || !p.joined {
@@ -99,7 +100,7 @@ func (n *Node) review(leads bool) {
 		}
 		view := &n.view.Links[p.number]
 		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
-		total += view.Goodput
+		total, narrowest = total+view.Goodput, min(narrowest, view.Goodput)
 		measured = measured && p.sent.Measured()
 		if p.trading {
 			n.gauge.Queued(p.number, n.policy.Pressure(p.number))
@@ -107,8 +108,8 @@ func (n *Node) review(leads bool) {
 	}
 	prefix := n.gauge.Pulse.Prefix
 	self := admit.Own{Partial: n.policy.Partial(), Ahead: n.ledger.Count(prefix), Post: leads, Impaired: n.ledger.Impaired()}
-	if n.reviewedAt = n.now; measured {
-		self.Inflow = total
+	if n.reviewedAt = n.now; measured && total > 0 {
+		self.Narrowest, self.Inflow = narrowest, total
 	}
 	n.gauge.Update(n.now, self)
 	if leads {

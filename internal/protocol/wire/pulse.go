@@ -55,8 +55,9 @@ type Worst struct {
 	// Queue is the seconds that a link needs for what it owes within its quotas, and Shortfall the share of a
 	// link that goes on making up for quotas that fell short.
 	Queue, Shortfall float64
-	// Inflow is the least that all of one node's links can bring it, or 0.
-	Inflow float64
+	// The smallest cut is between the Narrowest link and the least Inflow, which is what all of a node's links
+	// bring it. Either is 0 until it is measured.
+	Narrowest, Inflow float64
 	// Ceiling is the lowest pace that a tablet in catch-up asks for, or 0. That Straggler can take in Reach.
 	Ceiling   float64
 	Straggler site.ID
@@ -85,7 +86,7 @@ func (p *Pulse) Append(b []byte) []byte {
 	}
 	if p.HasWorst {
 		b = appendNumbers(b, uint64(p.Laggard), before(p.Head, p.Held), before(p.Stamp, p.Echo), p.Lag,
-			uint64(p.Queue/queueUnit), uint64(p.Shortfall/shortfallUnit), fromRate(p.Inflow))
+			uint64(p.Queue/queueUnit), uint64(p.Shortfall/shortfallUnit), fromRate(p.Narrowest), fromRate(p.Inflow))
 	}
 	if ceiling {
 		b = appendNumbers(b, fromRate(p.Ceiling), uint64(p.Straggler), fromRate(p.Reach))
@@ -111,7 +112,7 @@ func (p *Pulse) read(r *Reader) {
 	if p.HasWorst {
 		p.Laggard, p.Held, p.Echo = site.ID(r.Uvarint()), before(p.Head, r.Uvarint()), before(p.Stamp, r.Uvarint())
 		p.Lag, p.Queue, p.Shortfall = r.Uvarint(), float64(r.Uvarint())*queueUnit, float64(r.Uvarint())*shortfallUnit
-		p.Inflow = toRate(r.Uvarint())
+		p.Narrowest, p.Inflow = toRate(r.Uvarint()), toRate(r.Uvarint())
 	}
 	if flags&pulseCeiling != 0 {
 		p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), site.ID(r.Uvarint()), toRate(r.Uvarint())

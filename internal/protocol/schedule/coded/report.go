@@ -160,6 +160,8 @@ func (s *Scheduler) readWindow(r *wire.Reader, w *window, width uint64) {
 			}
 		}
 		q := w.queue(base + i)
-		q.theirs, q.asked = int16(min(rank&^askFollows, mix.Size)), int16(asked)
+		if q.theirs, q.asked = int16(min(rank&^askFollows, mix.Size)), int16(asked); asked > 0 {
+			q.mine = int16(s.rank(base + i)) // the store may have gained it outside the lanes
+		}
 	}
 }
