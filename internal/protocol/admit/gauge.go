@@ -7,6 +7,7 @@ package admit
 import (
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
@@ -47,9 +48,9 @@ type neighbour struct {
 // Own is what a node knows of itself. Past its prefix it holds Partial in mixtures, and Ahead in its
 // store. Narrowest and Inflow are what its slowest link and all its links carry, or 0 until they are measured.
 type Own struct {
-	Partial, Ahead uint64
+	Partial, Ahead    uint64
 	Narrowest, Inflow float64
-	Post, Impaired bool
+	Post, Impaired    bool
 }
 
 // Gauge is one node's running values.
@@ -151,6 +152,11 @@ func (g *Gauge) Lag() uint64 {
 	own := &g.Pulse
 	lag := own.Head - min(own.Head, packet.BlockStart(own.Prefix)+packet.BlockSize)
 	return max(lag, min(g.blockLag, own.Head-own.Prefix))
+}
+
+// Behind is the seconds of stream that this node's prefix lacks.
+func (g *Gauge) Behind() float64 {
+	return float64(g.Pulse.Head-g.Pulse.Prefix) / max(g.Pulse.Pace, assume.SlowestLink)
 }
 
 func (g *Gauge) fresh(now time.Duration, n *neighbour) bool {

@@ -20,13 +20,13 @@ type reading struct {
 	made float64 // the rate admitted
 	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut. peak is its recent best.
 	carried, lately, peak float64
-	held, stamped trend
+	held, stamped         trend
 	// bound is the least that any node's own links bring it. No cut is wider.
 	bound, usualBound float64
 
-	trip  float64 // to the worst tablet and back
-	queue float64 // the longest that stands at a link
-	lag   float64 // of the worst prefix
+	trip    float64 // to the worst tablet and back
+	queue   float64 // the longest that stands at a link
+	lag     float64 // of the worst prefix
 	backlog float64 // of the worst rank
 	// calm is the time since the site last changed, and unsettled how long it has kept changing.
 	calm, unsettled float64

@@ -69,9 +69,9 @@ const (
 	trackedBacklog = 1.2
 	trackTime      = 2.5
 	trackedStretch = 1.08
-	trackMemory = 4.0
-	latelyMemory = 0.7
-	trackFloor = 0.4
+	trackMemory    = 4.0
+	latelyMemory   = 0.7
+	trackFloor     = 0.4
 	longestTrack   = 30.0
 
 	// A shortfall takes sensing to show at a link. For aftermath turns, it may be left over from the search.

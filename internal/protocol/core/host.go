@@ -1,7 +1,6 @@
 package core
 
 import (
-	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/peers"
@@ -39,7 +38,7 @@ type host struct{ *Node }
 func (h host) Stream() peers.Stream {
 	pulse := &h.gauge.Pulse
 	return peers.Stream{
-		Post: h.leads(), Lag: float64(pulse.Head-min(pulse.Head, pulse.Prefix)) / max(pulse.Pace, assume.SlowestLink),
+		Post: h.leads(), Lag: h.gauge.Behind(),
 		Intake: pulse.Intake, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
 	}
 }

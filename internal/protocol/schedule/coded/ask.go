@@ -58,10 +58,21 @@ func (s *Scheduler) ask(now time.Duration, l *lane) {
 		case s.wary.on:
 			s.askOne(now, index, slot, leads, turn)
 		case (now - slot.movedAt).Seconds() > stillTurns*turn:
+			s.noteSnubs(now, slot)
 			slot.movedAt = now
 			s.request(slot, s.share(slot, leads))
 		case s.View.CatchingUp:
 			s.relieve(slot, leads, &busy)
+		}
+	}
+}
+
+// noteSnubs counts against each link that was asked for a block and has brought nothing at all since. It may
+// be dead, or unable to read what it claims to hold.
+func (s *Scheduler) noteSnubs(now time.Duration, slot *slot) {
+	for _, n := range s.neighbours {
+		if slot.asked[n.port] > 0 && n.countedAt <= slot.movedAt {
+			n.snubs, n.countedAt = n.snubs+1, now
 		}
 	}
 }
@@ -75,7 +86,7 @@ func (s *Scheduler) share(slot *slot, leads byPort) (asked byPort) {
 		var most uint8
 		for _, n := range s.neighbours {
 			most = max(most, leads[n.port])
-			load := float64(slot.got[n.port]+asked[n.port]+1) / n.link.Goodput
+			load := float64(slot.got[n.port]+asked[n.port]+1) / n.link.Goodput * (1 + snubWeight*n.snubs*n.snubs)
 			if asked[n.port] < leads[n.port] && (best == nil || load < least) {
 				best, least = n, load
 			}
@@ -93,7 +104,7 @@ func (s *Scheduler) relieve(slot *slot, leads byPort, busy *byPort) {
 	for _, idle := range s.neighbours {
 		for _, n := range s.neighbours {
 			flying := n.link.RoundTrip.Seconds() * n.link.Goodput
-			if half := min(slot.asked[n.port]/2, leads[idle.port]); busy[idle.port] == 0 && float64(half) > flying/2 {
+			if half := min(slot.asked[n.port]/2, leads[idle.port]); busy[idle.port] == 0 && idle.snubs == 0 && float64(half) > flying/2 {
 				asked := slot.asked
 				asked[n.port], asked[idle.port], busy[idle.port] = asked[n.port]-half, half, half
 				s.request(slot, asked)

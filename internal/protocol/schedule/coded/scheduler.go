@@ -32,6 +32,9 @@ type neighbour struct {
 	told lastReport
 	// helped counts the recent symbols that taught the peer something, and repairs those that a short quota left it needing.
 	helped, repairs float64
+	// snubs counts the requests that have brought nothing since its last data, and countedAt is when either last came.
+	snubs     float64
+	countedAt time.Duration
 }
 
 // Scheduler is a schedule.Policy.
@@ -138,7 +141,7 @@ func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) 
 	if !ok {
 		return false
 	}
-	n.told.supplying, n.told.news = true, true
+	n.told.supplying, n.told.news, n.snubs, n.countedAt = true, true, 0, now
 	l := s.laneOf(symbol.index)
 	if l == nil {
 		return false

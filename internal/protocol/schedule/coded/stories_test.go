@@ -120,3 +120,18 @@ func FuzzPeer(f *testing.F) {
 		}
 	})
 }
+
+// A neighbour that dies while it is ahead is asked for its part of a block, and must not hold the block up.
+func TestADeadNeighbourIsSoonPassedOver(t *testing.T) {
+	m := scheduletest.New(t, 4, policy)
+	m.Link(0, 1, 400)
+	m.Link(0, 2, 400)
+	dying, late := m.Link(1, 3, 400), m.Link(2, 3, 100)
+	m.Run(time.Second, 64)
+	dying.Loss, late.Loss = 0.97, 1
+	m.Run(2*time.Second, 64)
+	dying.Loss, late.Loss = 1, 0
+	if m.Run(3*time.Second, 0); m.Behind() != 0 {
+		t.Errorf("it still lacks %d packets", m.Behind())
+	}
+}

@@ -20,10 +20,10 @@ const (
 
 	// A source's worth rises with each symbol that helps and falls with each that does not, so it holds
 	// while four in five help. From proven it counts as 1, and up to mostWorth it absorbs bad luck.
-	worthRise = 0.018
-	worthFall = 0.07
+	worthRise = 0.01
+	worthFall = 0.036
 	proven    = 0.9
-	mostWorth = 2.0
+	mostWorth = 1.5
 	// What was learnt is forgotten when the pace leaps by this factor over its average of usualMemory.
 	leap        = 1.4
 	usualMemory = 5.0
@@ -51,6 +51,8 @@ const (
 
 	// stillTurns is how long a block must stand still before a node asks for it, in round trips of its slowest link.
 	stillTurns = 1.25
+	// snubWeight is how many times less a link is asked for once a request has brought nothing.
+	snubWeight = 8.0
 	// News is worth a frame of its own once so many packets have passed: to a neighbour that is sending, and
 	// to one that is not. It rides beside data every ridingGains, or ridingGap.
 	supplierGains = 16.0
