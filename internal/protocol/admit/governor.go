@@ -24,16 +24,16 @@ const (
 // governor sets the post's pace. Rates are in packets a second, and times in seconds.
 type governor struct {
 	reading
-	phase    phase
-	since    float64 // the time in this phase or, while seeking, since the peak last grew
-	capacity float64 // what links plan for while offers wait
-	least    float64 // what is admitted whatever tablets report
+	phase     phase
+	since     float64 // the time in this phase or, while seeking, since the peak last grew
+	capacity  float64 // what links plan for while offers wait
+	least     float64 // what is admitted whatever tablets report
+	restraint restraint
 	// straggling is how long a tablet that can take in reach has set the pace.
 	straggling, reach float64
 
 	// While seeking, mark is the peak when it last grew.
-	mark      float64
-	restraint restraint
+	mark float64
 	// While cruising, edge is the capacity at the last shortfall, and climb the share by which it rises in a turn.
 	edge, climb float64
 }
@@ -60,7 +60,11 @@ func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64)
 		g.track(pulse)
 	}
 	limit, pace = g.rates()
-	if limit = max(limit*g.opening(), g.least); g.fill > 2 && pulse.MinRate == 0 {
+	g.restraint.made += admitted * dt
+	if pulse.HoldingBack && (pulse.Queue > 2*quietQueue || pulse.Shortfall > aimedShortfall || pace > g.bound/stretch) {
+		g.restraint = restraint{base: max(min(pace, g.bound), g.peak, 0.9*assume.SlowestLink)}
+	}
+	if limit = max(min(limit, g.restraint.most())*g.opening(), g.least); g.fill > 2 && pulse.MinRate == 0 {
 		limit = 1 // the least pace would be an eighth of a slow link
 	}
 	if pulse.Ceiling > 0 {
@@ -90,7 +94,6 @@ func (g *governor) slowing() float64 {
 func (g *governor) opening() float64 { return min(max(1-(g.fill-1)/closing, 0), 1) }
 
 func (g *governor) becomeSeeking() {
-	g.restraint = restraint{base: max(g.capacity, g.peak, assume.SlowestLink)}
 	g.phase, g.since, g.capacity, g.mark = seeking, 0, stretch*g.peak, g.peak
 }
 
@@ -111,7 +114,7 @@ func (g *governor) seek(dt float64, pulse *wire.Pulse) {
 		floor = first
 	}
 	g.capacity = max(stretch*g.peak, floor)
-	if most := g.restraint.allow(dt, g.made); g.capacity > most && pulse.HoldingBack {
+	if most := g.restraint.most(); g.capacity > most {
 		g.capacity, g.since = most, 0
 	}
 	if g.peak > growth*g.mark || g.peak < g.mark/growth || !pulse.HoldingBack {

@@ -57,13 +57,13 @@ func TestThePaceFindsTheCutWithinAMinuteOfEachChange(t *testing.T) {
 }
 
 func TestThePostRisesSlowlyOnlyWhileAReturnCouldBeOwed(t *testing.T) {
-	r, capacity := restraint{base: 40}, 40.0
-	for range 50 * time.Second / Period {
-		if capacity = r.allow(Period.Seconds(), capacity); r.made < 45*40 && capacity > 5*40 {
-			t.Fatalf("the capacity is %.0f when a tablet on 40 a second lacks %.0f", capacity, r.made)
+	r := restraint{base: 40}
+	for range 45 * time.Second / Period {
+		if r.made += r.most() * Period.Seconds(); r.made < 45*40 && r.most() > 3.2*40 {
+			t.Fatalf("the pace may be %.0f when a tablet on 40 a second lacks %.0f", r.most(), r.made)
 		}
 	}
-	if capacity < 2*1600 {
-		t.Errorf("the capacity is held at %.0f after 50 s", capacity)
+	if r.most() < 1600 {
+		t.Errorf("the pace is held at %.0f after 45 s", r.most())
 	}
 }

@@ -33,10 +33,14 @@ func (p *plan) forget() {
 }
 
 // learn takes in the fate of a symbol that a source earned.
-func (s *source) learn(fate link.Fate) {
+func (s *source) learn(fate link.Fate, why reason) {
 	switch fate {
 	case link.Arrived:
-		s.worth = min(s.worth+worthRise, mostWorth)
+		rise := worthRise
+		if why == requested {
+			rise = neededRise
+		}
+		s.worth = min(s.worth+rise, mostWorth)
 	case link.Wasted:
 		s.worth = max(s.worth-worthFall, 0)
 	case link.Lost:

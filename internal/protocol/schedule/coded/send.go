@@ -122,7 +122,7 @@ func (q *queue) spend(why reason) {
 func (s *Scheduler) Settled(_ time.Duration, port control.Port, tag uint64, fate link.Fate) {
 	n, index, source, why, detail := s.ports[port], tag>>24, uint8(tag>>16), reason(tag>>8), uint8(tag)
 	if !n.peer.wary {
-		n.plan.sources[source].learn(fate)
+		n.plan.sources[source].learn(fate, why)
 	}
 	if fate == link.Arrived {
 		if n.helped++; why == repair && !n.peer.wary {

@@ -20,10 +20,11 @@ const (
 
 	// A source's worth rises with each symbol that helps and falls with each that does not, so it holds
 	// while four in five help. From proven it counts as 1, and up to mostWorth it absorbs bad luck.
-	worthRise = 0.01
-	worthFall = 0.036
-	proven    = 0.9
-	mostWorth = 1.5
+	worthRise  = 0.01
+	neededRise = 0.04
+	worthFall  = 0.036
+	proven     = 0.9
+	mostWorth  = 1.5
 	// What was learnt is forgotten when the pace leaps by this factor over its average of usualMemory.
 	leap        = 1.4
 	usualMemory = 5.0
