@@ -13,7 +13,7 @@ because of what it had been told, or had not been told.
 | One bad bit in a branch of 1,000 | Blocks had to return in order, so 872 good updates waited for ever. |
 | A second export from a damaged post | The stick should match the node. |
 
-Each is a test in `keeping_test.go` or `stick/adding_test.go`. The first three fail at the earlier ledger, and so do 14 of its sequences of up
+Each is a test in `rescue_keeping_test.go` or `stick/adding_test.go`. The first three fail at the earlier ledger, and so do 14 of its sequences of up
 to three coarse moves.
 
 ## Choices

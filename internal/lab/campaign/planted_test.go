@@ -20,15 +20,15 @@ var bugs = []struct {
 	rarity                           uint64 // multiplies the seeds, for a bug that few trials can show
 }{
 	{
-		"an acknowledgement before the sync", "ledger/witness.go",
+		"an acknowledgement before the sync", "ledger/acceptance_witness.go",
 		"synced := l.synced()", "synced := l.log.Missing(0)", "durable", 1,
 	},
 	{
-		"one receipt counted twice", "ledger/receipts.go",
+		"one receipt counted twice", "ledger/acceptance_receipts.go",
 		"best, second = max(best, value), max(second, min(best, value))", "best, second = max(best, value), max(best, value)", "durable", 1,
 	},
 	{
-		"a post that skips its poll", "ledger/poll.go",
+		"a post that skips its poll", "ledger/election_poll.go",
 		"l.silent(l.roster.ids)", "l.silent(nil)", "prefix", 6,
 	},
 }

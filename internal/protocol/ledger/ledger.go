@@ -1,94 +1,60 @@
 // Package ledger decides what the stream is: it packs, signs and accepts updates at the post, and
 // verifies, stores and delivers them everywhere. It does not move packets; the scheduler does.
 //
+// It has five jobs. The first four are types, each with the files that bear its name. Each builds on those
+// before it, and reaches those after it only through a small interface.
+//
+//	replica     verifies, stores and delivers one history, at every node
+//	acceptance  gets packets onto three disks, at the post and its witnesses
+//	offers      takes each update once and in its publisher's order, at the post
+//	election    opens terms, and moves nodes into them
+//	rescue      a package, which brings back the updates that a new term has stranded
+//
 // An update passes through these files in order:
 //
-//	order.go    the post checks it for a repeat, and for its publisher's order
-//	desk.go     it waits for admission
-//	press.go    the post packs, signs and syncs it, and only then lets it travel
-//	intake.go   every other node verifies and stores it
-//	witness.go  nodes near the post sync it and send receipts
-//	quorum.go   the post signs a mark on two receipts, and answers the publisher on two more
-//	mark.go     the mark floods the mesh
-//	read.go     readers get what is both held and marked
+//	offers_order.go        the post checks it for a repeat, and for its publisher's order
+//	offers_desk.go         it waits for admission
+//	offers_pack.go         it gets its number and a place in a packet
+//	acceptance_press.go    the post signs and syncs it, and only then lets it travel
+//	replica_intake.go      every other node verifies and stores it
+//	acceptance_witness.go  nodes near the post sync it and send receipts
+//	acceptance_quorum.go   the post signs a mark on two receipts, and answers the publisher on two more
+//	replica_mark.go        the mark floods the mesh
+//	replica_read.go        readers get what is both held and marked
 //
-// A post starts in poll.go, and nodes follow it into its term in align.go. If that strands a branch,
-// salvage.go moves it aside, branch.go keeps it and rescue.go publishes it again. docs/promises.md says
-// what this guarantees.
+// election_role.go names a node's roles, and invariants.go what holds in each. docs/promises.md says what
+// this guarantees.
 package ledger
 
 import (
 	"cmp"
 	"errors"
-	"io"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/site"
-	"tidecast/internal/base/vfs"
-	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/rescue"
-	"tidecast/internal/protocol/store"
 )
 
 // diskRetry is how long after a failed write the next is tried.
 const diskRetry = time.Second
 
 // Ledger is one node's copy of the stream. It is a control.Party.
-type Ledger struct {
-	me       *site.Identity
-	folder   vfs.FS
-	disk     Disk
-	random   io.Reader
-	notary   message.Notary
-	capacity int
-	outbox   control.Outbox
-
-	// log holds only verified packets, all of one history.
-	log *store.Log
-	// term is the history that log is part of. It is nil until one is known.
-	term  *lineage.Term
-	state stateFile
-	facts facts
-	keys  keys
-
-	neighbours []*neighbour
-	byPort     [control.MaxPorts]*neighbour
-	intake     intake
-	mark       mark
-	reading    reading
-	history    history
-	witness    witness
-	call       call
-	shelf      *rescue.Shelf
-
-	roster roster
-	// At most one of poll and post is set: while this node recovers as the post, and while it is the post.
-	poll       *poll
-	post       *post
-	indexer    indexer
-	outbid     int            // see twinBids
-	promotedAt *time.Duration // the operator's latest word in this life, or nil
-	turnedAway map[PublisherID]owed
-
-	choresAt time.Duration // when chores is next due
-	scratch  []byte
-	closed   bool
-}
+type Ledger struct{ election }
 
 // Open reads the disk. A post starts its poll.
 func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, error) {
-	l := &Ledger{
-		me: config.Identity, folder: config.FS, disk: config.Disk, random: config.Random, outbox: outbox,
+	l := new(Ledger)
+	l.replica = replica{
+		me: config.Identity, folder: config.FS, disk: config.Disk, outbox: outbox, above: l,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		roster:   newRoster(config.Identity.Roster),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
-		indexer:  indexer{dueAt: control.Never},
 		choresAt: control.Never,
 	}
+	l.clerk, l.whyNotLeading, l.random = l, l.notLeading, config.Random
+	l.indexer.dueAt = control.Never
 	var err error
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
@@ -104,17 +70,11 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 	return l, nil
 }
 
-func (l *Ledger) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
-	return store.Open(now, store.Config{
-		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead,
-	})
-}
-
 // Close answers the offers that are still open, and lets go of the files. It syncs nothing: to the
 // mesh it is a crash.
 func (l *Ledger) Close(now time.Duration) error {
 	l.closed = true
-	l.standDown(now)
+	l.becomeFollower(now)
 	return errors.Join(l.log.Close(), l.shelf.Close())
 }
 
@@ -156,8 +116,6 @@ func (l *Ledger) Wake(now time.Duration) {
 	}
 }
 
-func (l *Ledger) choresBy(at time.Duration) { l.choresAt = min(l.choresAt, at) }
-
 // chores does the saving that nobody waits for, and tries again whatever the disk failed to do.
 func (l *Ledger) chores(now time.Duration) {
 	l.choresAt = control.Never
@@ -174,24 +132,23 @@ func (l *Ledger) chores(now time.Duration) {
 	l.vouch(now)
 }
 
-// parsed returns held packet n. Its records last until the next call.
-func (l *Ledger) parsed(n uint64) (packet.Packet, bool) {
-	raw := l.log.Read(n, l.scratch[:0])
-	if raw == nil {
-		return packet.Packet{}, false
+// reviewPost does whatever at the post depends on time passing.
+func (l *Ledger) reviewPost(now time.Duration) {
+	p := l.post
+	p.reviewAt = control.Never
+	if p.stalledFor(now) > maxConfirm && l.log.Missing(l.mark.packets) < p.digest.Next() {
+		// The only copy of an unmarked packet is damaged. A term cannot have another in its place.
+		l.state.HighWater = l.mark.packets
+		l.becomeCandidate(now, false)
+		return
 	}
-	l.scratch = raw
-	p, err := packet.Parse(raw)
-	return p, err == nil
-}
-
-// signedEnd is the most packets, up to limit, that end in a held signature. Only there can
-// another node verify them.
-func (l *Ledger) signedEnd(limit uint64) uint64 {
-	for ; limit%packet.BlockSize != 0; limit-- {
-		if p, ok := l.parsed(limit - 1); ok && p.Signed {
-			break
-		}
+	p.receipts.forget(func(r receipt) bool { return l.tabletKey(r.witness) == nil })
+	p.blocked = l.obstacle(now) != ""
+	l.flush(now)
+	l.adjustReach(now)
+	p.reviewBy(p.rescuer.Review(now))
+	l.expireOffers(now)
+	if p.blocked || p.reach > 1 || p.confirmed != p.head || len(p.waiting) > 0 {
+		p.reviewBy(now + reviewGap)
 	}
-	return limit
 }

@@ -1,0 +1,210 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+// offers takes each publisher's updates in order and once, packs them for acceptance, and answers them.
+type offers struct {
+	acceptance
+	indexer    indexer
+	turnedAway map[PublisherID]owed
+	// whyNotLeading is the answer while the node is not the post.
+	whyNotLeading func() Outcome
+}
+
+const (
+	// The waiting room holds roomTime of the pace, from leastRoom to mostRoom packets. An update of any
+	// size may enter while it is not full. Answers come a block at a time where packets travel as
+	// mixtures, and a smaller room runs empty between them.
+	roomTime            = 1200 * time.Millisecond
+	leastRoom, mostRoom = 16, 8192
+	initialPace         = 300
+	// maxWait is how long an offer may wait for admission, and maxConfirm for a post that is stuck to confirm it.
+	maxWait    = 3 * time.Second
+	maxConfirm = 10 * time.Second
+	// slowRetry is the Retry-After where the cause is not the pace.
+	slowRetry  = 250 * time.Millisecond
+	leastRetry = 2 * time.Millisecond
+
+	meshIsFull = "the mesh is carrying all that it can"
+)
+
+// desk is where offers wait: for admission, and then for their receipts.
+type desk struct {
+	waiting      []*ticket // for admission, in order
+	waitingBytes int
+	recovered    int // of waiting
+	// byName has the tickets of waiting. All but one under a name are recovered, and all differ in content.
+	byName   map[name][]*ticket
+	taken    []*ticket // numbered and not yet accepted, by number
+	packedAt time.Duration
+	pace     float64
+	blocked  bool // whether there was an obstacle at the last look
+
+	retriesUntil, retriesForgottenAt time.Duration
+}
+
+type name struct {
+	publisher PublisherID
+	counter   uint64
+}
+
+func (l *offers) newDesk() desk {
+	l.index().extend(l.term.First)
+	l.indexer.saveAt = 0
+	return desk{pace: initialPace, byName: map[name][]*ticket{}}
+}
+
+// Waiting counts the offers that wait for admission, and gives the time of the first.
+func (l *offers) Waiting() (count int, since time.Duration) {
+	if l.post == nil || len(l.post.waiting) == 0 {
+		return 0, 0
+	}
+	return len(l.post.waiting), l.post.waiting[0].offeredAt
+}
+
+// tickets lists every offer that is still to be answered.
+func (d *desk) tickets() []*ticket { return slices.Concat(d.taken, d.waiting) }
+
+// ticket is an offer in the post's hands.
+type ticket struct {
+	packet.Record
+	done               func(time.Duration, Outcome)
+	offeredAt, takenAt time.Duration
+	seq                uint64
+	pieces             uint64 // packets that hold part of it already
+	packed             int    // bytes of Body that are in those
+	awaited            bool   // its publisher does nothing until it is answered
+	repeat             bool   // of an update that another offer brought
+}
+
+func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
+
+// weight is roughly the share of a packet, in bytes of its capacity, that a ticket will take.
+func (l *offers) weight(t *ticket) int { return max(len(t.Body)-t.packed, 1+l.capacity/32) }
+
+func (d *desk) room() int { return min(max(leastRoom, int(d.pace*roomTime.Seconds())), mostRoom) }
+
+// busy refuses an offer until about a third of the room has drained.
+func (d *desk) busy(reason string) Outcome {
+	wait := time.Duration(float64(d.room()) / d.pace / 3 * float64(time.Second))
+	return Outcome{Verdict: Refused, Reason: reason, RetryAfter: min(max(wait, leastRetry), time.Second)}
+}
+
+// Offer hands an update to the post. It waits briefly for Admit, or is refused.
+func (l *offers) Offer(now time.Duration, offer Offer) {
+	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed}
+	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Body: offer.Body}
+	p := l.post
+	switch {
+	case len(t.Body) > packet.MaxUpdate:
+		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf("the update is %d bytes, and the limit is %d", len(t.Body), packet.MaxUpdate)})
+	case t.Counter == 0:
+		t.done(now, Outcome{Verdict: Refused, Reason: "a publisher's counter starts at 1"})
+	case p == nil:
+		outcome := l.whyNotLeading()
+		outcome.Untaken = true
+		l.turnAway(now, t, outcome)
+	case l.joinEarlier(now, t), l.refuseOutOfOrder(now, t):
+	case l.obstacle(now) != "":
+		l.turnAway(now, t, Outcome{Verdict: Refused, Reason: l.obstacle(now), RetryAfter: slowRetry})
+	case p.waitingBytes >= p.room()*l.capacity:
+		l.turnAway(now, t, p.busy(meshIsFull))
+	default:
+		l.repaid(now, t)
+		p.blocked = false
+		l.enqueue(now, t)
+		l.topUp(now)
+	}
+}
+
+func (l *offers) enqueue(now time.Duration, t *ticket) {
+	p := l.post
+	p.waiting = append(p.waiting, t)
+	p.waitingBytes += l.weight(t)
+	p.byName[t.name()] = append(p.byName[t.name()], t)
+	if t.Recovered {
+		p.recovered++
+	}
+	p.reviewBy(now + reviewGap)
+}
+
+// unqueue does the sums for a ticket that has left the waiting room.
+func (l *offers) unqueue(t *ticket) {
+	p := l.post
+	p.waitingBytes -= l.weight(t)
+	if twins := p.byName[t.name()]; len(twins) > 1 {
+		p.byName[t.name()] = slices.DeleteFunc(twins, func(twin *ticket) bool { return twin == t })
+	} else {
+		delete(p.byName, t.name())
+	}
+	if t.Recovered {
+		p.recovered--
+	}
+}
+
+func (l *offers) accept(now time.Duration, t *ticket) {
+	t.done(now, Outcome{Verdict: Accepted, Cursor: l.cursorAt(t.seq), Waited: t.takenAt - t.offeredAt, Repeat: t.repeat})
+}
+
+// expireOffers answers the offers that have waited too long.
+func (l *offers) expireOffers(now time.Duration) {
+	p := l.post
+	// Once begun, an update is finished, and a recovered one has nobody to offer it again.
+	stays := func(t *ticket) bool { return t.Recovered || t.pieces > 0 }
+	var refused, unknown []*ticket
+	if at := slices.IndexFunc(p.waiting, func(t *ticket) bool { return !stays(t) }); at >= 0 && now-p.waiting[at].offeredAt > maxWait {
+		// All go together, or a later update could pass an earlier one.
+		p.waiting, refused = partition(p.waiting, stays)
+		for _, t := range refused {
+			l.unqueue(t)
+		}
+	}
+	if p.stalledFor(now) > maxConfirm {
+		p.taken, unknown = partition(p.taken, func(t *ticket) bool { return now-t.takenAt < maxWait })
+	}
+	if p.stalledFor(now) > maxConfirm || now-p.packedAt > maxConfirm {
+		// Those that stay keep their places, but nobody is left waiting on them.
+		for _, t := range p.waiting {
+			if stays(t) && now-t.offeredAt > maxWait {
+				unknown = append(unknown, new(*t))
+				t.done = ignoreOutcome
+			}
+		}
+	}
+	reason := cmp.Or(l.obstacle(now), meshIsFull)
+	for _, t := range unknown {
+		t.done(now, Outcome{Verdict: Unknown, Reason: reason, RetryAfter: slowRetry})
+	}
+	for _, t := range refused {
+		l.turnAway(now, t, Outcome{Verdict: Refused, Reason: reason, RetryAfter: slowRetry})
+	}
+}
+
+func ignoreOutcome(time.Duration, Outcome) {}
+
+func partition(all []*ticket, stays func(*ticket) bool) (kept, gone []*ticket) {
+	for _, t := range all {
+		if stays(t) {
+			kept = append(kept, t)
+		} else {
+			gone = append(gone, t)
+		}
+	}
+	return kept, gone
+}
+
+// acceptUpTo answers the offers of so many updates. An answer may end the term.
+func (l *offers) acceptUpTo(now time.Duration, updates uint64) {
+	for p := l.post; l.post == p && len(p.taken) > 0 && p.taken[0].seq <= updates; {
+		t := p.taken[0]
+		p.taken[0], p.taken = nil, p.taken[1:]
+		l.accept(now, t)
+	}
+}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"bytes"
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+// standing is what the log says of an update, which is its publisher, its counter and its content.
+// Where several apply, the highest stands.
+type standing uint8
+
+const (
+	absent standing = iota
+	// outdone: only a recovered update has that publisher and counter, with other content.
+	outdone
+	// unreadable: the update may lie in a hole.
+	unreadable
+	// different: this history took other content under that publisher and counter.
+	different
+	present
+	// unindexed: the node cannot tell until it has read more of its log.
+	unindexed
+)
+
+// findUpdate looks for an update in the log, and returns the number of the one that it has found.
+// It is for nodes that may lead.
+func (l *offers) findUpdate(now time.Duration, r packet.Record) (seq uint64, s standing) {
+	return l.searchLog(now, r.Publisher, r.Counter, func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing {
+		body, whole := found.Body, true
+		if seq == p.Before+1 && p.Back > 0 {
+			body, whole = l.assemble(n-p.Back, n)
+		}
+		switch {
+		case !whole:
+			return unreadable
+		case bytes.Equal(body, r.Body):
+			return present
+		case found.Recovered:
+			return outdone
+		}
+		return different
+	})
+}
+
+// findCounter is findUpdate for any content.
+func (l *offers) findCounter(now time.Duration, publisher PublisherID, counter uint64) standing {
+	_, s := l.searchLog(now, publisher, counter, func(uint64, packet.Packet, uint64, packet.Record) standing { return present })
+	return s
+}
+
+// judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
+type judge func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing
+
+func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter uint64, judge judge) (seq uint64, s standing) {
+	written, end := l.log.End(), l.log.End()
+	if p := l.post; p != nil {
+		written, end = p.released, p.head.packets
+	}
+	if !l.indexUpTo(now, written) {
+		return 0, unindexed
+	}
+	x := &l.indexer
+	var err error
+	if x.blocks, err = x.Blocks(publisher, counter, x.blocks[:0]); err != nil {
+		l.indexFailed(now, err)
+		return 0, unindexed
+	}
+	s = absent
+	for _, block := range x.blocks {
+		// Retries come in order, so the search goes round the block from where the last one ended.
+		for i := range uint64(packet.BlockSize) {
+			n := block*packet.BlockSize + (x.lastFound+i)%packet.BlockSize
+			if n >= end {
+				continue
+			}
+			p, ok := l.ownPacket(n)
+			if !ok {
+				s = max(s, unreadable)
+			}
+			for number, found := range p.Ends() {
+				if found.Counter != counter || found.Publisher != publisher {
+					continue
+				}
+				if verdict := judge(n, p, number, found); verdict > s {
+					seq, s = number, verdict
+				}
+				if s == present {
+					x.lastFound = n
+					return seq, s
+				}
+			}
+		}
+	}
+	return seq, s
+}
+
+// ownPacket is parsed, for the packets that wait for their batch too.
+func (l *offers) ownPacket(n uint64) (packet.Packet, bool) {
+	if raw := l.unsignedPacket(n); raw != nil {
+		p, err := packet.Parse(raw)
+		return p, err == nil
+	}
+	return l.parsed(n)
+}
+
+// assemble returns the body of the update that begins in packet from and ends in packet to.
+func (l *offers) assemble(from, to uint64) (body []byte, whole bool) {
+	var assembler packet.Assembler
+	for n := from; n <= to; n++ {
+		raw := l.unsignedPacket(n)
+		if raw == nil {
+			raw = l.log.Read(n, nil) // the caller still needs what parsed gave it
+		}
+		p, err := packet.Parse(raw)
+		if err != nil {
+			break
+		}
+		for seq, record := range assembler.Updates(p) {
+			if n == to && seq == p.Before+1 {
+				return record.Body, true
+			}
+		}
+	}
+	return nil, false
+}

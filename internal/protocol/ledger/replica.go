@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/rescue"
+	"tidecast/internal/protocol/store"
+)
+
+// replica is what every node does: it verifies, keeps and delivers one history, and spreads the facts
+// that say which history that is.
+type replica struct {
+	me       *site.Identity
+	folder   vfs.FS
+	disk     Disk
+	notary   message.Notary
+	capacity int
+	outbox   control.Outbox
+	above    duties
+
+	// log holds only verified packets, all of term's history. term is nil until one is known.
+	log  *store.Log
+	term *lineage.Term
+	// shelf holds the verified packets of every other history.
+	shelf *rescue.Shelf
+
+	state  stateFile
+	facts  facts
+	keys   keys
+	roster roster
+
+	neighbours []*neighbour
+	byPort     [control.MaxPorts]*neighbour
+	intake     intake
+	mark       mark
+	reading    reading // never beyond mark
+	history    history
+
+	choresAt time.Duration // when chores is next due
+	scratch  []byte
+	closed   bool
+}
+
+// duties is all that a replica knows of the jobs above it.
+type duties interface {
+	role() role
+	// sendable is how many packets may leave the node. Only a post has any that may not.
+	sendable() uint64
+	// isOpening reports that a candidate has chosen its history, which must then not grow.
+	isOpening() bool
+	onDuty() bool
+	witnessGap() time.Duration
+	noteArrival(n uint64, raw []byte)
+
+	// These follow news: of the log or the mark, of packets at a candidate, of a fact, and of a durable promise.
+	vouch(now time.Duration)
+	refilled(now time.Duration)
+	learned(now time.Duration)
+	answerPoll(now time.Duration)
+}
+
+// Epoch names the history in which packet numbers are meant: neighbours trade packets only while
+// theirs are equal and not 0. It changes with the term.
+func (l *replica) Epoch() uint64 {
+	return l.term.ID().Nonce
+}
+
+// lastTerm is the term of the last packet that can be read.
+func (l *replica) lastTerm() (term TermID, held bool) {
+	for end := l.log.End(); end > 0; end = min(end-1, l.log.End()) {
+		if p, ok := l.parsed(end - 1); ok {
+			return p.Term, true
+		}
+	}
+	return TermID{}, false
+}
+
+// searchFork finds how much of the log is in term's history, where the log's own term is unknown.
+func (l *replica) searchFork(term *lineage.Term) uint64 {
+	end := l.log.End()
+	for ; end > l.log.Trimmed(); end-- {
+		if p, ok := l.parsed(end - 1); ok && p.Term == term.AtPacket(end-1).ID() {
+			break
+		}
+	}
+	return end
+}
+
+func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
+	return store.Open(now, store.Config{
+		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead,
+	})
+}
+
+func (l *replica) choresBy(at time.Duration) { l.choresAt = min(l.choresAt, at) }
+
+// parsed returns held packet n. Its records last until the next call.
+func (l *replica) parsed(n uint64) (packet.Packet, bool) {
+	raw := l.log.Read(n, l.scratch[:0])
+	if raw == nil {
+		return packet.Packet{}, false
+	}
+	l.scratch = raw
+	p, err := packet.Parse(raw)
+	return p, err == nil
+}
+
+// signedEnd is the most packets, up to limit, that end in a held signature. Only there can
+// another node verify them.
+func (l *replica) signedEnd(limit uint64) uint64 {
+	for ; limit%packet.BlockSize != 0; limit-- {
+		if p, ok := l.parsed(limit - 1); ok && p.Signed {
+			break
+		}
+	}
+	return limit
+}
+
+func (l *replica) diskTrouble() error {
+	if err := l.log.Err(); err != nil {
+		return err
+	}
+	return l.state.err
+}

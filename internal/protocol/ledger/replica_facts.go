@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
+)
+
+// facts are the signed statements that every node keeps for good: a few for each start of the post,
+// and one for each revocation. They spread as a growing set, ahead of any backlog of packets.
+type facts struct {
+	all   [][]byte
+	known map[[16]byte]bool // by hash
+	sum   [16]byte          // of the hashes, by exclusive or
+
+	ballot  message.Ballot // the newest
+	promise []byte         // the fact that holds it
+	terms   lineage.Tree
+
+	value *store.Value
+	// saving and saved count how many of all have been handed to the disk, and are durable.
+	saving, saved int
+	savedTerm     TermID // the newest among those saved
+
+	// informed says that neighbours have had until quietAt to bring any that are missing.
+	informed bool
+	quietAt  time.Duration
+}
+
+const (
+	// factsQuiet is how long after a start, or the last news, the facts count as complete.
+	factsQuiet = 5 * time.Second
+)
+
+type savedFacts struct {
+	Version int
+	Facts   [][]byte
+}
+
+func (l *replica) openFacts() error {
+	f := &l.facts
+	f.known = map[[16]byte]bool{}
+	l.openKeys()
+	value, data, err := l.openValue("facts")
+	if err != nil {
+		return err
+	}
+	f.value = value
+	var saved savedFacts
+	err = decodeVersioned("the ledger's facts", data, &saved, &saved.Version)
+	for _, raw := range saved.Facts {
+		l.addFact(raw)
+	}
+	f.saving, f.saved, f.savedTerm = len(f.all), len(f.all), f.terms.Newest().ID()
+	l.addFact(l.state.Promise)
+	l.state.promised = l.promise()
+	l.addFact(l.state.Opening)
+	l.addFact(l.state.Ballot)
+	return err
+}
+
+func (l *replica) saveFacts() {
+	f := &l.facts
+	if f.saving == len(f.all) || f.saving > f.saved || l.closed {
+		return
+	}
+	f.saving = len(f.all)
+	term := f.terms.Newest().ID()
+	f.value.Set(encodeValue(savedFacts{stateVersion, f.all}), func(now time.Duration, err error) {
+		if l.closed {
+			return
+		}
+		if err != nil {
+			f.saving = f.saved
+			l.choresBy(now + diskRetry)
+		} else {
+			f.saved, f.savedTerm = f.saving, term
+			l.saveFacts()
+			l.above.vouch(now)
+		}
+	})
+}
+
+// learn takes a fact from a neighbour, or from this node if from is nil, and passes it on if it is new.
+func (l *replica) learn(now time.Duration, from *neighbour, raw []byte) {
+	if l.addFact(raw) {
+		l.expectFacts(now)
+		l.tellOthers(from, uint64(len(l.facts.all)-1), raw, control.Now)
+		l.above.learned(now)
+	}
+}
+
+func (l *replica) expectFacts(now time.Duration) {
+	l.facts.informed, l.facts.quietAt = false, now+factsQuiet
+	l.choresBy(l.facts.quietAt)
+}
+
+func (l *replica) noteQuiet(now time.Duration) {
+	if l.facts.informed = now >= l.facts.quietAt; !l.facts.informed {
+		l.choresBy(l.facts.quietAt)
+	}
+}
+
+// Informed reports whether a term that this node has not heard of is unknown to those in its reach
+// too. Until then, Read keeps a cursor of such a term waiting.
+func (l *replica) Informed() bool { return l.facts.informed }
+
+func (l *replica) heardHello(from *neighbour, raw []byte) {
+	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {
+		// Revocations go first, so that no void term is followed meanwhile. Then the latest, so that a
+		// post with an old disk outbids them all at once.
+		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment}, {message.KindBallot, message.KindOpening}} {
+			for i, fact := range slices.Backward(l.facts.all) {
+				if slices.Contains(kinds, message.KindOf(fact)) {
+					l.tell(from, uint64(i), fact, control.Now)
+				}
+			}
+		}
+	}
+}
+
+// addFact reports whether raw is a true fact that was not known.
+func (l *replica) addFact(raw []byte) bool {
+	f := &l.facts
+	hash := sha256.Sum256(raw)
+	name := [16]byte(hash[:])
+	if f.known[name] || !l.applyAuthority(raw) {
+		return false
+	}
+	f.known[name] = true
+	f.all = append(f.all, bytes.Clone(raw))
+	subtle.XORBytes(f.sum[:], f.sum[:], name[:])
+	return true
+}
+
+// promise is the oldest term that may still get receipts from this node.
+func (l *replica) promise() TermID { return l.facts.ballot.Term }

@@ -1,0 +1,235 @@
+package ledger
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+)
+
+// The least time between two checks of a signature. The first after a pause is never delayed.
+const (
+	promptCheck = 50 * time.Millisecond  // when a reader is waiting
+	lazyCheck   = 500 * time.Millisecond // when nobody is
+)
+
+// unsignedPatience is how long a witness keeps packets that no signature follows. If they are false,
+// they stand in the place of a lone update that the post is waiting on.
+const unsignedPatience = 5 * time.Second
+
+// intake holds packets between their arrival and the signature that vouches for them.
+type intake struct {
+	arrivals
+	unchecked bool // a signature is waiting
+	checkAt   time.Duration
+	checkedAt time.Duration
+	putAt     time.Duration // of the latest packet
+	forged    uint64        // blocks that failed
+	rejected  uint64        // those of them that the scheduler brought
+}
+
+// Revision changes whenever held packets are withdrawn (forged, damaged or stranded) or gained other
+// than by Put or Admit. The scheduler then forgets its unfinished work and asks afresh.
+func (l *replica) Revision() uint64 { return l.intake.revision + l.log.Revision() }
+
+// Missing is the first packet at or after from that the scheduler is to fetch, which is none before
+// the live run. Packets that were Put count as held before they are verified or written.
+func (l *replica) Missing(from uint64) uint64 {
+	n := l.log.Missing(max(from, l.history.passed))
+	for a := l.intake.holding(n); a != nil; a = l.intake.holding(n) {
+		n = l.log.Missing(n + uint64(bits.TrailingZeros64(^(a.pending >> (n - a.start)))))
+	}
+	return max(from, min(n, l.above.sendable()))
+}
+
+// Verified is the first packet at or after from that this node cannot vouch for.
+func (l *replica) Verified(from uint64) uint64 { return min(l.log.Missing(from), l.Missing(from)) }
+
+// Forgeries counts the blocks that were Put and failed their signature.
+func (l *replica) Forgeries() uint64 { return l.intake.rejected }
+
+// Count is how many verified packets at or after from this node holds.
+func (l *replica) Count(from uint64) uint64 { return l.log.Count(from) }
+
+// Impaired reports that this node cannot keep up for reasons of its own, and must not hold the post back.
+func (l *replica) Impaired() bool { return l.log.Err() != nil }
+
+// Packet appends held packet n to into, or returns nil if it cannot be read.
+func (l *replica) Packet(n uint64, into []byte) []byte {
+	if n >= l.above.sendable() {
+		return nil
+	}
+	if a := l.intake.holding(n); a != nil {
+		return append(into, a.packet(n)...)
+	}
+	return l.log.Read(n, into)
+}
+
+// Put copies in packet n, where n is Missing(the start of n's block). It may be forged. The
+// scheduler puts in order at no more than two places: Missing(0), and the live frontier beyond a hole.
+func (l *replica) Put(now time.Duration, n uint64, raw []byte) {
+	if l.log.Has(n) || n < l.history.passed {
+		return
+	}
+	ownTail := n >= l.above.sendable() || l.above.isOpening()
+	if l.Epoch() == 0 || ownTail || len(raw) == 0 || len(raw) > l.capacity+packet.MaxOverhead {
+		l.intake.revision++ // the scheduler must not count it as held
+		return
+	}
+	a := l.intake.claim(now, n, l.me.Site)
+	if a.has(n) {
+		return
+	}
+	a.put(n, raw)
+	l.above.noteArrival(n, raw)
+	l.intake.putAt = now
+	l.choresBy(now + unsignedPatience)
+	// A whole block cannot wait, since its arrival may be reused. Nor does the repair of a hole.
+	if packet.EndsBlock(n) || l.log.Has(n+1) {
+		l.verify(now, a)
+		l.progressed(now)
+	} else if packet.IsSigned(raw) || n+1 == l.mark.packets {
+		l.intake.unchecked = true
+		l.planCheck(now)
+	}
+}
+
+// planCheck sets the time of the next check, by who is waiting for it.
+func (l *replica) planCheck(now time.Duration) {
+	in := &l.intake
+	if !in.unchecked {
+		return
+	}
+	gap := lazyCheck
+	if l.above.role() == candidate || l.mark.packets > l.reading.packets {
+		gap = promptCheck
+	}
+	if l.above.onDuty() {
+		gap = min(gap, l.above.witnessGap())
+	}
+	in.checkAt = max(now, in.checkedAt+gap)
+}
+
+func (l *replica) check(now time.Duration) {
+	in := &l.intake
+	in.unchecked, in.checkAt, in.checkedAt = false, control.Never, now
+	for i := range in.blocks {
+		l.verify(now, &in.blocks[i])
+	}
+	l.progressed(now)
+}
+
+// expireUnsigned lets a witness fetch afresh the packets that it has been unable to verify.
+func (l *replica) expireUnsigned(now time.Duration) {
+	in := &l.intake
+	if !l.above.onDuty() || !slices.ContainsFunc(in.blocks[:], func(a arrival) bool { return a.pending != 0 }) {
+		return
+	}
+	if now < in.putAt+unsignedPatience {
+		l.choresBy(in.putAt + unsignedPatience)
+	} else {
+		in.reset()
+	}
+}
+
+// progressed acts on packets that have reached the log.
+func (l *replica) progressed(now time.Duration) {
+	l.deliver(now)
+	l.above.vouch(now)
+	if l.above.role() == candidate {
+		l.above.refilled(now)
+	}
+}
+
+// verify checks the newest signature that a block holds in order, and moves what it covers to the
+// log. If it fails, nobody can tell which packet is false, so all the unverified ones go.
+func (l *replica) verify(now time.Duration, a *arrival) {
+	if a.pending == 0 || l.Epoch() == 0 {
+		return
+	}
+	first := a.start + uint64(bits.TrailingZeros64(a.pending))
+	end := min(l.Missing(a.start), a.start+packet.BlockSize)
+	for ; end > first && !packet.IsSigned(l.arrived(a, end-1)); end-- {
+		if a.has(end-1) && (packet.EndsBlock(end-1) || end == l.mark.packets) {
+			l.reject(a) // the post signed that one
+			return
+		}
+	}
+	if end <= first {
+		return
+	}
+	if a.digest.Next() > first || a.digest.Next() < a.start {
+		a.digest.Rewind(first)
+	}
+	for a.digest.Next() < end {
+		n := a.digest.Next()
+		raw := l.arrived(a, n)
+		switch {
+		case raw == nil: // damage has come to light
+			l.intake.discard(a)
+			return
+		case n < end-1:
+			a.digest.Add(raw)
+		case !l.vouches(a.digest, raw):
+			l.reject(a)
+			return
+		}
+	}
+	for n := first; n < end; n++ {
+		if a.has(n) {
+			l.log.Put(now, n, a.packet(n))
+			a.pending &^= 1 << (n - a.start)
+		}
+	}
+	l.noteGrowth(now, end-first)
+}
+
+func (l *replica) reject(a *arrival) {
+	l.intake.forged++
+	l.intake.rejected++
+	l.intake.discard(a)
+}
+
+// arrived returns packet n of a's block, verified or not, until the next call.
+func (l *replica) arrived(a *arrival, n uint64) []byte {
+	if a.has(n) {
+		return a.packet(n)
+	}
+	return l.log.Read(n, l.scratch[:0])
+}
+
+// vouches takes raw as the digest's next packet, and reports whether it is signed for the block so far.
+func (l *replica) vouches(digest *packet.Digest, raw []byte) bool {
+	n := digest.Next()
+	return l.inTerm(n, raw) && digest.Verify(raw, l.postKey(l.term.AtPacket(n).ID()), l.notary.Verify)
+}
+
+// inTerm reports whether raw is of the term that made packet n. The post's signature on a stranded
+// packet is as good as any.
+func (l *replica) inTerm(n uint64, raw []byte) bool {
+	p, err := packet.Parse(raw)
+	return err == nil && p.Term == l.term.AtPacket(n).ID()
+}
+
+// verified returns as much of a block of a branch's history as its last signature vouches for.
+func (l *replica) verified(branch TermID, start uint64, block [][]byte) [][]byte {
+	for len(block) > 0 && !packet.IsSigned(block[len(block)-1]) {
+		block = block[:len(block)-1]
+	}
+	if len(block) == 0 {
+		return nil
+	}
+	last := len(block) - 1
+	digest := packet.NewDigest(l.me.Site)
+	digest.Rewind(start)
+	for _, raw := range block[:last] {
+		digest.Add(raw)
+	}
+	maker := l.facts.terms.Find(branch).AtPacket(start + uint64(last)).ID()
+	if p, _ := packet.Parse(block[last]); p.Term != maker || !digest.Verify(block[last], l.postKey(maker), l.notary.Verify) {
+		return nil
+	}
+	return block
+}

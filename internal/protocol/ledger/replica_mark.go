@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// lazyMarkSave is how long a mark may go unsaved where no publisher waits for it.
+const lazyMarkSave = 2 * time.Second
+
+// mark is the best mark that the node has seen. Its signed form is in the state.
+type mark struct {
+	message.Mark
+	// packets is how far it reaches in the node's own term. A mark from another term counts up to the fork.
+	packets uint64
+}
+
+func (l *replica) restoreMark() {
+	// It was checked when it came. The facts that name its key may since have been lost.
+	if saved, _, ok := message.Decode[message.Mark](l.state.Mark); ok {
+		l.mark.Mark = saved
+	}
+}
+
+// reachIn is how many of the first packets of term id's history are also in's.
+func (l *replica) reachIn(in *lineage.Term, id TermID, packets uint64) uint64 {
+	return l.facts.terms.Reach(in, id, packets)
+}
+
+func (l *replica) heardMark(now time.Duration, from *neighbour, raw []byte) {
+	heard, _, ok := message.Decode[message.Mark](raw)
+	if !ok {
+		return
+	}
+	if heard.Term.After(l.term.ID()) {
+		if early, _, ok := message.Decode[message.Mark](from.early); !ok || heard.Term != early.Term || heard.Packets > early.Packets {
+			from.early = bytes.Clone(raw)
+		}
+		return
+	}
+	packets := l.reachIn(l.term, heard.Term, heard.Packets)
+	if packets <= l.mark.packets {
+		from.marked = max(from.marked, packets)
+	} else if key := l.postKey(heard.Term); key != nil && key.Equal(from.key) || l.signedByPost(heard.Term, raw) { // the post's own link vouches for it
+		from.marked = packets
+		l.noteLeap(now, packets)
+		l.takeMark(now, mark{heard, packets}, raw, control.Onward)
+	}
+}
+
+func (l *replica) takeMark(now time.Duration, m mark, raw []byte, urgency control.Urgency) {
+	l.mark = m
+	l.state.Mark, l.state.stale = append(l.state.Mark[:0], raw...), true
+	l.choresBy(now + lazyMarkSave)
+	l.noteGrowth(now, 0)
+	l.spreadMark(urgency)
+	// A packet that is marked as a batch's end and has no signature is false, and must not be kept.
+	if l.intake.holding(m.packets-1) != nil {
+		l.intake.unchecked = true
+	}
+	l.deliver(now)
+	l.above.vouch(now)
+	l.planCheck(now)
+}
+
+func (l *replica) spreadMark(urgency control.Urgency) {
+	for _, n := range l.neighbours {
+		if n.marked < l.mark.packets {
+			n.marked = l.mark.packets
+			l.tell(n, 0, l.state.Mark, urgency)
+		}
+	}
+}
+
+// rejudgeMarks works out what the marks mean in a term that the node has just entered.
+func (l *replica) rejudgeMarks(now time.Duration) {
+	l.mark.packets = l.reachIn(l.term, l.mark.Term, l.mark.Packets)
+	for _, n := range l.neighbours {
+		n.marked = 0
+	}
+	for _, n := range l.neighbours {
+		early := n.early
+		n.early = nil
+		l.heardMark(now, n, early)
+	}
+	l.spreadMark(control.Soon)
+	l.deliver(now)
+}

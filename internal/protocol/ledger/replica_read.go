@@ -1,0 +1,245 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
+)
+
+// maxReadBytes ends a Read early, so that a reader cannot hold up the node's loop.
+const maxReadBytes = 256 << 10
+
+// ErrOtherSite means that a cursor belongs to another site's stream.
+var ErrOtherSite = errors.New("the cursor is from another site")
+
+// StrandedError means that a cursor is on a branch which the stream has left.
+type StrandedError struct {
+	// Resume is the last update that the branch and the stream share. What the branch accepted after
+	// that comes again, under new numbers.
+	Resume Cursor
+}
+
+func (e *StrandedError) Error() string {
+	if e.Resume.Seq == 0 {
+		return "the cursor is on a stranded branch, and this node knows of no update that the stream shares with it"
+	}
+	return fmt.Sprintf("the cursor is on a stranded branch; the stream parted from it after update %d", e.Resume.Seq)
+}
+
+// GapError means that the updates after a cursor are not here, and are not on their way.
+type GapError struct {
+	// Resume is the cursor from which the node can go on. Another gap may follow.
+	Resume Cursor
+	// Trimmed says that the node removed them to make room. If not, no node in reach holds them.
+	Trimmed bool
+	// Oldest says that the node holds nothing before the gap.
+	Oldest bool
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("this node does not have the updates before %d", e.Resume.Seq+1)
+}
+
+// reading is how far readers may go, in the node's term.
+type reading struct {
+	// packets is how far the live run is marked, and updates is how many end in them.
+	packets, updates uint64
+	// bookmarks save readers who keep up from searching the log.
+	bookmarks [16]bookmark
+	oldest    int
+	// hindmost is the packet that the reader furthest behind is at. Each look at the disk clears hindmostMoved.
+	hindmost      uint64
+	hindmostMoved bool
+	// Since reviewRace last looked: the demand for the live run, and whether a reader has waited in a gap, and where.
+	demand    uint8
+	waiting   bool
+	waitingAt uint64
+}
+
+// bookmark says that the update after seq starts in that packet or a later one.
+type bookmark struct{ seq, packet uint64 }
+
+// deliver lets readers have what is both held and marked.
+func (l *replica) deliver(now time.Duration) {
+	l.followHistory(now)
+	r := &l.reading
+	if packets := min(l.frontier(), l.mark.packets); packets > r.packets {
+		if p, ok := l.parsed(packets - 1); ok {
+			r.packets, r.updates = packets, p.Through()
+		}
+	}
+}
+
+// Delivered is the number of the last update that Read can return.
+func (l *replica) Delivered() uint64 { return l.reading.updates }
+
+// cursorAt is the cursor of update seq in the node's history.
+func (l *replica) cursorAt(seq uint64) Cursor {
+	return Cursor{l.me.Site, l.term.AtUpdate(seq).ID(), seq}
+}
+
+// Read appends up to limit updates that follow after. It returns none while the node is behind the
+// cursor or fetching what follows it. Its errors are *StrandedError, *GapError and ErrOtherSite.
+func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error) {
+	if after.Site != l.me.Site && after.Site != [16]byte{} {
+		return into, ErrOtherSite
+	}
+	if l.term == nil || after.Term.After(l.term.Term) && !l.void(after.Term) {
+		return into, nil
+	}
+	if after.Term != l.term.Term && !after.Term.IsZero() {
+		term := l.facts.terms.Find(after.Term)
+		if term == nil && !l.Informed() {
+			return into, nil // its opening may be on the way, and spare the reader a start from update 1
+		}
+		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
+			return into, &StrandedError{l.cursorAt(shared)}
+		}
+	}
+	r := &l.reading
+	if after.Seq >= r.updates || limit <= 0 {
+		l.noteLiveReader()
+		return into, nil
+	}
+	place := bookmark{after.Seq, l.placeOf(after.Seq)}
+	hindmost := place.packet <= r.hindmost || !r.hindmostMoved
+	into, err := l.readFrom(&place, after.Seq+min(uint64(limit), r.updates-after.Seq), into)
+	if place.seq == r.updates {
+		l.noteLiveReader()
+	}
+	if hindmost && err == nil && place.packet >= l.log.Trimmed() {
+		r.hindmost, r.hindmostMoved = place.packet, true
+	}
+	if place.seq == after.Seq {
+		return into, err
+	}
+	if !slices.Contains(r.bookmarks[:], place) {
+		r.oldest = (r.oldest + 1) % len(r.bookmarks)
+		r.bookmarks[r.oldest] = place
+	}
+	return into, nil
+}
+
+// noteLiveReader takes note of a reader that has all there is, unless that ends before a jump.
+func (l *replica) noteLiveReader() {
+	if r := &l.reading; r.packets >= l.history.passed {
+		r.demand = mostLean
+	}
+}
+
+// readFrom appends the updates from place up to last, and moves place past them.
+func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Update, error) {
+	var assembler packet.Assembler
+	for n, size := place.packet, 0; place.seq < last && size < maxReadBytes; n++ {
+		p, err := packet.Parse(l.log.Read(n, nil))
+		if err != nil {
+			next, resume := l.pastGap(n)
+			if resume != place.seq || next >= l.reading.packets {
+				return into, l.gapError(n, next, resume)
+			}
+			n, assembler = next-1, packet.Assembler{} // no update was in it
+			continue
+		}
+		for seq, record := range assembler.Updates(p) {
+			if seq > place.seq+1 {
+				return into, nil
+			}
+			if seq > last {
+				place.packet = n
+				break
+			}
+			if seq > place.seq {
+				into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered, l.originOf(record)})
+				*place, size = bookmark{seq, n + 1}, size+len(record.Body)
+				if p.Unfinished {
+					place.packet = n
+				}
+			}
+		}
+	}
+	return into, nil
+}
+
+// pastGap returns the first packet held after n, and the last update that cannot be read from there.
+func (l *replica) pastGap(n uint64) (next, resume uint64) {
+	for next, ok := l.log.NextHeld(n + 1); ok && next < l.reading.packets; next, ok = l.log.NextHeld(next + 1) {
+		if resume, ok := l.resumeAt(next); ok {
+			return next, resume
+		}
+	}
+	return l.reading.packets, l.reading.updates
+}
+
+// resumeAt is the number of the update before the first that goes on in packet n and whose start is held.
+func (l *replica) resumeAt(n uint64) (uint64, bool) {
+	p, ok := l.parsed(n)
+	if p.Back > n-l.log.RunStart(n) {
+		p.Before++
+	}
+	return p.Before, ok
+}
+
+// gapError tells a reader of the gap from packet n up to next, or is nil while that may be filled.
+func (l *replica) gapError(n, next, resume uint64) error {
+	trimmed := n < l.log.Trimmed() && courierLog{l}.Wanted(n) != n
+	lost := courierLog{l}.Wanted(n) == n && l.history.courier.Awaited(n) >= next
+	if !trimmed && !lost {
+		l.reading.waiting, l.reading.waitingAt = true, n
+		return nil
+	}
+	oldest, _ := l.log.NextHeld(0)
+	return &GapError{l.cursorAt(resume), trimmed, oldest >= next}
+}
+
+// placeOf is search, which readers who keep up are spared.
+func (l *replica) placeOf(seq uint64) uint64 {
+	for _, b := range l.reading.bookmarks {
+		if b.seq == seq && l.log.Has(b.packet) {
+			return b.packet
+		}
+	}
+	return l.search(seq)
+}
+
+// search returns the packet where the update after seq starts. If that is not held, it returns one
+// from which a reader meets the hole first.
+func (l *replica) search(seq uint64) (start uint64) {
+	for low, high := uint64(0), l.reading.packets; low < high; {
+		middle := low + (high-low)/2
+		n, ok := l.log.NextHeld(middle)
+		if !ok || n >= high {
+			high = middle
+			continue
+		}
+		p, ok := l.parsed(n)
+		switch {
+		case ok && p.Before > seq:
+			high = middle
+		case ok && p.Before == seq:
+			start, low = n-p.Back, n+1
+		case ok:
+			start, low = n, n+1
+		case l.log.Has(n):
+			return start // signed by a post that writes a newer format
+		}
+	}
+	return start
+}
+
+// originOf is Update.Origin.
+func (l *replica) originOf(record packet.Record) Cursor {
+	if record.Origin.Seq == 0 {
+		return Cursor{}
+	}
+	return Cursor{l.me.Site, record.Origin.Term, record.Origin.Seq}
+}
+
+// DeliveredPackets is how far the stream can be read here, and whether no gap lies behind that. What
+// the node has shed is no gap, since it once had it or is not meant to.
+func (l *replica) DeliveredPackets() (packets uint64, whole bool) {
+	return l.reading.packets, l.log.Missing(l.log.Trimmed()) >= l.reading.packets
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/store"
+)
+
+const stateVersion = 1
+
+// state is what a node must remember beside its log and its facts. It stays small, so that it can be
+// saved on a full disk.
+type state struct {
+	Version int
+	// Promise is the fact with the newest ballot heard of. Older terms get no receipts.
+	Promise []byte `json:",omitempty"`
+	Mark    []byte `json:",omitempty"`
+
+	// The rest is a post's. Ballot and Opening are its own latest, which nobody hears of until they are here.
+	Ballot  []byte `json:",omitempty"`
+	Opening []byte `json:",omitempty"`
+	// HighWater is a length that the log has been synced to. No mark exceeds it.
+	HighWater uint64 `json:",omitempty"`
+	// Doubt is why the log cannot be trusted to hold all that was accepted. It lasts until a term opens.
+	Doubt      string    `json:",omitempty"`
+	Promoted   bool      `json:",omitempty"`
+	Neighbours []site.ID `json:",omitempty"`
+}
+
+// stateFile keeps a state on disk.
+type stateFile struct {
+	state
+	value *store.Value
+	stale bool  // it has changed since the last save began
+	err   error // of the last save
+	// promised is the term of the Promise that is durable.
+	promised TermID
+}
+
+// openValue treats a damaged value as one that was never set: the mesh holds what it said.
+func (l *replica) openValue(name string) (*store.Value, []byte, error) {
+	value, data, err := store.OpenValue(l.folder, l.disk, name)
+	if errors.Is(err, store.ErrDamaged) {
+		err = nil
+	}
+	return value, data, err
+}
+
+// decodeVersioned reads a saved value into a struct whose Version field is at version.
+func decodeVersioned(name string, data []byte, into any, version *int) error {
+	if data == nil {
+		return nil
+	}
+	err := json.Unmarshal(data, into) // it goes on past a field of another shape
+	if *version > stateVersion {
+		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
+	}
+	return nil
+}
+
+func encodeValue(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // saved values hold only numbers, strings and bytes
+	}
+	return data
+}
+
+func (l *replica) openState() error {
+	s := &l.state
+	value, data, err := l.openValue("ledger")
+	if err != nil {
+		return err
+	}
+	s.value = value
+	err = decodeVersioned("the ledger's state", data, &s.state, &s.Version)
+	s.Version = stateVersion
+	return err
+}
+
+// saveState starts to save the state as it is now. If that fails, chores tries again but done is not kept.
+func (l *replica) saveState(done store.Done) {
+	s := &l.state
+	if l.closed {
+		return
+	}
+	s.stale, s.Promise = false, l.facts.promise
+	promise := l.promise()
+	s.value.Set(encodeValue(&s.state), func(now time.Duration, err error) {
+		if l.closed {
+			return
+		}
+		if s.err = err; err != nil {
+			s.stale = true
+			l.choresBy(now + diskRetry)
+		} else if promise != s.promised {
+			s.promised = promise
+			l.above.answerPoll(now)
+		}
+		if done != nil {
+			done(now, err)
+		}
+	})
+}
