@@ -53,6 +53,7 @@ type peerState struct {
 	life    uint8
 	wary    bool // it takes only what it asks for, and only if this node has verified it
 	starved bool // no neighbour gives it the block that it needs next
+	refused bool // the last symbol to be settled taught it nothing
 	idle    bool // nothing was found to send, and nothing has changed since
 }
 

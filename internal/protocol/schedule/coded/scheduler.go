@@ -10,6 +10,7 @@
 //	ask.go      the receiver asks for what a block still lacks
 //	send.go     a free link serves the oldest block, and puts off what is past its quota
 //	report.go   ranks and requests on the wire
+//	template.go mixtures leave out what their packets' headers share with an earlier block
 //	lane.go     the window of blocks that a node is receiving
 //	relay.go    a second window, for a node far behind that others depend on
 //	wary.go     finding a forger
@@ -55,6 +56,7 @@ type Scheduler struct {
 	usualPace float64
 	tickedAt  time.Duration
 	buffer    []byte
+	templates templates
 }
 
 // New returns a scheduler with no neighbours.
@@ -88,7 +90,7 @@ func (s *Scheduler) Left(_ time.Duration, port control.Port) {
 func (s *Scheduler) Reset(now time.Duration) {
 	s.blame(now)
 	s.evict(func(*block) bool { return true })
-	s.lanes, s.top, s.life = [2]lane{}, 0, s.life+1
+	s.lanes, s.top, s.life, s.templates = [2]lane{}, 0, s.life+1, templates{}
 	s.openLane(now, &s.lanes[0], s.Store.Missing(0))
 	for _, n := range s.neighbours {
 		n.peer = peerState{}
@@ -155,7 +157,7 @@ func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) 
 			slot.block = s.block(now, symbol.index)
 		}
 		if symbol.place == mix.NotPlain {
-			grew, plain = slot.block.AddMixture(symbol.content)
+			grew, plain = s.addMixture(slot.block, symbol.content)
 		} else {
 			grew = slot.block.AddPacket(symbol.place, symbol.content)
 		}

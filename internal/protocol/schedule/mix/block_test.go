@@ -31,12 +31,12 @@ func TestPacketsSurviveRecodingInAnyOrder(t *testing.T) {
 			if sent > 3*Size {
 				t.Fatalf("seed %d: rank %d after %d symbols", seed, sink.Rank(), sent)
 			}
-			relay.AddMixture(source.AppendMixture(nil, Size, random))
+			relay.AddMixture(source.AppendMixture(nil, Size, nil, random), nil)
 			before, grew := sink.Rank(), false
 			if i := random.IntN(Size); random.IntN(3) == 0 {
 				grew = sink.AddPacket(i, packets[i])
 			} else {
-				grew, _ = sink.AddMixture(relay.AppendMixture(nil, Size, random))
+				grew, _ = sink.AddMixture(relay.AppendMixture(nil, Size, nil, random), nil)
 			}
 			if grew != (sink.Rank() == before+1) {
 				t.Fatalf("seed %d: grew is %v, and the rank went from %d to %d", seed, grew, before, sink.Rank())
@@ -62,7 +62,7 @@ func TestOneMixtureRepairsOneLoss(t *testing.T) {
 			sink.AddPacket(i, content)
 		}
 	}
-	if grew, index := sink.AddMixture(source.AppendMixture(nil, Size, random)); !grew || index != 9 || !bytes.Equal(sink.Packet(9), packets[9]) {
+	if grew, index := sink.AddMixture(source.AppendMixture(nil, Size, nil, random), nil); !grew || index != 9 || !bytes.Equal(sink.Packet(9), packets[9]) {
 		t.Fatalf("grew %v, gained packet %d", grew, index)
 	}
 }
@@ -71,8 +71,8 @@ func FuzzAddMixture(f *testing.F) {
 	f.Add([]byte{1, 7, 255, 255}, []byte{2, 1, 1, 3, 0, 1})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		b := New(100)
-		b.AddMixture(first)
-		b.AddMixture(second)
+		b.AddMixture(first, nil)
+		b.AddMixture(second, &Template{1, 2})
 		b.AddPacket(1, first)
 		for i := range Size {
 			if b.Plain()>>i&1 != 0 && len(b.Packet(i)) > b.width {
@@ -88,15 +88,15 @@ func BenchmarkRelay(b *testing.B) {
 	source, _ := fullBlock(random, packet.MaxSize)
 	var mixtures [Size][]byte
 	for i := range mixtures {
-		mixtures[i] = source.AppendMixture(nil, Size, random)
+		mixtures[i] = source.AppendMixture(nil, Size, nil, random)
 	}
 	relay, out := New(packet.MaxSize), make([]byte, 0, 2*packet.MaxSize)
 	for i := 0; b.Loop(); i++ {
 		if i%Size == 0 {
 			relay.Reset()
 		}
-		relay.AddMixture(mixtures[i%Size])
-		relay.AppendMixture(out, Size, random)
+		relay.AddMixture(mixtures[i%Size], nil)
+		relay.AppendMixture(out, Size, nil, random)
 	}
 }
 
@@ -108,7 +108,7 @@ func TestEveryProcessorAddsRowsAlike(t *testing.T) {
 		if i := random.IntN(Size); i%3 == 0 {
 			b.AddPacket(i, packets[i])
 		} else {
-			b.AddMixture(source.AppendMixture(nil, Size, random))
+			b.AddMixture(source.AppendMixture(nil, Size, nil, random), nil)
 		}
 		got, which := make([]byte, b.width), b.held&random.Uint64()
 		for i := range got {

@@ -63,7 +63,8 @@ func (b *Block) draw(rows uint64, drawn []byte, random *rand.Rand) (seed uint32,
 }
 
 // AppendMixture appends a random combination of the rows held before end, or nothing if there are none.
-func (b *Block) AppendMixture(out []byte, end int, random *rand.Rand) []byte {
+// The template may be nil.
+func (b *Block) AppendMixture(out []byte, end int, like *Template, random *rand.Rand) []byte {
 	rows := b.held & below(end)
 	if rows == 0 {
 		return out
@@ -95,7 +96,7 @@ func (b *Block) AppendMixture(out []byte, end int, random *rand.Rand) []byte {
 	if form == listed {
 		out = append(out, drawn[:count]...)
 	}
-	return append(out, work[Size:]...)
+	return like.appendPayload(out, work[Size:], drawn[:count])
 }
 
 // readCoefficients fills in a blank row's coefficients from a mixture. The payload is empty if that is malformed.
@@ -122,20 +123,20 @@ func readCoefficients(row, mixture []byte) (count int, payload []byte) {
 	return count, rest
 }
 
-// AddMixture adds what AppendMixture made, and reports whether the rank grew. If the block held only
-// plain packets and still does, index is the one gained.
-func (b *Block) AddMixture(mixture []byte) (grew bool, index int) {
+// AddMixture adds what AppendMixture made with the same template, and reports whether the rank grew. If the
+// block held only plain packets and still does, index is the one gained.
+func (b *Block) AddMixture(mixture []byte, like *Template) (grew bool, index int) {
 	if b.Rank() == Size {
 		return false, NotPlain
 	}
 	work := b.blank()
 	count, payload := readCoefficients(work, mixture)
-	if len(payload) == 0 || Size+len(payload) > b.width {
+	length := like.readPayload(work[Size:], payload, work[:count])
+	if length == 0 {
 		return false, NotPlain
 	}
-	copy(work[Size:], payload)
 	wasPlain := b.held == b.plain
-	if index = b.insert(work, Size+len(payload), count-1); index < 0 {
+	if index = b.insert(work, Size+length, count-1); index < 0 {
 		return false, NotPlain
 	}
 	if b.solve(); !wasPlain || b.held != b.plain {

@@ -1,0 +1,61 @@
+package mix
+
+// A packet's first byte is its flags. Those from templateFrom to templateTo are its term, its number and its publisher.
+const templateFrom, templateTo = 1, 33
+
+// Template is the part of one packet's header that others near it mostly repeat. Where all of a mixture's packets
+// have the template's byte, the mixture has that byte times the sum of its coefficients, which need not travel.
+type Template [templateTo - templateFrom]byte
+
+// TemplateOf takes the template from a packet.
+func TemplateOf(packet []byte) (t Template) {
+	copy(t[:], packet[min(templateFrom, len(packet)):])
+	return t
+}
+
+// flip adds to a payload what the template predicts of it, which in this field also takes that away.
+func (t *Template) flip(payload, coefficients []byte) {
+	var sum byte
+	for _, coefficient := range coefficients {
+		sum ^= coefficient
+	}
+	field.GalMulSliceXor(sum, t[:], payload[templateFrom:templateTo])
+}
+
+// appendPayload appends the two ends of the stretch that the template does not predict, and the payload less
+// what it does. It changes payload, which has zeros to templateTo if it is shorter.
+func (t *Template) appendPayload(out, payload, coefficients []byte) []byte {
+	if t == nil {
+		return append(out, payload...)
+	}
+	payload = payload[:max(len(payload), templateTo)]
+	t.flip(payload, coefficients)
+	from, to := templateFrom, templateTo
+	for ; from < to && payload[to-1] == 0; to-- {
+	}
+	for ; from < to && payload[from] == 0; from++ {
+	}
+	out = append(append(out, byte(from), byte(to)), payload[:templateFrom]...)
+	return append(append(out, payload[from:to]...), payload[templateTo:]...)
+}
+
+// readPayload fills a blank payload from what appendPayload made, and returns its length, or 0 if that is malformed.
+func (t *Template) readPayload(payload, in, coefficients []byte) int {
+	whole := 0 // where the bytes begin that travel as they are
+	if t != nil {
+		if len(in) < 2 {
+			return 0
+		}
+		from, to := int(in[0]), int(in[1])
+		if in = in[2:]; from < templateFrom || from > to || to > templateTo || len(in) < templateFrom+to-from {
+			return 0
+		}
+		in = in[copy(payload[:templateFrom], in):]
+		in, whole = in[copy(payload[from:to], in):], templateTo
+		t.flip(payload, coefficients)
+	}
+	if whole+len(in) > len(payload) {
+		return 0
+	}
+	return whole + copy(payload[whole:], in)
+}
