@@ -3,6 +3,7 @@ package coded
 import (
 	"math"
 
+	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/schedule/mix"
 )
 
@@ -34,7 +35,7 @@ func (s *Scheduler) template(index, back uint64) *mix.Template {
 }
 
 // appendMixture appends a mixture of a block's rows before end, against the newest block that both ends hold whole.
-func (s *Scheduler) appendMixture(out []byte, n *neighbour, b *block, end int) []byte {
+func (s *Scheduler) appendMixture(header []byte, n *neighbour, b *block, end int) []byte {
 	w, own := &n.peer.windows[0], &s.lanes[0]
 	if foremost := n.peer.foremost(); b.index >= foremost.base {
 		w = foremost
@@ -43,16 +44,16 @@ func (s *Scheduler) appendMixture(out []byte, n *neighbour, b *block, end int) [
 		own = l
 	}
 	base := min(w.base, own.base)
-	back := b.index + 1 - base
 	// A peer that finds it has lost the template can only say that a mixture was of no use.
-	if base <= w.start || back > math.MaxUint8 || n.peer.refused {
-		back = 0
+	if back := b.index + 1 - base; base > w.start && back <= math.MaxUint8 && !n.peer.refused {
+		if like := s.template(b.index, back); like != nil {
+			// A template from another term saves nothing, and its two bytes may be too many.
+			if data := b.AppendMixture(append(header, byte(back)), end, like, s.Random); len(data) <= schedule.MaxData {
+				return data
+			}
+		}
 	}
-	like := s.template(b.index, back)
-	if like == nil {
-		back = 0
-	}
-	return b.AppendMixture(append(out, byte(back)), end, like, s.Random)
+	return b.AppendMixture(append(header, 0), end, nil, s.Random)
 }
 
 // addMixture adds what appendMixture made, as Block.AddMixture does.
