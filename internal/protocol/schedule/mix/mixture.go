@@ -24,13 +24,14 @@ const (
 func expand(coefficients []byte, seed uint32) {
 	var source rand.PCG
 	source.Seed(uint64(seed), 0)
-	var drawn uint64
-	for i := range coefficients {
-		if drawn >>= 8; i%8 == 0 {
-			drawn = source.Uint64()
-		}
-		coefficients[i] = max(byte(drawn), 1)
+	var all [Size]byte
+	for i := 0; i < len(coefficients); i += 8 {
+		const low = 0x7f7f7f7f7f7f7f7f
+		drawn := source.Uint64()
+		zeros := ^(drawn&low + low | drawn | low) // the top bit of each byte that is 0
+		binary.LittleEndian.PutUint64(all[i:], drawn|zeros>>7)
 	}
+	copy(coefficients, all[:])
 }
 
 func maskBytes(count int) int { return (count + 7) / 8 }

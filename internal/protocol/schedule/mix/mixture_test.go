@@ -2,7 +2,10 @@ package mix
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidecast/internal/base/packet"
@@ -81,5 +84,20 @@ func TestATemplateLeavesOutWhatHeadersShare(t *testing.T) {
 				t.Errorf("with %d publishers, packet %d is wrong", publishers, i)
 			}
 		}
+	}
+}
+
+// Nodes built with different releases of Go must draw the same coefficients.
+func TestSeedsExpandAsTheyAlwaysHave(t *testing.T) {
+	var coefficients [Size]byte
+	digest := sha256.New()
+	for seed := range uint32(1000) {
+		if expand(coefficients[:], seed); slices.Contains(coefficients[:], 0) {
+			t.Fatalf("seed %d gives a 0", seed)
+		}
+		digest.Write(coefficients[:])
+	}
+	if got := hex.EncodeToString(digest.Sum(nil)[:8]); got != "b550f14927ccf0cd" {
+		t.Errorf("the coefficients hash to %s", got)
 	}
 }

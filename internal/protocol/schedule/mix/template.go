@@ -31,9 +31,11 @@ func (t *Template) appendPayload(out, payload, coefficients []byte) []byte {
 	payload = payload[:max(len(payload), templateTo)]
 	t.flip(payload, coefficients)
 	from, to := templateFrom, templateTo
-	for ; from < to && payload[to-1] == 0; to-- {
+	for from < to && payload[to-1] == 0 {
+		to--
 	}
-	for ; from < to && payload[from] == 0; from++ {
+	for from < to && payload[from] == 0 {
+		from++
 	}
 	out = append(append(out, byte(from), byte(to)), payload[:templateFrom]...)
 	return append(append(out, payload[from:to]...), payload[templateTo:]...)
