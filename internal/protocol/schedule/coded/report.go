@@ -25,12 +25,14 @@ const (
 
 // A symbol is a block's index, then a packet's place in it and the packet, or a mark and a mixture.
 const (
-	mixtureMark = 0xff
-	vouchedMark = 0xfe // a mixture of packets that the sender has verified
+	mixtureMark = mix.Size // plus how many blocks back its template is, if it has one
+	vouchedMark = 0xff     // a mixture of packets that the sender has verified
+	mostBack    = vouchedMark - 1 - mixtureMark
 )
 
 type symbol struct {
 	index   uint64
+	back    uint64
 	place   int // or mix.NotPlain
 	vouched bool
 	content []byte
@@ -43,11 +45,13 @@ func appendHeader(b []byte, index uint64, placeOrMark byte) []byte {
 func parseSymbol(data []byte) (s symbol, ok bool) {
 	r := wire.NewReader(data)
 	s.index, s.place = r.Uvarint(), int(r.Byte())
-	if s.vouched = s.place == vouchedMark; s.vouched || s.place == mixtureMark {
+	if s.vouched = s.place == vouchedMark; s.vouched {
 		s.place = mix.NotPlain
+	} else if s.place >= mixtureMark {
+		s.place, s.back = mix.NotPlain, uint64(s.place-mixtureMark)
 	}
 	s.content = r.Bytes(r.Len())
-	return s, r.OK() && s.place < mix.Size
+	return s, r.OK()
 }
 
 // lastReport is when a neighbour was last sent a report, and what has happened since.

@@ -157,7 +157,7 @@ func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) 
 			slot.block = s.block(now, symbol.index)
 		}
 		if symbol.place == mix.NotPlain {
-			grew, plain = s.addMixture(slot.block, symbol.content)
+			grew, plain = s.addMixture(slot.block, &symbol)
 		} else {
 			grew = slot.block.AddPacket(symbol.place, symbol.content)
 		}

@@ -95,13 +95,13 @@ func (s *Scheduler) Next(now time.Duration, port control.Port, out []byte) (data
 	tag = index<<24 | uint64(q.source)<<16 | uint64(why)<<8
 	switch q.fresh &= b.Plain(); {
 	case n.peer.wary:
-		return s.appendMixture(appendHeader(out, index, vouchedMark), n, b, int(q.mine)), tag | uint64(q.mine)
+		return b.AppendMixture(appendHeader(out, index, vouchedMark), int(q.mine), nil, s.Random), tag | uint64(q.mine)
 	case q.fresh != 0 && why == earned:
 		place := bits.TrailingZeros64(q.fresh)
 		q.fresh &^= 1 << place
 		return append(appendHeader(out, index, byte(place)), b.Packet(place)...), tag | tagPlain | uint64(place)
 	}
-	return s.appendMixture(appendHeader(out, index, mixtureMark), n, b, mix.Size), tag | uint64(q.mine)
+	return s.appendMixture(out, n, b), tag | uint64(q.mine)
 }
 
 // spend accounts for a symbol that is leaving.

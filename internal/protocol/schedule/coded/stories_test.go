@@ -104,7 +104,7 @@ type lenient struct{ scheduletest.Store }
 func (l *lenient) Put(time.Duration, uint64, []byte) { l.Prefix++ }
 
 func FuzzPeer(f *testing.F) {
-	f.Add([]byte{0, 0, 0, 2, 3 | askFollows, 9, 0}, []byte{1, mixtureMark, 1, 0, 7, 2, 4, 0, 'h', 'i', 1})
+	f.Add([]byte{0, 0, 0, 2, 3 | askFollows, 9, 0}, []byte{1, mixtureMark, 1, 7, 2, 0, 'h', 'i'})
 	f.Add([]byte{flagTwoLanes | flagWary, 0, 0, 1, 0xff, 0xff, 90, 200, 40}, []byte{1, 63, 'x'})
 	f.Fuzz(func(t *testing.T, report, data []byte) {
 		view := &schedule.View{Pace: 300, Links: []schedule.LinkView{{Goodput: 100}}}

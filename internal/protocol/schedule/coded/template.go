@@ -1,14 +1,12 @@
 package coded
 
 import (
-	"math"
-
 	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/schedule/mix"
 )
 
-// templates holds the templates of recent blocks, by index. A mixture starts with how many blocks back its
-// template is, or 0. That is a block which both ends have verified, so a link has no state to agree on.
+// templates holds the templates of recent blocks, by index. A mixture's mark says how many blocks back its
+// template is. That is a block which both ends have verified, so a link has no state to agree on.
 type templates [8]struct {
 	mix.Template
 	after uint64 // one past the block's index
@@ -34,8 +32,8 @@ func (s *Scheduler) template(index, back uint64) *mix.Template {
 	return &t.Template
 }
 
-// appendMixture appends a mixture of a block's rows before end, against the newest block that both ends hold whole.
-func (s *Scheduler) appendMixture(header []byte, n *neighbour, b *block, end int) []byte {
+// appendMixture appends a symbol that mixes a block, against the newest block that both ends hold whole.
+func (s *Scheduler) appendMixture(out []byte, n *neighbour, b *block) []byte {
 	w, own := &n.peer.windows[0], &s.lanes[0]
 	if foremost := n.peer.foremost(); b.index >= foremost.base {
 		w = foremost
@@ -45,25 +43,23 @@ func (s *Scheduler) appendMixture(header []byte, n *neighbour, b *block, end int
 	}
 	base := min(w.base, own.base)
 	// A peer that finds it has lost the template can only say that a mixture was of no use.
-	if back := b.index + 1 - base; base > w.start && back <= math.MaxUint8 && !n.peer.refused {
+	if back := b.index + 1 - base; base > w.start && back <= mostBack && !n.peer.refused {
 		if like := s.template(b.index, back); like != nil {
 			// A template from another term saves nothing, and its two bytes may be too many.
-			if data := b.AppendMixture(append(header, byte(back)), end, like, s.Random); len(data) <= schedule.MaxData {
+			data := b.AppendMixture(appendHeader(out, b.index, mixtureMark+byte(back)), mix.Size, like, s.Random)
+			if len(data) <= schedule.MaxData {
 				return data
 			}
 		}
 	}
-	return b.AppendMixture(append(header, 0), end, nil, s.Random)
+	return b.AppendMixture(appendHeader(out, b.index, mixtureMark), mix.Size, nil, s.Random)
 }
 
 // addMixture adds what appendMixture made, as Block.AddMixture does.
-func (s *Scheduler) addMixture(b *block, content []byte) (grew bool, index int) {
-	if len(content) == 0 {
+func (s *Scheduler) addMixture(b *block, symbol *symbol) (grew bool, index int) {
+	like := s.template(b.index, symbol.back)
+	if like == nil && symbol.back > 0 {
 		return false, mix.NotPlain
 	}
-	like := s.template(b.index, uint64(content[0]))
-	if like == nil && content[0] != 0 {
-		return false, mix.NotPlain
-	}
-	return b.AddMixture(content[1:], like)
+	return b.AddMixture(symbol.content, like)
 }

@@ -22,8 +22,8 @@ func (t *Template) flip(payload, coefficients []byte) {
 	field.GalMulSliceXor(sum, t[:], payload[templateFrom:templateTo])
 }
 
-// appendPayload appends the two ends of the stretch that the template does not predict, and the payload less
-// what it does. It changes payload, which has zeros to templateTo if it is shorter.
+// appendPayload appends how many of its first and last bytes the template predicts, and the payload less
+// those. It changes payload, which has zeros to templateTo if it is shorter.
 func (t *Template) appendPayload(out, payload, coefficients []byte) []byte {
 	if t == nil {
 		return append(out, payload...)
@@ -37,7 +37,7 @@ func (t *Template) appendPayload(out, payload, coefficients []byte) []byte {
 	for from < to && payload[from] == 0 {
 		from++
 	}
-	out = append(append(out, byte(from), byte(to)), payload[:templateFrom]...)
+	out = append(append(out, byte(from-templateFrom), byte(templateTo-to)), payload[:templateFrom]...)
 	return append(append(out, payload[from:to]...), payload[templateTo:]...)
 }
 
@@ -48,11 +48,9 @@ func (t *Template) readPayload(payload, in, coefficients []byte) int {
 		if len(in) < 2 {
 			return 0
 		}
-		from, to := int(in[0]), int(in[1])
-		if in = in[2:]; from < templateFrom || from > to || to > templateTo || len(in) < templateFrom+to-from {
-			return 0
-		}
-		in = in[copy(payload[:templateFrom], in):]
+		from := min(templateFrom+int(in[0]), templateTo)
+		to := max(templateTo-int(in[1]), from)
+		in = in[2+copy(payload[:templateFrom], in[2:]):]
 		in, whole = in[copy(payload[from:to], in):], templateTo
 		t.flip(payload, coefficients)
 	}
