@@ -145,7 +145,7 @@ func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) 
 	}
 	n.told.supplying, n.told.news, n.snubs, n.countedAt = true, true, 0, now
 	l := s.laneOf(symbol.index)
-	if l == nil {
+	if l == nil || s.premature(l, symbol.index) {
 		return false
 	}
 	slot, grew, plain := l.slot(symbol.index), false, symbol.place
