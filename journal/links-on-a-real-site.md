@@ -61,6 +61,11 @@ packets/s. Tripling the guess for untried peers that the view does not place in 
 An idle link has two frames a second, so a run of four losses is two seconds of silence. No timeout is both quick and safe.
 Probes burn through the run. A node believes its scans until one misses a peer that then answers.
 
+At first it then probed for 1.2 s after any miss. With real packets under churn, a tablet stalled for over 2 s on each dead link,
+and with 20% loss an idle mesh still made 0.10 changes a node and minute. So the two cases were parted: a busy link is in doubt
+sooner and probed for less, which about halved those stalls, and an idle one is probed for 2 s, which gave 0.013. Probing a busy link for 0.7 s made 0.07 changes
+on one still site, so it is 0.85 s.
+
 ## Returning tablets
 
 A returning tablet found all its neighbours full, and won one slot in each 5 s. Now its beacon says that it is hungry, and it

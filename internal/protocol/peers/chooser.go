@@ -116,7 +116,7 @@ func (c *Chooser) Unlinked(now time.Duration, peer radio.Addr) {
 		c.crowd.skip(now, peer)
 	}
 	// A peer that lets a silent link go is about to dial again. One that lets a live link go is not.
-	c.vacate(now, s, s.missed && s.silence > inFlight || s.silence > doubtSilence)
+	c.vacate(now, s, s.missed && s.silence > inFlight || s.silence > idleSilence)
 	c.announce(now)
 }
 

@@ -4,18 +4,21 @@ import (
 	"math"
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 )
 
 // Silence proves little, since an idle link has two frames a second and losses come in runs. So a link in
 // doubt is probed, and let go only when many probes have brought no frame.
 const (
-	// A link is in doubt once a scan has missed its peer, or it has been silent this long.
-	doubtSilence = 1100 * time.Millisecond
-	probeEvery   = 60 * time.Millisecond
+	// A link is in doubt once a scan has missed its peer, or it has been silent this long: the first while
+	// a stream flows, and the second on an idle mesh.
+	busySilence, idleSilence = 400 * time.Millisecond, 1100 * time.Millisecond
+	probeEvery               = 50 * time.Millisecond
 	// After a miss it ends at goneSilence. But for scanDoubt after a scan has missed a peer that was
-	// there, it is probed for longProbing first.
-	goneSilence, longProbing, scanDoubt = 550 * time.Millisecond, 1200 * time.Millisecond, 5 * time.Minute
+	// there, it is probed first. A stream's own frames add to the evidence, so that takes less time.
+	goneSilence, scanDoubt   = 550 * time.Millisecond, 5 * time.Minute
+	busyProbing, idleProbing = 850 * time.Millisecond, 2 * time.Second
 	// inFlight is how long frames may still arrive from a peer that has gone.
 	inFlight = 150 * time.Millisecond
 	// deadSilence ends any link, such as one that works one way.
@@ -41,7 +44,13 @@ func (h *health) miss(now time.Duration) {
 	}
 }
 
-func (h *health) inDoubt() bool { return h.missed || h.silence > doubtSilence }
+// patience is the silence that puts a link in doubt, and how long it is then probed.
+func (c *Chooser) patience() (silence, probing time.Duration) {
+	if c.backlog.Pace > assume.SlowestLink {
+		return busySilence, busyProbing
+	}
+	return idleSilence, idleProbing
+}
 
 // tend measures the links, probes those in doubt, and lets go of those that are dead.
 func (c *Chooser) tend(now time.Duration) {
@@ -53,7 +62,7 @@ func (c *Chooser) tend(now time.Duration) {
 			c.measure(now, s, link.SendRate)
 			if c.isDead(now, s, link.Silence) {
 				c.drop(now, s, true)
-			} else if s.inDoubt() {
+			} else if usual, _ := c.patience(); s.missed || s.silence > usual {
 				c.tellBeat(s, control.Soon) // the peer acknowledges it
 				c.nextProbe = now + probeEvery
 			}
@@ -71,7 +80,8 @@ func (c *Chooser) isDead(now time.Duration, s *slot, silence time.Duration) bool
 	case !s.missed:
 		return silence > deadSilence
 	case now < c.doubtScansTo:
-		return now-s.missedAt >= longProbing
+		usual, probing := c.patience()
+		return max(now-s.missedAt, silence-usual) >= probing
 	}
 	return silence > goneSilence
 }
