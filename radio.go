@@ -9,7 +9,7 @@ import (
 	"tidecast/internal/host/udp"
 )
 
-// A program can give a node a radio of its own, in Config.Radio. docs/radio.md has the rules that it must
+// A program can give a node a radio of its own, in Config.Radio. docs/operating/radio.md has the rules that it must
 // keep, and package radiotest checks them.
 type (
 	// Radio is what a node asks of its radio: SetBeacon, Dial, Answer, Drop and Send, and for the

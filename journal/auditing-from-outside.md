@@ -1,7 +1,7 @@
 # Auditing from outside
 
 The simulator, the cluster and the checker share the product's packages and one reading of the promises. The
-[audit](../docs/audit.md) was written from the manual alone, to find what they all miss.
+[audit](../docs/laboratory/audit.md) was written from the manual alone, to find what they all miss.
 
 ## Seeing a sync
 

@@ -47,7 +47,7 @@ func TestPlainSubscribeSaysThatAnUpdateIsRecovered(t *testing.T) {
 		t.Errorf("it printed %q, %v", lines, err)
 	}
 
-	// The pattern in docs/api.md.
+	// The pattern in docs/operating/api.md.
 	var state string
 	var held tidecast.Cursor
 	for update, err := range post.Subscribe(meshtest.Context(t), tidecast.Cursor{}) {

@@ -1,5 +1,5 @@
 // Audit holds the built tidecast program to its promises, from what real clients send and get back while nodes fail.
-// It shares no code with the product. See docs/audit.md.
+// It shares no code with the product. See docs/laboratory/audit.md.
 package main
 
 import (

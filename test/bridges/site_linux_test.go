@@ -110,7 +110,7 @@ func freePort(t *testing.T) string {
 	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
 }
 
-// startBroker runs mosquitto with the settings that docs/bridges.md asks for.
+// startBroker runs mosquitto with the settings that docs/operating/bridges.md asks for.
 func startBroker(t *testing.T) (broker *process, port string) {
 	program, err := exec.LookPath("mosquitto")
 	if _, missing := exec.LookPath("mosquitto_pub"); err != nil || missing != nil {

@@ -112,7 +112,7 @@ func (s *shell) accepted() int {
 var blocks = regexp.MustCompile("(?s)```sh\n(.*?)\n```(?:\n\n```text\n(.*?)```)?")
 
 func TestTheRunbookWordForWord(t *testing.T) {
-	runbook, err := os.ReadFile("../../docs/runbook.md")
+	runbook, err := os.ReadFile("../../docs/operating/runbook.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"iter"
 )
 
-// Version is the packet format that this code writes. docs/packets.md draws it.
+// Version is the packet format that this code writes. docs/design/packets.md draws it.
 const Version = 2
 
 // versionWithoutOrigins is still read. Its recovered records do not say where they were first accepted.

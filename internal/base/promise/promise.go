@@ -1,4 +1,4 @@
-// Package promise states the figures of docs/promises.md that nodes plan by.
+// Package promise states the figures of docs/operating/promises.md that nodes plan by.
 package promise
 
 import "time"

@@ -207,7 +207,7 @@ func TestReportsKeepAnIdleLinkQuiet(t *testing.T) {
 	}
 }
 
-// TestCost takes the figures in docs/watching.md.
+// TestCost takes the figures in docs/operating/watching.md.
 func TestCost(t *testing.T) {
 	if *measured == "" {
 		t.Skip("needs -scenario")

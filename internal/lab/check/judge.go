@@ -1,5 +1,5 @@
 // Package check judges a run from its records and its scenario. It stands outside the nodes, and takes
-// no verdict from their counters. Each promise has its own file; docs/checker.md defines the terms.
+// no verdict from their counters. Each promise has its own file; docs/laboratory/checker.md defines the terms.
 package check
 
 import (

@@ -22,7 +22,7 @@
 //	replica_mark.go        the mark floods the mesh
 //	replica_read.go        readers get what is both held and marked
 //
-// election_role.go names a node's roles, and invariants.go what holds in each. docs/promises.md says what
+// election_role.go names a node's roles, and invariants.go what holds in each. docs/operating/promises.md says what
 // this guarantees.
 package ledger
 
