@@ -227,3 +227,15 @@ func TestAStrandedUpdateThatMayLieInAHoleWaitsWhileTheRestComesBack(t *testing.T
 	s.end()
 	s.expectEmptyShelves()
 }
+
+func TestWhatFollowsAGapWaitsNoLongerAtAPostThatHasRunForLong(t *testing.T) {
+	s := strandCamp(t, 300)
+	s.destroy(func() { s.wipe(0, 2); s.rot(10, 1) })
+	s.run(10 * time.Minute)
+	s.crash(5)
+	s.partition()
+	s.run(time.Second)
+	s.nodes[5].disk.Restore(s.nodes[1].disk.Snapshot()) // it holds the branch itself, from its first moment as the post
+	s.takeOver(5)
+	s.await("the blocks after the gap", 20*time.Second, func() bool { return s.lacking(5) == 0 })
+}

@@ -61,10 +61,10 @@ type Load struct {
 
 // Rescuer is the post's work of publishing again what stranded branches hold and its log lacks. It lasts for one term.
 type Rescuer struct {
-	shelf                *Shelf
-	post                 Post
-	rescues              []*rescue // by branch and number; the first that can move does
-	searchAt, reviewedAt time.Duration
+	shelf    *Shelf
+	post     Post
+	rescues  []*rescue // by branch and number; the first that can move does
+	searchAt time.Duration
 	// arrivals lists when pieces came, within the last fetchSpan.
 	arrivals []time.Duration
 }
@@ -114,8 +114,10 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 		reach := rs.reach(r)
 		resting := now < r.restUntil && (r.failedAt == 0 || reach <= r.failedAt)
 		switch {
-		case blocked: // time stands still
-			r.movedAt, r.restUntil = now, r.restUntil+now-rs.reviewedAt
+		case blocked:
+			if r.movedAt = now; resting && r.failedAt == 0 {
+				r.restUntil = now + gapPatience // publishers cannot fill a gap meanwhile
+			}
 		case len(r.ready) == 0 && (reach <= r.To || resting):
 			if r.movedAt = now; !rs.settle(now, r) {
 				due = min(due, now+reviewGap)
@@ -129,7 +131,6 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 			busy, due = true, min(due, now+reviewGap)
 		}
 	}
-	rs.reviewedAt = now
 	return due
 }
 
