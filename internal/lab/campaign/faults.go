@@ -191,6 +191,7 @@ func (d *drawing) failDisk(from, to time.Duration) {
 }
 
 func (d *drawing) freezeReader(from, to time.Duration) {
+	d.holdsUpReaders = true
 	node := d.victim()
 	d.during(from, to, fmt.Sprintf("node %d's reader is frozen", node), func(run *sim.Sim, on bool) { run.FreezeReader(node, on) })
 }

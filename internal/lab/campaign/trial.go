@@ -31,6 +31,8 @@ type drawing struct {
 	tampers   []sim.Tamper
 	// lastWord says that the operator promotes the publisher's post once more, when all is mended.
 	lastWord bool
+	// holdsUpReaders says that a reader may stand still, and a quota would rightly trim what it has yet to read.
+	holdsUpReaders bool
 }
 
 const (

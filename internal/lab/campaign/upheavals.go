@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -119,6 +118,7 @@ func (d *drawing) rotEverywhere() {
 		return
 	}
 	d.spare(keeper)
+	d.holdsUpReaders = true
 	from, to := d.span()
 	var stick *vfs.Sim
 	if d.oneIn(2) {
@@ -198,8 +198,7 @@ func (d *drawing) revoke() {
 
 // setQuotas lets tablets keep only a few small segments. The posts keep all, unless one loses its disk.
 func (d *drawing) setQuotas() {
-	frozen := slices.ContainsFunc(d.Notes, func(note string) bool { return strings.Contains(note, "frozen") })
-	if frozen || slices.ContainsFunc(d.posts(), func(post int) bool { return slices.Contains(d.damaged, post) }) {
+	if d.holdsUpReaders || slices.ContainsFunc(d.posts(), func(post int) bool { return slices.Contains(d.damaged, post) }) {
 		return
 	}
 	d.spare(0)
