@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/vfs"
@@ -56,13 +55,14 @@ func (c Config) checked() (Config, error) {
 	c.Listen = cmp.Or(c.Listen, ":"+strconv.Itoa(udp.DefaultPort))
 	c.MaxLinks = cmp.Or(c.MaxLinks, 4)
 	c.Peers = slices.Clone(c.Peers)
+	if _, err := core.FindPolicy(c.Policy); err != nil {
+		return c, err
+	}
 	switch {
 	case c.Dir == "":
 		return c, errors.New("a node needs its folder")
 	case c.MaxLinks < 1 || c.MaxLinks > control.MaxPorts:
 		return c, fmt.Errorf("a node holds 1 to %d links, not %d", control.MaxPorts, c.MaxLinks)
-	case c.Policy != "" && !slices.Contains(core.Policies(), c.Policy):
-		return c, fmt.Errorf("no policy is named %q: choose from %s", c.Policy, strings.Join(core.Policies(), ", "))
 	case !(c.MinRate >= 0):
 		return c, fmt.Errorf("the minimum rate must be 0 or more, not %v", c.MinRate)
 	case c.Quota < 0:

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -61,8 +59,8 @@ func (f *clusterFlags) readScenario(cmd *cobra.Command, path string) (err error)
 	if f.Out, f.Policy = f.run.out, f.run.policy; f.Out == "" {
 		return errors.New("cluster needs --out DIR, a folder for the run's records")
 	}
-	if f.Policy != "" && !slices.Contains(core.Policies(), f.Policy) {
-		return fmt.Errorf("--policy %q is not one of %s", f.Policy, strings.Join(core.Policies(), ", "))
+	if _, err := core.FindPolicy(f.Policy); err != nil {
+		return err
 	}
 	f.Scenario, err = f.run.readScenario(cmd, path)
 	return err

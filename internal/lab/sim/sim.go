@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -80,10 +79,11 @@ type Sim struct {
 
 // New starts every node, at time 0.
 func New(s *scenario.Scenario, options Options) (*Sim, error) {
-	policies := core.Policies()
-	if options.Policy = cmp.Or(options.Policy, policies[0]); !slices.Contains(policies, options.Policy) {
-		return nil, fmt.Errorf("no policy is called %q; the policies are %s", options.Policy, strings.Join(policies, ", "))
+	policy, err := core.FindPolicy(options.Policy)
+	if err != nil {
+		return nil, err
 	}
+	options.Policy = policy.Name
 	preferHugePages(s.Nodes)
 	sim := &Sim{
 		scenario: s,

@@ -91,7 +91,7 @@ type Node struct {
 
 // New opens the log and returns a node with no links.
 func New(now time.Duration, config Config) (*Node, error) {
-	newPolicy, err := findPolicy(config.Policy)
+	policy, err := FindPolicy(config.Policy)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.parties = [partyCount]control.Party{ledgerParty: n.ledger, peersParty: n.chooser}
 	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room}, outbox{n, watchParty})
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
-	n.policy = newPolicy(now, schedule.Config{
+	n.policy = policy.New(now, schedule.Config{
 		Store: n.ledger, View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
 	})
 	return n, nil

@@ -1,5 +1,3 @@
-// Package baseline has the simple schedulers that the product is measured against. They keep every
-// packet and mend every loss, so what they lack in rate or delay comes from their rule alone.
 package baseline
 
 import (
@@ -9,7 +7,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/reorder"
+	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 	"tidecast/internal/protocol/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
-	"tidecast/internal/protocol/schedule/reorder"
+	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 )
 
 // Next implements schedule.Policy. It sends the oldest packet that the peer asks for, tagged with its number plus 1.

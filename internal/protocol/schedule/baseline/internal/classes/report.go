@@ -6,7 +6,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/reorder"
+	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 	"tidecast/internal/protocol/wire"
 )
 

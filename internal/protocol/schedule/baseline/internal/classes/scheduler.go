@@ -13,7 +13,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/reorder"
+	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 )
 
 // Count is the number of classes of the policy "classes", and the most that a report has room for.
