@@ -33,7 +33,7 @@ const (
 
 	// The post admits margin less than links plan for. It clears a queue past quietQueue in queueTime, and a
 	// delay past mostLag in lagTime, but slows by no more than mostSlowing for them.
-	margin      = 0.008
+	margin      = 0.003
 	quietQueue  = 0.1
 	queueTime   = 10.0
 	mostLag     = 0.68 * float64(promise.Delay/time.Second)

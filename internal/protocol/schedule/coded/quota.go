@@ -78,7 +78,9 @@ func (s *Scheduler) replan(n *neighbour) {
 	p.quota, p.gains, p.fed = part*mix.Size, p.gains*kept, p.fed*kept
 	var narrow, wide float64 // the news, as shares of a block, by the kind of link that brings it
 	for i := range p.sources {
-		p.sources[i].news *= kept
+		if p.sources[i].news *= kept; s.View.HoldingBack {
+			p.sources[i].worth = max(p.sources[i].worth, pressedWorth)
+		}
 		supply, from := p.sources[i].news/p.gains, s.portAt(i)
 		if from != nil {
 			// Past its own part, a supply is left over from a lighter load. It would thin a wave at every hop.

@@ -9,7 +9,7 @@ import (
 // Part of the wire format.
 const (
 	// windowBlocks is how many blocks a lane takes at once, from its oldest unfinished one.
-	windowBlocks = 40
+	windowBlocks = 48
 	// narrowBlocks is the width of the history lane while the live lane is open.
 	narrowBlocks = 4
 )
@@ -25,6 +25,8 @@ const (
 	worthFall  = 0.036
 	proven     = 0.9
 	mostWorth  = 1.5
+	// While the post holds back, every source keeps pressedWorth, so that a link finds out when it is needed.
+	pressedWorth = 0.015
 	// What was learnt is forgotten when the pace leaps by this factor over its average of usualMemory.
 	leap        = 1.4
 	usualMemory = 5.0
@@ -58,7 +60,7 @@ const (
 	// to one that is not. It rides beside data every ridingGains, or ridingGap.
 	supplierGains = 16.0
 	idleGains     = 64.0
-	ridingGains   = 1.0
+	ridingGains   = 4.0
 	ridingGap     = 100 * time.Millisecond
 
 	// boost is the multiple of its own intake for which a peer far behind is given quotas.
