@@ -93,14 +93,14 @@ func TestHistoryCrossesWideSites(t *testing.T) {
 
 func TestALatestReaderIsLiveSoonAfterLinking(t *testing.T) {
 	t.Parallel()
-	t.Run("alone", func(t *testing.T) { latestReader(t, ring, "3") })
+	t.Run("alone", func(t *testing.T) { latestReader(t, ring, "3", 3000) })
 	t.Run("behind others that were away", func(t *testing.T) {
-		latestReader(t, "nodes: 6, links: [[0,1,400], [0,2,400], [1,2,400], [2,5,400], [5,4,400], [4,3,400]], ", "3, 4, 5")
+		latestReader(t, "nodes: 6, links: [[0,1,400], [0,2,400], [1,2,400], [2,5,400], [5,4,400], [4,3,400]], ", "3, 4, 5", 1000)
 	})
 }
 
 // latestReader reads from the latest at node 3, once those that were away are back.
-func latestReader(t *testing.T, site, away string) {
+func latestReader(t *testing.T, site, away string, leastHistory uint64) {
 	t.Parallel()
 	const back = 150
 	run := start(t, site+fmt.Sprintf(`duration: 170s, radio: {loss: 0.02}, load: [{pps: 300}],
@@ -125,7 +125,7 @@ func latestReader(t *testing.T, site, away string) {
 			t.Fatalf("at %.1f s the reader is at %d of %d", at, cursor.Seq, run.Accepted())
 		}
 	}
-	if liveAt > 15 || run.Cursor(3).Seq < 1000 || run.Cursor(3).Seq > cursor.Seq/2 {
+	if liveAt > 15 || run.Cursor(3).Seq < leastHistory || run.Cursor(3).Seq > cursor.Seq/2 {
 		t.Errorf("live after %.1f s at %d, with history at %d", liveAt, cursor.Seq, run.Cursor(3).Seq)
 	}
 	t.Logf("live %.1f s after the start; history fills at %d a second", liveAt, (run.Cursor(3).Seq-600)/20)

@@ -59,11 +59,11 @@ func TestAShapedLinkIsMeasuredAndKeptFull(t *testing.T) {
 			r.stations[0].load = flatOut
 			r.run(10 * time.Second)
 			const span = 20 * time.Second
-			got, least, mostDropped := r.run(span), 0.995, 0
+			got, least := r.run(span), 0.995
 			if r.airOf(by.limit) < 3*standing*2 { // too short a queue to cover the timers
-				least, mostDropped = 0.9, got.frames/100
+				least = 0.9
 			}
-			if busy := got.busy.Seconds() / span.Seconds(); busy < least || got.dropped > mostDropped || got.errorAt(1) > 0.01 || got.wait() > 12*ms {
+			if busy := got.busy.Seconds() / span.Seconds(); busy < least || got.dropped > 0 || got.errorAt(1) > 0.01 || got.wait() > 12*ms {
 				t.Errorf("busy %.4f of the time, with %d drops, a wait of %v and an error of %.3f", busy, got.dropped, got.wait(), got.errorAt(1))
 			}
 			// Its bucket fills, and frames then pass at once.
