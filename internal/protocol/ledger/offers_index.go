@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/repeat"
 )
 
@@ -30,6 +31,7 @@ type indexer struct {
 	*repeat.Index   // nil until it is first needed
 	covered         repeat.Coverage
 	unsaved         bool // it covers more than the last save did
+	rereading       bool // it has lost what it knew, and the log is not yet whole enough to tell it all again
 	dueAt           time.Duration
 	restUntil       time.Duration // after a failed write
 	savedAt, saveAt time.Duration // when the last save began, and the soonest for the next
@@ -83,9 +85,17 @@ func (l *offers) indexFailed(now time.Duration, err error) {
 		if l.post != nil {
 			l.addUnreleased()
 		}
-		x.covered.End, x.covered.Gaps, x.dueAt = 0, nil, now
+		x.covered.End, x.covered.Gaps, x.dueAt, x.rereading = 0, nil, now, true
 		x.extend(end)
 	}
+}
+
+// awaitsHoles reports that an index which is being made again lacks packets that may yet be mended. The
+// disk that lost the index is likely to fail some reads of the log too.
+func (l *offers) awaitsHoles(written uint64) bool {
+	x := &l.indexer
+	x.rereading = x.rereading && len(x.covered.Gaps) > 0 && (l.history.courier.Awaited(0) != courier.None || l.frontier() < written)
+	return x.rereading
 }
 
 func (l *offers) addUnreleased() {

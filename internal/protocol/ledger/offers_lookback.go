@@ -58,7 +58,7 @@ func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter uin
 	if p := l.post; p != nil {
 		written, end = p.released, p.head.packets
 	}
-	if !l.indexUpTo(now, written) {
+	if !l.indexUpTo(now, written) || l.awaitsHoles(written) {
 		return 0, unindexed
 	}
 	x := &l.indexer
