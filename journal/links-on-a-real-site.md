@@ -85,3 +85,12 @@ Two faults showed on the way. A squeeze that was passed over any link followed t
 node and minute; it now starts only at bridges. And two nodes that bid for each other each skipped the other for not calling, for 70 s.
 
 Three to six of the 60 Trees still leave a tablet out. Each needs two or more nodes to move together.
+
+## With real packets
+
+`go run ./tools/linksweep -seed 7001 -nodes 120` on three radios: perfect, with no signal, and noisy. All 60 runs kept every promise, and the worst
+tablet got 0.97, 0.97 and 0.95 of the smaller of the bound and 300. The 15 still sites made no link changes. One healed corridor on the noisy
+radio made 0.25 a node and minute.
+
+On a working day of 800 tablets the cut never fell under 370 after the fifth second. With churn and noise the p99 staleness was 3.3 s, from the
+seconds in which a crossing was out of reach; each was held again 0.55 to 0.7 s after it returned.

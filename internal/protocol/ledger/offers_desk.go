@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/packet"
 )
 
@@ -24,7 +25,7 @@ const (
 	// mixtures, and a smaller room runs empty between them.
 	roomTime            = 1200 * time.Millisecond
 	leastRoom, mostRoom = 16, 8192
-	initialPace         = 300
+	initialPace         = assume.Stream
 	// maxWait is how long an offer may wait for admission, and maxConfirm for a post that is stuck to confirm it.
 	maxWait    = 3 * time.Second
 	maxConfirm = 10 * time.Second

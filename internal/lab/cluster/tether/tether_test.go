@@ -151,3 +151,14 @@ func FuzzReceive(f *testing.F) {
 		})
 	})
 }
+
+func TestNoSignalCrossesTheTether(t *testing.T) {
+	r := newRig()
+	r.air.Say(ScanBegins, 0, nil)
+	r.air.Say(Sighting, 7, []byte{radio.NoSignal & 0xff, 'b', '7'})
+	r.air.Say(ScanEnds, 0, nil)
+	r.toNode(t)
+	if want := (diary{"1 in reach, the first says b7, the last is 7 at -1"}); !slices.Equal(r.diary, want) {
+		t.Errorf("the node heard %q, want %q", r.diary, want)
+	}
+}

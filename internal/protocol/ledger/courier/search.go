@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
@@ -24,7 +25,7 @@ const (
 	// searchPatience is how long a first round may take. Each that is given up doubles it.
 	searchPatience, mostPatience = 5 * time.Second, 3 * time.Minute
 	// usualRate, in frames a second, is the scale of costs.
-	usualRate = 400
+	usualRate = assume.FastestLink
 )
 
 // The stages of a Trail.
@@ -234,7 +235,7 @@ func (c *Courier) tellTrail(port control.Port, t message.Trail, stage uint8, l l
 // linkCost grows with the time that one more block would take to leave by a link. Being its square, it
 // makes the cheapest way nearly the widest, and leads each search round the links that are already full.
 func (c *Courier) linkCost(port control.Port) float64 {
-	wait := float64(c.outbox.Waiting(port)+packet.BlockSize) / c.LinkRate(port) / (packet.BlockSize / float64(usualRate))
+	wait := float64(c.outbox.Waiting(port)+packet.BlockSize) / c.LinkRate(port) / (packet.BlockSize / usualRate)
 	return 1 + 4*wait*wait
 }
 
