@@ -123,6 +123,12 @@ packets would be read (recent packets come from memory, so that script passed wi
 a term to keep its numbers when the newest block is damaged on every disk in reach. It makes a branch of that block, so `hole-at-the-head`
 demands the notice and the updates' return.
 
+One duplicate is left. An emptied post, promoted with an update damaged on every disk in reach, gave its retry number 1,005, and the holder then
+brought back number 2. That post has nothing to know the key by, and refusing every new key until the hole is mended would stop the site.
+
+With the new scheduler, `tablet-disks` on seed 2 twice broke `admission/backlog`, with 11.4 s and 7.7 s. A tablet with an old disk, beside an emptied one, had 38 s of its
+max-flow to fetch and needed 65 s. The post slowed only from 35 to 50 s. The first release passes that check on that seed.
+
 The count of a long update is mended as proposed above. Two records pin it: 4 s spent on 40 packets passes, and 4 s spent on two fails.
 
 ## Tests changed with the new scheduler, link and ledger
