@@ -97,7 +97,11 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.log.Deadline() <= now {
 		l.log.Wake(now)
 	}
-	l.shelf.Wake(now)
+	if l.shelf.Deadline() <= now {
+		if l.shelf.Wake(now); l.post != nil {
+			l.post.reviewBy(now + pieceGap) // its own shelf may have more to give
+		}
+	}
 	l.wakeHistory(now)
 	if l.choresAt <= now {
 		l.chores(now)

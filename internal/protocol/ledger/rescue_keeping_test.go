@@ -239,3 +239,17 @@ func TestWhatFollowsAGapWaitsNoLongerAtAPostThatHasRunForLong(t *testing.T) {
 	s.takeOver(5)
 	s.await("the blocks after the gap", 20*time.Second, func() bool { return s.lacking(5) == 0 })
 }
+
+func TestABranchThatFailsToReadForAWhileComesBackWhole(t *testing.T) {
+	s := strandCamp(t, 1000)
+	s.wipe(0, 2)
+	s.crash(5)
+	s.partition()
+	s.run(3 * time.Second)
+	s.nodes[1].disk.SetFault(func(op vfs.Op, _ string) error { return map[vfs.Op]error{vfs.OpRead: syscall.EIO}[op] })
+	s.start(5)
+	s.run(30 * time.Second)
+	s.nodes[1].disk.SetFault(nil)
+	s.end()
+	s.expectEmptyShelves()
+}

@@ -26,6 +26,7 @@ type Log struct {
 	synced   spans  // the part of held that is durable
 	shed     spans  // lost from memory before the disk took them; not wanted until it mends
 	trimmed  uint64 // see Trimmed
+	lost     spans  // synced, and then failed to read; see Reread
 	revision uint64
 	damaged  uint64
 	unproven error // why Open could not sync what it found; nil once any packet has been synced
@@ -105,6 +106,7 @@ func (l *Log) lose(s span) {
 		}
 		l.damaged += part.to - part.from
 		l.drop(part)
+		l.lost.add(part)
 		l.revision++
 	}
 }
@@ -113,6 +115,7 @@ func (l *Log) lose(s span) {
 func (l *Log) drop(s span) bool {
 	l.memory.forget(s)
 	l.synced.remove(s)
+	l.lost.remove(s)
 	wasShed := l.shed.remove(s)
 	return l.held.remove(s) || wasShed
 }

@@ -19,10 +19,13 @@ type Tail struct {
 	unsynced map[uint64][]byte
 }
 
-// Detach withdraws the packets from keep on, and returns those from from on. A log's tails must be
-// released in the order in which they were made.
+// Detach withdraws the packets from keep on, and returns those from from on, with any that have failed to read.
+// A log's tails must be released in the order in which they were made.
 func (l *Log) Detach(now time.Duration, from, keep uint64) *Tail {
 	t := &Tail{log: l, keep: keep, held: slices.Clone(l.held), unsynced: map[uint64][]byte{}}
+	for _, s := range l.lost {
+		t.held.add(s)
+	}
 	t.held.remove(span{0, from})
 	for _, c := range l.memory.order {
 		for run := range c.runs(c.unsynced()) {

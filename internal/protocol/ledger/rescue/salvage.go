@@ -31,7 +31,7 @@ type salvage struct {
 
 // Strand cuts the log back to its first keep packets, and saves the rest as a branch of logTerm.
 func (s *Shelf) Strand(now time.Duration, logTerm packet.Term, keep uint64) {
-	end := s.log.End()
+	end := s.log.Extent()
 	if end <= keep {
 		// Even beyond the log's end: packets that could not be read may be readable after a restart.
 		s.log.Withdraw(now, keep, math.MaxUint64)

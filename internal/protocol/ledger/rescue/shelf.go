@@ -3,6 +3,7 @@ package rescue
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // branchPrefix starts the names of the files of a branch's log.
 const branchPrefix = "stranded-%d-%016x-"
+
+// rereadGap is how often packets that have failed to read are tried again.
+const rereadGap = 10 * time.Second
 
 var errRemoving = errors.New("an earlier branch's files are still being removed")
 
@@ -37,6 +41,7 @@ type Shelf struct {
 	sweeper  sweeper       // at rest while there is a salvage
 	removing int           // branches whose files are on their way off the disk
 	dueAt    time.Duration // of the next step
+	rereadAt time.Duration
 	closed   bool
 }
 
@@ -53,7 +58,9 @@ func (s *Shelf) tendBy(at time.Duration) { s.dueAt = min(s.dueAt, at) }
 func (s *Shelf) Deadline() time.Duration {
 	due := s.dueAt
 	for _, b := range s.branches {
-		due = min(due, b.log.Deadline())
+		if due = min(due, b.log.Deadline()); b.log.Unreadable(0, math.MaxUint64) {
+			due = min(due, s.rereadAt)
+		}
 	}
 	return due
 }
@@ -176,6 +183,7 @@ func (s *Shelf) Wake(now time.Duration) {
 	for _, b := range s.branches {
 		b.log.Wake(now)
 	}
+	s.reread(now)
 	if now < s.dueAt {
 		return
 	}
@@ -187,6 +195,21 @@ func (s *Shelf) Wake(now time.Duration) {
 	}
 	s.sweep(now)
 	s.removeEmptyBranches()
+}
+
+// reread tries what has failed to read again, since nobody else may have it.
+func (s *Shelf) reread(now time.Duration) {
+	if now < s.rereadAt {
+		return
+	}
+	s.rereadAt = now + rereadGap
+	for _, b := range s.branches {
+		if b.log.Reread(step) {
+			s.sweeper = sweeper{}
+			s.Trail.Review()
+			s.tendBy(now)
+		}
+	}
 }
 
 // restore gives the log what it lacks of a branch that has become the stream's history again.
@@ -212,7 +235,7 @@ func (s *Shelf) restore(now time.Duration) {
 
 func (s *Shelf) removeEmptyBranches() {
 	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool {
-		if b.log.End() > 0 || b.log.Stats().Damaged > 0 { // what could not be read may be readable after a restart
+		if b.log.End() > 0 || b.log.Unreadable(0, math.MaxUint64) {
 			return false
 		}
 		folder, err := s.branchFolder(b.term), b.log.Close()

@@ -125,10 +125,8 @@ func (s *Shelf) loadLot(b *branch) bool {
 	w.to = min(w.from+lotSize, packet.BlockStart(w.hint.To+packet.BlockSize-1))
 	w.sought, w.next, w.fromFork, w.assembler = map[name][]soughtPiece{}, w.lastFound, false, packet.Assembler{}
 	for n := max(w.from, s.shared(b.term, w.to)); n < w.to; n++ {
-		held := b.log.Has(n)
 		p, err := packet.Parse(b.log.Read(n, nil))
-		// What cannot be read now may be readable after a restart.
-		if err != nil && (held || n < w.hint.To && b.log.Stats().Damaged > 0) {
+		if err != nil && (b.log.Has(n) || b.log.Unreadable(n, n+1)) {
 			w.sought[name{}] = append(w.sought[name{}], soughtPiece{packet: n}) // no update has counter 0
 		}
 		for record, whole := range p.Pieces() {
