@@ -98,3 +98,10 @@ The first 800 seeds with upheavals failed 17 times. Five had the same packets ro
 block for good after its neighbour's hole was mended. Ten had quotas of about a second of the stream; where I looked, a reader had been told that its
 updates were trimmed, which is right. Segments are now at least 512 packets. Two were the checker, which did not know that a second promotion can
 make a stranded history the stream again.
+
+The ledger's own random test of bad disks found three more, each in one seed of some hundreds:
+
+- **A wait grew by the post's uptime**, when the post was blocked at its first look at a branch with a gap.
+- **A read that failed once lost a packet for good**, on the shelf or just before a salvage. Such packets are now carried along and tried again.
+- **A retry was published twice.** One failed read emptied the index, and the same disk then failed reads of the log while it was made again. The post
+  now takes nothing new until those holes are mended, or nobody in reach can mend them.
