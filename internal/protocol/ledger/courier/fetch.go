@@ -126,6 +126,6 @@ func (c *Courier) ask(now time.Duration, n uint64) bool {
 		o.packets |= 1 << (n - start)
 	}
 	best.room--
-	c.place(now, o)
+	c.place(now, o, best.cost)
 	return true
 }

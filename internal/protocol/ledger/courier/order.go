@@ -38,11 +38,12 @@ func each(start, packets uint64) iter.Seq[uint64] {
 	}
 }
 
-func (c *Courier) place(now time.Duration, o order) {
+// place sends an order along a lead of that cost.
+func (c *Courier) place(now time.Duration, o order, cost uint32) {
 	o.placedAt, o.movedAt, o.search.usedAt = now, now, now
 	c.orders = append(c.orders, &o)
 	c.serial++
-	want := message.Want{Epoch: c.epoch, From: o.search.from, Start: o.start, Packets: o.packets}
+	want := message.Want{Epoch: c.epoch, From: o.search.from, Start: o.start, Packets: o.packets, Cost: cost}
 	c.tell(o.via, c.serial, message.Encode(want, nil), control.Soon)
 	c.wakeBy(now + orderPatience)
 }
@@ -66,11 +67,16 @@ func (c *Courier) heardWant(now time.Duration, asker control.Port, want message.
 	}
 	s := c.findSearch(want.From)
 	first := want.Start + uint64(bits.TrailingZeros64(want.Packets))
-	if s == nil || s.via == nobody || !s.best.covers(first) || len(c.orders) >= maxOrders {
+	if s == nil || s.via == nobody || !s.best.covers(first) || s.best.cost >= want.Cost || len(c.orders) >= maxOrders {
 		c.refuse(asker, want.Epoch, want.Start)
 		return
 	}
-	c.place(now, order{asker: asker, via: s.via, search: s, start: want.Start, packets: want.Packets})
+	repeated := slices.ContainsFunc(c.orders, func(o *order) bool {
+		return o.asker == asker && o.search == s && o.start == want.Start && o.packets == want.Packets
+	})
+	if !repeated {
+		c.place(now, order{asker: asker, via: s.via, search: s, start: want.Start, packets: want.Packets}, s.best.cost)
+	}
 }
 
 func (c *Courier) refuse(asker control.Port, epoch, start uint64) {

@@ -43,7 +43,11 @@ type Trail struct {
 }
 
 // Want asks for the packets of the block at Start whose bits are set, by the trail of the search at From.
-type Want struct{ Epoch, From, Start, Packets uint64 }
+// It is passed on only at less than its Cost, so it cannot circle among nodes that are in different rounds.
+type Want struct {
+	Epoch, From, Start, Packets uint64
+	Cost                        uint32
+}
 
 // Parcel has as its tail so many bytes of Padding, and then packet Number.
 type Parcel struct {
