@@ -51,6 +51,8 @@ messages from idle nodes.
   A gap now goes back to the scheduler, which the post slows for, if a reader waits in it, none is live, and a neighbour offers it. Giving the courier
   a fixed share would have slowed the whole site for any tablet that reads old history.
 - **A mend is news to the scheduler.** It kept its copy of the block with the hole in it, and a neighbour waited there for good, on four seeds of a few hundred.
+- **Falling costs do not rule out loops.** Two nodes in different rounds of one search passed an order back and forth, in 1 of 500 random runs. An order now carries its cost.
+- **An origin often gets its packet before its search ends.** It then took itself for a holder and ignored the answers, which left two of four links idle.
 - **One tablet cannot go live alone.** Behind others that were away too, it has nobody to get the stream from. It now takes them along.
 
 ## What is left

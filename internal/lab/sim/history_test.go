@@ -33,7 +33,8 @@ func giveDisks(run *Sim, sizes ...float64) {
 // lateArrival has the last node come when the others have shed most of the stream, and publishing stop
 // then. It holds that node to the deadline of `eventual`, by its max-flow from the post. The checker
 // would count from its neighbours, since it takes whoever has read an update for a holder.
-func lateArrival(t *testing.T, site string, nodes, seconds int) {
+// It returns the share of that max-flow which the node got.
+func lateArrival(t *testing.T, site string, nodes, seconds int) (share float64) {
 	t.Helper()
 	late := nodes - 1
 	run := start(t, fmt.Sprintf(`%s, nodes: %d, duration: 9h, load: [{pps: max}, {at: %ds, pps: 0}],
@@ -55,6 +56,7 @@ func lateArrival(t *testing.T, site string, nodes, seconds int) {
 	}
 	t.Logf("%d updates in %.0f s: %.0f%% of the max-flow of %.0f, for %.1f frames each",
 		backlog, took, 100*float64(backlog)/took/maxFlow, maxFlow, float64(run.totals.frames-frames)/float64(backlog))
+	return float64(backlog) / took / maxFlow
 }
 
 // flowFromPost is the max-flow to a node over the links that are held, as the nodes have measured them.
@@ -74,12 +76,16 @@ func flowFromPost(run *Sim, to int) float64 {
 func TestHistoryCrossesOnAllPathsAtOnce(t *testing.T) {
 	t.Parallel()
 	// Three ways of two, three and four hops, each a third of the max-flow.
-	lateArrival(t, "radio: {loss: 0.02}, links: [[0,1,400], [1,7,400], [0,2,400], [2,3,400], [3,7,400], [0,4,400], [4,5,400], [5,6,400], [6,7,400]]", 8, 200)
+	if lateArrival(t, "radio: {loss: 0.02}, links: [[0,1,400], [1,7,400], [0,2,400], [2,3,400], [3,7,400], [0,4,400], [4,5,400], [5,6,400], [6,7,400]]", 8, 200) < 0.85 {
+		t.Error("some path was left idle")
+	}
 }
 
 func TestHistoryComesOnAllLinksWhereOneNeighbourHoldsIt(t *testing.T) {
 	t.Parallel()
-	lateArrival(t, "links: [[0,4,100], [0,1,400], [0,2,400], [0,3,400], [1,4,400], [2,4,400], [3,4,400]]", 5, 150)
+	if lateArrival(t, "links: [[0,4,100], [0,1,400], [0,2,400], [0,3,400], [1,4,400], [2,4,400], [3,4,400]]", 5, 150) < 0.85 {
+		t.Error("some path was left idle")
+	}
 }
 
 func TestHistoryCrossesWideSites(t *testing.T) {

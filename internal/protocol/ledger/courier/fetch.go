@@ -39,7 +39,8 @@ func (c *Courier) collect(n uint64, content []byte) {
 func (c *Courier) unpack(now time.Duration, o *order) {
 	f := &c.fetch
 	c.dueAt = now
-	genuine := c.log.Take(now, o.start, f.blocks[o.start])
+	// A block that was shed on its way would make its segment wanted again.
+	genuine := c.log.Wanted(o.start) >= o.start+packet.BlockSize || c.log.Take(now, o.start, f.blocks[o.start])
 	if !genuine {
 		f.close(o.lane)
 	}

@@ -150,13 +150,14 @@ func (c *Courier) heardTrail(now time.Duration, port control.Port, t message.Tra
 	if t.Epoch == c.epoch {
 		own = c.ownLead(t.From)
 	}
-	if t.Epoch != c.epoch || own.first == t.From {
+	// A node that gets the packet during a round stays in it, as an origin often does.
+	s, news := c.findSearch(t.From), false
+	if t.Epoch != c.epoch || own.first == t.From && (s == nil || s.round != t.Round) {
 		if t.Stage == asking {
 			c.tellTrail(port, t, holding, own)
 		}
 		return
 	}
-	s, news := c.findSearch(t.From), false
 	switch {
 	case t.Stage == asking && (s == nil || t.Round > s.round):
 		s, news = c.join(now, t.From, t.Round, port), true
