@@ -2,7 +2,7 @@
 
 ## The problem
 
-The ledger was one type with about 200 methods in 37 files, and any of them could touch any field. Intake read the poll, the press answered
+The ledger was one type with about 250 methods in 38 files, and any of them could touch any field. Intake read the poll, the press answered
 offers, and a node's role was whichever of two pointers happened to be set.
 
 ## Options
