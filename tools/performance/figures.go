@@ -59,6 +59,9 @@ func orNaN(value *float64) float64 {
 func (o *outcome) frames() string { return number("%.2f", orNaN(o.FramesPerDelivery)) }
 func (o *outcome) wasted() string { return number("%.1f%%", 100*orNaN(o.WastedDataShare)) }
 
+// passed reports that every promise was judged and kept.
+func (o *outcome) passed() bool { return o.OK() && o.Settled != nil }
+
 func (o *outcome) promises() string {
 	var broken []string
 	kept := 0
@@ -72,6 +75,8 @@ func (o *outcome) promises() string {
 	switch all := len(o.Promises.List()); {
 	case len(o.Problems) > 0:
 		return "**failed**: " + o.Problems[0]
+	case len(o.Unserved) > 0:
+		return fmt.Sprintf("**failed**: %d tablets got nothing", len(o.Unserved))
 	case len(broken) > 0:
 		return "**broken**: " + strings.Join(broken, ", ")
 	case kept < all:

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/cpuid/v2"
+
 	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/scenario"
@@ -31,11 +33,11 @@ func generate(kind string, nodes int, seed uint64, loss float64, load ...scenari
 	s := scenario.New()
 	s.Name, s.Nodes, s.Duration, s.Load = fmt.Sprintf("%s-%d", kind, nodes), nodes, runLength, load
 	s.Layout, s.Radio.Loss, s.Radio.Jitter = &layout.Spec{Kind: kind}, loss, 2*time.Millisecond
-	return job{s, defaultPolicy}, s.Reseed(seed)
+	return job{Scenario: s, policy: defaultPolicy}, s.Reseed(seed)
 }
 
 var (
-	sweepKinds = []string{"spread", "bridges", "tight", "mixed", "levee", "shortcut", "grid", "even", "crews", "river", "corridor", "shelter"}
+	sweepKinds = []string{"even", "crews", "river", "corridor", "shelter"}
 	sweepLoss  = []float64{0, 0.01, 0.05, 0.1}
 )
 
@@ -77,12 +79,11 @@ func sweepSection(l *lab) (string, error) {
 		return "", err
 	}
 	t := newTable("site", "load", "worst share", "its seed, loss", "worst p99", "its seed, loss", "runs that kept every promise")
-	c := chart{file: "sweep", title: "The worst share of the cut on fresh sites", up: "share", series: []series{{name: "flat out"}, {name: "uneven"}}}
 	breaches := newTable("site", "load", "seed, loss", "promises")
 	kept := 0
 	name := func(i int) string { return fmt.Sprintf("%d, %g%%", jobs[i].Seed, 100*jobs[i].Radio.Loss) }
 	for first := 0; first < len(jobs); first += l.seeds {
-		kind, load := jobs[first].Layout.Kind, &c.series[first/l.seeds%2]
+		kind, load := jobs[first].Layout.Kind, []string{"flat out", "uneven"}[first/l.seeds%2]
 		lowest, slowest, keptBefore := first, first, kept
 		for i := first; i < first+l.seeds; i++ {
 			// A run that could not be judged counts as the worst.
@@ -92,23 +93,21 @@ func sweepSection(l *lab) (string, error) {
 			if outcomes[i].figures().p99S > outcomes[slowest].figures().p99S {
 				slowest = i
 			}
-			if outcomes[i].OK() && outcomes[i].Settled != nil {
+			if outcomes[i].passed() {
 				kept++
 			} else {
-				breaches.row(kind, load.name, name(i), outcomes[i].promises())
+				breaches.row(kind, load, name(i), outcomes[i].promises())
 			}
 		}
-		t.row(kind, load.name, outcomes[lowest].figures().share(), name(lowest), outcomes[slowest].figures().p99(), name(slowest),
+		t.row(kind, load, outcomes[lowest].figures().share(), name(lowest), outcomes[slowest].figures().p99(), name(slowest),
 			fmt.Sprintf("%d of %d", kept-keptBefore, l.seeds))
-		load.values = append(load.values, outcomes[lowest].figures().ofCut)
 	}
-	picture, err := l.bars(c, sweepKinds)
-	pieces := []string{t.String(), picture, fmt.Sprintf("%d of %d runs kept every promise.\n", kept, len(jobs))}
+	pieces := []string{t.String(), fmt.Sprintf("%d of %d runs kept every promise.\n", kept, len(jobs))}
 	if kept < len(jobs) {
 		pieces = append(pieces, breaches.String())
 	}
 	flags := fmt.Sprintf("--sweep-nodes %d --seeds %d --first-seed %d", l.sweepNodes, l.seeds, l.firstSeed)
-	return paragraphs(append(pieces, l.measuredWith(flags))...), err
+	return paragraphs(append(pieces, measuredWith("%s", flags))...), nil
 }
 
 func growthSection(l *lab) (string, error) {
@@ -139,5 +138,6 @@ func growthSection(l *lab) (string, error) {
 	}
 	picture, err := l.lines(chart{"growth", "Delay as the mesh grows", "nodes", "seconds", []series{p99, floor}}, sizes)
 	flags := fmt.Sprintf("--growth %s --first-seed %d", strings.Join(names, ","), l.firstSeed)
-	return paragraphs(t.String(), picture, l.measuredWith(flags)), err
+	machine := fmt.Sprintf("The CPU was %s.\n", strings.TrimSpace(cpuid.CPU.BrandName))
+	return paragraphs(t.String(), picture, measuredWith("%s", flags)+machine), err
 }

@@ -11,11 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -24,36 +22,42 @@ import (
 )
 
 // nodesPerCore is the size of mesh past which a run is given more cores.
-const nodesPerCore = 800
+const nodesPerCore = 400
 
 var defaultPolicy = core.Policies()[0]
 
 type job struct {
 	*scenario.Scenario
 	policy string
+	// ungoverned lets the post take all of a steady load, whatever the tablets report.
+	ungoverned bool
+}
+
+func (j job) request() request {
+	r := request{Scenario: j.Encode(), Policy: j.policy}
+	if j.ungoverned {
+		// A least pace above the load leaves admission nothing to hold back.
+		r.MinRate = 2 * j.Load[0].PPS
+	}
+	return r
 }
 
 // lab does runs, each once however many sections ask for it.
 type lab struct {
 	options
-	ctx    context.Context
-	free   *semaphore.Weighted // cores
-	runs   sync.Map            // a request's JSON to a func() (*outcome, error)
-	log    *log.Logger
-	commit string
+	ctx  context.Context
+	free *semaphore.Weighted // cores
+	runs sync.Map            // a request's JSON to a func() (*outcome, error)
+	log  *log.Logger
 }
 
 func newLab(ctx context.Context, o options, progress io.Writer) *lab {
-	l := &lab{options: o, ctx: ctx, free: semaphore.NewWeighted(int64(o.cores)), log: log.New(progress, "", 0), commit: "unknown"}
-	if hash, err := exec.CommandContext(ctx, "git", "rev-parse", "--short", "HEAD").Output(); err == nil {
-		l.commit = strings.TrimSpace(string(hash))
-	}
-	return l
+	return &lab{options: o, ctx: ctx, free: semaphore.NewWeighted(int64(o.cores)), log: log.New(progress, "", 0)}
 }
 
 // measuredWith is the last line of a region.
-func (l *lab) measuredWith(flags string) string {
-	return fmt.Sprintf("Simulated at commit %s with `%s`, on %s.\n", l.commit, flags, strings.TrimSpace(cpuid.CPU.BrandName))
+func measuredWith(format string, args ...any) string {
+	return fmt.Sprintf("Simulated with `"+format+"`.\n", args...)
 }
 
 // runAll returns the jobs' outcomes in their order.
@@ -62,7 +66,7 @@ func (l *lab) runAll(jobs []job) ([]*outcome, error) {
 	var group errgroup.Group
 	for i, j := range jobs {
 		group.Go(func() error {
-			input, err := json.Marshal(request{j.Encode(), j.policy})
+			input, err := json.Marshal(j.request())
 			if err != nil {
 				return err
 			}

@@ -16,12 +16,12 @@ import (
 )
 
 type options struct {
-	folder, page, peers, cache string
-	sections                   []string
-	cores, nodes, sweepNodes   int
-	seeds                      int
-	firstSeed                  uint64
-	growth                     []int
+	folder, page, readme, peers, cache     string
+	sections                               []string
+	cores, nodes, sweepNodes, compareNodes int
+	seeds                                  int
+	firstSeed                              uint64
+	growth                                 []int
 }
 
 // section fills the page's region of the same name.
@@ -30,8 +30,11 @@ type section struct {
 	write func(*lab) (string, error)
 }
 
+// headline is the one region that is in the README.
+const headline = "headline"
+
 var sections = []section{
-	{"scenarios", scenariosSection}, {"policies", policiesSection}, {"failures", failuresSection},
+	{headline, headlineSection}, {"anysite", anySiteSection}, {"scenarios", scenariosSection}, {"policies", policiesSection}, {"failures", failuresSection},
 	{"sweep", sweepSection}, {"growth", growthSection}, {"peers", peersSection},
 }
 
@@ -74,22 +77,30 @@ func command() *cobra.Command {
 	flags := root.Flags()
 	flags.StringSliceVar(&o.sections, "sections", names, "the regions to rewrite")
 	flags.StringVar(&o.page, "page", "docs/performance.md", "the page; plots go in the folder plots beside it")
+	flags.StringVar(&o.readme, "readme", "README.md", "the page that has the headline")
 	flags.StringVar(&o.peers, "peers", "bench/results.json", "the peer comparison's results")
 	flags.StringVar(&o.cache, "cache", "", "folder that keeps each run's figures, so that the same code need not run it again")
 	flags.IntVar(&o.cores, "cores", runtime.GOMAXPROCS(0), "cores to use")
-	flags.IntVar(&o.nodes, "nodes", 800, "skip larger scenario files, and compare policies on files of this size")
-	flags.IntVar(&o.sweepNodes, "sweep-nodes", 200, "the size of the sweep's sites")
-	flags.IntVar(&o.seeds, "seeds", 3, "the sweep's sites of each kind and load")
-	flags.Uint64Var(&o.firstSeed, "first-seed", 1000, "the first seed of the sweep and the growth runs")
-	flags.IntSliceVar(&o.growth, "growth", []int{100, 300, 1000, 3000, 10000}, "the sizes of the growth runs")
+	flags.IntVar(&o.nodes, "nodes", 800, "skip larger scenario files")
+	flags.IntVar(&o.compareNodes, "compare-nodes", 100, "the size of the generated sites on which policies are compared")
+	flags.IntVar(&o.sweepNodes, "sweep-nodes", 100, "the size of the sweep's sites")
+	flags.IntVar(&o.seeds, "seeds", 3, "sites of each kind and load, in both sweeps")
+	flags.Uint64Var(&o.firstSeed, "first-seed", 1000, "the first seed of the sweeps and the growth runs")
+	flags.IntSliceVar(&o.growth, "growth", []int{100, 300, 800, 3000}, "the sizes of the growth runs")
 	return root
 }
 
 // regenerate runs the sections side by side. Each is saved as it ends, whatever becomes of the others.
 func regenerate(l *lab) error {
-	page := &page{path: l.page}
+	figures, readme := &page{path: l.page}, &page{path: l.readme}
+	pageOf := func(section string) *page {
+		if section == headline {
+			return readme
+		}
+		return figures
+	}
 	for _, name := range l.sections {
-		if err := page.check(name); err != nil {
+		if err := pageOf(name).check(name); err != nil {
 			return err
 		}
 	}
@@ -101,7 +112,7 @@ func regenerate(l *lab) error {
 		group.Go(func() error {
 			text, err := s.write(l)
 			if err == nil {
-				err = page.replace(s.name, text)
+				err = pageOf(s.name).replace(s.name, text)
 			}
 			if err != nil {
 				l.log.Printf("%s failed: %v", s.name, err)

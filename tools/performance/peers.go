@@ -38,18 +38,26 @@ func (t peerTable) systems() []string {
 	return append([]string{product}, peers...)
 }
 
-func peersSection(l *lab) (string, error) {
-	text, err := os.ReadFile(l.peers)
+func readPeers(path string) (*peerResults, error) {
+	text, err := os.ReadFile(path)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	var results peerResults
-	if err := json.Unmarshal(text, &results); err != nil {
-		return "", fmt.Errorf("%s: %w", l.peers, err)
+	results := new(peerResults)
+	if err := json.Unmarshal(text, results); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	incomplete := func(t peerTable) bool { return len(t.Scores) != len(results.Rows) }
 	if len(results.Rows) == 0 || len(results.Tables) == 0 || slices.ContainsFunc(results.Tables, incomplete) {
-		return "", fmt.Errorf("%s needs every system's score on every site", l.peers)
+		return nil, fmt.Errorf("%s needs every system's score on every site", path)
+	}
+	return results, nil
+}
+
+func peersSection(l *lab) (string, error) {
+	results, err := readPeers(l.peers)
+	if err != nil {
+		return "", err
 	}
 	var pieces []string
 	for _, scores := range results.Tables {

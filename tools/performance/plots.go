@@ -16,7 +16,7 @@ import (
 const plotWidth, plotHeight = 620, 270 // points
 
 // palette can be told apart without red and green.
-var palette = []color.RGBA{{0, 114, 178, 255}, {230, 159, 0, 255}, {204, 121, 167, 255}, {90, 90, 90, 255}}
+var palette = []color.RGBA{{0, 114, 178, 255}, {230, 159, 0, 255}, {204, 121, 167, 255}, {90, 90, 90, 255}, {86, 180, 233, 255}}
 
 // series is one colour of a plot. A NaN is left out.
 type series struct {

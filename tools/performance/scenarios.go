@@ -25,6 +25,7 @@ var (
 
 func flatOut(names ...string) role { return role{names, unlimited} }
 
+// find reads a role's file, and lays a generated site out at the size for comparisons.
 func (l *lab) find(r role) (*scenario.Scenario, error) {
 	var tried []string
 	for _, name := range r.names {
@@ -35,10 +36,14 @@ func (l *lab) find(r role) (*scenario.Scenario, error) {
 				continue
 			}
 			s, err := scenario.Read(path)
-			if err == nil {
-				s.Load = []scenario.Load{r.load}
+			if err != nil {
+				return nil, err
 			}
-			return s, err
+			if s.Load = []scenario.Load{r.load}; s.Layout == nil {
+				return s, nil
+			}
+			s.Name, s.Nodes = fmt.Sprintf("%s-%d", name, l.compareNodes), l.compareNodes
+			return s, s.Reseed(s.Seed)
 		}
 	}
 	return nil, fmt.Errorf("%s has none of %s", l.folder, strings.Join(tried, ", "))
@@ -70,7 +75,7 @@ func scenariosSection(l *lab) (string, error) {
 			return "", err
 		}
 		if s.Nodes <= l.nodes {
-			jobs = append(jobs, job{s, defaultPolicy})
+			jobs = append(jobs, job{Scenario: s, policy: defaultPolicy})
 		}
 	}
 	if len(jobs) == 0 {
@@ -88,5 +93,5 @@ func scenariosSection(l *lab) (string, error) {
 			t.row(o.Scenario+", during churn", "", "", f.cut(), f.rate(), f.share(), f.p99(), "", "", "")
 		}
 	}
-	return paragraphs(t.String(), l.measuredWith(fmt.Sprintf("--nodes %d", l.nodes))), nil
+	return paragraphs(t.String(), measuredWith("--nodes %d", l.nodes)), nil
 }

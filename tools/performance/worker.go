@@ -18,6 +18,7 @@ const workerVariable = "TIDECAST_PERFORMANCE_WORKER"
 type request struct {
 	Scenario []byte
 	Policy   string
+	MinRate  float64
 }
 
 // outcome is one run's figures.
@@ -37,7 +38,7 @@ func work(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	run, err := sim.New(s, sim.Options{Policy: r.Policy, StandIn: true, Workers: runtime.GOMAXPROCS(0)})
+	run, err := sim.New(s, sim.Options{Policy: r.Policy, MinRate: r.MinRate, StandIn: true, Workers: runtime.GOMAXPROCS(0)})
 	if err != nil {
 		return err
 	}
