@@ -23,7 +23,7 @@ var failures = []failure{
 }
 
 // failureLoads are shares of the cut: one with room to spare, and one near it, which is the one plotted.
-var failureLoads = []float64{0.5, 0.9}
+var failureLoads = []float64{0.5, 0.95}
 
 func failuresSection(l *lab) (string, error) {
 	texts := make([]string, len(failures))
