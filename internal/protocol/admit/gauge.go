@@ -215,7 +215,7 @@ func (g *Gauge) follow(now time.Duration) {
 			g.stampedAt, own.CatchingUp = now, own.CatchingUp || g.catchUp.away // those that follow must not think it current
 		}
 		own.Stamp, own.Head = nearest.Stamp, max(nearest.Head, own.Prefix)
-		own.Pace, own.MinRate, own.HoldingBack = nearest.Pace, nearest.MinRate, nearest.HoldingBack
+		own.Pace, own.Patience, own.MinRate, own.HoldingBack = nearest.Pace, nearest.Patience, nearest.MinRate, nearest.HoldingBack
 		own.Changed, own.ChangedHead = min(own.Changed, own.Stamp), min(own.ChangedHead, own.Head)
 	}
 	if now-g.stampedAt > postSilence {

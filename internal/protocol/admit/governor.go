@@ -90,6 +90,15 @@ func (g *governor) slowing() float64 {
 	return min(margin+max(g.queue-quietQueue, 0)/queueTime+max(g.lag+g.trip/2-mostLag, 0)/lagTime, mostSlowing)
 }
 
+// patience is the share of their usual wait that links are to allow another way round a loop. While the plan may
+// be past the cut and delay counts, a mesh that answers quickly need not wait as long as the longest loop.
+func (g *governor) patience() float64 {
+	if g.phase == cruising || g.phase == seeking && g.unsettled <= calmTime && g.calm < thoroughUntil {
+		return 1
+	}
+	return min(max(g.trip/patientTrip, leastPatience), 1)
+}
+
 // opening is how far the window is open.
 func (g *governor) opening() float64 { return min(max(1-(g.fill-1)/closing, 0), 1) }
 

@@ -56,6 +56,7 @@ func (p *Pacer) Update(now time.Duration, pulse *wire.Pulse, total float64) {
 	dt := (now - p.updatedAt).Seconds()
 	pulse.HoldingBack = p.held.Seconds() > dt/2
 	p.limit, pulse.Pace = p.steer(dt, float64(p.admitted)/dt, pulse, total)
+	pulse.Patience = p.patience()
 	pulse.Stamp, pulse.MinRate = uint64((now-p.startedAt)/StampUnit)+1, p.minRate
 	p.updatedAt, p.admitted, p.held = now, 0, 0
 }

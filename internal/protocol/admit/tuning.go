@@ -74,6 +74,10 @@ const (
 	trackFloor     = 0.4
 	longestTrack   = 30.0
 
+	// Links are fully patient on a mesh whose trip is patientTrip.
+	patientTrip = 2.5
+	leastPatience = 0.25
+
 	// A shortfall takes sensing to show at a link. For aftermath turns, it may be left over from the search.
 	sensing   = 0.7
 	aftermath = 2.0

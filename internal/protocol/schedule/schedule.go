@@ -32,6 +32,7 @@ type Store interface {
 type View struct {
 	Head        uint64  // packets that the post has made
 	Pace        float64 // packets a second that links should plan for
+	Patience    float64 // the share of their usual wait that links are to allow another way round a loop
 	Intake      float64 // packets a second that this node is gaining
 	HoldingBack bool    // the post is offered more than it takes
 	CatchingUp  bool    // this node is far behind

@@ -26,6 +26,7 @@ type Pulse struct {
 	Stamp       uint64  // the post's time
 	Head        uint64  // packets that it has released
 	Pace        float64 // the rate that links are to plan for
+	Patience    float64 // the share of their usual wait that links are to allow another way round a loop
 	MinRate     float64 // tablets slower than this may fall behind
 	HoldingBack bool
 
@@ -67,6 +68,7 @@ type Worst struct {
 // The units in which fractions travel.
 const (
 	rateUnit      = 1.0 / 8
+	patienceUnit = 1.0 / 16
 	queueUnit     = 1.0 / 64
 	shortfallUnit = 1.0 / 1024
 )
@@ -77,7 +79,7 @@ func (p *Pulse) Append(b []byte) []byte {
 	changed, ceiling := p.Changed > 0 && changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|flagIf(p.Impaired, pulseImpaired)|
 		flagIf(p.MinRate > 0, pulseMinRate)|flagIf(changed, pulseChanged)|flagIf(ceiling, pulseCeiling)|flagIf(p.HasWorst, pulseWorst))
-	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
+	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), uint64(p.Patience/patienceUnit), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
 	}
@@ -99,7 +101,7 @@ func (p *Pulse) read(r *Reader) {
 	*p = Pulse{
 		HoldingBack: flags&pulseHoldingBack != 0, CatchingUp: flags&pulseCatchingUp != 0, Impaired: flags&pulseImpaired != 0,
 		HasWorst: flags&pulseWorst != 0,
-		Stamp:    r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Depth: r.Uvarint(),
+		Stamp:    r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(r.Uvarint())*patienceUnit, 1), Depth: r.Uvarint(),
 	}
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
 	if flags&pulseMinRate != 0 {

@@ -62,7 +62,7 @@ func (s *Scheduler) delay(n *neighbour, q *queue) (blocks float64, why reason, o
 		// side of a loop carry everything. A small one is asked of every link of the cut, so they take turns.
 		excess := (float64(q.sent+1) - p.quota - float64(q.dither)) / p.quota
 		seconds := min(lackPatience*float64(q.lack())/mix.Size+excessPatience*excess, mostPatience)
-		return seconds * s.pace(n) / mix.Size, why, true
+		return seconds * s.View.Patience * s.pace(n) / mix.Size, why, true
 	}
 	// Where all links are full both ways, each node's last gains would otherwise wait for its neighbours' last.
 	if source := &p.sources[q.source]; useful > 0 && source.weight < 1 && source.worth >= proven && !n.peer.wary &&
