@@ -11,6 +11,7 @@ import (
 type block struct {
 	*mix.Block
 	index            uint64
+	origin           origin
 	gainedAt, usedAt time.Duration
 }
 
@@ -20,7 +21,6 @@ type slot struct {
 	block *block
 	// got and asked are the symbols that have helped, and those that are wanted.
 	got, asked byPort
-	unvouched  bool          // it was opened with packets that nobody had verified
 	behind     bool          // a neighbour holds more of it
 	movedAt    time.Duration // when it last gained, fell behind or was asked for
 }
@@ -92,7 +92,6 @@ func (s *Scheduler) fillSlots(l *lane, from uint64) {
 			s.load(b, int(fresh.rank))
 			fresh.rank = uint8(b.Rank())
 		}
-		fresh.unvouched = fresh.rank > 0 && s.Store.Verified(index*mix.Size) < index*mix.Size+uint64(fresh.rank)
 		if *l.slot(index) = fresh; fresh.rank > 0 {
 			l.top = max(l.top, index+1)
 		}
@@ -110,7 +109,7 @@ func (s *Scheduler) advance(now time.Duration, l *lane) {
 		case missing > l.next:
 			s.adopt(now, l, missing)
 		case missing == l.next && b != nil && b.Plain()>>i&1 != 0:
-			s.handingOver(l.slot(l.base))
+			s.handingOver(b, l.next)
 			s.Store.Put(now, l.next, b.Packet(i))
 			s.moveTo(l, l.next+1)
 		default:
@@ -166,7 +165,7 @@ func (s *Scheduler) block(now time.Duration, index uint64) *block {
 		} else {
 			b = &block{Block: mix.New(s.MaxPacket)}
 		}
-		b.index, b.gainedAt = index, now
+		b.index, b.origin, b.gainedAt = index, origin{}, now
 		s.blocks[index], s.cached = b, append(s.cached, b)
 		s.load(b, int(s.stored(index)))
 	}
@@ -176,16 +175,20 @@ func (s *Scheduler) block(now time.Duration, index uint64) *block {
 
 // load tops a block up with the store's first count packets of it.
 func (s *Scheduler) load(b *block, count int) {
+	first := b.index * mix.Size
+	verified := s.Store.Verified(first) - first
 	for i := range count {
 		if b.Plain()>>i&1 != 0 {
 			continue
 		}
-		content := s.Store.Packet(b.index*mix.Size+uint64(i), s.buffer[:0])
+		content := s.Store.Packet(first+uint64(i), s.buffer[:0])
 		if content == nil {
 			return
 		}
 		s.buffer = content
-		b.AddPacket(i, content)
+		if b.AddPacket(i, content); uint64(i) >= verified {
+			b.origin.add(unvouched)
+		}
 	}
 }
 

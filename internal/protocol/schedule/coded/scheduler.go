@@ -13,7 +13,8 @@
 //	template.go mixtures leave out what their packets' headers share with an earlier block
 //	lane.go     the window of blocks that a node is receiving
 //	relay.go    a second window, for a node far behind that others depend on
-//	wary.go     finding a forger
+//	wary.go     after a forgery, each block comes from one neighbour that has verified it
+//	origin.go   who answers for a block that fails
 package coded
 
 import (
@@ -89,6 +90,7 @@ func (s *Scheduler) Left(_ time.Duration, port control.Port) {
 // Reset implements schedule.Policy.
 func (s *Scheduler) Reset(now time.Duration) {
 	s.blame(now)
+	s.forgetSettled()
 	s.evict(func(*block) bool { return true })
 	s.lanes, s.top, s.life, s.templates = [2]lane{}, 0, s.life+1, templates{}
 	s.openLane(now, &s.lanes[0], s.Store.Missing(0))
@@ -156,6 +158,7 @@ func (s *Scheduler) Received(now time.Duration, port control.Port, data []byte) 
 		if slot.block == nil {
 			slot.block = s.block(now, symbol.index)
 		}
+		slot.block.origin.add(origin{voucher: n, mixed: !symbol.vouched})
 		if symbol.place == mix.NotPlain {
 			grew, plain = s.addMixture(slot.block, &symbol)
 		} else {

@@ -22,14 +22,12 @@ type wariness struct {
 	until     time.Duration
 	spell     time.Duration
 	forgeries uint64 // the store's count, as last seen
-	// suppliers is what each port gave to the block last handed to the store, and vouched whether all vouched for it.
-	suppliers byPort
-	vouched   bool
+	handed    []handed
 	// turns counts the blocks that each port has been asked for. Suspects start with the fewest.
 	turns [control.MaxPorts]float64
 }
 
-func (w *wariness) left(port control.Port) { w.vouched, w.turns[port] = false, 0 }
+func (w *wariness) left(port control.Port) { w.turns[port] = 0 }
 
 // blame acts on a forgery, if that is why packets were withdrawn.
 func (s *Scheduler) blame(now time.Duration) {
@@ -38,14 +36,16 @@ func (s *Scheduler) blame(now time.Duration) {
 	if w.forgeries = s.Store.Forgeries(); w.forgeries == seen {
 		return
 	}
-	var suspects []*neighbour
-	for _, n := range s.neighbours {
-		if w.turns[n.port] = 1; w.suppliers[n.port] > 0 {
-			w.turns[n.port], suspects = 0, append(suspects, n)
-		}
+	if n := s.culprit(); n != nil {
+		s.Convict(n.port)
 	}
-	if w.vouched && len(suspects) == 1 {
-		s.Convict(suspects[0].port)
+	for _, n := range s.neighbours {
+		w.turns[n.port] = 1
+	}
+	for _, h := range w.handed {
+		if h.voucher != nil {
+			w.turns[h.voucher.port] = 0
+		}
 	}
 	if now > w.until+w.spell {
 		w.spell = 0
@@ -53,12 +53,7 @@ func (s *Scheduler) blame(now time.Duration) {
 	if !w.on {
 		w.spell = min(max(2*w.spell, firstWary), longestWary)
 	}
-	w.on, w.until, w.vouched = true, now+w.spell, false
-}
-
-// handingOver notes who supplied a block whose packets are going to the store.
-func (s *Scheduler) handingOver(slot *slot) {
-	s.wary.suppliers, s.wary.vouched = slot.got, s.wary.on && !slot.unvouched && !s.lanes[1].open
+	w.on, w.until = true, now+w.spell
 }
 
 func (s *Scheduler) watchWariness(now time.Duration) {
