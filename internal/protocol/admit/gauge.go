@@ -181,12 +181,16 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 		if !g.fresh(now, n) {
 			continue
 		}
+		var link, beyond wire.Worst
 		if !n.pulse.CatchingUp && !n.pulse.Impaired && !own.CatchingUp {
-			worst.Queue, worst.Shortfall = max(worst.Queue, n.pressure.Queue), max(worst.Shortfall, n.pressure.Shortfall)
+			link.Queue, link.Shortfall = n.pressure.Queue, n.pressure.Shortfall
 		}
 		if n.pulse.HasWorst && n.pulse.Depth > own.Depth {
-			merge(&worst, &n.pulse.Worst)
+			beyond = n.pulse.Worst
+			beyond.Queue += link.Queue // many cuts in a row each hold too little to notice
 		}
+		merge(&worst, &link)
+		merge(&worst, &beyond)
 	}
 	own.Worst = worst
 }

@@ -34,8 +34,8 @@ const (
 	// The post admits margin less than links plan for. It clears a queue past quietQueue in queueTime, and a
 	// delay past mostLag in lagTime, but slows by no more than mostSlowing for them.
 	margin      = 0.003
-	quietQueue  = 0.1
-	queueTime   = 10.0
+	quietQueue  = 0.2
+	queueTime   = 16.0
 	mostLag     = 0.68 * float64(promise.Delay/time.Second)
 	lagTime     = 8.0
 	mostSlowing = 0.1
@@ -66,8 +66,8 @@ const (
 	// Until the site has been still for calmTime, the post keeps trackedBacklog waiting, makes good an error in
 	// trackTime, and plans for trackedStretch times what is carried. After longestTrack it seeks anyway.
 	calmTime       = 5.0
-	trackedBacklog = 1.2
-	trackTime      = 2.5
+	trackedBacklog = 1.0
+	trackTime      = 2.2
 	trackedStretch = 1.08
 	trackMemory    = 4.0
 	latelyMemory   = 0.7
@@ -75,14 +75,14 @@ const (
 	longestTrack   = 30.0
 
 	// Links are fully patient on a mesh whose trip is patientTrip.
-	patientTrip = 2.5
+	patientTrip   = 2.5
 	leastPatience = 0.25
 
 	// A shortfall takes sensing to show at a link. For aftermath turns, it may be left over from the search.
 	sensing   = 0.7
 	aftermath = 2.0
 	// Past aimedShortfall, the capacity falls each turn by gain times the excess, up to mostShortfall.
-	aimedShortfall = 0.012
+	aimedShortfall = 0.006
 	gain           = 0.4
 	mostShortfall  = 0.1
 	// Under it, it rises by slowClimb a turn. That quickens by haste, from a start that caution sets back, to fastClimb.

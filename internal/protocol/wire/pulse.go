@@ -53,7 +53,7 @@ type Worst struct {
 	Lag     uint64
 	// Held is the least rank that a current tablet holds in all, and Echo the Stamp that it had then.
 	Held, Echo uint64
-	// Queue is the seconds that a link needs for what it owes within its quotas, and Shortfall the share of a
+	// Queue is the seconds that the links of a path need for what they owe within their quotas, and Shortfall the share of a
 	// link that goes on making up for quotas that fell short.
 	Queue, Shortfall float64
 	// The smallest cut is between the Narrowest link and the least Inflow, which is what all of a node's links
@@ -68,7 +68,7 @@ type Worst struct {
 // The units in which fractions travel.
 const (
 	rateUnit      = 1.0 / 8
-	patienceUnit = 1.0 / 16
+	patienceUnit  = 1.0 / 16
 	queueUnit     = 1.0 / 64
 	shortfallUnit = 1.0 / 1024
 )

@@ -50,7 +50,7 @@ const (
 	mostPatience   = float64(promise.Delay/time.Second) / 2
 	// nearlyWhole is the lack under which no other wave is expected, so that such a symbol shows a shortfall.
 	nearlyWhole     = 12.0
-	shortfallMemory = 2.0
+	shortfallMemory = 3.0
 
 	// stillTurns is how long a block must stand still before a node asks for it, in round trips of its slowest link.
 	stillTurns = 1.25
