@@ -7,6 +7,7 @@ const (
 	leanGossip = "queue=2048 uncapped=true signed=false "
 	// Each topic has its own mesh, so many topics spread the stream over more links than a tree has.
 	stripedGossip = leanGossip + "topics=128 gossip=1 backoff=1h "
+	leanStream    = " memory=true compression=off"
 )
 
 // tunings holds those that did best on some site. A system's score on a site is the best of them.
@@ -18,5 +19,6 @@ var tunings = map[string][]string{
 		leanGossip + "backoff=1h topics=128 gossip=2 batch=2 degree=2 heartbeat=600ms",
 		leanGossip + "backoff=1h topics=256 gossip=1 batch=1 degree=2",
 	},
-	jetStream: {"batch=16 memory=true compression=off"},
+	// A batch takes its air time again at each hop, so a long path of slow links needs smaller ones.
+	jetStream: {"batch=16" + leanStream, "batch=8" + leanStream, "batch=4" + leanStream},
 }
