@@ -35,8 +35,9 @@ const (
 	// The post is slowed as late as leaves it keptShare of the tablet's intake, and over about braking seconds.
 	// A backlog that would still be late by giveUp is not pressed for.
 	keptShare, braking, giveUp = 0.1, 3.0, 15.0
-	// Over warmUp seconds the measured intake takes over from the links' rates. It forgets over intakeMemory.
-	warmUp, intakeMemory = 6.0, 3.0
+	// The measured intake takes over from the links' rates in warmUp seconds, or once the backlog has grown by
+	// mostGrowth seconds of it. It forgets over intakeMemory.
+	warmUp, mostGrowth, intakeMemory = 6.0, 1.0, 3.0
 	// Once a tablet has had linking seconds to win its links, any backlog gets leastShare of its intake and
 	// leastGain packets a second, so that it shrinks by more than a block in 20 s.
 	linking, leastShare, leastGain = 8.0, 0.06, 1.5
@@ -48,11 +49,17 @@ type catchUp struct {
 	active bool
 	away   bool // the stream has just leapt ahead of this tablet, or its prefix has fallen
 
+	awake float64 // seconds since this node started, or was last frozen
+
+	returned uint64 // the stamp at which it was last back in touch
+
 	changed  uint64  // the stamp of the last change that it has allowed for
 	atChange float64 // packets that it lacked then
 
 	gained   float64 // packets since the last update
 	measured float64 // seconds for which intake has been measured
+	atReturn float64 // packets that it lacked when that began
+	warmth   float64 // how far the intake has taken over from the links' rates
 	intake   float64
 	reach    float64 // the most that it is thought able to take in
 }
@@ -76,39 +83,49 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	// In seconds as the post will see them: a second of a fast tablet's intake would make a slow post brake.
 	backlog := (float64(lag) - packet.BlockSize/2) / max(own.Pace, min(own.Intake, assume.SlowestLink), 1)
 	slowest := max(own.MinRate, leastPace/2)
+	if c.awake += dt; dt > awayAfter.Seconds() {
+		c.awake = 0
+	}
+	if c.away {
+		// Scans miss some faults, such as a quick restart, a link that works one way or a damaged disk.
+		noteChange(own, min(attachTime, time.Duration(c.awake*float64(time.Second))))
+		c.returned = own.Stamp
+	}
 	switch {
 	case backlog <= currentLag, leader != nil && !leader.CatchingUp && own.Intake >= own.MinRate:
 		c.active = false
-	case c.away:
-		// Scans miss some faults, such as a link that works one way or a damaged disk.
-		noteChange(own, attachTime)
-		c.active, c.measured = true, 0
-	case !c.active && backlog > stuckLag && own.Intake < slowest:
+	case c.away, !c.active && backlog > stuckLag && own.Intake < slowest:
 		c.active, c.measured = true, 0
 	}
 	lacking := float64(lag - min(lag, self.Ahead))
-	// A later change never makes a short backlog long: it may be the same one, seen late.
-	if then := lacking - float64(own.Head-own.ChangedHead); c.measured == 0 || c.changed != own.Changed && then < c.atChange {
-		c.atChange = then
+	calm := secondsBetween(own.Changed, own.Stamp)
+	then := lacking - float64(own.Head-own.ChangedHead) + c.intake*min(calm, c.measured)
+	if c.measured == 0 {
+		c.atChange, c.atReturn, c.warmth = then, lacking, 0
+	} else if c.changed != own.Changed {
+		c.atChange = min(c.atChange, then) // it may be the same change, seen late, so a short backlog stays short
 	}
 	c.changed = own.Changed
 	c.measure(dt, own.Intake)
-	if c.reach = max(c.intake, self.Inflow*(1-c.measured/warmUp)); leader != nil {
+	c.warmth = max(c.warmth, c.measured/warmUp, (lacking-c.atReturn-packet.BlockSize)/(mostGrowth*max(c.intake, assume.SlowestLink)))
+	if c.reach = max(c.intake, self.Inflow*(1-c.warmth)); leader != nil {
 		c.reach = self.Inflow // it cannot tell what it could take, but its links could bring no more
 	}
 	if c.away = false; !c.active || c.reach < slowest {
 		return 0
 	}
-	return c.ceiling(lacking/c.reach, secondsBetween(own.Changed, own.Stamp))
+	// A return may be dated too early. That is safe to aim by, but not to give up by.
+	return c.ceiling(lacking/c.reach, calm, deadline-secondsBetween(max(own.Changed, c.returned), own.Stamp))
 }
 
-// ceiling is the pace that a backlog of owed seconds of intake allows, calm seconds after the site's last change.
-func (c *catchUp) ceiling(owed, calm float64) float64 {
+// ceiling is the pace that a backlog of owed seconds of intake allows, calm seconds after the site's last change
+// and with left seconds in which the post may be slowed.
+func (c *catchUp) ceiling(owed, calm, left float64) float64 {
 	share := math.Inf(1)
 	if c.measured > linking {
 		share = 1 - leastShare - leastGain/c.reach
 	}
-	if calm < deadline && c.atChange < shortBacklog*c.reach && owed < deadline+giveUp-calm {
+	if left > 0 && c.atChange < shortBacklog*c.reach && owed < left+giveUp {
 		spare := (1-keptShare)*(aim-calm) - owed
 		share = min(share, keptShare+spare/braking)
 	}

@@ -73,7 +73,7 @@ func TestOnlyAChangeOfTheSiteRestartsTheTime(t *testing.T) {
 	if b.Signal = 0; scan(a, b) != 6 || scan(a, b, radio.Sighting{Peer: 3}) != 7 {
 		t.Error("a much weaker signal or a new peer did not count as a change")
 	}
-	for range goneAfter - 1 {
+	for range longestGap - 1 {
 		scan(a, b)
 	}
 	if at := scan(a, b); at != 8 {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"time"
 
 	"tidecast/internal/base/radio"
@@ -9,8 +10,12 @@ import (
 
 const (
 	scanTime = time.Second
-	// goneAfter is how many scans in a row must miss a peer, since a noisy radio misses some.
-	goneAfter = 16
+	// A peer is gone once it has been missing for so many scans that this radio would do that by chance
+	// only with falseOdds, and at the latest after longestGap.
+	falseOdds  = 1e-8
+	longestGap = 16
+	// doubt is the misses that a radio is charged with in advance, and scanMemory the sightings over which it is judged.
+	doubt, scanMemory = 3.0, 2000.0
 	// signalShift is the change of signal that noise of a step either way cannot make.
 	signalShift = 3
 )
@@ -20,11 +25,14 @@ const (
 type scans struct {
 	count uint64
 	peers map[radio.Addr]sighted
+	// seen and missed count the recent scans that had a peer, and those that lacked one which was soon back.
+	seen, missed float64
 }
 
 type sighted struct {
 	scan   uint64 // the last that had it
 	signal int    // at its last change
+	gone   bool
 }
 
 // Scanned takes in who is in reach.
@@ -35,22 +43,38 @@ func (g *Gauge) Scanned(inReach []radio.Sighting) {
 	}
 	for _, seen := range inReach {
 		peer, known := s.peers[seen.Peer]
-		if !known || max(peer.signal-seen.Signal, seen.Signal-peer.signal) >= signalShift {
+		if s.seen++; known {
+			s.missed += float64(s.count - peer.scan - min(s.count-peer.scan, 1))
+		}
+		if !known || peer.gone || max(peer.signal-seen.Signal, seen.Signal-peer.signal) >= signalShift {
 			peer.signal = seen.Signal
 			noteChange(&g.Pulse, 0)
 		}
-		peer.scan = s.count
+		peer.scan, peer.gone = s.count, false
 		s.peers[seen.Peer] = peer
 	}
-	if len(s.peers) == len(inReach) {
+	kept := min(scanMemory/s.seen, 1)
+	if s.seen, s.missed = s.seen*kept, s.missed*kept; len(s.peers) == len(inReach) {
 		return
 	}
+	goneAfter := s.goneAfter()
 	for addr, peer := range s.peers {
-		if s.count-peer.scan >= goneAfter {
+		gap := s.count - peer.scan
+		if gap >= goneAfter && !peer.gone {
+			peer.gone = true
+			s.peers[addr] = peer
+			noteChange(&g.Pulse, time.Duration(gap-1)*scanTime)
+		}
+		if gap >= longestGap {
 			delete(s.peers, addr)
-			noteChange(&g.Pulse, (goneAfter-1)*scanTime)
 		}
 	}
+}
+
+// goneAfter is how many scans in a row must miss a peer.
+func (s *scans) goneAfter() uint64 {
+	loss := (s.missed + doubt) / (s.missed + doubt + s.seen + 1)
+	return uint64(min(math.Ceil(math.Log(falseOdds)/math.Log(loss)), longestGap))
 }
 
 // noteChange records that the site changed that long ago, or up to a scan before, unless a later change is known.
