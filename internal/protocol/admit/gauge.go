@@ -27,6 +27,8 @@ const (
 	// The worst values go towards the post every pressedGap while it is holding back, and otherwise every easyGap.
 	pressedGap = 192 * time.Millisecond
 	easyGap    = 384 * time.Millisecond
+	// idlePace is more than a lone packet makes the pace read, and less than leastPace.
+	idlePace = 4.5
 	// Period is how often running values are brought up to date.
 	Period = 50 * time.Millisecond
 	// StampUnit is the resolution of the post's stamps.
@@ -102,7 +104,7 @@ func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, p
 // Idle reports that the post is making next to nothing, and that this node has all it made.
 func (g *Gauge) Idle() bool {
 	own := &g.Pulse
-	return own.Pace < 3 && own.Prefix == own.Head && own.Depth < maxDepth
+	return own.Pace < idlePace && own.Prefix == own.Head && own.Depth < maxDepth
 }
 
 // Queued takes in the pressure on a link.
