@@ -34,6 +34,8 @@ type governor struct {
 
 	// While seeking, mark is the peak when it last grew.
 	mark float64
+	// sprint is a capacity that grows quickly, far above the rates of radios, while every tablet keeps up.
+	sprint float64
 	// While cruising, edge is the capacity at the last shortfall, and climb the share by which it rises in a turn.
 	edge, climb float64
 }
@@ -103,7 +105,7 @@ func (g *governor) patience() float64 {
 func (g *governor) opening() float64 { return min(max(1-(g.fill-1)/closing, 0), 1) }
 
 func (g *governor) becomeSeeking() {
-	g.phase, g.since, g.capacity, g.mark = seeking, 0, stretch*g.peak, g.peak
+	g.phase, g.since, g.capacity, g.mark, g.sprint = seeking, 0, stretch*g.peak, g.peak, 0
 }
 
 func (g *governor) becomeCruising(capacity float64) {
@@ -122,7 +124,12 @@ func (g *governor) seek(dt float64, pulse *wire.Pulse) {
 	case g.fill < 0.5 && !pulse.HoldingBack, g.fill < 0.5 && pulse.Narrowest > stretch*g.capacity:
 		floor = first
 	}
-	g.capacity = max(stretch*g.peak, floor)
+	if float64(pulse.Head-min(pulse.Held, pulse.Head)) > promptTime*g.capacity {
+		smooth(&g.sprint, 0, dt, sprintMemory)
+	} else if pulse.HoldingBack {
+		g.sprint = min(g.capacity*(1+dt/sprintTime), sprintShare*g.bound-firstGuess)
+	}
+	g.capacity = max(stretch*g.peak, floor, g.sprint)
 	if most := g.restraint.most(); g.capacity > most {
 		g.capacity, g.since = most, 0
 	}

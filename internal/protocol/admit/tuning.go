@@ -57,6 +57,12 @@ const (
 	grossWait      = 0.4
 	thoroughUntil  = 30.0
 	thoroughWait   = 2.0
+	// On a LAN, while no tablet lacks more than promptTime of the stream, a search also grows e-fold in sprintTime, up
+	// to sprintShare of the bound less the first guess, which on radios is nothing.
+	promptTime   = 0.15
+	sprintTime   = 0.25
+	sprintMemory = 1.0
+	sprintShare  = 1.0 / 8
 	// Cruising ends when the mesh carries under collapse of the capacity, or when that or its bound has risen by surprise.
 	collapse = 0.55
 	surprise = 1.15

@@ -88,7 +88,7 @@ func (n *Node) followStream() (due time.Duration) {
 
 // review is the slow part of a step.
 func (n *Node) review(leads bool) {
-	total, narrowest := 0.0, math.Inf(1)
+	total, inflow, narrowest := 0.0, 0.0, math.Inf(1)
 	measured := true
 	for _, p := range n.ports {
 		if p == nil || !p.joined {
@@ -101,6 +101,8 @@ func (n *Node) review(leads bool) {
 		view := &n.view.Links[p.number]
 		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
 		total, narrowest = total+view.Goodput, min(narrowest, view.Goodput)
+		// The way out says little of the way in, when the peer is too busy to answer.
+		inflow += max(view.Goodput, view.UsefulIn)
 		measured = measured && p.sent.Measured()
 		if p.trading {
 			n.gauge.Queued(p.number, n.policy.Pressure(p.number))
@@ -109,7 +111,7 @@ func (n *Node) review(leads bool) {
 	prefix := n.gauge.Pulse.Prefix
 	self := admit.Own{Partial: n.policy.Partial(), Ahead: n.ledger.Count(prefix), Post: leads, Impaired: n.ledger.Impaired()}
 	if n.reviewedAt = n.now; measured && total > 0 {
-		self.Narrowest, self.Inflow = narrowest, total
+		self.Narrowest, self.Inflow = narrowest, inflow
 	}
 	n.gauge.Update(n.now, self)
 	if leads {
