@@ -53,7 +53,8 @@ func (d *Digest) Sign(raw []byte, secret ed25519.PrivateKey) []byte {
 func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 	last := len(run) - 1
 	run[last][0] |= flagSigned
-	shareAt := func(i int) int { return ed25519.SignatureSize * i / len(run) }
+	// The longer shares come first, since only frames of one size can leave as a train.
+	shareAt := func(i int) int { return ed25519.SignatureSize/len(run)*i + min(i, ed25519.SignatureSize%len(run)) }
 	var signature []byte
 	for i, raw := range run {
 		size := shareAt(i+1) - shareAt(i)

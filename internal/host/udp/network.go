@@ -95,6 +95,7 @@ func (d *driver) listen(n Network) (err error) {
 	if d.Socket, err = Listen(n.Listen); err != nil {
 		return err
 	}
+	d.takeTrains()
 	if err := d.followRoutes(); err != nil || !n.Discovery {
 		return err
 	}

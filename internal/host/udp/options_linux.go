@@ -62,16 +62,28 @@ func (o *options) putRoute(route Route) int {
 	return putOption(o, 0, unix.SOL_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: route.Source.As16(), Ifindex: uint32(route.Card)})
 }
 
-// place reads where a datagram came in, which is the only option that followRoutes asks for.
-func (o *options) place(length int) (at netip.Addr, card int) {
-	value := unsafe.Pointer(&o.bytes[unix.CmsgLen(0)])
-	switch {
-	case length == 0:
-		return netip.Addr{}, 0
-	case (*unix.Cmsghdr)(unsafe.Pointer(o)).Level == unix.SOL_IP:
-		place := (*unix.Inet4Pktinfo)(value)
-		return netip.AddrFrom4(place.Addr), int(place.Ifindex)
+// read returns where a message came in and, if it is a train, the size of its datagrams.
+func (o *options) read(length int) (at netip.Addr, card, car int) {
+	for offset := 0; offset+unix.CmsgLen(0) < length; {
+		header, value := (*unix.Cmsghdr)(unsafe.Pointer(&o.bytes[offset])), unsafe.Pointer(&o.bytes[offset+unix.CmsgLen(0)])
+		switch header.Level {
+		case unix.SOL_UDP:
+			car = int(*(*int32)(value))
+		case unix.SOL_IP:
+			place := (*unix.Inet4Pktinfo)(value)
+			at, card = netip.AddrFrom4(place.Addr), int(place.Ifindex)
+		case unix.SOL_IPV6:
+			place := (*unix.Inet6Pktinfo)(value)
+			at, card = netip.AddrFrom16(place.Addr).Unmap(), int(place.Ifindex)
+		}
+		offset += unix.CmsgSpace(int(header.Len) - unix.CmsgLen(0))
 	}
-	place := (*unix.Inet6Pktinfo)(value)
-	return netip.AddrFrom16(place.Addr).Unmap(), int(place.Ifindex)
+	return at, card, car
+}
+
+// takeTrains has the kernel hand over a train whole, where it can. It is called before Serve.
+func (s *Socket) takeTrains() {
+	if s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) }) == nil {
+		s.longestIn = 1 << 16
+	}
 }

@@ -26,9 +26,10 @@ type departure struct {
 	options int // the length of its options, without the train's
 }
 
-// batches is the sending side of a Socket.
+// batches is the part of a Socket that only Linux has.
 type batches struct {
 	raw          syscall.RawConn
+	longestIn    int // bytes of one message that is received
 	ipv6, trains bool
 	trainless    map[Route]bool
 	out          *batch
@@ -42,6 +43,7 @@ func (s *Socket) prepare() (err error) {
 		return err
 	}
 	s.ipv6 = s.conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is6()
+	s.longestIn = MaxDatagram
 	s.out, s.sendQueued, s.trainless = newBatch(16*MaxDatagram), s.send, map[Route]bool{}
 	return s.raw.Control(func(fd uintptr) {
 		_, err := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)

@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"runtime"
@@ -16,7 +17,7 @@ import (
 // The calls below never block, and are made raw: an ordinary system call wakes the runtime's monitor
 // thread, which costs a mostly idle node more than the datagram does.
 
-const batchSize = 32
+const batchSize, mostArrivals = 32, 128
 
 // header is the kernel's mmsghdr.
 type header struct {
@@ -56,9 +57,9 @@ func (b *batch) call(trap, fd uintptr, from, to int) (int, syscall.Errno) {
 
 // Serve hands over arrivals, valid only during the call, until the socket is closed.
 func (s *Socket) Serve(handle func([]Arrival)) {
-	in, arrivals := newBatch(batchSize*MaxDatagram), make([]Arrival, batchSize)
+	in, arrivals := newBatch(batchSize*s.longestIn), make([]Arrival, 0, batchSize)
 	for i := range batchSize {
-		in.point(i, in.data[i*MaxDatagram:][:MaxDatagram])
+		in.point(i, in.data[i*s.longestIn:][:s.longestIn])
 		in.headers[i].SetControllen(optionsSize)
 	}
 	drain := func(fd uintptr) (more bool) {
@@ -67,17 +68,33 @@ func (s *Socket) Serve(handle func([]Arrival)) {
 			return errno != unix.EAGAIN
 		}
 		for i := range count {
-			a := &arrivals[i]
-			a.From, a.Datagram = readName(&in.names[i]), in.data[i*MaxDatagram:][:in.headers[i].size:MaxDatagram]
-			a.At, a.Card = in.options[i].place(int(in.headers[i].Controllen))
-			in.headers[i].SetControllen(optionsSize)
-			in.headers[i].Namelen = unix.SizeofSockaddrInet6
+			// A node answers between batches, so many long trains are not handed over as one.
+			if arrivals = in.unpack(i, arrivals); i == count-1 || len(arrivals) >= mostArrivals {
+				handle(arrivals)
+				arrivals = arrivals[:0]
+			}
 		}
-		handle(arrivals[:count])
 		return count == batchSize // a short batch emptied the socket, and the next arrival wakes the poller
 	}
 	for s.raw.Read(drain) == nil {
 		runtime.Gosched()
+	}
+}
+
+// unpack appends the datagrams of a message that was received, and readies its place for the next.
+func (b *batch) unpack(i int, arrivals []Arrival) []Arrival {
+	header := &b.headers[i]
+	at, card, car := b.options[i].read(int(header.Controllen))
+	from, rest := readName(&b.names[i]), unsafe.Slice(b.vectors[i].Base, header.size)
+	header.SetControllen(optionsSize)
+	header.Namelen = unix.SizeofSockaddrInet6
+	for {
+		size := min(cmp.Or(car, len(rest)), len(rest))
+		kept := min(size, MaxDatagram)
+		arrivals = append(arrivals, Arrival{From: from, Datagram: rest[:kept:kept], At: at, Card: card})
+		if rest = rest[size:]; len(rest) == 0 {
+			return arrivals
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ func (s *Socket) prepare() error { return nil }
 // followRoutes does nothing: here the routing table alone chooses a datagram's source and card.
 func (s *Socket) followRoutes() error { return nil }
 
+func (s *Socket) takeTrains() {}
+
 // Serve hands over arrivals, valid only during the call, until the socket is closed.
 func (s *Socket) Serve(handle func([]Arrival)) {
 	buffer, one := make([]byte, MaxDatagram), make([]Arrival, 1)
