@@ -84,11 +84,3 @@ func (o *outcome) promises() string {
 	}
 	return "all kept"
 }
-
-// backlog is the most accepted packets that a current tablet lacked in the settled time.
-func (o *outcome) backlog() string {
-	if o.Settled == nil {
-		return notJudged
-	}
-	return number("%.0f", o.Settled.BacklogS*o.Settled.CutPPS)
-}
