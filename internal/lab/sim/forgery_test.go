@@ -24,8 +24,10 @@ const (
 		"events: [{at: 10s, do: link, a: 1, b: 6, pps: %[1]d}, {at: 10s, do: link, a: 2, b: 6, pps: %[1]d}, %[2]s]"
 )
 
-// forgeries change a frame's data, which is a block's index, a packet's place or a mixture's mark, and the rest.
-var forgeries = map[string]func(data []byte, draw uint64){
+// A forgery changes a frame's data, which is a block's index, a packet's place or a mixture's mark, and the rest.
+type forgery func(data []byte, draw uint64)
+
+var forgeries = map[string]forgery{
 	"every payload": func(data []byte, draw uint64) { data[len(data)/2] ^= byte(draw) | 1 },
 	"a rare bit": func(data []byte, draw uint64) {
 		if draw%50 == 0 {
@@ -36,12 +38,12 @@ var forgeries = map[string]func(data []byte, draw uint64){
 	"noise":                    func(data []byte, draw uint64) { scenario.Payload(data[:2], 0, draw, len(data)-2) },
 }
 
-// forging changes the forger's data for a time. The stand-in cipher does not cover a frame's body, so
+// forging changes the forgers' data for a time. The stand-in cipher does not cover a frame's body, so
 // the receiver takes it as sealed by a member.
-func forging(forge func(data []byte, draw uint64), until time.Duration) Tamper {
+func forging(forge forgery, until time.Duration, forgers ...int) Tamper {
 	return func(m *air.Message) bool {
 		var f wire.Frame
-		if m.From == forger && m.At >= forgingFrom && m.At < until && len(m.Frame) > seal.Overhead &&
+		if slices.Contains(forgers, int(m.From)) && m.At >= forgingFrom && m.At < until && len(m.Frame) > seal.Overhead &&
 			f.Decode(m.Frame[seal.Header:len(m.Frame)-(seal.Overhead-seal.Header)]) == nil && len(f.Data) > 6 {
 			forge(f.Data, scenario.Draw(0, scenario.ForFaults, uint64(m.To), uint64(m.At)))
 		}
@@ -72,7 +74,7 @@ func revokeForger(t *testing.T, run *Sim) {
 }
 
 // outlastForger has the forger stop at forgingTo, or go on and be revoked then.
-func outlastForger(t *testing.T, pps int, forge func(data []byte, draw uint64), revoked bool) {
+func outlastForger(t *testing.T, pps int, forge forgery, revoked bool) {
 	t.Helper()
 	event, until := "", forgingTo
 	if revoked {
@@ -85,10 +87,10 @@ func outlastForger(t *testing.T, pps int, forge func(data []byte, draw uint64), 
 			forged++
 		}
 		forge(data, draw)
-	}, until)})
+	}, until, forger)})
 	runUntil(t, run, forgingFrom.Seconds())
-	// Until honest links come, nothing is owed. From then on the stream is.
-	if got := gained(t, run, 4, forgingTo.Seconds()); got < 500 {
+	// Honest links have 5 s for all 1,000, which pack into 200 packets. Only the last second's may be on their way.
+	if got := gained(t, run, 4, forgingTo.Seconds()); got < 900 {
 		t.Errorf("node 4 got %d of 1,000 updates during the forgery, though honest links came half way", got)
 	}
 	noticed := func(node int) bool {
@@ -127,7 +129,7 @@ func TestHonestLinksGetTheStreamPastAForgerThatNeverStops(t *testing.T) {
 	t.Parallel()
 	for name, forge := range forgeries {
 		t.Run(name, func(t *testing.T) {
-			run := start(t, fmt.Sprintf(forgeable, 80, ""), Options{StandIn: true, Workers: 1, Tamper: forging(forge, scenario.Never)})
+			run := start(t, fmt.Sprintf(forgeable, 80, ""), Options{StandIn: true, Workers: 1, Tamper: forging(forge, scenario.Never, forger)})
 			runUntil(t, run, 20)
 			if got := gained(t, run, 5, 40); got < 1900 {
 				t.Errorf("the forger's neighbour got %d of 2,000 updates", got)

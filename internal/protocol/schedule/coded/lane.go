@@ -15,6 +15,11 @@ type block struct {
 	gainedAt, usedAt time.Duration
 }
 
+func (b *block) clear() {
+	b.Reset()
+	b.origin = origin{}
+}
+
 // slot is one block of a lane's window. Its block is nil until a symbol arrives.
 type slot struct {
 	rank  uint8
@@ -133,7 +138,11 @@ func (s *Scheduler) adopt(now time.Duration, l *lane, to uint64) {
 	s.moveTo(l, to)
 	for _, b := range s.cached {
 		if from/mix.Size <= b.index && b.index <= to/mix.Size {
-			s.load(b, int(s.stored(b.index)))
+			stored := s.stored(b.index)
+			if stored > 0 && b.origin.voucher != nil { // a neighbour's rows must not stand in for the store's
+				b.clear()
+			}
+			s.load(b, int(stored))
 		}
 	}
 	last := l.slot(l.base)
@@ -161,11 +170,11 @@ func (s *Scheduler) block(now time.Duration, index uint64) *block {
 	if b == nil {
 		if last := len(s.spare) - 1; last >= 0 {
 			b, s.spare = s.spare[last], s.spare[:last]
-			b.Reset()
+			b.clear()
 		} else {
 			b = &block{Block: mix.New(s.MaxPacket)}
 		}
-		b.index, b.origin, b.gainedAt = index, origin{}, now
+		b.index, b.gainedAt = index, now
 		s.blocks[index], s.cached = b, append(s.cached, b)
 		s.load(b, int(s.stored(index)))
 	}

@@ -62,3 +62,19 @@ func (s *Scheduler) culprit() *neighbour {
 	}
 	return all.voucher
 }
+
+// appendVouched appends a mixture that this node answers for. It is made from the store's verified packets
+// alone: a decoded row can be false in its end mark, which no signature covers.
+func (s *Scheduler) appendVouched(out []byte, n *neighbour, index uint64) []byte {
+	b := n.vouching
+	if b == nil {
+		b = &block{Block: mix.New(s.MaxPacket)}
+		n.vouching = b
+	}
+	if b.index != index {
+		b.clear()
+		b.index = index
+	}
+	s.load(b, int(s.verified(index)))
+	return b.AppendMixture(appendHeader(out, index, vouchedMark), mix.Size, nil, s.Random)
+}

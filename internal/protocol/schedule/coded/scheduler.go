@@ -32,6 +32,8 @@ type neighbour struct {
 	peer peerState
 	plan plan
 	told lastReport
+	// vouching is the block that it was last sent while wary.
+	vouching *block
 	// helped counts the recent symbols that taught the peer something, and repairs those that a short quota left it needing.
 	helped, repairs float64
 	// snubs counts the requests that have brought nothing since its last data, and countedAt is when either last came.
@@ -91,11 +93,12 @@ func (s *Scheduler) Left(_ time.Duration, port control.Port) {
 func (s *Scheduler) Reset(now time.Duration) {
 	s.blame(now)
 	s.forgetSettled()
+	s.wary.owed = 0
 	s.evict(func(*block) bool { return true })
 	s.lanes, s.top, s.life, s.templates = [2]lane{}, 0, s.life+1, templates{}
 	s.openLane(now, &s.lanes[0], s.Store.Missing(0))
 	for _, n := range s.neighbours {
-		n.peer = peerState{}
+		n.peer, n.vouching = peerState{}, nil
 	}
 	s.announce()
 }

@@ -95,7 +95,7 @@ func (s *Scheduler) Next(now time.Duration, port control.Port, out []byte) (data
 	tag = index<<24 | uint64(q.source)<<16 | uint64(why)<<8
 	switch q.fresh &= b.Plain(); {
 	case n.peer.wary:
-		return b.AppendMixture(appendHeader(out, index, vouchedMark), int(q.mine), nil, s.Random), tag | uint64(q.mine)
+		return s.appendVouched(out, n, index), tag | uint64(q.mine)
 	case q.fresh != 0 && why == earned:
 		place := bits.TrailingZeros64(q.fresh)
 		q.fresh &^= 1 << place

@@ -1,6 +1,7 @@
 package coded
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -98,17 +99,22 @@ func TestAfterAForgeryOnlyWhatIsAskedForAndVouchedForIsBelieved(t *testing.T) {
 	}
 }
 
-// lenient is a store that takes anything.
+// lenient is a store that takes anything for the packet that it lacks.
 type lenient struct{ scheduletest.Store }
 
-func (l *lenient) Put(time.Duration, uint64, []byte) { l.Prefix++ }
+func (l *lenient) Put(now time.Duration, n uint64, _ []byte) {
+	l.Store.Put(now, n, scheduletest.Content(n))
+}
 
 func FuzzPeer(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 3 | askFollows, 9, 0}, []byte{1, mixtureMark, 1, 7, 2, 0, 'h', 'i'})
 	f.Add([]byte{flagTwoLanes | flagWary, 0, 0, 1, 0xff, 0xff, 90, 200, 40}, []byte{1, 63, 'x'})
+	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, 35, 'x'})
+	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, mixtureMark, 1, 7, 2, 'h', 'i'})
 	f.Fuzz(func(t *testing.T, report, data []byte) {
 		view := &schedule.View{Pace: 300, Links: []schedule.LinkView{{Goodput: 100}}}
-		s := New(0, schedule.Config{Store: &lenient{scheduletest.Store{Prefix: 100}}, View: view, Random: rand.New(rand.NewPCG(1, 1)), MaxPacket: 32})
+		const held = 100
+		s := New(0, schedule.Config{Store: &lenient{scheduletest.Store{T: t, Prefix: held}}, View: view, Random: rand.New(rand.NewPCG(1, 1)), MaxPacket: 32})
 		s.Joined(0, 0)
 		for now := tick; now < 10*tick; now += tick {
 			s.Reported(now, 0, report)
@@ -116,6 +122,12 @@ func FuzzPeer(f *testing.F) {
 			s.Step(now)
 			if out, _ := s.Next(now, 0, nil); len(out) > schedule.MaxData || len(s.Report(now, 0, nil)) > schedule.MaxReport {
 				t.Fatal("a frame would not fit")
+			}
+		}
+		for n := range uint64(held) {
+			b, i := s.block(time.Second, n/mix.Size), int(n%mix.Size)
+			if b.Plain()>>i&1 == 0 || !bytes.Equal(b.Packet(i), scheduletest.Content(n)) {
+				t.Fatalf("held packet %d changed", n)
 			}
 		}
 	})

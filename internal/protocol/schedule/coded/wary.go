@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/schedule/mix"
 )
 
 const (
@@ -12,6 +13,10 @@ const (
 	firstWary, longestWary = 3 * time.Second, 10 * time.Minute
 	// vouchTime is the longest that a neighbour may need to verify what it holds.
 	vouchTime = 600 * time.Millisecond
+	// passedOver is how many turns a neighbour loses when it does not finish a block.
+	passedOver = 16
+	// cloggedAfter is how long a node may hold enough rows for all that the post has made, and not decode them.
+	cloggedAfter = 1500 * time.Millisecond
 )
 
 // wariness is a node's defence against forgery. One false symbol spoils every mixture made from it, and honest
@@ -22,7 +27,10 @@ type wariness struct {
 	until     time.Duration
 	spell     time.Duration
 	forgeries uint64 // the store's count, as last seen
-	handed    []handed
+	// owed is the head at owedAt, when this node held rows enough to reach it.
+	owed   uint64
+	owedAt time.Duration
+	handed []handed
 	// turns counts the blocks that each port has been asked for. Suspects start with the fewest.
 	turns [control.MaxPorts]float64
 }
@@ -47,6 +55,10 @@ func (s *Scheduler) blame(now time.Duration) {
 			w.turns[h.voucher.port] = 0
 		}
 	}
+	w.begin(now)
+}
+
+func (w *wariness) begin(now time.Duration) {
 	if now > w.until+w.spell {
 		w.spell = 0
 	}
@@ -61,6 +73,27 @@ func (s *Scheduler) watchWariness(now time.Duration) {
 		w.on = false
 		s.announce()
 	}
+	if s.clogged(now) {
+		if n := s.lanes[0].slot(s.lanes[0].base).block.origin.voucher; n != nil {
+			s.wary.turns[n.port] += passedOver
+		}
+		s.wary.begin(now)
+		s.Reset(now)
+	}
+}
+
+// clogged reports rows that mix in packets which the post has not made. They never decode, so no signature
+// exposes them, and they swell the rank so that no neighbour seems to have more. A fast stream soon fills the
+// block, which then fails; a slow one would wait for minutes.
+func (s *Scheduler) clogged(now time.Duration) bool {
+	w, l, head := &s.wary, &s.lanes[0], s.View.Head
+	if slot := l.slot(l.base); slot.block == nil || head <= l.next || head > l.base*mix.Size+uint64(slot.rank) {
+		return false
+	}
+	if l.next >= w.owed {
+		w.owed, w.owedAt = head, now
+	}
+	return now-w.owedAt > cloggedAfter
 }
 
 // askOne requests a block from a single neighbour, and from another only if that one brings nothing.
@@ -74,9 +107,21 @@ func (s *Scheduler) askOne(now time.Duration, index uint64, slot *slot, leads by
 		case chosen && (patient || slot.asked[n.port] > 0 && index > s.lanes[0].base):
 			s.request(slot, only(n.port, leads))
 			return
-		case leads[n.port] > 0 && (best == nil || turns[n.port]/n.link.Goodput < turns[best.port]/best.link.Goodput):
+		case chosen:
+			turns[n.port] += passedOver
+		}
+	}
+	for _, n := range s.neighbours {
+		if leads[n.port] > 0 && (best == nil || turns[n.port]/n.link.Goodput < turns[best.port]/best.link.Goodput) {
 			best = n
 		}
+	}
+	if b := slot.block; b != nil && b.origin.voucher != best && slot.rank > s.stored(index) {
+		// One false row of the last supplier's would spoil the next one's work, and name neither.
+		b.clear()
+		s.load(b, int(s.stored(index)))
+		leads[best.port] += slot.rank - uint8(b.Rank())
+		slot.rank = uint8(b.Rank())
 	}
 	turns[best.port]++
 	slot.movedAt = now
