@@ -8,10 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/scenario"
 )
 
-var forgerySeeds = flag.Int("forgery-seeds", 1, "how many seeds to give each site with a forger")
+var forgerySeeds = flag.Int("forgery-seeds", 0, "how many seeds to give each site and forgery; 0 tries the worst forgeries once")
 
 // forgedSite has room for its stream without its forgers' links.
 type forgedSite struct {
@@ -45,38 +46,61 @@ var forgedSites = map[string]forgedSite{
 	"slowest": {lattice(1, 6, 200), 6, 0.5, []int{1}},
 }
 
+// slyForgeries need not get their forger named.
+var slyForgeries = map[string]forgery{
+	"end marks": func(data []byte, draw uint64) { data[len(data)-1] ^= byte(draw) &^ 1 },
+	"what is not vouched for": func(data []byte, draw uint64) {
+		const vouchedMark = 0xff
+		if data[1] != vouchedMark {
+			forgeries["every payload"](data, draw)
+		}
+	},
+}
+
 func TestOnAnySiteTheStreamGetsPastForgersAndNobodyElseIsNamed(t *testing.T) {
 	t.Parallel()
+	kinds := maps.Clone(forgeries)
+	maps.Copy(kinds, slyForgeries)
 	for name, site := range forgedSites {
-		for _, kind := range slices.Sorted(maps.Keys(forgeries)) {
-			for seed := range *forgerySeeds {
+		for kind, forge := range kinds {
+			seeds := *forgerySeeds
+			if kind == "noise" || kind == "headers and coefficients" {
+				seeds = max(seeds, 1)
+			}
+			for seed := range seeds {
 				t.Run(fmt.Sprintf("%s/%s/%d", name, kind, seed), func(t *testing.T) {
 					t.Parallel()
-					site.outlast(t, seed, forgeries[kind])
+					lag, named := site.outlast(t, seed, forge)
+					t.Logf("RES %s %.1f %d", t.Name(), lag, len(named))
+					if lag > mostForgedLag {
+						t.Errorf("an honest node fell %.1f s behind", lag)
+					}
+					framed := slices.ContainsFunc(named, func(node int) bool { return !slices.Contains(site.forgers, node) })
+					// A slow stream may never finish a block that the forger has vouched for.
+					if owed := slyForgeries[kind] == nil && site.pps > packet.BlockSize; framed || owed && len(named) == 0 {
+						t.Errorf("the accused are %v", named)
+					}
 				})
 			}
 		}
 	}
 }
 
-func (site forgedSite) outlast(t *testing.T, seed int, forge forgery) {
+// mostForgedLag is in seconds: the promised delay, and as much again to find the forgery out.
+const mostForgedLag = 10
+
+// outlast runs a minute of forgery, and returns the most seconds that an honest node was behind the offers.
+func (site forgedSite) outlast(t *testing.T, seed int, forge forgery) (lag float64, named []int) {
 	t.Helper()
-	const from, to = 20, 60
-	run := start(t, fmt.Sprintf("seed: %d, nodes: %d, duration: %ds, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: %v}], links: [%s]",
-		seed, site.nodes, to+1, site.pps, site.links), Options{StandIn: true, Workers: 1, Tamper: forging(forge, scenario.Never, site.forgers...)})
-	worst, at, who := 0.0, 0, 0
-	for second := 6; second <= to; second++ {
-		runUntil(t, run, float64(second))
+	run := start(t, fmt.Sprintf("seed: %d, nodes: %d, duration: 61s, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: %v}], links: [%s]",
+		seed, site.nodes, site.pps, site.links), Options{StandIn: true, Workers: 1, Tamper: forging(forge, scenario.Never, site.forgers...)})
+	for second := forgingFrom.Seconds(); second <= 60; second++ {
+		runUntil(t, run, second)
 		for node := range site.nodes {
-			lag := float64(second) - float64(run.Cursor(node).Seq+1)/site.pps
-			if !slices.Contains(site.forgers, node) && lag > worst {
-				worst, at, who = lag, second, node
+			if !slices.Contains(site.forgers, node) {
+				lag = max(lag, second-float64(run.Cursor(node).Seq+1)/site.pps)
 			}
 		}
 	}
-	named := accused(run)
-	t.Logf("RES %s %.1f %d %d %d", strings.ReplaceAll(t.Name(), " ", "_"), worst, len(named), at, who)
-	if slices.ContainsFunc(named, func(node int) bool { return !slices.Contains(site.forgers, node) }) {
-		t.Errorf("the accused are %v", named)
-	}
+	return lag, accused(run)
 }

@@ -47,7 +47,7 @@ func (l *replica) Missing(from uint64) uint64 {
 // Verified is the first packet at or after from that this node cannot vouch for.
 func (l *replica) Verified(from uint64) uint64 { return min(l.log.Missing(from), l.Missing(from)) }
 
-// Forgeries counts the blocks that were Put and failed their signature.
+// Forgeries counts the blocks that were Put and failed their signature, or had a packet of an impossible length.
 func (l *replica) Forgeries() uint64 { return l.intake.rejected }
 
 // Count is how many verified packets at or after from this node holds.
@@ -74,11 +74,16 @@ func (l *replica) Put(now time.Duration, n uint64, raw []byte) {
 		return
 	}
 	ownTail := n >= l.above.sendable() || l.above.isOpening()
-	if l.Epoch() == 0 || ownTail || len(raw) == 0 || len(raw) > l.capacity+packet.MaxOverhead {
+	if l.Epoch() == 0 || ownTail {
 		l.intake.revision++ // the scheduler must not count it as held
 		return
 	}
 	a := l.intake.claim(now, n, l.me.Site)
+	if len(raw) == 0 || len(raw) > l.capacity+packet.MaxOverhead { // the post makes none such
+		l.intake.revision++
+		l.reject(a)
+		return
+	}
 	if a.has(n) {
 		return
 	}
