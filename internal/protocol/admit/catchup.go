@@ -38,6 +38,9 @@ const (
 	// The measured intake takes over from the links' rates in warmUp seconds, or once the backlog has grown by
 	// mostGrowth seconds of it. It forgets over intakeMemory.
 	warmUp, mostGrowth, intakeMemory = 6.0, 1.0, 3.0
+	// What a tablet holds past its gap reaches its readers only once the gap is filled. They are allowed the time to
+	// read it at readRate, up to longestRead seconds.
+	readRate, longestRead = 2000.0, 5.0
 	// Once a tablet has had linking seconds to win its links, any backlog gets leastShare of its intake and
 	// leastGain packets a second, so that it shrinks by more than a block in 20 s.
 	linking, leastShare, leastGain = 8.0, 0.06, 1.5
@@ -114,8 +117,9 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	if c.away = false; !c.active || c.reach < slowest {
 		return 0
 	}
+	owed := lacking/c.reach + min(float64(self.Ahead)/readRate, longestRead)
 	// A return may be dated too early. That is safe to aim by, but not to give up by.
-	return c.ceiling(lacking/c.reach, calm, deadline-secondsBetween(max(own.Changed, c.returned), own.Stamp))
+	return c.ceiling(owed, calm, deadline-secondsBetween(max(own.Changed, c.returned), own.Stamp))
 }
 
 // ceiling is the pace that a backlog of owed seconds of intake allows, calm seconds after the site's last change

@@ -27,7 +27,7 @@ func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
 		calm, measured, want float64
 	}{
 		"time to spare":               {10_000, 0, 3, 10, shrinking},
-		"most of it held already":     {100_000, 90_000, latest, 10, 400 * keptShare},
+		"most of it held already":     {100_000, 90_000, latest - longestRead/(1-keptShare), 10, 400 * keptShare},
 		"the latest moment is near":   {10_000, 0, latest - 1, 10, 400 * (keptShare + (1-keptShare)/braking)},
 		"the latest moment":           {10_000, 0, latest, 10, 400 * keptShare},
 		"never a halt, even so late":  {18_000, 0, 20, 10, 400 * keptShare / 2},

@@ -141,7 +141,7 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 	switch {
 	case own.Impaired:
 	case own.CatchingUp:
-		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, g.catchUp.reach
+		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, g.catchUp.intake
 	case own.Stamp > 0:
 		g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: min(own.Prefix+max(self.Partial, self.Ahead), own.Head), Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
 	}

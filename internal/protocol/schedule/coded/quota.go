@@ -65,13 +65,17 @@ func (s *Scheduler) watchPace(elapsed float64) {
 // pace is the rate that a link's quotas are planned for.
 func (s *Scheduler) pace(n *neighbour) float64 {
 	if n.link.CatchingUp && n.peer.windows[1].width == 0 {
-		return max(n.link.Intake*boost, 1)
+		// A block takes a slow peer longer than any loop, so putting symbols off would only make its prefix lumpy.
+		return max(n.link.Intake+(boost-1)*max(n.link.Intake-assume.SlowestLink, 0), 1)
 	}
 	return max(s.View.Pace, 1)
 }
 
 // replan sets a link's quota, and the weights with which its usual news just fills that.
 func (s *Scheduler) replan(n *neighbour) {
+	if n.link.CatchingUp || s.View.CatchingUp {
+		n.repairs = 0 // history's quotas say nothing of the post's pace
+	}
 	p, pace := &n.plan, s.pace(n)
 	part := min(n.link.Goodput/pace, 2)
 	kept := min(newsMemory/p.gains, 1)
