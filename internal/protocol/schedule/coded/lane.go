@@ -203,6 +203,7 @@ func (s *Scheduler) load(b *block, count int) {
 
 // evictUnused drops the blocks that neither this node nor a neighbour is working on.
 func (s *Scheduler) evictUnused(now time.Duration) {
+	s.spare = slices.DeleteFunc(s.spare, func(b *block) bool { return now-b.usedAt > spareFor })
 	s.evict(func(b *block) bool {
 		if l := s.laneOf(b.index); l != nil {
 			return false

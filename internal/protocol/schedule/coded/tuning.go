@@ -67,6 +67,8 @@ const (
 	boost = 1.15
 	// cacheFor is how long a block that nobody uses stays in memory.
 	cacheFor = time.Second
+	// spareFor is how long its memory is then kept for another block.
+	spareFor = time.Minute
 	// firstRelay is how long a node far behind first relays the live stream before it tries stopping.
 	firstRelay = 10 * time.Second
 )
