@@ -148,7 +148,9 @@ func (p *player) noteEvent(event scenario.Event) {
 		d := &p.mesh.disks[node]
 		switch event.Do {
 		case scenario.Corrupt:
-			d.corrupted = event.At
+			if d.corrupted = event.At; node == p.world.Post() {
+				p.mesh.tailFrom = min(p.mesh.tailFrom, event.At)
+			}
 		case scenario.Crash, scenario.PowerLoss, scenario.Pause:
 			d.stops = append(d.stops, event.At)
 		case scenario.Restart:
