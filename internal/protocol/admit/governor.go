@@ -55,7 +55,7 @@ func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64)
 		}
 		g.straggling = 0
 	case g.phase == seeking:
-		g.seek(dt, pulse)
+		g.seek(pulse)
 	case g.phase == cruising:
 		g.cruise(dt, pulse)
 	default:
@@ -89,7 +89,7 @@ func (g *governor) rates() (limit, pace float64) {
 
 // slowing is how much less is admitted than links plan for, so that queues clear.
 func (g *governor) slowing() float64 {
-	return min(margin+max(g.queue-quietQueue, 0)/queueTime+max(g.lag+g.trip/2-mostLag, 0)/lagTime, mostSlowing)
+	return min(max(g.queue-quietQueue, 0)/queueTime+max(g.lag+g.trip/2-mostLag, 0)/lagTime, mostSlowing)
 }
 
 // patience is the share of their usual wait that links are to allow another way round a loop. While the plan may
@@ -115,13 +115,10 @@ func (g *governor) becomeCruising(capacity float64) {
 func (g *governor) becomeTracking() { g.phase, g.since = tracking, 0 }
 
 // seek stays ahead of what the mesh has carried, until that stops growing.
-func (g *governor) seek(dt float64, pulse *wire.Pulse) {
+func (g *governor) seek(pulse *wire.Pulse) {
 	first := max(firstGuess, pulse.Narrowest)
 	floor := min(g.capacity, first)
-	switch {
-	case g.fill > 1:
-		smooth(&floor, min(floor, blind), dt, guessMemory)
-	case g.fill < 0.5 && !pulse.HoldingBack, g.fill < 0.5 && pulse.Narrowest > stretch*g.capacity:
+	if g.fill < 0.5 && (!pulse.HoldingBack || pulse.Narrowest > stretch*g.capacity) {
 		floor = first
 	}
 	if float64(pulse.Head-min(pulse.Held, pulse.Head)) > promptTime*g.capacity {
@@ -164,11 +161,11 @@ func (g *governor) cruise(dt float64, pulse *wire.Pulse) {
 		g.capacity > surprise*g.edge && g.capacity < g.bound:
 		g.becomeSeeking()
 	case room < 0 && g.since > aftermath*turn:
-		g.edge, g.climb = g.capacity, slowClimb/caution
+		g.edge, g.climb = g.capacity, slowClimb
 		g.capacity *= math.Exp(-gain * min(pulse.Shortfall-aimedShortfall, mostShortfall) * dt / turn)
 	case room > 0 && g.fill < 1 && g.slowing() < 0.8*mostSlowing:
-		g.climb = min(max(g.climb*math.Exp(haste*(room-0.5)*dt/turn), slowClimb/caution), fastClimb)
-		g.capacity *= math.Exp(max(g.climb, slowClimb) * room * dt / turn)
+		g.climb = min(max(g.climb*math.Exp(haste*(room-0.5)*dt/turn), slowClimb), fastClimb)
+		g.capacity *= math.Exp(g.climb * room * dt / turn)
 	}
 }
 

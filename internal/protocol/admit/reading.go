@@ -60,7 +60,7 @@ func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64,
 	case phase == tracking:
 		smooth(&r.peak, r.carried, dt, trackMemory)
 	case r.fill > 1 && r.carried < collapse*r.peak:
-		smooth(&r.peak, r.carried, dt, fullMemory+fullTrips*r.trip)
+		smooth(&r.peak, r.carried, dt, fullMemory)
 	case phase == cruising:
 		smooth(&r.peak, r.carried, dt, peakMemory)
 	}
@@ -91,5 +91,5 @@ func (r *reading) followWorst(dt, held, echo, trip float64) {
 	}
 	r.held.follow(held, dt)
 	r.stamped.follow(echo, dt)
-	smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), carriedMemory/2), dt, carriedMemory+carriedTrips*r.trip)
+	smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), carriedMemory/2), dt, carriedMemory)
 }

@@ -17,12 +17,12 @@ const (
 	carriedMemory = 0.3
 	queueMemory   = 2.0
 	peakMemory    = 3.0
-	fullMemory    = 0.5
-	fullTrips     = 1.0
-	carriedTrips  = 0.15
-	inflowSlack   = 1.05
+	fullMemory    = 0.7
 	boundMemory   = 5.0
 	usualMemory   = 8.0
+
+	// inflowSlack allows for a node's taking its links to be as fast both ways.
+	inflowSlack = 1.05
 
 	// The window is windowTime beyond the trip, or blind packets and a second. It is at most mostSurge packets
 	// more than usual, and shuts over a further share, closing.
@@ -31,23 +31,21 @@ const (
 	mostSurge  = 15 * assume.SlowestLink
 	closing    = 0.3
 
-	// The post admits margin less than links plan for. It clears a queue past quietQueue in queueTime, and a
-	// delay past mostLag in lagTime, but slows by no more than mostSlowing for them.
-	margin      = 0.003
+	// The post clears a queue past quietQueue in queueTime, and a delay past mostLag in lagTime, but slows by no
+	// more than mostSlowing for them.
 	quietQueue  = 0.2
 	queueTime   = 16.0
-	mostLag     = 0.68 * float64(promise.Delay/time.Second)
+	mostLag     = 0.78 * float64(promise.Delay/time.Second)
 	lagTime     = 8.0
 	mostSlowing = 0.1
 	// headroom is the multiple of a load that fits for which links plan.
 	headroom = 1.05
 
-	// A search starts at firstGuess, which it gives up over guessMemory if the window fills, and plans for stretch
+	// A search starts at firstGuess, and plans for stretch
 	// times the peak. It ends, at above times the peak, when that has not risen by growth for plateauTrips and
 	// plateauTime, or for grossWait of that with a grossShortfall. Until thoroughUntil after a change it waits
 	// thoroughWait longer.
 	firstGuess     = 1.07 * assume.Stream
-	guessMemory    = 0.3
 	stretch        = 1.3
 	above          = 1.03
 	growth         = 1.07
@@ -70,7 +68,8 @@ const (
 	stragglerTime = 3.0
 
 	// Until the site has been still for calmTime, the post keeps trackedBacklog waiting, makes good an error in
-	// trackTime, and plans for trackedStretch times what is carried. After longestTrack it seeks anyway.
+	// trackTime, and plans for trackedStretch times what was carried over latelyMemory, or trackFloor of what was over
+	// trackMemory. After longestTrack it seeks anyway.
 	calmTime       = 5.0
 	trackedBacklog = 1.0
 	trackTime      = 2.2
@@ -91,9 +90,8 @@ const (
 	aimedShortfall = 0.006
 	gain           = 0.4
 	mostShortfall  = 0.1
-	// Under it, it rises by slowClimb a turn. That quickens by haste, from a start that caution sets back, to fastClimb.
+	// Under it, it rises by slowClimb a turn. That quickens by haste, up to fastClimb.
 	slowClimb = 0.003
 	fastClimb = 0.03
 	haste     = 2.0
-	caution   = 10.0
 )
