@@ -55,7 +55,7 @@ func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64)
 		}
 		g.straggling = 0
 	case g.phase == seeking:
-		g.seek(pulse)
+		g.seek(dt, pulse)
 	case g.phase == cruising:
 		g.cruise(dt, pulse)
 	default:
@@ -73,7 +73,7 @@ func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64)
 		limit = min(limit, max(pulse.Ceiling, pulse.MinRate, 1))
 	}
 	if !pulse.HoldingBack || limit == pulse.Ceiling {
-		pace = min(pace, headroom*max(g.made, g.carried))
+		pace = min(pace, (headroom+g.slowing())*max(g.made, g.carried))
 	}
 	return limit, pace
 }
@@ -115,7 +115,7 @@ func (g *governor) becomeCruising(capacity float64) {
 func (g *governor) becomeTracking() { g.phase, g.since = tracking, 0 }
 
 // seek stays ahead of what the mesh has carried, until that stops growing.
-func (g *governor) seek(pulse *wire.Pulse) {
+func (g *governor) seek(dt float64, pulse *wire.Pulse) {
 	first := max(firstGuess, pulse.Narrowest)
 	floor := min(g.capacity, first)
 	if g.fill < 0.5 && (!pulse.HoldingBack || pulse.Narrowest > stretch*g.capacity) {

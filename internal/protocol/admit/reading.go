@@ -74,7 +74,7 @@ func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64,
 	outstanding := float64(pulse.Head - held)
 	r.backlog = outstanding/flow - r.trip
 	smooth(&r.usual, outstanding, dt, usualMemory)
-	least, surge := max(blind, pulse.Narrowest/4), max(mostSurge, flow/4, pulse.Narrowest/4)
+	least, surge := max(blind-flow, packet.BlockSize, pulse.Narrowest/4), max(mostSurge, flow/4, pulse.Narrowest/4)
 	if phase != seeking {
 		least = packet.BlockSize
 	}

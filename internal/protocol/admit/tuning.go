@@ -24,7 +24,7 @@ const (
 	// inflowSlack allows for a node's taking its links to be as fast both ways.
 	inflowSlack = 1.05
 
-	// The window is windowTime beyond the trip, or blind packets and a second. It is at most mostSurge packets
+	// The window is windowTime beyond the trip, or a block and a second, or blind packets while seeking. It is at most mostSurge packets
 	// more than usual, and shuts over a further share, closing.
 	windowTime = 1.9
 	blind      = 3.0 * packet.BlockSize
