@@ -17,6 +17,7 @@ type queue struct {
 	due    int16 // earned by gains, and yet to leave
 
 	source    uint8 // whose gain earned the last symbol
+	doubled   bool  // the last symbol to leave is to be followed by a spare
 	started   bool  // dither is set
 	uncovered bool  // news has come since a symbol was last earned
 	dither    float32

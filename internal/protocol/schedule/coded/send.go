@@ -19,6 +19,7 @@ const (
 	requested        // by the peer
 	repair           // requested, past the quota, and too small a gap for another wave to be coming
 	ahead            // within the quota, before gains have earned it
+	double           // in case the one before it is lost
 )
 
 // A tag is a block's index, then a byte each for the source, the reason, and either tagPlain and the packet's
@@ -48,6 +49,9 @@ func (s *Scheduler) delay(n *neighbour, q *queue) (blocks float64, why reason, o
 	p, useful := &n.plan, q.useful()
 	q.due = min(q.due, useful)
 	quota := q.quota(p)
+	if q.doubled && q.theirs < mix.Size {
+		return 0, double, true
+	}
 	if q.wanted() > 0 {
 		if why = earned; q.due == 0 {
 			why = requested
@@ -90,7 +94,11 @@ func (s *Scheduler) Next(now time.Duration, port control.Port, out []byte) (data
 		q.mine, q.novel, q.asked = int16(b.Rank()), 0, 0
 		return out, 0
 	}
-	q.spend(why)
+	// A block's last symbol holds up all that follows, and losing it costs a round trip at every hop.
+	q.doubled = why != double && q.lack() <= 1 && s.top > index && n.link.Loss > heavyLoss && n.plan.quota > wideQuota
+	if why != double {
+		q.spend(why)
+	}
 	n.told.riding = true
 	tag = index<<24 | uint64(q.source)<<16 | uint64(why)<<8
 	switch q.fresh &= b.Plain(); {
@@ -121,7 +129,7 @@ func (q *queue) spend(why reason) {
 // Settled implements schedule.Policy. Only a symbol that helped counts against the quota.
 func (s *Scheduler) Settled(_ time.Duration, port control.Port, tag uint64, fate link.Fate) {
 	n, index, source, why, detail := s.ports[port], tag>>24, uint8(tag>>16), reason(tag>>8), uint8(tag)
-	if !n.peer.wary {
+	if !n.peer.wary && why != double {
 		n.plan.sources[source].learn(fate, why)
 	}
 	if n.peer.refused = fate == link.Wasted; fate == link.Arrived {
@@ -130,7 +138,7 @@ func (s *Scheduler) Settled(_ time.Duration, port control.Port, tag uint64, fate
 		}
 	}
 	q := n.peer.queue(index)
-	if q == nil || q.flying == 0 {
+	if q == nil || q.flying == 0 || why == double {
 		return
 	}
 	q.flying, n.peer.idle = q.flying-1, false

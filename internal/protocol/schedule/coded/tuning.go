@@ -43,6 +43,11 @@ const (
 	feeding  = 0.05
 	runAhead = 3.0
 
+	// A link that loses over heavyLoss of its frames, and owes over wideQuota symbols of each block, sends a
+	// block's last symbol twice.
+	heavyLoss = 0.15
+	wideQuota = 48.0
+
 	// A symbol past its quota is put off by lackPatience for a whole block that the peer lacks, and by
 	// excessPatience for a whole quota that the link has overrun, up to mostPatience.
 	lackPatience   = 6.0
