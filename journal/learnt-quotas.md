@@ -61,14 +61,39 @@ Seeds 2 and 3, 80 sites, admitting 0.98 and planning 0.995.
 | Lanes first (seed 1) | 36 of 40 | 0.9099 | 0.43 | Kept |
 | Plain packets | 79 | 0.9541 | 0.88 | Kept: they are for delay at lighter loads |
 
-ABLATION
+The same again with the finished governor in the loop, on 40 fresh sites (seed 21) and 13 leaps and falls of load or cut. A mean moves by about 0.003 with any change at all, so only larger differences count.
+
+| without | sites kept | mean share | worst | median p99 | also |
+| --- | --- | --- | --- | --- | --- |
+| nothing | 40 | 0.955 | 0.88 | 1.81 s | 1.18 frames per delivery; 12 of 13 leaps and falls |
+| Lanes first | 37 | 0.940 | 0.74 | 1.92 s | |
+| Patience for what the peer lacks | 38 | 0.945 | 0.80 | 1.93 s | |
+| Telling a small gap from a wave that is still coming | 38 | 0.947 | 0.79 | 1.65 s | |
+| Passing on one for one | 40 | 0.949 | 0.88 | 1.76 s | |
+| Running ahead | 40 | 0.955 | 0.86 | 1.96 s | Worst p99 5.0 s against 3.7 s |
+| Learning what is news | 40 | 0.959 | 0.91 | 1.80 s | 1.28 frames, and 7% wasted against 3%. It is there for air time, and may cost a little rate |
+| Patience for an overrun | 40 | 0.957 | 0.88 | 1.75 s | 18 against 19 of 22 leaps and falls |
+| Forgetting at a leap | 40 | 0.957 | 0.90 | 1.72 s | 10 of 13, the worst at 0.40 |
+
+## The last symbol, twice
+
+A path of 400 packets/s links with 30% loss kept its rate but sat at a p99 of 4.9 to 5.3 s, and broke the promise on three seeds of five. A block decodes only when its last symbol arrives, and nothing follows that symbol to cover
+its loss, so every hop paid a round trip for three blocks in ten. Hedging (below) had failed because it spent idle slots on every link and every symbol. This rule is narrow: only the last symbol, only over 15% loss, and only on a link that
+carries most of the block, where one more frame is under 2% of its work.
+
+| last symbols doubled | share, five seeds | p99 |
+| --- | --- | --- |
+| 0 | 0.87 to 0.93 | 4.9 to 5.3 s |
+| 1 | 0.914 to 0.927 | 3.9 to 4.2 s |
+| 2 | 0.90 | 4.0 s |
+| 4 | 0.885 | |
 
 ## What failed
 
 - **Really waiting** before a symbol past its quota, and not only giving it low priority. It keeps the shortfall honest while links idle. But it gained nothing once the shortfall counted only
   gaps of 12 or less (26 against 29 of 30 kept), and it stalls a leap.
 - **Hedging against loss** (lost/hedging.patch): an idle link sent one more mixture when it expected to lose one in flight. It cost 1.2 points on slow, far and lossy sites, where it took the idle slots
-  that repairs need, and tripled the waste on a lake. On a path with 30% loss it moved p99 by less than the noise. I had assumed that data set that p99. It was the mark's trip.
+  that repairs need, and tripled the waste on a lake. On a path with 30% loss it moved p99 by less than the noise, since a link that is flat out has no idle slot.
 - **More requests in a report** (27 in place of 7) ended a catch-up on a far radio a second sooner, with more waste and larger steps.
 
 ## What is left

@@ -63,7 +63,29 @@ Other steps, each alone:
 - **The post tells links to be less patient while the site changes.** On a living site with churn, staleness fell from 1.9 to 0.9 s on one seed, and stayed at 3.3 s on another. It made no difference to leaps.
 - **A search opens at the narrowest link,** which no cut is under. Opening at a share of the bound would flood a radio that joins two LANs.
 
-ABLATION
+- **A search opens its window only by what the flow has not yet shown.** A fixed allowance for the blind first trip was 5 s of a slow cut. With this, the last leap that failed (0.85) passed.
+- **Links plan for the headroom and the slowing together.** With headroom alone, a ring of 40 packets/s links that was just behind never caught up: p99 6.2 s against 4.0 s.
+
+Each rule taken out alone, on 40 fresh sites flat out (seed 21) and 13 leaps and falls. A mean moves by about 0.003 with any change at all.
+
+| without | sites kept | mean share | median p99 | leaps and falls kept | verdict |
+| --- | --- | --- | --- | --- | --- |
+| nothing | 40 | 0.955 | 1.81 s | 12 | |
+| The shortfall | 39 | 0.950 | 3.45 s | 10 | Kept |
+| Slowing for a queue | 40 | 0.961 | 2.98 s | 11 | Kept: 0.6 points buy 1.2 s |
+| Slowing for lag | 40 | 0.961 | 1.72 s | 11 | Kept for the worst p99 (4.5 s against 3.7 s), but it now starts later |
+| The bound from the least inflow | 38 | 0.952 | 1.77 s | 12 | Kept |
+| Ignoring the shortfall just after a search | 39 | 0.955 | 1.69 s | 11 | Kept |
+| The cap on a surge of the window | 40 | 0.955 | 1.81 s | 11 | Kept: a fall from 1,600 to 40 scores 0.02 without it |
+| Ending a search early on a gross shortfall | 40 | 0.955 | 1.81 s | 9 | Kept |
+| Planning a little above the peak after a search | 40 | 0.961 | 1.80 s | 11 | Kept for leaps |
+| A longer first search | 40 | 0.957 | 1.78 s | 12 | Kept: on 27 sites with loops, the worst was 0.86 against 0.90 |
+| A fading first guess | 40 | 0.958 | 1.83 s | 12 | Deleted |
+| Climbing slowly near the last edge | 40 | 0.956 | 1.79 s | 12 | Deleted |
+| Two averages that grew with the round trip | 40 | 0.955, 0.959 | 1.81, 1.75 s | 11, 12 | Deleted |
+| A margin under the capacity | 40 | 0.957 | 1.75 s | 11 | Deleted |
+
+Each deleted rule had gained something on the day that I added it, against a fault that a later rule removed at its root.
 
 ## A false head or stamp
 
