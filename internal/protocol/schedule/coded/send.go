@@ -56,7 +56,7 @@ func (s *Scheduler) delay(n *neighbour, q *queue) (blocks float64, why reason, o
 		if why = earned; q.due == 0 {
 			why = requested
 		}
-		if q.sent < quota {
+		if q.sent < quota || n.peer.wary { // which takes a whole block from one link
 			return 0, why, true
 		}
 		if why == requested && float64(q.lack()) <= nearlyWhole {
