@@ -14,10 +14,32 @@ func TestReturnsThatOnceBrokeAPromise(t *testing.T) {
 		300113: "repairs of history were taken for a full cut",
 		300119: "a slow tablet's prefix moved in lumps",
 		300082: "the post took a follower's links for the cut",
+		310301: "the post leapt past a slow tablet as it became current",
+		320132: "the restraint took a guess for a cut",
+		320378: "a burst from a neighbour that was cut off too was taken for the intake",
 	} {
 		t.Run(fmt.Sprint(seed, " ", cause), func(t *testing.T) {
 			t.Parallel()
 			drawAbsence(seed).play(t, sim.Options{})
+		})
+	}
+}
+
+func TestTrialsThatOnceMisledTheGovernor(t *testing.T) {
+	for seed, cause := range map[uint64]string{
+		5008:   "it cruised far above a cut that had fallen",
+		702034: "its capacity faded while the post had no links",
+	} {
+		t.Run(fmt.Sprint(seed, " ", cause), func(t *testing.T) {
+			t.Parallel()
+			err := Campaign{First: seed, Count: 1}.Run(t.Context(), func(failure *Failure) {
+				if failure != nil {
+					t.Error(failure)
+				}
+			})
+			if err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }

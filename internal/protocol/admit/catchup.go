@@ -38,6 +38,9 @@ const (
 	// The measured intake takes over from the links' rates in warmUp seconds, or once the backlog has grown by
 	// mostGrowth seconds of it. It forgets over intakeMemory.
 	warmUp, mostGrowth, intakeMemory = 6.0, 1.0, 3.0
+	// While warming up, the intake is at most mostOver times its average over recentMemory: a neighbour that was
+	// cut off too may have had a little to give at once.
+	mostOver, recentMemory = 1.2, 0.4
 	// What a tablet holds past its gap reaches its readers only once the gap is filled. They are allowed the time to
 	// read it at readRate, up to longestRead seconds.
 	readRate, longestRead = 2000.0, 5.0
@@ -65,6 +68,7 @@ type catchUp struct {
 	atReturn float64 // packets that it lacked when that began
 	warmth   float64 // how far the intake has taken over from the links' rates
 	intake   float64
+	recent   float64
 	reach    float64 // the most that it is thought able to take in
 }
 
@@ -144,7 +148,10 @@ func (c *catchUp) ceiling(owed, calm, left float64) float64 {
 func (c *catchUp) measure(dt, running float64) {
 	if c.measured > 0 {
 		smooth(&c.intake, c.gained/dt, dt, min(max(c.measured-dt, 0), intakeMemory))
-		c.intake = max(c.intake, 0.9*running) // it may have gained a link
+		smooth(&c.recent, c.gained/dt, dt, min(max(c.measured-dt, 0), recentMemory))
+		if c.intake = max(c.intake, 0.9*running); c.measured < warmUp { // it may have gained a link
+			c.intake = min(c.intake, mostOver*c.recent)
+		}
 	}
 	if c.measured > 0 || c.gained > 0 {
 		c.measured += dt

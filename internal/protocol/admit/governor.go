@@ -3,7 +3,6 @@ package admit
 import (
 	"math"
 
-	"tidecast/internal/base/assume"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/wire"
 )
@@ -44,11 +43,11 @@ type governor struct {
 func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64) (limit, pace float64) {
 	g.follow(dt, admitted, pulse, total, g.phase)
 	g.since += dt
-	switch {
-	case pulse.Ceiling > 0 && pulse.Ceiling < g.capacity && pulse.HoldingBack:
+	switch capped := lower(pulse.Ceiling, g.capacity); {
+	case capped && pulse.HoldingBack:
 		// Nothing is learnt while a straggler holds the post back.
 		g.straggling, g.reach, g.peak = g.straggling+dt, pulse.Reach, min(pulse.Reach, g.capacity)
-	case g.straggling > 0:
+	case g.straggling > 0 && !capped:
 		// Now that it is current, it may be the smallest cut.
 		if g.straggling > stragglerTime && g.reach < g.capacity {
 			g.becomeCruising(g.reach)
@@ -64,7 +63,7 @@ func (g *governor) steer(dt, admitted float64, pulse *wire.Pulse, total float64)
 	limit, pace = g.rates()
 	g.restraint.made += admitted * dt
 	if pulse.HoldingBack && (pulse.Queue > 2*quietQueue || pulse.Shortfall > aimedShortfall || pace > g.bound/stretch) {
-		g.restraint = restraint{base: max(min(pace, g.bound), g.peak, 0.9*assume.SlowestLink)}
+		g.restraint.felt(min(pace, g.bound), g.peak)
 	}
 	if limit = max(min(limit, g.restraint.most())*g.opening(), g.least); g.fill > 2 && pulse.MinRate == 0 {
 		limit = 1 // the least pace would be an eighth of a slow link

@@ -1,6 +1,10 @@
 package admit
 
-import "math"
+import (
+	"math"
+
+	"tidecast/internal/base/assume"
+)
 
 // The pace may rise to restraintFactor times the last cut that was felt, and past that only to what has been
 // made since over restraintSpan seconds, less restraintMargin.
@@ -20,4 +24,12 @@ func (r *restraint) most() float64 {
 		return math.Inf(1)
 	}
 	return max(restraintFactor*r.base, r.made/restraintSpan-restraintMargin)
+}
+
+// felt notes a cut that links planned for and that carried so much. A plan may be only a guess, so it never raises the base.
+func (r *restraint) felt(planned, carried float64) {
+	if r.base > 0 {
+		planned = min(planned, r.base)
+	}
+	*r = restraint{base: max(planned, carried, 0.9*assume.SlowestLink)}
 }
