@@ -24,6 +24,10 @@ func BenchmarkOffered300(b *testing.B) {
 			s.shape("first", "500kbit")
 			return nil, func() { s.plainCable("second", 2); s.shape("second", "2mbit") }
 		},
+		"100 kbit": func(s *site) ([]string, func()) {
+			s.shape("first", "100kbit")
+			return nil, func() {}
+		},
 		"240 peers off": func(s *site) (flags []string, _ func()) {
 			s.post.deny(denytest.SendBuffer)
 			for i := range 240 {

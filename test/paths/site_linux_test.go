@@ -44,6 +44,15 @@ type site struct {
 }
 
 func newSite(t testing.TB) *site {
+	s := newPost(t, 2)
+	s.mate, s.tablet = s.newHost("tablet-1"), s.newHost("tablet-2")
+	cable(s.post, s.mate, "mate", "172.31.0.1/24", "172.31.0.2/24")
+	s.mate.start()
+	return s
+}
+
+// newPost is a site with only its post's host, and folders for that many tablets.
+func newPost(t testing.TB, tablets int) *site {
 	programtest.Track()
 	if program == "" {
 		t.Skip("namespaces cannot be made here")
@@ -57,10 +66,8 @@ func newSite(t testing.TB) *site {
 		t.Parallel()
 	}
 	s := &site{TB: t, dir: t.TempDir()}
-	s.post, s.mate, s.tablet = s.newHost("post"), s.newHost("tablet-1"), s.newHost("tablet-2")
-	s.post.run(nil, program, "site", "init", "--tablets", "2")
-	cable(s.post, s.mate, "mate", "172.31.0.1/24", "172.31.0.2/24")
-	s.mate.start()
+	s.post = s.newHost("post")
+	s.post.run(nil, program, "site", "init", "--tablets", strconv.Itoa(tablets))
 	return s
 }
 
@@ -161,9 +168,12 @@ func (h *host) pass(card string) {
 
 // shape limits a card's rate both ways, with a burst that hides the limit from a few probes.
 func (s *site) shape(card, rate string) {
-	for _, h := range []*host{s.post, s.tablet} {
-		h.sh("tc qdisc replace dev %s root tbf rate %s burst 16kb latency 200ms", card, rate)
-	}
+	s.post.limit(card, rate)
+	s.tablet.limit(card, rate)
+}
+
+func (h *host) limit(card, rate string) {
+	h.sh("tc qdisc replace dev %s root tbf rate %s burst 16kb latency 200ms", card, rate)
 }
 
 func (h *host) start(flags ...string) {
@@ -245,7 +255,9 @@ func (s *site) stream(count int) {
 }
 
 // feed offers 300 updates a second until the test ends.
-func (s *site) feed() {
+func (s *site) feed() { s.offer(300) }
+
+func (s *site) offer(perSecond int) {
 	s.post.await("the post to accept", func(s tidecast.Status) bool { return s.Accepting })
 	lines, writer, err := os.Pipe()
 	if err != nil {
@@ -255,7 +267,7 @@ func (s *site) feed() {
 	s.Cleanup(func() { _, _, _, _ = publisher.Process.Kill(), publisher.Wait(), lines.Close(), writer.Close() })
 	go func() {
 		for tick := range time.Tick(time.Second / 100) {
-			if _, err := writer.WriteString(strings.Repeat(update(tick.Nanosecond()), 3)); err != nil {
+			if _, err := writer.WriteString(strings.Repeat(update(tick.Nanosecond()), perSecond/100)); err != nil {
 				return
 			}
 		}
