@@ -159,7 +159,7 @@ func (g *governor) cruise(dt float64, pulse *wire.Pulse) {
 	case g.calm < g.since && g.calm < calmTime, g.fill > 1 && g.peak < collapse*g.capacity:
 		g.becomeTracking()
 	case g.calm < g.since, // a change that was heard of late
-		g.bound == 0, // a tablet has no links, so its next ones may be anything
+		g.bound == 0, // the post has no links, so its next ones may be anything
 		g.bound > surprise*g.usualBound && g.capacity > 0.95*g.usualBound,
 		g.capacity > surprise*g.edge && g.capacity < g.bound:
 		g.becomeSeeking()
