@@ -1,7 +1,7 @@
 # Against GossipSub and JetStream
 
 The goal was twice the better peer's rate, as the geometric mean over four sites of 48 nodes, with everyone charged the same
-air time for the same bytes. It is missed: 1.87. bench/README.md has the rules. Rates are in updates a second, on an AMD EPYC
+air time for the same bytes. It was missed at first, with 1.87, and [later met](#with-shorter-frames-and-on-loops). bench/README.md has the rules. Rates are in updates a second, on an AMD EPYC
 that was busy with other work. tidecast's are from the commit that [taught its meter about bytes](air-time-by-the-byte.md).
 
 | Site | Cut | Widest tree | By the byte: tidecast, GossipSub, JetStream | By the frame: the same |
@@ -143,6 +143,27 @@ GossipSub now gets two draws at each rate, and tidecast, which is deterministic,
 
 The default command runs the four that were first to a site's best. More tuning would probably find a few percent more.
 GossipSub's best has little in common with its defaults, and it has no repair: one missed message stops a prefix.
+
+## With shorter frames, and on loops
+
+[Shorter frames](bytes-of-a-frame.md) and the scheduler that learns its quotas took the four sites to 2.20 by the byte. The peers' figures for those
+are as above. A ring and a lake were added, each its layout's first seed, drawn before any result. The mean of all six is 2.16.
+
+| Site | Cut | By the byte: tidecast, GossipSub, JetStream | Over the better peer | By the frame: the same |
+| --- | --- | --- | --- | --- |
+| bridges | 356 | 444, 185, 189 | 2.35 | 352, 141, 143 |
+| mixed | 320 | 403, 209, 192 | 1.93 | 313, 157, 146 |
+| spread | 625 | 787, 396, 302 | 1.99 | 615, 304, 229 |
+| tight | 300 | 362, 139, 102 | 2.60 | 298, 96, 77 |
+| ring | 79 | 76, 45, 53 | 1.43 | 77, 36, 40 |
+| lake | 479 | 534, 179, 163 | 2.98 | 459, 128, 124 |
+
+No design can double JetStream on a ring, where one tree carries half the cut. But this ring's links hold about 96 of our updates a second, and flat out
+the post takes 90. At a steady offer of 80 its delay still grows within the 40 s that are judged. A block takes 0.8 s to make and the lag is near the most
+that the governor allows, which is the likely cause. The lake also scores a tenth under what its bytes allow.
+
+The ring's links carry 40 frames a second, so JetStream's batches of 16 took over 5 s to cross 24 hops. Batches of 2, 4 and 8 gave 52, 52 and 53. On the lake
+2, 4, 8 and 16 gave 157, 157, 161 and 163. GossipSub's six tunings on the ring gave 44 or 45, and its eight on the lake 155 to 179. By the frame it ran one on each.
 
 ## Left out
 
