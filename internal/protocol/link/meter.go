@@ -143,8 +143,11 @@ func (m *meter) waitWarily(gap float64) {
 	}
 }
 
-// hidden is the queue that a stale base may include, such as the handshake's frames.
-func hidden(air float64) float64 { return max(2*air, min(radioFrames*air, 10e-3)) }
+// hidden is the queue that a stale base may include, such as the handshake's frames. A rest that long
+// must fit between two heartbeats, or the link would wait for one after every frame.
+func hidden(air float64) float64 {
+	return min(max(2*air, min(radioFrames*air, 10e-3)), (Heartbeat.Seconds()-air)/2)
+}
 
 // dataAir is the filter's air time for a frame of data.
 func (m *meter) dataAir() (air, deviation float64) {
