@@ -71,7 +71,7 @@ func TestOnAnySiteTheStreamGetsPastForgersAndNobodyElseIsNamed(t *testing.T) {
 				t.Run(fmt.Sprintf("%s/%s/%d", name, kind, seed), func(t *testing.T) {
 					t.Parallel()
 					lag, named := site.outlast(t, seed, forge)
-					t.Logf("RES %s %.1f %d", t.Name(), lag, len(named))
+					t.Logf("%.1f s behind at worst; accused: %v", lag, named)
 					if lag > mostForgedLag {
 						t.Errorf("an honest node fell %.1f s behind", lag)
 					}

@@ -128,16 +128,20 @@ func TestAMemberThatForgesFoolsNobodyAndTheMeshRecovers(t *testing.T) {
 func TestHonestLinksGetTheStreamPastAForgerThatNeverStops(t *testing.T) {
 	t.Parallel()
 	for name, forge := range forgeries {
-		t.Run(name, func(t *testing.T) {
-			run := start(t, fmt.Sprintf(forgeable, 80, ""), Options{StandIn: true, Workers: 1, Tamper: forging(forge, scenario.Never, forger)})
-			runUntil(t, run, 20)
-			if got := gained(t, run, 5, 40); got < 1900 {
-				t.Errorf("the forger's neighbour got %d of 2,000 updates", got)
-			}
-			if accused := accused(run); !slices.Equal(accused, []int{forger}) {
-				t.Errorf("the accused are %v", accused)
-			}
-		})
+		for seed := range max(*forgerySeeds, 1) {
+			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				text := fmt.Sprintf("seed: %d, ", seed) + fmt.Sprintf(forgeable, 80, "")
+				run := start(t, text, Options{StandIn: true, Workers: 1, Tamper: forging(forge, scenario.Never, forger)})
+				runUntil(t, run, 20)
+				if got := gained(t, run, 5, 40); got < 1900 {
+					t.Errorf("the forger's neighbour got %d of 2,000 updates", got)
+				}
+				if accused := accused(run); !slices.Equal(accused, []int{forger}) {
+					t.Errorf("the accused are %v", accused)
+				}
+			})
+		}
 	}
 }
 
