@@ -16,6 +16,7 @@ func TestReturnsThatOnceBrokeAPromise(t *testing.T) {
 		300082: "the post took a follower's links for the cut",
 		310301: "the post leapt past a slow tablet as it became current",
 		320132: "the restraint took a guess for a cut",
+		330169: "a slow ring wasted frames, so the post slowed too much",
 		320378: "a burst from a neighbour that was cut off too was taken for the intake",
 	} {
 		t.Run(fmt.Sprint(seed, " ", cause), func(t *testing.T) {

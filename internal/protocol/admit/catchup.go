@@ -45,9 +45,9 @@ const (
 	// read it at readRate, up to longestRead seconds.
 	readRate, longestRead = 2000.0, 5.0
 	// Once a tablet has had linking seconds to win its links, any backlog gets leastShare of its intake and
-	// leastGain packets a second, since it must shrink in any 20 s and a prefix may stand three blocks short of the
-	// rank. The others must keep their promised rate, so that is never over mostShare.
-	linking, leastShare, leastGain, mostShare = 8.0, 0.04, 9.0, 0.11
+	// leastGain packets a second, since it must shrink in any 20 s and a prefix moves in blocks. More would
+	// take the others under their promised rate where some of the tablet's frames are wasted.
+	linking, leastShare, leastGain = 8.0, 0.07, 1.5
 )
 
 // catchUp decides when a tablet's lag should not steer the post: it is back from away, or is allowed to
@@ -132,7 +132,7 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 func (c *catchUp) ceiling(owed, calm, left float64) float64 {
 	share := math.Inf(1)
 	if c.measured > linking {
-		share = 1 - min(leastShare+leastGain/c.reach, mostShare)
+		share = 1 - leastShare - leastGain/c.reach
 	}
 	if left > 0 && c.atChange < shortBacklog*c.reach && owed < left+giveUp {
 		spare := (1-keptShare)*(aim-calm) - owed

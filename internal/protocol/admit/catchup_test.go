@@ -21,7 +21,7 @@ func (c *catchUp) ask(seconds float64, lag, ahead uint64, pulse *wire.Pulse) (ce
 }
 
 func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
-	const shrinking, latest = 374.5, aim - 25/(1-keptShare) // the latest that 25 s of backlog can wait
+	const shrinking, latest = 370.5, aim - 25/(1-keptShare) // the latest that 25 s of backlog can wait
 	for name, c := range map[string]struct {
 		lag, ahead           uint64
 		calm, measured, want float64
@@ -45,7 +45,7 @@ func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
 }
 
 func TestTheBacklogThatCountsIsTheOneAtTheChange(t *testing.T) {
-	for madeSince, want := range map[uint64]float64{0: 374.5, 2000: 400 * keptShare / 2} {
+	for madeSince, want := range map[uint64]float64{0: 370.5, 2000: 400 * keptShare / 2} {
 		tablet := catchUp{active: true}
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(98), Head: 50_000, ChangedHead: 50_000 - madeSince, Pace: 300}
 		if got := tablet.ask(10, 50*400, 0, pulse); math.Abs(got-want) > 1 {

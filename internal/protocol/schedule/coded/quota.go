@@ -65,8 +65,10 @@ func (s *Scheduler) watchPace(elapsed float64) {
 // pace is the rate that a link's quotas are planned for.
 func (s *Scheduler) pace(n *neighbour) float64 {
 	if n.link.CatchingUp && n.peer.windows[1].width == 0 {
-		// A block takes a slow peer longer than any loop, so putting symbols off would only make its prefix lumpy.
-		return max(n.link.Intake+(boost-1)*max(n.link.Intake-assume.SlowestLink, 0), 1)
+		if n.link.Intake < boost*assume.SlowestLink { // one link brings it all, and a smaller quota would only make its prefix lumpy
+			return max(n.link.Intake, 1)
+		}
+		return n.link.Intake * boost
 	}
 	return max(s.View.Pace, 1)
 }
