@@ -12,6 +12,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"tidecast"
 )
@@ -154,13 +155,21 @@ func readFrame(r *bufio.Reader, into []byte) ([]byte, error) {
 // Feed moves updates into a channel for a tidecast.Stream, and closes it at their end, their first
 // error or ctx's end. Once it is closed, cause gives that error, if any.
 func Feed(ctx context.Context, updates iter.Seq2[[]byte, error]) (_ <-chan []byte, cause func() error) {
-	bodies := make(chan []byte, 32)
+	// Small updates are read far ahead, since a publisher pays by the batch. Large ones would cost too much memory.
+	const ahead, large, largeAhead, lookAgain = 512, 8 << 10, 32, 5 * time.Millisecond
+	bodies := make(chan []byte, ahead)
 	var failure error
 	go func() {
 		defer close(bodies)
 		for body, err := range updates {
 			if failure = err; err != nil {
 				return
+			}
+			for len(body) > large && len(bodies) >= largeAhead {
+				if failure = ctx.Err(); failure != nil {
+					return
+				}
+				time.Sleep(lookAgain)
 			}
 			select {
 			case bodies <- body:
