@@ -93,7 +93,7 @@ carries most of the block, where one more frame is under 2% of its work.
 - **Really waiting** before a symbol past its quota, and not only giving it low priority. It keeps the shortfall honest while links idle. But it gained nothing once the shortfall counted only
   gaps of 12 or less (26 against 29 of 30 kept), and it stalls a leap.
 - **Hedging against loss** (lost/hedging.patch): an idle link sent one more mixture when it expected to lose one in flight. It cost 1.2 points on slow, far and lossy sites, where it took the idle slots
-  that repairs need, and tripled the waste on a lake. On a path with 30% loss it moved p99 by less than the noise, since a link that is flat out has no idle slot.
+  that repairs need, and tripled the waste on a lake. On a path with 30% loss it moved p99 by less than the noise. I had assumed that data set that p99. Most of it was the mark's trip.
 - **More requests in a report** (27 in place of 7) ended a catch-up on a far radio a second sooner, with more waste and larger steps.
 
 ## What is left

@@ -85,8 +85,6 @@ Each rule taken out alone, on 40 fresh sites flat out (seed 21) and 13 leaps and
 | Two averages that grew with the round trip | 40 | 0.955, 0.959 | 1.81, 1.75 s | 11, 12 | Deleted |
 | A margin under the capacity | 40 | 0.957 | 1.75 s | 11 | Deleted |
 
-Each deleted rule had gained something on the day that I added it, against a fault that a later rule removed at its root.
-
 ## A false head or stamp
 
 Heads and stamps used to be maxima, so one false value stood until the next term. They are now taken afresh from the neighbour nearest the post, so nothing can circle. That alone made news slow, since the nearest neighbour is

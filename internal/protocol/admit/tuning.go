@@ -41,10 +41,9 @@ const (
 	// headroom is the multiple of a load that fits for which links plan.
 	headroom = 1.05
 
-	// A search starts at firstGuess, and plans for stretch
-	// times the peak. It ends, at above times the peak, when that has not risen by growth for plateauTrips and
-	// plateauTime, or for grossWait of that with a grossShortfall. Until thoroughUntil after a change it waits
-	// thoroughWait longer.
+	// A search starts at firstGuess, and plans for stretch times the peak. It ends, at above times the peak, when
+	// that has not risen by growth for plateauTrips and plateauTime, or for grossWait of that with a grossShortfall.
+	// Until thoroughUntil after a change it waits thoroughWait longer.
 	firstGuess     = 1.07 * assume.Stream
 	stretch        = 1.3
 	above          = 1.03
