@@ -63,6 +63,8 @@ Other steps, each alone:
 - **The post tells links to be less patient while the site changes.** On a living site with churn, staleness fell from 1.9 to 0.9 s on one seed, and stayed at 3.3 s on another. It made no difference to leaps.
 - **A search opens at the narrowest link,** which no cut is under. Opening at a share of the bound would flood a radio that joins two LANs.
 
+- **A bound that is met with no queue is doubted.** On real processes, a tablet on a shaped 500 kbit/s line that gained a cable got 55 to 77 updates a second, where the old governor gave 300. The pace was capped at the links' measured rate, and the meter
+  learns only from frames that would have queued, so each waited for the other and they crept up by 4% a second. No simulated radio shows it. With the doubt it is 300 or more again, and 218 to 224 on a 2 Mbit/s line. It changed no figure on 80 drawn sites.
 - **A search opens its window only by what the flow has not yet shown.** A fixed allowance for the blind first trip was 5 s of a slow cut. With this, the last leap that failed (0.85) passed.
 - **Links plan for the headroom and the slowing together.** With headroom alone, a ring of 40 packets/s links that was just behind never caught up: p99 6.2 s against 4.0 s.
 

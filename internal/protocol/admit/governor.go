@@ -160,6 +160,7 @@ func (g *governor) cruise(dt float64, pulse *wire.Pulse) {
 		g.becomeTracking()
 	case g.calm < g.since, // a change that was heard of late
 		g.bound == 0, // the post has no links, so its next ones may be anything
+		g.unopposed > doubtTime && pulse.HoldingBack,
 		g.bound > surprise*g.usualBound && g.capacity > 0.95*g.usualBound,
 		g.capacity > surprise*g.edge && g.capacity < g.bound:
 		g.becomeSeeking()

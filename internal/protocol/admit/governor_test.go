@@ -16,6 +16,8 @@ type funnel struct {
 	news    []wire.Worst
 	// spread hides the queue and the shortfall, as when the backlog lies along many cuts.
 	spread bool
+	// metered, unless 0, is the rate of the post's link as its meter knows it: the most that the link has carried.
+	metered float64
 }
 
 // run offers all that the post will take, and returns the rate that crossed and the longest backlog in seconds.
@@ -38,7 +40,12 @@ func (f *funnel) run(cut float64, span time.Duration) (rate, longest float64) {
 		}
 		f.news = append(f.news, worst)
 		f.pulse.Worst = f.news[max(len(f.news)-int(time.Second/Period), 0)]
-		f.pacer.Update(f.now, &f.pulse, 1600)
+		total := 1600.0
+		if f.metered > 0 {
+			f.metered = min(max(f.metered, f.pulse.Pace), cut)
+			total = f.metered
+		}
+		f.pacer.Update(f.now, &f.pulse, total)
 	}
 	return rate, longest
 }
@@ -53,6 +60,15 @@ func TestThePaceFindsTheCutWithinAMinuteOfEachChange(t *testing.T) {
 				t.Errorf("spread %v: a cut of %v carried %.0f a second, with up to %.1f s waiting", spread, cut, rate, longest)
 			}
 		}
+	}
+}
+
+func TestAFasterPathIsFoundThoughNoScanChanges(t *testing.T) {
+	f := funnel{pacer: NewPacer(0, 0), metered: 50}
+	f.run(50, time.Minute)
+	f.run(300, 30*time.Second)
+	if rate, _ := f.run(300, 20*time.Second); rate < 0.95*300 {
+		t.Errorf("half a minute after the cut rose from 50 to 300, it carried %.0f a second", rate)
 	}
 }
 

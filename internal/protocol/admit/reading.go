@@ -23,6 +23,7 @@ type reading struct {
 	held, stamped         trend
 	// bound is the least that any node's own links bring it. No cut is wider.
 	bound, usualBound float64
+	unopposed         float64 // how long the mesh has carried about that much with no queue
 
 	trip    float64 // to the worst tablet and back
 	queue   float64 // the longest that stands at a link
@@ -45,6 +46,12 @@ func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64,
 	smooth(&r.made, admitted, dt, carriedMemory)
 	if r.bound = total; lower(inflowSlack*pulse.Inflow, total) {
 		r.bound = inflowSlack * pulse.Inflow
+	}
+	// A meter learns of a faster path only from frames that would have queued, so a bound that is met with no queue is doubted.
+	if r.unopposed += dt; pulse.Queue > noQueue || r.peak*stretch < r.bound {
+		r.unopposed = 0
+	} else if r.unopposed > doubtTime {
+		r.bound *= stretch
 	}
 	smooth(&r.usualBound, r.bound, dt, boundMemory)
 	// A queue that empties now and then is only a burst.

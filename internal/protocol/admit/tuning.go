@@ -23,6 +23,9 @@ const (
 
 	// inflowSlack allows for a node's taking its links to be as fast both ways.
 	inflowSlack = 1.05
+	// The bound is doubted once it has been met for doubtTime with under noQueue.
+	doubtTime = 2.0
+	noQueue   = 0.02
 
 	// The window is windowTime beyond the trip, or a block and a second, or blind packets while seeking. It is at most mostSurge packets
 	// more than usual, and shuts over a further share, closing.
