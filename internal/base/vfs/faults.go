@@ -133,6 +133,6 @@ func (s *Sim) Corrupt(bits int) {
 	}
 	for ; bits > 0 && len(stored) > 0; bits-- {
 		hit := stored[s.random.IntN(len(stored))]
-		hit.file.own(hit.offset / pageSize)[s.random.Int64N(hit.length)] ^= 1 << s.random.IntN(8)
+		hit.file.flip(bit{hit.offset + s.random.Int64N(hit.length), 1 << s.random.IntN(8)})
 	}
 }

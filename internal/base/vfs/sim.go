@@ -138,9 +138,14 @@ func (s *Sim) OnSync(report func(name string, offset int64, data []byte)) {
 // Synced is a live, read-only view of the disk without what has yet to be synced.
 func (s *Sim) Synced() FS { return syncedView{disk: s} }
 
+// SyncedAsWritten is Synced, without the damage that Corrupt has done. It shows what a writer has made durable,
+// even to one who looks only after the damage.
+func (s *Sim) SyncedAsWritten() FS { return syncedView{disk: s, asWritten: true} }
+
 type syncedView struct {
 	readOnly
-	disk *Sim
+	disk      *Sim
+	asWritten bool
 }
 
 func (v syncedView) Open(name string, _ bool) (File, error) {
@@ -150,7 +155,7 @@ func (v syncedView) Open(name string, _ bool) (File, error) {
 	if file == nil {
 		return nil, notFound("open", name)
 	}
-	return &simFile{disk: v.disk, name: name, file: file, life: v.disk.life, syncedOnly: true}, nil
+	return &simFile{disk: v.disk, name: name, file: file, life: v.disk.life, syncedOnly: true, asWritten: v.asWritten}, nil
 }
 
 func (v syncedView) List() ([]string, error) {

@@ -17,6 +17,7 @@ type simFile struct {
 	life       int
 	closed     bool
 	syncedOnly bool
+	asWritten  bool
 }
 
 // usable says why the file cannot be read, or cannot be changed.
@@ -44,7 +45,7 @@ func (f *simFile) ReadAt(into []byte, offset int64) (n int, err error) {
 		return 0, err
 	}
 	if f.syncedOnly {
-		n = f.file.readSynced(into, offset)
+		n = f.file.readSynced(into, offset, f.asWritten)
 	} else {
 		n = f.file.read(into, offset)
 	}

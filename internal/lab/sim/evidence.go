@@ -15,9 +15,6 @@ import (
 // the same place on the other disks. Looking in the wrong place can miss a copy, and so fail a good
 // run, but cannot make one up.
 
-// longestHole is how many damaged packets in a row a search of a post's log looks past.
-const longestHole = 4 * packet.BlockSize
-
 // place is where on a post's disk some updates start, the last of which has that counter.
 type place struct{ packet, counter uint64 }
 
@@ -74,7 +71,7 @@ func (h *host) numbers() bool {
 // inspect records the open updates that the host's disk has synced since the last look.
 func (w *witness) inspect(h *host) {
 	e := &h.sim.evidence
-	from, holes := e.from, uint64(0)
+	from := e.from
 	if h.numbers() {
 		from = 0
 	} else if len(e.places) == 0 {
@@ -84,19 +81,21 @@ func (w *witness) inspect(h *host) {
 	}
 	if w.log == nil {
 		var err error
-		if w.log, err = store.OpenReader(h.disk.files.Synced()); err != nil {
+		if w.log, err = store.OpenReader(h.disk.files.SyncedAsWritten()); err != nil {
 			return // a disk without a readable log is evidence of nothing
 		}
 	}
 	// A term has one history, so if the last packet is as it was, then so are those before it.
-	mended := func(n uint64) bool { return w.read(h, n) != nil }
-	if w.next <= from || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) || slices.ContainsFunc(w.skipped, mended) {
+	if w.next <= from || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) {
 		w.next, w.skipped, w.assembler = from, nil, packet.Assembler{}
-		if h.numbers() {
-			holes = longestHole
+	}
+	for i, hole := range w.skipped {
+		if p, err := packet.Parse(w.read(h, hole)); err == nil {
+			w.next, w.skipped, w.assembler = hole-p.Back, w.skipped[:i], packet.Assembler{}
+			break
 		}
 	}
-	for n := w.next; n <= max(w.next+holes, w.furthest); n++ {
+	for n, more := w.next, true; more; n, more = w.after(h, n) {
 		raw := w.read(h, n)
 		if p, err := packet.Parse(raw); err == nil {
 			if n > w.next {
@@ -112,6 +111,18 @@ func (w *witness) inspect(h *host) {
 		}
 	}
 	w.flush(h)
+}
+
+// after is where to look once packet n has been tried. Past a hole of any length the node's word says where.
+func (w *witness) after(h *host, n uint64) (uint64, bool) {
+	if n < w.next {
+		return w.next, true
+	}
+	next, held := h.node.Ledger().NextHeld(n + 1)
+	if n < w.furthest && (!held || w.furthest < next) {
+		return w.furthest, true
+	}
+	return next, held
 }
 
 func (w *witness) read(h *host, n uint64) []byte {

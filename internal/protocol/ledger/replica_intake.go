@@ -50,6 +50,9 @@ func (l *replica) Verified(from uint64) uint64 { return min(l.log.Missing(from),
 // Forgeries counts the blocks that were Put and failed their signature, or had a packet of an impossible length.
 func (l *replica) Forgeries() uint64 { return l.intake.rejected }
 
+// NextHeld is the first verified packet at or after from that this node holds, if there is one.
+func (l *replica) NextHeld(from uint64) (uint64, bool) { return l.log.NextHeld(from) }
+
 // Count is how many verified packets at or after from this node holds.
 func (l *replica) Count(from uint64) uint64 { return l.log.Count(from) }
 
