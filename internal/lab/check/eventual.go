@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"tidecast/internal/base/flow"
@@ -96,6 +97,7 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		}
 	}
 	counted := flow.New(len(i.inside), i.mesh.at(stopped).counted)
+	unaccepted := sync.OnceValue(func() time.Duration { return i.acceptanceDeadline(owed, stopped, counted) })
 	for _, l := range late {
 		// Any flow above this would have been in time, so the search can stop there.
 		enough := 1.01 * 2 * l.backlog / (l.at - stopped - settleTime).Seconds()
@@ -107,10 +109,36 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		if maxFlow == 0 {
 			maxFlow = reach.MaxFlow(sources, l.node, min(enough, bestPairs(reach, l.node, i.scenario.Radio.MaxLinks)))
 		}
-		if maxFlow == 0 || l.at > deadline(stopped, l.backlog, maxFlow) {
+		if (maxFlow == 0 || l.at > deadline(stopped, l.backlog, maxFlow)) && l.at > unaccepted() {
 			found.add("node %d had everything only at %s, too late for a backlog of %.0f packets at %s", l.node, clock(l.at), l.backlog, clock(stopped))
 		}
 	}
+}
+
+// acceptanceDeadline is the deadline for updates that the post had taken in, and not yet accepted, when all
+// stopped. No reader may have them until two tablets do, so the flow that counts is the second best from the post.
+func (i *island) acceptanceDeadline(owed []*update, stopped time.Duration, links *flow.Graph) time.Duration {
+	var bytes int64
+	var post int
+	for _, u := range owed {
+		if u.taken <= stopped && u.ack.At > stopped {
+			bytes, post = bytes+u.size(), u.ack.Post
+		}
+	}
+	if bytes == 0 {
+		return 0
+	}
+	var best, second float64
+	for _, node := range i.members {
+		if node != post {
+			maxFlow := links.MaxFlow([]int{post}, node, math.Inf(1))
+			best, second = max(best, maxFlow), max(second, min(best, maxFlow))
+		}
+	}
+	if second == 0 {
+		return 0
+	}
+	return deadline(stopped, packets(bytes), second)
 }
 
 // lastOf is the number by which the line holds all these updates, or beyond any if it lacks one.
