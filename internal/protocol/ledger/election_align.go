@@ -59,6 +59,7 @@ func (l *election) learned(now time.Duration) {
 	l.chooseRole(now)
 	l.align(now)
 	l.shelf.Trail.Review()
+	l.takeEarlyMarks(now)
 	l.takeEarlyCalls(now)
 	if l.post != nil {
 		l.post.reviewBy(now)

@@ -36,7 +36,8 @@ func (l *replica) heardMark(now time.Duration, from *neighbour, raw []byte) {
 	if !ok {
 		return
 	}
-	if heard.Term.After(l.term.ID()) {
+	// A mark is sent once, and may overtake the opening of its term, even of one that has lost.
+	if heard.Term.After(l.term.ID()) || l.facts.terms.Find(heard.Term) == nil {
 		if early, _, ok := message.Decode[message.Mark](from.early); !ok || heard.Term != early.Term || heard.Packets > early.Packets {
 			from.early = bytes.Clone(raw)
 		}
@@ -82,11 +83,16 @@ func (l *replica) rejudgeMarks(now time.Duration) {
 	for _, n := range l.neighbours {
 		n.marked = 0
 	}
+	l.takeEarlyMarks(now)
+	l.spreadMark(control.Soon)
+	l.deliver(now)
+}
+
+// takeEarlyMarks hears again the marks that came before the node could judge them.
+func (l *replica) takeEarlyMarks(now time.Duration) {
 	for _, n := range l.neighbours {
 		early := n.early
 		n.early = nil
 		l.heardMark(now, n, early)
 	}
-	l.spreadMark(control.Soon)
-	l.deliver(now)
 }
