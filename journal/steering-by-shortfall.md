@@ -65,6 +65,8 @@ Other steps, each alone:
 
 - **A bound that is met with no queue is doubted.** On real processes, a tablet on a shaped 500 kbit/s line that gained a cable got 55 to 77 updates a second, where the old governor gave 300. The pace was capped at the links' measured rate, and the meter
   learns only from frames that would have queued, so each waited for the other and they crept up by 4% a second. No simulated radio shows it. With the doubt it is 300 or more again, and 218 to 224 on a 2 Mbit/s line. It changed no figure on 80 drawn sites.
+- **A full cut pulls the capacity down to what it carries only a turn after a search.** On a far lake the search overshot to 1.27 of the cut, the mesh carried 0.64 while it cleared that, and the pace then sat at 0.83 for a minute. On 25 far or
+  lossy loops, waiting took the sites kept from 20 to 23 and the mean from 0.907 to 0.918. Ending the search at a shortfall of 0.18 gained the same, and nothing on top. Letting links wait 3.5 s in place of 2.5 gained 0.006 there, but nothing on 80 fresh sites, and lost a leap.
 - **A search opens its window only by what the flow has not yet shown.** A fixed allowance for the blind first trip was 5 s of a slow cut. With this, the last leap that failed (0.85) passed.
 - **Links plan for the headroom and the slowing together.** With headroom alone, a ring of 40 packets/s links that was just behind never caught up: p99 6.2 s against 4.0 s.
 

@@ -149,11 +149,11 @@ func (g *governor) seek(dt float64, pulse *wire.Pulse) {
 // cruise steers by the shortfall, until there is a sign that the cut is far from the capacity.
 func (g *governor) cruise(dt float64, pulse *wire.Pulse) {
 	g.capacity = min(g.capacity, max(g.bound, g.capacity*(1-dt/boundMemory)))
-	if g.edge = min(g.edge, g.capacity); g.fill > 1 && pulse.Shortfall > grossShortfall && g.capacity > surprise*g.peak {
-		smooth(&g.capacity, g.peak, dt, peakMemory) // the cut is full, so what it carries is its rate
-	}
 	// A turn is the time that a change of pace takes to show.
 	turn := g.trip + sensing + min(g.lag+packet.BlockSize/g.flow(), mostLag)
+	if g.edge = min(g.edge, g.capacity); g.since > turn && g.fill > 1 && pulse.Shortfall > grossShortfall && g.capacity > surprise*g.peak {
+		smooth(&g.capacity, g.peak, dt, peakMemory) // the cut is full, so what it carries is its rate
+	}
 	room := 1 - pulse.Shortfall/aimedShortfall
 	switch {
 	case g.calm < g.since && g.calm < calmTime, g.fill > 1 && g.peak < collapse*g.capacity:
