@@ -96,8 +96,8 @@ func (l *replica) shed(now time.Duration) {
 	}
 	h.crowded = needed < min(l.frontier(), l.mark.packets)
 	for _, segment := range h.plan.Surplus(held, int(room), uint32(needed/size), uint32(min(awaited, l.mark.packets)/size)) {
-		// What the live run holds beyond the mark stays: no reader could have it yet, and a receipt may stand for it.
-		if start := uint64(segment) * size; start+size <= l.mark.packets || start >= awaited {
+		// What lies beyond the mark stays: the post may need this node's receipt for it, and the courier would not bring it back.
+		if start := uint64(segment) * size; start+size <= l.mark.packets {
 			l.log.Trim(now, start, start < awaited)
 		}
 	}
