@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -136,7 +138,7 @@ func (m *mesh) settle(publishers ...*publisher) (recovered int) {
 			if n.ledger == nil || n.reader.paused {
 				continue
 			}
-			if len(n.reader.got) < total || stream != nil && total > 0 && n.reader.cursor != stream[len(stream)-1].Cursor || n.ledger.shelf.Stranded() > 0 {
+			if len(n.reader.got) < total || stream != nil && total > 0 && n.reader.cursor != stream[len(stream)-1].Cursor || n.awaitsRescue() {
 				return false
 			}
 			stream = n.reader.got
@@ -186,6 +188,20 @@ func (m *mesh) durableAt(cursor Cursor, packets uint64) (ids []int) {
 }
 
 // Meshes, as their linked pairs.
+// awaitsRescue reports a stranded branch, unless all that is left of it follows a hole within one block. No
+// signature can verify that, so it rightly stays until another holder brings the rest.
+func (n *node) awaitsRescue() bool {
+	l := n.ledger
+	if stranded := l.shelf.Stranded() > 0; !stranded || l.Leads() {
+		return stranded
+	}
+	return slices.ContainsFunc(l.shelf.Held(), func(run stretch.Stretch) bool {
+		start, shared := packet.BlockStart(run.From), l.reachIn(l.term, run.Branch, run.To)
+		remnant := run.From > max(start, shared) && run.To <= start+packet.BlockSize
+		return shared < run.To && !remnant && !l.shelf.Trail.IsSettled(run)
+	})
+}
+
 var (
 	triangle = [][2]int{{0, 1}, {0, 2}, {1, 2}}
 	chain    = [][2]int{{0, 1}, {1, 2}, {2, 3}, {3, 4}}

@@ -96,6 +96,9 @@ func TestABadBitCostsABranchOnlyItsBlock(t *testing.T) {
 		if kept := s.nodes[1].ledger.shelf.Held(); len(kept) != 2 || kept[0].From != 64 || kept[1].To != 128 {
 			t.Errorf("the holder kept %v", kept)
 		}
+		if stranded := s.status(1).Stranded; stranded != 1 {
+			t.Errorf("the holder counts %d stranded branches", stranded)
+		}
 	}
 }
 
