@@ -54,9 +54,12 @@ messages from idle nodes.
 - **Falling costs do not rule out loops.** Two nodes in different rounds of one search passed an order back and forth, in 1 of 500 random runs. An order now carries its cost.
 - **An origin often gets its packet before its search ends.** It then took itself for a holder and ignored the answers, which left two of four links idle.
 - **One tablet cannot go live alone.** Behind others that were away too, it has nobody to get the stream from. It now takes them along.
+- **I thought that whatever lay beyond a gap could be shed and fetched again.** The courier fetches only what is marked. A witness with a quota shed packets that the post was waiting for it to vouch for, and the site stopped
+  for good after a 5 s pause of the other witness. The campaign had shown it with segments of 128 packets, and I took that for an unreal size and raised it. An independent check reproduced it on real processes. Nothing beyond the mark is shed now.
 
 ## What is left
 
 Where no neighbour offers a gap and the stream fills every link, the gap closes at one frame in a hundred. The cure is for the governor to count it as a backlog,
-which needs the courier's gains in its measure of intake. The campaign meets this on about one seed in 2,000, with quotas of a few small segments (603171, 603525).
+which needs the courier's gains in its measure of intake. The campaign meets this on about one seed in 2,000, with quotas of a few small segments (603171, 603525), and on
+4 in 150 of those that draw quotas. With segments of 128 packets it is commoner (seed 171). One frame in 25, or in 12, cured only one or two of nine such seeds, so the share is not the lever.
 A tablet that lies about a path can delay history, though never falsify it.

@@ -28,3 +28,18 @@ func TestAQuotaTrimsNothingThatAwaitsItsMark(t *testing.T) {
 		t.Errorf("%d packets are still kept", last.ledger.Count(0))
 	}
 }
+
+func TestAQuotaTrimsNothingThatAwaitsItsMarkBeyondAGap(t *testing.T) {
+	m, p := shortOfRoom(t, chain, 2)
+	last := m.nodes[4]
+	p.publish(4 * smallSegment)
+	m.run(2 * shedGap)
+	marked := last.ledger.mark.packets
+	m.unheard = func(to int, _ message.Kind) bool { return to == last.id }
+	last.ledger.log.Untrim() // what it shed is now a gap, which nobody fills
+	p.publish(5 * smallSegment)
+	m.run(2 * shedGap)
+	if held := last.ledger.Count(marked); held < 5*smallSegment {
+		t.Errorf("only %d of the packets that await their mark are left", held)
+	}
+}
