@@ -71,3 +71,26 @@ links, one class got 0.37 of the cut and 16 classes 0.78. In order, every link o
 I expected three collapses, and found one broken promise. With admission and loss repair in place, and links that have room,
 almost any rule delivers. The rules differ in air time, by a factor of two to three, and in what they get from a cut of
 several full links. Those are the two things that the default has to be judged on.
+
+## Near the cut, with no governor
+
+The runs above flattered the baselines twice: the load was under half of some cuts, and admission moved their queues to the publisher.
+So they were run again with the learnt-quota scheduler, on 100 nodes, with `--min-rate` at twice the load. That switch already
+existed and leaves admission nothing to hold back, so the product needed no second one. Each figure is the worst tablet's rate and p99, from one seed.
+
+| failure | cut | offered | baseline | the default, also with no governor |
+| --- | --- | --- | --- | --- |
+| Wandering | 452 | 226 | `plain`: 225, 1.0 s | 223, 0.4 s |
+| | | 430 | `plain`: 234, 90 s | 426, 0.6 s |
+| Stale backlogs, in churn | 329 | 164 | `push`: 164, 6.5 s | 164, 5.7 s |
+| | | 312 | `push`: 227, 23 s. `push-random`: 305, 9.6 s | 303, 9.0 s |
+| Head of line | 436 | 218 | `one-class`: 216, 0.5 s | 215, 0.3 s |
+| | | 414 | `one-class`: 388, 8.2 s. `classes`: 411, 0.8 s | 409, 0.5 s |
+
+Now all three failures show as the textbooks have them: a rate under the load, and a queue that grows. Random pushing still does not
+fail on rate, and pays 3.2 frames a delivery against 1.3.
+
+My first "near" was 90% of the cut, and `one-class` passed it with a p99 of 2 s. That load, 392, fits the fast link's 396 alone. Head-of-line
+blocking costs only what the slow link would have added, so it shows only above that. The load is now 95%.
+
+The governor is not free there either. With it the default's worst 20 s on that site were 397 of 414, against 409 without.

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/protocol/core"
@@ -46,13 +45,13 @@ func (j job) request() request {
 type lab struct {
 	options
 	ctx  context.Context
-	free *semaphore.Weighted // cores
-	runs sync.Map            // a request's JSON to a func() (*outcome, error)
+	free *cores
+	runs sync.Map // a request's JSON to a func() (*outcome, error)
 	log  *log.Logger
 }
 
 func newLab(ctx context.Context, o options, progress io.Writer) *lab {
-	return &lab{options: o, ctx: ctx, free: semaphore.NewWeighted(int64(o.cores)), log: log.New(progress, "", 0)}
+	return &lab{options: o, ctx: ctx, free: newCores(o.cores), log: log.New(progress, "", 0)}
 }
 
 // measuredWith is the last line of a region.
@@ -115,10 +114,8 @@ func (l *lab) cached(j job, input []byte) (*outcome, error) {
 
 func (l *lab) run(j job, input []byte) (*outcome, error) {
 	cores := min((j.Nodes+nodesPerCore-1)/nodesPerCore, l.cores)
-	if err := l.free.Acquire(l.ctx, int64(cores)); err != nil {
-		return nil, err
-	}
-	defer l.free.Release(int64(cores))
+	l.free.take(cores, j.Nodes)
+	defer l.free.giveBack(cores)
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 
 type options struct {
 	folder, page, readme, peers, cache     string
-	sections                               []string
+	also, sections                         []string
 	cores, nodes, sweepNodes, compareNodes int
 	seeds                                  int
 	firstSeed                              uint64
@@ -81,12 +81,13 @@ func command() *cobra.Command {
 	flags.StringVar(&o.peers, "peers", "bench/results.json", "the peer comparison's results")
 	flags.StringVar(&o.cache, "cache", "", "folder that keeps each run's figures, so that the same code need not run it again")
 	flags.IntVar(&o.cores, "cores", runtime.GOMAXPROCS(0), "cores to use")
-	flags.IntVar(&o.nodes, "nodes", 800, "skip larger scenario files")
+	flags.IntVar(&o.nodes, "nodes", 48, "skip larger scenario files")
+	flags.StringSliceVar(&o.also, "also", []string{"bridges-800", "churn-800", "levee-800"}, "larger scenarios to run all the same")
 	flags.IntVar(&o.compareNodes, "compare-nodes", 100, "the size of the generated sites on which policies are compared")
 	flags.IntVar(&o.sweepNodes, "sweep-nodes", 100, "the size of the sweep's sites")
-	flags.IntVar(&o.seeds, "seeds", 3, "sites of each kind and load, in both sweeps")
+	flags.IntVar(&o.seeds, "seeds", 2, "sites of each kind and load, in both sweeps")
 	flags.Uint64Var(&o.firstSeed, "first-seed", 1000, "the first seed of the sweeps and the growth runs")
-	flags.IntSliceVar(&o.growth, "growth", []int{100, 300, 800, 3000}, "the sizes of the growth runs")
+	flags.IntSliceVar(&o.growth, "growth", []int{100, 300, 800, 1600}, "the sizes of the growth runs")
 	return root
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"tidecast/internal/lab/scenario"
@@ -74,7 +75,7 @@ func scenariosSection(l *lab) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if s.Nodes <= l.nodes {
+		if s.Nodes <= l.nodes || slices.Contains(l.also, s.Name) {
 			jobs = append(jobs, job{Scenario: s, policy: defaultPolicy})
 		}
 	}
@@ -93,5 +94,5 @@ func scenariosSection(l *lab) (string, error) {
 			t.row(o.Scenario+", during churn", "", "", f.cut(), f.rate(), f.share(), f.p99(), "", "", "")
 		}
 	}
-	return paragraphs(t.String(), measuredWith("--nodes %d", l.nodes)), nil
+	return paragraphs(t.String(), measuredWith("--nodes %d --also %s", l.nodes, strings.Join(l.also, ","))), nil
 }
