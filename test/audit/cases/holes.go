@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
 )
 
@@ -26,6 +28,7 @@ var holeCases = []Case{
 	{"lost-segments", lostSegments},
 	{"shared-history", sharedHistory},
 	{"late-small-tablet", lateSmallTablet},
+	{"small-witness", smallWitness},
 	{"rot-everywhere", rotEverywhere},
 	{"holder-returns", holderReturns},
 	{"hole-at-the-head", holeAtTheHead},
@@ -244,6 +247,34 @@ func (s *site) awaitMended(i int) {
 		return unless(len(v.gaps) == 0, "node %d still has %v", i, v)
 	})
 	s.whole(i)
+}
+
+// smallWitness freezes one of only two witnesses at full speed, so that the other has more unconfirmed packets
+// than its quota holds. It must not shed what acceptance still needs.
+func smallWitness(s *site) {
+	s.enrol(2)
+	// The audit's links are too slow for the post to run that far ahead.
+	s.nodes[post].peers = []string{s.nodes[1].udp.String(), s.nodes[2].udp.String()}
+	s.nodes[1].peers, s.nodes[2].peers = []string{s.nodes[post].udp.String()}, []string{s.nodes[post].udp.String()}
+	s.limit("40MB", 1)
+	s.start(s.all()...)
+	var labels [6][]string
+	var results [len(labels)]result
+	var publishers sync.WaitGroup
+	for n := range labels {
+		labels[n] = series(fmt.Sprint("from", n), 2*segment)
+		publishers.Go(func() { results[n] = s.try(lines(labels[n]), "publish", s.at(post)) })
+	}
+	s.await(patience, func() string { return unless(s.status(post).Delivered > 3*segment, "the stream is slow to start") })
+	s.signal(syscall.SIGSTOP, 2)
+	s.sleep(5 * time.Second)
+	s.signal(syscall.SIGCONT, 2)
+	publishers.Wait()
+	for n, r := range results {
+		expect(s.told(r, labels[n]...).err == nil, "publisher %d did not finish: %v", n, r)
+	}
+	s.goesOn(1, 2)
+	s.whole(post, 2)
 }
 
 // rotEverywhere damages every copy: one block in a different packet on each disk, and another in the same one.
