@@ -67,6 +67,8 @@ Other steps, each alone:
   learns only from frames that would have queued, so each waited for the other and they crept up by 4% a second. No simulated radio shows it. With the doubt it is 300 or more again, and 218 to 224 on a 2 Mbit/s line. It changed no figure on 80 drawn sites.
 - **A full cut pulls the capacity down to what it carries only a turn after a search.** On a far lake the search overshot to 1.27 of the cut, the mesh carried 0.64 while it cleared that, and the pace then sat at 0.83 for a minute. On 25 far or
   lossy loops, waiting took the sites kept from 20 to 23 and the mean from 0.907 to 0.918. Ending the search at a shortfall of 0.18 gained the same, and nothing on top. Letting links wait 3.5 s in place of 2.5 gained 0.006 there, but nothing on 80 fresh sites, and lost a leap.
+- **A shortfall does not lower the capacity below the peak.** At 20% loss, repairs showed a shortfall of 1 to 2% with the window half empty, and the pace slid to 0.83 of the cut. On 20 lossy loops this took the mean from 0.902 to 0.920;
+  asking for a window 60% full gave 0.918. On 120 fresh sites it kept 117 against 116, with a median share of 0.962 against 0.958, for a median p99 of 1.98 s against 1.89 s.
 - **A search opens its window only by what the flow has not yet shown.** A fixed allowance for the blind first trip was 5 s of a slow cut. With this, the last leap that failed (0.85) passed.
 - **Links plan for the headroom and the slowing together.** With headroom alone, a ring of 40 packets/s links that was just behind never caught up: p99 6.2 s against 4.0 s.
 
@@ -96,6 +98,8 @@ often an idle link that speaks four times a second. So a newer stamp from any ne
 
 ## What failed
 
+- **Long rings of 40 packets/s with 20% loss** get 0.75 to 0.85, at a p99 of 5.4 to 7.4 s. Each of 30 hops holds about 70 ms, and the post's neighbours wait for the far side's symbols to come all the way round.
+  A wider window, less slowing, more patience, running ahead further or not at all, and a higher aim for the shortfall each left the worst at 0.75 or under.
 - Trusting the first guess for the window at the start: no gain on 26 hard sites.
 - A stretch of 1.5: 24 of 30 loops kept, against 29. The aftermath lasted into the judged time.
 - Under churn: steering by link queues (0.932 against 0.953), ignoring dips in the least rank (0.947), and counting the prefix's lag (0.957 against 0.987).

@@ -164,7 +164,7 @@ func (g *governor) cruise(dt float64, pulse *wire.Pulse) {
 		g.bound > surprise*g.usualBound && g.capacity > 0.95*g.usualBound,
 		g.capacity > surprise*g.edge && g.capacity < g.bound:
 		g.becomeSeeking()
-	case room < 0 && g.since > aftermath*turn:
+	case room < 0 && g.since > aftermath*turn && g.capacity > g.peak: // under the peak, it comes of loss and not of the cut
 		g.edge, g.climb = g.capacity, slowClimb
 		g.capacity *= math.Exp(-gain * min(pulse.Shortfall-aimedShortfall, mostShortfall) * dt / turn)
 	case room > 0 && g.fill < 1 && g.slowing() < 0.8*mostSlowing:
