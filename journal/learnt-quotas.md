@@ -88,6 +88,11 @@ carries most of the block, where one more frame is under 2% of its work.
 | 2 | 0.90 | 4.0 s |
 | 4 | 0.885 | |
 
+## Equal ranks of different things
+
+A rank says how much a node holds, and not what. On one campaign seed in 20,000 the post died with 52 packets of a block made and 16 accepted. Every node came to hold 49 dimensions, so none asked another, but one node's were not
+those of its neighbours and did not decode the 16. A live post ends that by finishing the block. So with the post silent, a node whose rows should reach a neighbour's prefix, and do not, drops them and takes the block from one neighbour.
+
 ## What failed
 
 - **Really waiting** before a symbol past its quota, and not only giving it low priority. It keeps the shortfall honest while links idle. But it gained nothing once the shortfall counted only

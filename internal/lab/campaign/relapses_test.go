@@ -26,10 +26,11 @@ func TestReturnsThatOnceBrokeAPromise(t *testing.T) {
 	}
 }
 
-func TestTrialsThatOnceMisledTheGovernor(t *testing.T) {
+func TestTrialsThatOnceBrokeAPromise(t *testing.T) {
 	for seed, cause := range map[uint64]string{
-		5008:   "it cruised far above a cut that had fallen",
-		702034: "its capacity faded while the post had no links",
+		5008:    "the post cruised far above a cut that had fallen",
+		702034:  "the capacity faded while the post had no links",
+		2005520: "the post died, and left neighbours with equal ranks of different parts of a block",
 	} {
 		t.Run(fmt.Sprint(seed, " ", cause), func(t *testing.T) {
 			t.Parallel()

@@ -84,7 +84,7 @@ func (n *Node) takeAck(p *port, ack *wire.Ack) {
 func (n *Node) takeState(p *port, number uint64, f *wire.Frame) {
 	if f.HasPulse && number > p.pulseFrom {
 		view := &n.view.Links[p.number]
-		p.pulseFrom, view.Intake, view.CatchingUp = number, f.Pulse.Intake, f.Pulse.CatchingUp
+		p.pulseFrom, view.Intake, view.Prefix, view.CatchingUp = number, f.Pulse.Intake, f.Pulse.Prefix, f.Pulse.CatchingUp
 		p.peerDepth = f.Pulse.Depth
 		n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
 	}

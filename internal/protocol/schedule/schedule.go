@@ -46,6 +46,7 @@ type LinkView struct {
 	RoundTrip  time.Duration
 	UsefulIn   float64 // packets a second from it that taught this node something
 	Intake     float64 // packets a second that it is gaining from all its links
+	Prefix     uint64  // the first packet that it lacks
 	CatchingUp bool
 }
 

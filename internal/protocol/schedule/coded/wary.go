@@ -87,6 +87,12 @@ func (s *Scheduler) watchWariness(now time.Duration) {
 // block, which then fails; a slow one would wait for minutes.
 func (s *Scheduler) clogged(now time.Duration) bool {
 	w, l, head := &s.wary, &s.lanes[0], s.View.Head
+	if s.View.Pace == 0 { // the post may have died with a block unfinished, and only what neighbours have decoded is owed
+		head = 0
+		for _, n := range s.neighbours {
+			head = max(head, n.link.Prefix)
+		}
+	}
 	if slot := l.slot(l.base); slot.block == nil || head <= l.next || head > l.base*mix.Size+uint64(slot.rank) {
 		return false
 	}
