@@ -112,6 +112,10 @@ func (l *replica) noteQuiet(now time.Duration) {
 // too. Until then, Read keeps a cursor of such a term waiting.
 func (l *replica) Informed() bool { return l.facts.informed }
 
+// SavingFacts reports that facts are on their way to the disk. Until they get there, or the disk
+// fails, Read keeps a stranded cursor waiting.
+func (l *replica) SavingFacts() bool { return l.facts.saving > l.facts.saved }
+
 func (l *replica) heardHello(from *neighbour, raw []byte) {
 	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {
 		// Revocations go first, so that no void term is followed meanwhile. Then the latest, so that a

@@ -97,6 +97,9 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
+			if l.SavingFacts() {
+				return into, nil // after a crash now, the node would hand out the branch again
+			}
 			return into, &StrandedError{l.cursorAt(shared)}
 		}
 	}

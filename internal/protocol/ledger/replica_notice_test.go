@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+func TestReaderThatWasToldOfABranchIsNotGivenItAgainAfterAPowerCut(t *testing.T) {
+	m, _, _ := splitSite(t)
+	m.run(5 * time.Second)
+	n := m.nodes[1]
+	n.busyTill = m.now + time.Second // the news comes long before the disk can keep it
+	m.partition()
+	for end := m.now + time.Minute; n.reader.notices == 0; m.run(0) {
+		if m.now = m.events[0].at; m.now > end {
+			t.Fatalf("no notice\n%s", m)
+		}
+	}
+	resume, term := n.reader.cursor, n.ledger.term.ID()
+	m.powerLoss(1)
+	m.partition(1)
+	m.start(1)
+	m.run(time.Second)
+	for _, u := range n.reader.got[resume.Seq:] {
+		if u.Cursor.Term != term {
+			t.Fatalf("sent back to update %d, the reader got %d of the stranded branch again", resume.Seq, u.Cursor.Seq)
+		}
+	}
+}
