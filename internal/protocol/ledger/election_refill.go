@@ -16,14 +16,10 @@ const refillPatience = 10 * time.Second
 
 // soundRuns lists what another node could verify of the log, and where that ends, which is where a term
 // could open. A hole in what was accepted stays a hole, so that what follows keeps its numbers. One beyond
-// that ends the list.
+// that ends the list. Only the mark says what was accepted: a term may open on packets that the post alone holds.
 func (l *election) soundRuns() (sound stretch.Set, end uint64) {
-	accepted := l.mark.packets
-	if l.term != nil {
-		accepted = max(accepted, l.term.First)
-	}
 	for from, to := range l.log.Runs {
-		if from = packet.BlockStart(from + packet.BlockSize - 1); from > accepted {
+		if from = packet.BlockStart(from + packet.BlockSize - 1); from > l.mark.packets {
 			break
 		}
 		if to = l.signedEnd(to); from < to {

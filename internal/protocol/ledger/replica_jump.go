@@ -92,7 +92,7 @@ func (l *replica) wayPast(n uint64) uint64 {
 	if way-n > shortGap {
 		way = max(way, l.liveStart())
 	}
-	accepted := max(l.mark.packets, l.term.First)
+	accepted := l.mark.packets // not the term's start: a receipt from beyond a gap vouches for the gap too
 	if way = packet.BlockStart(min(min(way, accepted)+packet.BlockSize-1, accepted)); way <= n {
 		return 0
 	}
