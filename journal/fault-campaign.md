@@ -78,3 +78,23 @@ Three of the changes above let a run pass that had failed, so each was checked a
 - **The repeated promotion** excused too much. It was also repeated after a pause, and after any later crash, so a node that
   forgot a promotion would have passed. A life now hears it once, and nobody repeats it after the command has said that it
   stands. The product passed both, and 500 seeds.
+
+## Forty thousand more
+
+Two lots of 20,000, with rival posts, bad disks, sticks and quotas in the draw. The first lot failed 17, and four of those were about more than time. Three causes lay behind them, and all were the product's.
+I had expected missed evidence, as in the two before them.
+
+| seed | cause | cure |
+| --- | --- | --- |
+| 2013019, 2013021 | A term's start was taken for accepted, though a post may open on packets that it alone holds. After a bad bit there, witnesses stepped over the hole and vouched for it. | Only the mark says what was accepted. |
+| 2015598 | A reader was told of a branch before the node had saved the new term, and a restart then served the branch again. | The notice waits for the save. |
+| 2005520 | Equal ranks of different parts of a block, with the post dead. | See learnt-quotas.md. |
+
+With those cured, the first lot fails 13, all on time alone. The second lot, from 3000000, fails 17. Thirteen are on time alone. These four are not yet explained, and failed before the cures too:
+
+| seed | fault | what it draws |
+| --- | --- | --- |
+| 3004755 | An update is delivered twice | One key on both sides of a promotion, failing disks and rot |
+| 3000762, 3011046, 3019248 | A node still lacks accepted updates at the deadline | Promotions, with a wiped or damaged disk |
+
+Safety faults still turn up at about one seed in 5,000, so a few hundred clean seeds say little about the ledger.
