@@ -85,7 +85,7 @@ func command() *cobra.Command {
 	flags.StringSliceVar(&o.also, "also", []string{"bridges-800", "churn-800", "levee-800"}, "larger scenarios to run all the same")
 	flags.IntVar(&o.compareNodes, "compare-nodes", 100, "the size of the generated sites on which policies are compared")
 	flags.IntVar(&o.sweepNodes, "sweep-nodes", 100, "the size of the sweep's sites")
-	flags.IntVar(&o.seeds, "seeds", 2, "sites of each kind and load, in both sweeps")
+	flags.IntVar(&o.seeds, "seeds", 3, "sites of each kind and load, in both sweeps")
 	flags.Uint64Var(&o.firstSeed, "first-seed", 1000, "the first seed of the sweeps and the growth runs")
 	flags.IntSliceVar(&o.growth, "growth", []int{100, 300, 800, 1600}, "the sizes of the growth runs")
 	return root
