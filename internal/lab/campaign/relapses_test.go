@@ -31,6 +31,7 @@ func TestTrialsThatOnceBrokeAPromise(t *testing.T) {
 		5008:    "the post cruised far above a cut that had fallen",
 		702034:  "the capacity faded while the post had no links",
 		2005520: "the post died, and left neighbours with equal ranks of different parts of a block",
+		2013019: "witnesses vouched over a hole in the unmarked start of a term",
 	} {
 		t.Run(fmt.Sprint(seed, " ", cause), func(t *testing.T) {
 			t.Parallel()
