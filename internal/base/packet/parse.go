@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"time"
 )
 
 // Version is the packet format that this code writes. docs/design/packets.md draws it.
@@ -50,6 +51,9 @@ type Record struct {
 	Recovered bool // published again from a stranded branch
 	Body      []byte
 	Origin    Origin // of a recovered update; zero in a packet of version 1
+	Urgent    bool   // it went ahead of others in the post's waiting room
+	// Time is the post's wall clock when it first sent the update. It is zero in packets before version 4.
+	Time time.Time
 }
 
 // Origin is the term and number under which an update was first accepted.

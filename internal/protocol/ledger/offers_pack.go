@@ -14,6 +14,9 @@ func (l *offers) Wanted() int {
 	return max(1, (l.post.waitingBytes+l.capacity-1)/l.capacity)
 }
 
+// packetHolds is how many bytes of updates a full packet has taken of late.
+func (l *offers) packetHolds() int { return l.capacity }
+
 // Admit takes waiting offers into at most that many packets, and returns how many it made.
 // They are held, for the scheduler to send, once they are signed and synced. pace is admission's
 // packets a second, from which the ledger sizes its waiting room and its Retry-After.

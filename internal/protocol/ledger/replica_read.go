@@ -156,7 +156,7 @@ func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Updat
 				break
 			}
 			if seq > place.seq {
-				into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered, l.originOf(record)})
+				into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered, l.originOf(record), record.Urgent, record.Time})
 				*place, size = bookmark{seq, n + 1}, size+len(record.Body)
 				if p.Unfinished {
 					place.packet = n

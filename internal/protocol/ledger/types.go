@@ -44,6 +44,8 @@ type Offer struct {
 	// Streamed says that the publisher goes on without waiting for the answer. The update may then
 	// wait a little for company, which spares batteries and flash.
 	Streamed bool
+	// Urgent puts the update ahead of other publishers' in the waiting room.
+	Urgent bool
 	// Done is called once on the node's loop, perhaps before Offer returns.
 	Done func(now time.Duration, outcome Outcome)
 }
@@ -89,4 +91,7 @@ type Update struct {
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
 	// and for one in a packet of version 1.
 	Origin Cursor
+	Urgent bool
+	// Time is the post's wall clock when it first sent the update. It is zero where an earlier release logged it.
+	Time time.Time
 }
