@@ -105,7 +105,7 @@ func (n *Node) open(config Config) (err error) {
 			Capacity: packet.Capacity, Quota: config.Quota,
 		},
 		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Policy, MinRate: config.MinRate,
-		Room: n.room, Build: build.Version(),
+		PostWait: n.postWait, Room: n.room, Build: build.Version(),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)

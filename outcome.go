@@ -45,6 +45,9 @@ type Publisher struct {
 	Name string
 	// Sent is how many of the series come before the first update offered now.
 	Sent uint64
+	// Urgent puts the updates offered now ahead of all other publishers' that are not, and marks them
+	// so for readers. It is for orders and alarms: urgent updates can take the whole of the mesh's pace.
+	Urgent bool
 }
 
 // PublishError is the outcome of the first update that was not accepted. It stands for all later

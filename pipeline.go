@@ -17,12 +17,13 @@ type pipeline struct {
 	node      *Node
 	publisher ledger.PublisherID
 	sent      uint64
+	urgent    bool
 	open      *publish.Pipeline // from the first Send; it belongs to the loop
 }
 
 func (n *Node) newPipeline(from Publisher) Pipeline {
 	name := sha256.Sum256([]byte(from.Name))
-	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: ledger.PublisherID(name[:]), sent: from.Sent}
+	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: ledger.PublisherID(name[:]), sent: from.Sent, urgent: from.Urgent}
 }
 
 func (p *pipeline) Send(bodies [][]byte) {
@@ -30,6 +31,7 @@ func (p *pipeline) Send(bodies [][]byte) {
 	n.turn(func(now time.Duration) {
 		if p.open == nil {
 			p.open = n.intake.Open(now, p.publisher, p.sent, p.report)
+			p.open.Urgent = p.urgent
 		}
 		before := p.sent
 		p.sent += uint64(len(bodies))
@@ -37,6 +39,8 @@ func (p *pipeline) Send(bodies [][]byte) {
 		p.open.Send(now, bodies)
 	})
 }
+
+func (p *pipeline) ReportWait(waited time.Duration) { p.node.ReportWait(waited) }
 
 func (p *pipeline) report(o ledger.Outcome) {
 	p.Put(Outcome{verdicts[o.Verdict], Cursor(o.Cursor), o.Waited, o.Reason, o.RetryAfter, o.Untaken})

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 )
 
 // Publish makes one attempt to publish an update, on the post. Unless it is accepted, the error is a
@@ -21,6 +22,21 @@ func (n *Node) Publish(ctx context.Context, key string, body []byte) (Outcome, e
 // PublishMany is Publish for several updates in order, and returns an outcome for each. If only
 // the first few are accepted, repeat the whole call.
 func (n *Node) PublishMany(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
+	return n.publish(ctx, Publisher{Name: nameFor(key, bodies)}, bodies)
+}
+
+// PublishUrgent is Publish for an order or an alarm: see Publisher.Urgent.
+func (n *Node) PublishUrgent(ctx context.Context, key string, body []byte) (Outcome, error) {
+	outcomes, err := n.PublishManyUrgent(ctx, key, [][]byte{body})
+	return outcomes[0], err
+}
+
+// PublishManyUrgent is PublishMany for orders or alarms.
+func (n *Node) PublishManyUrgent(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
+	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), Urgent: true}, bodies)
+}
+
+func (n *Node) publish(ctx context.Context, from Publisher, bodies [][]byte) ([]Outcome, error) {
 	outcomes := make([]Outcome, 0, len(bodies))
 	fail := func(o Outcome) ([]Outcome, error) {
 		for len(outcomes) < len(bodies) {
@@ -38,7 +54,7 @@ func (n *Node) PublishMany(ctx context.Context, key string, bodies [][]byte) ([]
 	if ctx.Err() != nil && len(bodies) > 0 {
 		return fail(unanswered(context.Cause(ctx)))
 	}
-	p := n.newPipeline(Publisher{Name: nameFor(key, bodies)})
+	p := n.newPipeline(from)
 	defer p.Close()
 	p.Send(copies)
 	for len(outcomes) < len(bodies) {
@@ -81,3 +97,11 @@ func (n *Node) PublishStream(ctx context.Context, stream Stream) error {
 	defer context.AfterFunc(n.life, func() { cancel(ErrClosed) })()
 	return stream.Run(ctx, n.newPipeline)
 }
+
+// ReportWait tells the post that the caller holds an update which has waited that long to be published.
+// It counts towards Status.PostWait for two or three seconds, so repeat it each second. A Stream does this itself.
+func (n *Node) ReportWait(waited time.Duration) {
+	n.turn(func(now time.Duration) { n.intake.ReportWait(now, waited) })
+}
+
+func (n *Node) postWait(now time.Duration) time.Duration { return n.intake.Backlog(now).Oldest }

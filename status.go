@@ -62,6 +62,9 @@ type Status struct {
 
 	// Waiting counts the offers that the post has yet to take in.
 	Waiting int `json:"waiting"`
+	// PostWait is how long the oldest offer that the post knows of has waited, at the post or at its publisher.
+	// New updates are that much older than Stale suggests. A tablet has it as last heard, in half seconds.
+	PostWait float64 `json:"post_wait_s"`
 	// Stranded counts the branches whose updates are still to be published again.
 	Stranded int `json:"stranded_branches"`
 
@@ -117,6 +120,9 @@ func (n *Node) Status() (status Status, err error) {
 				counted.FramesSent, counted.FramesReceived, counted.DataReceived, counted.DataWasted, log.Damaged, log.Forged, n.bytesRead,
 				air.Unsent,
 			},
+		}
+		if status.PostWait = stream.PostWait; log.Role == ledger.RolePost {
+			status.PostWait = n.postWait(now).Round(time.Millisecond).Seconds()
 		}
 		whole, live := n.core.Stale(now)
 		status.Stale, status.NeverCurrent, status.HistoryMissing = whole.Age.Seconds(), !whole.Known, log.Lacking

@@ -22,6 +22,10 @@ type Stream struct {
 	// Patience is how long to go on retrying with nothing accepted. Zero is for ever, and less is not at all.
 	// It does not cut an attempt short; a context's deadline does.
 	Patience time.Duration
+	// Waited, if set, says how long the oldest update that is not yet accepted has waited since its source
+	// got it, or 0 if there is none. It is for a source with a queue of its own, which the stream cannot
+	// see. It is called about once a second, and the post shows the answer as Status.PostWait.
+	Waited func() time.Duration
 	// Report, if set, hears how every attempt ended. Acceptances come in order, once each.
 	Report func(Attempt)
 	// Flush, if set, is called after each run of reports.
@@ -47,12 +51,20 @@ type Pipeline interface {
 	Close()
 }
 
+// WaitReporter is a Pipeline that can do as Node.ReportWait does. It must not block.
+type WaitReporter interface{ ReportWait(waited time.Duration) }
+
+// waitReportGap is how often a stream tells the post of its wait, and the least wait that it tells of.
+const waitReportGap = time.Second
+
 // Run publishes the stream over pipelines from open, and offers again in order whatever is refused
 // or unanswered. It returns nil once Bodies is closed and all are accepted, the cause of ctx's end, or a
 // *PublishError when a retry cannot help or Patience has run out. Callbacks run on the caller's goroutine.
 func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 	s.Publisher.Name = cmp.Or(s.Publisher.Name, rand.Text())
 	r := streamRun{Stream: s, window: publish.Window{Limit: s.Window, Settled: s.Publisher.Sent}, start: time.Now()}
+	r.reportDue = time.NewTicker(waitReportGap)
+	defer r.reportDue.Stop()
 	for {
 		setback, done := r.round(ctx, open)
 		switch {
@@ -88,6 +100,8 @@ type streamRun struct {
 	window     publish.Window
 	start      time.Time
 	stuckSince time.Time
+	takenAt    []time.Time // when each update of the window came from Bodies
+	reportDue  *time.Ticker
 	overLimit  *Outcome // ends the stream, once all before it are accepted
 }
 
@@ -99,7 +113,7 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 	for r.Bodies != nil || r.window.Len() > 0 {
 		if fresh := r.window.Send(time.Since(r.start)); len(fresh) > 0 {
 			if p == nil {
-				p = open(Publisher{r.Publisher.Name, r.window.Settled})
+				p = open(Publisher{r.Publisher.Name, r.window.Settled, r.Publisher.Urgent})
 				defer p.Close()
 				ready = p.Ready()
 			}
@@ -112,6 +126,8 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 			for r.take(body, more); len(r.source()) > 0; r.take(body, more) {
 				body, more = <-r.Bodies
 			}
+		case <-r.reportDue.C:
+			r.reportWait(p)
 		case <-ready:
 			outcomes = p.Take(outcomes)
 			if setback, failed := r.settle(outcomes); failed {
@@ -120,6 +136,20 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 		}
 	}
 	return Outcome{}, true
+}
+
+// reportWait covers what the post cannot see: the source's queue, and time in which the post was down.
+func (r *streamRun) reportWait(p Pipeline) {
+	var waited time.Duration
+	if len(r.takenAt) > 0 {
+		waited = time.Since(r.takenAt[0])
+	}
+	if r.Waited != nil {
+		waited = max(waited, r.Waited())
+	}
+	if reporter, ok := p.(WaitReporter); ok && waited >= waitReportGap {
+		reporter.ReportWait(waited)
+	}
 }
 
 // source is Bodies while the window has room, or else nil.
@@ -137,8 +167,8 @@ func (r *streamRun) take(body []byte, more bool) {
 	case len(body) > MaxUpdate:
 		r.Bodies, r.overLimit = nil, new(tooLong(len(body)))
 	default:
-		if r.window.Len() == 0 {
-			r.stuckSince = time.Now()
+		if r.takenAt = append(r.takenAt, time.Now()); r.window.Len() == 0 {
+			r.stuckSince = r.takenAt[0]
 		}
 		r.window.Add(body)
 	}
@@ -153,7 +183,7 @@ func (r *streamRun) settle(outcomes []Outcome) (setback Outcome, failed bool) {
 			return o, true
 		}
 		r.report(o, r.window.Accept())
-		r.stuckSince = now
+		r.stuckSince, r.takenAt = now, r.takenAt[1:]
 	}
 	return Outcome{}, false
 }

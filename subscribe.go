@@ -120,7 +120,7 @@ func (r *Reader) read(none func()) ([]Update, error) {
 	time.Sleep(rest)
 	updates := make([]Update, len(found))
 	for i, u := range found {
-		updates[i] = Update{Cursor(u.Cursor), u.Body, u.Recovered, Cursor(u.Origin)}
+		updates[i] = Update{Cursor(u.Cursor), u.Body, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time}
 	}
 	r.after = updates[len(updates)-1].Cursor
 	return updates, nil

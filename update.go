@@ -3,6 +3,7 @@ package tidecast
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tidecast/internal/protocol/ledger"
 )
@@ -18,6 +19,11 @@ type Update struct {
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
 	// and for one that was recovered into a log of format 1.
 	Origin Cursor
+	// Urgent says that it was published as an order or an alarm.
+	Urgent bool
+	// Time is when the post took the update in, by the post's own clock. It is zero for an update that
+	// was stored before updates had times. Order comes from Place, never from Time.
+	Time time.Time
 }
 
 // Place is where the update belongs in the order of publication. Where updates replace each other, keep

@@ -27,6 +27,7 @@ import (
 type publishOptions struct {
 	files    []string
 	base64   bool
+	urgent   bool
 	key      string
 	patience time.Duration
 }
@@ -44,6 +45,7 @@ offered again in order, and is never published twice.`,
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.files, "file", nil, "publish this whole `file` as one update (- is standard input); repeat for more")
 	flags.BoolVar(&options.base64, "base64", false, "the lines of standard input are base64")
+	flags.BoolVar(&options.urgent, "urgent", false, "go ahead of the updates that are waiting, and show as urgent: for orders and alarms")
 	flags.StringVar(&options.key, "key", "", "`name` this input, so that running the command again publishes nothing twice")
 	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
@@ -85,7 +87,7 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	var trouble string
 	err = node.Publish(ctx, tidecast.Stream{
-		Publisher: tidecast.Publisher{Name: p.name}, Bodies: bodies, Patience: p.patience,
+		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent}, Bodies: bodies, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)

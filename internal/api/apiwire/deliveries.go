@@ -4,21 +4,30 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"tidecast"
 )
 
-// Framed2 is the Framed format of deliveries with two additions, which a reader of Framed would misread.
-const Framed2 Format = "framed2"
+// Later formats of deliveries. Each has additions that a reader of the one before would misread.
+const (
+	// Framed2 adds origins and heartbeats to Framed.
+	Framed2 Format = "framed2"
+	// Framed3 adds urgency and times to Framed2.
+	Framed3 Format = "framed3"
+)
 
-// A delivery is: flags u8 | site [16] | place | origin, if flagged | frame. A place, and an origin, is:
-// term u32 | nonce u64 | seq u64.
+// A delivery is: flags u8 | site [16] | place | origin, if flagged | time, if flagged | frame. A place, and
+// an origin, is: term u32 | nonce u64 | seq u64. A time is an i64 of milliseconds since 1970.
 const (
 	placeSize      = 4 + 8 + 8
+	timeSize       = 8
 	deliveryHeader = 1 + 16 + placeSize
 	recoveredFlag  = 1
-	originFlag     = 2 // only in Framed2
-	// Heartbeat is a byte by itself between deliveries, only in Framed2.
+	originFlag     = 2
+	urgentFlag     = 4
+	timeFlag       = 8
+	// Heartbeat is a byte by itself between deliveries.
 	Heartbeat = 128
 )
 
@@ -30,6 +39,12 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 
 // AppendDelivery2 appends one delivery in the Framed2 format.
 func AppendDelivery2(out []byte, u tidecast.Update) []byte {
+	u.Urgent, u.Time = false, time.Time{}
+	return AppendDelivery3(out, u)
+}
+
+// AppendDelivery3 appends one delivery in the Framed3 format.
+func AppendDelivery3(out []byte, u tidecast.Update) []byte {
 	flags := len(out)
 	out = appendPlace(append(append(out, 0), u.Cursor.Site[:]...), u.Cursor)
 	if u.Recovered {
@@ -38,6 +53,13 @@ func AppendDelivery2(out []byte, u tidecast.Update) []byte {
 	if u.Origin != (tidecast.Cursor{}) {
 		out[flags] |= originFlag
 		out = appendPlace(out, u.Origin)
+	}
+	if u.Urgent {
+		out[flags] |= urgentFlag
+	}
+	if !u.Time.IsZero() {
+		out[flags] |= timeFlag
+		out = binary.BigEndian.AppendUint64(out, uint64(u.Time.UnixMilli()))
 	}
 	return AppendFrame(out, u.Body)
 }
@@ -55,13 +77,31 @@ func parsePlace(site, place []byte) (c tidecast.Cursor) {
 }
 
 func headerSize(flags byte) int {
+	size := deliveryHeader
 	if flags&originFlag != 0 {
-		return deliveryHeader + placeSize
+		size += placeSize
 	}
-	return deliveryHeader
+	if flags&timeFlag != 0 {
+		size += timeSize
+	}
+	return size
 }
 
-// DeliveryReader reads Framed or Framed2 deliveries in batches.
+func parseHeader(header []byte) tidecast.Update {
+	flags, site := header[0], header[1:]
+	u := tidecast.Update{
+		Cursor: parsePlace(site, header[deliveryHeader-placeSize:]), Recovered: flags&recoveredFlag != 0, Urgent: flags&urgentFlag != 0,
+	}
+	if flags&originFlag != 0 {
+		u.Origin = parsePlace(site, header[deliveryHeader:])
+	}
+	if flags&timeFlag != 0 {
+		u.Time = time.UnixMilli(int64(binary.BigEndian.Uint64(header[len(header)-timeSize:]))).UTC()
+	}
+	return u
+}
+
+// DeliveryReader reads deliveries of any framed format in batches.
 type DeliveryReader struct {
 	source  *bufio.Reader
 	updates []tidecast.Update
@@ -89,10 +129,7 @@ func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		u := tidecast.Update{Recovered: header[0]&recoveredFlag != 0, Cursor: parsePlace(header[1:], header[deliveryHeader-placeSize:])}
-		if len(header) > deliveryHeader {
-			u.Origin = parsePlace(header[1:], header[deliveryHeader:])
-		}
+		u := parseHeader(header)
 		_, _ = d.source.Discard(len(header)) // they are buffered
 		start := len(d.bodies)
 		if d.bodies, err = readFrame(d.source, d.bodies); err != nil {

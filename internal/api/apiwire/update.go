@@ -1,6 +1,7 @@
 package apiwire
 
 import (
+	"time"
 	"unicode/utf8"
 
 	"tidecast"
@@ -14,11 +15,13 @@ type Update struct {
 	Base64    []byte          `json:"base64,omitzero"`
 	Recovered bool            `json:"recovered,omitzero"`
 	Origin    tidecast.Cursor `json:"origin,omitzero"`
+	Urgent    bool            `json:"urgent,omitzero"`
+	Time      time.Time       `json:"time,omitzero"`
 }
 
 // NewUpdate prepares an update for the wire.
 func NewUpdate(u tidecast.Update) Update {
-	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin}
+	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC()}
 	if utf8.Valid(u.Body) {
 		update.Text = new(string(u.Body))
 	} else {

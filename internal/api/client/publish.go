@@ -37,6 +37,7 @@ func (c *Client) Publish(ctx context.Context, stream Stream) error {
 	}
 	return stream.Run(ctx, func(from tidecast.Publisher) tidecast.Pipeline {
 		p := newPipeline(silence)
+		p.client = c
 		p.workers.Go(func() {
 			setback := tidecast.Outcome{Verdict: tidecast.Refused}
 			if err := p.exchange(c, from); err != nil {
@@ -53,6 +54,7 @@ func (c *Client) Publish(ctx context.Context, stream Stream) error {
 // pipeline is one request to /v1/updates/stream.
 type pipeline struct {
 	*mailbox.Box[tidecast.Outcome]
+	client  *Client
 	bodies  *mailbox.Box[[]byte]
 	life    context.Context
 	stop    context.CancelCauseFunc
@@ -77,6 +79,13 @@ func (p *pipeline) Send(bodies [][]byte) {
 	p.bodies.Put(bodies...)
 }
 
+// ReportWait uses a connection of its own, since on the stream's it would queue behind the updates that it tells of.
+// It outlives a pipeline that is refused at once. A report that is lost is made good by the next.
+func (p *pipeline) ReportWait(waited time.Duration) {
+	path := fmt.Sprintf("/v1/waiting?waited_s=%.3f", waited.Seconds())
+	go func() { _ = p.client.ask(context.Background(), http.MethodPost, path, nil, new(struct{})) }()
+}
+
 func (p *pipeline) Close() {
 	p.stop(nil)
 	p.workers.Wait()
@@ -88,7 +97,7 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) error {
 	p.workers.Go(func() { requestWriter.CloseWithError(p.write(requestWriter)) })
 	defer func() { _ = request.Close() }()
 
-	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d", url.QueryEscape(from.Name), from.Sent)
+	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d&urgent=%t", url.QueryEscape(from.Name), from.Sent, from.Urgent)
 	answer, err := c.open(p.life, http.MethodPost, path, request)
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func (c *Client) follow(ctx context.Context, after tidecast.Cursor, deliver func
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
-	answer, err := c.open(ctx, http.MethodGet, "/v1/updates?format=framed2&after="+after.String(), nil)
+	answer, err := c.open(ctx, http.MethodGet, "/v1/updates?format=framed3&after="+after.String(), nil)
 	if frozen.Stop(); err != nil {
 		return err
 	}

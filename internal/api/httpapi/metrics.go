@@ -47,6 +47,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	add("accepting", "1 while an update offered here could be accepted.", oneIf(s.Accepting))
 	add("term", "The post's term, which rises each time a post starts.", float64(s.Term))
 	add("waiting_offers", "Offers that the post has yet to take in.", float64(s.Waiting))
+	add("post_wait_seconds", "How long the oldest offer that the post knows of has waited, as last heard.", s.PostWait)
 	add("stranded_branches", "Branches whose updates are still to be published again.", float64(s.Stranded))
 	add("log_bytes", "The log's size on disk.", float64(s.LogBytes))
 	add("disk_trouble", "1 while the disk is full or failing.", oneIf(s.DiskTrouble != ""))

@@ -17,6 +17,7 @@ import (
 const (
 	maxBatchBytes   = 16 << 20
 	maxBatchUpdates = 16384
+	longestWait     = 365 * 24 * time.Hour
 )
 
 func bodyFormat(r *http.Request) apiwire.Format {
@@ -78,7 +79,11 @@ func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte) (code int, _ []tidecast.Outcome) {
 	key, drawn := idempotencyKey(w, r)
 	giveUpAt, last := time.Now().Add(keylessPatience), len(bodies)-1
-	outcomes, _ := s.node.PublishMany(r.Context(), key, bodies)
+	attempt := s.node.PublishMany
+	if isUrgent(r) {
+		attempt = s.node.PublishManyUrgent
+	}
+	outcomes, _ := attempt(r.Context(), key, bodies)
 	if !drawn {
 		return codeFor(w, outcomes[last]), outcomes
 	}
@@ -88,7 +93,7 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte
 		case <-time.After(outcomes[last].RetryAfter):
 		case <-r.Context().Done():
 		}
-		again, _ := s.node.PublishMany(r.Context(), key, bodies)
+		again, _ := attempt(r.Context(), key, bodies)
 		for i, o := range again {
 			if outcomes[i].Verdict == tidecast.Unknown && o.Verdict == tidecast.Refused {
 				o.Verdict = tidecast.Unknown // a refusal cannot take back an earlier attempt
@@ -102,6 +107,18 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte
 		code, outcomes[i] = withoutKey(0, o, taken)
 	}
 	return cmp.Or(code, codeFor(w, outcomes[last])), outcomes
+}
+
+// reportWait hears how long the oldest update that a publisher still holds has waited.
+func (s *Server) reportWait(w http.ResponseWriter, r *http.Request) {
+	text := r.URL.Query().Get("waited_s")
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(seconds >= 0 && seconds <= longestWait.Seconds()) {
+		refuse(w, fmt.Errorf("waited_s is %.40q: want a number of seconds, from 0 to a year's", text))
+		return
+	}
+	s.node.ReportWait(time.Duration(seconds * float64(time.Second)))
+	reply(w, http.StatusOK, struct{}{})
 }
 
 func readBatch(r io.Reader, format apiwire.Format) (bodies [][]byte, _ error) {

@@ -47,6 +47,9 @@ func checkQuery(r *http.Request, parameters []string) error {
 			return fmt.Errorf("%.40q is no parameter of this request, which takes %s", name, cmp.Or(strings.Join(parameters, ", "), "none"))
 		}
 	}
+	if _, err := strconv.ParseBool(query.Get("urgent")); query.Has("urgent") && err != nil {
+		return fmt.Errorf("urgent is %.40q: want urgent=true or urgent=false", query.Get("urgent"))
+	}
 	return nil
 }
 
@@ -60,6 +63,12 @@ func checkBody(r *http.Request, limit int64) error {
 		return errors.New("the body must not be a form: send the bytes alone, as curl's --data-binary does")
 	}
 	return nil
+}
+
+// isUrgent is for a request that has passed checkQuery.
+func isUrgent(r *http.Request) bool {
+	urgent, _ := strconv.ParseBool(r.URL.Query().Get("urgent"))
+	return urgent
 }
 
 // number reads a query parameter.

@@ -28,6 +28,7 @@ var encodings = map[apiwire.Format]encoding{
 	"":              {"text/event-stream", appendUpdateEvent, []byte(":\n\n")},
 	apiwire.Framed:  {"application/octet-stream", apiwire.AppendDelivery, nil},
 	apiwire.Framed2: {"application/octet-stream", apiwire.AppendDelivery2, []byte{apiwire.Heartbeat}},
+	apiwire.Framed3: {"application/octet-stream", apiwire.AppendDelivery3, []byte{apiwire.Heartbeat}},
 }
 
 // subscribe streams updates as Server-Sent Events, or framed. It holds one batch at a time, so a
@@ -38,7 +39,7 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	format := apiwire.Format(r.URL.Query().Get("format"))
 	encoding, known := encodings[format]
 	if !known {
-		err = fmt.Errorf("format is %.40q: leave it out for events, or ask for %s", format, apiwire.Framed2)
+		err = fmt.Errorf("format is %.40q: leave it out for events, or ask for %s", format, apiwire.Framed3)
 	}
 	if err = cmp.Or(err, countErr); err != nil {
 		fail(w, http.StatusBadRequest, err)

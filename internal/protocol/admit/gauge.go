@@ -220,7 +220,7 @@ func (g *Gauge) follow(now time.Duration) {
 			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || secondsBetween(own.Stamp, nearest.Stamp) > awayAfter.Seconds()
 			g.stampedAt, own.CatchingUp = now, own.CatchingUp || g.catchUp.away // those that follow must not think it current
 		}
-		own.Stamp, own.Head = nearest.Stamp, max(nearest.Head, own.Prefix)
+		own.Stamp, own.Head, own.PostWait = nearest.Stamp, max(nearest.Head, own.Prefix), nearest.PostWait
 		own.Pace, own.Patience, own.MinRate, own.HoldingBack = nearest.Pace, nearest.Patience, nearest.MinRate, nearest.HoldingBack
 		own.Changed, own.ChangedHead = min(own.Changed, own.Stamp), min(own.ChangedHead, own.Head)
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	Primitives seal.Primitives
 	// Room is for the reports that people read at the post. It may be nil.
 	Room Room
+	// PostWait says how long the oldest offer has waited, for the post to tell every tablet. It may be nil.
+	PostWait func(now time.Duration) time.Duration
 }
 
 // Counters are a node's running totals.
@@ -73,6 +75,7 @@ type Node struct {
 	view    schedule.View
 	gauge   *admit.Gauge
 	pacer   *admit.Pacer
+	waited  func(now time.Duration) time.Duration
 	cushion link.Cushion
 	shortBy int // bytes that the ledger's packets lack, if they stand in for full ones
 	bans    map[site.ID]ban
@@ -106,6 +109,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		view:    schedule.View{Links: make([]schedule.LinkView, config.MaxLinks)},
 		gauge:   admit.NewGauge(now, identity.ID, config.MaxLinks),
 		pacer:   admit.NewPacer(now, config.MinRate),
+		waited:  config.PostWait,
 		bans:    map[site.ID]ban{},
 		ports:   make([]*port, config.MaxLinks),
 		frame:   make([]byte, 0, radio.MaxFrame),

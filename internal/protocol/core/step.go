@@ -117,4 +117,7 @@ func (n *Node) review(leads bool) {
 	if leads {
 		n.pacer.Update(n.now, &n.gauge.Pulse, total)
 	}
+	if leads && n.waited != nil {
+		n.gauge.Pulse.PostWait = n.waited(n.now).Seconds()
+	}
 }

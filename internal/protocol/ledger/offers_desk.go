@@ -101,7 +101,7 @@ func (d *desk) busy(reason string) Outcome {
 // Offer hands an update to the post. It waits briefly for Admit, or is refused.
 func (l *offers) Offer(now time.Duration, offer Offer) {
 	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed}
-	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Body: offer.Body}
+	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}
 	p := l.post
 	switch {
 	case len(t.Body) > packet.MaxUpdate:

@@ -14,6 +14,8 @@ const (
 	returnTime = 3 * time.Second
 	// maxSetbacks bounds Intake.setbacks.
 	maxSetbacks = 64
+	// reportLife is how many seconds a publisher's report of its own wait counts. Publishers repeat it each second.
+	reportLife = 3
 )
 
 // Post is the part of a ledger that publishers use.
@@ -31,6 +33,7 @@ type Intake struct {
 
 	paused   []*Pipeline
 	setbacks map[ledger.PublisherID]setback
+	reports  [reportLife]waitReport // the longest of each recent second
 }
 
 // setback is what a publisher was told to offer again.
@@ -87,10 +90,20 @@ func (in *Intake) Deadline() time.Duration {
 	return next
 }
 
+type waitReport struct{ second, waited time.Duration }
+
+// ReportWait takes a publisher's word that it holds an update which has waited that long.
+func (in *Intake) ReportWait(now, waited time.Duration) {
+	second := now / time.Second
+	if r := &in.reports[second%reportLife]; r.second != second || waited > r.waited {
+		*r = waitReport{second, waited}
+	}
+}
+
 // Backlog is what publishers have sent and the post has not taken in.
 type Backlog struct {
 	Updates int
-	// Oldest is the longest that one has waited, from its first sending.
+	// Oldest is the longest that one has waited, from its first sending or as its publisher reports.
 	Oldest time.Duration
 	// More says that a publisher's window is full, so that more may wait unseen behind it.
 	More bool
@@ -115,6 +128,11 @@ func (in *Intake) Backlog(now time.Duration) (b Backlog) {
 	for _, s := range in.setbacks {
 		if now < s.until {
 			b.add(len(s.first), now-s.first[0], s.full)
+		}
+	}
+	for _, r := range in.reports {
+		if now/time.Second-r.second < reportLife {
+			b.Oldest = max(b.Oldest, r.waited)
 		}
 	}
 	return b

@@ -15,6 +15,7 @@ const (
 	pulseChanged
 	pulseCeiling
 	pulseWorst
+	pulsePostWait
 )
 
 // Pulse.Changed travels as its age in units of changeUnit, with its head. From oldestChange on, it arrives as 0.
@@ -28,6 +29,7 @@ type Pulse struct {
 	Pace        float64 // the rate that links are to plan for
 	Patience    float64 // the share of their usual wait that links are to allow another way round a loop
 	MinRate     float64 // tablets slower than this may fall behind
+	PostWait    float64 // seconds that the oldest offer known to the post has waited
 	HoldingBack bool
 
 	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
@@ -71,6 +73,7 @@ const (
 	patienceUnit  = 1.0 / 16
 	queueUnit     = 1.0 / 64
 	shortfallUnit = 1.0 / 1024
+	waitUnit      = 1.0 / 2
 )
 
 // Append appends the pulse as it travels.
@@ -78,10 +81,14 @@ func (p *Pulse) Append(b []byte) []byte {
 	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
 	changed, ceiling := p.Changed > 0 && changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|flagIf(p.Impaired, pulseImpaired)|
-		flagIf(p.MinRate > 0, pulseMinRate)|flagIf(changed, pulseChanged)|flagIf(ceiling, pulseCeiling)|flagIf(p.HasWorst, pulseWorst))
+		flagIf(p.MinRate > 0, pulseMinRate)|flagIf(changed, pulseChanged)|flagIf(ceiling, pulseCeiling)|flagIf(p.HasWorst, pulseWorst)|
+		flagIf(p.PostWait >= waitUnit, pulsePostWait))
 	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), uint64(p.Patience/patienceUnit), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
+	}
+	if p.PostWait >= waitUnit {
+		b = appendNumbers(b, uint64(p.PostWait/waitUnit))
 	}
 	if changed {
 		b = appendNumbers(b, changeAge, before(p.Head/changeUnit, p.ChangedHead/changeUnit))
@@ -106,6 +113,9 @@ func (p *Pulse) read(r *Reader) {
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
 	if flags&pulseMinRate != 0 {
 		p.MinRate = toRate(r.Uvarint())
+	}
+	if flags&pulsePostWait != 0 {
+		p.PostWait = float64(r.Uvarint()) * waitUnit
 	}
 	if flags&pulseChanged != 0 {
 		p.Changed = before(p.Stamp/changeUnit, r.Uvarint()) * changeUnit
