@@ -3,8 +3,7 @@ package tidecast
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/publish"
@@ -38,7 +37,6 @@ func (n *Node) Overview() (*Overview, error) {
 
 // room looks at the disk that holds the node's folder.
 func (n *Node) room() (free int64, known bool) {
-	var disk unix.Statfs_t
-	err := unix.Statfs(n.dir, &disk)
-	return int64(disk.Bavail * uint64(disk.Bsize)), err == nil
+	free, size := vfs.Space(n.dir)
+	return free, size > 0
 }

@@ -8,14 +8,21 @@ type Sized interface {
 	Space() (free, size int64)
 }
 
-// Space implements Sized.
-func (f *Folder) Space() (free, size int64) {
+// Space is Sized.Space for the disk that holds a path.
+func Space(path string) (free, size int64) {
 	var disk unix.Statfs_t
-	if unix.Statfs(f.path, &disk) != nil {
+	if unix.Statfs(path, &disk) != nil {
 		return 0, 0
 	}
-	return int64(disk.Bavail * uint64(disk.Bsize)), int64(disk.Blocks * uint64(disk.Bsize))
+	return spaceOf(&disk)
 }
+
+func spaceOf(disk *unix.Statfs_t) (free, size int64) {
+	return int64(disk.Bavail) * blockSize(disk), int64(disk.Blocks) * blockSize(disk)
+}
+
+// Space implements Sized.
+func (f *Folder) Space() (free, size int64) { return Space(f.path) }
 
 // Space implements Sized.
 func (s *Sim) Space() (free, size int64) {

@@ -36,7 +36,7 @@ func (l *replica) openKeys() {
 	if l.me.IsPost() {
 		l.keys.appointment = l.me.Post.Appointment
 	}
-	l.facts.terms.Void = l.void
+	l.facts.terms.Void, l.facts.terms.Withheld = l.void, l.void
 }
 
 // applyAuthority takes a fact about who may be the post, and reports whether it is a true one.

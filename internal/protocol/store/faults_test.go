@@ -281,3 +281,40 @@ func TestAStalledDiskShedsAndSaysSo(t *testing.T) {
 	must(t, r.Err())
 	equal(t, "the first wanted packet", r.Missing(0), 0)
 }
+
+func TestALogFoundOnAReadOnlyDiskIsSyncedOnceThatIsWritable(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(0, testSegment+10, 0)
+	must(t, r.sync())
+	r.sim.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			return nil
+		}
+		return syscall.EROFS
+	})
+	r.reopen()
+	if r.wait(5 * time.Second); r.Err() == nil || r.Unsynced(0) != 0 {
+		t.Fatalf("it has synced %d packets, with the error %v", r.Unsynced(0), r.Err())
+	}
+	r.sim.SetFault(nil)
+	if r.wait(2 * time.Second); r.Err() != nil || r.Unsynced(0) != testSegment+10 {
+		t.Errorf("it has synced %d packets, with the error %v", r.Unsynced(0), r.Err())
+	}
+}
+
+func TestALogThatRefusesPacketsStillTrimsAndCatchesUpLater(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(0, 2*testSegment, 0)
+	must(t, r.sync())
+	why, used := errors.New("no room"), r.sim.Used()
+	r.Refuse(why)
+	r.fill(2*testSegment, 3*testSegment, 0)
+	r.Trim(r.now, 0, true)
+	if r.wait(5 * time.Second); !errors.Is(r.Err(), why) || r.sim.Used() >= used || r.Read(2*testSegment, nil) == nil {
+		t.Fatalf("it went from %d bytes to %d, with the error %v", used, r.sim.Used(), r.Err())
+	}
+	r.Refuse(nil)
+	if r.wait(2 * time.Second); r.Err() != nil || r.Unsynced(testSegment) != 3*testSegment {
+		t.Errorf("it has synced up to %d, with the error %v", r.Unsynced(testSegment), r.Err())
+	}
+}

@@ -78,7 +78,10 @@ func (l *Log) flush() {
 // gather copies out what is dirty, since the loop goes on changing memory while the job runs. After
 // a failure it takes one chunk only: a full disk is asked often, and must be cheap to ask.
 func (l *Log) gather(buffer *[]byte) *batch {
-	b := &batch{trimmed: l.trimmed, erase: l.erase, waiting: l.waiting, awaited: len(l.waiting) > 0, freeing: l.freeing}
+	b := &batch{
+		trimmed: l.trimmed, erase: l.erase, unproven: l.unproven, refusal: l.refusal,
+		waiting: l.waiting, awaited: len(l.waiting) > 0, freeing: l.freeing,
+	}
 	l.erase, l.waiting, l.freeing = nil, nil, 0
 	var dirty []*chunk
 	for _, c := range l.memory.order {
@@ -116,10 +119,12 @@ func (l *Log) flushed(now time.Duration, b *batch, err error) {
 		} else {
 			for run := range c.runs(c.writing) {
 				l.synced.add(run)
-				l.unproven = nil
 			}
 		}
 		c.writing = 0
+	}
+	if err == nil {
+		l.unproven = nil
 	}
 	switch {
 	case err != nil:
@@ -154,7 +159,7 @@ func (l *Log) caughtUp(b *batch, now time.Duration) (err error) {
 	if len(l.waiting) > 0 {
 		l.flushAt = now
 	}
-	l.err, l.backoff = l.unproven, 0
+	l.err, l.backoff = nil, 0
 	l.memory.shrink()
 	return err
 }

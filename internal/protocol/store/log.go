@@ -29,7 +29,8 @@ type Log struct {
 	lost     spans  // synced, and then failed to read; see Reread
 	revision uint64
 	damaged  uint64
-	unproven error // why Open could not sync what it found; nil once any packet has been synced
+	unproven spans // segments that Open found on a read-only disk, and that no job has synced since
+	refusal  error // see Refuse
 
 	erase   spans  // ranges that the next job clears from the disk
 	freeing int64  // bytes of those that were trimmed
@@ -182,7 +183,7 @@ func (l *Log) End() uint64 { return l.held.end() }
 
 // Unsynced is the first packet at or after from that is not durable here.
 func (l *Log) Unsynced(from uint64) uint64 {
-	if l.unproven != nil {
+	if len(l.unproven) > 0 {
 		return from
 	}
 	return l.synced.gap(from)
@@ -197,6 +198,9 @@ func (l *Log) Revision() uint64 { return l.revision }
 // Err says why the disk is not taking packets, or is nil. Meanwhile the log keeps the most recent in
 // memory, sheds the rest, and retries by itself.
 func (l *Log) Err() error { return l.err }
+
+// Refuse has the log store no more packets, as if the disk failed with that error. Nil ends it.
+func (l *Log) Refuse(why error) { l.refusal = why }
 
 // Room is how many more consecutive packets Put can take without shedding any.
 func (l *Log) Room() int { return max(0, maxChunks-1-l.memory.unsyncedChunks()) * chunkPackets }

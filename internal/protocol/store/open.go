@@ -46,7 +46,7 @@ func Open(now time.Duration, config Config) (*Log, error) {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	l.scrub.begin(now, l.End())
-	if err := cmp.Or(l.unproven, l.writer.writeHeader(w.trimmed)); err != nil {
+	if err := cmp.Or(l.err, l.writer.writeHeader(w.trimmed)); err != nil {
 		l.failed(now, err)
 	}
 	return l, nil
@@ -104,8 +104,11 @@ func (l *Log) surveySegment(file vfs.File, segment span) (spans, error) {
 	if size == l.sealedSize() {
 		return spans{segment}, nil
 	}
-	if l.unproven = cmp.Or(persist(file.Sync), l.unproven); unlessReadOnly(l.unproven) != nil {
-		return nil, l.unproven
+	if err := persist(file.Sync); unlessReadOnly(err) != nil {
+		return nil, err
+	} else if err != nil {
+		l.err = err
+		l.unproven.add(segment)
 	}
 	found := l.intact(file, segment.overlap(span{0, segment.from + uint64(size/l.bytes(1))}))
 	if found.covers(segment) {

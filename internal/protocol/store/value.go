@@ -23,7 +23,8 @@ var ErrDamaged = errors.New("damaged on disk")
 const (
 	cellHeader  = 16
 	cells       = 4
-	leastCell   = 2048 // a generation's pair then has a page to itself
+	leastCell   = 2048     // a generation's pair then has a page to itself
+	mostCell    = 32 << 20 // holds the revocations of the largest roster
 	valueSuffix = ".state"
 )
 
@@ -100,33 +101,41 @@ func cellSum(cellSize int, covered []byte) uint32 {
 	return crc32.Update(uint32(cellSize), castagnoli, covered)
 }
 
+// load reads a cell at a time, and only as far as its data goes, since the file's length may be damaged too.
 func (f *valueFile) load() (data []byte, err error) {
-	var whole []byte
 	err = withFile(f.folder, f.name, false, func(file vfs.File) error {
-		size, err := file.Size()
-		if err != nil || size == 0 {
-			return err
+		length, err := file.Size()
+		size := length / cells
+		for i := int64(0); err == nil && i < cells && cellHeader <= size && size <= mostCell; i++ {
+			var cell []byte
+			if cell, err = readCell(file, i*size, size); cell != nil && binary.LittleEndian.Uint64(cell[4:]) > f.generation {
+				f.generation, f.cellSize, data = binary.LittleEndian.Uint64(cell[4:]), int(size), cell[cellHeader:]
+			}
 		}
-		whole = make([]byte, size)
-		_, err = file.ReadAt(whole, 0)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	size := len(whole) / cells
-	for i := 0; i < cells && size >= cellHeader; i++ {
-		cell := whole[i*size:][:size]
-		generation := binary.LittleEndian.Uint64(cell[4:])
-		end := cellHeader + int64(binary.LittleEndian.Uint32(cell[12:]))
-		if end <= int64(size) && generation > f.generation && binary.LittleEndian.Uint32(cell) == cellSum(size, cell[4:end]) {
-			f.generation, f.cellSize, data = generation, size, cell[cellHeader:end:end]
-		}
-	}
 	if data == nil {
 		return nil, fmt.Errorf("%s is %w", f.name, ErrDamaged)
 	}
 	return data, nil
+}
+
+// readCell returns nil for a cell that is not valid.
+func readCell(file vfs.File, offset, size int64) ([]byte, error) {
+	var header [cellHeader]byte
+	_, err := file.ReadAt(header[:], offset)
+	end := cellHeader + int64(binary.LittleEndian.Uint32(header[12:]))
+	if err != nil || end > size {
+		return nil, err
+	}
+	cell := make([]byte, end)
+	if _, err := file.ReadAt(cell, offset); err != nil || binary.LittleEndian.Uint32(cell) != cellSum(int(size), cell[4:]) {
+		return nil, err
+	}
+	return cell, nil
 }
 
 func (f *valueFile) save(data []byte) (err error) {
@@ -167,6 +176,9 @@ func (f *valueFile) replace(data []byte) error {
 	size := leastCell
 	for size < cellHeader+len(data) {
 		size *= 2
+	}
+	if size > mostCell {
+		return fmt.Errorf("%s cannot hold %d bytes", f.name, len(data))
 	}
 	cell, offset := f.encode(data, size)
 	whole := make([]byte, cells*size)

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"testing"
 	"time"
 
@@ -97,4 +98,26 @@ func TestSetsShareASyncAndNeedNoSpace(t *testing.T) {
 	equal(t, "the number of syncs", sim.Syncs()-before, 2)
 	_, got := openValue(t, sim)
 	equal(t, "the value", got[0], 49)
+}
+
+func TestAValueWithADamagedLengthTakesLittleMemory(t *testing.T) {
+	for _, length := range []int64{3, cells*leastCell + cells, cells * mostCell, 1 << 40} {
+		folder, err := vfs.OpenFolder(t.TempDir())
+		must(t, err)
+		must(t, (&valueFile{folder: folder, name: "v" + valueSuffix}).save([]byte("old")))
+		must(t, withFile(folder, "v"+valueSuffix, false, func(file vfs.File) error { return file.Truncate(length) }))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		disk := &queue{}
+		value, _, err := OpenValue(folder, disk, "v")
+		if runtime.ReadMemStats(&after); !errors.Is(err, ErrDamaged) || after.TotalAlloc-before.TotalAlloc > mostCell {
+			t.Fatalf("a file of %d bytes took %d to read, and gave %v", length, after.TotalAlloc-before.TotalAlloc, err)
+		}
+		value.Set([]byte("new"), nil)
+		disk.drain()
+		if _, data, err := OpenValue(folder, disk, "v"); err != nil || string(data) != "new" {
+			t.Errorf("set again, it reads %q, %v", data, err)
+		}
+		must(t, folder.Close())
+	}
 }

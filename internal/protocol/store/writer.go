@@ -12,6 +12,8 @@ import (
 type batch struct {
 	trimmed  uint64
 	erase    spans
+	unproven spans // segments to sync as they are
+	refusal  error // is the result, if there are packets to write
 	packets  spans
 	slots    []byte // those packets' slots, end to end
 	complete spans  // segments that this fills
@@ -39,6 +41,12 @@ func (w *writer) commit(b *batch) error {
 	if err := errors.Join(w.writeHeader(b.trimmed), w.eraseAll(b.erase)); err != nil {
 		return err
 	}
+	if err := w.syncAll(b.unproven); err != nil {
+		return err
+	}
+	if b.refusal != nil && len(b.packets) > 0 {
+		return b.refusal
+	}
 	rest := b.slots
 	for next := b.packets.next(0); !next.empty(); {
 		segment := w.segment(next.from)
@@ -64,6 +72,18 @@ func (w *writer) commit(b *batch) error {
 		}
 	}
 	return nil
+}
+
+func (w *writer) syncAll(segments spans) error {
+	for s := segments.next(0); !s.empty(); s = segments.next(w.segment(s.from).to) {
+		if err := withFile(w.folder, w.name(s.from), false, vfs.File.Sync); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if len(segments) == 0 {
+		return nil
+	}
+	return w.folder.SyncDir()
 }
 
 func (w *writer) writeHeader(trimmed uint64) error {

@@ -23,6 +23,8 @@ type Tree struct {
 	newest  *Term
 	// Void, if set, tells which terms may be ancestors but never the Newest. Call Review when it changes.
 	Void func(packet.Term) bool
+	// Withheld tells which void terms' updates are not to be published again.
+	Withheld func(packet.Term) bool
 }
 
 // Add takes an opening that the post signed, in any order.

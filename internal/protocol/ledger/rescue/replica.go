@@ -62,7 +62,7 @@ func (s *Shelf) parsed(n uint64) (packet.Packet, bool) {
 
 // rescuable reports whether a stretch is outside the node's history, and can be verified.
 func (s *Shelf) rescuable(run stretch.Stretch) bool {
-	return s.replica.Term() != nil && s.terms.Find(run.Branch) != nil && !s.terms.Void(run.Branch) && s.shared(run.Branch, run.To) < run.To
+	return s.replica.Term() != nil && s.terms.Find(run.Branch) != nil && !s.terms.Withheld(run.Branch) && s.shared(run.Branch, run.To) < run.To
 }
 
 // Stranded counts the branches that the post is publishing again, or that another node is keeping for it.

@@ -12,7 +12,7 @@ import (
 func (s *Shelf) standing() stretch.Set {
 	var all []stretch.Stretch
 	for _, run := range s.Held() {
-		for s.terms.Void(run.Branch) && run.From < run.To {
+		for s.terms.Withheld(run.Branch) && run.From < run.To {
 			if term := s.terms.Find(run.Branch); term != nil {
 				run.Branch, run.To = term.Parent, min(run.To, term.First)
 			} else {
@@ -30,7 +30,7 @@ func (s *Shelf) standing() stretch.Set {
 func (s *Shelf) shelved(branch packet.Term, n uint64) []byte {
 	raw := s.Read(branch, n)
 	for term := range s.branchTerms {
-		if raw == nil && s.terms.Void(term) && s.terms.Reach(s.terms.Find(branch), term, n+1) > n {
+		if raw == nil && s.terms.Withheld(term) && s.terms.Reach(s.terms.Find(branch), term, n+1) > n {
 			raw = s.Read(term, n)
 		}
 	}

@@ -1,0 +1,14 @@
+package vfs
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestSpaceIsCountedInFragments(t *testing.T) {
+	free, size := spaceOf(&unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096, Blocks: 1000, Bavail: 10})
+	if free != 10*4096 || size != 1000*4096 {
+		t.Errorf("%d bytes of %d are free", free, size)
+	}
+}

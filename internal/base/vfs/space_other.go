@@ -1,0 +1,7 @@
+//go:build !linux
+
+package vfs
+
+import "golang.org/x/sys/unix"
+
+func blockSize(disk *unix.Statfs_t) int64 { return int64(disk.Bsize) }
