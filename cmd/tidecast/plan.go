@@ -34,7 +34,7 @@ func newPlanCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan FILE",
 		Short: "Say whether a site can carry a rate, and propose relays",
-		Long: `Read named places in latitude and longitude, from CSV or GeoJSON. Say who is out of reach and where the
+		Long: `Read named places in latitude and longitude, from CSV, GPX, KML or GeoJSON. Say who is out of reach and where the
 narrowest cut is, propose the fewest relays that can be found, and try the whole in the simulator.
 Rates follow from distance alone: hills and buildings are not known. It exits 0 if it has a plan that works.`,
 		Example: "  tidecast plan places.csv --rate 300",
@@ -45,7 +45,7 @@ Rates follow from distance alone: hills and buildings are not known. It exits 0 
 	}
 	flags := cmd.Flags()
 	flags.Float64Var(&f.rate, "rate", 300, "`updates` of 1 KB a second")
-	flags.StringVar(&f.post, "post", "", "the post's `name` (default the place named \"post\" or \"command post\", or else the first)")
+	flags.StringVar(&f.post, "post", "", "the post's `name` (default the place that is called the command post, or else the first)")
 	flags.StringVar(&f.radio, "radio", "", "take the radio's range, loss and links from this `scenario`")
 	flags.StringVar(&f.out, "out", "plan", "`folder` for relays.geojson, scenario.yaml and report.html")
 	flags.BoolVar(&f.noTrial, "no-trial", false, "do not confirm the plan in the simulator")
@@ -53,11 +53,14 @@ Rates follow from distance alone: hills and buildings are not known. It exits 0 
 }
 
 func (f *planFlags) run(cmd *cobra.Command, path string) error {
-	p, err := f.survey(path)
+	p, notes, err := f.survey(path)
 	if err != nil {
 		return err
 	}
 	out := cmd.OutOrStdout()
+	for _, note := range notes {
+		fmt.Fprintln(out, note)
+	}
 	fmt.Fprint(out, p.Findings())
 	for trials, cut := 1, plan.Need(f.rate); ; trials, cut = trials+1, widerCut*max(cut, p.RelievedCut) {
 		if trials > 1 || !p.Enough() {
@@ -66,6 +69,7 @@ func (f *planFlags) run(cmd *cobra.Command, path string) error {
 			}
 			fmt.Fprint(out, "\n", p.Proposal())
 		}
+		fmt.Fprint(out, "\n", p.Risks())
 		s, err := f.save(p, filepath.Base(path))
 		if err != nil {
 			return err
@@ -87,26 +91,27 @@ func (f *planFlags) run(cmd *cobra.Command, path string) error {
 	}
 }
 
-func (f *planFlags) survey(path string) (*plan.Plan, error) {
+func (f *planFlags) survey(path string) (p *plan.Plan, notes []string, err error) {
 	if !(f.rate >= 1 && f.rate <= maxPlanRate) {
-		return nil, fmt.Errorf("--rate must be from 1 to %d", maxPlanRate)
+		return nil, nil, fmt.Errorf("--rate must be from 1 to %d", maxPlanRate)
 	}
-	all, err := places.Read(path, f.post)
+	file, err := places.Read(path, f.post)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, name := range []string{"relays.geojson", "scenario.yaml"} {
 		if written := filepath.Join(f.out, name); sameFile(written, path) || sameFile(written, f.radio) {
-			return nil, fmt.Errorf("%s would be overwritten: give another --out", written)
+			return nil, nil, fmt.Errorf("%s would be overwritten: give another --out", written)
 		}
 	}
 	model := scenario.New()
 	if f.radio != "" {
 		if model, err = scenario.Read(f.radio); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return plan.Survey(all, model.Radio, f.rate)
+	p, err = plan.Survey(file.Places, model.Radio, f.rate)
+	return p, file.Notes, err
 }
 
 func sameFile(a, b string) bool {

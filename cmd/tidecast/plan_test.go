@@ -24,12 +24,12 @@ func TestAPlanIsProposedSavedAndConfirmed(t *testing.T) {
 	if err := root.ExecuteContext(t.Context()); err != nil {
 		t.Fatalf("%v\n%s", err, &printed)
 	}
-	for _, want := range []string{"post at Hall", "Out of reach: Raft.", "With 1 relay,", "Relay 1: 51.507", "Confirmed in the simulator"} {
+	for _, want := range []string{"post at Hall", "Out of reach: Raft.", "With 1 relay,", "Relay 1: 51.507", "Losing Relay 1 cuts off Raft.", "Confirmed in the simulator"} {
 		if !strings.Contains(printed.String(), want) {
 			t.Errorf("%q is not in:\n%s", want, &printed)
 		}
 	}
-	if relays, err := places.Read(filepath.Join(out, "relays.geojson"), ""); err != nil || len(relays) != 1 {
+	if relays, err := places.Read(filepath.Join(out, "relays.geojson"), ""); err != nil || len(relays.Places) != 1 {
 		t.Errorf("the relays are %v, %v", relays, err)
 	}
 	if s, err := scenario.Read(filepath.Join(out, "scenario.yaml")); err != nil || s.NameOf(3) != "Relay 1" {

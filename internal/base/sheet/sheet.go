@@ -44,6 +44,16 @@ func Text(file io.Reader, what string) (string, error) {
 	return text, nil
 }
 
+// Explain adds the likely cause to an error that came of reading a text which was not UTF-8. Which
+// encoding it was cannot be told, so none is guessed.
+func Explain(err error, text string) error {
+	at := strings.IndexAny(text, "\ufffd\x00")
+	if err == nil || at < 0 {
+		return err
+	}
+	return fmt.Errorf("%w\nline %d is not UTF-8 text: in Excel, use Save As and choose \"CSV UTF-8\"", err, 1+strings.Count(text[:at], "\n"))
+}
+
 // Sheet is a table that has been read as far as its header. Its cells are cleaned as names are.
 type Sheet struct {
 	Header []string

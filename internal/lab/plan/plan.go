@@ -37,6 +37,8 @@ type Plan struct {
 	// Relays make the cut enough, and then it is at least RelievedCut. That is 0 if no relays were found that do.
 	Relays      []places.Place
 	RelievedCut float64
+
+	linked site // with the relays, if any
 }
 
 // Need is the narrowest cut with which a rate is promised.
@@ -52,21 +54,22 @@ func Survey(all []places.Place, radio scenario.Radio, rate float64) (*Plan, erro
 		return nil, err
 	}
 	whole := p.site(math.Inf(1))
-	reached := flow.New(len(all), whole.pairs).Component(0, nil)
-	slices.Sort(reached)
-	inReach := func(node int) bool { _, found := slices.BinarySearch(reached, node); return found }
+	inReach := whole.reached(whole.pairs)
+	var reached []int
 	for node := range all {
-		if !inReach(node) {
+		if inReach[node] {
+			reached = append(reached, node)
+		} else {
 			p.OutOfReach = append(p.OutOfReach, node)
 		}
 	}
 	if len(reached) == 1 {
 		return p, nil
 	}
-	s := whole.only(inReach)
+	s := whole.only(func(node int) bool { return inReach[node] })
 	s.need = flow.New(len(reached), s.pairs).MinCut(0).Capacity
 	s = s.linkedAfresh()
-	p.Narrowest.Capacity = s.Cut
+	p.linked, p.Narrowest.Capacity = s, s.Cut
 	for _, e := range s.crossing() {
 		p.Narrowest.Edges = append(p.Narrowest.Edges, flow.Edge{A: reached[e.A], B: reached[e.B], Capacity: e.Capacity})
 	}
@@ -103,7 +106,7 @@ func (p *Plan) Propose(cut float64) bool {
 	for _, place := range p.Places {
 		taken[names.FolderName(place.Name)] = true
 	}
-	p.Relays, p.RelievedCut = nil, s.Cut
+	p.linked, p.Relays, p.RelievedCut = s, nil, s.Cut
 	for number, points := 1, s.points[len(p.Places):]; len(points) > 0; number++ {
 		relay := p.Places[0].At(points[0])
 		if relay.Name = fmt.Sprint("Relay ", number); !taken[names.FolderName(relay.Name)] {

@@ -53,6 +53,25 @@ func TestOneRelayIsProposedWhereOneWillDo(t *testing.T) {
 	}
 }
 
+func TestAPlanSaysWhatOneLossWouldDo(t *testing.T) {
+	for want, points := range map[string][]scenario.Point{
+		"Losing Relay 1 cuts off Boat 2, Boat 3.": {{0, 0}, {0, 100}, {1600, 0}, {1600, 100}},
+		// One link of 1,480 m is left, at 46 packets a second.
+		"Losing Relay 1 slows the site from 300 to about 39 updates": {{0, 0}, {-100, 0}, {1480, 0}, {1580, 0}},
+		"Losing Boat 1 cuts off Boat 2.":                             {{0, 0}, {0, 10}, {0, 1505}},
+		"keeps that rate if any one":                                 scattered(30, 500),
+	} {
+		rate := 300.0
+		if len(points) == 3 {
+			rate = 30
+		}
+		p := survey(t, rate, points...)
+		if !p.Enough() && !p.Propose(Need(rate)) || !strings.Contains(p.Risks(), want) {
+			t.Errorf("%q is not in:\n%s%s", want, p.Proposal(), p.Risks())
+		}
+	}
+}
+
 // The links that stand behind a proposal are checked here by a max-flow to every node.
 func TestProposalsHoldWithinTheSlots(t *testing.T) {
 	for _, metres := range []float64{7000, 12000, 20000} {
@@ -86,6 +105,7 @@ func BenchmarkPlanFor800(b *testing.B) {
 					b.Fatal("no plan")
 				}
 				b.ReportMetric(float64(len(p.Relays)), "relays")
+				b.ReportMetric(float64(len(p.Losses())), "losses")
 			}
 		})
 	}

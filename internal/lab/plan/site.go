@@ -84,6 +84,15 @@ func (s site) only(keep func(node int) bool) site {
 	return s
 }
 
+// reached marks the nodes that some pairs join to the post.
+func (s *site) reached(pairs []flow.Edge) []bool {
+	marks := make([]bool, len(s.points))
+	for _, node := range flow.New(len(s.points), pairs).Component(0, nil) {
+		marks[node] = true
+	}
+	return marks
+}
+
 func (s *site) chooser(work int) check.Chooser {
 	capacity := func(a, b int) float64 { return s.capacity(s.points[a], s.points[b]) }
 	return check.Chooser{Nodes: len(s.points), Slots: s.radio.MaxLinks, Pairs: s.pairs, Capacity: capacity, Enough: s.need, Work: work}

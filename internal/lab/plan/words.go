@@ -18,7 +18,8 @@ const placesNamed = 20
 // Findings says what the places can carry as they are.
 func (p *Plan) Findings() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d places, with the post at %s.\n\n", len(p.Places), p.Places[0].Name)
+	post := p.Places[0]
+	fmt.Fprintf(&text, "%d places, with the post at %s (latitude %.5f, longitude %.5f).\n\n", len(p.Places), post.Name, post.Lat, post.Lon)
 	switch cut := p.Narrowest.Capacity; {
 	case p.Enough():
 		fmt.Fprintf(&text, "The site can carry %g updates a second to every place, with no relay.\n", p.Rate)
@@ -47,12 +48,19 @@ func (p *Plan) Findings() string {
 func (p *Plan) some(nodes []int) string {
 	var names []string
 	for _, node := range nodes[:min(len(nodes), placesNamed)] {
-		names = append(names, p.Places[node].Name)
+		names = append(names, p.name(node))
 	}
 	if more := len(nodes) - len(names); more > 0 {
 		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), more)
 	}
 	return strings.Join(names, ", ")
+}
+
+func (p *Plan) name(node int) string {
+	if node < len(p.Places) {
+		return p.Places[node].Name
+	}
+	return p.Relays[node-len(p.Places)].Name
 }
 
 func metresBetween(a, b places.Place) float64 { return distance(scenario.Point{}, a.OffsetTo(b)) }
@@ -71,6 +79,30 @@ func (p *Plan) Proposal() string {
 		bearing := int(math.Round(math.Atan2(offset[0], offset[1])/(math.Pi/4))+8) % 8
 		fmt.Fprintf(&text, "  %s: %.6f, %.6f (%.0f m %s of %s)\n", relay.Name, relay.Lat, relay.Lon, metresBetween(nearest, relay),
 			strings.Fields("north north-east east south-east south south-west west north-west")[bearing], nearest.Name)
+	}
+	return text.String()
+}
+
+// Risks says what the loss of any one relay or tablet would do.
+func (p *Plan) Risks() string {
+	losses := p.Losses()
+	if len(losses) == 0 {
+		return "The site keeps that rate if any one tablet or relay stops.\n"
+	}
+	var text strings.Builder
+	text.WriteString("The site depends on each of these. Put a second tablet beside it, or have one ready:\n")
+	for _, loss := range losses[:min(len(losses), placesNamed)] {
+		var harms []string
+		if loss.CutOff != nil {
+			harms = append(harms, "cuts off "+p.some(loss.CutOff))
+		}
+		if loss.Cut > 0 && loss.Cut < Need(p.Rate) {
+			harms = append(harms, fmt.Sprintf("slows the site from %g to about %.0f updates a second", p.Rate, math.Floor(share*loss.Cut)))
+		}
+		fmt.Fprintf(&text, "  Losing %s %s.\n", p.name(loss.Node), cmp.Or(strings.Join(harms, ", and "), "leaves some tablets with no link"))
+	}
+	if more := len(losses) - placesNamed; more > 0 {
+		fmt.Fprintf(&text, "  Losing any of %d more does harm too, but no worse.\n", more)
 	}
 	return text.String()
 }

@@ -43,9 +43,9 @@ func (s *Scenario) readPlaces(top value, folder string) {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(folder, path)
 	}
-	all, err := places.Read(path, post)
+	file, err := places.Read(path, post)
 	if err == nil {
-		err = s.Place(all)
+		err = s.Place(file.Places)
 	}
 	if err != nil {
 		v.fail("places: %v", err)

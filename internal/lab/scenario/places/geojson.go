@@ -4,78 +4,130 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-
-	"tidecast/internal/base/site"
 )
 
-type collection struct {
-	Type     string    `json:"type"`
-	Features []feature `json:"features"`
+// object is any GeoJSON object: a collection, a feature or a geometry.
+type object struct {
+	Type        string          `json:"type"`
+	Features    []object        `json:"features,omitzero"`
+	ID          any             `json:"id,omitzero"`
+	Properties  any             `json:"properties,omitzero"`
+	Geometry    *object         `json:"geometry,omitzero"`
+	Geometries  []object        `json:"geometries,omitzero"`
+	Coordinates json.RawMessage `json:"coordinates,omitzero"`
+	CRS         struct {
+		Properties struct{ Name string }
+	} `json:"crs,omitzero"`
 }
 
-type feature struct {
-	Type       string         `json:"type"`
-	ID         any            `json:"id"`
-	Properties map[string]any `json:"properties"`
-	Geometry   struct {
-		Type        string          `json:"type"`
-		Coordinates json.RawMessage `json:"coordinates"`
-	} `json:"geometry"`
-}
-
-// readGeoJSON passes over lines and areas, which the same layer often holds.
+// readGeoJSON reads a collection, or a series of features such as the map takes.
 func readGeoJSON(text string, l *list) error {
-	var all collection
-	if err := json.Unmarshal([]byte(text), &all); err != nil {
-		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-			return fmt.Errorf("line %d: %w", 1+strings.Count(text[:syntax.Offset], "\n"), err)
+	count := 0
+	for values := json.NewDecoder(strings.NewReader(text)); ; {
+		var o object
+		err := values.Decode(&o)
+		switch syntax, malformed := errors.AsType[*json.SyntaxError](err); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case malformed:
+			return fmt.Errorf("line %d: %w", 1+strings.Count(text[:min(int(syntax.Offset), len(text))], "\n"), err)
+		case err != nil:
+			return fmt.Errorf("it is not a GeoJSON FeatureCollection: %w", err)
+		case o.Type == "Feature":
+			o.Features = []object{o}
+		case o.Features == nil:
+			return errors.New("it is not a GeoJSON FeatureCollection")
 		}
-		return fmt.Errorf("it is not a GeoJSON FeatureCollection: %w", err)
-	}
-	if all.Features == nil {
-		return errors.New("it is not a GeoJSON FeatureCollection")
-	}
-	for i, f := range all.Features {
-		where := fmt.Sprint("feature ", i+1)
-		if kind := strings.TrimPrefix(f.Geometry.Type, "Multi"); kind == "LineString" || kind == "Polygon" {
-			continue
-		}
-		var position []*json.Number
-		if f.Geometry.Type != "Point" || json.Unmarshal(f.Geometry.Coordinates, &position) != nil || len(position) < 2 || slices.Contains(position[:2], nil) {
-			return fmt.Errorf("%s (%.64q): it is not a Point with a longitude and a latitude", where, f.name())
-		}
-		lon, _ := position[0].Float64() // one that is too large is refused by its range
-		lat, _ := position[1].Float64()
-		if err := l.add(where, Place{f.name(), lat, lon}); err != nil {
+		if err := checkDatum(o.CRS.Properties.Name); err != nil {
 			return err
 		}
+		for _, f := range o.Features {
+			count++
+			name, words := f.words()
+			all, err := f.Geometry.points()
+			if err != nil {
+				return fmt.Errorf("feature %d (%.64q): %w", count, name, err)
+			}
+			if err := l.add(fmt.Sprint("feature ", count), name, words, all...); err != nil {
+				return err
+			}
+		}
 	}
-	return nil
 }
 
-func (f feature) name() string {
-	name, keys := f.ID, slices.Sorted(maps.Keys(f.Properties))
-	if named := headed(keys, nameHeadings); named != nil {
-		name = f.Properties[keys[named[0]]]
+var errNoPoint = errors.New("it is not a Point with a longitude and a latitude")
+
+// points lists those of a geometry. Lines and areas have none.
+func (o *object) points() (all []position, err error) {
+	if o == nil {
+		return nil, nil
 	}
-	if number, ok := name.(float64); ok {
+	pairs := make([][]*json.Number, 1)
+	switch o.Type {
+	case "LineString", "MultiLineString", "Polygon", "MultiPolygon":
+		return nil, nil
+	case "GeometryCollection":
+		for _, part := range o.Geometries {
+			more, err := part.points()
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, more...)
+		}
+		return all, nil
+	case "MultiPoint":
+		err = json.Unmarshal(o.Coordinates, &pairs)
+	case "Point":
+		err = json.Unmarshal(o.Coordinates, &pairs[0])
+	}
+	if err != nil {
+		return nil, errNoPoint
+	}
+	for _, pair := range pairs {
+		if len(pair) < 2 || slices.Contains(pair[:2], nil) {
+			return nil, errNoPoint
+		}
+		lon, _ := pair[0].Float64() // one that is too large is refused by its range
+		lat, _ := pair[1].Float64()
+		all = append(all, position{lat, lon})
+	}
+	return all, nil
+}
+
+// words gives a feature's name, and the text of all its properties.
+func (o *object) words() (name string, values []string) {
+	properties, _ := o.Properties.(map[string]any)
+	var keys []string
+	for _, key := range slices.Sorted(maps.Keys(properties)) {
+		if value := asText(properties[key]); value != "" {
+			keys, values = append(keys, key), append(values, value)
+		}
+	}
+	if named := headed(keys, nameHeadings); named != nil {
+		return values[named[0]], values
+	}
+	return asText(o.ID), values
+}
+
+func asText(value any) string {
+	if number, ok := value.(float64); ok {
 		return strconv.FormatFloat(number, 'f', -1, 64)
 	}
-	text, _ := name.(string)
-	return site.CleanName(text)
+	text, _ := value.(string)
+	return text
 }
 
 // GeoJSON writes places as a FeatureCollection on one line, which Read and the map take.
 func GeoJSON(places []Place) []byte {
-	all := collection{Type: "FeatureCollection", Features: []feature{}}
+	all := object{Type: "FeatureCollection", Features: []object{}}
 	for _, p := range places {
-		f := feature{Type: "Feature", ID: p.Name, Properties: map[string]any{"name": p.Name}}
-		f.Geometry.Type, f.Geometry.Coordinates = "Point", fmt.Appendf(nil, "[%v,%v]", p.Lon, p.Lat)
-		all.Features = append(all.Features, f)
+		point := &object{Type: "Point", Coordinates: fmt.Appendf(nil, "[%v,%v]", p.Lon, p.Lat)}
+		all.Features = append(all.Features, object{Type: "Feature", ID: p.Name, Properties: map[string]any{"name": p.Name}, Geometry: point})
 	}
 	text, _ := json.Marshal(all) // text and finite numbers always encode
 	return append(text, '\n')

@@ -23,11 +23,11 @@ func TestPlacesReadTheSameHoweverTheyAreSaved(t *testing.T) {
 		"with a road": `{"features":[{"geometry":{"type":"LineString"}},{"id":"Post","geometry":{"type":"Point","coordinates":[-2.6,51.5,9]}},
 			{"id":2,"properties":{"Title":"Łódź, aft"},"geometry":{"type":"Point","coordinates":["-2.61","51.5125"]}}]}`,
 	} {
-		if got, err := Parse(strings.NewReader(text), ""); err != nil || !slices.EqualFunc(got, want, near) {
+		if got, err := Parse(strings.NewReader(text), ""); err != nil || !slices.EqualFunc(got.Places, want, near) {
 			t.Errorf("%s: %v, %v", form, got, err)
 		}
 	}
-	if got, err := Parse(bytes.NewReader(GeoJSON(want)), "łódź aft"); err != nil || got[0] != want[1] {
+	if got, err := Parse(bytes.NewReader(GeoJSON(want)), "łódź aft"); err != nil || got.Places[0] != want[1] {
 		t.Errorf("with another post: %v, %v", got, err)
 	}
 }

@@ -1,0 +1,57 @@
+package places
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidecast/internal/base/site"
+)
+
+var (
+	plainlyPost = regexp.MustCompile(`^(the-)?(command-?)?post$`)
+	// "Post (fire station)" is the post. "Post Office" and "Aid post" are not.
+	describedPost = regexp.MustCompile(`(?i)command\W?post|^post ?[(\[:,–—-]\D|[(\[]post[)\]]`)
+	headquarters  = regexp.MustCompile(`^cp$|(^|-)(hq|headquarters|icp|incident-command)(-|$)|^command$`)
+	standIn       = regexp.MustCompile(`(^|-)(spare|backup|back-up|reserve|alternate|alternative|old|former|relay|near)(-|$)`)
+)
+
+// signsOfPost are the ways to know the post, the surest first.
+func (l *list) signsOfPost(wanted string) []func(Place) bool {
+	folded := func(p Place) string { return site.FolderName(p.Name) }
+	if wanted != "" {
+		wanted = site.FolderName(wanted)
+		return []func(Place) bool{
+			func(p Place) bool { return folded(p) == wanted },
+			func(p Place) bool { return strings.Contains("-"+folded(p)+"-", "-"+wanted+"-") },
+		}
+	}
+	return []func(Place) bool{
+		func(p Place) bool { return plainlyPost.MatchString(folded(p)) },
+		func(p Place) bool { return l.calledPost[p.Name] },
+		func(p Place) bool { return describedPost.MatchString(p.Name) && !standIn.MatchString(folded(p)) },
+		func(p Place) bool { return headquarters.MatchString(folded(p)) && !standIn.MatchString(folded(p)) },
+	}
+}
+
+func (l *list) putPostFirst(wanted string) error {
+	for _, isPost := range l.signsOfPost(wanted) {
+		at := slices.IndexFunc(l.places, isPost)
+		if at < 0 {
+			continue
+		}
+		post := l.places[at]
+		l.places = slices.Delete(l.places, at, at+1)
+		if rival := slices.IndexFunc(l.places, isPost); rival >= 0 {
+			return fmt.Errorf("both %q and %q may be the post; say which with --post, or with a scenario's key post", post.Name, l.places[rival].Name)
+		}
+		l.places = slices.Insert(l.places, 0, post)
+		return nil
+	}
+	if wanted != "" {
+		return fmt.Errorf("no place is named %.80q, to be the post", wanted)
+	}
+	l.notes = append(l.notes, "No place is called the post, so the first was taken for it. If that is wrong, name it with --post.")
+	return nil
+}
