@@ -30,7 +30,7 @@ type Config struct {
 	Radio AttachRadio
 	// MaxLinks is how many links the node holds. The default is 4.
 	MaxLinks int
-	// Policy names the scheduler. Empty is the default one.
+	// Policy names the scheduler. A program has only "coded", which is also the default.
 	Policy string
 	// MinRate, on the post, lets tablets that cannot take this many packets a second fall behind.
 	MinRate float64
@@ -48,6 +48,8 @@ type Emulation struct {
 	Disk func(folder vfs.FS) vfs.FS
 	// ClockDrift is the share of each second that the node's clock gains, or loses if negative.
 	ClockDrift float64
+	// Policy is one of the laboratory's, in place of the default.
+	Policy core.Policy
 }
 
 // checked fills in the defaults, or says what is wrong.
@@ -55,10 +57,9 @@ func (c Config) checked() (Config, error) {
 	c.Listen = cmp.Or(c.Listen, ":"+strconv.Itoa(udp.DefaultPort))
 	c.MaxLinks = cmp.Or(c.MaxLinks, 4)
 	c.Peers = slices.Clone(c.Peers)
-	if _, err := core.FindPolicy(c.Policy); err != nil {
-		return c, err
-	}
 	switch {
+	case c.Policy != "" && c.Policy != core.Coded.Name:
+		return c, fmt.Errorf("no policy is called %q: a program has only %q, and the tidecast command has those that it was measured against", c.Policy, core.Coded.Name)
 	case c.Dir == "":
 		return c, errors.New("a node needs its folder")
 	case c.MaxLinks < 1 || c.MaxLinks > control.MaxPorts:

@@ -104,7 +104,7 @@ func (n *Node) open(config Config) (err error) {
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: ed25519.Verify,
 			Capacity: packet.Capacity, Quota: config.Quota,
 		},
-		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Policy, MinRate: config.MinRate,
+		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
 		PostWait: n.postWait, Room: n.room, Build: build.Version(),
 	})
 	if err != nil {

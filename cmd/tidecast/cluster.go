@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidecast/internal/lab/baseline"
 	"tidecast/internal/lab/cluster"
-	"tidecast/internal/protocol/core"
 )
 
 type clusterFlags struct {
@@ -59,7 +59,7 @@ func (f *clusterFlags) readScenario(cmd *cobra.Command, path string) (err error)
 	if f.Out, f.Policy = f.run.out, f.run.policy; f.Out == "" {
 		return errors.New("cluster needs --out DIR, a folder for the run's records")
 	}
-	if _, err := core.FindPolicy(f.Policy); err != nil {
+	if _, err := baseline.Find(f.Policy); err != nil {
 		return err
 	}
 	f.Scenario, err = f.run.readScenario(cmd, path)

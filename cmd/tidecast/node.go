@@ -10,6 +10,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/host/threads"
+	"tidecast/internal/lab/baseline"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -27,7 +28,7 @@ Once it is ready it prints its name and addresses as one line of JSON.`,
 	flags.StringSliceVar(&config.Peers, "peer", nil, "another node's UDP `host[:port]`; repeat for more")
 	flags.BoolVar(&config.NoDiscovery, "no-discovery", false, "do not look for peers on the LAN")
 	flags.IntVar(&config.MaxLinks, "max-links", 4, "most links to hold at once")
-	flags.StringVar(&config.Policy, "policy", "", "`name` of a scheduler other than the default")
+	policy := flags.String("policy", "", "`name` of a scheduler other than the default")
 	flags.Float64Var(&config.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
 	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
 	addQuotaFlag(cmd, &config.Quota)
@@ -38,6 +39,9 @@ Once it is ready it prints its name and addresses as one line of JSON.`,
 		}
 		token, err := readToken()
 		if err != nil {
+			return err
+		}
+		if config.Emulation.Policy, err = baseline.Find(*policy); err != nil {
 			return err
 		}
 		config.Dir = args[0]

@@ -2,13 +2,12 @@ package main
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidecast/internal/lab/baseline"
 	"tidecast/internal/lab/scenario"
-	"tidecast/internal/protocol/core"
 )
 
 // runFlags are the flags that sim and cluster share.
@@ -21,7 +20,7 @@ type runFlags struct {
 func (f *runFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "`folder` for the records, result.json and report.html")
-	flags.StringVar(&f.policy, "policy", "", "the scheduler: "+strings.Join(core.Policies(), ", "))
+	flags.StringVar(&f.policy, "policy", "", "the scheduler: "+baseline.Names())
 	flags.Uint64Var(&f.seed, "seed", 0, "replaces the scenario's seed")
 	flags.DurationVar(&f.duration, "duration", 0, "replaces the scenario's duration, and drops later events")
 }

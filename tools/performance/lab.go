@@ -23,7 +23,7 @@ import (
 // nodesPerCore is the size of mesh past which a run is given more cores.
 const nodesPerCore = 400
 
-var defaultPolicy = core.Policies()[0]
+var defaultPolicy = core.Coded.Name
 
 type job struct {
 	*scenario.Scenario

@@ -104,7 +104,7 @@ func (h *host) start() {
 		Radio:      radio,
 		MaxLinks:   s.scenario.Radio.MaxLinks,
 		Random:     random,
-		Policy:     s.options.Policy,
+		Policy:     s.policy,
 		MinRate:    s.options.MinRate,
 		Primitives: s.primitives(),
 	})

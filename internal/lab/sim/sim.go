@@ -17,6 +17,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/lab/air"
+	"tidecast/internal/lab/baseline"
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
@@ -27,7 +28,7 @@ import (
 
 // Options is how a scenario is run. The zero value is the default.
 type Options struct {
-	Policy  string  // one of core.Policies
+	Policy  string  // one of baseline.Policies
 	MinRate float64 // as core.Config has it
 	// StandIn skips the cipher. If every update fills one packet, disks have no limit and all frames
 	// cost the same, it also carries short payloads. The schedule is the same either way.
@@ -56,6 +57,7 @@ const standInCapacity = 32
 type Sim struct {
 	scenario *scenario.Scenario
 	options  Options
+	policy   core.Policy
 	capacity int // of a packet
 	world    *world.World
 	rules    *air.Rules
@@ -79,7 +81,7 @@ type Sim struct {
 
 // New starts every node, at time 0.
 func New(s *scenario.Scenario, options Options) (*Sim, error) {
-	policy, err := core.FindPolicy(options.Policy)
+	policy, err := baseline.Find(options.Policy)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +90,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	sim := &Sim{
 		scenario: s,
 		options:  options,
+		policy:   policy,
 		capacity: packet.Capacity,
 		world:    world.New(s),
 		recorder: record.NewRecorder(record.Meta{

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/lab/baseline"
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
-	"tidecast/internal/protocol/core"
 )
 
 // ring is five nodes with the post among them, and a chord.
@@ -95,8 +95,8 @@ func TestARunFollowsFromItsSeedOnAnyNumberOfCores(t *testing.T) {
 }
 
 func TestStandInsLeaveTheScheduleAsItIs(t *testing.T) {
-	for _, policy := range core.Policies() {
-		t.Run(policy, func(t *testing.T) { testStandIns(t, policy) })
+	for _, policy := range baseline.Policies {
+		t.Run(policy.Name, func(t *testing.T) { testStandIns(t, policy.Name) })
 	}
 }
 

@@ -106,7 +106,7 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 		c.active, c.measured = true, 0
 	}
 	lacking := float64(lag - min(lag, self.Ahead))
-	calm := secondsBetween(own.Changed, own.Stamp)
+	calm := SecondsBetween(own.Changed, own.Stamp)
 	then := lacking - float64(own.Head-own.ChangedHead) + c.intake*min(calm, c.measured)
 	if c.measured == 0 {
 		c.atChange, c.atReturn, c.warmth = then, lacking, 0
@@ -124,7 +124,7 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	}
 	owed := lacking/c.reach + min(float64(self.Ahead)/readRate, longestRead)
 	// A return may be dated too early. That is safe to aim by, but not to give up by.
-	return c.ceiling(owed, calm, deadline-secondsBetween(max(own.Changed, c.returned), own.Stamp))
+	return c.ceiling(owed, calm, deadline-SecondsBetween(max(own.Changed, c.returned), own.Stamp))
 }
 
 // ceiling is the pace that a backlog of owed seconds of intake allows, calm seconds after the site's last change
@@ -147,8 +147,8 @@ func (c *catchUp) ceiling(owed, calm, left float64) float64 {
 // measure averages the intake from the first packet after a return, since a running average would start from 0.
 func (c *catchUp) measure(dt, running float64) {
 	if c.measured > 0 {
-		smooth(&c.intake, c.gained/dt, dt, min(max(c.measured-dt, 0), intakeMemory))
-		smooth(&c.recent, c.gained/dt, dt, min(max(c.measured-dt, 0), recentMemory))
+		Smooth(&c.intake, c.gained/dt, dt, min(max(c.measured-dt, 0), intakeMemory))
+		Smooth(&c.recent, c.gained/dt, dt, min(max(c.measured-dt, 0), recentMemory))
 		if c.intake = max(c.intake, 0.9*running); c.measured < warmUp { // it may have gained a link
 			c.intake = min(c.intake, mostOver*c.recent)
 		}

@@ -60,7 +60,7 @@ func TestOnlyAChangeOfTheSiteRestartsTheTime(t *testing.T) {
 		second++
 		g.Heard(time.Duration(second)*time.Second, 0, &wire.Pulse{Stamp: stamps(second)}, false)
 		g.Scanned(inReach)
-		return math.Round(secondsBetween(0, g.Pulse.Changed))
+		return math.Round(SecondsBetween(0, g.Pulse.Changed))
 	}
 	a, b := radio.Sighting{Peer: 1, Signal: 7}, radio.Sighting{Peer: 2, Signal: 3}
 	scan(a, b)

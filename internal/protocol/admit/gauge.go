@@ -35,8 +35,8 @@ const (
 	StampUnit = 16 * time.Millisecond
 )
 
-// secondsBetween is the time from one of the post's stamps to a later one.
-func secondsBetween(from, to uint64) float64 { return float64(to-min(from, to)) * StampUnit.Seconds() }
+// SecondsBetween is the time from one of the post's stamps to a later one.
+func SecondsBetween(from, to uint64) float64 { return float64(to-min(from, to)) * StampUnit.Seconds() }
 
 // neighbour is what is known of one port.
 type neighbour struct {
@@ -217,7 +217,7 @@ func (g *Gauge) follow(now time.Duration) {
 			}
 		}
 		if nearest.Stamp > own.Stamp {
-			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || secondsBetween(own.Stamp, nearest.Stamp) > awayAfter.Seconds()
+			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || SecondsBetween(own.Stamp, nearest.Stamp) > awayAfter.Seconds()
 			g.stampedAt, own.CatchingUp = now, own.CatchingUp || g.catchUp.away // those that follow must not think it current
 		}
 		own.Stamp, own.Head, own.PostWait = nearest.Stamp, max(nearest.Head, own.Prefix), nearest.PostWait
@@ -237,19 +237,19 @@ func merge(worst, other *wire.Worst) {
 		worst.Laggard, worst.Lag = other.Laggard, other.Lag
 	}
 	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
-	if lower(other.Narrowest, worst.Narrowest) {
+	if Lower(other.Narrowest, worst.Narrowest) {
 		worst.Narrowest = other.Narrowest
 	}
-	if lower(other.Inflow, worst.Inflow) {
+	if Lower(other.Inflow, worst.Inflow) {
 		worst.Inflow = other.Inflow
 	}
-	if lower(other.Ceiling, worst.Ceiling) {
+	if Lower(other.Ceiling, worst.Ceiling) {
 		worst.Ceiling, worst.Straggler, worst.Reach = other.Ceiling, other.Straggler, other.Reach
 	}
 }
 
-// lower compares two limits, of which 0 is none.
-func lower(a, b float64) bool { return a > 0 && (b == 0 || a < b) }
+// Lower compares two limits, of which 0 is none.
+func Lower(a, b float64) bool { return a > 0 && (b == 0 || a < b) }
 
 // WorstLag is how far behind the post the slowest current tablet at or beyond this node is.
 func (g *Gauge) WorstLag() time.Duration {
@@ -268,7 +268,7 @@ func (g *Gauge) News(port control.Port) bool {
 	if own.HoldingBack {
 		moment = uint64(pressedGap / StampUnit)
 	}
-	return !g.Idle() && own.Echo/moment > n.told.Echo/moment || lower(own.Ceiling*1.25, n.told.Ceiling)
+	return !g.Idle() && own.Echo/moment > n.told.Echo/moment || Lower(own.Ceiling*1.25, n.told.Ceiling)
 }
 
 // Tell returns the pulse that is leaving on a port.

@@ -52,7 +52,7 @@ func (f *funnel) run(cut float64, span time.Duration) (rate, longest float64) {
 
 func TestThePaceFindsTheCutWithinAMinuteOfEachChange(t *testing.T) {
 	for spread, cuts := range map[bool][]float64{false: {700, 40, 700, 120, 300, 40, 1200}, true: {700, 120, 300, 40, 1200}} {
-		f := funnel{pacer: NewPacer(0, 0), spread: spread}
+		f := funnel{pacer: NewPacer(0, 0, NewGovernor()), spread: spread}
 		for _, cut := range cuts {
 			f.pulse.Changed = f.pulse.Stamp
 			f.run(cut, time.Minute)
@@ -64,7 +64,7 @@ func TestThePaceFindsTheCutWithinAMinuteOfEachChange(t *testing.T) {
 }
 
 func TestAFasterPathIsFoundThoughNoScanChanges(t *testing.T) {
-	f := funnel{pacer: NewPacer(0, 0), metered: 50}
+	f := funnel{pacer: NewPacer(0, 0, NewGovernor()), metered: 50}
 	f.run(50, time.Minute)
 	f.run(300, 30*time.Second)
 	if rate, _ := f.run(300, 20*time.Second); rate < 0.95*300 {

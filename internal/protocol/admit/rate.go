@@ -17,7 +17,7 @@ func (r *Rate) Update(elapsed time.Duration) float64 {
 	return r.value
 }
 
-// smooth moves a value towards a sample that stands for dt. It forgets over memory, in the same unit.
-func smooth(value *float64, sample, dt, memory float64) {
+// Smooth moves a value towards a sample that stands for dt. It forgets over memory, in the same unit.
+func Smooth(value *float64, sample, dt, memory float64) {
 	*value += (sample - *value) * dt / (dt + memory)
 }

@@ -9,8 +9,8 @@ import (
 type trend struct{ value, past float64 }
 
 func (t *trend) follow(sample, dt float64) {
-	smooth(&t.value, sample, dt, carriedMemory)
-	smooth(&t.past, t.value, dt, carriedMemory)
+	Smooth(&t.value, sample, dt, carriedMemory)
+	Smooth(&t.past, t.value, dt, carriedMemory)
 }
 
 func (t *trend) growth() float64 { return t.value - t.past }
@@ -40,11 +40,11 @@ func (r *reading) flow() float64 { return max(r.peak, leastPace) }
 
 // follow takes in a pulse. The peak fades only once the capacity is known, or while the window is full.
 func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64, phase phase) {
-	if r.calm, r.unsettled = secondsBetween(pulse.Changed, pulse.Stamp), r.unsettled+dt; r.calm > calmTime {
+	if r.calm, r.unsettled = SecondsBetween(pulse.Changed, pulse.Stamp), r.unsettled+dt; r.calm > calmTime {
 		r.unsettled = 0
 	}
-	smooth(&r.made, admitted, dt, carriedMemory)
-	if r.bound = total; lower(inflowSlack*pulse.Inflow, total) {
+	Smooth(&r.made, admitted, dt, carriedMemory)
+	if r.bound = total; Lower(inflowSlack*pulse.Inflow, total) {
 		r.bound = inflowSlack * pulse.Inflow
 	}
 	// A meter learns of a faster path only from frames that would have queued, so a bound that is met with no queue is doubted.
@@ -53,34 +53,34 @@ func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64,
 	} else if r.unopposed > doubtTime {
 		r.bound *= stretch
 	}
-	smooth(&r.usualBound, r.bound, dt, boundMemory)
+	Smooth(&r.usualBound, r.bound, dt, boundMemory)
 	// A queue that empties now and then is only a burst.
-	smooth(&r.queue, pulse.Queue, dt, queueMemory)
+	Smooth(&r.queue, pulse.Queue, dt, queueMemory)
 	r.queue = min(r.queue, 1.5*pulse.Queue)
 
 	held := min(pulse.Held, pulse.Head)
 	if pulse.Echo > 0 {
-		r.followWorst(dt, float64(held), secondsBetween(0, min(pulse.Echo, pulse.Stamp)), secondsBetween(pulse.Echo, pulse.Stamp))
+		r.followWorst(dt, float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
 		r.carried = min(r.carried, total)
 	}
 	switch {
 	case phase == tracking:
-		smooth(&r.peak, r.carried, dt, trackMemory)
+		Smooth(&r.peak, r.carried, dt, trackMemory)
 	case r.fill > 1 && r.carried < collapse*r.peak:
-		smooth(&r.peak, r.carried, dt, fullMemory)
+		Smooth(&r.peak, r.carried, dt, fullMemory)
 	case phase == cruising:
-		smooth(&r.peak, r.carried, dt, peakMemory)
+		Smooth(&r.peak, r.carried, dt, peakMemory)
 	}
 	r.peak = max(r.peak, r.carried)
-	smooth(&r.lately, r.carried, dt, latelyMemory)
+	Smooth(&r.lately, r.carried, dt, latelyMemory)
 	flow := r.flow()
-	smooth(&r.lag, min(float64(pulse.Lag)/flow, 4*mostLag), dt, 1)
+	Smooth(&r.lag, min(float64(pulse.Lag)/flow, 4*mostLag), dt, 1)
 
 	// The window bounds what is admitted before an overload shows. It is in seconds of what the mesh carries, but
 	// never so many packets more than usual that the slowest link could not clear them in a minute.
 	outstanding := float64(pulse.Head - held)
 	r.backlog = outstanding/flow - r.trip
-	smooth(&r.usual, outstanding, dt, usualMemory)
+	Smooth(&r.usual, outstanding, dt, usualMemory)
 	least, surge := max(blind-flow, packet.BlockSize, pulse.Narrowest/4), max(mostSurge, flow/4, pulse.Narrowest/4)
 	if phase != seeking {
 		least = packet.BlockSize
@@ -91,12 +91,12 @@ func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64,
 
 func (r *reading) followWorst(dt, held, echo, trip float64) {
 	// An idle mesh answers slowly, so a shorter trip counts at once.
-	smooth(&r.trip, min(trip, 2*r.trip+1), dt, 1)
+	Smooth(&r.trip, min(trip, 2*r.trip+1), dt, 1)
 	r.trip = min(r.trip, 2*trip+0.2)
 	if r.stamped.value == 0 {
 		r.held, r.stamped = trend{held, held}, trend{echo, echo}
 	}
 	r.held.follow(held, dt)
 	r.stamped.follow(echo, dt)
-	smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), carriedMemory/2), dt, carriedMemory)
+	Smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), carriedMemory/2), dt, carriedMemory)
 }

@@ -44,7 +44,7 @@ func TestARestartIsAChangeEvenWithNoBacklog(t *testing.T) {
 	g.Update(time.Second, Own{})
 	g.Heard(2*time.Second, 0, &wire.Pulse{Stamp: stamps(100)}, false)
 	g.Update(2*time.Second, Own{})
-	if at := secondsBetween(0, g.Pulse.Changed); at < 97.9 || at > 98.1 {
+	if at := SecondsBetween(0, g.Pulse.Changed); at < 97.9 || at > 98.1 {
 		t.Errorf("a tablet that started at 98 s dated the change at %.1f s", at)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // limit and the largest backlog.
 func lan(cut float64, span time.Duration) (limit, most float64) {
 	const step = 5 * time.Millisecond
-	pacer, pulse, backlog := NewPacer(0, 0), wire.Pulse{}, 0.0
+	pacer, pulse, backlog := NewPacer(0, 0, NewGovernor()), wire.Pulse{}, 0.0
 	pacer.Update(step, &pulse, 300_000) // the post is up before its publisher
 	for now := 2 * step; now <= span; now += step {
 		admitted := pacer.Allowance(now)

@@ -30,8 +30,8 @@ type Config struct {
 	MaxLinks int
 	// Random is seeded from the system on a real node, and from the scenario in a simulation.
 	Random *rand.ChaCha8
-	// Policy is one of Policies, or empty for the default.
-	Policy string
+	// Policy is Coded unless it is set.
+	Policy Policy
 	// MinRate lets tablets that cannot take this many packets a second fall behind. Only the post's counts.
 	MinRate float64
 	// Build is the program's version, which neighbours show to people.
@@ -94,9 +94,8 @@ type Node struct {
 
 // New opens the log and returns a node with no links.
 func New(now time.Duration, config Config) (*Node, error) {
-	policy, err := FindPolicy(config.Policy)
-	if err != nil {
-		return nil, err
+	if config.Policy.Name == "" {
+		config.Policy = Coded
 	}
 	if config.MaxLinks < 1 || config.MaxLinks > control.MaxPorts {
 		return nil, fmt.Errorf("a node holds from 1 to %d links, not %d", control.MaxPorts, config.MaxLinks)
@@ -108,7 +107,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		lookout: peers.NewLookout(identity),
 		view:    schedule.View{Links: make([]schedule.LinkView, config.MaxLinks)},
 		gauge:   admit.NewGauge(now, identity.ID, config.MaxLinks),
-		pacer:   admit.NewPacer(now, config.MinRate),
+		pacer:   admit.NewPacer(now, config.MinRate, config.Policy.NewGovernor()),
 		waited:  config.PostWait,
 		bans:    map[site.ID]ban{},
 		ports:   make([]*port, config.MaxLinks),
@@ -119,6 +118,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.shortBy = packet.Capacity - cmp.Or(config.Ledger.Capacity, packet.Capacity)
 	n.cushion.Sleep(now, control.Never)
 	config.Ledger.Random = config.Random
+	var err error
 	if n.ledger, err = ledger.Open(now, config.Ledger, outbox{n, ledgerParty}); err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.parties = [partyCount]control.Party{ledgerParty: n.ledger, peersParty: n.chooser}
 	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room}, outbox{n, watchParty})
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
-	n.policy = policy.New(now, schedule.Config{
+	n.policy = config.Policy.NewScheduler(now, schedule.Config{
 		Store: n.ledger, View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
 	})
 	return n, nil

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"cmp"
-
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/peers"
 	"tidecast/internal/protocol/seal"
@@ -12,7 +10,7 @@ func (c *Config) sealing() seal.Config {
 	return seal.Config{
 		Identity: c.Ledger.Identity, Random: c.Random, Verify: c.Ledger.Verify, Primitives: c.Primitives,
 		// One policy's data would read as forged to another.
-		Card: seal.Card{Build: c.Build, Dialect: cmp.Or(c.Policy, Policies()[0])},
+		Card: seal.Card{Build: c.Build, Dialect: c.Policy.Name},
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/protocol/schedule/scheduletest"
+	"tidecast/internal/testkit/scheduletest"
 )
 
 func TestHistoryCrossesALossyLinkWithHardlyARepeat(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/schedule/mix"
-	"tidecast/internal/protocol/schedule/scheduletest"
+	"tidecast/internal/testkit/scheduletest"
 )
 
 func TestASymbolFarPastTheHeadIsRefusedUnlessTheHeadIsStale(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/schedule/mix"
-	"tidecast/internal/protocol/schedule/scheduletest"
+	"tidecast/internal/testkit/scheduletest"
 )
 
 // victim is a wary node with two ports, whose store verifies nothing until it is told to.

@@ -8,7 +8,7 @@ import (
 
 	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/schedule/mix"
-	"tidecast/internal/protocol/schedule/scheduletest"
+	"tidecast/internal/testkit/scheduletest"
 )
 
 func policy(config schedule.Config) schedule.Policy { return New(0, config) }

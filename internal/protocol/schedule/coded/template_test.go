@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/schedule/mix"
-	"tidecast/internal/protocol/schedule/scheduletest"
+	"tidecast/internal/testkit/scheduletest"
 )
 
 func TestAPeerThatCannotReadItsTemplatesStillGetsTheStream(t *testing.T) {

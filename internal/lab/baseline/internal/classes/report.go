@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/lab/baseline/internal/reorder"
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 	"tidecast/internal/protocol/wire"
 )
 

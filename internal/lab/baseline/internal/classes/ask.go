@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
+	"tidecast/internal/lab/baseline/internal/reorder"
 )
 
 // supply is a neighbour as a source of packets.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/lab/baseline/internal/reorder"
 	"tidecast/internal/protocol/link"
-	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 )
 
 // Next implements schedule.Policy. It sends the oldest packet that the peer asks for, tagged with its number plus 1.

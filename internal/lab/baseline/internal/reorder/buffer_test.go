@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/scheduletest"
+	"tidecast/internal/testkit/scheduletest"
 )
 
 func add(b *Buffer, n uint64) bool { return b.Add(0, n, scheduletest.Content(n)) }

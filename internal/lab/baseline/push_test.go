@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/scheduletest"
+	"tidecast/internal/testkit/scheduletest"
 )
 
 func by(rule Rule) scheduletest.NewPolicy {

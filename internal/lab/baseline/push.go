@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/lab/baseline/internal/reorder"
 	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 	"tidecast/internal/protocol/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
+	"tidecast/internal/lab/baseline/internal/reorder"
 )
 
 // queued is one word of a link's queue: the packets that this node holds and believes the peer lacks.

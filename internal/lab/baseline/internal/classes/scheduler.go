@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/lab/baseline/internal/reorder"
 	"tidecast/internal/protocol/schedule"
-	"tidecast/internal/protocol/schedule/baseline/internal/reorder"
 )
 
 // Count is the number of classes of the policy "classes", and the most that a report has room for.
