@@ -16,6 +16,7 @@ type Overview = overview.Overview
 func (n *Node) Overview() (*Overview, error) {
 	var sources *overview.Sources
 	var history []overview.Second
+	var warnings []string
 	var backlog publish.Backlog
 	err := n.look(func(now time.Duration) error {
 		log := n.core.Ledger().Status(now)
@@ -24,6 +25,9 @@ func (n *Node) Overview() (*Overview, error) {
 		}
 		sources, history = overview.Gather(now, n.core, n.identity.ID, n.roster), n.tally.History(now)
 		backlog = n.intake.Backlog(now)
+		if warnings = n.ownWarnings(); sources.Polled != nil { // a recovering post gets no reports, not even its own
+			warnings = n.warnings(sources.Stream.Links)
+		}
 		return nil
 	})
 	if sources == nil {
@@ -31,6 +35,7 @@ func (n *Node) Overview() (*Overview, error) {
 	}
 	drawn := sources.Draw()
 	drawn.SetHistory(history)
+	drawn.Warnings = append(warnings, drawn.Warnings...)
 	drawn.Waiting, drawn.Waited, drawn.MoreWaiting = backlog.Updates, backlog.Oldest.Round(time.Second/10).Seconds(), backlog.More
 	return &drawn, nil
 }

@@ -154,7 +154,26 @@ func (n *Node) Status() (status Status, err error) {
 	return status, err
 }
 
-func (n *Node) warnings(links []core.LinkStatus) (warnings []string) {
+// ownWarnings are those about this node itself, which no tablet's report would bring to the post's page.
+func (n *Node) ownWarnings() (warnings []string) {
+	add := func(format string, args ...any) {
+		warnings = append(warnings, overview.Isolate(n.Name())+fmt.Sprintf(format, args...))
+	}
+	if n.core.Ledger().Rivalled() {
+		add(" has been started on a second device, and the two have stopped each other. " +
+			"Stop the copy, and then run `tidecast promote` on the one that is to be the post.")
+	}
+	if n.core.Ledger().LeadsUnderSharedKey() {
+		add(" signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
+	}
+	if err := n.core.Ledger().Disqualified(); err != nil {
+		add(" cannot be promoted: %v.", err)
+	}
+	return warnings
+}
+
+func (n *Node) warnings(links []core.LinkStatus) []string {
+	warnings := n.ownWarnings()
 	add := func(name, format string, args ...any) {
 		warnings = append(warnings, overview.Isolate(name)+fmt.Sprintf(format, args...))
 	}
@@ -162,12 +181,6 @@ func (n *Node) warnings(links []core.LinkStatus) (warnings []string) {
 		if l.Forger {
 			add(l.Peer.Name, " has sent this node forged data.")
 		}
-	}
-	if n.core.Ledger().LeadsUnderSharedKey() {
-		add(n.Name(), " signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
-	}
-	if err := n.core.Ledger().Disqualified(); err != nil {
-		add(n.Name(), " cannot be promoted: %v.", err)
 	}
 	for _, id := range n.core.Twins() {
 		add(n.nameOf(id, links), " is running on two devices at once.")

@@ -23,9 +23,9 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 	if o.MoreWaiting {
 		more = " or more"
 	}
-	fmt.Fprintf(table, "\nAccepted\t%.0f updates/s, of %.0f%s offered; %d waiting\n", o.Accepted, o.Offered, more, o.Waiting)
+	fmt.Fprintf(table, "\nAccepted\t%.0f updates/s, of %.0f%s offered\n", o.Accepted, o.Offered, more)
 	if o.Waiting > 0 {
-		fmt.Fprintf(table, "Waiting\t%d%s updates, the oldest here for %.1f s\n", o.Waiting, more, o.Waited)
+		fmt.Fprintf(table, "Waiting\t%d or more updates, the oldest for at least %.1f s\n", o.Waiting, o.Waited)
 	}
 	for _, warning := range o.Warnings {
 		fmt.Fprintf(table, "WARNING\t%s\n", warning)
@@ -67,7 +67,7 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 		if len(t.Trouble) > 0 {
 			state += ": " + strings.Join(t.Trouble, ", ")
 		}
-		if t.Version != "" && t.Version != o.Post.Version {
+		if t.Version != "" && o.Post.Version != "" && t.Version != o.Post.Version {
 			state += " (version " + t.Version + ")"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", overview.Isolate(t.Name), lag, contact, diskLeft(t), state)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -40,6 +41,9 @@ func newStatusCommand() *cobra.Command {
 				tidecast.Status
 				Overview *tidecast.Overview `json:"overview,omitzero"`
 			}{status, site})
+		}
+		if site != nil {
+			site.Warnings = slices.DeleteFunc(site.Warnings, func(w string) bool { return slices.Contains(status.Warnings, w) })
 		}
 		if err := printStatus(cmd.OutOrStdout(), status); err != nil || site == nil {
 			return err

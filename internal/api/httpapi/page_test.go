@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,8 +154,44 @@ func TestTheBannerSaysThatUpdatesWait(t *testing.T) {
 	o.Warnings = []string{markup}
 	o.SetHistory([]overview.Second{{Offered: 38, Accepted: 38}})
 	tab := showing(t, serving(o))
-	tab.Await("Not keeping up with what is offered. 2,700 updates waiting, the oldest for 71 s. More are waiting", "38 or more", markup)
+	tab.Await("Not keeping up with what is offered. At least 2,700 updates waiting, the oldest for at least 71 s. More are waiting",
+		"Waiting, the oldest for at least 71 s", "2,700 or more", "38 or more", markup)
 	tab.Picture("waiting")
+}
+
+func TestThePagesSayThatUpdatesWaitAtAPublisher(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	go func() {
+		for t.Context().Err() == nil {
+			mesh.Nodes[0].ReportWait(5 * time.Minute)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	tab := browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP)
+	tab.Await("Not keeping up with what is offered. Updates are waiting at their publisher, the oldest for at least 5 min.")
+	tab.Do(chromedp.Navigate("http://" + mesh.Nodes[1].HTTP))
+	tab.Await("New updates wait at least 5 min before the post sends them.")
+}
+
+func TestNoFilterHidesWhatASearchShouldFind(t *testing.T) {
+	t.Parallel()
+	var shown atomic.Pointer[overview.Overview]
+	shown.Store(new(crowd()))
+	tab := showing(t, func(w http.ResponseWriter, r *http.Request) { serving(*shown.Load())(w, r) })
+	tab.Await("100 of 801 tablets")
+	for _, filter := range []string{"#beyond", "[data-filter=silent]"} {
+		tab.Do(chromedp.Click(chromedp.CSS(filter)))
+		tab.Type("#search", "lodz")
+		tab.Await("1 of 1 tablet", "Łódź\tCurrent")
+	}
+	tab.Do(chromedp.Click("#beyond"))
+	tab.Await("Beyond the narrowest place 200", "100 of 200 tablets")
+	tab.Picture("beyond")
+	relieved := crowd()
+	relieved.Narrowest.Limiting = false
+	shown.Store(&relieved)
+	tab.Await("100 of 801 tablets")
 }
 
 func TestAWrongTokenIsNotShownAsAnOutage(t *testing.T) {

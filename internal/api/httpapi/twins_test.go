@@ -4,24 +4,67 @@ import (
 	"os"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"tidecast"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/meshtest"
 )
 
-func TestThePageWarnsOfOneFolderOnTwoTablets(t *testing.T) {
+// startCopy runs a copy of a node's folder, which lists one other node.
+func startCopy(t *testing.T, of, beside *meshtest.Node) *tidecast.Node {
+	copied := t.TempDir()
+	of.Stop()
+	if err := os.CopyFS(copied, os.DirFS(of.Config.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	twin, err := tidecast.Start(tidecast.Config{Dir: copied, Listen: "127.0.0.1:0", NoDiscovery: true, Peers: []string{beside.Config.Listen}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = twin.Close() })
+	return twin
+}
+
+func TestThePageWarnsOfOneFolderOnTwoTabletsUntilOneStops(t *testing.T) {
 	t.Parallel()
-	mesh, copied := meshtest.New(t, 3), t.TempDir()
-	if err := os.CopyFS(copied, os.DirFS(mesh.Nodes[2].Config.Dir)); err != nil {
+	mesh := meshtest.Start(t, 3)
+	twin := startCopy(t, mesh.Nodes[2], mesh.Nodes[1])
+	mesh.StartNode(2)
+	tab := browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP)
+	tab.Await("tablet-2 is running on two devices at once.")
+	if err := twin.Close(); err != nil {
+		t.Fatal(err)
+	}
+	tab.Until(`!document.body.innerText.includes("two devices")`)
+}
+
+func TestThePagesOfAReplacedPostAndOfACopiedOneSaySo(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 5)
+	post, spare := mesh.Nodes[0], mesh.Nodes[1]
+	if _, err := mesh.Office.Spare("tablet-1"); err != nil {
 		t.Fatal(err)
 	}
 	for i := range mesh.Nodes {
 		mesh.StartNode(i)
 	}
-	twin, err := tidecast.Start(tidecast.Config{Dir: copied, Listen: "127.0.0.1:0", NoDiscovery: true, Peers: mesh.Nodes[2].Config.Peers})
-	if err != nil {
+	spare.Await("a term", func(s tidecast.Status) bool { return s.Term > 0 })
+	post.Stop()
+	if err := spare.Promote(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = twin.Close() })
-	browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP).Await("tablet-2 is running on two devices at once.")
+	spare.Await("its term", func(s tidecast.Status) bool { return s.Accepting })
+	mesh.StartNode(0)
+	tab := browsertest.Open(t, "http://"+post.HTTP)
+	tab.Await("Not accepting: this node is no longer the post: tablet-1 has taken over. Point publishers at tablet-1")
+	tab.Until(`document.querySelector("#verdict.stopped")`)
+	tab.Picture("replaced")
+
+	post.Stop()
+	startCopy(t, spare, mesh.Nodes[4])
+	mesh.StartNode(1)
+	tab.Do(chromedp.Navigate("http://" + spare.HTTP))
+	tab.Await("tablet-1 has been started on a second device", "Not accepting")
+	tab.Picture("copied")
 }

@@ -113,6 +113,15 @@ func TestHistoryOnFewerThanThreeDisksIsWarnedOf(t *testing.T) {
 	}
 }
 
+func TestThePostKnowsItsOwnBuildAsTabletsReportTheirs(t *testing.T) {
+	s := twoRings(10)
+	s.Build = "v1.10.1-0.20300131090000-0123456789ab+dirty"
+	s.Contacts[1].Build = s.Build[:watch.LongestBuild]
+	if o := s.Draw(); o.Post.Version != o.Tablets[0].Version {
+		t.Errorf("the post has version %q, and a tablet of the same build %q", o.Post.Version, o.Tablets[0].Version)
+	}
+}
+
 func BenchmarkDraw(b *testing.B) {
 	for _, members := range []int{800, 10000} {
 		b.Run(fmt.Sprint(members), func(b *testing.B) {

@@ -14,6 +14,9 @@ import (
 // nearly is how far below the smallest cut the pace may be, and still be put down to it.
 const nearly = 0.7
 
+// mostLeftBehind bounds the search past cuts that the post does not slow for.
+const mostLeftBehind = 16
+
 // ample stands for a rate that is not known, so that no cut is blamed on it.
 const ample = 1e9
 
@@ -43,7 +46,9 @@ func (n *Narrows) String() string {
 	return fmt.Sprintf("the links to %s carry only %.0f packets/s", n.Who(), n.Rate)
 }
 
-func (d *drawing) narrowest() *Narrows {
+// narrowest leaves out some tablets, by name. It adds the unreported to its own copy of the drawing.
+func (d drawing) narrowest(without map[string]bool) *Narrows {
+	d.live = slices.DeleteFunc(slices.Clone(d.live), func(c watch.Contact) bool { return without[d.name(c.ID)] })
 	places := make(map[site.ID]int, len(d.live))
 	for place, contact := range d.live {
 		places[contact.ID] = place
@@ -52,7 +57,7 @@ func (d *drawing) narrowest() *Narrows {
 	if !found {
 		return nil
 	}
-	guessed := d.joinUnreported(places, post)
+	guessed := d.joinUnreported(places, post, without)
 	cut := flow.New(len(d.live), append(d.edges(places), guessed...)).MinCut(post)
 	if len(cut.Edges) == 0 || cut.Capacity >= ample {
 		return nil
@@ -96,10 +101,10 @@ func (d *drawing) limits(beyond []int, rate float64) (limiting bool) {
 
 // joinUnreported adds the tablets that others are linked to but that have no fresh report. They count
 // as well supplied, or each gap in the reports would look like a narrow place.
-func (d *drawing) joinUnreported(places map[site.ID]int, post int) (edges []flow.Edge) {
+func (d *drawing) joinUnreported(places map[site.ID]int, post int, without map[string]bool) (edges []flow.Edge) {
 	for _, contact := range d.live {
 		for _, link := range contact.Links {
-			if _, live := places[link.Peer]; !live && !d.Revoked[link.Peer] {
+			if _, live := places[link.Peer]; !live && !d.Revoked[link.Peer] && !without[d.name(link.Peer)] {
 				places[link.Peer] = len(d.live)
 				edges = append(edges, flow.Edge{A: post, B: len(d.live), Capacity: ample})
 				d.live = append(d.live, watch.Contact{Report: watch.Report{ID: link.Peer, Made: math.MinInt64}})
@@ -136,15 +141,30 @@ func rateTo(from watch.Contact, peer site.ID) float64 {
 	return 0
 }
 
+// binding is the narrowest cut that the post slows for. It lets those beyond one under its MinRate fall behind.
+func (d *drawing) binding(narrows *Narrows) *Narrows {
+	leftBehind := map[string]bool{}
+	for range mostLeftBehind {
+		if narrows == nil || narrows.Rate >= d.Stream.MinRate {
+			return narrows
+		}
+		for _, name := range narrows.Beyond {
+			leftBehind[name] = true
+		}
+		narrows = d.narrowest(leftBehind)
+	}
+	return nil
+}
+
 func (d *drawing) why(narrows *Narrows) string {
 	s := &d.Stream
-	switch {
-	case d.Refusal != "":
+	if d.Refusal != "" || !s.HoldingBack {
 		return d.Refusal
-	case !s.HoldingBack:
-		return ""
-	case s.Ceiling > 0 && s.Pace >= 0.9*s.Ceiling:
-		why := fmt.Sprintf("%s is catching up, and has asked for at most %.0f packets/s", Isolate(d.name(s.Straggler)), s.Ceiling)
+	}
+	narrows = d.binding(narrows)
+	switch asked := max(s.Ceiling, s.MinRate); {
+	case s.Ceiling > 0 && s.Pace >= 0.9*asked && (s.Ceiling >= s.MinRate || nearly*s.Pace <= asked):
+		why := fmt.Sprintf("%s is catching up, and holds the stream to %.0f packets/s", Isolate(d.name(s.Straggler)), asked)
 		if narrows != nil && slices.Contains(narrows.Beyond, d.name(s.Straggler)) {
 			why += "; " + narrows.String()
 		}
@@ -153,6 +173,8 @@ func (d *drawing) why(narrows *Narrows) string {
 		return narrows.String()
 	case s.WorstLag.Seconds() >= 0.5:
 		return fmt.Sprintf("%s is %.1f s behind", Isolate(d.name(s.Slowest)), s.WorstLag.Seconds())
+	case narrows == nil && s.MinRate > 0:
+		return "the mesh is full, even without the tablets that --min-rate lets fall behind"
 	}
 	return "the post is still raising its pace"
 }

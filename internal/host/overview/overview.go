@@ -39,8 +39,8 @@ type Overview struct {
 	Offered  float64 `json:"offered_per_s"`
 	Accepted float64 `json:"accepted_per_s"`
 	// Waiting counts the updates that have reached the post, and are yet to be taken in. Waited is
-	// how long the oldest of them has waited. MoreWaiting says that a publisher has been stopped from
-	// sending, so that an unknown number wait behind it, and for longer.
+	// how long the oldest of them has waited there. Both are lower limits, since publishers may hold
+	// more and older ones. MoreWaiting says that one surely does: it has been stopped from sending.
 	Waiting     int     `json:"waiting"`
 	Waited      float64 `json:"waited_s"`
 	MoreWaiting bool    `json:"more_waiting,omitzero"`
@@ -99,6 +99,7 @@ type Link struct {
 type Sources struct {
 	Now      time.Duration
 	Post     site.ID
+	Build    string // the post's
 	Roster   []site.Member
 	Revoked  map[site.ID]bool
 	Contacts []watch.Contact
@@ -117,7 +118,7 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 	log := node.Ledger()
 	status := log.Status(now)
 	s := &Sources{
-		Now: now, Post: id, Roster: roster, Revoked: map[site.ID]bool{},
+		Now: now, Post: id, Build: node.Build(), Roster: roster, Revoked: map[site.ID]bool{},
 		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Scarce: status.Scarce, Growth: node.Watch().Growth(),
 	}
 	if status.State == ledger.StateRecovering || status.State == ledger.StateNeedsPromote {
@@ -165,7 +166,8 @@ func (s *Sources) Draw() Overview {
 			tablet = Tablet{Name: tablet.Name, State: Revoked, Contact: tablet.Contact}
 		}
 		if id == s.Post {
-			o.Post = tablet
+			// The post's own reports seldom name its build, and the tablets' cut theirs short.
+			o.Post, o.Post.Version = tablet, s.Build[:min(len(s.Build), watch.LongestBuild)]
 			return
 		}
 		o.Tablets = append(o.Tablets, tablet)
@@ -186,7 +188,7 @@ func (s *Sources) Draw() Overview {
 	}
 	slices.SortStableFunc(o.Tablets, byNeed)
 	o.Warnings, o.Scarce = d.warnings(), s.Scarce
-	o.Narrowest = d.narrowest()
+	o.Narrowest = d.narrowest(nil)
 	o.Why = d.why(o.Narrowest)
 	return o
 }

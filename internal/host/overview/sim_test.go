@@ -104,6 +104,14 @@ func TestATabletLeftBehindByTheLeastRateIsShown(t *testing.T) {
 	}
 }
 
+func TestATabletThatIsLeftBehindIsNotBlamedForThePace(t *testing.T) {
+	o := simulate(t, `{duration: 60s, nodes: 6, links: [[0,1,100], [0,2,100], [1,2,400], [1,3,400], [2,3,400], [3,4,40], [2,5,50]],
+	  load: [{at: 0s, pps: 300}]}`, sim.Options{MinRate: 100}).at(50, 0)
+	if !strings.Contains(o.Why, "the links to the 3 tablets from n") || o.Narrowest.Who() != "n4" {
+		t.Errorf("the post holds back because %q, and the narrowest place is %+v", o.Why, o.Narrowest)
+	}
+}
+
 func TestReportsFindAPromotedSpare(t *testing.T) {
 	o := simulate(t, "{duration: 70s, "+crews+`load: [{at: 0s, pps: 50}],
 	  events: [{at: 10s, do: crash, nodes: [0]}, {at: 12s, do: promote, spare: 6}]}`, sim.Options{}).at(65, 6)

@@ -12,6 +12,7 @@ type Status struct {
 	Prefix, Head uint64  // packets held in order, and made by the post as last heard
 	Pace         float64 // packets a second that the post is making
 	HoldingBack  bool    // the post is offered more than it takes
+	MinRate      float64 // tablets slower than this may fall behind
 	PostWait     float64 // seconds that its oldest offer has waited
 	// WorstLag is the largest lag heard of, and Slowest the tablet that has it.
 	WorstLag time.Duration
@@ -40,7 +41,7 @@ func (n *Node) Status(now time.Duration) Status {
 	status := Status{
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
-		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait,
+		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait, MinRate: pulse.MinRate,
 	}
 	for _, p := range n.ports {
 		if p != nil && p.joined {

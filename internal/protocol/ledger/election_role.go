@@ -90,6 +90,9 @@ func (l *election) chooseRole(now time.Duration) {
 // Leads reports whether this node is the post of the term that it is in.
 func (l *election) Leads() bool { return l.post != nil }
 
+// Rivalled reports that a running copy of this node has been bidding against it, and neither has led since.
+func (l *election) Rivalled() bool { return l.outbid >= twinBids/2 && l.newestBallotIsOwn() }
+
 // becomeFollower ends this node's poll or term.
 func (l *election) becomeFollower(now time.Duration) {
 	p := l.post

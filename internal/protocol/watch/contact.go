@@ -22,26 +22,25 @@ type Contact struct {
 type life struct {
 	id          uint16
 	first, last time.Duration
-	reports     int
+	heard       bool
 }
 
 // update takes in a report of this tablet.
 func (c *Contact) update(now time.Duration, report Report) {
-	if c.lives[0].reports == 0 || report.Made >= c.Made {
+	if !c.lives[0].heard || report.Made >= c.Made {
 		if report.Life == c.Life {
 			report.Build = cmp.Or(report.Build, c.Build)
 		}
 		c.Report, c.Arrived = report, now
 	}
-	at := slices.IndexFunc(c.lives[:], func(l life) bool { return l.reports > 0 && l.id == report.Life })
+	at := slices.IndexFunc(c.lives[:], func(l life) bool { return l.heard && l.id == report.Life })
 	if at < 0 {
-		at, c.lives = 0, [2]life{{id: report.Life, first: report.Made}, c.lives[0]}
+		at, c.lives = 0, [2]life{{id: report.Life, first: report.Made, heard: true}, c.lives[0]}
 	}
-	c.lives[at].last = report.Made
-	c.lives[at].reports++
-	// After a restart the old life's last reports may come late, but not for long.
-	newer, older := c.lives[0], c.lives[1]
-	if at == 1 && min(older.last, newer.last)-newer.first > 2*max(report.Period, leastPeriod) {
+	// After a restart the old life's last reports may come late, but not for long. Twins overlap ever more.
+	overlap := func() time.Duration { return min(c.lives[0].last, c.lives[1].last) - c.lives[0].first }
+	before := overlap()
+	if c.lives[at].last = report.Made; overlap() > max(before, 2*max(report.Period, leastPeriod)) {
 		c.TwinAt = now
 	}
 }

@@ -32,6 +32,26 @@ func TestOneFolderOnTwoTabletsIsToldFromARestart(t *testing.T) {
 	}
 }
 
+func TestTwinsAreForgottenWhicheverStops(t *testing.T) {
+	post := newStation(t, 0, 0, nil)
+	relay := newStation(t, 1, 400, post)
+	for second := 0; second < 120; second += 3 {
+		relay.runUntil(time.Duration(second) * time.Second)
+		for _, survivor := range []uint16{1, 2} {
+			for _, life := range []uint16{1, 2} {
+				if second < 60 || life == survivor {
+					relay.hear(site.ID(4+survivor), life)
+				}
+			}
+		}
+	}
+	for _, id := range []site.ID{5, 6} {
+		if at := post.heard[id].TwinAt; at < 55*time.Second || at > 65*time.Second {
+			t.Errorf("twins %d, of which one stopped at 60 s, were last seen at %v", id, at)
+		}
+	}
+}
+
 func TestAnAccusationOutlastsTheLinkAndTheBuildItsReport(t *testing.T) {
 	post := newStation(t, 0, 0, nil)
 	tablet := newStation(t, 1, 400, post)

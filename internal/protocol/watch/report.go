@@ -28,8 +28,8 @@ const (
 	versioned // on the wire, Build follows
 )
 
-// longestBuild holds the version that Go gives an untagged commit.
-const longestBuild = 40
+// LongestBuild holds the version that Go gives an untagged commit.
+const LongestBuild = 40
 
 // Report is what one node says of itself.
 type Report struct {
@@ -95,7 +95,7 @@ func (r *Report) append(b []byte, now time.Duration) []byte {
 		}
 	}
 	if flags&versioned != 0 {
-		build := r.Build[:min(len(r.Build), longestBuild)]
+		build := r.Build[:min(len(r.Build), LongestBuild)]
 		b = append(append(b, byte(len(build))), build...)
 	}
 	return b
@@ -126,7 +126,7 @@ func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
 	if r.Flags&versioned != 0 {
 		// It is printed in terminals.
 		unprintable := func(b byte) bool { return b < ' ' || b > '~' }
-		r.Build = string(slices.DeleteFunc(bytes.Clone(in.Bytes(int(min(in.Byte(), longestBuild)))), unprintable))
+		r.Build = string(slices.DeleteFunc(bytes.Clone(in.Bytes(int(min(in.Byte(), LongestBuild)))), unprintable))
 	}
 	r.Flags &^= remarking | versioned
 	return r, in.OK()

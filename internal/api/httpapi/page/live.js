@@ -6,6 +6,7 @@ const states = {
   awaited: "Waited for", silent: "Silent", trouble: "Trouble", behind: "Behind", unheard: "Not heard yet",
   answered: "Answered", current: "Current", revoked: "Revoked",
 };
+const filters = {all: "All", beyond: "Beyond the narrowest place", ...states};
 const needsAttention = {
   silent: tablets => `Reports have stopped from ${tablets}`,
   trouble: tablets => `Trouble at ${tablets}`,
@@ -58,23 +59,32 @@ function set(element, key, value) {
 }
 
 function ownVerdict(status) {
+  if (status.state === "fenced") {
+    return ["stopped", `Not accepting: ${status.reason}.` + (status.post && status.post !== status.name ? ` Point publishers at ${isolate(status.post)}, which has the site's page.` : "")];
+  }
   if (!status.post) return ["slow", "This node is not the post, and has yet to hear of one."];
   const stale = status.stale_s >= freshSeconds;
-  return [stale || status.never_current ? "slow" : "",
+  const delayed = !stale && status.post_wait_s > freshSeconds;
+  return [stale || delayed || status.never_current || status.warnings || status.disk_trouble ? "slow" : "",
     `This node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}. ` +
     (status.never_current ? "It has not been up to date since it started. " : stale ? `It was last up to date ${span(status.stale_s)} ago. ` : "") +
-    `The site's page is on ${isolate(status.post)}.`];
+    (delayed ? `New updates wait at least ${span(status.post_wait_s)} before the post sends them. ` : "") +
+    (status.post === status.name ? "" : `The site's page is on ${isolate(status.post)}.`)];
 }
 
 const named = state => site.tablets.filter(t => t.state === state).map(t => t.name);
 
+// The post sees only what has reached it, and what some publishers tell it, so each figure is a lower limit.
+const longestWait = status => Math.max(site.waited_s, status.post_wait_s ?? 0);
+
 function streamVerdict(status) {
-  const waits = !site.waiting ? "" : ` ${count(site.waiting, "update")} waiting, the oldest for ${span(site.waited_s)}.` +
+  const waited = longestWait(status), oldest = `the oldest for at least ${span(waited)}.`;
+  const waits = (site.waiting ? ` At least ${count(site.waiting, "update")} waiting, ${oldest}` : waited >= 1 ? ` Updates are waiting at their publisher, ${oldest}` : "") +
     (site.more_waiting ? " More are waiting behind their publisher, which has been made to pause." : "");
   const awaited = named("awaited");
   if (!status.accepting) return ["stopped", `Not accepting: ${site.why}.${awaited.length ? ` Waiting for ${listed(awaited)}.` : ""}${waits}`];
   if (site.why) return ["slow", `Holding back: ${site.why}.${waits}`];
-  if (site.more_waiting || site.waited_s >= 1) return ["slow", `Not keeping up with what is offered.${waits}`];
+  if (site.more_waiting || waited >= 1) return ["slow", `Not keeping up with what is offered.${waits}`];
   if (waits) return ["good", `Accepting.${waits}`];
   return ["good", site.offered_per_s + site.accepted_per_s > 0 ? "Accepting all that is offered." : "Ready. Nothing is being offered."];
 }
@@ -91,8 +101,9 @@ function verdict(status) {
 function drawRates(status) {
   $("accepted").textContent = rate(site.accepted_per_s);
   $("offered").textContent = rate(site.offered_per_s) + (status.holding_back || site.more_waiting ? " or more" : "");
-  $("waiting").textContent = whole(site.waiting) + (site.more_waiting ? " or more" : "");
-  $("waited").textContent = site.waiting ? `, for up to ${span(site.waited_s)}` : "";
+  const waits = site.waiting || longestWait(status) >= 1;
+  $("waiting").textContent = waits ? `${whole(Math.max(site.waiting, 1))} or more` : "0";
+  $("waited").textContent = waits ? `, the oldest for at least ${span(longestWait(status))}` : "";
   const history = site.history, seconds = Math.max(history.length - 1, 60);
   // A burst of a second or two runs off the top, or it would flatten the rest.
   const heights = history.map(s => Math.max(s.offered, s.accepted)).filter(n => n > 0).sort((a, b) => a - b);
@@ -108,7 +119,7 @@ function drawRates(status) {
 function drawNarrowest(status) {
   // Only links that the stream fills are measured afresh, and only there would a relay help.
   const cut = site.narrowest, links = cut?.limiting ? cut.links : [];
-  $("beyond").hidden = !links.length;
+  if (($("beyond").hidden = !links.length) && choice.filter === "beyond") choice.filter = "all";
   const lines = links.slice(0, mostCrossings).map(l => `${isolate(l.from)} to ${isolate(l.to)}: ${whole(l.rate_pps)} packets/s`);
   if (links.length > mostCrossings) lines.push(`and ${links.length - mostCrossings} more`);
   fillList($("crossings"), lines);
@@ -142,7 +153,7 @@ function drawRow(row, t) {
     t.contact_s == null ? "" : `${span(Math.round(t.contact_s)).replace(".0", "")} ago`,
     disk(t),
     (t.state === "silent" && t.links ? "Last: " : "") + (t.links ?? []).map(l => `${isolate(l.to)} (${l.rate_pps ? whole(l.rate_pps) : "not measured"})`).join(", ") +
-      (t.version ? `. Version ${t.version}` + (t.version === site.post.version ? "" : ", not the post's") : ""),
+      (t.version ? `. Version ${t.version}` + (!site.post.version || t.version === site.post.version ? "" : ", not the post's") : ""),
   ];
   [name, state.lastChild, ...rest].forEach((cell, i) => set(cell, "textContent", texts[i]));
 }
@@ -152,9 +163,9 @@ function drawTablets() {
   const wanted = t => plain(t.name).includes(sought) &&
     (choice.filter === "all" || (choice.filter === "beyond" ? beyond.has(t.name) : t.state === choice.filter));
   for (const button of $("filters").children) {
-    const state = button.dataset.filter, n = state === "all" ? site.tablets.length : site.counts[state] ?? 0;
-    set(button.lastChild, "textContent", `${states[state] ?? "All"} ${whole(n)}`);
-    button.hidden = !n && state !== "all" && state !== choice.filter;
+    const state = button.dataset.filter, n = {all: site.tablets.length, beyond: beyond.size, ...site.counts}[state] ?? 0;
+    set(button.lastChild, "textContent", `${filters[state]} ${whole(n)}`);
+    button.hidden = (!n || state === "beyond") && state !== "all" && state !== choice.filter;
   }
   for (const button of document.querySelectorAll("[data-filter], [data-sort]")) {
     button.ariaPressed = button.dataset.filter === choice.filter || button.dataset.sort === choice.sort;
@@ -179,7 +190,8 @@ function draw(status) {
   const [kind, text] = verdict(status);
   set($("verdict"), "className", kind);
   set($("verdict"), "textContent", text);
-  fillList($("warnings"), [...(site ?? status).warnings ?? [], ...(status.radio_trouble ?? []).map(trouble => `This node's radio: ${trouble}`)]);
+  const ownDisk = !site && status.disk_trouble ? [`This node's disk: ${status.disk_trouble}`] : [];
+  fillList($("warnings"), [...(site ?? status).warnings ?? [], ...ownDisk, ...(status.radio_trouble ?? []).map(trouble => `This node's radio: ${trouble}`)]);
   if (!($("site").hidden = !site)) {
     drawRates(status);
     drawNarrowest(status);
@@ -194,18 +206,23 @@ async function ask(path) {
   return answer.json();
 }
 
-for (const state of ["all", ...Object.keys(states)]) {
+for (const state of Object.keys(filters)) {
   const button = make("button");
   button.dataset.filter = state;
   button.append(...state in states ? [make("i", "", state)] : [], make("span"));
   $("filters").append(button);
 }
-$("search").oninput = drawTablets;
+// A search and a filter each end the other, so that neither hides what the other would show.
+$("search").oninput = () => {
+  choice.filter = "all";
+  drawTablets();
+};
 $("site").onclick = ({target}) => {
   const button = target.closest("button");
   if (target.parentNode === $("tiles")) [$("search").value, choice.filter] = [target.title, "all"];
   else if (button === $("more")) choice.rows += 10 * pageRows;
   else if (button) Object.assign(choice, button.dataset);
+  if (button?.dataset.filter) $("search").value = "";
   drawTablets();
 };
 
