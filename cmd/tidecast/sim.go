@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 	"time"
 
@@ -29,14 +30,15 @@ type simFlags struct {
 func newSimCommand() *cobra.Command {
 	var f simFlags
 	cmd := &cobra.Command{
-		Use:   "sim (SCENARIO --out DIR | --campaign)",
+		Use:   "sim (SCENARIO --out DIR | --campaign [TRIAL --out DIR])",
 		Short: "Run a scenario in virtual time, and judge it",
 		Long: "Sim runs the nodes' real code on an emulated radio and simulated disks, in virtual time.\n" +
-			"With --campaign it draws random meshes, loads and faults, one run for each seed.\n" +
+			"With --campaign it draws random meshes, loads and faults, one run for each seed,\n" +
+			"or replays the trial.yaml that an earlier replay left in its folder.\n" +
 			"It exits 0 only when no promise is broken and every running tablet was served.",
 		Args: arguments(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if f.campaign == (len(args) == 1) {
+			if !f.campaign && len(args) == 0 {
 				return errors.New("sim takes either a scenario file or --campaign")
 			}
 			if !(f.options.MinRate >= 0) {
@@ -45,7 +47,7 @@ func newSimCommand() *cobra.Command {
 			if f.seeds == 0 {
 				return errors.New("--seeds must be 1 or more")
 			}
-			run := func() error { return f.runCampaign(cmd) }
+			run := func() error { return f.runCampaign(cmd, args) }
 			if !f.campaign {
 				run = func() error { return f.runScenario(cmd, args[0]) }
 			}
@@ -84,18 +86,43 @@ func (f *simFlags) runScenario(cmd *cobra.Command, path string) error {
 	return f.simulate(cmd, s, f.options)
 }
 
-func (f *simFlags) runCampaign(cmd *cobra.Command) error {
+// replay runs one trial of a campaign, and leaves it in the folder to be edited and run again.
+func (f *simFlags) replay(cmd *cobra.Command, trial campaign.Trial) error {
+	text, err := trial.Encode()
+	if err != nil {
+		return err
+	}
+	options, err := trial.Options()
+	if err != nil {
+		return err
+	}
+	if err := f.makeFolder(); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(f.out, "trial.yaml"), text, 0o644); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "%s", text)
+	return f.simulate(cmd, trial.Scenario, options)
+}
+
+func (f *simFlags) runCampaign(cmd *cobra.Command, args []string) error {
 	out := cmd.OutOrStdout()
+	if len(args) == 1 {
+		if cmd.Flags().Changed("seed") || cmd.Flags().Changed("seeds") {
+			return errors.New("a trial's file has its own seed: leave out --seed and --seeds")
+		}
+		trial, err := campaign.Read(args[0])
+		if err != nil {
+			return err
+		}
+		return f.replay(cmd, trial)
+	}
 	if f.out != "" || f.trace {
 		if f.seeds != 1 {
 			return errors.New("--out and --trace replay one trial of a campaign: add --seeds 1")
 		}
-		trial := campaign.Draw(f.seed)
-		fmt.Fprintf(out, "%s", trial.Scenario.Encode())
-		for _, note := range trial.Notes {
-			fmt.Fprintln(out, "# also,", note)
-		}
-		return f.simulate(cmd, trial.Scenario, trial.Options)
+		return f.replay(cmd, campaign.Draw(f.seed))
 	}
 
 	var tried, failed uint64
@@ -118,12 +145,16 @@ func (f *simFlags) runCampaign(cmd *cobra.Command) error {
 	return err
 }
 
-func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, options sim.Options) error {
+// makeFolder comes before the run, since a folder that cannot be made is better found then than after it.
+func (f *simFlags) makeFolder() error {
 	if f.out == "" {
 		return errors.New("sim needs --out DIR, a folder for the run's records")
 	}
-	// A folder that cannot be made is better found before the run than after it.
-	if err := os.MkdirAll(f.out, 0o755); err != nil {
+	return os.MkdirAll(f.out, 0o755)
+}
+
+func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, options sim.Options) error {
+	if err := f.makeFolder(); err != nil {
 		return err
 	}
 	options.Policy = f.policy

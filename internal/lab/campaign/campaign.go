@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/sim"
 )
 
@@ -56,13 +57,7 @@ func (c Campaign) Run(ctx context.Context, ended func(*Failure)) error {
 }
 
 func (c Campaign) try(ctx context.Context, seed uint64) (*Failure, error) {
-	trial := Draw(seed)
-	trial.Options.Policy = c.Policy
-	run, err := sim.New(trial.Scenario, trial.Options)
-	if err != nil {
-		return nil, err
-	}
-	result, err := run.Judge(ctx)
+	result, err := Draw(seed).judge(ctx, c.Policy)
 	if err != nil {
 		return nil, fmt.Errorf("seed %d: %w", seed, err)
 	}
@@ -74,4 +69,17 @@ func (c Campaign) try(ctx context.Context, seed uint64) (*Failure, error) {
 		replay += " --policy " + c.Policy
 	}
 	return &Failure{seed, result.Broken(), replay}, nil
+}
+
+func (t Trial) judge(ctx context.Context, policy string) (*check.Result, error) {
+	options, err := t.Options()
+	if err != nil {
+		return nil, err
+	}
+	options.Policy = policy
+	run, err := sim.New(t.Scenario, options)
+	if err != nil {
+		return nil, err
+	}
+	return run.Judge(ctx)
 }

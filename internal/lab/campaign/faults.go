@@ -1,14 +1,10 @@
 package campaign
 
 import (
-	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
-	"tidecast/internal/base/vfs"
 	"tidecast/internal/lab/scenario"
-	"tidecast/internal/lab/sim"
 )
 
 // mostDamaged is how many disks may lose data. With a third, an accepted update could rightly be lost.
@@ -154,46 +150,19 @@ func (d *drawing) move(from, to time.Duration) {
 	d.add(scenario.Event{At: from, Do: scenario.Move, Nodes: d.victims(), By: by, Speed: 710 / (to - from).Seconds()})
 }
 
-// during adds a fault that the scenario's format cannot say.
-func (d *drawing) during(from, to time.Duration, note string, set func(run *sim.Sim, on bool)) {
-	d.note(from, to, note)
-	d.Options.Actions = append(d.Options.Actions,
-		sim.Action{At: from, Do: func(run *sim.Sim) { set(run, true) }},
-		sim.Action{At: to, Do: func(run *sim.Sim) { set(run, false) }})
-}
-
-func (d *drawing) note(from, to time.Duration, note string) {
-	d.Notes = append(d.Notes, fmt.Sprintf("from %v to %v %s", from, to, note))
-}
+func (d *drawing) fault(f Fault) { d.Faults = append(d.Faults, f) }
 
 func (d *drawing) fillDisk(from, to time.Duration) {
-	node := d.victim()
-	d.during(from, to, fmt.Sprintf("node %d's disk is full", node), func(run *sim.Sim, on bool) { run.FillDisk(node, on) })
+	d.fault(Fault{At: from, Until: to, Do: FullDisk, Node: d.victim()})
 }
 
 func (d *drawing) failDisk(from, to time.Duration) {
-	node, op, every := d.victim(), pick(d, vfs.OpSync, vfs.OpWrite), pick(d, 1, 2, 10)
-	calls := 0
-	fault := func(seen vfs.Op, _ string) error {
-		if seen != op {
-			return nil
-		}
-		if calls++; calls%every != 0 {
-			return nil
-		}
-		return syscall.EIO
-	}
-	d.during(from, to, fmt.Sprintf("one %v in %d fails on node %d", op, every, node), func(run *sim.Sim, on bool) {
-		if run.FailDisk(node, nil); on {
-			run.FailDisk(node, fault)
-		}
-	})
+	d.fault(Fault{At: from, Until: to, Node: d.victim(), Do: pick(d, FailingSyncs, FailingWrites), Every: pick(d, 1, 2, 10)})
 }
 
 func (d *drawing) freezeReader(from, to time.Duration) {
 	d.holdsUpReaders = true
-	node := d.victim()
-	d.during(from, to, fmt.Sprintf("node %d's reader is frozen", node), func(run *sim.Sim, on bool) { run.FreezeReader(node, on) })
+	d.fault(Fault{At: from, Until: to, Do: FrozenReader, Node: d.victim()})
 }
 
 func (d *drawing) oneWay(from, to time.Duration) {
@@ -201,15 +170,10 @@ func (d *drawing) oneWay(from, to time.Duration) {
 	if d.oneIn(2) {
 		a, b = b, a
 	}
-	d.note(from, to, fmt.Sprintf("node %d does not hear node %d", b, a))
-	d.tampers = append(d.tampers, sim.OneWay(a, b, from, to))
+	d.fault(Fault{At: from, Until: to, Do: OneWay, Node: a, Peer: b})
 }
 
-func (d *drawing) noise(from, to time.Duration) {
-	d.Options.StandIn = false // only the cipher can tell a forged frame
-	d.note(from, to, "one frame in five is damaged, replayed or replaced")
-	d.tampers = append(d.tampers, sim.Noise(d.Scenario, 0.2, from, to))
-}
+func (d *drawing) noise(from, to time.Duration) { d.fault(Fault{At: from, Until: to, Do: Noise}) }
 
 // mend ends the faults with an event, so that the checker counts the calm from after all of them.
 // Sometimes one node then dies for good.

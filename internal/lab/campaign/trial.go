@@ -11,15 +11,12 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/scenario"
-	"tidecast/internal/lab/sim"
 )
 
-// Trial is one seed's run. Its Options keep state, so it can be run once.
+// Trial is one run of the campaign.
 type Trial struct {
 	Scenario *scenario.Scenario
-	Options  sim.Options
-	// Notes describe the faults that the scenario's format cannot.
-	Notes []string
+	Conditions
 }
 
 // drawing is a trial in the making.
@@ -28,7 +25,7 @@ type drawing struct {
 	*rand.Rand
 	faultsEnd time.Duration
 	damaged   []int // nodes whose disks lose data
-	tampers   []sim.Tamper
+	sticks    int
 	// lastWord says that the operator promotes the publisher's post once more, when all is mended.
 	lastWord bool
 	// holdsUpReaders says that a reader may stand still, and a quota would rightly trim what it has yet to read.
@@ -47,7 +44,7 @@ func Draw(seed uint64) Trial {
 	s := scenario.New()
 	s.Name, s.Seed = fmt.Sprintf("campaign-%d", seed), seed
 	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign))}
-	d.Options.Workers, d.Options.StandIn = 1, !d.oneIn(3)
+	d.StandIn = !d.oneIn(3)
 	d.drawRadio()
 	d.drawMesh()
 
@@ -63,7 +60,6 @@ func Draw(seed uint64) Trial {
 	}
 	d.drawLoad()
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
-	d.Options.Tamper = sim.Tampers(d.tampers...)
 	return d.Trial
 }
 

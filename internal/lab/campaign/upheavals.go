@@ -1,15 +1,11 @@
 package campaign
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/vfs"
 	"tidecast/internal/lab/scenario"
-	"tidecast/internal/lab/sim"
 )
 
 // lastWordAfter is how long the operator looks on, after the last heal, before promoting a post that has lost.
@@ -51,8 +47,9 @@ func (d *drawing) posts() []int {
 	return posts
 }
 
-func (d *drawing) act(at time.Duration, do func(*sim.Sim)) {
-	d.Options.Actions = append(d.Options.Actions, sim.Action{At: at, Do: do})
+func (d *drawing) newStick() int {
+	d.sticks++
+	return d.sticks
 }
 
 // reuseKey publishes different updates under one key and the same counters, on both sides of a promotion.
@@ -63,12 +60,11 @@ func (d *drawing) reuseKey() {
 		return
 	}
 	d.do(from, scenario.Partition, island...)
-	d.act(from, func(run *sim.Sim) { run.ReuseKey(false) })
-	d.act(from+(to-from)/3, func(run *sim.Sim) { run.ReuseKey(true) })
+	d.fault(Fault{At: from, Do: ReuseKey})
+	d.fault(Fault{At: from + (to-from)/3, Do: ReuseKeyNextPost})
 	d.add(scenario.Event{At: from + (to-from)/2, Do: scenario.Promote, Spare: &island[0]})
 	d.do(to, scenario.Heal)
-	d.act(to, func(run *sim.Sim) { run.ReuseKey(false) }) // and once more, which the post must refuse
-	d.note(from, to, "one key is used on both sides")
+	d.fault(Fault{At: to, Do: ReuseKey}) // and once more, which the post must refuse
 }
 
 // rivalPosts hands the site from node to node, each promoted on an island of its own.
@@ -120,30 +116,13 @@ func (d *drawing) rotEverywhere() {
 	d.spare(keeper)
 	d.holdsUpReaders = true
 	from, to := d.span()
-	var stick *vfs.Sim
+	rot := Fault{At: from, Do: Rot, Node: keeper}
 	if d.oneIn(2) {
-		stick = vfs.NewSim(0)
-		d.importAt(to, keeper, stick)
+		rot.Stick = d.newStick()
+		d.importAt(to, keeper, rot.Stick)
 	}
-	places := []float64{d.Float64(), d.Float64(), d.Float64()}
-	d.note(from, from, fmt.Sprintf("packets rot on every disk but node %d's (or with a stick, %t, on that too)", keeper, stick != nil))
-	d.act(from, func(run *sim.Sim) {
-		kept := run.Disk(keeper)
-		if stick != nil && run.Export(keeper, stick) == nil {
-			kept = stick
-		}
-		for _, place := range places {
-			n := uint64(place * float64(run.Accepted()))
-			good := sim.Stored(kept, n)
-			for node := range d.Scenario.Nodes {
-				// Only a whole block is sure to be of use to others.
-				whole := sim.Stored(kept, packet.BlockStart(n)) != nil && sim.Stored(kept, packet.BlockStart(n)+packet.BlockSize-1) != nil
-				if whole && run.Disk(node) != kept && good != nil && bytes.Equal(sim.Stored(run.Disk(node), n), good) {
-					_ = run.Rot(node, n) // a disk that fails its writes is spared
-				}
-			}
-		}
-	})
+	rot.Places = []float64{d.Float64(), d.Float64(), d.Float64()}
+	d.fault(rot)
 }
 
 // spare makes sure that no later draw damages a node's disk or ends its life, or any other's.
@@ -154,10 +133,10 @@ func (d *drawing) spare(node int) {
 }
 
 // importAt stops a node for a moment, and gives it a stick. An operator would try again if that failed.
-func (d *drawing) importAt(at time.Duration, node int, stick *vfs.Sim) {
+func (d *drawing) importAt(at time.Duration, node, stick int) {
 	for _, at := range []time.Duration{at, d.faultsEnd + time.Millisecond} {
 		d.do(at, scenario.Crash, node)
-		d.act(at, func(run *sim.Sim) { _ = run.Import(node, stick) })
+		d.fault(Fault{At: at, Do: Import, Node: node, Stick: stick})
 		d.restart(at+time.Millisecond, scenario.DiskKept, node)
 	}
 	d.faultsEnd += 2 * time.Millisecond
@@ -165,12 +144,11 @@ func (d *drawing) importAt(at time.Duration, node int, stick *vfs.Sim) {
 
 // carryStick takes one stick from node to node, whatever branches they are on.
 func (d *drawing) carryStick() {
-	stick := vfs.NewSim(0)
+	stick := d.newStick()
 	for range 1 + d.IntN(3) {
 		from, to := d.span()
 		source, target := d.victim(), d.victim()
-		d.note(from, to, fmt.Sprintf("a stick goes from node %d to node %d", source, target))
-		d.act(from, func(run *sim.Sim) { _ = run.Export(source, stick) }) // it may have nothing, or a log that cannot be read
+		d.fault(Fault{At: from, Do: Export, Node: source, Stick: stick})
 		d.importAt(to, target, stick)
 	}
 }
@@ -182,18 +160,17 @@ func (d *drawing) revoke() {
 		return
 	}
 	d.damaged = append(d.damaged, node)
-	from, to := d.span()
-	d.note(from, to, fmt.Sprintf("node %d is revoked", node))
+	from, _ := d.span()
 	if d.oneIn(2) {
 		d.do(from, scenario.Promote) // it changes nothing at a working post, and lets the checker expect a branch
 		d.do(from, scenario.Partition, append(d.victims(), node)...)
-		d.act(from+time.Millisecond, func(run *sim.Sim) { run.Usurp(node) })
+		d.fault(Fault{At: from + time.Millisecond, Do: Usurp, Node: node})
 		d.lastWord = true
 	}
-	d.act(from, func(run *sim.Sim) { run.Revoke(node, run.Post()) })
+	d.fault(Fault{At: from, Do: Revoke, Node: node})
 	d.faultsEnd += time.Millisecond
 	d.do(d.faultsEnd, scenario.Crash, node)
-	d.act(d.faultsEnd, func(run *sim.Sim) { run.Revoke(node, run.Post()) })
+	d.fault(Fault{At: d.faultsEnd, Do: Revoke, Node: node})
 }
 
 // setQuotas lets tablets keep only a few small segments. The posts keep all, unless one loses its disk.
@@ -202,12 +179,10 @@ func (d *drawing) setQuotas() {
 		return
 	}
 	d.spare(0)
-	storage := sim.Storage{SegmentPackets: uint64(pick(d, 8, 16, 32)) * packet.BlockSize, Quotas: map[int]int64{}}
+	d.SegmentPackets, d.Quotas = uint64(pick(d, 8, 16, 32))*packet.BlockSize, map[int]int64{}
 	for node := range d.Scenario.Nodes {
 		if !d.oneIn(4) {
-			storage.Quotas[node] = pick[int64](d, 2, 2, 3, 6)
+			d.Quotas[node] = pick[int64](d, 2, 2, 3, 6)
 		}
 	}
-	d.Options.Storage = storage
-	d.note(0, d.faultsEnd, fmt.Sprintf("and after, tablets keep so many segments of %d packets: %v", storage.SegmentPackets, storage.Quotas))
 }

@@ -1,0 +1,170 @@
+package campaign
+
+import (
+	"bytes"
+	"fmt"
+	"syscall"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/sim"
+)
+
+// Conditions is the part of a trial that the scenario's format cannot say.
+type Conditions struct {
+	StandIn bool `yaml:"stand_in"`
+	// SegmentPackets and Quotas are those of sim.Storage.
+	SegmentPackets uint64        `yaml:"segment_packets,omitempty"`
+	Quotas         map[int]int64 `yaml:"quotas,omitempty,flow"`
+	// Faults at one time happen in this order.
+	Faults []Fault `yaml:"faults,omitempty"`
+}
+
+// Fault is one trouble, or one thing that an operator does. Only the fields of its kind are set.
+type Fault struct {
+	At time.Duration `yaml:"at"`
+	// Until ends a fault that lasts. Without it, the fault lasts for good.
+	Until time.Duration `yaml:"until,omitempty"`
+	Do    FaultKind     `yaml:"do"`
+	Node  int           `yaml:"node"`
+	Peer  int           `yaml:"peer,omitempty"`
+	// Every is how many calls are made for each that fails.
+	Every int `yaml:"every,omitempty"`
+	// Stick names a USB stick, from 1.
+	Stick int `yaml:"stick,omitempty"`
+	// Places are shares of the stream so far.
+	Places []float64 `yaml:"places,omitempty,flow"`
+}
+
+// FaultKind is what a fault does.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	FullDisk         FaultKind = "full_disk"
+	FailingSyncs     FaultKind = "failing_syncs"
+	FailingWrites    FaultKind = "failing_writes"
+	FrozenReader     FaultKind = "frozen_reader"
+	OneWay           FaultKind = "one_way" // the peer does not hear the node
+	Noise            FaultKind = "noise"   // one frame in five is damaged, replayed or replaced
+	ReuseKey         FaultKind = "reuse_key"
+	ReuseKeyNextPost FaultKind = "reuse_key_at_next_post"
+	Rot              FaultKind = "rot" // on every disk but the node's, or on that too once it has filled the stick
+	Export           FaultKind = "export"
+	Import           FaultKind = "import"
+	Usurp            FaultKind = "usurp"
+	Revoke           FaultKind = "revoke"
+)
+
+// staging turns faults into the options of one run.
+type staging struct {
+	Trial
+	options sim.Options
+	tampers []sim.Tamper
+	sticks  map[int]*vfs.Sim
+}
+
+// Options returns the options for one run of the trial.
+func (t Trial) Options() (sim.Options, error) {
+	s := staging{Trial: t, sticks: map[int]*vfs.Sim{}, options: sim.Options{
+		Workers: 1, StandIn: t.StandIn, Storage: sim.Storage{SegmentPackets: t.SegmentPackets, Quotas: t.Quotas},
+	}}
+	for _, f := range t.Faults {
+		if min(f.Node, f.Peer) < 0 || max(f.Node, f.Peer) >= t.Scenario.Nodes {
+			return sim.Options{}, fmt.Errorf("the fault at %v names a node that the scenario does not have", f.At)
+		}
+		if err := s.stage(f); err != nil {
+			return sim.Options{}, err
+		}
+	}
+	s.options.Tamper = sim.Tampers(s.tampers...)
+	return s.options, nil
+}
+
+func (s *staging) stage(f Fault) error {
+	once := func(do func(*sim.Sim)) { s.options.Actions = append(s.options.Actions, sim.Action{At: f.At, Do: do}) }
+	lasting := func(set func(run *sim.Sim, on bool)) {
+		if once(func(run *sim.Sim) { set(run, true) }); f.Until > 0 {
+			s.options.Actions = append(s.options.Actions, sim.Action{At: f.Until, Do: func(run *sim.Sim) { set(run, false) }})
+		}
+	}
+	failing := func(fault vfs.Fault) {
+		lasting(func(run *sim.Sim, on bool) {
+			if run.FailDisk(f.Node, nil); on {
+				run.FailDisk(f.Node, fault)
+			}
+		})
+	}
+	if f.Stick > 0 && s.sticks[f.Stick] == nil {
+		s.sticks[f.Stick] = vfs.NewSim(0)
+	}
+	stick := s.sticks[f.Stick]
+	if stick == nil && (f.Do == Export || f.Do == Import) {
+		return fmt.Errorf("the %s at %v needs a stick", f.Do, f.At)
+	}
+	switch f.Do {
+	case FullDisk:
+		lasting(func(run *sim.Sim, on bool) { run.FillDisk(f.Node, on) })
+	case FailingSyncs:
+		failing(failEvery(vfs.OpSync, f.Every))
+	case FailingWrites:
+		failing(failEvery(vfs.OpWrite, f.Every))
+	case FrozenReader:
+		lasting(func(run *sim.Sim, on bool) { run.FreezeReader(f.Node, on) })
+	case OneWay:
+		s.tampers = append(s.tampers, sim.OneWay(f.Node, f.Peer, f.At, f.Until))
+	case Noise:
+		s.options.StandIn = false // only the cipher can tell a forged frame
+		s.tampers = append(s.tampers, sim.Noise(s.Scenario, 0.2, f.At, f.Until))
+	case ReuseKey, ReuseKeyNextPost:
+		once(func(run *sim.Sim) { run.ReuseKey(f.Do == ReuseKeyNextPost) })
+	case Rot:
+		once(func(run *sim.Sim) { s.rot(run, f, stick) })
+	case Export:
+		once(func(run *sim.Sim) { _ = run.Export(f.Node, stick) }) // it may have nothing, or a log that cannot be read
+	case Import:
+		once(func(run *sim.Sim) { _ = run.Import(f.Node, stick) }) // its disk may be failing
+	case Usurp:
+		once(func(run *sim.Sim) { run.Usurp(f.Node) })
+	case Revoke:
+		once(func(run *sim.Sim) { run.Revoke(f.Node, run.Post()) })
+	default:
+		return fmt.Errorf("the fault at %v is of the unknown kind %q", f.At, f.Do)
+	}
+	return nil
+}
+
+func failEvery(op vfs.Op, every int) vfs.Fault {
+	calls := 0
+	return func(seen vfs.Op, _ string) error {
+		if seen != op {
+			return nil
+		}
+		if calls++; calls%max(every, 1) != 0 {
+			return nil
+		}
+		return syscall.EIO
+	}
+}
+
+// rot flips bits of the same few packets in every copy but one.
+func (s *staging) rot(run *sim.Sim, f Fault, stick *vfs.Sim) {
+	kept := run.Disk(f.Node)
+	if stick != nil && run.Export(f.Node, stick) == nil {
+		kept = stick
+	}
+	for _, place := range f.Places {
+		n := uint64(place * float64(run.Accepted()))
+		good := sim.Stored(kept, n)
+		// Only a whole block is sure to be of use to others.
+		if good == nil || sim.Stored(kept, packet.BlockStart(n)) == nil || sim.Stored(kept, packet.BlockStart(n)+packet.BlockSize-1) == nil {
+			continue
+		}
+		for node := range s.Scenario.Nodes {
+			if run.Disk(node) != kept && bytes.Equal(sim.Stored(run.Disk(node), n), good) {
+				_ = run.Rot(node, n) // a disk that fails its writes is spared
+			}
+		}
+	}
+}
