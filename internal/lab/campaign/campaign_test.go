@@ -3,6 +3,8 @@ package campaign
 import (
 	"bytes"
 	"flag"
+	"fmt"
+	"strings"
 	"testing"
 
 	"tidecast/internal/lab/scenario"
@@ -22,18 +24,51 @@ func TestCampaign(t *testing.T) {
 	}
 }
 
-func TestTrialsAreValidRepeatableAndCoverEveryEvent(t *testing.T) {
-	kinds := map[scenario.Kind]bool{}
+func TestTrialsSurviveTheirFilesAndCoverEveryFault(t *testing.T) {
+	events, faults := map[scenario.Kind]bool{}, map[FaultKind]bool{}
 	for seed := range uint64(2000) {
-		s := Draw(seed).Scenario
-		if _, err := scenario.Parse(s.Encode()); err != nil || !bytes.Equal(s.Encode(), Draw(seed).Scenario.Encode()) {
-			t.Fatalf("seed %d: %v\n%s", seed, err, s.Encode())
+		trial := Draw(seed)
+		text, err := trial.Encode()
+		if err != nil {
+			t.Fatal(err)
 		}
-		for _, event := range s.Events {
-			kinds[event.Do] = true
+		read, err := parse(text)
+		if err == nil {
+			_, err = read.Options()
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, err, text)
+		}
+		if !bytes.Equal(trial.Scenario.Encode(), Draw(seed).Scenario.Encode()) || fmt.Sprint(read.Conditions) != fmt.Sprint(Draw(seed).Conditions) {
+			t.Fatalf("seed %d changed in its file, or when drawn again:\n%s", seed, text)
+		}
+		for _, event := range trial.Scenario.Events {
+			events[event.Do] = true
+		}
+		for _, fault := range trial.Faults {
+			faults[fault.Do] = true
 		}
 	}
-	if len(kinds) != 13 {
-		t.Errorf("only these events occur: %v", kinds)
+	if len(events) != 13 || len(faults) != 16 {
+		t.Errorf("only these occur: %v, %v", events, faults)
+	}
+}
+
+func TestAMistakeInATrialsFileIsNamed(t *testing.T) {
+	const site = "nodes: 3\nduration: 1s\nlinks: [[0,1,400],[0,2,400]]\n---\n"
+	for conditions, want := range map[string]string{
+		"fualts: []":                            "line 5",
+		"faults: [{do: flood}]":                 `unknown kind "flood"`,
+		"faults: [{do: full_disk, node: 3}]":    "names a node",
+		"faults: [{do: import, node: 1}]":       "needs a stick",
+		"faults: [{do: crowded_disk, node: 1}]": "needs free",
+	} {
+		trial, err := parse([]byte(site + conditions))
+		if err == nil {
+			_, err = trial.Options()
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %s", conditions, err, want)
+		}
 	}
 }

@@ -2,12 +2,14 @@ package campaign
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"syscall"
 	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/sim"
 )
 
@@ -31,6 +33,8 @@ type Fault struct {
 	Peer  int           `yaml:"peer,omitempty"`
 	// Every is how many calls are made for each that fails.
 	Every int `yaml:"every,omitempty"`
+	// Free is the share of a crowded disk that other files leave.
+	Free float64 `yaml:"free,omitempty"`
 	// Stick names a USB stick, from 1.
 	Stick int `yaml:"stick,omitempty"`
 	// Places are shares of the stream so far.
@@ -43,6 +47,9 @@ type FaultKind string
 // The kinds of fault.
 const (
 	FullDisk         FaultKind = "full_disk"
+	CrowdedDisk      FaultKind = "crowded_disk"
+	ReadOnlyDisk     FaultKind = "read_only_disk"
+	LatestReader     FaultKind = "latest_reader"
 	FailingSyncs     FaultKind = "failing_syncs"
 	FailingWrites    FaultKind = "failing_writes"
 	FrozenReader     FaultKind = "frozen_reader"
@@ -106,6 +113,19 @@ func (s *staging) stage(f Fault) error {
 	switch f.Do {
 	case FullDisk:
 		lasting(func(run *sim.Sim, on bool) { run.FillDisk(f.Node, on) })
+	case CrowdedDisk:
+		if !(f.Free > 0 && f.Free < 1) {
+			return fmt.Errorf("the %s at %v needs free, between 0 and 1", f.Do, f.At)
+		}
+		lasting(func(run *sim.Sim, on bool) {
+			if run.CrowdDisk(f.Node, 0); on {
+				run.CrowdDisk(f.Node, f.Free)
+			}
+		})
+	case ReadOnlyDisk:
+		lasting(func(run *sim.Sim, on bool) { run.ProtectDisk(f.Node, on) })
+	case LatestReader:
+		lasting(func(run *sim.Sim, on bool) { run.ReadLatest(f.Node, on) })
 	case FailingSyncs:
 		failing(failEvery(vfs.OpSync, f.Every))
 	case FailingWrites:
@@ -113,10 +133,10 @@ func (s *staging) stage(f Fault) error {
 	case FrozenReader:
 		lasting(func(run *sim.Sim, on bool) { run.FreezeReader(f.Node, on) })
 	case OneWay:
-		s.tampers = append(s.tampers, sim.OneWay(f.Node, f.Peer, f.At, f.Until))
+		s.tampers = append(s.tampers, sim.OneWay(f.Node, f.Peer, f.At, cmp.Or(f.Until, scenario.Never)))
 	case Noise:
 		s.options.StandIn = false // only the cipher can tell a forged frame
-		s.tampers = append(s.tampers, sim.Noise(s.Scenario, 0.2, f.At, f.Until))
+		s.tampers = append(s.tampers, sim.Noise(s.Scenario, 0.2, f.At, cmp.Or(f.Until, scenario.Never)))
 	case ReuseKey, ReuseKeyNextPost:
 		once(func(run *sim.Sim) { run.ReuseKey(f.Do == ReuseKeyNextPost) })
 	case Rot:

@@ -16,6 +16,7 @@ var faults = []func(d *drawing, from, to time.Duration){
 	(*drawing).loseDisk, (*drawing).loseDisk, (*drawing).corrupt, (*drawing).promoteSpare,
 	(*drawing).partition, (*drawing).partition, (*drawing).changeLink, (*drawing).churn, (*drawing).move,
 	(*drawing).fillDisk, (*drawing).failDisk, (*drawing).oneWay, (*drawing).freezeReader, (*drawing).noise,
+	(*drawing).protectDisk, (*drawing).crowdDisk, (*drawing).readLatest, (*drawing).readLatest,
 }
 
 func (d *drawing) drawFault() {
@@ -160,8 +161,30 @@ func (d *drawing) failDisk(from, to time.Duration) {
 	d.fault(Fault{At: from, Until: to, Node: d.victim(), Do: pick(d, FailingSyncs, FailingWrites), Every: pick(d, 1, 2, 10)})
 }
 
+// protectDisk makes a card read-only. A tablet's may stay so, and is then as good as lost.
+func (d *drawing) protectDisk(from, to time.Duration) {
+	node := d.victim()
+	if node != 0 && len(d.damaged) < mostDamaged && d.oneIn(2) {
+		d.damaged, to = append(d.damaged, node), 0
+	}
+	d.fault(Fault{At: from, Until: to, Do: ReadOnlyDisk, Node: node})
+}
+
+func (d *drawing) crowdDisk(from, to time.Duration) {
+	d.fault(Fault{At: from, Until: to, Do: CrowdedDisk, Node: d.victim(), Free: pick(d, 0.02, 0.08, 0.2, 0.5)})
+}
+
+// readLatest starts a reader that wants only what is new. Most stay, and half start as a tablet comes back.
+func (d *drawing) readLatest(from, to time.Duration) {
+	node := d.IntN(d.Scenario.Nodes)
+	if d.oneIn(2) {
+		d.do(from/4, d.death(), node)
+		d.restart(from, scenario.DiskKept, node)
+	}
+	d.fault(Fault{At: from, Until: pick(d, 0, 0, to), Do: LatestReader, Node: node})
+}
+
 func (d *drawing) freezeReader(from, to time.Duration) {
-	d.holdsUpReaders = true
 	d.fault(Fault{At: from, Until: to, Do: FrozenReader, Node: d.victim()})
 }
 

@@ -1,11 +1,15 @@
 package campaign
 
 import (
+	"flag"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"tidecast/internal/lab/sim"
 )
+
+var allTrials = flag.Bool("all-trials", false, "whether TestTrialsThatOnceBrokeAPromise also runs those in testdata/long")
 
 func TestReturnsThatOnceBrokeAPromise(t *testing.T) {
 	for seed, cause := range map[uint64]string{
@@ -26,20 +30,27 @@ func TestReturnsThatOnceBrokeAPromise(t *testing.T) {
 	}
 }
 
+// Each file's first line says why it failed.
 func TestTrialsThatOnceBrokeAPromise(t *testing.T) {
-	for seed, cause := range map[uint64]string{
-		5008:    "the post cruised far above a cut that had fallen",
-		702034:  "the capacity faded while the post had no links",
-		2005520: "the post died, and left neighbours with equal ranks of different parts of a block",
-		2013019: "witnesses vouched over a hole in the unmarked start of a term",
-	} {
-		t.Run(fmt.Sprint(seed, " ", cause), func(t *testing.T) {
+	pattern := "testdata/quick/*.yaml"
+	if *allTrials {
+		pattern = "testdata/*/*.yaml"
+	}
+	paths, err := filepath.Glob(pattern)
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no trials: %v", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			err := Campaign{First: seed, Count: 1}.Run(t.Context(), func(failure *Failure) {
-				if failure != nil {
-					t.Error(failure)
-				}
-			})
+			trial, err := Read(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			result, err := trial.judge(t.Context(), "")
+			if err == nil {
+				err = result.Broken()
+			}
 			if err != nil {
 				t.Error(err)
 			}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/scenario"
 )
 
@@ -28,8 +27,8 @@ type drawing struct {
 	sticks    int
 	// lastWord says that the operator promotes the publisher's post once more, when all is mended.
 	lastWord bool
-	// holdsUpReaders says that a reader may stand still, and a quota would rightly trim what it has yet to read.
-	holdsUpReaders bool
+	// keeper, unless -1, has the only good copy of some packets, so it must have room to keep them.
+	keeper int
 }
 
 const (
@@ -43,7 +42,7 @@ const (
 func Draw(seed uint64) Trial {
 	s := scenario.New()
 	s.Name, s.Seed = fmt.Sprintf("campaign-%d", seed), seed
-	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign))}
+	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign)), keeper: -1}
 	d.StandIn = !d.oneIn(3)
 	d.drawRadio()
 	d.drawMesh()
@@ -52,7 +51,7 @@ func Draw(seed uint64) Trial {
 	for range 1 + d.IntN(7) {
 		d.drawFault()
 	}
-	d.drawUpheaval()
+	d.drawDisaster()
 	d.mend()
 	s.Duration = d.faultsEnd + d.between(time.Second, 8*time.Second)
 	if d.oneIn(judgedOneIn) {
@@ -123,24 +122,5 @@ func (d *drawing) scatter() {
 		s.Positions = append(s.Positions, scenario.Point{
 			math.Round(from[0] + metres*math.Cos(bearing)), math.Round(from[1] + metres*math.Sin(bearing)),
 		})
-	}
-}
-
-func (d *drawing) drawLoad() {
-	sizes := [2]int{packet.Capacity, packet.Capacity}
-	mixed := d.oneIn(3)
-	for at := time.Duration(0); at < d.faultsEnd; at += d.between(2*time.Second, 40*time.Second) {
-		if mixed {
-			sizes = pick(d, [2]int{1, 200}, [2]int{100, 100}, [2]int{1, 3000}, [2]int{1000, 1050}, [2]int{2000, 20_000})
-		}
-		packets := max(1, float64(sizes[0]+sizes[1])/2/packet.Capacity)
-		load := scenario.Load{At: at, LeastBytes: sizes[0], MostBytes: sizes[1]}
-		if load.Max = d.oneIn(6); !load.Max {
-			load.PPS = math.Ceil(pick(d, 2, 20, 30, 100, 100, 300.0) / packets)
-		}
-		if at > 0 && d.oneIn(4) {
-			load.Max, load.PPS = false, 0
-		}
-		d.Scenario.Load = append(d.Scenario.Load, load)
 	}
 }

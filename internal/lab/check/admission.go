@@ -14,7 +14,7 @@ func (j *judge) admission() (found breaches) {
 		j.checkAnswers(u, &found)
 	}
 	if from, idle := j.couldAccept(); idle && len(j.stream.accepted) == 0 {
-		found.add("the post could accept for %s from %s, and accepted nothing", clock(patience), clock(from))
+		found.add("the post could accept for %s from %v, and accepted nothing", clock(patience), from)
 	}
 	if j.judgedSeconds > 0 {
 		j.checkBacklog(&found)
@@ -34,7 +34,7 @@ func (j *judge) checkAnswers(u *update, found *breaches) {
 		case record.Acknowledged, record.Unknown, record.Refused:
 		default:
 			if answer.At-max(answer.Sent, j.mesh.settled) > patience && j.mesh.at(answer.At).running[answer.Post] {
-				found.add("update %d was sent at %s and never answered", u.ID, clock(answer.Sent))
+				found.add("update %d was sent at %v and never answered", u.ID, answer.Sent)
 			}
 		}
 	}
@@ -46,9 +46,9 @@ func (j *judge) checkAnswers(u *update, found *breaches) {
 	inTime := func(a record.Answer) bool { return a.Verdict != record.Refused && a.Sent <= u.delivered+j.slack }
 	overlaps := func(a record.Answer) bool { return a.Verdict != record.Refused && a.At > last.Sent }
 	// A post on a new branch cannot know what the stranded one took in.
-	forgivable := last.At >= j.mesh.branchFrom
+	forgivable := j.mayHaveBranched(last.At)
 	if !slices.ContainsFunc(u.answers, inTime) || last.Verdict == record.Refused && !forgivable && !slices.ContainsFunc(u.answers, overlaps) {
-		found.add("update %d was refused, and yet delivered at %s", u.ID, clock(u.delivered))
+		found.add("update %d was refused, and yet delivered at %v", u.ID, u.delivered)
 	}
 }
 
@@ -90,7 +90,7 @@ func (j *judge) checkBacklog(found *breaches) {
 			}
 		}
 		if most = max(most, worst); worst >= delayLimit.Seconds() {
-			found.add("node %d lacked %.1f s of the cut in accepted updates at %s", node, worst, clock(worstAt))
+			found.add("%v lacked %.1f s of the cut in accepted updates at %v", oneNode(node), worst, worstAt)
 		}
 	}
 	if j.result.Settled != nil {

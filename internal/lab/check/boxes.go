@@ -26,9 +26,17 @@ const (
 	nodeStopped mishapKind = iota
 	nodeStarted
 	nodeWiped
+	diskRotted
+	diskUnwritable
+	diskWritable
 	boxUnheard
 	boxHeard
 )
+
+// diskMishaps are the faults in the records that befall one node's disk.
+var diskMishaps = map[record.FaultKind]mishapKind{
+	record.Wiped: nodeWiped, record.Rotted: diskRotted, record.Unwritable: diskUnwritable, record.Writable: diskWritable,
+}
 
 type mishap struct {
 	at   time.Duration
@@ -67,9 +75,9 @@ func (j *judge) readBoxes() {
 		j.problem("the records of %d of the %d boxes are missing: %v", len(b.missing), len(owned), firstFew(b.missing))
 	}
 	if !slices.ContainsFunc(run.Beats, func(beat record.Beat) bool { return beat.Final }) {
-		j.problem("the run did not finish: its records stop at %s", clock(j.end))
+		j.problem("the run did not finish: its records stop at %v", j.end)
 	}
-	j.result.Notes = append(j.result.Notes, deaths.list()...)
+	j.report(KindNote, deaths)
 	j.readFaults()
 	slices.SortStableFunc(b.mishaps, func(x, y mishap) int { return cmp.Compare(x.at, y.at) })
 	if run.Boxes[0].Driver != "sim" {
@@ -89,13 +97,13 @@ func (j *judge) findOutages(box int, nodes []int, beats []record.Beat, deaths *b
 		if beat.At-last.At > longestSilence && !last.Final {
 			all(last.At, nodeStopped)
 			all(beat.At, nodeStarted)
-			deaths.add("box %d was down from %s to %s", box, clock(last.At), clock(beat.At))
+			deaths.add("box %d was down from %v to %v", box, last.At, beat.At)
 		}
 		last = beat
 	}
 	if !last.Final && j.end-last.At > longestSilence {
 		all(last.At, nodeStopped)
-		deaths.add("box %d was down from %s to the end", box, clock(last.At))
+		deaths.add("box %d was down from %v to the end", box, last.At)
 	}
 }
 
@@ -116,8 +124,9 @@ func (j *judge) readFaults() {
 	var failures, silences breaches
 	for _, fault := range j.run.Faults {
 		switch fault.Kind {
-		case record.Wiped:
-			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: nodeWiped, node: fault.Node})
+		case record.Wiped, record.Rotted, record.Unwritable, record.Writable:
+			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: diskMishaps[fault.Kind], node: fault.Node})
+		case record.Usurped, record.ToldOfGap: // see findCauses and checkGapNotices
 		case record.Unheard, record.Heard:
 			// A box that has finished falls silent without having failed.
 			if j.finishedBy(fault.Node, fault.At) {
@@ -126,15 +135,15 @@ func (j *judge) readFaults() {
 			kind := boxHeard
 			if fault.Kind == record.Unheard {
 				kind = boxUnheard
-				silences.add("box %d stopped hearing box %d at %s", fault.Box, fault.Node, clock(fault.At))
+				silences.add("box %d stopped hearing box %d at %v", fault.Box, fault.Node, fault.At)
 			}
 			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: kind, box: fault.Box, other: fault.Node})
 		default:
-			failures.add("node %d failed at %s: %s", fault.Node, clock(fault.At), fault.Note)
+			failures.add("%v failed at %v: %s", oneNode(fault.Node), fault.At, fault.Note)
 		}
 	}
-	j.result.Problems = append(j.result.Problems, failures.list()...)
-	j.result.Notes = append(j.result.Notes, silences.list()...)
+	j.report(KindProblem, failures)
+	j.report(KindNote, silences)
 }
 
 func (j *judge) finishedBy(box int, at time.Duration) bool {

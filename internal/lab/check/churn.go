@@ -16,15 +16,15 @@ func (j *judge) churn() (worst *Churn) {
 		if event.Do != scenario.Churn || seconds < 1 {
 			continue
 		}
-		w, tablets := j.window(from, seconds), j.presentThrough(from, seconds)
-		if w.due == 0 || !slices.Contains(tablets, true) {
+		w, stayed := j.window(from, seconds), j.presentThrough(from, seconds)
+		if w.due == 0 || !slices.Contains(stayed, true) {
 			continue
 		}
-		present := func(node int) bool { return tablets[node] }
+		present := func(node int) bool { return stayed[node] }
 		for node, c := range j.curves(present) {
 			w.enter(node, packets(c.bytesAt(w.to)-c.bytesAt(from)), w.due)
 		}
-		slowest, _ := worstOf(j.delaysOf(j.takenBetween(from, w.to), 0, present, false))
+		slowest, _ := worstOf(j.delaysOf(j.takenBetween(from, w.to), 0, j.curves(present), false))
 		p99 = max(p99, slowest)
 		if worst == nil || w.share < worst.Share {
 			worst = &Churn{

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -17,6 +18,8 @@ type origin struct {
 type delays struct {
 	tablet        int
 	p50, p99, max float64
+	// overdue is when it first lacked an update for the whole limit, if it ever did.
+	overdue time.Duration
 }
 
 // delay: each connected tablet's p99 is under 5 s, over the updates taken in during the judged time.
@@ -41,13 +44,19 @@ func (j *judge) delay(figures *Settled) (found breaches) {
 			dropped += j.offered(max(j.judgedAt(second), oldest), j.judgedAt(second+1)).updates
 		}
 	}
-	all := j.delaysOf(origins, int(dropped), j.mesh.at(j.judgedFrom).tablet, true)
+	connected := j.mesh.at(j.judgedFrom).tablet
+	all := j.delaysOf(origins, int(dropped), j.curves(connected), true)
 	slices.SortStableFunc(all, func(a, b delays) int { return int(math.Round(1e4 * (b.p99 - a.p99))) })
 	for _, d := range all {
-		if d.p99 >= Never {
-			found.add("over 1%% of the updates never reached node %d", d.tablet)
+		if overdue := min(d.overdue, max(oldest, j.judgedFrom)+delayLimit); d.p99 >= Never {
+			found.add("over 1%% of the updates never reached %v, which was first 5 s behind at %v", oneNode(d.tablet), overdue)
 		} else if d.p99 >= delayLimit.Seconds() {
-			found.add("node %d's p99 delay is %s", d.tablet, Seconds(d.p99))
+			found.add("%v's p99 delay is %s, and it was first 5 s behind at %v", oneNode(d.tablet), Seconds(d.p99), overdue)
+		}
+	}
+	for _, d := range j.delaysOf(origins, 0, j.latestCurves(j.mesh.settled, connected), true) {
+		if d.p99 >= delayLimit.Seconds() {
+			found.add("the p99 delay of %v's reader from the latest is %s, from %v on", oneNode(d.tablet), Seconds(d.p99), d.overdue)
 		}
 	}
 	figures.SlowestTablet, figures.P50S, figures.P99S = all[0].tablet, all[0].p50, all[0].p99
@@ -90,16 +99,16 @@ func (j *judge) takenBetween(from, to time.Duration) (origins []origin) {
 	return origins
 }
 
-// delaysOf measures each wanted node, counting some dropped updates as undelivered. With excuses, a
+// delaysOf measures each reader, counting some dropped updates as undelivered. With excuses, a
 // tablet that is catching up is measured only once it is current.
-func (j *judge) delaysOf(origins []origin, dropped int, wanted func(int) bool, excuses bool) (all []delays) {
+func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, curve], excuses bool) (all []delays) {
 	type timed struct {
 		seq uint64
 		at  time.Duration
 	}
 	byLine := map[*line][]timed{}
 	var counts histogram
-	for node, c := range j.curves(wanted) {
+	for node, c := range curves {
 		if byLine[c.line] == nil {
 			list := make([]timed, len(origins))
 			for i, o := range origins {
@@ -113,6 +122,7 @@ func (j *judge) delaysOf(origins []origin, dropped int, wanted func(int) bool, e
 			excusedUntil = j.readers[node].current
 		}
 		counts.infinite = dropped
+		overdue := j.end
 		for _, u := range byLine[c.line] {
 			for len(steps) > 0 && steps[0].seq <= u.seq {
 				steps = steps[1:]
@@ -125,8 +135,11 @@ func (j *judge) delaysOf(origins []origin, dropped int, wanted func(int) bool, e
 			} else {
 				counts.add(steps[0].at - u.at)
 			}
+			if len(steps) == 0 || steps[0].at-u.at >= delayLimit {
+				overdue = min(overdue, u.at+delayLimit)
+			}
 		}
-		all = append(all, delays{node, counts.quantile(0.5), counts.quantile(0.99), counts.quantile(1)})
+		all = append(all, delays{node, counts.quantile(0.5), counts.quantile(0.99), counts.quantile(1), overdue})
 	}
 	return all
 }

@@ -15,13 +15,13 @@ func (j *judge) durable(lost []*update) (found breaches) {
 		}
 		copies := slices.DeleteFunc(slices.Clone(u.copies), func(c diskCopy) bool { return c.first > u.ack.At })
 		if len(copies) < 3 {
-			found.add("update %d was acknowledged at %s, when %d disks had synced it", u.ID, clock(u.ack.At), len(copies))
+			found.add("update %d was acknowledged at %v, when %d disks had synced it", u.ID, u.ack.At, len(copies))
 		} else if !slices.ContainsFunc(copies, func(c diskCopy) bool { return c.node == u.ack.Post }) {
-			found.add("update %d was acknowledged at %s, before the post's disk had synced it", u.ID, clock(u.ack.At))
+			found.add("update %d was acknowledged at %v, before the post's disk had synced it", u.ID, u.ack.At)
 		}
 	}
 	for _, u := range lost {
-		found.add("update %d was accepted as number %d at %s and reached nobody, though a copy should survive", u.ID, u.ack.Seq, clock(u.ack.At))
+		found.add("update %d was accepted as number %d at %v and reached nobody, though a copy should survive", u.ID, u.ack.Seq, u.ack.At)
 	}
 	return found
 }

@@ -3,10 +3,10 @@ package check
 import (
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"tidecast/internal/base/flow"
+	"tidecast/internal/lab/record"
 )
 
 // deadline is when a node must have everything, given the packets that it lacked when publishing and
@@ -49,6 +49,8 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 		}
 		i.checkDeadlines(owed, reach, &found)
 	}
+	j.checkLatestEnds(&found)
+	j.checkGapNotices(&found)
 	return found, lost
 }
 
@@ -76,13 +78,10 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		}
 		at := c.reached(lastOwed[c.line])
 		if at == never {
-			has := func(u *update) bool { return c.line.seqOf[u.index]-1 < i.readers[node].length }
-			if found.count < reasonsShown {
-				lacks := slices.DeleteFunc(slices.Clone(owed), has)
-				found.add("node %d lacks %d accepted updates at the end (%s), from number %d", node, len(lacks), clock(i.end), lacks[0].ack.Seq)
-			} else {
-				found.count++
-			}
+			lacks := func(u *update) bool { return c.line.seqOf[u.index]-1 >= i.readers[node].length }
+			first := slices.IndexFunc(owed, lacks)
+			found.add("%v lacks %d accepted updates at the end, from number %d, which was accepted at %v",
+				oneNode(node), count(owed[first:], lacks), owed[first].ack.Seq, owed[first].ack.At)
 			continue
 		}
 		backlog := packets(c.line.bytes[lastOwed[c.line]] - c.bytesAt(stopped))
@@ -97,48 +96,41 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		}
 	}
 	counted := flow.New(len(i.inside), i.mesh.at(stopped).counted)
-	unaccepted := sync.OnceValue(func() time.Duration { return i.acceptanceDeadline(owed, stopped, counted) })
 	for _, l := range late {
 		// Any flow above this would have been in time, so the search can stop there.
 		enough := 1.01 * 2 * l.backlog / (l.at - stopped - settleTime).Seconds()
 		sources := holders
 		if slices.Contains(holders, l.node) {
-			sources = l.line.strandedAt(owed, l.node) // nobody was further on, so the rest came from a branch
+			sources = l.line.awaitedFrom(owed, stopped, l.node) // no reader was further on
 		}
 		maxFlow := counted.MaxFlow(sources, l.node, enough)
 		if maxFlow == 0 {
 			maxFlow = reach.MaxFlow(sources, l.node, min(enough, bestPairs(reach, l.node, i.scenario.Radio.MaxLinks)))
 		}
-		if (maxFlow == 0 || l.at > deadline(stopped, l.backlog, maxFlow)) && l.at > unaccepted() {
-			found.add("node %d had everything only at %s, too late for a backlog of %.0f packets at %s", l.node, clock(l.at), l.backlog, clock(stopped))
+		if maxFlow == 0 || l.at > deadline(stopped, l.backlog, maxFlow) {
+			found.add("%v had everything only at %v, too late for a backlog of %.0f packets at %v", oneNode(l.node), l.at, l.backlog, stopped)
 		}
 	}
 }
 
-// acceptanceDeadline is the deadline for updates that the post had taken in, and not yet accepted, when all
-// stopped. No reader may have them until two tablets do, so the flow that counts is the second best from the post.
-func (i *island) acceptanceDeadline(owed []*update, stopped time.Duration, links *flow.Graph) time.Duration {
-	var bytes int64
-	var post int
-	for _, u := range owed {
-		if u.taken <= stopped && u.ack.At > stopped {
-			bytes, post = bytes+u.size(), u.ack.Post
+func count(updates []*update, counts func(*update) bool) (n int) {
+	for _, u := range updates {
+		if counts(u) {
+			n++
 		}
 	}
-	if bytes == 0 {
-		return 0
-	}
-	var best, second float64
-	for _, node := range i.members {
-		if node != post {
-			maxFlow := links.MaxFlow([]int{post}, node, math.Inf(1))
-			best, second = max(best, maxFlow), max(second, min(best, maxFlow))
+	return n
+}
+
+// checkGapNotices finds the readers that were told of a hole, or of shed history, while a post had the whole log.
+func (j *judge) checkGapNotices(found *breaches) {
+	told := map[int]bool{}
+	for _, fault := range j.run.Faults {
+		if fault.Kind == record.ToldOfGap && fault.At < j.mesh.postDamaged && !told[fault.Node] {
+			told[fault.Node] = true
+			found.add("%v's reader was told at %v that updates are gone, though the post has them: %s", oneNode(fault.Node), fault.At, fault.Note)
 		}
 	}
-	if second == 0 {
-		return 0
-	}
-	return deadline(stopped, packets(bytes), second)
 }
 
 // lastOf is the number by which the line holds all these updates, or beyond any if it lacks one.
@@ -152,10 +144,11 @@ func (l *line) lastOf(updates []*update) (last uint64) {
 	return last
 }
 
-// strandedAt lists the posts, other than that node, which accepted any of these updates on another line.
-func (l *line) strandedAt(updates []*update, other int) (posts []int) {
+// awaitedFrom lists the posts, other than that node, which held some of these updates when no reader could have
+// them on this line: they were accepted on another, or only after all had stopped.
+func (l *line) awaitedFrom(updates []*update, stopped time.Duration, other int) (posts []int) {
 	for _, u := range updates {
-		if post := u.ack.Post; l.seqOf[u.index] != u.ack.Seq && post != other && !slices.Contains(posts, post) {
+		if post := u.ack.Post; (l.seqOf[u.index] != u.ack.Seq || u.ack.At > stopped) && post != other && !slices.Contains(posts, post) {
 			posts = append(posts, post)
 		}
 	}

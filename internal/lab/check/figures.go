@@ -68,7 +68,7 @@ func (j *judge) wholeRunFigures() {
 	if len(j.stream.accepted) == 0 && j.anyOffered() {
 		unaccepted, whole.WaitP99S, whole.WaitMaxS = 1, Never, Never
 	}
-	all := j.delaysOf(j.takenBetween(0, never), unaccepted, measured, false)
+	all := j.delaysOf(j.takenBetween(0, never), unaccepted, j.curves(measured), false)
 	whole.P99S, whole.MaxS = worstOf(all)
 	moments := slices.Compact(slices.Clone(j.mesh.moments))
 	whole.SteadyP99S, whole.SteadyMaxS = worstOf(slices.DeleteFunc(all, func(d delays) bool {
@@ -103,18 +103,19 @@ func (j *judge) airFigures() {
 func (j *judge) returnFigures() {
 	seconds := j.result.Timeline.Seconds
 	add := func(at time.Duration, event string) {
-		until := func(done func(Second) bool) float64 {
-			for second := int((at + time.Second - 1) / time.Second); second < len(seconds); second++ {
+		first := int((at + time.Second - 1) / time.Second)
+		until := func(done func(Second) bool) (wait float64, connected int) {
+			for second := first; second < len(seconds); second++ {
 				if seconds[second].Connected > 0 && done(seconds[second]) {
-					return up(float64(second) - at.Seconds())
+					return up(float64(second) - at.Seconds()), seconds[second].Connected
 				}
 			}
-			return Never
+			return Never, seconds[len(seconds)-1].Connected
 		}
 		if list := j.result.Returns; at <= j.end && (len(list) == 0 || list[len(list)-1].AtS != at.Seconds()) {
-			j.result.Returns = append(list, Return{at.Seconds(), event,
-				until(func(s Second) bool { return s.Unattached == 0 }),
-				until(func(s Second) bool { return s.Unattached == 0 && s.WorstLagS < delayLimit.Seconds() })})
+			attached, connected := until(func(s Second) bool { return s.Unattached == 0 })
+			current, _ := until(func(s Second) bool { return s.Unattached == 0 && s.WorstLagS < delayLimit.Seconds() })
+			j.result.Returns = append(list, Return{at.Seconds(), event, attached, current, len(j.readers) - 1 - connected})
 		}
 	}
 	add(0, "start")

@@ -42,6 +42,7 @@ type delivery struct {
 	term      record.Term
 	seq, hash uint64
 	recovered bool
+	origin    place
 	notice    record.NoticeKind // if set, the reader goes on after seq
 }
 
@@ -132,7 +133,7 @@ func (st *story) record(meta record.Meta, alive func(time.Duration) bool) *recor
 				if d := got[0]; d.notice != "" {
 					reader.Notice(d.at, d.notice, d.seq)
 				} else {
-					reader.Got(d.at, d.term, d.seq, d.hash, d.recovered)
+					reader.Got(d.at, d.term, d.seq, d.hash, record.Recovery{Recovered: d.recovered, OriginTerm: d.origin.term, OriginSeq: d.origin.seq})
 				}
 			}
 			reader.Sample(at)

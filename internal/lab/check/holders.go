@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"tidecast/internal/lab/record"
 )
 
 // lazySync is how long a tablet far from the post may leave a delivered update unsynced.
@@ -27,6 +29,9 @@ func (j *judge) storedPrefixes() []uint64 {
 		}
 		// Steps are rounded up, so one just after a stop may have come before it.
 		last, until := c.steps[len(c.steps)-1].at-time.Millisecond, never
+		if d.unwritable >= 0 {
+			until = d.unwritable - lazySync
+		}
 		for _, stop := range d.stops {
 			if stop >= last {
 				until = min(until, stop-lazySync)
@@ -47,7 +52,7 @@ func (i *island) owed() (owed []*update) {
 	gone, latest := i.lastLosses(true)
 	whole := true
 	for _, u := range i.stream.accepted {
-		if u.ack.Seq < fork && (delivered[u.index] || i.outlasts(u, gone, latest)) {
+		if delivered[u.index] || u.ack.Seq < fork && i.outlasts(u, gone, latest) {
 			owed = append(owed, u)
 		} else if whole {
 			whole = false
@@ -119,15 +124,23 @@ func (i *island) deliveredHere() []bool {
 	return delivered
 }
 
-// unmendableFork is the first number that two branches share, if this island has no post to join them.
+// unmendableFork is the first number that two branches share, if this island has no post to join them. The
+// newer one may have no updates yet, and then shows only in the notices that readers here got.
 func (i *island) unmendableFork() uint64 {
 	fork := ^uint64(0)
-	if i.accepting || i.mesh.branchFrom == never {
+	if i.accepting || !i.mayHaveBranched(never) {
 		return fork
 	}
 	for seq, claims := range i.stream.claims {
-		if seq < fork && slices.ContainsFunc(claims, func(c claim) bool { return c.update != claims[0].update }) {
+		if seq < fork && slices.ContainsFunc(claims, func(c claim) bool { return c.term != claims[0].term }) {
 			fork = seq
+		}
+	}
+	for _, node := range i.members {
+		for _, notice := range i.readers[node].notices {
+			if notice.Kind == record.Branched {
+				fork = min(fork, notice.After+1)
+			}
 		}
 	}
 	return fork

@@ -28,8 +28,6 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// clockSlack is how far two boxes' clocks may differ.
 	clockSlack = 100 * time.Millisecond
-	// reasonsShown is how many breaches of one promise are spelt out.
-	reasonsShown = 4
 )
 
 // judge is one run, in the forms that the promises' checkers share.
@@ -44,6 +42,7 @@ type judge struct {
 	stream  stream
 	mesh    mesh
 	readers []reader
+	latest  []*latestReader
 	lines   []*line
 	// misread is what went wrong in the readers' own sequences.
 	misread breaches
@@ -99,37 +98,43 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	if err := j.playMesh(); err != nil {
 		return nil, err
 	}
+	j.findCauses()
 	j.readReaders()
+	j.readLatestReaders()
 	j.findJudgedTime()
 
 	overdue, lost := j.eventual()
 	result.Accepted = len(j.stream.accepted)
-	result.Promises.Durable = j.verdict("durable", j.durable(lost))
-	result.Promises.Prefix = j.verdict("prefix", j.prefix())
-	result.Promises.Eventual = j.verdict("eventual", overdue)
+	result.Promises.Durable = j.report("durable", j.durable(lost))
+	result.Promises.Prefix = j.report("prefix", j.prefix())
+	result.Promises.Eventual = j.report("eventual", overdue)
 	if j.judgedSeconds >= windowSeconds {
 		j.found = j.mesh.at(j.judgedFrom).bestCut(j.mesh.inReach, j.scenario.Radio.MaxLinks)
 		result.Settled = j.settledFigures()
-		result.Promises.Rate = j.verdict("rate", j.rate(result.Settled))
-		result.Promises.Delay = j.verdict("delay", j.delay(result.Settled))
+		result.Promises.Rate = j.report("rate", j.rate(result.Settled))
+		result.Promises.Delay = j.report("delay", j.delay(result.Settled))
 	}
-	result.Promises.Admission = j.verdict("admission", j.admission())
+	result.Promises.Admission = j.report("admission", j.admission())
 	result.Churn = j.churn()
 	result.Timeline = j.timeline()
 	j.wholeRunFigures()
 	result.Unserved = j.unserved()
-	result.Verdict = j.inWords()
-	j.nameNodes()
+	j.inWords()
 	return result, nil
 }
 
 // findJudgedTime also finds the tablets that are catching up in it.
 func (j *judge) findJudgedTime() {
 	j.judgedFrom = j.mesh.settled + settleTime
+	// It then has what a post with the longest backlog that is not excused would have.
+	if from := j.postRefilled() + settleTime - catchUpTime; from > j.judgedFrom {
+		j.note("rate and delay are judged only from %v, as the post had a long backlog to fetch first", from)
+		j.judgedFrom = from
+	}
 	stop := min(j.scenario.Duration, j.end)
 	for at := j.judgedFrom; at+time.Second <= stop; at += time.Second {
 		if why := j.mesh.whyNotAccepting(at); why != "" {
-			j.note("rate and delay are not judged from %s: %s", clock(at), why)
+			j.note("rate and delay are not judged from %v: %s", at, why)
 			break
 		}
 		j.judgedSeconds++
@@ -146,41 +151,5 @@ func (j *judge) findJudgedTime() {
 func (j *judge) judgedAt(second int) time.Duration {
 	return j.judgedFrom + time.Duration(second)*time.Second
 }
-
-// breaches is the ways in which one promise was broken.
-type breaches struct {
-	reasons []string
-	count   int
-}
-
-func (b *breaches) add(format string, args ...any) {
-	if b.count++; b.count <= reasonsShown {
-		b.reasons = append(b.reasons, fmt.Sprintf(format, args...))
-	}
-}
-
-func (b breaches) list() []string {
-	if more := b.count - len(b.reasons); more > 0 {
-		return append(b.reasons, fmt.Sprintf("and %d more", more))
-	}
-	return b.reasons
-}
-
-func (j *judge) verdict(name string, found breaches) *bool {
-	if found.count > 0 {
-		j.result.Why[name] = found.list()
-	}
-	return new(found.count == 0)
-}
-
-func (j *judge) note(format string, args ...any) {
-	j.result.Notes = append(j.result.Notes, fmt.Sprintf(format, args...))
-}
-
-func (j *judge) problem(format string, args ...any) {
-	j.result.Problems = append(j.result.Problems, fmt.Sprintf(format, args...))
-}
-
-func clock(at time.Duration) string { return fmt.Sprintf("%g s", at.Round(time.Millisecond).Seconds()) }
 
 func packets(bytes int64) float64 { return float64(bytes) / packetBytes }

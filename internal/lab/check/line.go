@@ -20,7 +20,7 @@ func (j *judge) lineOf(v view) *line {
 	j.lines = append(j.lines, l)
 	for _, s := range v.stretches {
 		if !s.unrecorded && j.splices(l, s) {
-			j.misread.add("node %d's reader crossed to another branch at number %d without notice", v.node, s.first)
+			j.misread.add("%v's reader crossed to another branch at number %d without notice", oneNode(v.node), s.first)
 		}
 		for seq := s.first; seq <= s.last; seq++ {
 			c, known := j.stream.delivery(s.term, seq)
@@ -28,7 +28,7 @@ func (j *judge) lineOf(v view) *line {
 				c, known = j.stream.newest(seq)
 			}
 			if !known {
-				j.misread.add("node %d's reader passed number %d, which no record says the content of", v.node, seq)
+				j.misread.add("%v's reader passed number %d, which no record says the content of", oneNode(v.node), seq)
 				return l
 			}
 			l.updates, l.bytes = append(l.updates, c.update), append(l.bytes, l.bytes[seq-1]+c.update.size())
@@ -36,7 +36,7 @@ func (j *judge) lineOf(v view) *line {
 				continue
 			}
 			if earlier := l.seqOf[c.update.index]; earlier != 0 {
-				j.misread.add("node %d's reader got update %d twice, as numbers %d and %d", v.node, c.update.ID, earlier, seq)
+				j.misread.add("%v's reader got update %d twice, as numbers %d and %d", oneNode(v.node), c.update.ID, earlier, seq)
 			} else {
 				l.seqOf[c.update.index] = seq
 			}

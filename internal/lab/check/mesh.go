@@ -21,12 +21,9 @@ type mesh struct {
 	// inReach is the pairs in reach between running nodes at the end.
 	inReach []flow.Edge
 	disks   []disk
-	// branchFrom is the first time at which the history may rightly fork.
-	branchFrom time.Duration
-	// returnFrom is the second such time, after which a stranded history may rightly be the stream again.
-	returnFrom time.Duration
-	// tailFrom is the first time at which a post may have lost updates that it had sent and not acknowledged.
-	tailFrom time.Duration
+	causes  causes
+	// postDamaged is the first time at which the post may have lacked some of the stream.
+	postDamaged time.Duration
 }
 
 // disk is what has happened to a node's copy of the log.
@@ -34,10 +31,8 @@ type disk struct {
 	stops     []time.Duration // at which unsynced writes may have been lost
 	wiped     time.Duration   // when it was last emptied or rolled back, or -1
 	corrupted time.Duration   // when it was last damaged, or -1
-}
-
-func (m *mesh) mayBranch(at time.Duration) {
-	m.branchFrom, m.returnFrom = min(m.branchFrom, at), min(m.returnFrom, max(m.branchFrom, at))
+	// unwritable is since when it has been full, failing or read-only, or -1.
+	unwritable time.Duration
 }
 
 func (m *mesh) second(at time.Duration) int {
@@ -78,8 +73,7 @@ type player struct {
 	stopped []bool // with their box
 	unheard map[[2]int]bool
 	// logLost is when the post last started without a log that it could trust, or -1 after a promotion.
-	logLost   time.Duration
-	rollbacks []time.Duration
+	logLost time.Duration
 }
 
 func (j *judge) playMesh() error {
@@ -88,8 +82,8 @@ func (j *judge) playMesh() error {
 		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, logLost: -1,
 	}
 	m := &j.mesh
-	m.settled, m.branchFrom, m.returnFrom, m.tailFrom = p.world.Settled(), never, never, never
-	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1}}, j.scenario.Nodes)
+	m.settled, m.postDamaged = p.world.Settled(), never
+	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1, unwritable: -1}}, j.scenario.Nodes)
 	for _, mishap := range p.mishaps {
 		if mishap.at < j.scenario.Duration {
 			m.settled = max(m.settled, mishap.at)
@@ -104,12 +98,6 @@ func (j *judge) playMesh() error {
 		}
 		m.moments = append(m.moments, now)
 		m.refusing = append(m.refusing, p.whyNotAccepting(at, now))
-	}
-	// A rolled-back post can fork the history only while some copy is out of its reach.
-	for _, at := range p.rollbacks {
-		if slices.ContainsFunc(m.moments[m.second(at+time.Second-1):m.second(at+settleTime)+1], func(m *moment) bool { return !m.whole() }) {
-			m.mayBranch(at)
-		}
 	}
 	return nil
 }
@@ -142,15 +130,12 @@ func (p *player) holdUntil(to time.Duration) (changed bool) {
 func (p *player) noteEvent(event scenario.Event) {
 	if event.Do == scenario.Promote {
 		p.logLost = -1
-		p.mesh.mayBranch(event.At)
 	}
 	for _, node := range event.Nodes {
 		d := &p.mesh.disks[node]
 		switch event.Do {
 		case scenario.Corrupt:
-			if d.corrupted = event.At; node == p.world.Post() {
-				p.mesh.tailFrom = min(p.mesh.tailFrom, event.At)
-			}
+			d.corrupted = event.At
 		case scenario.Crash, scenario.PowerLoss, scenario.Pause:
 			d.stops = append(d.stops, event.At)
 		case scenario.Restart:
@@ -159,12 +144,13 @@ func (p *player) noteEvent(event scenario.Event) {
 				d.wiped = event.At
 			}
 			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At) {
-				p.logLost, p.mesh.tailFrom = event.At, min(p.mesh.tailFrom, event.At)
-			}
-			if node == p.world.Post() && event.Disk == scenario.DiskOld {
-				p.rollbacks = append(p.rollbacks, event.At)
+				p.logLost = event.At
 			}
 		}
+	}
+	// A spare that takes over may lack what it shed, or never got, as a tablet.
+	if post := p.mesh.disks[p.world.Post()]; event.Spare != nil || max(post.wiped, post.corrupted) >= 0 {
+		p.mesh.postDamaged = min(p.mesh.postDamaged, event.At)
 	}
 }
 
@@ -180,6 +166,16 @@ func (p *player) noteMishap(m mishap) {
 		if d.wiped = m.at; m.node == p.world.Post() {
 			p.logLost = m.at
 		}
+	case diskRotted:
+		if m.node == p.world.Post() {
+			p.mesh.postDamaged = min(p.mesh.postDamaged, m.at)
+		}
+	case diskUnwritable:
+		if d.unwritable < 0 {
+			d.unwritable = m.at
+		}
+	case diskWritable:
+		d.unwritable = -1
 	case boxUnheard:
 		p.unheard[[2]int{m.box, m.other}] = true
 	case boxHeard:
@@ -229,10 +225,24 @@ func (p *player) whyNotAccepting(at time.Duration, m *moment) string {
 		return "the post is down"
 	case m.tablets < 2:
 		return "the post reaches fewer than two tablets"
+	case p.mesh.disks[m.post].unwritable >= 0:
+		return "the post's disk takes no writes"
+	case !p.reachesTwoDisks(m):
+		return "fewer than two of the tablets in reach have a disk that takes writes"
 	case p.logLost >= 0 && accepted == p.stream.acceptedBy(p.logLost) && !m.whole():
 		return "the post has lost its log, cannot ask every tablet, and waits for a promotion"
 	case capacity > 0 && float64(accepted) >= fullAt*float64(capacity) && p.stream.acceptedBy(at+time.Second) == p.stream.acceptedBy(never):
 		return "the post's disk is full"
 	}
 	return ""
+}
+
+func (p *player) reachesTwoDisks(m *moment) bool {
+	disks := 0
+	for node := 0; node < len(m.running) && disks < 2; node++ {
+		if m.tablet(node) && p.mesh.disks[node].unwritable < 0 {
+			disks++
+		}
+	}
+	return disks == 2
 }

@@ -17,6 +17,7 @@ type moment struct {
 	held      []flow.Edge
 
 	connected  []bool // the post is, if it runs
+	attached   []bool // over the links held
 	tablets    int    // that are connected
 	unattached int    // connected tablets with no path over links held
 	// counted is the links held, or all pairs if no node has to choose.
@@ -36,7 +37,7 @@ func (m *moment) measure(inReach []flow.Edge, slots int) {
 	for node := range nodes {
 		choosing = choosing || reach.Degree(node) > slots
 	}
-	m.connected, m.counted = make([]bool, nodes), inReach
+	m.connected, m.attached, m.counted = make([]bool, nodes), make([]bool, nodes), inReach
 	if choosing {
 		m.counted = m.held
 	}
@@ -47,7 +48,11 @@ func (m *moment) measure(inReach []flow.Edge, slots int) {
 	for _, node := range members {
 		m.connected[node] = true
 	}
-	m.tablets, m.unattached = len(members)-1, len(members)-len(held.Component(m.post, nil))
+	attached := held.Component(m.post, nil)
+	for _, node := range attached {
+		m.attached[node] = true
+	}
+	m.tablets, m.unattached = len(members)-1, len(members)-len(attached)
 	if len(members) < len(reach.Component(m.post, nil)) {
 		reach = flow.New(nodes, slices.DeleteFunc(slices.Clone(inReach), func(e flow.Edge) bool { return !m.connected[e.A] || !m.connected[e.B] }))
 	}

@@ -17,7 +17,7 @@ func (j *judge) prefix() breaches {
 	}
 	for _, u := range j.stream.updates {
 		if j.run.Boxes[0].SeesDisks && u.delivered < u.third {
-			found.add("update %d was delivered at %s, before three disks had held it", u.ID, clock(u.delivered))
+			found.add("update %d was delivered at %v, before three disks had held it", u.ID, u.delivered)
 		}
 		for _, answer := range u.answers {
 			if answer.Verdict == record.Acknowledged && answer.Seq != u.ack.Seq && !j.mayFork(u.ack.Term, answer.Term) {
@@ -40,24 +40,10 @@ func (j *judge) checkNumber(seq uint64, found *breaches) {
 			found.add("number %d was delivered with bytes that nobody published", seq)
 		case slices.ContainsFunc(claims[:i], differs):
 			found.add("number %d holds both update %d and another, with no branch to allow it", seq, c.update.ID)
-		case c.recovered && j.stream.born[c.term]+j.slack < j.recoverableFrom(c):
+		case c.recovered && !j.mayHaveBranched(j.stream.born[c.term]):
 			found.add("number %d is marked as recovered, with no branch to recover it from", seq)
 		}
 	}
-}
-
-// recoverableFrom is the first time at which a term may have to publish that update again. One that no other
-// term acknowledged needs no branch: a tablet may have had it when the post lost it.
-func (j *judge) recoverableFrom(c claim) time.Duration {
-	if c.update.ack == nil || c.update.ack.Term == c.term {
-		return min(j.mesh.branchFrom, j.mesh.tailFrom)
-	}
-	return j.mesh.branchFrom
-}
-
-// mayFork reports whether two terms may give one number to different updates.
-func (j *judge) mayFork(a, b record.Term) bool {
-	return a != b && max(j.stream.born[a], j.stream.born[b])+j.slack >= j.mesh.branchFrom
 }
 
 // sampleSlack is how late a loaded box may take a sample.
@@ -77,7 +63,7 @@ func (j *judge) checkSamples(found *breaches) {
 		for _, i := range samples[node] {
 			row := j.run.Prefixes[i]
 			if row.Seq < last || row.Seq < c.seqAt(row.At-sampleSlack) || !j.boxes.died && row.Seq > c.seqAt(row.At+sampleSlack) {
-				found.add("node %d's prefix is %d at %s, when its reader had %d", node, row.Seq, clock(row.At), c.seqAt(row.At))
+				found.add("%v's prefix is %d at %v, when its reader had %d", oneNode(node), row.Seq, row.At, c.seqAt(row.At))
 				break
 			}
 			last = row.Seq

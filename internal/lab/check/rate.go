@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"tidecast/internal/base/flow"
@@ -37,23 +39,27 @@ func (j *judge) rate(figures *Settled) (found breaches) {
 	}
 	whole := j.window(j.judgedFrom, j.judgedSeconds)
 	bytes := make([]int64, j.judgedSeconds+1)
+	var short tablets
 	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {
 		for second := range bytes {
 			bytes[second] = c.bytesAt(j.judgedAt(second))
 		}
 		whole.enter(node, packets(bytes[j.judgedSeconds]-bytes[0]), whole.due)
-		stuck := false
+		stuck, least := false, math.Inf(1)
 		for i := range windows {
 			w, got := &windows[i], packets(bytes[i+windowSeconds]-bytes[i])
 			if w.to > j.readers[node].current {
-				w.enter(node, got, w.due)
+				least = min(least, w.enter(node, got, w.due))
 				continue
 			}
-			w.enter(node, got, w.cut*windowSeconds)
+			least = min(least, w.enter(node, got, w.cut*windowSeconds))
 			if got <= w.accepted && !stuck {
 				stuck = true
-				found.add("node %d is catching up, and its backlog did not shrink from %s to %s", node, clock(w.from), clock(w.to))
+				found.add("%v is catching up, and its backlog did not shrink from %v to %v", oneNode(node), w.from, w.to)
 			}
+		}
+		if down(least) < leastShare {
+			short = append(short, node)
 		}
 	}
 
@@ -82,12 +88,15 @@ func (j *judge) rate(figures *Settled) (found breaches) {
 		j.note("the settled share is above 1 because a backlog from earlier was draining all through the judged time")
 	}
 	if figures.Share < leastShare {
-		found.add("node %d got %.0f packets/s from %s to %s, %.1f%% of what was due with %s",
-			worst.tablet, figures.WorstPPS, clock(worst.from), clock(worst.to), 100*figures.Share, j.describeCut(worst))
+		found.add("%v got %.0f packets/s from %v to %v, %.1f%% of what was due with %s",
+			oneNode(worst.tablet), figures.WorstPPS, worst.from, worst.to, 100*figures.Share, j.describeCut(worst))
+		if first := slices.IndexFunc(windows, func(w window) bool { return down(w.share) < leastShare }); len(short) > 1 || &windows[first] != worst {
+			found.add("in all, %v got under 85%% of what was due, from %v on", short, windows[first].from)
+		}
 	}
 	if figures.AcceptShare < leastShare {
-		found.add("the post accepted %.0f packets/s from %s to %s, %.1f%% of what was due with %s",
-			slowest.accepted/windowSeconds, clock(slowest.from), clock(slowest.to), 100*figures.AcceptShare, j.describeCut(slowest))
+		found.add("the post accepted %.0f packets/s from %v to %v, %.1f%% of what was due with %s",
+			slowest.accepted/windowSeconds, slowest.from, slowest.to, 100*figures.AcceptShare, j.describeCut(slowest))
 	}
 	return found
 }
@@ -125,11 +134,13 @@ func (j *judge) due(from, to time.Duration, capacity float64) (due float64, ease
 	return max(due-spared, j.target(from, to-delayLimit, capacity)), spared > 0
 }
 
-func (w *window) enter(node int, got, due float64) {
-	w.least = min(w.least, got)
-	if share := w.shareOf(got, due); share < w.share || share == w.share && got < w.got {
+// enter counts a tablet in, and returns its share.
+func (w *window) enter(node int, got, due float64) float64 {
+	share := w.shareOf(got, due)
+	if w.least = min(w.least, got); share < w.share || share == w.share && got < w.got {
 		w.tablet, w.got, w.share = node, got, share
 	}
+	return share
 }
 
 func (w *window) shareOf(got, due float64) float64 {
@@ -158,4 +169,40 @@ func (j *judge) findCatchingUp() {
 		}
 		j.readers[node].current = at
 	}
+}
+
+// postRefilled gives a post the excuse that a tablet has, since it may accept nothing until it has the whole log. If
+// it lacked over 45 s of its max-flow at settling, this is when it went on, or should have at 85% of that flow.
+func (j *judge) postRefilled() time.Duration {
+	settled := j.mesh.settled
+	m, accepted := j.mesh.at(settled+catchUpTime), j.stream.acceptedBy(settled)
+	if j.mesh.postDamaged > settled {
+		return 0 // it has been the post all along, with its log
+	}
+	var backlog float64
+	var holders []int
+	var most int64
+	for node, c := range j.curves(func(node int) bool { return m.connected[node] }) {
+		has := c.bytesAt(settled)
+		if wiped := j.mesh.disks[node].wiped; wiped >= 0 && has == c.bytesAt(wiped) {
+			has = 0 // its reader is ahead of its disk
+		}
+		if node == m.post {
+			backlog = packets(accepted - has)
+		} else if has > most {
+			most, holders = has, []int{node}
+		} else if has == most {
+			holders = append(holders, node)
+		}
+	}
+	next := sort.Search(len(j.stream.accepted), func(i int) bool { return j.stream.accepted[i].ack.At > settled })
+	maxFlow := flow.New(len(j.readers), m.counted).MaxFlow(holders, m.post, math.Inf(1))
+	if maxFlow == 0 || backlog <= maxFlow*catchUpTime.Seconds() {
+		return 0
+	}
+	refilled := settled + time.Duration(backlog/(leastShare*maxFlow)*float64(time.Second))
+	if next < len(j.stream.accepted) {
+		refilled = min(refilled, j.stream.accepted[next].ack.At)
+	}
+	return refilled
 }

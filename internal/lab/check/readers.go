@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -46,7 +47,7 @@ func (r *reader) replay(onNotice func(record.Notice), onSpan func(record.Span)) 
 	notices := r.notices
 	for _, span := range r.spans {
 		// One instant can hold a delivery, a notice and the delivery that follows from it.
-		for len(notices) > 0 && (notices[0].At < span.Began || notices[0].At == span.Began && notices[0].After+1 == span.First) {
+		for len(notices) > 0 && (notices[0].At < span.Began || notices[0].At == span.Began && (notices[0].After+1 == span.First || notices[0].Kind == record.Joined)) {
 			onNotice(notices[0])
 			notices = notices[1:]
 		}
@@ -60,11 +61,16 @@ func (r *reader) replay(onNotice func(record.Notice), onSpan func(record.Span)) 
 func (j *judge) readReaders() {
 	j.readers = make([]reader, j.scenario.Nodes)
 	for rest := j.run.Spans; len(rest) > 0; {
-		count := sort.Search(len(rest), func(i int) bool { return rest[i].Node > rest[0].Node })
-		j.readers[rest[0].Node].spans, rest = rest[:count], rest[count:]
+		count := sort.Search(len(rest), func(i int) bool { return rest[i].Node > rest[0].Node || rest[i].Latest != rest[0].Latest })
+		if !rest[0].Latest {
+			j.readers[rest[0].Node].spans = rest[:count]
+		}
+		rest = rest[count:]
 	}
 	for _, notice := range j.run.Notices {
-		j.readers[notice.Node].notices = append(j.readers[notice.Node].notices, notice)
+		if !notice.Latest {
+			j.readers[notice.Node].notices = append(j.readers[notice.Node].notices, notice)
+		}
 	}
 	var views []view
 	for node := range j.readers {
@@ -82,6 +88,9 @@ func (j *judge) readReaders() {
 func (j *judge) viewsOf(node int) (views []view) {
 	now := view{node: node}
 	var stranded stretch // the first of what the last notice took back
+	// A stranded history comes back only when a later promotion builds on it. So leaving it, returning to it
+	// and leaving it again each need a cause of their own.
+	returns := 0
 	extend := func(next stretch) {
 		if n := len(now.stretches); n > 0 && now.stretches[n-1].term == next.term && now.stretches[n-1].unrecorded == next.unrecorded {
 			now.stretches[n-1].last = next.last
@@ -103,22 +112,23 @@ func (j *judge) viewsOf(node int) (views []view) {
 	}
 	j.readers[node].replay(func(notice record.Notice) {
 		views = append(views, view{node: node, stretches: slices.Clone(now.stretches)})
-		switch {
-		case notice.Kind == record.Reopened:
+		if notice.Kind == record.Reopened {
 			moveTo(notice.After)
 			return
-		case notice.At+j.slack < j.mesh.branchFrom:
-			j.misread.add("node %d's reader was told of a branch at %s, though nothing could have made one", node, clock(notice.At))
-		case notice.After > now.length():
-			j.misread.add("a notice moved node %d's reader on from number %d to %d", node, now.length(), notice.After)
+		}
+		j.checkNotice(node, notice, now.length())
+		if returns > 0 && j.mesh.causes.by(notice.At+j.slack) <= 2*returns {
+			j.misread.add("%v's reader was given a stranded history again, and told again at %v that it is stranded", oneNode(node), notice.At)
 		}
 		stranded = moveTo(notice.After)
 	}, func(span record.Span) {
 		if span.First != now.length()+1 {
-			j.misread.add("node %d's reader got number %d after %d, at %s", node, span.First, now.length(), clock(span.Began))
+			j.misread.add("%v's reader got number %d after %d, at %v", oneNode(node), span.First, now.length(), span.Began)
 			moveTo(max(span.First, 1) - 1)
-		} else if stranded.last > 0 && !stranded.unrecorded && stranded.term == span.Term && span.Began+j.slack < j.mesh.returnFrom {
-			j.misread.add("node %d's reader was sent back to number %d, and given the same term's update again", node, span.First)
+		} else if stranded.last > 0 && !stranded.unrecorded && stranded.term == span.Term {
+			if returns++; j.mesh.causes.by(span.Began+j.slack) < 2*returns {
+				j.misread.add("%v's reader was sent back to number %d, and given the same term's update again at %v", oneNode(node), span.First, span.Began)
+			}
 		}
 		stranded = stretch{}
 		next := stretch{term: span.Term, first: now.length() + 1}
@@ -144,7 +154,7 @@ type step struct {
 }
 
 // curves yields those of the wanted nodes. Each is valid until the next: together they can be gigabytes.
-func (j *judge) curves(wanted func(node int) bool) func(yield func(int, curve) bool) {
+func (j *judge) curves(wanted func(node int) bool) iter.Seq2[int, curve] {
 	return func(yield func(int, curve) bool) {
 		var steps []step
 		for node := range j.readers {
@@ -152,30 +162,35 @@ func (j *judge) curves(wanted func(node int) bool) func(yield func(int, curve) b
 				continue
 			}
 			r := &j.readers[node]
-			steps = steps[:0]
-			reach := func(at time.Duration, seq uint64) {
-				for n := len(steps); n > 0 && steps[n-1].seq >= seq; n-- {
-					at, steps = steps[n-1].at, steps[:n-1]
-				}
-				if n := len(steps); n > 0 {
-					at = max(at, steps[n-1].at)
-				}
-				steps = append(steps, step{at, seq})
-			}
-			r.replay(func(notice record.Notice) { reach(notice.At, notice.After) }, func(span record.Span) {
-				for at, seq := range span.Steps() {
-					reach(at, seq)
-				}
-			})
 			// Only a reader that broke its prefix can end elsewhere than its line says.
-			if (curve{steps: steps}).seqAt(never) != r.length {
-				reach(j.end, r.length)
+			if steps = r.appendSteps(steps[:0]); (curve{steps: steps}).seqAt(never) != r.length {
+				steps = advance(steps, j.end, r.length)
 			}
 			if !yield(node, curve{r.line, steps}) {
 				return
 			}
 		}
 	}
+}
+
+func (r *reader) appendSteps(steps []step) []step {
+	r.replay(func(notice record.Notice) { steps = advance(steps, notice.At, notice.After) }, func(span record.Span) {
+		for at, seq := range span.Steps() {
+			steps = advance(steps, at, seq)
+		}
+	})
+	return steps
+}
+
+// advance moves a reader to a number, which takes back any steps beyond it.
+func advance(steps []step, at time.Duration, seq uint64) []step {
+	for n := len(steps); n > 0 && steps[n-1].seq >= seq; n-- {
+		at, steps = steps[n-1].at, steps[:n-1]
+	}
+	if n := len(steps); n > 0 {
+		at = max(at, steps[n-1].at)
+	}
+	return append(steps, step{at, seq})
 }
 
 func everyNode(int) bool { return true }

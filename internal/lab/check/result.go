@@ -33,13 +33,15 @@ type Result struct {
 	// Problems are what else fails the run: missing records, or a node that died by itself.
 	Problems []string `json:"problems"`
 	Notes    []string `json:"notes"`
-	Whole    Whole    `json:"whole_run"`
-	Returns  []Return `json:"returns"`
-	Boxes    *Boxes   `json:"boxes,omitempty"`
+	// Findings has all the sentences above, each with its nodes and its time.
+	Findings []Finding `json:"findings"`
+	Whole    Whole     `json:"whole_run"`
+	Returns  []Return  `json:"returns"`
+	Boxes    *Boxes    `json:"boxes,omitempty"`
 
 	Timeline Timeline `json:"-"`
 
-	phrases map[string][]Phrase // of each sentence above
+	whoIsUnserved string
 }
 
 // Promises holds true for kept, false for broken, and nil where the run has no judged time.
@@ -129,6 +131,8 @@ type Return struct {
 	Event     string  `json:"event"`
 	AttachedS float64 `json:"attached_s"`
 	CurrentS  float64 `json:"current_s"`
+	// LeftOut counts the tablets that were down or cut off at that time, and so are in neither figure.
+	LeftOut int `json:"left_out"`
 }
 
 // Boxes is the health of the machines under a run of real processes. The figures are the worst box's.
@@ -176,7 +180,7 @@ func (r *Result) OK() bool { return r.Err() == nil }
 // Err gives the first reason for each thing that fails the run.
 func (r *Result) Err() error {
 	if len(r.Unserved) > 0 {
-		return errors.Join(r.Broken(), errors.New(joined(r.parse(r.whoIsUnserved()))))
+		return errors.Join(r.Broken(), errors.New(r.whoIsUnserved))
 	}
 	return r.Broken()
 }

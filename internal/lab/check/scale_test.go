@@ -28,7 +28,7 @@ func largeRun(b *testing.B, nodes int) (*scenario.Scenario, *record.Run) {
 		reader := recorder.Reader(node)
 		for id := uint64(1); id <= updates; id++ {
 			at := time.Duration(id+19)/20*50*ms + time.Duration(node)*50*time.Microsecond
-			if reader.Got(at, firstTerm, id, hashOf(id), false); id%100 == 0 {
+			if reader.Got(at, firstTerm, id, hashOf(id), record.Recovery{}); id%100 == 0 {
 				reader.Sample(at.Truncate(record.SampleEvery))
 			}
 		}

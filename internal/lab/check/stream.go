@@ -87,7 +87,7 @@ func (j *judge) readStream() {
 	if strays > 0 {
 		j.problem("answers.csv has %d answers to updates that updates.csv lacks", strays)
 	}
-	s.identifyContents(j.run.Contents)
+	j.identifyContents()
 	if !j.boxes.died && !s.matches(j.run.Accepted) {
 		j.problem("accepted.csv does not match the answers that the publisher got")
 	}
@@ -108,39 +108,6 @@ func (s *stream) dateIntake() {
 			u.taken = min(u.taken, u.copies[0].first)
 		}
 		u.taken = max(u.taken, u.answers[0].Sent)
-	}
-}
-
-// identifyContents finds the update behind each delivery. Very short updates can have the same bytes,
-// and then the one that the post gave that number is meant, or else the next in order.
-func (s *stream) identifyContents(contents []record.Content) {
-	withHash := map[uint64][]*update{}
-	for _, u := range s.updates {
-		withHash[u.Hash] = append(withHash[u.Hash], u)
-	}
-	recoveredAs := map[*update]uint64{}
-	for _, content := range contents {
-		likely := func(u *update) bool {
-			if seq, again := recoveredAs[u]; content.Recovered {
-				return u.ack != nil && u.ack.Term != content.Term && (!again || seq == content.Seq)
-			}
-			return slices.ContainsFunc(s.claims[content.Seq-1], func(c claim) bool { return c.update != nil && c.update.ID+1 == u.ID })
-		}
-		var found *update
-		claims, candidates := s.claims[content.Seq], withHash[content.Hash]
-		if i := slices.IndexFunc(claims, func(c claim) bool { return c.update != nil && c.update.Hash == content.Hash }); i >= 0 {
-			found = claims[i].update
-		} else if len(candidates) > 0 {
-			found = candidates[max(0, slices.IndexFunc(candidates, likely))]
-		}
-		if found != nil {
-			found.delivered = min(found.delivered, content.At)
-			if content.Recovered {
-				recoveredAs[found] = content.Seq
-			}
-		}
-		s.sight(content.Term, content.At)
-		s.claims[content.Seq] = append(claims, claim{content.Term, found, true, content.Recovered})
 	}
 }
 

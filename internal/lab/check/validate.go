@@ -40,7 +40,7 @@ func validate(s *scenario.Scenario, run *record.Run) error {
 	}
 	for _, row := range run.Faults {
 		within("faults.csv", "box", boxes, row.Box)
-		if row.Kind == record.Wiped {
+		if row.Kind != record.Heard && row.Kind != record.Unheard {
 			nodes("faults.csv", row.Node)
 		}
 	}

@@ -1,15 +1,11 @@
 package check
 
 import (
-	"fmt"
-	"strconv"
 	"strings"
 	"time"
 )
 
 const (
-	// tabletsNamed is how many tablets a sentence lists.
-	tabletsNamed = 8
 	// An offer of the last moments may still be on its way when publishing stops.
 	inFlight = time.Second
 	// shortfall is the share of what was offered that must be left behind to be worth a sentence.
@@ -24,27 +20,27 @@ func (j *judge) anyOffered() bool {
 // unserved lists the tablets that run at the end and got nothing, for whatever reason. It takes in those
 // of a site that was offered updates and accepted none.
 func (j *judge) unserved() []int {
-	tablets, last := []int{}, j.mesh.at(j.end+time.Second)
+	unserved, last := []int{}, j.mesh.at(j.end+time.Second)
 	if !j.anyOffered() {
-		return tablets
+		return unserved
 	}
 	for node, r := range j.readers {
 		if last.running[node] && node != last.post && r.length == 0 && len(r.spans) == 0 {
-			tablets = append(tablets, node)
+			unserved = append(unserved, node)
 		}
 	}
-	return tablets
+	return unserved
 }
 
-func (r *Result) whoIsUnserved() string { return someTablets(r.Unserved) + " got no update at all" }
-
 // inWords says what the promises leave unsaid: they cover only connected tablets, and only what the cut can carry.
-func (j *judge) inWords() []string {
-	sentences := []string{j.outcome()}
-	if len(j.result.Unserved) > 0 {
-		sentences = append(sentences, j.result.whoIsUnserved()+".")
+func (j *judge) inWords() {
+	j.conclude("%s", j.outcome())
+	if unserved := tablets(j.result.Unserved); len(unserved) > 0 {
+		j.result.whoIsUnserved = j.finding("%v got no update at all", unserved).Text
+		j.conclude("%v got no update at all.", unserved)
 	}
-	return append(append(sentences, j.cutOff()...), j.carried()...)
+	j.tellOfAbsences()
+	j.tellOfPile()
 }
 
 func (j *judge) outcome() string {
@@ -69,44 +65,71 @@ func (j *judge) outcome() string {
 	return "Passed. Every promise was kept."
 }
 
-// cutOff tells of the running tablets that had no way to a running post, and of a post that was down.
-func (j *judge) cutOff() (sentences []string) {
-	seconds, postDown := make([]int, j.scenario.Nodes), 0
-	isCutOff := func(m *moment, node int) bool { return m.running[m.post] && m.running[node] && !m.connected[node] }
-	for _, m := range j.mesh.moments {
-		if !m.running[m.post] {
-			postDown++
-		}
-		for node := range seconds {
-			if isCutOff(m, node) {
-				seconds[node]++
+// absence is what kept one node from the stream, in seconds of the run.
+type absence struct {
+	cutOff, down int
+	downFrom     int  // the second after it last ran
+	attached     bool // ever
+}
+
+func (j *judge) absences() []absence {
+	all := make([]absence, j.scenario.Nodes)
+	for second, m := range j.mesh.moments {
+		for node := range all {
+			a := &all[node]
+			a.attached = a.attached || m.attached[node]
+			if !m.running[node] {
+				a.down++
+				continue
+			}
+			if a.downFrom = second + 1; m.running[m.post] && !m.connected[node] {
+				a.cutOff++
 			}
 		}
 	}
-	var ever, still []int
-	longest, last := 0, j.mesh.at(j.end+time.Second)
-	for node, count := range seconds {
-		if count > 0 {
-			ever, longest = append(ever, node), max(longest, count)
+	return all
+}
+
+// tellOfAbsences names the tablets that had no way to a running post, had no link on it, or stayed down.
+func (j *judge) tellOfAbsences() {
+	var cutOff, still, unattached, down tablets
+	last, longest, firstDown := j.mesh.at(j.end+time.Second), 0, len(j.mesh.moments)
+	all := j.absences()
+	for node, a := range all {
+		if a.cutOff > 0 {
+			cutOff, longest = append(cutOff, node), max(longest, a.cutOff)
 		}
-		if isCutOff(last, node) {
+		if node == last.post {
+			continue
+		}
+		if !a.attached {
+			unattached = append(unattached, node)
+		}
+		if !last.running[node] {
+			down, firstDown = append(down, node), min(firstDown, a.downFrom)
+		} else if last.running[last.post] && !last.connected[node] {
 			still = append(still, node)
 		}
 	}
-	if len(ever) > 0 {
-		sentences = append(sentences, fmt.Sprintf("Cut off from the post for up to %d s: %s.", longest, someTablets(ever)))
+	if len(cutOff) > 0 {
+		j.conclude("Cut off from the post for up to %d s: %v.", longest, cutOff)
 	}
 	if len(still) > 0 {
-		sentences = append(sentences, fmt.Sprintf("Still cut off at the end: %s.", someTablets(still)))
+		j.conclude("Still cut off at the end: %v.", still)
+	}
+	if len(unattached) > 0 {
+		j.conclude("Never attached to the post: %v.", unattached)
+	}
+	if len(down) > 0 {
+		j.conclude("Still down or paused at the end: %v, the first of them since %v.", down, time.Duration(firstDown)*time.Second)
 	}
 	if !last.running[last.post] {
-		sentences = append(sentences, fmt.Sprintf("The post was down for %d s, and still is at the end.", postDown))
+		j.conclude("The post was down for %d s, and still is at the end.", all[last.post].down)
 	}
-	return sentences
 }
 
-// carried tells of a numbered load that was left in the publisher's pile.
-func (j *judge) carried() []string {
+// tellOfPile tells of a numbered load that was left in the publisher's pile.
+func (j *judge) tellOfPile() {
 	stop := min(j.scenario.Duration, j.end)
 	due, got, seconds := j.offered(0, stop-inFlight).updates, 0.0, 0.0
 	accepted := j.stream.accepted
@@ -125,25 +148,9 @@ func (j *judge) carried() []string {
 			}
 		}
 	}
-	if got >= (1-shortfall)*due {
-		return nil
+	if got < (1-shortfall)*due {
+		offered := j.offered(0, stop).updates
+		j.conclude("The site carried less than was offered: %.0f of %.0f updates, or %.4g of %.4g a second.",
+			got, offered, got/seconds, offered/seconds)
 	}
-	offered := j.offered(0, stop).updates
-	return []string{fmt.Sprintf("The site carried less than was offered: %.0f of %.0f updates, or %.4g of %.4g a second.",
-		got, offered, got/seconds, offered/seconds)}
-}
-
-func someTablets(nodes []int) string {
-	if len(nodes) == 1 {
-		return fmt.Sprintf("1 tablet (node %d)", nodes[0])
-	}
-	var names []string
-	for _, node := range nodes[:min(len(nodes), tabletsNamed)] {
-		names = append(names, strconv.Itoa(node))
-	}
-	list := strings.Join(names, ", ")
-	if more := len(nodes) - len(names); more > 0 {
-		list += fmt.Sprintf(" and %d more", more)
-	}
-	return fmt.Sprintf("%d tablets (nodes %s)", len(nodes), list)
 }

@@ -255,7 +255,8 @@ func (m *member) read(l *life) {
 			now := m.now()
 			for _, update := range updates {
 				m.cursor = update.Cursor
-				m.reader.Got(now, record.Term(m.cursor.Term), m.cursor.Seq, record.Hash(update.Body), update.Recovered)
+				m.reader.Got(now, record.Term(m.cursor.Term), m.cursor.Seq, record.Hash(update.Body),
+					record.Recovery{Recovered: update.Recovered, OriginTerm: record.Term(update.Origin.Term), OriginSeq: update.Origin.Seq})
 			}
 			return nil
 		})

@@ -49,7 +49,7 @@ func (c *contents) note(p *page, got Content) {
 			if c.insert(slot, got) {
 				return
 			}
-		case seen.content.Hash != got.Hash || seen.content.Recovered != got.Recovered:
+		case seen.content.Hash != got.Hash || seen.content.Recovery != got.Recovery:
 			slot = &seen.other
 		default:
 			// Shards of a simulation do not report in time order.

@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,7 +30,7 @@ func (t tableOf[T]) appendTo(dir string) (err error) {
 		return err
 	}
 	out := csv.NewWriter(file)
-	fields := strings.Split(t.header, ",")
+	fields := t.columns()
 	if size == 0 {
 		if err := out.Write(fields); err != nil {
 			return err
@@ -66,11 +67,12 @@ func (t tableOf[T]) load(dir string) (err error) {
 	rest := &io.LimitedReader{R: io.NewSectionReader(file, 0, size), N: maxRow}
 	in := csv.NewReader(rest)
 	in.ReuseRecord = true
-	if header, err := in.Read(); err != nil || strings.Join(header, ",") != t.header {
-		return fmt.Errorf("%s: the first line is not %q", file.Name(), t.header)
+	header, err := in.Read()
+	if older, _, _ := strings.Cut(t.header, ";"); err != nil || !slices.Equal(header, t.columns()) && strings.Join(header, ",") != older {
+		return fmt.Errorf("%s: the first line is not %q", file.Name(), strings.Join(t.columns(), ","))
 	}
 	var row T
-	cells := t.cells(&row)
+	cells := t.cells(&row)[:len(header)]
 	for {
 		rest.N = maxRow
 		fields, err := in.Read()
@@ -84,7 +86,7 @@ func (t tableOf[T]) load(dir string) (err error) {
 		for j, cell := range cells {
 			if err := parse(fields[j], cell); err != nil {
 				line, _ := in.FieldPos(j)
-				return fmt.Errorf("%s: line %d: %s: %w", file.Name(), line, strings.Split(t.header, ",")[j], err)
+				return fmt.Errorf("%s: line %d: %s: %w", file.Name(), line, t.columns()[j], err)
 			}
 		}
 		*t.rows = append(*t.rows, row)

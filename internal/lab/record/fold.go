@@ -46,7 +46,7 @@ func unfold(rows []Content, updates []Update) (distinct []Content) {
 	}
 	index := map[Content]int{}
 	keep := func(row Content, offset, hash uint64) {
-		content := Content{Term: row.Term, Seq: row.Seq + offset, Hash: hash, Recovered: row.Recovered}
+		content := Content{Term: row.Term, Seq: row.Seq + offset, Hash: hash, Recovery: row.Recovery}
 		if i, seen := index[content]; seen {
 			distinct[i].At = min(distinct[i].At, row.At)
 			return

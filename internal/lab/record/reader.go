@@ -10,8 +10,8 @@ import (
 // nothing: pass it every delivery, in the order they came.
 type Reader struct {
 	recorder *Recorder
-	node     int
-	width    time.Duration
+	readerID
+	width time.Duration
 
 	mu    sync.Mutex
 	last  uint64
@@ -24,17 +24,17 @@ type Reader struct {
 }
 
 // Got records one delivery. hash is Hash of its body.
-func (r *Reader) Got(at time.Duration, term Term, seq, hash uint64, recovered bool) {
+func (r *Reader) Got(at time.Duration, term Term, seq, hash uint64, recovery Recovery) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if key := (pageKey{term, seq / pageSize}); r.page == nil || r.page.key != key {
 		r.page = r.recorder.contents.page(key)
 	}
-	r.recorder.contents.note(r.page, Content{Term: term, Seq: seq, Hash: hash, Recovered: recovered, At: at})
+	r.recorder.contents.note(r.page, Content{Term: term, Seq: seq, Hash: hash, Recovery: recovery, At: at})
 
 	if r.stepCount == 0 || seq != r.last+1 || term != r.spans[len(r.spans)-1].Term {
 		r.endStep()
-		r.spans = append(r.spans, Span{Node: r.node, Term: term, First: seq, Began: at})
+		r.spans = append(r.spans, Span{Node: r.node, Term: term, First: seq, Began: at, Latest: r.latest})
 		r.packedMillis = 0
 	} else if at-r.stepBegan > r.width {
 		r.endStep()
@@ -52,7 +52,7 @@ func (r *Reader) Notice(at time.Duration, kind NoticeKind, after uint64) {
 	defer r.mu.Unlock()
 	r.endStep()
 	r.last = after
-	add(r.recorder, &r.recorder.run.Notices, Notice{At: at, Node: r.node, Kind: kind, After: after})
+	add(r.recorder, &r.recorder.run.Notices, Notice{At: at, Node: r.node, Kind: kind, After: after, Latest: r.latest})
 }
 
 // Sample adds this node's row to prefixes.csv.

@@ -15,7 +15,7 @@ func TestStepsAreNeverEarlyNorMuchLate(t *testing.T) {
 	recorder := NewRecorder(Meta{Nodes: 800})
 	when := func(seq uint64) time.Duration { return time.Duration(seq*seq) * 1237 * time.Nanosecond }
 	for seq := uint64(1); seq <= 9000; seq++ {
-		recorder.Reader(3).Got(when(seq), term, seq, seq, false)
+		recorder.Reader(3).Got(when(seq), term, seq, seq, Recovery{})
 	}
 	spans, seq := recorder.Take().Spans, uint64(1)
 	for at, last := range spans[0].Steps() {
@@ -39,7 +39,7 @@ func TestRecordsDoNotDependOnInterleaving(t *testing.T) {
 				reader := recorder.Reader(node)
 				for seq := uint64(1); seq < 2000; seq++ {
 					at := time.Duration(int(seq)*10-node) * time.Millisecond
-					reader.Got(at, term, seq, seq+uint64(node/7), false)
+					reader.Got(at, term, seq, seq+uint64(node/7), Recovery{})
 					reader.Sample(at)
 				}
 			})

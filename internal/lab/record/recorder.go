@@ -13,7 +13,7 @@ type Recorder struct {
 
 	mu      sync.Mutex
 	run     Run
-	readers map[int]*Reader
+	readers map[readerID]*Reader
 	open    map[uint64]time.Duration // when each update that is not yet accepted was first offered
 }
 
@@ -23,19 +23,29 @@ func NewRecorder(meta Meta) *Recorder {
 	return &Recorder{
 		meta:     meta,
 		contents: contents{pages: map[pageKey]*page{}},
-		readers:  map[int]*Reader{},
+		readers:  map[readerID]*Reader{},
 		open:     map[uint64]time.Duration{},
 	}
 }
 
+type readerID struct {
+	node   int
+	latest bool
+}
+
 // Reader returns the record of a node's application. Keep it: this call takes a lock.
-func (r *Recorder) Reader(node int) *Reader {
+func (r *Recorder) Reader(node int) *Reader { return r.reader(readerID{node, false}) }
+
+// LatestReader returns the record of a node's second application, which starts at the latest update.
+func (r *Recorder) LatestReader(node int) *Reader { return r.reader(readerID{node, true}) }
+
+func (r *Recorder) reader(id readerID) *Reader {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.readers[node] == nil {
-		r.readers[node] = &Reader{recorder: r, node: node, width: stepWidth(r.meta.Nodes)}
+	if r.readers[id] == nil {
+		r.readers[id] = &Reader{recorder: r, readerID: id, width: stepWidth(r.meta.Nodes)}
 	}
-	return r.readers[node]
+	return r.readers[id]
 }
 
 // Update records an update that is about to be sent.

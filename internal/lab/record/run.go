@@ -108,10 +108,18 @@ type Accepted struct {
 type Content struct {
 	Term      Term
 	Seq, Hash uint64
-	Recovered bool
-	At        time.Duration // when it was first delivered
+	Recovery
+	At time.Duration // when it was first delivered
 	// More and Digest fold that many following rows into this one; see fold. Load undoes it.
 	More, Digest uint64
+}
+
+// Recovery is what a reader is told of an update that was published again from a stranded branch.
+type Recovery struct {
+	Recovered bool
+	// OriginTerm and OriginSeq are the place that it first had.
+	OriginTerm Term
+	OriginSeq  uint64
 }
 
 // NoticeKind is why a reader's cursor moved without a delivery.
@@ -122,14 +130,18 @@ const (
 	Branched NoticeKind = "branched"
 	// Reopened readers died with their box, and began again from whatever cursor they had saved.
 	Reopened NoticeKind = "reopened"
+	// Joined and Left are the start and the end of a reader from the latest.
+	Joined NoticeKind = "joined"
+	Left   NoticeKind = "left"
 )
 
 // Notice says that a reader goes on after another number than its last.
 type Notice struct {
-	At    time.Duration
-	Node  int
-	Kind  NoticeKind
-	After uint64
+	At     time.Duration
+	Node   int
+	Kind   NoticeKind
+	After  uint64
+	Latest bool // as in a Span
 }
 
 // Prefix is a row of prefixes.csv.
@@ -171,6 +183,15 @@ const (
 	// are out of reach until Heard, or until this box's next life.
 	Unheard FaultKind = "unheard"
 	Heard   FaultKind = "heard"
+	// Rotted disks had a bit of some packet flipped.
+	Rotted FaultKind = "rotted"
+	// Unwritable disks are full, failing or read-only, until Writable.
+	Unwritable FaultKind = "unwritable"
+	Writable   FaultKind = "writable"
+	// Usurped says that whoever took the node promoted it, and that the site revokes it.
+	Usurped FaultKind = "usurped"
+	// ToldOfGap says that the node told a reader that the updates which it waits for will not come.
+	ToldOfGap FaultKind = "told of a gap"
 	// Failed nodes panicked, exited, would not start or gave a reader an error. The run fails.
 	Failed FaultKind = "failed"
 )

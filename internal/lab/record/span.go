@@ -16,6 +16,8 @@ type Span struct {
 	// Packed holds two varints a step: milliseconds since the last step (or since the run's start),
 	// and the updates delivered by then.
 	Packed []byte
+	// Latest says that this is the node's second reader, which started at the latest update.
+	Latest bool
 }
 
 // Steps yields times, and the last number delivered by each. A time is never too early.

@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // table is one CSV file and the slice of a Run that mirrors it.
@@ -14,6 +15,7 @@ type table interface {
 }
 
 type tableOf[T any] struct {
+	// The columns after a semicolon in the header were added later, and older records lack them.
 	file, header string
 	rows         *[]T
 	cells        func(*T) []any // pointers to a row's fields, in the header's order
@@ -21,6 +23,10 @@ type tableOf[T any] struct {
 }
 
 func (t tableOf[T]) name() string { return t.file }
+
+func (t tableOf[T]) columns() []string {
+	return strings.Split(strings.Replace(t.header, ";", ",", 1), ",")
+}
 
 func (t tableOf[T]) sort() {
 	if !slices.IsSortedFunc(*t.rows, t.order) {
@@ -31,6 +37,7 @@ func (t tableOf[T]) sort() {
 // tables lists the files in the order they are written. Beats come last, so that one vouches for
 // every row before it.
 func (r *Run) tables() []table {
+	order := map[bool]int{true: 1}
 	return []table{
 		tableOf[Update]{"updates.csv", "update,offered_s,bytes,hash", &r.Updates,
 			func(u *Update) []any { return []any{&u.ID, &u.Offered, &u.Bytes, &u.Hash} },
@@ -43,22 +50,25 @@ func (r *Run) tables() []table {
 		tableOf[Accepted]{"accepted.csv", "seq,offered_s,taken_s,accepted_s", &r.Accepted,
 			func(a *Accepted) []any { return []any{&a.Seq, &a.Offered, &a.Taken, &a.At} },
 			func(a, b Accepted) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.At, b.At)) }},
-		tableOf[Content]{"contents.csv", "term,nonce,seq,hash,recovered,first_s,more,digest", &r.Contents,
+		tableOf[Content]{"contents.csv", "term,nonce,seq,hash,recovered,first_s,more,digest;origin_term,origin_nonce,origin_seq", &r.Contents,
 			func(c *Content) []any {
-				return []any{&c.Term.Count, &c.Term.Nonce, &c.Seq, &c.Hash, &c.Recovered, &c.At, &c.More, &c.Digest}
+				return []any{&c.Term.Count, &c.Term.Nonce, &c.Seq, &c.Hash, &c.Recovered, &c.At, &c.More, &c.Digest,
+					&c.OriginTerm.Count, &c.OriginTerm.Nonce, &c.OriginSeq}
 			},
 			func(a, b Content) int {
 				return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.At, b.At), cmp.Compare(a.Term.Count, b.Term.Count),
 					cmp.Compare(a.Term.Nonce, b.Term.Nonce), cmp.Compare(a.Hash, b.Hash))
 			}},
-		tableOf[Notice]{"notices.csv", "t_s,node,kind,after", &r.Notices,
-			func(n *Notice) []any { return []any{&n.At, &n.Node, (*string)(&n.Kind), &n.After} },
+		tableOf[Notice]{"notices.csv", "t_s,node,kind,after;latest", &r.Notices,
+			func(n *Notice) []any { return []any{&n.At, &n.Node, (*string)(&n.Kind), &n.After, &n.Latest} },
 			func(a, b Notice) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Node-b.Node) }},
-		tableOf[Span]{"reads.csv", "node,term,nonce,first,began_s,steps", &r.Spans,
+		tableOf[Span]{"reads.csv", "node,term,nonce,first,began_s,steps;latest", &r.Spans,
 			func(s *Span) []any {
-				return []any{&s.Node, &s.Term.Count, &s.Term.Nonce, &s.First, &s.Began, &s.Packed}
+				return []any{&s.Node, &s.Term.Count, &s.Term.Nonce, &s.First, &s.Began, &s.Packed, &s.Latest}
 			},
-			func(a, b Span) int { return cmp.Or(a.Node-b.Node, cmp.Compare(a.Began, b.Began)) }},
+			func(a, b Span) int {
+				return cmp.Or(a.Node-b.Node, order[a.Latest]-order[b.Latest], cmp.Compare(a.Began, b.Began))
+			}},
 		tableOf[Prefix]{"prefixes.csv", "t_s,node,prefix", &r.Prefixes,
 			func(p *Prefix) []any { return []any{&p.At, &p.Node, &p.Seq} },
 			func(a, b Prefix) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Node-b.Node) }},

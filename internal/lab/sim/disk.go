@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 )
 
@@ -13,9 +15,10 @@ import (
 // A job takes the scenario's sync time for each sync in it, and at least once. Its work is done when
 // the first of those has passed, so that nothing is durable sooner than a real disk would make it.
 type disk struct {
-	host  *host
-	files *vfs.Sim
-	fault vfs.Fault // a test's, or nil
+	host           *host
+	files          *vfs.Sim
+	fault          vfs.Fault // a test's, or nil
+	full, readOnly bool
 
 	jobs   []job
 	due    time.Duration // when the first job next needs attention
@@ -49,6 +52,9 @@ func (d *disk) observe(op vfs.Op, name string) error {
 	if d.opsLeft > 0 && op != vfs.OpRead {
 		d.opsLeft--
 	}
+	if d.readOnly && op != vfs.OpRead {
+		return syscall.EROFS
+	}
 	if op == vfs.OpSync {
 		d.syncs++
 	}
@@ -56,6 +62,15 @@ func (d *disk) observe(op vfs.Op, name string) error {
 		return d.fault(op, name)
 	}
 	return nil
+}
+
+// setUnwritable tells the checker, since such a disk can neither lead nor bear witness.
+func (d *disk) setUnwritable(full, readOnly bool) {
+	if d.full, d.readOnly = full, readOnly; full || readOnly {
+		d.host.record(record.Unwritable, "")
+	} else {
+		d.host.record(record.Writable, "")
+	}
 }
 
 // Run implements ledger.Disk.

@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/lab/record"
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/ledger"
 )
@@ -33,11 +34,38 @@ func (s *Sim) FailDisk(node int, fault vfs.Fault) { s.hosts[node].disk.fault = f
 
 // FillDisk leaves a node's disk no free space, or gives it back the scenario's capacity.
 func (s *Sim) FillDisk(node int, full bool) {
+	d := &s.hosts[node].disk
+	if s.CrowdDisk(node, 0); full {
+		d.files.SetCapacity(max(d.files.Used(), 1))
+	}
+	d.setUnwritable(full, d.readOnly)
+}
+
+// CrowdDisk has other files leave a node's disk that share of its size free, or with 0 removes them.
+func (s *Sim) CrowdDisk(node int, free float64) {
 	capacity := s.scenario.Disk.CapacityBytes()
-	if full {
-		capacity = max(s.Disk(node).Used(), 1)
+	if free > 0 {
+		capacity = max(int64(float64(s.Disk(node).Used())/(1-free)), 1)
 	}
 	s.Disk(node).SetCapacity(capacity)
+}
+
+// ProtectDisk makes a node's disk read-only, as a worn card makes itself, or writable again.
+func (s *Sim) ProtectDisk(node int, readOnly bool) {
+	d := &s.hosts[node].disk
+	d.setUnwritable(d.full, readOnly)
+}
+
+// ReadLatest starts or ends a second application at a node, which wants only what is new.
+func (s *Sim) ReadLatest(node int, reading bool) {
+	h, log := s.hosts[node], s.recorder.LatestReader(node)
+	if h.latestReader = nil; !reading {
+		log.Notice(s.now, record.Left, 0)
+		return
+	}
+	log.Notice(s.now, record.Joined, 0)
+	h.latestReader = &reader{record: log, latest: &ledger.Latest{}}
+	h.stir()
 }
 
 // FreezeReader stops or restarts a node's application, and leaves the node running.

@@ -113,7 +113,7 @@ func (h *host) start() {
 		return
 	}
 	h.node, h.scanAt = node, h.end.NextScan(h.now)
-	h.reader.reconnect()
+	h.reconnect()
 	h.witness.forget()
 	h.witness.inspect(h) // opening the log syncs it
 	h.markChanged()

@@ -23,16 +23,32 @@ type reader struct {
 	record *record.Reader
 	cursor ledger.Cursor
 	frozen bool
+	// latest is set until a reader that wants only what is new has its first update.
+	latest *ledger.Latest
 	// It reads again when one of these has changed, or at retryAt.
 	delivered, epoch uint64
 	retryAt          time.Duration
+	toldOfGap        bool
 }
 
-func (r *reader) reconnect() { r.retryAt = 0 }
+// reconnect is for a new life of the node.
+func (h *host) reconnect() {
+	h.reader.retryAt = 0
+	if r := h.latestReader; r != nil {
+		if r.retryAt = 0; r.latest != nil {
+			r.latest = &ledger.Latest{}
+		}
+	}
+}
 
-// read takes what the node has for its application, and reports whether it asked.
+// read takes what the node has for its applications, and reports whether any asked.
 func (h *host) read() bool {
-	r, log := &h.reader, h.node.Ledger()
+	asked := h.readFor(&h.reader)
+	return h.latestReader != nil && h.readFor(h.latestReader) || asked
+}
+
+func (h *host) readFor(r *reader) bool {
+	log := h.node.Ledger()
 	delivered, epoch := log.Delivered(), log.Epoch()
 	if r.frozen || delivered == r.delivered && epoch == r.epoch && h.now < r.retryAt {
 		return false
@@ -40,12 +56,19 @@ func (h *host) read() bool {
 	r.delivered, r.epoch = delivered, epoch
 	// Damage that is being repaired holds a reader up with no change in either.
 	r.retryAt = h.now + record.SampleEvery
+	if r.latest != nil {
+		var started bool
+		if r.cursor, started = log.Start(h.clock(), r.latest); !started {
+			return true
+		}
+	}
 	for {
 		updates, err := log.Read(r.cursor, readBatch, h.worker.scratch.updates[:0])
 		for i := range updates {
 			u := &updates[i]
-			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), u.Recovered)
-			r.cursor = u.Cursor
+			recovery := record.Recovery{Recovered: u.Recovered, OriginTerm: record.Term(u.Origin.Term), OriginSeq: u.Origin.Seq}
+			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), recovery)
+			r.cursor, r.latest = u.Cursor, nil
 		}
 		if len(updates) > 0 {
 			h.worker.scratch.updates = updates
@@ -54,10 +77,14 @@ func (h *host) read() bool {
 			r.cursor = stranded.Resume
 			r.record.Notice(h.now, record.Branched, r.cursor.Seq)
 		} else if _, gap := errors.AsType[*ledger.GapError](err); gap {
+			if !r.toldOfGap {
+				h.record(record.ToldOfGap, err.Error())
+			}
+			r.toldOfGap = true
 			return true // it wants every update, so it waits for a holder to come in reach
 		} else if err != nil {
 			panic(fmt.Errorf("reading after %+v: %w", r.cursor, err))
-		} else if len(updates) == 0 || r.cursor.Seq >= delivered {
+		} else if len(updates) == 0 || r.cursor.Seq >= log.Delivered() {
 			return true
 		}
 	}

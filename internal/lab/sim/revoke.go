@@ -1,6 +1,9 @@
 package sim
 
-import "tidecast/internal/base/site"
+import (
+	"tidecast/internal/base/site"
+	"tidecast/internal/lab/record"
+)
 
 // Revoke has the site's office revoke a member, and gives that to a node which is running. As at a real
 // site, the office knows of the member's terms what that node does.
@@ -26,6 +29,7 @@ func (s *Sim) Usurp(node int) {
 		return
 	}
 	defer h.catch()
+	h.record(record.Usurped, "")
 	h.identity = h.identity.AsSpare(s.hosts[0].identity)
 	h.crash()
 	if h.start(); h.running() {

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/stick"
+	"tidecast/internal/lab/record"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
@@ -31,8 +32,10 @@ func (h *host) ledgerConfig() ledger.Config {
 		return config
 	}
 	if _, err := store.OpenReader(config.FS); errors.Is(err, fs.ErrNotExist) {
-		// A disk that fails here gets the usual segments.
+		// All of a site's logs have one size of segment, so no fault may stop this.
+		h.disk.files.SetFault(nil)
 		_, _ = store.Open(0, store.Config{FS: config.FS, Site: h.identity.Site, MaxPacket: s.maxPacket(), SegmentPackets: storage.SegmentPackets})
+		h.disk.files.SetFault(h.disk.observe)
 	}
 	config.Quota = storage.Quotas[h.number] * (store.SlotOffset(storage.SegmentPackets, s.maxPacket()) + 1)
 	return config
@@ -72,4 +75,7 @@ func Stored(disk *vfs.Sim, n uint64) []byte {
 }
 
 // Rot flips a bit of packet n in a node's log.
-func (s *Sim) Rot(node int, n uint64) error { return store.Flip(s.Disk(node), n) }
+func (s *Sim) Rot(node int, n uint64) error {
+	s.hosts[node].record(record.Rotted, "")
+	return store.Flip(s.Disk(node), n)
+}

@@ -44,7 +44,7 @@ unpack(document.body.dataset.run).then(({ charts, replay, opensAt }) => {
     document.getElementById("track").append(tick);
   }
   for (const mention of document.querySelectorAll(".mention")) mention.onclick = () => {
-    const sentence = mention.parentElement;
+    const sentence = mention.closest(".finding, tr");
     const [tablet, moment] = ["[data-node]", "[data-at]"].map(kind => mention.matches(kind) ? mention : sentence.querySelector(kind));
     if (tablet && isNode(tablet)) map.pointed = nodeOf(tablet);
     setPlaying(false);

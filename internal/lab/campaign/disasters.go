@@ -11,21 +11,21 @@ import (
 // lastWordAfter is how long the operator looks on, after the last heal, before promoting a post that has lost.
 const lastWordAfter = 6 * time.Second
 
-// upheavals are troubles that touch the whole site. Each keeps one copy of every accepted update alive.
-var upheavals = []func(*drawing){
+// disasters are troubles that touch the whole site. Each keeps one copy of every accepted update alive.
+var disasters = []func(*drawing){
 	(*drawing).reuseKey, (*drawing).rivalPosts,
 	(*drawing).badDisks, (*drawing).rotEverywhere, (*drawing).carryStick, (*drawing).revoke, (*drawing).setQuotas,
 }
 
-// drawUpheaval adds one or more to every third seed.
-func (d *drawing) drawUpheaval() {
+// drawDisaster adds one or more to every third seed.
+func (d *drawing) drawDisaster() {
 	if d.Scenario.Seed%3 != 0 {
 		return
 	}
-	always := d.IntN(len(upheavals))
-	for i, upheaval := range upheavals {
+	always := d.IntN(len(disasters))
+	for i, disaster := range disasters {
 		if i == always || d.oneIn(4) {
-			upheaval(d)
+			disaster(d)
 		}
 	}
 }
@@ -114,7 +114,7 @@ func (d *drawing) rotEverywhere() {
 		return
 	}
 	d.spare(keeper)
-	d.holdsUpReaders = true
+	d.keeper = keeper
 	from, to := d.span()
 	rot := Fault{At: from, Do: Rot, Node: keeper}
 	if d.oneIn(2) {
@@ -173,16 +173,20 @@ func (d *drawing) revoke() {
 	d.fault(Fault{At: d.faultsEnd, Do: Revoke, Node: node})
 }
 
-// setQuotas lets tablets keep only a few small segments. The posts keep all, unless one loses its disk.
+// setQuotas lets tablets keep only a few small segments, and has other files press on some of their disks.
 func (d *drawing) setQuotas() {
-	if d.holdsUpReaders || slices.ContainsFunc(d.posts(), func(post int) bool { return slices.Contains(d.damaged, post) }) {
-		return
-	}
-	d.spare(0)
-	d.SegmentPackets, d.Quotas = uint64(pick(d, 8, 16, 32))*packet.BlockSize, map[int]int64{}
+	d.SegmentPackets, d.Quotas = uint64(pick(d, 2, 4, 16, 32))*packet.BlockSize, map[int]int64{}
 	for node := range d.Scenario.Nodes {
-		if !d.oneIn(4) {
+		if node != d.keeper && !d.oneIn(4) {
 			d.Quotas[node] = pick[int64](d, 2, 2, 3, 6)
 		}
 	}
+	for _, fault := range []func(*drawing, time.Duration, time.Duration){(*drawing).crowdDisk, (*drawing).readLatest, (*drawing).freezeReader} {
+		if d.oneIn(3) {
+			from, to := d.span()
+			fault(d, from, to)
+		}
+	}
+	// Rot is not seen at once, so a keeper that was short of room might rightly shed what seemed safe elsewhere.
+	d.Faults = slices.DeleteFunc(d.Faults, func(f Fault) bool { return f.Node == d.keeper && (f.Do == CrowdedDisk || f.Do == FullDisk) })
 }

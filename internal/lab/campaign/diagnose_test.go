@@ -1,0 +1,126 @@
+package campaign
+
+import (
+	"flag"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/sim"
+)
+
+var (
+	trialFile = flag.String("trial", "", "the trial.yaml that TestShrink and TestLook work on")
+	lookAt    = flag.Duration("at", 0, "when TestLook prints every node's status")
+)
+
+func givenTrial(t *testing.T) Trial {
+	if *trialFile == "" {
+		t.Skip("needs -trial FILE")
+	}
+	trial, err := Read(*trialFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return trial
+}
+
+// failures names what fails a run.
+func failures(result *check.Result) (kinds []string) {
+	for _, finding := range result.Findings {
+		if finding.Kind != check.KindVerdict && finding.Kind != check.KindNote {
+			kinds = append(kinds, finding.Kind)
+		}
+	}
+	return slices.Compact(kinds)
+}
+
+// TestShrink leaves out every fault that the trial's first failure does not need, and writes the rest beside it.
+// What mends a fault is only left out with that fault.
+func TestShrink(t *testing.T) {
+	trial := givenTrial(t)
+	fails := func(trial Trial) []string {
+		result, err := trial.judge(t.Context(), "")
+		if err != nil {
+			return nil
+		}
+		return failures(result)
+	}
+	first := fails(trial)
+	if len(first) == 0 {
+		t.Fatal("the trial passes")
+	}
+	for shrunk := true; shrunk; {
+		shrunk = false
+		for i := 0; i < len(trial.smaller()); i++ {
+			if smaller := trial.smaller()[i]; slices.Contains(fails(smaller), first[0]) {
+				trial, shrunk, i = smaller, true, i-1
+			}
+		}
+	}
+	text, err := trial.Encode()
+	if err == nil {
+		err = os.WriteFile(strings.TrimSuffix(*trialFile, ".yaml")+".small.yaml", text, 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// smaller lists the trials that have one fault, or one time's events, less.
+func (t Trial) smaller() (trials []Trial) {
+	without := func(drop func(scenario.Event) bool) {
+		next, s := t, *t.Scenario
+		next.Scenario, s.Events = &s, slices.DeleteFunc(slices.Clone(s.Events), drop)
+		trials = append(trials, next)
+	}
+	if t.Quotas != nil {
+		trials = append(trials, t)
+		trials[0].Quotas = nil
+	}
+	for i, fault := range t.Faults {
+		mends := fault.Do == Import && slices.ContainsFunc(t.Faults, func(f Fault) bool { return f.Do == Rot && f.Stick == fault.Stick }) ||
+			fault.Do == Revoke && slices.ContainsFunc(t.Faults, func(f Fault) bool { return f.Do == Usurp })
+		if !mends {
+			next := t
+			next.Faults = slices.Delete(slices.Clone(t.Faults), i, i+1)
+			trials = append(trials, next)
+		}
+	}
+	events := t.Scenario.Events
+	for i, event := range events {
+		stopped := slices.ContainsFunc(events[:i], func(e scenario.Event) bool {
+			return e.Do != scenario.Restart && e.Do != scenario.Partition && slices.ContainsFunc(e.Nodes, func(n int) bool { return slices.Contains(event.Nodes, n) })
+		})
+		last := !slices.ContainsFunc(events[i+1:], func(e scenario.Event) bool { return e.Do == event.Do && slices.Equal(e.Nodes, event.Nodes) })
+		needed := last && (event.Do == scenario.Heal || event.Do == scenario.Promote && event.Spare == nil || event.Do == scenario.Snapshot ||
+			event.Do == scenario.Crash && len(t.Faults) > 0) || stopped && (event.Do == scenario.Restart || event.Do == scenario.Resume)
+		if !needed {
+			without(func(e scenario.Event) bool { return e.String() == event.String() })
+		}
+	}
+	return trials
+}
+
+func TestLook(t *testing.T) {
+	trial := givenTrial(t)
+	options, err := trial.Options()
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, err := sim.New(trial.Scenario, options)
+	if err == nil {
+		err = run.RunUntil(*lookAt)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for number := range trial.Scenario.Nodes {
+		if node, now := run.Node(number); node != nil {
+			t.Logf("node %d, reader at %d: %+v", number, run.Cursor(number).Seq, node.Ledger().Status(now))
+		}
+	}
+}
