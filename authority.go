@@ -3,9 +3,15 @@ package tidecast
 import (
 	"crypto/ed25519"
 	"crypto/hmac"
+	"fmt"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
+	"tidecast/internal/base/site"
+	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -48,4 +54,42 @@ func (n *Node) Dir() (string, error) { return filepath.Abs(n.dir) }
 // CheckProof reports whether the maker of a proof could read this node's keys.
 func (n *Node) CheckProof(challenge string, proof []byte) bool {
 	return hmac.Equal(proof, n.identity.Proof(challenge))
+}
+
+// Withheld is what a member accepted as the post, in terms that the end of its key has undone. Those
+// updates stay on the disks that have them, and out of the stream, until Node.Republish.
+type Withheld struct {
+	Post string `json:"post"`
+	// Updates counts those that this node keeps. The tablets that followed that post may have more.
+	Updates uint64 `json:"updates_here"`
+}
+
+func (n *Node) withheld() (all []Withheld) {
+	for _, w := range n.core.Ledger().Withheld() {
+		all = append(all, Withheld{n.nameOf(w.Holder, nil), w.Updates})
+	}
+	return all
+}
+
+func (w Withheld) String() string {
+	return fmt.Sprintf("%s acted as the post under a key that is now retired or revoked. What it accepted is kept out of the stream, "+
+		"on the tablets that followed it (%d updates on this node). If you trust it, run `tidecast republish %q` at the post; if not, add --dismiss.",
+		overview.Isolate(w.Post), w.Updates, w.Post)
+}
+
+// Republish has a member's Withheld updates published again, as recovered ones. With dismiss they stay
+// withheld, and are no longer listed. It works at the post or a spare.
+func (n *Node) Republish(name string, dismiss bool) error {
+	return n.try(func(now time.Duration) error {
+		isNamed := func(m site.Member) bool { return site.FolderName(m.Name) == site.FolderName(name) }
+		holder := site.Nobody
+		if at := slices.IndexFunc(n.roster, isNamed); at >= 0 {
+			holder = n.roster[at].ID
+		} else if number, err := strconv.ParseUint(strings.TrimPrefix(name, "#"), 10, 32); err == nil {
+			holder = site.ID(number) // a revoked member has left the roster
+		} else if name == site.PostName {
+			holder = site.PostID
+		}
+		return n.core.Ledger().Rule(now, holder, !dismiss)
+	})
 }

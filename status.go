@@ -68,6 +68,9 @@ type Status struct {
 	// Stranded counts the branches whose updates are still to be published again.
 	Stranded int `json:"stranded_branches"`
 
+	// Withheld lists what was accepted under keys that have since been retired or revoked.
+	Withheld []Withheld `json:"withheld,omitzero"`
+
 	LogBytes int64 `json:"log_bytes"`
 	// DiskTrouble is empty while the disk works.
 	DiskTrouble string `json:"disk_trouble,omitzero"`
@@ -130,6 +133,7 @@ func (n *Node) Status() (status Status, err error) {
 			status.LiveStale = new(live.Age.Seconds())
 		}
 		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
+		status.Withheld = n.withheld()
 		if status.Term > 0 {
 			status.Post = n.nameOf(log.Post, stream.Links)
 		}
@@ -168,6 +172,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 	}
 	if err := n.core.Ledger().Disqualified(); err != nil {
 		add(" cannot be promoted: %v.", err)
+	}
+	for _, w := range n.withheld() {
+		warnings = append(warnings, w.String())
 	}
 	return warnings
 }

@@ -138,6 +138,6 @@ func (r *revoker) retireSharedKey() error {
 		return err
 	}
 	_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "The shared post key is retired. These now sign with keys of their own: %s.\n"+
-		"Any other spare needs `tidecast site spare` again.\n", strings.Join(names, ", "))
+		"Any other spare needs `tidecast site spare` again. If one took over out of reach, `tidecast status` will say so once it is heard of.\n", strings.Join(names, ", "))
 	return err
 }

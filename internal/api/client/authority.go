@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
@@ -58,4 +59,10 @@ func (c *Client) Tenure(ctx context.Context, key ed25519.PublicKey) (tenure tide
 // Appoint hands the node an appointment that the site's key has signed, to spread through the mesh.
 func (c *Client) Appoint(ctx context.Context, signed []byte) error {
 	return c.ask(ctx, http.MethodPost, "/v1/appoint", signed, new(tidecast.Status))
+}
+
+// Republish is tidecast.Node.Republish.
+func (c *Client) Republish(ctx context.Context, name string, dismiss bool) error {
+	path := fmt.Sprintf("/v1/republish?post=%s&dismiss=%t", url.QueryEscape(name), dismiss)
+	return c.ask(ctx, http.MethodPost, path, nil, new(tidecast.Status))
 }

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"strconv"
 	"sync"
 
 	"tidecast"
@@ -68,4 +70,16 @@ func (s *Server) tenure(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	viewOf(func() (tidecast.Tenure, error) { return s.node.Tenure(key) })(w, r)
+}
+
+// republish needs no more proof than publishing does.
+func (s *Server) republish(w http.ResponseWriter, r *http.Request) {
+	dismiss, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("dismiss"), "false"))
+	if err != nil {
+		fail(w, http.StatusBadRequest, errors.New("dismiss is true or false"))
+	} else if err := s.node.Republish(r.URL.Query().Get("post"), dismiss); err != nil {
+		fail(w, http.StatusConflict, err)
+	} else {
+		viewOf(s.node.Status)(w, r)
+	}
 }

@@ -61,6 +61,7 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	s.routes.HandleFunc("GET /v1/tenure/{key}", s.tenure)
 	s.routes.Handle("POST /v1/appoint", strictly(s.signed(node.Appoint), site.AppointmentSize))
 	s.routes.Handle("POST /v1/revoke", strictly(s.signed(node.Revoke), site.RevocationSize))
+	s.routes.Handle("POST /v1/republish", strictly(s.republish, 0, "post", "dismiss"))
 	s.routes.Handle("POST /v1/roster", strictly(s.signed(node.SetRoster), maxRoster))
 	s.routes.Handle("GET /metrics", metricsHandler(node))
 	addPage(s.routes)

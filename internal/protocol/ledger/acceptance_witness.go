@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -29,6 +30,9 @@ type witness struct {
 	sent    message.Receipt
 	relayed receipts
 
+	// caughtUp says that the node has had all that it is meant to keep, since it started or last fell behind.
+	caughtUp bool
+
 	// A witness gives its disk one job at a time, so that each covers all that has come by its start.
 	busy      bool
 	savedLast bool // the last job was for the mark
@@ -36,7 +40,7 @@ type witness struct {
 }
 
 func (w *witness) reset() {
-	*w = witness{busy: w.busy}
+	*w = witness{busy: w.busy, caughtUp: w.caughtUp}
 }
 
 // noteArrival sees a packet that is yet to be verified.
@@ -107,16 +111,26 @@ func (l *acceptance) assignDuties(now time.Duration) {
 }
 
 // mayVouch reports whether the node is on duty in the newest term that it has heard of, would still
-// know that term after a crash, and has caught up.
-func (l *acceptance) mayVouch() bool {
-	return l.witness.upstream != nil && l.Epoch() != 0 && !l.closed &&
-		l.term.Term == l.promise() && l.term.Term == l.facts.savedTerm &&
-		l.frontier()+witnessSlack >= max(l.mark.packets, l.term.First)
+// know that term after a crash, and has caught up. Going to the live stream for a reader is not
+// catching up. Damage that comes to light later does not undo it.
+func (l *acceptance) mayVouch(now time.Duration) bool {
+	w := &l.witness
+	if l.Epoch() == 0 || l.frontier()+witnessSlack < max(l.mark.packets, l.term.First) {
+		w.caughtUp = false
+		return false
+	}
+	if w.upstream == nil || l.closed || l.term.Term != l.promise() || l.term.Term != l.facts.savedTerm {
+		return false
+	}
+	if w.caughtUp = w.caughtUp || l.history.courier.Awaited(l.log.Trimmed()) == courier.None; !w.caughtUp {
+		l.choresBy(now + diskRetry) // the gap may turn out to be lost everywhere
+	}
+	return w.caughtUp
 }
 
 // vouch syncs what a witness holds, and tells the post of what is synced.
 func (l *acceptance) vouch(now time.Duration) {
-	if !l.mayVouch() {
+	if !l.mayVouch(now) {
 		return
 	}
 	w, term := &l.witness, l.term

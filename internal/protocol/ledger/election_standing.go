@@ -58,7 +58,13 @@ func (l *election) reviewStanding(now time.Duration) {
 		l.call = call{} // it would stand in the way of the true post's
 	}
 	if l.void(l.ownTerm()) {
-		l.state.Opening = nil
+		l.state.Voided, l.state.Opening = l.ownTerm(), nil
+		l.saveState(nil)
+	}
+	// It knows that the term was its own, and the site still trusts it, so nobody need be asked.
+	if own := l.state.Voided; !own.IsZero() && l.mayLead() == nil && l.keys.appointment != nil {
+		l.state.Voided = TermID{}
+		defer l.rule(now, own, true)
 	}
 	if l.void(l.ownBallot()) {
 		l.state.Ballot = nil

@@ -19,7 +19,8 @@ func FuzzHeard(f *testing.F) {
 		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
 		message.Relayed{Nonce: term.Nonce, Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
 		message.Answer{Poll: term, Voter: 1}, message.Piece{Branch: term},
-		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Asks: true}, message.Keeper{ID: 2, Serial: 9, Room: 9},
+		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Asks: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
+		message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},
 		message.Trail{Epoch: term.Nonce, From: 99, Round: 9, First: 99, End: 1 << 63}, message.Want{Epoch: term.Nonce, Packets: 1<<64 - 1},
 		message.Parcel{Epoch: term.Nonce, Number: 5}, message.Refusal{Epoch: term.Nonce},
 	} {

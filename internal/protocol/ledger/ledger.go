@@ -129,6 +129,7 @@ func (l *Ledger) chores(now time.Duration) {
 		l.saveState(nil)
 	}
 	l.saveFacts()
+	l.takeEarlyMarks(now)
 	l.expireUnsigned(now)
 	l.noteQuiet(now)
 	l.followLog(now)

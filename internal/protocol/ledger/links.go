@@ -17,6 +17,9 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.sum}, nil), control.Now)
 	l.spreadMark(control.Now)
 	l.greetHistory(now, n)
+	if roll := l.history.plan.Greeting(); roll != nil {
+		l.tell(n, 0, roll, control.Soon)
+	}
 	l.repeatCall(now, n)
 	l.shelf.Trail.Joined(port, peer.ID)
 	l.assignDuties(now)
@@ -66,8 +69,10 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardAnswer(now, raw)
 	case message.KindClaim, message.KindRequest, message.KindPiece, message.KindSettlement:
 		l.heardOfBranch(now, from, raw)
-	case message.KindFloor, message.KindKeeper, message.KindTrail, message.KindWant, message.KindParcel, message.KindRefusal:
+	case message.KindFloor, message.KindTrail, message.KindWant, message.KindParcel, message.KindRefusal:
 		l.heardHistory(now, from, raw)
+	case message.KindRoll, message.KindHolding:
+		l.heardOfKeeping(now, from, raw)
 	default:
 		l.learn(now, from, raw)
 	}

@@ -6,7 +6,6 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/courier"
-	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -50,7 +49,7 @@ func (l *replica) openHistory(now time.Duration, quota int64) {
 	l.history = history{
 		courier:  courier.New(l.me.ID, courierLog{l}, l.outbox, l.capacity),
 		jumping:  jumping{jumpAt: control.Never},
-		shedding: shedding{plan: keep.New(l.me.ID), quota: quota, shedAt: now + shedGap, readAt: now - shedGap},
+		shedding: shedding{plan: l.newKeeper(), quota: quota, shedAt: now + shedGap, readAt: now - shedGap},
 	}
 	l.reviewRoom() // before anything takes the trimmed part for unwanted
 }
@@ -146,9 +145,6 @@ func (l *replica) greetHistory(now time.Duration, n *neighbour) {
 	if h.told > 0 {
 		l.tell(n, 0, l.floorMessage(false), control.Soon)
 	}
-	for _, k := range h.plan.Keepers() {
-		l.tell(n, uint64(k.ID), message.Encode(k, nil), control.Spare)
-	}
 	h.courier.Joined(now, n.port)
 }
 
@@ -166,8 +162,6 @@ func (l *replica) heardHistory(now time.Duration, from *neighbour, raw []byte) {
 			l.tell(from, 0, l.floorMessage(false), control.Soon)
 		}
 		l.followHistory(now)
-	} else if keeper, _, ok := message.Decode[message.Keeper](raw); ok {
-		l.heardKeeper(now, from, keeper)
 	} else {
 		h.courier.Heard(now, from.port, raw)
 	}

@@ -18,6 +18,7 @@ type keys struct {
 	revoked map[string]site.Revocation
 	// revokedNumbers is what version 1 revoked.
 	revokedNumbers map[site.ID]bool
+	rulings        []ruling
 	appointment    []byte // this node's own
 	// changed says that the node has yet to act on a revocation or an appointment.
 	changed bool
@@ -36,7 +37,7 @@ func (l *replica) openKeys() {
 	if l.me.IsPost() {
 		l.keys.appointment = l.me.Post.Appointment
 	}
-	l.facts.terms.Void, l.facts.terms.Withheld = l.void, l.void
+	l.facts.terms.Void, l.facts.terms.Withheld = l.void, l.withheld
 }
 
 // applyAuthority takes a fact about who may be the post, and reports whether it is a true one.
@@ -46,6 +47,13 @@ func (l *replica) applyAuthority(raw []byte) bool {
 	}
 	if opening, appointment, ok := message.Decode[message.Opening](raw); ok && opening.Term.After(opening.Parent) {
 		return l.addBid(bid{Ballot: message.Ballot{Term: opening.Term, Holder: opening.Holder}, opening: &opening, raw: raw}, appointment)
+	}
+	if heard, appointment, ok := message.Decode[message.Ruling](raw); ok {
+		appointed, ok := l.readAppointment(appointment)
+		if ok = ok && l.notary.Check(appointed.Key, raw); ok {
+			l.keys.rulings = append(l.keys.rulings, ruling{heard, site.Member{ID: appointed.ID, SignKey: appointed.Key}})
+		}
+		return ok
 	}
 	if _, statement, ok := message.Decode[message.Appointment](raw); ok {
 		_, ok = l.readAppointment(statement)
@@ -127,7 +135,7 @@ func (l *replica) addRevocation(r site.Revocation) {
 	f.terms.Review()
 }
 
-// void reports that a revocation has undone a term: nobody promises it, follows it or publishes its updates again.
+// void reports that a revocation has undone a term: nobody promises it or follows it.
 func (l *replica) void(term TermID) bool {
 	r, revoked := l.keys.revoked[string(l.postKey(term))]
 	return revoked && term.Count > r.LastTerm

@@ -15,8 +15,8 @@ type neighbour struct {
 	key  ed25519.PublicKey // says who it is, where two members have been given one id
 	// marked is how far its best mark reaches in this node's term, as told or heard.
 	marked uint64
-	// early is its newest mark, if that is for a term which this node is not in yet, or does not know.
-	early []byte
+	// mark is its newest, which may count for more once this node knows more.
+	mark []byte
 	// earlyCall is a call that has overtaken its ballot.
 	earlyCall []byte
 	// asks is the duty that it gives this node, and asked the duty that it was given.

@@ -91,6 +91,9 @@ func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) 
 	if marked := min(shared, l.mark.packets); b.Start < marked {
 		held, added = l.seedLog(now, l.log, l.term.ID(), b.Start, b.Packets[:marked-b.Start])
 		l.deliver(now)
+		if uint64(held) == marked-b.Start {
+			l.history.plan.Stick = l.history.plan.Stick.Add(b.Start, marked)
+		}
 		if b.Start%l.log.SegmentPackets() == 0 {
 			l.shed(now)
 		}

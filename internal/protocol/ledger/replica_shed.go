@@ -1,14 +1,16 @@
 package ledger
 
 import (
+	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/keep"
-	"tidecast/internal/protocol/ledger/message"
 )
 
 const (
@@ -18,8 +20,10 @@ const (
 	shedGap = 2 * time.Second
 )
 
+var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have")
+
 type shedding struct {
-	plan   *keep.Plan
+	plan   *keep.Keeper
 	quota  int64
 	grown  uint64 // packets taken since the disk was last measured
 	shedAt time.Duration
@@ -63,23 +67,16 @@ func (l *replica) noteGrowth(now time.Duration, packets uint64) {
 	}
 }
 
-// shed trims the log to its room, and tells the site how much that is once it matters.
+// shed answers the roll, and trims the log to its room as far as other disks have copies.
 func (l *replica) shed(now time.Duration) {
 	h, size := &l.history, l.log.SegmentPackets()
-	h.shedAt, h.grown = control.Never, 0
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
-	head := uint32((end - 1) / size)
-	h.plan.Advance(head, l.Revoked)
-
-	// A node that is still catching up would take over shares that it does not hold yet.
-	awaited := min(h.courier.Awaited(l.log.Trimmed()), l.frontier())
-	matters := len(h.plan.Keepers()) > 0 || 2*uint64(len(held)) > uint64(room)
-	if h.plan.Listed() || matters && l.term != nil && awaited+size >= end {
-		if own, news := h.plan.Say(room-keep.Recent, l.lackedOfShare()); news {
-			l.tellOthers(nil, uint64(own.ID), message.Encode(own, nil), control.Soon)
-			h.plan.Advance(head, l.Revoked)
-		}
+	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiableRuns()}
+	if h.shedAt, h.grown = h.plan.Review(now, self, l.Revoked), 0; h.shedAt != control.Never {
+		h.shedAt = min(h.shedAt, now+shedGap)
 	}
+
+	awaited := min(h.courier.Awaited(l.log.Trimmed()), l.frontier())
 	reader, reading := l.hindmostReader(now)
 	needed, limit := min(awaited, l.mark.packets), uint64(courier.None)
 	if len(held) >= int(room) {
@@ -92,14 +89,22 @@ func (l *replica) shed(now time.Duration) {
 		}
 	}
 	if limit != courier.None {
-		h.shedAt = now + shedGap/10
+		h.shedAt = min(h.shedAt, now+shedGap/10)
 	}
 	h.crowded = needed < min(l.frontier(), l.mark.packets)
-	for _, segment := range h.plan.Surplus(held, int(room), uint32(needed/size), uint32(min(awaited, l.mark.packets)/size)) {
-		// What lies beyond the mark stays: the post may need this node's receipt for it, and the courier would not bring it back.
-		if start := uint64(segment) * size; start+size <= l.mark.packets {
-			l.log.Trim(now, start, start < awaited)
-		}
+	// What lies beyond the mark stays: the post may need this node's receipt for it.
+	surplus := h.plan.Surplus(held, uint32(needed/size), uint32(min(awaited, l.mark.packets)/size))
+	surplus = slices.DeleteFunc(surplus, func(segment uint32) bool { return uint64(segment+1)*size > l.mark.packets })
+	surplus, waiting, stuck := h.plan.Shed(now, surplus, len(held)-int(room))
+	for _, segment := range surplus {
+		start := uint64(segment) * size
+		l.log.Trim(now, start, start < awaited)
+	}
+	if waiting {
+		h.shedAt = min(h.shedAt, now+shedGap/20)
+	}
+	if l.log.Refuse(nil); stuck {
+		l.log.Refuse(errLastCopy)
 	}
 	h.courier.Limit(limit)
 	h.courier.Wake(now)
@@ -114,18 +119,20 @@ func (l *replica) hindmostReader(now time.Duration) (uint64, bool) {
 	return r.hindmost, now < h.readAt+shedGap && r.hindmost >= l.log.Trimmed()
 }
 
-// lackedOfShare counts the packets of the node's share that it does not hold.
-func (l *replica) lackedOfShare() uint32 {
-	size, lacked := l.log.SegmentPackets(), uint64(0)
-	for _, segment := range l.history.plan.Share() {
-		lacked += size - l.log.CountWithin(uint64(segment)*size, uint64(segment+1)*size)
+// verifiableRuns is what is on the disk, less the remnants of damaged blocks, which no other node could take.
+func (l *replica) verifiableRuns() (runs keep.Runs) {
+	for from, to := range l.log.SyncedRuns {
+		runs = runs.Add(packet.BlockStart(from+packet.BlockSize-1), l.signedEnd(to))
 	}
-	return uint32(min(lacked, math.MaxUint32))
+	return runs
 }
 
-func (l *replica) heardKeeper(now time.Duration, from *neighbour, k message.Keeper) {
-	if h := &l.history; !l.Revoked(k.ID) && h.plan.Hear(k) {
-		l.tellOthers(from, uint64(k.ID), message.Encode(k, nil), control.Soon)
-		h.shedAt = min(h.shedAt, now+shedGap/10)
+func (l *replica) newKeeper() *keep.Keeper {
+	return keep.New(l.me.ID, l.log.SegmentPackets(), func(subject uint64, raw []byte) { l.tellOthers(nil, subject, raw, control.Soon) })
+}
+
+func (l *replica) heardOfKeeping(now time.Duration, from *neighbour, raw []byte) {
+	if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
+		l.history.shedAt = min(l.history.shedAt, now+shedGap/100)
 	}
 }

@@ -23,6 +23,8 @@ type state struct {
 	// The rest is a post's. Ballot and Opening are its own latest, which nobody hears of until they are here.
 	Ballot  []byte `json:",omitempty"`
 	Opening []byte `json:",omitempty"`
+	// Voided is a term of its own that a retired key has made void, until it has ruled on that.
+	Voided TermID `json:",omitzero"`
 	// HighWater is a length that the log has been synced to. No mark exceeds it.
 	HighWater uint64 `json:",omitempty"`
 	// Doubt is why the log cannot be trusted to hold all that was accepted. It lasts until a term opens.

@@ -73,7 +73,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	s := Status{
 		Role: RoleTablet, State: StateFollowing, Term: l.term.ID(),
 		Delivered: l.Delivered(), Held: l.frontier(), Synced: l.log.Unsynced(l.Floor()), Marked: l.mark.packets,
-		Lacking: l.lacking(), Scarce: l.history.plan.Scarce(l.log.SegmentPackets()),
+		Lacking: l.lacking(), Scarce: l.history.plan.Scarce(),
 		Stranded: l.shelf.Stranded(), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
 	}
 	if l.term != nil {

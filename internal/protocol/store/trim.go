@@ -16,6 +16,9 @@ func (l *Log) Segments() (held []uint32) {
 	return held
 }
 
+// SyncedRuns yields each stretch of packets that is on the disk, in order.
+func (l *Log) SyncedRuns(yield func(from, to uint64) bool) { l.synced.each(yield) }
+
 // Trim deletes the segment of packet n to make room. If it goes for good, Trimmed rises past it.
 func (l *Log) Trim(now time.Duration, n uint64, forGood bool) {
 	segment := l.segment(n)

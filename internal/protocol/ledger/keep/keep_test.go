@@ -4,97 +4,229 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tidecast/internal/base/site"
-	"tidecast/internal/protocol/ledger/message"
 )
 
-func nobodyGone(site.ID) bool { return false }
+const (
+	segmentPackets = 1024
+	tick           = 100 * time.Millisecond
+)
 
-// plans returns each member's own plan for that many old segments. Member 0 is the post.
-func plans(rooms []uint32, old uint32) (all []*Plan) {
-	head := old + Recent - 1
-	for me := range rooms {
-		p := New(site.ID(me))
-		for _, id := range rand.New(rand.NewPCG(uint64(me), 0)).Perm(len(rooms)) {
-			p.Hear(message.Keeper{ID: site.ID(id), Serial: 1, Head: head, Room: rooms[id]})
-		}
-		p.Advance(head, nobodyGone)
-		all = append(all, p)
-	}
-	return all
+// member is a disk of whole segments, with a keeper. Member 0 is the post.
+type member struct {
+	*Keeper
+	room  uint32
+	held  []uint32
+	away  bool
+	stuck bool
 }
 
-func TestEverySegmentHasThreeKeepersWhereverSizesAllow(t *testing.T) {
-	for seed := range uint64(300) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		rooms, scale := []uint32{Unlimited}, []int{6, 30, 400}[seed%3]
+// camp is members that all hear each other, each message after up to lag ticks.
+type camp struct {
+	members       []*member
+	now           time.Duration
+	head          uint32
+	lag           int
+	random        *rand.Rand
+	mail          [8][]func()
+	sent, fetched int
+}
+
+func newCamp(seed uint64, rooms ...uint32) *camp {
+	c := &camp{random: rand.New(rand.NewPCG(seed, 0))}
+	for id, room := range append([]uint32{Unlimited}, rooms...) {
+		m := &member{room: room, held: []uint32{0}}
+		m.Keeper = New(site.ID(id), segmentPackets, func(_ uint64, raw []byte) {
+			c.sent++
+			for _, to := range c.members {
+				if slot := c.random.IntN(c.lag + 1); to != m && !to.away {
+					c.mail[slot] = append(c.mail[slot], func() { to.Hear(c.now, raw, func(uint64) {}) })
+				}
+			}
+		})
+		c.members = append(c.members, m)
+	}
+	return c
+}
+
+func (c *camp) run(span time.Duration) {
+	for end := c.now + span; c.now < end; c.now += tick {
+		due := c.mail[0]
+		copy(c.mail[:], append(c.mail[1:], nil))
+		for _, deliver := range due {
+			deliver()
+		}
+		for _, m := range c.members {
+			if !m.away {
+				c.tend(m)
+			}
+		}
+	}
+}
+
+func (c *camp) tend(m *member) {
+	self := Self{Epoch: 1, Room: m.room, Head: c.head}
+	for _, segment := range m.held {
+		self.Held = self.Held.Add(uint64(segment)*segmentPackets, uint64(segment+1)*segmentPackets)
+	}
+	m.Review(c.now, self, func(site.ID) bool { return false })
+	var shed []uint32
+	shed, _, m.stuck = m.Shed(c.now, m.Surplus(m.held, c.head, c.head), len(m.held)-int(m.room))
+	m.held = slices.DeleteFunc(m.held, func(segment uint32) bool { return slices.Contains(shed, segment) })
+	if share := m.Share(); len(share) > 0 && len(m.held) <= int(m.room) && c.copies(share[0]) > 0 && !slices.Contains(m.held, share[0]) {
+		m.held, c.fetched = append(m.held, share[0]), c.fetched+1
+		slices.Sort(m.held)
+	}
+}
+
+// grow adds segments to the stream, and leaves that long after each.
+func (c *camp) grow(segments uint32, pause time.Duration) {
+	for range segments {
+		c.head++
+		for _, m := range c.members {
+			if !m.away {
+				m.held = append(m.held, c.head)
+			}
+		}
+		c.run(pause)
+	}
+}
+
+func (c *camp) copies(segment uint32) (count int) {
+	for _, m := range c.members {
+		if !m.away && slices.Contains(m.held, segment) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *camp) fewest() int {
+	fewest := len(c.members)
+	for segment := range c.head {
+		fewest = min(fewest, c.copies(segment))
+	}
+	return fewest
+}
+
+func TestEverySegmentHasThreeCopiesWhereverSizesAllowAndThenTwo(t *testing.T) {
+	var shed, fetched int
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var rooms []uint32
 		var sum, largest uint32
-		for range 2 + random.IntN(10) {
-			room := uint32(random.IntN(scale))
-			rooms, sum, largest = append(rooms, room), sum+room, max(largest, room)
+		for range 2 + random.IntN(5) {
+			room := uint32(random.IntN(12))
+			rooms, sum, largest = append(rooms, room+Recent), sum+room, max(largest, room)
 		}
-		fits := min(sum/2, sum-largest) // two copies are on different tablets
-		for _, old := range []uint32{fits, fits + 1} {
-			all, copies := plans(rooms, old), make([]int, old)
-			for id, p := range all {
-				for _, segment := range p.Share() {
-					copies[segment]++
-				}
-				if len(p.Share()) > int(rooms[id]) {
-					t.Fatalf("rooms %v: member %d is given %d", rooms, id, len(p.Share()))
-				}
+		c := newCamp(seed, rooms...)
+		twice := min(sum/2, sum-largest) // two copies are on different tablets
+		for _, stage := range []struct{ old, copies int }{{int(twice), 3}, {int(twice) + 1, 2}, {int(sum), 2}, {int(sum) + 1, 1}} {
+			if stage.old < int(c.head)-1 || stage.copies == 2 && stage.old > int(sum) {
+				continue
 			}
-			short := slices.ContainsFunc(copies, func(count int) bool { return count < Copies })
-			if short != (old > fits) || short != (all[0].Scarce(1) > 0) {
-				t.Fatalf("rooms %v, %d segments: copies %v, and %d are called scarce", rooms, old, copies, all[0].Scarce(1))
+			c.grow(uint32(stage.old)+Recent-1-c.head, 3*time.Second)
+			c.run(5 * time.Second)
+			if scarce := c.members[0].Scarce(); c.fewest() < stage.copies || (scarce > 0) != (stage.copies < Copies) {
+				t.Fatalf("rooms %v, %d old segments: the fewest copies are %d, and %d packets are called scarce", rooms, stage.old, c.fewest(), scarce)
 			}
 		}
-	}
-}
-
-func TestOneKeepersGoingMovesLittleButItsOwnShare(t *testing.T) {
-	rooms := append([]uint32{Unlimited}, slices.Repeat([]uint32{3000}, 40)...)
-	const old = 4700
-	moved := 0
-	for _, p := range plans(rooms, old)[:40] {
-		before := slices.Clone(p.Share())
-		p.Advance(old+Recent-1, func(id site.ID) bool { return id == 40 })
-		moved += len(slices.DeleteFunc(before, func(segment uint32) bool { return slices.Contains(p.Share(), segment) }))
-	}
-	if moved > 2*old/20 {
-		t.Errorf("%d of %d copies left a keeper that stayed", moved, 2*old)
-	}
-}
-
-func TestAKeeperThatFallsSilentIsDropped(t *testing.T) {
-	p := plans([]uint32{Unlimited, 500, 500}, 10)[0]
-	if p.Advance(11+expiry, nobodyGone); len(p.Keepers()) != 3 {
-		t.Error("dropped early")
-	}
-	if p.Advance(12+expiry, nobodyGone); len(p.Keepers()) != 0 {
-		t.Error("never dropped")
-	}
-}
-
-func TestTabletsKeepTheRecentAndDifferentOldSegments(t *testing.T) {
-	const head, room, tablets = 999, 500, 30
-	held, copies := make([]uint32, head+1), make([]int, head+1)
-	for segment := range held {
-		held[segment] = uint32(segment)
-	}
-	for id := range site.ID(tablets) {
-		p := New(id)
-		p.Advance(head, nobodyGone)
-		shed := p.Surplus(held, room, head, head)
-		if len(shed) != head+1-room || slices.Max(shed) > head-room/4 {
-			t.Fatalf("tablet %d sheds %d segments, up to %d", id, len(shed), slices.Max(shed))
+		for _, m := range c.members[1:] {
+			if shed += int(c.head) + 1 - len(m.held); len(m.held) > int(m.room) {
+				t.Fatalf("rooms %v: one of %d holds %v", rooms, m.room, m.held)
+			}
 		}
-		for _, segment := range shed {
-			copies[segment]--
+		fetched += c.fetched
+	}
+	if t.Logf("%d segments were shed, and %d fetched again", shed, fetched); fetched > shed/10 {
+		t.Error("the plans disagree")
+	}
+}
+
+func TestAMemberOutOfReachIsGivenNoCopies(t *testing.T) {
+	c := newCamp(1, Unlimited, 1000, 4, 4, 4)
+	c.grow(4, 3*time.Second)
+	c.members[1].away, c.members[2].away = true, true
+	c.grow(3, 3*time.Second)
+	if c.run(10 * time.Second); c.fewest() != 2 || c.members[0].Scarce() != 6*segmentPackets {
+		t.Errorf("the fewest copies in reach are %d, and %d packets are called scarce", c.fewest(), c.members[0].Scarce())
+	}
+}
+
+// Every tablet runs short at once, just after the post's last word, and their own words cross on the way.
+func TestTheLastCopyIsKeptHoweverWordsCross(t *testing.T) {
+	for seed := range uint64(200) {
+		c := newCamp(seed, 8, 8, 8, 8)
+		c.lag = int(seed % 8)
+		c.grow(7, time.Second)
+		c.members[0].away = true
+		c.run(time.Duration(c.lag+1) * tick)
+		for range 100 {
+			c.members[1+c.random.IntN(4)].room = Recent + c.random.Uint32N(3)
+			if c.run(tick); c.fewest() == 0 {
+				t.Fatalf("seed %d: a segment is gone", seed)
+			}
+		}
+		for _, m := range c.members[1:] {
+			m.room = Recent
+		}
+		if c.run(10 * time.Second); c.fewest() == 0 || !slices.ContainsFunc(c.members, func(m *member) bool { return m.stuck }) {
+			t.Fatalf("seed %d: no tablet has stopped storing, and the fewest copies are %d", seed, c.fewest())
+		}
+		c.members[0].away = false
+		if c.run(10 * time.Second); slices.ContainsFunc(c.members[1:], func(m *member) bool { return m.stuck || len(m.held) > Recent }) {
+			t.Fatalf("seed %d: a tablet cannot shed with the post back", seed)
 		}
 	}
-	if kept := len(slices.DeleteFunc(copies, func(lacking int) bool { return lacking == -tablets })); kept < 990 {
-		t.Errorf("with no plan, only %d segments are left on some tablet", kept)
+}
+
+func TestACopyWithAHoleDoesNotStandForOneWithout(t *testing.T) {
+	k := New(1, segmentPackets, func(uint64, []byte) {})
+	k.Stick = Runs{0, 64, 128, 9000}
+	for _, own := range []Runs{{0, 9000}, {0, 64, 192, 9000}} {
+		k.describe(Self{Epoch: 1, Room: Recent, Head: 8, Held: own})
+		if shed, _, _ := k.Shed(0, []uint32{0}, 1); len(shed) != len(own)/2-1 {
+			t.Errorf("holding %v, it sheds %v", own, shed)
+		}
+	}
+}
+
+func TestASiteWithRoomSaysNothing(t *testing.T) {
+	c := newCamp(1, 20, 30)
+	if c.grow(17, 10*time.Second); c.sent > 0 {
+		t.Errorf("%d messages", c.sent)
+	}
+}
+
+func TestALargeSiteKeepsItsRecentHistoryWhole(t *testing.T) {
+	const room = 24
+	c := newCamp(1, slices.Repeat([]uint32{room}, 20)...)
+	c.grow(2*room, 6*time.Second)
+	for age := range uint32(room / 4) {
+		if copies := c.copies(c.head - age); copies < len(c.members)*9/10 {
+			t.Errorf("the segment %d before the newest has %d copies", age, copies)
+		}
+	}
+	if c.fewest() < Copies || c.fetched > 0 {
+		t.Errorf("the fewest copies are %d, after %d were fetched", c.fewest(), c.fetched)
+	}
+}
+
+func TestAnAnswerHoldsThreeDaysAndNeverClaimsMore(t *testing.T) {
+	for segments, whole := range map[uint64]bool{0: true, 4750: true, 50_000: false} {
+		random, held := rand.New(rand.NewPCG(1, 0)), Runs{}
+		for segment := range segments {
+			if random.IntN(2) == 0 {
+				held = held.Add(segment*segmentPackets+uint64(random.IntN(200)/199*64), (segment+1)*segmentPackets)
+			}
+		}
+		raw := held.encode(segmentPackets)
+		heard := decodeRuns(raw, segmentPackets)
+		t.Logf("%d segments take %d bytes", segments, len(raw))
+		if len(raw) > runsRoom || !held.includes(heard, 0, numberLimit) || slices.Equal(held, heard) != whole {
+			t.Errorf("of %d segments, %d runs became %d, in %d bytes", segments, len(held)/2, len(heard)/2, len(raw))
+		}
 	}
 }

@@ -91,6 +91,11 @@ func (t *Term) AtPacket(n uint64) *Term {
 	return t
 }
 
+// IsOrFollows reports whether id is t or one of its ancestors.
+func (t *Term) IsOrFollows(id packet.Term) bool {
+	return t != nil && (t.Term == id || t.parent.IsOrFollows(id))
+}
+
 // AtUpdate returns the term in which update seq of t's history was numbered, or nil for 0.
 func (t *Term) AtUpdate(seq uint64) *Term {
 	for t != nil && t.Before >= seq {

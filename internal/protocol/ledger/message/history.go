@@ -1,11 +1,8 @@
 package message
 
-import "tidecast/internal/base/site"
-
 // The kinds that keep and carry old history. None is signed: whoever takes a Parcel checks its block.
 const (
 	KindFloor Kind = iota + 32
-	KindKeeper
 	KindTrail
 	KindWant
 	KindParcel
@@ -24,13 +21,6 @@ type Floor struct {
 	// or a neighbour's. If it is Stuck as well, a neighbour that is far behind is to do the same.
 	Lean  uint8
 	Stuck bool
-}
-
-// Keeper says how many old segments a member has Room for, and how many packets of its share it is
-// Lacking. Head is the stream's newest segment at the time. The highest Serial stands.
-type Keeper struct {
-	ID                          site.ID
-	Serial, Head, Room, Lacking uint32
 }
 
 // Trail is one step of a search for the first packet at or after From that anybody holds. The best
@@ -59,7 +49,6 @@ type Parcel struct {
 type Refusal struct{ Epoch, Start uint64 }
 
 func (Floor) Kind() Kind   { return KindFloor }
-func (Keeper) Kind() Kind  { return KindKeeper }
 func (Trail) Kind() Kind   { return KindTrail }
 func (Want) Kind() Kind    { return KindWant }
 func (Parcel) Kind() Kind  { return KindParcel }

@@ -126,7 +126,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindBallot, KindOpening, KindSettlement, KindSearch, KindMark, KindRelayed, KindCall, KindAnswer:
+	case KindBallot, KindOpening, KindRuling, KindSettlement, KindSearch, KindMark, KindRelayed, KindCall, KindAnswer:
 		return ed25519.SignatureSize
 	}
 	return 0

@@ -136,7 +136,9 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 
 // findRescues starts a rescue for each claim that no other will come to.
 func (rs *Rescuer) findRescues(now time.Duration) {
-	rs.rescues = slices.DeleteFunc(rs.rescues, func(r *rescue) bool { return rs.shelf.terms.Withheld(r.Branch) || r.To == r.From && rs.reach(r) == r.From })
+	rs.rescues = slices.DeleteFunc(rs.rescues, func(r *rescue) bool {
+		return rs.shelf.terms.Withheld(r.Branch) || r.To == r.From && rs.reach(r) == r.From
+	})
 	for _, claim := range rs.shelf.Trail.Claimed() {
 		if !rs.shelf.rescuable(claim) {
 			continue

@@ -1,0 +1,184 @@
+package keep
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+const (
+	// maxAnswers bounds the members that answer, who are the roomiest.
+	maxAnswers = 64
+	// leastGap is the least time between rounds.
+	leastGap = 100 * time.Millisecond
+	// refreshGap is the time after which a round is called only to see who is still there.
+	refreshGap = 15 * time.Second
+	// patience is how long a member may leave a round unanswered, beyond its turn, and still count.
+	patience = 5 * time.Second
+)
+
+// Self is a node's own disk.
+type Self struct {
+	Epoch uint64
+	// Room is how many segments it may keep, and Head the stream's newest.
+	Room, Head uint32
+	// Held is what it has synced, and another node could verify.
+	Held Runs
+}
+
+// answer is a member's latest word on what it holds.
+type answer struct {
+	message.Holding
+	held   Runs
+	dropAt time.Duration
+}
+
+// compare puts the roomiest first.
+func (a answer) compare(b answer) int {
+	return cmp.Or(cmp.Compare(b.Room, a.Room), cmp.Compare(a.ID, b.ID))
+}
+
+// differs reports whether two answers would make different plans.
+func (a answer) differs(b answer) bool {
+	return a.Epoch != b.Epoch || a.Room != b.Room || a.Old != b.Old || !slices.Equal(a.held, b.held)
+}
+
+// after compares rounds, whose numbers may wrap. Round 0 is before all.
+func after(a, b uint32) bool { return a != 0 && (b == 0 || int32(a-b) > 0) }
+
+// Keeper is one node's part in the roll call, and what follows from it.
+type Keeper struct {
+	segment uint64 // packets
+	// flood tells all neighbours, in place of anything earlier of that kind and subject.
+	flood func(subject uint64, raw []byte)
+
+	round   uint32
+	roundAt time.Duration
+	missed  bool     // a round passed that this node did not hear
+	answers []answer // of the others, the roomiest first
+	// own is what this node would answer now, and said what it last did.
+	own, said answer
+	saidAt    time.Duration
+
+	shedder
+}
+
+// New returns a keeper that has heard nothing, for segments of so many packets.
+func New(me site.ID, segment uint64, flood func(subject uint64, raw []byte)) *Keeper {
+	return &Keeper{segment: segment, flood: flood, own: answer{Holding: message.Holding{ID: me}}}
+}
+
+// Greeting is what a new neighbour is to be told, or nil. It has no answers: one that was kept is not recent.
+func (k *Keeper) Greeting() []byte {
+	if k.round == 0 {
+		return nil
+	}
+	return message.Encode(message.Roll{Round: k.round}, nil)
+}
+
+// Hear takes a neighbour's message, and reports whether Review has something to do. An answer that
+// is news goes to pass.
+func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) bool {
+	if roll, _, ok := message.Decode[message.Roll](raw); ok {
+		return k.enter(now, roll.Round)
+	}
+	heard, runs, ok := message.Decode[message.Holding](raw)
+	at := slices.IndexFunc(k.answers, func(a answer) bool { return a.ID == heard.ID })
+	if !ok || heard.Epoch != k.own.Epoch || heard.ID == k.own.ID || at >= 0 && !after(heard.Round, k.answers[at].Round) {
+		return false
+	}
+	k.enter(now, heard.Round)
+	a := answer{heard, decodeRuns(runs, k.segment), control.Never}
+	if heard.Round != k.round {
+		a.dropAt = now + 2*k.turn() + patience
+	}
+	if at < 0 || a.differs(k.answers[at]) {
+		k.plan = nil
+	}
+	if at >= 0 {
+		k.answers = slices.Delete(k.answers, at, at+1)
+	}
+	if at, _ = slices.BinarySearchFunc(k.answers, a, answer.compare); at < maxAnswers {
+		k.answers = slices.Insert(k.answers, at, a)[:min(len(k.answers)+1, maxAnswers)]
+		pass(uint64(heard.ID))
+	}
+	return true
+}
+
+// enter starts a round, if it is a new one.
+func (k *Keeper) enter(now time.Duration, round uint32) bool {
+	if !after(round, k.round) {
+		return false
+	}
+	k.missed, k.round, k.roundAt = round != k.round+1, round, now
+	for i := range k.answers {
+		k.answers[i].dropAt = min(k.answers[i].dropAt, now+2*k.turn()+patience)
+	}
+	k.flood(0, k.Greeting())
+	return true
+}
+
+// turn is the least time between a tablet's answers. Each crosses every link, so a large site waits longer.
+func (k *Keeper) turn() time.Duration {
+	return leastGap + time.Duration(len(k.answers)*len(k.answers))*10*time.Millisecond
+}
+
+// Review calls and answers the roll, and returns when to look again. A site in which no disk has come
+// near to full says nothing.
+func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (due time.Duration) {
+	k.describe(self)
+	before := len(k.answers)
+	k.answers = slices.DeleteFunc(k.answers, func(a answer) bool { return a.Epoch != self.Epoch || now >= a.dropAt || gone(a.ID) })
+	if len(k.answers) != before {
+		k.plan = nil
+	}
+	if self.Epoch == 0 || k.round == 0 && (self.Head == 0 || k.own.Room > self.Head) {
+		return control.Never
+	}
+	rank, _ := slices.BinarySearchFunc(k.answers, k.own, answer.compare)
+	listed, gap := rank < maxAnswers, k.turn()
+	if !k.missed && (!listed || k.said.Round != k.round || !k.own.differs(k.said)) {
+		gap += refreshGap
+	}
+	if due = k.roundAt + gap; k.round == 0 || now >= due {
+		k.enter(now, max(k.round+1, 1))
+		due = now + k.turn()
+	}
+	if listed && k.said.Round != k.round {
+		due = min(due, k.answer(now))
+	}
+	for _, a := range k.answers {
+		due = min(due, a.dropAt)
+	}
+	return due
+}
+
+// describe works out what the node would answer. It tells only of old segments, and of no more room than
+// would hold all, so that an answer stands for as long as it can.
+func (k *Keeper) describe(self Self) {
+	own := answer{Holding: message.Holding{Epoch: self.Epoch, ID: k.own.ID, Room: self.Room, Old: max(self.Head+1, Recent) - Recent}}
+	if self.Room != Unlimited {
+		own.Room = min(self.Room-Recent, self.Head+1)
+	}
+	for from, to := range self.Held.within(0, uint64(own.Old)*k.segment) {
+		own.held = own.held.Add(from, to)
+	}
+	if own.differs(k.own) {
+		k.own, k.plan = own, nil
+	}
+}
+
+// answer speaks once in a round, and returns when to look again. Tablets wait on the post's word, so it takes no turns.
+func (k *Keeper) answer(now time.Duration) time.Duration {
+	if at := k.saidAt + k.turn(); now < at && k.own.Room != Unlimited && k.said.Round != 0 {
+		return at
+	}
+	k.said, k.saidAt = k.own, now
+	k.said.Round = k.round
+	k.flood(uint64(k.own.ID), message.Encode(k.said.Holding, k.said.held.encode(k.segment)))
+	return now + k.turn()
+}

@@ -1,0 +1,141 @@
+package keep
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// gatherTime is how long a tablet waits for the last answers to its call.
+	gatherTime = time.Second
+	// stuckTime is how long it goes on storing while it can shed nothing.
+	stuckTime = 3 * time.Second
+)
+
+// shedder is a node's own part of the plan, and its wait for leave to shed.
+type shedder struct {
+	plan  *plan // nil once it is out of date
+	mine  *disk
+	share []uint32
+	// Stick is what the stick holds that is being imported.
+	Stick Runs
+
+	// asked is the first round whose answers are recent enough, or 0 while nothing must be shed.
+	asked           uint32
+	askedAt, overAt time.Duration
+}
+
+// current returns the plan that follows from the answers.
+func (k *Keeper) current() *plan {
+	if k.plan != nil {
+		return k.plan
+	}
+	rank, _ := slices.BinarySearchFunc(k.answers, k.own, answer.compare)
+	var disks []*disk
+	counted := k.own.Old
+	for _, a := range slices.Insert(slices.Clone(k.answers), rank, k.own) {
+		d := &disk{id: a.ID, free: int(a.Room), holds: make([]bool, k.own.Old)}
+		for segment := range d.holds {
+			d.holds[segment] = k.counts(a.held, uint32(segment))
+		}
+		disks, counted = append(disks, d), min(counted, a.Old)
+	}
+	if k.round == 0 {
+		counted = 0
+	}
+	k.plan, k.mine, k.share = newPlan(disks, int(k.own.Old), int(counted)), disks[rank], nil
+	for segment := range k.own.Old {
+		if k.mine.holds[segment] && !k.counts(k.own.held, segment) {
+			k.share = append(k.share, segment)
+		}
+	}
+	return k.plan
+}
+
+// counts reports whether a disk has a copy of a segment. A few holes do not undo one: they are mended, or lost everywhere.
+func (k *Keeper) counts(held Runs, segment uint32) bool {
+	start := uint64(segment) * k.segment
+	return held.count(start, start+k.segment) >= k.segment-k.segment/16
+}
+
+// Share lists the old segments that this node is to fetch, in order.
+func (k *Keeper) Share() []uint32 {
+	k.current()
+	return k.share
+}
+
+// Scarce is about how many packets are on fewer than Copies disks in reach.
+func (k *Keeper) Scarce() uint64 { return uint64(k.current().scarce) * k.segment }
+
+// Surplus orders the held segments that could be shed, the first to go first. History is filling in at the
+// segment awaited, and readers are about to need the segment needed, which is no later. Those stay, like
+// the Recent ones. What readers have passed goes first, then what will be fetched again for them, and
+// last what has no copies to spare.
+func (k *Keeper) Surplus(held []uint32, needed, awaited uint32) []uint32 {
+	p := k.current()
+	candidates := slices.DeleteFunc(slices.Clone(held), func(s uint32) bool {
+		return s >= k.own.Old || s <= needed && needed-s < Recent || s == awaited
+	})
+	rank := func(segment uint32) int {
+		switch kept := k.mine.holds[segment]; {
+		case kept && p.copies[segment] <= Copies:
+			return 4
+		case segment > awaited:
+			return 2
+		case segment > needed:
+			return 3
+		case kept:
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(candidates, func(a, b uint32) int {
+		if rank(a) == 2 && rank(b) == 2 {
+			return cmp.Compare(b, a)
+		}
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), p.order(k.own.ID, a, b))
+	})
+	return candidates
+}
+
+// Shed returns up to excess of the candidates, in order, that are on another disk too. It calls the roll
+// to find out, so ask again while waiting is set. stuck says that some must go, and none can.
+func (k *Keeper) Shed(now time.Duration, candidates []uint32, excess int) (shed []uint32, waiting, stuck bool) {
+	if excess = min(excess, len(candidates)); excess <= 0 {
+		k.asked = 0
+		return nil, false, false
+	}
+	if k.asked == 0 {
+		k.overAt = now
+	}
+	if k.asked == 0 || now >= k.askedAt+gatherTime+k.turn() {
+		k.asked, k.askedAt = max(k.round+1, 1), now
+	}
+	if now >= k.roundAt+leastGap {
+		k.enter(now, k.asked)
+	}
+	if now >= k.overAt+gatherTime || !slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
+		for _, segment := range candidates {
+			if len(shed) < excess && k.isElsewhere(segment) {
+				shed = append(shed, segment)
+			}
+		}
+	}
+	if len(shed) == excess {
+		k.asked = 0
+		return shed, false, false
+	}
+	return shed, true, now >= k.overAt+stuckTime
+}
+
+// isElsewhere reports whether one disk has all that this one has of a segment. Two tablets must not each
+// shed on the other's word, so that word must be from a later round than this node's own, or from a
+// roomier member in the same round. The last in that order keeps its copy.
+func (k *Keeper) isElsewhere(segment uint32) bool {
+	from, to := uint64(segment)*k.segment, uint64(segment+1)*k.segment
+	return k.Stick.includes(k.own.held, from, to) || slices.ContainsFunc(k.answers, func(a answer) bool {
+		outranks := after(a.Round, k.said.Round) || a.Round == k.said.Round && a.compare(k.said) < 0
+		return !after(k.asked, a.Round) && outranks && a.held.includes(k.own.held, from, to)
+	})
+}
