@@ -48,7 +48,7 @@ type frame struct {
 	arrives      time.Duration
 	number, ack  int
 	report, data []byte
-	tag          uint64
+	tag, prefix  uint64
 	fate         link.Fate
 }
 
@@ -156,9 +156,10 @@ func (m *Mesh) receive(e *end) {
 	policy := e.node.Policy
 	view := &e.node.view.Links[e.port]
 	view.Goodput, view.RoundTrip = e.PPS*(1-min(e.Loss, 0.9)), 2*(e.Latency+e.airTime())
+	view.UsefulIn *= 1 - step.Seconds() // an average over a second
 	for len(e.peer.flying) > 0 && e.peer.flying[0].arrives <= m.Now {
 		f := e.peer.flying[0]
-		e.peer.flying, e.highest = e.peer.flying[1:], f.number
+		e.peer.flying, e.highest, view.Prefix = e.peer.flying[1:], f.number, f.prefix
 		e.unsettled = slices.DeleteFunc(e.unsettled, func(sent *frame) bool {
 			if sent.number <= f.ack {
 				policy.Settled(m.Now, e.port, sent.tag, sent.fate)
@@ -176,6 +177,7 @@ func (m *Mesh) receive(e *end) {
 		}
 		if policy.Received(m.Now, e.port, f.data) {
 			f.fate, e.node.Useful = link.Arrived, e.node.Useful+1
+			view.UsefulIn++
 		} else {
 			f.fate, e.node.Wasted = link.Wasted, e.node.Wasted+1
 		}
@@ -196,7 +198,7 @@ func (m *Mesh) send(e *end) {
 	e.Frames++
 	f := &frame{
 		arrives: e.freeAt + e.Latency, number: e.sent, ack: e.highest,
-		report: policy.Report(m.Now, e.port, nil), data: data, tag: tag, fate: link.Lost,
+		report: policy.Report(m.Now, e.port, nil), data: data, tag: tag, prefix: e.node.Prefix, fate: link.Lost,
 	}
 	if len(f.report) > schedule.MaxReport {
 		m.t.Fatalf("a report of %d bytes does not fit beside data", len(f.report))

@@ -32,13 +32,11 @@ func (s *Scheduler) ask(now time.Duration, l *lane) {
 		return
 	}
 	var top uint64
-	var turn float64
 	for _, n := range s.neighbours {
 		w := n.peer.foremost()
 		top = max(top, w.base+w.reported)
-		turn = max(turn, n.link.RoundTrip.Seconds()+1/n.link.Goodput)
 	}
-	end := min(top, l.base+s.width(l))
+	end, turn := min(top, l.base+s.width(l)), s.roundTrip()
 	var busy byPort
 	for index := l.base; index < end; index++ {
 		for _, n := range s.neighbours {
@@ -65,6 +63,14 @@ func (s *Scheduler) ask(now time.Duration, l *lane) {
 			s.relieve(slot, leads, &busy)
 		}
 	}
+}
+
+// roundTrip is the seconds from a request to its first symbol, on the slowest link.
+func (s *Scheduler) roundTrip() (seconds float64) {
+	for _, n := range s.neighbours {
+		seconds = max(seconds, n.link.RoundTrip.Seconds()+1/n.link.Goodput)
+	}
+	return seconds
 }
 
 // noteSnubs counts against each link that was asked for a block and has brought nothing at all since. It may

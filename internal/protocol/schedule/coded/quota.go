@@ -37,12 +37,14 @@ func (s *source) learn(fate link.Fate, why reason) {
 	switch fate {
 	case link.Arrived:
 		rise := worthRise
-		if why == requested {
+		if why == requested || why == nacked {
 			rise = neededRise
 		}
 		s.worth = min(s.worth+rise, mostWorth)
 	case link.Wasted:
-		s.worth = max(s.worth-worthFall, 0)
+		if why != nacked {
+			s.worth = max(s.worth-worthFall, 0)
+		}
 	case link.Lost:
 	}
 }

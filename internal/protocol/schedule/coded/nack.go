@@ -1,0 +1,52 @@
+package coded
+
+import (
+	"time"
+
+	"tidecast/internal/protocol/schedule/mix"
+)
+
+// nack names the packets that keep the oldest block from being read while it is still growing. Such a block
+// never stands still, so it would not be asked for until its end. journal/missing-rows.md has what this gains.
+type nack struct {
+	packet uint64 // the one that the node is waiting for
+	since  time.Duration
+	to     *neighbour
+	holes  uint64 // a bit for each place in that packet's block
+}
+
+// watchHoles sends a nack once later rows have waited a round trip for a packet. It goes to the neighbour
+// with the most room among those that have the packet.
+func (s *Scheduler) watchHoles(now time.Duration) {
+	l, k := &s.lanes[0], &s.nack
+	b := l.slot(l.base).block
+	if k.packet/mix.Size != l.base {
+		k.to = nil
+	}
+	if s.wary.on || s.View.CatchingUp || b == nil || b.Holes() == 0 || k.packet != l.next {
+		k.packet, k.since = l.next, now
+		return
+	}
+	if (now - k.since).Seconds() < s.roundTrip() {
+		return
+	}
+	var best *neighbour
+	for _, n := range s.neighbours {
+		if n.link.Prefix > l.next && (best == nil || n.link.Goodput-n.link.UsefulIn > best.link.Goodput-best.link.UsefulIn) {
+			best = n
+		}
+	}
+	if best != nil {
+		k.to, k.holes, k.since = best, b.Holes()&(1<<(best.link.Prefix-l.base*mix.Size)-1), now
+		best.told.news, best.told.urgent = true, true
+	}
+}
+
+// nacked is what is still missing of the places that a neighbour was asked for.
+func (s *Scheduler) nacked(n *neighbour) uint64 {
+	l := &s.lanes[0]
+	if b := l.slot(l.base).block; b != nil && s.nack.to == n && s.nack.packet/mix.Size == l.base {
+		return s.nack.holes & b.Holes()
+	}
+	return 0
+}
