@@ -10,7 +10,7 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many seeds TestCampaign tries")
+var seeds = flag.Uint64("seeds", 12, "how many seeds TestCampaign and TestMatching try")
 
 func TestCampaign(t *testing.T) {
 	var tried uint64

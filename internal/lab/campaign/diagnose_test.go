@@ -2,7 +2,9 @@ package campaign
 
 import (
 	"flag"
+	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +17,8 @@ import (
 var (
 	trialFile = flag.String("trial", "", "the trial.yaml that TestShrink and TestLook work on")
 	lookAt    = flag.Duration("at", 0, "when TestLook prints every node's status")
+	matching = flag.String("matching", "", "what the file of a trial must match for TestMatching to try it")
+	firstSeed = flag.Uint64("first-seed", 0, "where TestMatching starts")
 )
 
 func givenTrial(t *testing.T) Trial {
@@ -122,5 +126,24 @@ func TestLook(t *testing.T) {
 		if node, now := run.Node(number); node != nil {
 			t.Logf("node %d, reader at %d: %+v", number, run.Cursor(number).Seq, node.Ledger().Status(now))
 		}
+	}
+}
+
+// TestMatching tries only the seeds that draw one kind of trial, to measure a change that bears on that kind.
+func TestMatching(t *testing.T) {
+	if *matching == "" {
+		t.Skip("needs -matching REGEXP")
+	}
+	pattern := regexp.MustCompile("(?s)" + *matching)
+	for seed, found := *firstSeed, uint64(0); found < *seeds && seed < *firstSeed+1000**seeds; seed++ {
+		trial := Draw(seed)
+		if text, err := trial.Encode(); err != nil || !pattern.Match(text) {
+			continue
+		}
+		found++
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			trial.keepsPromises(t)
+		})
 	}
 }

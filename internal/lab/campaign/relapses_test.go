@@ -47,13 +47,17 @@ func TestTrialsThatOnceBrokeAPromise(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			result, err := trial.judge(t.Context(), "")
-			if err == nil {
-				err = result.Broken()
-			}
-			if err != nil {
-				t.Error(err)
-			}
+			trial.keepsPromises(t)
 		})
+	}
+}
+
+func (t Trial) keepsPromises(test *testing.T) {
+	result, err := t.judge(test.Context(), "")
+	if err == nil {
+		err = result.Broken()
+	}
+	if err != nil {
+		test.Error(err)
 	}
 }
