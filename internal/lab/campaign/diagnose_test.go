@@ -17,7 +17,7 @@ import (
 var (
 	trialFile = flag.String("trial", "", "the trial.yaml that TestShrink and TestLook work on")
 	lookAt    = flag.Duration("at", 0, "when TestLook prints every node's status")
-	matching = flag.String("matching", "", "what the file of a trial must match for TestMatching to try it")
+	matching  = flag.String("matching", "", "what the file of a trial must match for TestMatching to try it")
 	firstSeed = flag.Uint64("first-seed", 0, "where TestMatching starts")
 )
 

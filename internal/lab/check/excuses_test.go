@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -83,4 +84,50 @@ func TestATabletThatIsCatchingUpDoesNotLiftTheShareOfTheBound(t *testing.T) {
 		"events: [{at: 0s, do: pause, nodes: [5]}, {at: 100s, do: resume, nodes: [5]}]", 1000)
 	st.retime(5, func(d delivery) time.Duration { return max(d.at, 100*sec+time.Duration(d.seq)*sec/90) })
 	near(t, "share of the bound", st.judge().Settled.BoundShare, 1, 0.01)
+}
+
+// refuse has the post take nothing in between two times, and clear the pile at 100 a second afterwards.
+func (st *story) refuse(from, to time.Duration) {
+	shifts := make([]time.Duration, len(st.answers))
+	for i := range st.answers {
+		if a := &st.answers[i]; a.Sent >= from {
+			shifts[i], to = max(to-a.Sent, 0), max(to, a.Sent)+10*ms
+			a.Sent, a.Taken, a.At = a.Sent+shifts[i], a.Taken+shifts[i], a.At+shifts[i]
+		}
+	}
+	for node := range st.got {
+		st.retime(node, func(d delivery) time.Duration { return d.at + shifts[d.seq-1] })
+	}
+}
+
+func TestJudgingResumesAMinuteAfterAFullDiskHasRoom(t *testing.T) {
+	t.Parallel()
+	for goesOn, broken := range map[time.Duration]string{90 * sec: "", 170 * sec: "rate delay"} {
+		st := newStory(t, twoBridges+"duration: 200s\nload: [{at: 0s, pps: 20}]", 100)
+		st.faults = []record.Fault{{At: 70 * sec, Kind: record.Unwritable}, {At: 90 * sec, Kind: record.Writable}}
+		st.refuse(70*sec, goesOn)
+		result := st.judge()
+		if expect(t, result, broken, ""); result.Settled.FromS != 150 || result.Settled.ToS != 200 {
+			t.Errorf("judged from %v to %v", result.Settled.FromS, result.Settled.ToS)
+		}
+	}
+}
+
+func TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds(t *testing.T) {
+	t.Parallel()
+	const site = "nodes: 4\nlinks: [[0,1,400],[0,2,400],[2,3,40]]\nduration: 260s\nload: [{at: 0s, pps: 30}]\n" +
+		"events: [{at: 0s, do: pause, nodes: [3]}, {at: %v, do: resume, nodes: [3]}, {at: %[1]v, do: promote, spare: 3}]"
+	for _, c := range []struct {
+		promoted, goesOn time.Duration
+		judgedFrom       float64
+	}{
+		{50 * sec, 100 * sec, 110},  // 37 s of its link
+		{100 * sec, 180 * sec, 195}, // 75 s
+		{100 * sec, 230 * sec, 203}, // and it dawdles
+	} {
+		st := newStory(t, fmt.Sprintf(site, c.promoted), 100)
+		st.refuse(c.promoted, c.goesOn)
+		st.retime(3, func(d delivery) time.Duration { return max(d.at, c.promoted+time.Duration(d.seq)*sec/40) })
+		near(t, "the judged time's start", st.judge().Settled.FromS, c.judgedFrom, 0.5)
+	}
 }

@@ -69,7 +69,7 @@ func (j *judge) finding(format string, args ...any) (f Finding) {
 			f.Nodes = append(f.Nodes, arg...)
 			f.append(j.list(arg)...)
 		case time.Duration:
-			seconds := arg.Round(time.Millisecond).Seconds()
+			seconds := inSeconds(arg)
 			if f.append(Phrase{Text: clock(arg), AtS: &seconds}); f.AtS == nil {
 				f.AtS = &seconds
 			}
@@ -88,7 +88,11 @@ func (f *Finding) append(phrases ...Phrase) {
 	}
 }
 
-func clock(at time.Duration) string { return fmt.Sprintf("%g s", at.Round(time.Millisecond).Seconds()) }
+func clock(at time.Duration) string { return fmt.Sprintf("%g s", inSeconds(at)) }
+
+func inSeconds(at time.Duration) float64 {
+	return float64(at.Round(time.Millisecond).Milliseconds()) / 1000
+}
 
 func (j *judge) name(node int) Phrase { return Phrase{Text: j.scenario.NameOf(node), Node: &node} }
 

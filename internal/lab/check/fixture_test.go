@@ -34,7 +34,9 @@ type story struct {
 	answers []record.Answer
 	syncs   []record.Sync
 	holds   []record.Hold
-	got     [][]delivery // by node
+	faults  []record.Fault
+	got     [][]delivery       // by node
+	latest  map[int][]delivery // to readers from the latest
 }
 
 type delivery struct {
@@ -44,6 +46,14 @@ type delivery struct {
 	recovered bool
 	origin    place
 	notice    record.NoticeKind // if set, the reader goes on after seq
+}
+
+func (d delivery) playTo(reader *record.Reader) {
+	if d.notice != "" {
+		reader.Notice(d.at, d.notice, d.seq)
+	} else {
+		reader.Got(d.at, d.term, d.seq, d.hash, record.Recovery{Recovered: d.recovered, OriginTerm: d.origin.term, OriginSeq: d.origin.seq})
+	}
 }
 
 func hashOf(id uint64) uint64 { return id * 7919 }
@@ -123,6 +133,14 @@ func (st *story) record(meta record.Meta, alive func(time.Duration) bool) *recor
 		recorder.Hold(row)
 		recorder.Traffic(record.Traffic{At: sec, From: row.A, To: row.B, Frames: len(st.updates)})
 	}
+	for _, row := range st.faults {
+		recorder.Fault(row)
+	}
+	for node, got := range st.latest {
+		for _, d := range got {
+			d.playTo(recorder.LatestReader(node))
+		}
+	}
 	for node, got := range st.got {
 		if meta.Owns != nil && !slices.Contains(meta.Owns, node) {
 			continue
@@ -130,11 +148,7 @@ func (st *story) record(meta record.Meta, alive func(time.Duration) bool) *recor
 		reader := recorder.Reader(node)
 		for at := time.Duration(0); at <= st.end; at += record.SampleEvery {
 			for ; len(got) > 0 && got[0].at <= at; got = got[1:] {
-				if d := got[0]; d.notice != "" {
-					reader.Notice(d.at, d.notice, d.seq)
-				} else {
-					reader.Got(d.at, d.term, d.seq, d.hash, record.Recovery{Recovered: d.recovered, OriginTerm: d.origin.term, OriginSeq: d.origin.seq})
-				}
+				got[0].playTo(reader)
 			}
 			reader.Sample(at)
 		}

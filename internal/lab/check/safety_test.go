@@ -139,10 +139,9 @@ func branched(t *testing.T, events string) *story {
 
 func TestBranches(t *testing.T) {
 	t.Parallel()
-	const promoted = "{at: 9500ms, do: restart, nodes: [0], disk: empty}, {at: 9600ms, do: promote}"
 	const rolledBack = "{at: 7500ms, do: snapshot, nodes: [0]}, {at: 9500ms, do: restart, nodes: [0], disk: old}"
 	t.Run("after a promotion", func(t *testing.T) {
-		result := branched(t, promoted).judge()
+		result := branched(t, wipedAndPromoted).judge()
 		if expect(t, result, "", ""); result.Whole.Recovered != 2 {
 			t.Errorf("%d recovered", result.Whole.Recovered)
 		}
@@ -154,12 +153,12 @@ func TestBranches(t *testing.T) {
 		expect(t, branched(t, rolledBack).judge(), "prefix", "nothing could have made one")
 	})
 	t.Run("spliced", func(t *testing.T) {
-		st := branched(t, promoted)
+		st := branched(t, wipedAndPromoted)
 		st.got[1] = slices.Delete(st.got[1], 10, 13)
 		expect(t, st.judge(), "prefix eventual", "without notice")
 	})
 	t.Run("never recovered", func(t *testing.T) {
-		st := branched(t, promoted)
+		st := branched(t, wipedAndPromoted)
 		for node, got := range st.got {
 			st.got[node] = got[:len(got)-2]
 		}

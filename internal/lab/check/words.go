@@ -121,7 +121,11 @@ func (j *judge) tellOfAbsences() {
 		j.conclude("Never attached to the post: %v.", unattached)
 	}
 	if len(down) > 0 {
-		j.conclude("Still down or paused at the end: %v, the first of them since %v.", down, time.Duration(firstDown)*time.Second)
+		since := "since"
+		if len(down) > 1 {
+			since = "the first of them since"
+		}
+		j.conclude("Still down or paused at the end: %v, %s %v.", down, since, time.Duration(firstDown)*time.Second)
 	}
 	if !last.running[last.post] {
 		j.conclude("The post was down for %d s, and still is at the end.", all[last.post].down)

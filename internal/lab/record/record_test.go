@@ -85,3 +85,23 @@ func TestATornLastRowIsIgnoredAndOverwritten(t *testing.T) {
 		t.Error("the old run outlived Write:", err)
 	}
 }
+
+func TestRecordsWithoutTheLaterColumnsStillLoad(t *testing.T) {
+	dir := t.TempDir()
+	if err := NewRecorder(Meta{Driver: "sim", Nodes: 4}).Take().Write(dir); err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range map[string]string{
+		"contents.csv": "term,nonce,seq,hash,recovered,first_s,more,digest\n1,2,3,4,true,5,0,0\n",
+		"notices.csv":  "t_s,node,kind,after\n1,2,branched,3\n",
+		"reads.csv":    "node,term,nonce,first,began_s,steps\n1,1,2,3,5,AQE\n",
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	run, err := Load(dir)
+	if err != nil || !run.Contents[0].Recovered || run.Notices[0].After != 3 || run.Spans[0].First != 3 {
+		t.Errorf("got %+v, %v", run, err)
+	}
+}

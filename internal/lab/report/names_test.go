@@ -1,9 +1,11 @@
 package report
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/sim"
@@ -47,4 +49,43 @@ func TestThePostIsNeverTheFurthestBehind(t *testing.T) {
 		t.Fatal(err)
 	}
 	browsertest.Open(t, "file://"+filepath.Join(dir, "report.html")).Await("Furthest behind: node 2, by 2 s")
+}
+
+func TestEveryLateTabletAndEveryAbsentOneCanBeFoundOnTheMap(t *testing.T) {
+	var links []string
+	for node := 1; node <= 20; node++ {
+		links = append(links, fmt.Sprintf("[%d,%d,400]", (node-1)/3, node))
+	}
+	s := parse(t, "duration: 95s\nnodes: 23\nload: [{at: 0s, pps: 5}]\nevents: [{at: 10s, do: crash, nodes: [20]}]\n"+
+		"links: [[21,22,400],"+strings.Join(links, ",")+"]")
+	freeze := func(at time.Duration, frozen bool) sim.Action {
+		return sim.Action{At: at, Do: func(run *sim.Sim) {
+			for node := 1; node < 20; node++ {
+				run.FreezeReader(node, frozen)
+			}
+		}}
+	}
+	run, err := sim.New(s, sim.Options{StandIn: true, Actions: []sim.Action{freeze(75*time.Second, true), freeze(83*time.Second, false)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := run.Judge(t.Context())
+	dir := t.TempDir()
+	if err == nil {
+		err = Save(dir, result)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	tab := browsertest.Open(t, "file://"+filepath.Join(dir, "report.html"))
+	tab.Await("it was first 5 s behind at 80", "and 15 more, at 15 tablets", "Never attached to the post: 2 tablets (nodes 21, 22)",
+		"Still down or paused at the end: 1 tablet (node 20), since 10 s", "(leaving out 2 down or cut off)")
+	tab.Until(`document.getElementById("now").textContent === "80 s"`)
+	tab.Tap(".rest summary")
+	tab.Until(`new Set([...document.querySelectorAll(".bad [data-node]")].filter(b => b.checkVisibility()).map(b => b.dataset.node)).size === 19`)
+	tab.Tap(".verdict [data-at]")
+	tab.Until(`document.getElementById("now").textContent === "10 s"`)
+	tab.Tap(".rest [data-node]")
+	tab.Until(`document.getElementById("now").textContent === "80 s"`)
+	tab.Picture("findings")
 }

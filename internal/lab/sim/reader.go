@@ -29,6 +29,8 @@ type reader struct {
 	delivered, epoch uint64
 	retryAt          time.Duration
 	toldOfGap        bool
+	// Until its next update after a notice: the term whose updates it had to drop, and the one that stranded them.
+	stranded, strandedBy ledger.TermID
 }
 
 // reconnect is for a new life of the node.
@@ -64,17 +66,18 @@ func (h *host) readFor(r *reader) bool {
 	}
 	for {
 		updates, err := log.Read(r.cursor, readBatch, h.worker.scratch.updates[:0])
+		if len(updates) > 0 {
+			h.worker.scratch.updates = updates
+			h.checkReturn(r, updates[0].Cursor)
+		}
 		for i := range updates {
 			u := &updates[i]
 			recovery := record.Recovery{Recovered: u.Recovered, OriginTerm: record.Term(u.Origin.Term), OriginSeq: u.Origin.Seq}
 			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), recovery)
 			r.cursor, r.latest = u.Cursor, nil
 		}
-		if len(updates) > 0 {
-			h.worker.scratch.updates = updates
-		}
 		if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {
-			r.cursor = stranded.Resume
+			r.cursor, r.stranded, r.strandedBy = stranded.Resume, r.cursor.Term, log.Status(h.clock()).Term
 			r.record.Notice(h.now, record.Branched, r.cursor.Seq)
 		} else if _, gap := errors.AsType[*ledger.GapError](err); gap {
 			if !r.toldOfGap {
@@ -88,4 +91,13 @@ func (h *host) readFor(r *reader) bool {
 			return true
 		}
 	}
+}
+
+// checkReturn fails a node that hands out again what it said was stranded, unless a later term has built on that
+// or a usurper's has been voided. The checker cannot see a term that has no updates, so it only counts promotions.
+func (h *host) checkReturn(r *reader, next ledger.Cursor) {
+	if next.Term == r.stranded && !h.sim.usurped && !h.node.Ledger().Status(h.clock()).Term.After(r.strandedBy) {
+		panic(fmt.Errorf("its reader was given %+v, which term %v had stranded", next, r.strandedBy))
+	}
+	r.stranded = ledger.TermID{}
 }

@@ -29,6 +29,7 @@ func (s *Sim) Usurp(node int) {
 		return
 	}
 	defer h.catch()
+	s.usurped = true
 	h.record(record.Usurped, "")
 	h.identity = h.identity.AsSpare(s.hosts[0].identity)
 	h.crash()

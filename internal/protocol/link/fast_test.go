@@ -10,10 +10,14 @@ import (
 
 // At 5,000 frames a second, jitter reorders up to 25 frames, and the radio's queue lasts 6 ms.
 func TestAFastLinkIsMeasuredAndKeptFullDespiteJitter(t *testing.T) {
-	for jitter, loss := range map[time.Duration]float64{0: 0, 2 * ms: 0.01, 5 * ms: 0.05} {
-		t.Run(fmt.Sprint(jitter), func(t *testing.T) {
+	for _, radio := range []scenario.Radio{
+		{}, {Jitter: 2 * ms, Loss: 0.01}, {Jitter: 5 * ms, Loss: 0.05}, {Jitter: 2 * ms, Loss: 0.05, LossBurst: 10}, {Jitter: 5 * ms, Loss: 0.2, LossBurst: 3},
+		{Jitter: 10 * ms, Loss: 0.05},
+	} {
+		radio.Latency = 2 * ms
+		t.Run(fmt.Sprint(radio.Jitter, radio.Loss, radio.LossBurst), func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, scenario.Radio{Latency: 2 * ms, Jitter: jitter, Loss: loss}, 5000, 1)
+			r := newRig(t, radio, 5000, 1)
 			r.stations[0].load = flatOut
 			r.run(5 * time.Second)
 			const span = 5 * time.Second

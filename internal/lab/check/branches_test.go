@@ -1,0 +1,94 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"tidecast/internal/lab/record"
+)
+
+const wipedAndPromoted = "{at: 9500ms, do: restart, nodes: [0], disk: empty}, {at: 9600ms, do: promote}"
+
+// rehash gives one update another's bytes.
+func (st *story) rehash(id, like uint64) {
+	st.updates[id-1].Hash = hashOf(like)
+	for _, got := range st.got {
+		for i := range got {
+			if got[i].hash == hashOf(id) {
+				got[i].hash = hashOf(like)
+			}
+		}
+	}
+}
+
+func (st *story) nameOrigins(origins map[uint64]uint64) {
+	for _, got := range st.got {
+		for i, d := range got {
+			if d.recovered {
+				got[i].origin = place{firstTerm, origins[d.seq]}
+			}
+		}
+	}
+}
+
+func TestUpdatesWithTheSameBytesAreToldApartByTheirPlaces(t *testing.T) {
+	t.Parallel()
+	alike := func(origins map[uint64]uint64) *story {
+		st := branched(t, wipedAndPromoted)
+		st.rehash(9, 2)
+		st.rehash(10, 2)
+		st.rehash(11, 2)
+		st.nameOrigins(origins)
+		return st
+	}
+	expect(t, alike(map[uint64]uint64{11: 9, 12: 10}).judge(), "", "")
+	// The bytes that readers get are just the same, but one update came twice and another never.
+	expect(t, alike(map[uint64]uint64{11: 9, 12: 9}).judge(), "prefix eventual", "got update 9 twice")
+	expect(t, alike(map[uint64]uint64{11: 2, 12: 10}).judge(), "prefix eventual", "got update 2 twice")
+	expect(t, alike(map[uint64]uint64{11: 9, 12: 3}).judge(), "prefix eventual", "names number 3 as its origin")
+}
+
+func TestAnUpdateThatWasNeverAnsweredIsPlacedByItsNeighbours(t *testing.T) {
+	t.Parallel()
+	st := newStory(t, twoBridges+"duration: 12s\nload: [{at: 0s, pps: 1}]", 1000)
+	for _, id := range []uint64{3, 10, 11, 12} {
+		st.rehash(id, 2)
+		st.answers[id-1] = record.Answer{Update: id, Sent: st.answers[id-1].Sent, At: st.answers[id-1].At, Verdict: record.Unknown}
+	}
+	expect(t, st.judge(), "", "")
+}
+
+func TestOnlyWhatCanMakeABranchExcusesOne(t *testing.T) {
+	t.Parallel()
+	for events, broken := range map[string]string{
+		"{at: 9600ms, do: promote}":                                                 "prefix", // at a working post it changes nothing
+		"{at: 9600ms, do: promote, spare: 0}":                                       "prefix",
+		"{at: 2s, do: promote}, {at: 9500ms, do: restart, nodes: [0], disk: empty}": "prefix", // its term had long begun
+		"{at: 9400ms, do: crash, nodes: [0]}, {at: 9450ms, do: promote}, {at: 9500ms, do: restart, nodes: [0], disk: empty}": "",
+		"{at: 9600ms, do: promote, spare: 2}": "",
+	} {
+		expect(t, branched(t, events).judge(), broken, "")
+	}
+}
+
+func TestNothingIsRecoveredWithoutABranch(t *testing.T) {
+	t.Parallel()
+	st := newStory(t, twoBridges+"duration: 12s\nload: [{at: 0s, pps: 1}]\nevents: [{at: 5s, do: corrupt, nodes: [0]}]", 1000)
+	for _, got := range st.got {
+		got[11].recovered = true
+	}
+	expect(t, st.judge(), "prefix", "no branch to recover it from")
+}
+
+func TestAStrandedHistoryReturnsOnlyWithACauseOfItsOwn(t *testing.T) {
+	t.Parallel()
+	const again = ", {at: 11s, do: promote}"
+	for events, broken := range map[string]string{wipedAndPromoted: "prefix", wipedAndPromoted + again: "prefix", wipedAndPromoted + again + again: ""} {
+		// Node 1 is told that update 9 is stranded, gets it again, and is told once more.
+		st := branched(t, events)
+		notice, ninth := st.got[1][10], st.got[1][8]
+		notice.at, ninth.at = 11100*ms, 11200*ms
+		st.got[1] = slices.Insert(st.got[1], 10, notice, ninth)
+		expect(t, st.judge(), broken, "")
+	}
+}

@@ -1,0 +1,43 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"tidecast/internal/lab/record"
+)
+
+func TestAReaderFromTheLatestIsHeldToThePromises(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		spoil          func(got []delivery) []delivery
+		broken, phrase string
+	}{
+		"right":        {func(got []delivery) []delivery { return got }, "", ""},
+		"skips":        {func(got []delivery) []delivery { return slices.Delete(got, 50, 51) }, "prefix", "got number 552 after 550"},
+		"other bytes":  {func(got []delivery) []delivery { got[5].hash++; return got }, "prefix", "nobody published"},
+		"stops":        {func(got []delivery) []delivery { return got[:len(got)-1] }, "eventual", "ends at number 4999"},
+		"never starts": {func([]delivery) []delivery { return nil }, "eventual delay", "ends at number 0"},
+		"stalls": {func(got []delivery) []delivery {
+			for i := range got {
+				got[i].at = max(got[i].at, min(2*got[i].at-60*sec, 100*sec))
+			}
+			return got
+		}, "delay", "reader from the latest"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStory(t, twoBridges+light+"events: [{at: 10s, do: heal}]", 100)
+			st.latest = map[int][]delivery{4: append([]delivery{{at: 10 * sec, notice: record.Joined}}, c.spoil(slices.Clone(st.got[4][500:]))...)}
+			expect(t, st.judge(), c.broken, c.phrase)
+		})
+	}
+}
+
+func TestAReaderIsToldOfAGapOnlyIfThePostMayHaveItToo(t *testing.T) {
+	t.Parallel()
+	for events, broken := range map[string]string{"{at: 5s, do: corrupt, nodes: [3]}": "eventual", "{at: 5s, do: corrupt, nodes: [0]}": ""} {
+		st := newStory(t, twoBridges+light+"events: ["+events+"]", 100)
+		st.faults = []record.Fault{{At: 9 * sec, Node: 3, Kind: record.ToldOfGap}}
+		expect(t, st.judge(), broken, "")
+	}
+}
