@@ -11,8 +11,8 @@ const longestSleep = time.Minute
 
 // progress changes whenever a waiting reader may have something new to hear.
 type progress struct {
-	delivered, epoch, revision uint64
-	informed, savingFacts      bool
+	delivered, epoch, revision    uint64
+	informed, savingFacts, behind bool
 }
 
 func (n *Node) now() time.Duration {
@@ -80,7 +80,7 @@ func (n *Node) step(now time.Duration) {
 	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10)
 
 	log := n.core.Ledger()
-	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed(), log.SavingFacts()}); seen != n.seen {
+	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed(), log.SavingFacts(), log.Behind()}); seen != n.seen {
 		n.seen = seen
 		if n.changed != nil {
 			close(n.changed)

@@ -11,7 +11,7 @@ import (
 const (
 	// readBatch bounds how long a reader keeps the node's loop, and what a frozen one holds in memory.
 	readBatch = 256
-	// gapPoll is how often a reader looks again at a gap in the log.
+	// gapPoll is how often a reader looks again at a gap in the log, which also tells the node that it still waits.
 	gapPoll = 100 * time.Millisecond
 	// historyCost is how many times its own length a batch of history keeps the next one waiting, where
 	// readers compete. Encoding and sending a batch take about five times as long as reading it.
@@ -41,7 +41,7 @@ func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, er
 
 // Read returns one or more of the updates that follow after. It waits while there are none, also
 // where the cursor is beyond this node's log or in history that is still being fetched. Its errors are
-// ctx's, ErrClosed, ErrOtherSite, *BranchError, *TrimmedError and *HoleError.
+// ctx's, ErrClosed, ErrOtherSite, *BranchError and *HoleError.
 func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
 	return n.NewReader(after).Read(ctx)
 }
@@ -68,7 +68,7 @@ func (r *Reader) Read(ctx context.Context) ([]Update, error) {
 			if n.changed == nil {
 				n.changed = make(chan struct{})
 			}
-			if changed = n.changed; n.seen.delivered > r.after.Seq || r.after == Latest {
+			if changed = n.changed; n.seen.delivered > r.after.Seq || n.seen.behind || r.after == Latest {
 				filled = time.After(gapPoll)
 			}
 		})
@@ -101,6 +101,9 @@ func (r *Reader) read(none func()) ([]Update, error) {
 		}
 		if started {
 			found, err = log.Read(after, readBatch, nil)
+		}
+		if log.Deadline() <= now {
+			n.step(now) // there is history to fetch for it
 		}
 		if len(found) == 0 {
 			none()

@@ -50,7 +50,8 @@ func (e *BranchError) Error() string {
 	return fmt.Sprintf("the cursor is on a stranded branch, which left the stream after update %d", e.Resume.Seq)
 }
 
-// TrimmedError says that the node has removed the updates asked for, to make room. The post has them.
+// TrimmedError says that the node has removed the updates asked for, to make room. Only a node of an earlier
+// release says so, through the client: this one fetches them for the reader.
 type TrimmedError struct {
 	// First is the next update that the node holds, and Resume the cursor before it. Another gap may follow.
 	First  uint64
@@ -66,7 +67,7 @@ func (e *TrimmedError) Error() string {
 	return fmt.Sprintf("this node has trimmed its history: its oldest update is %d", e.First)
 }
 
-// HoleError says that neither this node nor any in reach has the updates asked for. The node goes on
+// HoleError says that neither the post nor any node in reach has the updates asked for. The node goes on
 // looking, so the same cursor works once a holder is back or a stick has been imported.
 type HoleError struct {
 	// First is the next update that the node holds, and Resume the cursor before it. Another gap may follow.
@@ -82,12 +83,8 @@ func publicError(err error) error {
 	if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok {
 		return &BranchError{Cursor(stranded.Resume)}
 	}
-	switch gap, ok := errors.AsType[*ledger.GapError](err); {
-	case !ok:
-		return err
-	case gap.Trimmed:
-		return &TrimmedError{gap.Resume.Seq + 1, Cursor(gap.Resume), !gap.Oldest}
-	default:
+	if gap, ok := errors.AsType[*ledger.GapError](err); ok {
 		return &HoleError{gap.Resume.Seq + 1, Cursor(gap.Resume)}
 	}
+	return err
 }

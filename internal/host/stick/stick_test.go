@@ -219,9 +219,9 @@ func TestAQuotaTrimsTabletsButNeverThePost(t *testing.T) {
 	must(t, err)
 	for _, name := range []string{"one", "late"} {
 		n := s.open(name, 1)
-		_, err := n.Read(ledger.Cursor{Seq: segment - 1}, 1, nil)
-		if trimmed, ok := errors.AsType[*ledger.GapError](err); !ok || !trimmed.Trimmed || trimmed.Resume.Seq != segment || n.Missing(0) != last {
-			t.Errorf("%s wants packet %d, and a reader of trimmed history got %v", name, n.Missing(0), err)
+		got, err := n.Read(ledger.Cursor{Seq: segment - 1}, 1, nil)
+		if first, _ := n.NextHeld(0); len(got) > 0 || err != nil || first != segment || n.Missing(0) != last {
+			t.Errorf("%s wants packet %d, holds from %d, and a reader of shed history got %v, %v", name, n.Missing(0), first, got, err)
 		}
 		n.close()
 	}

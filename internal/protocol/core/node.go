@@ -83,6 +83,7 @@ type Node struct {
 
 	now             time.Duration // of the latest input
 	epoch, revision uint64        // the ledger's, as the policy last knew them
+	fetched         uint64        // of the ledger's Backlog, as the gauge knows it
 	reviewedAt      time.Duration
 	counters        Counters
 	freshness       freshness

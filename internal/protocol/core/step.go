@@ -67,7 +67,7 @@ func (n *Node) followLedger() {
 // followStream brings the running values up to date and, at the post, admits what the pace allows.
 func (n *Node) followStream() (due time.Duration) {
 	pulse, leads := &n.gauge.Pulse, n.leads()
-	if n.gauge.Advance(n.now, n.ledger.Missing(0)) {
+	if n.gauge.Advance(n.now, n.ledger.Missing(0)-n.followBacklog()) {
 		n.review(leads)
 	}
 	view := &n.view
@@ -84,6 +84,15 @@ func (n *Node) followStream() (due time.Duration) {
 		return due // heartbeats wake it often enough
 	}
 	return min(due, n.reviewedAt+2*admit.Period)
+}
+
+// followBacklog counts fetched history as intake, and returns how much of it readers still wait for.
+func (n *Node) followBacklog() uint64 {
+	backlog := n.ledger.Backlog()
+	for ; n.fetched < backlog.Fetched; n.fetched++ {
+		n.gauge.Gained()
+	}
+	return min(backlog.Awaited, n.ledger.Missing(0))
 }
 
 // review is the slow part of a step.
@@ -108,8 +117,7 @@ func (n *Node) review(leads bool) {
 			n.gauge.Queued(p.number, n.policy.Pressure(p.number))
 		}
 	}
-	prefix := n.gauge.Pulse.Prefix
-	self := admit.Own{Partial: n.policy.Partial(), Ahead: n.ledger.Count(prefix), Post: leads, Impaired: n.ledger.Impaired()}
+	self := admit.Own{Partial: n.policy.Partial(), Ahead: n.ledger.Count(n.ledger.Missing(0)), Post: leads, Impaired: n.ledger.Impaired()}
 	if n.reviewedAt = n.now; measured && total > 0 {
 		self.Narrowest, self.Inflow = narrowest, inflow
 	}

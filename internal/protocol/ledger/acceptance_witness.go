@@ -6,7 +6,6 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -122,7 +121,7 @@ func (l *acceptance) mayVouch(now time.Duration) bool {
 	if w.upstream == nil || l.closed || l.term.Term != l.promise() || l.term.Term != l.facts.savedTerm {
 		return false
 	}
-	if w.caughtUp = w.caughtUp || l.history.courier.Awaited(l.log.Trimmed()) == courier.None; !w.caughtUp {
+	if w.caughtUp = w.caughtUp || !l.history.backlog.Refilling(l.log.Trimmed()); !w.caughtUp {
 		l.choresBy(now + diskRetry) // the gap may turn out to be lost everywhere
 	}
 	return w.caughtUp

@@ -198,7 +198,7 @@ func (n *node) awaitsRescue() bool {
 	return slices.ContainsFunc(l.shelf.Held(), func(run stretch.Stretch) bool {
 		start, shared := packet.BlockStart(run.From), l.reachIn(l.term, run.Branch, run.To)
 		remnant := run.From > max(start, shared) && run.To <= start+packet.BlockSize
-		return shared < run.To && !remnant && !l.shelf.Trail.IsSettled(run)
+		return shared < run.To && !remnant && !l.shelf.Claims.IsSettled(run)
 	})
 }
 

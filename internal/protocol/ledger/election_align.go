@@ -39,6 +39,7 @@ func (l *election) enter(now time.Duration, term *lineage.Term) {
 	l.term = term
 	l.intake.reset()
 	l.reading = reading{}
+	l.history.backlog.Enter(term.Term)
 	l.witness.reset()
 	l.shelf.Enter(now)
 	l.rejudgeMarks(now)
@@ -58,7 +59,7 @@ func (l *election) learned(now time.Duration) {
 	l.reviewStanding(now)
 	l.chooseRole(now)
 	l.align(now)
-	l.shelf.Trail.Review()
+	l.shelf.Claims.Review()
 	l.takeEarlyMarks(now)
 	l.takeEarlyCalls(now)
 	if l.post != nil {

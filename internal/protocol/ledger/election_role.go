@@ -133,7 +133,7 @@ func (l *election) becomePost(now time.Duration, digest *packet.Digest) {
 		desk:     l.newDesk(),
 		press:    newPress(now, start, digest),
 		tallies:  newTallies(now, start),
-		rescuer:  rescue.NewRescuer(l.shelf, rescueHost{&l.offers}),
+		rescuer:  rescue.NewRescuer(l.shelf, rescueHost{&l.offers}, l.history.fetcher),
 		reviewAt: now,
 	}
 	l.assignDuties(now)

@@ -14,15 +14,15 @@ func FuzzHeard(f *testing.F) {
 	seed := running(f, triangle).nodes[1].ledger
 	term := seed.term.Term
 	for _, fields := range []message.Fields{
-		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{Serial: 1, Search: message.Search{Term: term}, Lost: true},
-		message.Settlement{Term: term}, message.Request{Branch: term, Count: 9}, message.Hello{}, message.Mark{Term: term, Packets: 99},
+		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{Serial: 1, Round: message.Round{Term: term}},
+		message.Settlement{Term: term}, message.Hello{}, message.Mark{Term: term, Packets: 99},
 		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
 		message.Relayed{Nonce: term.Nonce, Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
-		message.Answer{Poll: term, Voter: 1}, message.Piece{Branch: term},
+		message.Answer{Poll: term, Voter: 1},
 		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Asks: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
 		message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},
-		message.Trail{Epoch: term.Nonce, From: 99, Round: 9, First: 99, End: 1 << 63}, message.Want{Epoch: term.Nonce, Packets: 1<<64 - 1},
-		message.Parcel{Epoch: term.Nonce, Number: 5}, message.Refusal{Epoch: term.Nonce},
+		message.Trail{Term: term, From: 99, Round: 9, Start: 99, End: 1 << 63, Post: true}, message.Order{Term: term, Packets: 1<<64 - 1},
+		message.Parcel{Term: term, Number: 5}, message.Refusal{Term: term},
 	} {
 		signed := seed.notary.Sign(seed.me.SignSecret, fields, nil)
 		for _, raw := range [][]byte{message.Encode(fields, nil), signed, append(signed, 1)} {

@@ -1,12 +1,18 @@
 package ledger
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Check reports the first invariant that does not hold. They hold between any two calls into the ledger.
 // It reads no disk and changes nothing, so a simulation can call it after every step.
 func (l *Ledger) Check() error {
 	if broken := l.brokenInvariant(); broken != "" {
 		return fmt.Errorf("the ledger of a %s in term %v breaks its invariant that %s", l.role(), l.term.ID(), broken)
+	}
+	if err := cmp.Or(l.history.backlog.Check(), l.history.fetcher.Check()); err != nil {
+		return fmt.Errorf("the ledger breaks its invariant that %w", err)
 	}
 	return nil
 }

@@ -99,7 +99,7 @@ func (l *Ledger) Wake(now time.Duration) {
 	}
 	if l.shelf.Deadline() <= now {
 		if l.shelf.Wake(now); l.post != nil {
-			l.post.reviewBy(now + pieceGap) // its own shelf may have more to give
+			l.post.reviewBy(now + claimGap) // its own shelf may have more to give
 		}
 	}
 	l.wakeHistory(now)

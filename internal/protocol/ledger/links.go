@@ -21,7 +21,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 		l.tell(n, 0, roll, control.Soon)
 	}
 	l.repeatCall(now, n)
-	l.shelf.Trail.Joined(port, peer.ID)
+	l.shelf.Claims.Joined(port)
 	l.assignDuties(now)
 }
 
@@ -32,8 +32,9 @@ func (l *Ledger) Left(now time.Duration, port control.Port) {
 		return
 	}
 	l.byPort[port] = nil
-	l.history.courier.Left(now, port)
-	l.shelf.Trail.Left(now, port)
+	l.history.backlog.Left(port)
+	l.history.fetcher.Left(now, port)
+	l.shelf.Claims.Left(port)
 	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
 	if l.call.upstream == n {
 		l.call.upstream = nil
@@ -67,9 +68,9 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardCall(now, from, raw)
 	case message.KindAnswer:
 		l.heardAnswer(now, raw)
-	case message.KindClaim, message.KindRequest, message.KindPiece, message.KindSettlement:
+	case message.KindClaim, message.KindSettlement:
 		l.heardOfBranch(now, from, raw)
-	case message.KindFloor, message.KindTrail, message.KindWant, message.KindParcel, message.KindRefusal:
+	case message.KindFloor, message.KindTrail, message.KindOrder, message.KindParcel, message.KindRefusal:
 		l.heardHistory(now, from, raw)
 	case message.KindRoll, message.KindHolding:
 		l.heardOfKeeping(now, from, raw)

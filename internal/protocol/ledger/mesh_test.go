@@ -40,7 +40,9 @@ type mesh struct {
 	// tamper may change a packet on its way, or drop it.
 	tamper func(from, to int, n uint64, raw []byte) []byte
 	// unheard picks out messages that never arrive.
-	unheard  func(to int, kind message.Kind) bool
+	unheard func(to int, kind message.Kind) bool
+	// rewrite may change a message as it is sent.
+	rewrite  func(to int, raw []byte) []byte
 	capacity int
 	quota    int64
 }

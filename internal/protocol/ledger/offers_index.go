@@ -7,7 +7,6 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/repeat"
 )
 
@@ -94,7 +93,7 @@ func (l *offers) indexFailed(now time.Duration, err error) {
 // disk that lost the index is likely to fail some reads of the log too.
 func (l *offers) awaitsHoles(written uint64) bool {
 	x := &l.indexer
-	x.rereading = x.rereading && len(x.covered.Gaps) > 0 && (l.history.courier.Awaited(0) != courier.None || l.frontier() < written)
+	x.rereading = x.rereading && len(x.covered.Gaps) > 0 && (l.history.backlog.Refilling(0) || l.frontier() < written)
 	return x.rereading
 }
 

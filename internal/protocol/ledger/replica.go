@@ -55,6 +55,8 @@ type duties interface {
 	// isOpening reports that a candidate has chosen its history, which must then not grow.
 	isOpening() bool
 	onDuty() bool
+	// rescuer is the post's, or nil at any other node.
+	rescuer() *rescue.Rescuer
 	witnessGap() time.Duration
 	noteArrival(n uint64, raw []byte)
 

@@ -145,16 +145,10 @@ func TestQuotaTrimsTabletsButNotThePost(t *testing.T) {
 		p.publish(5000)
 		m.run(3 * time.Second)
 	}
-	_, err := m.nodes[1].ledger.Read(Cursor{}, 1, nil)
-	trimmed, ok := errors.AsType[*GapError](err)
-	if !ok || !trimmed.Trimmed {
-		t.Fatal(err)
+	if m.nodes[1].ledger.log.Has(0) || m.nodes[0].ledger.Count(0) != m.status(0).Held {
+		t.Errorf("the wrong node has shed\n%s", m)
 	}
-	for id, seq := range []uint64{1, trimmed.Resume.Seq + 1} {
-		if got, err := m.nodes[id].ledger.Read(Cursor{Seq: seq - 1}, 1, nil); err != nil || len(got) != 1 || got[0].Cursor.Seq != seq {
-			t.Errorf("node %d: %v, %v", id, got, err)
-		}
-	}
+	p.readRange(1, 0, 100)
 	m.powerLoss(1)
 	m.start(1)
 	p.publish(10)

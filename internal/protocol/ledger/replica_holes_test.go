@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
@@ -56,7 +56,7 @@ func (n *node) flip(number uint64) {
 }
 
 // readRange follows a node from after one update until it has last, and checks each against what was
-// published. It goes on past the gaps that it is told of, and returns them as "FIRST-LAST kind".
+// published. It goes on past the gaps that it is told of, and returns them as "FIRST-LAST lost".
 func (p *publisher) readRange(id int, after, last uint64) (gaps []string) {
 	m, cursor := p.mesh, Cursor{Seq: after}
 	m.t.Helper()
@@ -64,7 +64,7 @@ func (p *publisher) readRange(id int, after, last uint64) (gaps []string) {
 		for cursor.Seq < last {
 			updates, err := m.nodes[id].ledger.Read(cursor, 256, nil)
 			if gap, ok := errors.AsType[*GapError](err); ok {
-				gaps = append(gaps, fmt.Sprintf("%d-%d %s", cursor.Seq+1, gap.Resume.Seq, map[bool]string{true: "trimmed", false: "lost"}[gap.Trimmed]))
+				gaps = append(gaps, fmt.Sprintf("%d-%d lost", cursor.Seq+1, gap.Resume.Seq))
 				cursor = gap.Resume
 				continue
 			}
@@ -154,7 +154,7 @@ func TestHistoryCrossesTabletsThatDoNotKeepIt(t *testing.T) {
 			t.Errorf("%d parcels for three hops", parcels)
 		}
 		m.run(shedGap)
-		p.expectGaps(3, 0, "1-5120 trimmed")
+		p.expectGaps(3, 0)
 	}
 }
 
@@ -169,14 +169,17 @@ func TestHistoryComesFromAFarTabletWhileThePostIsDown(t *testing.T) {
 	p.expectGaps(4, 0)
 }
 
-func TestAHoleIsFilledOnceAHolderIsBackFarAway(t *testing.T) {
+func TestAReaderWaitsForAHolderThatIsOutOfReach(t *testing.T) {
 	m, p := shortOfRoom(t, chain, 2, 4)
 	p.publish(4000)
 	m.run(5 * time.Second)
 	m.crash(0)
 	m.quota = 0
 	m.start(4)
-	p.expectGaps(4, 0, "1-2048 lost")
+	m.nodes[4].reader.paused = false // it fails at any error
+	if m.run(time.Minute); m.status(4).Wait != (backlog.Wait{First: 1, Last: 2048, OutOfReach: true}) || m.nodes[4].ledger.Backlog().Awaited > 0 {
+		t.Fatalf("it does not say what its reader waits for, or would slow the post for it\n%s", m)
+	}
 
 	before := m.told[message.KindTrail]
 	m.run(time.Minute)
@@ -189,7 +192,7 @@ func TestAHoleIsFilledOnceAHolderIsBackFarAway(t *testing.T) {
 }
 
 func TestATabletWithLittleRoomHandsItsReaderAllHistory(t *testing.T) {
-	const segment = 16384 // the real size, since the courier brings 8,192 packets at once
+	const segment = 16384 // the real size, since the fetcher brings 8,192 packets at once
 	m := newMesh(t, 1, chain)
 	m.quota, m.pace = 1, 256
 	for _, n := range m.nodes {
@@ -226,7 +229,7 @@ func TestAForgedParcelIsNeverKept(t *testing.T) {
 		for n := uint64(5); n < 2048; n += packet.BlockSize {
 			forged := m.nodes[0].ledger.Packet(n, nil)
 			forged[len(forged)-1] ^= 1
-			victim.Heard(m.now, 3, message.Encode(message.Parcel{Epoch: victim.Epoch(), Number: n}, forged))
+			victim.Heard(m.now, 3, message.Encode(message.Parcel{Term: m.status(0).Term, Number: n}, forged))
 		}
 		m.run(hop)
 		if m.status(5).Forged > 0 && m.status(5).Lacking == 0 {
@@ -379,7 +382,7 @@ func TestAHoleAtThePostThatNobodyCanFillCostsOnlyItself(t *testing.T) {
 	m.nodes[0].flip(100)
 	p.publish(100)
 	p.expectGaps(0, 0, "101-101 lost")
-	p.expectGaps(1, 0, "1-2048 trimmed")
+	p.expectGaps(1, 0, "81-128 lost") // from the last signature before the hole
 
 	m.powerLoss(0)
 	m.start(0)
@@ -399,7 +402,7 @@ func TestAnEmptiedPostGoesOnFromWhatTrimmedTabletsHold(t *testing.T) {
 	m.promote(0)
 	p.publish(100)
 	p.expectGaps(0, 0, "1-2048 lost")
-	p.expectGaps(1, 0, "1-2048 trimmed")
+	p.expectGaps(1, 0, "1-2048 lost")
 	if got := p.accepted[p.total].Seq; got != p.total {
 		t.Errorf("the last update has the number %d", got)
 	}
@@ -434,28 +437,4 @@ func TestAStarvedReadersGapGoesBackToTheSchedulerUnlessAnotherReaderIsLive(t *te
 		t.Fatalf("the test has let %d updates of history through", got)
 	}
 	m.await("history by the scheduler", 15*time.Second, func() bool { return tablet.reader.cursor.Seq > live.Seq })
-}
-
-func TestALatestReaderIsLiveBehindOtherTabletsThatWereAway(t *testing.T) {
-	m, p := shortOfRoom(t, append(slices.Clone(triangle), [2]int{2, 3}, [2]int{3, 4}, [2]int{4, 5}), 0, 3, 4, 5)
-	p.publish(20_000)
-	m.pace, p.total, p.window = 2, 1<<20, 10
-	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
-	m.start(3, 4, 5)
-	var place Latest
-	var cursor Cursor
-	m.await("a start", 6*time.Second, func() (ok bool) {
-		cursor, ok = m.nodes[5].ledger.Start(m.now, &place)
-		return ok
-	})
-	m.nodes[3].reader.paused = false // it is starved, and must not take its tablet back
-	m.run(5 * time.Second)
-	for range 30 {
-		due := m.status(0).Delivered
-		if m.run(time.Second); m.status(5).Delivered < due {
-			t.Fatalf("the reader is not live\n%s", m)
-		}
-		p.readRange(5, cursor.Seq, m.status(5).Delivered)
-		cursor.Seq = m.status(5).Delivered
-	}
 }

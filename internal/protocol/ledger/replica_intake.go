@@ -37,7 +37,7 @@ func (l *replica) Revision() uint64 { return l.intake.revision + l.log.Revision(
 // Missing is the first packet at or after from that the scheduler is to fetch, which is none before
 // the live run. Packets that were Put count as held before they are verified or written.
 func (l *replica) Missing(from uint64) uint64 {
-	n := l.log.Missing(max(from, l.history.passed))
+	n := l.log.Missing(max(from, l.history.backlog.Passed()))
 	for a := l.intake.holding(n); a != nil; a = l.intake.holding(n) {
 		n = l.log.Missing(n + uint64(bits.TrailingZeros64(^(a.pending >> (n - a.start)))))
 	}
@@ -73,7 +73,7 @@ func (l *replica) Packet(n uint64, into []byte) []byte {
 // Put copies in packet n, where n is Missing(the start of n's block). It may be forged. The
 // scheduler puts in order at no more than two places: Missing(0), and the live frontier beyond a hole.
 func (l *replica) Put(now time.Duration, n uint64, raw []byte) {
-	if l.log.Has(n) || n < l.history.passed {
+	if l.log.Has(n) || n < l.history.backlog.Passed() {
 		return
 	}
 	ownTail := n >= l.above.sendable() || l.above.isOpening()

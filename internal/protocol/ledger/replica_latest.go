@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/backlog"
 )
 
 // latestPatience is how long a reader of the latest waits for a short backlog, and a new link for its mark.
@@ -23,16 +24,16 @@ type Latest struct {
 // goes to the live stream now, and leaves its backlog to be filled in.
 func (l *replica) Start(now time.Duration, place *Latest) (Cursor, bool) {
 	h := &l.history
-	if l.deliver(now); h.epoch == 0 {
+	if l.deliver(now); l.term == nil {
 		return Cursor{}, false
 	}
-	l.reading.demand = mostLean
+	h.backlog.Live(0)
 	if !place.placed || place.returns != h.returns || place.packets > l.mark.packets {
 		*place = Latest{true, l.mark.packets, h.returns, now}
 	}
-	if frontier := l.frontier(); frontier+packet.BlockSize < place.packets && (frontier+shortGap < place.packets || now >= place.since+latestPatience) {
+	if frontier := l.frontier(); frontier+packet.BlockSize < place.packets && (frontier+backlog.ShortGap < place.packets || now >= place.since+latestPatience) {
 		place.packets, place.since = l.mark.packets, now
-		l.pass(now, place.packets)
+		h.backlog.Live(place.packets)
 	}
 	first, ok := l.log.NextHeld(place.packets)
 	if !ok || first >= l.reading.packets {
@@ -51,7 +52,8 @@ type leaps struct {
 // new link, or further on than one mark follows another.
 func (l *replica) noteLeap(now time.Duration, packets uint64) {
 	h := &l.history
-	if leap := packets - l.mark.packets; leap > packet.BlockSize && now < h.joinedAt+latestPatience || leap > 2*shortGap {
+	if leap := packets - l.mark.packets; leap > packet.BlockSize && now < h.joinedAt+latestPatience || leap > 2*backlog.ShortGap {
 		h.returns++
+		h.fetcher.Retry()
 	}
 }

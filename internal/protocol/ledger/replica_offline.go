@@ -119,7 +119,7 @@ func (l *replica) seedLog(now time.Duration, log *store.Log, term TermID, start 
 			merged = append(merged, raw)
 		}
 	}
-	unwanted := start < log.Trimmed() && l.lackedOfOld(start) >= start+packet.BlockSize
+	unwanted := start < log.Trimmed() && !l.history.backlog.Keeps(start)
 	if !unwanted && !slices.EqualFunc(merged, own[:len(merged)], bytes.Equal) {
 		for i, raw := range l.verified(term, start, merged) {
 			if n := start + uint64(i); !bytes.Equal(raw, own[i]) {

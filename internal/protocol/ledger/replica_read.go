@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/lineage"
 )
 
@@ -30,14 +31,10 @@ func (e *StrandedError) Error() string {
 	return fmt.Sprintf("the cursor is on a stranded branch; the stream parted from it after update %d", e.Resume.Seq)
 }
 
-// GapError means that the updates after a cursor are not here, and are not on their way.
+// GapError means that the updates after a cursor are lost: neither the post nor any node in reach holds them.
 type GapError struct {
 	// Resume is the cursor from which the node can go on. Another gap may follow.
 	Resume Cursor
-	// Trimmed says that the node removed them to make room. If not, no node in reach holds them.
-	Trimmed bool
-	// Oldest says that the node holds nothing before the gap.
-	Oldest bool
 }
 
 func (e *GapError) Error() string {
@@ -51,13 +48,6 @@ type reading struct {
 	// bookmarks save readers who keep up from searching the log.
 	bookmarks [16]bookmark
 	oldest    int
-	// hindmost is the packet that the reader furthest behind is at. Each look at the disk clears hindmostMoved.
-	hindmost      uint64
-	hindmostMoved bool
-	// Since reviewRace last looked: the demand for the live run, and whether a reader has waited in a gap, and where.
-	demand    uint8
-	waiting   bool
-	waitingAt uint64
 }
 
 // bookmark says that the update after seq starts in that packet or a later one.
@@ -105,20 +95,20 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 	}
 	r := &l.reading
 	if after.Seq >= r.updates || limit <= 0 {
-		l.noteLiveReader()
+		l.noteEnd(after.Seq)
 		return into, nil
 	}
 	place := bookmark{after.Seq, l.placeOf(after.Seq)}
-	hindmost := place.packet <= r.hindmost || !r.hindmostMoved
-	into, err := l.readFrom(&place, after.Seq+min(uint64(limit), r.updates-after.Seq), into)
+	into, gap := l.readFrom(&place, after.Seq+min(uint64(limit), r.updates-after.Seq), into)
+	l.history.backlog.Advanced(after.Seq, place.seq, place.packet)
 	if place.seq == r.updates {
-		l.noteLiveReader()
+		l.noteEnd(place.seq)
 	}
-	if hindmost && err == nil && place.packet >= l.log.Trimmed() {
-		r.hindmost, r.hindmostMoved = place.packet, true
+	if gap != nil && l.history.backlog.Await(place.seq, *gap) && place.seq == after.Seq {
+		return into, &GapError{l.cursorAt(gap.Resume)}
 	}
 	if place.seq == after.Seq {
-		return into, err
+		return into, nil
 	}
 	if !slices.Contains(r.bookmarks[:], place) {
 		r.oldest = (r.oldest + 1) % len(r.bookmarks)
@@ -127,22 +117,30 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 	return into, nil
 }
 
-// noteLiveReader takes note of a reader that has all there is, unless that ends before a jump.
-func (l *replica) noteLiveReader() {
-	if r := &l.reading; r.packets >= l.history.passed {
-		r.demand = mostLean
+// noteEnd takes note of a reader that has all there is. It wants the live stream, unless it stands before a jump.
+func (l *replica) noteEnd(seq uint64) {
+	b, r := l.history.backlog, &l.reading
+	if r.packets >= b.Passed() {
+		b.Live(r.packets)
+	}
+	if seq == r.updates && l.Behind() {
+		b.Await(seq, backlog.Gap{From: r.packets, To: r.packets, Before: seq, Resume: seq})
 	}
 }
 
-// readFrom appends the updates from place up to last, and moves place past them.
-func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Update, error) {
+// Behind reports that readers are held back from much that is accepted. They should then ask again several times a
+// second, as they must in a gap, since that is how the node knows what to fetch first.
+func (l *replica) Behind() bool { return l.reading.packets+backlog.ShortGap < l.mark.packets }
+
+// readFrom appends the updates from place up to last, and moves place past them. It returns any gap that stops it.
+func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Update, *backlog.Gap) {
 	var assembler packet.Assembler
 	for n, size := place.packet, 0; place.seq < last && size < maxReadBytes; n++ {
-		p, err := packet.Parse(l.log.Read(n, nil))
+		p, err := packet.Parse(l.history.backlog.Packet(n, nil))
 		if err != nil {
 			next, resume := l.pastGap(n)
 			if resume != place.seq || next >= l.reading.packets {
-				return into, l.gapError(n, next, resume)
+				return into, l.gapAt(place.seq, n, next, resume)
 			}
 			n, assembler = next-1, packet.Assembler{} // no update was in it
 			continue
@@ -169,7 +167,7 @@ func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Updat
 
 // pastGap returns the first packet held after n, and the last update that cannot be read from there.
 func (l *replica) pastGap(n uint64) (next, resume uint64) {
-	for next, ok := l.log.NextHeld(n + 1); ok && next < l.reading.packets; next, ok = l.log.NextHeld(next + 1) {
+	for next, ok := l.nextReadable(n + 1); ok && next < l.reading.packets; next, ok = l.nextReadable(next + 1) {
 		if resume, ok := l.resumeAt(next); ok {
 			return next, resume
 		}
@@ -179,29 +177,43 @@ func (l *replica) pastGap(n uint64) (next, resume uint64) {
 
 // resumeAt is the number of the update before the first that goes on in packet n and whose start is held.
 func (l *replica) resumeAt(n uint64) (uint64, bool) {
-	p, ok := l.parsed(n)
-	if p.Back > n-l.log.RunStart(n) {
+	p, ok := l.readable(n)
+	if p.Back > n || !l.history.backlog.Has(n-p.Back, n) {
 		p.Before++
 	}
 	return p.Before, ok
 }
 
-// gapError tells a reader of the gap from packet n up to next, or is nil while that may be filled.
-func (l *replica) gapError(n, next, resume uint64) error {
-	trimmed := n < l.log.Trimmed() && courierLog{l}.Wanted(n) != n
-	lost := courierLog{l}.Wanted(n) == n && l.history.courier.Awaited(n) >= next
-	if !trimmed && !lost {
-		l.reading.waiting, l.reading.waitingAt = true, n
-		return nil
+// gapAt describes the gap from packet n up to next, which the reader that has had update seq has met.
+func (l *replica) gapAt(seq, n, next, resume uint64) *backlog.Gap {
+	gap := &backlog.Gap{From: n, To: next, Before: seq, Resume: resume}
+	if n == 0 {
+		gap.Before = 0
+	} else if p, ok := l.readable(n - 1); ok {
+		gap.Before = p.Through()
 	}
-	oldest, _ := l.log.NextHeld(0)
-	return &GapError{l.cursorAt(resume), trimmed, oldest >= next}
+	return gap
+}
+
+// readable is parsed, but also finds what has been fetched for readers alone.
+func (l *replica) readable(n uint64) (packet.Packet, bool) {
+	raw := l.history.backlog.Packet(n, l.scratch[:0])
+	if raw != nil {
+		l.scratch = raw
+	}
+	p, err := packet.Parse(raw)
+	return p, err == nil
+}
+
+func (l *replica) nextReadable(from uint64) (uint64, bool) {
+	first, end := l.history.backlog.Run(from)
+	return first, first < end
 }
 
 // placeOf is search, which readers who keep up are spared.
 func (l *replica) placeOf(seq uint64) uint64 {
 	for _, b := range l.reading.bookmarks {
-		if b.seq == seq && l.log.Has(b.packet) {
+		if b.seq == seq && seq > 0 {
 			return b.packet
 		}
 	}
@@ -213,12 +225,12 @@ func (l *replica) placeOf(seq uint64) uint64 {
 func (l *replica) search(seq uint64) (start uint64) {
 	for low, high := uint64(0), l.reading.packets; low < high; {
 		middle := low + (high-low)/2
-		n, ok := l.log.NextHeld(middle)
+		n, ok := l.nextReadable(middle)
 		if !ok || n >= high {
 			high = middle
 			continue
 		}
-		p, ok := l.parsed(n)
+		p, ok := l.readable(n)
 		switch {
 		case ok && p.Before > seq:
 			high = middle
@@ -226,7 +238,7 @@ func (l *replica) search(seq uint64) (start uint64) {
 			start, low = n-p.Back, n+1
 		case ok:
 			start, low = n, n+1
-		case l.log.Has(n):
+		case l.history.backlog.Has(n, n+1):
 			return start // signed by a post that writes a newer format
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
-	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/keep"
 )
 
@@ -27,9 +26,6 @@ type shedding struct {
 	quota  int64
 	grown  uint64 // packets taken since the disk was last measured
 	shedAt time.Duration
-	readAt time.Duration // when the hindmost reader was last seen to read
-	// crowded says that what readers need next is taking room from the share, which would be shed as it came.
-	crowded bool
 }
 
 // room is how many segments the node may keep.
@@ -53,7 +49,7 @@ func (l *replica) room() uint32 {
 func (l *replica) reviewRoom() uint32 {
 	room := l.room()
 	if segments := max(l.log.End(), l.mark.packets)/l.log.SegmentPackets() + 1; uint64(room) > segments+segments/4 && l.log.Trimmed() > 0 {
-		l.log.Untrim()
+		l.log.Untrim(0)
 	}
 	return room
 }
@@ -76,29 +72,15 @@ func (l *replica) shed(now time.Duration) {
 		h.shedAt = min(h.shedAt, now+shedGap)
 	}
 
-	awaited := min(h.courier.Awaited(l.log.Trimmed()), l.frontier())
-	reader, reading := l.hindmostReader(now)
-	needed, limit := min(awaited, l.mark.packets), uint64(courier.None)
-	if len(held) >= int(room) {
-		// On a full disk, history that came further ahead than this would be shed unread and fetched again.
-		if awaited < h.passed {
-			limit = awaited - awaited%size + size
-		}
-		if reading && reader+size < needed {
-			needed, limit = reader+size, reader-reader%size+keep.Recent*size
-		}
-	}
-	if limit != courier.None {
-		h.shedAt = min(h.shedAt, now+shedGap/10)
-	}
-	h.crowded = needed < min(l.frontier(), l.mark.packets)
+	frontier := l.frontier()
+	needed := uint32(min(frontier, l.mark.packets) / size)
 	// What lies beyond the mark stays: the post may need this node's receipt for it.
-	surplus := h.plan.Surplus(held, uint32(needed/size), uint32(min(awaited, l.mark.packets)/size))
+	surplus := h.plan.Surplus(held, needed, needed)
 	surplus = slices.DeleteFunc(surplus, func(segment uint32) bool { return uint64(segment+1)*size > l.mark.packets })
 	surplus, waiting, stuck := h.plan.Shed(now, surplus, len(held)-int(room))
 	for _, segment := range surplus {
 		start := uint64(segment) * size
-		l.log.Trim(now, start, start < awaited)
+		l.log.Trim(now, start, start < frontier)
 	}
 	if waiting {
 		h.shedAt = min(h.shedAt, now+shedGap/20)
@@ -106,17 +88,7 @@ func (l *replica) shed(now time.Duration) {
 	if l.log.Refuse(nil); stuck {
 		l.log.Refuse(errLastCopy)
 	}
-	h.courier.Limit(limit)
-	h.courier.Wake(now)
-}
-
-// hindmostReader is the packet that the reader furthest behind is at, if one has read lately.
-func (l *replica) hindmostReader(now time.Duration) (uint64, bool) {
-	h, r := &l.history, &l.reading
-	if r.hindmostMoved {
-		h.readAt, r.hindmostMoved = now, false
-	}
-	return r.hindmost, now < h.readAt+shedGap && r.hindmost >= l.log.Trimmed()
+	h.fetcher.Review() // the share may have changed
 }
 
 // verifiableRuns is what is on the disk, less the remnants of damaged blocks, which no other node could take.

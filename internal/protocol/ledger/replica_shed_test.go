@@ -36,7 +36,7 @@ func TestAQuotaTrimsNothingThatAwaitsItsMarkBeyondAGap(t *testing.T) {
 	m.run(2 * shedGap)
 	marked := last.ledger.mark.packets
 	m.unheard = func(to int, _ message.Kind) bool { return to == last.id }
-	last.ledger.log.Untrim() // what it shed is now a gap, which nobody fills
+	last.ledger.log.Untrim(0) // what it shed is now a gap, which nobody fills
 	p.publish(5 * smallSegment)
 	m.run(2 * shedGap)
 	if held := last.ledger.Count(marked); held < 5*smallSegment {

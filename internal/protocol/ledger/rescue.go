@@ -11,19 +11,19 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// pieceGap is how long the post lets the pieces of a branch gather before it looks at them.
-const pieceGap = 10 * time.Millisecond
+// claimGap is how long the post lets news of a branch gather before it looks at it.
+const claimGap = 10 * time.Millisecond
 
 func (l *Ledger) openShelf(now time.Duration) (err error) {
 	l.shelf, err = rescue.Open(now, rescue.Config{
-		ID: l.me.ID, Replica: rescueHost{&l.offers}, Log: l.log, Terms: &l.facts.terms, FS: l.folder, Disk: l.disk, Outbox: l.outbox,
+		Replica: rescueHost{&l.offers}, Log: l.log, Terms: &l.facts.terms, FS: l.folder, Disk: l.disk, Outbox: l.outbox,
 	})
 	return err
 }
 
 func (l *Ledger) heardOfBranch(now time.Duration, from *neighbour, raw []byte) {
 	if l.shelf.Heard(now, from.port, raw); l.post != nil {
-		l.post.reviewBy(now + pieceGap)
+		l.post.reviewBy(now + claimGap)
 	}
 }
 
@@ -49,11 +49,13 @@ func (h rescueHost) Restored(now time.Duration) {
 	h.l.progressed(now)
 }
 
-func (h rescueHost) Rescuer() *rescue.Rescuer {
-	if h.l.post == nil {
+func (h rescueHost) Rescuer() *rescue.Rescuer { return h.l.rescuer() }
+
+func (l *offers) rescuer() *rescue.Rescuer {
+	if l.post == nil {
 		return nil
 	}
-	return h.l.post.rescuer
+	return l.post.rescuer
 }
 
 func (h rescueHost) Load() rescue.Load {

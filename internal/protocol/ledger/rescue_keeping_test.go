@@ -142,9 +142,9 @@ func TestAFalseSettlementDeletesNothing(t *testing.T) {
 	s.publishAt(5, 100)
 	s.halted = true
 	s.partition()
-	post.shelf.Trail.Settle(post.signAsPost(post.term.Term, message.Settlement{Stretch: stretch.Stretch{Branch: branch, To: 100}, Term: post.term.Term, Packets: 100}, nil))
+	post.shelf.Claims.Settle(post.signAsPost(post.term.Term, message.Settlement{Stretch: stretch.Stretch{Branch: branch, To: 100}, Term: post.term.Term, Packets: 100}, nil))
 	s.run(time.Minute)
-	if kept := s.nodes[1].ledger.shelf.Held(); len(s.nodes[1].ledger.shelf.Trail.Settlements()) != 1 || len(kept) != 1 || kept[0].To-kept[0].From != 100 {
+	if kept := s.nodes[1].ledger.shelf.Held(); len(s.nodes[1].ledger.shelf.Claims.Settlements()) != 1 || len(kept) != 1 || kept[0].To-kept[0].From != 100 {
 		t.Fatalf("the holder kept %v", kept)
 	}
 }
@@ -152,10 +152,10 @@ func TestAFalseSettlementDeletesNothing(t *testing.T) {
 func TestAClaimThatIsNeverMetHoldsUpNoOtherBranch(t *testing.T) {
 	s := strandCamp(t, 100)
 	post := s.nodes[5].ledger
-	s.unheard = func(to int, kind message.Kind) bool { return to == 3 && kind == message.KindRequest }
-	lie := message.Claim{Serial: 1000, Search: message.Search{Term: post.term.Term, Round: 1}, Hops: 9}
+	s.unheard = func(to int, kind message.Kind) bool { return to == 3 && kind == message.KindOrder }
+	lie := message.Claim{Serial: 1000, Round: message.Round{Term: post.term.Term}}
 	s.partition()
-	s.await("a search", time.Second, func() bool { next, _ := post.shelf.Trail.NextSearch(); return next.Round > 1 })
+	s.await("a claim", time.Second, func() bool { return len(post.shelf.Claims.Claimed()) > 0 })
 	post.Heard(s.now, 3, message.Encode(lie, stretch.Set{{Branch: s.nodes[1].ledger.shelf.Held()[0].Branch, To: 1 << 40}}.Encode(100)))
 	s.await("every update", 2*time.Minute, func() bool { return s.lacking(5) == 0 })
 }

@@ -87,14 +87,16 @@ func TestAFalseLastPieceOfABranchIsCalledForAgain(t *testing.T) {
 	m, old, moved := splitSite(t)
 	m.partition()
 	post := m.nodes[5].ledger
-	var last message.Piece
-	m.await("a want of the last packet", time.Minute, func() bool {
-		for _, claim := range post.shelf.Trail.Claimed() {
-			last = message.Piece{Branch: claim.Branch, Number: claim.To - 1}
+	forged := 0
+	m.rewrite = func(to int, raw []byte) []byte {
+		parcel, tail, ok := message.Decode[message.Parcel](raw)
+		if claimed := post.shelf.Claims.Claimed(); !ok || to != 5 || len(claimed) == 0 || parcel.Number != claimed[0].To-1 || forged > 0 {
+			return raw
 		}
-		return post.shelf.Trail.Awaited(m.now)[last]
-	})
-	post.Heard(m.now, 4, message.Encode(last, []byte("junk")))
+		forged++
+		return message.Encode(parcel, append(tail[:parcel.Padding:parcel.Padding], "junk"...))
+	}
+	m.await("the last packet", time.Minute, func() bool { return forged > 0 })
 	m.settle(old, moved)
 }
 

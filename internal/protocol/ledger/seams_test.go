@@ -101,6 +101,9 @@ func (n *node) Tell(port control.Port, key uint64, raw []byte, _ control.Urgency
 	if m.unheard != nil && m.unheard(int(port), message.KindOf(raw)) {
 		return
 	}
+	if m.rewrite != nil {
+		raw = m.rewrite(int(port), raw)
+	}
 	m.serial++
 	serial, raw := m.serial, slices.Clone(raw)
 	link.latest[key] = serial

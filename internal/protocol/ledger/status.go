@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/backlog"
 )
 
 // Role is a node's part in the site.
@@ -56,6 +57,8 @@ type Status struct {
 	// Lacking counts the packets before Held that this node wants and does not have. Scarce is about how
 	// many packets of the site's old history are on fewer than three disks.
 	Lacking, Scarce uint64
+	// Wait is the older updates that a reader here is waiting for.
+	Wait backlog.Wait
 	// Witnesses counts the nodes that give a post receipts, and Waiting its offers that are not yet numbered.
 	Witnesses, Waiting int
 	// Stranded counts the branches whose updates are still to be published again.
@@ -73,7 +76,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	s := Status{
 		Role: RoleTablet, State: StateFollowing, Term: l.term.ID(),
 		Delivered: l.Delivered(), Held: l.frontier(), Synced: l.log.Unsynced(l.Floor()), Marked: l.mark.packets,
-		Lacking: l.lacking(), Scarce: l.history.plan.Scarce(),
+		Lacking: l.history.backlog.Lacking(), Wait: l.history.backlog.Waiting(), Scarce: l.history.plan.Scarce(),
 		Stranded: l.shelf.Stranded(), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
 	}
 	if l.term != nil {

@@ -109,7 +109,7 @@ func TestTrimmingDeletesAnySegmentAndOutlivesARestart(t *testing.T) {
 
 	r.Withdraw(r.now, 300, math.MaxUint64)
 	equal(t, "the first missing packet after a withdrawal below the floor", r.Missing(0), 300)
-	r.Untrim()
+	r.Untrim(0)
 	equal(t, "the first missing packet once all is wanted", r.Missing(0), 128)
 }
 

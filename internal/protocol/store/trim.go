@@ -36,9 +36,9 @@ func (l *Log) Trim(now time.Duration, n uint64, forGood bool) {
 // Trimmed is the packet below which history may be absent on purpose. It outlives a restart.
 func (l *Log) Trimmed() uint64 { return l.trimmed }
 
-// Untrim wants back all that was trimmed.
-func (l *Log) Untrim() {
-	l.trimmed = 0
+// Untrim wants back all that was trimmed from the segment of packet n on.
+func (l *Log) Untrim(n uint64) {
+	l.trimmed = min(l.trimmed, l.segment(n).from)
 	l.revision++
 }
 

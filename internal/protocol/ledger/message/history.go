@@ -1,10 +1,12 @@
 package message
 
-// The kinds that keep and carry old history. None is signed: whoever takes a Parcel checks its block.
+import "tidecast/internal/base/packet"
+
+// The kinds that carry old history and stranded branches. None is signed: whoever takes a Parcel checks its block.
 const (
 	KindFloor Kind = iota + 32
 	KindTrail
-	KindWant
+	KindOrder
 	KindParcel
 	KindRefusal
 )
@@ -17,39 +19,46 @@ type Floor struct {
 	Packet, Frontier uint64
 	// Asks wants a Floor in answer.
 	Asks bool
-	// Lean is above 0 while the sender has left a backlog behind for a reader of the live stream, its own
-	// or a neighbour's. If it is Stuck as well, a neighbour that is far behind is to do the same.
-	Lean  uint8
-	Stuck bool
 }
 
-// Trail is one step of a search for the first packet at or after From that anybody holds. The best
-// that the sender knows of is the stretch from First up to End, at that Cost to the receiver.
+// Trail is one step of a search for the first packet, at or after From in Term's history, that anybody holds.
+// The best that the sender knows of is in the stretch from Start up to End, at that Cost to the receiver.
 type Trail struct {
-	Epoch, From, Round uint64
-	Stage              uint8
-	First, End         uint64
-	Cost               uint32
+	Term        packet.Term
+	From, Round uint64
+	Stage       uint8
+	Start, End  uint64
+	Cost        uint32
+	// Width is the frames a second of the narrowest link between the sender and that stretch.
+	Width uint16
+	// Below is the end of the nearest stretch before From, and Post says that Term's post has taken part.
+	Below uint64
+	Post  bool
 }
 
-// Want asks for the packets of the block at Start whose bits are set, by the trail of the search at From.
+// Order asks for the packets of the block at Start whose bits are set, by the trail of the search at From.
 // It is passed on only at less than its Cost, so it cannot circle among nodes that are in different rounds.
-type Want struct {
-	Epoch, From, Start, Packets uint64
-	Cost                        uint32
+type Order struct {
+	Term                 packet.Term
+	From, Start, Packets uint64
+	Cost                 uint32
 }
 
-// Parcel has as its tail so many bytes of Padding, and then packet Number.
+// Parcel has as its tail so many bytes of Padding, and then packet Number of Term's history.
 type Parcel struct {
-	Epoch, Number uint64
-	Padding       uint16
+	Term    packet.Term
+	Number  uint64
+	Padding uint16
 }
 
-// Refusal says that a Want of the block at Start cannot be met.
-type Refusal struct{ Epoch, Start uint64 }
+// Refusal says that an Order of the block at Start cannot be met.
+type Refusal struct {
+	Term  packet.Term
+	Start uint64
+}
 
 func (Floor) Kind() Kind   { return KindFloor }
 func (Trail) Kind() Kind   { return KindTrail }
-func (Want) Kind() Kind    { return KindWant }
+func (Order) Kind() Kind   { return KindOrder }
 func (Parcel) Kind() Kind  { return KindParcel }
 func (Refusal) Kind() Kind { return KindRefusal }

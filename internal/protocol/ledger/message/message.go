@@ -31,7 +31,6 @@ const (
 	KindRelayed
 	KindCall
 	KindAnswer
-	KindPiece
 )
 
 // Ballot announces that a post wants a term. Its tail is that post's appointment, whose key signs all
@@ -126,7 +125,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindBallot, KindOpening, KindRuling, KindSettlement, KindSearch, KindMark, KindRelayed, KindCall, KindAnswer:
+	case KindBallot, KindOpening, KindRuling, KindSettlement, KindRound, KindMark, KindRelayed, KindCall, KindAnswer:
 		return ed25519.SignatureSize
 	}
 	return 0

@@ -1,26 +1,19 @@
 package rescue
 
 import (
-	"bytes"
-	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/rescue/trail"
+	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-const (
-	// fetchAhead is how far fetching may run ahead of publishing, so that a slow way does not stop the others.
-	fetchAhead = 4 * trail.MaxWants
-	// fetchSpan is how much of the recent flow of pieces may be awaited, beyond one block.
-	fetchSpan = 2 * time.Second
-)
+// fetchAhead is how far fetching may run ahead of publishing, so that a slow way does not stop the others.
+const fetchAhead = 64 * packet.BlockSize
 
 // reach is the first packet that a rescue lacks and cannot get just now.
 func (rs *Rescuer) reach(r *rescue) uint64 {
-	claimed := rs.shelf.Trail.Claimed()
+	claimed := rs.shelf.Claims.Claimed()
 	for n := r.To; ; {
 		next := max(claimed.Reach(r.Branch, n), rs.shelf.shared(r.Branch, rs.shelf.log.Unsynced(n)))
 		if next <= n && r.pieces[n] == nil {
@@ -30,37 +23,56 @@ func (rs *Rescuer) reach(r *rescue) uint64 {
 	}
 }
 
-// fetch gathers the packets ahead from this node's own logs, and asks for the rest.
+// fetch gathers the packets ahead from this node's own logs, and has the rest fetched.
 func (rs *Rescuer) fetch(now time.Duration, r *rescue, reach uint64) {
-	rs.arrivals = slices.DeleteFunc(rs.arrivals, func(at time.Duration) bool { return now-at > fetchSpan })
-	awaited := rs.shelf.Trail.Awaited(now)
-	room := min(packet.BlockSize+len(rs.arrivals), trail.MaxWants) - len(awaited)
 	shared := rs.shelf.shared(r.Branch, reach)
-	var wanted []stretch.Stretch
-	for n := r.To; n < min(reach, r.To+fetchAhead); n++ {
-		if r.pieces[n] != nil || awaited[message.Piece{Branch: r.Branch, Number: n}] {
+	r.fetchTo = min(reach, packet.BlockStart(r.To+fetchAhead))
+	for n := r.To; n < r.fetchTo; n++ {
+		if r.pieces[n] != nil {
 			continue
 		}
-		raw := rs.shelf.shelved(r.Branch, n)
+		raw := rs.shelf.Packet(r.Branch, n)
 		if raw == nil && n < shared {
 			raw = rs.shelf.log.Read(n, nil)
 		}
 		if raw != nil {
 			r.pieces[n] = raw
-		} else if room--; room >= 0 {
-			wanted = append(wanted, stretch.Stretch{Branch: r.Branch, From: n, To: n + 1})
+			continue
+		}
+		// Its holder has gone, or has found it damaged.
+		if absence, _, _ := rs.fetcher.Absent(r.Branch, n); absence != 0 && now >= rs.roundAt {
+			rs.roundAt = now + roundGap
+			rs.shelf.Claims.Renew(rs.post.Sign)
+			rs.fetcher.Retry()
 		}
 	}
-	for _, run := range stretch.Join(wanted) {
-		rs.shelf.Trail.Fetch(now, run)
+	rs.fetcher.Review()
+}
+
+// Wants yields the packets that the moving rescue is waiting for.
+func (rs *Rescuer) Wants(yield func(fetch.Want) bool) {
+	r := rs.moving
+	if r == nil {
+		return
+	}
+	for n := r.To; n < r.fetchTo; n++ {
+		from := n
+		for n < r.fetchTo && r.pieces[n] == nil {
+			n++
+		}
+		if from < n && !yield(fetch.Want{Stretch: stretch.Stretch{Branch: r.Branch, From: from, To: n}}) {
+			return
+		}
 	}
 }
 
-func (rs *Rescuer) takePiece(now time.Duration, branch packet.Term, n uint64, raw []byte) {
-	rs.arrivals = append(rs.arrivals, now)
+// Take keeps fetched packets of a branch until their turn comes to be verified.
+func (rs *Rescuer) Take(branch packet.Term, start uint64, block *fetch.Block) {
 	for _, r := range rs.rescues {
-		if r.Branch == branch && n-r.To < fetchAhead && r.pieces[n] == nil {
-			r.pieces[n] = bytes.Clone(raw)
+		for i, raw := range block {
+			if n := start + uint64(i); raw != nil && r.Branch == branch && r.To <= n && n < r.fetchTo && r.pieces[n] == nil {
+				r.pieces[n] = raw
+			}
 		}
 	}
 }

@@ -2,8 +2,8 @@
 //
 //	salvage.go  a node that enters another history moves its tail out of the log
 //	shelf.go    and keeps it as a branch
-//	trail/      its claim finds the post, and the packets follow
-//	fetch.go    the post gathers and verifies them
+//	claims/     its claim reaches the post
+//	fetch.go    the post has the packets fetched, and verifies them
 //	rescuer.go  queues the updates that its log lacks, and says when they are accepted
 //	sweep.go    the holder reads them in its own history, and only then drops the branch
 package rescue
@@ -14,7 +14,6 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -23,7 +22,6 @@ import (
 
 // Config is what a shelf needs from its node.
 type Config struct {
-	ID      site.ID
 	Replica Replica
 	// Log holds verified packets of the Replica's Term.
 	Log    *store.Log
@@ -67,32 +65,24 @@ func (s *Shelf) rescuable(run stretch.Stretch) bool {
 
 // Stranded counts the branches that the post is publishing again, or that another node is keeping for it.
 func (s *Shelf) Stranded() int {
-	open := slices.DeleteFunc(trailHost{s}.Stranded(), s.Trail.IsSettled)
+	open := slices.DeleteFunc(claimant{s}.Stranded(), s.Claims.IsSettled)
 	if rs := s.replica.Rescuer(); rs != nil {
 		open = rs.unfinished()
 	}
 	return len(slices.CompactFunc(open, func(a, b stretch.Stretch) bool { return a.Branch == b.Branch }))
 }
 
-// trailHost is the shelf as its trail sees it.
-type trailHost struct{ s *Shelf }
+// claimant is the shelf as its claims see it.
+type claimant struct{ s *Shelf }
 
-func (h trailHost) Stranded() []stretch.Stretch {
-	return slices.DeleteFunc(h.s.standing(), func(run stretch.Stretch) bool { return !h.s.rescuable(run) })
+func (h claimant) Stranded() []stretch.Stretch {
+	return slices.DeleteFunc(h.s.Standing(), func(run stretch.Stretch) bool { return !h.s.rescuable(run) })
 }
 
-func (h trailHost) Packet(branch packet.Term, n uint64) []byte { return h.s.shelved(branch, n) }
-
-func (h trailHost) Fetched(now time.Duration, branch packet.Term, n uint64, raw []byte) {
-	if rs := h.s.replica.Rescuer(); rs != nil {
-		rs.takePiece(now, branch, n, raw)
-	}
-}
-
-func (h trailHost) SignedByPost(term packet.Term, raw []byte) bool {
+func (h claimant) SignedByPost(term packet.Term, raw []byte) bool {
 	return h.s.replica.SignedByPost(term, raw)
 }
 
-func (h trailHost) Shares(term packet.Term, packets uint64) bool {
+func (h claimant) Shares(term packet.Term, packets uint64) bool {
 	return h.s.shared(term, packets) == packets
 }

@@ -8,14 +8,16 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/rescue/trail"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
 const (
-	// searchGap is the least time between searches.
-	searchGap = time.Second
+	// roundGap is the least time between rounds of claims.
+	roundGap = 5 * time.Second
+	// fetchPatience is how long a rescue waits for its next block.
+	fetchPatience = 20 * time.Second
 	// reviewGap is how often a rescue that waits for the post or for pieces looks again.
 	reviewGap = 100 * time.Millisecond
 	// gapPatience is how long a stretch that follows a gap waits for it to fill, which keeps each publisher's
@@ -61,16 +63,18 @@ type Load struct {
 
 // Rescuer is the post's work of publishing again what stranded branches hold and its log lacks. It lasts for one term.
 type Rescuer struct {
-	shelf    *Shelf
-	post     Post
-	rescues  []*rescue // by branch and number; the first that can move does
-	searchAt time.Duration
-	// arrivals lists when pieces came, within the last fetchSpan.
-	arrivals []time.Duration
+	shelf   *Shelf
+	post    Post
+	fetcher *fetch.Fetcher
+	rescues []*rescue // by branch and number; the first that can move does
+	moving  *rescue   // that one, or nil
+	roundAt time.Duration
 }
 
 // NewRescuer returns a rescuer with nothing to do yet.
-func NewRescuer(shelf *Shelf, post Post) *Rescuer { return &Rescuer{shelf: shelf, post: post} }
+func NewRescuer(shelf *Shelf, post Post, fetcher *fetch.Fetcher) *Rescuer {
+	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher}
+}
 
 // rescue goes through one unbroken stretch of a branch, in order. A gap starts another.
 type rescue struct {
@@ -78,6 +82,7 @@ type rescue struct {
 	// room, ready or aside.
 	stretch.Stretch
 	pieces    map[uint64][]byte // unverified, from the start of the block at To
+	fetchTo   uint64
 	assembler packet.Assembler
 	ready     []packet.Record
 	// aside are the updates that were InHole. They are offered again at asideAt, and nothing is settled meanwhile.
@@ -98,15 +103,9 @@ type rescue struct {
 // Review moves every rescue on as far as it can just now, and returns when to look again. Call it also
 // after the shelf has heard anything, and when the post stops being blocked.
 func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
-	due = control.Never
-	if search, needed := rs.shelf.Trail.NextSearch(); needed && now >= rs.searchAt {
-		rs.searchAt = now + searchGap
-		rs.shelf.Trail.Start(rs.post.Sign(search))
-	} else if needed {
-		due = rs.searchAt
-	}
+	due, rs.moving = control.Never, nil
 	rs.findRescues(now)
-	blocked, busy := rs.post.Load().Blocked, false
+	blocked := rs.post.Load().Blocked
 	for _, r := range rs.rescues {
 		if len(r.aside) > 0 && len(r.ready) == 0 && now >= r.asideAt {
 			r.ready, r.aside = r.aside, nil
@@ -124,11 +123,11 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 			} else if reach > r.To {
 				due = min(due, r.restUntil)
 			}
-		case busy:
+		case rs.moving != nil:
 			r.movedAt = now
 		default:
 			rs.advance(now, r, reach)
-			busy, due = true, min(due, now+reviewGap)
+			rs.moving, due = r, min(due, now+reviewGap)
 		}
 	}
 	return due
@@ -139,7 +138,7 @@ func (rs *Rescuer) findRescues(now time.Duration) {
 	rs.rescues = slices.DeleteFunc(rs.rescues, func(r *rescue) bool {
 		return rs.shelf.terms.Withheld(r.Branch) || r.To == r.From && rs.reach(r) == r.From
 	})
-	for _, claim := range rs.shelf.Trail.Claimed() {
+	for _, claim := range rs.shelf.Claims.Claimed() {
 		if !rs.shelf.rescuable(claim) {
 			continue
 		}
@@ -170,12 +169,13 @@ func (rs *Rescuer) advance(now time.Duration, r *rescue, reach uint64) {
 		for gathered < end && r.pieces[gathered] != nil {
 			gathered++
 		}
-		if gathered < end && now-r.movedAt < 2*trail.WantLife {
+		if gathered < end && now-r.movedAt < fetchPatience {
 			return
 		}
 		if rs.takePieces(r, gathered); r.To < end {
 			// The rest is damaged, false or not coming. Its holder may only have said so, and others must go on.
 			maps.DeleteFunc(r.pieces, func(n uint64, _ []byte) bool { return n >= r.To })
+			r.fetchTo = 0
 			r.restUntil, r.failedAt, r.rest = now+r.rest, reach, min(2*r.rest, longestRest)
 			return
 		}
@@ -220,7 +220,7 @@ func (rs *Rescuer) settle(now time.Duration, r *rescue) bool {
 	}
 	if r.next.To == r.To && load.Confirmed >= r.next.Packets {
 		r.settled = r.To
-		rs.shelf.Trail.Settle(rs.post.Sign(r.next))
+		rs.shelf.Claims.Settle(rs.post.Sign(r.next))
 		rs.shelf.tendBy(now)
 	}
 	return r.settled == r.To

@@ -12,7 +12,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/rescue/trail"
+	"tidecast/internal/protocol/ledger/rescue/claims"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
@@ -33,8 +33,8 @@ type Shelf struct {
 	terms   *lineage.Tree
 	folder  vfs.FS
 	disk    store.Runner
-	// Trail is the node's part in carrying branches to the post.
-	Trail *trail.Trail
+	// Claims is the node's part in telling the post of branches.
+	Claims *claims.Claims
 
 	branches []*branch
 	salvages []*salvage    // oldest first; only the first moves
@@ -115,7 +115,7 @@ func (s *Shelf) Read(term packet.Term, n uint64) (raw []byte) {
 // Open finds the branches in a node's folder.
 func Open(now time.Duration, c Config) (*Shelf, error) {
 	s := &Shelf{replica: c.Replica, log: c.Log, terms: c.Terms, folder: c.FS, disk: c.Disk, dueAt: control.Never}
-	s.Trail = trail.New(c.ID, trailHost{s}, c.Outbox)
+	s.Claims = claims.New(claimant{s}, c.Outbox)
 	names, err := s.folder.List()
 	for _, name := range names {
 		var term packet.Term
@@ -128,14 +128,14 @@ func Open(now time.Duration, c Config) (*Shelf, error) {
 
 // Enter follows the node into a new term, once Strand has cut its log back.
 func (s *Shelf) Enter(now time.Duration) {
-	s.Trail.Enter(s.replica.Term().Term)
+	s.Claims.Enter(s.replica.Term().Term)
 	s.sweeper = sweeper{} // it was reading another history
 	s.tendBy(now)
 }
 
 // Heard takes a neighbour's message about stranded packets.
 func (s *Shelf) Heard(now time.Duration, port control.Port, raw []byte) {
-	if s.Trail.Heard(now, port, raw); message.KindOf(raw) == message.KindSettlement {
+	if s.Claims.Heard(port, raw); message.KindOf(raw) == message.KindSettlement {
 		s.tendBy(now)
 	}
 }
@@ -206,7 +206,7 @@ func (s *Shelf) reread(now time.Duration) {
 	for _, b := range s.branches {
 		if b.log.Reread(step) {
 			s.sweeper = sweeper{}
-			s.Trail.Review()
+			s.Claims.Review()
 			s.tendBy(now)
 		}
 	}
@@ -215,14 +215,14 @@ func (s *Shelf) reread(now time.Duration) {
 // restore gives the log what it lacks of a branch that has become the stream's history again.
 func (s *Shelf) restore(now time.Duration) {
 	room, restored := min(s.log.Room(), step), false
-	for _, run := range s.standing() {
+	for _, run := range s.Standing() {
 		end := s.shared(run.Branch, run.To)
 		for n := s.log.Missing(run.From); n < end; n = s.log.Missing(n + 1) {
 			if room--; room < 0 {
 				s.tendBy(now + stepRest)
 				break
 			}
-			if raw := s.shelved(run.Branch, n); raw != nil {
+			if raw := s.Packet(run.Branch, n); raw != nil {
 				s.log.Put(now, n, raw)
 				restored = true
 			}

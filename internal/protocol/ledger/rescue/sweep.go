@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/rescue/trail"
+	"tidecast/internal/protocol/ledger/rescue/claims"
 )
 
 const (
@@ -19,9 +19,9 @@ const (
 // sweeper takes from the shelf the blocks whose every update it has read in the node's own marked and
 // synced history. A settlement only says when and where to look.
 type sweeper struct {
-	done []*trail.Settlement
+	done []*claims.Settlement
 	// hint is the settlement being checked, or nil. The packets of its branch from from up to to are the lot.
-	hint     *trail.Settlement
+	hint     *claims.Settlement
 	from, to uint64
 	// sought is what the lot holds and the history has yet to show. It is nil between lots.
 	sought map[name][]soughtPiece
@@ -100,8 +100,8 @@ func (s *Shelf) release(now time.Duration, b *branch, from, to uint64) {
 }
 
 func (s *Shelf) pickSettlement(now time.Duration) {
-	w, hints := &s.sweeper, s.Trail.Settlements()
-	w.done = slices.DeleteFunc(w.done, func(hint *trail.Settlement) bool { return !slices.Contains(hints, hint) })
+	w, hints := &s.sweeper, s.Claims.Settlements()
+	w.done = slices.DeleteFunc(w.done, func(hint *claims.Settlement) bool { return !slices.Contains(hints, hint) })
 	for _, hint := range hints {
 		fork := s.shared(hint.Branch, hint.To)
 		if s.find(hint.Branch) != nil && !slices.Contains(w.done, hint) && s.secures(now, fork, hint.Packets) {
@@ -187,5 +187,5 @@ func (s *Shelf) dropLot(now time.Duration, b *branch) {
 		}
 	}
 	w.sought = nil
-	s.Trail.Review()
+	s.Claims.Review()
 }

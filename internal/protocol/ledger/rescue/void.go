@@ -8,8 +8,8 @@ import (
 // A void term's history begins with packets of terms that stand, and may be their only copy. The shelf
 // keeps them under the void term's name, so they are claimed and served under their own.
 
-// standing lists what the shelf holds, less all that void terms added.
-func (s *Shelf) standing() stretch.Set {
+// Standing lists what the shelf holds, less all that void terms added.
+func (s *Shelf) Standing() stretch.Set {
 	var all []stretch.Stretch
 	for _, run := range s.Held() {
 		for s.terms.Withheld(run.Branch) && run.From < run.To {
@@ -26,8 +26,8 @@ func (s *Shelf) standing() stretch.Set {
 	return stretch.Join(all)
 }
 
-// shelved returns packet n of a branch's history from the shelf, or nil.
-func (s *Shelf) shelved(branch packet.Term, n uint64) []byte {
+// Packet returns packet n of a branch's history from the shelf, or nil.
+func (s *Shelf) Packet(branch packet.Term, n uint64) []byte {
 	raw := s.Read(branch, n)
 	for term := range s.branchTerms {
 		if raw == nil && s.terms.Withheld(term) && s.terms.Reach(s.terms.Find(branch), term, n+1) > n {

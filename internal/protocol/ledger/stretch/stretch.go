@@ -12,8 +12,8 @@ import (
 // Size is the length of an encoded Stretch.
 const Size = 4 + 8 + 8 + 8
 
-// limit bounds packet numbers, so that sums of them cannot wrap.
-const limit = 1 << 62
+// Limit bounds packet numbers, so that sums of them cannot wrap.
+const Limit = 1 << 62
 
 // Stretch is the packets from From up to To of a term's history.
 type Stretch struct {
@@ -22,7 +22,7 @@ type Stretch struct {
 }
 
 // Valid reports whether a stretch that was heard of has packets that can exist.
-func (s Stretch) Valid() bool { return s.From < s.To && s.To <= limit }
+func (s Stretch) Valid() bool { return s.From < s.To && s.To <= Limit }
 
 // Covers reports whether all of other is in s.
 func (s Stretch) Covers(other Stretch) bool {

@@ -1,10 +1,9 @@
-package trail
+package claims
 
 import (
 	"bytes"
 	"slices"
 
-	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 )
@@ -20,32 +19,32 @@ type Settlement struct {
 }
 
 // Settle takes a signed settlement, and passes it to those who claim any of its stretch.
-func (t *Trail) Settle(raw []byte) {
+func (c *Claims) Settle(raw []byte) {
 	heard, _, ok := message.Decode[message.Settlement](raw)
-	if !ok || !heard.Valid() || t.IsSettled(heard.Stretch) || !t.host.Shares(heard.Term, heard.Packets) || !t.host.SignedByPost(heard.Term, raw) {
+	if !ok || !heard.Valid() || c.IsSettled(heard.Stretch) || !c.node.Shares(heard.Term, heard.Packets) || !c.node.SignedByPost(heard.Term, raw) {
 		return
 	}
-	kept := slices.DeleteFunc(t.settlements, func(s *Settlement) bool { return heard.Covers(s.Stretch) })
-	t.settlements = append(kept[max(0, len(kept)+1-maxSettlements):], &Settlement{heard, bytes.Clone(raw)})
-	t.Review()
+	kept := slices.DeleteFunc(c.settlements, func(s *Settlement) bool { return heard.Covers(s.Stretch) })
+	c.settlements = append(kept[max(0, len(kept)+1-maxSettlements):], &Settlement{heard, bytes.Clone(raw)})
+	c.Review()
 }
 
 // Settlements lists those that count now. The caller must not keep the slice.
-func (t *Trail) Settlements() []*Settlement { return t.settlements }
+func (c *Claims) Settlements() []*Settlement { return c.settlements }
 
 // IsSettled reports whether one settlement covers a claim. Two will not do: an update may lie across their seam.
-func (t *Trail) IsSettled(claim stretch.Stretch) bool {
-	return slices.ContainsFunc(t.settlements, func(s *Settlement) bool { return s.Covers(claim) })
+func (c *Claims) IsSettled(claim stretch.Stretch) bool {
+	return slices.ContainsFunc(c.settlements, func(s *Settlement) bool { return s.Covers(claim) })
 }
 
-func (t *Trail) tellSettlements(p *peer) {
+func (c *Claims) tellSettlements(p *peer) {
 	var told []*Settlement
-	for _, s := range t.settlements {
+	for _, s := range c.settlements {
 		if !slices.Contains(p.settled, s) {
-			if p.place.Term != t.place.Term || !slices.ContainsFunc(p.claim, s.Overlaps) {
+			if p.round.Term != c.round.Term || !slices.ContainsFunc(p.claimed, s.Overlaps) {
 				continue
 			}
-			t.tell(p, s.Stretch, s.raw, control.Now)
+			c.tell(p, s.Stretch, s.raw)
 		}
 		told = append(told, s)
 	}

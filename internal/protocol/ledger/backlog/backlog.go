@@ -1,0 +1,167 @@
+// Package backlog owns all that a node lacks of its history. It decides where the scheduler works, what the
+// fetcher brings and in which order, and what the governor is to count. docs/design/history.md explains it.
+//
+// The log has a live run, from Floor to Frontier, which the scheduler extends and witnesses vouch for.
+// A gap behind it holds up nothing but the readers in that gap:
+//
+//	####......####..######.#########..............###############
+//	   shed         ^      hole        being filled ^ Floor       ^ Frontier
+//	                Trimmed
+//
+//	run.go      moves the live run forward past a gap, or back into one
+//	gaps.go     lists what is to be fetched, and takes it in
+//	readers.go  follows the readers that wait, and finds their place in a gap
+//	cache.go    holds fetched blocks that the log is not to keep
+package backlog
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
+)
+
+// Node is what a Backlog needs of its node.
+type Node interface {
+	// Marked is how many packets of the history are accepted.
+	Marked() uint64
+	// Share lists, in order, the old segments that the node is to keep for the site.
+	Share() []uint32
+	// Verified returns as much of a block as a signature vouches for.
+	Verified(term packet.Term, start uint64, block [][]byte) [][]byte
+	// Posting reports that the node is the post, or about to be. Its live run then never goes back.
+	Posting() bool
+	// Moved says that the live run is somewhere else, so that the scheduler must start afresh.
+	Moved()
+}
+
+// Fetcher is a fetch.Fetcher, which documents its methods.
+type Fetcher interface {
+	Review()
+	Absent(term packet.Term, n uint64) (absence fetch.Absence, from, to uint64)
+	Width(term packet.Term, n uint64) float64
+	LinkRate(port control.Port) float64
+}
+
+// Backlog belongs to the node's loop.
+type Backlog struct {
+	log     *store.Log
+	node    Node
+	fetcher Fetcher
+	outbox  control.Outbox
+
+	neighbours []*neighbour
+	serial     uint32 // of the latest Floor message
+
+	history
+}
+
+// history is what a node forgets when it enters another term.
+type history struct {
+	term packet.Term
+	run
+	readers
+	cache cache
+	// revision and failing are the log's, as last seen.
+	revision uint64
+	failing  bool
+}
+
+// New returns the backlog of a node that is in no term.
+func New(log *store.Log, node Node, fetcher Fetcher, outbox control.Outbox) *Backlog {
+	b := &Backlog{log: log, node: node, fetcher: fetcher, outbox: outbox}
+	b.Enter(packet.Term{})
+	return b
+}
+
+// Enter starts afresh in a term. The log holds nothing of any other history.
+func (b *Backlog) Enter(term packet.Term) {
+	b.history = history{term: term, run: run{found: b.log.End(), jumpAt: control.Never}, readers: readers{moved: true}}
+	b.fetcher.Review()
+}
+
+// Deadline is when Update is next due if nothing else happens, or control.Never.
+func (b *Backlog) Deadline() time.Duration {
+	if b.moved || b.logChanged() {
+		return 0
+	}
+	return min(b.jumpAt, b.expireAt)
+}
+
+func (b *Backlog) logChanged() bool {
+	return b.revision != b.log.Revision() || b.failing != (b.log.Err() != nil)
+}
+
+// Update follows a change in the log or the mark, and does what is due.
+func (b *Backlog) Update(now time.Duration) {
+	if b.logChanged() {
+		b.revision, b.failing = b.log.Revision(), b.log.Err() != nil
+		b.fetcher.Review()
+	}
+	if b.moved || now >= b.expireAt {
+		b.followReaders(now)
+	}
+	if !b.term.IsZero() {
+		b.placeRun(now)
+	}
+}
+
+// Check reports the first invariant that does not hold. They hold between any two calls.
+func (b *Backlog) Check() error {
+	switch {
+	case b.passed%packet.BlockSize != 0:
+		return errors.New("the live run moves by whole blocks")
+	case len(b.waits) > maxWaits || len(b.cache.blocks) > cacheBlocks:
+		return errors.New("readers take bounded memory")
+	case b.pressed && !b.returned:
+		return errors.New("a reader of the live stream waits only for a run that has gone back")
+	}
+	return nil
+}
+
+// neighbour is the other end of a joined link, and what its scheduler last offered.
+type neighbour struct {
+	port  control.Port
+	floor message.Floor
+}
+
+// Joined says that a link is authenticated.
+func (b *Backlog) Joined(port control.Port) {
+	n := &neighbour{port: port}
+	if b.neighbours = append(b.neighbours, n); b.told > 0 {
+		b.tellFloor(false, control.Soon, n)
+	}
+}
+
+// Left says that a joined link has ended.
+func (b *Backlog) Left(port control.Port) {
+	b.neighbours = slices.DeleteFunc(b.neighbours, func(n *neighbour) bool { return n.port == port })
+}
+
+// Heard takes a neighbour's Floor. Update is then due.
+func (b *Backlog) Heard(port control.Port, floor message.Floor) {
+	from := b.neighbours[slices.IndexFunc(b.neighbours, func(n *neighbour) bool { return n.port == port })]
+	if floor.Serial > from.floor.Serial {
+		from.floor = floor
+	}
+	if floor.Asks {
+		b.tellFloor(false, control.Soon, from)
+	}
+}
+
+func (b *Backlog) tellFloor(asks bool, urgency control.Urgency, to ...*neighbour) {
+	b.serial++
+	raw := message.Encode(message.Floor{Epoch: b.term.Nonce, Serial: b.serial, Packet: b.Floor(), Frontier: b.Frontier(), Asks: asks}, nil)
+	key := uint64(message.KindFloor)
+	if asks {
+		key |= 1 << 8 // an answer must not replace a question
+	}
+	for _, n := range to {
+		b.outbox.Tell(n.port, key, raw, urgency)
+	}
+}

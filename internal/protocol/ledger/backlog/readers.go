@@ -1,0 +1,176 @@
+package backlog
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// A node keeps nothing for a reader but this note of where it last met a gap. A reader that waits asks again
+// several times a second, so one that has gone, or is slow, stops counting by itself.
+
+const (
+	// maxWaits bounds the places at which readers are served at once. Any others wait their turn.
+	maxWaits = 64
+	// readAhead is how many blocks are fetched ahead of the readers, in all.
+	readAhead = 64
+	// A reader is waiting once it has found nothing for waitSpan, and for as long as it keeps doing so that often.
+	waitSpan = time.Second
+	// readerLife is how long blocks are still fetched and kept for a reader that has stopped asking.
+	readerLife = 10 * time.Second
+	// evenGuesses is how often a reader's place is guessed from the updates in a packet, before halving joins in.
+	evenGuesses = 3
+)
+
+// Gap is packets that a reader has met and the node cannot read.
+type Gap struct {
+	From, To uint64
+	// Before is the last update that ends before them, or the reader's own if it is known to need the first.
+	// Resume is the last that cannot be read without them.
+	Before, Resume uint64
+}
+
+// wait is the readers that have had update seq, and have lately met a gap.
+type wait struct {
+	seq uint64
+	gap Gap
+	// packet is where they are. Unless that is exact, it is the latest of so many guesses.
+	packet  uint64
+	exact   bool
+	guesses int
+	lacking uint64 // from there up to the frontier
+
+	// seen and missed say that they have asked, and found nothing, since the last Update.
+	seen, missed            bool
+	since, seenAt, missedAt time.Duration
+}
+
+type readers struct {
+	waits []*wait
+	// hindmost is the furthest back of those that are waiting for packets which may come, or nil.
+	hindmost *wait
+	// stalled is the same, whether or not the packets may come.
+	stalled  *wait
+	moved    bool
+	expireAt time.Duration
+}
+
+func (b *Backlog) findWait(seq uint64) *wait {
+	for _, w := range b.waits {
+		if w.seq == seq {
+			return w
+		}
+	}
+	return nil
+}
+
+// Advanced says that a reader has gone from one update to another, and is now at packet n.
+func (b *Backlog) Advanced(from, to, n uint64) {
+	if w := b.findWait(from); w != nil && from != to {
+		b.waits = slices.DeleteFunc(b.waits, func(other *wait) bool { return other.seq == to && other != w })
+		w.seq, w.packet, w.exact, w.guesses, w.seen, b.moved = to, n, true, 0, true, true
+	}
+}
+
+// Await has a gap fetched for the reader that has had update seq. It reports whether the gap is lost.
+func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
+	w := b.findWait(seq)
+	if w == nil && len(b.waits) < maxWaits {
+		w = &wait{seq: seq, missedAt: -waitSpan}
+		b.waits = append(b.waits, w)
+	}
+	if w != nil {
+		if w.gap != gap {
+			w.gap = gap
+			w.guesses++
+		}
+		w.exact = seq <= gap.Before || seq >= gap.Resume || gap.To-gap.From <= 2*packet.BlockSize
+		if w.packet, w.seen, w.missed, b.moved = gap.From, true, true, true; !w.exact {
+			w.packet = b.guess(w)
+		}
+	}
+	return gap.From < gap.To && b.pastAbsent(gap.From, fetch.Lost) >= gap.To
+}
+
+// guess is a packet of the gap to look at next. The block that comes for it narrows the gap from one side.
+func (b *Backlog) guess(w *wait) uint64 {
+	gap, share := w.gap, 0.5
+	if w.guesses <= evenGuesses || w.guesses%2 == 1 {
+		share = float64(w.seq-gap.Before) / float64(gap.Resume-gap.Before)
+	}
+	n := min(gap.From+uint64(share*float64(gap.To-gap.From)), gap.To-1)
+	if after := b.pastAbsent(n, fetch.Unfound); after < gap.To {
+		return after
+	}
+	for {
+		absence, from, _ := b.fetcher.Absent(b.term, n)
+		if absence == 0 || from <= gap.From {
+			return max(from, gap.From)
+		}
+		n = from - 1
+	}
+}
+
+// followReaders dates what readers have done, and works out which of them the post should slow for.
+func (b *Backlog) followReaders(now time.Duration) {
+	b.moved, b.expireAt, b.hindmost, b.stalled = false, control.Never, nil, nil
+	b.waits = slices.DeleteFunc(b.waits, func(w *wait) bool { return !w.seen && now >= w.seenAt+readerLife })
+	if len(b.waits) == 0 {
+		b.cache = cache{}
+		return
+	}
+	for _, w := range b.waits {
+		if w.seen {
+			w.seen, w.seenAt = false, now
+		}
+		if w.missed {
+			if now >= w.missedAt+waitSpan {
+				w.since = now
+			}
+			w.missed, w.missedAt = false, now
+		}
+		if now >= w.missedAt+waitSpan || w.missedAt < w.since+waitSpan {
+			b.expireAt = min(b.expireAt, w.seenAt+readerLife)
+			continue
+		}
+		if b.expireAt = min(b.expireAt, w.missedAt+waitSpan); b.stalled == nil || w.packet < b.stalled.packet {
+			b.stalled = w
+		}
+		if b.pastAbsent(w.packet, fetch.Unfound) == w.packet && (b.hindmost == nil || w.packet < b.hindmost.packet) {
+			b.hindmost = w
+		}
+	}
+	if w := b.hindmost; w != nil {
+		w.lacking = stretch.Set(b.appendGaps(nil, w.packet, b.Frontier(), b.Run)).Count()
+	}
+	b.fetcher.Review()
+}
+
+// Awaited counts the packets behind the frontier that a waiting reader lacks, and says where it stands. It
+// is 0 for a reader that waits for packets which nobody in reach holds, since no pace would help that.
+func (b *Backlog) Awaited() (packets, oldest uint64) {
+	if w := b.hindmost; w != nil && w.lacking > 0 {
+		return w.lacking, w.packet
+	}
+	return 0, 0
+}
+
+// Wait is the updates from First to Last, which a reader is waiting for. The zero value is none.
+type Wait struct {
+	First, Last uint64
+	// OutOfReach says that no node in reach holds the first of them.
+	OutOfReach bool
+}
+
+// Waiting is what the reader that is furthest back is waiting for in a gap.
+func (b *Backlog) Waiting() Wait {
+	w := b.stalled
+	if w == nil || w.gap.Resume <= w.seq {
+		return Wait{}
+	}
+	return Wait{w.seq + 1, w.gap.Resume, w != b.hindmost}
+}

@@ -1,0 +1,175 @@
+// Package fetch brings a node packets that the scheduler does not: old history, and stranded branches. It
+// finds whichever nodes hold them, and carries them through nodes that do not, in the frames that the live
+// stream leaves free. A packet is named by a term and its number in that term's history, so a node can
+// pass on packets of a history that it is not in. docs/design/history.md explains it.
+//
+//	search.go  finds the nearest holders of a packet, or that there are none in reach
+//	lanes.go   turns searches into paths, until more bring no more
+//	gather.go  asks for the wanted blocks on all those paths at once, and collects them
+//	order.go   serves what others ask for, or passes it along
+//	lost.go    remembers what nobody had, and looks again
+package fetch
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// None stands for no packet.
+const None = math.MaxUint64
+
+// Block holds some of a block's packets, and nil for the rest.
+type Block [packet.BlockSize][]byte
+
+// Want is packets that a node lacks. They are fetched from the oldest, or from the newest if Backward is set.
+type Want struct {
+	stretch.Stretch
+	Backward bool
+}
+
+// Verdict is what a node made of a block.
+type Verdict uint8
+
+const (
+	// Taken blocks are done with.
+	Taken Verdict = iota
+	// Incomplete ones are offered again when more of their packets have come.
+	Incomplete
+	// Forged ones are fetched again, by another path if there is one.
+	Forged
+)
+
+// Node is what a Fetcher needs of the node that it runs in.
+type Node interface {
+	// Held lists, in order, the packets of a term's history that Read can return.
+	Held(term packet.Term) stretch.Set
+	Read(term packet.Term, n uint64, into []byte) []byte
+	// Leads reports whether the node is the post of that term.
+	Leads(term packet.Term) bool
+	// Wants yields what to fetch, the most urgent first.
+	Wants(yield func(Want) bool)
+	// Keeps reports whether the node can use a block that it is passing on for another.
+	Keeps(term packet.Term, start uint64) bool
+	// Take hands over what has come of a block. None of it has been verified.
+	Take(now time.Duration, term packet.Term, start uint64, block *Block) Verdict
+}
+
+// place is a packet of a term's history.
+type place struct {
+	term packet.Term
+	n    uint64
+}
+
+func (p place) block() place { return place{p.term, packet.BlockStart(p.n)} }
+
+// Fetcher is one node's part in the protocol. It belongs to the node's loop.
+type Fetcher struct {
+	id      site.ID
+	node    Node
+	outbox  control.Outbox
+	ports   []control.Port
+	padding int
+
+	searches []*search
+	orders   []*order
+	servedAt time.Duration // see reviewOrders
+	lanes    []*lane
+	probe    probe
+	// gathered holds, by their first packet, the blocks that are on their way in.
+	gathered map[place]*Block
+	losses   []*loss
+	lookAt   time.Duration // when a loss is next searched for again
+
+	fetched uint64
+	serial  uint64 // keeps one order from replacing another
+	dueAt   time.Duration
+}
+
+// New returns a fetcher with no neighbours. Where packets are stand-ins of less than the full capacity, it
+// pads them, so that they cost a link what real ones would.
+func New(id site.ID, node Node, outbox control.Outbox, capacity int) *Fetcher {
+	return &Fetcher{id: id, node: node, outbox: outbox, padding: packet.Capacity - capacity, gathered: map[place]*Block{}, dueAt: control.Never}
+}
+
+// Joined says that there is a new neighbour, who may have what nobody had.
+func (f *Fetcher) Joined(port control.Port) {
+	f.ports = append(f.ports, port)
+	f.Retry()
+}
+
+// Left says that a link has ended.
+func (f *Fetcher) Left(now time.Duration, port control.Port) {
+	f.ports = slices.DeleteFunc(f.ports, func(p control.Port) bool { return p == port })
+	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool { return o.asker == port })
+	for _, s := range f.searches {
+		if s.forget(port); !s.over && s.awaited == 0 {
+			f.spread(now, s)
+		}
+	}
+	f.cancel(func(o *order) bool { return o.via == port })
+	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return l.via == port })
+	f.Review()
+}
+
+// Heard takes a Trail, Order, Parcel or Refusal, and ignores anything else.
+func (f *Fetcher) Heard(now time.Duration, port control.Port, raw []byte) {
+	if parcel, tail, ok := message.Decode[message.Parcel](raw); ok && int(parcel.Padding) < len(tail) {
+		f.heardParcel(now, port, place{parcel.Term, parcel.Number}, tail[parcel.Padding:], raw)
+	} else if heard, _, ok := message.Decode[message.Order](raw); ok {
+		f.heardOrder(now, port, heard)
+	} else if trail, _, ok := message.Decode[message.Trail](raw); ok {
+		f.heardTrail(now, port, trail)
+	} else if refusal, _, ok := message.Decode[message.Refusal](raw); ok {
+		f.cancel(func(o *order) bool { return o.via == port && o.block == place{refusal.Term, refusal.Start} })
+		f.Review()
+	}
+}
+
+// Fetched counts the packets that have come for this node.
+func (f *Fetcher) Fetched() uint64 { return f.fetched }
+
+// Review says that the node may want something new.
+func (f *Fetcher) Review() { f.dueAt = 0 }
+
+// Deadline is when Wake is next due, or control.Never.
+func (f *Fetcher) Deadline() time.Duration { return f.dueAt }
+
+// Wake does what is due.
+func (f *Fetcher) Wake(now time.Duration) {
+	f.dueAt = control.Never
+	f.reviewOrders(now)
+	f.gather(now)
+}
+
+// Check reports the first invariant that does not hold. They hold between any two calls.
+func (f *Fetcher) Check() error {
+	linked := func(port control.Port) bool { return slices.Contains(f.ports, port) }
+	switch {
+	case len(f.searches) > maxSearches || len(f.orders) > maxOrders+maxLanes*lookAhead || len(f.lanes) > maxLanes:
+		return errors.New("the fetcher's memory is bounded")
+	case slices.ContainsFunc(f.lanes, func(l *lane) bool { return !linked(l.via) }):
+		return errors.New("a lane starts at a neighbour")
+	case slices.ContainsFunc(f.orders, func(o *order) bool { return !linked(o.via) || o.packets == 0 }):
+		return errors.New("an order is for packets that a neighbour still owes")
+	case slices.ContainsFunc(f.orders, func(o *order) bool { return linked(o.asker) == (o.lane != nil) }):
+		return errors.New("an order is either the node's own or a neighbour's")
+	case slices.ContainsFunc(f.losses, func(l *loss) bool { return l.From >= l.To }):
+		return errors.New("a loss is of some packets")
+	}
+	return nil
+}
+
+func (f *Fetcher) wakeBy(at time.Duration) { f.dueAt = min(f.dueAt, at) }
+
+// tell sends raw in place of any earlier message of its kind about the same packet.
+func (f *Fetcher) tell(port control.Port, about place, raw []byte, urgency control.Urgency) {
+	f.outbox.Tell(port, (about.term.Nonce+about.n)<<8|uint64(message.KindOf(raw)), raw, urgency)
+}

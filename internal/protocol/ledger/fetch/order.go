@@ -1,0 +1,143 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+const (
+	// orderPatience is how long a link with orders may bring nothing. Broken paths are refused at once,
+	// so this is a backstop, long enough to wait behind other orders on a link that the stream fills.
+	orderPatience = time.Minute
+	// serveGap is how often a node looks whether it has gained what it has ordered for others.
+	serveGap = 200 * time.Millisecond
+	// A node refuses more work past maxOrders, or for a link on which maxQueued messages wait.
+	maxOrders, maxQueued = 1024, 8192
+)
+
+// order is what this node has asked a neighbour for and is still to get, for itself or for another neighbour.
+type order struct {
+	lack
+	asker, via control.Port // asker is nobody for the node's own
+	search     *search
+	lane       *lane // of the node's own
+	keep       bool  // the node wants the block too
+
+	placedAt, movedAt time.Duration
+}
+
+// place sends an order along a lead of that cost.
+func (f *Fetcher) place(now time.Duration, o *order, cost uint32) {
+	o.placedAt, o.movedAt, o.search.usedAt = now, now, now
+	f.orders = append(f.orders, o)
+	f.serial++
+	told := message.Order{Term: o.block.term, From: o.search.at.n, Start: o.block.n, Packets: o.packets, Cost: cost}
+	f.tell(o.via, place{n: f.serial}, message.Encode(told, nil), control.Soon)
+	f.wakeBy(now + serveGap)
+}
+
+// heardOrder sends what the node holds, and orders the rest along the search's best lead.
+func (f *Fetcher) heardOrder(now time.Duration, asker control.Port, heard message.Order) {
+	rest := lack{place{heard.Term, heard.Start}, heard.Packets}
+	if heard.Start%packet.BlockSize != 0 || f.outbox.Waiting(asker) >= maxQueued {
+		f.refuse(asker, rest.block)
+		return
+	}
+	f.serve(asker, &rest)
+	s := f.findSearch(place{heard.Term, heard.From})
+	switch {
+	case rest.packets == 0:
+	case s == nil || s.via == nobody || !s.best.covers(rest.first().n) || s.best.cost >= heard.Cost || len(f.orders) >= maxOrders:
+		f.refuse(asker, rest.block)
+	case !slices.ContainsFunc(f.orders, func(o *order) bool { return o.asker == asker && o.search == s && o.lack == rest }):
+		f.place(now, &order{lack: rest, asker: asker, via: s.via, search: s, keep: f.node.Keeps(heard.Term, heard.Start)}, s.best.cost)
+	}
+}
+
+// serve sends the packets that the node holds of a lack, and takes them out of it.
+func (f *Fetcher) serve(asker control.Port, l *lack) {
+	padding := make([]byte, f.padding)
+	for todo := l.packets; todo != 0; todo &= todo - 1 {
+		at := lack{l.block, todo}.first()
+		header := message.Encode(message.Parcel{Term: at.term, Number: at.n, Padding: uint16(f.padding)}, padding)
+		if parcel := f.node.Read(at.term, at.n, header); parcel != nil {
+			f.tell(asker, at, parcel, control.Spare)
+			l.packets &^= 1 << (at.n % packet.BlockSize)
+		}
+	}
+}
+
+// reviewOrders gives up the orders that have stood still, and meets neighbours' from what the node has gained
+// meanwhile. A node that is catching up itself fills its links with the very blocks that they wait for.
+func (f *Fetcher) reviewOrders(now time.Duration) {
+	f.cancel(func(o *order) bool { return now >= o.movedAt+orderPatience })
+	look := now >= f.servedAt+serveGap
+	if look {
+		f.servedAt = now
+	}
+	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool {
+		if f.wakeBy(o.movedAt + orderPatience); o.asker == nobody {
+			return false
+		}
+		if first := o.first(); look && f.node.Read(first.term, first.n, nil) != nil {
+			f.serve(o.asker, &o.lack)
+		}
+		f.wakeBy(f.servedAt + serveGap)
+		return o.packets == 0
+	})
+}
+
+func (f *Fetcher) refuse(asker control.Port, block place) {
+	f.tell(asker, block, message.Encode(message.Refusal{Term: block.term, Start: block.n}, nil), control.Soon)
+}
+
+// heardParcel takes a packet that was ordered on that link, for every order that lacks it.
+func (f *Fetcher) heardParcel(now time.Duration, via control.Port, at place, content, raw []byte) {
+	bit := uint64(1) << (at.n % packet.BlockSize)
+	due := func(o *order) bool { return o.block == at.block() && o.packets&bit != 0 }
+	if !slices.ContainsFunc(f.orders, func(o *order) bool { return o.via == via && due(o) }) {
+		return
+	}
+	var filled *order
+	for _, o := range f.orders {
+		if o.via == via {
+			o.movedAt = now
+		}
+		if !due(o) {
+			continue
+		}
+		if o.packets &^= bit; o.asker != nobody {
+			f.tell(o.asker, at, raw, control.Spare)
+		} else if o.via == via {
+			o.lane.pace.at(now).latest++
+		}
+		if !o.keep {
+			continue
+		}
+		if f.collect(at, content); o.packets == 0 && (filled == nil || o.via == via) {
+			filled = o
+		}
+	}
+	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool { return o.packets == 0 })
+	if filled != nil {
+		f.unpack(now, filled)
+	}
+}
+
+// cancel gives up some orders, and the lanes that they were on.
+func (f *Fetcher) cancel(failed func(*order) bool) {
+	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool {
+		if !failed(o) {
+			return false
+		}
+		if o.asker != nobody {
+			f.refuse(o.asker, o.block)
+		}
+		f.closeLane(o.lane)
+		return true
+	})
+}

@@ -1,0 +1,267 @@
+package fetch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/assume"
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// A search spreads from its origin and stops at holders. Each node answers the neighbour that first
+// asked it once all its other neighbours have spoken, so the origin knows when everyone in reach has
+// been heard, however deep the mesh. A search is named by its packet, not by its origin: 800 tablets that
+// lack one block share one search, the highest round.
+
+const (
+	// maxSearches bounds the searches that a node remembers.
+	maxSearches = 256
+	// searchGap is the least time between two rounds of a search.
+	searchGap = time.Second
+	// searchPatience is how long a first round may take. Each that is given up doubles it.
+	searchPatience, mostPatience = 5 * time.Second, 3 * time.Minute
+	// usualRate, in frames a second, is the scale of costs.
+	usualRate = assume.FastestLink
+)
+
+// The stages of a Trail.
+const (
+	asking   = iota // the sender waits for the receiver's word
+	looking         // early news for a parent, whose word is still to come
+	answered        // the sender's word
+	holding         // the same from a holder, which keeps no search
+	over            // the origin has heard everyone
+)
+
+// nobody is the port of the node itself, or of a neighbour that has left.
+const nobody control.Port = -1
+
+// lead is the way to a held stretch of packets.
+type lead struct {
+	start, end uint64
+	first      uint64 // the first of them that is not before the packet searched for
+	cost       uint32 // see linkCost
+	width      uint16 // the frames a second of its narrowest link beyond the neighbour
+}
+
+var noLead = lead{first: None}
+
+func (a lead) before(b lead) bool {
+	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.cost, b.cost)) < 0
+}
+
+func (a lead) covers(n uint64) bool { return a.start <= n && n < a.end }
+
+type search struct {
+	at      place // what it is for
+	round   uint64
+	origin  bool
+	parent  control.Port
+	awaited uint32 // a bit for each port that has yet to speak
+	holders uint32
+	over    bool
+	best    lead
+	via     control.Port           // who told best
+	leads   [control.MaxPorts]lead // as each neighbour told it
+	// below is the end of the nearest held stretch before the packet, and post says that the post has taken part.
+	below uint64
+	post  bool
+	// outdated says that nodes may have come in reach since it began.
+	outdated bool
+
+	// wanted says that the node is opening lanes from it, and opened has a bit for each port that has given one.
+	wanted bool
+	opened uint32
+
+	since    time.Duration // when it began, or ended if it is over
+	usedAt   time.Duration
+	patience time.Duration
+}
+
+func (s *search) forget(port control.Port) {
+	s.leads[port], s.awaited, s.holders = noLead, s.awaited&^(1<<port), s.holders&^(1<<port)
+	if s.via == port {
+		s.via = nobody
+	}
+	if s.parent == port {
+		s.parent = nobody
+	}
+}
+
+// spentAt is when another round may take this one's place.
+func (s *search) spentAt() time.Duration {
+	if s.over {
+		return s.since + searchGap
+	}
+	return s.since + s.patience
+}
+
+func (f *Fetcher) findSearch(at place) *search {
+	for _, s := range f.searches {
+		if s.at == at {
+			return s
+		}
+	}
+	return nil
+}
+
+// seek returns the present round of the search for a packet, and starts one if the last is spent.
+func (f *Fetcher) seek(now time.Duration, at place) *search {
+	if s := f.findSearch(at); s != nil && now < s.spentAt() {
+		return s
+	}
+	return f.originate(now, at)
+}
+
+func (f *Fetcher) originate(now time.Duration, at place) *search {
+	count := uint64(1)
+	if last := f.findSearch(at); last != nil {
+		count += last.round >> 32
+	}
+	s := f.join(now, at, count<<32|uint64(f.id), nobody)
+	f.spread(now, s)
+	return s
+}
+
+// join takes part in a round, in place of any earlier one.
+func (f *Fetcher) join(now time.Duration, at place, round uint64, parent control.Port) *search {
+	s := &search{
+		at: at, round: round, origin: parent == nobody, parent: parent, via: nobody, post: f.node.Leads(at.term),
+		since: now, usedAt: now, patience: searchPatience,
+	}
+	s.best, s.below = f.ownLead(at)
+	for port := range s.leads {
+		s.leads[port] = noLead
+	}
+	for _, port := range f.ports {
+		s.awaited |= 1 << port
+	}
+	old := f.findSearch(at)
+	if old != nil && !old.over && now >= old.spentAt() {
+		s.patience = min(2*old.patience, mostPatience)
+	}
+	if old == nil && len(f.searches) == maxSearches {
+		old = slices.MinFunc(f.searches, func(a, b *search) int { return cmp.Compare(a.usedAt, b.usedAt) })
+	}
+	f.searches = append(slices.DeleteFunc(f.searches, func(s *search) bool { return s == old }), s)
+	return s
+}
+
+// ownLead is the first stretch that the node holds from a packet on, and the end of the one before.
+func (f *Fetcher) ownLead(at place) (own lead, below uint64) {
+	for _, held := range f.node.Held(at.term) {
+		if held.To > at.n {
+			return lead{start: held.From, end: held.To, first: max(held.From, at.n), width: math.MaxUint16}, below
+		}
+		below = held.To
+	}
+	return noLead, below
+}
+
+func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Trail) {
+	at := place{t.Term, t.From}
+	s, news := f.findSearch(at), false
+	// A node that gets the packet during a round stays in it, as an origin often does.
+	if s == nil || s.round != t.Round {
+		if t.Stage != asking || t.From > stretch.Limit {
+			return
+		}
+		switch own, _ := f.ownLead(at); {
+		case own.covers(at.n):
+			f.tellTrail(port, &search{at: at, round: t.Round}, holding, own)
+			return
+		case s == nil || t.Round > s.round:
+			s, news = f.join(now, at, t.Round, port), true
+		case s.over || now >= s.spentAt():
+			f.originate(now, at) // the asker missed the last round, which is old or has lost its origin
+			return
+		default:
+			return
+		}
+	}
+	s.below, s.post = max(s.below, min(t.Below, at.n)), s.post || t.Post
+	if t.Stage != looking && s.awaited>>port&1 != 0 {
+		s.awaited &^= 1 << port
+		news = news || s.awaited == 0
+	}
+	if t.Stage == holding {
+		s.holders |= 1 << port
+	}
+	// What an origin hears after the end may lead back through itself.
+	told := lead{t.Start, t.End, max(t.Start, at.n), t.Cost, t.Width}
+	if told.first < told.end && told.before(s.leads[port]) && (!s.origin || !s.over) {
+		if s.leads[port] = told; told.before(s.best) {
+			s.best, s.via, news = told, port, news || !s.origin
+		}
+		f.Review()
+	}
+	if t.Stage == over && !s.over {
+		f.finish(now, s)
+	} else if news {
+		f.spread(now, s)
+	}
+}
+
+func (f *Fetcher) finish(now time.Duration, s *search) {
+	s.over, s.since = true, now
+	f.recheck(now, s)
+	f.Review()
+	f.spread(now, s)
+}
+
+// spread tells each neighbour where this node stands, unless that would be no news to it.
+func (f *Fetcher) spread(now time.Duration, s *search) {
+	if s.origin && s.awaited == 0 && !s.over {
+		f.finish(now, s)
+		return
+	}
+	for _, port := range f.ports {
+		stage, told := uint8(asking), s.best
+		switch {
+		case s.holders>>port&1 != 0:
+			continue
+		case s.over:
+			stage = over
+		case port == s.parent && s.awaited == 0:
+			stage = answered
+		case port == s.parent:
+			stage = looking
+		}
+		// An origin hides its lead, so that each of its neighbours finds a way of its own and all can
+		// supply it at once. At the end it shows the way to those who found none.
+		if s.origin && (!s.over || s.leads[port].first <= told.first) {
+			told = noLead
+		}
+		f.tellTrail(port, s, stage, told)
+	}
+}
+
+func (f *Fetcher) tellTrail(port control.Port, s *search, stage uint8, l lead) {
+	if s.via != nobody && stage != holding {
+		l.width = uint16(min(float64(l.width), f.LinkRate(s.via)))
+	}
+	f.tell(port, s.at, message.Encode(message.Trail{
+		Term: s.at.term, From: s.at.n, Round: s.round, Stage: stage, Below: s.below, Post: s.post,
+		Start: l.start, End: l.end, Width: l.width, Cost: uint32(min(float64(l.cost)+f.linkCost(port), math.MaxUint32)),
+	}, nil), control.Soon)
+}
+
+// linkCost grows with the time that one more block would take to leave by a link. Being its square, it
+// makes the cheapest way nearly the widest, and leads each search round the links that are already full.
+func (f *Fetcher) linkCost(port control.Port) float64 {
+	wait := float64(f.outbox.Waiting(port)+packet.BlockSize) / f.LinkRate(port) / (packet.BlockSize / usualRate)
+	return 1 + 4*wait*wait
+}
+
+// LinkRate is the frames a second that a link carries, or the same for all if the outbox cannot tell.
+func (f *Fetcher) LinkRate(port control.Port) float64 {
+	if metered, ok := f.outbox.(control.Metered); ok {
+		return max(metered.Goodput(port), 1)
+	}
+	return usualRate
+}

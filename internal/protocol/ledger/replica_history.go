@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/backlog"
+	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// history is the node's dealings with what lies behind the live run.
+type history struct {
+	backlog *backlog.Backlog
+	fetcher *fetch.Fetcher
+	shedding
+	leaps
+	revision uint64 // the log's, when its room was last thought of
+}
+
+func (l *replica) openHistory(now time.Duration, quota int64) {
+	h := &l.history
+	h.shedding = shedding{plan: l.newKeeper(), quota: quota, shedAt: now + shedGap}
+	h.fetcher = fetch.New(l.me.ID, historyHost{l}, l.outbox, l.capacity)
+	h.backlog = backlog.New(l.log, historyHost{l}, h.fetcher, l.outbox)
+	l.reviewRoom() // before anything takes the trimmed part for unwanted
+}
+
+// frontier is the first packet that the live run lacks.
+func (l *replica) frontier() uint64 { return l.history.backlog.Frontier() }
+
+// Floor is the first packet of the live run. Packet may return nil for any before it.
+func (l *replica) Floor() uint64 { return l.history.backlog.Floor() }
+
+// synced is how far the live run is durable. What a full disk has dropped beyond Passed is no gap to step over.
+func (l *replica) synced() uint64 { return l.log.Unsynced(min(l.Floor(), l.history.backlog.Passed())) }
+
+// Backlog is the history before Missing(0) that the post is to slow for.
+type Backlog struct {
+	// Awaited counts the packets that a waiting reader lacks and a node in reach may hold. While there are
+	// any, Oldest is the one that the reader stands at.
+	Awaited, Oldest uint64
+	// Fetched counts all the packets that have come other than by the scheduler.
+	Fetched uint64
+}
+
+// Backlog takes no time, so it may be asked at every step.
+func (l *replica) Backlog() Backlog {
+	awaited, oldest := l.history.backlog.Awaited()
+	return Backlog{awaited, oldest, l.history.fetcher.Fetched()}
+}
+
+// followHistory brings the live run up to date with the log and the mark.
+func (l *replica) followHistory(now time.Duration) {
+	h := &l.history
+	if revision := l.log.Revision(); revision != h.revision {
+		h.revision = revision
+		l.noteGrowth(now, 0)
+	}
+	if l.above.role() == leader {
+		h.backlog.Pass(l.term.First)
+	}
+	h.backlog.Update(now)
+}
+
+func (l *replica) historyDeadline() time.Duration {
+	h := &l.history
+	return min(h.backlog.Deadline(), h.fetcher.Deadline(), h.shedAt)
+}
+
+func (l *replica) wakeHistory(now time.Duration) {
+	h := &l.history
+	if l.historyDeadline() > now {
+		return
+	}
+	l.deliver(now)
+	l.above.vouch(now)
+	if h.shedAt <= now {
+		l.shed(now)
+	}
+	if h.fetcher.Deadline() <= now {
+		h.fetcher.Wake(now)
+	}
+}
+
+func (l *replica) greetHistory(now time.Duration, n *neighbour) {
+	h := &l.history
+	h.joinedAt = now
+	h.backlog.Joined(n.port)
+	h.fetcher.Joined(n.port)
+}
+
+func (l *replica) heardHistory(now time.Duration, from *neighbour, raw []byte) {
+	h := &l.history
+	if floor, _, ok := message.Decode[message.Floor](raw); ok {
+		h.backlog.Heard(from.port, floor)
+		l.followHistory(now)
+	} else {
+		h.fetcher.Heard(now, from.port, raw)
+	}
+}
+
+// historyHost is the replica as a backlog.Node and a fetch.Node. The backlog has the node's own history
+// fetched, and a post's rescuer that of any other term.
+type historyHost struct{ l *replica }
+
+func (h historyHost) Marked() uint64 { return h.l.mark.packets }
+
+func (h historyHost) Share() []uint32 { return h.l.history.plan.Share() }
+
+func (h historyHost) Verified(term TermID, start uint64, block [][]byte) [][]byte {
+	return h.l.verified(term, start, block)
+}
+
+func (h historyHost) Posting() bool { return h.l.above.role() != follower }
+
+func (h historyHost) Moved() {
+	h.l.intake.reset()
+	h.l.intake.revision++
+}
+
+func (h historyHost) Leads(term TermID) bool {
+	return h.l.above.role() == leader && term == h.l.term.Term
+}
+
+// shared is how many of the first packets of a term's history the log may hold and send.
+func (h historyHost) shared(term TermID) uint64 {
+	return h.l.reachIn(h.l.term, term, h.l.above.sendable())
+}
+
+func (h historyHost) Held(term TermID) stretch.Set {
+	held := slices.DeleteFunc(h.l.shelf.Standing(), func(s stretch.Stretch) bool { return s.Branch != term })
+	shared := h.shared(term)
+	for from, to := range h.l.log.Runs {
+		if from < shared {
+			held = append(held, stretch.Stretch{Branch: term, From: from, To: min(to, shared)})
+		}
+	}
+	return stretch.Join(held)
+}
+
+func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
+	if n < h.shared(term) && h.l.log.Has(n) {
+		return h.l.log.Read(n, into)
+	}
+	if raw := h.l.shelf.Packet(term, n); raw != nil {
+		return append(into, raw...)
+	}
+	return nil
+}
+
+func (h historyHost) Wants(yield func(fetch.Want) bool) {
+	if rescuer := h.l.above.rescuer(); rescuer != nil {
+		for want := range rescuer.Wants {
+			if !yield(want) {
+				return
+			}
+		}
+	}
+	h.l.history.backlog.Wants(yield)
+}
+
+func (h historyHost) Keeps(term TermID, start uint64) bool {
+	b := h.l.history.backlog
+	return term == h.l.term.ID() && start+packet.BlockSize <= b.Passed() && h.l.log.Err() == nil && b.Keeps(start)
+}
+
+func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *fetch.Block) fetch.Verdict {
+	l := h.l
+	if term != l.term.ID() {
+		if rescuer := l.above.rescuer(); rescuer != nil {
+			rescuer.Take(term, start, block)
+		}
+		return fetch.Taken
+	}
+	verdict, logged := l.history.backlog.Take(now, start, block)
+	if verdict == fetch.Forged {
+		l.intake.forged++
+	}
+	l.noteGrowth(now, logged)
+	l.progressed(now)
+	return verdict
+}
