@@ -64,7 +64,7 @@ func (l *Ledger) brokenAsPost() string {
 		return "a packet is numbered, signed, released and recorded, in that order"
 	case l.log.End() > p.digest.Next():
 		return "a post's log has nothing beyond what it signed"
-	case p.recovered < 0 || p.recovered > len(p.waiting):
+	case p.recovered < 0 || p.recovered > p.waiting:
 		return "recovered updates are counted as they wait"
 	}
 	return ""

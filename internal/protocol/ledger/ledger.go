@@ -14,6 +14,7 @@
 //
 //	offers_order.go        the post checks it for a repeat, and for its publisher's order
 //	offers_desk.go         it waits for admission
+//	offers_room.go         its publisher's turn comes
 //	offers_pack.go         it gets its number and a place in a packet
 //	acceptance_press.go    the post signs and syncs it, and only then lets it travel
 //	replica_intake.go      every other node verifies and stores it
@@ -153,7 +154,7 @@ func (l *Ledger) reviewPost(now time.Duration) {
 	l.adjustReach(now)
 	p.reviewBy(p.rescuer.Review(now))
 	l.expireOffers(now)
-	if p.blocked || p.reach > 1 || p.confirmed != p.head || len(p.waiting) > 0 {
+	if p.blocked || p.reach > 1 || p.confirmed != p.head || p.waiting > 0 {
 		p.reviewBy(now + reviewGap)
 	}
 }

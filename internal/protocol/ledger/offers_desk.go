@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/assume"
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 )
 
@@ -20,12 +21,13 @@ type offers struct {
 }
 
 const (
-	// The waiting room holds roomTime of the pace, from leastRoom to mostRoom packets. An update of any
-	// size may enter while it is not full. Answers come a block at a time where packets travel as
-	// mixtures, and a smaller room runs empty between them.
+	// Publishers share a waiting room of roomTime of the pace, from leastRoom to mostRoom packets. Answers
+	// come a block at a time where packets travel as mixtures, and a smaller room runs empty between them.
 	roomTime            = 1200 * time.Millisecond
 	leastRoom, mostRoom = 16, 8192
-	initialPace         = assume.Stream
+	// mostWaitingBytes bounds its memory, however many publishers there are. Urgent updates have as much again.
+	mostWaitingBytes = 64 << 20
+	initialPace      = assume.Stream
 	// maxWait is how long an offer may wait for admission, and maxConfirm for a post that is stuck to confirm it.
 	maxWait    = 3 * time.Second
 	maxConfirm = 10 * time.Second
@@ -38,11 +40,7 @@ const (
 
 // desk is where offers wait: for admission, and then for their receipts.
 type desk struct {
-	waiting      []*ticket // for admission, in order
-	waitingBytes int
-	recovered    int // of waiting
-	// byName has the tickets of waiting. All but one under a name are recovered, and all differ in content.
-	byName   map[name][]*ticket
+	waitingRoom
 	taken    []*ticket // numbered and not yet accepted, by number
 	packedAt time.Duration
 	pace     float64
@@ -59,19 +57,29 @@ type name struct {
 func (l *offers) newDesk() desk {
 	l.index().extend(l.term.First)
 	l.indexer.saveAt = 0
-	return desk{pace: initialPace, byName: map[name][]*ticket{}}
+	return desk{pace: initialPace, waitingRoom: waitingRoom{byOwner: map[owner]*queue{}, byName: map[name][]*ticket{}}}
 }
 
 // Waiting counts the offers that wait for admission, and gives the time of the first.
 func (l *offers) Waiting() (count int, since time.Duration) {
-	if l.post == nil || len(l.post.waiting) == 0 {
+	if l.post == nil {
 		return 0, 0
 	}
-	return len(l.post.waiting), l.post.waiting[0].offeredAt
+	since = control.Never
+	for _, q := range l.post.queues {
+		since = min(since, q.tickets[0].offeredAt)
+	}
+	return l.post.waiting, since
 }
 
 // tickets lists every offer that is still to be answered.
-func (d *desk) tickets() []*ticket { return slices.Concat(d.taken, d.waiting) }
+func (d *desk) tickets() []*ticket {
+	all := slices.Clone(d.taken)
+	for _, q := range d.queues {
+		all = append(all, q.tickets...)
+	}
+	return all
+}
 
 // ticket is an offer in the post's hands.
 type ticket struct {
@@ -79,6 +87,7 @@ type ticket struct {
 	done               func(time.Duration, Outcome)
 	offeredAt, takenAt time.Duration
 	seq                uint64
+	queue              *queue // while it waits
 	pieces             uint64 // packets that hold part of it already
 	packed             int    // bytes of Body that are in those
 	awaited            bool   // its publisher does nothing until it is answered
@@ -86,9 +95,6 @@ type ticket struct {
 }
 
 func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
-
-// weight is roughly the share of a packet, in bytes of its capacity, that a ticket will take.
-func (l *offers) weight(t *ticket) int { return max(len(t.Body)-t.packed, 1+l.capacity/32) }
 
 func (d *desk) room() int { return min(max(leastRoom, int(d.pace*roomTime.Seconds())), mostRoom) }
 
@@ -115,38 +121,13 @@ func (l *offers) Offer(now time.Duration, offer Offer) {
 	case l.joinEarlier(now, t), l.refuseOutOfOrder(now, t):
 	case l.obstacle(now) != "":
 		l.turnAway(now, t, Outcome{Verdict: Refused, Reason: l.obstacle(now), RetryAfter: slowRetry})
-	case p.waitingBytes >= p.room()*l.capacity:
+	case !l.hasRoom(t) || p.couldPass(t):
 		l.turnAway(now, t, p.busy(meshIsFull))
 	default:
 		l.repaid(now, t)
 		p.blocked = false
 		l.enqueue(now, t)
 		l.topUp(now)
-	}
-}
-
-func (l *offers) enqueue(now time.Duration, t *ticket) {
-	p := l.post
-	p.waiting = append(p.waiting, t)
-	p.waitingBytes += l.weight(t)
-	p.byName[t.name()] = append(p.byName[t.name()], t)
-	if t.Recovered {
-		p.recovered++
-	}
-	p.reviewBy(now + reviewGap)
-}
-
-// unqueue does the sums for a ticket that has left the waiting room.
-func (l *offers) unqueue(t *ticket) {
-	p := l.post
-	p.waitingBytes -= l.weight(t)
-	if twins := p.byName[t.name()]; len(twins) > 1 {
-		p.byName[t.name()] = slices.DeleteFunc(twins, func(twin *ticket) bool { return twin == t })
-	} else {
-		delete(p.byName, t.name())
-	}
-	if t.Recovered {
-		p.recovered--
 	}
 }
 
@@ -158,21 +139,22 @@ func (l *offers) accept(now time.Duration, t *ticket) {
 func (l *offers) expireOffers(now time.Duration) {
 	p := l.post
 	// Once begun, an update is finished, and a recovered one has nobody to offer it again.
-	stays := func(t *ticket) bool { return t.Recovered || t.pieces > 0 }
+	stays := func(t *ticket) bool { return t.Recovered || t.packed > 0 }
 	var refused, unknown []*ticket
-	if at := slices.IndexFunc(p.waiting, func(t *ticket) bool { return !stays(t) }); at >= 0 && now-p.waiting[at].offeredAt > maxWait {
-		// All go together, or a later update could pass an earlier one.
-		p.waiting, refused = partition(p.waiting, stays)
-		for _, t := range refused {
-			l.unqueue(t)
+	for _, q := range p.queues {
+		if at := slices.IndexFunc(q.tickets, func(t *ticket) bool { return !stays(t) }); at >= 0 && now-q.tickets[at].offeredAt > maxWait {
+			refused = append(refused, q.tickets[at:]...) // all together, or a later update could pass an earlier one
 		}
+	}
+	for _, t := range slices.Backward(refused) {
+		l.unqueue(t)
 	}
 	if p.stalledFor(now) > maxConfirm {
 		p.taken, unknown = partition(p.taken, func(t *ticket) bool { return now-t.takenAt < maxWait })
 	}
 	if p.stalledFor(now) > maxConfirm || now-p.packedAt > maxConfirm {
 		// Those that stay keep their places, but nobody is left waiting on them.
-		for _, t := range p.waiting {
+		for _, t := range p.tickets()[len(p.taken):] {
 			if stays(t) && now-t.offeredAt > maxWait {
 				unknown = append(unknown, new(*t))
 				t.done = ignoreOutcome

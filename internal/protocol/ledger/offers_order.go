@@ -155,15 +155,16 @@ func (l *offers) offerRecovered(now time.Duration, record packet.Record) rescue.
 	// A publisher that is retrying its way up to this update brings it itself, in order and as a new one.
 	owed, told := l.turnedAway[record.Publisher]
 	retrying := told && owed.counter <= record.Counter && now-owed.at < maxWait
+	t := &ticket{Record: record, done: ignoreOutcome, offeredAt: now}
 	switch _, s := l.findUpdate(now, record); {
 	case s == present:
 		return rescue.Taken
 	case s == unreadable && !l.holesAreFinal():
 		return rescue.InHole
-	case s == unindexed || retrying && p.awaitsRetry(now):
+	case s == unindexed || p.couldPass(t) || retrying && p.awaitsRetry(now):
 		return rescue.Busy
 	}
-	l.enqueue(now, &ticket{Record: record, done: ignoreOutcome, offeredAt: now})
+	l.enqueue(now, t)
 	return rescue.Taken
 }
 

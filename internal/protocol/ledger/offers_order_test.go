@@ -37,7 +37,7 @@ func TestARetryOfARecoveredUpdateThatCannotBeNumberedIsAnswered(t *testing.T) {
 	m.await("a recovered update", time.Minute, func() bool { return m.status(5).Waiting > 0 })
 	m.partition(5)
 	m.pace = 4
-	first := m.nodes[5].ledger.post.waiting[0]
+	first := m.nodes[5].ledger.next()
 	if outcome := m.offer(5, first.Publisher[0], first.Counter, first.Body); outcome.Verdict != Unknown {
 		t.Fatalf("%+v", outcome)
 	}

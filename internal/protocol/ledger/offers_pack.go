@@ -8,7 +8,7 @@ import (
 
 // Wanted is roughly how many packets the waiting offers would fill; 0 unless this is a post that may number.
 func (l *offers) Wanted() int {
-	if l.post == nil || l.post.blocked || len(l.post.waiting) == 0 {
+	if l.post == nil || l.post.blocked || l.post.waiting == 0 {
 		return 0
 	}
 	return max(1, (l.post.waitingBytes+l.capacity-1)/l.capacity)
@@ -33,7 +33,7 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 		p.movedAt = now
 	}
 	made := 0
-	for packets = min(packets, l.log.Room()-len(p.unsigned)); made < packets && len(p.waiting) > 0; made++ {
+	for packets = min(packets, l.log.Room()-len(p.unsigned)); made < packets && p.waiting > 0; made++ {
 		l.pack(now)
 	}
 	l.flush(now)
@@ -43,7 +43,7 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 // pack makes one packet from the front of the waiting room.
 func (l *offers) pack(now time.Duration) {
 	p := l.post
-	p.last = packet.Start(l.capacity, l.term.Term, p.head.updates, p.waiting[0].pieces)
+	p.last = packet.Start(l.capacity, l.term.Term, p.head.updates, l.next().pieces)
 	p.unsigned = append(p.unsigned, nil)
 	p.head.packets, p.packedAt = p.head.packets+1, now
 	l.fill(now)
@@ -51,7 +51,7 @@ func (l *offers) pack(now time.Duration) {
 
 // topUp lets a lone offer into the last packet, which admission has paid for, while that waits for its batch.
 func (l *offers) topUp(now time.Duration) {
-	if p := l.post; len(p.waiting) == 1 && len(p.unsigned) > 0 {
+	if p := l.post; p.waiting == 1 && len(p.unsigned) > 0 {
 		l.fill(now)
 		l.flush(now)
 	}
@@ -60,8 +60,7 @@ func (l *offers) topUp(now time.Duration) {
 // fill moves as much of the waiting room as fits into the last packet.
 func (l *offers) fill(now time.Duration) {
 	p := l.post
-	for len(p.waiting) > 0 {
-		t := p.waiting[0]
+	for t := l.next(); t != nil; t = l.next() {
 		if t.pieces == 0 {
 			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
 		}
@@ -69,24 +68,22 @@ func (l *offers) fill(now time.Duration) {
 		rest.Body = t.Body[t.packed:]
 		taken, whole := p.last.Add(rest)
 		if whole {
-			l.number()
+			l.took(t, taken)
+			l.number(t)
 			continue
 		}
 		if taken > 0 {
-			p.waitingBytes -= l.weight(t)
-			t.packed, t.pieces = t.packed+taken, t.pieces+1
-			p.waitingBytes += l.weight(t)
+			l.took(t, taken)
+			t.pieces++
 		}
 		break
 	}
 	p.unsigned[len(p.unsigned)-1] = p.last.Bytes()
 }
 
-// number gives the next number to the first waiting update.
-func (l *offers) number() {
+// number gives the next number to an update whose last byte is packed.
+func (l *offers) number(t *ticket) {
 	p := l.post
-	t := p.waiting[0]
-	p.waiting[0], p.waiting = nil, p.waiting[1:]
 	l.unqueue(t)
 	p.head.updates++
 	t.seq, t.Body = p.head.updates, nil

@@ -61,12 +61,13 @@ func (l *offers) rescuer() *rescue.Rescuer {
 func (h rescueHost) Load() rescue.Load {
 	p := h.l.post
 	return rescue.Load{
-		Blocked: p.blocked, Pace: p.pace, Waiting: float64(p.waitingBytes) / float64(h.l.capacity), Room: p.room(), Recovered: p.recovered,
+		Blocked: p.blocked, Pace: p.pace, Waiting: float64(p.bytesOf(owner{rescue: true})) / float64(h.l.packetHolds()), Room: p.room(), Recovered: p.recovered,
 		Head: p.head.packets, Confirmed: p.confirmed.packets,
 	}
 }
 
-func (h rescueHost) Recover(now time.Duration, record packet.Record) rescue.Fate {
+func (h rescueHost) Recover(now time.Duration, record packet.Record, share float64) rescue.Fate {
+	h.l.post.rescueShare = share
 	return h.l.offerRecovered(now, record)
 }
 

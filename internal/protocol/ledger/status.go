@@ -90,7 +90,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	}
 	if p := l.post; p != nil {
 		s.Role, s.State, s.Reason = RolePost, StateAccepting, l.obstacle(now)
-		s.Accepted, s.Witnesses, s.Waiting = p.confirmed.updates, l.witnesses(), len(p.waiting)
+		s.Accepted, s.Witnesses, s.Waiting = p.confirmed.updates, l.witnesses(), p.waiting
 		s.Unanswered = l.roster.find(p.passedOver)
 		if s.Reason != "" {
 			s.State = StateRefusing

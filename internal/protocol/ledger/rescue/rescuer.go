@@ -33,7 +33,8 @@ const (
 // Post is the node in the term that it leads.
 type Post interface {
 	Load() Load
-	Recover(now time.Duration, record packet.Record) Fate
+	// Recover queues an update. Against busy publishers, those so queued get that share of the pace.
+	Recover(now time.Duration, record packet.Record, share float64) Fate
 	Sign(fields message.Fields) []byte
 }
 
@@ -53,8 +54,8 @@ const (
 type Load struct {
 	Blocked bool // it takes no updates just now
 	Pace    float64
-	// Waiting is the packets' worth of updates in its waiting room, which is full at Room.
-	// Recovered counts the recovered updates there.
+	// Waiting is the packets' worth of recovered updates in its waiting room, which is full at Room.
+	// Recovered counts them.
 	Waiting         float64
 	Room, Recovered int
 	// Head counts the packets that it has made, and Confirmed those that are accepted.
@@ -184,20 +185,17 @@ func (rs *Rescuer) advance(now time.Duration, r *rescue, reach uint64) {
 	r.movedAt = now
 }
 
-// queueReady reports whether all of a rescue's ready updates have gone to the waiting room. Where publishers
-// keep that full, its share of the room is its share of the pace.
+// queueReady reports whether all of a rescue's ready updates have gone to the waiting room.
 func (rs *Rescuer) queueReady(now time.Duration, r *rescue, reach uint64) bool {
 	for ; len(r.ready) > 0; r.ready = r.ready[1:] {
 		load, share := rs.post.Load(), leastShare
 		if needed := float64(reach-r.To) / load.Pace / (r.dueAt - now).Seconds(); needed > leastShare && needed <= 1 {
 			share = mostShare
 		}
-		own := share * float64(load.Room)
-		crowded := min(load.Waiting, float64(load.Recovered)) >= own || load.Waiting >= float64(load.Room)+own
-		if crowded && load.Recovered > 0 {
+		if load.Waiting >= share*float64(load.Room) {
 			return false
 		}
-		switch rs.post.Recover(now, r.ready[0]) {
+		switch rs.post.Recover(now, r.ready[0], share) {
 		case Busy:
 			return false
 		case InHole:

@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// crowded is a site whose post makes 200 packets a second, for publishers that keep it busy.
+func crowded(t *testing.T) *mesh {
+	m := running(t, triangle)
+	m.pace = 1
+	return m
+}
+
+// flood has a publisher offer updates of one size without end.
+func (m *mesh) flood(name byte, size int) *publisher {
+	p := m.publisher(name)
+	p.size, p.total, p.window = func(uint64) int { return size }, math.MaxUint32, 1000
+	return p
+}
+
+func noise(size int) []byte {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(body)
+	return body
+}
+
+// overtakes returns how many packets the post made from an offer until it had its number.
+func (m *mesh) overtakes(offer Offer) uint64 {
+	m.t.Helper()
+	p, outcome := m.nodes[0].ledger.post, new(Outcome)
+	before := p.head.packets
+	offer.Done = func(_ time.Duration, o Outcome) { *outcome = o }
+	m.nodes[0].ledger.Offer(m.now, offer)
+	m.await("a number", time.Minute, func() bool { return p.byName[name{offer.Publisher, offer.Counter}] == nil })
+	made := p.head.packets - before
+	if m.await("an answer", time.Minute, func() bool { return *outcome != Outcome{} }); outcome.Verdict != Accepted {
+		m.t.Fatalf("%+v", outcome)
+	}
+	return made
+}
+
+func TestAnUrgentUpdatePassesAFullRoom(t *testing.T) {
+	m := crowded(t)
+	for name := range byte(30) {
+		m.flood('a'+name, testCapacity)
+	}
+	m.run(5 * time.Second)
+	for counter := range uint64(20) {
+		if made := m.overtakes(Offer{Publisher: PublisherID{'U'}, Counter: counter + 1, Body: noise(40), Urgent: true}); made > 3 {
+			t.Fatalf("order %d waited for %d packets", counter+1, made)
+		}
+	}
+}
+
+func TestAnUrgentUpdateKeepsItsPublishersOrder(t *testing.T) {
+	m := crowded(t)
+	m.flood('a', testCapacity)
+	m.run(time.Second)
+	m.halted = true
+	first := m.send(0, PublisherID{'U'}, 1, "routine")
+	second := new(Outcome)
+	m.nodes[0].ledger.Offer(m.now, Offer{Publisher: PublisherID{'U'}, Counter: 2, Body: []byte("order"), Urgent: true, Done: func(_ time.Duration, o Outcome) { *second = o }})
+	before := m.nodes[0].ledger.post.head.updates
+	m.halted = false
+	if m.run(time.Second); first.Cursor.Seq > before+2 || second.Cursor.Seq != first.Cursor.Seq+1 {
+		t.Errorf("after update %d came %+v and %+v", before, first, second)
+	}
+}
+
+func TestAQuietPublisherWaitsForTurnsAndNotForTheRoom(t *testing.T) {
+	m := crowded(t)
+	m.flood('a', testCapacity)
+	m.flood('b', testCapacity/4)
+	m.run(5 * time.Second)
+	for counter := range uint64(20) {
+		// The two busy ones have the rest of this round, and the next.
+		if made := m.overtakes(Offer{Publisher: PublisherID{'q'}, Counter: counter + 1, Body: noise(20)}); made > 2*2*(turnPackets+2) {
+			t.Fatalf("reading %d waited for %d packets", counter+1, made)
+		}
+	}
+}
+
+func TestBusyPublishersGetEqualBytesEachInItsOwnOrder(t *testing.T) {
+	m := crowded(t)
+	sizes := []int{10, 40, testCapacity, 3 * testCapacity, 20 * testCapacity}
+	var publishers []*publisher
+	for i, size := range sizes {
+		publishers = append(publishers, m.flood('a'+byte(i), size))
+	}
+	m.run(20 * time.Second)
+	due := float64(len(publishers[2].accepted) * sizes[2])
+	for i, p := range publishers {
+		if got := float64(len(p.accepted) * sizes[i]); got < 0.9*due || got > 1.1*due || got < 400*testCapacity {
+			t.Errorf("updates of %d bytes got %.0f bytes, and those of %d got %.0f", sizes[i], got, sizes[2], due)
+		}
+		for counter := uint64(2); counter <= uint64(len(p.accepted)); counter++ {
+			if p.accepted[counter].Seq <= p.accepted[counter-1].Seq {
+				t.Fatalf("update %d of %d bytes passed the one before it", counter, sizes[i])
+			}
+		}
+	}
+}
+
+func TestAFloodOfNewPublishersDoesNotStopAnOldOne(t *testing.T) {
+	m := crowded(t)
+	old := m.flood('a', testCapacity)
+	m.run(time.Second)
+	before := len(old.accepted)
+	for i := range 1000 {
+		m.send(0, keyNumber(i), 1, string(noise(testCapacity)))
+		m.run(hop)
+	}
+	if got := len(old.accepted) - before; got < 20 {
+		t.Errorf("it got %d updates through", got)
+	}
+}
