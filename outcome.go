@@ -35,6 +35,11 @@ type Outcome struct {
 	RetryAfter time.Duration
 	// Untaken says that this attempt delivers nothing, and is Unknown only because an earlier one may have.
 	Untaken bool
+	// Repeat says that an earlier attempt brought the accepted update.
+	Repeat bool
+	// Unreadable, if above 0, counts the publisher's updates from this one on whose places were taken
+	// before, in a part of the log that no node in reach has. The post cannot compare them, and takes none.
+	Unreadable uint64
 }
 
 // Publisher is one sender's place in its own ordered series of updates. The post accepts each

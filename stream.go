@@ -28,6 +28,9 @@ type Stream struct {
 	Waited func() time.Duration
 	// Report, if set, hears how every attempt ended. Acceptances come in order, once each.
 	Report func(Attempt)
+	// PassOver, if set, has the stream go on past Outcome.Unreadable updates, and hears of each. Otherwise
+	// it waits for them to be mended.
+	PassOver func(counter uint64)
 	// Flush, if set, is called after each run of reports.
 	Flush func()
 }
@@ -80,6 +83,9 @@ func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 		setback = r.reportAll(setback)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if r.passOver(setback.Unreadable) {
+			continue
 		}
 		wait := setback.RetryAfter
 		if s.Patience != 0 {
@@ -186,6 +192,21 @@ func (r *streamRun) settle(outcomes []Outcome) (setback Outcome, failed bool) {
 		r.stuckSince, r.takenAt = now, r.takenAt[1:]
 	}
 	return Outcome{}, false
+}
+
+// passOver gives up so many of the first updates, if it may, and reports whether there were any.
+func (r *streamRun) passOver(count uint64) bool {
+	if count = min(count, uint64(r.window.Len())); r.PassOver == nil || count == 0 {
+		return false
+	}
+	defer r.flush()
+	r.window.Send(0)
+	for range count {
+		r.PassOver(r.window.Accept().Counter)
+	}
+	r.window.Fail(false)
+	r.stuckSince, r.takenAt = time.Now(), r.takenAt[count:]
+	return true
 }
 
 // reportAll gives a setback to every unanswered update, and returns it as the first one got it.

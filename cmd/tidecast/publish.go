@@ -86,24 +86,37 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	var trouble string
+	var passed uint64    // updates that the post could not compare
+	var unconfirmed bool // no repeat has since shown that this is the same input
 	err = node.Publish(ctx, tidecast.Stream{
 		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent}, Bodies: bodies, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)
+				unconfirmed = unconfirmed && !a.Repeat
 				_, _ = out.Write(append(strconv.AppendUint(out.AvailableBuffer(), a.Cursor.Seq, 10), '\n')) // the last Flush reports it
 				return
 			}
 			if a.Verdict == tidecast.Unknown {
 				p.doubt.Store(true)
 			}
-			if a.RetryAfter > 0 && a.Reason != trouble && ctx.Err() == nil {
+			if a.RetryAfter > 0 && a.Unreadable == 0 && a.Reason != trouble && ctx.Err() == nil {
 				trouble = a.Reason
 				notice(cmd, "%s; retrying", trouble)
 			}
 		},
+		PassOver: func(uint64) {
+			passed, unconfirmed = passed+1, true
+			_, _ = out.WriteString("0\n")
+		},
 		Flush: func() { _ = out.Flush() },
 	})
+	if passed > 0 {
+		notice(cmd, "%d updates have the number 0: this key's earlier run took their places, in a part of the log that no node in reach has. They were not published again", passed)
+	}
+	if err == nil && unconfirmed {
+		err = errors.New("the post cannot tell whether the updates numbered 0 are those of the earlier run; if they are new, publish them under a new key")
+	}
 	if err != nil {
 		return err
 	}

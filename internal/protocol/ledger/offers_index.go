@@ -20,8 +20,6 @@ const (
 	// more than one part in saveShare of the disk's time.
 	postSaveGap, spareSaveGap = 2 * time.Second, 20 * time.Second
 	saveShare, mostSaveGap    = 50, 5 * time.Minute
-	// holeCounters is how many of a publisher's counters, before its first after a hole, may lie in the hole.
-	holeCounters = 4096
 )
 
 // indexer keeps the index of updates at a node that may become the post. The index must cover every
@@ -137,7 +135,7 @@ func (l *offers) indexUpTo(now time.Duration, packets uint64) bool {
 			x.dueAt = min(x.dueAt, now+l.indexPause())
 			return false
 		}
-		budget -= l.readGap(gap, n, budget)
+		budget -= l.readGap(now, gap, n, budget)
 	}
 }
 
@@ -159,7 +157,7 @@ func (l *offers) nextUnread() (gap int, n uint64, found bool) {
 }
 
 // readGap indexes up to limit packets of a gap from packet from, and returns how many it tried.
-func (l *offers) readGap(at int, from uint64, limit int) (tried int) {
+func (l *offers) readGap(now time.Duration, at int, from uint64, limit int) (tried int) {
 	x := &l.indexer
 	gap, n := x.covered.Gaps[at], from
 	for ; n < gap.To && tried < limit; n++ {
@@ -168,8 +166,12 @@ func (l *offers) readGap(at int, from uint64, limit int) (tried int) {
 		if !ok && !l.log.Has(n) {
 			break
 		}
-		if x.addPacket(n, p); n == from && n > gap.From {
-			x.suspectHole(n-1, p)
+		if x.addPacket(n, p); x.covered.Gaps[0].From == from {
+			continue
+		}
+		if err := x.noteBreaks(p); err != nil {
+			l.indexFailed(now, err)
+			return tried
 		}
 	}
 	if n > from {
@@ -180,18 +182,21 @@ func (l *offers) readGap(at int, from uint64, limit int) (tried int) {
 	return tried
 }
 
-// suspectHole points at a hole for the updates that come before those in the packet after it, so
-// that a retry of one is not taken for new.
-func (x *indexer) suspectHole(hole uint64, after packet.Packet) {
-	var last packet.Record
-	for _, r := range after.Ends() {
-		if r.Publisher != last.Publisher || r.Counter != last.Counter+1 {
-			for counter := r.Counter - min(r.Counter-1, holeCounters); counter < r.Counter; counter++ {
-				x.Add(r.Publisher, counter, hole/packet.BlockSize)
-			}
+// noteBreaks remembers each publisher whose updates go on in a packet beyond a hole, with the one before
+// unknown. All its earlier ones were taken, so a retry of one is not new.
+func (x *indexer) noteBreaks(p packet.Packet) error {
+	for _, r := range p.Ends() {
+		if r.Counter == 1 {
+			continue
 		}
-		last = r
+		var err error
+		if x.blocks, err = x.Blocks(r.Publisher, r.Counter-1, x.blocks[:0]); errors.Is(err, repeat.ErrLost) {
+			return err
+		} else if len(x.blocks) == 0 {
+			x.AddBroken(r.Publisher, r.Counter)
+		}
 	}
+	return nil
 }
 
 // saveIndex starts a save if one is due, and moves it on by one job.

@@ -27,7 +27,9 @@ const (
 // findUpdate looks for an update in the log, and returns the number of the one that it has found.
 // It is for nodes that may lead.
 func (l *offers) findUpdate(now time.Duration, r packet.Record) (seq uint64, s standing) {
-	return l.searchLog(now, r.Publisher, r.Counter, func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing {
+	// A stranded update can have come again only since its branch parted from this history.
+	since := l.reachIn(l.term, r.Origin.Term, l.log.End())
+	return l.searchLog(now, r.Publisher, r.Counter, since, func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing {
 		body, whole := found.Body, true
 		if seq == p.Before+1 && p.Back > 0 {
 			body, whole = l.assemble(n-p.Back, n)
@@ -46,14 +48,15 @@ func (l *offers) findUpdate(now time.Duration, r packet.Record) (seq uint64, s s
 
 // findCounter is findUpdate for any content.
 func (l *offers) findCounter(now time.Duration, publisher PublisherID, counter uint64) standing {
-	_, s := l.searchLog(now, publisher, counter, func(uint64, packet.Packet, uint64, packet.Record) standing { return present })
+	_, s := l.searchLog(now, publisher, counter, 0, func(uint64, packet.Packet, uint64, packet.Record) standing { return present })
 	return s
 }
 
 // judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
 type judge func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing
 
-func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter uint64, judge judge) (seq uint64, s standing) {
+// searchLog suspects the holes that it has never read only from packet since on.
+func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter, since uint64, judge judge) (seq uint64, s standing) {
 	written, end := l.log.End(), l.log.End()
 	if p := l.post; p != nil {
 		written, end = p.released, p.head.packets
@@ -62,12 +65,19 @@ func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter uin
 		return 0, unindexed
 	}
 	x := &l.indexer
+	var reached uint64
 	var err error
-	if x.blocks, err = x.Blocks(publisher, counter, x.blocks[:0]); err != nil {
+	x.blocks, err = x.Blocks(publisher, counter, x.blocks[:0])
+	if gaps := x.covered.Gaps; err == nil && len(gaps) > 0 && gaps[len(gaps)-1].To > since {
+		reached, err = x.BrokenAt(publisher)
+	}
+	if err != nil {
 		l.indexFailed(now, err)
 		return 0, unindexed
 	}
-	s = absent
+	if counter < reached {
+		s = unreadable
+	}
 	for _, block := range x.blocks {
 		// Retries come in order, so the search goes round the block from where the last one ended.
 		for i := range uint64(packet.BlockSize) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/rescue"
 )
 
@@ -17,6 +18,8 @@ const (
 	owedLife = 30 * time.Second
 	// maxTurnedAway bounds offers.turnedAway.
 	maxTurnedAway = 1 << 16
+	// maxUnreadable bounds the search behind one Outcome.Unreadable.
+	maxUnreadable = 4096
 	// retryPatience is how long recovered updates wait for their publisher to bring them itself.
 	retryPatience = 30 * time.Second
 
@@ -68,6 +71,7 @@ func (l *offers) refuseOutOfOrder(now time.Duration, t *ticket) bool {
 	case told && t.Counter > lowest:
 		l.turnAway(now, t, p.busy("an earlier update of this publisher has not been taken"))
 	case s == unreadable || l.term.Term.Count > 1:
+		l.indexer.AddBroken(t.Publisher, t.Counter)
 		return false // a hole may hold those before it, or a stranded branch may have accepted them
 	default:
 		reason := fmt.Sprintf("the post has no update %d of this publisher: check its name, and how many it has sent", before)
@@ -101,12 +105,28 @@ func (l *offers) joinEarlier(now time.Duration, t *ticket) bool {
 	case rival:
 		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, "which is waiting")})
 	case s == unreadable:
-		reason := "the part of the post's log that may hold this update is damaged, and not yet mended"
-		l.turnAway(now, t, Outcome{Verdict: Unknown, Untaken: true, Reason: reason, RetryAfter: time.Second})
+		l.answerInHole(now, t)
 	default:
 		return false
 	}
 	return true
+}
+
+// answerInHole takes nothing. Once no node in reach can mend the hole, it says how many updates the
+// publisher would have to pass over, so that those which follow are not held up for good.
+func (l *offers) answerInHole(now time.Duration, t *ticket) {
+	reason := "the part of the post's log that may hold this update is damaged, and not yet mended"
+	outcome := Outcome{Verdict: Unknown, Untaken: true, Reason: reason, RetryAfter: time.Second}
+	if l.history.courier.Awaited(0) != courier.None {
+		l.turnAway(now, t, outcome)
+		return
+	}
+	outcome.Unreadable = 1
+	for outcome.Unreadable < maxUnreadable && l.findCounter(now, t.Publisher, t.Counter+outcome.Unreadable) == unreadable {
+		outcome.Unreadable++
+	}
+	delete(l.turnedAway, t.Publisher)
+	t.done(now, outcome)
 }
 
 // awaitAcceptance answers a repeat of a numbered update when the first is answered.

@@ -73,6 +73,8 @@ type Outcome struct {
 	Repeat bool
 	// Untaken says that this offer took nothing, and is Unknown only because an earlier one may have.
 	Untaken bool
+	// Unreadable counts the counters, from this one on, that lie in a hole which no node in reach can mend.
+	Unreadable uint64
 }
 
 // Cursor names the last update that a reader has seen. The zero Cursor is before the first update.

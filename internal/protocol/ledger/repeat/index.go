@@ -10,6 +10,8 @@ package repeat
 import (
 	"encoding/binary"
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -24,6 +26,8 @@ const (
 	window = 256
 	// MaxFresh is how many entries gather in memory before they are due on disk.
 	MaxFresh = 1 << 15
+	// brokenCounter is one that no publisher reaches.
+	brokenCounter = math.MaxUint64
 	// maxCached bounds Index.cached.
 	maxCached = 256
 )
@@ -70,6 +74,17 @@ func (x *Index) Add(publisher packet.Publisher, counter, block uint64) {
 	}
 	x.fresh[key] = append(entries, entry{key, block, place, place})
 	x.freshCount++
+}
+
+// AddBroken notes that a publisher has reached a counter, though the update before is not known.
+func (x *Index) AddBroken(publisher packet.Publisher, counter uint64) {
+	x.Add(publisher, brokenCounter, min(counter, 1<<48-1)) // in the place of a block
+}
+
+// BrokenAt is the highest counter that AddBroken was given, or 0. Its errors are those of Blocks.
+func (x *Index) BrokenAt(publisher packet.Publisher) (uint64, error) {
+	counters, err := x.Blocks(publisher, brokenCounter, nil)
+	return slices.Max(append(counters, 0)), err
 }
 
 // Full reports that it is time to Save.
