@@ -29,7 +29,7 @@ type Case struct {
 }
 
 // All has every case.
-var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases)
+var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases, copyCases)
 
 // Setting is what a case needs from its caller.
 type Setting struct {

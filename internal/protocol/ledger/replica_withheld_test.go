@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// acceptApart has node 5 promoted out of the post's reach, and accept 100 updates over two terms.
+func (m *mesh) acceptApart() *publisher {
+	m.partition(3, 4, 5)
+	m.promote(5)
+	p := m.publisher('e')
+	p.post = 5
+	p.publish(60)
+	m.crash(5)
+	m.start(5)
+	p.publish(40)
+	m.run(3 * time.Second)
+	return p
+}
+
+func (m *mesh) expectWithheld(id int, want ...Withheld) {
+	m.t.Helper()
+	if got := m.nodes[id].ledger.Withheld(); !slices.Equal(got, want) {
+		m.t.Fatalf("node %d lists %v as withheld, not %v\n%s", id, got, want, m)
+	}
+}
+
+func (m *mesh) rule(at int, holder site.ID, publish bool) error {
+	defer m.nodes[at].step()
+	return m.nodes[at].ledger.Rule(m.now, holder, publish)
+}
+
+func TestWithheldUpdatesOfARevokedSpareAreShownAndPublishedOnTheOperatorsWord(t *testing.T) {
+	m, west := campsWithSpare(t)
+	east := m.acceptApart()
+	m.revokeAt(0, 5)
+	m.crash(5)
+	m.partition()
+	m.run(30 * time.Second)
+	m.powerLoss(3, 4)
+	m.start(3, 4)
+	m.settle(west)
+	m.expectWithheld(0, Withheld{5, 0})
+	m.expectWithheld(4, Withheld{5, 100})
+	if m.rule(4, 5, true) == nil || !errors.Is(m.rule(0, 3, true), ErrNothingWithheld) {
+		t.Error("a tablet has ruled, or the post has ruled on nothing")
+	}
+
+	must(t, m.rule(0, 5, false))
+	m.run(30 * time.Second)
+	m.expectWithheld(4)
+	m.settle(west)
+	must(t, m.rule(0, 5, true))
+	if recovered := m.settle(west, east); recovered != 100 {
+		t.Errorf("%d were recovered", recovered)
+	}
+}
+
+func TestWithheldUpdatesStaySoOnTheWordOfTheRevoked(t *testing.T) {
+	m, west := campsWithSpare(t)
+	m.acceptApart()
+	thief := m.nodes[5]
+	ruling := thief.ledger.notary.Sign(thief.identity.SignSecret, message.Ruling{Term: m.status(5).Term, Publish: true}, thief.identity.Post.Appointment)
+	m.nodes[4].ledger.Adopt(m.now, ruling)
+	m.revokeAt(0, 5)
+	m.crash(5)
+	m.partition()
+	m.run(time.Minute)
+	m.settle(west)
+	m.expectWithheld(4, Withheld{5, 100})
+}
+
+func TestWithheldUpdatesUnderTheSharedKeyReturnUnaskedWithTheirSpare(t *testing.T) {
+	m, shared := sharedKeyMesh(t)
+	authority, _ := testSite(t, len(m.nodes))
+	west := m.publisher('a')
+	west.publish(20)
+	m.settle(west)
+	east := m.acceptApart()
+	post := m.nodes[0].ledger
+	must(t, post.Appoint(m.now, authority.Appoint(m.nodes[0].identity.Member)))
+	must(t, post.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, LastTerm: post.LastTerm(shared)})))
+	west.publish(20)
+	m.partition()
+	m.run(10 * time.Second)
+	m.expectWithheld(0, Withheld{5, 0}) // anybody could have signed them
+
+	m.powerLoss(5)
+	m.start(5)
+	must(t, post.Appoint(m.now, authority.Appoint(m.nodes[5].identity.Member)))
+	if recovered := m.settle(west, east); recovered != 100 {
+		t.Errorf("%d were recovered", recovered)
+	}
+	m.expectWithheld(0)
+}
+
+// The post is lost, and the only mark of its last updates is the void term's.
+func TestAVoidTermsMarkCountsForWhatCameBeforeIt(t *testing.T) {
+	m, p := campsWithSpare(t)
+	m.crash(0)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	m.offer(5, 'x', 1, []byte("x from a thief"))
+	m.run(time.Second)
+	m.crash(5)
+	authority, _ := testSite(t, len(m.nodes))
+	must(t, m.nodes[1].ledger.Revoke(m.now, authority.Sign(site.Revocation{ID: 5, Key: m.nodes[5].identity.SignKey})))
+	m.run(5 * time.Second)
+	m.wipe(2)
+	m.nodes[2].reader = reader{}
+	m.start(2)
+	m.settle(p)
+}
+
+func TestAVoidTermsMarkCannotRunAheadOfThePost(t *testing.T) {
+	m, p := campsWithSpare(t)
+	thief, misled := m.nodes[5], m.nodes[4].ledger
+	m.partition(4, 5)
+	m.revokeAt(0, 5)
+	opening := message.Opening{Term: TermID{Count: 2 * tenureLength, Nonce: 1}, Parent: m.status(0).Term, Holder: 5, First: 1 << 30}
+	misled.Adopt(m.now, thief.ledger.notary.Sign(thief.identity.SignSecret, opening, thief.identity.Post.Appointment))
+	misled.Adopt(m.now, thief.ledger.notary.Sign(thief.identity.SignSecret, message.Mark{Term: opening.Term, Packets: 1 << 31}, nil))
+	m.crash(5)
+	m.partition()
+	p.publish(20)
+	m.settle(p)
+	for id := range 5 {
+		if m.status(id).Marked != 40 {
+			t.Fatalf("node %d has the wrong mark\n%s", id, m)
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package cases
+
+import (
+	"archive/zip"
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+var copyCases = []Case{
+	{"keepers-out-of-reach", keepersOutOfReach},
+	{"last-copy", lastCopy},
+	{"upgrade-while-split", upgradeWhileSplit},
+	{"republish", republish},
+	{"rerun-after-a-lost-segment", rerunAfterALostSegment},
+	{"wiped-witness", wipedWitness},
+	{"read-only-witness", readOnlyWitness},
+	{"damaged-lengths", damagedLengths},
+}
+
+// sharedKeySite is the keys of a site that the first release made. Tablet 3 is a spare.
+//
+//go:embed testdata/shared-key-site.zip
+var sharedKeySite []byte
+
+// ask reads a node's JSON answer.
+func (s *site) ask(i int, path string, into any) {
+	a := s.request(i, "GET", path, "", "")
+	check(a.err)
+	check(json.Unmarshal(a.body, into))
+}
+
+// keepersOutOfReach has three small tablets, which have room for one copy of the stream between them.
+func keepersOutOfReach(s *site) {
+	s.enrol(5, 4)
+	small := []int{1, 2, 3}
+	s.limit("60MB", small...)
+	s.start(s.all()...)
+	s.publish(post, series("early", 2*segment)...)
+	s.reaches(fmt.Sprint("early-", 2*segment), 4, 5)
+	s.sleep(5 * time.Second)
+	s.kill(4, 5)
+	s.publish(post, series("late", 3*segment-100)...)
+	s.await(patience, func() string {
+		var overview struct {
+			Scarce int `json:"scarce_packets"`
+		}
+		s.ask(post, "/v1/overview", &overview)
+		return unless(overview.Scarce > 0, "the post does not say that history is on fewer than three disks")
+	})
+	s.await(patience, func() string {
+		for n := range 3 {
+			kept := slices.ContainsFunc(small, func(i int) bool {
+				info, err := os.Stat(segmentOf(s.log(i), n*segment))
+				return err == nil && info.Size() > segment*slot
+			})
+			if !kept {
+				return fmt.Sprintf("no tablet in reach has segment %d", n)
+			}
+		}
+		return ""
+	})
+	s.wipe(post)
+	s.start(post)
+	s.promote(post)
+	s.goesOn(small...)
+	s.whole(post)
+}
+
+// lastCopy takes the room from the only disk that is left.
+func lastCopy(s *site) {
+	s.open(2)
+	s.fill(1, 2)
+	s.stop(1)
+	s.wipe(post, 2)
+	s.limit("40MB", 1)
+	s.start(1)
+	s.sleep(8 * time.Second)
+	s.start(post, 2)
+	s.goesOn(1, 2)
+	s.whole(post, 2)
+	s.awaitShedding(1)
+}
+
+func upgradeWhileSplit(s *site) {
+	check(os.CopyFS(s.dir, must(zip.NewReader(bytes.NewReader(sharedKeySite), int64(len(sharedKeySite))))))
+	check(fs.WalkDir(os.DirFS(s.dir), "site", func(name string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, os.Chmod(filepath.Join(s.dir, name), 0o700))
+	}))
+	for _, name := range []string{"post", "tablet-1", "tablet-2", "tablet-3", "tablet-4", "tablet-5"} {
+		s.place("site", name)
+	}
+	s.start(s.all()...)
+	s.goesOn(s.all()...)
+	s.split(west, east)
+	s.promote(spare)
+	s.publish(spare, series("east", 100)...)
+	s.run("site", "upgrade", s.at(post))
+	s.goesOn(1, 2)
+	s.heal()
+	s.whole(s.all()...)
+}
+
+// awaitWithheld needs a node to list one member's updates as withheld, or with -1 nobody's, and returns the name.
+func (s *site) awaitWithheld(i, updates int) (name string) {
+	s.await(patience, func() string {
+		var got struct {
+			Warnings []string
+			Withheld []struct {
+				Post    string
+				Updates int `json:"updates_here"`
+			}
+		}
+		if s.ask(i, "/v1/status", &got); len(got.Withheld) != 1 {
+			return unless(updates < 0 && len(got.Withheld) == 0, "node %d says %+v", i, got)
+		}
+		name = got.Withheld[0].Post
+		return unless(got.Withheld[0].Updates == updates && strings.Contains(fmt.Sprint(got.Warnings), "tidecast republish"), "node %d says %+v", i, got)
+	})
+	return name
+}
+
+func republish(s *site) {
+	s.fork()
+	s.revoke(spare, post)
+	labels := series("east", 100)
+	s.publish(spare, labels...)
+	s.reaches("east-100", east...)
+	s.kill(spare)
+	s.heal()
+	s.awaitWithheld(4, 100)
+	name := s.awaitWithheld(post, 0)
+	s.sleep(5 * time.Second)
+	expect(s.status(post).Delivered == 1, "a revoked spare's updates were published unasked")
+	s.run("republish", name, s.at(post))
+	s.whole(post, 1, 2, 4, 5)
+	s.awaitWithheld(4, -1)
+}
+
+func rerunAfterALostSegment(s *site) {
+	s.enrol(2)
+	s.limit("40MB", 1, 2)
+	s.start(s.all()...)
+	labels := series("line", longLog+10)
+	s.publishAs("input", post, labels[:longLog]...)
+	s.reaches(labels[longLog-1], 1, 2)
+	s.awaitShedding(1, 2)
+	s.wipe(post)
+	s.start(post)
+	s.promote(post)
+	r := s.offer(post, labels, "--key", "input")
+	expect(r.err == nil && strings.Contains(r.notices, "not published again"), "the rerun gave %v", r)
+	s.reaches(labels[longLog+9], 1, 2)
+	expect(s.status(post).Delivered == longLog+10, "%d lines made %d updates", longLog+10, s.status(post).Delivered)
+}
+
+// wipedWitness leaves the tablet alone with whatever it had when it vouched.
+func wipedWitness(s *site) {
+	const count = 6000
+	s.open(2)
+	s.publish(post, series("old", count)...)
+	s.wipe(2)
+	s.slowTo(300)
+	s.follow(2, "latest")
+	s.start(2)
+	s.publish(post, "next")
+	s.kill(s.all()...)
+	s.start(2)
+	s.whole(2)
+}
+
+// readOnlyWitness needs the right to mount, and without it only says so.
+func readOnlyWitness(s *site) {
+	s.enrol(2)
+	card := s.log(1)
+	check(os.Mkdir(card, 0o700))
+	if err := syscall.Mount("card", card, "tmpfs", 0, "size=100m"); err != nil {
+		s.note("SKIPPED: %v", err)
+		return
+	}
+	defer func() { _ = syscall.Unmount(card, syscall.MNT_DETACH) }() // it goes with its last user
+	s.start(s.all()...)
+	s.goesOn(1, 2)
+	s.stop(1)
+	check(syscall.Mount("", card, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+	s.start(1)
+	s.sleep(5 * time.Second)
+	check(syscall.Mount("", card, "", syscall.MS_REMOUNT, ""))
+	s.sleep(5 * time.Second)
+	s.goesOn(1, 2)
+	s.whole(s.all()...)
+}
+
+// damagedLengths makes every file of the log but its segments a terabyte long.
+func damagedLengths(s *site) {
+	s.open(3)
+	s.written()
+	stick := filepath.Join(s.sticks, "stream")
+	s.run("export", s.nodes[2].folder, stick)
+	s.stop(post, 1, 3)
+	for _, i := range []int{post, 1, 3} {
+		for _, entry := range must(os.ReadDir(s.log(i))) {
+			if filepath.Ext(entry.Name()) != ".seg" {
+				check(os.Truncate(filepath.Join(s.log(i), entry.Name()), 1<<40))
+			}
+		}
+	}
+	s.run("import", s.nodes[3].folder, stick)
+	s.start(post, 1, 3)
+	s.goesOn(1, 2, 3)
+	s.whole(s.all()...)
+}
