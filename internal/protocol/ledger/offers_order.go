@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/courier"
 	"tidecast/internal/protocol/ledger/rescue"
 )
 
@@ -117,7 +116,7 @@ func (l *offers) joinEarlier(now time.Duration, t *ticket) bool {
 func (l *offers) answerInHole(now time.Duration, t *ticket) {
 	reason := "the part of the post's log that may hold this update is damaged, and not yet mended"
 	outcome := Outcome{Verdict: Unknown, Untaken: true, Reason: reason, RetryAfter: time.Second}
-	if l.history.courier.Awaited(0) != courier.None {
+	if l.history.backlog.Refilling(0) {
 		l.turnAway(now, t, outcome)
 		return
 	}

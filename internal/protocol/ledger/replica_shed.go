@@ -73,9 +73,8 @@ func (l *replica) shed(now time.Duration) {
 	}
 
 	frontier := l.frontier()
-	needed := uint32(min(frontier, l.mark.packets) / size)
 	// What lies beyond the mark stays: the post may need this node's receipt for it.
-	surplus := h.plan.Surplus(held, needed, needed)
+	surplus := h.plan.Surplus(held, uint32(min(frontier, l.mark.packets)/size))
 	surplus = slices.DeleteFunc(surplus, func(segment uint32) bool { return uint64(segment+1)*size > l.mark.packets })
 	surplus, waiting, stuck := h.plan.Shed(now, surplus, len(held)-int(room))
 	for _, segment := range surplus {

@@ -73,7 +73,7 @@ func (c *camp) tend(m *member) {
 	}
 	m.Review(c.now, self, func(site.ID) bool { return false })
 	var shed []uint32
-	shed, _, m.stuck = m.Shed(c.now, m.Surplus(m.held, c.head, c.head), len(m.held)-int(m.room))
+	shed, _, m.stuck = m.Shed(c.now, m.Surplus(m.held, c.head), len(m.held)-int(m.room))
 	m.held = slices.DeleteFunc(m.held, func(segment uint32) bool { return slices.Contains(shed, segment) })
 	if share := m.Share(); len(share) > 0 && len(m.held) <= int(m.room) && c.copies(share[0]) > 0 && !slices.Contains(m.held, share[0]) {
 		m.held, c.fetched = append(m.held, share[0]), c.fetched+1

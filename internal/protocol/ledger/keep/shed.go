@@ -68,34 +68,23 @@ func (k *Keeper) Share() []uint32 {
 // Scarce is about how many packets are on fewer than Copies disks in reach.
 func (k *Keeper) Scarce() uint64 { return uint64(k.current().scarce) * k.segment }
 
-// Surplus orders the held segments that could be shed, the first to go first. History is filling in at the
-// segment awaited, and readers are about to need the segment needed, which is no later. Those stay, like
-// the Recent ones. What readers have passed goes first, then what will be fetched again for them, and
-// last what has no copies to spare.
-func (k *Keeper) Surplus(held []uint32, needed, awaited uint32) []uint32 {
+// Surplus orders the held segments that could be shed, the first to go first. The Recent ones stay, and
+// so do those at the frontier, where a node that is behind is filling in.
+func (k *Keeper) Surplus(held []uint32, frontier uint32) []uint32 {
 	p := k.current()
-	candidates := slices.DeleteFunc(slices.Clone(held), func(s uint32) bool {
-		return s >= k.own.Old || s <= needed && needed-s < Recent || s == awaited
-	})
+	candidates := slices.DeleteFunc(slices.Clone(held), func(s uint32) bool { return s >= k.own.Old || s <= frontier && frontier-s < Recent })
 	rank := func(segment uint32) int {
 		switch kept := k.mine.holds[segment]; {
 		case kept && p.copies[segment] <= Copies:
-			return 4
-		case segment > awaited:
-			return 2
-		case segment > needed:
 			return 3
+		case segment > frontier:
+			return 2 // it would be fetched again
 		case kept:
 			return 1
 		}
 		return 0
 	}
-	slices.SortFunc(candidates, func(a, b uint32) int {
-		if rank(a) == 2 && rank(b) == 2 {
-			return cmp.Compare(b, a)
-		}
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), p.order(k.own.ID, a, b))
-	})
+	slices.SortFunc(candidates, func(a, b uint32) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), p.order(k.own.ID, a, b)) })
 	return candidates
 }
 
