@@ -229,12 +229,17 @@ func (p *player) whyNotAccepting(at time.Duration, m *moment) string {
 		return "the post's disk takes no writes"
 	case !p.reachesTwoDisks(m):
 		return "fewer than two of the tablets in reach have a disk that takes writes"
-	case p.logLost >= 0 && accepted == p.stream.acceptedBy(p.logLost) && !m.whole():
+	case p.logLost >= 0 && accepted == p.stream.acceptedBy(p.logLost) && !p.allCanAnswer(m):
 		return "the post has lost its log, cannot ask every tablet, and waits for a promotion"
 	case capacity > 0 && float64(accepted) >= fullAt*float64(capacity) && p.stream.acceptedBy(at+time.Second) == p.stream.acceptedBy(never):
 		return "the post's disk is full"
 	}
 	return ""
+}
+
+// allCanAnswer reports that a post's poll can hear every tablet. An answer is a promise, which must be synced.
+func (p *player) allCanAnswer(m *moment) bool {
+	return m.whole() && !slices.ContainsFunc(p.mesh.disks, func(d disk) bool { return d.unwritable >= 0 })
 }
 
 func (p *player) reachesTwoDisks(m *moment) bool {
