@@ -122,7 +122,7 @@ func TestWhatWouldBeMisreadIsRefused(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 1).Nodes[0]
 	expect(t, post, "POST /v1/updates/stream?publisher=50%&sent=0", "x", 400, "percent-encode")
-	expect(t, post, "POST /v1/updates?format=base64", "eA==", 400, "takes none")
+	expect(t, post, "POST /v1/updates?format=base64", "eA==", 400, "takes urgent")
 	expect(t, post, "POST /v1/updates/batch", "x", 400, "compress", "Content-Encoding", "gzip")
 	expect(t, post, "POST /v1/updates", "x", 400, "form", "Content-Type", "multipart/form-data; boundary=b")
 	expect(t, post, "GET /v1/updates?cursor=7", "", 400, "from, after")
