@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidecast/internal/base/flow"
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/sim"
 )
@@ -32,7 +33,7 @@ func (f *Failure) Error() string {
 }
 
 // Run tries every seed. It calls ended after each trial, one call at a time, with nil for one that passed.
-func (c Campaign) Run(ctx context.Context, ended func(*Failure)) error {
+func (c Campaign) Run(ctx context.Context, ended func(failure *Failure, excused bool)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if group.SetLimit(runtime.GOMAXPROCS(0)); c.Workers > 0 {
 		group.SetLimit(c.Workers)
@@ -40,11 +41,11 @@ func (c Campaign) Run(ctx context.Context, ended func(*Failure)) error {
 	var reporting sync.Mutex
 	for i := uint64(0); i < c.Count && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			failure, err := c.try(ctx, c.First+i)
+			failure, excused, err := c.try(ctx, c.First+i)
 			if err == nil {
 				reporting.Lock()
 				defer reporting.Unlock()
-				ended(failure)
+				ended(failure, excused)
 			}
 			return err
 		})
@@ -56,30 +57,64 @@ func (c Campaign) Run(ctx context.Context, ended func(*Failure)) error {
 	return interrupted
 }
 
-func (c Campaign) try(ctx context.Context, seed uint64) (*Failure, error) {
+func (c Campaign) try(ctx context.Context, seed uint64) (failure *Failure, excused bool, err error) {
 	result, err := Draw(seed).judge(ctx, c.Policy)
 	if err != nil {
-		return nil, fmt.Errorf("seed %d: %w", seed, err)
+		return nil, false, fmt.Errorf("seed %d: %w", seed, err)
 	}
-	if result.Broken() == nil { // a trial may leave a tablet out of reach for good
-		return nil, nil
+	if result.Broken() == nil {
+		return nil, result.Excused, nil
 	}
 	replay := fmt.Sprintf("tidecast sim --campaign --seed %d --seeds 1 --trace --out out/campaign-%[1]d", seed)
 	if c.Policy != "" {
 		replay += " --policy " + c.Policy
 	}
-	return &Failure{seed, result.Broken(), replay}, nil
+	return &Failure{seed, result.Broken(), replay}, false, nil
 }
 
-func (t Trial) judge(ctx context.Context, policy string) (*check.Result, error) {
+// Outcome is how a trial went.
+type Outcome struct {
+	*check.Result
+	// Excused says that shed history was lost with a disk, where there had been no room for more copies. Readers
+	// then rightly wait at the hole, so only their prefixes, and the syncs before each acceptance, are judged.
+	Excused bool
+}
+
+// Broken says why the trial fails. Unlike a scenario, it may leave a tablet out of reach for good.
+func (o Outcome) Broken() error {
+	if o.Excused && *o.Promises.Durable && *o.Promises.Prefix && len(o.Problems) == 0 {
+		return nil
+	}
+	return o.Result.Broken()
+}
+
+func (t Trial) judge(ctx context.Context, policy string) (Outcome, error) {
 	options, err := t.Options()
 	if err != nil {
-		return nil, err
+		return Outcome{}, err
 	}
 	options.Policy = policy
 	run, err := sim.New(t.Scenario, options)
 	if err != nil {
-		return nil, err
+		return Outcome{}, err
 	}
-	return run.Judge(ctx)
+	result, err := run.Judge(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return Outcome{result, lostForWantOfRoom(run, result)}, nil
+}
+
+// lostForWantOfRoom looks at the disks in reach of each node that is said to lack updates.
+func lostForWantOfRoom(run *sim.Sim, result *check.Result) bool {
+	frames, lacking := result.Timeline.Frames, result.Of("eventual")
+	links := flow.New(result.Nodes, frames[len(frames)-1].Held)
+	for _, finding := range lacking {
+		for _, node := range finding.Nodes {
+			if !run.LostAfterWarning(links.Component(node, nil)) {
+				return false
+			}
+		}
+	}
+	return len(lacking) > 0
 }

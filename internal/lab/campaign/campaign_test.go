@@ -14,7 +14,7 @@ var seeds = flag.Uint64("seeds", 12, "how many seeds TestCampaign and TestMatchi
 
 func TestCampaign(t *testing.T) {
 	var tried uint64
-	err := Campaign{Count: *seeds}.Run(t.Context(), func(failure *Failure) {
+	err := Campaign{Count: *seeds}.Run(t.Context(), func(failure *Failure, _ bool) {
 		if tried++; failure != nil {
 			t.Error(failure)
 		}

@@ -48,10 +48,10 @@ func TestShrink(t *testing.T) {
 	trial := givenTrial(t)
 	fails := func(trial Trial) []string {
 		result, err := trial.judge(t.Context(), "")
-		if err != nil {
+		if err != nil || result.Broken() == nil {
 			return nil
 		}
-		return failures(result)
+		return failures(result.Result)
 	}
 	first := fails(trial)
 	if len(first) == 0 {

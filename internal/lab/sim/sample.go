@@ -27,6 +27,7 @@ func (s *Sim) sample() {
 	if s.now == 0 || s.now%time.Second != 0 {
 		return
 	}
+	s.noteScarcity()
 	now := totals{frames: s.totals.frames, accepted: s.Accepted(), refused: s.publisher.refused}
 	var counts []air.Traffic
 	for _, h := range s.hosts {

@@ -76,6 +76,7 @@ type Sim struct {
 	actions    []Action // still to do, in order
 	totals     totals
 	drain      drain
+	warned     bool // of too few copies
 	usurped    bool
 	err        error // the first node to fail
 }
