@@ -97,6 +97,7 @@ func (l *replica) searchFork(term *lineage.Term) uint64 {
 func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
 	return store.Open(now, store.Config{
 		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead,
+		Mend: folder != l.folder, // a stranded branch
 	})
 }
 

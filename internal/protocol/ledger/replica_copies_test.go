@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -145,5 +147,31 @@ func TestARerunAfterALostSegmentPublishesOnlyWhatIsNew(t *testing.T) {
 	}
 	if passed != 6*smallSegment-10 || m.status(0).Accepted != count+5 {
 		t.Errorf("%d were passed over\n%s", passed, m)
+	}
+}
+
+func TestOneFlippedBitInABranchsOnlyCopyCostsNothing(t *testing.T) {
+	for _, place := range []string{"log", "shelf"} {
+		s := strandCamp(t, 1000)
+		prefix := ""
+		if s.wipe(0, 2); place == "shelf" {
+			s.crash(5)
+			s.partition()
+			s.run(time.Second)
+			prefix = fmt.Sprintf("stranded-%v-", s.nodes[1].ledger.shelf.Held()[0].Branch)
+		}
+		s.crash(1)
+		file, err := s.nodes[1].disk.Open(prefix+"000000000000.seg", false)
+		must(t, err)
+		at, one := int64(100*slotBytes+30), make([]byte, 1)
+		_, readErr := file.ReadAt(one, at)
+		_, writeErr := file.WriteAt([]byte{one[0] ^ 4}, at)
+		must(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
+		s.partition()
+		s.startAll()
+		s.await("every update", time.Minute, func() bool {
+			s.run(time.Second)
+			return s.lacking(5) == 0
+		})
 	}
 }

@@ -318,3 +318,23 @@ func TestALogThatRefusesPacketsStillTrimsAndCatchesUpLater(t *testing.T) {
 		t.Errorf("it has synced up to %d, with the error %v", r.Unsynced(testSegment), r.Err())
 	}
 }
+
+func TestAnyOneFlippedBitIsMendedAndTwoAreNot(t *testing.T) {
+	y, err := newLayout(testSite, testPacket, testSegment)
+	must(t, err)
+	good := make([]byte, y.slotSize())
+	y.encode(good, 7, bytes.Repeat([]byte("flood"), 30))
+	for bit := range (slotHeader + 150) * 8 {
+		slot := bytes.Clone(good)
+		if invert(slot, bit); !y.mend(slot, 7) || !bytes.Equal(slot, good) {
+			t.Fatalf("bit %d was not mended", bit)
+		}
+		invert(slot, bit)
+		if invert(slot, (bit+9)%1000); y.mend(slot, 7) {
+			t.Fatalf("bit %d and another passed", bit)
+		}
+	}
+	if y.mend(make([]byte, y.slotSize()), 7) {
+		t.Error("an empty slot passed")
+	}
+}

@@ -9,7 +9,7 @@ import (
 // SlotOffset is where a segment has its nth slot.
 func SlotOffset(n uint64, maxPacket int) int64 { return (&layout{maxPacket: maxPacket}).bytes(n) }
 
-// Flip damages packet n of a folder's log for good, as a failing disk might. It is for tests and simulations.
+// Flip damages packet n of a folder's log for good, in two bits, as a failing disk might. It is for tests and simulations.
 func Flip(folder vfs.FS, n uint64) error {
 	y, _, err := readHeader(headerFile(folder))
 	if err != nil {
@@ -20,7 +20,7 @@ func Flip(folder vfs.FS, n uint64) error {
 		if err := y.readSlots(file, n, slot); err != nil || !y.valid(slot, n) {
 			return err
 		}
-		_, err := file.WriteAt([]byte{slot[slotHeader] ^ 1}, y.offset(n)+slotHeader)
+		_, err := file.WriteAt([]byte{slot[slotHeader] ^ 3}, y.offset(n)+slotHeader)
 		return errors.Join(err, file.Sync())
 	})
 }

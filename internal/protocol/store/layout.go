@@ -38,13 +38,14 @@ type layout struct {
 	siteSum        uint32
 	maxPacket      int
 	segmentPackets uint64
+	mends          bool
 }
 
 func newLayout(site [16]byte, maxPacket int, segmentPackets uint64) (layout, error) {
 	if maxPacket < 1 || maxPacket >= 1<<16-1 || segmentPackets == 0 || segmentPackets > 1<<20 || segmentPackets%chunkPackets != 0 {
 		return layout{}, fmt.Errorf("a log cannot hold packets of %d bytes in segments of %d", maxPacket, segmentPackets)
 	}
-	return layout{site, crc32.Checksum(site[:], castagnoli), maxPacket, segmentPackets}, nil
+	return layout{site, crc32.Checksum(site[:], castagnoli), maxPacket, segmentPackets, false}, nil
 }
 
 func (y *layout) slotSize() int { return slotHeader + y.maxPacket }
@@ -140,7 +141,7 @@ const unreadable = 0xff
 // intact returns the packets of a range within one segment that the file holds whole.
 func (y *layout) intact(file vfs.File, within span) (good spans) {
 	_ = y.scan(file, within, func(n uint64, slot []byte) error { // fails only if this does
-		if y.valid(slot, n) {
+		if y.sound(slot, n) {
 			good.add(span{n, n + 1})
 		}
 		return nil

@@ -27,6 +27,9 @@ type Config struct {
 	MaxPacket int
 	// SegmentPackets is the range of a new log's files: a multiple of 64, or 0 for the default.
 	SegmentPackets uint64
+	// Mend has a packet with one flipped bit read as it was written. It is for a log that may be the only
+	// copy. Any other has such a packet fetched afresh.
+	Mend bool
 }
 
 // Open reads a folder's log, or starts one. All that it finds is synced. A torn or damaged slot is
@@ -67,6 +70,7 @@ func openWriter(config Config) (w writer, err error) {
 	case w.maxPacket != config.MaxPacket:
 		err = fmt.Errorf("the folder's log is for packets of %d bytes, not %d", w.maxPacket, config.MaxPacket)
 	}
+	w.mends = config.Mend
 	return w, err
 }
 

@@ -37,7 +37,7 @@ func (f *openFiles) read(n uint64) (slot []byte, lost span) {
 		} else if err != nil {
 			return nil, span{}
 		}
-		if f.readSlots(file, n, f.slot) == nil && f.valid(f.slot, n) {
+		if f.readSlots(file, n, f.slot) == nil && f.sound(f.slot, n) {
 			return f.slot, span{}
 		}
 		f.close() // the file may have been replaced since it was opened

@@ -19,12 +19,17 @@ type Tail struct {
 	unsynced map[uint64][]byte
 }
 
-// Detach withdraws the packets from keep on, and returns those from from on, with any that have failed to read.
+// Detach withdraws the packets from keep on, and returns those from from on, with any that may be mended.
 // A log's tails must be released in the order in which they were made.
 func (l *Log) Detach(now time.Duration, from, keep uint64) *Tail {
 	t := &Tail{log: l, keep: keep, held: slices.Clone(l.held), unsynced: map[uint64][]byte{}}
 	for _, s := range l.lost {
 		t.held.add(s)
+	}
+	for _, s := range l.held {
+		if l.held.has(s.to + 1) {
+			t.held.add(span{s.to, s.to + 1}) // Open takes a damaged packet for one that never came
+		}
 	}
 	t.held.remove(span{0, from})
 	for _, c := range l.memory.order {
@@ -70,7 +75,7 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if !l.valid(slot, n) {
+	if !l.valid(slot, n) && !l.mend(slot, n) {
 		t.held.remove(span{n, n + 1})
 		l.damaged++
 		return nil, nil

@@ -24,6 +24,7 @@ var copyCases = []Case{
 	{"rerun-after-a-lost-segment", rerunAfterALostSegment},
 	{"wiped-witness", wipedWitness},
 	{"read-only-witness", readOnlyWitness},
+	{"flipped-bit-in-a-branch", flippedBitInABranch},
 	{"damaged-lengths", damagedLengths},
 }
 
@@ -198,6 +199,18 @@ func readOnlyWitness(s *site) {
 	s.sleep(5 * time.Second)
 	s.goesOn(1, 2)
 	s.whole(s.all()...)
+}
+
+func flippedBitInABranch(s *site) {
+	s.fork()
+	s.publish(post, series("west", 300)...)
+	s.reaches("west-300", 1)
+	s.stop(1)
+	s.wipe(post, 2)
+	s.rot(s.log(1), 100)
+	s.heal()
+	s.start(1)
+	s.whole(spare, 1)
 }
 
 // damagedLengths makes every file of the log but its segments a terabyte long.
