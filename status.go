@@ -35,6 +35,11 @@ type Status struct {
 	// Term rises each time a post starts. Post names the node that holds it.
 	Term uint32 `json:"term"`
 	Post string `json:"post,omitzero"`
+	// HighestMember is the highest member's number that this node has seen: on its roster, over a link,
+	// in a report or in a revocation.
+	HighestMember uint32 `json:"highest_member"`
+	// Revoked names the members that it knows to be revoked, or gives their numbers as "#number".
+	Revoked []string `json:"revoked,omitzero"`
 	// Unanswered names the tablets that a recovering post has not heard from, or that a promotion passed over.
 	Unanswered []string `json:"unanswered,omitzero"`
 	// Awaited names those of them that a recovering post is waiting for.
@@ -60,7 +65,7 @@ type Status struct {
 	WorstLag float64 `json:"worst_lag_s"`
 	Slowest  string  `json:"slowest,omitzero"`
 
-	// Waiting counts the offers that the post has yet to take in.
+	// Waiting counts the offers that have reached the post, and that it has yet to take in. More may wait at their publishers.
 	Waiting int `json:"waiting"`
 	// PostWait is how long the oldest offer that the post knows of has waited, at the post or at its publisher.
 	// New updates are that much older than Stale suggests. A tablet has it as last heard, in half seconds.
@@ -72,6 +77,8 @@ type Status struct {
 	Withheld []Withheld `json:"withheld,omitzero"`
 
 	LogBytes int64 `json:"log_bytes"`
+	// DiskFree is the bytes left on the disk that holds the node's folder, and nil where the system will not say.
+	DiskFree *int64 `json:"disk_free_bytes"`
 	// DiskTrouble is empty while the disk works.
 	DiskTrouble string `json:"disk_trouble,omitzero"`
 	// RadioTrouble says what keeps the node from finding peers or sending to them.
@@ -117,7 +124,7 @@ func (n *Node) Status() (status Status, err error) {
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
 			Pace: stream.Pace, HoldingBack: stream.HoldingBack, WorstLag: stream.WorstLag.Seconds(),
-			Waiting: log.Waiting, Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
+			Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
 			Links: make([]LinkStatus, len(stream.Links)),
 			Counters: Counters{
 				counted.FramesSent, counted.FramesReceived, counted.DataReceived, counted.DataWasted, log.Damaged, log.Forged, n.bytesRead,
@@ -125,7 +132,8 @@ func (n *Node) Status() (status Status, err error) {
 			},
 		}
 		if status.PostWait = stream.PostWait; log.Role == ledger.RolePost {
-			status.PostWait = n.postWait(now).Round(time.Millisecond).Seconds()
+			backlog := n.intake.Backlog(now)
+			status.Waiting, status.PostWait = backlog.Updates, backlog.Oldest.Round(time.Millisecond).Seconds()
 		}
 		whole, live := n.core.Stale(now)
 		status.Stale, status.NeverCurrent, status.HistoryMissing = whole.Age.Seconds(), !whole.Known, log.Lacking
@@ -134,6 +142,11 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
 		status.Withheld = n.withheld()
+		revoked := n.core.Ledger().RevokedNumbers()
+		for _, id := range revoked {
+			status.Revoked = append(status.Revoked, n.nameOf(id, nil))
+		}
+		status.HighestMember = uint32(n.highestMember(revoked, stream.Links))
 		if status.Term > 0 {
 			status.Post = n.nameOf(log.Post, stream.Links)
 		}
@@ -155,7 +168,23 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		return nil
 	})
+	if free, known := n.room(); known {
+		status.DiskFree = &free
+	}
 	return status, err
+}
+
+func (n *Node) highestMember(seen []site.ID, links []core.LinkStatus) site.ID {
+	for _, m := range n.roster {
+		seen = append(seen, m.ID)
+	}
+	for _, l := range links {
+		seen = append(seen, l.Peer.ID)
+	}
+	for _, c := range n.core.Watch().Contacts() {
+		seen = append(seen, c.ID)
+	}
+	return slices.Max(append(seen, n.identity.ID))
 }
 
 // ownWarnings are those about this node itself, which no tablet's report would bring to the post's page.

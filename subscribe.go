@@ -49,6 +49,16 @@ func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
 // Peek is Read without the wait: it returns no updates where there are none yet.
 func (n *Node) Peek(after Cursor) ([]Update, error) { return n.NewReader(after).Peek() }
 
+// Newest is the cursor of the last update that can be read here. A reader from Latest can save it
+// beforehand, and go on from it if it is stopped before its first update. Its only error is ErrClosed.
+func (n *Node) Newest() (newest Cursor, err error) {
+	err = n.look(func(time.Duration) error {
+		newest = Cursor(n.core.Ledger().Newest())
+		return nil
+	})
+	return newest, err
+}
+
 // Reader is a place in the stream, which each call moves on. It is for one goroutine, and needs no closing.
 type Reader struct {
 	node   *Node

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -154,25 +155,30 @@ func siteAdd(office *enrol.Office) *cobra.Command {
 }
 
 // checkUpToDate refuses an old copy of the site's folder, which would give a number to a second tablet.
-// Only the site's running post can show that.
-func checkUpToDate(ctx context.Context, office enrol.Office, post *client.Client) error {
-	status, statusErr := post.Status(ctx)
-	if statusErr != nil {
+// Only a running node of the site can show that, and the post best.
+func checkUpToDate(ctx context.Context, office enrol.Office, node *client.Client) error {
+	status, err := node.Status(ctx)
+	if errors.Is(err, client.ErrUnreachable) {
 		return nil
+	} else if err != nil {
+		return fmt.Errorf("asking the node which numbers are taken: %w", err)
 	}
-	overview, _ := post.Overview(ctx)
+	overview, _ := node.Overview(ctx)
 	authority, err := office.Authority() // read last, so that an add beside this one is in it
-	if err != nil || overview == nil || status.Site != fmt.Sprintf("%x", authority.Site()) {
+	if err != nil || status.Site != fmt.Sprintf("%x", authority.Site()) {
 		return err
 	}
-	known := map[string]bool{}
-	for _, member := range authority.Members() {
-		known[member.Name] = true
-	}
-	for _, tablet := range overview.Tablets {
-		if !known[tablet.Name] && !strings.HasPrefix(tablet.Name, "#") { // the post has only a number for those
-			return fmt.Errorf("%s is an old copy: it lacks %q, which the post has; use the folder that enrolled it", office, tablet.Name)
+	members := authority.Members()
+	if overview != nil {
+		for _, tablet := range overview.Tablets {
+			known := slices.ContainsFunc(members, func(m site.Member) bool { return m.Name == tablet.Name })
+			if !known && !strings.HasPrefix(tablet.Name, "#") { // the post has only a number for those
+				return fmt.Errorf("%s is an old copy: it lacks %q, which the post has; use the folder that enrolled it", office, tablet.Name)
+			}
 		}
+	}
+	if int(status.HighestMember) >= len(members) {
+		return fmt.Errorf("%s is an old copy: it lacks member number %d, which %s has seen; use the folder that enrolled it", office, status.HighestMember, status.Name)
 	}
 	return nil
 }

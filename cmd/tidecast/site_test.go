@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -152,5 +153,28 @@ func TestSiteRevokeHandsOverASignedStatementAndCanBeRepeated(t *testing.T) {
 	}
 	if list := mustRunSite(t, dir, "list"); !strings.HasSuffix(list, "boat-2\trevoked\n") {
 		t.Errorf("the list is\n%s", list)
+	}
+}
+
+// The post never got the newer roster, so it knows the new member only by its number.
+func TestSiteAddRefusesANumberThatANodeHasSeen(t *testing.T) {
+	t.Parallel()
+	for _, seen := range []string{"running", "revoked"} {
+		mesh, backup := meshtest.Start(t, 3), t.TempDir()
+		rewrite(t, filepath.Join(backup, enrol.AuthorityFile), contentOf(t, filepath.Join(string(mesh.Office), enrol.AuthorityFile)))
+		elsewhere, _ := fakeNode(t)
+		mustRunSite(t, string(mesh.Office), "add", "Boat 31", "--node", elsewhere)
+		if seen == "running" {
+			mesh.Nodes = append(mesh.Nodes, meshtest.Open(t, mesh.Office).Nodes[3])
+			mesh.StartNode(3)
+		} else {
+			mustRunSite(t, string(mesh.Office), "revoke", "Boat 31", "--node", mesh.Nodes[1].HTTP)
+		}
+		for _, node := range mesh.Nodes[:2] {
+			node.Await("word of it", func(s tidecast.Status) bool { return s.HighestMember == 3 })
+			if _, err := runSite(t, backup, "add", "Boat 32", "--node", node.HTTP); err == nil || !strings.Contains(err.Error(), "old copy") {
+				t.Errorf("with Boat 31 %s, %s let it pass: %v", seen, node.Name(), err)
+			}
+		}
 	}
 }

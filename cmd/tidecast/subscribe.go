@@ -1,19 +1,12 @@
 package main
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
@@ -78,16 +71,19 @@ comes late, and a line on standard error says so.`,
 var errCounted = errors.New("enough updates")
 
 func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
-	out, after := cmd.OutOrStdout(), tidecast.Cursor(o.from)
+	out, after := newOutput(cmd.OutOrStdout()), tidecast.Cursor(o.from)
+	defer out.close()
 	save := func(tidecast.Cursor) error { return nil }
+	saved := func() bool { return false }
 	if o.cursorPath != "" {
 		file, err := openCursorFile(o.cursorPath, &after, out)
 		if err != nil {
 			return err
 		}
 		defer file.close()
-		save = file.save
+		save, saved = file.save, func() bool { return !file.fresh }
 	}
+	node.Placed = save
 	lost := false
 	node.Trouble = func(err error) {
 		if err != nil && !lost {
@@ -98,23 +94,18 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
 		lost = err != nil
 	}
 
-	var text bytes.Buffer
 	var printed uint64
-	format := o.formatter(out, &text)
+	show := printer(cmd, out, o.json)
 	deliver := func(updates []tidecast.Update) error {
 		if o.count > 0 {
 			updates = updates[:min(uint64(len(updates)), o.count-printed)]
 		}
-		for _, update := range updates {
-			if update.Recovered && !o.json {
-				if _, err := text.WriteTo(out); err != nil {
-					return err
-				}
-				notice(cmd, "%s", describeRecovered(update))
+		if !saved() { // so that even the first lines can be mended
+			if err := save(after); err != nil {
+				return err
 			}
-			format(update)
 		}
-		if _, err := text.WriteTo(out); err != nil {
+		if err := show(updates); err != nil {
 			return err
 		}
 		if err := save(updates[len(updates)-1].Cursor); err != nil {
@@ -136,38 +127,14 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
 			return err
 		case problem.Kind == apiwire.Branch && !o.crossBranch:
 			return fmt.Errorf("%w; discard what you read after it, and run again with --cross-branch", err)
+		case problem.Kind != apiwire.Branch && !o.skipGaps && saved():
+			return fmt.Errorf("%w; to go on from there, run again with --skip-gaps", err)
 		case problem.Kind != apiwire.Branch && !o.skipGaps:
 			return fmt.Errorf("%w; to go on from there, run again with --from %d or --skip-gaps", err, problem.First)
 		}
 		notice(cmd, "%v; going on from there", err)
 		if after = *problem.Resume; o.json {
-			_ = json.NewEncoder(&text).Encode(problem) // printed with the next batch
+			out.add(jsonLine(problem)) // printed with the next batch
 		}
-	}
-}
-
-func describeRecovered(u tidecast.Update) string {
-	text := fmt.Sprintf("update %d is recovered from a stranded branch, and may be older than those before it", u.Cursor.Seq)
-	if u.Origin != (tidecast.Cursor{}) {
-		text += ": it was first accepted as " + u.Origin.String()
-	}
-	return text
-}
-
-// formatter returns a function that adds one update's line to text.
-func (o *subscribeOptions) formatter(out io.Writer, text *bytes.Buffer) func(tidecast.Update) {
-	if o.json {
-		encoder := json.NewEncoder(text)
-		return func(u tidecast.Update) { _ = encoder.Encode(apiwire.NewUpdate(u)) } // always encodes
-	}
-	file, isFile := out.(*os.File)
-	terminal := isFile && term.IsTerminal(int(file.Fd()))
-	return func(u tidecast.Update) {
-		if terminal && (!utf8.Valid(u.Body) || bytes.ContainsFunc(u.Body, unicode.IsControl)) {
-			text.WriteString(strconv.Quote(string(u.Body))) // an update must not drive the terminal
-		} else {
-			text.Write(u.Body)
-		}
-		text.WriteByte('\n')
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"tidecast"
 )
 
+// ResumeHeader gives a reader of the latest updates a cursor from which to go on, until it has had one.
+const ResumeHeader = "Tidecast-Resume"
+
 // Later formats of deliveries. Each has additions that a reader of the one before would misread.
 const (
 	// Framed2 adds origins and heartbeats to Framed.

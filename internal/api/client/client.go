@@ -29,12 +29,17 @@ const (
 // ErrUnreachable marks a failure to reach the node, or to hear its answer.
 var ErrUnreachable = errors.New("no answer from a node")
 
-func silentFor(wait time.Duration) error { return fmt.Errorf("it was silent for %v", wait) }
+var errSilent = errors.New("it was silent")
+
+func silentFor(wait time.Duration) error { return fmt.Errorf("%w for %v", errSilent, wait) }
 
 // Client talks to one node. It is safe for concurrent use.
 type Client struct {
 	// Trouble, if set, hears why Subscribe is about to reconnect, and nil once it has connected.
 	Trouble func(error)
+	// Placed, if set, hears where a Subscribe from tidecast.Latest stands, before it delivers anything. A
+	// subscriber that starts from there later misses nothing. An error ends the Subscribe.
+	Placed func(tidecast.Cursor) error
 
 	address, token string
 	proof          []byte // for a promotion
@@ -45,6 +50,14 @@ func New(address, token string) *Client { return &Client{address: address, token
 
 // open makes a request, and returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	response, err := c.request(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+func (c *Client) request(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, body)
 	if err != nil {
 		return nil, err
@@ -61,7 +74,7 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 	}
 	// A stream's answer holds its outcomes, whatever the code.
 	if response.StatusCode == http.StatusOK || response.Header.Get("Content-Type") == apiwire.OutcomeLines {
-		return response.Body, nil
+		return response, nil
 	}
 	defer func() { _ = response.Body.Close() }()
 	var problem apiwire.Problem

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -195,5 +197,42 @@ func TestAFrozenNodeIsNoticed(t *testing.T) {
 	}
 	if err := <-noticed; !errors.Is(err, context.Canceled) {
 		t.Errorf("the reader was told nothing: %v", err)
+	}
+}
+
+func TestAPostThatCannotAnswerYetIsNotTakenForFrozen(t *testing.T) {
+	t.Parallel()
+	post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body) // a stream ends only when its client hangs up
+		_, _ = io.WriteString(w, `{"reason": "the post's disk is full"}`)
+	}))
+	defer post.Close()
+	ctx := meshtest.Context(t)
+	err := client.New(post.Listener.Addr().String(), "").Publish(ctx, client.Stream{Bodies: meshtest.Bodies(ctx, 1, 1, 8), Patience: time.Second})
+	if err == nil || err.Error() != "not known whether accepted: the post's disk is full" {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReaderOfTheLatestMissesNothingInABreakBeforeItsFirstUpdate(t *testing.T) {
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 4), meshtest.Context(t)
+	post, tablet := mesh.Nodes[0], mesh.Nodes[3]
+	reader := client.New(tablet.HTTP, "")
+	reader.Trouble = func(err error) {
+		if err == nil {
+			return
+		}
+		reader.Trouble = nil
+		if _, err := post.Publish(ctx, "", []byte("in the break")); err != nil {
+			t.Error(err)
+		}
+		mesh.StartNode(3)
+		tablet.Await("the update", func(s tidecast.Status) bool { return s.Delivered == 1 })
+	}
+	reader.Placed = func(tidecast.Cursor) error { tablet.Stop(); return nil }
+	err := reader.Subscribe(ctx, tidecast.Latest, func(updates []tidecast.Update) error { return errors.New(string(updates[0].Body)) })
+	if err.Error() != "in the break" {
+		t.Error(err)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,11 +45,25 @@ func (c *Client) Publish(ctx context.Context, stream Stream) error {
 				if setback.Reason = err.Error(); errors.Is(err, ErrUnreachable) {
 					setback.Verdict, setback.RetryAfter = tidecast.Unknown, reconnectTime
 				}
+				if errors.Is(err, errSilent) && p.owed.Load() > 0 {
+					setback.Reason = cmp.Or(c.whyUnanswered(ctx), setback.Reason)
+				}
 				p.Put(setback)
 			}
 		})
 		return p
 	})
+}
+
+// whyUnanswered tells a post that cannot accept an update yet from a node that is frozen, for which it is empty.
+func (c *Client) whyUnanswered(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, callTime/2)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return ""
+	}
+	return cmp.Or(status.Reason, "the post is still sending the update, or waiting for two other nodes to confirm it")
 }
 
 // pipeline is one request to /v1/updates/stream.

@@ -15,15 +15,26 @@ import (
 // (subscribe again from its Resume), a *tidecast.TrimmedError, a *tidecast.HoleError or another refusal.
 func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
 	for {
-		var deliverErr error
-		err := c.follow(ctx, after, func(updates []tidecast.Update) bool {
-			after = updates[len(updates)-1].Cursor
-			deliverErr = deliver(updates)
-			return deliverErr == nil
+		var callerErr error
+		placed := func(place tidecast.Cursor) bool {
+			if after = place; c.Placed != nil {
+				callerErr = c.Placed(place)
+			}
+			return callerErr == nil
+		}
+		latest := after == tidecast.Latest
+		err := c.follow(ctx, after, placed, func(updates []tidecast.Update) bool {
+			before := updates[0].Cursor
+			if before.Seq--; latest && !placed(before) { // the node may have passed over a backlog
+				return false
+			}
+			latest, after = false, updates[len(updates)-1].Cursor
+			callerErr = deliver(updates)
+			return callerErr == nil
 		})
 		switch {
-		case deliverErr != nil:
-			return deliverErr
+		case callerErr != nil:
+			return callerErr
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case !errors.Is(err, ErrUnreachable):
@@ -39,17 +50,20 @@ func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver f
 
 // follow reads one connection. A node that can serve a cursor no further just hangs up, and gives
 // its reason in answer to the next request.
-func (c *Client) follow(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) bool) error {
+func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(tidecast.Cursor) bool, deliver func([]tidecast.Update) bool) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
-	answer, err := c.open(ctx, http.MethodGet, "/v1/updates?format=framed3&after="+after.String(), nil)
+	answer, err := c.request(ctx, http.MethodGet, "/v1/updates?format=framed3&after="+after.String(), nil)
 	if frozen.Stop(); err != nil {
 		return err
 	}
-	defer func() { _ = answer.Close() }()
+	defer func() { _ = answer.Body.Close() }()
+	if place, err := tidecast.ParseCursor(answer.Header.Get(apiwire.ResumeHeader)); err == nil && !placed(place) {
+		return nil
+	}
 	c.trouble(nil)
-	for deliveries := apiwire.NewDeliveryReader(answer); ; {
+	for deliveries := apiwire.NewDeliveryReader(answer.Body); ; {
 		updates, err := deliveries.Next()
 		if err != nil {
 			return c.unreachable(ctx, err)

@@ -52,6 +52,14 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.door.readerLeft()
+	var batch []byte
+	if after == tidecast.Latest {
+		// A reader that asked for the latest again after a break would miss what came meanwhile.
+		newest, _ := s.node.Newest() // a closed node fails below
+		if w.Header().Set(apiwire.ResumeHeader, newest.String()); format == "" {
+			batch = fmt.Appendf(nil, "id: %s\n\n", newest)
+		}
+	}
 	reader := s.node.NewReader(after)
 	updates, err := reader.Peek()
 	if err != nil {
@@ -66,17 +74,16 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	}
 
 	out := openStream(w, r, encoding.heartbeat)
-	var batch []byte
 	for ; err == nil; updates, err = reader.Read(r.Context()) {
 		updates = updates[:min(uint64(len(updates)), left)]
-		batch, left = batch[:0], left-uint64(len(updates))
+		left -= uint64(len(updates))
 		for _, update := range updates {
 			batch = encoding.appendUpdate(batch, update)
 		}
 		if !out.send(batch) {
 			break
 		}
-		if left == 0 {
+		if batch = batch[:0]; left == 0 {
 			out.end()
 			return
 		}

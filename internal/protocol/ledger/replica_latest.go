@@ -20,6 +20,14 @@ type Latest struct {
 	since   time.Duration
 }
 
+// Newest is the cursor of the last update that Read can return.
+func (l *replica) Newest() Cursor {
+	if l.term == nil {
+		return Cursor{}
+	}
+	return l.cursorAt(l.Delivered())
+}
+
 // Start returns the cursor to read on from, once an update follows it. If the node is far behind, it
 // goes to the live stream now, and leaves its backlog to be filled in.
 func (l *replica) Start(now time.Duration, place *Latest) (Cursor, bool) {

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"maps"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/site"
@@ -53,4 +55,14 @@ func (l *replica) LastTerm(key ed25519.PublicKey) (count uint32) {
 		}
 	}
 	return count
+}
+
+// RevokedNumbers lists the members that this node knows to be revoked.
+func (l *replica) RevokedNumbers() []site.ID {
+	ids := slices.Collect(maps.Keys(l.keys.revokedNumbers))
+	for _, r := range l.keys.revoked {
+		ids = append(ids, r.ID)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id site.ID) bool { return id == site.Nobody })
 }

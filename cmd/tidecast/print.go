@@ -1,0 +1,70 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+)
+
+// printer returns a function that prints updates, one to a line.
+func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Update) error {
+	terminal := isTerminal(cmd)
+	var line []byte
+	return func(updates []tidecast.Update) error {
+		for _, u := range updates {
+			switch {
+			case asJSON:
+				out.add(jsonLine(apiwire.NewUpdate(u)))
+				continue
+			case u.Recovered:
+				if err := out.flush(); err != nil {
+					return err
+				}
+				notice(cmd, "%s", describeRecovered(u))
+			}
+			if line = line[:0]; terminal && u.Urgent {
+				line = append(line, "URGENT: "...)
+			}
+			if terminal && !isPlainText(u.Body) {
+				line = strconv.AppendQuote(line, string(u.Body)) // an update must not drive the terminal
+			} else {
+				line = append(line, u.Body...)
+			}
+			line = append(line, '\n')
+			out.add(line)
+		}
+		return out.flush()
+	}
+}
+
+func isTerminal(cmd *cobra.Command) bool {
+	file, isFile := cmd.OutOrStdout().(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+func isPlainText(body []byte) bool {
+	return utf8.Valid(body) && !bytes.ContainsFunc(body, unicode.IsControl)
+}
+
+func jsonLine(value any) []byte {
+	line, _ := json.Marshal(value) // updates and problems always encode
+	return append(line, '\n')
+}
+
+func describeRecovered(u tidecast.Update) string {
+	text := fmt.Sprintf("update %d is recovered from a stranded branch, and may be older than those before it", u.Cursor.Seq)
+	if u.Origin != (tidecast.Cursor{}) {
+		text += ": it was first accepted as " + u.Origin.String()
+	}
+	return text
+}
