@@ -1,5 +1,7 @@
 # Tablets shed different parts, by a plan that each works out
 
+Replaced by [only-copies-that-exist.md](only-copies-that-exist.md): this plan counted copies that did not exist.
+
 ## The problem
 
 A 64 GB tablet is full at hour 51, all of them at once, and the post then has no witnesses. A quota cured that, but every tablet dropped
