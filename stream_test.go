@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/client"
 	"tidecast/internal/base/mailbox"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -125,5 +126,26 @@ func TestStreamStopsAtAnUpdateOverTheLimit(t *testing.T) {
 	err := tidecast.Stream{Bodies: bodies}.Run(t.Context(), post.open)
 	if refusal, ok := errors.AsType[*tidecast.PublishError](err); !ok || refusal.Verdict != tidecast.Refused || !slices.Equal(post.log, []string{"before"}) {
 		t.Errorf("logged %q, and ended with %v", post.log, err)
+	}
+}
+
+func TestAWaitAtThePublisherShowsOnEveryNodeUntilItEnds(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 3)
+	for _, publish := range []func(context.Context, tidecast.Stream) error{mesh.Nodes[0].PublishStream, client.New(mesh.Nodes[0].HTTP, "").Publish} {
+		bodies, ended := make(chan []byte, 1), make(chan error)
+		bodies <- []byte("a position")
+		go func() {
+			ended <- publish(meshtest.Context(t), tidecast.Stream{Bodies: bodies, Waited: func() time.Duration { return 140 * time.Second }})
+		}()
+		for _, node := range mesh.Nodes {
+			node.Await("the wait", func(s tidecast.Status) bool { return s.PostWait == 140 })
+		}
+		if close(bodies); <-ended != nil {
+			t.Fatal("the stream failed")
+		}
+		for _, node := range mesh.Nodes {
+			node.Await("its end", func(s tidecast.Status) bool { return s.PostWait == 0 })
+		}
 	}
 }

@@ -2,9 +2,11 @@ package apiwire_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"reflect"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
@@ -34,5 +36,20 @@ func TestFramed2CarriesOriginsAndHeartbeatsAndFramedKeepsItsLayout(t *testing.T)
 	}
 	if sent[0].Place().Compare(sent[1].Place()) >= 0 {
 		t.Error("a recovered update would replace a newer one")
+	}
+}
+
+func TestOnlyFramed3AndJSONCarryUrgencyAndTime(t *testing.T) {
+	plain := tidecast.Update{Cursor: tidecast.Cursor{Site: [16]byte{1}, Seq: 9}, Body: []byte("go")}
+	plain.Recovered, plain.Origin = true, tidecast.Cursor{Site: [16]byte{1}, Seq: 4}
+	order := plain
+	order.Urgent, order.Time = true, time.Date(2030, 1, 31, 9, 0, 0, 250e6, time.UTC)
+	stream := apiwire.AppendDelivery2(apiwire.AppendDelivery3(nil, order), order)
+	if got, err := apiwire.NewDeliveryReader(bytes.NewReader(stream)).Next(); err != nil || !reflect.DeepEqual(got, []tidecast.Update{order, plain}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	text, _ := json.Marshal([]apiwire.Update{apiwire.NewUpdate(order), apiwire.NewUpdate(plain)})
+	if !bytes.Contains(text, []byte(`"urgent":true,"time":"2030-01-31T09:00:00.25Z"}`)) || bytes.Count(text, []byte("time")) != 1 {
+		t.Errorf("as JSON: %s", text)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	mostConnections = 4096
 	mostReaders     = 512
+	// One connection in urgentPart is kept for urgent requests.
+	urgentPart = 16
 	// ownFiles is how many of the process's open files are kept for the log and the mesh.
 	ownFiles = 64
 	// At the limit, a connection with no request for idleGrace makes way for a new one. A new one that
@@ -30,6 +33,7 @@ type door struct {
 	mu      sync.Mutex
 	open    map[net.Conn]time.Time // since when each has had no request, or zero during one
 	reading int
+	serving atomic.Int64 // requests that are not urgent
 }
 
 func newDoor() *door {
@@ -92,6 +96,21 @@ func (d *door) turnAway(connection net.Conn) {
 	_, _ = fmt.Fprintf(connection, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
 		"Retry-After: 5\r\nConnection: close\r\n\r\n%s", len(body), body)
 	_ = connection.Close()
+}
+
+// keepRoomForUrgent refuses other requests before they hold every connection.
+func (d *door) keepRoomForUrgent(next http.Handler) http.HandlerFunc {
+	most := int64(d.connections - d.connections/urgentPart)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !isUrgent(r) {
+			defer d.serving.Add(-1)
+			if d.serving.Add(1) > most {
+				refuseUnread(w, r, fmt.Errorf("%w with its limit of %d requests at once", errBusy, most))
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 func (d *door) admitReader() error {

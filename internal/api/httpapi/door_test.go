@@ -43,3 +43,24 @@ func TestAFullDoorDropsSilentClientsAndRefusesInWords(t *testing.T) {
 		t.Errorf("the answer is %q", answer)
 	}
 }
+
+func TestADoorKeepsRoomForUrgentRequests(t *testing.T) {
+	t.Parallel()
+	d := doorFor(ownFiles + 2*urgentPart)
+	var handler http.Handler
+	served := 0
+	ask := func(path string) int {
+		answer := httptest.NewRecorder()
+		handler.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, path, nil))
+		return answer.Code
+	}
+	// Each request stays open while the next is made.
+	handler = d.keepRoomForUrgent(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if served++; !isUrgent(r) && ask("/") == http.StatusServiceUnavailable && ask("/?urgent=true") != http.StatusOK {
+			t.Error("the urgent request was refused")
+		}
+	}))
+	if ask("/"); served != d.connections-1 || d.serving.Load() != 0 {
+		t.Errorf("it served %d requests on %d connections, and counts %d as open", served, d.connections, d.serving.Load())
+	}
+}

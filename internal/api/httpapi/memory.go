@@ -17,6 +17,8 @@ const (
 	ownBytes = 64 << 10
 	// sharedBytes serves whatever is beyond that. Only streams may use its last streamBytes.
 	sharedBytes, streamBytes = 128 << 20, 32 << 20
+	// urgentBytes is for urgent requests, which have a budget of their own.
+	urgentBytes = 32 << 20
 	// perUpdate is what an update costs beside its body: its books in the pipeline and the ledger, and its answer.
 	perUpdate = 640
 
@@ -32,10 +34,20 @@ var (
 	errStalled = fmt.Errorf("no more of the request's body came for %v", stallPatience)
 )
 
-// uploads is one for the process, as memory is.
-var uploads = &budget{free: sharedBytes}
+// The budgets are the process's, as memory is.
+var uploads, urgentUploads = &budget{size: sharedBytes, free: sharedBytes}, &budget{size: urgentBytes, free: urgentBytes}
+
+// joinBudget keeps urgent requests apart, so that no number of others can shut them out.
+func joinBudget(r *http.Request, spare int64, patience time.Duration) (*share, error) {
+	if isUrgent(r) {
+		return urgentUploads.join(0, patience)
+	}
+	return uploads.join(spare, patience)
+}
 
 type budget struct {
+	size int64
+
 	mu       sync.Mutex
 	requests int
 	free     int64
@@ -84,7 +96,7 @@ func (s *share) take(ctx context.Context, bytes int64) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-timeout:
-			return fmt.Errorf("%w: other requests hold the %d MiB of memory that it has for them", errBusy, sharedBytes>>20)
+			return fmt.Errorf("%w: other requests hold the %d MiB of memory that it has for them", errBusy, s.size>>20)
 		}
 	}
 	return nil
@@ -121,7 +133,7 @@ func shareOf(r *http.Request) *share { return r.Context().Value(shareKey{}).(*sh
 // withinBudget sets memory aside for a request's body before any of it is read, and gives up on one that stalls.
 func withinBudget(next http.Handler, limit int64) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		memory, err := uploads.join(streamBytes, memoryPatience)
+		memory, err := joinBudget(r, streamBytes, memoryPatience)
 		if err == nil {
 			defer memory.leave()
 			if r.ContentLength >= 0 {

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -47,6 +49,24 @@ func TestRequestsPastTheLimitAreRefused(t *testing.T) {
 	for i := range maxUploads + 1 {
 		if _, err := b.join(0, 0); errors.Is(err, errBusy) != (i == maxUploads) {
 			t.Fatalf("request %d: %v", i, err)
+		}
+	}
+}
+
+// It is not parallel, since it fills the process's own budget.
+func TestAnUrgentRequestPassesAFullBudget(t *testing.T) {
+	for {
+		hog, err := uploads.join(0, 0)
+		if err != nil {
+			break
+		}
+		defer hog.leave()
+		_ = hog.take(t.Context(), 2<<20) // until none is left
+	}
+	for query, want := range map[string]int{"": http.StatusServiceUnavailable, "?urgent=true": http.StatusOK, "?urgent=please": http.StatusBadRequest} {
+		answer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/"+query, strings.NewReader(strings.Repeat("x", 1<<20)))
+		if strictly(func(http.ResponseWriter, *http.Request) {}, 1<<20, "urgent")(answer, request); answer.Code != want {
+			t.Errorf("%q got %d: %s", query, answer.Code, answer.Body)
 		}
 	}
 }

@@ -3,12 +3,14 @@ package httpapi
 import (
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tidecast"
+	"tidecast/internal/host/overview"
 )
 
 func metricsHandler(node *tidecast.Node) http.Handler {
@@ -46,10 +48,13 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	add("worst_lag_seconds", "The largest lag heard of.", s.WorstLag)
 	add("accepting", "1 while an update offered here could be accepted.", oneIf(s.Accepting))
 	add("term", "The post's term, which rises each time a post starts.", float64(s.Term))
-	add("waiting_offers", "Offers that the post has yet to take in.", float64(s.Waiting))
+	add("waiting_offers", "Offers that have reached the post, and that it has yet to take in.", float64(s.Waiting))
 	add("post_wait_seconds", "How long the oldest offer that the post knows of has waited, as last heard.", s.PostWait)
 	add("stranded_branches", "Branches whose updates are still to be published again.", float64(s.Stranded))
 	add("log_bytes", "The log's size on disk.", float64(s.LogBytes))
+	if s.DiskFree != nil {
+		add("disk_free_bytes", "Space left on the disk that holds the node's folder.", float64(*s.DiskFree))
+	}
 	add("disk_trouble", "1 while the disk is full or failing.", oneIf(s.DiskTrouble != ""))
 	add("damaged_packets_total", "Packets found damaged on disk.", float64(s.Counters.Damaged))
 	add("forged_blocks_total", "Blocks that failed the post's signature.", float64(s.Counters.Forged))
@@ -61,6 +66,27 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	add("frames_received_total", "Frames received.", float64(s.Counters.FramesReceived))
 	add("data_received_total", "Frames received that held a packet.", float64(s.Counters.DataReceived))
 	add("data_wasted_total", "Data frames that taught this node nothing.", float64(s.Counters.DataWasted))
+
+	add("radio_trouble", "Faults that keep the node from finding peers or sending to them. The status names them.", float64(len(s.RadioTrouble)))
+
+	if site, _ := c.node.Overview(); site != nil {
+		add("site_warnings", "Warnings on the post's live page.", float64(len(site.Warnings)))
+		add("scarce_packets", "Packets of old history that are on fewer than three disks.", float64(site.Scarce))
+		if site.Post.DiskHours != nil {
+			add("disk_left_seconds", "How long the post's free space lasts, at the pace of the last hour.", *site.Post.DiskHours*time.Hour.Seconds())
+		}
+		for _, state := range overview.States {
+			labels = prometheus.Labels{"state": string(state)}
+			add("tablets", "Tablets in each state, as on the post's live page.", float64(site.Counts[state]))
+		}
+		for _, tablet := range site.Tablets {
+			if labels = (prometheus.Labels{"tablet": tablet.Name}); tablet.DiskFree != nil {
+				add("tablet_disk_free_bytes", "Space left on a tablet's disk, as of its last report.", float64(*tablet.DiskFree))
+			}
+			labels = prometheus.Labels{"tablet": tablet.Name, "state": string(tablet.State)}
+			add("tablet_info", "Always 1. The labels give a tablet's state.", 1)
+		}
+	}
 
 	listed := map[string]bool{} // a restarted peer may hold two links for a moment
 	for _, link := range s.Links {

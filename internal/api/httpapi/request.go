@@ -65,7 +65,7 @@ func checkBody(r *http.Request, limit int64) error {
 	return nil
 }
 
-// isUrgent is for a request that has passed checkQuery.
+// isUrgent is false for a value that checkQuery refuses.
 func isUrgent(r *http.Request) bool {
 	urgent, _ := strconv.ParseBool(r.URL.Query().Get("urgent"))
 	return urgent

@@ -75,7 +75,7 @@ func (s *Server) Addr() string { return s.listener.Addr().String() }
 // Serve answers requests until ctx ends. Then it cuts every connection, which clients take as "unknown".
 func (s *Server) Serve(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           guard(s.token, s.routes),
+		Handler:           guard(s.token, s.door.keepRoomForUrgent(s.routes)),
 		ConnState:         s.door.track,
 		ConnContext:       withConnection,
 		ReadHeaderTimeout: 10 * time.Second,

@@ -28,7 +28,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	memory, err := uploads.join(0, streamPatience)
+	memory, err := joinBudget(r, 0, streamPatience)
 	if err != nil {
 		refuseUnread(w, r, err)
 		return

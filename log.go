@@ -1,0 +1,130 @@
+package tidecast
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"tidecast/internal/base/promise"
+	"tidecast/internal/host/changes"
+	"tidecast/internal/host/overview"
+	"tidecast/internal/protocol/ledger"
+)
+
+const (
+	// A node looks at its status each logGap. The post draws its overview, which costs more, every overviewEvery looks.
+	logGap, overviewEvery = time.Second, 10
+	// settleTime is how long a node may be without links, or behind, before that is news.
+	settleTime = 30 * time.Second
+	// firstReports is how long a post waits before it names the tablets that it has not heard from.
+	firstReports = 5 * time.Minute
+	lowDisk      = 256 << 20
+	mostNamed    = 20
+)
+
+// LogChanges logs each change of the node's role, state, disk and warnings, and on the post of its tablets'
+// states, until ctx ends or the node is closed. A healthy node is silent, and no subject can flood the log.
+func (n *Node) LogChanges(ctx context.Context, logger *slog.Logger) {
+	log := changes.New(logger)
+	for look := 0; ; look++ {
+		status, err := n.Status()
+		if err != nil {
+			return
+		}
+		logStatus(ctx, log, status)
+		if look%overviewEvery == 0 {
+			site, err := n.Overview()
+			if err != nil {
+				return
+			}
+			logSite(ctx, log, site, status)
+		}
+		if !sleep(ctx, logGap) {
+			return
+		}
+	}
+}
+
+func logStatus(ctx context.Context, log *changes.Log, s Status) {
+	note := func(topic string, holding ...changes.Condition) { log.Note(ctx, time.Now(), topic, holding...) }
+	noteIf := func(holds bool, topic string, c changes.Condition) {
+		if holds {
+			note(topic, c)
+		} else {
+			note(topic)
+		}
+	}
+	note("role", event(slog.LevelInfo, "role", slog.String("role", s.Role), slog.String("name", s.Name), slog.String("version", s.Version)))
+	noteIf(s.Term > 0, "term", event(slog.LevelInfo, "term", slog.Uint64("term", uint64(s.Term)), slog.String("post", s.Post)))
+	state := event(slog.LevelInfo, "state", slog.String("state", s.State))
+	if !s.Accepting && (s.Role == string(ledger.RolePost) || s.State == string(ledger.StateFenced)) {
+		state.Level, state.Attrs = slog.LevelWarn, append(state.Attrs, slog.String("reason", s.Reason))
+	}
+	note("state", state)
+
+	disk := trouble("the disk is full or failing", "the disk works again", slog.String("error", s.DiskTrouble))
+	disk.Level = slog.LevelError
+	noteIf(s.DiskTrouble != "", "disk", disk)
+	if s.DiskFree != nil {
+		noteIf(*s.DiskFree < lowDisk, "free space", trouble("the disk is nearly full", "the disk has room again", slog.Int64("free_bytes", *s.DiskFree)))
+	}
+	noteIf(s.Counters.Damaged > 0, "damage", event(slog.LevelWarn, "found damage on the disk", slog.Uint64("packets", s.Counters.Damaged)))
+
+	settled := s.Uptime > settleTime.Seconds()
+	noteIf(settled && len(s.Links) == 0, "links", trouble("no other node is in reach", "linked again"))
+	noteIf(s.Stale > settleTime.Seconds(), "stale", trouble("not up to date", "up to date again", slog.Int("stale_s", int(s.Stale))))
+	noteIf(s.PostWait > promise.Delay.Seconds(), "wait",
+		trouble("updates are waiting at the post", "updates no longer wait at the post", slog.Float64("post_wait_s", s.PostWait)))
+	noteIf(s.Stranded > 0, "stranded", trouble("updates of a stranded branch are still to be published again", "no updates are stranded any more"))
+	note("radio", each(s.RadioTrouble, "radio trouble", "radio trouble ended", "text")...)
+	note("warnings", each(s.Warnings, "warning", "warning ended", "text")...)
+	note("revoked", each(s.Revoked, "revoked", "", "name")...)
+}
+
+// logSite takes nil at a node that is not the post.
+func logSite(ctx context.Context, log *changes.Log, site *Overview, s Status) {
+	if site == nil {
+		return
+	}
+	unsaid := slices.DeleteFunc(site.Warnings, func(w string) bool { return slices.Contains(s.Warnings, w) })
+	log.Note(ctx, time.Now(), "site warnings", each(unsaid, "warning", "warning ended", "text")...)
+	for _, state := range []overview.State{overview.Silent, overview.Trouble, overview.Behind, overview.Unheard} {
+		var names []string
+		for _, tablet := range site.Tablets {
+			if tablet.State == state {
+				names = append(names, strings.Join(append([]string{tablet.Name}, tablet.Trouble...), ": "))
+			}
+		}
+		if state == overview.Unheard && s.Uptime < firstReports.Seconds() {
+			continue
+		}
+		slices.Sort(names)
+		tablets := event(slog.LevelInfo, "tablets", slog.String("state", string(state)), slog.Int("count", len(names)))
+		if len(names) > 0 {
+			tablets.Level = slog.LevelWarn
+			tablets.Attrs = append(tablets.Attrs, slog.String("names", strings.Join(names[:min(len(names), mostNamed)], ", ")))
+		}
+		if topic := string(state) + " tablets"; len(names) > 0 || log.Knows(topic) {
+			log.Note(ctx, time.Now(), topic, tablets)
+		}
+	}
+}
+
+// event is logged again whenever one of its attributes changes.
+func event(level slog.Level, message string, attrs ...slog.Attr) changes.Condition {
+	return changes.Condition{Level: level, Message: message, Attrs: attrs}
+}
+
+// trouble is logged when it starts and when it ends.
+func trouble(message, cleared string, details ...slog.Attr) changes.Condition {
+	return changes.Condition{Level: slog.LevelWarn, Message: message, Cleared: cleared, Details: details}
+}
+
+func each(texts []string, message, cleared, key string) (all []changes.Condition) {
+	for _, text := range texts {
+		all = append(all, changes.Condition{Level: slog.LevelWarn, Message: message, Cleared: cleared, Attrs: []slog.Attr{slog.String(key, text)}})
+	}
+	return all
+}

@@ -1,0 +1,63 @@
+package tidecast_test
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"tidecast/internal/testkit/meshtest"
+)
+
+// followLog returns a function that reads a node's log up to a line that holds want.
+func followLog(t *testing.T, node *meshtest.Node) (await func(want string)) {
+	ctx := meshtest.Context(t)
+	r, w := io.Pipe()
+	context.AfterFunc(ctx, func() { _ = r.Close() })
+	go node.LogChanges(ctx, slog.New(slog.NewTextHandler(w, nil)))
+	lines := bufio.NewScanner(r)
+	return func(want string) {
+		t.Helper()
+		for lines.Scan() {
+			if t.Log(lines.Text()); strings.Contains(lines.Text(), want) {
+				return
+			}
+		}
+		t.Fatalf("%s never logged %s", node.Name(), want)
+	}
+}
+
+func TestARevocationAndAPromotionAreLogged(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 5)
+	if _, err := mesh.Office.Spare("tablet-1"); err != nil {
+		t.Fatal(err)
+	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	spare := mesh.Nodes[1]
+	await := followLog(t, spare)
+	await("role=spare")
+	await("state=following")
+
+	member, authority, err := mesh.Office.Revoke("tablet-4")
+	if err == nil {
+		err = spare.Revoke(authority.Revoke(member.ID))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	await("level=WARN msg=revoked name=tablet-4")
+
+	mesh.Nodes[0].Stop()
+	if err := spare.Promote(); err != nil {
+		t.Fatal(err)
+	}
+	await("role=post")
+	await("state=accepting")
+	mesh.Nodes[2].Stop()
+	await(`level=WARN msg=state state=refusing reason="fewer than two`)
+}

@@ -1,0 +1,102 @@
+# Prometheus alert rules for a tidecast site. Scrape the post and each spare under the job "tidecast".
+# docs/operating/alerts.md says how to set them up.
+groups:
+  - name: tidecast
+    rules:
+      - alert: TidecastNodeDown
+        expr: up{job="tidecast"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Start its node again."
+
+      - alert: TidecastNoPostIsAccepting
+        expr: absent(tidecast_accepting == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No post is taking updates. Run tidecast status on the post to see why, or promote a spare."
+
+      - alert: TidecastTwoPosts
+        expr: count by (site) (tidecast_node_info{state="accepting"}) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Two posts are taking updates, each for part of the site. Link them, or stop one."
+
+      # Every tablet repeats the post's figure, so one alert stands for all.
+      - alert: TidecastUpdatesAreWaiting
+        expr: max(tidecast_post_wait_seconds and on (instance) tidecast_node_info{role="post"}) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Updates wait {{ $value | humanizeDuration }} before they are sent. Publish less, or strengthen the narrowest link."
+
+      - alert: TidecastTabletsAreSilent
+        expr: tidecast_tablets{state="silent"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tablets that have stopped reporting: {{ $value }}. The live page names them."
+
+      # A post that has restarted counts a dead tablet here, and not as silent.
+      - alert: TidecastTabletsAreUnheard
+        expr: tidecast_tablets{state="unheard"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tablets not heard from since the post started: {{ $value }}. The live page names them."
+
+      - alert: TidecastManyTabletsAreMissing
+        expr: >-
+          sum by (instance) (tidecast_tablets{state=~"silent|unheard"})
+          > 0.25 * sum by (instance) (tidecast_tablets{state!="revoked"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over a quarter of the tablets are missing: {{ $value }}. Look for a relay that has stopped."
+
+      - alert: TidecastTabletsAreBehind
+        expr: tidecast_tablets{state="behind"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tablets that are behind the stream: {{ $value }}. The live page says what holds them back."
+
+      - alert: TidecastTabletsAreInTrouble
+        expr: tidecast_tablets{state="trouble"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tablets with a full disk or another fault: {{ $value }}. The live page names each fault."
+
+      - alert: TidecastNodeIsStale
+        expr: tidecast_stale_seconds > 60 and on (instance) tidecast_node_info{role!="post"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} was last up to date {{ $value | humanizeDuration }} ago. Check its links."
+
+      - alert: TidecastDiskIsFailing
+        expr: tidecast_disk_trouble == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or failing. Free some space, or replace it."
+
+      # Tablets make room by themselves. A post and a spare keep everything.
+      - alert: TidecastDiskIsFilling
+        expr: >-
+          (tidecast_disk_free_bytes < 256 * 2^20 or predict_linear(tidecast_disk_free_bytes[1h], 6 * 3600) < 0)
+          and on (instance) tidecast_node_info{role!="tablet"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be full within six hours. Free some space."
+
+      - alert: TidecastHasWarnings
+        expr: tidecast_site_warnings > 0 or tidecast_warnings > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has warnings. Run tidecast status there to read them."

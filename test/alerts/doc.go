@@ -1,0 +1,2 @@
+// Package alerts tests the alert rules that the package ships, and the metrics that they read.
+package alerts
