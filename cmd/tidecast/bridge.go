@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strconv"
+	"os/user"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -37,44 +38,85 @@ func asBridge(cmd *cobra.Command, run func(context.Context, *bridge.Bridge) erro
 	})
 }
 
+// asPublishingBridge is asBridge with the flags of one that publishes.
+func asPublishingBridge(cmd *cobra.Command, run func(context.Context, *bridge.Bridge) error) *cobra.Command {
+	state := cmd.Flags().String("state", "", "keep what waits for the mesh in this `folder` (default ~/.local/state/tidecast)")
+	spares := cmd.Flags().StringArray("spare", nil, "a spare post's HTTP `host[:port]`, to turn to once it is promoted; repeat for more")
+	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) (err error) {
+		for _, typed := range *spares {
+			address, err := nodeAddress(typed)
+			if err != nil {
+				return fmt.Errorf("--spare is written as --node is: %w", err)
+			}
+			b.Spares = append(b.Spares, b.Node.At(address))
+		}
+		if b.StateDir = *state; b.StateDir == "" {
+			if b.StateDir, err = userStateDir(); err != nil {
+				return fmt.Errorf("name a folder with --state: %w", err)
+			}
+		}
+		return run(ctx, b)
+	})
+}
+
+// userStateDir follows the XDG rules. A service may have no $HOME.
+func userStateDir() (string, error) {
+	if dir := os.Getenv("XDG_STATE_HOME"); dir != "" {
+		return filepath.Join(dir, "tidecast"), nil
+	}
+	home := os.Getenv("HOME")
+	if home == "" {
+		self, err := user.Current()
+		if err != nil {
+			return "", err
+		}
+		home = self.HomeDir
+	}
+	return filepath.Join(home, ".local", "state", "tidecast"), nil
+}
+
 func newMQTTCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mqtt --topic TOPIC",
 		Short: "On the post, publish a broker's messages with their topics",
 		Long: `Subscribe to an MQTT 5 broker, and publish each message as {"topic":…,"json":…}, or with "text" or "base64".
-A message is acknowledged only once the mesh has accepted it. It may come twice if this bridge is killed, or loses
-the broker, in between. The broker's password is read from $TIDECAST_MQTT_PASSWORD.`,
-		Example: "  tidecast bridge mqtt --broker 10.0.0.5 --topic 'gauges/#'",
+A message is acknowledged only once the mesh has accepted it. While the mesh is behind, urgent topics go first and
+the others take turns. On a spare post the bridge stands by until that is promoted.
+The broker's password is read from $TIDECAST_MQTT_PASSWORD.`,
+		Example: "  tidecast bridge mqtt --broker 10.0.0.5 --topic 'gauges/#' --urgent-topic 'orders/#'",
 	}
 	m := bridge.MQTT{Password: os.Getenv("TIDECAST_MQTT_PASSWORD")}
 	flags := cmd.Flags()
 	flags.StringVar(&m.Broker, "broker", "127.0.0.1:1883", "the broker's `host[:port]`, or mqtts://host[:port] for TLS")
 	flags.StringArrayVar(&m.Topics, "topic", nil, "a `topic`, in which + and # are wildcards; repeat for more")
+	flags.StringArrayVar(&m.UrgentTopics, "urgent-topic", nil, "a `topic` whose messages go ahead of all others; repeat for more")
 	flags.StringVar(&m.User, "user", "", "the broker's user `name`")
 	flags.StringVar(&m.Session, "session", "", "the client `id` under which the broker keeps messages (default from the site and the topics)")
-	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) error { return b.FromMQTT(ctx, m) })
+	return asPublishingBridge(cmd, func(ctx context.Context, b *bridge.Bridge) error { return b.FromMQTT(ctx, m) })
 }
 
 func newCoTInCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cot-in",
-		Short: "On the post, publish Cursor on Target events from TCP and UDP",
-		Long: `Take Cursor on Target events as XML, over TCP and UDP on one port, and publish each as one update.
+		Short: "On the post, publish Cursor on Target events from TCP, UDP and multicast",
+		Long: `Take Cursor on Target events, and publish each as one update. Emergencies and chat go first. While the mesh
+is behind, a unit's newer position replaces one that is still waiting.
 CoT has no password: whoever can reach the address can publish.`,
-		Example: "  tidecast bridge cot-in --listen 10.0.0.1:8087",
+		Example: "  tidecast bridge cot-in --listen 10.0.0.1:8087 --listen 239.2.3.1:6969",
 	}
-	address := cmd.Flags().String("listen", "127.0.0.1:8087", "the `host:port` for TCP and UDP")
-	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) error {
-		streams, err := listenTCP(*address)
-		if err != nil {
-			return fmt.Errorf("--listen: %w", err)
+	addresses := cmd.Flags().StringArray("listen", []string{"127.0.0.1:8087"}, "a `host:port` for TCP and UDP, or a multicast group's; repeat for more")
+	networks := cmd.Flags().StringArray("interface", nil, "join groups only on the network interface of this `name`; repeat for more")
+	return asPublishingBridge(cmd, func(ctx context.Context, b *bridge.Bridge) error {
+		var ports []*bridge.Port
+		for _, address := range *addresses {
+			port, err := bridge.Listen(address, *networks)
+			if err != nil {
+				return fmt.Errorf("--listen %s: %w", address, err)
+			}
+			defer port.Close()
+			ports = append(ports, port)
 		}
-		datagrams, err := net.ListenUDP("udp", (*net.UDPAddr)(streams.Addr().(*net.TCPAddr)))
-		if err != nil {
-			return errors.Join(fmt.Errorf("--listen: %w", err), streams.Close())
-		}
-		notice(cmd, "taking events over TCP and UDP at %v", streams.Addr())
-		return b.FromCoT(ctx, streams, datagrams)
+		return b.FromCoT(ctx, ports)
 	})
 }
 
@@ -83,23 +125,16 @@ func newCoTOutCommand() *cobra.Command {
 		Use:   "cot-out",
 		Short: "On a tablet, serve the stream's Cursor on Target events to a TAK client",
 		Long: `Act as a TAK streaming server on loopback, over plain TCP. A client that connects gets the latest
-unexpired event for each uid, and then every new one.`,
+event for each uid, and then every new one. The mesh is one way: an alert or a message that a client sends is
+answered with a chat message that says so.`,
 	}
 	port := cmd.Flags().Uint16("port", 8088, "the loopback `port`")
 	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) error {
-		listener, err := listenTCP("127.0.0.1:" + strconv.Itoa(int(*port)))
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(*port)})
 		if err != nil {
 			return fmt.Errorf("--port: %w", err)
 		}
 		notice(cmd, "serving TAK clients at %v", listener.Addr())
 		return b.ToCoT(ctx, listener)
 	})
-}
-
-func listenTCP(address string) (*net.TCPListener, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return net.ListenTCP("tcp", resolved)
 }

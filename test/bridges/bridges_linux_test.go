@@ -83,7 +83,9 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 	if _, err := os.Stat("testdata/tak/node_modules"); err != nil {
 		t.Skip("node-cot is not installed: see .ci/run")
 	}
-	_, brokerPort := startBroker(t)
+	begin(t)
+	broker := startBroker(t)
+	brokerPort := portOf(broker.address)
 	made, err := exec.Command("node", "testdata/tak/events.js", fmt.Sprint(count+1), fmt.Sprint(units)).Output()
 	if err != nil {
 		t.Fatal(err)
@@ -92,12 +94,12 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 	if printed, err := exec.Command("go", "build", "-o", mapProgram, "tidecast/examples/map").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, printed)
 	}
-	r, inAddress, outPort := startRow(t), "127.0.0.1:"+freePort(t), freePort(t)
-	mqtt := start(t, r.program, "bridge", "mqtt", "--node", r.post, "--broker", "127.0.0.1:"+brokerPort, "--topic", "gauges/#")
-	cotIn := start(t, r.program, "bridge", "cot-in", "--node", r.post, "--listen", inAddress)
+	r, inAddress, outPort := startRow(t), newAddress(), portOf(newAddress())
+	mqtt := r.bridge("mqtt", "--broker", broker.address, "--topic", "gauges/#")
+	cotIn := r.bridge("cot-in", "--listen", inAddress)
 	cotOut := start(t, r.program, "bridge", "cot-out", "--node", r.far, "--port", outPort)
 	mapAddress := start(t, mapProgram, "--node", r.far, "--port", "0", "--state", filepath.Join(t.TempDir(), "map.json")).await(`http://\S+`)
-	tak, stream := start(t, "node", "testdata/tak/client.js", outPort), r.follow(t)
+	tak, stream := start(t, "node", "testdata/tak/client.js", outPort), r.follow()
 	mqtt.await("subscribed")
 	cotIn.await("taking events")
 	tak.await(`"type":"t-x-c-t-r"`)
@@ -161,44 +163,4 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 		shown, _ := io.ReadAll(answer.Body)
 		return strings.Contains(string(shown), fmt.Sprintf(`"reading":%d`, count)) && strings.Contains(string(shown), fmt.Sprintf(`"remarks":"%d x`, count+1))
 	})
-}
-
-func TestAMessageIsAcknowledgedOnlyOnceTheMeshHasIt(t *testing.T) {
-	broker, port := startBroker(t)
-	r := startRow(t)
-	stream, sent := r.follow(t), 0
-	send := func(flags ...string) {
-		sent++
-		args := []string{"-h", "127.0.0.1", "-p", port, "-q", "1", "-t", "gauges/4", "-m", reading(sent)}
-		if printed, err := exec.Command("mosquitto_pub", append(args, flags...)...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, printed)
-		}
-	}
-	repeats := func() int {
-		eventually(t, fmt.Sprint("reading ", sent), func() bool { return strings.Contains(stream.String(), reading(sent)) })
-		return repeatsIn(t, "reading", numbersIn(stream.String(), readingPattern), sent)
-	}
-	send("--retain")
-	mqtt := start(t, r.program, "bridge", "mqtt", "--node", r.post, "--broker", "127.0.0.1:"+port, "--topic", "gauges/#")
-	repeats()
-
-	mqtt.stop(syscall.SIGTERM)
-	send()
-	broker.stop(syscall.SIGTERM)
-	broker.again().await(" running")
-	mqtt = mqtt.again()
-	if repeats() > 0 {
-		t.Error("an orderly restart of the bridge and the broker repeated a reading")
-	}
-
-	// A post that is frozen accepts nothing, and one that is then killed has lost what it was sent.
-	post := r.nodes[0]
-	_ = post.Process.Signal(syscall.SIGSTOP)
-	send()
-	time.Sleep(300 * time.Millisecond)
-	mqtt.stop(syscall.SIGKILL)
-	post.stop(syscall.SIGKILL)
-	start(t, r.program, append(post.Args[1:], "--http", r.post, "--listen", post.await(`"udp":"(.*?)"`))...)
-	mqtt.again()
-	repeats()
 }

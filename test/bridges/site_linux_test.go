@@ -3,16 +3,15 @@ package bridges
 import (
 	"bytes"
 	"context"
-	"encoding/json"
+	"flag"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -64,7 +63,7 @@ func launch(t *testing.T, cmd *exec.Cmd) *process {
 	t.Cleanup(func() {
 		if _, _ = p.Process.Kill(), p.Wait(); t.Failed() {
 			text := p.printed.String()
-			t.Logf("%v printed:\n%s", p.Args, text[max(len(text)-600, 0):])
+			t.Logf("%v printed:\n%s", p.Args, text[max(len(text)-1500, 0):])
 		}
 	})
 	return p
@@ -101,70 +100,107 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-func freePort(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+var slow = flag.Bool("slow", false, "also run the tests that must outlast a timeout, which take about a minute")
+
+// TestMain gives the tests a network of their own, in which they can choose ports and use multicast.
+func TestMain(m *testing.M) {
+	if programtest.Inside() != "" {
+		if err := exec.Command("ip", "link", "set", "lo", "up").Run(); err != nil {
+			fmt.Println("the tests are left out, for want of the ip command:", err)
+			return
+		}
 	}
-	defer func() { _ = listener.Close() }()
-	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+	os.Exit(programtest.RunInNamespaces(m))
 }
 
-// startBroker runs mosquitto with the settings that docs/operating/bridges.md asks for.
-func startBroker(t *testing.T) (broker *process, port string) {
-	program, err := exec.LookPath("mosquitto")
-	if _, missing := exec.LookPath("mosquitto_pub"); err != nil || missing != nil {
-		t.Skip("no mosquitto and mosquitto_pub on PATH")
+func begin(t *testing.T) {
+	if programtest.Track(); programtest.Inside() == "" {
+		t.Skip("it needs a network namespace")
 	}
-	self, err := user.Current()
-	if err != nil {
-		t.Fatal(err)
-	}
-	dir, port := t.TempDir(), freePort(t)
-	config := fmt.Sprintf("user %s\nlistener %s 127.0.0.1\nallow_anonymous true\npersistence true\npersistence_location %s/\nmax_queued_messages 0\n",
-		self.Username, port, dir)
-	if err := os.WriteFile(filepath.Join(dir, "conf"), []byte(config), 0o644); err != nil {
-		t.Fatal(err)
-	}
-	broker = start(t, program, "-c", filepath.Join(dir, "conf"))
-	broker.await(" running")
-	return broker, port
+	t.Parallel()
 }
+
+func beginSlow(t *testing.T) {
+	if !*slow {
+		t.Skip("run it with -slow")
+	}
+	begin(t)
+}
+
+var portsGiven atomic.Int32
+
+// newAddress is one that nothing else in the namespace uses. Its port is below those that the system hands out.
+func newAddress() string { return fmt.Sprint("127.0.0.1:", 10000+portsGiven.Add(1)) }
+
+func portOf(address string) string { return address[strings.LastIndex(address, ":")+1:] }
+
+func run(t *testing.T, program string, args ...string) {
+	t.Helper()
+	if printed, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %v: %v: %s", program, args, err, printed)
+	}
+}
+
+func (p *process) signal(signal syscall.Signal) { _ = p.Process.Signal(signal) } // a process that has ended fails the test otherwise
 
 // row is a post and three tablets, each of which can reach only its neighbours.
 type row struct {
-	program   string
-	nodes     []*process
-	post, far string // HTTP addresses
+	t           *testing.T
+	program     string
+	site, state string // folders
+	nodes       []*process
+	http        []string
+	post, far   string // the first and last of http
 }
 
-func startRow(t *testing.T) row {
-	r, site := row{program: programtest.Build(t)}, filepath.Join(t.TempDir(), "site")
-	if printed, err := exec.Command(r.program, "site", "init", "--dir", site, "--tablets", "3").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, printed)
-	}
+func newRow(t *testing.T) *row {
+	r := &row{t: t, program: programtest.Inside(), site: filepath.Join(t.TempDir(), "site"), state: t.TempDir()}
+	run(t, r.program, "site", "init", "--dir", r.site, "--tablets", "3")
+	return r
+}
+
+func startRow(t *testing.T) *row { return newRow(t).start(nil) }
+
+// start calls between, if set, with each node's number and UDP address. It returns the address that the next node is to list.
+func (r *row) start(between func(node int, address string) string) *row {
 	var peer []string
-	var addresses []string
-	for _, name := range strings.Fields("post tablet-1 tablet-2 tablet-3") {
-		node := start(t, r.program, append([]string{"node", filepath.Join(site, name), "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0", "--no-discovery"}, peer...)...)
-		var ready struct{ UDP, HTTP string }
-		if err := json.Unmarshal([]byte(node.await(`\{.*\}`)), &ready); err != nil {
-			t.Fatal(err)
+	for i, name := range strings.Fields("post tablet-1 tablet-2 tablet-3") {
+		udp, http := newAddress(), newAddress()
+		node := start(r.t, r.program, append([]string{"node", filepath.Join(r.site, name), "--listen", udp, "--http", http, "--no-discovery"}, peer...)...)
+		if between != nil {
+			udp = between(i, udp)
 		}
-		r.nodes, addresses, peer = append(r.nodes, node), append(addresses, ready.HTTP), []string{"--peer", ready.UDP}
+		r.nodes, r.http, peer = append(r.nodes, node), append(r.http, http), []string{"--peer", udp}
 	}
-	r.post, r.far = addresses[0], addresses[3]
+	r.post, r.far = r.http[0], r.http[3]
 	for i, links := range []int{1, 2, 2, 1} {
-		eventually(t, "a row of three hops", func() bool {
-			status, err := client.New(addresses[i], "").Status(t.Context())
-			return err == nil && len(status.Links) == links && (i > 0 || status.Accepting)
-		})
+		r.await(i, "a row of three hops", func(s tidecast.Status) bool { return len(s.Links) == links && (i > 0 || s.Accepting) })
 	}
 	return r
 }
 
+func (r *row) await(node int, what string, wanted func(tidecast.Status) bool) {
+	r.t.Helper()
+	eventually(r.t, what, func() bool {
+		status, err := client.New(r.http[node], "").Status(r.t.Context())
+		return err == nil && wanted(status)
+	})
+}
+
+// without stops a node until the function that it returns is called. Without node 1, the post can have nothing accepted.
+func (r *row) without(node int) (back func()) {
+	r.nodes[node].stop(syscall.SIGTERM)
+	return func() { r.nodes[node] = r.nodes[node].again() }
+}
+
+// bridge starts one that publishes at the post. A later --node or --state overrides these.
+func (r *row) bridge(kind string, flags ...string) *process {
+	return start(r.t, r.program, append([]string{"bridge", kind, "--node", r.post, "--state", r.state}, flags...)...)
+}
+
 // follow prints the far tablet's updates, one to a line.
-func (r row) follow(t *testing.T) *output {
+func (r *row) follow() *output {
+	t := r.t
 	var read output
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)

@@ -5,52 +5,25 @@ package bridge
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"time"
 
 	"tidecast"
 	"tidecast/internal/api/client"
 )
 
-const (
-	retryGap = 250 * time.Millisecond
-	// noticeGap is the least time between two notices of one kind.
-	noticeGap = 10 * time.Second
-)
+const retryGap = 250 * time.Millisecond
 
 // Bridge is what every bridge needs.
 type Bridge struct {
 	Node *client.Client
+	// Spares are other nodes that may become the post. A bridge that publishes turns to whichever is.
+	Spares []*client.Client
+	// StateDir is the folder in which a bridge that publishes keeps what the mesh has yet to accept.
+	StateDir string
 	// Notice tells the operator of something.
 	Notice func(text string)
 
-	mu       sync.Mutex
-	withheld map[string]int // by format, since its last notice
-}
-
-// say keeps a faulty sender from flooding the log. Repeats are counted, and told of together.
-func (b *Bridge) say(format string, args ...any) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if _, recent := b.withheld[format]; recent {
-		b.withheld[format]++
-		return
-	}
-	if b.withheld == nil {
-		b.withheld = map[string]int{}
-	}
-	text := fmt.Sprintf(format, args...)
-	b.withheld[format] = 0
-	b.Notice(text)
-	time.AfterFunc(noticeGap, func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if more := b.withheld[format]; more > 0 {
-			b.Notice(fmt.Sprintf("%d more like this in %v: %s", more, noticeGap, text))
-		}
-		delete(b.withheld, format)
-	})
+	notices notices
 }
 
 // status waits for the node to answer.
@@ -74,5 +47,13 @@ func pause(ctx context.Context, duration time.Duration) bool {
 		return false
 	case <-time.After(duration):
 		return true
+	}
+}
+
+// wake signals a channel unless it is full.
+func wake(sleeper chan<- struct{}) {
+	select {
+	case sleeper <- struct{}{}:
+	default:
 	}
 }

@@ -1,12 +1,13 @@
 package bridge
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,106 +15,133 @@ import (
 )
 
 const (
-	maxConnections = 256
-	// hangUpTime is how long ATAK bears silence, and how long a peer may leave a write unread.
-	hangUpTime = 25 * time.Second
-	// lastCall is how long a bridge that is stopping goes on reading what is already on its way.
-	lastCall = time.Second
-	// datagramRoom is the socket's buffer, for events that come while the mesh is behind.
-	datagramRoom = 4 << 20
+	// lingerTime is how long a bridge that is stopping reads on from a peer that it has told so.
+	lingerTime    = time.Second
+	startingSpool = "cot-in-starting"
 )
 
-// FromCoT publishes each event that comes over TCP or UDP as one update, until ctx ends. It closes both.
-func (b *Bridge) FromCoT(ctx context.Context, streams *net.TCPListener, datagrams *net.UDPConn) error {
-	return b.publish(ctx, func(ctx context.Context, f *feed) error {
-		offer := func(e cot.Event) { f.offer(bytes.Clone(e.XML), func() {}) }
-		var readers sync.WaitGroup
-		readers.Go(func() { b.readDatagrams(ctx, datagrams, offer) })
-		b.serve(ctx, streams, func(connection *net.TCPConn) {
-			// CoT has no acknowledgement. A sender that sees the stream end and stops writing loses nothing.
-			defer context.AfterFunc(ctx, func() { _, _ = connection.CloseWrite(), connection.SetReadDeadline(time.Now().Add(lastCall)) })()
-			b.readStream(connection, offer, func(pong []byte) { _ = send(connection, pong) }) // a sender need not read
-		})
-		readers.Wait()
+// FromCoT publishes each event that comes to the ports as one update, until ctx ends.
+// CoT has no acknowledgement, so it takes events whatever the mesh is doing, and keeps them in a spool.
+func (b *Bridge) FromCoT(ctx context.Context, ports []*Port) error {
+	defer b.lastNotices()
+	// Until a node answers, it is not known which site's spool this run continues.
+	first, err := b.openFreeSpool(startingSpool)
+	if err != nil {
+		return err
+	}
+	o := b.newOutbox(first)
+	stopSaving := inBackground(context.WithoutCancel(ctx), o.keepSaving)
+
+	taking, stopTaking := context.WithCancel(ctx)
+	defer stopTaking()
+	sending, sendingEnded := context.WithCancel(context.WithoutCancel(ctx))
+	stopSending := inBackground(sending, func(ctx context.Context) {
+		err = o.publishEvents(ctx)
+		sendingEnded()
+		stopTaking()
+	})
+	var readers sync.WaitGroup
+	for _, port := range ports {
+		b.Notice("taking events " + port.String())
+		readers.Go(func() { b.readDatagrams(taking, port, o.addEvent) })
+		if port.streams != nil {
+			readers.Go(func() { b.serve(taking, port.streams, func(c *net.TCPConn) { b.serveSender(taking, c, o.addEvent) }) })
+		}
+	}
+	readers.Wait()
+	o.drain(sending)
+	stopSending()
+	stopSaving()
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	return errors.Join(err, o.close())
+}
+
+// openFreeSpool lets several bridges share a folder.
+func (b *Bridge) openFreeSpool(name string) (*spool, error) {
+	for number := 1; ; number++ {
+		if s, err := b.openSpool(fmt.Sprint(name, "-", number)); !errors.Is(err, errSpoolInUse) {
+			return s, err
+		}
+	}
+}
+
+func (o *outbox) publishEvents(ctx context.Context) error {
+	s, err := o.surveyUntil(ctx, func(s survey) bool { return s.site != "" })
+	if err != nil {
+		return err
+	}
+	spool, err := o.openFreeSpool("cot-in-" + s.site)
+	if err != nil {
+		return err
+	}
+	if err := o.moveTo(spool); err != nil {
+		o.say("%v", err)
+	}
+	defer inBackground(ctx, func(ctx context.Context) { o.finishOthers(ctx, s.site, spool.path) })()
+	return o.publish(ctx, s.site, func(s survey) error {
+		if s.elsewhere {
+			o.say("this node is not the post. Keeping %d events until it is, or until this bridge is started with --node or --spare naming the post", o.unaccepted())
+		}
 		return nil
 	})
 }
 
-func (b *Bridge) readDatagrams(ctx context.Context, socket *net.UDPConn, take func(cot.Event)) {
-	defer func() { _ = socket.Close() }()
-	_ = socket.SetReadBuffer(datagramRoom) // the system may allow less
-	defer context.AfterFunc(ctx, func() { _ = socket.SetReadDeadline(time.Now().Add(lastCall / 10)) })()
-	for datagram := make([]byte, 1<<16); ; {
-		size, from, err := socket.ReadFromUDP(datagram)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return
-		}
-		var event cot.Event
-		if err == nil {
-			event, err = cot.Parse(datagram[:size])
-		}
-		if err != nil {
-			b.say("left out a datagram from %v: %v", from, err)
-		} else if !event.IsControl() {
-			take(event)
-		}
-	}
-}
-
-// serve handles connections until ctx ends, and then waits for the handlers.
-func (b *Bridge) serve(ctx context.Context, listener *net.TCPListener, handle func(*net.TCPConn)) {
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	for open := make(chan struct{}, maxConnections); ; {
-		connection, err := listener.AcceptTCP()
-		if err != nil {
-			if !pause(ctx, retryGap) {
-				return
-			}
-			b.say("taking a connection: %v", err)
+// finishOthers publishes what is left in the spools of bridges that ran beside this one, and have not come back.
+func (b *Bridge) finishOthers(ctx context.Context, site, own string) {
+	files, _ := os.ReadDir(b.StateDir) // a spool has just been opened in it
+	for _, file := range files {
+		name, isSpool := strings.CutSuffix(file.Name(), ".db")
+		if !isSpool || file.Name() == filepath.Base(own) || !strings.HasPrefix(name, "cot-in-"+site) && !strings.HasPrefix(name, startingSpool) {
 			continue
 		}
-		select {
-		case open <- struct{}{}:
-			handlers.Go(func() {
-				handle(connection)
-				_ = connection.Close()
-				<-open
-			})
-		default:
-			b.say("hung up on %v: the limit is %d connections", connection.RemoteAddr(), maxConnections)
-			_ = connection.Close()
+		spool, err := b.openSpool(name)
+		if err != nil {
+			continue // its bridge is running
+		}
+		o := b.newOutbox(spool)
+		stopSaving := inBackground(ctx, o.keepSaving)
+		stopSending := inBackground(ctx, func(ctx context.Context) {
+			_ = o.publish(ctx, site, func(survey) error { return nil }) // the bridge's own outbox meets the same error
+		})
+		for o.unaccepted() > 0 && pause(ctx, retryGap) {
+		}
+		stopSending()
+		stopSaving()
+		if err := o.close(); err != nil {
+			b.say("%v", err)
 		}
 	}
 }
 
-// readStream reads a connection to its end, and answers its pings.
-func (b *Bridge) readStream(connection net.Conn, take func(cot.Event), answer func(pong []byte)) {
-	events := bufio.NewScanner(connection)
-	events.Buffer(nil, 4*cot.MaxEvent)
-	for events.Split(cot.Split); events.Scan(); {
-		switch event, err := cot.Parse(events.Bytes()); {
-		case err != nil:
-			b.say("left out an event from %v: %v", connection.RemoteAddr(), err)
-		case event.IsPing():
-			answer(cot.Pong(time.Now()))
-		case !event.IsControl():
-			take(event)
-		}
+func (o *outbox) addEvent(e cot.Event) {
+	m := &message{Subject: e.Subject(), Body: e.XML, Urgent: e.IsEmergency() || e.IsChat()}
+	if e.IsPosition() && len(e.To) == 0 {
+		m.Position = e.Time
 	}
-	if err := events.Err(); err != nil && !errors.As(err, new(*net.OpError)) {
-		b.say("hung up on %v: %v", connection.RemoteAddr(), err)
+	if o.hasRoom(m.Urgent) {
+		o.add(m)
+	} else {
+		o.count(1, "lost event %q: %d MiB are waiting for the mesh, and there is no more room", e.UID, outboxRoom>>20)
 	}
 }
 
-// send writes events as a stream has them. A peer that does not take them is hung up on by its caller.
-func send(connection net.Conn, events ...[]byte) error {
-	for _, event := range events {
-		_ = connection.SetWriteDeadline(time.Now().Add(hangUpTime)) // the write fails too
-		if _, err := (&net.Buffers{[]byte(cot.Declaration), event}).WriteTo(connection); err != nil {
-			return err
+func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take func(cot.Event)) {
+	// A sender that sees the stream end and stops writing loses nothing.
+	defer context.AfterFunc(ctx, func() { _, _ = connection.CloseWrite(), connection.SetReadDeadline(time.Now().Add(lingerTime)) })()
+	// A sender need not read its answers, so they must not hold up the reading of its events.
+	pings := make(chan struct{}, 64)
+	var answerer sync.WaitGroup
+	answerer.Go(func() {
+		for range pings {
+			if send(connection, cot.Pong(time.Now())) != nil {
+				return
+			}
 		}
-	}
-	return nil
+	})
+	b.readStream(connection, take, func(cot.Event) { wake(pings) })
+	close(pings)
+	defer time.AfterFunc(lastCall, func() { _ = connection.Close() }).Stop()
+	answerer.Wait()
 }

@@ -1,10 +1,10 @@
 package bridge
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"os"
 	"path/filepath"
@@ -50,13 +50,17 @@ func connect(t *testing.T, node *meshtest.Node) (expect func(remarks ...string))
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = connection.Close() })
-	events := bufio.NewScanner(connection)
-	events.Split(cot.Split)
+	next, stop := iter.Pull2(cot.Read(connection))
+	t.Cleanup(stop)
+	_ = connection.SetReadDeadline(time.Now().Add(time.Minute))
 	return func(want ...string) {
 		t.Helper()
 		var got []string
-		for len(got) < len(want) && events.Scan() {
-			got = append(got, remarksOf(t, events.Bytes())...)
+		for more := true; len(got) < len(want) && more; {
+			var event cot.Event
+			if event, _, more = next(); more {
+				got = append(got, remarksOf(t, event.XML)...)
+			}
 		}
 		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 			t.Fatalf("the client got %q, not %q", got, want)
@@ -79,7 +83,7 @@ func TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew(t *testing.T) {
 	awaitUpdate(mesh.Nodes[2], len(history))
 
 	expect := connect(t, mesh.Nodes[2])
-	expect(fmt.Sprint(3*historyStep-1), "the very first")
+	expect(fmt.Sprint(3*historyStep-1), "the very first", "greys raft")
 	publish(t, mesh, eventText("boat", "new", time.Hour))
 	expect("new")
 }

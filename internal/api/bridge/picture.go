@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -17,97 +16,165 @@ const (
 	maxPictureBytes = 64 << 20
 )
 
-// picture is the latest event for each uid, and the clients that watch it. Events may be added in any order.
+// alarmLife is how long past its stale time an alarm that nobody cancels is still served.
+const alarmLife = 24 * time.Hour
+
+// picture is the latest word on each uid, and the clients that watch it. Events may be added in any order.
 type picture struct {
-	mu      sync.Mutex
-	entries map[string]entry
-	bytes   int
+	mu     sync.Mutex
+	things map[string]*thing
+	bytes  int
 	// floor is the latest place that was forgotten for room. An unknown uid's event from before may be outdated.
 	floor    *tidecast.Cursor
 	watchers map[*watcher]bool
 	onFull   func()
 }
 
-// entry outlives its event, so that an older one with a later stale time does not come back.
-type entry struct {
-	uid   string
-	place tidecast.Cursor
-	stale time.Time
-	xml   []byte
+// thing is one uid. It outlives its events, so that an older one with a later stale time does not come back.
+type thing struct {
+	uid string
+	// words has the latest event, and the latest notice of a lost connection, for each list of addressees.
+	words []*word
+	place tidecast.Cursor // of the latest
+	// lastStale is the latest stale time of any of its events. Until then a client may be showing one as live.
+	lastStale time.Time
 }
 
-// watcher is what one client has still to be sent.
-type watcher struct {
-	ready  chan struct{}
-	hangUp func()
-	events [][]byte
-	bytes  int
+type word struct {
+	cot.Event
+	place tidecast.Cursor
+}
+
+// stands reports whether every client should have the event. A removal stands for good: a client
+// keeps its markers across a restart, and nothing tells which removals it has missed.
+func (w *word) stands(now time.Time) bool {
+	return w.Deletes != "" || w.IsCancel() || w.Archived || now.Before(w.Stale) || w.IsAlarm() && now.Before(w.Stale.Add(alarmLife))
+}
+
+// latestFor returns the last event that a client may see, and the notice that greys it out, if that is later.
+func (t *thing) latestFor(names []string) (event, notice *word) {
+	for _, w := range t.words {
+		latest := &event
+		if w.Disconnects != "" {
+			latest = &notice
+		}
+		if cot.IsFor(w.To, names) && (*latest == nil || w.place.Compare((*latest).place) > 0) {
+			*latest = w
+		}
+	}
+	if event != nil && notice != nil && notice.place.Compare(event.place) < 0 {
+		return event, nil
+	}
+	return event, notice
+}
+
+// keep does nothing if a later word of the same kind is known.
+func (t *thing) keep(w *word) {
+	i := slices.IndexFunc(t.words, func(held *word) bool { return held.Disconnects == w.Disconnects && slices.Equal(held.To, w.To) })
+	if i < 0 {
+		t.words = append(t.words, w)
+	} else if w.place.Compare(t.words[i].place) > 0 {
+		t.words[i] = w
+	}
+	if w.place.Compare(t.place) > 0 {
+		t.place = w.place
+	}
+}
+
+func (t *thing) size() (bytes int) {
+	for _, w := range t.words {
+		bytes += len(w.XML)
+	}
+	return bytes
 }
 
 func newPicture(onFull func()) *picture {
-	return &picture{entries: map[string]entry{}, watchers: map[*watcher]bool{}, onFull: onFull}
+	return &picture{things: map[string]*thing{}, watchers: map[*watcher]bool{}, onFull: onFull}
 }
 
-// add keeps an event unless a later one is known. Clients are sent it if it is live, or has not expired.
+// add brings the clients up to date with an event. One that is live goes to them whatever the tablet's
+// clock says. Others go only if they stand, since ATAK times an event's life from its arrival.
 func (p *picture) add(event cot.Event, place tidecast.Cursor, live bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	current := time.Now().Before(event.Stale)
-	e := entry{uid: cmp.Or(event.Deletes, event.UID), place: place, stale: event.Stale}
-	if current {
-		e.xml = event.XML
-	}
-	held, known := p.entries[e.uid]
-	if known && place.Compare(held.place) <= 0 || !known && p.floor != nil && place.Compare(*p.floor) <= 0 {
+	now, added, t := time.Now(), &word{event, place}, p.things[event.Subject()]
+	if t == nil && p.floor != nil && place.Compare(*p.floor) <= 0 {
 		return
+	} else if t == nil {
+		t = &thing{uid: event.Subject()}
+		p.things[t.uid] = t
 	}
-	p.entries[e.uid], p.bytes = e, p.bytes+len(e.xml)-len(held.xml)
-	if len(p.entries) > maxUIDs || p.bytes > maxPictureBytes {
-		p.makeRoom()
+	size, wasShown := t.size(), now.Before(t.lastStale)
+	if event.UID == t.uid && event.Stale.After(t.lastStale) {
+		t.lastStale = event.Stale
 	}
-	if live || current || len(held.xml) > 0 {
-		for w := range p.watchers {
-			w.put(event.XML)
+	t.keep(added)
+	for w := range p.watchers {
+		switch latest, notice := t.latestFor(w.names); {
+		case added == notice && (live || latest != nil):
+			w.put(notice.XML)
+		case added == latest && live:
+			w.put(latest.XML)
+		case added == latest, latest != nil && !latest.stands(now) && !wasShown:
+			w.show(now, t)
 		}
+	}
+	if p.bytes += t.size() - size; len(p.things) > maxUIDs || p.bytes > maxPictureBytes {
+		p.makeRoom(now)
 	}
 }
 
 // makeRoom forgets a quarter of the picture: what has expired, and then the oldest.
-func (p *picture) makeRoom() {
-	now, inOrder := time.Now(), p.inOrder()
+func (p *picture) makeRoom(now time.Time) {
+	inOrder := p.inOrder()
 	for _, expired := range []bool{true, false} {
-		for _, e := range inOrder {
-			if len(p.entries) <= maxUIDs*3/4 && p.bytes <= maxPictureBytes*3/4 {
+		for _, t := range inOrder {
+			if len(p.things) <= maxUIDs*3/4 && p.bytes <= maxPictureBytes*3/4 {
 				return
 			}
-			if now.Before(e.stale) == expired {
+			if slices.ContainsFunc(t.words, func(w *word) bool { return w.stands(now) }) == expired {
 				continue
 			}
-			if delete(p.entries, e.uid); p.floor == nil || e.place.Compare(*p.floor) > 0 {
-				p.floor = &e.place
+			if delete(p.things, t.uid); p.floor == nil || t.place.Compare(*p.floor) > 0 {
+				p.floor = &t.place
 			}
-			p.bytes -= len(e.xml)
+			p.bytes -= t.size()
 			p.onFull()
 		}
 	}
 }
 
-func (p *picture) inOrder() []entry {
-	return slices.SortedFunc(maps.Values(p.entries), func(a, b entry) int { return a.place.Compare(b.place) })
+func (p *picture) inOrder() []*thing {
+	return slices.SortedFunc(maps.Values(p.things), func(a, b *thing) int { return a.place.Compare(b.place) })
 }
 
-// watch starts a client off with every event that has not expired.
+// watch starts a client off with all that is addressed to everybody.
 func (p *picture) watch(hangUp func()) *watcher {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w, now := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp}, time.Now()
-	for _, e := range p.inOrder() {
-		if now.Before(e.stale) && e.xml != nil {
-			w.put(e.xml)
-		}
+	for _, t := range p.inOrder() {
+		w.show(now, t)
 	}
 	p.watchers[w] = true
 	return w
+}
+
+// name notes a client's uid and callsign, and sends what is addressed to those.
+func (p *picture) name(w *watcher, names ...string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.Equal(names, w.names) {
+		return
+	}
+	before, now := w.names, time.Now()
+	w.names = names
+	for _, t := range p.inOrder() {
+		old, _ := t.latestFor(before)
+		if latest, _ := t.latestFor(names); latest != nil && (old == nil || latest.place.Compare(old.place) > 0) {
+			w.show(now, t)
+		}
+	}
 }
 
 func (p *picture) leave(w *watcher) {
@@ -129,6 +196,28 @@ func (p *picture) take(w *watcher) (events [][]byte) {
 	return events
 }
 
+// watcher is what one client has still to be sent.
+type watcher struct {
+	names  []string
+	ready  chan struct{}
+	hangUp func()
+	events [][]byte
+	bytes  int
+}
+
+// show sends what makes a thing right on a client, whatever that has held before.
+func (w *watcher) show(now time.Time, t *thing) {
+	switch latest, notice := t.latestFor(w.names); {
+	case latest == nil:
+	case latest.stands(now):
+		if w.put(latest.XML); notice != nil {
+			w.put(notice.XML)
+		}
+	case now.Before(t.lastStale):
+		w.put(cot.Withdrawal(now, latest.Event))
+	}
+}
+
 // put hangs up on a client that is so far behind that the picture itself is shorter.
 func (w *watcher) put(event []byte) {
 	if w.bytes += len(event); w.bytes > 2*maxPictureBytes {
@@ -136,8 +225,5 @@ func (w *watcher) put(event []byte) {
 		return
 	}
 	w.events = append(w.events, event)
-	select {
-	case w.ready <- struct{}{}:
-	default:
-	}
+	wake(w.ready)
 }

@@ -1,0 +1,173 @@
+package bridge
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+const (
+	// mqttWindow is the most messages that the broker may have sent unacknowledged. It is the most that MQTT
+	// allows, since a quiet topic can pass a busy one only among the messages that are here.
+	mqttWindow  = 1<<16 - 1
+	sessionLife = 7 * 24 * time.Hour
+	keepAlive   = time.Minute
+	pingGap     = 5 * time.Second
+	// brokerSilence is how long a broker may send no byte. A packet may take any time, while its bytes keep coming.
+	brokerSilence = 30 * time.Second
+)
+
+// refusal is a broker's answer that no retry can change.
+type refusal struct{ error }
+
+// brokerAddress is where a broker listens.
+type brokerAddress struct {
+	host, port string
+	secure     bool
+}
+
+func parseBroker(broker string) (brokerAddress, error) {
+	if !strings.Contains(broker, "://") {
+		broker = "mqtt://" + broker
+	}
+	address, err := url.Parse(broker)
+	if err != nil || address.Hostname() == "" || address.User != nil || len(address.Path) > 1 || address.Scheme != "mqtt" && address.Scheme != "mqtts" {
+		return brokerAddress{}, errors.New("the broker must be host[:port], or mqtts://host[:port] for TLS, with no user or topic in it")
+	}
+	if address.Scheme == "mqtts" {
+		return brokerAddress{address.Hostname(), cmp.Or(address.Port(), "8883"), true}, nil
+	}
+	return brokerAddress{address.Hostname(), cmp.Or(address.Port(), "1883"), false}, nil
+}
+
+// brokerLink is a connection that a broker has accepted. It uses only the library's packets: its client
+// times whole packets, and stops reading and pinging while a message is being handled.
+type brokerLink struct {
+	net.Conn
+	input *bufio.Reader
+	*packets.Connack
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
+
+func (a brokerAddress) connect(ctx context.Context, session, user, password string) (*brokerLink, error) {
+	connection, err := (&net.Dialer{Timeout: brokerSilence}).DialContext(ctx, "tcp", net.JoinHostPort(a.host, a.port))
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	l := &brokerLink{Conn: connection}
+	l.input = bufio.NewReader(readerFunc(func(into []byte) (int, error) {
+		_ = l.SetReadDeadline(time.Now().Add(brokerSilence)) // the read fails too
+		return l.Read(into)
+	}))
+	if a.secure {
+		err = l.startTLS(a.host)
+	}
+	if err == nil {
+		err = l.greet(a.secure, &packets.Connect{
+			ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: session, KeepAlive: uint16(keepAlive.Seconds()),
+			Username: user, UsernameFlag: user != "", Password: []byte(password), PasswordFlag: password != "",
+			Properties: &packets.Properties{SessionExpiryInterval: new(uint32(sessionLife.Seconds())), ReceiveMaximum: new(uint16(mqttWindow))},
+		})
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *brokerLink) startTLS(host string) error {
+	secured := tls.Client(l.Conn, &tls.Config{ServerName: host})
+	l.Conn, _ = secured, secured.SetDeadline(time.Now().Add(brokerSilence))
+	switch err := secured.Handshake(); {
+	case err == nil:
+		return nil
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+		return fmt.Errorf("its TLS certificate is not trusted; use the name that is in it, and set $SSL_CERT_FILE to the file of its issuer: %w", err)
+	default:
+		return fmt.Errorf("TLS failed; if this port has no TLS, leave out mqtts://: %w", err)
+	}
+}
+
+func (l *brokerLink) greet(secure bool, hello *packets.Connect) error {
+	const connack, olderLength = packets.CONNACK << 4, 2
+	writeErr := l.write(hello)
+	switch start, err := l.input.Peek(2); {
+	case err != nil && secure:
+		return fmt.Errorf("it ended the TLS connection, and may want a client certificate, which this bridge cannot give: %w", cmp.Or(err, writeErr))
+	case err != nil || start[0] != connack:
+		return errors.New("it gave no MQTT answer; if this port is for TLS, use mqtts://")
+	case start[1] == olderLength:
+		return errOlderBroker
+	}
+	answer, err := l.read()
+	if err != nil {
+		return err
+	}
+	switch l.Connack = answer.(*packets.Connack); l.ReasonCode {
+	case packets.ConnackSuccess:
+		return nil
+	case packets.ConnackBadUsernameOrPassword, packets.ConnackNotAuthorized:
+		return refusal{errors.New("the broker refused this user and password")}
+	case packets.ConnackUnsupportedProtocolVersion:
+		return errOlderBroker
+	}
+	return errors.New(l.Reason())
+}
+
+var errOlderBroker = errors.New("it does not speak MQTT 5")
+
+func (l *brokerLink) read() (packets.Packet, error) {
+	packet, err := packets.ReadPacket(l.input)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, fmt.Errorf("it was silent for %v", brokerSilence)
+	} else if errors.Is(err, io.EOF) {
+		return nil, errors.New("it hung up, as it does when it stops, or when another client uses this --session")
+	} else if err != nil {
+		return nil, err
+	}
+	return packet.Content, nil
+}
+
+// write sends packets in one piece, so that goroutines may share the link.
+func (l *brokerLink) write(list ...io.WriterTo) error {
+	var out bytes.Buffer
+	for _, packet := range list {
+		if _, err := packet.WriteTo(&out); err != nil {
+			return err
+		}
+	}
+	_ = l.SetWriteDeadline(time.Now().Add(keepAlive)) // the write fails too
+	_, err := l.Write(out.Bytes())
+	return err
+}
+
+// keepPinging goes on whatever the reader is doing, and awaits no answer: any byte shows that the broker is there.
+func (l *brokerLink) keepPinging(ctx context.Context) {
+	gap := pingGap
+	if asked := l.Properties.ServerKeepAlive; asked != nil && *asked > 0 {
+		gap = min(gap, time.Duration(*asked)*time.Second/2)
+	}
+	for pause(ctx, gap) && l.write(&packets.Pingreq{}) == nil {
+	}
+}
+
+func (l *brokerLink) hasSubscriptionIDs() bool {
+	return l.Properties.SubIDAvailable == nil || *l.Properties.SubIDAvailable != 0
+}

@@ -1,0 +1,30 @@
+package bridge
+
+import (
+	"bytes"
+	"encoding/json"
+	"unicode/utf8"
+)
+
+// envelope is a message as an update. Its payload can be had back byte for byte.
+func envelope(topic string, payload []byte) []byte {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	add := func(before string, value any) {
+		body.WriteString(before)
+		_ = encoder.Encode(value) // text and bytes always encode
+		body.Truncate(body.Len() - len("\n"))
+	}
+	add(`{"topic":`, topic)
+	switch {
+	case !utf8.Valid(payload):
+		add(`,"base64":`, payload)
+	case bytes.HasPrefix(bytes.TrimSpace(payload), []byte("{")) && json.Valid(payload):
+		body.WriteString(`,"json":`)
+		body.Write(payload)
+	default:
+		add(`,"text":`, string(payload))
+	}
+	return append(body.Bytes(), '}')
+}

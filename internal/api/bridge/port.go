@@ -1,0 +1,153 @@
+package bridge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidecast/internal/api/cot"
+	"tidecast/internal/base/mailbox"
+)
+
+// datagramRoom is the bytes of a burst that may wait in the socket, and as many again to be parsed.
+const datagramRoom = 16 << 20
+
+// Port is an address at which events come: over TCP and UDP, or to a multicast group.
+type Port struct {
+	streams   *net.TCPListener // nil for a group
+	datagrams *net.UDPConn
+	group     *net.UDPAddr
+	networks  []string // the interfaces on which to join the group, or none for all
+}
+
+// Listen opens a host:port. A group is joined on the named network interfaces, or else on all.
+func Listen(address string, networks []string) (*Port, error) {
+	resolved, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	p := &Port{networks: networks}
+	if resolved.IP.IsMulticast() {
+		p.group = resolved
+		if p.datagrams, err = bindGroup(resolved); err != nil {
+			return nil, err
+		}
+	} else {
+		if p.streams, err = net.ListenTCP("tcp", (*net.TCPAddr)(resolved)); err != nil {
+			return nil, err
+		}
+		if p.datagrams, err = net.ListenUDP("udp", (*net.UDPAddr)(p.streams.Addr().(*net.TCPAddr))); err != nil {
+			return nil, errors.Join(err, p.streams.Close())
+		}
+	}
+	enlargeBuffer(p.datagrams, datagramRoom)
+	p.join()
+	return p, nil
+}
+
+// Close may follow a bridge's own closing of the port.
+func (p *Port) Close() {
+	if _ = p.datagrams.Close(); p.streams != nil {
+		_ = p.streams.Close()
+	}
+}
+
+func (p *Port) String() string {
+	if p.group != nil {
+		return fmt.Sprintf("from the multicast group %v", p.datagrams.LocalAddr())
+	}
+	return fmt.Sprintf("over TCP and UDP at %v", p.streams.Addr())
+}
+
+// join returns the interfaces on which the port is in its group. They come and go, so it is called again and again.
+func (p *Port) join() (joined []string) {
+	if p.group == nil {
+		return nil
+	}
+	networks, _ := net.Interfaces() // the caller tells of joining none
+	for _, network := range networks {
+		wanted := slices.Contains(p.networks, network.Name) || len(p.networks) == 0 && network.Flags&(net.FlagMulticast|net.FlagLoopback) != 0
+		if wanted && network.Flags&net.FlagUp != 0 && joinGroup(p.datagrams, p.group.IP, network.Index) == nil {
+			joined = append(joined, network.Name)
+		}
+	}
+	return joined
+}
+
+// watchPort keeps a port in its group, and tells of datagrams that the system dropped, until ctx ends.
+func (b *Bridge) watchPort(ctx context.Context, p *Port) {
+	var told uint32
+	for networks, running := "", true; ; running = pause(ctx, time.Second) {
+		if dropped := droppedDatagrams(p.datagrams); dropped != told {
+			b.count(int(dropped-told), "lost datagrams that came faster than they could be read")
+			told = dropped
+		}
+		if !running {
+			return
+		}
+		if now := cmp.Or(strings.Join(p.join(), ", "), "no network, so nothing will come; check --interface"); p.group != nil && now != networks {
+			networks = now
+			b.Notice(fmt.Sprintf("joined %v on %s", p.group.IP, now))
+		}
+	}
+}
+
+type datagram struct {
+	data []byte
+	from *net.UDPAddr // nil after the last
+}
+
+// readDatagrams reads until ctx ends, and closes the socket. It parses apart from reading, since a
+// sender is quicker than the parser, and the system may allow the socket only a small buffer.
+func (b *Bridge) readDatagrams(ctx context.Context, p *Port, take func(cot.Event)) {
+	unparsed, room := mailbox.New[datagram](), semaphore.NewWeighted(datagramRoom)
+	var parser sync.WaitGroup
+	parser.Go(func() {
+		for range unparsed.Ready() {
+			for _, d := range unparsed.Take(nil) {
+				if d.from == nil {
+					return
+				}
+				b.parseDatagram(d, take)
+				room.Release(int64(len(d.data) + bookkeeping))
+			}
+		}
+	})
+	stopWatching := inBackground(context.WithoutCancel(ctx), func(ctx context.Context) { b.watchPort(ctx, p) })
+	defer context.AfterFunc(ctx, func() { _ = p.datagrams.SetReadDeadline(time.Now().Add(lastCall)) })()
+	for buffer := make([]byte, 1<<16); ; {
+		size, from, err := p.datagrams.ReadFromUDP(buffer)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		} else if err != nil {
+			b.say("reading a datagram: %v", err)
+			continue
+		}
+		_ = room.Acquire(context.Background(), int64(size+bookkeeping)) // it fails only with its context
+		unparsed.Put(datagram{bytes.Clone(buffer[:size]), from})
+	}
+	stopWatching()
+	_ = p.datagrams.Close()
+	unparsed.Put(datagram{})
+	parser.Wait()
+}
+
+func (b *Bridge) parseDatagram(d datagram, take func(cot.Event)) {
+	for event, err := range cot.ReadDatagram(d.data) {
+		if err != nil {
+			b.count(1, "left out a datagram from %v: %v", d.from, err)
+		} else if !event.IsControl() {
+			take(event)
+		}
+	}
+}

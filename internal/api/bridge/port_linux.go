@@ -1,0 +1,75 @@
+package bridge
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// bindGroup binds the group's own address. The net package would bind every address, and let anybody send to the port.
+func bindGroup(group *net.UDPAddr) (*net.UDPConn, error) {
+	if group.IP.To4() == nil {
+		return nil, errors.New("a multicast group must be IPv4, as ATAK's are")
+	}
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), group.String())
+	defer func() { _ = file.Close() }() // the connection has a copy
+	if err := cmp.Or(
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),     // a TAK client on this machine has the port too
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MULTICAST_ALL, 0), // and may have joined on other interfaces
+		unix.Bind(fd, &unix.SockaddrInet4{Port: group.Port, Addr: [4]byte(group.IP.To4())}),
+	); err != nil {
+		return nil, err
+	}
+	socket, err := net.FilePacketConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return socket.(*net.UDPConn), nil
+}
+
+// joinGroup succeeds where the socket is a member already.
+func joinGroup(socket *net.UDPConn, group net.IP, network int) error {
+	err := control(socket, func(fd int) error {
+		return unix.SetsockoptIPMreqn(fd, unix.IPPROTO_IP, unix.IP_ADD_MEMBERSHIP, &unix.IPMreqn{Multiaddr: [4]byte(group.To4()), Ifindex: int32(network)})
+	})
+	if errors.Is(err, unix.EADDRINUSE) {
+		return nil
+	}
+	return err
+}
+
+// enlargeBuffer gets as much of size as the system allows this user.
+func enlargeBuffer(socket *net.UDPConn, size int) {
+	if control(socket, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size) }) != nil {
+		_ = socket.SetReadBuffer(size)
+	}
+}
+
+// droppedDatagrams counts those for which the socket's buffer had no room.
+func droppedDatagrams(socket *net.UDPConn) uint32 {
+	var counters [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(counters))
+	_ = control(socket, func(fd int) error { // a kernel from before 2017 cannot tell
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&size)), 0)
+		return errno
+	})
+	return counters[unix.SK_MEMINFO_DROPS]
+}
+
+func control(socket *net.UDPConn, call func(fd int) error) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	err = raw.Control(func(fd uintptr) { callErr = call(int(fd)) })
+	return cmp.Or(err, callErr)
+}

@@ -1,0 +1,18 @@
+//go:build !linux
+
+package bridge
+
+import (
+	"errors"
+	"net"
+)
+
+var errNoMulticast = errors.New("a multicast group can be joined only on Linux")
+
+func bindGroup(*net.UDPAddr) (*net.UDPConn, error) { return nil, errNoMulticast }
+
+func joinGroup(*net.UDPConn, net.IP, int) error { return errNoMulticast }
+
+func enlargeBuffer(socket *net.UDPConn, size int) { _ = socket.SetReadBuffer(size / 4) }
+
+func droppedDatagrams(*net.UDPConn) uint32 { return 0 }

@@ -1,0 +1,112 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/client"
+)
+
+const (
+	surveyGap = 500 * time.Millisecond
+	// surveyTime keeps a node that is gone from delaying the turn to another.
+	surveyTime = 2 * time.Second
+)
+
+// survey is what a bridge's nodes say of themselves.
+type survey struct {
+	site string // empty if none answered
+	// post is the node that is the post, if one is, and status is its own.
+	post   *client.Client
+	status tidecast.Status
+	// elsewhere says that all answered, and none is the post.
+	elsewhere bool
+}
+
+// survey fails if the first node refuses the bridge, or the nodes are of different sites.
+func (b *Bridge) survey(ctx context.Context) (s survey, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, surveyTime, errors.New("it is silent"))
+	defer cancel()
+	nodes := slices.Concat([]*client.Client{b.Node}, b.Spares)
+	statuses, errs := make([]tidecast.Status, len(nodes)), make([]error, len(nodes))
+	var askers sync.WaitGroup
+	for i, node := range nodes {
+		askers.Go(func() { statuses[i], errs[i] = node.Status(ctx) })
+	}
+	askers.Wait()
+	for i, status := range statuses {
+		switch {
+		case errors.Is(errs[i], client.ErrUnreachable):
+			continue
+		case errs[i] != nil && i == 0:
+			return s, errs[i]
+		case errs[i] != nil:
+			b.say("--spare: %v", errs[i])
+			continue
+		case s.site != "" && s.site != status.Site:
+			return s, errors.New("--node and --spare name nodes of different sites")
+		}
+		if s.site = status.Site; status.Role == "post" && (s.post == nil || outranks(status, s.status)) {
+			s.post, s.status = nodes[i], status
+		}
+	}
+	if s.elsewhere = s.post == nil && cmp.Or(errs...) == nil; s.site == "" && !errors.Is(context.Cause(ctx), context.Canceled) {
+		b.say("%v; retrying", errs[0])
+	}
+	return s, nil
+}
+
+// outranks decides between two nodes that each take themselves for the post, as after a promotion that one has not heard of.
+func outranks(a, b tidecast.Status) bool {
+	if a.Term != b.Term {
+		return a.Term > b.Term
+	}
+	return a.Accepting && !b.Accepting
+}
+
+// surveyUntil repeats a survey until it is as wanted.
+func (b *Bridge) surveyUntil(ctx context.Context, wanted func(survey) bool) (survey, error) {
+	for {
+		s, err := b.survey(ctx)
+		if err != nil || wanted(s) {
+			return s, err
+		}
+		if !pause(ctx, surveyGap) {
+			return s, ctx.Err()
+		}
+	}
+}
+
+// publish sends the outbox's messages to whichever node is the post, until ctx ends or check fails.
+func (o *outbox) publish(ctx context.Context, site string, check func(survey) error) error {
+	var post *client.Client
+	stop := func() {}
+	defer func() { stop() }()
+	var refusal error
+	_, err := o.surveyUntil(ctx, func(s survey) bool {
+		if s.site != "" && s.site != site {
+			refusal = errors.New("the node now belongs to another site; start the bridge again")
+		} else if refusal = check(s); refusal == nil && s.post != nil && s.post != post {
+			if stop(); post != nil {
+				o.Notice(fmt.Sprintf("%s is now the post, and this bridge has turned to it", s.status.Name))
+			}
+			post, stop = s.post, inBackground(ctx, func(ctx context.Context) { o.sendLanes(ctx, s.post) })
+		}
+		return refusal != nil
+	})
+	return cmp.Or(refusal, err)
+}
+
+// inBackground runs work until stop is called, which waits for it.
+func inBackground(ctx context.Context, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	worker.Go(func() { work(ctx) })
+	return func() { cancel(); worker.Wait() }
+}

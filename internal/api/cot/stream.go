@@ -1,0 +1,96 @@
+package cot
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"iter"
+	"regexp"
+)
+
+var (
+	startTag = regexp.MustCompile(`<event[\s/>]`)
+	// lastTag ends an event: its end tag, or the start tag of a ping that has no content.
+	lastTag = regexp.MustCompile(`</event\s*>|<event\s[^<>]*["']t-x-c-t["'][^<>]*/>`)
+	// otherProtocol begins a request from a web page, which could slip events in behind its headers, TLS, or protobuf.
+	otherProtocol = regexp.MustCompile(`^([A-Z]{3,7} /|\x16\x03)`)
+)
+
+// Read yields each event of a stream or a datagram, or the reason why one is left out. A faulty
+// event costs only itself. It ends with the input, or with ErrNotXML at the start of another protocol.
+func Read(input io.Reader) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		pieces := bufio.NewScanner(input)
+		pieces.Buffer(nil, 4*MaxEvent)
+		for pieces.Split(new(splitter).split); pieces.Scan(); {
+			if !parsePiece(pieces.Bytes(), yield) {
+				return
+			}
+		}
+		if errors.Is(pieces.Err(), ErrNotXML) {
+			yield(Event{}, ErrNotXML)
+		}
+	}
+}
+
+// ReadDatagram is Read for a datagram, which may also be in the protobuf form that ATAK sends to a group.
+func ReadDatagram(datagram []byte) iter.Seq2[Event, error] {
+	message, isProtobuf := bytes.CutPrefix(datagram, []byte(protobufHeader))
+	if !isProtobuf {
+		return Read(bytes.NewReader(datagram))
+	}
+	text, err := fromProtobuf(message)
+	if err != nil {
+		return func(yield func(Event, error) bool) { yield(Event{}, err) }
+	}
+	return Read(bytes.NewReader(text))
+}
+
+// parsePiece reads text that ends where an event does. Rubbish, or an event that was cut short, may come first.
+func parsePiece(piece []byte, yield func(Event, error) bool) bool {
+	event, err := Parse(piece)
+	if err == nil {
+		return yield(event, nil)
+	}
+	starts := startTag.FindAllIndex(piece, -1)
+	if len(starts) == 0 {
+		return yield(Event{}, err)
+	}
+	last := starts[len(starts)-1][0]
+	before := piece[:last]
+	if before = before[len(prologue.Find(before)):]; len(before) > 0 {
+		if _, err := Parse(before); !yield(Event{}, cmp.Or(err, errNotOne)) {
+			return false
+		}
+	}
+	return yield(Parse(piece[last:]))
+}
+
+// splitter cuts a stream after each event.
+type splitter struct {
+	begun    bool
+	searched int // bytes of the input that hold no end of an event
+}
+
+func (s *splitter) split(data []byte, atEOF bool) (advance int, piece []byte, err error) {
+	if !s.begun && len(data) > 0 && (data[0] == protobufHeader[0] || otherProtocol.Match(data)) {
+		return 0, nil, ErrNotXML
+	}
+	if found := lastTag.FindIndex(data[s.searched:]); found != nil {
+		advance = s.searched + found[1]
+	} else if atEOF {
+		advance = len(data)
+	} else if len(data) > 3*MaxEvent {
+		advance = len(data) - MaxEvent // what is kept may be the start of a sound event
+	} else {
+		s.searched += max(bytes.LastIndexByte(data[s.searched:], '<'), 0)
+		return 0, nil, nil
+	}
+	s.begun, s.searched = true, 0
+	if piece = bytes.Trim(data[:advance], padding); len(piece) == 0 {
+		piece = nil
+	}
+	return advance, piece, nil
+}

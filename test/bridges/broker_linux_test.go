@@ -1,0 +1,98 @@
+package bridges
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// brokerSettings are those that docs/operating/bridges.md asks for, with more frequent saves.
+const brokerSettings = "max_queued_messages 0\npersistence true\nautosave_interval 1\n"
+
+type broker struct {
+	*process
+	address string
+}
+
+// startBroker runs mosquitto, with any more lines for its configuration.
+func startBroker(t *testing.T, more ...string) *broker {
+	program, err := exec.LookPath("mosquitto")
+	if _, missing := exec.LookPath("mosquitto_pub"); err != nil || missing != nil {
+		t.Skip("no mosquitto and mosquitto_pub on PATH")
+	}
+	dir, address := t.TempDir(), newAddress()
+	config := fmt.Sprintf("user root\nlistener %s 127.0.0.1\nallow_anonymous true\npersistence_location %s/\n", portOf(address), dir)
+	if err := os.WriteFile(filepath.Join(dir, "conf"), []byte(config+brokerSettings+strings.Join(more, "\n")+"\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	b := &broker{start(t, program, "-c", filepath.Join(dir, "conf")), address}
+	b.await(" running")
+	return b
+}
+
+// publisher is a sensor that sends each line of its input. Later flags override these.
+func (b *broker) publisher(topic string, flags ...string) *exec.Cmd {
+	return exec.Command("mosquitto_pub", append([]string{"-h", "127.0.0.1", "-p", portOf(b.address), "-q", "1", "-t", topic, "-l"}, flags...)...)
+}
+
+// send publishes readings first to last, and returns once the broker has them.
+func (b *broker) send(topic string, first, last int, flags ...string) {
+	b.t.Helper()
+	var lines strings.Builder
+	for n := first; n <= last; n++ {
+		fmt.Fprintln(&lines, reading(n))
+	}
+	b.sendLines(topic, lines.String(), flags...)
+}
+
+func (b *broker) sendLines(topic, lines string, flags ...string) {
+	b.t.Helper()
+	sensor := b.publisher(topic, flags...)
+	sensor.Stdin = strings.NewReader(lines)
+	if printed, err := sensor.CombinedOutput(); err != nil {
+		b.t.Fatalf("%v: %s", err, printed)
+	}
+}
+
+// link is a way to a broker that can be slow, and can break.
+type link struct {
+	address string
+	latest  atomic.Pointer[net.Conn]
+}
+
+func newLink(t *testing.T, to string, bytesPerSecond int) *link {
+	l := &link{address: newAddress()}
+	listener, err := net.Listen("tcp", l.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			l.latest.Store(&near)
+			go relay(near, to, bytesPerSecond)
+		}
+	}()
+	return l
+}
+
+func relay(near net.Conn, to string, bytesPerSecond int) {
+	defer func() { _ = near.Close() }()
+	far, err := net.Dial("tcp", to)
+	if err != nil {
+		return
+	}
+	go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+	for ; err == nil; time.Sleep(time.Second / 100) {
+		_, err = io.CopyN(near, far, int64(bytesPerSecond/100))
+	}
+}
+
+func (l *link) cut() { _ = (*l.latest.Load()).Close() }
