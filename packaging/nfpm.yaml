@@ -31,6 +31,18 @@ contents:
     dst: /etc/default/tidecast-map
     type: config|noreplace
     file_info: {mode: 0644}
+  - src: packaging/tidecast-mqtt.default
+    dst: /etc/default/tidecast-mqtt
+    type: config|noreplace
+    file_info: {mode: 0600}
+  - src: packaging/tidecast-cot-in.default
+    dst: /etc/default/tidecast-cot-in
+    type: config|noreplace
+    file_info: {mode: 0600}
+  - src: packaging/tidecast-cot-out.default
+    dst: /etc/default/tidecast-cot-out
+    type: config|noreplace
+    file_info: {mode: 0600}
   - src: ${SHARE}
     expand: true
     dst: /usr/share
