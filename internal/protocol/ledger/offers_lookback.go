@@ -75,7 +75,7 @@ func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter, si
 		l.indexFailed(now, err)
 		return 0, unindexed
 	}
-	if counter < reached {
+	if s = absent; counter < reached {
 		s = unreadable
 	}
 	for _, block := range x.blocks {
