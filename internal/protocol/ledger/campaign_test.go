@@ -95,7 +95,7 @@ func (m *mesh) calm(publishers ...*publisher) {
 	m.partition()
 	m.startAll()
 	m.run(5 * time.Second)
-	post := int(m.nodes[0].ledger.facts.ballot.Holder)
+	post := int(m.nodes[0].ledger.keys.Ballot.Holder)
 	m.awaitState(post, StateAccepting)
 	for _, p := range publishers {
 		p.post = post

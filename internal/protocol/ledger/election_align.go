@@ -21,7 +21,7 @@ func (l *election) align(now time.Duration) {
 	if l.term == nil {
 		logTerm, held = l.lastTerm()
 	}
-	if logTerm.After(newest.Term) && !l.void(logTerm) {
+	if logTerm.After(newest.Term) && !l.keys.Void(logTerm) {
 		return // the log is ahead of the facts, which neighbours will bring
 	}
 	keep := uint64(0)
@@ -52,7 +52,7 @@ func (l *election) enter(now time.Duration, term *lineage.Term) {
 
 // learned brings the node into line with its facts.
 func (l *election) learned(now time.Duration) {
-	if !bytes.Equal(l.facts.promise, l.state.Promise) {
+	if !bytes.Equal(l.keys.Promise, l.state.Promise) {
 		l.saveState(nil)
 	}
 	l.saveFacts()

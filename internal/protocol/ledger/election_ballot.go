@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -34,7 +35,7 @@ func tenureEnd(count uint32) uint32 {
 // newestOpened is the count of the newest term that has had a post, as far as this node knows.
 func (l *election) newestOpened() uint32 {
 	count := l.facts.terms.Newest().ID().Count
-	if logTerm, _ := l.lastTerm(); !l.void(logTerm) {
+	if logTerm, _ := l.lastTerm(); !l.keys.Void(logTerm) {
 		count = max(count, logTerm.Count)
 	}
 	return count
@@ -61,18 +62,13 @@ func (l *election) nextBallot(promotion bool) ([]byte, TermID) {
 	}
 	term := TermID{Count: min(count, lastCount-1) + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
 	secret := l.me.SignSecret
-	if l.keys.appointment == nil {
+	if l.keys.Appointment == nil {
 		secret = l.me.Post.SharedSecret
 	}
-	return l.notary.Sign(secret, message.Ballot{Term: term, Holder: l.me.ID}, l.keys.appointment), term
+	return l.notary.Sign(secret, message.Ballot{Term: term, Holder: l.me.ID}, l.keys.Appointment), term
 }
 
 // sharesTenure reports whether a revoked key could still outbid a term with that count.
 func (l *election) sharesTenure(count uint32) bool {
-	for _, r := range l.keys.revoked {
-		if r.LastTerm == tenureEnd(count) {
-			return true
-		}
-	}
-	return false
+	return l.keys.AnyRevocation(func(r site.Revocation) bool { return r.LastTerm == tenureEnd(count) })
 }

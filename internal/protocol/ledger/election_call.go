@@ -53,7 +53,7 @@ func (l *election) heardCall(now time.Duration, from *neighbour, raw []byte) {
 		return
 	}
 	newer := fields.Term.After(l.call.Term) || fields.Term == l.call.Term && fields.Round > l.call.Round
-	if !ok || !newer || fields.Term != l.promise() || !l.signedByPost(fields.Term, raw) {
+	if !ok || !newer || fields.Term != l.promise() || !l.keys.SignedByPost(fields.Term, raw) {
 		return
 	}
 	l.call = call{Call: fields, skip: bytes.Clone(skip), raw: bytes.Clone(raw), heardAt: now, upstream: from, passed: map[site.ID]bool{}}

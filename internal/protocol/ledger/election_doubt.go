@@ -47,8 +47,8 @@ func (l *election) endNewSite() error {
 
 // restorePost starts a poll if, as far as its disk knows, this node is the post.
 func (l *election) restorePost(now time.Duration) {
-	newest := l.facts.ballot
-	if l.mayLead() != nil || !l.newestBallotIsOwn() {
+	newest := l.keys.Ballot
+	if l.mayLead() != nil || !l.keys.NewestIsOwn() {
 		return
 	}
 	switch {

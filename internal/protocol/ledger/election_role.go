@@ -64,12 +64,12 @@ func (l *election) ownTerm() TermID {
 
 // chooseRole answers a ballot newer than this node's own.
 func (l *election) chooseRole(now time.Duration) {
-	newest := l.facts.ballot
+	newest := l.keys.Ballot
 	switch {
 	case l.mayLead() != nil:
 	case !newest.Term.After(l.ownBallot()):
 		l.announcePromotion(now) // the news may be of a rival's ballot
-	case l.newestBallotIsOwn() && (l.outbid < twinBids || l.state.Promoted && l.outbid < 2*twinBids):
+	case l.keys.NewestIsOwn() && (l.outbid < twinBids || l.state.Promoted && l.outbid < 2*twinBids):
 		// It is from a life that this disk does not remember.
 		if l.poll != nil && l.poll.balloted {
 			l.outbid++
@@ -91,7 +91,7 @@ func (l *election) chooseRole(now time.Duration) {
 func (l *election) Leads() bool { return l.post != nil }
 
 // Rivalled reports that a running copy of this node has been bidding against it, and neither has led since.
-func (l *election) Rivalled() bool { return l.outbid >= twinBids/2 && l.newestBallotIsOwn() }
+func (l *election) Rivalled() bool { return l.outbid >= twinBids/2 && l.keys.NewestIsOwn() }
 
 // becomeFollower ends this node's poll or term.
 func (l *election) becomeFollower(now time.Duration) {

@@ -17,7 +17,7 @@ const FirstTenure = tenureLength
 
 // LeadsUnderSharedKey reports that this node is the post, and that others hold the key of its term.
 func (l *election) LeadsUnderSharedKey() bool {
-	return l.post != nil && l.postKey(l.term.Term).Equal(l.me.SharedKey)
+	return l.post != nil && l.keys.PostKey(l.term.Term).Equal(l.me.SharedKey)
 }
 
 // Disqualified says why a post or spare can no longer be promoted. It is nil at any other node.
@@ -35,7 +35,7 @@ func (l *election) mayLead() error {
 		return ErrNoPostKey
 	case l.Shuns(&l.me.Member):
 		return ErrRevoked
-	case l.keys.appointment == nil && l.keys.isRevoked(l.me.SharedKey):
+	case l.keys.Appointment == nil && l.keys.IsRevoked(l.me.SharedKey):
 		return ErrSharedKey
 	case l.promise().Count >= lastCount:
 		return errNoTermsLeft
@@ -50,23 +50,23 @@ func (l *election) reviewStanding(now time.Duration) {
 		l.becomeFollower(now)
 	}
 	// A ballot of its own may have been on its way to the disk when the revocation came.
-	if !l.keys.changed && !l.void(l.ownBallot()) {
+	if !l.keys.Changed && !l.keys.Void(l.ownBallot()) {
 		return
 	}
-	l.keys.changed = false
-	if l.void(l.call.Term) {
+	l.keys.Changed = false
+	if l.keys.Void(l.call.Term) {
 		l.call = call{} // it would stand in the way of the true post's
 	}
-	if l.void(l.ownTerm()) {
+	if l.keys.Void(l.ownTerm()) {
 		l.state.Voided, l.state.Opening = l.ownTerm(), nil
 		l.saveState(nil)
 	}
 	// It knows that the term was its own, and the site still trusts it, so nobody need be asked.
-	if own := l.state.Voided; !own.IsZero() && l.mayLead() == nil && l.keys.appointment != nil {
+	if own := l.state.Voided; !own.IsZero() && l.mayLead() == nil && l.keys.Appointment != nil {
 		l.state.Voided = TermID{}
 		defer l.rule(now, own, true)
 	}
-	if l.void(l.ownBallot()) {
+	if l.keys.Void(l.ownBallot()) {
 		l.state.Ballot = nil
 		l.becomeFollower(now)
 	}

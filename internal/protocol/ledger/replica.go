@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/rescue"
@@ -32,7 +33,7 @@ type replica struct {
 
 	state  stateFile
 	facts  facts
-	keys   keys
+	keys   *authority.Keys
 	roster roster
 
 	neighbours []*neighbour

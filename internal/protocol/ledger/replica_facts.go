@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
@@ -20,9 +21,7 @@ type facts struct {
 	known map[[16]byte]bool // by hash
 	sum   [16]byte          // of the hashes, by exclusive or
 
-	ballot  message.Ballot // the newest
-	promise []byte         // the fact that holds it
-	terms   lineage.Tree
+	terms lineage.Tree
 
 	value *store.Value
 	// saving and saved count how many of all have been handed to the disk, and are durable.
@@ -47,7 +46,7 @@ type savedFacts struct {
 func (l *replica) openFacts() error {
 	f := &l.facts
 	f.known = map[[16]byte]bool{}
-	l.openKeys()
+	l.keys = authority.New(l.me, l.notary, &f.terms)
 	value, data, err := l.openValue("facts")
 	if err != nil {
 		return err
@@ -135,7 +134,7 @@ func (l *replica) addFact(raw []byte) bool {
 	f := &l.facts
 	hash := sha256.Sum256(raw)
 	name := [16]byte(hash[:])
-	if f.known[name] || !l.applyAuthority(raw) {
+	if f.known[name] || !l.keys.Apply(raw) {
 		return false
 	}
 	f.known[name] = true
@@ -145,4 +144,4 @@ func (l *replica) addFact(raw []byte) bool {
 }
 
 // promise is the oldest term that may still get receipts from this node.
-func (l *replica) promise() TermID { return l.facts.ballot.Term }
+func (l *replica) promise() TermID { return l.keys.Ballot.Term }

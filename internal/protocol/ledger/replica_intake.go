@@ -211,7 +211,7 @@ func (l *replica) arrived(a *arrival, n uint64) []byte {
 // vouches takes raw as the digest's next packet, and reports whether it is signed for the block so far.
 func (l *replica) vouches(digest *packet.Digest, raw []byte) bool {
 	n := digest.Next()
-	return l.inTerm(n, raw) && digest.Verify(raw, l.postKey(l.term.AtPacket(n).ID()), l.notary.Verify)
+	return l.inTerm(n, raw) && digest.Verify(raw, l.keys.PostKey(l.term.AtPacket(n).ID()), l.notary.Verify)
 }
 
 // inTerm reports whether raw is of the term that made packet n. The post's signature on a stranded
@@ -236,7 +236,7 @@ func (l *replica) verified(branch TermID, start uint64, block [][]byte) [][]byte
 		digest.Add(raw)
 	}
 	maker := l.facts.terms.Find(branch).AtPacket(start + uint64(last)).ID()
-	if p, _ := packet.Parse(block[last]); p.Term != maker || !digest.Verify(block[last], l.postKey(maker), l.notary.Verify) {
+	if p, _ := packet.Parse(block[last]); p.Term != maker || !digest.Verify(block[last], l.keys.PostKey(maker), l.notary.Verify) {
 		return nil
 	}
 	return block

@@ -276,7 +276,7 @@ func TestTheSharedKeyIsRetiredUnderLoad(t *testing.T) {
 	m.run(5 * time.Second)
 	m.partition()
 	m.settle(p)
-	if key := at.postKey(m.status(1).Term); !key.Equal(m.nodes[0].identity.SignKey) {
+	if key := at.keys.PostKey(m.status(1).Term); !key.Equal(m.nodes[0].identity.SignKey) {
 		t.Errorf("the post does not sign with its own key\n%s", m)
 	}
 	if err := m.nodes[5].ledger.Promote(m.now); !errors.Is(err, ErrSharedKey) {

@@ -78,7 +78,7 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 	if after.Site != l.me.Site && after.Site != [16]byte{} {
 		return into, ErrOtherSite
 	}
-	if l.term == nil || after.Term.After(l.term.Term) && !l.void(after.Term) {
+	if l.term == nil || after.Term.After(l.term.Term) && !l.keys.Void(after.Term) {
 		return into, nil
 	}
 	if after.Term != l.term.Term && !after.Term.IsZero() {

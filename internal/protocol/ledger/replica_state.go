@@ -93,7 +93,7 @@ func (l *replica) saveState(done store.Done) {
 	if l.closed {
 		return
 	}
-	s.stale, s.Promise = false, l.facts.promise
+	s.stale, s.Promise = false, l.keys.Promise
 	promise := l.promise()
 	s.value.Set(encodeValue(&s.state), func(now time.Duration, err error) {
 		if l.closed {

@@ -7,7 +7,6 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
-	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -20,11 +19,6 @@ var (
 	errCannotRule      = errors.New("only the post or a spare can rule on withheld updates")
 )
 
-type ruling struct {
-	message.Ruling
-	by site.Member
-}
-
 // Withheld is the void terms of one post or spare that nobody has ruled on.
 type Withheld struct {
 	Holder site.ID
@@ -32,35 +26,10 @@ type Withheld struct {
 	Updates uint64
 }
 
-// rulingOn reports whether anybody in good standing has ruled on a term or a descendant, and whether to publish.
-func (l *replica) rulingOn(id TermID) (ruled, publish bool) {
-	for _, r := range l.keys.rulings {
-		if !l.Shuns(&r.by) && l.facts.terms.Find(r.Term).IsOrFollows(id) {
-			ruled, publish = true, publish || r.Publish
-		}
-	}
-	return ruled, publish
-}
-
-func (l *replica) withheld(term TermID) bool {
-	_, publish := l.rulingOn(term)
-	return l.void(term) && !publish
-}
-
-// voidTerms yields the void terms that the stream does not build on.
-func (l *replica) voidTerms(yield func(*lineage.Term) bool) {
-	for _, b := range l.keys.bids {
-		term := l.facts.terms.Find(b.Term)
-		if b.opening != nil && term != nil && l.void(b.Term) && !l.term.IsOrFollows(b.Term) && !yield(term) {
-			return
-		}
-	}
-}
-
 // Withheld lists what the operator has yet to rule on.
 func (l *replica) Withheld() (all []Withheld) {
-	for term := range l.voidTerms {
-		if ruled, _ := l.rulingOn(term.Term); ruled {
+	for _, term := range l.keys.VoidTerms(l.term) {
+		if ruled, _ := l.keys.RulingOn(term.Term); ruled {
 			continue
 		}
 		at := slices.IndexFunc(all, func(w Withheld) bool { return w.Holder == term.Holder })
@@ -82,11 +51,11 @@ func (l *replica) Withheld() (all []Withheld) {
 // Rule is the operator's word on a member's void terms: to publish their updates again, or only to stop
 // showing them. The first can follow the second.
 func (l *election) Rule(now time.Duration, holder site.ID, publish bool) error {
-	if l.mayLead() != nil || l.keys.appointment == nil {
+	if l.mayLead() != nil || l.keys.Appointment == nil {
 		return errCannotRule
 	}
 	err := ErrNothingWithheld
-	for _, term := range slices.Collect(l.voidTerms) {
+	for _, term := range l.keys.VoidTerms(l.term) {
 		if term.Holder == holder {
 			l.rule(now, term.Term, publish)
 			err = nil
@@ -96,5 +65,5 @@ func (l *election) Rule(now time.Duration, holder site.ID, publish bool) error {
 }
 
 func (l *election) rule(now time.Duration, term TermID, publish bool) {
-	l.learn(now, nil, l.notary.Sign(l.me.SignSecret, message.Ruling{Term: term, Publish: publish}, l.keys.appointment))
+	l.learn(now, nil, l.notary.Sign(l.me.SignSecret, message.Ruling{Term: term, Publish: publish}, l.keys.Appointment))
 }

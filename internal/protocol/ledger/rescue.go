@@ -38,7 +38,9 @@ func (h rescueHost) Verified(term TermID, start uint64, block [][]byte) [][]byte
 	return h.l.verified(term, start, block)
 }
 
-func (h rescueHost) SignedByPost(term TermID, raw []byte) bool { return h.l.signedByPost(term, raw) }
+func (h rescueHost) SignedByPost(term TermID, raw []byte) bool {
+	return h.l.keys.SignedByPost(term, raw)
+}
 
 func (h rescueHost) OpenLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
 	return h.l.openLog(now, folder)

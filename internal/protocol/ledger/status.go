@@ -131,7 +131,7 @@ func (l *Ledger) notLeading() Outcome {
 	case l.Disqualified() != nil && l.fenced():
 		return Outcome{Verdict: Unknown, Reason: l.Disqualified().Error()}
 	case l.fenced():
-		holder := l.facts.ballot.Holder
+		holder := l.keys.Ballot.Holder
 		name := cmp.Or(l.roster.members[holder].Name, fmt.Sprint("member ", holder))
 		return Outcome{Verdict: Unknown, Reason: "this node is no longer the post: " + name + " has taken over"}
 	case l.me.IsPost():

@@ -180,7 +180,7 @@ func (s *story) end() (post int) {
 	s.partition()
 	s.startAll()
 	s.run(time.Second)
-	post = int(s.nodes[0].ledger.facts.ballot.Holder)
+	post = int(s.nodes[0].ledger.keys.Ballot.Holder)
 	s.await("post", time.Minute, func() bool { return s.accepting(post) || s.status(post).State == StateNeedsPromote })
 	s.promote(post)
 	s.awaitState(post, StateAccepting)

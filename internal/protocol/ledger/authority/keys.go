@@ -1,0 +1,215 @@
+// Package authority works out who may sign for which term, from the site's signed facts alone. They may
+// come in any order, and nodes with the same facts agree. docs/design/durability.md explains void terms.
+package authority
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"maps"
+	"slices"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// Keys is what one node's facts add up to.
+type Keys struct {
+	// Ballot is the newest that is not void, and Promise the fact that holds it.
+	Ballot  message.Ballot
+	Promise []byte
+	// Appointment is this node's own, or nil.
+	Appointment []byte
+	// Changed is set by a revocation or that appointment, for the node to clear once it has acted.
+	Changed bool
+
+	me     *site.Identity
+	notary message.Notary
+	tree   *lineage.Tree
+	bids   []bid
+	terms  map[packet.Term]ed25519.PublicKey
+	// revoked has, for each revoked key, the revocation that leaves it the fewest terms.
+	revoked map[string]site.Revocation
+	// revokedNumbers is what version 1 revoked.
+	revokedNumbers map[site.ID]bool
+	rulings        []ruling
+}
+
+// bid is a ballot or an opening, and the key that signed it.
+type bid struct {
+	message.Ballot
+	opening *message.Opening
+	key     ed25519.PublicKey
+	raw     []byte
+}
+
+// New returns the Keys of a node with no facts. It keeps tree up to date.
+func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
+	k := &Keys{
+		me: me, notary: notary, tree: tree,
+		terms: map[packet.Term]ed25519.PublicKey{}, revoked: map[string]site.Revocation{}, revokedNumbers: map[site.ID]bool{},
+	}
+	if me.IsPost() {
+		k.Appointment = me.Post.Appointment
+	}
+	tree.Void, tree.Withheld = k.Void, k.withheld
+	return k
+}
+
+// Apply takes a fact about who may be the post, and reports whether it is a true one.
+func (k *Keys) Apply(raw []byte) bool {
+	if ballot, appointment, ok := message.Decode[message.Ballot](raw); ok {
+		return k.addBid(bid{Ballot: ballot, raw: raw}, appointment)
+	}
+	if opening, appointment, ok := message.Decode[message.Opening](raw); ok && opening.Term.After(opening.Parent) {
+		return k.addBid(bid{Ballot: message.Ballot{Term: opening.Term, Holder: opening.Holder}, opening: &opening, raw: raw}, appointment)
+	}
+	if heard, appointment, ok := message.Decode[message.Ruling](raw); ok {
+		appointed, ok := k.readAppointment(appointment)
+		if ok = ok && k.notary.Check(appointed.Key, raw); ok {
+			k.rulings = append(k.rulings, ruling{heard, site.Member{ID: appointed.ID, SignKey: appointed.Key}})
+		}
+		return ok
+	}
+	if _, statement, ok := message.Decode[message.Appointment](raw); ok {
+		_, ok = k.readAppointment(statement)
+		return ok
+	}
+	if _, statement, ok := message.Decode[message.Revocation](raw); ok {
+		revocation, err := k.me.CheckRevocation(statement, k.notary.Verify)
+		if err == nil {
+			k.addRevocation(revocation)
+		}
+		return err == nil
+	}
+	return false
+}
+
+// readAppointment also keeps one that names this node.
+func (k *Keys) readAppointment(statement []byte) (site.Appointment, bool) {
+	appointed, err := k.me.CheckAppointment(statement, k.notary.Verify)
+	if err == nil && k.Appointment == nil && appointed.Key.Equal(k.me.SignKey) {
+		k.Appointment, k.Changed = bytes.Clone(statement), true
+	}
+	return appointed, err == nil
+}
+
+func (k *Keys) addBid(b bid, appointment []byte) bool {
+	b.key = k.me.SharedKey
+	if len(appointment) > 0 {
+		appointed, ok := k.readAppointment(appointment)
+		if !ok || appointed.ID != b.Holder {
+			return false
+		}
+		b.key = appointed.Key
+	}
+	if !k.notary.Check(b.key, b.raw) {
+		return false
+	}
+	b.raw = bytes.Clone(b.raw)
+	k.bids = append(k.bids, b)
+	k.weigh(b)
+	return true
+}
+
+// weigh gives a term to its bid's key. Only a thief bids for a term that is another's, so the first
+// bid keeps it unless its key is revoked.
+func (k *Keys) weigh(b bid) {
+	if held := k.terms[b.Term]; held != nil && !held.Equal(b.key) && (!k.IsRevoked(held) || k.IsRevoked(b.key)) {
+		return
+	}
+	k.terms[b.Term] = b.key
+	if b.Term.After(k.Ballot.Term) && !k.Void(b.Term) {
+		k.Ballot, k.Promise = b.Ballot, b.raw
+	}
+	if b.opening != nil {
+		k.tree.Add(*b.opening)
+	}
+}
+
+// IsRevoked reports whether the site has ended a key.
+func (k *Keys) IsRevoked(key ed25519.PublicKey) bool {
+	_, revoked := k.revoked[string(key)]
+	return revoked
+}
+
+func (k *Keys) addRevocation(r site.Revocation) {
+	k.Changed = true
+	if r.Key == nil {
+		k.revokedNumbers[r.ID] = true
+		return
+	}
+	if known, again := k.revoked[string(r.Key)]; again && known.LastTerm <= r.LastTerm {
+		return
+	}
+	k.revoked[string(r.Key)] = r
+	k.Ballot, k.Promise = message.Ballot{}, nil
+	for _, b := range k.bids {
+		k.weigh(b)
+	}
+	k.tree.Review()
+}
+
+// Void reports that a revocation has undone a term: nobody promises it or follows it.
+func (k *Keys) Void(term packet.Term) bool {
+	r, revoked := k.revoked[string(k.PostKey(term))]
+	return revoked && term.Count > r.LastTerm
+}
+
+// PostKey checks the packets, marks and calls of a term. It is nil for an unknown term.
+func (k *Keys) PostKey(term packet.Term) ed25519.PublicKey { return k.terms[term] }
+
+// SignedByPost checks a message against a term's key.
+func (k *Keys) SignedByPost(term packet.Term, raw []byte) bool {
+	return k.notary.Check(k.PostKey(term), raw)
+}
+
+// IsHolder reports whether a ballot is a member's. Under the shared key only the number can tell.
+func (k *Keys) IsHolder(ballot message.Ballot, id site.ID, key ed25519.PublicKey) bool {
+	signer := k.PostKey(ballot.Term)
+	return ballot.Holder == id && (signer == nil || signer.Equal(key) || signer.Equal(k.me.SharedKey))
+}
+
+// NewestIsOwn is also true at the first post while there is no ballot at all.
+func (k *Keys) NewestIsOwn() bool { return k.IsHolder(k.Ballot, k.me.ID, k.me.SignKey) }
+
+// Shuns reports whether a member is revoked.
+func (k *Keys) Shuns(member *site.Member) bool {
+	return k.IsRevoked(member.SignKey) || k.revokedNumbers[member.ID]
+}
+
+// AnyRevocation reports whether match holds for some revocation.
+func (k *Keys) AnyRevocation(match func(site.Revocation) bool) bool {
+	for _, r := range k.revoked {
+		if match(r) {
+			return true
+		}
+	}
+	return false
+}
+
+// RevokedNumber reports whether any member with that number is revoked.
+func (k *Keys) RevokedNumber(id site.ID) bool {
+	return k.revokedNumbers[id] || k.AnyRevocation(func(r site.Revocation) bool { return r.ID == id })
+}
+
+// RevokedNumbers lists those numbers, in order.
+func (k *Keys) RevokedNumbers() []site.ID {
+	ids := slices.Collect(maps.Keys(k.revokedNumbers))
+	for _, r := range k.revoked {
+		ids = append(ids, r.ID)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id site.ID) bool { return id == site.Nobody })
+}
+
+// NewestOpened is the count of the newest term that a key has opened and that stands, or 0.
+func (k *Keys) NewestOpened(key ed25519.PublicKey) (count uint32) {
+	for _, b := range k.bids {
+		if b.opening != nil && b.key.Equal(key) && !k.Void(b.Term) {
+			count = max(count, b.Term.Count)
+		}
+	}
+	return count
+}
