@@ -34,6 +34,9 @@ type Config struct {
 	Policy string
 	// MinRate, on the post, lets tablets that cannot take this many packets a second fall behind.
 	MinRate float64
+	// NoCompression, on the post, sends and stores updates as they are. Compression carries several times as many
+	// real updates, so turn it off only where their lengths must not depend on each other: see docs/operating/security.md.
+	NoCompression bool
 	// Quota is the most bytes of log that a tablet keeps; older history is trimmed. With zero,
 	// and in any case, it trims to leave part of its disk free.
 	Quota int64

@@ -102,7 +102,7 @@ func (n *Node) open(config Config) (err error) {
 	n.core, err = core.New(n.now(), core.Config{
 		Ledger: ledger.Config{
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: ed25519.Verify,
-			Capacity: packet.Capacity, Quota: config.Quota,
+			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, WallClock: time.Now,
 		},
 		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
 		PostWait: n.postWait, Room: n.room, Build: build.Version(),

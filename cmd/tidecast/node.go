@@ -30,6 +30,7 @@ Once it is ready it prints its name and addresses as one line of JSON.`,
 	flags.IntVar(&config.MaxLinks, "max-links", 4, "most links to hold at once")
 	policy := flags.String("policy", "", "`name` of a scheduler other than the default")
 	flags.Float64Var(&config.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
+	flags.BoolVar(&config.NoCompression, "no-compression", false, "on the post, send and store updates as they are")
 	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
 	addQuotaFlag(cmd, &config.Quota)
 	readToken, emulate := addTokenFlag(cmd), addEmulationFlags(cmd)
@@ -61,10 +62,14 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) 
 	if err != nil {
 		return fmt.Errorf("--http: %w", err)
 	}
-	if status, _ := node.Status(); status.Role != "tablet" && config.Quota > 0 {
+	status, _ := node.Status()
+	if status.Role != "tablet" && config.Quota > 0 {
 		notice(cmd, "--quota is ignored: a post or a spare keeps its whole log")
 	} else if status.Role == "tablet" && config.MinRate > 0 {
 		notice(cmd, "--min-rate is ignored on a tablet: give it to the post")
+	}
+	if status.Role == "tablet" && config.NoCompression {
+		notice(cmd, "--no-compression is ignored on a tablet: give it to the post")
 	}
 	ready := map[string]string{"name": node.Name(), "udp": node.Addr().String(), "http": server.Addr()}
 	if err := json.NewEncoder(cmd.OutOrStdout()).Encode(ready); err != nil {

@@ -67,7 +67,7 @@ func TestPlainSubscribeSaysThatAnUpdateIsRecovered(t *testing.T) {
 func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
 	t.Parallel()
 	const updates, slot = 300, 1156
-	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	mesh, ctx := meshtest.StartUncompressed(t, 3), meshtest.Context(t)
 	post, tablet := mesh.Nodes[0], mesh.Nodes[1]
 	if err := post.PublishStream(ctx, tidecast.Stream{Bodies: meshtest.Bodies(ctx, 1, updates, 1024)}); err != nil {
 		t.Fatal(err)

@@ -95,6 +95,9 @@ func (n *node) insertDisk(bytes int) {
 // start runs the node, linked to those peers only.
 func (n *node) start(flags []string, peers ...*node) {
 	command := append([]string{program, "node", n.dir, "--listen=127.0.0.1:0", "--http=127.0.0.1:0", "--no-discovery"}, flags...)
+	if filepath.Base(n.dir) == "post" {
+		command = append(command, "--no-compression") // so that updates fill disks as photos would
+	}
 	for _, peer := range peers {
 		command = append(command, "--peer", peer.UDP)
 	}

@@ -59,7 +59,7 @@ func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 	for i, raw := range run {
 		size := shareAt(i+1) - shareAt(i)
 		if raw = append(raw, make([]byte, size)...); last > 0 {
-			raw[0] = raw[0]&(1<<flagBits-1) | versionWithShare<<flagBits
+			raw[0] |= versionWithShare << flagBits
 			raw = append(raw, byte(size))
 		}
 		if run[i], signature = raw, d.open(raw); i < last {

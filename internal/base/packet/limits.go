@@ -2,7 +2,7 @@
 package packet
 
 const (
-	// Capacity is the most bytes of applications' data in a packet.
+	// Capacity is the most bytes of applications' data in a packet, as it is stored.
 	Capacity = 1024
 	// MaxOverhead is the most that headers and a signature add to a packet.
 	MaxOverhead = 126
@@ -11,6 +11,10 @@ const (
 	// BlockSize is how many packets are mixed, verified and repaired together. Packets are numbered
 	// from 0, and packet n is in block n/BlockSize.
 	BlockSize = 64
+	// MaxExpanded is the most bytes that a packet's compressed data may expand to, so a block's is 4 MiB.
+	MaxExpanded = 64 << 10
+	// maxPieces is the most updates that a packet holds.
+	maxPieces = 1024
 	// MaxUpdate is the longest update in bytes.
 	MaxUpdate = 1 << 20
 )

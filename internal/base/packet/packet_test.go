@@ -13,35 +13,58 @@ import (
 
 var testTerm = Term{Count: 3, Nonce: 0xfeed}
 
-// pack lays records end to end, as the post does.
-func pack(capacity int, before uint64, records []Record) (packets [][]byte) {
-	records = slices.Clone(records)
-	for back := uint64(0); len(records) > 0; {
-		b := Start(capacity, testTerm, before, back)
-		for len(records) > 0 {
-			taken, whole := b.Add(records[0])
-			if !whole {
-				if records[0].Body = records[0].Body[taken:]; taken > 0 {
-					back++
-				}
-				break
-			}
-			records, before, back = records[1:], before+1, 0
-		}
-		packets = append(packets, b.Bytes())
-	}
-	return packets
+// pack lays records end to end, as the post does, and stores them as they are.
+func pack(capacity int, before uint64, records []Record) [][]byte {
+	return interleave(NewPacker(capacity, testTerm), 0, before, false, func() int { return 0 }, records).packets
 }
 
+// packed is a log, and its updates in the order in which they ended.
+type packed struct {
+	packets [][]byte
+	updates []Record
+}
+
+func (l packed) source(n uint64) []byte { return l.packets[n] }
+
+// interleave packs from packet first on. Each piece is of the queue that pick names.
+func interleave(p *Packer, first, before uint64, compress bool, pick func() int, queues ...[]Record) (log packed) {
+	done := make([]int, len(queues))
+	for n := first; slices.ContainsFunc(queues, func(q []Record) bool { return len(q) > 0 }); n++ {
+		p.Start(n, before+uint64(len(log.updates)))
+		for whole := true; whole && slices.ContainsFunc(queues, func(q []Record) bool { return len(q) > 0 }); {
+			q := pick()
+			for len(queues[q]) == 0 {
+				q = (q + 1) % len(queues)
+			}
+			var taken int
+			taken, whole = p.Add(queues[q][0], done[q], compress)
+			if done[q] += taken; whole {
+				log.updates, queues[q], done[q] = append(log.updates, queues[q][0]), queues[q][1:], 0
+			}
+		}
+		log.packets = append(log.packets, p.Append(nil))
+	}
+	return log
+}
+
+// unpack returns the updates that can be read from the packets that are not nil.
 func unpack(t interface{ Fatal(...any) }, packets [][]byte) (seqs []uint64, records []Record) {
-	var assembler Assembler
-	for _, raw := range packets {
+	var reader Reader
+	for n, raw := range packets {
+		if raw == nil {
+			continue
+		}
 		p, err := Parse(raw)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for seq, r := range assembler.Updates(p) {
-			seqs, records = append(seqs, seq), append(records, r)
+		for seq, end := range p.Ends() {
+			r, lacking, ok := reader.Update(packed{packets: packets}.source, uint64(n), p, end)
+			if ok {
+				seqs, records = append(seqs, seq), append(records, r)
+			} else if packets[lacking] != nil {
+				t.Fatal("update", seq, "is said to lack packet", lacking)
+			}
 		}
 	}
 	return seqs, records
@@ -49,7 +72,7 @@ func unpack(t interface{ Fatal(...any) }, packets [][]byte) (seqs []uint64, reco
 
 func TestUpdatesComeBackAsPacked(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		capacity := rapid.SampledFrom([]int{8, 64, Capacity}).Draw(t, "capacity")
+		capacity := rapid.SampledFrom([]int{32, 64, Capacity}).Draw(t, "capacity")
 		before := rapid.Uint64Max(math.MaxInt64).Draw(t, "before")
 		counter := rapid.Uint64Max(math.MaxUint64-100).Draw(t, "counter")
 		records := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Record {
@@ -72,7 +95,8 @@ func TestUpdatesComeBackAsPacked(t *testing.T) {
 			t.Fatalf("got %v as %v", got, seqs)
 		}
 		// A reader that starts anywhere gets only whole updates.
-		seqs, got = unpack(t, packets[rapid.IntRange(0, len(packets)).Draw(t, "start"):])
+		clear(packets[:rapid.IntRange(0, len(packets)).Draw(t, "start")])
+		seqs, got = unpack(t, packets)
 		for i, seq := range seqs {
 			if !reflect.DeepEqual(got[i], records[seq-before-1]) {
 				t.Fatalf("update %d is %v", seq, got[i])
@@ -125,19 +149,24 @@ func TestLastSignatureCoversEveryByteOfTheBlock(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	packets := pack(64, 7, []Record{{Counter: 1, Body: make([]byte, 100)}, {Counter: 2, Body: []byte("x")}, {Counter: 9, Body: make([]byte, 70)}})
+	records := []Record{{Counter: 1, Body: make([]byte, 100)}, {Counter: 2, Body: []byte("x")}, {Counter: 9, Body: make([]byte, 70)}}
+	packets := pack(64, 7, records)
 	f.Add(packets[0], packets[1])
 	f.Add(packets[1], packets[2])
+	packets = compressed(readings(1, 1000)).packets
+	f.Add(packets[0], packets[1])
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var assembler Assembler
-		for _, raw := range [][]byte{first, second} {
+		var reader Reader
+		log := packed{packets: [][]byte{first, second}}
+		for n, raw := range log.packets {
 			NewDigest([16]byte{}).Add(raw)
 			p, err := Parse(raw)
 			if err != nil {
 				return
 			}
-			for seq, r := range assembler.Updates(p) {
-				if len(r.Body) > len(first)+len(second) || seq-p.Before > p.Through()-p.Before {
+			for seq, end := range p.Ends() {
+				r, _, _ := reader.Update(log.source, uint64(n), p, end)
+				if len(r.Body) > 2*MaxExpanded+len(first)+len(second) || seq-p.Before > p.Through()-p.Before {
 					t.Fatalf("update %d of %d bytes from %+v", seq, len(r.Body), p)
 				}
 			}

@@ -82,7 +82,7 @@ func (s *testSite) open(name string, quota int64) *testNode {
 	n := &testNode{site: s}
 	n.folder, err = vfs.OpenFolder(logFolder(s.Folder(name)))
 	must(s.t, err)
-	n.Ledger, err = ledger.Open(s.now, ledger.Config{Identity: identity, FS: n.folder, Disk: s, Random: rand.Reader, Quota: quota}, n)
+	n.Ledger, err = ledger.Open(s.now, ledger.Config{Identity: identity, FS: n.folder, Disk: s, Random: rand.Reader, Quota: quota, NoCompression: true}, n)
 	must(s.t, err)
 	return n
 }

@@ -75,7 +75,7 @@ func newStory(t *testing.T, text string, pps float64) *story {
 	for at := pile.Next(0); at < s.Duration; at = max(at+gap, pile.Next(at+gap)) {
 		due, _ := pile.Take(at)
 		id := due.Counter
-		st.updates = append(st.updates, record.Update{ID: id, Offered: due.Offered, Bytes: due.Size, Hash: hashOf(id)})
+		st.updates = append(st.updates, record.Update{ID: id, Offered: due.Offered, Bytes: due.Cost, Hash: hashOf(id)})
 		st.answers = append(st.answers, record.Answer{
 			Update: id, Sent: at, Taken: at, At: at + 20*ms, Verdict: record.Acknowledged, Term: firstTerm, Seq: id,
 		})

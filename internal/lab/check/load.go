@@ -41,7 +41,11 @@ func (j *judge) offered(from, to time.Duration) (sum offering) {
 		if start >= stop {
 			continue
 		}
-		sum.meanBytes, sum.mostBytes = max(sum.meanBytes, (load.LeastBytes+load.MostBytes)/2), max(sum.mostBytes, load.MostBytes)
+		mean, most := float64(load.LeastBytes+load.MostBytes)/2, load.MostBytes
+		if load.Feed != nil {
+			mean, most = j.feedCosts(start, stop)
+		}
+		sum.meanBytes, sum.mostBytes = max(sum.meanBytes, int(mean)), max(sum.mostBytes, most)
 		if load.Max {
 			sum.flatOut += stop - start
 			continue
@@ -51,24 +55,40 @@ func (j *judge) offered(from, to time.Duration) (sum offering) {
 		}
 		count := dueBefore(stop) - dueBefore(start)
 		sum.updates += count
-		sum.packets += count * j.meanBytes(load, start, stop) / packetBytes
+		// The sizes really drawn matter where a window holds only a few large updates.
+		if load.LeastBytes != load.MostBytes {
+			if first, last := j.offeredBetween(start, stop); first < last {
+				mean, _ = costs(j.stream.updates[first:last])
+			}
+		}
+		sum.packets += count * mean / packetBytes
 	}
 	return sum
 }
 
-// meanBytes uses the sizes really drawn, which matters where a window holds only a few large updates.
-func (j *judge) meanBytes(load scenario.Load, from, to time.Duration) float64 {
+func (j *judge) offeredBetween(from, to time.Duration) (first, last int) {
 	updates := j.stream.updates
-	first := sort.Search(len(updates), func(i int) bool { return updates[i].Offered >= from })
-	last := sort.Search(len(updates), func(i int) bool { return updates[i].Offered >= to })
-	if load.LeastBytes == load.MostBytes || first >= last {
-		return float64(load.LeastBytes+load.MostBytes) / 2
+	return sort.Search(len(updates), func(i int) bool { return updates[i].Offered >= from }),
+		sort.Search(len(updates), func(i int) bool { return updates[i].Offered >= to })
+}
+
+// feedCosts is what a feed's updates took of packets between two times. Those that never left the pile
+// were never packed, so the last that were stand for them.
+func (j *judge) feedCosts(from, to time.Duration) (mean float64, most int) {
+	const enough = 1000
+	first, last := j.offeredBetween(from, to)
+	if first == last {
+		first = max(last-enough, 0)
 	}
+	return costs(j.stream.updates[first:last])
+}
+
+func costs(updates []*update) (mean float64, most int) {
 	var bytes int64
-	for _, u := range updates[first:last] {
-		bytes += u.size()
+	for _, u := range updates {
+		bytes, most = bytes+u.size(), max(most, u.Bytes)
 	}
-	return float64(bytes) / float64(last-first)
+	return float64(bytes) / float64(max(len(updates), 1)), most
 }
 
 // target is the packets that a mesh of that capacity should carry between two times: the smaller of

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	answerGrace = 5 * time.Second
 	// retryEvery paces offers to a post that says a retry cannot help, as a spare does until it is promoted.
 	retryEvery = 500 * time.Millisecond
+	// updatesToAPacket is about the most that a packet holds of a real feed.
+	updatesToAPacket = 40
 )
 
 // publisher offers the scenario's load to whichever process is the post, through the client API.
@@ -109,11 +112,10 @@ func (p *publisher) resume(ctx context.Context) {
 	p.progress.Published = accepted
 }
 
-// body makes and records an update's bytes.
+// body records an update, and returns its bytes.
 func (p *publisher) body(update scenario.Update) []byte {
-	body := scenario.Payload(nil, p.Scenario.Seed, update.Counter, update.Size)
-	p.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Size, Hash: record.Hash(body)})
-	return body
+	p.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Cost, Hash: record.Hash(update.Body)})
+	return update.Body
 }
 
 // offerTo publishes until the load ends, that process is no longer the post, or it refuses for good.
@@ -150,6 +152,9 @@ func window(s *scenario.Scenario) int {
 	fastest := 400.0
 	for _, link := range s.Links {
 		fastest = max(fastest, link.PPS)
+	}
+	if slices.ContainsFunc(s.Load, func(load scenario.Load) bool { return load.Feed != nil }) {
+		fastest *= updatesToAPacket
 	}
 	return int(6 * fastest)
 }

@@ -24,7 +24,11 @@ func (s *Scenario) Encode() []byte {
 		if load.Max {
 			pps = "max"
 		}
-		fmt.Fprintf(&out, "  - {at: %v, pps: %s, bytes: [%d, %d]}\n", load.At, pps, load.LeastBytes, load.MostBytes)
+		updates := fmt.Sprintf("bytes: [%d, %d]", load.LeastBytes, load.MostBytes)
+		if load.Feed != nil {
+			updates = "feed: " + strconv.Quote(load.Feed.Name)
+		}
+		fmt.Fprintf(&out, "  - {at: %v, pps: %s, %s}\n", load.At, pps, updates)
 	}
 	out.WriteString("events:\n")
 	for _, event := range s.Events {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"tidecast/internal/base/packet"
 )
 
 // Never is the time of something that does not happen.
@@ -37,7 +39,9 @@ func PayloadCounter(seed uint64, payload []byte) uint64 {
 type Update struct {
 	Counter uint64        // from 1
 	Offered time.Duration // when the load made it due
-	Size    int
+	Body    []byte
+	// Cost is what it takes of packets, in bytes: its length, or less where a feed is compressed.
+	Cost int
 }
 
 // Pile yields the load's updates in order. Those that are due wait in it at no cost until they are taken.
@@ -46,10 +50,13 @@ type Pile struct {
 	entry    int    // of the load
 	taken    int64  // from that entry
 	counter  uint64 // of the last update taken
+	// fed counts the updates taken from each feed. It goes on from one entry to the next.
+	fed   map[string]uint64
+	meter packet.Meter
 }
 
-// NewPile returns the publisher's pile at the start of the run.
-func (s *Scenario) NewPile() *Pile { return &Pile{scenario: s} }
+// NewPile returns the publisher's pile at the start of the run. The feeds must be open.
+func (s *Scenario) NewPile() *Pile { return &Pile{scenario: s, fed: map[string]uint64{}} }
 
 // Next is when Take will next succeed, which may be before now, or Never.
 func (p *Pile) Next(now time.Duration) time.Duration {
@@ -77,8 +84,14 @@ func (p *Pile) Take(now time.Duration) (Update, bool) {
 	p.taken++
 	p.counter++
 	load := p.scenario.Load[p.entry]
+	if feed := load.Feed; feed != nil {
+		body := feed.Update(p.scenario.Seed, p.fed[feed.Name])
+		p.fed[feed.Name]++
+		return Update{p.counter, due, body, p.meter.Add(body)}, true
+	}
 	extra := Draw(p.scenario.Seed, ForSizes, p.counter) % uint64(load.MostBytes-load.LeastBytes+1)
-	return Update{Counter: p.counter, Offered: due, Size: load.LeastBytes + int(extra)}, true
+	size := load.LeastBytes + int(extra)
+	return Update{p.counter, due, Payload(make([]byte, 0, size+8), p.scenario.Seed, p.counter, size), size}, true
 }
 
 func (s *Scenario) loadEnd(entry int) time.Duration {

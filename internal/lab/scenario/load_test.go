@@ -27,7 +27,7 @@ func TestUpdatesPileUpInOrderAndMaxLeavesNoPile(t *testing.T) {
 	if got := drain(prompt, 2500*time.Millisecond, 4); !slices.Equal(got, []float64{1, 1.5, 2.5, 2.5}) {
 		t.Errorf("during max: %v", got)
 	}
-	if update, _ := prompt.Take(4 * time.Second); update != (Update{5, 4 * time.Second, 7}) {
+	if update, _ := prompt.Take(4 * time.Second); update.Counter != 5 || update.Offered != 4*time.Second || len(update.Body) != 7 || update.Cost != 7 {
 		t.Errorf("after max: %+v", update)
 	}
 

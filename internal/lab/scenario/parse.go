@@ -79,7 +79,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	s.Radio.read(top.key("radio"))
 	s.Disk.read(top.key("disk"))
 	s.readSite(top, folder)
-	s.readLoad(top.key("load"))
+	s.readLoad(top.key("load"), folder)
 	s.readEvents(top.key("events"))
 	s.numbers = nil
 	if err != nil {
@@ -145,9 +145,9 @@ func (d *Disk) read(v value) {
 	d.CapacityMB = v.key("capacity_mb").number(0, 0, 1e9)
 }
 
-func (s *Scenario) readLoad(v value) {
+func (s *Scenario) readLoad(v value, folder string) {
 	for _, item := range v.list("a load entry") {
-		item.allow("at", "pps", "bytes")
+		item.allow("at", "pps", "bytes", "feed")
 		load := Load{At: item.key("at").duration(0)}
 		if len(s.Load) > 0 && load.At < s.Load[len(s.Load)-1].At {
 			item.fail("load entries must be in order of time")
@@ -159,6 +159,12 @@ func (s *Scenario) readLoad(v value) {
 			load.PPS = pps.rate()
 		}
 		least, most := item.key("bytes"), item.key("bytes")
+		if feed := item.key("feed"); feed.present() {
+			least.fail("a load entry has bytes or feed, not both")
+			load.Feed = s.readFeed(feed, folder)
+			s.Load = append(s.Load, load)
+			continue
+		}
 		if least.present() && least.node.Kind == yaml.SequenceNode {
 			span := least.tuple("least bytes", "most bytes")
 			least, most = span[0], span[1]

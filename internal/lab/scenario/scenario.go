@@ -76,9 +76,11 @@ type Point = [2]float64
 
 // Load is what the publisher offers from At until the next entry.
 type Load struct {
-	At                    time.Duration
-	PPS                   float64 // updates a second, unless Max
-	Max                   bool    // there is always more to publish
+	At  time.Duration
+	PPS float64 // updates a second, unless Max
+	Max bool    // there is always more to publish
+	// The updates are those of Feed, or if that is nil, random bytes of these sizes.
+	Feed                  *Feed
 	LeastBytes, MostBytes int
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"tidecast/internal/base/packet"
@@ -22,6 +23,7 @@ type place struct{ packet, counter uint64 }
 type evidence struct {
 	firstOpen uint64   // the first update that is not acknowledged
 	bases     []uint64 // see keys
+	hashes    []uint64 // of the updates from firstOpen on
 	places    []place
 	from      uint64 // the least of the places' packets
 }
@@ -32,7 +34,7 @@ func (e *evidence) collect(h *host) {
 }
 
 func (e *evidence) settle(p *publisher) {
-	e.firstOpen, e.bases = p.firstUnsettled(), p.keys.bases
+	e.firstOpen, e.bases, e.hashes = p.firstUnsettled(), p.keys.bases, p.hashes
 	e.places = slices.DeleteFunc(e.places, func(p place) bool { return p.counter < e.firstOpen })
 	for i, p := range e.places {
 		if i == 0 || p.packet < e.from {
@@ -43,17 +45,16 @@ func (e *evidence) settle(p *publisher) {
 
 // witness follows one disk's log from outside its node.
 type witness struct {
-	log       *store.Reader
-	next      uint64   // the first packet that it has not seen
-	last      []byte   // the packet before next
-	skipped   []uint64 // where the holes start that it has looked past
-	assembler packet.Assembler
+	log     *store.Reader
+	next    uint64   // the first packet that it has not seen
+	last    []byte   // the packet before next
+	skipped []uint64 // where the holes start that it has looked past
+	bodies  packet.Reader
 
-	// How far it has ever seen, and the update begun there. Later damage must not hide what follows,
-	// nor that the update's start was synced.
-	furthest     uint64
-	furthestTerm packet.Term
-	begun        packet.Assembler
+	// How far it has ever seen, and the packets there that later updates need. Later damage must not hide what follows,
+	// nor that an update's start was synced.
+	furthest uint64
+	seen     map[uint64][]byte
 
 	firstRun, lastRun uint64  // consecutive updates that are found and not yet recorded
 	found             []place // at a post, for Sim.share
@@ -87,11 +88,11 @@ func (w *witness) inspect(h *host) {
 	}
 	// A term has one history, so if the last packet is as it was, then so are those before it.
 	if w.next <= from || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) {
-		w.next, w.skipped, w.assembler = from, nil, packet.Assembler{}
+		w.next, w.skipped = from, nil
 	}
 	for i, hole := range w.skipped {
-		if p, err := packet.Parse(w.read(h, hole)); err == nil {
-			w.next, w.skipped, w.assembler = hole-p.Back, w.skipped[:i], packet.Assembler{}
+		if w.read(h, hole) != nil {
+			w.next, w.skipped = hole, w.skipped[:i]
 			break
 		}
 	}
@@ -100,14 +101,10 @@ func (w *witness) inspect(h *host) {
 		if p, err := packet.Parse(raw); err == nil {
 			if n > w.next {
 				w.skipped = append(w.skipped, w.next)
-				if n == w.furthest && p.Term == w.furthestTerm {
-					w.assembler = w.begun
-				}
 			}
-			w.next, w.last = n+1, append(w.last[:0], raw...)
-			if w.examine(h, n, p); w.next >= w.furthest {
-				w.furthest, w.furthestTerm, w.begun = w.next, p.Term, w.assembler
-			}
+			w.next, w.last, w.furthest = n+1, bytes.Clone(raw), max(w.furthest, n+1)
+			w.remember(n, p)
+			w.examine(h, n, p)
 		}
 	}
 	w.flush(h)
@@ -134,18 +131,39 @@ func (w *witness) read(h *host, n uint64) []byte {
 	return raw
 }
 
+// remember keeps packet n, which is w.last, for as long as later updates may need it.
+func (w *witness) remember(n uint64, p packet.Packet) {
+	if w.seen == nil {
+		w.seen = map[uint64][]byte{}
+	}
+	if len(w.seen) > packet.BlockSize && n%packet.BlockSize == 0 {
+		maps.DeleteFunc(w.seen, func(old uint64, _ []byte) bool { return old < packet.BlockStart(n-p.Back) })
+	}
+	w.seen[n] = w.last
+}
+
+func (w *witness) synced(n uint64) []byte {
+	if raw := w.log.Read(n, nil); raw != nil {
+		return raw
+	}
+	return w.seen[n]
+}
+
 // examine notes the open updates that end in packet n.
 func (w *witness) examine(h *host, n uint64, p packet.Packet) {
-	for _, update := range w.assembler.Updates(p) {
-		if update.Counter = h.openID(update); update.Counter == 0 {
+	for _, update := range p.Ends() {
+		update.Counter = h.openID(update.Counter, func() ([]byte, bool) {
+			whole, _, ok := w.bodies.Update(w.synced, n, p, update)
+			return whole.Body, ok
+		})
+		if update.Counter == 0 {
 			continue
 		}
 		if w.firstRun == 0 || update.Counter != w.lastRun+1 {
 			w.flush(h)
 			w.firstRun = update.Counter
 			if h.numbers() {
-				// The update may have begun in the tail of the packet before those that it fills.
-				w.found = append(w.found, place{packet: n - min(n, uint64(len(update.Body)/h.sim.capacity+1))})
+				w.found = append(w.found, place{packet: packet.BlockStart(n - p.Back)})
 				h.markChanged()
 			}
 		}
@@ -156,14 +174,15 @@ func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 }
 
 // openID is the ID of the open update with that counter and those bytes, or 0.
-func (h *host) openID(update packet.Record) uint64 {
-	scratch, bases := &h.worker.scratch, h.sim.evidence.bases
+func (h *host) openID(counter uint64, body func() ([]byte, bool)) uint64 {
+	e := &h.sim.evidence
+	bases, first, hashes := e.bases, e.firstOpen, e.hashes
 	if p := h.sim.publisher; p.post == h {
-		bases = p.keys.bases // it may have changed its key within this window
+		bases, first, hashes = p.keys.bases, p.firstUnsettled(), p.hashes // it may have gone on within this window
 	}
 	for _, base := range slices.Backward(bases) {
-		if id := base + update.Counter; id >= h.sim.evidence.firstOpen {
-			if scratch.payload = h.sim.payload(scratch.payload[:0], id, len(update.Body)); bytes.Equal(scratch.payload, update.Body) {
+		if id := base + counter; id-first < uint64(len(hashes)) {
+			if found, ok := body(); ok && record.Hash(found) == hashes[id-first] {
 				return id
 			}
 		}

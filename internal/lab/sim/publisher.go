@@ -24,6 +24,7 @@ type publisher struct {
 	pile *scenario.Pile
 
 	window   publish.Window
+	hashes   []uint64          // of the updates in window
 	intake   publish.Intake    // of the post's present life
 	pipeline *publish.Pipeline // nil between connections
 	pausedTo time.Duration
@@ -81,25 +82,21 @@ func (p *publisher) takeFromPile() bool {
 	}
 	update, due := p.pile.Take(p.post.now)
 	if due {
-		body := p.sim.payload(nil, update.Counter, update.Size)
-		p.sim.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Size, Hash: record.Hash(body)})
-		p.window.AddAs(body, update.Size)
+		if p.sim.capacity == standInCapacity {
+			update.Body = update.Body[:standInCapacity]
+		}
+		hash := record.Hash(update.Body)
+		p.sim.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Cost, Hash: hash})
+		p.window.AddAs(update.Body, max(len(update.Body), update.Cost))
+		p.hashes = append(p.hashes, hash)
 	}
 	return due
-}
-
-// payload appends the bytes that travel for an update of that size.
-func (s *Sim) payload(into []byte, counter uint64, size int) []byte {
-	if s.capacity == standInCapacity {
-		size = standInCapacity
-	}
-	return scenario.Payload(into, s.scenario.Seed, counter, size)
 }
 
 func (p *publisher) answered(outcome ledger.Outcome) {
 	if outcome.Verdict == ledger.Accepted {
 		attempt := p.window.Accept()
-		p.lastAccepted = outcome.Cursor
+		p.lastAccepted, p.hashes = outcome.Cursor, p.hashes[1:]
 		p.record(attempt, record.Answer{
 			Verdict: record.Acknowledged, Term: record.Term(outcome.Cursor.Term), Seq: outcome.Cursor.Seq, Taken: attempt.Sent + outcome.Waited,
 		})

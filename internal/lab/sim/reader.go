@@ -14,8 +14,8 @@ const readBatch = 256
 
 // scratch is memory that the hosts on one worker share.
 type scratch struct {
-	updates         []ledger.Update
-	packet, payload []byte
+	updates []ledger.Update
+	packet  []byte
 }
 
 // reader is a node's application. It keeps its own cursor, which outlives the node and its disk.

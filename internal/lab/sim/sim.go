@@ -51,7 +51,7 @@ type Action struct {
 
 // standInCapacity is the length of a short payload: its tag, and more to mix. Its length field and the
 // padding of its mixtures are a full one's, so that every frame of data is shorter by the same bytes.
-const standInCapacity = 32
+const standInCapacity = 64
 
 // Sim is one run. Its methods are for use between calls to RunUntil, or from an Action.
 type Sim struct {
@@ -88,6 +88,9 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 		return nil, err
 	}
 	options.Policy = policy.Name
+	if err := s.OpenFeeds(); err != nil {
+		return nil, err
+	}
 	preferHugePages(s.Nodes)
 	sim := &Sim{
 		scenario: s,

@@ -14,6 +14,9 @@ type acceptance struct {
 	post    *post
 	witness witness
 	clerk   clerk
+
+	noCompression bool
+	wallClock     func() time.Time
 }
 
 // clerk is all that acceptance knows of offers.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -17,6 +18,10 @@ const (
 	roundGap = 3*batchGap - batchGap/2
 	// roundPatience is how long a batch waits for a round to cover it, before one is made without.
 	roundPatience = 4 * batchGap
+	// A packet costs a frame of air however empty it is. So one with room left waits for the next round, which readers wait
+	// for anyway. While the pace has less than ampleSpare packets a second to spare, it waits up to fillPatience to be filled.
+	ampleSpare   = 20
+	fillPatience = 250 * time.Millisecond
 )
 
 // position is a length of the log, in both of its units.
@@ -25,22 +30,25 @@ type position struct{ packets, updates uint64 }
 // press turns offers into packets. A packet is numbered, then signed, then synced and released to the
 // scheduler, then covered by the high-water record, and only then may it be marked.
 type press struct {
-	head      position       // of all that is numbered
-	unsigned  [][]byte       // the packets before head that wait for the disk to be free
-	last      packet.Builder // of the last unsigned packet
-	awaited   bool           // a publisher waits for an update in unsigned
-	digest    *packet.Digest
-	released  uint64
-	highWater uint64 // as durable
+	head                 position       // of all that is numbered
+	unsigned             [][]byte       // the packets before head that wait for the disk to be free
+	packer               *packet.Packer // at the last packet
+	startedAt            time.Duration  // when that was begun
+	tight                bool           // the pace has little to spare
+	awaited              bool           // a publisher waits for an update in unsigned, or one is urgent
+	packetRate, byteRate meter
+	digest               *packet.Digest
+	released             uint64
+	highWater            uint64 // as durable
 
 	syncing, saving       bool
 	flushedAt, promptedAt time.Duration
 	restUntil             time.Duration // after a failure
 }
 
-func newPress(now time.Duration, start position, digest *packet.Digest) press {
+func newPress(now time.Duration, start position, digest *packet.Digest, packer *packet.Packer) press {
 	return press{
-		head: start, digest: digest, released: start.packets, highWater: start.packets,
+		head: start, digest: digest, packer: packer, released: start.packets, highWater: start.packets,
 		flushedAt: now - batchGap, promptedAt: now - roundGap,
 	}
 }
@@ -72,15 +80,31 @@ func (l *acceptance) flush(now time.Duration) {
 		p.reviewBy(due)
 		return
 	}
+	round := p.awaited || now >= p.promptedAt+roundGap
+	batch := p.unsigned
+	if due := p.fillingUntil(round); now < due {
+		p.reviewBy(due)
+		if batch = batch[:len(batch)-1]; len(batch) == 0 && p.released == p.digest.Next() {
+			return
+		}
+	} else {
+		p.packer.Close()
+	}
 	kind := plainBatch
-	if len(p.unsigned) > 0 && (p.awaited || now >= p.promptedAt+roundGap) {
+	if len(batch) > 0 && round {
 		if kind, p.promptedAt = promptBatch, now; p.awaited {
 			kind = awaitedBatch
 		}
-		p.last.Prompt()
+		packet.Prompt(batch[len(batch)-1])
+	}
+	if l.wallClock != nil {
+		at := l.wallClock()
+		for _, raw := range batch {
+			packet.Stamp(raw, at)
+		}
 	}
 	p.flushedAt, p.awaited = now, false
-	for rest := p.unsigned; len(rest) > 0; {
+	for rest := batch; len(rest) > 0; {
 		n := p.digest.Next()
 		run := rest[:min(len(rest), leftOfBlock(n))]
 		p.digest.SignRun(run, l.postSecret(l.term.Term))
@@ -93,9 +117,8 @@ func (l *acceptance) flush(now time.Duration) {
 	if kind != plainBatch {
 		p.ends[len(p.ends)-1].kind = kind
 	}
-	clear(p.unsigned)
-	p.unsigned, p.syncing = p.unsigned[:0], true
-	end := p.head.packets
+	p.unsigned, p.syncing = slices.Delete(p.unsigned, 0, len(batch)), true
+	end := p.digest.Next()
 	l.log.Sync(now, func(now time.Duration, err error) {
 		if p.syncing = false; l.post != p {
 			return
@@ -111,6 +134,19 @@ func (l *acceptance) flush(now time.Duration) {
 		}
 		l.flush(now)
 	})
+}
+
+// fillingUntil is how long the last packet is to stay out of batches, so that more updates can join it.
+func (p *press) fillingUntil(round bool) time.Duration {
+	switch {
+	case p.awaited || !p.packer.Open():
+		return 0
+	case p.tight:
+		return p.startedAt + fillPatience
+	case round:
+		return 0
+	}
+	return p.promptedAt + 3*batchGap
 }
 
 // leftOfBlock counts the packets from n to the end of its block.

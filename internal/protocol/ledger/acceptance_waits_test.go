@@ -89,9 +89,10 @@ func TestPromiseEndsReceiptsForTheOldTermEvenAfterPowerLoss(t *testing.T) {
 func TestSignedPacketOfAnEarlierTermCannotTakeALaterOnesPlace(t *testing.T) {
 	m := running(t, triangle)
 	post, tablet := m.nodes[0].identity, m.nodes[1].ledger
-	b := packet.Start(testCapacity, tablet.term.Term, 0, 0)
-	b.Add(packet.Record{Counter: 1, Body: []byte("left behind")})
-	stranded := packet.NewDigest(post.Site).Sign(b.Bytes(), post.SignSecret)
+	b := packet.NewPacker(testCapacity, tablet.term.Term)
+	b.Start(0, 0)
+	b.Add(packet.Record{Counter: 1, Body: []byte("left behind")}, 0, false)
+	stranded := packet.NewDigest(post.Site).Sign(b.Append(nil), post.SignSecret)
 	m.crash(0)
 	m.start(0)
 	m.awaitState(0, StateAccepting)

@@ -131,7 +131,7 @@ func (l *election) becomePost(now time.Duration, digest *packet.Digest) {
 	l.outbid = 0
 	l.poll, l.post = nil, &post{
 		desk:     l.newDesk(),
-		press:    newPress(now, start, digest),
+		press:    newPress(now, start, digest, packet.NewPacker(l.capacity, l.term.Term)),
 		tallies:  newTallies(now, start),
 		rescuer:  rescue.NewRescuer(l.shelf, rescueHost{&l.offers}, l.history.fetcher),
 		reviewAt: now,

@@ -2,13 +2,13 @@ package ledger
 
 import (
 	"archive/zip"
-	"bytes"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
@@ -35,9 +35,9 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	}
 	for !l.indexUpTo(0, l.log.End()) {
 	}
-	first, _ := l.parsed(0)
-	for seq, record := range first.Ends() {
-		record.Body = bytes.Clone(record.Body)
+	first, _ := packet.Parse(l.stored(0))
+	for seq, end := range first.Ends() {
+		record, _, _ := l.reading.bodies.Update(l.stored, 0, first, end)
 		if found, s := l.findUpdate(0, record); found != seq || s != present {
 			t.Errorf("update %d was found as %d", seq, found)
 		}

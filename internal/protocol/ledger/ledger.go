@@ -55,6 +55,7 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 		choresAt: control.Never,
 	}
 	l.clerk, l.whyNotLeading, l.random = l, l.notLeading, config.Random
+	l.noCompression, l.wallClock = config.NoCompression, config.WallClock
 	l.indexer.dueAt = control.Never
 	var err error
 	if l.log, err = l.openLog(now, config.FS); err != nil {

@@ -29,15 +29,14 @@ const (
 func (l *offers) findUpdate(now time.Duration, r packet.Record) (seq uint64, s standing) {
 	// A stranded update can have come again only since its branch parted from this history.
 	since := l.reachIn(l.term, r.Origin.Term, l.log.End())
-	return l.searchLog(now, r.Publisher, r.Counter, since, func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing {
-		body, whole := found.Body, true
-		if seq == p.Before+1 && p.Back > 0 {
-			body, whole = l.assemble(n-p.Back, n)
+	return l.searchLog(now, r.Publisher, r.Counter, since, func(n uint64, p packet.Packet, end packet.Piece) standing {
+		if l.post != nil && n == l.post.head.packets-1 {
+			l.post.packer.Close() // a packet must not grow once it has been expanded
 		}
-		switch {
+		switch found, _, whole := l.reading.bodies.Update(l.ownBytes, n, p, end); {
 		case !whole:
 			return unreadable
-		case bytes.Equal(body, r.Body):
+		case bytes.Equal(found.Body, r.Body):
 			return present
 		case found.Recovered:
 			return outdone
@@ -48,12 +47,12 @@ func (l *offers) findUpdate(now time.Duration, r packet.Record) (seq uint64, s s
 
 // findCounter is findUpdate for any content.
 func (l *offers) findCounter(now time.Duration, publisher PublisherID, counter uint64) standing {
-	_, s := l.searchLog(now, publisher, counter, 0, func(uint64, packet.Packet, uint64, packet.Record) standing { return present })
+	_, s := l.searchLog(now, publisher, counter, 0, func(uint64, packet.Packet, packet.Piece) standing { return present })
 	return s
 }
 
 // judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
-type judge func(n uint64, p packet.Packet, seq uint64, found packet.Record) standing
+type judge func(n uint64, p packet.Packet, end packet.Piece) standing
 
 // searchLog suspects the holes that it has never read only from packet since on.
 func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter, since uint64, judge judge) (seq uint64, s standing) {
@@ -93,7 +92,7 @@ func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter, si
 				if found.Counter != counter || found.Publisher != publisher {
 					continue
 				}
-				if verdict := judge(n, p, number, found); verdict > s {
+				if verdict := judge(n, p, found); verdict > s {
 					seq, s = number, verdict
 				}
 				if s == present {
@@ -115,23 +114,10 @@ func (l *offers) ownPacket(n uint64) (packet.Packet, bool) {
 	return l.parsed(n)
 }
 
-// assemble returns the body of the update that begins in packet from and ends in packet to.
-func (l *offers) assemble(from, to uint64) (body []byte, whole bool) {
-	var assembler packet.Assembler
-	for n := from; n <= to; n++ {
-		raw := l.unsignedPacket(n)
-		if raw == nil {
-			raw = l.log.Read(n, nil) // the caller still needs what parsed gave it
-		}
-		p, err := packet.Parse(raw)
-		if err != nil {
-			break
-		}
-		for seq, record := range assembler.Updates(p) {
-			if n == to && seq == p.Before+1 {
-				return record.Body, true
-			}
-		}
+// ownBytes is the log as a packet.Source, with the packets that wait for their batch.
+func (l *offers) ownBytes(n uint64) []byte {
+	if raw := l.unsignedPacket(n); raw != nil {
+		return raw
 	}
-	return nil, false
+	return l.log.Read(n, nil)
 }

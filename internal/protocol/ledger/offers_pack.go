@@ -6,16 +6,31 @@ import (
 	"tidecast/internal/base/packet"
 )
 
+// mostCompressed is the bytes of updates a second beyond which they are stored as they are. Only a LAN carries so much,
+// and there the post's processor would be the limit.
+const mostCompressed = 5 << 20
+
+// meter is a rate a second, over about the last second.
+type meter struct {
+	rate float64
+	at   time.Duration
+}
+
+func (m *meter) add(now time.Duration, amount int) (rate float64) {
+	m.rate, m.at = m.rate/(1+(now-m.at).Seconds())+float64(amount), now
+	return m.rate
+}
+
 // Wanted is roughly how many packets the waiting offers would fill; 0 unless this is a post that may number.
 func (l *offers) Wanted() int {
 	if l.post == nil || l.post.blocked || l.post.waiting == 0 {
 		return 0
 	}
-	return max(1, (l.post.waitingBytes+l.capacity-1)/l.capacity)
+	return max(1, (l.post.waitingBytes+l.packetHolds()-1)/l.packetHolds())
 }
 
 // packetHolds is how many bytes of updates a full packet has taken of late.
-func (l *offers) packetHolds() int { return l.capacity }
+func (l *offers) packetHolds() int { return l.post.packer.Holds() }
 
 // Admit takes waiting offers into at most that many packets, and returns how many it made.
 // They are held, for the scheduler to send, once they are signed and synced. pace is admission's
@@ -33,9 +48,11 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 		p.movedAt = now
 	}
 	made := 0
+	l.fill(now)
 	for packets = min(packets, l.log.Room()-len(p.unsigned)); made < packets && p.waiting > 0; made++ {
 		l.pack(now)
 	}
+	p.tight = pace-p.packetRate.add(now, made) < ampleSpare
 	l.flush(now)
 	return made
 }
@@ -43,15 +60,15 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 // pack makes one packet from the front of the waiting room.
 func (l *offers) pack(now time.Duration) {
 	p := l.post
-	p.last = packet.Start(l.capacity, l.term.Term, p.head.updates, l.next().pieces)
+	p.packer.Start(p.head.packets, p.head.updates)
 	p.unsigned = append(p.unsigned, nil)
-	p.head.packets, p.packedAt = p.head.packets+1, now
+	p.head.packets, p.packedAt, p.startedAt = p.head.packets+1, now, now
 	l.fill(now)
 }
 
-// topUp lets a lone offer into the last packet, which admission has paid for, while that waits for its batch.
+// topUp lets offers into the last packet, which admission has paid for, while that waits for its batch.
 func (l *offers) topUp(now time.Duration) {
-	if p := l.post; p.waiting == 1 && len(p.unsigned) > 0 {
+	if l.post.packer.Open() {
 		l.fill(now)
 		l.flush(now)
 	}
@@ -60,13 +77,15 @@ func (l *offers) topUp(now time.Duration) {
 // fill moves as much of the waiting room as fits into the last packet.
 func (l *offers) fill(now time.Duration) {
 	p := l.post
+	if len(p.unsigned) == 0 {
+		return
+	}
 	for t := l.next(); t != nil; t = l.next() {
 		if t.pieces == 0 {
 			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
 		}
-		rest := t.Record
-		rest.Body = t.Body[t.packed:]
-		taken, whole := p.last.Add(rest)
+		taken, whole := p.packer.Add(t.Record, t.packed, !l.noCompression && p.byteRate.add(now, 0) < mostCompressed)
+		p.byteRate.add(now, taken)
 		if whole {
 			l.took(t, taken)
 			l.number(t)
@@ -78,7 +97,8 @@ func (l *offers) fill(now time.Duration) {
 		}
 		break
 	}
-	p.unsigned[len(p.unsigned)-1] = p.last.Bytes()
+	last := &p.unsigned[len(p.unsigned)-1]
+	*last = p.packer.Append((*last)[:0])
 }
 
 // number gives the next number to an update whose last byte is packed.
@@ -88,6 +108,6 @@ func (l *offers) number(t *ticket) {
 	p.head.updates++
 	t.seq, t.Body = p.head.updates, nil
 	l.indexer.Add(t.Publisher, t.Counter, (p.head.packets-1)/packet.BlockSize)
-	p.awaited = p.awaited || t.awaited
+	p.awaited = p.awaited || t.awaited || t.Urgent
 	p.taken = append(p.taken, t)
 }

@@ -162,9 +162,6 @@ func (l *offers) weight(bytes int) int { return max(bytes, 1+l.capacity/32) }
 func (l *offers) next() *ticket {
 	p := l.post
 	small := func(t *ticket) bool { return len(t.Body)-t.packed <= turnPackets*l.capacity }
-	if len(p.begun) > 0 { // packets cannot alternate yet
-		return p.begun[0]
-	}
 	if at := slices.IndexFunc(p.begun, small); at >= 0 {
 		return p.begun[at]
 	}

@@ -47,7 +47,7 @@ func (l *replica) Start(now time.Duration, place *Latest) (Cursor, bool) {
 	if !ok || first >= l.reading.packets {
 		return Cursor{}, false
 	}
-	seq, ok := l.resumeAt(first)
+	seq, ok := l.resumeAt(first, 0)
 	return l.cursorAt(seq), ok && seq < l.reading.updates
 }
 

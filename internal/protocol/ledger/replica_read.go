@@ -48,9 +48,11 @@ type reading struct {
 	// bookmarks save readers who keep up from searching the log.
 	bookmarks [16]bookmark
 	oldest    int
+	// bodies expands each block once, for all readers.
+	bodies packet.Reader
 }
 
-// bookmark says that the update after seq starts in that packet or a later one.
+// bookmark says that the update after seq ends in that packet or a later one.
 type bookmark struct{ seq, packet uint64 }
 
 // deliver lets readers have what is both held and marked.
@@ -134,54 +136,70 @@ func (l *replica) Behind() bool { return l.reading.packets+backlog.ShortGap < l.
 
 // readFrom appends the updates from place up to last, and moves place past them. It returns any gap that stops it.
 func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Update, *backlog.Gap) {
-	var assembler packet.Assembler
 	for n, size := place.packet, 0; place.seq < last && size < maxReadBytes; n++ {
-		p, err := packet.Parse(l.history.backlog.Packet(n, nil))
+		p, err := packet.Parse(l.stored(n))
 		if err != nil {
-			next, resume := l.pastGap(n)
+			next, resume := l.pastGap(n, n, place.seq)
 			if resume != place.seq || next >= l.reading.packets {
 				return into, l.gapAt(place.seq, n, next, resume)
 			}
-			n, assembler = next-1, packet.Assembler{} // no update was in it
+			n = next - 1 // no update ended in it
 			continue
 		}
-		for seq, record := range assembler.Updates(p) {
-			if seq > place.seq+1 {
+		for seq, end := range p.Ends() {
+			if seq <= place.seq {
+				continue
+			}
+			if place.packet = n; seq > min(last, place.seq+1) {
 				return into, nil
 			}
-			if seq > last {
-				place.packet = n
-				break
+			record, lacking, ok := l.reading.bodies.Update(l.stored, n, p, end)
+			if !ok {
+				next, resume := l.pastGap(lacking, n, place.seq)
+				return into, l.gapAt(place.seq, lacking, next, max(resume, seq))
 			}
-			if seq > place.seq {
-				into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered, l.originOf(record), record.Urgent, record.Time})
-				*place, size = bookmark{seq, n + 1}, size+len(record.Body)
-				if p.Unfinished {
-					place.packet = n
-				}
-			}
+			into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered, l.originOf(record), record.Urgent, record.Time})
+			place.seq, size = seq, size+len(record.Body)
 		}
+		place.packet = n + 1
 	}
 	return into, nil
 }
 
-// pastGap returns the first packet held after n, and the last update that cannot be read from there.
-func (l *replica) pastGap(n uint64) (next, resume uint64) {
-	for next, ok := l.nextReadable(n + 1); ok && next < l.reading.packets; next, ok = l.nextReadable(next + 1) {
-		if resume, ok := l.resumeAt(next); ok {
+// stored is readable as a packet.Source.
+func (l *replica) stored(n uint64) []byte { return l.history.backlog.Packet(n, nil) }
+
+// pastGap returns the first packet held after a hole, and the last update that the hole keeps from a reader
+// who has had update seq and stands at packet n.
+func (l *replica) pastGap(hole, n, seq uint64) (next, resume uint64) {
+	for next, ok := l.nextReadable(hole + 1); ok && next < l.reading.packets; next, ok = l.nextReadable(next + 1) {
+		if resume, ok := l.resumeAt(max(n, next), seq); ok {
 			return next, resume
 		}
 	}
 	return l.reading.packets, l.reading.updates
 }
 
-// resumeAt is the number of the update before the first that goes on in packet n and whose start is held.
-func (l *replica) resumeAt(n uint64) (uint64, bool) {
-	p, ok := l.readable(n)
-	if p.Back > n || !l.history.backlog.Has(n-p.Back, n) {
-		p.Before++
+// resumeAt is the number of the update before the first after seq that ends from packet n on, and can be read.
+// That may be some way on, since the rest of a compressed block needs its start. It looks no further than the next hole.
+func (l *replica) resumeAt(n, seq uint64) (resume uint64, held bool) {
+	for resume = seq; n < l.reading.packets; n++ {
+		p, err := packet.Parse(l.stored(n))
+		if err != nil {
+			break
+		}
+		resume, held = max(resume, p.Before), true
+		for number, end := range p.Ends() {
+			if number <= resume {
+				continue
+			}
+			if _, _, ok := l.reading.bodies.Update(l.stored, n, p, end); ok {
+				return resume, true
+			}
+			resume = number
+		}
 	}
-	return p.Before, ok
+	return resume, held
 }
 
 // gapAt describes the gap from packet n up to next, which the reader that has had update seq has met.
@@ -220,7 +238,7 @@ func (l *replica) placeOf(seq uint64) uint64 {
 	return l.search(seq)
 }
 
-// search returns the packet where the update after seq starts. If that is not held, it returns one
+// search returns the packet where the update after seq ends. If that is not held, it returns one
 // from which a reader meets the hole first.
 func (l *replica) search(seq uint64) (start uint64) {
 	for low, high := uint64(0), l.reading.packets; low < high; {
@@ -234,8 +252,6 @@ func (l *replica) search(seq uint64) (start uint64) {
 		switch {
 		case ok && p.Before > seq:
 			high = middle
-		case ok && p.Before == seq:
-			start, low = n-p.Back, n+1
 		case ok:
 			start, low = n, n+1
 		case l.history.backlog.Has(n, n+1):

@@ -72,10 +72,11 @@ func TestUnsignedJunkDoesNotBlockALoneUpdate(t *testing.T) {
 func TestTabletCannotSignForThePost(t *testing.T) {
 	m := running(t, triangle)
 	liar, victim := m.nodes[1].ledger, m.nodes[2].ledger
-	b := packet.Start(testCapacity, liar.term.Term, 0, 0)
-	b.Add(packet.Record{Counter: 1, Body: []byte("false")})
+	b := packet.NewPacker(testCapacity, liar.term.Term)
+	b.Start(0, 0)
+	b.Add(packet.Record{Counter: 1, Body: []byte("false")}, 0, false)
 	revision := victim.Revision()
-	victim.Put(m.now, 0, packet.NewDigest(liar.me.Site).Sign(b.Bytes(), liar.me.SignSecret))
+	victim.Put(m.now, 0, packet.NewDigest(liar.me.Site).Sign(b.Append(nil), liar.me.SignSecret))
 	later := TermID{Count: 9, Nonce: 9}
 	for _, fields := range []message.Fields{message.Mark{Term: liar.term.Term, Packets: 1}, message.Ballot{Term: later}, message.Opening{Term: later}} {
 		victim.Heard(m.now, 1, liar.notary.Sign(liar.me.SignSecret, fields, nil))

@@ -161,7 +161,8 @@ func (s *story) readVerifiable(log *store.Reader, found map[string]bool) {
 			if err != nil {
 				break
 			}
-			for _, r := range p.Ends() {
+			for _, end := range p.Ends() {
+				r, _, _ := new(packet.Reader).Update(func(n uint64) []byte { return log.Read(n, nil) }, n, p, end)
 				unsigned = append(unsigned, string(r.Body))
 			}
 			for ; p.Signed && len(unsigned) > 0; unsigned = unsigned[1:] {
@@ -200,7 +201,8 @@ func (s *story) lacking(id int) int {
 	lacking := len(s.owed)
 	for n := range l.mark.packets {
 		p, _ := l.parsed(n)
-		for _, r := range p.Ends() {
+		for _, end := range p.Ends() {
+			r, _, _ := l.reading.bodies.Update(l.stored, n, p, end)
 			if seen[string(r.Body)] {
 				s.t.Fatalf("update %s is in the stream twice\n%s", r.Body, s.mesh)
 			}

@@ -25,6 +25,10 @@ type Config struct {
 	Capacity int
 	// Quota is how many bytes of history a tablet keeps, or 0 for all. A node with the post's key keeps all.
 	Quota int64
+	// NoCompression makes a post store updates as they are.
+	NoCompression bool
+	// WallClock is the time of day, which only stamps updates. If it is nil they have no time.
+	WallClock func() time.Time
 }
 
 // PublisherID names one sender of updates.

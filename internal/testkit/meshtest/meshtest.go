@@ -60,9 +60,15 @@ func Open(t testing.TB, office enrol.Office) *Mesh {
 }
 
 // Start runs a new mesh, and waits until the post may accept and every node has a link.
-func Start(t testing.TB, size int) *Mesh {
+func Start(t testing.TB, size int) *Mesh { return start(t, size, false) }
+
+// StartUncompressed is Start for a test that must know which packets its updates are in.
+func StartUncompressed(t testing.TB, size int) *Mesh { return start(t, size, true) }
+
+func start(t testing.TB, size int, noCompression bool) *Mesh {
 	m := New(t, size)
 	for i := range m.Nodes {
+		m.Nodes[i].Config.NoCompression = noCompression
 		m.StartNode(i)
 	}
 	for i, node := range m.Nodes {

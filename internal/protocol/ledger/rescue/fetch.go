@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"maps"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -85,18 +86,22 @@ func (rs *Rescuer) takePieces(r *rescue, end uint64) {
 		block = append(block, r.pieces[n])
 	}
 	end = start + uint64(len(rs.shelf.replica.Verified(r.Branch, start, block)))
+	var needed uint64 // the first packet of any update that may end later
 	for shared := rs.shelf.shared(r.Branch, end); r.To < end; r.To++ {
 		p, _ := packet.Parse(r.pieces[r.To])
-		for seq, record := range r.assembler.Updates(p) {
-			if !record.Recovered {
-				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
+		needed = r.To - min(r.To, p.Back)
+		for seq, last := range p.Ends() {
+			if r.To < shared {
+				break
 			}
-			if r.To >= shared {
+			// One that began before the stretch is left to the rescue that has its start.
+			if record, _, whole := rs.shelf.bodies.Update(func(n uint64) []byte { return r.pieces[n] }, r.To, p, last); whole {
+				if !record.Recovered {
+					record.Origin = packet.Origin{Term: p.Term, Seq: seq}
+				}
 				r.ready = append(r.ready, record)
 			}
 		}
 	}
-	for n := start; n < packet.BlockStart(r.To); n++ {
-		delete(r.pieces, n)
-	}
+	maps.DeleteFunc(r.pieces, func(n uint64, _ []byte) bool { return n < packet.BlockStart(needed) })
 }

@@ -82,10 +82,9 @@ type rescue struct {
 	// Stretch starts at a block and ends at a signature. Each update within it is in the log, the waiting
 	// room, ready or aside.
 	stretch.Stretch
-	pieces    map[uint64][]byte // unverified, from the start of the block at To
-	fetchTo   uint64
-	assembler packet.Assembler
-	ready     []packet.Record
+	pieces  map[uint64][]byte // verified before To, as far back as later updates need
+	fetchTo uint64
+	ready   []packet.Record
 	// aside are the updates that were InHole. They are offered again at asideAt, and nothing is settled meanwhile.
 	aside   []packet.Record
 	asideAt time.Duration

@@ -36,6 +36,7 @@ type Shelf struct {
 	// Claims is the node's part in telling the post of branches.
 	Claims *claims.Claims
 
+	bodies   packet.Reader
 	branches []*branch
 	salvages []*salvage    // oldest first; only the first moves
 	sweeper  sweeper       // at rest while there is a salvage

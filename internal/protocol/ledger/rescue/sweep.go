@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// lotSize is how many of a branch's packets are sought at a time.
-	lotSize = 8 * step
+	// lotSize is how many of a branch's packets are sought at a time, or fewer once they have expanded to lotBytes.
+	lotSize, lotBytes = 8 * step, 8 * step * packet.Capacity
 	// syncWait is how long a sweep waits before it looks again whether the history is synced.
 	syncWait = 2 * time.Second
 )
@@ -30,7 +30,6 @@ type sweeper struct {
 	// then once from the fork.
 	next, lastFound uint64
 	fromFork        bool
-	assembler       packet.Assembler
 }
 
 type name struct {
@@ -123,15 +122,22 @@ func (s *Shelf) loadLot(b *branch) bool {
 	}
 	w.from = packet.BlockStart(first)
 	w.to = min(w.from+lotSize, packet.BlockStart(w.hint.To+packet.BlockSize-1))
-	w.sought, w.next, w.fromFork, w.assembler = map[name][]soughtPiece{}, w.lastFound, false, packet.Assembler{}
-	for n := max(w.from, s.shared(b.term, w.to)); n < w.to; n++ {
-		p, err := packet.Parse(b.log.Read(n, nil))
-		if err != nil && (b.log.Has(n) || b.log.Unreadable(n, n+1)) {
+	w.sought, w.next, w.fromFork = map[name][]soughtPiece{}, w.lastFound, false
+	stranded := func(n uint64) []byte { return b.log.Read(n, nil) }
+	for n, size := max(w.from, s.shared(b.term, w.to)), 0; n < w.to; n++ {
+		p, err := packet.Parse(stranded(n))
+		unread := err != nil && (b.log.Has(n) || b.log.Unreadable(n, n+1))
+		for _, piece := range p.Pieces() {
+			body, _, ok := s.bodies.Piece(stranded, n, p, piece)
+			update := name{piece.Publisher, piece.Counter}
+			w.sought[update] = append(w.sought[update], soughtPiece{n, bytes.Clone(body), !piece.Continued && !piece.Unfinished})
+			unread, size = unread || !ok, size+len(body)
+		}
+		if unread {
 			w.sought[name{}] = append(w.sought[name{}], soughtPiece{packet: n}) // no update has counter 0
 		}
-		for record, whole := range p.Pieces() {
-			update := name{record.Publisher, record.Counter}
-			w.sought[update] = append(w.sought[update], soughtPiece{n, record.Body, whole})
+		if size >= lotBytes && packet.EndsBlock(n) {
+			w.to = n + 1
 		}
 	}
 	return true
@@ -145,16 +151,17 @@ func (s *Shelf) seek() bool {
 			return true
 		}
 		if w.next >= w.hint.Packets {
-			w.next, w.fromFork, w.assembler = max(s.log.Trimmed(), s.shared(w.hint.Branch, w.hint.To)), true, packet.Assembler{}
-			if p, ok := s.parsed(w.next); ok {
-				w.next -= p.Back
-			}
+			w.next, w.fromFork = max(s.log.Trimmed(), s.shared(w.hint.Branch, w.hint.To)), true
 		}
 		p, _ := s.parsed(w.next)
-		for _, record := range w.assembler.Updates(p) {
-			update := name{record.Publisher, record.Counter}
-			if pieces, sought := w.sought[update]; sought {
-				w.lastFound = w.next - p.Back
+		for _, end := range p.Ends() {
+			update := name{end.Publisher, end.Counter}
+			pieces, sought := w.sought[update]
+			if !sought {
+				continue
+			}
+			if record, _, whole := s.bodies.Update(func(n uint64) []byte { return s.log.Read(n, nil) }, w.next, p, end); whole {
+				w.lastFound = w.next
 				if w.sought[update] = slices.DeleteFunc(pieces, func(p soughtPiece) bool { return p.isIn(record.Body) }); len(w.sought[update]) == 0 {
 					delete(w.sought, update)
 				}

@@ -61,9 +61,10 @@ func TestEachGainIsPassedOnByOneMixture(t *testing.T) {
 func TestATemplateLeavesOutWhatHeadersShare(t *testing.T) {
 	random := rand.New(rand.NewPCG(6, 0))
 	build := func(n uint64, publisher byte) []byte {
-		b := packet.Start(packet.Capacity, packet.Term{Count: 1, Nonce: 0x0123456789abcdef}, n, 0)
-		b.Add(packet.Record{Publisher: packet.Publisher(bytes.Repeat([]byte{publisher}, 16)), Counter: n, Body: make([]byte, packet.Capacity)})
-		return b.Bytes()
+		b := packet.NewPacker(packet.Capacity, packet.Term{Count: 1, Nonce: 0x0123456789abcdef})
+		b.Start(0, n)
+		b.Add(packet.Record{Publisher: packet.Publisher(bytes.Repeat([]byte{publisher}, 16)), Counter: n, Body: make([]byte, packet.Capacity)}, 0, false)
+		return b.Append(nil)
 	}
 	const first = 1000 * Size
 	like := TemplateOf(build(first-Size, 1))

@@ -1,0 +1,122 @@
+package compress
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// The parser is no part of the format, so these may change freely. They trade the encoder's time for room.
+const (
+	// window is how many bytes are parsed at a time, and so the longest copy.
+	window = 2048
+	// tries is how many earlier places with the same hashBytes are compared.
+	tries, hashBytes, hashBits = 12, 4, 15
+	// A copy of surelyBest bytes is taken without a look at other ways through it.
+	surelyBest = 256
+	// leastRecent is the shortest copy worth trying at a recent distance.
+	leastRecent = 2
+)
+
+// parser finds the cheapest tokens for some bytes, at the model's present prices.
+type parser struct {
+	// newest has the last place in the history with each hash, and older the one before each place.
+	newest [1 << hashBits]int32
+	older  []int32
+	routes []route
+	tokens []token
+}
+
+// A route is the cheapest known way to a byte of the window.
+type route struct {
+	price price
+	last  token
+	place place
+}
+
+const unreached = price(math.MaxUint32)
+
+func hashAt(history []byte, at int) uint32 {
+	return binary.LittleEndian.Uint32(history[at:]) * 0x9E3779B1 >> (32 - hashBits)
+}
+
+// index makes the places before end known.
+func (p *parser) index(history []byte, end int) {
+	for at := len(p.older); at < min(end, len(history)-hashBytes+1); at++ {
+		newest := &p.newest[hashAt(history, at)]
+		p.older, *newest = append(p.older, *newest), int32(at)
+	}
+}
+
+// forget undoes index for a history that is about to be cut to that length.
+func (p *parser) forget(history []byte, length int) {
+	for at := len(p.older) - 1; at > length-hashBytes; at-- {
+		p.newest[hashAt(history, at)], p.older = p.older[at], p.older[:at]
+	}
+}
+
+// parse returns tokens for history from start on. They last until the next call.
+func (p *parser) parse(c *coder, from place, history []byte, start int) []token {
+	p.routes = slices.Grow(p.routes[:0], window+1)[:len(history)-start+1]
+	for i := range p.routes {
+		p.routes[i].price = unreached
+	}
+	p.routes[0] = route{place: from}
+	for i, furthest := 0, 0; start+i < len(history); i++ {
+		// A route is hopeless if another has got further for less.
+		if p.routes[i].price <= p.routes[furthest].price {
+			furthest = max(furthest, i+p.extend(c, p.routes[i:], history, start+i))
+		}
+	}
+	p.tokens = p.tokens[:0]
+	for i := len(p.routes) - 1; i > 0; i -= int(p.routes[i].last.length) {
+		p.tokens = append(p.tokens, p.routes[i].last)
+	}
+	slices.Reverse(p.tokens)
+	return p.tokens
+}
+
+// extend tries each token that could follow routes[0], which ends at that place, and returns the longest's length.
+func (p *parser) extend(c *coder, routes []route, history []byte, at int) (longest int) {
+	here := &routes[0]
+	try := func(t token) {
+		if price, there := here.price+c.priceOf(&here.place, history[:at], t), &routes[t.length]; price < there.price {
+			*there = route{price, t, here.place}
+			there.place.pass(t, history[:at+int(t.length)])
+		}
+	}
+	tryCopy := func(k kind, source, least int) {
+		if beat := max(longest, least-1); at+beat < len(history) && history[source+beat] == history[at+beat] {
+			if length := commonLength(history[source:], history[at:]); length > beat {
+				longest = length
+				try(token{kind: k, length: uint16(length), distance: uint32(at - source)})
+			}
+		}
+	}
+	for k, distance := range here.place.recent {
+		tryCopy(kind(k), at-int(distance), leastRecent)
+	}
+	if p.index(history, at); at+hashBytes <= len(history) {
+		for source, left := p.newest[hashAt(history, at)], tries; source > 0 && left > 0; source, left = p.older[source], left-1 {
+			tryCopy(farCopy, int(source), hashBytes)
+		}
+	}
+	if longest < surelyBest {
+		try(token{kind: literal, value: history[at], length: 1})
+	}
+	return max(longest, 1)
+}
+
+// commonLength counts the bytes with which both start. The first is the longer.
+func commonLength(a, b []byte) (n int) {
+	for ; n+8 <= len(b); n += 8 {
+		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
+			return n + bits.TrailingZeros64(differ)/8
+		}
+	}
+	for n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}

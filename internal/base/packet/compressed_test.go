@@ -1,0 +1,194 @@
+package packet
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func reading(random *rand.Rand) []byte {
+	return fmt.Appendf(nil, `{"station":"gauge-%03d","parameter":"water level","unit":"metres","value":%.3f,"checked":false}`, random.IntN(200), random.Float64())
+}
+
+func noise(random *rand.Rand, size int) []byte {
+	body := make([]byte, size)
+	for i := range body {
+		body[i] = byte(random.Uint32())
+	}
+	return body
+}
+
+func series(publisher byte, count int, body func(*rand.Rand) []byte) (records []Record) {
+	random := rand.New(rand.NewPCG(uint64(publisher), 0))
+	for i := range count {
+		records = append(records, Record{Publisher: Publisher{publisher}, Counter: uint64(i + 1), Body: body(random)})
+	}
+	return records
+}
+
+func readings(publisher byte, count int) []Record { return series(publisher, count, reading) }
+
+// compressed packs the queues in turn.
+func compressed(queues ...[]Record) packed {
+	turn := -1
+	return interleave(NewPacker(Capacity, testTerm), 0, 0, true, func() int { turn++; return turn % len(queues) }, queues...)
+}
+
+func drawBody(random *rand.Rand) []byte {
+	switch size := random.IntN(1 << random.IntN(15)); random.IntN(6) {
+	case 0:
+		return noise(random, size)
+	case 1:
+		return bytes.Repeat(noise(random, 1+random.IntN(5)), 4*size)
+	case 2:
+		return fmt.Appendf([]byte{}, "%x", noise(random, size/4))
+	}
+	return reading(random)
+}
+
+func TestAnyMixOfUpdatesComesBackAndAHoleCostsOnlyItsOwn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		capacity := rapid.SampledFrom([]int{leastCompressed, Capacity}).Draw(t, "capacity")
+		queues := make([][]Record, rapid.IntRange(1, 4).Draw(t, "publishers"))
+		for q := range queues {
+			queues[q] = series(byte(q), rapid.IntRange(1, 40).Draw(t, "updates"), func(*rand.Rand) []byte { return drawBody(random) })
+			for i := range queues[q] {
+				r := &queues[q][i]
+				if r.Urgent, r.Recovered = random.IntN(8) == 0, q == 1; r.Recovered {
+					r.Origin, r.Time = Origin{Term{2, 9}, uint64(i + i/7)}, time.UnixMilli(int64(1+i/5)).UTC()
+				}
+			}
+		}
+		log := interleave(NewPacker(capacity, testTerm), 0, 0, true, func() int { return random.IntN(len(queues)) }, queues...)
+		if _, got := unpack(t, log.packets); !reflect.DeepEqual(got, log.updates) {
+			t.Fatal("the updates differ")
+		}
+		hole := random.IntN(len(log.packets))
+		var due []uint64 // those that begin in a later block, or end before the hole
+		for n, raw := range log.packets {
+			p, _ := Parse(raw)
+			data := len(p.section)
+			for seq, piece := range p.Pieces() {
+				data += len(piece.stored)
+				begun := uint64(n) - p.Back*uint64(flagIf(piece.Continued, 1))
+				if !piece.Unfinished && (n < hole || BlockStart(begun) > uint64(hole)) {
+					due = append(due, seq)
+				}
+			}
+			if data > capacity || len(raw)+ed25519.SignatureSize > capacity+MaxOverhead {
+				t.Fatalf("packet %d is %d bytes, with %d of data", n, len(raw), data)
+			}
+		}
+		log.packets[hole] = nil
+		seqs, got := unpack(t, log.packets)
+		for i, seq := range seqs {
+			if !reflect.DeepEqual(got[i], log.updates[seq-1]) {
+				t.Fatalf("update %d differs", seq)
+			}
+		}
+		if lost := slices.DeleteFunc(due, func(seq uint64) bool { return slices.Contains(seqs, seq) }); len(lost) > 0 {
+			t.Fatalf("a hole at %d cost %v", hole, lost)
+		}
+	})
+}
+
+func TestASmallUpdateIsNumberedWhileALargeOneIsSent(t *testing.T) {
+	photo := series(1, 1, func(random *rand.Rand) []byte { return noise(random, 100*Capacity) })
+	log := compressed(photo, readings(2, 50))
+	if _, got := unpack(t, log.packets); !reflect.DeepEqual(got, append(readings(2, 50), photo...)) {
+		t.Error("the photo is not the last of the updates")
+	}
+}
+
+func TestDataThatDoesNotShrinkCostsUnderOnePercent(t *testing.T) {
+	for name, body := range map[string]func(*rand.Rand) []byte{
+		"full": func(random *rand.Rand) []byte { return noise(random, Capacity) },
+		"tiny": func(random *rand.Rand) []byte { return noise(random, 1+random.IntN(40)) },
+		"any":  func(random *rand.Rand) []byte { return noise(random, random.IntN(3000)) },
+		// One byte in 14 is zero, which makes it look as if it would shrink.
+		"deceiving": func(random *rand.Rand) []byte {
+			body := noise(random, 700)
+			for range 55 {
+				body[random.IntN(len(body))] = 0
+			}
+			return body
+		},
+	} {
+		records := series(1, 2000, body)
+		if got, plain := len(compressed(records).packets), len(pack(Capacity, 0, records)); 100*got >= 101*plain {
+			t.Errorf("%s updates make %d packets, and %d as they are", name, got, plain)
+		}
+	}
+}
+
+func TestNoPacketExpandsPastTheLimit(t *testing.T) {
+	zeros := []Record{{Counter: 1, Body: make([]byte, MaxUpdate)}}
+	log := compressed(zeros)
+	if _, got := unpack(t, log.packets); len(log.packets) != MaxUpdate/MaxExpanded || !reflect.DeepEqual(got, zeros) {
+		t.Errorf("%d packets", len(log.packets))
+	}
+
+	p := NewPacker(Capacity, testTerm)
+	p.Start(0, 0)
+	p.expanded = -1 // as a post that broke the rule would
+	p.Add(Record{Counter: 1, Body: make([]byte, MaxExpanded+1)}, 0, true)
+	bomb, _ := Parse(p.Append(nil))
+	if bomb.Through() != 1 {
+		t.Fatal("the packet does not hold the update")
+	}
+	for _, end := range bomb.Ends() {
+		if _, _, ok := new(Reader).Update(nil, 0, bomb, end); ok {
+			t.Error("a packet expanded past the limit")
+		}
+	}
+}
+
+func TestLiveReadersExpandEachPacketOnce(t *testing.T) {
+	log := compressed(readings(1, 100_000))
+	var reader Reader
+	lookedBack := 0
+	source := func(n uint64) []byte { lookedBack++; return log.packets[n] }
+	for n, raw := range log.packets {
+		p, _ := Parse(raw)
+		for range 2 {
+			for _, end := range p.Ends() {
+				reader.Update(source, uint64(n), p, end)
+			}
+		}
+	}
+	// Each of the two looks back for the start of an update that two packets share, and for nothing else.
+	if len(log.packets) < 3*BlockSize || lookedBack > 2*len(log.packets) || len(reader.streams) != 2 {
+		t.Errorf("%d packets took %d more reads, and %d streams", len(log.packets), lookedBack, len(reader.streams))
+	}
+}
+
+func TestAnUpdateHasTheTimeOfThePacketThatEndsIt(t *testing.T) {
+	packets, start := pack(8, 0, []Record{{Counter: 1, Body: make([]byte, 12)}}), time.Date(2031, 5, 6, 7, 8, 9, 123e6, time.UTC)
+	for n, raw := range packets {
+		Stamp(raw, start.Add(time.Duration(n)*time.Second))
+	}
+	if _, got := unpack(t, packets); !got[0].Time.Equal(start.Add(time.Second)) {
+		t.Errorf("the time is %v", got[0].Time)
+	}
+}
+
+func TestCountAndMeterAgreeWithThePacker(t *testing.T) {
+	records := append(readings(0, 5000), series(0, 20, func(random *rand.Rand) []byte { return noise(random, 700) })...)
+	var meter Meter
+	var bodies [][]byte
+	cost := 0
+	for i, r := range records {
+		records[i].Counter, bodies, cost = uint64(i+1), append(bodies, r.Body), cost+meter.Add(r.Body)
+	}
+	if made := len(compressed(records).packets); Count(bodies) != made || (cost+Capacity-1)/Capacity != made || Count(nil) != 0 {
+		t.Errorf("%d packets are counted as %d, and cost %d bytes", made, Count(bodies), cost)
+	}
+}

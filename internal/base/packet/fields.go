@@ -1,0 +1,63 @@
+package packet
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+const nonceSize, timeSize = 8, 6
+
+// fields reads a packet's fields in order. Once one is cut short, it and the rest are zero.
+type fields struct {
+	rest  []byte
+	short bool
+}
+
+func (f *fields) bytes(size uint64) (field []byte) {
+	if size > uint64(len(f.rest)) {
+		*f = fields{short: true}
+		return nil
+	}
+	field, f.rest = f.rest[:size:size], f.rest[size:]
+	return field
+}
+
+// fixed reads a big-endian number.
+func (f *fields) fixed(size uint64) (value uint64) {
+	for _, b := range f.bytes(size) {
+		value = value<<8 | uint64(b)
+	}
+	return value
+}
+
+func (f *fields) number() uint64 {
+	value, size := binary.Uvarint(f.rest)
+	if size <= 0 {
+		*f = fields{short: true}
+		return 0
+	}
+	f.rest = f.rest[size:]
+	return value
+}
+
+func (f *fields) term() Term { return Term{uint32(f.number()), f.fixed(nonceSize)} }
+
+func (f *fields) oldTerm() Term { return Term{uint32(f.fixed(4)), f.fixed(nonceSize)} }
+
+func appendTerm(to []byte, term Term) []byte {
+	return binary.BigEndian.AppendUint64(binary.AppendUvarint(to, uint64(term.Count)), term.Nonce)
+}
+
+// appendTime writes milliseconds since 1970, or 0 for no time.
+func appendTime(to []byte, at time.Time) []byte {
+	var all [8]byte
+	binary.BigEndian.PutUint64(all[:], uint64(max(at.UnixMilli(), 0)))
+	return append(to, all[len(all)-timeSize:]...)
+}
+
+func timeOf(milliseconds uint64) time.Time {
+	if milliseconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(milliseconds)).UTC()
+}

@@ -1,0 +1,156 @@
+package packet
+
+import (
+	"encoding/binary"
+	"iter"
+	"time"
+)
+
+// Publisher names one sender of updates.
+type Publisher [16]byte
+
+// Record is an update.
+type Record struct {
+	Publisher Publisher
+	Counter   uint64
+	Recovered bool // published again from a stranded branch
+	Body      []byte
+	Origin    Origin // of a recovered update; zero in a packet of version 1
+	Urgent    bool   // it went ahead of others in the post's waiting room
+	// Time is the post's wall clock when it first sent the update's end. It is zero in packets before version 4.
+	Time time.Time
+}
+
+// Origin is the term and number under which an update was first accepted.
+type Origin struct {
+	Term Term
+	Seq  uint64
+}
+
+// identity tells apart the updates that may be partly packed at one time.
+type identity struct {
+	publisher Publisher
+	counter   uint64
+	recovered bool
+	origin    Origin
+}
+
+func (r *Record) identity() identity { return identity{r.Publisher, r.Counter, r.Recovered, r.Origin} }
+
+// step makes r the record that follows it, which needs no name of its own.
+func (r *Record) step() {
+	if r.Counter++; r.Recovered {
+		r.Origin.Seq++
+	}
+}
+
+func (r *Record) follows(before Record) bool {
+	before.step()
+	return r.identity() == before.identity() && r.Urgent == before.Urgent && r.Time.Equal(before.Time)
+}
+
+// Piece is as much of an update as one packet holds. It has no Body: a Reader gets that.
+type Piece struct {
+	Record
+	// Continued says that the update began in an earlier packet, and Unfinished that it ends in a later one.
+	Continued, Unfinished bool
+
+	stored     []byte
+	compressed bool
+	index      int // among the pieces of its packet's section
+}
+
+// The flags that start a record's name.
+const (
+	recordRecovered = 1 << iota
+	recordUrgent
+	recordContinued
+	recordCompressed
+	recordNamed // its publisher is given as a place in the packet's records
+)
+
+const (
+	// longestRun is the most compressed pieces under one head, which is then one byte.
+	longestRun  = 63
+	longestName = 1 + len(Publisher{}) + 2*binary.MaxVarintLen64 + binary.MaxVarintLen32 + nonceSize + timeSize
+)
+
+// Pieces yields every piece, with the number of the next update to end. It stops at one that is cut
+// short, which the post never signs.
+func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
+	return func(yield func(uint64, Piece) bool) {
+		var piece Piece
+		for seq, in := p.Before+1, (fields{rest: p.records}); len(in.rest) > 0; {
+			count := 1
+			if p.version < versionTimed {
+				p.readOldHead(&in, &piece)
+			} else {
+				count = p.readHead(&in, &piece)
+			}
+			for ; count > 0 && !in.short; count, seq = count-1, seq+1 {
+				if piece.Unfinished = p.unfinished && count == 1 && len(in.rest) == 0; !yield(seq, piece) {
+					return
+				}
+				piece.step()
+				piece.Continued, piece.index = false, piece.index+int(flagIf(piece.compressed, 1))
+			}
+		}
+	}
+}
+
+// Ends yields the pieces that end an update, with its number.
+func (p Packet) Ends() iter.Seq2[uint64, Piece] {
+	return func(yield func(uint64, Piece) bool) {
+		for seq, piece := range p.Pieces() {
+			if piece.Unfinished || !yield(seq, piece) {
+				return
+			}
+		}
+	}
+}
+
+// Through counts the updates that end in this packet or before it.
+func (p Packet) Through() uint64 {
+	through := p.Before
+	for seq := range p.Ends() {
+		through = seq
+	}
+	return through
+}
+
+// readHead turns piece, which follows the last, into the first under the next head, and returns how many that has.
+func (p Packet) readHead(in *fields, piece *Piece) (count int) {
+	head := in.number()
+	if head&1 == 0 {
+		flags, publisher := in.fixed(1), in
+		if flags&recordNamed != 0 {
+			publisher = &fields{rest: p.records[min(in.number(), uint64(len(p.records))):]}
+		}
+		*piece = Piece{Continued: flags&recordContinued != 0, compressed: flags&recordCompressed != 0, index: piece.index}
+		copy(piece.Publisher[:], publisher.bytes(uint64(len(piece.Publisher))))
+		piece.Counter, piece.Urgent, piece.Time = in.number(), flags&recordUrgent != 0, timeOf(p.time)
+		if piece.Recovered = flags&recordRecovered != 0; piece.Recovered {
+			piece.Origin, piece.Time = Origin{in.term(), in.number()}, timeOf(in.fixed(timeSize))
+		}
+	}
+	if piece.compressed {
+		return int(min(head>>1, longestRun))
+	}
+	piece.stored = in.bytes(head >> 1)
+	return 1
+}
+
+// readOldHead is readHead for versions 1 to 3, where only a packet's first piece can be continued.
+func (p Packet) readOldHead(in *fields, piece *Piece) {
+	const recovered, follows, flagBits = 1, 2, 2
+	piece.Continued = p.Back > 0 && len(in.rest) == len(p.records)
+	head := in.number()
+	if head&follows == 0 {
+		copy(piece.Publisher[:], in.bytes(uint64(len(piece.Publisher))))
+		piece.Counter = in.number()
+	}
+	if piece.Recovered, piece.Origin = head&recovered != 0, (Origin{}); piece.Recovered && p.version != versionWithoutOrigins {
+		piece.Origin = Origin{in.oldTerm(), in.number()}
+	}
+	piece.stored = in.bytes(head >> flagBits)
+}

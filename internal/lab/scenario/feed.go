@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"tidecast/internal/base/bounded"
+	"tidecast/internal/base/packet"
+)
+
+// Two feeds need no file. Their updates follow from the scenario's seed.
+const (
+	// Chatter is positions, readings and remarks, which shrink about as much as real ones.
+	Chatter = "generated"
+	// ChatterAndPhotos is Chatter with some updates that do not shrink, and some that are many packets long.
+	ChatterAndPhotos = "generated-mixed"
+)
+
+// MaxFeedBytes is the most that a feed's file may hold, unzipped.
+const MaxFeedBytes = 256 << 20
+
+// Feed is a series of updates that starts again when it ends.
+type Feed struct {
+	// Name is Chatter, ChatterAndPhotos, or the path of a file with an update on each line.
+	Name   string
+	folder string // that Name is relative to
+	lines  [][]byte
+}
+
+// readFeed finds a feed, and opens it if the scenario came from a file. The records of a run name their
+// feeds, and can be judged without them.
+func (s *Scenario) readFeed(v value, folder string) *Feed {
+	feed := &Feed{Name: v.text("")}
+	if feed.Name == "" {
+		v.mustBe("the name of a file")
+	}
+	if folder == "" || feed.generated() {
+		return feed
+	}
+	if !filepath.IsAbs(feed.Name) {
+		feed.folder = folder
+	}
+	for _, earlier := range s.Load {
+		if earlier.Feed != nil && earlier.Feed.Name == feed.Name {
+			return earlier.Feed
+		}
+	}
+	if err := feed.Open(); err != nil {
+		v.fail("%v", err)
+	}
+	return feed
+}
+
+// OpenFeeds reads the files of the feeds that are not yet open.
+func (s *Scenario) OpenFeeds() error {
+	for _, load := range s.Load {
+		if load.Feed != nil {
+			if err := load.Feed.Open(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (f *Feed) generated() bool { return f.Name == Chatter || f.Name == ChatterAndPhotos }
+
+// Open reads the feed's file, plain or gzipped, unless that is done. As `tidecast publish` does, it passes over blank lines.
+func (f *Feed) Open() error {
+	if f.generated() || f.lines != nil {
+		return nil
+	}
+	text, err := bounded.ReadFile(filepath.Join(f.folder, f.Name), MaxFeedBytes)
+	if err != nil {
+		return err
+	}
+	if zipped, notZipped := gzip.NewReader(bytes.NewReader(text)); notZipped == nil {
+		if text, err = io.ReadAll(io.LimitReader(zipped, MaxFeedBytes+1)); err != nil {
+			return fmt.Errorf("%s: %w", f.Name, err)
+		}
+	}
+	if len(text) > MaxFeedBytes {
+		return fmt.Errorf("%s unzips to more than the limit of %d MiB", f.Name, MaxFeedBytes>>20)
+	}
+	var lines [][]byte
+	number := 0
+	for line := range bytes.Lines(bytes.TrimPrefix(text, []byte("\ufeff"))) {
+		if number, line = number+1, bytes.TrimRight(line, "\r\n"); len(line) > packet.MaxUpdate {
+			return fmt.Errorf("%s: line %d is %d bytes, and the limit for an update is %d", f.Name, number, len(line), packet.MaxUpdate)
+		}
+		if len(bytes.TrimSpace(line)) > 0 {
+			lines = append(lines, line)
+		}
+	}
+	if f.lines = lines; lines == nil {
+		return fmt.Errorf("%s has no updates", f.Name)
+	}
+	return nil
+}
+
+// Update returns update i of an open feed, counted from 0. It must not be changed.
+func (f *Feed) Update(seed, i uint64) []byte {
+	if f.generated() {
+		return chatter(seed, i, f.Name == ChatterAndPhotos)
+	}
+	return f.lines[i%uint64(len(f.lines))]
+}
