@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,6 +28,8 @@ type atlas struct {
 	// revision counts changes. edition changes when features are forgotten, which no revision can tell.
 	edition  string
 	revision uint64
+	// alertsRevision is that of the last change to the alerts.
+	alertsRevision uint64
 }
 
 // state is saved with the changes that led to it, so the features and the cursors cannot disagree.
@@ -40,6 +43,10 @@ type state struct {
 	LastBad string `json:"last_bad,omitzero"` // why the last could not
 	LeftOut uint64 `json:"left_out,omitzero"` // features that there was no room for
 
+	// Alerts is left out of changes that have not touched it.
+	Alerts        []alert `json:"alerts,omitzero"`
+	AlertsDropped uint64  `json:"alerts_dropped,omitzero"` // that there was no room for, and nobody had dismissed
+
 	Features map[string]entry `json:"features"`
 }
 
@@ -51,6 +58,7 @@ type entry struct {
 	Recovered bool            `json:"recovered,omitzero"`
 	Removed   bool            `json:"removed,omitzero"`
 	Feature   json.RawMessage `json:"feature"`
+	Doubt     *doubt          `json:"doubt,omitzero"`
 
 	revision uint64
 }
@@ -76,33 +84,46 @@ func (a *atlas) apply(u update) {
 
 func (a *atlas) merge(u update) {
 	a.revision++
-	features, ok := featuresOf(u.Text)
-	if !ok {
-		a.state.Skipped++
-		return
+	c, drawn := contentOf(u.Text)
+	var first string
+	for i, raw := range c.features {
+		key := a.add(raw, fmt.Sprintf("update %d.%d", u.Seq, i), entry{Seq: u.Seq, Place: u.place(), Recovered: u.Recovered})
+		first = cmp.Or(first, key)
 	}
-	for i, raw := range features {
-		a.add(raw, fmt.Sprintf("update %d.%d", u.Seq, i), entry{Seq: u.Seq, Place: u.place(), Recovered: u.Recovered})
+	if c.doubted != "" {
+		a.addDoubt(textKey(c.doubted), doubt{c.why, u.Seq, u.place()})
+	}
+	if u.Urgent || c.alarm != "" {
+		a.raise(newAlert(u, c, first))
+	} else if !drawn {
+		a.state.Skipped++
 	}
 }
 
-// add puts a feature on the map under its id, or under key if it has none.
-func (a *atlas) add(raw json.RawMessage, key string, e entry) {
+// add puts a feature on the map under its id, or under key if it has none. It returns the one that it used.
+func (a *atlas) add(raw json.RawMessage, key string, e entry) string {
 	f, err := parseFeature(raw)
+	if err == nil && f.unfixed && f.key == "" {
+		err = errors.New("it is at 0, 0, as from a device with no GPS fix")
+	}
 	if err != nil {
 		a.state.Bad++
 		a.state.LastBad = fmt.Sprintf("in update %d: %v", e.Seq, err)
-		return
+		return ""
 	}
 	key, e.Feature, e.Removed = cmp.Or(f.key, key), f.json, f.removes
 	old, known := a.state.Features[key]
 	switch {
+	case f.unfixed:
+		a.addDoubt(key, doubt{noFix, e.Seq, e.Place})
 	case known && e.Place.before(old.Place) || f.removes && f.key == "":
 	case a.hasRoom(f, known && !old.Removed):
+		e.Doubt = old.Doubt.outlasting(e.Place)
 		a.put(key, e)
 	default:
 		a.state.LeftOut++
 	}
+	return key
 }
 
 // hasRoom turns away features without an id first, since a feed of them never stops growing, and
@@ -143,11 +164,14 @@ func (a *atlas) count(key string, e entry, sign int) {
 func (a *atlas) rewind(shared string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.state = state{Features: a.state.Features}
+	a.state = state{Features: a.state.Features, Alerts: a.state.Alerts, AlertsDropped: a.state.AlertsDropped}
 	a.skipTo(shared, false)
 	for key, e := range a.state.Features {
 		if e.Seq > a.state.Seq {
 			a.forget(key)
+		} else if e.Doubt != nil && e.Doubt.Seq > a.state.Seq {
+			e.Doubt = nil
+			a.put(key, e)
 		}
 	}
 	a.edition = rand.Text()
@@ -170,7 +194,9 @@ func (a *atlas) changes(edition string, after uint64) changes {
 		c.Features = maps.Clone(c.Features)
 		return c
 	}
-	c.Features = map[string]entry{}
+	if c.Features = map[string]entry{}; a.alertsRevision <= after {
+		c.Alerts = nil
+	}
 	for key, e := range a.state.Features {
 		if e.revision > after {
 			c.Features[key] = e

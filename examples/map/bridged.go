@@ -3,37 +3,47 @@ package main
 import (
 	"cmp"
 	"encoding/json"
-	"strings"
-	"time"
-
-	"tidecast/internal/api/cot"
 )
 
-// featuresOf returns what an update draws: GeoJSON, a Cursor on Target event, or a message from the MQTT bridge.
-func featuresOf(text string) ([]json.RawMessage, bool) {
+// content is what an update has for the map.
+type content struct {
+	features []json.RawMessage
+	// doubted is the id of a feature whose place is no longer sure, and why says so in words.
+	doubted, why string
+	// words are what the page shows if the update is urgent, where its features or its text will not do.
+	words string
+	// alarm is the id of an emergency that the update raises, repeats or cancels.
+	alarm string
+}
+
+// contentOf reads GeoJSON, a Cursor on Target event, or a message from the MQTT bridge.
+func contentOf(text string) (c content, drawn bool) {
 	if features, ok := members(text); ok {
-		return features, true
+		return content{features: features}, true
 	}
-	if event, err := cot.Parse([]byte(text)); err == nil {
-		return []json.RawMessage{eventFeature(event)}, !event.IsControl()
+	if c, ok := eventContent(text); ok {
+		return c, c.features != nil || c.doubted != ""
 	}
 	var message, reading object
-	var topic string
-	if nesting([]byte(text)) > deepest || json.Unmarshal([]byte(text), &message) != nil ||
-		json.Unmarshal(message["topic"], &topic) != nil || json.Unmarshal(message["json"], &reading) != nil {
-		return nil, false
+	var topic, payload string
+	if nesting([]byte(text)) > deepest || json.Unmarshal([]byte(text), &message) != nil || json.Unmarshal(message["topic"], &topic) != nil {
+		return c, false
 	}
 	if features, ok := members(string(message["json"])); ok {
-		return features, true
+		return content{features: features}, true
 	}
+	_ = json.Unmarshal(message["text"], &payload) // it has either that or json
+	c.words = topic + ": " + cmp.Or(payload, string(message["json"]), notText)
+	_ = json.Unmarshal(message["json"], &reading) // anything but an object has no position
 	lat, lon := reading.first("lat", "latitude"), reading.first("lon", "lng", "longitude")
 	if lat == nil || lon == nil {
-		return nil, false
+		return c, false
 	}
 	if reading["name"] == nil {
 		reading["name"] = message["topic"]
 	}
-	return []json.RawMessage{newFeature(topic, reading, pointAt(lon, lat))}, true
+	c.features = newFeature(topic, reading, geometryOf("Point", []any{lon, lat}))
+	return c, true
 }
 
 func (o object) first(keys ...string) json.RawMessage {
@@ -45,22 +55,12 @@ func (o object) first(keys ...string) json.RawMessage {
 	return nil
 }
 
-func eventFeature(e cot.Event) json.RawMessage {
-	if e.Deletes != "" {
-		return newFeature(e.Deletes, nil, nil)
-	}
-	properties := map[string]string{"name": cmp.Or(e.Callsign, e.UID), "type": e.Type, "stale": e.Stale.Format(time.RFC3339)}
-	if remarks := strings.TrimSpace(e.Remarks); remarks != "" {
-		properties["remarks"] = remarks
-	}
-	return newFeature(e.UID, properties, pointAt(e.Lon, e.Lat))
+func geometryOf(kind string, coordinates any) any {
+	return map[string]any{"type": kind, "coordinates": coordinates}
 }
 
-func pointAt(lon, lat any) any {
-	return map[string]any{"type": "Point", "coordinates": []any{lon, lat}}
-}
-
-func newFeature(id string, properties, geometry any) json.RawMessage {
+// newFeature returns a list of one.
+func newFeature(id string, properties, geometry any) []json.RawMessage {
 	text, _ := json.Marshal(map[string]any{"type": "Feature", "id": id, "properties": properties, "geometry": geometry}) // all were read from valid input
-	return text
+	return []json.RawMessage{text}
 }

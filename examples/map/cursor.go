@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // place orders updates by when they were first accepted: by term, the term's nonce, and number.
@@ -27,9 +28,11 @@ func seqOf(cursor string) uint64 { return placeOf(cursor)[2] }
 
 // update is the data of one of the node's Server-Sent Events.
 type update struct {
-	Seq    uint64 `json:"seq"`
-	Cursor string `json:"cursor"`
-	Text   string `json:"text"`
+	Seq    uint64    `json:"seq"`
+	Cursor string    `json:"cursor"`
+	Text   string    `json:"text"`
+	Urgent bool      `json:"urgent"`
+	Time   time.Time `json:"time,omitzero"`
 	// A recovered update comes late, from a stranded branch. Origin is the cursor that it had there.
 	Recovered bool   `json:"recovered"`
 	Origin    string `json:"origin"`

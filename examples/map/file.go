@@ -94,6 +94,9 @@ func (f *stateFile) load() error {
 func (a *atlas) restore(r record) {
 	saved := r.Features
 	r.Features = a.state.Features
+	if r.Alerts == nil {
+		r.Alerts = a.state.Alerts
+	}
 	a.state = r.state
 	for key, e := range saved {
 		if r.Format != fileFormat {
@@ -106,8 +109,14 @@ func (a *atlas) restore(r record) {
 			key, e.Feature, e.Removed, e.Place = cmp.Or(f.key, key), f.json, f.removes, placeOf(r.Cursor)
 			e.Place[2] = e.Seq
 		}
+		e.Removed = e.Removed || wasDrawnWrongly(e)
 		a.put(key, e)
 	}
+}
+
+// wasDrawnWrongly finds what earlier releases saved as features: points at 0, 0 and the ends of alarms.
+func wasDrawnWrongly(e entry) bool {
+	return bytes.Contains(e.Feature, []byte(`{"coordinates":[0,0],"type":"Point"}`)) || bytes.Contains(e.Feature, []byte(`"type":"b-a-o-can"`))
 }
 
 // save adds the changes to the file, or replaces it whole. It returns how long to wait for the next.

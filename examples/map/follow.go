@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log"
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,13 +14,17 @@ import (
 const (
 	// longHistory is how many updates behind its node the map goes to the latest, and reads the rest later.
 	longHistory = 10_000
+	// longBacklog is how many packets behind the post a node is asked to take the live stream first.
+	longBacklog = 1000
+	// leapPatience is how long the map then shows nothing new, rather than what happened long ago.
+	leapPatience = 10 * time.Second
+	// historyStep is how many updates of history are read at a time, from the newest backwards.
+	historyStep = 1000
 	retryGap    = 250 * time.Millisecond
 	// gapPatience is how long it waits for an update while the node has later ones.
 	gapPatience = 2 * time.Second
-	// A gap is read for gapTurn, so that one which the node is still fetching does not hold up the others.
-	gapTurn = 5 * time.Second
-	// goneRetry is how often the node is asked again for history that it lacked.
-	goneRetry = time.Minute
+	// The node is asked again each goneRetry for history that it lacked, and has goneTurn to bring it.
+	goneRetry, goneTurn = time.Minute, 5 * time.Second
 )
 
 var errOtherSite = errors.New("it is another site's map: remove it, or give another --state")
@@ -72,7 +77,14 @@ func (f follower) readLive(ctx context.Context) error {
 				latest <- f.awaitLeap(connection)
 				hangUp()
 			}()
+			first := true
 			eachUpdate(events, func(u update) bool {
+				if first && f.willLeap(connection, seq) {
+					pause(connection, leapPatience)
+				}
+				if first = false; connection.Err() != nil {
+					return false
+				}
 				f.atlas.apply(u)
 				return true
 			})
@@ -89,6 +101,19 @@ func (f follower) readLive(ctx context.Context) error {
 	return nil
 }
 
+// willLeap asks afresh, since a node that has just found the mesh hears of its backlog as the first of it comes.
+func (f follower) willLeap(ctx context.Context, seq uint64) bool {
+	status, _ := f.node.status(ctx) // without one, the updates are read as they come
+	return status.isFarAhead(seq) || status.isFarBehind()
+}
+
+// isFarAhead reports that reading from an update to the node's last would be slow.
+func (s nodeStatus) isFarAhead(seq uint64) bool {
+	return s.Delivered > seq+longHistory || s.HistoryMissing > 0 && s.Delivered > seq+historyStep
+}
+
+func (s nodeStatus) isFarBehind() bool { return s.PacketsMade > s.Packets+longBacklog }
+
 // awaitLeap returns the node's last update once the map should go straight to it: it is a long history
 // away, or beyond a gap that the node is still filling. It returns 0 when ctx ends.
 func (f follower) awaitLeap(ctx context.Context) uint64 {
@@ -98,10 +123,10 @@ func (f follower) awaitLeap(ctx context.Context) uint64 {
 		if seq != last || status.Delivered <= seq+1 {
 			last, waitingSince = seq, time.Now()
 		}
-		if status.Delivered > seq+longHistory || time.Since(waitingSince) > gapPatience {
+		if status.isFarAhead(seq) || time.Since(waitingSince) > gapPatience {
 			return status.Delivered
 		}
-		if status.PacketsMade > status.Packets+longHistory {
+		if status.isFarBehind() {
 			f.askForLatest(ctx)
 		}
 		if !pause(ctx, retryGap) {
@@ -119,17 +144,16 @@ func (f follower) askForLatest(ctx context.Context) {
 	}
 }
 
+// readGaps reads history from its newest end, which has where units are now and which calls are closed.
 func (f follower) readGaps(ctx context.Context) error {
-	for askedAt := (time.Time{}); pause(ctx, retryGap); {
-		askAgain := time.Since(askedAt) >= goneRetry
-		if askAgain {
-			askedAt = time.Now()
-		}
-		for _, g := range f.atlas.gaps() {
-			if g.Gone && !askAgain {
-				continue
+	for askedAt := (time.Time{}); ctx.Err() == nil; {
+		if step, found := f.atlas.nextStep(); found {
+			if err := f.readStep(ctx, step); err != nil {
+				return err
 			}
-			if err := f.readGap(ctx, g); err != nil {
+		} else if pause(ctx, retryGap) && time.Since(askedAt) >= goneRetry {
+			askedAt = time.Now()
+			if err := f.askAgain(ctx); err != nil {
 				return err
 			}
 		}
@@ -137,9 +161,38 @@ func (f follower) readGaps(ctx context.Context) error {
 	return nil
 }
 
+// readStep waits for as long as the node takes to fetch the step, unless a newer gap opens.
+func (f follower) readStep(ctx context.Context, step gap) error {
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		newer := func(g gap) bool { return !g.Gone && g.Through > step.Through }
+		for pause(reading, retryGap) && !slices.ContainsFunc(f.atlas.gaps(), newer) {
+		}
+		stop()
+	}()
+	err := f.readGap(reading, step)
+	if slices.Contains(f.atlas.gaps(), step) { // the node is not answering
+		pause(ctx, retryGap)
+	}
+	return err
+}
+
+func (f follower) askAgain(ctx context.Context) error {
+	for _, g := range slices.Backward(f.atlas.gaps()) {
+		if !g.Gone {
+			continue
+		}
+		turn, cancel := context.WithTimeout(ctx, goneTurn)
+		err := f.readGap(turn, g)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (f follower) readGap(ctx context.Context, g gap) error {
-	ctx, cancel := context.WithTimeout(ctx, gapTurn)
-	defer cancel()
 	events, err := f.node.subscribe(ctx, g.After)
 	switch r, refused := errors.AsType[*refusal](err); {
 	case refused && r.isGap():

@@ -15,11 +15,15 @@ import (
 	"tidecast/internal/testkit/meshtest"
 )
 
+// urgently, before a text, makes a fakeNode deliver it as urgent.
+const urgently = "urgently "
+
 // fakeNode serves a stream with a history that would take a real mesh hours to get.
 type fakeNode struct {
 	sync.Mutex // a test holds it to freeze the node
 	address    string
 	texts      []string
+	postWait   float64
 	// The node is still fetching the updates up to fetching, and lacks those after lacksAfter up to lacksThrough.
 	fetching, lacksAfter, lacksThrough uint64
 }
@@ -45,13 +49,14 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	look := func() {
 		n.change(func() {
 			now.texts, now.fetching, now.lacksAfter, now.lacksThrough = n.texts, n.fetching, n.lacksAfter, n.lacksThrough
+			now.postWait = n.postWait
 		})
 	}
 	lacks := func(after uint64) bool { return after >= now.lacksAfter && after < now.lacksThrough }
 	after := seqOf(r.FormValue("after"))
 	switch look(); {
 	case r.URL.Path == "/v1/status":
-		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.3}`, len(now.texts))
+		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.3,"post_wait_s":%v}`, len(now.texts), now.postWait)
 		return
 	case lacks(after):
 		w.WriteHeader(http.StatusGone)
@@ -60,7 +65,8 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	for ; !lacks(after); look() {
 		for ; after >= now.fetching && after < uint64(len(now.texts)) && !lacks(after); after++ {
-			data, _ := json.Marshal(update{Seq: after + 1, Cursor: cursorAt(after+1, 1), Text: now.texts[after]})
+			text, urgent := strings.CutPrefix(now.texts[after], urgently)
+			data, _ := json.Marshal(update{Seq: after + 1, Cursor: cursorAt(after+1, 1), Text: text, Urgent: urgent, Time: time.Unix(1.9e9, 0)})
 			fmt.Fprintf(w, "data: %s\n\n", data)
 		}
 		if http.NewResponseController(w).Flush() != nil || !pause(r.Context(), 10*time.Millisecond) {
@@ -89,6 +95,68 @@ func TestALongHistoryIsReadBehindTheLiveStream(t *testing.T) {
 	tab.Picture("map-partial")
 	node.change(func() { node.fetching = 0 })
 	tab.Await("Features: 3. Other updates: 19496. Live.", "Boat now", "Shelter", "out of date. Earlier updates that this node lacks: 500.")
+}
+
+func TestALateMapShowsTheNewestPictureFirst(t *testing.T) {
+	t.Parallel()
+	const units, rounds = 800, 30
+	node, a := newFakeNode(t), newAtlas()
+	node.publish(unit("call", "Three on a roof", 5, 51))
+	for round := range rounds {
+		fleet(node, float64(round))
+	}
+	node.publish(withGeometry("call", "null"))
+	fleet(node, rounds)
+	oldest := uint64(units*rounds + 2)
+	followUntil(t, node.address, a, func(s state) bool {
+		for key, e := range s.Features {
+			if e.Seq+historyStep < oldest || key == "id call" && !e.Removed {
+				t.Errorf("%s was shown as of update %d", key, e.Seq)
+				return true
+			}
+		}
+		return s.Seq > 0 && len(s.Gaps) == 0
+	})
+	if a.drawn != units {
+		t.Errorf("%d features are drawn", a.drawn)
+	}
+}
+
+func TestALongLossIsOneGap(t *testing.T) {
+	t.Parallel()
+	node, a := newFakeNode(t), newAtlas()
+	node.change(func() { node.texts, node.lacksAfter, node.lacksThrough = make([]string, 2*longHistory), 150, 9150 })
+	followUntil(t, node.address, a, func(s state) bool { return s.Skipped == 2*longHistory-9000 && len(s.Gaps) == 1 && s.Gaps[0].Gone })
+	if g := a.gaps()[0]; seqOf(g.After) != 150 || g.Through != 9150 {
+		t.Errorf("the gap is %+v", g)
+	}
+}
+
+func TestWhatAnUnreadGapMayChangeIsFaded(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.publish(unit("call", "Call", 5, 51))
+	tab := showMap(t, node.address)
+	tab.Await("Call")
+	node.change(func() {
+		node.texts, node.fetching = append(node.texts, "", "", unit("boat", "Boat", 5.01, 51)), 3
+	})
+	const faded = `[...document.querySelectorAll(".label.unsure")].map(label => label.innerText).join()`
+	tab.Await("Boat", "They may change what is faded.")
+	tab.Until(faded + ` === "Call"`)
+	node.change(func() { node.fetching = 0 })
+	tab.Until(faded + ` === ""`)
+}
+
+func TestThePageIsNotLiveWhileUpdatesWaitAtThePost(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.change(func() { node.postWait = 140 })
+	tab := showMap(t, node.address)
+	tab.Await("Features: 0. Delayed: updates wait at least 2 min before the post sends them.")
+	tab.Until(`document.querySelector("header.stale") && !document.body.innerText.includes("Live")`)
+	node.change(func() { node.postWait = 5 })
+	tab.Await("Live.")
 }
 
 func TestAShortGapThatIsSlowToFillHoldsUpNothing(t *testing.T) {

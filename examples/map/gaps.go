@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"slices"
+	"strconv"
 )
 
 // gap is history that the map has passed over: the updates after a cursor, and up to a number.
@@ -35,6 +36,24 @@ func (a *atlas) gaps() []gap {
 	return slices.Clone(a.state.Gaps)
 }
 
+// nextStep returns the newest updates that are still to be read, at most historyStep, as a gap of their own.
+func (a *atlas) nextStep() (step gap, found bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for at, g := range slices.Backward(a.state.Gaps) {
+		if g.Gone {
+			continue
+		}
+		if g.Through > seqOf(g.After)+historyStep {
+			a.state.Gaps[at].Through -= historyStep
+			g.After = strconv.FormatUint(g.Through-historyStep, 10)
+			a.state.Gaps = slices.Insert(a.state.Gaps, at+1, g)
+		}
+		return g, true
+	}
+	return gap{}, false
+}
+
 func (a *atlas) gapEnding(through uint64) int {
 	return slices.IndexFunc(a.state.Gaps, func(g gap) bool { return g.Through == through })
 }
@@ -61,6 +80,11 @@ func (a *atlas) giveUp(through uint64, resume string) {
 	if seq := seqOf(resume); seq > seqOf(g.After) && seq < through {
 		g.Through = seq
 		a.state.Gaps = slices.Insert(a.state.Gaps, at+1, gap{After: resume, Through: through})
+	}
+	// A long loss is found a step at a time, and is kept as one gap.
+	if gaps := a.state.Gaps; at+1 < len(gaps) && gaps[at+1].Gone && seqOf(gaps[at+1].After) == gaps[at].Through {
+		gaps[at+1].After = gaps[at].After
+		a.state.Gaps = slices.Delete(gaps, at, at+1)
 	}
 	a.revision++
 }

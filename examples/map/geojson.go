@@ -29,6 +29,7 @@ func (o object) kind() (kind string) {
 type feature struct {
 	key     string // empty where it has no id
 	removes bool   // its geometry is null
+	unfixed bool   // it is a point at 0, 0, which devices send when they do not know where they are
 	json    json.RawMessage
 }
 
@@ -77,6 +78,7 @@ func parseFeature(raw json.RawMessage) (f feature, err error) {
 		if err := checkGeometry(geometry); err != nil {
 			return f, err
 		}
+		f.unfixed = isUnfixed(geometry)
 	}
 	if f.key, err = keyOf(o["id"]); err != nil {
 		return f, err
@@ -102,7 +104,7 @@ func keyOf(id json.RawMessage) (string, error) {
 	switch value := value.(type) {
 	case nil:
 	case string:
-		key = "id " + value
+		key = textKey(value)
 	case float64:
 		if key = string(id); math.Abs(value) < 1<<53 { // past that, floats would merge different ids
 			key = strconv.FormatFloat(value, 'f', -1, 64)
@@ -114,6 +116,15 @@ func keyOf(id json.RawMessage) (string, error) {
 		return "", fmt.Errorf("its id is longer than %d bytes", longestID)
 	}
 	return key, nil
+}
+
+func textKey(id string) string { return "id " + id }
+
+// isUnfixed takes a geometry that has been checked.
+func isUnfixed(value any) bool {
+	geometry, _ := value.(map[string]any)
+	position, _ := geometry["coordinates"].([]any)
+	return geometry["type"] == "Point" && position[0] == 0.0 && position[1] == 0.0
 }
 
 // shapes has, for each level of lists around a geometry's positions, the fewest items that it may hold.

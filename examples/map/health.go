@@ -28,8 +28,10 @@ type health struct {
 type condition struct {
 	Connected bool `json:"connected"`
 	// Stale is nil if the map is not known to have been current since the program started.
-	Stale   *float64 `json:"stale_s"`
-	Unsaved string   `json:"unsaved,omitzero"` // why the last save failed
+	Stale *float64 `json:"stale_s"`
+	// PostWait is how long updates wait to be sent, which Stale does not count.
+	PostWait float64 `json:"post_wait_s"`
+	Unsaved  string  `json:"unsaved,omitzero"` // why the last save failed
 }
 
 // watch asks the node how it is until ctx ends.
@@ -75,7 +77,7 @@ func (h *health) condition(seq uint64) condition {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.settle(seq)
-	c := condition{Connected: h.answering, Unsaved: h.unsaved}
+	c := condition{Connected: h.answering, PostWait: h.status.PostWait, Unsaved: h.unsaved}
 	if !h.currentAt.IsZero() {
 		c.Stale = new(time.Since(h.currentAt).Seconds())
 	}

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"embed"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -96,6 +97,15 @@ func routes(atlas *atlas, health *health) http.Handler {
 			condition
 		}{c, health.condition(c.Seq)})
 	})
+	mux.HandleFunc("POST /dismiss", func(w http.ResponseWriter, r *http.Request) {
+		var seen map[string]string
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, longestEvent)).Decode(&seen); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		atlas.dismiss(seen)
+	})
+	guarded := http.NewCrossOriginProtection().Handler(mux) // or any web page could dismiss an order
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A web page that has pointed its own name at 127.0.0.1 still sends that name.
 		if host := (&url.URL{Host: r.Host}).Hostname(); host != "127.0.0.1" && host != "localhost" {
@@ -104,7 +114,7 @@ func routes(atlas *atlas, health *health) http.Handler {
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		mux.ServeHTTP(w, r)
+		guarded.ServeHTTP(w, r)
 	})
 }
 

@@ -81,9 +81,11 @@ func eachUpdate(events io.ReadCloser, take func(update) bool) {
 
 // nodeStatus is the part of a node's status that the map uses.
 type nodeStatus struct {
-	Delivered   uint64 `json:"delivered"`
-	Packets     uint64 `json:"packets"`
-	PacketsMade uint64 `json:"packets_made"`
+	Delivered      uint64  `json:"delivered"`
+	Packets        uint64  `json:"packets"`
+	PacketsMade    uint64  `json:"packets_made"`
+	HistoryMissing uint64  `json:"history_missing"`
+	PostWait       float64 `json:"post_wait_s"`
 	// Stale leaves out history that is still to come, which the map tells of by its gaps.
 	Stale *float64 `json:"live_stale_s"`
 }

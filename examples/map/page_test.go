@@ -93,6 +93,48 @@ func TestCoveredFeaturesCanBeReachedByTouch(t *testing.T) {
 	}
 }
 
+func TestEveryUnitOfACrowdCanBeReachedAndTheListsKeepUp(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	for i := range 130 {
+		node.publish(unit(fmt.Sprint("u", i), fmt.Sprint("Crew ", i), 5, 51))
+	}
+	tab := showMap(t, node.address)
+	tab.Touchscreen(390, 800)
+	tab.Await("Features: 130.")
+	tab.Tap("#fit")
+	withModules(tab)
+	tab.TapAt(screenPlace("u0"))
+	tab.Await("130 are here:")
+	tab.Until(`!document.querySelector(".leaflet-pan-anim")`)
+	tab.Tap(`.details [data-key=more]`)
+	tab.Tap(`.details [data-key="id u129"]`)
+	tab.Picture("map-crowd")
+	tab.Until(`(h => h.innerText === "Crew 129" && (r => document.elementFromPoint(r.x + 5, r.y + 5) === h)(h.getBoundingClientRect()))(document.querySelector(".details h2"))`)
+	node.publish(unit("u3", "Crew 3", 5.02, 51), withGeometry("u4", "null"))
+	tab.Await("128 are here:")
+	tab.Until(`document.querySelector(".details .choices").scrollTop > 1000`)
+
+	tab.Type("#search", "boat")
+	tab.Await("Nothing on the map has that name.")
+	node.publish(unit("b", "Boat 9", 5.01, 51))
+	tab.Until(`document.querySelector("#found").innerText.trim() === "Boat 9"`)
+	node.publish(withGeometry("b", "null"))
+	tab.Await("Nothing on the map has that name.")
+}
+
+func TestAStrayDoesNotShrinkTheSite(t *testing.T) {
+	t.Parallel()
+	node := newFakeNode(t)
+	node.publish(unit("a", "Boat 1", -2.6, 51.5), unit("b", "Boat 2", -2.61, 51.51), unit("c", "Boat 3", -2.62, 51.5),
+		unit("c", "Boat 3", 0, 0), unit("d", "Swapped", 51.5, -2.6))
+	tab := showMap(t, node.address)
+	tab.Await("Features: 4.", "Boat 3 (no GPS fix)", "Far from the rest: Swapped.")
+	withModules(tab)
+	tab.Until("page.map.getZoom() > 13")
+	tab.Picture("map-stray")
+}
+
 func TestAFeatureHasItsOwnColourOrTheDefault(t *testing.T) {
 	t.Parallel()
 	node := newFakeNode(t)

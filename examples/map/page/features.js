@@ -3,14 +3,22 @@
 // touchReach is how many pixels from a feature a tap still means it.
 export const touchReach = 14, dotRadius = 7;
 export const map = L.map("map", {
-  renderer: L.canvas({tolerance: touchReach}), attributionControl: false, maxZoom: 20, zoomSnap: 0.25, closePopupOnClick: false,
+  renderer: L.canvas({tolerance: touchReach}), attributionControl: false, zoomControl: false, maxZoom: 20, zoomSnap: 0.25, closePopupOnClick: false,
 }).setView([0, 0], 2);
+L.control.zoom({position: "bottomright"}).addTo(map); // at the top it would cover a popup's title
 L.control.scale({imperial: false}).addTo(map);
 
 // By key: {key, entry, name, layers, bounds, anchor, rank}. Points have rank 0, lines 1 and areas 2.
 export const features = new Map();
 
 export const asText = value => typeof value === "string" ? value : JSON.stringify(value);
+
+export const nameOf = ({name, entry}) => name.trim().slice(0, 200) || asText(entry.feature.id ?? `Update ${entry.seq}`);
+export const doubtOf = ({entry}) => entry.doubt ? ` (${entry.doubt.why})` : "";
+export const titleOf = feature => nameOf(feature) + doubtOf(feature);
+
+const collator = new Intl.Collator(undefined, {numeric: true});
+export const byName = (a, b) => collator.compare(nameOf(a), nameOf(b));
 
 // A canvas ignores a colour that it cannot read, and would go on with that of another feature.
 const probe = document.createElement("canvas").getContext("2d");
@@ -43,12 +51,22 @@ export function erase(key) {
 export function draw(key, entry) {
   erase(key);
   if (entry.removed) return;
-  const {geometry, properties = {}} = entry.feature, colour = colourOf(properties.color);
+  const {geometry, properties = {}} = entry.feature, colour = colourOf(entry.doubt ? "#8a94a3" : properties.color);
   const layers = parts(geometry).map(part => layerOf(part, colour)), bounds = L.latLngBounds([]);
   for (const layer of layers) bounds.extend(layer.getBounds?.() ?? layer.getLatLng());
   const name = properties.name == null ? "" : asText(properties.name);
   const anchor = layers[0].getLatLng?.() ?? (rankOf(layers[0]) === 1 ? middleOf(layers[0]) : layers[0].getBounds().getCenter());
   features.set(key, {key, entry, name, layers, bounds, anchor, rank: rankOf(layers[0])});
+}
+
+// fadeUpTo fades the features that an update which is still unread, up to that one, may have changed.
+export function fadeUpTo(seq) {
+  for (const feature of features.values()) {
+    const unsure = feature.entry.seq < seq, strength = unsure ? 0.35 : 1;
+    if (unsure === !!feature.unsure) continue;
+    feature.unsure = unsure;
+    for (const layer of feature.layers) layer.setStyle({opacity: strength, fillOpacity: strength * (rankOf(layer) === 0 ? 0.95 : 0.25)});
+  }
 }
 
 function middleOf(line) {

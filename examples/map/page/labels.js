@@ -1,5 +1,5 @@
 // Labels go where they cover no other label and no point.
-import {dotRadius, features, map} from "./features.js";
+import {dotRadius, doubtOf, features, map} from "./features.js";
 
 const mostLabels = 400, longestLabel = 40, height = 18, cell = 64, gap = dotRadius + 2;
 const pane = map.createPane("labels");
@@ -56,13 +56,14 @@ export function placeLabels() {
   const fits = box => view.contains([box.slice(0, 2), box.slice(2)]) && !taken.overlaps(box);
   for (const {feature, at, last} of named) {
     if (placed.size === mostLabels) break;
-    feature.label ??= wordsOf(feature.name);
+    feature.label ??= wordsOf(feature.name) + doubtOf(feature);
     feature.labelWidth ??= ruler.measureText(feature.label).width + 6;
     const boxes = sides(at, feature.labelWidth), side = last && fits(boxes[last.side]) ? last.side : boxes.findIndex(fits);
     if (side < 0) continue;
     const element = last?.element ?? L.DomUtil.create("div", "label", pane), box = boxes[side];
     if (element.textContent !== feature.label) element.textContent = feature.label;
     element.dir = "auto";
+    element.classList.toggle("unsure", !!(feature.unsure || feature.entry.doubt));
     L.DomUtil.setPosition(element, L.point(box[0], box[1], true));
     taken.add(box);
     placed.set(feature.key, {element, side, box});

@@ -1,40 +1,43 @@
 // Finds a feature by its name or its id.
-import {offer, showDetails, titleOf} from "./details.js";
-import {asText, features, map} from "./features.js";
+import {goTo} from "./details.js";
+import {asText, byName, features, map, nameOf, titleOf} from "./features.js";
+import {Choices} from "./lists.js";
 import {plain} from "./names.js";
 
-const closeZoom = 16;
-const [finder, search, found] = ["finder", "search", "found"].map(id => document.getElementById(id));
-const collator = new Intl.Collator(undefined, {numeric: true});
+const [finder, search, found, nothing] = ["finder", "search", "found", "nothing"].map(id => document.getElementById(id));
+const choices = new Choices(found.firstElementChild, choose);
 
 function matches() {
   const sought = plain(search.value), matching = [];
   for (const feature of sought ? features.values() : []) {
-    feature.plain ??= [titleOf(feature), asText(feature.entry.feature.id ?? "")].map(plain);
+    feature.plain ??= [nameOf(feature), asText(feature.entry.feature.id ?? "")].map(plain);
     if (feature.plain.some(text => text.includes(sought))) matching.push(feature);
   }
   const exact = feature => feature.plain.includes(sought);
-  return matching.sort((a, b) => exact(b) - exact(a) || collator.compare(titleOf(a), titleOf(b)));
+  return matching.sort((a, b) => exact(b) - exact(a) || byName(a, b));
 }
 
-function goTo(key) {
-  const feature = features.get(key);
+function choose(key) {
   found.hidden = true;
   search.blur(); // puts a touch keyboard away
-  if (!feature) return;
-  map.fire("steer").fitBounds(feature.bounds, {padding: [40, 40], maxZoom: Math.max(map.getZoom(), closeZoom), animate: false});
-  showDetails(feature);
+  goTo(key);
+}
+
+export function refreshSearch() {
+  if (found.hidden) return;
+  choices.show(matches().map(feature => ({key: feature.key, title: titleOf(feature)})));
+  nothing.hidden = choices.items.length > 0;
 }
 
 search.oninput = search.onfocus = () => {
-  const matching = matches();
-  offer(found, matching, goTo);
-  if (matching.length === 0) found.textContent = "Nothing on the map has that name.";
   found.hidden = !search.value.trim();
+  found.scrollTop = 0;
+  choices.rewind();
+  refreshSearch();
 };
 finder.onsubmit = event => {
   event.preventDefault();
   const [first] = matches();
-  if (first) goTo(first.key);
+  if (first) choose(first.key);
 };
 map.on("click dragstart", () => found.hidden = true);

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidecast/internal/testkit/browsertest"
+)
+
+func addUrgent(a *atlas, text string) *atlas {
+	_, seq := a.position()
+	a.apply(update{Seq: seq + 1, Cursor: cursorAt(seq+1, 1), Text: text, Urgent: true})
+	return a
+}
+
+func standing(a *atlas) (texts []string) {
+	for _, alert := range a.changes("", 0).Alerts {
+		if !alert.Dismissed {
+			texts = append(texts, alert.Text)
+		}
+	}
+	return texts
+}
+
+func TestAnUrgentUpdateIsPutInWords(t *testing.T) {
+	for text, want := range map[string]string{
+		"Leave the east bank\n":               "Leave the east bank",
+		"":                                    notText,
+		`{"topic":"siren","text":"Dam open"}`: "siren: Dam open",
+		`{"type":"Feature","properties":{"name":"Evacuate","color":"red","by":"14:00"},"geometry":null}`: "Evacuate; by: 14:00",
+		withGeometry("call", "null"): "call" + takenOff,
+		event("c", "b-t-f", nowhere, `<__chat senderCallsign="HQ" chatroom="Boat 7"/><remarks>Come in</remarks>`): "HQ to Boat 7: Come in",
+	} {
+		if got := standing(addUrgent(newAtlas(), text)); !slices.Equal(got, []string{want}) {
+			t.Errorf("%q is shown as %q", text, got)
+		}
+	}
+}
+
+func TestAnAlarmIsOneAlertHoweverOftenItIsRepeated(t *testing.T) {
+	const raised, over = "911 Alert from Boat 7.", "The alarm from Boat 7 is cancelled."
+	sos := event("b7-9-1-1", "b-a-o-tbl", here, `<emergency type="911 Alert">Boat 7</emergency>`)
+	a := add(newAtlas(), sos, sos)
+	if got := standing(a); !slices.Equal(got, []string{raised}) || a.drawn != 1 {
+		t.Errorf("raised, it is %q", got)
+	}
+	a.dismiss(map[string]string{"alarm b7-9-1-1": raised})
+	if got := standing(add(a, sos)); got != nil {
+		t.Errorf("dismissed, it is %q", got)
+	}
+	add(a, event("b7-9-1-1", "b-a-o-can", here, `<emergency cancel="true">Boat 7</emergency>`))
+	a.dismiss(map[string]string{"alarm b7-9-1-1": raised})
+	if got := standing(a); !slices.Equal(got, []string{over}) || a.drawn != 0 {
+		t.Errorf("cancelled, it is %q", got)
+	}
+	if got := standing(add(a, strings.Replace(sos, here, nowhere, 1))); !slices.Equal(got, []string{raised}) || a.drawn != 0 {
+		t.Errorf("raised again with no fix, it is %q", got)
+	}
+}
+
+func TestTheNewestAlertsAreKeptAndTheRestCounted(t *testing.T) {
+	a := newAtlas()
+	for i := range mostAlerts + 5 {
+		addUrgent(a, fmt.Sprint(i))
+	}
+	if got := standing(a); len(got) != mostAlerts || got[0] != fmt.Sprint(mostAlerts+4) || a.state.AlertsDropped != 5 {
+		t.Errorf("%d stand, from %s, and %d were dropped", len(got), got[0], a.state.AlertsDropped)
+	}
+}
+
+func TestAnotherWebPageCannotDismissAnAlert(t *testing.T) {
+	a := addUrgent(newAtlas(), "Go")
+	request := httptest.NewRequest(http.MethodPost, "http://localhost/dismiss", strings.NewReader(fmt.Sprintf(`{%q:"Go"}`, a.state.Alerts[0].Key)))
+	request.Header.Set("Sec-Fetch-Site", "cross-site")
+	if routes(a, &health{}).ServeHTTP(httptest.NewRecorder(), request); standing(a) == nil {
+		t.Error("it was dismissed")
+	}
+}
+
+func TestAnUrgentUpdateStaysUpUntilItIsDismissed(t *testing.T) {
+	t.Parallel()
+	node, file := newFakeNode(t), holding(t, "")
+	address, stop := start(t, node.address, file, "127.0.0.1:0")
+	tab := browsertest.Open(t, "http://"+address)
+	tab.Touchscreen(390, 800)
+	const order = "Leave the east bank <b>now</b>"
+	node.publish(unit("boat", "Boat 7", 5.01, 51), urgently+order, urgently+unit("call", "Three on a roof", 5, 51))
+	tab.Await("2 urgent", order, "Update 2, sent ", "Live.")
+	tab.Tap("#alerts .show")
+	tab.Await("From update 3.")
+	tab.Until(`!document.querySelector(".leaflet-pan-anim")`)
+	tab.Picture("map-urgent")
+	tab.Tap("#alerts .dismiss:enabled")
+	tab.Until(`document.querySelectorAll("#alerts li").length === 1`)
+
+	stop()
+	address, _ = start(t, node.address, file, "127.0.0.1:0")
+	tab = browsertest.Open(t, "http://"+address)
+	tab.Await("Urgent", order)
+	tab.Tap("#alerts .dismiss:enabled")
+	tab.Until(`document.querySelector("#alerts").hidden`)
+}
