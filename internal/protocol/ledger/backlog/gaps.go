@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -78,8 +79,8 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 		}
 		forward = b.appendGaps(forward, packet.BlockStart(w.packet), min(packet.BlockStart(to), b.passed), b.Run)
 	}
-	if frontier := b.Frontier(); b.returned && b.fewOffer(frontier) {
-		forward = b.appendGaps(forward, frontier, packet.BlockStart(b.node.Marked()), b.log.Run)
+	if b.returned {
+		forward = b.appendStripes(forward)
 	}
 	var backward stretch.Set
 	if !b.failing {
@@ -101,6 +102,27 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 			return
 		}
 	}
+}
+
+// appendStripes appends the blocks beyond the frontier that are for the links which the scheduler leaves idle. Each
+// block goes one way or the other by its number, in proportion to the links' rates, so that none comes twice.
+func (b *Backlog) appendStripes(gaps []stretch.Stretch) []stretch.Stretch {
+	const stripes, reach = 16, 4 * readAhead * packet.BlockSize
+	from := b.Frontier()
+	idle, all := b.linkRates(from)
+	if idle == 0 {
+		return gaps
+	}
+	share, to := uint64(math.Round(stripes*idle/all)), packet.BlockStart(min(from+reach, b.node.Marked()))
+	if share == stripes {
+		return b.appendGaps(gaps, from, to, b.log.Run)
+	}
+	for n := packet.BlockStart(from) + 2*packet.BlockSize; n < to; n += packet.BlockSize {
+		if n/packet.BlockSize*share%stripes < share {
+			gaps = b.appendGaps(gaps, n, n+packet.BlockSize, b.log.Run)
+		}
+	}
+	return gaps
 }
 
 // Take keeps as much of a fetched block as the newest signature vouches for: in the log if it is meant to be

@@ -84,12 +84,12 @@ func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
 		b.waits = append(b.waits, w)
 	}
 	if w != nil {
-		if w.gap != gap {
-			w.gap = gap
+		standing := w.guesses > 0 && gap.From <= w.packet && w.packet < gap.To && b.pastAbsent(w.packet, fetch.Unfound) == w.packet
+		w.gap, w.seen, w.missed, b.moved = gap, true, true, true
+		if w.exact = seq <= gap.Before || seq >= gap.Resume || gap.To-gap.From <= 2*packet.BlockSize; w.exact {
+			w.packet, w.guesses = gap.From, 0
+		} else if !standing {
 			w.guesses++
-		}
-		w.exact = seq <= gap.Before || seq >= gap.Resume || gap.To-gap.From <= 2*packet.BlockSize
-		if w.packet, w.seen, w.missed, b.moved = gap.From, true, true, true; !w.exact {
 			w.packet = b.guess(w)
 		}
 	}

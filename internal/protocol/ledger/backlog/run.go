@@ -95,8 +95,10 @@ func (b *Backlog) placeRun(now time.Duration) {
 	}
 	b.Pass(min(b.Frontier(), marked))
 	if floor := b.Floor(); floor != b.told {
-		if floor < b.told {
-			b.node.Moved() // the scheduler may remember a block as it was with its hole
+		// The scheduler may remember a block as it was with its hole. A long gap that fills from its end has no such
+		// block, and starting afresh at each step would waste a fifth of the link.
+		if filling := floor+ShortGap > b.told && b.log.Missing(0)+packet.BlockSize < floor && b.told%packet.BlockSize == 0; floor < b.told && !filling {
+			b.node.Moved()
 		}
 		b.told = floor
 		b.tellFloor(false, control.Idle, b.neighbours...)
@@ -121,32 +123,43 @@ func (b *Backlog) jumpIfStuck(now time.Duration) {
 	}
 }
 
-// look takes the run back to a reader that is slower than the stream, if that will make it faster. Otherwise
-// it takes the run to the live stream, if the scheduler would leave many links idle where it is.
+// look decides, now and then, whether the run is in the right place. If the scheduler would leave many links idle
+// where it is, and no reader is the quicker for that, it goes to the live stream.
 func (b *Backlog) look(now time.Duration) {
-	last, live, w := b.last, b.live, b.hindmost
-	b.last, b.live = look{now, fetch.None, b.Frontier(), b.node.Marked()}, false
-	if w == nil || b.node.Posting() || b.failing {
-		b.returned, b.pressed = false, false
-	} else {
+	last := b.last
+	b.last = look{now, fetch.None, b.Frontier(), b.node.Marked()}
+	if w := b.hindmost; w != nil && !b.node.Posting() && !b.failing {
 		b.last.reader = w.packet
-		made := b.last.mark - min(last.mark, b.last.mark)
-		both, links := twice*float64(made)/(now-last.at).Seconds(), b.linkRate(func(*neighbour) bool { return true })
-		// History from further off shares its way with the live stream that this node's neighbours need.
-		quicker := !b.fewOffer(w.packet) && (b.returned || b.offered(w.packet, last.frontier)) ||
-			links < both && b.fetcher.Width(b.term, w.packet) >= both
-		overdue := links < both && now >= w.since+liveGrace && (b.pressed || w.packet >= b.log.Trimmed() && float64(w.lacking) > links*longBacklog.Seconds())
-		starved := w.packet < b.passed && last.reader != fetch.None && w.packet < last.reader+made
-		if starved && quicker && (!live || overdue) {
-			b.goBack(w.packet)
-		}
-		b.returned = b.returned && quicker && w.packet <= b.Frontier()
-		if b.pressed = b.returned && overdue; b.returned || w.packet < b.passed {
-			b.tellFloor(true, control.Soon, b.neighbours...)
-		}
+		b.favour(now, w, last)
+	} else {
+		b.returned, b.pressed = false, false
 	}
-	if !b.returned && b.fewOffer(b.Frontier()+ShortGap) {
+	if b.live = false; !b.returned && b.fewOffer(b.Frontier()+ShortGap) {
 		b.Pass(b.liveStart())
+	}
+}
+
+// favour takes the run back to a waiting reader that is no faster than the stream, and keeps it there while that helps.
+func (b *Backlog) favour(now time.Duration, w *wait, last look) {
+	marked := b.last.mark
+	made := marked - min(last.mark, marked)
+	both := twice * float64(made) / (now - last.at).Seconds()
+	_, links := b.linkRates(0)
+	// History from further off shares its way with the live stream, which the nodes on that way still need.
+	helps := !b.fewOffer(w.packet) && (b.returned || b.offered(w.packet, last.frontier)) ||
+		links < both && b.fetcher.Width(b.term, w.packet) >= both
+	// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one.
+	lacking := w.lacking + marked - min(b.last.frontier, marked)
+	overdue := now >= w.since+liveGrace && w.packet >= b.log.Trimmed() && float64(lacking) > links*longBacklog.Seconds()
+	starved := w.packet < b.passed && last.reader != fetch.None && w.packet <= last.reader+made
+	going := starved && helps && (!b.live || overdue)
+	if going {
+		b.goBack(w.packet)
+	}
+	b.returned = b.returned && helps && packet.BlockStart(w.packet) <= b.Frontier()
+	// Where the links have room for both readers, they take turns until the live one has caught up.
+	if b.pressed = b.returned && overdue && (going || links < both); b.returned || w.packet < b.passed {
+		b.tellFloor(true, control.Soon, b.neighbours...)
 	}
 }
 
@@ -173,20 +186,22 @@ func (b *Backlog) offered(from, to uint64) bool {
 	})
 }
 
-func (b *Backlog) linkRate(counts func(*neighbour) bool) (rate float64) {
-	for _, n := range b.neighbours {
-		if counts(n) {
-			rate += b.fetcher.LinkRate(n.port)
+// linkRates adds up the rates of the links to neighbours whose live run starts after packet n, and of all links.
+func (b *Backlog) linkRates(n uint64) (idle, all float64) {
+	for _, other := range b.neighbours {
+		rate := b.fetcher.LinkRate(other.port)
+		if all += rate; min(b.floorOf(other).Packet, b.node.Marked()) > n {
+			idle += rate
 		}
 	}
-	return rate
+	return idle, all
 }
 
 // fewOffer reports that over a third of the node's links lead to neighbours whose live run starts after
 // packet n. The scheduler would leave those links idle, and the fetcher would not.
 func (b *Backlog) fewOffer(n uint64) bool {
-	idle := b.linkRate(func(other *neighbour) bool { return min(b.floorOf(other).Packet, b.node.Marked()) > n })
-	return 3*idle > b.linkRate(func(*neighbour) bool { return true })
+	idle, all := b.linkRates(n)
+	return 3*idle > all
 }
 
 // wayPast is where the scheduler could go on if nobody offers it packet n, or 0. Past a long gap it

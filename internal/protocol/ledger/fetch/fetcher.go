@@ -82,6 +82,7 @@ type Fetcher struct {
 	orders   []*order
 	servedAt time.Duration // see reviewOrders
 	lanes    []*lane
+	links    [control.MaxPorts]flow
 	probe    probe
 	// gathered holds, by their first packet, the blocks that are on their way in.
 	gathered map[place]*Block

@@ -92,6 +92,9 @@ func (f *Fetcher) gather(now time.Duration) {
 			} else if !ordered && f.ask(now, l) {
 				orderedAt[l.block], ordered = now, true
 			}
+			if !ordered {
+				f.reserve(l.first())
+			}
 			return ordered && blocks < lookAhead
 		})
 		if blocks >= lookAhead {
@@ -111,11 +114,24 @@ func (f *Fetcher) gather(now time.Duration) {
 	f.reviewLosses(now)
 }
 
+// reserve keeps less urgent wants off the links by which a packet is to come, though they have lanes of their own there.
+func (f *Fetcher) reserve(p place) {
+	for _, l := range f.lanes {
+		if l.leadsTo(p) {
+			for _, other := range f.lanes {
+				if other.via == l.via && !other.leadsTo(p) {
+					other.room = 0
+				}
+			}
+		}
+	}
+}
+
 // ask orders a lack on the lane with the most room, and reports whether one had any.
 func (f *Fetcher) ask(now time.Duration, wanted lack) bool {
 	var best *lane
 	for _, l := range f.lanes {
-		if l.room > 0 && l.leadsTo(wanted.first()) && (best == nil || l.room > best.room) &&
+		if f.hasRoom(l) && l.leadsTo(wanted.first()) && (best == nil || l.room > best.room) &&
 			!slices.ContainsFunc(f.orders, func(o *order) bool { return o.lane == l && o.block == wanted.block }) {
 			best = l
 		}
@@ -123,7 +139,7 @@ func (f *Fetcher) ask(now time.Duration, wanted lack) bool {
 	if best == nil {
 		return false
 	}
-	best.room, best.usedAt = best.room-1, now
+	f.load(now, best)
 	wanted.packets &= below(wanted.block.n, best.end)
 	f.place(now, &order{lack: wanted, asker: nobody, via: best.via, search: best.search, lane: best, keep: true}, best.cost)
 	return true

@@ -15,7 +15,8 @@ import (
 
 const (
 	maxLanes = 12
-	// A lane gets leastOrders blocks to bring, and as many more as it brought in the last paceSpan.
+	// A lane gets leastOrders blocks to bring, and as many more as it brought in the last paceSpan. So does a
+	// link, whatever its lanes, or a reader's next block would queue behind them all.
 	leastOrders = 2
 	paceSpan    = time.Second
 	// laneLife is how long a lane with no orders is kept.
@@ -30,12 +31,35 @@ type lane struct {
 	lead
 	search *search
 	via    control.Port
-	pace   pace
+	flow
 	usedAt time.Duration
-	room   int // for more orders, during gather
 }
 
 func (l *lane) leadsTo(p place) bool { return l.search.at.term == p.term && l.covers(p.n) }
+
+// flow is the node's own orders on a lane or a link.
+type flow struct {
+	pace pace
+	// orders are open, and there is room for so many more, during gather.
+	orders, room int
+}
+
+func (f *flow) review(now time.Duration) {
+	f.orders, f.room = 0, leastOrders+f.pace.at(now).rate()/packet.BlockSize
+}
+
+func (f *flow) add() { f.orders, f.room = f.orders+1, f.room-1 }
+
+// hasRoom gives each lane one order even on a full link, so that a stalled one cannot keep the others idle.
+func (f *Fetcher) hasRoom(l *lane) bool {
+	return l.room > 0 && (l.orders == 0 || f.links[l.via].room > 0)
+}
+
+func (f *Fetcher) load(now time.Duration, l *lane) {
+	l.add()
+	f.links[l.via].add()
+	l.usedAt = now
+}
 
 // pace counts packets in this paceSpan and the one before.
 type pace struct {
@@ -59,7 +83,9 @@ func (p *pace) rate() int { return max(p.last, p.latest) }
 // probe is the node's latest search for more lanes.
 type probe struct {
 	at, gap time.Duration
-	rate    int // of all lanes when it began
+	// fetched is the count when it began, and rate the most packets a second that have come between two.
+	fetched uint64
+	rate    float64
 }
 
 func (f *Fetcher) hasLane(p place) bool {
@@ -76,11 +102,14 @@ func (f *Fetcher) closeLane(gone *lane) {
 // reviewLanes drops the lanes that are idle, adds those that searches have found, and works out the room in each.
 func (f *Fetcher) reviewLanes(now time.Duration) {
 	for _, l := range f.lanes {
-		l.room = leastOrders + l.pace.at(now).rate()/packet.BlockSize
+		l.review(now)
+	}
+	for _, port := range f.ports {
+		f.links[port].review(now)
 	}
 	for _, o := range f.orders {
 		if o.lane != nil {
-			o.lane.room, o.lane.usedAt = o.lane.room-1, now
+			f.load(now, o.lane)
 		}
 	}
 	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return now > l.usedAt+laneLife })
@@ -94,7 +123,7 @@ func (f *Fetcher) reviewLanes(now time.Duration) {
 // findLane searches for a packet that no lane leads to.
 func (f *Fetcher) findLane(now time.Duration, p place) {
 	s := f.seek(now, p)
-	f.probe = probe{at: now, gap: leastProbeGap}
+	f.probe = probe{at: now, gap: leastProbeGap, fetched: f.fetched}
 	if f.openLanes(now, s); s.over && !s.outdated && !s.best.covers(p.n) {
 		f.addLoss(now, s)
 	} else if !f.hasLane(p) {
@@ -104,17 +133,14 @@ func (f *Fetcher) findLane(now time.Duration, p place) {
 
 // findMoreLanes searches now and then for a packet that some lane leads to.
 func (f *Fetcher) findMoreLanes(now time.Duration, p place) {
-	if now < f.probe.at+f.probe.gap {
+	if now <= f.probe.at+f.probe.gap {
 		return
 	}
-	rate, gap := 0, min(max(2*f.probe.gap, leastProbeGap), mostProbeGap)
-	for _, l := range f.lanes {
-		rate += l.pace.rate()
-	}
-	if rate > f.probe.rate+f.probe.rate/20 {
+	rate, gap := float64(f.fetched-f.probe.fetched)/(now-f.probe.at).Seconds(), min(2*f.probe.gap, mostProbeGap)
+	if rate >= 1.05*f.probe.rate {
 		gap = leastProbeGap
 	}
-	f.probe = probe{now, gap, rate}
+	f.probe = probe{now, gap, f.fetched, max(rate, f.probe.rate)}
 	f.openLanes(now, f.seek(now, p))
 }
 
@@ -122,19 +148,21 @@ func (f *Fetcher) findMoreLanes(now time.Duration, p place) {
 func (f *Fetcher) openLanes(now time.Duration, s *search) {
 	s.wanted = !s.over
 	for _, port := range f.ports {
-		// Only an origin knows that its neighbours' ways are not through itself.
-		unused := s.origin && !slices.ContainsFunc(f.lanes, func(l *lane) bool { return l.via == port && l.leadsTo(s.at) })
 		best := port == s.via && (s.over || !f.hasLane(s.at))
-		if s.opened>>port&1 != 0 || !s.leads[port].covers(s.at.n) || !unused && !best {
+		rivals := slices.DeleteFunc(slices.Clone(f.lanes), func(l *lane) bool { return l.via != port || !l.leadsTo(s.at) })
+		// Only an origin knows that its neighbours' ways are not through itself.
+		if unused := s.origin && len(rivals) == 0; s.opened>>port&1 != 0 || !s.leads[port].covers(s.at.n) || !unused && !best {
 			continue
 		}
-		if len(f.lanes) == maxLanes {
-			idlest := slices.MinFunc(f.lanes, func(a, b *lane) int {
-				return cmp.Or(cmp.Compare(a.usedAt, b.usedAt), cmp.Compare(a.pace.rate(), b.pace.rate()))
-			})
-			f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return l == idlest })
+		// Lanes that add nothing would only lengthen a link's queue, so the new one then takes another's place.
+		if len(f.lanes) == maxLanes && len(rivals) == 0 {
+			rivals = f.lanes
 		}
-		f.lanes = append(f.lanes, &lane{lead: s.leads[port], search: s, via: port, usedAt: now, room: leastOrders})
+		if len(f.lanes) == maxLanes || len(rivals) > 0 && f.probe.gap > leastProbeGap {
+			slowest := slices.MinFunc(rivals, func(a, b *lane) int { return cmp.Compare(a.pace.rate(), b.pace.rate()) })
+			f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return l == slowest })
+		}
+		f.lanes = append(f.lanes, &lane{lead: s.leads[port], search: s, via: port, usedAt: now, flow: flow{room: leastOrders}})
 		s.opened |= 1 << port
 	}
 }

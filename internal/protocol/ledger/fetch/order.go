@@ -114,6 +114,7 @@ func (f *Fetcher) heardParcel(now time.Duration, via control.Port, at place, con
 			f.tell(o.asker, at, raw, control.Spare)
 		} else if o.via == via {
 			o.lane.pace.at(now).latest++
+			f.links[via].pace.at(now).latest++
 		}
 		if !o.keep {
 			continue

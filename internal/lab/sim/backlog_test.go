@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+// spur has tablet 3 behind tablet 2, on a link of 300 packets/s which is the site's cut.
+const spur = "nodes: 4, links: [[0,1,1000], [0,2,1000], [1,2,1000], [2,3,300]], radio: {loss: 0.01}, "
+
+// withQuotas gives the nodes room for that many segments of 2,048 packets.
+func withQuotas(segments map[int]int64) Options {
+	options := quick
+	options.Storage = Storage{SegmentPackets: 2048, Quotas: segments}
+	return options
+}
+
+// pace runs from one second to another, and returns the updates a second that a node's reader got and the post accepted.
+func pace(t *testing.T, run *Sim, node int, from, to float64) (read, accepted float64) {
+	t.Helper()
+	runUntil(t, run, from)
+	seq, before := run.Cursor(node).Seq, run.Accepted()
+	runUntil(t, run, to)
+	read, accepted = float64(run.Cursor(node).Seq-seq)/(to-from), float64(run.Accepted()-before)/(to-from)
+	t.Logf("from %.0f to %.0f s node %d read %.0f a second, and the post accepted %.0f", from, to, node, read, accepted)
+	return read, accepted
+}
+
+// The checker holds the reader in order to `rate`, and after the short absence also to `delay` and `admission`.
+func TestAGapBehindALiveReaderIsABacklog(t *testing.T) {
+	t.Parallel()
+	for _, away := range []int{120} {
+		t.Run(fmt.Sprint(away, " s away"), func(t *testing.T) {
+			t.Parallel()
+			back := 20 + away
+			run := start(t, spur+fmt.Sprintf(`duration: %ds, load: [{pps: 300}],
+				events: [{at: 20s, do: crash, nodes: [3]}, {at: %ds, do: restart, nodes: [3]}]`, back+100, back), quick)
+			runUntil(t, run, float64(back))
+			run.ReadLatest(3, true)
+			runUntil(t, run, float64(back+30))
+			if lag := run.Accepted() - run.hosts[3].latestReader.cursor.Seq; lag > 10*300 {
+				t.Errorf("before any promise is due, the reader from latest is %d behind", lag)
+			}
+			pace(t, run, 3, float64(back+60), float64(back+100))
+			keepsPromises(t, run, 1)
+		})
+	}
+}
+
+func TestAGapThatNeighboursHaveShedIsABacklog(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		site   string
+		away   int
+		quotas map[int]int64
+	}{
+		"long":                       {spur, 120, map[int]int64{2: 2}},
+		"long, at a small tablet":    {spur, 120, map[int]int64{2: 2, 3: 2}},
+		"long, and one link has all": {"nodes: 4, links: [[0,1,1000], [0,2,1000], [1,2,1000], [2,3,150], [1,3,150]], ", 120, map[int]int64{2: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			back := 20 + c.away
+			run := start(t, c.site+fmt.Sprintf(`duration: %ds, load: [{pps: 300}],
+				events: [{at: 20s, do: crash, nodes: [3]}, {at: %ds, do: restart, nodes: [3]}]`, back+100, back), withQuotas(c.quotas))
+			pace(t, run, 3, float64(back+60), float64(back+100))
+			keepsPromises(t, run, 1)
+		})
+	}
+}
+
+// A map takes the newest thousand updates first, then the thousand before, and stays live meanwhile.
+func TestHistoryComesNewestFirstForAReaderFromLatest(t *testing.T) {
+	t.Parallel()
+	for name, quotas := range map[string]map[int]int64{"with room": nil, "at a small tablet": {3: 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const back, step = 400, 1000
+			run := start(t, `nodes: 4, links: [[0,1,1000], [0,2,1000], [1,2,1000], [2,3,400]], duration: 9h, load: [{pps: 200}],
+				events: [{at: 0s, do: crash, nodes: [3]}, {at: 400s, do: restart, nodes: [3]}]`, withQuotas(quotas))
+			run.FreezeReader(3, true)
+			runUntil(t, run, back)
+			newest := run.Accepted()
+			run.ReadLatest(3, true)
+			through, cursor := newest, ledger.Cursor{Seq: newest - step}
+			for at := back + 2.0; at < back+90; at += 0.1 {
+				runUntil(t, run, at)
+				node, _ := run.Node(3)
+				updates, err := node.Ledger().Read(cursor, int(through-cursor.Seq), nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if cursor.Seq += uint64(len(updates)); cursor.Seq == through {
+					through -= step
+					cursor.Seq = through - step
+				}
+				if at > back+10 && through == newest {
+					t.Fatalf("after 10 s the map still lacks the newest %d updates", step)
+				}
+				if lag := run.Accepted() - min(run.Accepted(), run.hosts[3].latestReader.cursor.Seq); at > back+10 && lag > 2*200 {
+					t.Fatalf("at %.1f s the live reader is %d behind", at, lag)
+				}
+			}
+			// The stream leaves 200 packets/s.
+			if t.Logf("%d updates of history in 90 s", newest-through); newest-through < 90*200*75/100 {
+				t.Error("that is too few")
+			}
+		})
+	}
+}
+
+func TestACrewBehindOneLinkFetchesItsHistoryOnce(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 7, links: [[0,1,1000], [0,2,1000], [1,2,1000], [2,3,300], [3,4,1000], [4,5,1000], [3,6,1000]],
+		duration: 9h, load: [{pps: 300}, {at: 60s, pps: 0}],
+		events: [{at: 0s, do: crash, nodes: [3,4,5,6]}, {at: 60s, do: restart, nodes: [3,4,5,6]}]`, withQuotas(map[int]int64{2: 2}))
+	for runUntil(t, run, 60); min(run.Cursor(5).Seq, run.Cursor(6).Seq) < run.Accepted(); runUntil(t, run, (run.Now() + time.Second).Seconds()) {
+		if run.Now() > (60+75)*time.Second {
+			t.Fatalf("60 s of the link is not in after 75 s: %d of %d", run.Cursor(5).Seq, run.Accepted())
+		}
+	}
+	t.Logf("it took %v", run.Now()-time.Minute)
+}
