@@ -66,9 +66,9 @@ func TestRandomHolesAllMend(t *testing.T) {
 					p.expectGaps(id, p.total-packet.BlockSize)
 				}
 			}
-			m.run(time.Minute)
+			m.run(3 * time.Minute) // in which the scrub finds all damage, and shares that it moves are fetched
 			parcels := m.told[message.KindParcel]
-			if m.run(20 * time.Second); m.told[message.KindParcel] > parcels+100 { // the scrub may still find a few
+			if m.run(20 * time.Second); m.told[message.KindParcel] > parcels {
 				t.Fatalf("history is still being fetched\n%s", m)
 			}
 			for id := range quotas {
