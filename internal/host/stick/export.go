@@ -125,7 +125,7 @@ func addTo(ctx context.Context, identity *site.Identity, source *ledger.Ledger, 
 			return result, err
 		}
 	}
-	if stick.Ledger, err = openStick(identity, folder, &stick.disk); err != nil {
+	if stick.Ledger, err = openStick(ledger.Config{Identity: identity}, folder, &stick.disk); err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, stick.Close(0)) }()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
@@ -30,7 +29,7 @@ func Import(ctx context.Context, nodeFolder, from string, quota int64, progress 
 	if err != nil {
 		return result, err
 	}
-	m, source, err := openExport(identity, vfs.ReadFolder(from))
+	m, source, err := openExport(ledger.Config{Identity: identity}, vfs.ReadFolder(from))
 	if err != nil {
 		return result, fmt.Errorf("cannot import %s: %w", from, err)
 	}
@@ -59,14 +58,14 @@ func Import(ctx context.Context, nodeFolder, from string, quota int64, progress 
 	return Imported{node.added, node.Delivered(), stranded}, m.shortfall(node.held)
 }
 
-func openExport(identity *site.Identity, folder vfs.FS) (m manifest, stick *ledger.Ledger, err error) {
+func openExport(config ledger.Config, folder vfs.FS) (m manifest, stick *ledger.Ledger, err error) {
 	if _, m, err = openManifest(folder, readOnly{}); err != nil {
 		return m, nil, err
 	}
 	if m.Version == 0 {
 		return m, nil, errors.New(`it is not a folder that "tidecast export" made`)
 	}
-	if stick, err = openStick(identity, folder, readOnly{}); err != nil {
+	if stick, err = openStick(config, folder, readOnly{}); err != nil {
 		return m, nil, err
 	}
 	for _, proof := range m.Proofs {

@@ -102,8 +102,9 @@ func Carry(ctx context.Context, from, to ledger.Config) (err error) {
 type untrimmed struct{ vfs.FS }
 
 // openStick opens an export as a ledger. Only its manifest need say what its terms are.
-func openStick(identity *site.Identity, folder vfs.FS, disk ledger.Disk) (*ledger.Ledger, error) {
-	stick, err := openLedger(ledger.Config{Identity: identity, FS: untrimmed{folder}}, disk)
+func openStick(config ledger.Config, folder vfs.FS, disk ledger.Disk) (*ledger.Ledger, error) {
+	config.FS = untrimmed{folder}
+	stick, err := openLedger(config, disk)
 	if errors.Is(err, store.ErrOtherSite) {
 		err = ErrOtherSite
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -63,6 +64,27 @@ func (l *replica) Blocks(yield func(Block) bool) {
 		return true
 	}
 	_ = each(l.markedRuns(), func(_ TermID, n uint64) []byte { return l.log.Read(n, nil) }) && each(l.shelf.Held(), l.shelf.Read)
+}
+
+// Stored yields the marked updates after number seq that the log holds whole. It passes over any gap.
+func (l *replica) Stored(seq uint64) iter.Seq[Update] {
+	read := func(n uint64) []byte { return l.log.Read(n, nil) }
+	return func(yield func(Update) bool) {
+		for _, run := range l.markedRuns() {
+			for n := run.From; n < run.To; n++ {
+				p, err := packet.Parse(read(n))
+				if err != nil || p.Through() <= seq {
+					continue
+				}
+				for number, end := range p.Ends() {
+					record, _, whole := l.reading.bodies.Update(read, n, p, end)
+					if whole && number > seq && !yield(l.update(p, number, record)) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 func (l *replica) markedRuns() (marked stretch.Set) {

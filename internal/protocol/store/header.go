@@ -54,3 +54,9 @@ func readHeader(file *valueFile) (y layout, trimmed uint64, err error) {
 	y, err = newLayout(h.Site, int(h.MaxPacket), uint64(h.SegmentPackets))
 	return y, min(h.Trimmed, numberLimit), err
 }
+
+// SiteOf names the site whose log a folder holds.
+func SiteOf(folder vfs.FS) ([16]byte, error) {
+	y, _, err := readHeader(headerFile(folder))
+	return y.site, err
+}
