@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +21,8 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node FOLDER",
 		Short: "Run a node: the post or a tablet, as its folder says",
 		Long: `Run a node from a folder that "tidecast site init" made, until it is interrupted.
-Once it is ready it prints its name and addresses as one line of JSON.`,
+Once it is ready it prints its name and addresses as one line of JSON.
+It logs each change of its role, state, disk and warnings to standard error.`,
 		Example: "  tidecast node site/post\n  tidecast node site/boat-7 --peer 10.0.0.1 --quota 20GB",
 		Args:    arguments(1, 1),
 	}
@@ -76,5 +80,7 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) 
 		return err
 	}
 	threads.Fit()
+	signal.Ignore(syscall.SIGPIPE) // a reader of the log that goes away must not take the node with it
+	go node.LogChanges(cmd.Context(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 	return server.Serve(cmd.Context())
 }

@@ -62,8 +62,8 @@ func TestReadNeedsNoNodeAndNoKey(t *testing.T) {
 
 func TestReadGoesPastDamageAndSaysSo(t *testing.T) {
 	t.Parallel()
-	post, ctx, export := meshtest.Start(t, 3).Nodes[0], meshtest.Context(t), filepath.Join(t.TempDir(), "stick")
-	if err := post.PublishStream(ctx, tidecast.Stream{Bodies: meshtest.Noise(ctx, 1, 600, 1024)}); err != nil {
+	post, ctx, export := meshtest.StartUncompressed(t, 3).Nodes[0], meshtest.Context(t), filepath.Join(t.TempDir(), "stick")
+	if err := post.PublishStream(ctx, tidecast.Stream{Bodies: meshtest.Bodies(ctx, 1, 600, 1024)}); err != nil {
 		t.Fatal(err)
 	}
 	post.Stop()

@@ -158,7 +158,7 @@ func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Updat
 				next, resume := l.pastGap(lacking, n, place.seq)
 				return into, l.gapAt(place.seq, lacking, next, max(resume, seq))
 			}
-			into = append(into, Update{Cursor{l.me.Site, p.Term, seq}, record.Body, record.Recovered, l.originOf(record), record.Urgent, record.Time})
+			into = append(into, l.update(p, seq, record))
 			place.seq, size = seq, size+len(record.Body)
 		}
 		place.packet = n + 1
@@ -261,12 +261,13 @@ func (l *replica) search(seq uint64) (start uint64) {
 	return start
 }
 
-// originOf is Update.Origin.
-func (l *replica) originOf(record packet.Record) Cursor {
-	if record.Origin.Seq == 0 {
-		return Cursor{}
+// update is the delivery of a record that ends in p.
+func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Update {
+	u := Update{Cursor: Cursor{l.me.Site, p.Term, seq}, Body: record.Body, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
+	if record.Origin.Seq > 0 {
+		u.Origin = Cursor{l.me.Site, record.Origin.Term, record.Origin.Seq}
 	}
-	return Cursor{l.me.Site, record.Origin.Term, record.Origin.Seq}
+	return u
 }
 
 // DeliveredPackets is how far the stream can be read here, and whether no gap lies behind that. What
