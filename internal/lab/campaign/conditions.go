@@ -16,6 +16,8 @@ import (
 // Conditions is the part of a trial that the scenario's format cannot say.
 type Conditions struct {
 	StandIn bool `yaml:"stand_in"`
+	// UrgentEvery is that of sim.Options.
+	UrgentEvery uint64 `yaml:"urgent_every,omitempty"`
 	// SegmentPackets and Quotas are those of sim.Storage.
 	SegmentPackets uint64        `yaml:"segment_packets,omitempty"`
 	Quotas         map[int]int64 `yaml:"quotas,omitempty,flow"`
@@ -75,7 +77,8 @@ type staging struct {
 // Options returns the options for one run of the trial.
 func (t Trial) Options() (sim.Options, error) {
 	s := staging{Trial: t, sticks: map[int]*vfs.Sim{}, options: sim.Options{
-		Workers: 1, StandIn: t.StandIn, Storage: sim.Storage{SegmentPackets: t.SegmentPackets, Quotas: t.Quotas},
+		Workers: 1, StandIn: t.StandIn, UrgentEvery: t.UrgentEvery,
+		Storage: sim.Storage{SegmentPackets: t.SegmentPackets, Quotas: t.Quotas},
 	}}
 	for _, f := range t.Faults {
 		if min(f.Node, f.Peer) < 0 || max(f.Node, f.Peer) >= t.Scenario.Nodes {

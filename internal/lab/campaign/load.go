@@ -9,27 +9,48 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
+// updatesToAPacket is roughly how many of a generated feed's updates are compressed into one.
+var updatesToAPacket = map[string]float64{scenario.Chatter: 15, scenario.ChatterAndPhotos: 6}
+
 func (d *drawing) drawLoad() {
+	d.UrgentEvery = pick[uint64](d, 0, 0, 0, 0, 3, 50)
 	if d.oneIn(4) {
 		d.drawUnevenLoad()
 		return
 	}
-	sizes := [2]int{packet.Capacity, packet.Capacity}
-	mixed := d.oneIn(3)
+	kind, mixed := fullPackets, d.oneIn(2)
 	for at := time.Duration(0); at < d.faultsEnd; at += d.between(2*time.Second, 40*time.Second) {
 		if mixed {
-			sizes = pick(d, [2]int{1, 200}, [2]int{100, 100}, [2]int{1, 3000}, [2]int{1000, 1050}, [2]int{2000, 20_000})
+			kind = d.drawUpdates()
 		}
-		packets := max(1, float64(sizes[0]+sizes[1])/2/packet.Capacity)
-		load := scenario.Load{At: at, LeastBytes: sizes[0], MostBytes: sizes[1]}
-		if load.Max = d.oneIn(6); !load.Max {
-			load.PPS = math.Ceil(pick(d, 2, 20, 30, 100, 100, 300.0) / packets)
+		load := kind
+		if load.At, load.Max = at, d.oneIn(6); !load.Max {
+			load.PPS = math.Ceil(pick(d, 2, 20, 30, 100, 100, 300.0) * min(perPacket(load), 3))
 		}
 		if at > 0 && d.oneIn(4) {
 			load.Max, load.PPS = false, 0
 		}
 		d.Scenario.Load = append(d.Scenario.Load, load)
 	}
+}
+
+var fullPackets = scenario.Load{LeastBytes: packet.Capacity, MostBytes: packet.Capacity}
+
+// drawUpdates picks what updates are like: random bytes of some sizes, text that compresses, or a mixture.
+func (d *drawing) drawUpdates() scenario.Load {
+	if d.oneIn(3) {
+		return scenario.Load{Feed: &scenario.Feed{Name: pick(d, scenario.Chatter, scenario.ChatterAndPhotos)}}
+	}
+	sizes := pick(d, [2]int{1, 200}, [2]int{100, 100}, [2]int{1, 3000}, [2]int{1000, 1050}, [2]int{2000, 20_000})
+	return scenario.Load{LeastBytes: sizes[0], MostBytes: sizes[1]}
+}
+
+// perPacket is about how many such updates make a packet. It counts small random ones as a packet each.
+func perPacket(load scenario.Load) float64 {
+	if load.Feed != nil {
+		return updatesToAPacket[load.Feed.Name]
+	}
+	return min(1, 2*packet.Capacity/float64(load.LeastBytes+load.MostBytes))
 }
 
 // spell is some seconds of a load that is a share of the cut.
@@ -48,11 +69,15 @@ func (d *drawing) drawUnevenLoad() {
 
 	s, cut, next := d.Scenario, d.firstCut(), pick(d, trickle, storm, storm, shift, photo, photo)
 	s.Radio.LossBurst = pick(d, 1, 1, 3, 10.0)
+	load := fullPackets
+	if d.oneIn(4) {
+		load = d.drawUpdates()
+	}
 	// The first spell is cut short, or few bursts would fall among the faults.
 	for at, part := time.Duration(0), d.Float64(); at < s.Duration; {
 		for _, spell := range next() {
-			if at < s.Duration {
-				s.Load = append(s.Load, scenario.Load{At: at, PPS: math.Round(spell.share * cut), LeastBytes: packet.Capacity, MostBytes: packet.Capacity})
+			if load.At, load.PPS = at, math.Round(spell.share*cut*perPacket(load)); at < s.Duration {
+				s.Load = append(s.Load, load)
 			}
 			at, part = at+max(time.Duration(part*spell.seconds*1000), 1)*time.Millisecond, 1
 		}

@@ -58,7 +58,7 @@ func meanDelay(t *testing.T, run *Sim, until float64) float64 {
 	first, waited := lowestCursor(run), 0.0
 	for run.Now().Seconds() < until {
 		runUntil(t, run, min(run.Now().Seconds()+step, until))
-		waited += step * float64(run.publisher.firstUnsettled()-1+uint64(run.publisher.window.Len())-lowestCursor(run))
+		waited += step * float64(run.publisher.taken-lowestCursor(run))
 	}
 	return waited / float64(lowestCursor(run)-first)
 }

@@ -21,11 +21,9 @@ type place struct{ packet, counter uint64 }
 
 // evidence says where to look. It changes only between windows.
 type evidence struct {
-	firstOpen uint64   // the first update that is not acknowledged
-	bases     []uint64 // see keys
-	hashes    []uint64 // of the updates from firstOpen on
-	places    []place
-	from      uint64 // the least of the places' packets
+	usual, urgent openUpdates
+	places        []place
+	from          uint64 // the least of the places' packets
 }
 
 func (e *evidence) collect(h *host) {
@@ -34,8 +32,9 @@ func (e *evidence) collect(h *host) {
 }
 
 func (e *evidence) settle(p *publisher) {
-	e.firstOpen, e.bases, e.hashes = p.firstUnsettled(), p.keys.bases, p.hashes
-	e.places = slices.DeleteFunc(e.places, func(p place) bool { return p.counter < e.firstOpen })
+	e.usual, e.urgent = p.usual.open, p.urgent.open
+	firstOpen := p.firstUnsettled()
+	e.places = slices.DeleteFunc(e.places, func(p place) bool { return p.counter < firstOpen })
 	for i, p := range e.places {
 		if i == 0 || p.packet < e.from {
 			e.from = p.packet
@@ -152,7 +151,7 @@ func (w *witness) synced(n uint64) []byte {
 // examine notes the open updates that end in packet n.
 func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 	for _, update := range p.Ends() {
-		update.Counter = h.openID(update.Counter, func() ([]byte, bool) {
+		update.Counter = h.openUpdates(update.Publisher).find(update.Counter, func() ([]byte, bool) {
 			whole, _, ok := w.bodies.Update(w.synced, n, p, update)
 			return whole.Body, ok
 		})
@@ -173,21 +172,16 @@ func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 	}
 }
 
-// openID is the ID of the open update with that counter and those bytes, or 0.
-func (h *host) openID(counter uint64, body func() ([]byte, bool)) uint64 {
-	e := &h.sim.evidence
-	bases, first, hashes := e.bases, e.firstOpen, e.hashes
+// openUpdates has those that may have been offered under a key.
+func (h *host) openUpdates(key packet.Publisher) *openUpdates {
+	usual, urgent := &h.sim.evidence.usual, &h.sim.evidence.urgent
 	if p := h.sim.publisher; p.post == h {
-		bases, first, hashes = p.keys.bases, p.firstUnsettled(), p.hashes // it may have gone on within this window
+		usual, urgent = &p.usual.open, &p.urgent.open // it may have gone on within this window
 	}
-	for _, base := range slices.Backward(bases) {
-		if id := base + counter; id-first < uint64(len(hashes)) {
-			if found, ok := body(); ok && record.Hash(found) == hashes[id-first] {
-				return id
-			}
-		}
+	if key == urgentKey {
+		return urgent
 	}
-	return 0
+	return usual
 }
 
 func (w *witness) flush(h *host) {

@@ -24,7 +24,9 @@ func (s *Sim) Node(node int) (*core.Node, time.Duration) {
 func (s *Sim) Cursor(node int) ledger.Cursor { return s.hosts[node].reader.cursor }
 
 // Accepted counts the updates that the publisher has had acknowledged.
-func (s *Sim) Accepted() uint64 { return s.publisher.window.Settled }
+func (s *Sim) Accepted() uint64 {
+	return s.publisher.usual.window.Settled + s.publisher.urgent.window.Settled
+}
 
 // Disk returns a node's disk, until it restarts on an empty one. Use FailDisk to give it faults.
 func (s *Sim) Disk(node int) *vfs.Sim { return s.hosts[node].disk.files }

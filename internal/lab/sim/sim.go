@@ -33,6 +33,8 @@ type Options struct {
 	// StandIn skips the cipher. If every update fills one packet, disks have no limit and all frames
 	// cost the same, it also carries short payloads. The schedule is the same either way.
 	StandIn bool
+	// UrgentEvery, unless 0, publishes one update in that many as urgent.
+	UrgentEvery uint64
 	// Workers is how many cores step nodes; 0 picks a number. It changes no result.
 	Workers int
 	// Trace gets a line for each virtual second.
