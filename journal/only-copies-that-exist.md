@@ -40,6 +40,12 @@ meant a tablet to withdraw a segment from its answer before asking. That takes t
 answers. A fixed order by member number takes one, but a small tablet with a low number could then never shed on a roomy one's word. Ordering by round and
 then by room does both, as long as each member answers once in a round.
 
+## Members that have just gone
+
+At first a tablet waited 1 s for answers, while a silent member went on counting for 5 s. So the first shedding after a spare left still counted it, and the
+repair came later. With the post's disk wiped the moment that publishing ended, one run in four of `keepers-out-of-reach` had a segment on no disk in reach. The wait now outlasts the count, and
+costs nothing when everyone answers. In a large site the count lasts longer than the wait, and the fetch that follows is the cure.
+
 ## One other copy, not two
 
 A tablet sheds when *one* other disk has the segment. Insisting on two would stop a site of small tablets: they would all stop storing, and the post would have no
@@ -49,7 +55,7 @@ witnesses. The plan gives three copies where there is room, then two, and `scarc
 
 A bitmap of segments is 600 bytes for 72 hours, but cannot say that one block is missing, and it outgrows a message even for the post. A post with a hole
 would then never count as holding that segment, and a tablet with the same hole could never shed it. Run lengths handle both. They take a few bytes for the
-post. The worst pattern at 72 hours overflows a message, and takes 656 bytes once Huffman-coded. Doing that for every answer made the tests twenty times slower, so short ones go plain.
+post. The worst pattern at 72 hours overflows a message, and takes 659 bytes once Huffman-coded. Doing that for every answer made the tests twenty times slower, so short ones go plain.
 
 ## What it costs
 

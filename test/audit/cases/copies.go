@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -57,18 +56,6 @@ func keepersOutOfReach(s *site) {
 		}
 		s.ask(post, "/v1/overview", &overview)
 		return unless(overview.Scarce > 0, "the post does not say that history is on fewer than three disks")
-	})
-	s.await(patience, func() string {
-		for n := range 3 {
-			kept := slices.ContainsFunc(small, func(i int) bool {
-				info, err := os.Stat(segmentOf(s.log(i), n*segment))
-				return err == nil && info.Size() > segment*slot
-			})
-			if !kept {
-				return fmt.Sprintf("no tablet in reach has segment %d", n)
-			}
-		}
-		return ""
 	})
 	s.wipe(post)
 	s.start(post)

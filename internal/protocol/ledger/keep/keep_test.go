@@ -155,6 +155,17 @@ func TestAMemberOutOfReachIsGivenNoCopies(t *testing.T) {
 	}
 }
 
+func TestNoSegmentIsShedOnTheCountOfMembersThatHaveJustGone(t *testing.T) {
+	c := newCamp(1, Unlimited, 1000, 1000, 4, 4, 4)
+	c.grow(3, 3*time.Second)
+	c.members[1].away, c.members[2].away, c.members[3].away = true, true, true
+	for c.grow(2, tick); c.now < 30*time.Second; c.run(tick) {
+		if c.fewest() < 2 {
+			t.Fatalf("at %v a segment is at the post alone", c.now)
+		}
+	}
+}
+
 // Every tablet runs short at once, just after the post's last word, and their own words cross on the way.
 func TestTheLastCopyIsKeptHoweverWordsCross(t *testing.T) {
 	for seed := range uint64(200) {

@@ -18,7 +18,7 @@ const (
 	// refreshGap is the time after which a round is called only to see who is still there.
 	refreshGap = 15 * time.Second
 	// patience is how long a member may leave a round unanswered, beyond its turn, and still count.
-	patience = 5 * time.Second
+	patience = 3 * time.Second
 )
 
 // Self is a node's own disk.

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// gatherTime is how long a tablet waits for the last answers to its call.
-	gatherTime = time.Second
+	// askGap, with a turn, is the time between a waiting tablet's calls.
+	askGap = time.Second
+	// gatherTime is how long it waits for the last answers. In a small site, those who have gone stop counting by then.
+	gatherTime = patience + time.Second
 	// stuckTime is how long it goes on storing while it can shed nothing.
 	stuckTime = 3 * time.Second
 )
@@ -98,24 +100,26 @@ func (k *Keeper) Shed(now time.Duration, candidates []uint32, excess int) (shed 
 	if k.asked == 0 {
 		k.overAt = now
 	}
-	if k.asked == 0 || now >= k.askedAt+gatherTime+k.turn() {
+	if k.asked == 0 || now >= k.askedAt+askGap+k.turn() {
 		k.asked, k.askedAt = max(k.round+1, 1), now
 	}
 	if now >= k.roundAt+leastGap {
 		k.enter(now, k.asked)
 	}
-	if now >= k.overAt+gatherTime || !slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
-		for _, segment := range candidates {
-			if len(shed) < excess && k.isElsewhere(segment) {
-				shed = append(shed, segment)
-			}
+	for _, segment := range candidates {
+		if len(shed) < excess && k.isElsewhere(segment) {
+			shed = append(shed, segment)
 		}
 	}
-	if len(shed) == excess {
-		k.asked = 0
-		return shed, false, false
+	waiting = len(shed) < excess
+	stuck = waiting && now >= k.overAt+stuckTime
+	if now < k.overAt+gatherTime && slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
+		return nil, true, stuck
 	}
-	return shed, true, now >= k.overAt+stuckTime
+	if !waiting {
+		k.asked = 0
+	}
+	return shed, waiting, stuck
 }
 
 // isElsewhere reports whether one disk has all that this one has of a segment. Two tablets must not each
