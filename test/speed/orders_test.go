@@ -22,7 +22,10 @@ import (
 	"tidecast/internal/testkit/programtest"
 )
 
-var orderTime = flag.Duration("order-time", time.Minute, "how long BenchmarkOrders sends orders")
+var (
+	orderTime   = flag.Duration("order-time", time.Minute, "how long BenchmarkOrders sends orders")
+	orderRivals = flag.Int("order-rivals", 1, "among how many publishers BenchmarkOrders divides its load")
+)
 
 const (
 	orderCut           = 60 // packets a second
@@ -38,9 +41,10 @@ func BenchmarkOrders(b *testing.B) {
 	post, ctx := m.embedded[0], b.Context()
 	var work sync.WaitGroup
 	b.Cleanup(work.Wait)
-	work.Go(func() {
-		_ = m.client(0).Publish(ctx, tidecast.Stream{Bodies: noiseEvery(ctx, time.Second/(2*orderCut), 1024)}) // it ends with ctx
-	})
+	for range *orderRivals {
+		bodies := noiseEvery(ctx, time.Duration(*orderRivals)*time.Second/(2*orderCut), 1024)
+		work.Go(func() { _ = m.client(0).Publish(ctx, tidecast.Stream{Bodies: bodies}) }) // it ends with ctx
+	}
 	work.Go(func() { _ = m.client(0).Publish(ctx, tidecast.Stream{Bodies: noiseEvery(ctx, photoGap, photoSize)}) })
 	routes := map[string]func(text string) error{
 		"command": func(text string) error { return m.command(0, "publish", "--urgent", text).Run() },

@@ -14,6 +14,8 @@ const (
 	leastPiece = 32
 	// leastCompressed is the smallest capacity at which packets are compressed.
 	leastCompressed = 128
+	// mostMisses is how many packets in a row may grow before compression rests.
+	mostMisses = 4
 	// sectionHead is the most header that a compressed section adds, and longestHead the most that start a record.
 	sectionHead, longestHead = 3, 2
 )
@@ -29,6 +31,7 @@ type Packer struct {
 	sniffer     compress.Sniffer
 	streamFrom  uint64 // the packet with which the encoder's stream began
 	streamUntil uint64 // the end of its block
+	misses      int    // packets that grew, since the last that shrank
 	restUntil   uint64 // the packets before this are not compressed
 	// bytesIn and bytesOut are fading sums over the packets before this one.
 	bytesIn, bytesOut int
@@ -65,8 +68,13 @@ func (p *Packer) Start(n, before uint64) {
 	const fade = 16
 	p.bytesIn += p.stored + p.expanded - p.bytesIn/fade
 	p.bytesOut += p.stored + p.sectionLen() - p.bytesOut/fade
+	// The sniffer now and then takes a piece of a photo for text. That must not stop the text beside it from shrinking.
 	if p.sectionLen() > max(p.expanded, p.capacity/2) {
-		p.restUntil = n + 4*BlockSize // the sniffer was wrong
+		if p.misses++; p.misses >= mostMisses {
+			p.restUntil = n + 4*BlockSize
+		}
+	} else if p.expanded > p.sectionLen() {
+		p.misses = 0
 	}
 	header := append(p.header[:0], versionTimed<<flagBits)
 	header = binary.AppendUvarint(appendTime(appendTerm(header, p.term), time.Time{}), before)
@@ -191,6 +199,11 @@ func (p *Packer) addHead(publisher Publisher, size int, name []byte) {
 		p.named[publisher] = len(p.records) + 1
 	}
 	p.records = append(p.records, name...)
+}
+
+// Used is how much of the packet's capacity its bodies take. A packet is also full at MaxExpanded.
+func (p *Packer) Used() float64 {
+	return float64(p.stored) + max(float64(p.sectionLen()), float64(p.expanded*p.capacity)/MaxExpanded)
 }
 
 // Close lets nothing more into the packet.

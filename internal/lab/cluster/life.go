@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -97,10 +98,11 @@ func (l *life) freeze(frozen bool) {
 // lastWords says how a process ended by itself.
 func (l *life) lastWords() error {
 	const most = 2000
-	var text []byte
-	if file, err := os.Open(l.output); err == nil { // the exit status alone will do
-		text, _ = io.ReadAll(io.LimitReader(file, most))
-		_ = file.Close()
-	}
+	text, _ := os.ReadFile(l.output) // the exit status alone will do
+	text = logLine.ReplaceAll(text, nil)
+	text = text[:min(len(text), most)]
 	return fmt.Errorf("%v: %s", l.command.ProcessState, strings.TrimSpace(string(text)))
 }
+
+// logLine is a line of the node's routine log, which would crowd out a panic or an error.
+var logLine = regexp.MustCompile(`(?m)^time=.*\n`)

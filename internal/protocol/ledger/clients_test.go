@@ -48,6 +48,7 @@ type publisher struct {
 	id       PublisherID
 	post     int
 	size     func(counter uint64) int
+	wordy    bool // its updates shrink, as text does
 	total    uint64
 	window   uint64
 	next     uint64
@@ -68,6 +69,11 @@ func (m *mesh) publisher(name byte) *publisher {
 func (p *publisher) body(counter uint64) []byte {
 	body := make([]byte, max(5, p.size(counter)))
 	_, _ = rand.NewChaCha8([32]byte{p.id[0], byte(counter), byte(counter >> 8)}).Read(body)
+	for i := 0; p.wordy && i < len(body); i++ {
+		if i%20 > 0 {
+			body[i] = 'a' + byte(i%20)
+		}
+	}
 	body[0] = p.id[0]
 	binary.BigEndian.PutUint32(body[1:], uint32(counter))
 	return body

@@ -84,15 +84,17 @@ func (l *offers) fill(now time.Duration) {
 		if t.pieces == 0 {
 			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
 		}
+		used := p.packer.Used()
 		taken, whole := p.packer.Add(t.Record, t.packed, !l.noCompression && p.byteRate.add(now, 0) < mostCompressed)
 		p.byteRate.add(now, taken)
+		if whole || taken > 0 {
+			l.took(t, taken, p.packer.Used()-used)
+		}
 		if whole {
-			l.took(t, taken)
 			l.number(t)
 			continue
 		}
 		if taken > 0 {
-			l.took(t, taken)
 			t.pieces++
 		}
 		break

@@ -14,10 +14,12 @@ const (
 	turnPackets = 4
 	// mostBegun bounds the large updates under way at each priority. With more, all of them would end late.
 	mostBegun = 8
+	// shrinkPackets is how many packets a queue's rate of compression is averaged over.
+	shrinkPackets = 16
 )
 
 // waitingRoom decides whose bytes go next. Urgent updates go first. Within each priority publishers take
-// turns, in rounds that give each the same number of bytes. journal/orders-overtake.md has the figures.
+// turns, in rounds that give each the same number of bytes on the air. journal/orders-overtake.md has the figures.
 type waitingRoom struct {
 	queues  queueHeap // none is empty
 	byOwner map[owner]*queue
@@ -52,6 +54,7 @@ type queue struct {
 	// priority is 1 while any ticket is urgent, since that one cannot pass the others.
 	priority      int
 	reached       float64 // the round that its bytes have come to
+	shrink        float64 // how many of its bytes have lately gone into one of a packet's
 	serial, place int     // its age, and its index in the heap
 }
 
@@ -70,13 +73,6 @@ func (h queueHeap) Swap(i, j int) {
 func (h *queueHeap) Push(q any) { q.(*queue).place, *h = len(*h), append(*h, q.(*queue)) }
 func (h *queueHeap) Pop() any   { *h = slices.Delete(*h, len(*h)-1, len(*h)); return nil }
 
-func (w *waitingRoom) bytesOf(o owner) int {
-	if q := w.byOwner[o]; q != nil {
-		return q.bytes
-	}
-	return 0
-}
-
 // shareFor is the part of the pace, and of the room, that is due to t's queue.
 func (w *waitingRoom) shareFor(t *ticket) float64 {
 	switch {
@@ -92,11 +88,19 @@ func (w *waitingRoom) shareFor(t *ticket) float64 {
 // finds a place, and an urgent one has the whole room to itself.
 func (l *offers) hasRoom(t *ticket) bool {
 	p := l.post
-	held, room := float64(p.bytesOf(t.owner())), float64(p.room()*l.packetHolds())
+	q, limit, share := p.byOwner[t.owner()], mostWaitingBytes, p.shareFor(t)
 	if t.Urgent {
-		return held < room && p.waitingBytes+len(t.Body) <= 2*mostWaitingBytes
+		limit, share = 2*limit, 1
 	}
-	return (held == 0 || held < room*p.shareFor(t)) && p.waitingBytes+len(t.Body) <= mostWaitingBytes
+	return p.waitingBytes+len(t.Body) <= limit && (q == nil || l.packetsIn(q) < share*float64(p.room()))
+}
+
+// packetsIn is about how many packets a queue, which may be nil, would fill.
+func (l *offers) packetsIn(q *queue) float64 {
+	if q == nil {
+		return 0
+	}
+	return float64(q.bytes) / q.shrink / float64(l.capacity)
 }
 
 // couldPass reports that the update before t, of the same publisher, waits in another queue than t would.
@@ -108,7 +112,7 @@ func (l *offers) enqueue(now time.Duration, t *ticket) {
 	p := l.post
 	if t.queue = p.byOwner[t.owner()]; t.queue == nil {
 		// It joins the next round, or newcomers could keep this one from ever ending.
-		t.queue = &queue{reached: p.round[0] + 1, serial: p.opened}
+		t.queue = &queue{reached: p.round[0] + 1, shrink: float64(l.packetHolds()) / float64(l.capacity), serial: p.opened}
 		p.byOwner[t.owner()], p.opened = t.queue, p.opened+1
 		heap.Push(&p.queues, t.queue)
 	}
@@ -181,8 +185,8 @@ func (l *offers) next() *ticket {
 	return nil
 }
 
-// took charges t's queue for that many more bytes, which are now in a packet.
-func (l *offers) took(t *ticket, bytes int) {
+// took charges t's queue for that many more bytes, which now use so much of a packet.
+func (l *offers) took(t *ticket, bytes int, used float64) {
 	p, q := l.post, t.queue
 	gone := l.weight(len(t.Body)-t.packed) - l.weight(len(t.Body)-t.packed-bytes)
 	t.packed, q.bytes, p.waitingBytes = t.packed+bytes, q.bytes-gone, p.waitingBytes-gone
@@ -193,7 +197,10 @@ func (l *offers) took(t *ticket, bytes int) {
 		p.round[q.priority] = math.Floor(q.reached)
 	}
 	// A round takes half the room's time at most, so that nobody's patience ends before its turn.
-	roundBytes := float64(min(turnPackets*l.capacity*len(p.queues), p.room()*l.packetHolds()/2))
-	q.reached += float64(l.weight(bytes)) / (roundBytes * p.shareFor(t))
+	roundBytes := float64(min(turnPackets*len(p.queues), p.room()/2) * l.capacity)
+	weight := float64(l.weight(bytes))
+	cost := weight * used / float64(max(bytes, 1))
+	q.shrink += (weight - cost*q.shrink) / float64(shrinkPackets*l.capacity)
+	q.reached += cost / (roundBytes * p.shareFor(t))
 	heap.Fix(&p.queues, q.place)
 }

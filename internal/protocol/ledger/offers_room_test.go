@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidecast/internal/base/packet"
 )
 
 // crowded is a site whose post makes 200 packets a second, for publishers that keep it busy.
@@ -17,7 +19,7 @@ func crowded(t *testing.T) *mesh {
 // flood has a publisher offer updates of one size without end.
 func (m *mesh) flood(name byte, size int) *publisher {
 	p := m.publisher(name)
-	p.size, p.total, p.window = func(uint64) int { return size }, math.MaxUint32, 1000
+	p.size, p.total, p.window = func(uint64) int { return size }, math.MaxUint32, 2000
 	return p
 }
 
@@ -115,5 +117,48 @@ func TestAFloodOfNewPublishersDoesNotStopAnOldOne(t *testing.T) {
 	}
 	if got := len(old.accepted) - before; got < 20 {
 		t.Errorf("it got %d updates through", got)
+	}
+}
+
+func TestSmallUpdatesPassALargeOneThatIsBeingSent(t *testing.T) {
+	m := crowded(t)
+	m.flood('p', 2000*testCapacity)
+	m.run(time.Second)
+	for name, urgent := range map[byte]bool{'U': true, 'q': false} {
+		if made := m.overtakes(Offer{Publisher: PublisherID{name}, Counter: 1, Body: noise(3 * testCapacity), Urgent: urgent}); made > 5+2*turnPackets {
+			t.Errorf("an update (urgent: %v) waited for %d packets", urgent, made)
+		}
+	}
+}
+
+func TestMorePublishersOfLargeUpdatesThanMayBeBegunAllGetTheirTurn(t *testing.T) {
+	m := crowded(t)
+	var publishers []*publisher
+	for name := range byte(mostBegun + 4) {
+		publishers = append(publishers, m.flood('a'+name, 10*testCapacity))
+	}
+	m.run(time.Minute)
+	for _, p := range publishers {
+		if due := int(m.status(0).Accepted) / len(publishers); len(p.accepted) < due*8/10 {
+			t.Errorf("publisher %c got %d updates through, and the mean is %d", p.id[0], len(p.accepted), due)
+		}
+	}
+}
+
+func TestPublishersShareTheAirAndNotTheBytesBeforeCompression(t *testing.T) {
+	rate := func(rivals bool) float64 {
+		m := newMesh(t, 1, triangle)
+		m.capacity, m.pace = packet.Capacity, 1
+		m.startAll()
+		m.awaitState(0, StateAccepting)
+		text := m.flood('t', 500)
+		if text.wordy = true; rivals {
+			m.flood('p', 500_000)
+		}
+		m.run(3 * time.Second)
+		return float64(len(text.accepted))
+	}
+	if share := rate(true) / rate(false); share < 0.4 || share > 0.6 {
+		t.Errorf("beside photos, text goes at %.2f of its rate alone", share)
 	}
 }
