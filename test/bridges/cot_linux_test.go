@@ -50,8 +50,8 @@ func awaitPong(t *testing.T, connection net.Conn) {
 	t.Helper()
 	write(t, connection, event("me-ping", "t-x-c-t", time.Minute, ""))
 	_ = connection.SetReadDeadline(time.Now().Add(patience))
-	for e := range cot.Read(connection) {
-		if e.Type == "t-x-c-t-r" {
+	for e, err := range cot.Read(connection) {
+		if err == nil && e.Type == "t-x-c-t-r" {
 			return
 		}
 	}

@@ -150,6 +150,31 @@ func TestASecondBridgeStandsByUntilTheFirstHasGone(t *testing.T) {
 	}
 }
 
+func TestASparesBridgeTakesOverWhenItIsPromoted(t *testing.T) {
+	begin(t)
+	broker, r := startBroker(t), newRow(t)
+	run(t, r.program, "site", "spare", "--dir", r.site, "tablet-2")
+	s := mqttSite{r, broker, r.start(nil).follow()}
+	first := s.subscribe("--topic", "#")
+	second := s.bridge("mqtt", "--broker", broker.address, "--topic", "#", "--state", t.TempDir(), "--node", r.http[2])
+	second.await("standing by")
+	s.expectOnce("gauges/4", 0)
+	back := s.without(1)
+	s.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
+	broker.send("gauges/4", 2, 100)
+	s.awaitWaiting()
+	s.nodes[0].signal(syscall.SIGSTOP)
+	back()
+	run(t, r.program, "promote", "--node", r.http[2])
+	s.expectOnce("gauges/4", 100)
+	s.nodes[0].signal(syscall.SIGCONT)
+	first.await("not the post; standing by")
+	s.expectOnce("gauges/4", 101)
+	if connections := strings.Count(broker.printed.String(), " as tidecast"); connections != 2 {
+		t.Errorf("the session was taken %d times", connections)
+	}
+}
+
 func TestEachMessageComesOnceHoweverTopicsOverlapOrChange(t *testing.T) {
 	begin(t)
 	s := startMQTTSite(t)

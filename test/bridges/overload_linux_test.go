@@ -162,8 +162,10 @@ func TestOverloadedCoT(t *testing.T) {
 	_, out := o.cotOut()
 	sender, tak := dial(t, "tcp", in), dial(t, "tcp", out)
 	go func() {
-		for e := range cot.Read(tak) {
-			o.note([]byte(e.Remarks))
+		for e, err := range cot.Read(tak) {
+			if err == nil {
+				o.note([]byte(e.Remarks))
+			}
 		}
 	}()
 	photos := make(chan []byte, 1000)

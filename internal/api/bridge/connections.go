@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -15,7 +16,7 @@ const (
 	maxConnections = 256
 	// hangUpTime is how long ATAK bears silence, and how long a peer may leave a write unread.
 	hangUpTime = 25 * time.Second
-	// lastCall is how long a bridge that is stopping goes on taking the connections and datagrams that have come.
+	// lastCall is how long a socket must be quiet before a bridge that is stopping has read all that came.
 	lastCall = 100 * time.Millisecond
 )
 
@@ -25,8 +26,10 @@ func (b *Bridge) serve(ctx context.Context, listener *net.TCPListener, handle fu
 	defer handlers.Wait()
 	defer func() { _ = listener.Close() }()
 	// A connection that the system has answered looks taken to its sender, who may have written and gone.
-	defer context.AfterFunc(ctx, func() { _ = listener.SetDeadline(time.Now().Add(lastCall)) })()
+	w := b.windDown(ctx, listener.SetDeadline, lastCall)
+	defer w.end()
 	for open := make(chan struct{}, maxConnections); ; {
+		w.extend()
 		connection, err := listener.AcceptTCP()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return
@@ -50,11 +53,11 @@ func (b *Bridge) serve(ctx context.Context, listener *net.TCPListener, handle fu
 }
 
 // readStream reads a connection to its end. It gives pings to pinged, and events that are for others to take.
-func (b *Bridge) readStream(connection net.Conn, take, pinged func(cot.Event)) {
-	for event, err := range cot.Read(connection) {
+func (b *Bridge) readStream(input io.Reader, from net.Addr, take, pinged func(cot.Event)) {
+	for event, err := range cot.Read(input) {
 		switch {
 		case err != nil:
-			b.count(1, "left out an event from %v: %v", connection.RemoteAddr(), err)
+			b.count(1, "left out an event from %v: %v", from, err)
 		case event.IsPing():
 			pinged(event)
 		case !event.IsControl():

@@ -129,7 +129,13 @@ func (o *outbox) addEvent(e cot.Event) {
 
 func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take func(cot.Event)) {
 	// A sender that sees the stream end and stops writing loses nothing.
-	defer context.AfterFunc(ctx, func() { _, _ = connection.CloseWrite(), connection.SetReadDeadline(time.Now().Add(lingerTime)) })()
+	defer context.AfterFunc(ctx, func() { _ = connection.CloseWrite() })()
+	w := b.windDown(ctx, connection.SetReadDeadline, lingerTime)
+	defer w.end()
+	input := readerFunc(func(into []byte) (int, error) {
+		w.extend()
+		return connection.Read(into)
+	})
 	// A sender need not read its answers, so they must not hold up the reading of its events.
 	pings := make(chan struct{}, 64)
 	var answerer sync.WaitGroup
@@ -140,7 +146,7 @@ func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take 
 			}
 		}
 	})
-	b.readStream(connection, take, func(cot.Event) { wake(pings) })
+	b.readStream(input, connection.RemoteAddr(), take, func(cot.Event) { wake(pings) })
 	close(pings)
 	defer time.AfterFunc(lastCall, func() { _ = connection.Close() }).Stop()
 	answerer.Wait()

@@ -37,7 +37,7 @@ func (b *Bridge) serveClient(ctx context.Context, connection net.Conn, p *pictur
 	defer reader.Wait()
 	reader.Go(func() {
 		defer hangUp()
-		b.readStream(connection, c.hear, func(cot.Event) { p.tell(c.watcher, cot.Pong(time.Now())) })
+		b.readStream(connection, connection.RemoteAddr(), c.hear, func(cot.Event) { p.tell(c.watcher, cot.Pong(time.Now())) })
 	})
 	for ctx.Err() == nil {
 		select {
@@ -55,7 +55,7 @@ type takClient struct {
 	*Bridge
 	picture *picture
 	watcher *watcher
-	uid     string
+	self    cot.Event // the last that it sent of its own position
 	// lastTold is when it last heard that its markers stay here. ATAK resends some of those by itself.
 	lastTold time.Time
 }
@@ -76,8 +76,8 @@ func (c *takClient) hear(e cot.Event) {
 		c.Notice(fmt.Sprintf("a TAK client's chat message was NOT SENT, since the mesh is one way: %.200q", e.Remarks))
 		c.answer("Your message")
 	case e.IsReceipt():
-	case e.UID == c.uid || e.IsDevice() || c.uid == "" && e.IsPosition():
-		c.uid = e.UID
+	case e.UID == c.self.UID || e.IsDevice() && !c.self.IsDevice() || e.IsPosition() && c.self.UID == "":
+		c.self = e
 		c.picture.name(c.watcher, e.UID, e.Callsign)
 	case time.Since(c.lastTold) > markerNoticeGap:
 		c.lastTold = time.Now()

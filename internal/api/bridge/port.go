@@ -124,8 +124,10 @@ func (b *Bridge) readDatagrams(ctx context.Context, p *Port, take func(cot.Event
 		}
 	})
 	stopWatching := inBackground(context.WithoutCancel(ctx), func(ctx context.Context) { b.watchPort(ctx, p) })
-	defer context.AfterFunc(ctx, func() { _ = p.datagrams.SetReadDeadline(time.Now().Add(lastCall)) })()
+	w := b.windDown(ctx, p.datagrams.SetReadDeadline, lastCall)
+	defer w.end()
 	for buffer := make([]byte, 1<<16); ; {
+		w.extend()
 		size, from, err := p.datagrams.ReadFromUDP(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			break

@@ -12,7 +12,7 @@ const (
 	largeMessage = 16 << 10
 
 	// A lane's window is the weight that it may have at the post. There a message can no longer be passed or replaced.
-	leastWindow, mostWindow = 16 << 10, 1 << 20
+	leastWindow, mostWindow = 16 << 10, 8 << 20
 	// postWaitTarget is how long a message may wait at the post before the window counts as too large.
 	postWaitTarget = 500 * time.Millisecond
 	// bookkeeping is roughly what a message costs beside its body.
