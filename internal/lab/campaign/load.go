@@ -9,8 +9,9 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-// updatesToAPacket is roughly how many of a generated feed's updates are compressed into one.
-var updatesToAPacket = map[string]float64{scenario.Chatter: 15, scenario.ChatterAndPhotos: 6}
+// feedRate is the most updates a second that a feed keeps up. That fills a slow link. Compressing enough to
+// fill a fast one would take most of the campaign's time.
+const feedRate = 800
 
 func (d *drawing) drawLoad() {
 	d.UrgentEvery = pick[uint64](d, 0, 0, 0, 0, 3, 50)
@@ -24,8 +25,10 @@ func (d *drawing) drawLoad() {
 			kind = d.drawUpdates()
 		}
 		load := kind
-		if load.At, load.Max = at, d.oneIn(6); !load.Max {
-			load.PPS = math.Ceil(pick(d, 2, 20, 30, 100, 100, 300.0) * min(perPacket(load), 3))
+		if load.At, load.Max = at, d.oneIn(6) && load.Feed == nil; load.Feed != nil {
+			load.PPS = pick(d, 2, 30, 100, 200, float64(feedRate))
+		} else if !load.Max {
+			load.PPS = math.Ceil(pick(d, 2, 20, 30, 100, 100, 300.0) / packetsEach(load))
 		}
 		if at > 0 && d.oneIn(4) {
 			load.Max, load.PPS = false, 0
@@ -45,12 +48,9 @@ func (d *drawing) drawUpdates() scenario.Load {
 	return scenario.Load{LeastBytes: sizes[0], MostBytes: sizes[1]}
 }
 
-// perPacket is about how many such updates make a packet. It counts small random ones as a packet each.
-func perPacket(load scenario.Load) float64 {
-	if load.Feed != nil {
-		return updatesToAPacket[load.Feed.Name]
-	}
-	return min(1, 2*packet.Capacity/float64(load.LeastBytes+load.MostBytes))
+// packetsEach is about how many packets a random update takes. It counts a small one as a whole packet.
+func packetsEach(load scenario.Load) float64 {
+	return max(1, float64(load.LeastBytes+load.MostBytes)/2/packet.Capacity)
 }
 
 // spell is some seconds of a load that is a share of the cut.
@@ -73,10 +73,13 @@ func (d *drawing) drawUnevenLoad() {
 	if d.oneIn(4) {
 		load = d.drawUpdates()
 	}
+	if cut /= packetsEach(load); load.Feed != nil {
+		cut = feedRate / 2
+	}
 	// The first spell is cut short, or few bursts would fall among the faults.
 	for at, part := time.Duration(0), d.Float64(); at < s.Duration; {
 		for _, spell := range next() {
-			if load.At, load.PPS = at, math.Round(spell.share*cut*perPacket(load)); at < s.Duration {
+			if load.At, load.PPS = at, math.Round(spell.share*cut); at < s.Duration {
 				s.Load = append(s.Load, load)
 			}
 			at, part = at+max(time.Duration(part*spell.seconds*1000), 1)*time.Millisecond, 1
