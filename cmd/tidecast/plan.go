@@ -24,9 +24,9 @@ const (
 )
 
 type planFlags struct {
-	rate             float64
-	post, radio, out string
-	noTrial          bool
+	rate                     float64
+	post, radio, sample, out string
+	noTrial                  bool
 }
 
 func newPlanCommand() *cobra.Command {
@@ -37,14 +37,15 @@ func newPlanCommand() *cobra.Command {
 		Long: `Read named places in latitude and longitude, from CSV, GPX, KML or GeoJSON. Say who is out of reach and where the
 narrowest cut is, propose the fewest relays that can be found, and try the whole in the simulator.
 Rates follow from distance alone: hills and buildings are not known. It exits 0 if it has a plan that works.`,
-		Example: "  tidecast plan places.csv --rate 300",
+		Example: "  tidecast plan places.csv --rate 300 --sample updates.ndjson",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return interruptibly(cmd, func() error { return f.run(cmd, args[0]) })
 		},
 	}
 	flags := cmd.Flags()
-	flags.Float64Var(&f.rate, "rate", 300, "`updates` of 1 KB a second")
+	flags.Float64Var(&f.rate, "rate", 300, "`updates` a second")
+	flags.StringVar(&f.sample, "sample", "", "a `file` of the site's own updates, one to a line (default 1 KB each, which does not compress)")
 	flags.StringVar(&f.post, "post", "", "the post's `name` (default the place that is called the command post, or else the first)")
 	flags.StringVar(&f.radio, "radio", "", "take the radio's range, loss and links from this `scenario`")
 	flags.StringVar(&f.out, "out", "plan", "`folder` for relays.geojson, scenario.yaml and report.html")
@@ -62,7 +63,7 @@ func (f *planFlags) run(cmd *cobra.Command, path string) error {
 		fmt.Fprintln(out, note)
 	}
 	fmt.Fprint(out, p.Findings())
-	for trials, cut := 1, plan.Need(f.rate); ; trials, cut = trials+1, widerCut*max(cut, p.RelievedCut) {
+	for trials, cut := 1, p.Need(); ; trials, cut = trials+1, widerCut*max(cut, p.RelievedCut) {
 		if trials > 1 || !p.Enough() {
 			if !p.Propose(cut) {
 				return fmt.Errorf("found no way to a cut of %.0f with up to %d relays; try a lower --rate", cut, plan.MaxRelays)
@@ -100,7 +101,7 @@ func (f *planFlags) survey(path string) (p *plan.Plan, notes []string, err error
 		return nil, nil, err
 	}
 	for _, name := range []string{"relays.geojson", "scenario.yaml"} {
-		if written := filepath.Join(f.out, name); sameFile(written, path) || sameFile(written, f.radio) {
+		if written := filepath.Join(f.out, name); sameFile(written, path) || sameFile(written, f.radio) || sameFile(written, f.sample) {
 			return nil, nil, fmt.Errorf("%s would be overwritten: give another --out", written)
 		}
 	}
@@ -110,7 +111,13 @@ func (f *planFlags) survey(path string) (p *plan.Plan, notes []string, err error
 			return nil, nil, err
 		}
 	}
-	p, err = plan.Survey(file.Places, model.Radio, f.rate)
+	load := plan.Incompressible(f.rate)
+	if f.sample != "" {
+		if load, err = plan.Sampled(f.rate, f.sample); err != nil {
+			return nil, nil, fmt.Errorf("--sample: %w", err)
+		}
+	}
+	p, err = plan.Survey(file.Places, model.Radio, load)
 	return p, file.Notes, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 func addUrgent(a *atlas, text string) *atlas {
@@ -69,6 +70,19 @@ func TestTheNewestAlertsAreKeptAndTheRestCounted(t *testing.T) {
 	}
 	if got := standing(a); len(got) != mostAlerts || got[0] != fmt.Sprint(mostAlerts+4) || a.state.AlertsDropped != 5 {
 		t.Errorf("%d stand, from %s, and %d were dropped", len(got), got[0], a.state.AlertsDropped)
+	}
+}
+
+func TestAnOrderPublishedAtThePostIsAnAlertOnATablet(t *testing.T) {
+	t.Parallel()
+	mesh, a := meshtest.Start(t, 3), newAtlas()
+	publish(t, mesh, "radio check")
+	if _, err := mesh.Nodes[0].PublishManyUrgent(meshtest.Context(t), "", [][]byte{[]byte("Leave now")}); err != nil {
+		t.Fatal(err)
+	}
+	followUntil(t, mesh.Nodes[2].HTTP, a, func(s state) bool { return s.Seq == 2 })
+	if got := a.state.Alerts; len(got) != 1 || got[0].Text != "Leave now" || got[0].Time.IsZero() {
+		t.Errorf("the alerts are %+v", got)
 	}
 }
 

@@ -22,7 +22,7 @@ type Loss struct {
 // The plan must be Enough, or have had its relays proposed.
 func (p *Plan) Losses() []Loss {
 	s := p.linked
-	s.need = Need(p.Rate)
+	s.need = p.Need()
 	losses := make([]Loss, len(s.points)-1)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

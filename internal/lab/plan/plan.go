@@ -28,8 +28,8 @@ const (
 // Plan is what a site can carry, and the relays that it needs for a rate.
 type Plan struct {
 	Places []places.Place // the post is first
-	Rate   float64
-	Radio  scenario.Radio
+	Load
+	Radio scenario.Radio
 
 	OutOfReach []int
 	// Narrowest is the cut among the places in reach, over the best links that were found. Its ends are indexes of Places.
@@ -41,15 +41,12 @@ type Plan struct {
 	linked site // with the relays, if any
 }
 
-// Need is the narrowest cut with which a rate is promised.
-func Need(rate float64) float64 { return rate / share }
-
 // Survey finds what the places can carry as they are.
-func Survey(all []places.Place, radio scenario.Radio, rate float64) (*Plan, error) {
+func Survey(all []places.Place, radio scenario.Radio, load Load) (*Plan, error) {
 	if len(all) < 3 {
 		return nil, fmt.Errorf("a site needs the post and at least two tablets, and this has %d places", len(all))
 	}
-	p := &Plan{Places: all, Rate: rate, Radio: radio}
+	p := &Plan{Places: all, Load: load, Radio: radio}
 	if _, err := p.Scenario(""); err != nil {
 		return nil, err
 	}
@@ -90,7 +87,7 @@ func (p *Plan) site(need float64) site {
 }
 
 // Enough reports that the places need no relay.
-func (p *Plan) Enough() bool { return p.OutOfReach == nil && p.Narrowest.Capacity >= Need(p.Rate) }
+func (p *Plan) Enough() bool { return p.OutOfReach == nil && p.Narrowest.Capacity >= p.Need() }
 
 // Propose finds the fewest relays that it can for a cut, and reports whether it found any that will do.
 func (p *Plan) Propose(cut float64) bool {
@@ -120,7 +117,7 @@ func (p *Plan) Propose(cut float64) bool {
 func (p *Plan) Scenario(name string) (*scenario.Scenario, error) {
 	s := scenario.New()
 	s.Name, s.Duration, s.Radio = name, trialTime, p.Radio
-	s.Load = []scenario.Load{{PPS: p.Rate, LeastBytes: packet.Capacity, MostBytes: packet.Capacity}}
+	s.Load = []scenario.Load{{PPS: p.Rate, Feed: p.sample, LeastBytes: packet.Capacity, MostBytes: packet.Capacity}}
 	return s, s.Place(slices.Concat(p.Places, p.Relays))
 }
 

@@ -19,7 +19,7 @@ func survey(t testing.TB, rate float64, points ...scenario.Point) *Plan {
 		place.Name = fmt.Sprint("Boat ", i)
 		all = append(all, place)
 	}
-	p, err := Survey(all, scenario.New().Radio, rate)
+	p, err := Survey(all, scenario.New().Radio, Incompressible(rate))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,10 +45,10 @@ func TestAPlanNamesTheCutAndWhoIsOutOfReach(t *testing.T) {
 
 func TestOneRelayIsProposedWhereOneWillDo(t *testing.T) {
 	p := survey(t, 300, scenario.Point{0, 0}, scenario.Point{0, 100}, scenario.Point{1600, 0}, scenario.Point{1600, 100})
-	if p.Enough() || !p.Propose(Need(300)) || len(p.Relays) != 1 || !strings.Contains(p.Proposal(), "51.500449, -2.588479 (802 m") {
+	if p.Enough() || !p.Propose(p.Need()) || len(p.Relays) != 1 || !strings.Contains(p.Proposal(), "51.500449, -2.588479 (802 m") {
 		t.Errorf("%s", p.Proposal())
 	}
-	if p.Propose(Need(1400)) {
+	if p.Propose(Incompressible(1400).Need()) {
 		t.Error("four links of 400 were found enough for 1,647")
 	}
 }
@@ -66,7 +66,7 @@ func TestAPlanSaysWhatOneLossWouldDo(t *testing.T) {
 			rate = 30
 		}
 		p := survey(t, rate, points...)
-		if !p.Enough() && !p.Propose(Need(rate)) || !strings.Contains(p.Risks(), want) {
+		if !p.Enough() && !p.Propose(p.Need()) || !strings.Contains(p.Risks(), want) {
 			t.Errorf("%q is not in:\n%s%s", want, p.Proposal(), p.Risks())
 		}
 	}
@@ -76,7 +76,7 @@ func TestAPlanSaysWhatOneLossWouldDo(t *testing.T) {
 func TestProposalsHoldWithinTheSlots(t *testing.T) {
 	for _, metres := range []float64{7000, 12000, 20000} {
 		p := survey(t, 300, scattered(60, metres)...)
-		s, found := p.site(Need(300)).linkedAfresh().relieved()
+		s, found := p.site(p.Need()).linkedAfresh().relieved()
 		if !found || len(s.points) == 60 {
 			t.Fatalf("%v m: found %v, with %d nodes", metres, found, len(s.points))
 		}
@@ -86,7 +86,7 @@ func TestProposalsHoldWithinTheSlots(t *testing.T) {
 			for peer := range graph.Neighbours(node) {
 				peers[peer] = true
 			}
-			if got := graph.MaxFlow([]int{0}, node, 1000); got < Need(300) || graph.Degree(node) > 4 || len(peers) < graph.Degree(node) {
+			if got := graph.MaxFlow([]int{0}, node, 1000); got < p.Need() || graph.Degree(node) > 4 || len(peers) < graph.Degree(node) {
 				t.Errorf("%v m: node %d gets %.0f over %d links to %d peers", metres, node, got, graph.Degree(node), len(peers))
 			}
 		}
@@ -101,7 +101,7 @@ func BenchmarkPlanFor800(b *testing.B) {
 		b.Run(fmt.Sprint(km, "km"), func(b *testing.B) {
 			for b.Loop() {
 				p := survey(b, 300, scattered(800, 1000*km)...)
-				if !p.Enough() && !p.Propose(Need(300)) {
+				if !p.Enough() && !p.Propose(p.Need()) {
 					b.Fatal("no plan")
 				}
 				b.ReportMetric(float64(len(p.Relays)), "relays")

@@ -20,10 +20,11 @@ func (p *Plan) Findings() string {
 	var text strings.Builder
 	post := p.Places[0]
 	fmt.Fprintf(&text, "%d places, with the post at %s (latitude %.5f, longitude %.5f).\n\n", len(p.Places), post.Name, post.Lat, post.Lon)
+	text.WriteString(p.Load.words())
 	switch cut := p.Narrowest.Capacity; {
 	case p.Enough():
 		fmt.Fprintf(&text, "The site can carry %g updates a second to every place, with no relay.\n", p.Rate)
-	case p.OutOfReach != nil || cut < p.Rate:
+	case p.OutOfReach != nil || cut < p.Packets:
 		fmt.Fprintf(&text, "The site cannot carry %g updates a second to every place.\n", p.Rate)
 	default:
 		fmt.Fprintf(&text, "The site has too little to spare for %g updates a second.\n", p.Rate)
@@ -33,7 +34,7 @@ func (p *Plan) Findings() string {
 	}
 	if p.Narrowest.Beyond != nil {
 		fmt.Fprintf(&text, "The narrowest cut passes %.0f packets a second, and that rate needs %.0f.\nBeyond it: %s.\n",
-			math.Floor(p.Narrowest.Capacity), math.Ceil(Need(p.Rate)), p.some(p.Narrowest.Beyond))
+			math.Floor(p.Narrowest.Capacity), math.Ceil(p.Need()), p.some(p.Narrowest.Beyond))
 	}
 	for _, e := range p.Narrowest.Edges {
 		a, b := p.Places[e.A], p.Places[e.B]
@@ -96,8 +97,8 @@ func (p *Plan) Risks() string {
 		if loss.CutOff != nil {
 			harms = append(harms, "cuts off "+p.some(loss.CutOff))
 		}
-		if loss.Cut > 0 && loss.Cut < Need(p.Rate) {
-			harms = append(harms, fmt.Sprintf("slows the site from %g to about %.0f updates a second", p.Rate, math.Floor(share*loss.Cut)))
+		if loss.Cut > 0 && loss.Cut < p.Need() {
+			harms = append(harms, fmt.Sprintf("slows the site from %g to about %.0f updates a second", p.Rate, math.Floor(p.Rate*loss.Cut/p.Need())))
 		}
 		fmt.Fprintf(&text, "  Losing %s %s.\n", p.name(loss.Node), cmp.Or(strings.Join(harms, ", and "), "leaves some tablets with no link"))
 	}

@@ -101,6 +101,9 @@ func (f *Feed) Open() error {
 	return nil
 }
 
+// Packets is what the updates of an open file make, once through, when every packet is filled.
+func (f *Feed) Packets() (packets, updates int) { return packet.Count(f.lines), len(f.lines) }
+
 // Update returns update i of an open feed, counted from 0. It must not be changed.
 func (f *Feed) Update(seed, i uint64) []byte {
 	if f.generated() {
