@@ -20,6 +20,18 @@ That was not enough. The test still caught about 30 of the oldest updates on the
 cursor, and had applied them before the map decided to jump. It now asks for the node's status when the first update
 comes, and applies nothing if it is about to jump. What a map held before a gap opened is faded until the gap is read.
 
+The whole was tried on real processes: 32,000 positions of about 900 bytes that hardly compress, 20 more a second, and
+a new tablet behind a loopback relay of 400 datagrams a second. These are single runs on a busy machine. The second
+includes the node's own change, to fetch history from its newest end.
+
+| | Oldest first | Newest first |
+| --- | --- | --- |
+| All 800 units in their latest places | 77.7 s | 11.7 s |
+| A closed call on the screen | From 1 s to 71 s | Never |
+| The first day's road | 1.2 s | 56.7 s |
+
+The road is the price. Publishing the roads again now and then would bring them sooner.
+
 ## Events that have no place
 
 Every Cursor on Target event has a point. In ATAK's source, a chat message has its sender's or 0, 0, and a route's

@@ -53,3 +53,22 @@ mesh would, and names those whose loss matters. That is one short search for eac
 
 These are single runs of `BenchmarkPlanFor800` on a busy machine. The search is limited, so a loss may be listed that
 better links would make up for.
+
+## From updates to packets
+
+With compression, a rate in updates says little about the cut that it needs. A fixed ratio would be wrong by a factor of
+two among real feeds, and by far more for photos, so the default stays one packet an update. `--sample` runs the site's
+own updates through the post's packer, once through. Repeating a short sample would let it compress against itself.
+
+| 600 a second, on four places | Packets a second | Relays | The trial's worst tablet |
+| --- | --- | --- | --- |
+| No sample | 600 | 5 | Not run |
+| River gauges | 15.7 | 1 | 599 |
+| Positions | 16.5 | 1 | 600 |
+| Earthquakes | 30.2 | 1 | 600 |
+| Outlines | 32.9 | 1 | 599 |
+| All four, mixed | 31.0 | 1 | 598 |
+
+The count assumes full packets, so it was also tried with nothing to spare: 1,300 mixed updates a second need a cut of
+79, and through one of 81 the worst tablet got 1,297. The first trials all failed, for two reasons. The checker's rate
+is in packets and was read as updates, and the simulator was allowed to shorten payloads that it took to be random.

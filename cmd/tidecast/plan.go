@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -63,7 +64,7 @@ func (f *planFlags) run(cmd *cobra.Command, path string) error {
 		fmt.Fprintln(out, note)
 	}
 	fmt.Fprint(out, p.Findings())
-	for trials, cut := 1, p.Need(); ; trials, cut = trials+1, widerCut*max(cut, p.RelievedCut) {
+	for trials, cut := 1, p.Need(); ; trials, cut = trials+1, widerCut*max(cut, cmp.Or(p.RelievedCut, p.Narrowest.Capacity)) {
 		if trials > 1 || !p.Enough() {
 			if !p.Propose(cut) {
 				return fmt.Errorf("found no way to a cut of %.0f with up to %d relays; try a lower --rate", cut, plan.MaxRelays)

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/scenario"
 )
 
@@ -38,6 +39,21 @@ func Sampled(rate float64, path string) (Load, error) {
 
 // Need is the narrowest cut with which the load is promised.
 func (l Load) Need() float64 { return l.Packets / share }
+
+func (l Load) offered() scenario.Load {
+	if l.sample != nil {
+		return scenario.Load{PPS: l.Rate, Feed: l.sample}
+	}
+	return scenario.Load{PPS: l.Rate, LeastBytes: packet.Capacity, MostBytes: packet.Capacity}
+}
+
+// delivered is the updates a second that the worst tablet got. The checker counts packets, and their share of what the cut allowed.
+func (l Load) delivered(trial *check.Settled) float64 {
+	if l.sample == nil {
+		return trial.MeanPPS
+	}
+	return l.Rate * min(trial.MeanShare, 1) * min(trial.CutPPS/l.Packets, 1)
+}
 
 func (l Load) words() string {
 	if l.sample == nil {

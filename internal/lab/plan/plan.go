@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/flow"
-	"tidecast/internal/base/packet"
 	names "tidecast/internal/base/site"
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/scenario"
@@ -117,11 +116,11 @@ func (p *Plan) Propose(cut float64) bool {
 func (p *Plan) Scenario(name string) (*scenario.Scenario, error) {
 	s := scenario.New()
 	s.Name, s.Duration, s.Radio = name, trialTime, p.Radio
-	s.Load = []scenario.Load{{PPS: p.Rate, Feed: p.sample, LeastBytes: packet.Capacity, MostBytes: packet.Capacity}}
+	s.Load = []scenario.Load{p.offered()}
 	return s, s.Place(slices.Concat(p.Places, p.Relays))
 }
 
 // ConfirmedBy reports that a trial kept every promise, and that every tablet got the whole rate.
 func (p *Plan) ConfirmedBy(trial *check.Result) bool {
-	return trial.OK() && trial.Settled != nil && trial.Settled.MeanPPS >= keptUp*p.Rate
+	return trial.OK() && trial.Settled != nil && p.delivered(trial.Settled) >= keptUp*p.Rate
 }

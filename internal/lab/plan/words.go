@@ -118,7 +118,7 @@ func (p *Plan) Outcome(trial *check.Result) string {
 		return fmt.Sprintf("%s in the simulator. %s\n", verdict, strings.Join(trial.Verdict, " "))
 	}
 	text := fmt.Sprintf("%s in the simulator: the worst tablet got %.0f of %g updates a second, and 99%% of them within %s.\n",
-		verdict, trial.Settled.MeanPPS, p.Rate, check.Seconds(trial.Settled.P99S))
+		verdict, p.delivered(trial.Settled), p.Rate, check.Seconds(trial.Settled.P99S))
 	if err := trial.Err(); err != nil {
 		text += err.Error() + ".\n"
 	}
