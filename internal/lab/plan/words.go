@@ -20,7 +20,7 @@ func (p *Plan) Findings() string {
 	var text strings.Builder
 	post := p.Places[0]
 	fmt.Fprintf(&text, "%d places, with the post at %s (latitude %.5f, longitude %.5f).\n\n", len(p.Places), post.Name, post.Lat, post.Lon)
-	text.WriteString(p.Load.words())
+	text.WriteString(p.words())
 	switch cut := p.Narrowest.Capacity; {
 	case p.Enough():
 		fmt.Fprintf(&text, "The site can carry %g updates a second to every place, with no relay.\n", p.Rate)
