@@ -1,0 +1,85 @@
+# Taking back the checker's allowances
+
+## The problem
+
+Of 40,000 fresh seeds, 28 failed, and some of those looked like the checker's own mistakes. Meanwhile the campaign and the checker had been
+loosened in several places, each time to get past a failure. One of those changes, larger segments, had hidden a stall that stopped a site for good.
+So a pass meant less than it seemed to, and a failure could not be trusted either.
+
+## Keep the trials first
+
+What a seed draws changes whenever the campaign does, so a table of seeds that once failed soon tests something else. Faults that a scenario cannot
+describe were closures, and could not be saved. They are now values, and a trial is a file. Before changing any draw, I wrote the 23 known seeds to files,
+and checked that each of the 17 that still failed gave the same `accepted.csv` from its file as from its seed.
+
+Being able to edit a failure paid more than I expected. Deleting one line showed in a second that a tablet 100 s behind needed its read-only card, and
+not its frozen reader.
+
+## What the 17 seeds were
+
+| seeds | whose | cause |
+| --- | --- | --- |
+| 3004755, 7751766, 7755810 | Checker | Two updates of one byte were alike, and a recovered one was taken for the other |
+| 3019248, 7740024 | Checker | An island had heard of a newer term, and could not reach its post. The checker saw a branch only where two different updates shared a number |
+| 213284, 7742949 | Checker, mostly | A promoted spare had to fetch the log over a link of 40. In the second that takes 82 s, and `rate` was due after 60 |
+| 3011046, 7756680 | Product | A mark is sent once. A node that was in another term dropped it, and on an idle stream no other came |
+| 3000762, 7740228, 7756293 | Product | An import on a small tablet shed what its reader had yet to read |
+| 7541277, 7752162 | Product | Shed history got only spare frames |
+| 2006345, 7530410, 7541044 | Product | The governor: no limit in a term's first seconds, and slow links in series |
+
+3019248 had been put down to colliding bytes too. All its updates have 1,024 bytes, and it still failed once those were cured.
+
+## Which update is which
+
+| way | result |
+| --- | --- |
+| By the bytes, with a guess where they collide | What we had. It reported 7 duplicates in three seeds, none of them real |
+| Make all updates distinct | Not built. One byte has 256 values, so the shortest updates would go untested. A feed repeats its lines anyway |
+| Have nodes hand over each update's publisher and counter | Not built. Readers do not get those, so the checker would be trusting something that no application sees |
+| By the number that the publisher was told, and by a recovered update's origin | Kept. The three seeds pass, and a test shows that it catches a duplicate whose bytes are just those of a right run |
+
+The origin is the node's word, but an application gets it too, and it can be checked: that place must have held those bytes. A guess is left only for a
+number of which the publisher never heard, and there the updates are indistinguishable to everybody.
+
+## The allowances
+
+| allowance | now |
+| --- | --- |
+| Updates that awaited a witness got the time that the witness's link needed | Gone. They are a backlog from the post, like any other |
+| An update could be marked as recovered after damage to the post's log, with no branch | Gone |
+| A promotion that changed nothing let the checker expect a branch. The campaign used one to cover a stolen tablet | Gone. The theft is in the records instead |
+| After any second promotion, a stranded history could return any number of times | Each leaving and each return needs a cause of its own. The simulator also fails a node that returns to it without a later term |
+| Segments of 512 packets or more | From 128 again |
+| No quotas with rot, frozen readers or a damaged post | All drawn. Only the one node that keeps the last good copy from rot has no quota |
+
+I expected the first two to fail seeds at once, since each had been added for one. Neither has failed any since.
+
+## Three allowances that I added
+
+Each is for something that no product could do, and each has a test or a count that holds it to that.
+
+- **A post that must fetch a long log.** It cannot tell a retry from a new update until it has the log. It gets the line that a tablet has, 45 s of its
+  max-flow, and only the time that 85% of that flow needs.
+- **A disk that takes no writes** is no witness, cannot lead, and cannot answer a poll, since an answer is a synced promise. The simulator records when that
+  starts and ends, and judging resumes a minute after the end.
+- **Shed history that is lost with a disk.** Tablets with no room for three copies shed down to fewer. The checker could have read the disks at the end
+  and owed only what they hold, but then a node that deleted too much would excuse itself. So the checker stays strict, and the campaign sets a trial aside only if
+  some node had warned of too few copies and a packet is on no disk in reach. It prints how many it set aside.
+
+## What the new draws found
+
+The first 3,000 seeds with them failed 16, against about 2 with the old draws. Nearly all were readers that starved behind shed history or behind a jump
+to the latest, which were known from real processes and had never shown in the campaign. These were new:
+
+- The governor ignored a tablet whose card was read-only, so behind a slow link it fell 100 s behind and stayed there.
+- On a fading link, honest missing rows were taken for a forgery, and a tablet stood still for 15 s. I first blamed the link's probes, which slow down to
+  four a second. That was wrong: the other end already probes twenty times a second.
+
+A feed offered flat out is 8,000 updates a second to compress, twice, and to expand at every reader. With those, 200 seeds took 394 s of CPU, of which over 60% went on
+compression. Feeds are now held to 800 a second, which fills only slow links. So the campaign does not try a fast link that is full of compressed updates.
+
+## Findings as values
+
+The report found a finding's tablets and times by matching the checker's English with a regular expression. A sentence that had no time in it had none on the
+map, and tablets after the fourth had none at all. A finding is now made from values, and its text is written from those. `result.json` keeps its lists of
+sentences, and gains `findings`.
