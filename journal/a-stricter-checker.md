@@ -52,7 +52,7 @@ number of which the publisher never heard, and there the updates are indistingui
 | Segments of 512 packets or more | From 128 again |
 | No quotas with rot, frozen readers or a damaged post | All drawn. Only the one node that keeps the last good copy from rot has no quota |
 
-I expected the first two to fail seeds at once, since each had been added for one. Neither has failed any since.
+I expected the first two to fail seeds at once. Neither has failed any since.
 
 ## Three allowances that I added
 
@@ -72,8 +72,8 @@ The first 3,000 seeds with them failed 16, against about 2 with the old draws. N
 to the latest, which were known from real processes and had never shown in the campaign. These were new:
 
 - The governor ignored a tablet whose card was read-only, so behind a slow link it fell 100 s behind and stayed there.
-- On a fading link, honest missing rows were taken for a forgery, and a tablet stood still for 15 s. I first blamed the link's probes, which slow down to
-  four a second. That was wrong: the other end already probes twenty times a second.
+- On a fading link a tablet stood still for 15 s. I blamed the link's probes, which slow down to four a second. That was wrong: the other end already probes
+  twenty times a second. The seed passed once the scheduler stopped taking honest missing rows for a forgery.
 
 A feed offered flat out is 8,000 updates a second to compress, twice, and to expand at every reader. With those, 200 seeds took 394 s of CPU, of which over 60% went on
 compression. Feeds are now held to 800 a second, which fills only slow links. So the campaign does not try a fast link that is full of compressed updates.

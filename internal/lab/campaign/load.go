@@ -82,7 +82,7 @@ func (d *drawing) drawUnevenLoad() {
 			if load.At, load.PPS = at, math.Round(spell.share*cut); at < s.Duration {
 				s.Load = append(s.Load, load)
 			}
-			at, part = at+max(time.Duration(part*spell.seconds*1000), 1)*time.Millisecond, 1
+			at, part = at+time.Duration(math.Ceil(part*spell.seconds*1000))*time.Millisecond, 1
 		}
 	}
 }
