@@ -10,10 +10,10 @@ package compress
 import "errors"
 
 // endPrice is the most that the end of a piece can cost.
-const endPrice = 4 * chanceBits * priceOfBit
+const endPrice = chanceBits * priceOfBit
 
 // LeastRoom is how much a section must have to spare for Add to be called.
-const LeastRoom = 12
+const LeastRoom = 8
 
 // stream is the state that both ends keep alike.
 type stream struct {
@@ -28,7 +28,7 @@ func (s *stream) Reset() {
 	s.place, s.history, s.lessons = firstPlace, append(s.history[:0], preamble[:]...), s.lessons[:0]
 }
 
-// Encoder writes a stream as sections, each of which holds some pieces.
+// Encoder writes a stream of up to 8 MB as sections, each of which holds some pieces.
 type Encoder struct {
 	stream
 	parser parser
@@ -72,7 +72,7 @@ func (e *Encoder) Add(data []byte, limit int) (taken int) {
 
 // fits reports whether the section has room for t, and then for the end of the piece.
 func (e *Encoder) fits(history []byte, t token, limit int) bool {
-	const longestToken = 64
+	const longestToken = 24
 	room := limit - e.Len()
 	return room > longestToken || int((e.priceOf(&e.place, history, t)+endPrice+priceOfBit)/priceOfByte) < room
 }
@@ -116,7 +116,7 @@ func (d *Decoder) Expand(section []byte, pieces, limit int) error {
 			d.ends, pieces = append(d.ends, int32(len(d.history))), pieces-1
 		case t.length == 0 || int(t.length) > limit-len(d.history) || int(t.distance) > len(d.history):
 			return ErrDamaged
-		case t.kind == literal:
+		case t.distance == 0:
 			d.history = append(d.history, t.value)
 		default:
 			// A copy may overlap itself, and then doubles at each step.

@@ -1,56 +1,64 @@
 package compress
 
-// A counter is the chance that a bit is 1, in its high 22 bits, and how often it has been seen, in the rest.
-type counter uint32
+import "math/bits"
 
-const (
-	seenBits = 10
-	// mostSeen is about how many bits a counter remembers.
-	mostSeen = 255
-	// inheritedSeen is how much a new context trusts the chances that it takes from its parent.
-	inheritedSeen = 2
-	evenChance    = counter(1) << 31
-)
-
-func (c counter) chance() uint32 { return uint32(c)>>(32-chanceBits) | 1 }
-
-func (c counter) seen() uint32 { return uint32(c) % (1 << seenBits) }
-
-// steps has, for each count, the share of the way to the newest bit that a chance moves, out of 1<<16.
-var steps = func() (steps [mostSeen + 1]int64) {
-	for seen := range steps {
-		steps[seen] = 2 << 16 / int64(2*seen+3)
-	}
-	return steps
-}()
-
-func (c *counter) learn(bit uint32) {
-	const one = 1<<(32-seenBits) - 1
-	chance, seen := int64(*c>>seenBits), c.seen()
-	chance += (int64(bit)*one - chance) * steps[uint8(seen)] >> 16
-	*c = counter(chance)<<seenBits | counter(min(seen+1, mostSeen))
-}
-
-// A tree has the chances of a symbol of up to 4 bits. Node n leads to nodes 2n and 2n+1, from node 1.
-// Node 0 holds the context that the tree is for.
-type tree [treeSize]counter
-
+// A symbol is one of 16, and its chance is out of 1<<chanceBits.
 const (
 	symbolBits = 4
-	treeSize   = 1 << symbolBits
+	symbols    = 1 << symbolBits
+	chanceBits = 15
+	// Each symbol always keeps one part, and learning shares out the rest.
+	learnt = 1<<chanceBits - symbols
 )
 
-var evenTree = func() (t tree) {
-	for node := range t {
-		t[node] = evenChance
-	}
-	return t
-}()
+// odds has, for each symbol, the sum of the learnt chances of those before it. They lie four to a word, so that
+// finding a symbol and learning from it each take a few steps, and no branch.
+type odds [symbols / 4]uint64
 
-func (t *tree) learn(bits, symbol uint32) {
-	for path := symbol | 1<<bits; path > 1; path >>= 1 {
-		t[path>>1%treeSize].learn(path & 1)
+const eachLane = 0x0001_0001_0001_0001
+
+func oddsOf(lane func(symbol uint64) uint64) (o odds) {
+	for symbol := range uint64(symbols) {
+		o[symbol/4] |= lane(symbol) << (symbol % 4 * 16)
 	}
+	return o
+}
+
+var (
+	evenOdds = oddsOf(func(symbol uint64) uint64 { return symbol * learnt / symbols })
+	keptOdds = oddsOf(func(symbol uint64) uint64 { return symbol })
+	// lanesAfter masks the sums that include each symbol.
+	lanesAfter = func() (masks [symbols]odds) {
+		for seen := range masks {
+			masks[seen] = oddsOf(func(symbol uint64) uint64 { return 0xFFFF * min(max(symbol, uint64(seen))-uint64(seen), 1) })
+		}
+		return masks
+	}()
+)
+
+func (o *odds) share(symbol uint32) share {
+	next := symbol + 1
+	from, to := uint16(o[symbol/4%4]>>(symbol%4*16)), uint16(o[next/4%4]>>(next%4*16))+uint16(next/symbols*learnt)
+	return share{uint32(from) + symbol, uint32(to-from) + 1, chanceBits}
+}
+
+// find returns the symbol whose share has that point.
+func (o *odds) find(point uint32) uint32 {
+	// A lane keeps its top bit where its symbol starts at or before the point.
+	const tops = eachLane << chanceBits
+	points := uint64(point)*eachLane | tops
+	reached := (points-o[0]-keptOdds[0])&tops | (points-o[1]-keptOdds[1])&tops>>1 | (points-o[2]-keptOdds[2])&tops>>2 | (points-o[3]-keptOdds[3])&tops>>3
+	return uint32(bits.OnesCount64(reached) - 1)
+}
+
+// learn takes one part in 1<<shift from every symbol, and gives it to this one.
+func (o *odds) learn(symbol uint32, shift uint8) {
+	shift %= 16
+	inLane, gain, after := uint64(0xFFFF>>shift)*eachLane, uint64(learnt>>shift)*eachLane, &lanesAfter[symbol%symbols]
+	o[0] += gain&after[0] - o[0]>>shift&inLane
+	o[1] += gain&after[1] - o[1]>>shift&inLane
+	o[2] += gain&after[2] - o[2]>>shift&inLane
+	o[3] += gain&after[3] - o[3]>>shift&inLane
 }
 
 // A context is a hash of whatever a symbol is foreseen from.
@@ -65,47 +73,56 @@ func (c contexts) and(more uint32) contexts { return contexts{c.broad.and(more),
 
 const (
 	broadBits, narrowBits = 10, 12
-	// youth is for how many symbols a narrow context also teaches its parent.
-	youth = 16
+	// A context learns at about one part in as many symbols as it has seen, up to mostSeen. It starts as if it had
+	// seen a few.
+	broadSeen, narrowSeen, mostSeen = 6, 6, 254
+	// A narrow context also teaches the broad one until it has seen so many.
+	grownSeen = 16
 )
 
 // model is what both ends have learnt from a stream so far.
 type model struct {
-	broad  [1 << broadBits]tree
-	narrow [1 << narrowBits]tree
+	broad      [1 << broadBits]odds
+	narrow     [1 << narrowBits]odds
+	broadSeen  [1 << broadBits]uint8
+	narrowSeen [1 << narrowBits]uint8
+	// owners has the low byte of the context that each of narrow is for, or 0.
+	owners [1 << narrowBits]uint8
 }
 
 func (m *model) reset() {
 	for i := range m.broad {
-		m.broad[i] = evenTree
+		m.broad[i], m.broadSeen[i] = evenOdds, broadSeen
 	}
-	clear(m.narrow[:])
+	clear(m.owners[:])
 }
 
-func (m *model) trees(c contexts) (broad, narrow *tree, known bool) {
-	broad, narrow = &m.broad[c.broad>>(32-broadBits)], &m.narrow[c.narrow>>(32-narrowBits)]
-	return broad, narrow, narrow[0] == counter(c.narrow|1)
+func (c contexts) places() (broad, narrow context, owner uint8) {
+	return c.broad >> (32 - broadBits), c.narrow >> (32 - narrowBits), max(uint8(c.narrow>>8), 1)
 }
 
-func (m *model) foresee(c contexts) *tree {
-	broad, narrow, known := m.trees(c)
-	if known {
-		return narrow
+func (m *model) foresee(c contexts) *odds {
+	broad, narrow, owner := c.places()
+	if m.owners[narrow] == owner {
+		return &m.narrow[narrow]
 	}
-	return broad
+	return &m.broad[broad]
 }
 
-// learn takes in a symbol. A narrow context pushes out any other that has its place.
-func (m *model) learn(c contexts, bits, symbol uint32) {
-	broad, narrow, known := m.trees(c)
-	if !known {
-		for node, parent := range broad {
-			narrow[node] = parent>>seenBits<<seenBits | counter(min(parent.seen(), inheritedSeen))
-		}
-		narrow[0] = counter(c.narrow | 1)
+// learn takes in a symbol. A new narrow context pushes out any other that has its place.
+func (m *model) learn(c contexts, symbol uint32) {
+	broad, narrow, owner := c.places()
+	if m.owners[narrow] != owner {
+		m.owners[narrow], m.narrow[narrow], m.narrowSeen[narrow] = owner, m.broad[broad], narrowSeen
 	}
-	if narrow[1].seen() < youth {
-		broad.learn(bits, symbol)
+	if m.narrowSeen[narrow] < grownSeen {
+		m.broad[broad].learn(symbol, see(&m.broadSeen[broad]))
 	}
-	narrow.learn(bits, symbol)
+	m.narrow[narrow].learn(symbol, see(&m.narrowSeen[narrow]))
+}
+
+// see counts a symbol, and returns the shift at which to learn it.
+func see(seen *uint8) uint8 {
+	*seen = min(*seen+1, mostSeen)
+	return uint8(bits.Len8(*seen) - 1)
 }

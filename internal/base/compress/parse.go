@@ -12,11 +12,13 @@ const (
 	// window is how many bytes are parsed at a time, and so the longest copy.
 	window = 2048
 	// tries is how many earlier places with the same hashBytes are compared.
-	tries, hashBytes, hashBits = 12, 4, 15
+	tries, hashBytes, hashBits = 8, 4, 15
 	// A copy of surelyBest bytes is taken without a look at other ways through it.
 	surelyBest = 256
 	// leastRecent is the shortest copy worth trying at a recent distance.
 	leastRecent = 2
+	// tokenPrice is added to each token, for the time that every reader spends on it.
+	tokenPrice = priceOfBit
 )
 
 // parser finds the cheapest tokens for some bytes, at the model's present prices.
@@ -81,7 +83,7 @@ func (p *parser) parse(c *coder, from place, history []byte, start int) []token 
 func (p *parser) extend(c *coder, routes []route, history []byte, at int) (longest int) {
 	here := &routes[0]
 	try := func(t token) {
-		if price, there := here.price+c.priceOf(&here.place, history[:at], t), &routes[t.length]; price < there.price {
+		if price, there := here.price+tokenPrice+c.priceOf(&here.place, history[:at], t), &routes[t.length]; price < there.price {
 			*there = route{price, t, here.place}
 			there.place.pass(t, history[:at+int(t.length)])
 		}
@@ -95,7 +97,7 @@ func (p *parser) extend(c *coder, routes []route, history []byte, at int) (longe
 		}
 	}
 	for k, distance := range here.place.recent {
-		tryCopy(kind(k), at-int(distance), leastRecent)
+		tryCopy(recentCopy+kind(k), at-int(distance), leastRecent)
 	}
 	if p.index(history, at); at+hashBytes <= len(history) {
 		for source, left := p.newest[hashAt(history, at)], tries; source > 0 && left > 0; source, left = p.older[source], left-1 {
@@ -103,7 +105,7 @@ func (p *parser) extend(c *coder, routes []route, history []byte, at int) (longe
 		}
 	}
 	if longest < surelyBest {
-		try(token{kind: literal, value: history[at], length: 1})
+		try(literal(history[at]))
 	}
 	return max(longest, 1)
 }

@@ -2,14 +2,13 @@ package compress
 
 import "math"
 
-const (
-	// A chance is out of 1<<chanceBits, and is neither 0 nor all.
-	chanceBits = 12
-	// leastWidth is the width of interval below which a byte is shifted out.
-	leastWidth = 1 << 24
-)
+// leastWidth is the width of interval below which a byte is shifted out.
+const leastWidth = 1 << 24
 
-// rangeEncoder writes bits, each in as little room as its chance deserves.
+// A share is a symbol's part of an interval that is cut into 1<<bits.
+type share struct{ from, size, bits uint32 }
+
+// rangeEncoder writes symbols, each in as little room as its share deserves.
 type rangeEncoder struct {
 	out   []byte
 	low   uint64
@@ -18,13 +17,9 @@ type rangeEncoder struct {
 
 func (e *rangeEncoder) reset() { *e = rangeEncoder{out: e.out[:0], width: math.MaxUint32} }
 
-func (e *rangeEncoder) bit(chanceOfOne, bit uint32) {
-	if bound := e.width >> chanceBits * chanceOfOne; bit == 1 {
-		e.width = bound
-	} else {
-		e.low, e.width = e.low+uint64(bound), e.width-bound
-	}
-	if e.low > math.MaxUint32 {
+func (e *rangeEncoder) narrow(to share) {
+	unit := e.width >> to.bits
+	if e.low, e.width = e.low+uint64(unit*to.from), unit*to.size; e.low > math.MaxUint32 {
 		e.low &= math.MaxUint32
 		carry(e.out)
 	}
@@ -68,17 +63,12 @@ func (d *rangeDecoder) shift() {
 	}
 }
 
-// symbol reads so many bits by the chances in t.
-func (d *rangeDecoder) symbol(t *tree, bits uint32) uint32 {
-	node := uint32(1)
-	for range bits {
-		bound := d.width >> chanceBits * t[node%treeSize].chance()
-		// The bits of digits cannot be foreseen, so arithmetic is quicker than a branch.
-		one := uint32((int64(d.code) - int64(bound)) >> 63)
-		d.code, d.width = d.code-bound&^one, bound&one|(d.width-bound)&^one
-		for node = 2*node + one&1; d.width < leastWidth; d.width <<= 8 {
-			d.shift()
-		}
+// point is a part that is in the next symbol's share, of an interval cut into 1<<bits.
+func (d *rangeDecoder) point(bits uint32) uint32 { return min(d.code/(d.width>>bits), 1<<bits-1) }
+
+func (d *rangeDecoder) narrow(to share) {
+	unit := d.width >> to.bits
+	for d.code, d.width = d.code-unit*to.from, unit*to.size; d.width < leastWidth; d.width <<= 8 {
+		d.shift()
 	}
-	return node - 1<<bits
 }

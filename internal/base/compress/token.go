@@ -5,15 +5,24 @@ import (
 	"math/bits"
 )
 
-// kind is what a token does. Kinds below recents copy from as far back as a recent copy did.
+// kind is what a token does, and its first symbol. The kinds before recentCopy are the digits, as literals.
 type kind uint8
 
 const (
-	recents      = 4
-	farCopy kind = iota + recents - 1
-	endOfPiece
-	literal
+	recents = 3
+	// recentCopy and the next two copy from as far back as the latest three copies did.
+	recentCopy   kind = 10
+	farCopy           = recentCopy + recents
+	endOfPiece        = farCopy + 1
+	otherLiteral      = endOfPiece + 1
 )
+
+func literal(value byte) token {
+	if digit := value - '0'; digit < byte(recentCopy) {
+		return token{kind: kind(digit), value: value, length: 1}
+	}
+	return token{kind: otherLiteral, value: value, length: 1}
+}
 
 // A token is one step of a stream: a byte, a copy of earlier bytes, or the end of a piece.
 type token struct {
@@ -33,9 +42,9 @@ type place struct {
 }
 
 // preamble is what a stream's history starts with, so that every token has bytes to look back at.
-var preamble [recents]byte
+var preamble [4]byte
 
-var firstPlace = place{recent: [recents]uint32{1, 2, 3, 4}}
+var firstPlace = place{recent: [recents]uint32{1, 2, 3}}
 
 // A byte's shape is itself, but is the same for all digits. Its class is also the same for all letters of one case.
 var shapes, classes = func() (shapes, classes [256]byte) {
@@ -68,13 +77,13 @@ const (
 
 // pass moves p past t, which ends history.
 func (p *place) pass(t token, history []byte) {
-	switch t.kind {
-	case literal:
-		p.literals = min(p.literals+1, longestField)
-	case endOfPiece:
+	switch {
+	case t.kind == endOfPiece:
 		p.field, p.literals = 0, 0
+	case t.distance == 0:
+		p.literals = min(p.literals+1, longestField)
 	default:
-		for i := min(t.kind, recents-1); i > 0; i-- {
+		for i := min(t.kind-recentCopy, recents-1); i > 0; i-- {
 			p.recent[i] = p.recent[i-1]
 		}
 		p.recent[0], p.field, p.literals = t.distance, shapeOf(history[len(history)-fieldBytes:]), 0
@@ -102,7 +111,7 @@ type coder struct {
 
 type lesson struct {
 	contexts
-	bits, symbol uint32
+	symbol uint32
 }
 
 // A price is a length in 256ths of a bit.
@@ -110,10 +119,10 @@ type price uint32
 
 const priceOfBit, priceOfByte price = 1 << 8, 8 << 8
 
-// prices has the price of a bit with each chance, rounded up.
-var prices = func() (prices [1 << chanceBits]uint16) {
-	for chance := 1; chance < len(prices); chance++ {
-		prices[chance] = uint16(math.Ceil(float64(priceOfBit) * (chanceBits - math.Log2(float64(chance)))))
+// prices has the price of each size of share, rounded up. To stay in the cache it takes them in fours.
+var prices = func() (prices [1<<chanceBits/4 + 1]uint16) {
+	for i := range prices {
+		prices[i] = uint16(math.Ceil(float64(priceOfBit) * (chanceBits - math.Log2(float64(max(4*i, 1))))))
 	}
 	return prices
 }()
@@ -128,83 +137,98 @@ const (
 
 // token codes t, which follows history, and returns it. When decoding, t is ignored and the result unchecked.
 func (c *coder) token(p *place, history []byte, t token) token {
-	// expected is what the latest copy would have given next, had it gone on.
-	last, expected := uint32(classes[history[len(history)-1]]), history[len(history)-int(p.recent[0])]
-	last |= min(p.literals, 1) << 8
-	kinds := contexts{partKind.and(last | uint32(classes[expected])<<16), (partKind + p.field).and(p.literals)}
-	if c.symbol(kinds, 1, uint32(t.kind/literal)) == 1 {
-		values := contexts{partLiteral.and(last), partLiteral.and(last | uint32(expected)<<16).and(0)}
-		high := c.symbol(values, symbolBits, uint32(t.value>>symbolBits))
-		low := c.symbol(values.and(high), symbolBits, uint32(t.value%treeSize))
-		return token{kind: literal, value: byte(high<<symbolBits | low), length: 1}
+	// expected is what the latest copy would have given next, had it gone on. Further into a field only its class tells.
+	last, expected := history[len(history)-1], history[len(history)-int(p.recent[0])]
+	hint, inField := uint32(expected), min(p.literals, 1)
+	if inField == 1 {
+		hint = uint32(classes[expected])
 	}
-	switch t.kind = kind(c.symbol(kinds.and(0), 3, uint32(t.kind))); {
-	case t.kind < recents:
-		t.distance = p.recent[t.kind]
+	after := uint32(classes[last]) | inField<<8
+	kinds := contexts{partKind.and(after | uint32(classes[expected])<<16), (partKind + p.field).and(p.literals).and(hint)}
+	switch t.kind = kind(c.symbol(kinds, uint32(t.kind))); {
+	case t.kind < recentCopy:
+		return token{kind: t.kind, value: '0' + byte(t.kind), length: 1}
+	case t.kind < farCopy:
+		t.distance = p.recent[t.kind-recentCopy]
 	case t.kind == farCopy:
-		t.distance = c.number(contexts{partDistance.and(0), (partDistance + p.field).and(0).and(0)}, t.distance, symbolBits)
-	default:
+		t.distance = c.distance(contexts{partDistance.and(0), (partDistance + p.field).and(longestField + 1)}, t.distance)
+	case t.kind == endOfPiece:
 		return token{kind: endOfPiece}
+	default:
+		if inField == 1 {
+			hint = uint32(last)
+		}
+		values := contexts{partLiteral.and(after), partLiteral.and(after).and(hint)}
+		return token{kind: otherLiteral, value: byte(c.pair(values, uint32(t.value))), length: 1}
 	}
 	source := history[len(history)-min(int(t.distance), len(history)):]
 	lead := shapeOf(source[:min(len(source), leadBytes)])
-	t.length = uint16(c.number(contexts{partLength.and(uint32(t.kind / farCopy)), (partLength + lead).and(longestField + 1)}, uint32(t.length), 2*symbolBits))
+	length := c.pair(contexts{partLength.and(uint32(t.kind / farCopy)), (partLength + lead).and(longestField + 2)}, min(uint32(t.length), longCopy))
+	if length == longCopy {
+		length += c.plain(longCopyBits, uint32(t.length)-longCopy)
+	}
+	t.length = uint16(length)
 	return t
 }
 
-// number codes a number above 0: how many bits follow its leading 1, and then those, of which only the first can be foreseen.
-func (c *coder) number(in contexts, n, foreseen uint32) uint32 {
-	const long = treeSize - 1
-	left := uint32(bits.Len32(n|1) - 1)
-	if short := c.symbol(in, symbolBits, min(left, long)); short < long {
-		left = short
-	} else {
-		left = long + c.symbol(in.and(0), 3, left-long)
-	}
-	coded := uint32(1)
-	for size := left; left > 0; {
-		step := min(left, symbolBits)
-		next := n >> (left - step) % (1 << step)
-		if size-left < foreseen {
-			next = c.symbol(in.and(coded<<5|size), step, next)
-		} else {
-			next = c.code(&evenTree, step, next)
-		}
-		coded, left = coded<<step|next, left-step
-	}
-	return coded
+// A copy of longCopy bytes or more gives the rest of its length in plain bits.
+const longCopy, longCopyBits = 255, 11
+
+// pair codes a byte as two symbols.
+func (c *coder) pair(in contexts, value uint32) uint32 {
+	high := c.symbol(in, value>>symbolBits)
+	return high<<symbolBits | c.symbol(in.and(high), value%symbols)
 }
 
-func (c *coder) symbol(in contexts, bits, symbol uint32) uint32 {
-	if symbol = c.code(c.foresee(in), bits, symbol); c.mode != pricing {
-		c.lessons = append(c.lessons, lesson{in, bits, symbol})
+// distance codes a number like a float: its size, the symbol after its leading 1, and the rest in plain bits.
+func (c *coder) distance(in contexts, distance uint32) uint32 {
+	const leastSize = 7
+	const offset = 1<<leastSize - 1
+	distance += offset
+	size := c.symbol(in, uint32(bits.Len32(distance)-1-leastSize))
+	left := size + leastSize - symbolBits
+	coded := (symbols | c.symbol(in.and(size), distance>>left%symbols)) << left
+	for left > 0 {
+		step := min(left, longCopyBits)
+		left -= step
+		coded |= c.plain(step, distance>>left%(1<<step)) << left
 	}
-	return symbol
+	return coded - offset
 }
 
-func (c *coder) code(t *tree, bits, symbol uint32) uint32 {
-	switch path := symbol | 1<<bits; c.mode {
+func (c *coder) symbol(in contexts, symbol uint32) uint32 {
+	switch odds := c.foresee(in); c.mode {
 	case pricing:
-		sum := c.price
-		for ; path > 1; path >>= 1 {
-			zero := path&1 - 1
-			sum += price(prices[(t[path>>1%treeSize].chance()^zero-zero)%(1<<chanceBits)])
-		}
-		c.price = sum
+		c.price += price(prices[odds.share(symbol).size/4])
+		return symbol
 	case encoding:
-		for ; bits > 0; bits-- {
-			c.encoder.bit(t[path>>bits%treeSize].chance(), path>>(bits-1)&1)
-		}
+		c.encoder.narrow(odds.share(symbol))
 	case decoding:
-		return c.decoder.symbol(t, bits)
+		symbol = odds.find(c.decoder.point(chanceBits))
+		c.decoder.narrow(odds.share(symbol))
 	}
+	c.lessons = append(c.lessons, lesson{in, symbol})
 	return symbol
+}
+
+// plain codes bits that cannot be foreseen.
+func (c *coder) plain(bits, value uint32) uint32 {
+	switch c.mode {
+	case pricing:
+		c.price += price(bits) * priceOfBit
+	case encoding:
+		c.encoder.narrow(share{value, 1, bits})
+	case decoding:
+		value = c.decoder.point(bits)
+		c.decoder.narrow(share{value, 1, bits})
+	}
+	return value
 }
 
 // learnToken teaches the model the token just written or read.
 func (c *coder) learnToken() {
 	for _, l := range c.lessons {
-		c.learn(l.contexts, l.bits, l.symbol)
+		c.learn(l.contexts, l.symbol)
 	}
 	c.lessons = c.lessons[:0]
 }

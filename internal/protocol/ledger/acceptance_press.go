@@ -22,6 +22,9 @@ const (
 	// for anyway. While the pace has less than ampleSpare packets a second to spare, it waits up to fillPatience to be filled.
 	ampleSpare   = 20
 	fillPatience = 250 * time.Millisecond
+	// A feed of busyFeed updates a second that shrinks to half or less makes so few packets that tablets would spend more on
+	// waking for them than on the packets. Its batches wait for fullBatch packets, or for fillPatience.
+	busyFeed, fullBatch = 100, 6
 )
 
 // position is a length of the log, in both of its units.
@@ -30,16 +33,18 @@ type position struct{ packets, updates uint64 }
 // press turns offers into packets. A packet is numbered, then signed, then synced and released to the
 // scheduler, then covered by the high-water record, and only then may it be marked.
 type press struct {
-	head                 position       // of all that is numbered
-	unsigned             [][]byte       // the packets before head that wait for the disk to be free
-	packer               *packet.Packer // at the last packet
-	startedAt            time.Duration  // when that was begun
-	tight                bool           // the pace has little to spare
-	awaited              bool           // a publisher waits for an update in unsigned, or one is urgent
-	packetRate, byteRate meter
-	digest               *packet.Digest
-	released             uint64
-	highWater            uint64 // as durable
+	head      position       // of all that is numbered
+	unsigned  [][]byte       // the packets before head that wait for the disk to be free
+	packer    *packet.Packer // at the last packet
+	startedAt time.Duration  // when that was begun
+	tight     bool           // the pace has little to spare
+	awaited   bool           // a publisher waits for an update in unsigned, or one is urgent
+	digest    *packet.Digest
+	released  uint64
+	highWater uint64 // as durable
+
+	packetRate, updateRate, byteRate meter
+	dense                            bool // a busy feed is shrinking well
 
 	syncing, saving       bool
 	flushedAt, promptedAt time.Duration
@@ -77,6 +82,10 @@ func (l *acceptance) flush(now time.Duration) {
 	// Publishers that wait share rounds, back to back, so that several never get less than one alone.
 	hurry := p.awaited && p.confirmed.packets == p.released
 	if due := p.flushedAt + batchGap; now < due && !hurry && len(p.unsigned) < packet.BlockSize {
+		p.reviewBy(due)
+		return
+	}
+	if due := p.flushedAt + fillPatience; now < due && p.dense && !p.awaited && len(p.unsigned) <= fullBatch {
 		p.reviewBy(due)
 		return
 	}

@@ -92,6 +92,7 @@ func (l *offers) fill(now time.Duration) {
 		}
 		if whole {
 			l.number(t)
+			p.dense = p.updateRate.add(now, 1) >= busyFeed && l.packetHolds() >= 2*l.capacity
 			continue
 		}
 		if taken > 0 {
