@@ -23,7 +23,7 @@ func TestTheAuditImportsNothingOfTheProduct(t *testing.T) {
 
 func TestADiskHoldsAnUpdateOnceBothEndsAreSynced(t *testing.T) {
 	r := newRecorder()
-	body := r.newOffer("", 3000, rand.NewChaCha8([32]byte{})).body
+	body := r.newOffer("", 3000, false, rand.NewChaCha8([32]byte{})).body
 	r.synced(1, body[:1000])
 	r.synced(2, body[1000:])
 	for _, packet := range [][]byte{body[:8], body[8:2995], body[2995:]} {
@@ -37,7 +37,7 @@ func TestADiskHoldsAnUpdateOnceBothEndsAreSynced(t *testing.T) {
 
 func TestAReaderRecordsUpdatesNoticesAndForeignBytes(t *testing.T) {
 	m := &mesh{recorder: newRecorder()}
-	m.newOffer("", indexSize, rand.NewChaCha8([32]byte{}))
+	m.newOffer("", indexSize, false, rand.NewChaCha8([32]byte{}))
 	r := m.newReader("reader", 0, false)
 	r.consume(strings.NewReader(`id: 1@site.1.aa
 data: {"cursor":"1@site.1.aa","base64":"AAAA"}

@@ -46,6 +46,8 @@ func (n *node) address() string { return netip.AddrPortFrom(n.host, httpPort).St
 
 // mesh is one site with its links, disks and clients. Only the story's goroutine starts and stops nodes.
 type mesh struct {
+	// text is the share of updates that shrink.
+	text float64
 	*recorder
 	ctx         context.Context
 	binary, dir string

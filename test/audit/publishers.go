@@ -54,6 +54,8 @@ type publisher struct {
 	target func() int
 	bytes  *rand.ChaCha8
 	random *rand.Rand
+	// text is the share of its updates that shrink.
+	text float64
 }
 
 func (m *mesh) fork() *rand.Rand { return rand.New(rand.NewPCG(m.random.Uint64(), 0)) }
@@ -61,7 +63,7 @@ func (m *mesh) fork() *rand.Rand { return rand.New(rand.NewPCG(m.random.Uint64()
 func (m *mesh) newPublisher(making context.Context, kind string, target func() int) *publisher {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], m.random.Uint64())
-	return &publisher{m, making, fmt.Sprintf("%s-%x", kind, seed[:4]), target, rand.NewChaCha8(seed), m.fork()}
+	return &publisher{m, making, fmt.Sprintf("%s-%x", kind, seed[:4]), target, rand.NewChaCha8(seed), m.fork(), m.text}
 }
 
 // make returns a key and updates whose sizes are spread evenly on a log scale.
@@ -70,7 +72,7 @@ func (p *publisher) make(count, least, most int) (string, []offer) {
 	offers := make([]offer, count)
 	for i := range offers {
 		size := float64(least) * math.Pow(float64(most)/float64(least), p.random.Float64())
-		offers[i] = p.m.newOffer(key, int(size), p.bytes)
+		offers[i] = p.m.newOffer(key, int(size), p.random.Float64() < p.text, p.bytes)
 	}
 	return key, offers
 }
@@ -142,7 +144,7 @@ func (p *publisher) oneAtATime() {
 // impatient never retries, so what it is refused must never be delivered.
 func (p *publisher) impatient() {
 	for sleep(p.making, 100*time.Millisecond) {
-		key, offers := p.make(1, leastTagged, 1024)
+		key, offers := p.make(1, indexSize+4*tagSize, 1024)
 		p.m.clients.Go(func() { p.try(key, offers) })
 	}
 }

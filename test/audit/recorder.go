@@ -14,12 +14,15 @@ import (
 )
 
 // A body starts with its index. A longer one has a tag at each end, by which a disk sees that it has been synced.
-// Each tag is there twice, since the end of a packet may split one.
+// Each tag is there twice, since the end of a packet may split one. Only bodies that are plainly random are stored as
+// they are, so text and short ones have no tags. Power cuts still show whether those were synced.
 const (
 	tagMagic    = "\xa7audit"
 	tagSize     = len(tagMagic) + 4
 	indexSize   = 3
-	leastTagged = indexSize + 4*tagSize
+	leastTagged = 256
+	// textShrinks is about how many bytes of text make one in a packet.
+	textShrinks = 8
 )
 
 type tagOnDisk struct {
@@ -65,15 +68,23 @@ type offer struct {
 	body []byte
 }
 
-func (r *recorder) newOffer(sequence string, size int, random *rand.ChaCha8) offer {
+func (r *recorder) newOffer(sequence string, size int, text bool, random *rand.ChaCha8) offer {
 	body := make([]byte, size)
 	_, _ = random.Read(body) // never fails
+	for i := 0; text && i < size; i++ {
+		const form = `{"gauge":"river ###","level":#.###,"unit":"metres","at":"##:##"},`
+		if body[i] = '0' + body[i]%10; form[i%len(form)] != '#' {
+			body[i] = form[i%len(form)]
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id := len(r.record.Updates)
 	update := history.Update{Sequence: sequence, Size: size, Offered: r.now()}
 	copy(body, binary.LittleEndian.AppendUint32(nil, uint32(id))[:indexSize])
-	if size >= leastTagged {
+	if text {
+		update.Size /= textShrinks
+	} else if size >= leastTagged {
 		update.Synced = map[int]history.Time{}
 		for end, at := range []int{indexSize, size - 2*tagSize} {
 			copy(body[at:], bytes.Repeat(binary.LittleEndian.AppendUint32([]byte(tagMagic), uint32(2*id+end)), 2))

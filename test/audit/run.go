@@ -23,11 +23,19 @@ func (m *mesh) play(s story) {
 	faulty, endFaults := context.WithCancel(loaded)
 	defer endFaults()
 	rate := s.load * m.record.Cut()
+	// During the faults, no update shrinks, or half do, or all but those by which the rate is counted.
+	const feedRate = 60
+	m.text = float64(m.random.IntN(3)) / 2
+	m.note("%.0f%% of the updates are text", 100*m.text)
 	var publishers sync.WaitGroup
 	for side := range m.targets {
 		target := func() int { return int(m.targets[side].Load()) }
 		p := m.newPublisher(loaded, "stream", target)
-		publishers.Go(func() { p.stream(rate / 2) })
+		publishers.Go(func() { p.stream(rate/2, 0) })
+		if m.text > 0 {
+			feed := m.newPublisher(faulty, "feed", target)
+			publishers.Go(func() { feed.stream(feedRate, 1) })
+		}
 		publishers.Go(m.newPublisher(faulty, "single", target).oneAtATime)
 		publishers.Go(m.newPublisher(faulty, "batch", target).batches)
 		publishers.Go(m.newPublisher(faulty, "impatient", target).impatient)

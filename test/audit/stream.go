@@ -17,7 +17,7 @@ import (
 // streamWindow is the most updates that a stream leaves unanswered.
 const streamWindow = 1024
 
-// stream is a pipelined publisher of updates that each fill one packet.
+// stream is a pipelined publisher of updates of 1,024 bytes: all text, or else each filling one packet.
 type stream struct {
 	*publisher
 	gap time.Duration
@@ -28,7 +28,8 @@ type stream struct {
 	open     []offer
 }
 
-func (p *publisher) stream(rate float64) {
+func (p *publisher) stream(rate, text float64) {
+	p.text = text
 	s := &stream{publisher: p, gap: time.Duration(float64(time.Second) / rate)}
 	p.insist(func() bool {
 		s.request()
@@ -124,7 +125,7 @@ func (s *stream) offer(n int) (offer, bool) {
 			s.due = time.Now().Add(-time.Second)
 		}
 		s.due = s.due.Add(s.gap)
-		s.open = append(s.open, s.m.newOffer(s.name, 1024, s.bytes))
+		s.open = append(s.open, s.m.newOffer(s.name, 1024, s.text > 0, s.bytes))
 	}
 	if n < s.accepted || n-s.accepted >= len(s.open) {
 		return offer{}, false

@@ -11,4 +11,12 @@
 //	cursors  of the last update in the stream, and of the one still stranded
 //
 // Its checkpoints of retries came every 4 packets, so that so short a log has some.
+//
+// testdata/packets3.zip must never be made again either. The last release before compression, 70c0f8e, wrote it:
+//
+//	site/     a post and five tablets. It took 300 updates under the key "gauges", one of five packets, and one
+//	          that was stranded when the post lost its log and was promoted. That one has come again.
+//	          Tablet 4 is still on the old branch, and tablet 5 has never run.
+//	export/   made from tablet 1 at the end
+//	*.cursor  as `subscribe --cursor` left them: after update 150, on the branch, and at the end
 package formats

@@ -26,8 +26,8 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func unpack(t *testing.T) string {
-	archive, err := zip.OpenReader("testdata/format1.zip")
+func unpack(t *testing.T, fixture string) string {
+	archive, err := zip.OpenReader(filepath.Join("testdata", fixture))
 	must(t, err)
 	dir := t.TempDir()
 	must(t, errors.Join(os.CopyFS(dir, archive), archive.Close()))
@@ -67,7 +67,7 @@ func savedCursors(t *testing.T, dir string) (last, stranded tidecast.Cursor) {
 
 func TestEachLogOfFormatOneReadsWholeWithNoNeighbour(t *testing.T) {
 	t.Parallel()
-	dir := unpack(t)
+	dir := unpack(t, "format1.zip")
 	mesh := meshtest.Open(t, enrol.Office(filepath.Join(dir, "site")))
 	saved, _ := savedCursors(t, dir)
 	for _, i := range []int{0, 1, 2, 4} {
@@ -81,7 +81,7 @@ func TestEachLogOfFormatOneReadsWholeWithNoNeighbour(t *testing.T) {
 
 func TestASiteOfFormatOneGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
-	dir, ctx := unpack(t), meshtest.Context(t)
+	dir, ctx := unpack(t, "format1.zip"), meshtest.Context(t)
 	mesh := meshtest.Open(t, enrol.Office(filepath.Join(dir, "site")))
 	post := mesh.Nodes[0]
 	// With tablets 3 and 5 silent, a post that doubted its log would wait for promote.
@@ -107,7 +107,7 @@ func TestASiteOfFormatOneGoesOnWhereItStopped(t *testing.T) {
 
 func TestAnExportOfFormatOneIsImportedWholeAndBroughtUpToDate(t *testing.T) {
 	t.Parallel()
-	dir, quiet := unpack(t), func(uint64, uint64) {}
+	dir, quiet := unpack(t, "format1.zip"), func(uint64, uint64) {}
 	mesh := meshtest.Open(t, enrol.Office(filepath.Join(dir, "site")))
 	export := filepath.Join(dir, "export")
 	_, err := stick.Import(t.Context(), mesh.Nodes[5].Config.Dir, export, 0, quiet)
@@ -121,7 +121,7 @@ func TestAnExportOfFormatOneIsImportedWholeAndBroughtUpToDate(t *testing.T) {
 
 func TestKeysOfFormatOneStartASiteAndEnrolMore(t *testing.T) {
 	t.Parallel()
-	dir := unpack(t)
+	dir := unpack(t, "format1.zip")
 	office := enrol.Office(filepath.Join(dir, "new"))
 	_, err := office.Add(func(*site.Authority) []string { return []string{"late", "never started"} })
 	must(t, err)
@@ -171,7 +171,7 @@ func TestANodeRefusesAnotherSitesLogOrANewerOneAndLeavesItAsItWas(t *testing.T) 
 			return stranger
 		}},
 	} {
-		dir := unpack(t)
+		dir := unpack(t, "format1.zip")
 		log := filepath.Join(dir, "site", "tablet-4", site.LogFolder)
 		config := tidecast.Config{Dir: c.spoil(dir, log), Listen: "127.0.0.1:0", NoDiscovery: true}
 		before := contents(t, log)

@@ -85,7 +85,7 @@ func (s *spool) save(changes map[uint64]*message) error {
 		if err != nil {
 			return err
 		}
-		bucket.FillPercent = 1 // ids only rise
+		bucket.FillPercent = 1                                 // ids only rise
 		for _, id := range slices.Sorted(maps.Keys(changes)) { // the library is slow with keys out of order
 			if key := binary.BigEndian.AppendUint64(nil, id); changes[id] == nil {
 				err = bucket.Delete(key)

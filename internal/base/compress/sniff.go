@@ -1,14 +1,17 @@
 package compress
 
 const (
-	// sample is how many bytes of a piece are looked at, and memory how many of those are remembered.
-	sample, memory = 64, 4096
-	// Random bytes are met once in 256. Base64's are met 4 times as often, and text's 10 times or more.
+	// sample is about how many bytes of a piece are looked at.
+	sample = 128
+	// Two random bytes are the same once in 256. Two of base64 are 4 times as often, and two of text 10 times or more.
 	worthwhile = 2
+	// luck is how many pairs beyond that a random sample would have to show, which it all but never does.
+	luck = 16
+	// memory is how many bytes of short pieces are remembered.
+	memory = 4096
 )
 
-// Sniffer guesses, for a few nanoseconds, whether data will shrink. It asks how often a piece's bytes have been met
-// in recent pieces, which works for those too short to judge alone. The zero value is ready.
+// Sniffer guesses whether data will shrink, from how often its bytes repeat. The zero value is ready.
 type Sniffer struct {
 	met   [256]uint16
 	total int
@@ -16,6 +19,18 @@ type Sniffer struct {
 
 // Shrinks reports whether data looks worth compressing.
 func (s *Sniffer) Shrinks(data []byte) bool {
+	var met [256]uint16
+	pairs, count := 0, 0
+	// An odd step does not fall into stride with an array of numbers.
+	for at, step := 0, len(data)/sample|1; at < len(data); at += step {
+		pairs, count = pairs+int(met[data[at]]), count+1
+		met[data[at]]++
+	}
+	return pairs >= worthwhile*count*count/2/len(met)+luck || len(data) < sample && s.likeOthers(data)
+}
+
+// likeOthers judges a piece that is too short to judge alone, by how often its bytes were in other short ones.
+func (s *Sniffer) likeOthers(data []byte) bool {
 	if s.total > memory {
 		s.total = 0
 		for b := range s.met {
@@ -24,10 +39,9 @@ func (s *Sniffer) Shrinks(data []byte) bool {
 		}
 	}
 	var met, byChance int
-	// An odd step does not fall into stride with an array of numbers.
-	for at, step := 0, len(data)/sample|1; at < len(data); at += step {
-		met, byChance = met+int(s.met[data[at]])+1, byChance+s.total+len(s.met)
-		s.met[data[at]]++
+	for _, b := range data {
+		met, byChance = met+int(s.met[b])+1, byChance+s.total+len(s.met)
+		s.met[b]++
 		s.total++
 	}
 	return met*len(s.met) >= worthwhile*byChance

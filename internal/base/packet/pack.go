@@ -93,9 +93,11 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 	if p.closed {
 		return 0, false
 	}
-	rest := r.Body[packed:]
+	// A short end is judged with what came before it.
+	end := min(packed+p.capacity, len(r.Body))
+	rest, sample := r.Body[packed:], r.Body[max(end-p.capacity, 0):end]
 	flags := flagIf(r.Recovered, recordRecovered) | flagIf(r.Urgent, recordUrgent) | flagIf(packed > 0, recordContinued)
-	if mayCompress && p.capacity >= leastCompressed && p.number >= p.restUntil && p.sniffer.Shrinks(rest[:min(len(rest), p.capacity)]) {
+	if mayCompress && p.capacity >= leastCompressed && p.number >= p.restUntil && p.sniffer.Shrinks(sample) {
 		taken, whole = p.addCompressed(r, rest, flags|recordCompressed)
 	} else {
 		taken, whole = p.addStored(r, rest, flags)
@@ -205,6 +207,9 @@ func (p *Packer) addHead(publisher Publisher, size int, name []byte) {
 func (p *Packer) Used() float64 {
 	return float64(p.stored) + max(float64(p.sectionLen()), float64(p.expanded*p.capacity)/MaxExpanded)
 }
+
+// Compressed reports whether the packet has a compressed section.
+func (p *Packer) Compressed() bool { return p.compressed }
 
 // Close lets nothing more into the packet.
 func (p *Packer) Close() { p.closed = true }

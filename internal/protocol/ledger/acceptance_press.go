@@ -43,8 +43,9 @@ type press struct {
 	released  uint64
 	highWater uint64 // as durable
 
-	packetRate, updateRate, byteRate meter
-	dense                            bool // a busy feed is shrinking well
+	packetRate, updateRate, compressedRate meter
+	mayCompress                            bool // the last packet
+	dense                                  bool // a busy feed is shrinking well
 
 	syncing, saving       bool
 	flushedAt, promptedAt time.Duration

@@ -49,6 +49,7 @@ type publisher struct {
 	post     int
 	size     func(counter uint64) int
 	wordy    bool // its updates shrink, as text does
+	text     bool // its updates shrink
 	total    uint64
 	window   uint64
 	next     uint64
@@ -72,6 +73,11 @@ func (p *publisher) body(counter uint64) []byte {
 	for i := 0; p.wordy && i < len(body); i++ {
 		if i%20 > 0 {
 			body[i] = 'a' + byte(i%20)
+		}
+	}
+	for i := 0; p.text && i < len(body); i++ {
+		if body[i] = '0' + body[i]%10; i%40 < 32 {
+			body[i] = "the water level at this gauge is"[i%40]
 		}
 	}
 	body[0] = p.id[0]

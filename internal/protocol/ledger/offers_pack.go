@@ -6,18 +6,19 @@ import (
 	"tidecast/internal/base/packet"
 )
 
-// mostCompressed is the bytes of updates a second beyond which they are stored as they are. Only a LAN carries so much,
-// and there the post's processor would be the limit.
-const mostCompressed = 5 << 20
+// A packet takes about a millisecond to compress. So that the post's processor is never the limit, it compresses at most
+// mostCompressed a second, and none while it makes more than any radios could carry.
+const mostCompressed, fasterThanRadio = 500, 2000
 
-// meter is a rate a second, over about the last second.
+// meter is a rate a second.
 type meter struct {
 	rate float64
 	at   time.Duration
 }
 
-func (m *meter) add(now time.Duration, amount int) (rate float64) {
-	m.rate, m.at = m.rate/(1+(now-m.at).Seconds())+float64(amount), now
+// add returns the rate over about the last span.
+func (m *meter) add(now, span time.Duration, amount int) (rate float64) {
+	m.rate, m.at = m.rate/(1+float64(now-m.at)/float64(span))+float64(amount)/span.Seconds(), now
 	return m.rate
 }
 
@@ -52,7 +53,7 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 	for packets = min(packets, l.log.Room()-len(p.unsigned)); made < packets && p.waiting > 0; made++ {
 		l.pack(now)
 	}
-	p.tight = pace-p.packetRate.add(now, made) < ampleSpare
+	p.tight = pace-p.packetRate.add(now, time.Second, made) < ampleSpare
 	l.flush(now)
 	return made
 }
@@ -60,6 +61,11 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 // pack makes one packet from the front of the waiting room.
 func (l *offers) pack(now time.Duration) {
 	p := l.post
+	compressed := 0
+	if p.packer.Compressed() {
+		compressed = 1
+	}
+	p.mayCompress = p.compressedRate.add(now, time.Second/10, compressed) < mostCompressed && p.packetRate.rate < fasterThanRadio && !l.noCompression
 	p.packer.Start(p.head.packets, p.head.updates)
 	p.unsigned = append(p.unsigned, nil)
 	p.head.packets, p.packedAt, p.startedAt = p.head.packets+1, now, now
@@ -85,14 +91,13 @@ func (l *offers) fill(now time.Duration) {
 			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
 		}
 		used := p.packer.Used()
-		taken, whole := p.packer.Add(t.Record, t.packed, !l.noCompression && p.byteRate.add(now, 0) < mostCompressed)
-		p.byteRate.add(now, taken)
+		taken, whole := p.packer.Add(t.Record, t.packed, p.mayCompress)
 		if whole || taken > 0 {
 			l.took(t, taken, p.packer.Used()-used)
 		}
 		if whole {
 			l.number(t)
-			p.dense = p.updateRate.add(now, 1) >= busyFeed && l.packetHolds() >= 2*l.capacity
+			p.dense = p.updateRate.add(now, time.Second, 1) >= busyFeed && l.packetHolds() >= 2*l.capacity
 			continue
 		}
 		if taken > 0 {

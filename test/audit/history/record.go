@@ -36,10 +36,10 @@ type Attempt struct {
 type Update struct {
 	// Sequence names the stream or batch whose order it must keep.
 	Sequence string
-	Size     int
+	Size     int // in packets' bytes, which are fewer for text
 	Offered  Time
 	Attempts []Attempt
-	// Synced is when each node's disk first held both ends of the body. It is nil for a body too short to tag.
+	// Synced is when each node's disk first held both ends of the body. It is nil for a body that has no tags.
 	Synced map[int]Time
 }
 

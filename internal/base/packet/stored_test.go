@@ -1,0 +1,44 @@
+package packet
+
+import (
+	"encoding/base64"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+// storedUpdates use every kind of record and token.
+func storedUpdates() [][]Record {
+	recovered := readings(3, 30)
+	for i := range recovered {
+		r := &recovered[i]
+		r.Recovered, r.Urgent, r.Origin, r.Time = true, i > 20, Origin{Term{2, 9}, uint64(50 + i)}, time.UnixMilli(1_800_000_000_000).UTC()
+	}
+	return [][]Record{readings(1, 900), series(2, 40, drawBody), recovered}
+}
+
+// testdata/version4.txt has a packet on each line. Logs hold such packets, so it must never be made again.
+func TestStoredPacketsOfVersion4StillRead(t *testing.T) {
+	text, err := os.ReadFile("testdata/version4.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var packets [][]byte
+	for line := range strings.FieldsSeq(string(text)) {
+		raw, err := base64.StdEncoding.DecodeString(line)
+		if err != nil {
+			t.Fatal(err)
+		}
+		packets = append(packets, raw)
+	}
+	got := make([][]Record, 3)
+	_, records := unpack(t, packets)
+	for _, r := range records {
+		got[r.Publisher[0]-1] = append(got[r.Publisher[0]-1], r)
+	}
+	if !reflect.DeepEqual(got, storedUpdates()) {
+		t.Error("they do not read as they were written")
+	}
+}
