@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -84,7 +83,8 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 	defer stop()
 	bodies, inputErr := apiwire.Feed(ctx, updates)
 
-	out := bufio.NewWriter(cmd.OutOrStdout())
+	out := newOutput(cmd.OutOrStdout())
+	var printErr error
 	var trouble string
 	var passed uint64    // updates that the post could not compare
 	var unconfirmed bool // no repeat has since shown that this is the same input
@@ -94,7 +94,7 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)
 				unconfirmed = unconfirmed && !a.Repeat
-				_, _ = out.Write(append(strconv.AppendUint(out.AvailableBuffer(), a.Cursor.Seq, 10), '\n')) // the last Flush reports it
+				out.add(append(strconv.AppendUint(make([]byte, 0, 24), a.Cursor.Seq, 10), '\n'))
 				return
 			}
 			if a.Verdict == tidecast.Unknown {
@@ -107,9 +107,13 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 		},
 		PassOver: func(uint64) {
 			passed, unconfirmed = passed+1, true
-			_, _ = out.WriteString("0\n")
+			out.add([]byte("0\n"))
 		},
-		Flush: func() { _ = out.Flush() },
+		Flush: func() {
+			if printErr = cmp.Or(printErr, out.flush()); printErr != nil {
+				out = newOutput(io.Discard) // later numbers would stand beside the wrong lines
+			}
+		},
 	})
 	if passed > 0 {
 		notice(cmd, "%d updates have the number 0: this key's earlier run took their places, in a part of the log that no node in reach has. They were not published again", passed)
@@ -120,7 +124,7 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 	if err != nil {
 		return err
 	}
-	if err = out.Flush(); err != nil && inputErr() == nil {
+	if err = printErr; err != nil && inputErr() == nil {
 		return fmt.Errorf("every update is published, but not every number was printed: %w", err)
 	}
 	return inputErr()

@@ -178,3 +178,13 @@ func TestSiteAddRefusesANumberThatANodeHasSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteAddDoesNotSkipItsCheckForWantOfAToken(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 3)
+	mesh.Nodes[0].Token = "0123456789abcdef"
+	mesh.StartNode(0)
+	if _, err := runSite(t, string(mesh.Office), "add", "Boat 31", "--node", mesh.Nodes[0].HTTP); err == nil || !strings.Contains(err.Error(), "token") {
+		t.Errorf("got %v", err)
+	}
+}

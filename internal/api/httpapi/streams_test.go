@@ -181,3 +181,17 @@ func TestReadersPastTheLimitAreRefusedAndPublishersAreNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventStreamFromTheLatestStartsWithAPlaceToResumeFrom(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	expect(t, post, "POST /v1/updates", "old", 200, "accepted")
+	response, events := ask(t, post, "GET /v1/updates?from=latest&count=0", "")
+	place := response.Header.Get("Tidecast-Resume")
+	if !strings.HasPrefix(place, "1@") || events != "id: "+place+"\n\n" {
+		t.Fatalf("the header has %q, and the events are %q", place, events)
+	}
+	expect(t, post, "POST /v1/updates?urgent=true", "in the break", 200, "accepted")
+	expect(t, post, "GET /v1/updates?from=latest&count=1", "", 200, `"text":"in the break","urgent":true,"time":"`, "Last-Event-ID", place)
+	expect(t, post, "POST /v1/waiting?waited_s=NaN", "", 400, "want a number of seconds")
+}
