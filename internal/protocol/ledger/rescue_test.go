@@ -100,11 +100,18 @@ func TestRescueGoesOnWhenTheLongestCopyReturns(t *testing.T) {
 	m.start(3, 5)
 	m.pace = 4
 	m.run(time.Minute)
-	if s := m.status(5); s.Delivered != 100 || m.nodes[3].hasBranch() {
+	if s := m.status(5); s.Stranded != 0 || s.Delivered != 100 || m.nodes[3].hasBranch() {
 		t.Fatalf("%s", m)
 	}
+	// A claim is hearsay, so it counts only while its holder is in reach. Then both must count it until it is rescued.
 	m.powerLoss(5)
 	m.startAll()
+	m.await("the holder to count its branch", time.Second, func() bool { return m.status(1).Stranded == 1 })
+	m.await("the post to count it", 40*time.Second, func() bool { return m.status(5).Stranded == 1 })
+	m.await("the rescue", time.Minute, func() bool { return m.status(5).Stranded == 0 })
+	if s := m.status(5); s.Delivered != 200 {
+		t.Fatalf("the post stopped counting the branch too soon: %s", m)
+	}
 	m.settle(p)
 }
 
