@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tidecast"
 	"tidecast/internal/testkit/denytest"
 )
 
@@ -46,12 +45,11 @@ func BenchmarkOffered300(b *testing.B) {
 			s.awaitProgress()
 			later()
 			time.Sleep(15 * time.Second)
-			now := func() tidecast.Status { return s.tablet.await("an answer", func(tidecast.Status) bool { return true }) }
-			before := now()
+			before := s.tablet.answer()
 			for b.Loop() {
 				time.Sleep(20 * time.Second)
 			}
-			after := now()
+			after := s.tablet.answer()
 			b.ReportMetric(float64(after.Delivered-before.Delivered)/(after.Uptime-before.Uptime), "updates/s")
 		})
 	}

@@ -195,12 +195,21 @@ func (h *host) status() (status tidecast.Status, err error) {
 	return status, err
 }
 
+const anAnswer = "an answer"
+
+// answer is the host's status, as soon as it gives one.
+func (h *host) answer() tidecast.Status {
+	return h.await(anAnswer, func(tidecast.Status) bool { return true })
+}
+
 func (h *host) await(what string, wanted func(tidecast.Status) bool) tidecast.Status {
 	h.Helper()
 	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		status, err := h.status()
 		if err == nil && wanted(status) {
-			h.Logf("%s: %s after %.1f s", h.name, what, time.Since(start).Seconds())
+			if what != anAnswer {
+				h.Logf("%s: %s after %.1f s", h.name, what, time.Since(start).Seconds())
+			}
 			return status
 		}
 		if time.Since(start) > patience {
@@ -257,7 +266,8 @@ func (s *site) stream(count int) {
 // feed offers 300 updates a second until the test ends.
 func (s *site) feed() { s.offer(300) }
 
-func (s *site) offer(perSecond int) {
+// publisher publishes the lines that are written to it, until the test ends.
+func (s *site) publisher() *os.File {
 	s.post.await("the post to accept", func(s tidecast.Status) bool { return s.Accepting })
 	lines, writer, err := os.Pipe()
 	if err != nil {
@@ -265,6 +275,11 @@ func (s *site) offer(perSecond int) {
 	}
 	publisher := s.post.launch(lines, nil, program, "publish", "--patience", "0")
 	s.Cleanup(func() { _, _, _, _ = publisher.Process.Kill(), publisher.Wait(), lines.Close(), writer.Close() })
+	return writer
+}
+
+func (s *site) offer(perSecond int) {
+	writer := s.publisher()
 	go func() {
 		for tick := range time.Tick(time.Second / 100) {
 			if _, err := writer.WriteString(strings.Repeat(update(tick.Nanosecond()), perSecond/100)); err != nil {
@@ -277,6 +292,6 @@ func (s *site) offer(perSecond int) {
 // awaitProgress waits until the tablet has read more of the feed.
 func (s *site) awaitProgress() {
 	s.Helper()
-	before := s.tablet.await("an answer", func(tidecast.Status) bool { return true })
+	before := s.tablet.answer()
 	s.tablet.await("100 more updates", func(now tidecast.Status) bool { return now.Delivered >= before.Delivered+100 })
 }

@@ -30,6 +30,8 @@ type Rules struct {
 	seed  uint64
 	world *world.World
 	hop   time.Duration
+
+	channel *Channel
 }
 
 // NewRules returns the rules for a scenario. The driver advances the world, and passes each change to
@@ -45,8 +47,15 @@ func NewRules(s *scenario.Scenario, w *world.World) *Rules {
 	for _, event := range s.Events {
 		fastest = max(fastest, event.PPS)
 	}
-	return &Rules{radio: s.Radio, seed: s.Seed, world: w, hop: s.Radio.Latency + charged(airTime(fastest), s.Radio.ByteShare, 0)}
+	r := &Rules{radio: s.Radio, seed: s.Seed, world: w, hop: s.Radio.Latency + charged(airTime(fastest), s.Radio.ByteShare, 0)}
+	if s.Radio.Shared() {
+		r.channel = &Channel{radio: &r.radio}
+	}
+	return r
 }
+
+// Channel is the channel that all links share, or nil if they are independent.
+func (r *Rules) Channel() *Channel { return r.channel }
 
 // Lookahead is the least time that a message takes to another end. Asking, answering and letting go
 // take just that long.

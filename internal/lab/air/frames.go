@@ -80,11 +80,13 @@ func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
 	s.queued++
 
 	bits := e.random.Uint64()
-	if s.loses(bits >> 32) {
-		return
+	lost, jitter := s.loses(bits>>32), time.Duration(float64(e.rules.radio.Jitter)*float64(uint32(bits))/(1<<32))
+	m := Message{At: s.busy + e.rules.radio.Latency, From: e.node, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame}
+	if channel := e.rules.channel; channel != nil {
+		channel.offer(offer{m, jitter, lost})
+	} else if m.At += jitter; !lost {
+		e.carry(m)
 	}
-	jitter := time.Duration(float64(e.rules.radio.Jitter) * float64(uint32(bits)) / (1 << 32))
-	e.carry(Message{At: s.busy + e.rules.radio.Latency + jitter, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame})
 }
 
 // Traffic is how many frames an end put on the air to one peer, lost ones included.

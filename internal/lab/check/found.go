@@ -31,7 +31,7 @@ func (m *moment) bestCut(inReach []flow.Edge, slots int) (best float64) {
 			best = max(best, search.run())
 		}
 	}
-	return best
+	return min(best, m.bound)
 }
 
 // spanningForest takes each pair in turn that joins two parts and has a slot at both ends.

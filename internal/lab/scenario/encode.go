@@ -16,6 +16,9 @@ func (s *Scenario) Encode() []byte {
 	fmt.Fprintf(&out, "radio: {max_links: %d, latency: %v, jitter: %v, loss: %v, byte_share: %v, connect_time: %v, rate_by_range: %s,\n",
 		r.MaxLinks, r.Latency, r.Jitter, r.Loss, r.ByteShare, r.ConnectTime,
 		flowList(r.RateByRange, func(p RangeRate) string { return numbers(p.Metres, p.PPS) }))
+	if r.Shared() {
+		fmt.Fprintf(&out, "  channel: {pps: %s, queue: %d},\n", decimal(r.Channel.PPS), r.Channel.Queue)
+	}
 	fmt.Fprintf(&out, "  loss_burst: %v, signal: %v, signal_noise: %v, scan_loss: %v, clock_drift: %v}\n",
 		r.LossBurst, !r.NoSignal, r.SignalNoise, r.ScanLoss, r.ClockDrift)
 	fmt.Fprintf(&out, "disk: {sync_time: %v, capacity_mb: %v}\nload:\n", s.Disk.SyncTime, s.Disk.CapacityMB)

@@ -106,7 +106,7 @@ func syntaxError(err error, text []byte) error {
 
 func (r *Radio) read(v value) {
 	v.allow("max_links", "latency", "jitter", "loss", "loss_burst", "signal", "signal_noise", "scan_loss", "clock_drift",
-		"byte_share", "connect_time", "rate_by_range")
+		"byte_share", "connect_time", "rate_by_range", "channel")
 	r.MaxLinks = v.key("max_links").whole(r.MaxLinks, 1, control.MaxPorts)
 	r.Latency = v.key("latency").duration(r.Latency)
 	r.Jitter = v.key("jitter").duration(r.Jitter)
@@ -118,6 +118,10 @@ func (r *Radio) read(v value) {
 	r.ClockDrift = v.key("clock_drift").number(r.ClockDrift, 0, MaxDrift)
 	r.ByteShare = v.key("byte_share").number(r.ByteShare, 0, 1)
 	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
+	if channel := v.key("channel"); channel.present() {
+		channel.allow("pps", "queue")
+		r.Channel = Channel{channel.required("pps").number(0, 1, MaxPPS), channel.key("queue").whole(100, 1, MaxQueue)}
+	}
 
 	table := v.key("rate_by_range")
 	if !table.present() {

@@ -14,6 +14,7 @@ const (
 	MaxPairs     = layout.MaxPairs // in reach
 	MaxValues    = 1_000_000       // in a file, with its aliases written out
 	MaxRanges    = 100             // points of rate_by_range
+	MaxQueue     = 100_000         // frames in a channel
 	MaxTime      = 365 * 24 * time.Hour
 	MaxPPS       = 1_000_000
 	MinPPS       = 0.001
@@ -54,7 +55,17 @@ type Radio struct {
 	ByteShare   float64 // of a full frame's air time, the share that a shorter frame pays by the byte
 	ConnectTime time.Duration
 	RateByRange []RangeRate // in order of distance
+	Channel     Channel
 }
+
+// Channel is one queue that the frames of all links pass. The zero value is none.
+type Channel struct {
+	PPS   float64 // full frames a second, for everybody together
+	Queue int     // frames that it holds, the one on the air included
+}
+
+// Shared reports whether all links share a Channel.
+func (r *Radio) Shared() bool { return r.Channel.PPS > 0 }
 
 // RangeRate is a pair's rate at one distance.
 type RangeRate struct{ Metres, PPS float64 }

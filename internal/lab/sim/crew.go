@@ -55,6 +55,9 @@ func newCrew(sim *Sim) *crew {
 	if count <= 0 {
 		count = min(runtime.GOMAXPROCS(0), len(sim.hosts)/nodesPerWorker)
 	}
+	if sim.scenario.Radio.Shared() {
+		count = 1
+	}
 	count = min(max(count, 1), len(sim.hosts))
 	c := &crew{sim: sim, shards: make([]shard, min(count*shardsPerWorker, len(sim.hosts)))}
 	for i := range count {
@@ -98,12 +101,18 @@ func (c *crew) survey() time.Duration {
 	for _, h := range c.sim.hosts {
 		next = min(next, h.next())
 	}
+	if channel := c.sim.rules.Channel(); channel != nil {
+		next = min(next, channel.Next())
+	}
 	return next
 }
 
 // runWindow runs every event before end, and returns the time of the earliest that is left.
 func (c *crew) runWindow(end time.Duration) time.Duration {
 	if len(c.workers) == 1 {
+		if channel := c.sim.rules.Channel(); channel != nil {
+			channel.Pass(end, func(m *air.Message) { c.sim.hosts[m.From].Carry(m) })
+		}
 		for _, h := range c.sim.hosts {
 			if h.next() < end {
 				h.run(end)

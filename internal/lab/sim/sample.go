@@ -15,6 +15,7 @@ type totals struct {
 	delivered            uint64 // the sum of the readers' numbers
 	accepted, refused    uint64
 	links                int // directions that carried frames in that second
+	channel              air.ChannelTraffic
 }
 
 // sample records the readers' prefixes, and at each whole second what the air carried.
@@ -29,6 +30,7 @@ func (s *Sim) sample() {
 	}
 	s.noteScarcity()
 	now := totals{frames: s.totals.frames, accepted: s.Accepted(), refused: s.publisher.refused}
+	now.channel = s.ChannelTraffic()
 	var counts []air.Traffic
 	for _, h := range s.hosts {
 		counts = h.end.TakeTraffic(counts[:0])
@@ -50,6 +52,14 @@ func (s *Sim) sample() {
 		s.drain.lastProgress = s.now
 	}
 	s.totals = now
+}
+
+// ChannelTraffic is what has come to the shared channel, if there is one.
+func (s *Sim) ChannelTraffic() (traffic air.ChannelTraffic) {
+	if channel := s.rules.Channel(); channel != nil {
+		traffic = channel.Traffic()
+	}
+	return traffic
 }
 
 // trace prints the post's view of the last second beside what really happened in it.
@@ -74,6 +84,9 @@ func (s *Sim) trace(before, now totals) {
 		s.now.Seconds(), post, now.accepted-before.accepted, now.accepted, lowest, last, int64(s.publisher.lastAccepted.Seq-lowest),
 		float64(delivered)/float64(len(s.hosts)), now.links/2, frames, float64(frames)/float64(max(delivered, 1)),
 		data, 100*float64(now.wasted-before.wasted)/float64(max(data, 1)))
+	if offered := now.channel.Offered - before.channel.Offered; offered > 0 {
+		line += fmt.Sprintf(" | channel dropped %4.1f%%", 100*float64(now.channel.Dropped-before.channel.Dropped)/float64(offered))
+	}
 	if now.refused > before.refused {
 		line += fmt.Sprintf(" | refused %d", now.refused-before.refused)
 	}
