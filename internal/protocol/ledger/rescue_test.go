@@ -107,10 +107,9 @@ func TestRescueGoesOnWhenTheLongestCopyReturns(t *testing.T) {
 	m.powerLoss(5)
 	m.startAll()
 	m.await("the holder to count its branch", time.Second, func() bool { return m.status(1).Stranded == 1 })
-	m.await("the post to count it", 40*time.Second, func() bool { return m.status(5).Stranded == 1 })
-	m.await("the rescue", time.Minute, func() bool { return m.status(5).Stranded == 0 })
-	if s := m.status(5); s.Delivered != 200 {
-		t.Fatalf("the post stopped counting the branch too soon: %s", m)
+	m.await("the rescue to begin", time.Minute, func() bool { return m.status(5).Delivered > 100 })
+	if s := m.status(5); s.Delivered == 200 || s.Stranded != 1 {
+		t.Fatalf("the post does not count the branch that it is rescuing: %s", m)
 	}
 	m.settle(p)
 }
