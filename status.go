@@ -55,6 +55,8 @@ type Status struct {
 	// Stale while the packets of HistoryMissing fill in behind them.
 	LiveStale      *float64 `json:"live_stale_s"`
 	HistoryMissing uint64   `json:"history_missing"`
+	// WaitingFor is the older updates that a reader here is waiting for, or nil.
+	WaitingFor *Wait `json:"waiting_for,omitzero"`
 	// Packets is how many this node holds in order, of the PacketsMade by the post as last heard.
 	Packets     uint64 `json:"packets"`
 	PacketsMade uint64 `json:"packets_made"`
@@ -86,6 +88,14 @@ type Status struct {
 
 	Links    []LinkStatus `json:"links"`
 	Counters Counters     `json:"counters"`
+}
+
+// Wait is the updates from First to Last, which the node is fetching for a reader.
+type Wait struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	// OutOfReach says that no node in reach holds the first of them. The reader waits until one does.
+	OutOfReach bool `json:"out_of_reach"`
 }
 
 // LinkStatus is one authenticated link.
@@ -137,6 +147,9 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		whole, live := n.core.Stale(now)
 		status.Stale, status.NeverCurrent, status.HistoryMissing = whole.Age.Seconds(), !whole.Known, log.Lacking
+		if log.Wait.First > 0 {
+			status.WaitingFor = new(Wait(log.Wait))
+		}
 		if live.Known {
 			status.LiveStale = new(live.Age.Seconds())
 		}

@@ -71,6 +71,10 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(s.NeverCurrent, "Up to date\tnot since it started")
 	row(s.PacketsMade > s.Packets, "Behind\t%d packets", s.PacketsMade-s.Packets)
 	row(s.HistoryMissing > 0, "History\t%d earlier packets still to come", s.HistoryMissing)
+	if w := s.WaitingFor; w != nil {
+		row(!w.OutOfReach, "Reader\twaits for updates %d to %d, which are on their way", w.First, w.Last)
+		row(w.OutOfReach, "Reader\twaits for updates %d to %d, which no node in reach holds", w.First, w.Last)
+	}
 	row(!s.HoldingBack, "Pace\t%.0f packets/s", s.Pace)
 	row(s.HoldingBack, "Pace\t%.0f packets/s, and the post is holding back", s.Pace)
 	row(s.PostWait >= 1, "Wait at the post\t%v for the oldest update that is not yet sent", inSeconds(s.PostWait).Round(time.Second))

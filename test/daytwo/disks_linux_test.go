@@ -10,9 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidecast"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/store"
 )
 
 var quota = []string{"--quota=40MB"}
+
+// stored is the node's log as its disk has it. A reader would be given what it has shed as well.
+func (n *node) stored() *store.Reader {
+	log, err := store.OpenReader(vfs.ReadFolder(filepath.Join(n.dir, "log")))
+	n.must(err)
+	return log
+}
 
 // Each tablet has room for four old segments and the newest two, so six old ones fit three times.
 func TestSmallDisksKeepRoomAndThreeCopiesByDefault(t *testing.T) {
@@ -32,15 +41,20 @@ func TestSmallDisksKeepRoomAndThreeCopiesByDefault(t *testing.T) {
 	for _, n := range tablets {
 		n.await("its share", func(status tidecast.Status) bool { return status.HistoryMissing == 0 && status.LogBytes < size*9/10 })
 	}
-	copies := make([]int, s.published+1)
+	copies := make([]int, s.published)
 	for _, n := range s.nodes {
-		for seq := range n.read(1) {
-			copies[seq]++
+		n.expectAll(1)
+		n.await("the disk to have it all", func(tidecast.Status) bool { return n.stored().Read(uint64(s.published-1), nil) != nil })
+		log := n.stored()
+		for number := range copies {
+			if log.Read(uint64(number), nil) != nil {
+				copies[number]++
+			}
 		}
 	}
-	for seq, count := range copies[1:] {
+	for number, count := range copies {
 		if count < 3 {
-			t.Fatalf("update %d is on %d disks", seq+1, count)
+			t.Fatalf("packet %d is on %d disks", number, count)
 		}
 	}
 	post.await("no warning", func(tidecast.Status) bool { return scarce() == 0 })

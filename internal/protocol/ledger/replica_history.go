@@ -180,6 +180,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		l.intake.forged++
 	}
 	l.noteGrowth(now, logged)
+	l.deliverUpTo(min(start+logged, l.frontier())) // the live run may have got nothing since a jump
 	l.progressed(now)
 	return verdict
 }

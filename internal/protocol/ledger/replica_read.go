@@ -58,8 +58,13 @@ type bookmark struct{ seq, packet uint64 }
 // deliver lets readers have what is both held and marked.
 func (l *replica) deliver(now time.Duration) {
 	l.followHistory(now)
+	l.deliverUpTo(l.frontier())
+}
+
+// deliverUpTo moves readers' end on to a packet within the frontier, if the one before it is held.
+func (l *replica) deliverUpTo(end uint64) {
 	r := &l.reading
-	if packets := min(l.frontier(), l.mark.packets); packets > r.packets {
+	if packets := min(end, l.mark.packets); packets > r.packets {
 		if p, ok := l.parsed(packets - 1); ok {
 			r.packets, r.updates = packets, p.Through()
 		}
@@ -132,7 +137,9 @@ func (l *replica) noteEnd(seq uint64) {
 
 // Behind reports that readers are held back from much that is accepted. They should then ask again several times a
 // second, as they must in a gap, since that is how the node knows what to fetch first.
-func (l *replica) Behind() bool { return l.reading.packets+backlog.ShortGap < l.mark.packets }
+func (l *replica) Behind() bool {
+	return l.reading.packets < l.history.backlog.Passed() || l.reading.packets+backlog.ShortGap < l.mark.packets
+}
 
 // readFrom appends the updates from place up to last, and moves place past them. It returns any gap that stops it.
 func (l *replica) readFrom(place *bookmark, last uint64, into []Update) ([]Update, *backlog.Gap) {

@@ -79,6 +79,7 @@ func (l *replica) shed(now time.Duration) {
 	surplus, waiting, stuck := h.plan.Shed(now, surplus, len(held)-int(room))
 	for _, segment := range surplus {
 		start := uint64(segment) * size
+		h.backlog.Shedding(start, start+size)
 		l.log.Trim(now, start, start < frontier)
 	}
 	if waiting {

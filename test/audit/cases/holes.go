@@ -229,13 +229,15 @@ func lateSmallTablet(s *site) {
 	v := r.awaitUpdate(fmt.Sprint("old-", longLog))
 	expect(len(v.updates) == longLog, "a late tablet shed what its reader was waiting for: %v", v)
 	s.awaitShedding(3)
-	v = s.allBut(2*segment+1, 3)
-	expect(len(v.gaps) > 0 && v.gaps[0].Kind == "trimmed", "a reader of shed history has %v", v)
+	s.whole(3)
+	s.awaitShedding(3)
 	// With room again it fetches that back.
 	s.stop(3)
 	s.nodes[3].flags = nil
 	s.start(3)
-	s.awaitMended(3)
+	s.await(patience, func() string { return unless(s.logSize(3) >= longLog*slot, "node 3 has not fetched its history back") })
+	s.split([]int{post, 1, 2})
+	s.whole(3)
 }
 
 // awaitMended gives a node its time to find a holder, and then needs all of the stream from it.

@@ -29,7 +29,7 @@ type Case struct {
 }
 
 // All has every case.
-var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases, copyCases)
+var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases, historyCases, copyCases)
 
 // Setting is what a case needs from its caller.
 type Setting struct {
@@ -233,7 +233,8 @@ func (s *site) launch(i int) error {
 	n := s.nodes[i]
 	s.note("start %d %v", i, n.flags)
 	cmd := s.command(s.ctx, append([]string{
-		"node", n.folder, "--no-discovery", "--listen", n.udp.String(), "--http", n.http.String(), "--peer", strings.Join(n.peers, ","),
+		"node", n.folder, "--no-discovery", "--no-compression", // scripts count packets, and look for their updates on disk
+		"--listen", n.udp.String(), "--http", n.http.String(), "--peer", strings.Join(n.peers, ","),
 	}, n.flags...)...)
 	cmd.Stderr = s.Diary
 	out := must(cmd.StdoutPipe())

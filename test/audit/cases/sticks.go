@@ -2,6 +2,7 @@ package cases
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -46,6 +47,17 @@ func (s *site) seedAlone(i int, sticks ...string) (results []result) {
 	}
 	s.start(i)
 	return results
+}
+
+// allButOneBlock needs a node that is alone to have all but the second block. Its reader from the start must wait
+// there, since the post may have it.
+func (s *site) allButOneBlock(i int) {
+	before, after := s.follow(i, "1"), s.follow(i, fmt.Sprint(2*block+2))
+	defer before.stop()
+	defer after.stop()
+	s.judge(i, after.awaitUpdate("old-1000"))
+	s.sleep(10 * time.Second)
+	expect(before.reached() >= block-1 && before.reached() < 2*block, "a reader at a damaged block has %v", before.now())
 }
 
 // written publishes 1,000 updates, and waits until an export would have them all.
@@ -94,7 +106,7 @@ func exportsOnlyAdd(s *site) {
 	r = s.export(post, "new")
 	expect(r.err != nil || strings.Contains(r.out+r.notices, "lacks"), "an export that lacks a block does not say so: %v", r)
 	s.seedAlone(2, "new")
-	s.allBut(perHole, 2)
+	s.allButOneBlock(2)
 }
 
 func twoBadSticks(s *site) {
@@ -106,7 +118,7 @@ func twoBadSticks(s *site) {
 	s.rot(s.segmentsOn("b"), 700)
 	r := s.seedAlone(2, "a")[0]
 	expect(r.err != nil, "the import of a damaged stick reports success: %v", r)
-	s.allBut(perHole, 2)
+	s.allButOneBlock(2)
 	s.seedAlone(2, "a", "b")
 	s.whole(2)
 	// Another export mends a stick.

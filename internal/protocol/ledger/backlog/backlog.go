@@ -116,7 +116,7 @@ func (b *Backlog) Check() error {
 	switch {
 	case b.passed%packet.BlockSize != 0:
 		return errors.New("the live run moves by whole blocks")
-	case len(b.waits) > maxWaits || len(b.cache.blocks) > cacheBlocks:
+	case len(b.waits) > maxWaits || len(b.cache) > cacheBlocks:
 		return errors.New("readers take bounded memory")
 	case b.pressed && !b.returned:
 		return errors.New("a reader of the live stream waits only for a run that has gone back")

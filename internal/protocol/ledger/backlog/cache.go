@@ -6,43 +6,67 @@ import (
 	"sort"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
 )
 
-// cacheBlocks is 19 MB of full packets. It is four times what is read ahead, so that a reader which
-// goes backwards in steps finds its last step still there, and nothing is fetched twice.
+// cacheBlocks is 19 MB of full packets.
 const cacheBlocks = 4 * readAhead
 
-// cache holds verified packets for readers, where the log has shed them or cannot store them.
-type cache struct {
-	blocks []*cached // in order
-	uses   uint64
-}
+// cache holds verified packets for readers, where the log has shed them or cannot store them. Its blocks are in order.
+type cache []*cached
 
 // cached is the first packets of a block.
 type cached struct {
 	start   uint64
 	packets [][]byte
-	usedAt  uint64
 }
 
 func (c *cached) end() uint64 { return c.start + uint64(len(c.packets)) }
 
 // search is the index of the first block that has a packet at or after n.
-func (c *cache) search(n uint64) int {
-	return sort.Search(len(c.blocks), func(i int) bool { return c.blocks[i].end() > n })
+func (c cache) search(n uint64) int {
+	return sort.Search(len(c), func(i int) bool { return c[i].end() > n })
 }
 
-func (c *cache) put(start uint64, packets [][]byte) {
+// remember puts a block in the cache, in place of the one that is furthest from any reader.
+func (b *Backlog) remember(start uint64, packets [][]byte) {
 	if len(packets) == 0 {
 		return
 	}
-	c.blocks = slices.DeleteFunc(c.blocks, func(b *cached) bool { return b.start == start })
-	if len(c.blocks) == cacheBlocks {
-		stalest := slices.MinFunc(c.blocks, func(a, b *cached) int { return cmp.Compare(a.usedAt, b.usedAt) })
-		c.blocks = slices.DeleteFunc(c.blocks, func(b *cached) bool { return b == stalest })
+	b.cache = slices.DeleteFunc(b.cache, func(c *cached) bool { return c.start == start })
+	b.cache = slices.Insert(b.cache, b.cache.search(start), &cached{start, packets})
+	if len(b.cache) > cacheBlocks {
+		furthest := slices.MaxFunc(b.cache, func(x, y *cached) int { return cmp.Compare(b.distance(x.start), b.distance(y.start)) })
+		b.cache = slices.DeleteFunc(b.cache, func(c *cached) bool { return c == furthest })
 	}
-	c.uses++
-	c.blocks = slices.Insert(c.blocks, c.search(start), &cached{start, packets, c.uses})
+}
+
+// distance is how far packet n is from the nearest reader. What lies behind one counts as further off, since it
+// is needed only for the start of a long update.
+func (b *Backlog) distance(n uint64) uint64 {
+	least := uint64(fetch.None)
+	for _, w := range b.waits {
+		least = min(least, n-min(n, w.packet)+4*(w.packet-min(n, w.packet)))
+	}
+	return least
+}
+
+// Shedding says that the log is about to delete those packets. Any that a waiting reader is close to go to the cache.
+func (b *Backlog) Shedding(from, to uint64) {
+	for start := from; start < to; start += packet.BlockSize {
+		if b.distance(start) > 3*readAhead*packet.BlockSize {
+			continue
+		}
+		var packets [][]byte
+		for n := start; n < start+packet.BlockSize; n++ {
+			raw := b.log.Read(n, nil)
+			if raw == nil {
+				break
+			}
+			packets = append(packets, raw)
+		}
+		b.remember(start, packets)
+	}
 }
 
 // Packet appends packet n from the log or the cache to into, or returns nil.
@@ -50,21 +74,17 @@ func (b *Backlog) Packet(n uint64, into []byte) []byte {
 	if raw := b.log.Read(n, into); raw != nil {
 		return raw
 	}
-	c := &b.cache
-	at := c.search(n)
-	if at == len(c.blocks) || c.blocks[at].start > n {
-		return nil
+	if at := b.cache.search(n); at < len(b.cache) && b.cache[at].start <= n {
+		return append(into, b.cache[at].packets[n%packet.BlockSize]...)
 	}
-	c.uses++
-	c.blocks[at].usedAt = c.uses
-	return append(into, c.blocks[at].packets[n%packet.BlockSize]...)
+	return nil
 }
 
 // Run is the first stretch at or after from that Packet can return. It is empty if there is none, and the next may touch it.
 func (b *Backlog) Run(from uint64) (first, end uint64) {
 	first, end = b.log.Run(from)
-	if at := b.cache.search(from); at < len(b.cache.blocks) {
-		if c := b.cache.blocks[at]; first == end || max(c.start, from) < first {
+	if at := b.cache.search(from); at < len(b.cache) {
+		if c := b.cache[at]; first == end || max(c.start, from) < first {
 			return max(c.start, from), c.end()
 		}
 	}

@@ -107,7 +107,8 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 // appendStripes appends the blocks beyond the frontier that are for the links which the scheduler leaves idle. Each
 // block goes one way or the other by its number, in proportion to the links' rates, so that none comes twice.
 func (b *Backlog) appendStripes(gaps []stretch.Stretch) []stretch.Stretch {
-	const stripes, reach = 16, 4 * readAhead * packet.BlockSize
+	// The first few seconds are all the scheduler's, which would get there before the fetcher.
+	const stripes, lead, reach = 16, 4 * time.Second, 4 * readAhead * packet.BlockSize
 	from := b.Frontier()
 	idle, all := b.linkRates(from)
 	if idle == 0 {
@@ -117,7 +118,7 @@ func (b *Backlog) appendStripes(gaps []stretch.Stretch) []stretch.Stretch {
 	if share == stripes {
 		return b.appendGaps(gaps, from, to, b.log.Run)
 	}
-	for n := packet.BlockStart(from) + 2*packet.BlockSize; n < to; n += packet.BlockSize {
+	for n := packet.BlockStart(from + uint64(all*lead.Seconds())); n < to; n += packet.BlockSize {
 		if n/packet.BlockSize*share%stripes < share {
 			gaps = b.appendGaps(gaps, n, n+packet.BlockSize, b.log.Run)
 		}
@@ -139,7 +140,7 @@ func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (v
 	}
 	good := b.node.Verified(b.term, start, block)
 	if b.failing || !b.Keeps(start) {
-		b.cache.put(start, good)
+		b.remember(start, good)
 	} else {
 		for i, raw := range good {
 			b.log.Put(now, start+uint64(i), raw)

@@ -120,7 +120,7 @@ func (b *Backlog) followReaders(now time.Duration) {
 	b.moved, b.expireAt, b.hindmost, b.stalled = false, control.Never, nil, nil
 	b.waits = slices.DeleteFunc(b.waits, func(w *wait) bool { return !w.seen && now >= w.seenAt+readerLife })
 	if len(b.waits) == 0 {
-		b.cache = cache{}
+		b.cache = nil
 		return
 	}
 	for _, w := range b.waits {
@@ -144,10 +144,14 @@ func (b *Backlog) followReaders(now time.Duration) {
 			b.hindmost = w
 		}
 	}
+	b.countLacking()
+	b.fetcher.Review()
+}
+
+func (b *Backlog) countLacking() {
 	if w := b.hindmost; w != nil {
 		w.lacking = stretch.Set(b.appendGaps(nil, w.packet, b.Frontier(), b.Run)).Count()
 	}
-	b.fetcher.Review()
 }
 
 // Awaited counts the packets behind the frontier that a waiting reader lacks, and says where it stands. It

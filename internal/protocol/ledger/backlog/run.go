@@ -70,8 +70,7 @@ func (b *Backlog) Pass(n uint64) {
 	frontier := b.Frontier()
 	if b.passed = max(b.passed, packet.BlockStart(n)); b.passed > frontier {
 		b.returned, b.pressed = false, false
-		b.node.Moved()
-		b.fetcher.Review()
+		b.runMoved()
 	}
 }
 
@@ -145,18 +144,21 @@ func (b *Backlog) favour(now time.Duration, w *wait, last look) {
 	made := marked - min(last.mark, marked)
 	both := twice * float64(made) / (now - last.at).Seconds()
 	_, links := b.linkRates(0)
+	long := float64(w.lacking+marked-min(b.last.frontier, marked)) > links*longBacklog.Seconds()
+	shed := w.packet < b.log.Trimmed()
+	offered := !b.fewOffer(w.packet) && (b.returned || b.offered(w.packet, last.frontier))
 	// History from further off shares its way with the live stream, which the nodes on that way still need.
-	helps := !b.fewOffer(w.packet) && (b.returned || b.offered(w.packet, last.frontier)) ||
-		links < both && b.fetcher.Width(b.term, w.packet) >= both
+	fetched := links < both && b.fetcher.Width(b.term, w.packet) >= both
+	// The post soon clears a short backlog, and each move costs the scheduler its unfinished blocks.
+	helps := offered && (long || !shed) || fetched && long
 	// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one.
-	lacking := w.lacking + marked - min(b.last.frontier, marked)
-	overdue := now >= w.since+liveGrace && w.packet >= b.log.Trimmed() && float64(lacking) > links*longBacklog.Seconds()
+	overdue := long && !shed && now >= w.since+liveGrace
 	starved := w.packet < b.passed && last.reader != fetch.None && w.packet <= last.reader+made
 	going := starved && helps && (!b.live || overdue)
 	if going {
 		b.goBack(w.packet)
 	}
-	b.returned = b.returned && helps && packet.BlockStart(w.packet) <= b.Frontier()
+	b.returned = b.returned && (offered || fetched) && packet.BlockStart(w.packet) <= b.Frontier()
 	// Where the links have room for both readers, they take turns until the live one has caught up.
 	if b.pressed = b.returned && overdue && (going || links < both); b.returned || w.packet < b.passed {
 		b.tellFloor(true, control.Soon, b.neighbours...)
@@ -167,6 +169,11 @@ func (b *Backlog) goBack(to uint64) {
 	if b.passed, b.returned = packet.BlockStart(to), true; to < b.log.Trimmed() {
 		b.log.Untrim(to)
 	}
+	b.runMoved()
+}
+
+func (b *Backlog) runMoved() {
+	b.countLacking() // or the governor would count a gap twice, or not at all
 	b.node.Moved()
 	b.fetcher.Review()
 }
@@ -205,7 +212,8 @@ func (b *Backlog) fewOffer(n uint64) bool {
 }
 
 // wayPast is where the scheduler could go on if nobody offers it packet n, or 0. Past a long gap it
-// goes to the live stream, which leaves the links free for the fetcher.
+// goes to the live stream, which leaves the links free for the fetcher. So it does if that is near, since a
+// neighbour may be about to shed more.
 func (b *Backlog) wayPast(n uint64) uint64 {
 	way := uint64(fetch.None)
 	if held, ok := b.log.NextHeld(n); ok && (held < b.found || b.returned) {
@@ -219,7 +227,7 @@ func (b *Backlog) wayPast(n uint64) uint64 {
 	if way == fetch.None {
 		return 0
 	}
-	if way-n > ShortGap {
+	if way-n > ShortGap || way+ShortGap > b.node.Marked() && b.log.Count(way) == 0 {
 		way = max(way, b.liveStart())
 	}
 	accepted := b.node.Marked() // not the term's start: a receipt from beyond a gap vouches for the gap too
@@ -229,14 +237,14 @@ func (b *Backlog) wayPast(n uint64) uint64 {
 	return way
 }
 
-// liveStart is where to join the live stream: at the mark, or just before it if a neighbour has joined
-// there, since that one may be waiting for this node.
+// liveStart is where to join the live stream: at the mark, or just before it if a neighbour has got
+// no further than that, since that one may be waiting for this node.
 func (b *Backlog) liveStart() uint64 {
 	marked := b.node.Marked()
 	start := marked
 	for _, n := range b.neighbours {
-		if floor := b.floorOf(n).Packet; floor > 0 && floor+ShortGap > marked {
-			start = min(start, floor)
+		if floor := b.floorOf(n); floor.Packet > 0 && floor.Frontier+ShortGap > marked {
+			start = min(start, floor.Frontier)
 		}
 	}
 	return packet.BlockStart(start)

@@ -172,7 +172,7 @@ func (f *Fetcher) openLanes(now time.Duration, s *search) {
 func (f *Fetcher) Width(term packet.Term, n uint64) (widest float64) {
 	for _, l := range f.lanes {
 		if l.leadsTo(place{term, n}) {
-			widest = max(widest, float64(l.width))
+			widest = max(widest, float64(l.search.leads[l.via].width))
 		}
 	}
 	return widest

@@ -46,7 +46,7 @@ type lead struct {
 	start, end uint64
 	first      uint64 // the first of them that is not before the packet searched for
 	cost       uint32 // see linkCost
-	width      uint16 // the frames a second of its narrowest link beyond the neighbour
+	width      uint16 // the frames a second that the neighbour can get of them
 }
 
 var noLead = lead{first: None}
@@ -194,6 +194,7 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 	}
 	// What an origin hears after the end may lead back through itself.
 	told := lead{t.Start, t.End, max(t.Start, at.n), t.Cost, t.Width}
+	s.leads[port].width = max(s.leads[port].width, told.width)
 	if told.first < told.end && told.before(s.leads[port]) && (!s.origin || !s.over) {
 		if s.leads[port] = told; told.before(s.best) {
 			s.best, s.via, news = told, port, news || !s.origin
@@ -243,12 +244,24 @@ func (f *Fetcher) spread(now time.Duration, s *search) {
 
 func (f *Fetcher) tellTrail(port control.Port, s *search, stage uint8, l lead) {
 	if s.via != nobody && stage != holding {
-		l.width = uint16(min(float64(l.width), f.LinkRate(s.via)))
+		l.width = uint16(min(f.widthOf(s), math.MaxUint16))
 	}
 	f.tell(port, s.at, message.Encode(message.Trail{
 		Term: s.at.term, From: s.at.n, Round: s.round, Stage: stage, Below: s.below, Post: s.post,
 		Start: l.start, End: l.end, Width: l.width, Cost: uint32(min(float64(l.cost)+f.linkCost(port), math.MaxUint32)),
 	}, nil), control.Soon)
+}
+
+// widthOf is what a search's best path can bring the node, or its links to holders together if that is more.
+// Other paths may share a link further on, so they are not added.
+func (f *Fetcher) widthOf(s *search) float64 {
+	direct := 0.0
+	for _, port := range f.ports {
+		if s.holders>>port&1 != 0 {
+			direct += f.LinkRate(port)
+		}
+	}
+	return max(direct, min(float64(s.best.width), f.LinkRate(s.via)))
 }
 
 // linkCost grows with the time that one more block would take to leave by a link. Being its square, it

@@ -29,7 +29,7 @@ type Trail struct {
 	Stage       uint8
 	Start, End  uint64
 	Cost        uint32
-	// Width is the frames a second of the narrowest link between the sender and that stretch.
+	// Width is the frames a second that the sender can get of that stretch.
 	Width uint16
 	// Below is the end of the nearest stretch before From, and Post says that Term's post has taken part.
 	Below uint64

@@ -1,0 +1,272 @@
+package backlog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	block, segment = packet.BlockSize, 1024
+	// poll is how often a reader that waits asks again.
+	poll = 100 * time.Millisecond
+)
+
+var term = packet.Term{Count: 1, Nonce: 1}
+
+// rig is a backlog with a real log, one neighbour on a link of 300 packets/s, and no scheduler or fetcher.
+type rig struct {
+	*Backlog
+	t      *testing.T
+	now    time.Duration
+	marked uint64
+	share  []uint32
+	width  float64
+	// The packets from absentFrom up to absentTo have that absence.
+	absence              fetch.Absence
+	absentFrom, absentTo uint64
+	serial               uint32
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t}
+	log, err := store.Open(0, store.Config{FS: vfs.NewSim(1), Disk: promptDisk{}, MaxPacket: 16, SegmentPackets: segment})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Backlog = New(log, r, r, r)
+	r.Enter(term)
+	r.Joined(0)
+	return r
+}
+
+type promptDisk struct{}
+
+func (promptDisk) Run(work func() error, done func(time.Duration, error)) { done(0, work()) }
+
+func (r *rig) Marked() uint64                                            { return r.marked }
+func (r *rig) Share() []uint32                                           { return r.share }
+func (*rig) Verified(_ packet.Term, _ uint64, packets [][]byte) [][]byte { return packets }
+func (*rig) Posting() bool                                               { return false }
+func (*rig) Moved()                                                      {}
+func (*rig) Review()                                                     {}
+func (r *rig) Width(packet.Term, uint64) float64                         { return r.width }
+func (*rig) LinkRate(control.Port) float64                               { return 300 }
+func (*rig) Tell(control.Port, uint64, []byte, control.Urgency)          {}
+
+func (r *rig) Absent(_ packet.Term, n uint64) (fetch.Absence, uint64, uint64) {
+	if r.absentFrom <= n && n < r.absentTo {
+		return r.absence, r.absentFrom, r.absentTo
+	}
+	return 0, n, n
+}
+
+func (*rig) Waiting(control.Port) int { return 0 }
+
+func (r *rig) update() {
+	r.log.Wake(r.now)
+	if r.Update(r.now); r.Check() != nil {
+		r.t.Fatalf("the backlog breaks the invariant that %v", r.Check())
+	}
+}
+
+func (r *rig) put(from, to uint64) {
+	for ; from < to; from++ {
+		r.log.Put(r.now, from, []byte{1})
+		r.log.Wake(r.now)
+	}
+	r.marked = max(r.marked, to)
+	r.update()
+}
+
+// neighbourHas has the neighbour offer all from that packet on.
+func (r *rig) neighbourHas(from uint64) {
+	r.serial++
+	r.Heard(0, message.Floor{Epoch: term.Nonce, Serial: r.serial, Packet: from, Frontier: fetch.None})
+}
+
+// run lets time pass under a stream of that pace. The live run keeps up unless it has gone back, and the readers ask at each poll.
+func (r *rig) run(span time.Duration, pace uint64, readers ...func()) {
+	for end := r.now + span; r.now < end; r.now += poll {
+		from := r.marked
+		if r.marked += pace / uint64(time.Second/poll); r.Frontier() == from {
+			r.put(from, r.marked)
+		}
+		for _, read := range readers {
+			read()
+		}
+		r.update()
+	}
+}
+
+// readerAt waits at a packet of a gap that ends at another. Each packet is one update.
+func (r *rig) readerAt(n, to uint64) func() {
+	return func() { r.Await(n, Gap{From: n, To: to, Before: n, Resume: to}) }
+}
+
+func (r *rig) liveReader() { r.Live(r.log.End()) }
+
+// jumped holds the first 1,024 packets, and has gone to the live stream at that one.
+func jumped(t *testing.T, to uint64) *rig {
+	r := newRig(t)
+	r.put(0, segment)
+	r.marked = to
+	r.Live(to)
+	r.put(to, to+block)
+	return r
+}
+
+func (r *rig) expectWants(want ...string) {
+	r.t.Helper()
+	var got []string
+	for w := range r.Wants {
+		if w.Backward {
+			w.From, w.To = w.To, w.From
+		}
+		got = append(got, fmt.Sprint(w.From, "-", w.To))
+	}
+	if !slices.Equal(got, want) {
+		r.t.Fatalf("it wants %v, not %v", got, want)
+	}
+}
+
+func (r *rig) expectAwaited(want uint64) {
+	r.t.Helper()
+	if got, _ := r.Awaited(); got != want {
+		r.t.Fatalf("at %v the governor is told of %d packets, not %d", r.now, got, want)
+	}
+}
+
+func TestAGapFillsFromItsNewestEndUnlessAReaderWaitsInIt(t *testing.T) {
+	r := jumped(t, 64000)
+	r.expectWants("64000-1024")
+	r.run(2*time.Second, 0, r.readerAt(32000, 64000))
+	r.expectWants("32000-36160", "32000-64000", "64000-1024")
+	r.expectAwaited(32000)
+
+	r.run(2*time.Second, 0)
+	r.expectAwaited(0)
+	r.run(readerLife, 0)
+	if r.expectWants("64000-1024"); r.Deadline() != control.Never {
+		t.Error("it is not at rest")
+	}
+}
+
+func TestThePostIsNotSlowedForWhatCannotCome(t *testing.T) {
+	r := jumped(t, 64000)
+	r.absence, r.absentFrom, r.absentTo = fetch.OutOfReach, segment, 64000
+	r.run(2*time.Second, 0, r.readerAt(segment, 64000))
+	r.expectAwaited(0)
+	gap := Gap{From: segment, To: 64000, Before: segment, Resume: 64000}
+	if wait := r.Backlog.Waiting(); r.Await(segment, gap) || wait != (Wait{segment + 1, 64000, true}) || r.Refilling(0) {
+		t.Errorf("a reader of what is out of reach waits for %+v", wait)
+	}
+	if r.absence = fetch.Lost; !r.Await(segment, gap) {
+		t.Error("a reader is not told of a loss")
+	}
+}
+
+func TestShedHistoryReachesAReaderAndNotTheLog(t *testing.T) {
+	r := newRig(t)
+	r.put(0, 4*segment)
+	for n := range uint64(3) {
+		r.log.Trim(0, n*segment, true)
+	}
+	r.share = []uint32{1}
+	r.expectWants("2048-1024")
+
+	var fetched fetch.Block
+	for i := range fetched {
+		fetched[i] = []byte{2}
+	}
+	r.run(poll, 0, r.readerAt(0, 3*segment))
+	r.expectWants("0-3072", "2048-1024")
+	for _, start := range []uint64{0, segment} {
+		r.Take(r.now, start, &fetched)
+	}
+	if r.Packet(5, nil) == nil || r.log.Has(5) || !r.log.Has(segment+5) {
+		t.Error("only its share should go to the log")
+	}
+	if r.run(readerLife+poll, 0); r.Packet(5, nil) != nil {
+		t.Error("the cache outlasts its readers")
+	}
+}
+
+func TestWhatAWaitingReaderIsCloseToOutlastsItsSegment(t *testing.T) {
+	r := jumped(t, 2*segment)
+	r.put(2*segment, 30*segment)
+	r.run(poll, 0, r.readerAt(segment, 2*segment))
+	for n := uint64(2 * segment); n < 28*segment; n += segment {
+		r.Shedding(n, n+segment)
+		r.log.Trim(r.now, n, true)
+	}
+	if r.update(); !r.Has(2*segment, 12*segment) || r.Has(20*segment, 20*segment+1) {
+		t.Errorf("the cache has %d blocks", len(r.cache))
+	}
+}
+
+// Updates to a packet differ a thousandfold between the gap's two parts, so that an even guess is far out.
+func TestAReadersPlaceInALongGapIsFoundInFewBlocks(t *testing.T) {
+	const end, bend = 1 << 26, 1 << 20
+	before := func(n uint64) uint64 { return 1000*min(n, bend) + n - min(n, bend) }
+	for _, target := range []uint64{5000, bend - 100, bend + 100_000, end - 1000} {
+		r := jumped(t, end)
+		gap := Gap{From: segment, To: end}
+		for blocks := 0; gap.From+block <= target; blocks++ {
+			gap.Before, gap.Resume = before(gap.From), before(gap.To)
+			r.Await(before(target), gap)
+			start := packet.BlockStart(r.waits[0].packet)
+			if start+block <= target {
+				gap.From = start + block
+			} else if gap.To = start; start <= target {
+				break
+			}
+			if blocks > 40 {
+				t.Fatalf("packet %d is not found in %d blocks", target, blocks)
+			}
+		}
+	}
+}
+
+func TestWhenTheRunGoesBackForAStarvedReader(t *testing.T) {
+	for name, c := range map[string]struct {
+		gapEnd, neighbourFrom, pace uint64
+		width                       float64
+		live                        bool
+		backAfter                   time.Duration // 0 for never
+	}{
+		"a neighbour offers the gap":              {gapEnd: 64000, pace: 300, backAfter: 3 * lookGap},
+		"a live reader, and a long backlog":       {gapEnd: 64000, pace: 300, live: true, backAfter: liveGrace + 2*lookGap},
+		"a live reader, and a short backlog":      {gapEnd: 6400, pace: 300, live: true},
+		"it comes from further, on a wide way":    {gapEnd: 64000, neighbourFrom: 60000, pace: 300, width: 600, backAfter: 3 * lookGap},
+		"it comes from further, on a full way":    {gapEnd: 64000, neighbourFrom: 60000, pace: 300, width: 300},
+		"it comes from further, and links are up": {gapEnd: 64000, neighbourFrom: 60000, pace: 100, width: 600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := jumped(t, c.gapEnd)
+			r.width = c.width
+			r.neighbourHas(c.neighbourFrom)
+			readers := []func(){r.readerAt(segment, c.gapEnd)}
+			if c.live {
+				readers = append(readers, r.liveReader)
+			}
+			for r.Frontier() > segment && r.now < 2*time.Minute {
+				r.run(poll, c.pace, readers...)
+			}
+			if back := r.Frontier() == segment; back != (c.backAfter > 0) || back && (r.now > c.backAfter || c.live && r.now < liveGrace) {
+				t.Fatalf("at %v the run is at %d", r.now, r.Frontier())
+			}
+			if c.backAfter > 0 {
+				r.expectAwaited(0) // it is the frontier's lag now
+			}
+		})
+	}
+}
