@@ -27,6 +27,7 @@ type comparison struct {
 	rules   []trial.Rule
 	tunings []string // in place of the systems' own
 	seed    uint64   // in place of the sites' own, unless 0
+	feed    string
 	step    float64
 	jobs    int
 	terms   trial.Terms
@@ -47,6 +48,10 @@ func (c *comparison) run(ctx context.Context, paths []string, out string) (*resu
 			return nil, err
 		}
 	}
+	toAFrame, err := (&trial.Trial{Site: rows[0].site, FeedPath: c.feed}).UpdatesToAFrame()
+	if err != nil {
+		return nil, err
+	}
 	var mu sync.Mutex
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(c.jobs)
@@ -56,7 +61,7 @@ func (c *comparison) run(ctx context.Context, paths []string, out string) (*resu
 				for _, r := range rows {
 					searches.Go(func() error {
 						mu.Lock()
-						guess := r.guess(name, rule)
+						guess := r.guess(name, rule, toAFrame)
 						mu.Unlock()
 						found := search{System: name, Rule: rule, Tuning: tuning}
 						if err := c.search(ctx, r, &found, guess); err != nil {
@@ -83,18 +88,18 @@ func (c *comparison) tuningsOf(name string) []string {
 
 // guess is where a search starts: at the system's score, or else at the cut for tidecast, and for a peer
 // at what fits through the widest tree.
-func (r *row) guess(system string, rule trial.Rule) float64 {
+func (r *row) guess(system string, rule trial.Rule, toAFrame float64) float64 {
 	if system == tidecast {
-		return cmp.Or(r.best(system, rule), r.CutPPS)
+		return cmp.Or(r.best(system, rule), r.CutPPS*toAFrame)
 	}
-	return cmp.Or(r.best(system, rule), r.TreePPS*rule.FrameBytes()/trial.UpdateBytes)
+	return cmp.Or(r.best(system, rule), r.TreePPS*toAFrame*rule.FrameBytes()/trial.UpdateBytes)
 }
 
 // search fills in the rate and trials of s.
 func (c *comparison) search(ctx context.Context, r *row, s *search, guess float64) (err error) {
 	s.Rate, err = highest(guess, c.step, func(rate float64) (bool, error) {
 		for attempts := 1; ; attempts++ {
-			o, err := runInWorker(ctx, trial.Trial{Site: r.site, System: s.System, Tuning: s.Tuning, Rule: s.Rule, Rate: rate, Terms: c.terms})
+			o, err := runInWorker(ctx, trial.Trial{Site: r.site, System: s.System, Tuning: s.Tuning, Rule: s.Rule, Rate: rate, FeedPath: c.feed, Terms: c.terms})
 			if err != nil {
 				return false, err
 			}

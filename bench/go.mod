@@ -3,6 +3,7 @@ module tidecast/bench
 go 1.26.8
 
 require (
+	github.com/andybalholm/brotli v1.3.0
 	github.com/libp2p/go-libp2p v0.52.0
 	github.com/libp2p/go-libp2p-pubsub v0.19.0
 	github.com/multiformats/go-multiaddr v0.16.1

@@ -31,6 +31,7 @@ func main() {
 	out := flag.String("out", "results.json", "the result file, which keeps the searches that this run does not repeat")
 	flag.Func("tuning", "`options` to try in place of a peer's best, such as \"queue=256 batch=4\"; may be repeated",
 		func(tuning string) error { c.tunings = append(c.tunings, tuning); return nil })
+	flag.StringVar(&c.feed, "feed", "", "a `file` of real updates, one to a line, in place of incompressible ones; name another -out too")
 	flag.IntVar(&c.jobs, "jobs", 4, "how many trials run at once")
 	flag.Uint64Var(&c.seed, "seed", 0, "draws the sites afresh")
 	flag.Float64Var(&c.step, "step", 0.01, "how close a search gets, as a share of the rate")
@@ -41,6 +42,9 @@ func main() {
 		flag.PrintDefaults()
 	}
 	flag.Parse()
+	if c.feed != "" {
+		c.terms.Feed = filepath.Base(c.feed)
+	}
 	c.systems = strings.Split(*names, ",")
 	for rule := range strings.SplitSeq(*rules, ",") {
 		c.rules = append(c.rules, trial.Rule(rule))

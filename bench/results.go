@@ -75,7 +75,7 @@ func readResults(path string, terms trial.Terms) (*results, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if all.Terms != terms {
-		return nil, fmt.Errorf("%s has trials of another length: name another file with -out", path)
+		return nil, fmt.Errorf("%s has trials of another length or feed: name another file with -out", path)
 	}
 	return all, nil
 }
@@ -116,8 +116,12 @@ func newRow(path string, seed uint64) (*row, error) {
 
 func (all *results) write(path string) error {
 	all.Tables = tabulate(all.Rows)
-	all.Method = fmt.Sprintf("Measured by `go -C bench run .` on %s/%s: the highest steady rate of 1,024-byte updates "+
-		"at which every node keeps up for %.0f s with p99 under 5 s.", runtime.GOOS, runtime.GOARCH, all.Terms.Judged.Seconds())
+	updates := "1,024-byte updates"
+	if all.Terms.Feed != "" {
+		updates = "the updates of " + all.Terms.Feed
+	}
+	all.Method = fmt.Sprintf("Measured by `go -C bench run .` on %s/%s: the highest steady rate of %s "+
+		"at which every node keeps up for %.0f s with p99 under 5 s.", runtime.GOOS, runtime.GOARCH, updates, all.Terms.Judged.Seconds())
 	text, err := json.MarshalIndent(all, "", " ")
 	if err != nil {
 		return err

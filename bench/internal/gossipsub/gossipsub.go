@@ -64,7 +64,7 @@ func Run(s *scenario.Scenario, m *mesh.Mesh, t *trial.Trial, tally *trial.Tally)
 		}
 	}
 	turn := 0
-	return tally.Offer(start, tuning.Batch, func(message []byte) error {
+	return tally.Offer(t, start, tuning.Batch, func(message []byte) error {
 		turn++
 		return topics[0][turn%tuning.Topics].Publish(ctx, message)
 	})

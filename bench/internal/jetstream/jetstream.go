@@ -96,7 +96,7 @@ func Run(m *mesh.Mesh, t *trial.Trial, tally *trial.Tally, folder string) error 
 			return err
 		}
 	}
-	return tally.Offer(start, tuning.Batch, func(message []byte) error {
+	return tally.Offer(t, start, tuning.Batch, func(message []byte) error {
 		_, err := nodes[0].client.PublishAsync(subject, message)
 		return err
 	})

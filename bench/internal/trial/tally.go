@@ -26,10 +26,13 @@ type Tally struct {
 	seed    uint64
 	offered []time.Duration // by counter-1, as are hashes and prefixes
 	hashes  []uint64
+	feed    *scenario.Feed
 
 	mu    sync.Mutex
 	nodes []receiver
-	err   error
+	// messages has the counters in each message of a feed, by its hash. Peers are spared expanding them.
+	messages map[uint64][2]uint64
+	err      error
 }
 
 type receiver struct {
@@ -39,13 +42,13 @@ type receiver struct {
 
 // NewTally returns the tally for a trial's Scenario.
 func NewTally(s *scenario.Scenario, terms Terms) *Tally {
-	t := &Tally{terms: terms, seed: s.Seed, nodes: make([]receiver, s.Nodes)}
+	t := &Tally{terms: terms, seed: s.Seed, feed: s.Load[0].Feed, messages: map[uint64][2]uint64{}, nodes: make([]receiver, s.Nodes)}
 	for pile := s.NewPile(); ; {
 		update, due := pile.Take(s.Duration - 1)
 		if !due {
 			break
 		}
-		t.offered, t.hashes = append(t.offered, update.Offered), append(t.hashes, record.Hash(t.payload(nil, update.Counter)))
+		t.offered, t.hashes = append(t.offered, update.Offered), append(t.hashes, record.Hash(update.Body))
 	}
 	for node := range t.nodes {
 		t.nodes[node].ahead = map[uint64]bool{}
@@ -53,23 +56,42 @@ func NewTally(s *scenario.Scenario, terms Terms) *Tally {
 	return t
 }
 
-func (t *Tally) payload(into []byte, counter uint64) []byte {
-	return scenario.Payload(into, t.seed, counter, UpdateBytes)
+// message holds the updates from first to last.
+func (t *Tally) message(s *squeezer, first, last uint64) (message []byte, err error) {
+	var updates [][]byte
+	for counter := first; counter <= last; counter++ {
+		if t.feed == nil {
+			message = scenario.Payload(message, t.seed, counter, UpdateBytes)
+		} else {
+			updates = append(updates, t.feed.Update(t.seed, counter-1))
+		}
+	}
+	if t.feed != nil {
+		message, err = s.message(first, updates)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.messages[record.Hash(message)] = [2]uint64{first, last}
+	}
+	return message, err
 }
 
-// Offer publishes the updates, batch of them to a message, each message when its last is due. It returns
-// at the trial's end, or as soon as the trial is lost.
-func (t *Tally) Offer(start time.Time, batch int, publish func(message []byte) error) error {
+// Offer publishes the updates, each message when its last is due. A message has batch of them, or as many of a feed's
+// as take that room. It returns at the trial's end, or as soon as the trial is lost.
+func (t *Tally) Offer(trial *Trial, start time.Time, batch int, publish func(message []byte) error) error {
+	toAFrame, err := trial.UpdatesToAFrame()
+	if err != nil {
+		return err
+	}
+	var s squeezer
 	counter := uint64(0)
-	for due := range slices.Chunk(t.offered, batch) {
+	for due := range slices.Chunk(t.offered, max(1, int(float64(batch)*toAFrame))) {
 		time.Sleep(time.Until(start.Add(due[len(due)-1])))
 		if t.hopeless(time.Since(start)) {
 			return nil
 		}
-		var message []byte
-		for range due {
-			counter++
-			message = t.payload(message, counter)
+		message, err := t.message(&s, counter+1, counter+uint64(len(due)))
+		if counter += uint64(len(due)); err != nil {
+			return err
 		}
 		if err := publish(message); err != nil {
 			return fmt.Errorf("publishing update %d: %w", counter, err)
@@ -89,6 +111,18 @@ func (t *Tally) hopeless(now time.Duration) bool {
 
 // GotMessage records that a node's application got a message made by Offer.
 func (t *Tally) GotMessage(node int, at time.Duration, message []byte) {
+	if t.feed != nil {
+		t.mu.Lock()
+		counters, published := t.messages[record.Hash(message)]
+		t.mu.Unlock()
+		for counter := counters[0]; published && counter <= counters[1]; counter++ {
+			t.Got(node, at, counter, t.hashes[counter-1])
+		}
+		if !published {
+			t.Got(node, at, 0, 0) // which is no update
+		}
+		return
+	}
 	for update := range slices.Chunk(message, UpdateBytes) {
 		t.Got(node, at, scenario.PayloadCounter(t.seed, update), record.Hash(update))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// UpdateBytes is the size of every update.
+	// UpdateBytes is the size of every update, unless there is a feed.
 	UpdateBytes = 1024
 	// DelayLimit is what each node's p99 must stay under.
 	DelayLimit = 5 * time.Second
@@ -24,6 +24,8 @@ type Trial struct {
 	Tuning string
 	Rule   Rule
 	Rate   float64 // updates a second
+	// FeedPath names a feed of updates, as a scenario would. Without one they are incompressible.
+	FeedPath string
 	Terms
 }
 
@@ -32,6 +34,8 @@ type Terms struct {
 	// The load runs for WarmUp, Judged and DelayLimit in turn. Only the updates offered in Judged count.
 	WarmUp time.Duration `json:"warm_up_ns"`
 	Judged time.Duration `json:"judged_ns"`
+	// Feed is the last part of FeedPath.
+	Feed string `json:"feed,omitempty"`
 }
 
 // End is when the load stops, by which time every judged update is either delivered or late.
@@ -45,5 +49,8 @@ func (t *Trial) Scenario() (*scenario.Scenario, error) {
 	}
 	s.Duration, s.Radio.ByteShare = t.End(), t.Rule.byteShare()
 	s.Load = []scenario.Load{{At: Idle, PPS: t.Rate, LeastBytes: UpdateBytes, MostBytes: UpdateBytes}}
-	return s, nil
+	if t.FeedPath != "" {
+		s.Load[0].Feed = &scenario.Feed{Name: t.FeedPath}
+	}
+	return s, s.OpenFeeds()
 }
