@@ -11,7 +11,7 @@ import (
 // BenchmarkCost reports what nodes use while updates of 1 KB flow at 300 a second for 30 s. Every
 // tablet holds four links, feeds a reader over HTTP and, as the post's neighbour, syncs promptly.
 func BenchmarkCost(b *testing.B) {
-	all := span{b, startMesh(b, 0), 1, b.N * 9000, 1024}
+	all := span{b, loaded(b, startMesh(b, 0)), 1, b.N * 9000, 1024}
 	before := all.usage()
 	b.ResetTimer()
 	all.carryFrom(all.evenly(300))

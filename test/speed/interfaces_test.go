@@ -15,7 +15,6 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
-	"tidecast/internal/testkit/meshtest"
 )
 
 // span is updates first to last of the test series.
@@ -71,7 +70,7 @@ func BenchmarkRead(b *testing.B) { eachWay(b, span.carry, func(w way) func(span)
 func BenchmarkMesh(b *testing.B) {
 	for _, c := range []struct{ size, count int }{{100, 1_000_000}, {1024, 300_000}} {
 		b.Run(fmt.Sprint("bytes=", c.size), func(b *testing.B) {
-			all := span{b, startMesh(b, 0), 1, b.N * c.count, c.size}
+			all := span{b, loaded(b, startMesh(b, 0)), 1, b.N * c.count, c.size}
 			b.ResetTimer()
 			all.carry()
 			all.report()
@@ -95,13 +94,13 @@ func (s span) must(err error) {
 }
 
 func (s span) check(want int, seq uint64, body []byte) {
-	if seq != uint64(want) || body != nil && !bytes.Equal(body, meshtest.Body(want, s.size)) {
+	if seq != uint64(want) || body != nil && !bytes.Equal(body, s.body(want, s.size)) {
 		s.Errorf("wanted update %d, and got %d, %.16q", want, seq, body)
 	}
 }
 
 // carry publishes the span, and returns once every tablet's reader has it.
-func (s span) carry() { s.carryFrom(meshtest.Bodies(s.Context(), s.first, s.last, s.size)) }
+func (s span) carry() { s.carryFrom(s.bodies()) }
 
 func (s span) carryFrom(bodies <-chan []byte) {
 	var readers sync.WaitGroup
@@ -131,7 +130,7 @@ func (s span) lines() io.Reader {
 	go func() {
 		buffered := bufio.NewWriterSize(w, 64<<10)
 		for i := s.first; i <= s.last; i++ {
-			_, _ = buffered.Write(meshtest.Body(i, s.size))
+			_, _ = buffered.Write(s.body(i, s.size))
 			_ = buffered.WriteByte('\n')
 		}
 		w.CloseWithError(buffered.Flush())
@@ -156,13 +155,13 @@ func (s span) eachLine(r io.Reader, prefix string, check func(want int, line []b
 func (s span) publishInGo() {
 	post := s.embedded[0]
 	if s.count() == 1 {
-		outcome, err := post.Publish(s.Context(), "", meshtest.Body(s.first, s.size))
+		outcome, err := post.Publish(s.Context(), "", s.body(s.first, s.size))
 		s.must(err)
 		s.check(s.first, outcome.Cursor.Seq, nil)
 		return
 	}
 	s.must(post.PublishStream(s.Context(), tidecast.Stream{
-		Bodies: meshtest.Bodies(s.Context(), s.first, s.last, s.size), Patience: time.Minute,
+		Bodies: s.bodies(), Patience: time.Minute,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				s.check(int(a.Counter), a.Cursor.Seq, nil)
@@ -183,7 +182,7 @@ func (s span) readInGo() {
 }
 
 func (s span) publishOverHTTP() {
-	url, body := "http://"+s.processes[0].HTTP+"/v1/updates", io.Reader(bytes.NewReader(meshtest.Body(s.first, s.size)))
+	url, body := "http://"+s.processes[0].HTTP+"/v1/updates", io.Reader(bytes.NewReader(s.body(s.first, s.size)))
 	if s.count() > 1 {
 		url, body = url+"/stream", s.lines()
 	}

@@ -25,12 +25,13 @@ type process struct {
 type mesh struct {
 	binary    string
 	processes []process
-	embedded  []*meshtest.Node // the post and a tablet, where they run in this process
+	body      func(i, size int) []byte // of the series that it carries
+	embedded  []*meshtest.Node         // the post and a tablet, where they run in this process
 }
 
 // startMesh runs the first embedded nodes in this process, and the others in their own.
 func startMesh(b *testing.B, embedded int) *mesh {
-	m := &mesh{binary: programtest.Build(b)}
+	m := &mesh{binary: programtest.Build(b), body: meshtest.Body}
 	folders := meshtest.New(b, meshSize)
 	for i, node := range folders.Nodes {
 		if i < embedded {

@@ -26,7 +26,7 @@ func BenchmarkWear(b *testing.B) {
 	}
 	for _, size := range []int{1024, 100} {
 		b.Run(fmt.Sprint("bytes=", size), func(b *testing.B) {
-			m := &mesh{binary: programtest.Build(b)}
+			m := loaded(b, &mesh{binary: programtest.Build(b)})
 			var devices []string
 			for i, node := range meshtest.New(b, meshSize).Nodes {
 				dir, device := onOwnDevice(b, node.Config.Dir)
@@ -77,7 +77,7 @@ func (s span) evenly(rate time.Duration) <-chan []byte {
 		defer close(bodies)
 		for i, start := s.first, time.Now(); i <= s.last; i++ {
 			time.Sleep(time.Until(start.Add(time.Duration(i-s.first) * time.Second / rate)))
-			bodies <- meshtest.Body(i, s.size)
+			bodies <- s.body(i, s.size)
 		}
 	}()
 	return bodies
