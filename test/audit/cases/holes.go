@@ -235,7 +235,9 @@ func lateSmallTablet(s *site) {
 	s.stop(3)
 	s.nodes[3].flags = nil
 	s.start(3)
-	s.await(patience, func() string { return unless(s.logSize(3) >= longLog*slot, "node 3 has not fetched its history back") })
+	s.await(patience, func() string {
+		return unless(s.logSize(3) >= longLog*slot && s.status(3).Missing == 0, "node 3 has not fetched its history back")
+	})
 	s.split([]int{post, 1, 2})
 	s.whole(3)
 }

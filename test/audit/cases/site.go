@@ -294,6 +294,7 @@ type status struct {
 	Accepting    bool
 	Term         uint64
 	Delivered    int
+	Missing      int      `json:"history_missing"`
 	Stale        *float64 `json:"stale_s"`
 	NeverCurrent bool     `json:"never_current"`
 	Links        []struct{ Peer string }
