@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/reading"
 )
 
 // align moves the node into the newest term that it knows. After a start it goes by the terms written
@@ -38,7 +39,7 @@ func (l *election) align(now time.Duration) {
 func (l *election) enter(now time.Duration, term *lineage.Term) {
 	l.term = term
 	l.intake.reset()
-	l.reading = reading{}
+	l.reading = reading.New(l.history.backlog)
 	l.history.backlog.Enter(term.Term)
 	l.witness.reset()
 	l.shelf.Enter(now)

@@ -35,9 +35,9 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	}
 	for !l.indexUpTo(0, l.log.End()) {
 	}
-	first, _ := packet.Parse(l.stored(0))
+	first, _ := packet.Parse(l.reading.Packet(0))
 	for seq, end := range first.Ends() {
-		record, _, _ := l.reading.bodies.Update(l.stored, 0, first, end)
+		record, _, _ := l.reading.Bodies.Update(l.reading.Packet, 0, first, end)
 		if found, s := l.findUpdate(0, record); found != seq || s != present {
 			t.Errorf("update %d was found as %d", seq, found)
 		}

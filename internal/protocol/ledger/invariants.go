@@ -26,7 +26,7 @@ func (l *Ledger) brokenInvariant() string {
 		return "only a node with a post's key bids or leads"
 	case l.term == nil && l.mark.packets > 0:
 		return "a mark counts only in a known history"
-	case l.reading.packets > l.mark.packets:
+	case l.reading.Packets > l.mark.packets:
 		return "readers get only what is marked"
 	case (w.duty > 0) != (w.upstream != nil):
 		return "a duty comes from a neighbour"

@@ -1,14 +1,20 @@
 // Package ledger decides what the stream is: it packs, signs and accepts updates at the post, and
 // verifies, stores and delivers them everywhere. It does not move packets; the scheduler does.
 //
-// It has five jobs. The first four are types, each with the files that bear its name. Each builds on those
+// Four of its jobs are types, each with the files that bear its name. Each builds on those
 // before it, and reaches those after it only through a small interface.
 //
 //	replica     verifies, stores and delivers one history, at every node
 //	acceptance  gets packets onto three disks, at the post and its witnesses
 //	offers      takes each update once and in its publisher's order, at the post
 //	election    opens terms, and moves nodes into them
-//	rescue      a package, which brings back the updates that a new term has stranded
+//
+// Others are packages, which know nothing of those four. Among them:
+//
+//	backlog  owns what a node lacks of its history
+//	fetch    finds packets and brings them, where the scheduler does not
+//	reading  finds updates by their numbers
+//	rescue   brings back the updates that a new term has stranded
 //
 // An update passes through these files in order:
 //

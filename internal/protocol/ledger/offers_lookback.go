@@ -33,7 +33,7 @@ func (l *offers) findUpdate(now time.Duration, r packet.Record) (seq uint64, s s
 		if l.post != nil && n == l.post.head.packets-1 {
 			l.post.packer.Close() // a packet must not grow once it has been expanded
 		}
-		switch found, _, whole := l.reading.bodies.Update(l.ownBytes, n, p, end); {
+		switch found, _, whole := l.reading.Bodies.Update(l.ownBytes, n, p, end); {
 		case !whole:
 			return unreadable
 		case bytes.Equal(found.Body, r.Body):

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/store"
 )
@@ -40,7 +41,7 @@ type replica struct {
 	byPort     [control.MaxPorts]*neighbour
 	intake     intake
 	mark       mark
-	reading    reading // never beyond mark
+	reading    *reading.Stream // never beyond mark
 	history    history
 
 	choresAt time.Duration // when chores is next due

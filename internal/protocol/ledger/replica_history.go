@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
@@ -25,6 +26,7 @@ func (l *replica) openHistory(now time.Duration, quota int64) {
 	h.shedding = shedding{plan: l.newKeeper(), quota: quota, shedAt: now + shedGap}
 	h.fetcher = fetch.New(l.me.ID, historyHost{l}, l.outbox, l.capacity)
 	h.backlog = backlog.New(l.log, historyHost{l}, h.fetcher, l.outbox)
+	l.reading = reading.New(h.backlog)
 	l.reviewRoom() // before anything takes the trimmed part for unwanted
 }
 
@@ -180,7 +182,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		l.intake.forged++
 	}
 	l.noteGrowth(now, logged)
-	l.deliverUpTo(min(start+logged, l.frontier())) // the live run may have got nothing since a jump
+	l.reading.Extend(min(start+logged, l.frontier(), l.mark.packets)) // the live run may have got nothing since a jump
 	l.progressed(now)
 	return verdict
 }

@@ -111,7 +111,7 @@ func (l *replica) planCheck(now time.Duration) {
 		return
 	}
 	gap := lazyCheck
-	if l.above.role() == candidate || l.mark.packets > l.reading.packets {
+	if l.above.role() == candidate || l.mark.packets > l.reading.Packets {
 		gap = promptCheck
 	}
 	if l.above.onDuty() {

@@ -44,11 +44,11 @@ func (l *replica) Start(now time.Duration, place *Latest) (Cursor, bool) {
 		h.backlog.Live(place.packets)
 	}
 	first, ok := l.log.NextHeld(place.packets)
-	if !ok || first >= l.reading.packets {
+	if !ok || first >= l.reading.Packets {
 		return Cursor{}, false
 	}
-	seq, ok := l.resumeAt(first, 0)
-	return l.cursorAt(seq), ok && seq < l.reading.updates
+	seq, ok := l.reading.ResumeAt(first, 0)
+	return l.cursorAt(seq), ok && seq < l.reading.Updates
 }
 
 type leaps struct {

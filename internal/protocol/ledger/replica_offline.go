@@ -77,7 +77,7 @@ func (l *replica) Stored(seq uint64) iter.Seq[Update] {
 					continue
 				}
 				for number, end := range p.Ends() {
-					record, _, whole := l.reading.bodies.Update(read, n, p, end)
+					record, _, whole := l.reading.Bodies.Update(read, n, p, end)
 					if whole && number > seq && !yield(l.update(p, number, record)) {
 						return
 					}

@@ -202,7 +202,7 @@ func (s *story) lacking(id int) int {
 	for n := range l.mark.packets {
 		p, _ := l.parsed(n)
 		for _, end := range p.Ends() {
-			r, _, _ := l.reading.bodies.Update(l.stored, n, p, end)
+			r, _, _ := l.reading.Bodies.Update(l.reading.Packet, n, p, end)
 			if seen[string(r.Body)] {
 				s.t.Fatalf("update %s is in the stream twice\n%s", r.Body, s.mesh)
 			}

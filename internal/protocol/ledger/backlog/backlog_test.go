@@ -208,7 +208,7 @@ func TestWhatAWaitingReaderIsCloseToOutlastsItsSegment(t *testing.T) {
 		r.Shedding(n, n+segment)
 		r.log.Trim(r.now, n, true)
 	}
-	if r.update(); !r.Has(2*segment, 12*segment) || r.Has(20*segment, 20*segment+1) {
+	if r.update(); len(r.appendGaps(nil, 2*segment, 12*segment, r.Run)) > 0 || r.Packet(20*segment, nil) != nil {
 		t.Errorf("the cache has %d blocks", len(r.cache))
 	}
 }

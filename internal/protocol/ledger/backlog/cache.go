@@ -90,6 +90,3 @@ func (b *Backlog) Run(from uint64) (first, end uint64) {
 	}
 	return first, end
 }
-
-// Has reports whether Packet can return all from from up to to.
-func (b *Backlog) Has(from, to uint64) bool { return len(b.appendGaps(nil, from, to, b.Run)) == 0 }

@@ -1,0 +1,192 @@
+// Package reading finds updates by their numbers in a history that may have gaps, and puts them together.
+package reading
+
+import (
+	"slices"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/backlog"
+)
+
+// maxReadBytes ends a Read early, so that a reader cannot hold up the node's loop.
+const maxReadBytes = 256 << 10
+
+// Source is the packets of one history that a node has.
+type Source interface {
+	// Packet appends packet n to into, or returns nil.
+	Packet(n uint64, into []byte) []byte
+	// Run is the first stretch of them at or after from, or an empty one.
+	Run(from uint64) (first, end uint64)
+}
+
+// Stream is one history, as far as readers may go.
+type Stream struct {
+	// Packets is how far that is, and Updates is how many end in them.
+	Packets, Updates uint64
+	// Bodies expands each block once, for all readers.
+	Bodies packet.Reader
+
+	source Source
+	// bookmarks save readers who keep up from searching.
+	bookmarks [16]Place
+	oldest    int
+	scratch   []byte
+}
+
+// Place says that the update after Seq ends in that packet or a later one.
+type Place struct{ Seq, Packet uint64 }
+
+// Take receives an update, and the packet in which it ends.
+type Take func(p packet.Packet, seq uint64, record packet.Record)
+
+// New returns a stream with nothing to read yet.
+func New(source Source) *Stream { return &Stream{source: source} }
+
+// Extend lets readers go as far as that many packets, if the last of them is held.
+func (s *Stream) Extend(packets uint64) {
+	if packets <= s.Packets {
+		return
+	}
+	if p, ok := s.readable(packets - 1); ok {
+		s.Packets, s.Updates = packets, p.Through()
+	}
+}
+
+// Read takes up to limit updates that follow seq, which is before the last. It returns where it has got to, and
+// any gap that stops it.
+func (s *Stream) Read(seq, limit uint64, take Take) (Place, *backlog.Gap) {
+	place := Place{seq, s.placeOf(seq)}
+	gap := s.readFrom(&place, seq+min(limit, s.Updates-seq), take)
+	if place.Seq > seq && !slices.Contains(s.bookmarks[:], place) {
+		s.oldest = (s.oldest + 1) % len(s.bookmarks)
+		s.bookmarks[s.oldest] = place
+	}
+	return place, gap
+}
+
+// readFrom takes the updates from place up to last, and moves place past them. It returns any gap that stops it.
+func (s *Stream) readFrom(place *Place, last uint64, take Take) *backlog.Gap {
+	for n, size := place.Packet, 0; place.Seq < last && size < maxReadBytes; n++ {
+		p, err := packet.Parse(s.Packet(n))
+		if err != nil {
+			next, resume := s.pastGap(n, n, place.Seq)
+			if resume != place.Seq || next >= s.Packets {
+				return s.gapAt(place.Seq, n, next, resume)
+			}
+			n = next - 1 // no update ended in it
+			continue
+		}
+		for seq, end := range p.Ends() {
+			if seq <= place.Seq {
+				continue
+			}
+			if place.Packet = n; seq > min(last, place.Seq+1) {
+				return nil
+			}
+			record, lacking, ok := s.Bodies.Update(s.Packet, n, p, end)
+			if !ok {
+				next, resume := s.pastGap(lacking, n, place.Seq)
+				return s.gapAt(place.Seq, lacking, next, max(resume, seq))
+			}
+			take(p, seq, record)
+			place.Seq, size = seq, size+len(record.Body)
+		}
+		place.Packet = n + 1
+	}
+	return nil
+}
+
+// Packet is the source as a packet.Source.
+func (s *Stream) Packet(n uint64) []byte { return s.source.Packet(n, nil) }
+
+// pastGap returns the first packet held after a hole, and the last update that the hole keeps from a reader
+// who has had update seq and stands at packet n.
+func (s *Stream) pastGap(hole, n, seq uint64) (next, resume uint64) {
+	for next, ok := s.nextReadable(hole + 1); ok && next < s.Packets; next, ok = s.nextReadable(next + 1) {
+		if resume, ok := s.ResumeAt(max(n, next), seq); ok {
+			return next, resume
+		}
+	}
+	return s.Packets, s.Updates
+}
+
+// ResumeAt is the number of the update before the first after seq that ends from packet n on, and can be read.
+// That may be some way on, since the rest of a compressed block needs its start. It looks no further than the next hole.
+func (s *Stream) ResumeAt(n, seq uint64) (resume uint64, held bool) {
+	for resume = seq; n < s.Packets; n++ {
+		p, err := packet.Parse(s.Packet(n))
+		if err != nil {
+			break
+		}
+		resume, held = max(resume, p.Before), true
+		for number, end := range p.Ends() {
+			if number <= resume {
+				continue
+			}
+			if _, _, ok := s.Bodies.Update(s.Packet, n, p, end); ok {
+				return resume, true
+			}
+			resume = number
+		}
+	}
+	return resume, held
+}
+
+// gapAt describes the gap from packet n up to next, which the reader that has had update seq has met.
+func (s *Stream) gapAt(seq, n, next, resume uint64) *backlog.Gap {
+	gap := &backlog.Gap{From: n, To: next, Before: seq, Resume: resume}
+	if n == 0 {
+		gap.Before = 0
+	} else if p, ok := s.readable(n - 1); ok {
+		gap.Before = p.Through()
+	}
+	return gap
+}
+
+// readable returns packet n, whose records last until the next call.
+func (s *Stream) readable(n uint64) (packet.Packet, bool) {
+	raw := s.source.Packet(n, s.scratch[:0])
+	if raw != nil {
+		s.scratch = raw
+	}
+	p, err := packet.Parse(raw)
+	return p, err == nil
+}
+
+func (s *Stream) nextReadable(from uint64) (uint64, bool) {
+	first, end := s.source.Run(from)
+	return first, first < end
+}
+
+// placeOf is search, which readers who keep up are spared.
+func (s *Stream) placeOf(seq uint64) uint64 {
+	for _, b := range s.bookmarks {
+		if b.Seq == seq && seq > 0 {
+			return b.Packet
+		}
+	}
+	return s.search(seq)
+}
+
+// search returns the packet where the update after seq ends. If that is not held, it returns one
+// from which a reader meets the hole first.
+func (s *Stream) search(seq uint64) (start uint64) {
+	for low, high := uint64(0), s.Packets; low < high; {
+		middle := low + (high-low)/2
+		n, ok := s.nextReadable(middle)
+		if !ok || n >= high {
+			high = middle
+			continue
+		}
+		p, ok := s.readable(n)
+		switch {
+		case ok && p.Before > seq:
+			high = middle
+		case ok:
+			start, low = n, n+1
+		case s.Packet(n) != nil:
+			return start // signed by a post that writes a newer format
+		}
+	}
+	return start
+}
