@@ -68,7 +68,7 @@ func (a *arrivals) judge(t *testing.T, kind string, sent int, limit time.Duratio
 	}
 	t.Logf("%s: %d of %d came; median %v, worst %v", kind, len(delays), sent, delays[len(delays)/2], slices.Max(delays))
 	if len(delays) != sent || slices.Max(delays) > limit {
-		t.Errorf("each %s must come within %v", kind, limit)
+		t.Errorf("each %s must come within %v; in turn they took %v", kind, limit, a.delays[kind])
 	}
 }
 
@@ -176,12 +176,17 @@ func TestOverloadedCoT(t *testing.T) {
 		unit := fmt.Sprint("unit", n%fleet)
 		fmt.Fprint(sender, event(unit, "a-f-G", 2*time.Minute, remarks(stamp(unit)+" "+noise(smallBytes))))
 	})
-	began, oldest := time.Now(), time.Duration(0)
+	began, oldestBySecond := time.Now(), []time.Duration{}
 	o.every(time.Second/10, func(int) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
+		second := int(time.Since(began).Seconds())
+		for len(oldestBySecond) <= second {
+			oldestBySecond = append(oldestBySecond, 0)
+		}
 		for unit := range fleet {
-			oldest = max(oldest, min(time.Since(began), time.Since(o.newest[fmt.Sprint("unit", unit)])))
+			age := min(time.Since(began), time.Since(o.newest[fmt.Sprint("unit", unit)]))
+			oldestBySecond[second] = max(oldestBySecond[second], age.Round(time.Second/10))
 		}
 	})
 	sent := o.probe(func() {
@@ -192,7 +197,7 @@ func TestOverloadedCoT(t *testing.T) {
 	o.judge(t, "alarm", sent, 5*time.Second)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if t.Logf("the oldest that any unit's position was: %v", oldest.Round(10*time.Millisecond)); oldest > 15*time.Second {
-		t.Error("positions must be under 15 s old")
+	if t.Logf("the oldest that any unit's position was: %v", slices.Max(oldestBySecond)); slices.Max(oldestBySecond) >= 15*time.Second {
+		t.Errorf("positions must be under 15 s old; second by second they were %v", oldestBySecond)
 	}
 }
