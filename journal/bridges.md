@@ -1,5 +1,8 @@
 # Bridges that keep no file
 
+Partly replaced: the bridges that publish now [keep a spool](a-spool-for-the-bridges.md), and `cot-out`'s readers and rules are in
+[what ATAK needs](what-atak-needs.md). That the broker is the queue, and that `cot-out` keeps no file, still hold.
+
 Each bridge could have kept state of its own. None does, so there is nothing to lose, migrate or move to a spare post.
 
 ## MQTT: repeats, and never a loss

@@ -179,7 +179,7 @@ func (q *queue) accept(kind laneKind, waitedAtPost time.Duration) *message {
 	m := l.offered[0]
 	l.offered[0], l.offered, l.weight = nil, l.offered[1:], l.weight-m.weight()
 	if len(l.line) > 0 && waitedAtPost < postWaitTarget {
-		l.window = min(l.window+m.weight(), mostWindow)
+		l.window = min(l.window+m.weight()/2, mostWindow)
 	} else {
 		l.window = max(l.window-m.weight()/2, leastWindow)
 	}

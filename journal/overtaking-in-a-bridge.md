@@ -1,0 +1,64 @@
+# Overtaking in a bridge
+
+**Decision.** A bridge keeps its backlog to itself, and gives the post only about half a second of it. It sends urgent and large messages as
+separate publishers, lets subjects take turns, and replaces positions that have had to wait.
+
+## The problem
+
+The post lets urgent updates pass, but keeps each publisher's order, and a bridge was one publisher with 16 MiB in flight. With the mesh carrying
+half of what was offered, an order waited behind everything that the bridge had read before it.
+
+## What each part gains
+
+`go test ./test/bridges -run Overloaded -v -overload 60s` runs four real nodes in a row, with one link of 60 datagrams a second. It offers 90
+messages of 1 KB a second that cannot be compressed, a 500 KB photo every 15 s, and 36 orders. For CoT the small messages are the positions of
+100 units. Each row is one run from a cold start, on a busy machine, with the same nodes. The window then grew twice as fast as it does now.
+
+| Bridge | MQTT order: median, worst | Quiet gauge: median, worst | CoT chat: median, worst | Oldest position |
+| --- | --- | --- | --- | --- |
+| As it was | 28 s; half never came | 28 s; half never came | 29 s; 22 never came | 55 s |
+| All parts | 2.1, 5.8 s | 4.0, 9.1 s | 2.2, 5.8 s | 19 s |
+| With a fixed window of 8 MiB | 1.9, 5.8 s | 29 s; 22 never came | 1.9, 5.7 s | 55 s |
+| Without turns | 2.1, 5.8 s | 27 s; 23 never came | 2.0, 5.7 s | 18 s |
+| Without a publisher for large messages | 1.3, 5.9 s | 12, 24 s | 2.2, 5.7 s | 19 s |
+| Without replacing positions | 2.3, 5.9 s | 4.4, 15 s | 2.3, 5.7 s | 57 s |
+
+"Never" is by 15 s after the last order. Each loser is one constant or condition in `queue.go`. The worst orders all came in the first 20 s, while
+the post was finding the cut and had let several seconds of packets into the mesh. No bridge can pass those.
+
+## The window
+
+Once a message has its counter it can be neither passed nor replaced, so little should be at the post. But a fixed window of 16 KiB carried only 150
+messages a second on loopback, since receipts come ten times a second. So the window follows the time that the post says each update waited:
+it grows under half a second, and shrinks over that. The whole time to acceptance would be the wrong signal. Another publisher can fill the mesh's
+queues, and the bridge would then give up its share.
+
+The 19 s came from the window. It grew while the post was overshooting, and the surplus then sat in the post's waiting room.
+
+| For each byte accepted | Oldest position, in 45 s from a cold start |
+| --- | --- |
+| Grow by 1, shrink by 1/2 | 19 s |
+| Grow by 1, shrink faster the longer the wait | 25 s |
+| **Grow by 1/2, shrink by 1/2** | 12 s |
+| Grow by 1/4, shrink by 1/2 | 12 s, and slower to take up a burst |
+
+Shrinking faster was the first guess. It cannot take back what is already at the post.
+
+## Turns, in one rule
+
+Round robin would shuffle a burst even on an idle mesh, and replacing at once would thin a track that the mesh could carry whole. So both begin
+only after a second of waiting. A subject's place in line is the arrival of its next message, but no earlier than a second before it was last
+served. While the mesh keeps up, that is the order of arrival. Behind that, it is least recently served first.
+
+A subject changes publisher only when it has nothing at the post, so its order holds. A property test draws mixes of urgent, large and
+replaceable messages to check that.
+
+## Urgent topics need their own session
+
+A broker sends a session's messages in order, so an order behind a 700 KB photo on a slow link would wait 45 s before the bridge saw it. Urgent
+topics therefore have a second session and connection. With `--topic '#'`, both sessions get each order, and the ordinary one drops its copy.
+That would lose orders that were queued before the urgent session existed. So subscriptions carry an identifier made from the urgent topics, and only a
+copy that bears the present one is dropped.
+
+Quiet topics can pass only among the messages that the bridge has been sent, so it asks the broker for 65,535 at a time, where it had asked for 512.
+The cost is that acknowledgements, which go in order, wait behind the oldest message, and a spare that takes over in an overload repeats more.
