@@ -24,8 +24,9 @@ A message's name and counter are saved before the post sees it. The next run off
 event or a QoS 0 message is saved on arrival too. A QoS 1 message that is only waiting is not saved, since the broker has it.
 
 The file is a bbolt database, written at most every 10 ms. A log of our own would need its own locking, checksums and compaction. The price is
-speed that no radio needs: flat out on loopback with compression off, 1 KB messages went at 16,000 to 18,500 a second through MQTT, where they had gone at
-21,000 to 29,000, and at 14,700 to 16,800 through `cot-in`, from 18,000 to 25,000 (two runs each, on a busy machine).
+speed that no radio needs: flat out on loopback with compression off, 30,000 messages of 1 KB went at about 11,000 a second through MQTT, where they had gone at
+18,000 to 22,000, and at about 10,000 through `cot-in`, from 17,000 (two runs each, on a busy machine). Part of that is the time that
+[the window](overtaking-in-a-bridge.md) takes to open.
 
 ## Options that lost
 

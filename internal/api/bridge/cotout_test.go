@@ -114,7 +114,7 @@ func TestClientsOnBothSidesOfABranchEndWithTheNewPostsWord(t *testing.T) {
 
 func TestEventsOnBothSidesOfAHoleAreServed(t *testing.T) {
 	const updates, slotBytes = 300, 1156
-	mesh, history := meshtest.Start(t, 3), []string{eventText("shelter", "before", time.Hour)}
+	mesh, history := meshtest.StartUncompressed(t, 3), []string{eventText("shelter", "before", time.Hour)}
 	for n := range updates {
 		history = append(history, string(meshtest.Body(n, 1024)))
 	}

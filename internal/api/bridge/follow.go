@@ -24,6 +24,8 @@ const (
 	holeRetry = 15 * time.Second
 	// liveWithin is how stale a node may be for what it delivers to count as live.
 	liveWithin = 5 * time.Second
+	// skipAfter is how stale it must be before a backlog is left for later. A short one is sooner read in order.
+	skipAfter = 15 * time.Second
 )
 
 var errEnough = errors.New("read far enough")
@@ -57,7 +59,7 @@ func (b *Bridge) follow(ctx context.Context, p *picture) error {
 		}
 		readers, ctx := errgroup.WithContext(ctx)
 		f := follower{Bridge: b, picture: p, readers: readers, unread: mailbox.New[span]()}
-		f.behind.Store(isBehind(status))
+		f.behind.Store(isStale(status, liveWithin))
 		f.unread.Put(span{through: status.Delivered})
 		readers.Go(func() error { return f.readHistory(ctx) })
 		readers.Go(func() error { return f.stayLive(ctx, status.Delivered) })
@@ -68,11 +70,11 @@ func (b *Bridge) follow(ctx context.Context, p *picture) error {
 	}
 }
 
-func isBehind(s tidecast.Status) bool {
+func isStale(s tidecast.Status, limit time.Duration) bool {
 	if s.LiveStale != nil {
-		return *s.LiveStale > liveWithin.Seconds()
+		return *s.LiveStale > limit.Seconds()
 	}
-	return s.NeverCurrent || s.Stale > liveWithin.Seconds()
+	return s.NeverCurrent || s.Stale > limit.Seconds()
 }
 
 // onward is a reader that goes forward until another overtakes it.
@@ -89,7 +91,8 @@ func (f *follower) stayLive(ctx context.Context, delivered uint64) error {
 	newest = f.readOnward(ctx, tidecast.Latest, 0, newest)
 	for pause(ctx, time.Second) {
 		status, err := f.Node.Status(ctx)
-		if f.behind.Store(err != nil || isBehind(status)); f.behind.Load() && newest.began.Load() {
+		f.behind.Store(err != nil || isStale(status, liveWithin))
+		if (err != nil || isStale(status, skipAfter)) && newest.began.Load() {
 			newest = f.readOnward(ctx, tidecast.Latest, 0, newest)
 		}
 	}
