@@ -1,4 +1,5 @@
 // Command performance regenerates the tables and plots of docs/performance.md.
+// It is a module of its own, so that programs which import tidecast do not depend on a plotting library.
 package main
 
 import (
