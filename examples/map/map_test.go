@@ -16,6 +16,7 @@ import (
 
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/meshtest"
+	"tidecast/internal/testkit/porttest"
 )
 
 // start runs the program on an address until stop is called.
@@ -51,7 +52,7 @@ func point(name string) string {
 func TestThePageFollowsTheStreamThroughRestarts(t *testing.T) {
 	t.Parallel()
 	mesh, file := meshtest.Start(t, 3), filepath.Join(t.TempDir(), "map.json")
-	address, stop := start(t, mesh.Nodes[2].HTTP, file, "127.0.0.1:0")
+	address, stop := start(t, mesh.Nodes[2].HTTP, file, porttest.Reserve(t))
 	tab := browsertest.Open(t, "http://"+address)
 	drill, err := os.ReadFile("drill.ndjson")
 	if err != nil {

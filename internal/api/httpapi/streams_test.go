@@ -16,6 +16,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/testkit/meshtest"
+	"tidecast/internal/testkit/porttest"
 )
 
 // nodeClient prints a stream as it comes, and fails if that is broken off.
@@ -31,16 +32,11 @@ func installed(t *testing.T, program string) string {
 
 // behindNginx returns the address of a proxy for the node, with every setting but its files at the default.
 func behindNginx(t *testing.T, node *meshtest.Node) string {
-	dir := t.TempDir()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	address := free.Addr().String()
+	dir, address := t.TempDir(), porttest.Reserve(t)
 	config := fmt.Sprintf(`daemon off; master_process off; pid pid; events {}
 		http { access_log off; client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
 			server { listen %s; location / { proxy_pass http://%s; } } }`, address, node.HTTP)
-	if _ = free.Close(); os.WriteFile(filepath.Join(dir, "conf"), []byte(config), 0o600) != nil {
+	if os.WriteFile(filepath.Join(dir, "conf"), []byte(config), 0o600) != nil {
 		t.Fatal("cannot write nginx's settings")
 	}
 	nginx := exec.Command(installed(t, "nginx"), "-p", dir, "-c", "conf", "-e", "errors")

@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"bytes"
 	"flag"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/record"
+	"tidecast/internal/testkit/porttest"
 	"tidecast/internal/testkit/programtest"
 )
 
@@ -181,15 +181,7 @@ func TestNoProcessOutlivesItsBox(t *testing.T) {
 
 func TestKilledBoxesRejoinTheirRun(t *testing.T) {
 	s := newSite(t, sixNodes+"duration: 7s")
-	var addresses []string
-	for range 3 {
-		conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		addresses = append(addresses, conn.LocalAddr().String())
-		_ = conn.Close()
-	}
+	addresses := []string{porttest.Reserve(t), porttest.Reserve(t), porttest.Reserve(t)}
 	startAt := time.Now().Add(time.Second).Format(time.RFC3339Nano)
 	start := func(box string) *run {
 		return s.start(box, "--box", box, "--boxes", strings.Join(addresses, ","), "--start-at", startAt)

@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/porttest"
 )
 
 // Mesh is a site whose nodes all list each other. Node 0 is the post.
@@ -51,8 +52,8 @@ func Open(t testing.TB, office enrol.Office) *Mesh {
 	}
 	m := &Mesh{Office: office}
 	for _, member := range authority.Roster() {
-		config := tidecast.Config{Dir: office.Folder(member.Name), Listen: "127.0.0.1:0", NoDiscovery: true}
-		node := &Node{Config: config, HTTP: "127.0.0.1:0", t: t}
+		config := tidecast.Config{Dir: office.Folder(member.Name), Listen: porttest.Reserve(t), NoDiscovery: true}
+		node := &Node{Config: config, HTTP: porttest.Reserve(t), t: t}
 		m.Nodes = append(m.Nodes, node)
 		t.Cleanup(node.Stop)
 	}
@@ -97,7 +98,7 @@ func (m *Mesh) StartNode(i int) {
 	if err != nil {
 		n.t.Fatal(err, node.Close())
 	}
-	n.Node, n.Config.Listen, n.HTTP = node, node.Addr().String(), server.Addr()
+	n.Node = node
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- server.Serve(ctx) }()

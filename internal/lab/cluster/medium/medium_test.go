@@ -1,7 +1,6 @@
 package medium
 
 import (
-	"net"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"tidecast/internal/lab/cluster/tether"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/porttest"
 )
 
 // toy is a node that accepts every link and notes what it is told.
@@ -147,19 +147,11 @@ func TestOneBoxEnforcesAndCountsTheRate(t *testing.T) {
 	})
 }
 
-func freeAddress(t *testing.T) netip.AddrPort {
-	t.Helper()
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = conn.Close() }()
-	return conn.LocalAddr().(*net.UDPAddr).AddrPort()
-}
+func boxAddress(t *testing.T) netip.AddrPort { return netip.MustParseAddrPort(porttest.Reserve(t)) }
 
 func TestTwoBoxesWhoseClocksDisagree(t *testing.T) {
 	t.Parallel()
-	config := Config{Scenario: pair(t), BoxOf: []int{0, 1}, Boxes: []netip.AddrPort{freeAddress(t), freeAddress(t)}, RunID: 7}
+	config := Config{Scenario: pair(t), BoxOf: []int{0, 1}, Boxes: []netip.AddrPort{boxAddress(t), boxAddress(t)}, RunID: 7}
 	near, recorder := start(t, config, time.Now())
 	defer near.Close()
 	config.Box = 1
