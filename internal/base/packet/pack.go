@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// leastPiece is the smallest share of a packet that is worth splitting an update for.
-	leastPiece = 32
+	// leastPiece is the smallest share of a packet that is worth splitting an update for, and leastWait waiting to fill.
+	leastPiece, leastWait = 128, 32
 	// leastCompressed is the smallest capacity at which packets are compressed.
 	leastCompressed = 128
 	// mostMisses is how many packets in a row may grow before compression rests.
@@ -215,7 +215,7 @@ func (p *Packer) Compressed() bool { return p.compressed }
 func (p *Packer) Close() { p.closed = true }
 
 // Open reports whether the packet has room worth waiting to fill.
-func (p *Packer) Open() bool { return !p.closed && p.room(longestHead) > p.capacity/leastPiece }
+func (p *Packer) Open() bool { return !p.closed && p.room(longestHead) > p.capacity/leastWait }
 
 // Append appends the packet so far, unsigned and without its time.
 func (p *Packer) Append(to []byte) []byte {
