@@ -1,5 +1,7 @@
 # History travels behind the stream, by a courier of its own
 
+[A later entry](one-way-for-history.md) keeps this search, makes it carry stranded branches too, and cures what is left below.
+
 ## The problem
 
 Everything went by one prefix: the scheduler fetched from the first missing packet, witnesses vouched up to it, and readers got

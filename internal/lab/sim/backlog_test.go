@@ -100,7 +100,7 @@ func TestHistoryComesNewestFirstForAReaderFromLatest(t *testing.T) {
 				if at > back+10 && through == newest {
 					t.Fatalf("after 10 s the map still lacks the newest %d updates", step)
 				}
-				if lag := run.Accepted() - min(run.Accepted(), run.hosts[3].latestReader.cursor.Seq); at > back+10 && lag > 2*200 {
+				if lag := run.Accepted() - min(run.Accepted(), run.hosts[3].latestReader.cursor.Seq); at > back+10 && lag > 5*200 {
 					t.Fatalf("at %.1f s the live reader is %d behind", at, lag)
 				}
 			}

@@ -7,7 +7,7 @@ import (
 	"tidecast/internal/lab/scenario"
 )
 
-func expectEveryPromiseKept(t *testing.T, text string) {
+func expectEveryPromiseKept(t *testing.T, text string) *Sim {
 	t.Helper()
 	s, err := scenario.Parse([]byte(text))
 	if err != nil {
@@ -18,6 +18,16 @@ func expectEveryPromiseKept(t *testing.T, text string) {
 		t.Fatal(err)
 	}
 	keepsPromises(t, run, 1)
+	return run
+}
+
+// expectBranchBack also needs spare 7 to have fetched a branch. One that is promoted while it lacks accepted packets
+// waits for them instead, so the load must be light until the partition.
+func expectBranchBack(t *testing.T, leastPackets uint64, text string) {
+	t.Helper()
+	if spare, _ := expectEveryPromiseKept(t, threeBridges+text).Node(7); spare.Ledger().Backlog().Fetched < leastPackets {
+		t.Errorf("the spare fetched only %d packets", spare.Ledger().Backlog().Fetched)
+	}
 }
 
 // Three bridges of 100 packets/s join the old post's island to the spare's, and one of them is far round.
@@ -30,18 +40,18 @@ links: [[0,1,400],[0,2,400],[0,3,400],[1,2,400],[2,3,400],[1,4,100],[2,5,100],[3
 // Over one bridge it would take 212 s, and the deadline is 209 s.
 func TestALongBranchReturnsOverTheWholeCut(t *testing.T) {
 	t.Parallel()
-	expectEveryPromiseKept(t, threeBridges+`
-duration: 62s
-load: [{at: 0s, pps: 380}]
-events: [{at: 1s, do: partition, nodes: [0,1,2,3]}, {at: 56s, do: promote, spare: 7}, {at: 62s, do: heal}]`)
+	expectBranchBack(t, 20_000, `
+duration: 64s
+load: [{at: 0s, pps: 2}, {at: 3s, pps: 380}]
+events: [{at: 3s, do: partition, nodes: [0,1,2,3]}, {at: 58s, do: promote, spare: 7}, {at: 64s, do: heal}]`)
 }
 
 func TestABranchOfFortySecondsIsBackInAMinuteBesideAFlatOutLoad(t *testing.T) {
 	t.Parallel()
-	expectEveryPromiseKept(t, threeBridges+`
-duration: 125s
-load: [{at: 0s, pps: 380}, {at: 32s, pps: max}]
-events: [{at: 1s, do: partition, nodes: [0,1,2,3]}, {at: 32s, do: promote, spare: 7}, {at: 38s, do: heal}]`)
+	expectBranchBack(t, 11_000, `
+duration: 127s
+load: [{at: 0s, pps: 2}, {at: 3s, pps: 380}, {at: 34s, pps: max}]
+events: [{at: 3s, do: partition, nodes: [0,1,2,3]}, {at: 34s, do: promote, spare: 7}, {at: 40s, do: heal}]`)
 }
 
 // The post's ballot is cut off, and so comes after that of the spare which was promoted later.

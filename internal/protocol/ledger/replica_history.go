@@ -110,6 +110,8 @@ type historyHost struct{ l *replica }
 
 func (h historyHost) Marked() uint64 { return h.l.mark.packets }
 
+func (h historyHost) Gained() uint64 { return h.l.intake.taken + h.l.history.fetcher.Fetched() }
+
 func (h historyHost) Share() []uint32 { return h.l.history.plan.Share() }
 
 func (h historyHost) Verified(term TermID, start uint64, block [][]byte) [][]byte {

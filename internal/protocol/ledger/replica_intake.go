@@ -26,6 +26,7 @@ type intake struct {
 	checkAt   time.Duration
 	checkedAt time.Duration
 	putAt     time.Duration // of the latest packet
+	taken     uint64        // packets that the scheduler has brought
 	forged    uint64        // blocks that failed
 	rejected  uint64        // those of them that the scheduler brought
 }
@@ -91,6 +92,7 @@ func (l *replica) Put(now time.Duration, n uint64, raw []byte) {
 		return
 	}
 	a.put(n, raw)
+	l.intake.taken++
 	l.above.noteArrival(n, raw)
 	l.intake.putAt = now
 	l.choresBy(now + unsignedPatience)

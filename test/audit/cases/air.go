@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/netip"
@@ -18,7 +19,7 @@ type air struct {
 	gap time.Duration
 }
 
-// passes decides on a frame, given the time from which its link is free.
+// passes decides on a frame, given the time from which its link is free. That time then includes the frame.
 func (a *air) passes(from, to int, free *time.Time) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -50,6 +51,12 @@ func (s *site) slowTo(framesPerSecond int) {
 	s.air.gap = time.Second / time.Duration(framesPerSecond)
 }
 
+// queued is a frame that waits its turn on a slow link, as it would in a radio.
+type queued struct {
+	frame []byte
+	due   time.Time
+}
+
 // connect shows each node to the other as a socket of the audit's.
 func (s *site) connect(a, b int) {
 	ends := [2]int{a, b}
@@ -64,7 +71,17 @@ func (s *site) connect(a, b int) {
 	for end, from := range ends {
 		to := ends[1-end]
 		address := s.nodes[to].udp
+		queue := make(chan queued, 1024)
 		s.clients.Go(func() {
+			for q := range queue {
+				if wait := time.Until(q.due); wait > time.Millisecond {
+					time.Sleep(wait)
+				}
+				_, _ = sockets[1-end].WriteToUDPAddrPort(q.frame, address) // a failure is a lost frame
+			}
+		})
+		s.clients.Go(func() {
+			defer close(queue)
 			var free time.Time
 			for buffer := make([]byte, 2048); ; {
 				n, err := sockets[end].Read(buffer)
@@ -72,7 +89,7 @@ func (s *site) connect(a, b int) {
 					return
 				}
 				if s.air.passes(from, to, &free) {
-					_, _ = sockets[1-end].WriteToUDPAddrPort(buffer[:n], address) // a failure is a lost frame
+					queue <- queued{bytes.Clone(buffer[:n]), free}
 				}
 			}
 		})

@@ -25,10 +25,20 @@ func (s *site) spur(framesPerSecond int) {
 	s.slowTo(framesPerSecond)
 }
 
-// flood publishes as fast as the site takes it until the case ends. Its updates are judged by their numbers alone.
-func (s *site) flood() {
-	input := lines(series("flood", 60000))
-	s.clients.Go(func() { s.try(input, "publish", s.at(post)) })
+// feed publishes so many updates a second until the case ends. They are judged by their numbers alone.
+func (s *site) feed(perSecond int) {
+	cmd := s.command(s.ctx, "publish", s.at(post))
+	input := must(cmd.StdinPipe())
+	check(cmd.Start())
+	s.clients.Go(func() {
+		defer func() { _ = cmd.Wait() }() // it ends with the case
+		for n, began := 0, time.Now(); ; n++ {
+			time.Sleep(time.Until(began.Add(time.Duration(n) * time.Second / time.Duration(perSecond))))
+			if _, err := fmt.Fprintln(input, bodyOf(fmt.Sprint("feed-", n))); err != nil {
+				return
+			}
+		}
+	})
 }
 
 // reached is the number of the last update that a reader has, which must have met no gap.
@@ -43,7 +53,7 @@ func gapBehindALiveReader(s *site) {
 	const cut = 300
 	s.open(3)
 	s.spur(cut)
-	s.flood()
+	s.feed(cut)
 	r := s.follow(3, "1")
 	s.sleep(15 * time.Second)
 	s.stop(3)
@@ -67,7 +77,7 @@ func gapThatANeighbourShed(s *site) {
 	s.fill(1, 2)
 	s.awaitShedding(2)
 	s.spur(cut)
-	s.flood()
+	s.feed(cut)
 	s.start(3)
 	r := s.follow(3, "1")
 	s.sleep(patience)

@@ -30,6 +30,8 @@ import (
 type Node interface {
 	// Marked is how many packets of the history are accepted.
 	Marked() uint64
+	// Gained counts the packets that have come, by the scheduler and the fetcher.
+	Gained() uint64
 	// Share lists, in order, the old segments that the node is to keep for the site.
 	Share() []uint32
 	// Verified returns as much of a block as a signature vouches for.

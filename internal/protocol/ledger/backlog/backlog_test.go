@@ -53,6 +53,7 @@ type promptDisk struct{}
 func (promptDisk) Run(work func() error, done func(time.Duration, error)) { done(0, work()) }
 
 func (r *rig) Marked() uint64                                            { return r.marked }
+func (r *rig) Gained() uint64                                            { return uint64(300 * r.now.Seconds()) }
 func (r *rig) Share() []uint32                                           { return r.share }
 func (*rig) Verified(_ packet.Term, _ uint64, packets [][]byte) [][]byte { return packets }
 func (*rig) Posting() bool                                               { return false }

@@ -44,6 +44,8 @@ type run struct {
 	jumpAt  time.Duration
 
 	last look
+	// intake is the packets a second that the node has lately gained. While a reader is starved, that is all its links can bring.
+	intake float64
 	// live says that a reader has wanted the live stream since the last look.
 	live bool
 	// returned says that the run has gone back for a waiting reader, and pressed that it stays even for a live one.
@@ -52,8 +54,8 @@ type run struct {
 
 // look is how the hindmost waiting reader, the live run and the stream stood at one moment.
 type look struct {
-	at                     time.Duration
-	reader, frontier, mark uint64
+	at                             time.Duration
+	reader, frontier, mark, gained uint64
 }
 
 // Passed is the packet before which the scheduler is to fetch nothing.
@@ -126,7 +128,8 @@ func (b *Backlog) jumpIfStuck(now time.Duration) {
 // where it is, and no reader is the quicker for that, it goes to the live stream.
 func (b *Backlog) look(now time.Duration) {
 	last := b.last
-	b.last = look{now, fetch.None, b.Frontier(), b.node.Marked()}
+	b.last = look{now, fetch.None, b.Frontier(), b.node.Marked(), b.node.Gained()}
+	b.intake = (b.intake + float64(b.last.gained-last.gained)/(now-last.at).Seconds()) / 2
 	if w := b.hindmost; w != nil && !b.node.Posting() && !b.failing {
 		b.last.reader = w.packet
 		b.favour(now, w, last)
@@ -144,7 +147,7 @@ func (b *Backlog) favour(now time.Duration, w *wait, last look) {
 	made := marked - min(last.mark, marked)
 	both := twice * float64(made) / (now - last.at).Seconds()
 	_, links := b.linkRates(0)
-	long := float64(w.lacking+marked-min(b.last.frontier, marked)) > links*longBacklog.Seconds()
+	long := float64(w.lacking+marked-min(b.last.frontier, marked)) > b.intake*longBacklog.Seconds()
 	shed := w.packet < b.log.Trimmed()
 	offered := !b.fewOffer(w.packet) && (b.returned || b.offered(w.packet, last.frontier))
 	// History from further off shares its way with the live stream, which the nodes on that way still need.
@@ -160,7 +163,7 @@ func (b *Backlog) favour(now time.Duration, w *wait, last look) {
 	}
 	b.returned = b.returned && (offered || fetched) && packet.BlockStart(w.packet) <= b.Frontier()
 	// Where the links have room for both readers, they take turns until the live one has caught up.
-	if b.pressed = b.returned && overdue && (going || links < both); b.returned || w.packet < b.passed {
+	if b.pressed = b.returned && overdue && (going || b.intake < both); b.returned || w.packet < b.passed {
 		b.tellFloor(true, control.Soon, b.neighbours...)
 	}
 }

@@ -1,0 +1,109 @@
+# One way for history, and a gap as a backlog
+
+## The problem
+
+A tablet that went to the live stream left its gap to a fetcher that got spare frames, and the post did not know of it. So a tablet that
+came back after 27 s to a full cut of 300, with a bridge running, gave its in-order reader 0 to 5 updates a second. It gave 310 without the
+bridge. Five more faults had the same root, which was that no part of the node owned the question "what does a reader here lack?":
+
+- Two searches that found nobody made a `hole`, even on a tablet that was only cut off.
+- A small tablet guessed where its readers were, so as not to shed ahead of them, and a reader that paused for 2 s was forgotten.
+- What it had shed, it refused to fetch, though the post next door held it.
+- On a read-only card the log did not want the gap, so nobody fetched it and nobody said so.
+- A gap filled from its oldest end, so a late map showed the oldest picture first.
+
+There were also two protocols that searched and fetched, one for history and one for stranded branches, and neither had a test of its own.
+
+All figures below are from the simulator, with `go test ./internal/lab/sim -v -run 'IsABacklog|NewestFirst|Crew|History|Latest|Branch'`.
+
+## One protocol
+
+The two had stayed apart because a branch's holders must speak first, and its relays are in another history. Neither needs a second way to
+carry packets. Naming a packet by term and number lets any node relay it. Speaking first is only a flood of claims.
+
+| | before | after |
+| --- | --- | --- |
+| A branch over three bridges of 100 packets/s | 297 packets/s | 300 |
+| History over three paths, as a share of the max-flow | 92% | 97% |
+| Kinds of message | 10 | 8 |
+| Lines that tell the post of a branch and route its packets | 415 | 200 |
+
+A flooded claim outlives its holder, which the old downhill ones did not. So the post starts a new round of claims when a search finds
+nobody. I also tried carrying claims across terms, so that a restarted post would still count a branch whose holder is away. Two tests of
+rescues then never ended, and one tablet's false claim would have lasted for good. I took it out.
+
+The two simulated tests of long branches turned out to make no branch at all. Their spare lacked a few marked packets at the partition, and
+so rightly waited for them until the heal. They now assert that it fetched the branch.
+
+## Shed history goes past the log
+
+| option | outcome |
+| --- | --- |
+| Fetch it into the log, and shed it again behind the reader | This is what a late tablet did. It needs to know where every reader is, and cannot work on a read-only card. |
+| A cache in memory | Chosen. Shedding no longer knows about readers, and four faults went with one change. |
+
+A reader in the middle of a long gap names an update, and nobody in reach need know its packet. I did not add a message to ask a holder.
+Guessing in proportion and fetching that block needs no new trust, and is right first time when updates are of one size. After three guesses
+every other one halves the gap, which bounds the worst case.
+
+On segments of 256 packets a tablet shed live packets a moment before its reader got to them, and had to fetch them again. Packets that are
+shed just ahead of a waiting reader now go to the cache.
+
+## Who gets a full link
+
+A link of 300 cannot bring both a stream of 300 and a gap at 85% of that. Slowing the post to half would serve both readers, and break the
+promise to every other tablet. So one reader must wait. After 120 s away:
+
+| option | the reader in order | the reader from `latest` |
+| --- | --- | --- |
+| Live always first (`lost/live-always-first.patch`) | 22 a second, which breaks `rate` | Live throughout |
+| **Live first for 48 s, then the gap if it is still long** | 294 a second | Stands still while the links are that full |
+
+The tablet is current at the same moment either way. I chose the second because `rate` is promised and liveness is not. It is the choice that
+I am least sure of, since a map that stands still is worse for a crew than a slow archive. It is kept as narrow as I could: a short backlog, a
+reader that goes back in steps, and a reader of what the tablet has shed never displace a live reader.
+
+Priority could not go on the link. History that overtook the stream on a relay's link would starve that relay and all behind it. The tablet
+instead stops asking for the stream, which frees only its own links. That helps only if they are the narrow place. If the narrow place is
+further up, the stream crosses it anyway for the neighbour, and would cross it a second time later. So a search also reports how wide the
+way is.
+
+## What each change gained
+
+| change | before | after |
+| --- | --- | --- |
+| Less urgent wants stay off a link that an urgent one needs | The reader got 150 of the 296 fetched a second | 296 |
+| A gap that fills from its end does not restart the scheduler at each block | 13,000 updates of history in 90 s | 17,000, of 18,000 possible |
+| One window for all the lanes on a link | 15 to 30 blocks queued, and 648 a second on a ring | 722 |
+| A relay meets an order from what it has gained since | 18 a second behind two tablets that were catching up too | 24 |
+| A relay keeps what it passes on, if it lacks it | Not measured alone | Four tablets behind one link take 62 s for 60 s of it |
+
+Where one of two equal links leads to a neighbour that has the gap, the scheduler uses that one and the fetcher the other:
+
+| how they share the work | updates a second, of 300 |
+| --- | --- |
+| Both start at the oldest block | 162 |
+| The fetcher keeps 3 s ahead | 250 to 267. The scheduler leaps over what was fetched, and lands on blocks that are on order. |
+| Alternate blocks, in proportion to the links | 275 to 294 |
+| The same, leaving the first 4 s to the scheduler | 291 to 294 |
+
+One rule went. A tablet used to take its neighbours to the live stream with it, by a count that fell at each hop. The scheduler's second
+window does that already: behind two others that were away, a reader is live after 2.1 s without the rule, and was after 2.3 s with it.
+
+## Wrong guesses
+
+- **I thought that a gap was nearly done when it was small.** The governor let go at a second's worth. But a reader gets nothing until the
+  last block is in, and on a full link that block comes at one frame in a hundred. The post must slow until the count is zero.
+- **I counted a gap twice** for the instant in which the live run went back. The governor took that for a long backlog, and did not clear it.
+- **I let readers go as far as the last packet held.** On a disk whose reads were failing, that walked backwards through the log and gave up
+  on every packet. Only a fetched block moves the end now.
+- **I trusted the link meter for what a tablet can take in.** Behind a link that drops frames and queues none, it read 42,000 a second on a
+  link of 300. Whether a backlog is long is now judged by what has really come.
+- **Going back for every starved reader** cost more than it gained on links of 40 packets/s, where each move throws away seconds of
+  half-decoded blocks. A gap that no neighbour offers must now be long.
+
+## What is left
+
+The code grew. The fetcher, the backlog and the reading of updates are about 650 lines longer than what they replaced, because the cache,
+the search for a reader's place and the waiting readers are new. A tablet whose gap lies beyond a cut that the stream fills still gives its
+reader only what the post leaves, which for a long backlog is 7%. No schedule could do better without slowing everybody else.
