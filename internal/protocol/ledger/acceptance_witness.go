@@ -121,10 +121,22 @@ func (l *acceptance) mayVouch(now time.Duration) bool {
 	if w.upstream == nil || l.closed || l.term.Term != l.promise() || l.term.Term != l.facts.savedTerm {
 		return false
 	}
-	if w.caughtUp = w.caughtUp || !l.history.backlog.Refilling(l.log.Trimmed()); !w.caughtUp {
+	if w.caughtUp = w.caughtUp || !l.history.backlog.Refilling(l.log.Trimmed()); !w.caughtUp || l.lacksStartOfUnmarked() {
 		l.choresBy(now + diskRetry) // the gap may turn out to be lost everywhere
+		return false
 	}
-	return w.caughtUp
+	return true
+}
+
+// lacksStartOfUnmarked reports that an update which is yet to be accepted began in a gap behind the live run.
+// A receipt for its end would count this disk as a copy of all of it.
+func (l *acceptance) lacksStartOfUnmarked() bool {
+	if l.Floor() <= l.log.Trimmed() {
+		return false
+	}
+	p, held := l.parsed(l.mark.packets)
+	start := packet.BlockStart(l.mark.packets - min(p.Back, l.mark.packets))
+	return held && start < l.Floor() && l.history.backlog.Refilling(max(start, l.log.Trimmed()))
 }
 
 // vouch syncs what a witness holds, and tells the post of what is synced.
