@@ -45,6 +45,7 @@ func (e *evidence) settle(p *publisher) {
 // witness follows one disk's log from outside its node.
 type witness struct {
 	log     *store.Reader
+	began   uint64   // where it started to look; a gap before that may have filled since
 	next    uint64   // the first packet that it has not seen
 	last    []byte   // the packet before next
 	skipped []uint64 // where the holes start that it has looked past
@@ -86,8 +87,8 @@ func (w *witness) inspect(h *host) {
 		}
 	}
 	// A term has one history, so if the last packet is as it was, then so are those before it.
-	if w.next <= from || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) {
-		w.next, w.skipped = from, nil
+	if w.next <= from || from < w.began || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) {
+		w.began, w.next, w.skipped = from, from, nil
 	}
 	for i, hole := range w.skipped {
 		if w.read(h, hole) != nil {
