@@ -161,6 +161,19 @@ func TestAGapFillsFromItsNewestEndUnlessAReaderWaitsInIt(t *testing.T) {
 	}
 }
 
+func TestAReaderThatHasReachedTheLiveRunIsForgotten(t *testing.T) {
+	r := jumped(t, 64000)
+	r.run(time.Second, 0, r.readerAt(segment, 64000))
+	seq := uint64(segment)
+	r.run(readerLife+poll, 300, func() {
+		r.Advanced(seq, r.marked, r.marked)
+		seq = r.marked
+	})
+	if len(r.waits) > 0 {
+		t.Error("it still costs the node work at each read")
+	}
+}
+
 func TestThePostIsNotSlowedForWhatCannotCome(t *testing.T) {
 	r := jumped(t, 64000)
 	r.absence, r.absentFrom, r.absentTo = fetch.OutOfReach, segment, 64000

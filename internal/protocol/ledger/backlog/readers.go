@@ -72,7 +72,9 @@ func (b *Backlog) findWait(seq uint64) *wait {
 func (b *Backlog) Advanced(from, to, n uint64) {
 	if w := b.findWait(from); w != nil && from != to {
 		b.waits = slices.DeleteFunc(b.waits, func(other *wait) bool { return other.seq == to && other != w })
-		w.seq, w.packet, w.exact, w.guesses, w.seen, b.moved = to, n, true, 0, true, true
+		if w.seq, w.packet, w.exact, w.guesses = to, n, true, 0; n < b.Floor() { // one in the live run needs nothing fetched
+			w.seen, b.moved = true, true
+		}
 	}
 }
 
