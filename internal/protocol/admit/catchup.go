@@ -16,7 +16,7 @@ const (
 	// A short backlog is planned to be gone at aim. The post is slowed for it no later than deadline, which
 	// leaves the news time to reach the post, and the post time to regain its pace.
 	deadline = float64(promise.Settle/time.Second) - 2
-	aim      = deadline - 1.5
+	aim      = deadline - 1
 	// shortBacklog is past the promise's line, since intake is less than max-flow.
 	shortBacklog = 1.09 * float64(promise.ShortBacklog/time.Second)
 )
@@ -48,13 +48,17 @@ const (
 	// leastGain packets a second, since it must shrink in any 20 s and a prefix moves in blocks. More would
 	// take the others under their promised rate where some of the tablet's frames are wasted.
 	linking, leastShare, leastGain = 8.0, 0.07, 1.5
+	// That begins only after lookAhead, since a passing boat is gone by then. A short backlog behind a post that
+	// is overloaded anyway does not wait: all that the post gained would have to be paid back.
+	lookAhead = 45.0
 )
 
 // catchUp decides when a tablet's lag should not steer the post: it is back from away, or is allowed to
 // fall behind. It then asks for a ceiling on the pace instead.
 type catchUp struct {
 	active bool
-	away   bool // the stream has just leapt ahead of this tablet, or its prefix has fallen
+	away   bool // the stream has just leapt ahead of this tablet
+	fell   bool // its prefix has just fallen
 
 	awake float64 // seconds since this node started, or was last frozen
 
@@ -63,13 +67,13 @@ type catchUp struct {
 	changed  uint64  // the stamp of the last change that it has allowed for
 	atChange float64 // packets that it lacked then
 
-	gained   float64 // packets since the last update
-	measured float64 // seconds for which intake has been measured
-	atReturn float64 // packets that it lacked when that began
-	warmth   float64 // how far the intake has taken over from the links' rates
-	intake   float64
-	recent   float64
-	reach    float64 // the most that it is thought able to take in
+	gained       float64 // packets since the last update
+	measured     float64 // seconds for which intake has been measured
+	atReturn     float64 // packets that it lacked when that began
+	warmth       float64 // how far the intake has taken over from the links' rates
+	intake       float64
+	recent, best float64
+	reach        float64 // the most that it is thought able to take in
 }
 
 // leader is the pulse of a neighbour nearer the post that this tablet is level with, or nil. Such a
@@ -86,57 +90,81 @@ func (g *Gauge) leader(now time.Duration) (leader *wire.Pulse) {
 	return leader
 }
 
-// update returns the pace that this tablet asks for, or 0.
-func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pulse) float64 {
-	// In seconds as the post will see them: a second of a fast tablet's intake would make a slow post brake.
-	backlog := (float64(lag) - packet.BlockSize/2) / max(own.Pace, min(own.Intake, assume.SlowestLink), 1)
-	slowest := max(own.MinRate, leastPace/2)
+// secondsBehind is a lag in seconds as the post will see them: a second of a fast tablet's intake would make a slow post brake.
+func secondsBehind(lag uint64, own *wire.Pulse) float64 {
+	return (float64(lag) - packet.BlockSize/2) / max(own.Pace, min(own.Intake, assume.SlowestLink), 1)
+}
+
+// update returns the pace that this tablet asks for, or 0. When its backlog is nearly gone, it also returns what it can take in.
+func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pulse) (ceiling, reach float64) {
+	behind, slowest := secondsBehind(lag, own), max(own.MinRate, leastPace/2)
 	if c.awake += dt; dt > awayAfter.Seconds() {
 		c.awake = 0
 	}
+	// A tablet that goes back for a gap which it already owed has lost nothing.
+	c.away, c.active, c.fell = c.away || c.fell && c.measured == 0, c.active || c.fell, false
 	if c.away {
 		// Scans miss some faults, such as a quick restart, a link that works one way or a damaged disk.
 		noteChange(own, min(attachTime, time.Duration(c.awake*float64(time.Second))))
 		c.returned = own.Stamp
 	}
 	switch {
-	case backlog <= currentLag, leader != nil && !leader.CatchingUp && own.Intake >= own.MinRate:
+	case behind <= currentLag, leader != nil && !leader.CatchingUp && own.Intake >= own.MinRate:
 		c.active = false
-	case c.away, !c.active && backlog > stuckLag && own.Intake < slowest:
+	case c.away, !c.active && (behind > stuckLag && own.Intake < slowest || behind > stuckLag/2 && own.Lenient && SecondsBetween(c.returned, own.Stamp) < linking):
 		c.active, c.measured = true, 0
 	}
-	lacking := float64(lag - min(lag, self.Ahead))
+	if c.away = false; !c.active && self.Awaited == 0 {
+		c.measured, c.gained = 0, 0
+		return 0, 0
+	}
+	lacking := float64(lag - min(lag, self.Ahead) + self.Awaited)
 	calm := SecondsBetween(own.Changed, own.Stamp)
 	then := lacking - float64(own.Head-own.ChangedHead) + c.intake*min(calm, c.measured)
-	if c.measured == 0 {
-		c.atChange, c.atReturn, c.warmth = then, lacking, 0
-	} else if c.changed != own.Changed {
+	switch {
+	case c.measured == 0:
+		c.atChange, c.atReturn, c.warmth, c.best = then, lacking, 0, 0
+		if !c.active && calm > linking { // a reader has only now asked for history, which no promise hurries
+			c.atChange = math.Inf(1)
+		}
+	case SecondsBetween(c.changed, own.Changed) > attachTime.Seconds():
+		c.atChange = then
+	case c.changed != own.Changed:
 		c.atChange = min(c.atChange, then) // it may be the same change, seen late, so a short backlog stays short
 	}
 	c.changed = own.Changed
 	c.measure(dt, own.Intake)
 	c.warmth = max(c.warmth, c.measured/warmUp, (lacking-c.atReturn-packet.BlockSize)/(mostGrowth*max(c.intake, assume.SlowestLink)))
-	if c.reach = max(c.intake, self.Inflow*(1-c.warmth)); leader != nil {
+	if c.reach = max(c.intake, self.Inflow*(1-c.warmth)); leader != nil && self.Awaited == 0 {
 		c.reach = self.Inflow // it cannot tell what it could take, but its links could bring no more
 	}
-	if c.away = false; !c.active || c.reach < slowest {
-		return 0
+	if c.measured > intakeMemory {
+		c.best = max(c.best, c.intake)
+	}
+	if c.reach < slowest {
+		return 0, 0
 	}
 	owed := lacking/c.reach + min(float64(self.Ahead)/readRate, longestRead)
+	if c.active && c.measured > intakeMemory && lacking < warmUp*c.intake {
+		reach = c.intake
+	}
 	// A return may be dated too early. That is safe to aim by, but not to give up by.
-	return c.ceiling(owed, calm, deadline-SecondsBetween(max(own.Changed, c.returned), own.Stamp))
+	return c.ceiling(owed, calm, deadline-SecondsBetween(max(own.Changed, c.returned), own.Stamp), own.HoldingBack), reach
 }
 
 // ceiling is the pace that a backlog of owed seconds of intake allows, calm seconds after the site's last change
 // and with left seconds in which the post may be slowed.
-func (c *catchUp) ceiling(owed, calm, left float64) float64 {
-	share := math.Inf(1)
-	if c.measured > linking {
+func (c *catchUp) ceiling(owed, calm, left float64, overloaded bool) float64 {
+	share, short := math.Inf(1), c.atChange < shortBacklog*c.reach
+	if c.measured > linking && (max(c.measured, calm) > lookAhead || short && overloaded) {
 		share = 1 - leastShare - leastGain/c.reach
 	}
-	if left > 0 && c.atChange < shortBacklog*c.reach && owed < left+giveUp {
+	if left > 0 && short && owed < left+giveUp {
 		spare := (1-keptShare)*(aim-calm) - owed
 		share = min(share, keptShare+spare/braking)
+		if c.reach < c.best/2 { // it may be leaving, so the stream goes on at its rate for a while before it nearly stops
+			share = min(share, max(1, (spare-giveUp)/braking))
+		}
 	}
 	if math.IsInf(share, 1) {
 		return 0

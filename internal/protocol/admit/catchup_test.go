@@ -15,7 +15,7 @@ func stamps(seconds float64) uint64 { return uint64(seconds / StampUnit.Seconds(
 func (c *catchUp) ask(seconds float64, lag, ahead uint64, pulse *wire.Pulse) (ceiling float64) {
 	for range int(seconds / Period.Seconds()) {
 		c.gained = 400 * Period.Seconds()
-		ceiling = c.update(Period.Seconds(), lag, Own{Ahead: ahead}, pulse, nil)
+		ceiling, _ = c.update(Period.Seconds(), lag, Own{Ahead: ahead}, pulse, nil)
 	}
 	return ceiling
 }
@@ -26,15 +26,17 @@ func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
 		lag, ahead           uint64
 		calm, measured, want float64
 	}{
-		"time to spare":               {10_000, 0, 3, 10, shrinking},
-		"most of it held already":     {100_000, 90_000, latest - longestRead/(1-keptShare), 10, 400 * keptShare},
-		"the latest moment is near":   {10_000, 0, latest - 1, 10, 400 * (keptShare + (1-keptShare)/braking)},
-		"the latest moment":           {10_000, 0, latest, 10, 400 * keptShare},
-		"never a halt, even so late":  {18_000, 0, 20, 10, 400 * keptShare / 2},
-		"too long to clear":           {100_000, 0, 3, 10, shrinking},
-		"too long, and still linking": {100_000, 0, 3, 3, 0},
-		"the time is up":              {1000, 0, 60, 10, shrinking},
-		"hopelessly late":             {18_000, 0, 40, 10, shrinking},
+		"time to spare":                  {10_000, 0, 3, 10, 400 * (keptShare + ((1-keptShare)*(aim-3)-25)/braking)},
+		"most of it held already":        {100_000, 90_000, latest - longestRead/(1-keptShare), 10, 400 * keptShare},
+		"the latest moment is near":      {10_000, 0, latest - 1, 10, 400 * (keptShare + (1-keptShare)/braking)},
+		"the latest moment":              {10_000, 0, latest, 10, 400 * keptShare},
+		"never a halt, even so late":     {18_000, 0, 20, 10, 400 * keptShare / 2},
+		"too long, and may soon be gone": {100_000, 0, 3, 10, 0},
+		"too long, and here to stay":     {100_000, 0, 3, 46, shrinking},
+		"too long, and due to shrink":    {100_000, 0, 46, 10, shrinking},
+		"too long, and still linking":    {100_000, 0, 46, 3, 0},
+		"the time is up":                 {1000, 0, 60, 10, shrinking},
+		"hopelessly late":                {18_000, 0, 46, 10, shrinking},
 	} {
 		tablet := catchUp{active: true}
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100 - c.calm), Pace: 300}
@@ -45,7 +47,7 @@ func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
 }
 
 func TestTheBacklogThatCountsIsTheOneAtTheChange(t *testing.T) {
-	for madeSince, want := range map[uint64]float64{0: 370.5, 2000: 400 * keptShare / 2} {
+	for madeSince, want := range map[uint64]float64{0: 0, 2000: 400 * keptShare / 2} {
 		tablet := catchUp{active: true}
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(98), Head: 50_000, ChangedHead: 50_000 - madeSince, Pace: 300}
 		if got := tablet.ask(10, 50*400, 0, pulse); math.Abs(got-want) > 1 {
@@ -109,7 +111,7 @@ func TestATabletLevelWithOneNearerThePostFollowsIt(t *testing.T) {
 		for now := Period; now < 10*time.Second; now += Period {
 			g.Heard(now, 0, &c.theirs, false)
 			for range 10 {
-				g.Gained()
+				g.Gained(1)
 			}
 			g.Advance(now, 5000)
 			g.Update(now, Own{})

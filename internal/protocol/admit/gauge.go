@@ -48,11 +48,11 @@ type neighbour struct {
 }
 
 // Own is what a node knows of itself. Past its prefix it holds Partial in mixtures, and Ahead in its
-// store. Narrowest and Inflow are what its slowest link and all its links carry, or 0 until they are measured.
+// store. Before it, its readers wait for Awaited. Narrowest and Inflow are what its slowest link and all its links carry, or 0 until they are measured.
 type Own struct {
-	Partial, Ahead    uint64
-	Narrowest, Inflow float64
-	Post, Impaired    bool
+	Partial, Ahead, Awaited uint64
+	Narrowest, Inflow       float64
+	Post                    bool
 }
 
 // Gauge is one node's running values.
@@ -63,6 +63,7 @@ type Gauge struct {
 	id        site.ID
 	ports     []neighbour
 	own       wire.Worst // this node's part in Pulse.Worst
+	uphill    float64    // neighbours that are nearer the post
 	intake    Rate
 	catchUp   catchUp
 	scans     scans
@@ -112,10 +113,10 @@ func (g *Gauge) Queued(port control.Port, pressure schedule.Pressure) {
 	g.ports[port].pressure = pressure
 }
 
-// Gained counts a packet's worth of new data.
-func (g *Gauge) Gained() {
-	g.intake.Add(1)
-	g.catchUp.gained++
+// Gained counts new data, in packets.
+func (g *Gauge) Gained(packets float64) {
+	g.intake.Add(packets)
+	g.catchUp.gained += packets
 }
 
 // Advance takes in this node's prefix, and reports whether Update is due.
@@ -125,7 +126,7 @@ func (g *Gauge) Advance(now time.Duration, prefix uint64) bool {
 	if prefix/packet.BlockSize > own.Prefix/packet.BlockSize {
 		g.blockLag = own.Head - packet.BlockStart(prefix)
 	}
-	g.catchUp.away = g.catchUp.away || prefix < own.Prefix
+	g.catchUp.fell = g.catchUp.fell || prefix < own.Prefix
 	own.Prefix = prefix
 	return now-g.updatedAt >= Period
 }
@@ -133,17 +134,18 @@ func (g *Gauge) Advance(now time.Duration, prefix uint64) bool {
 // Update brings the running values up to date.
 func (g *Gauge) Update(now time.Duration, self Own) {
 	own, elapsed := &g.Pulse, now-g.updatedAt
-	g.updatedAt, own.Intake, own.Impaired = now, g.intake.Update(elapsed), self.Impaired
+	g.updatedAt, own.Intake = now, g.intake.Update(elapsed)
 	lag := g.Lag()
-	ceiling := g.catchUp.update(elapsed.Seconds(), lag, self, own, g.leader(now))
+	ceiling, reach := g.catchUp.update(elapsed.Seconds(), lag, self, own, g.leader(now))
 	own.CatchingUp = g.catchUp.active
-	g.own = wire.Worst{Held: unbounded}
-	switch {
-	case own.Impaired:
-	case own.CatchingUp:
-		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, g.catchUp.intake
-	case own.Stamp > 0:
-		g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: min(own.Prefix+max(self.Partial, self.Ahead), own.Head), Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
+	if g.own = (wire.Worst{Held: unbounded}); own.Stamp > 0 {
+		if !own.CatchingUp {
+			g.own = wire.Worst{Laggard: g.id, Lag: lag, Held: min(own.Prefix+max(self.Partial, self.Ahead), own.Head), Echo: own.Stamp, Narrowest: self.Narrowest, Inflow: self.Inflow}
+		}
+		g.own.Ceiling, g.own.Straggler, g.own.Reach = ceiling, g.id, reach
+		if g.own.Tablets = 1; own.CatchingUp || secondsBehind(lag, own) > currentLag/2 {
+			g.own.Behind = 1
+		}
 	}
 	g.gather(now, self.Post)
 }
@@ -178,13 +180,17 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 		g.follow(now)
 	}
 	worst := g.own
+	g.uphill = 0
 	for i := range g.ports {
 		n := &g.ports[i]
 		if !g.fresh(now, n) {
 			continue
 		}
+		if n.pulse.Depth < own.Depth {
+			g.uphill++
+		}
 		var link, beyond wire.Worst
-		if !n.pulse.CatchingUp && !n.pulse.Impaired && !own.CatchingUp {
+		if !n.pulse.CatchingUp && !own.CatchingUp {
 			link.Queue, link.Shortfall = n.pressure.Queue, n.pressure.Shortfall
 		}
 		if n.pulse.HasWorst && n.pulse.Depth > own.Depth {
@@ -217,11 +223,17 @@ func (g *Gauge) follow(now time.Duration) {
 			}
 		}
 		if nearest.Stamp > own.Stamp {
-			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || SecondsBetween(own.Stamp, nearest.Stamp) > awayAfter.Seconds()
+			silence := awayAfter
+			if own.Pace < idlePace { // stamps come seldom, and several in a row may be lost
+				silence = attachTime
+			}
+			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || SecondsBetween(own.Stamp, nearest.Stamp) > silence.Seconds() ||
+				SecondsBetween(own.Stamp, nearest.Stamp) > awayAfter.Seconds() && nearest.Head > own.Head+packet.BlockSize
 			g.stampedAt, own.CatchingUp = now, own.CatchingUp || g.catchUp.away // those that follow must not think it current
 		}
 		own.Stamp, own.Head, own.PostWait = nearest.Stamp, max(nearest.Head, own.Prefix), nearest.PostWait
-		own.Pace, own.Patience, own.MinRate, own.HoldingBack = nearest.Pace, nearest.Patience, nearest.MinRate, nearest.HoldingBack
+		own.Pace, own.Patience, own.MinRate = nearest.Pace, nearest.Patience, nearest.MinRate
+		own.HoldingBack, own.Lenient = nearest.HoldingBack, nearest.Lenient
 		own.Changed, own.ChangedHead = min(own.Changed, own.Stamp), min(own.ChangedHead, own.Head)
 	}
 	if now-g.stampedAt > postSilence {
@@ -236,6 +248,7 @@ func merge(worst, other *wire.Worst) {
 	if other.Lag > worst.Lag {
 		worst.Laggard, worst.Lag = other.Laggard, other.Lag
 	}
+	worst.Tablets, worst.Behind = worst.Tablets+other.Tablets, worst.Behind+other.Behind
 	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
 	if Lower(other.Narrowest, worst.Narrowest) {
 		worst.Narrowest = other.Narrowest
@@ -274,7 +287,9 @@ func (g *Gauge) News(port control.Port) bool {
 // Tell returns the pulse that is leaving on a port.
 func (g *Gauge) Tell(port control.Port) wire.Pulse {
 	n, pulse := &g.ports[port], g.Pulse
-	pulse.HasWorst = n.valid && n.pulse.Depth < pulse.Depth
+	if pulse.HasWorst = n.valid && n.pulse.Depth < pulse.Depth; pulse.HasWorst {
+		pulse.Tablets, pulse.Behind = pulse.Tablets/max(g.uphill, 1), pulse.Behind/max(g.uphill, 1)
+	}
 	return pulse
 }
 

@@ -7,79 +7,173 @@ import (
 	"tidecast/internal/protocol/wire"
 )
 
-// funnel is a mesh reduced to its smallest cut, whose news reaches the post a second late.
-type funnel struct {
-	now     time.Duration
-	pacer   *Pacer
-	pulse   wire.Pulse
-	backlog float64
-	news    []wire.Worst
-	// spread hides the queue and the shortfall, as when the backlog lies along many cuts.
-	spread bool
-	// metered, unless 0, is the rate of the post's link as its meter knows it: the most that the link has carried.
-	metered float64
-}
+const second = time.Second
 
-// run offers all that the post will take, and returns the rate that crossed and the longest backlog in seconds.
-func (f *funnel) run(cut float64, span time.Duration) (rate, longest float64) {
-	const step = 10 * time.Millisecond
-	for end := f.now + span; f.now < end; {
-		f.now += step
-		admitted := f.pacer.Allowance(f.now)
-		f.pacer.Spend(f.now, admitted, 1000)
-		crossed := min(f.backlog+float64(admitted), cut*step.Seconds())
-		f.backlog += float64(admitted) - crossed
-		f.pulse.Head += uint64(admitted)
-		rate, longest = rate+crossed/span.Seconds(), max(longest, f.backlog/cut)
-		if f.now%Period != 0 {
-			continue
-		}
-		worst := wire.Worst{Lag: uint64(f.backlog), Held: f.pulse.Head - uint64(f.backlog), Echo: f.pulse.Stamp}
-		if !f.spread {
-			worst.Queue, worst.Shortfall = f.backlog/cut, max(1-cut/f.pulse.Pace, 0)
-		}
-		f.news = append(f.news, worst)
-		f.pulse.Worst = f.news[max(len(f.news)-int(time.Second/Period), 0)]
-		total := 1600.0
-		if f.metered > 0 {
-			f.metered = min(max(f.metered, f.pulse.Pace), cut)
-			total = f.metered
-		}
-		f.pacer.Update(f.now, &f.pulse, total)
-	}
-	return rate, longest
-}
+// What can the cut carry?
 
 func TestThePaceFindsTheCutWithinAMinuteOfEachChange(t *testing.T) {
 	for spread, cuts := range map[bool][]float64{false: {700, 40, 700, 120, 300, 40, 1200}, true: {700, 120, 300, 40, 1200}} {
-		f := funnel{pacer: NewPacer(0, 0, NewGovernor()), spread: spread}
+		f := newFunnel()
+		f.spread = spread
 		for _, cut := range cuts {
-			f.pulse.Changed = f.pulse.Stamp
-			f.run(cut, time.Minute)
-			if rate, longest := f.run(cut, 20*time.Second); rate < 0.95*cut || longest > 3 {
-				t.Errorf("spread %v: a cut of %v carried %.0f a second, with up to %.1f s waiting", spread, cut, rate, longest)
+			f.change().run(flatOut, cut, time.Minute)
+			if o := f.run(flatOut, cut, 20*second); o.crossed < 0.95*cut || o.backlog > 3*cut {
+				t.Errorf("spread %v: a cut of %v carried %.0f a second, with up to %.1f s waiting", spread, cut, o.crossed, o.backlog/cut)
 			}
 		}
 	}
 }
 
 func TestAFasterPathIsFoundThoughNoScanChanges(t *testing.T) {
-	f := funnel{pacer: NewPacer(0, 0, NewGovernor()), metered: 50}
-	f.run(50, time.Minute)
-	f.run(300, 30*time.Second)
-	if rate, _ := f.run(300, 20*time.Second); rate < 0.95*300 {
-		t.Errorf("half a minute after the cut rose from 50 to 300, it carried %.0f a second", rate)
+	f := newFunnel()
+	f.metered, f.total = true, 50
+	f.run(flatOut, 50, time.Minute)
+	f.run(flatOut, 300, 30*second)
+	if o := f.run(flatOut, 300, 20*second); o.crossed < 0.95*300 {
+		t.Errorf("half a minute after the cut rose from 50 to 300, it carried %.0f a second", o.crossed)
+	}
+}
+
+func TestAnIdleMeshLeavesTheEstimateAsItIs(t *testing.T) {
+	for _, cut := range []float64{60, 900} {
+		f := newFunnel()
+		f.run(flatOut, cut, time.Minute)
+		for range 5 {
+			f.run(1, cut, 40*second)
+			if o := f.run(flatOut, cut, 4*second); o.crossed < 0.9*cut || o.backlog > cut {
+				t.Fatalf("a storm crossed a cut of %v at %.0f a second, with %.0f waiting", cut, o.crossed, o.backlog)
+			}
+		}
+	}
+}
+
+func TestTheEstimateGoesWithTheTabletThatSetIt(t *testing.T) {
+	f := newFunnel()
+	f.run(flatOut, 300, time.Minute)
+	f.change().run(flatOut, 100, 15*second)
+	f.backlog = 0
+	f.change().run(flatOut, 300, 3*second)
+	if o := f.run(flatOut, 300, 5*second); o.crossed < 0.9*300 {
+		t.Errorf("3 s after a slow tablet left, %.0f a second crossed a cut of 300", o.crossed)
+	}
+}
+
+func lan() *funnel {
+	f := newFunnel()
+	f.late, f.total, f.spread = 0, 300_000, true
+	return f
+}
+
+func TestThePaceFillsALANInTwoSeconds(t *testing.T) {
+	f := lan()
+	if f.run(flatOut, 50_000, 2*second); f.pacer.Limit() < 30_000 {
+		t.Errorf("the limit is %.0f", f.pacer.Limit())
+	}
+}
+
+func TestARadioBetweenTwoLANsIsNotFlooded(t *testing.T) {
+	if o := lan().run(flatOut, 400, time.Minute); o.backlog > 3*400 {
+		t.Errorf("%.0f packets waited before a cut of 400", o.backlog)
+	}
+}
+
+// How far behind may a tablet be?
+
+func TestAShortDipWaitsBeforeItAndCostsNobodyElse(t *testing.T) {
+	for cut, lasts := range map[float64]time.Duration{40: 2 * second, 150: 4 * second, 250: 12 * second} {
+		f := newFunnel()
+		f.run(300, 600, time.Minute)
+		if o := f.change().run(300, cut, lasts); o.admitted < 0.99*300 {
+			t.Errorf("through %v at %v the post admitted %.0f of 300 a second", lasts, cut, o.admitted)
+		}
+		if f.change().run(300, 600, 10*second); f.pile+f.backlog > 10 {
+			t.Errorf("10 s after %v at %v, %.0f packets still waited", lasts, cut, f.pile+f.backlog)
+		}
+	}
+}
+
+func TestALastingFallIsPaidBackGentlyAndInTime(t *testing.T) {
+	f := newFunnel()
+	f.run(300, 600, time.Minute)
+	f.change().run(300, 150, 10*second)
+	for range 4 {
+		if o := f.run(300, 150, 10*second); o.admitted < 0.8*150 {
+			t.Errorf("at %v the post admitted %.0f a second to a cut of 150", f.now, o.admitted)
+		}
+	}
+	f.run(300, 150, 10*second)
+	if o := f.run(300, 150, 20*second); o.backlog > 3*150 || o.crossed < 0.95*150 {
+		t.Errorf("a minute after the fall %.0f packets waited, and %.0f a second crossed", o.backlog, o.crossed)
+	}
+}
+
+func TestAnOverloadGetsNoCreditSoThatOrdersOvertakeAtThePost(t *testing.T) {
+	if o := newFunnel().run(120, 60, 30*second); o.backlog > 5*60 {
+		t.Errorf("%.1f s waited before the cut", o.backlog/60)
+	}
+}
+
+func TestTheWindowCountsWhatReadersLack(t *testing.T) {
+	f := newFunnel()
+	f.run(100, 300, 2*time.Minute)
+	stuck := f.pulse.Head
+	f.tamper = func(w *wire.Worst) { w.Lag = f.pulse.Head - stuck }
+	f.run(100, 300, 30*second)
+	if lacks := f.pulse.Head - stuck; lacks > 1200 {
+		t.Errorf("the post went on until readers lacked %d packets, since the ranks kept up", lacks)
+	}
+}
+
+// Is a tablet too far behind for that?
+
+func TestACeilingTeachesNothingOfTheCut(t *testing.T) {
+	f := newFunnel()
+	f.run(flatOut, 300, time.Minute)
+	f.tamper = func(w *wire.Worst) { w.Ceiling = 25 }
+	if f.run(flatOut, 300, 2*second); f.run(flatOut, 300, 20*second).admitted > 26 {
+		t.Error("the ceiling was passed")
+	}
+	f.tamper = nil
+	if f.run(flatOut, 300, 2*second); f.run(flatOut, 300, 2*second).admitted < 0.95*300 {
+		t.Errorf("just after the ceiling lifted the limit is %.0f", f.pacer.Limit())
+	}
+}
+
+func TestATabletThatBecomesCurrentIsTakenForTheCut(t *testing.T) {
+	f := newFunnel()
+	f.run(flatOut, 600, time.Minute)
+	f.tamper = func(w *wire.Worst) { w.Ceiling, w.Reach = 4, 40 }
+	f.run(flatOut, 600, 5*second)
+	f.tamper = nil
+	if o := f.run(flatOut, 40, 20*second); o.backlog > 3*40 || o.crossed < 0.85*40 {
+		t.Errorf("it was left %.0f packets behind, and got %.0f a second", o.backlog, o.crossed)
+	}
+}
+
+func TestOnlyAFewMayBeLeftBehindAndOnlyWhileTheSiteChanges(t *testing.T) {
+	for _, c := range []struct {
+		behind float64
+		calm   time.Duration
+		want   bool
+	}{{1, 3 * second, true}, {5, 3 * second, false}, {1, time.Minute, false}} {
+		f := newFunnel()
+		f.run(300, 600, time.Minute)
+		f.tamper = func(w *wire.Worst) { w.Behind = c.behind }
+		if f.change().run(300, 600, c.calm); f.pulse.Lenient != c.want {
+			t.Errorf("with %v of 20 behind, %v after a change, lenient is %t", c.behind, c.calm, f.pulse.Lenient)
+		}
 	}
 }
 
 func TestThePostRisesSlowlyOnlyWhileAReturnCouldBeOwed(t *testing.T) {
 	r := restraint{base: 40}
-	for range 45 * time.Second / Period {
-		if r.made += r.most() * Period.Seconds(); r.made < 45*40 && r.most() > 3.2*40 {
+	for range 40 * time.Second / Period {
+		if r.made < 45*40 && r.most() > 3.2*40 {
 			t.Fatalf("the pace may be %.0f when a tablet on 40 a second lacks %.0f", r.most(), r.made)
 		}
+		r.made += min(r.most(), 3200) * Period.Seconds()
 	}
-	if r.most() < 1600 {
-		t.Errorf("the pace is held at %.0f after 45 s", r.most())
+	if r.most() < 3200 {
+		t.Errorf("the pace is held at %.0f after 40 s", r.most())
 	}
 }

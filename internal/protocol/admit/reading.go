@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -9,94 +8,75 @@ import (
 type trend struct{ value, past float64 }
 
 func (t *trend) follow(sample, dt float64) {
-	Smooth(&t.value, sample, dt, carriedMemory)
-	Smooth(&t.past, t.value, dt, carriedMemory)
+	Smooth(&t.value, sample, dt, quick)
+	Smooth(&t.past, t.value, dt, quick)
 }
 
 func (t *trend) growth() float64 { return t.value - t.past }
 
 // reading is what the post has admitted and heard, smoothed. Rates are in packets a second, and times in seconds.
 type reading struct {
-	made float64 // the rate admitted
-	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut. peak is its recent best.
-	carried, lately, peak float64
-	held, stamped         trend
-	// bound is the least that any node's own links bring it. No cut is wider.
-	bound, usualBound float64
-	unopposed         float64 // how long the mesh has carried about that much with no queue
+	dt      float64 // since the last reading
+	running float64 // since the first packet was admitted
+	pressed bool    // offers are waiting
 
-	trip    float64 // to the worst tablet and back
-	queue   float64 // the longest that stands at a link
-	lag     float64 // of the worst prefix
-	backlog float64 // of the worst rank
-	// calm is the time since the site last changed, and unsettled how long it has kept changing.
-	calm, unsettled float64
-	// usual is the packets that the worst tablet is normally not known to hold, and fill the share of the window that they now take.
-	usual, fill float64
+	made, fastest float64 // the rate admitted, and its recent best
+	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut.
+	carried       float64
+	held, stamped trend
+	// No cut is under the narrowest link, or over the bound, which is the least that any node's own links bring it.
+	narrowest, bound float64
+
+	outstanding float64 // packets that the worst tablet is not known to hold
+	unread      float64 // packets that its readers lack, since a block of mixtures may wait for one last row
+	fewBehind   bool    // nearly all tablets are current
+	trip        float64 // to the worst tablet and back
+	queue       float64 // the longest that stands along a path
+	shortfall   float64
+
+	calm    float64 // since the site last changed
+	changed bool    // news of that has just come
 }
 
-// flow is the rate by which packets are turned into seconds.
-func (r *reading) flow() float64 { return max(r.peak, leastPace) }
+// onLAN reports links far faster than radios.
+func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 
-// follow takes in a pulse. The peak fades only once the capacity is known, or while the window is full.
-func (r *reading) follow(dt, admitted float64, pulse *wire.Pulse, total float64, phase phase) {
-	if r.calm, r.unsettled = SecondsBetween(pulse.Changed, pulse.Stamp), r.unsettled+dt; r.calm > calmTime {
-		r.unsettled = 0
+// follow takes in a pulse. proven is a rate that the mesh is known to carry.
+func (r *reading) follow(dt, admitted, total, proven float64, pulse *wire.Pulse) {
+	calm := SecondsBetween(pulse.Changed, pulse.Stamp)
+	r.dt, r.calm, r.changed = dt, calm, calm < r.calm
+	r.pressed, r.shortfall, r.narrowest = pulse.HoldingBack, pulse.Shortfall, pulse.Narrowest
+	r.fewBehind = max(pulse.Behind, 1) <= few*pulse.Tablets
+	Smooth(&r.made, admitted, dt, quick)
+	Smooth(&r.fastest, r.made, dt, slow)
+	if r.fastest = max(r.fastest, r.made); r.running > 0 || admitted > 0 {
+		r.running += dt
 	}
-	Smooth(&r.made, admitted, dt, carriedMemory)
-	if r.bound = total; Lower(inflowSlack*pulse.Inflow, total) {
-		r.bound = inflowSlack * pulse.Inflow
+	if r.bound = total; Lower(headroom*pulse.Inflow, total) {
+		r.bound = headroom * pulse.Inflow
 	}
-	// A meter learns of a faster path only from frames that would have queued, so a bound that is met with no queue is doubted.
-	if r.unopposed += dt; pulse.Queue > noQueue || r.peak*stretch < r.bound {
-		r.unopposed = 0
-	} else if r.unopposed > doubtTime {
-		r.bound *= stretch
-	}
-	Smooth(&r.usualBound, r.bound, dt, boundMemory)
 	// A queue that empties now and then is only a burst.
-	Smooth(&r.queue, pulse.Queue, dt, queueMemory)
-	r.queue = min(r.queue, 1.5*pulse.Queue)
+	Smooth(&r.queue, pulse.Queue, dt, slow)
+	r.queue = min(r.queue, stretch*pulse.Queue)
 
 	held := min(pulse.Held, pulse.Head)
+	r.outstanding = float64(pulse.Head - held)
+	Smooth(&r.unread, float64(pulse.Lag), dt, 1)
 	if pulse.Echo > 0 {
-		r.followWorst(dt, float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
-		r.carried = min(r.carried, total)
+		r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
+		// When the worst tablet goes, the least rank leaps. That proves no more than was sent.
+		r.carried = min(r.carried, total, max(gentle*r.fastest, proven))
 	}
-	switch {
-	case phase == tracking:
-		Smooth(&r.peak, r.carried, dt, trackMemory)
-	case r.fill > 1 && r.carried < collapse*r.peak:
-		Smooth(&r.peak, r.carried, dt, fullMemory)
-	case phase == cruising:
-		Smooth(&r.peak, r.carried, dt, peakMemory)
-	}
-	r.peak = max(r.peak, r.carried)
-	Smooth(&r.lately, r.carried, dt, latelyMemory)
-	flow := r.flow()
-	Smooth(&r.lag, min(float64(pulse.Lag)/flow, 4*mostLag), dt, 1)
-
-	// The window bounds what is admitted before an overload shows. It is in seconds of what the mesh carries, but
-	// never so many packets more than usual that the slowest link could not clear them in a minute.
-	outstanding := float64(pulse.Head - held)
-	r.backlog = outstanding/flow - r.trip
-	Smooth(&r.usual, outstanding, dt, usualMemory)
-	least, surge := max(blind-flow, packet.BlockSize, pulse.Narrowest/4), max(mostSurge, flow/4, pulse.Narrowest/4)
-	if phase != seeking {
-		least = packet.BlockSize
-	}
-	window := flow*r.trip + max(least+flow, windowTime*flow)
-	r.fill = outstanding / min(window, r.usual+surge)
 }
 
-func (r *reading) followWorst(dt, held, echo, trip float64) {
-	// An idle mesh answers slowly, so a shorter trip counts at once.
-	Smooth(&r.trip, min(trip, 2*r.trip+1), dt, 1)
-	r.trip = min(r.trip, 2*trip+0.2)
+func (r *reading) followWorst(held, echo, trip float64) {
+	// An idle mesh answers slowly, so a much shorter trip counts at once.
+	Smooth(&r.trip, min(trip, 2*r.trip+1), r.dt, 1)
+	r.trip = min(r.trip, 2*trip+quietQueue)
 	if r.stamped.value == 0 {
 		r.held, r.stamped = trend{held, held}, trend{echo, echo}
 	}
-	r.held.follow(held, dt)
-	r.stamped.follow(echo, dt)
-	Smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), carriedMemory/2), dt, carriedMemory)
+	r.held.follow(held, r.dt)
+	r.stamped.follow(echo, r.dt)
+	Smooth(&r.carried, max(r.held.growth(), 0)/max(r.stamped.growth(), quick/2), r.dt, quick)
 }

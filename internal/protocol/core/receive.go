@@ -98,7 +98,7 @@ func (n *Node) takeData(p *port, number uint64, data []byte) {
 	n.counters.DataReceived++
 	if n.policy.Received(n.now, p.number, data) {
 		p.useful.Add(1)
-		n.gauge.Gained()
+		n.gauge.Gained(1)
 		return
 	}
 	n.counters.DataWasted++

@@ -67,7 +67,7 @@ func (n *Node) followLedger() {
 // followStream brings the running values up to date and, at the post, admits what the pace allows.
 func (n *Node) followStream() (due time.Duration) {
 	pulse, leads := &n.gauge.Pulse, n.leads()
-	if n.gauge.Advance(n.now, n.ledger.Missing(0)-n.followBacklog()) {
+	if n.gauge.Advance(n.now, n.ledger.Missing(0)) {
 		n.review(leads)
 	}
 	view := &n.view
@@ -84,15 +84,6 @@ func (n *Node) followStream() (due time.Duration) {
 		return due // heartbeats wake it often enough
 	}
 	return min(due, n.reviewedAt+2*admit.Period)
-}
-
-// followBacklog counts fetched history as intake, and returns how much of it readers still wait for.
-func (n *Node) followBacklog() uint64 {
-	backlog := n.ledger.Backlog()
-	for ; n.fetched < backlog.Fetched; n.fetched++ {
-		n.gauge.Gained()
-	}
-	return min(backlog.Awaited, n.ledger.Missing(0))
 }
 
 // review is the slow part of a step.
@@ -117,13 +108,18 @@ func (n *Node) review(leads bool) {
 			n.gauge.Queued(p.number, n.policy.Pressure(p.number))
 		}
 	}
-	self := admit.Own{Partial: n.policy.Partial(), Ahead: n.ledger.Count(n.ledger.Missing(0)), Post: leads, Impaired: n.ledger.Impaired()}
+	backlog := n.ledger.Backlog()
+	n.gauge.Gained(float64(backlog.Fetched - min(n.fetched, backlog.Fetched)))
+	n.fetched = backlog.Fetched
+	self := admit.Own{
+		Partial: n.policy.Partial(), Ahead: n.ledger.Count(n.gauge.Pulse.Prefix), Awaited: backlog.Awaited, Post: leads,
+	}
 	if n.reviewedAt = n.now; measured && total > 0 {
 		self.Narrowest, self.Inflow = narrowest, inflow
 	}
 	n.gauge.Update(n.now, self)
 	if leads {
-		n.pacer.Update(n.now, &n.gauge.Pulse, total)
+		n.pacer.Update(n.now, &n.gauge.Pulse, admit.Post{Goodput: total, Members: n.ledger.Members()})
 	}
 	if leads && n.waited != nil {
 		n.gauge.Pulse.PostWait = n.waited(n.now).Seconds()

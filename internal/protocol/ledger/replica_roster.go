@@ -34,6 +34,9 @@ func (r roster) find(ids []site.ID) (members []site.Member) {
 	return members
 }
 
+// Members counts the roster.
+func (l *replica) Members() int { return len(l.roster.members) }
+
 // SetRoster replaces the post's roster, after tablets were enrolled. It is not saved here: the next
 // start takes the Identity's.
 func (l *replica) SetRoster(now time.Duration, members []site.Member) {

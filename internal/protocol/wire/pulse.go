@@ -10,12 +10,12 @@ import (
 const (
 	pulseHoldingBack = 1 << iota
 	pulseCatchingUp
-	pulseImpaired
-	pulseMinRate
 	pulseChanged
-	pulseCeiling
 	pulseWorst
 	pulsePostWait
+	pulseLenient
+	pulseMinRate
+	pulseCeiling
 )
 
 // Pulse.Changed travels as its age in units of changeUnit, with its head. From oldestChange on, it arrives as 0.
@@ -31,6 +31,7 @@ type Pulse struct {
 	MinRate     float64 // tablets slower than this may fall behind
 	PostWait    float64 // seconds that the oldest offer known to the post has waited
 	HoldingBack bool
+	Lenient     bool // a tablet that falls behind may stop steering the post, and catch up later
 
 	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
 	// They spread in every direction.
@@ -41,7 +42,6 @@ type Pulse struct {
 	Prefix     uint64
 	Intake     float64 // what it is gaining
 	CatchingUp bool
-	Impaired   bool // it cannot keep up for its own reasons
 
 	// Worst goes towards the post. HasWorst is false on a pulse that goes another way.
 	HasWorst bool
@@ -61,7 +61,10 @@ type Worst struct {
 	// The smallest cut is between the Narrowest link and the least Inflow, which is what all of a node's links
 	// bring it. Either is 0 until it is measured.
 	Narrowest, Inflow float64
-	// Ceiling is the lowest pace that a tablet in catch-up asks for, or 0. That Straggler can take in Reach.
+	// Tablets counts them, and Behind those that are not current. A node shares its counts among the ways to the post.
+	Tablets, Behind float64
+	// Ceiling is the lowest pace that a tablet in catch-up asks for, or 0. That Straggler can take in Reach,
+	// which it tells only when it is about to be current.
 	Ceiling   float64
 	Straggler site.ID
 	Reach     float64
@@ -71,6 +74,7 @@ type Worst struct {
 const (
 	rateUnit      = 1.0 / 8
 	patienceUnit  = 1.0 / 16
+	countUnit     = 1.0 / 16
 	queueUnit     = 1.0 / 64
 	shortfallUnit = 1.0 / 1024
 	waitUnit      = 1.0 / 2
@@ -80,10 +84,9 @@ const (
 func (p *Pulse) Append(b []byte) []byte {
 	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
 	changed, ceiling := p.Changed > 0 && changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
-	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|flagIf(p.Impaired, pulseImpaired)|
-		flagIf(p.MinRate > 0, pulseMinRate)|flagIf(changed, pulseChanged)|flagIf(ceiling, pulseCeiling)|flagIf(p.HasWorst, pulseWorst)|
-		flagIf(p.PostWait >= waitUnit, pulsePostWait))
-	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), uint64(p.Patience/patienceUnit), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
+	b = append(b, byte(p.Patience/patienceUnit), flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
+		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(p.PostWait >= waitUnit, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
+	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
 	}
@@ -95,7 +98,8 @@ func (p *Pulse) Append(b []byte) []byte {
 	}
 	if p.HasWorst {
 		b = appendNumbers(b, uint64(p.Laggard), before(p.Head, p.Held), before(p.Stamp, p.Echo), p.Lag,
-			uint64(p.Queue/queueUnit), uint64(p.Shortfall/shortfallUnit), fromRate(p.Narrowest), fromRate(p.Inflow))
+			uint64(p.Queue/queueUnit), uint64(p.Shortfall/shortfallUnit), fromRate(p.Narrowest), fromRate(p.Inflow),
+			uint64(math.Round(p.Tablets/countUnit)), uint64(math.Round(p.Behind/countUnit)))
 	}
 	if ceiling {
 		b = appendNumbers(b, fromRate(p.Ceiling), uint64(p.Straggler), fromRate(p.Reach))
@@ -104,11 +108,11 @@ func (p *Pulse) Append(b []byte) []byte {
 }
 
 func (p *Pulse) read(r *Reader) {
-	flags := r.Byte()
+	patience, flags := r.Byte(), r.Byte()
 	*p = Pulse{
-		HoldingBack: flags&pulseHoldingBack != 0, CatchingUp: flags&pulseCatchingUp != 0, Impaired: flags&pulseImpaired != 0,
-		HasWorst: flags&pulseWorst != 0,
-		Stamp:    r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(r.Uvarint())*patienceUnit, 1), Depth: r.Uvarint(),
+		HoldingBack: flags&pulseHoldingBack != 0, CatchingUp: flags&pulseCatchingUp != 0,
+		HasWorst: flags&pulseWorst != 0, Lenient: flags&pulseLenient != 0,
+		Stamp: r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience)*patienceUnit, 2), Depth: r.Uvarint(),
 	}
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
 	if flags&pulseMinRate != 0 {
@@ -125,6 +129,7 @@ func (p *Pulse) read(r *Reader) {
 		p.Laggard, p.Held, p.Echo = site.ID(r.Uvarint()), before(p.Head, r.Uvarint()), before(p.Stamp, r.Uvarint())
 		p.Lag, p.Queue, p.Shortfall = r.Uvarint(), float64(r.Uvarint())*queueUnit, float64(r.Uvarint())*shortfallUnit
 		p.Narrowest, p.Inflow = toRate(r.Uvarint()), toRate(r.Uvarint())
+		p.Tablets, p.Behind = float64(r.Uvarint())*countUnit, float64(r.Uvarint())*countUnit
 	}
 	if flags&pulseCeiling != 0 {
 		p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), site.ID(r.Uvarint()), toRate(r.Uvarint())

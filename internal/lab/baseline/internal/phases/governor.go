@@ -47,9 +47,9 @@ type governor struct {
 func New() admit.Governor { return &governor{} }
 
 // Steer implements admit.Governor.
-func (g *governor) Steer(dt, admitted, total float64, pulse *wire.Pulse) (limit float64) {
+func (g *governor) Steer(dt, admitted float64, post admit.Post, pulse *wire.Pulse) (limit float64) {
 	g.least = max(pulse.MinRate, leastPace)
-	limit, pulse.Pace = g.steer(dt, admitted, pulse, total)
+	limit, pulse.Pace = g.steer(dt, admitted, pulse, post.Goodput)
 	pulse.Patience = g.patience()
 	return limit
 }

@@ -1,0 +1,150 @@
+package admit
+
+import (
+	"math"
+
+	"tidecast/internal/base/packet"
+)
+
+// cut answers the first question: what can the narrowest part of the mesh carry? It searches for that after each
+// change, and then holds it. Only a mesh under load is evidence, so an idle one leaves the answer as it is.
+type cut struct {
+	rate  float64 // the answer
+	found bool    // the search is over
+	peak  float64 // the most that the worst tablet has gained a second, since the cut was last full
+	// former is what the peak was before it fell. A search opens there, as its guess, in case the tablets that lowered it have gone.
+	former, guess float64
+	likely        float64 // what the last search found, if that may still hold
+
+	spell, empty float64 // how long offers have been waiting, and how long with no queue at any link
+	// While searching, mark is the peak when it last moved. Then it is the rate at the last shortfall.
+	mark  float64
+	since float64 // how long offers have waited since the peak moved, or the search ended
+	climb float64 // the share by which the rate rises in a turn
+}
+
+// flow is the rate by which packets are turned into seconds.
+func (c *cut) flow() float64 { return max(c.peak, leastPace) }
+
+// follow learns from a reading. fill is the share of the window that is taken.
+func (c *cut) follow(r reading, fill, slowing float64) {
+	if r.pressed {
+		c.spell, c.since = c.spell+r.dt, c.since+r.dt
+		Smooth(&c.former, c.peak, r.dt, long)
+	} else {
+		Smooth(&c.spell, 0, r.dt, 1) // on a slow cut, offers are seen to wait only now and then
+	}
+	// A turn is the time that a change of pace takes to show.
+	turn := r.trip + 2*quick + min((r.unread+packet.BlockSize)/c.flow(), mostDelay)
+	switch {
+	case fill > 1 && r.carried < collapse*c.peak:
+		Smooth(&c.peak, r.carried, r.dt, 2*quick)
+	case r.pressed && c.spell > turn && (c.found || r.calm < calmTime),
+		!r.pressed && r.queue > fullQueue && r.fastest < surprise*r.carried:
+		Smooth(&c.peak, r.carried, r.dt, slow)
+	}
+	c.peak = max(c.peak, r.carried)
+	c.former = max(c.former, c.peak)
+
+	// Links with nothing waiting have room, though no scan may show why.
+	if c.empty += r.dt; !r.pressed || r.queue > noQueue || !c.found {
+		c.empty = 0
+	}
+	if c.found && r.changed {
+		c.restart(c.rate)
+	} else if c.empty > turn {
+		c.restart(0)
+	}
+	if r.changed && fill < roomy {
+		c.guess = c.former
+	}
+	if !c.found {
+		c.search(r, fill)
+	} else if r.pressed {
+		c.hold(r, fill, slowing, turn)
+	}
+}
+
+// restart begins a search. Unless that shows much more, the answer will be no higher than likely, which is more exact.
+func (c *cut) restart(likely float64) { c.found, c.since, c.mark, c.likely = false, 0, c.peak, likely }
+
+// thorough reports a search with time to wait for a long loop: the site is still, and the promises are not yet due.
+func thorough(r reading) bool { return calmTime < r.calm && r.calm < long }
+
+// search plans for well over what the mesh has carried, until that stops growing. Only a large step
+// shows the cut: after a small one, the near side of a loop makes up the difference alone.
+func (c *cut) search(r reading, fill float64) {
+	if fill < roomy {
+		c.guess = max(c.guess, r.narrowest)
+	}
+	if r.onLAN() && r.pressed && r.outstanding < quietQueue*c.rate {
+		c.guess = max(c.guess, min(c.rate*(1+r.dt/quick), lanShare*r.bound))
+	} else if r.queue > fullQueue || c.spell > r.trip+1 && r.outstanding > (r.trip+quick)*r.made {
+		Smooth(&c.guess, 0, r.dt, slow)
+	}
+	step := stretch
+	if !thorough(r) {
+		step = max(stretch-2*r.shortfall, gentle)
+	}
+	if r.calm < calmTime && fill > roomy {
+		step = gentle
+	}
+	// A link's meter learns of a faster path only from frames that queue, so a bound that is met with none is doubted.
+	if c.rate = max(min(max(step*c.peak, c.guess), r.bound), gentle*c.peak); r.queue <= noQueue {
+		c.rate = max(c.rate, step*c.peak)
+	}
+
+	if c.peak > gentle*c.mark || c.peak < c.mark/gentle || c.spell < r.trip {
+		c.mark, c.since = c.peak, 0
+	}
+	wait := plateauTrips*r.trip + 1
+	if thorough(r) {
+		wait += loopWait
+	}
+	switch {
+	case c.since <= wait:
+	case r.calm < calmTime: // what is found would not last
+		c.guess, c.since = 0, wait
+	case c.peak < surprise*c.likely:
+		c.settle(min(above*c.peak, c.likely))
+	default:
+		c.settle(min(above*c.peak, max(r.bound, c.peak)))
+	}
+}
+
+func (c *cut) settle(rate float64) {
+	if c.climb == 0 { // the first guess was no more than that
+		c.former = rate
+	}
+	c.found, c.since, c.rate, c.mark, c.climb, c.guess = true, 0, rate, rate, slowClimb, 0
+}
+
+// hold keeps the rate just short of that at which quotas fall short.
+func (c *cut) hold(r reading, fill, slowing, turn float64) {
+	fresh := c.since < 2*turn // the search's overshoot has not cleared yet
+	switch {
+	case fresh && c.peak > headroom*c.rate: // links were still learning when it ended
+		c.rate = min(c.peak/headroom, max(r.bound, c.rate))
+		c.mark = max(c.mark, c.rate)
+	case c.since > turn && fill > 1 && r.shortfall > grossShortfall && c.rate > surprise*c.peak: // the cut is full, and not just fading
+		Smooth(&c.rate, c.peak, r.dt, slow)
+	}
+	bounded := c.rate > r.bound && r.queue > noQueue
+	if c.mark = min(c.mark, c.rate); bounded {
+		Smooth(&c.rate, r.bound, r.dt, slow)
+	}
+	room := 1 - r.shortfall/aimedShortfall
+	switch {
+	case fill > 1 && c.peak < collapse*c.rate:
+		c.restart(c.rate)
+	case c.rate > surprise*c.mark:
+		c.restart(0)
+	case c.spell < turn:
+	case room < 0 && !fresh && c.rate > c.peak: // under the peak, a shortfall comes of loss and not of the cut
+		c.mark, c.climb = c.rate, slowClimb
+		c.rate *= math.Exp(-gain * min(r.shortfall-aimedShortfall, 2*grossShortfall) * r.dt / turn)
+	case room > 0 && fill < 1 && slowing < mostSlowing && !bounded:
+		c.climb = min(max(c.climb*math.Exp((2*room-1)*r.dt/turn), slowClimb), fastClimb)
+		c.rate *= math.Exp(c.climb * room * r.dt / turn)
+	}
+}

@@ -1,0 +1,67 @@
+package admit
+
+import (
+	"tidecast/internal/base/assume"
+	"tidecast/internal/base/packet"
+)
+
+// roomy is the fill of the window under which no backlog stands.
+const roomy = 0.5
+
+// window answers the second question: how far behind may a tablet be? About two seconds on a still site, and just
+// after a change as far as it can make up before the promises fall due.
+type window struct {
+	usual  float64 // the packets that are normally on their way
+	load   float64 // the rate that was last offered and fitted
+	credit float64 // the packets that a tablet may lack while that load goes on being admitted
+}
+
+// fill is the share of the window that is taken. The window is in seconds of what the cut carries, but never so many
+// packets more than usual that the slowest link could not clear them in good time.
+func (w *window) fill(r reading, c *cut) float64 {
+	flow, least := c.flow(), 0.0
+	if !c.found {
+		if r.running > linking { // by when every link has been measured
+			flow = max(flow, r.narrowest)
+		}
+		if c.guess > stretch*c.peak && r.queue < fullQueue {
+			least = blind
+		}
+	}
+	if r.pressed || r.outstanding > w.usual {
+		Smooth(&w.usual, r.outstanding, r.dt, 2*calmTime)
+	}
+	size := min(flow*r.trip+max(least, packet.BlockSize+flow, windowTime*flow), w.usual+max(mostSurge, flow/4))
+	return max(r.outstanding/size, r.unread/(packet.BlockSize+promisedDelay*flow))
+}
+
+// opening is the share of a rate that a window lets through.
+func opening(fill float64) float64 { return min(max(1-(fill-1)/closing, 0), 1) }
+
+// slowing is how much less is admitted than links plan for, so that queues clear.
+func slowing(r reading, flow float64) float64 {
+	delay := r.unread/flow + r.trip/2
+	return min((max(r.queue-quietQueue, 0)+2*max(delay-mostDelay, 0))/queueTime, mostSlowing)
+}
+
+// throughDip is what may be admitted whatever the cut carries. Just after a change, a load that fitted is likely to fit
+// again, and meanwhile only the tablets beyond the dip need wait.
+func (w *window) throughDip(r reading, fill float64) float64 {
+	const slowest = 0.8 * assume.SlowestLink // after loss
+	if r.pressed {
+		w.credit = max(w.credit-payback*max(r.carried, slowest)*r.dt, 0)
+		Smooth(&w.load, min(r.carried, w.load), r.dt, long)
+	} else if fill < roomy {
+		Smooth(&w.load, r.made, r.dt, slow)
+		w.credit = min(calmTime*w.load, mostCredit)
+	}
+	load, credit := w.load, w.credit
+	if r.running < linking && r.fewBehind { // nothing has fitted yet, but a few must not hold up the many
+		load, credit = assume.Stream, mostCredit
+	}
+	if credit = min(credit, slowest*(aim-calmTime-r.calm)); credit <= 0 {
+		return 0
+	}
+	// It shuts sharply, so that nearly all of the credit is of use.
+	return stretch * load * opening(1+closing+2*(r.outstanding/credit-1))
+}
