@@ -35,6 +35,16 @@ by the piece have the opposite flaw: a hundred photos would all finish at the ve
 My first version searched a list of the queues for each update. A test that publishes 296,000 updates under keys of their own ran
 for ten minutes without finishing. The queues are now in a heap.
 
+## How thin a large update may be spread
+
+Turns alone put no limit on how many packets lie between a large update's first piece and its last. Under a long run of urgent updates a
+begun photo got nothing, and among a hundred busy publishers it got a hundredth. A reader needs every packet of that range at once, and a tablet
+that has shed them has a cache of 16,384. So a photo of 900 packets, overtaken by 30,000 orders, could never be read there, and its reader
+stopped for good (`TestALargeUpdateThatOrdersKeepOvertakingCanStillBeRead`). One hole anywhere in the range also costs the update.
+
+A begun update is now owed an even pace that ends it within 8,192 packets, and goes first whenever it is behind that. For 1 MiB this is a ninth
+of the air. Finishing it in one piece at the deadline would be simpler, but would hold an order up for 15 s on a link of 60.
+
 ## Bytes of what?
 
 I first counted bytes as they were published. That is wrong once blocks are compressed, since the pace is in packets. A feed that shrinks 17

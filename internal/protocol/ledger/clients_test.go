@@ -50,6 +50,7 @@ type publisher struct {
 	size     func(counter uint64) int
 	wordy    bool // its updates shrink, as text does
 	text     bool // its updates shrink
+	urgent   bool
 	total    uint64
 	window   uint64
 	next     uint64
@@ -95,7 +96,7 @@ func (p *publisher) tick() {
 			continue
 		}
 		p.pending[counter] = n.ledger
-		n.ledger.Offer(m.now, Offer{Publisher: p.id, Counter: counter, Body: p.body(counter), Streamed: p.window > 1, Done: func(_ time.Duration, outcome Outcome) {
+		n.ledger.Offer(m.now, Offer{Publisher: p.id, Counter: counter, Body: p.body(counter), Streamed: p.window > 1, Urgent: p.urgent, Done: func(_ time.Duration, outcome Outcome) {
 			delete(p.pending, counter)
 			if outcome.Verdict == Accepted {
 				p.accepted[counter] = outcome.Cursor

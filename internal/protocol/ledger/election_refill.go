@@ -59,7 +59,7 @@ func (l *election) refill(now time.Duration, longest uint64, silent []site.ID) {
 		return
 	}
 	p.waitingFor = "its log to be read"
-	if l.indexUpTo(now, first) && l.log.Revision() == revision { // reading may have shown damage
+	if l.index().ReadUpTo(now, first) && l.log.Revision() == revision { // reading may have shown damage
 		l.startOpening(now, first)
 	} else {
 		p.reviewAt = now + time.Millisecond

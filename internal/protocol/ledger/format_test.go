@@ -33,7 +33,7 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	if !l.Revoked(6) {
 		t.Errorf("the facts are %+v", l.facts)
 	}
-	for !l.indexUpTo(0, l.log.End()) {
+	for !l.index().ReadUpTo(0, l.log.End()) {
 	}
 	first, _ := packet.Parse(l.reading.Packet(0))
 	for seq, end := range first.Ends() {

@@ -62,7 +62,6 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 	}
 	l.clerk, l.whyNotLeading, l.random = l, l.notLeading, config.Random
 	l.noCompression, l.wallClock = config.NoCompression, config.WallClock
-	l.indexer.dueAt = control.Never
 	var err error
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
@@ -88,7 +87,10 @@ func (l *Ledger) Close(now time.Duration) error {
 
 // Deadline is when Wake is next due, or control.Never.
 func (l *Ledger) Deadline() time.Duration {
-	due := min(l.log.Deadline(), l.historyDeadline(), l.intake.checkAt, l.choresAt, l.indexer.dueAt)
+	due := min(l.log.Deadline(), l.historyDeadline(), l.intake.checkAt, l.choresAt)
+	if l.indexer != nil {
+		due = min(due, l.indexer.DueAt)
+	}
 	if l.post != nil {
 		due = min(due, l.post.markAt, l.post.reviewAt)
 	} else if l.poll != nil {
@@ -114,7 +116,7 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.choresAt <= now {
 		l.chores(now)
 	}
-	if l.indexer.dueAt <= now {
+	if l.indexer != nil && l.indexer.DueAt <= now {
 		l.followLog(now)
 	}
 	if l.poll != nil && l.poll.reviewAt <= now {

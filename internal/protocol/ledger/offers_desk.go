@@ -9,25 +9,20 @@ import (
 	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/repeat"
 )
 
 // offers takes each publisher's updates in order and once, packs them for acceptance, and answers them.
 type offers struct {
 	acceptance
-	indexer    indexer
+	indexer    *repeat.Indexer // nil until it is first needed
+	lastFound  uint64          // the packet in which a search last ended
 	turnedAway map[PublisherID]owed
 	// whyNotLeading is the answer while the node is not the post.
 	whyNotLeading func() Outcome
 }
 
 const (
-	// Publishers share a waiting room of roomTime of the pace, from leastRoom to mostRoom packets. Answers
-	// come a block at a time where packets travel as mixtures, and a smaller room runs empty between them.
-	roomTime            = 1200 * time.Millisecond
-	leastRoom, mostRoom = 16, 8192
-	// mostWaitingBytes bounds its memory, however many publishers there are. Urgent updates have as much again.
-	mostWaitingBytes = 64 << 20
-	initialPace      = assume.Stream
 	// maxWait is how long an offer may wait for admission, and maxConfirm for a post that is stuck to confirm it.
 	maxWait    = 3 * time.Second
 	maxConfirm = 10 * time.Second
@@ -43,7 +38,6 @@ type desk struct {
 	waitingRoom
 	taken    []*ticket // numbered and not yet accepted, by number
 	packedAt time.Duration
-	pace     float64
 	blocked  bool // whether there was an obstacle at the last look
 
 	retriesUntil, retriesForgottenAt time.Duration
@@ -55,9 +49,8 @@ type name struct {
 }
 
 func (l *offers) newDesk() desk {
-	l.index().extend(l.term.First)
-	l.indexer.saveAt = 0
-	return desk{pace: initialPace, waitingRoom: waitingRoom{byOwner: map[owner]*queue{}, byName: map[name][]*ticket{}}}
+	l.index().Lead(l.term.First)
+	return desk{waitingRoom: newWaitingRoom(l.capacity, assume.Stream)}
 }
 
 // Waiting counts the offers that wait for admission, and gives the time of the first.
@@ -88,15 +81,13 @@ type ticket struct {
 	offeredAt, takenAt time.Duration
 	seq                uint64
 	queue              *queue // while it waits
-	pieces             uint64 // packets that hold part of it already
-	packed             int    // bytes of Body that are in those
+	packed             int    // bytes of Body that are in packets already
+	firstPacket        uint64 // of those
 	awaited            bool   // its publisher does nothing until it is answered
 	repeat             bool   // of an update that another offer brought
 }
 
 func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
-
-func (d *desk) room() int { return min(max(leastRoom, int(d.pace*roomTime.Seconds())), mostRoom) }
 
 // busy refuses an offer until about a third of the room has drained.
 func (d *desk) busy(reason string) Outcome {
@@ -121,14 +112,19 @@ func (l *offers) Offer(now time.Duration, offer Offer) {
 	case l.joinEarlier(now, t), l.refuseOutOfOrder(now, t):
 	case l.obstacle(now) != "":
 		l.turnAway(now, t, Outcome{Verdict: Refused, Reason: l.obstacle(now), RetryAfter: slowRetry})
-	case !l.hasRoom(t) || p.couldPass(t):
+	case !p.hasRoom(t) || p.couldPass(t):
 		l.turnAway(now, t, p.busy(meshIsFull))
 	default:
 		l.repaid(now, t)
 		p.blocked = false
-		l.enqueue(now, t)
+		l.letWait(now, t)
 		l.topUp(now)
 	}
+}
+
+func (l *offers) letWait(now time.Duration, t *ticket) {
+	l.post.enqueue(t, l.post.packer.Holds())
+	l.post.reviewBy(now + reviewGap)
 }
 
 func (l *offers) accept(now time.Duration, t *ticket) {
@@ -147,7 +143,7 @@ func (l *offers) expireOffers(now time.Duration) {
 		}
 	}
 	for _, t := range slices.Backward(refused) {
-		l.unqueue(t)
+		p.unqueue(t)
 	}
 	if p.stalledFor(now) > maxConfirm {
 		p.taken, unknown = partition(p.taken, func(t *ticket) bool { return now-t.takenAt < maxWait })

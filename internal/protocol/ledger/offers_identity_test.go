@@ -179,7 +179,7 @@ func TestARetryThatMayLieInAHoleWaitsForItsMending(t *testing.T) {
 		raw := post.log.Read(100, nil)
 		post.log.Withdraw(m.now, 100, 101)
 		if !indexed {
-			post.indexer.Index, post.indexer.covered = repeat.Open(vfs.NewSim(1), m.nodes[0])
+			post.indexer = repeat.NewIndexer(repeat.Node{Folder: vfs.NewSim(1), Disk: m.nodes[0], Log: post.log, Packet: post.ownPacket, Unreleased: post.unreleased})
 		}
 		if o := m.offer(0, 'a', 101, p.body(101)); o.Verdict != Unknown || o.RetryAfter == 0 {
 			t.Fatalf("in the hole: %+v", o)
@@ -201,7 +201,7 @@ func TestAKeyInAHoleIsStillKnownAfterAPowerLoss(t *testing.T) {
 		m.insist(0, keyNumber(i), 1, strings.Repeat("x", testCapacity))
 	}
 	m.publisher('a').publish(2 * packet.BlockSize)
-	m.run(postSaveGap + time.Second)
+	m.run(repeat.PostSaveGap + time.Second)
 	for _, n := range m.nodes {
 		n.reader.paused = true
 		n.ledger.log.Withdraw(m.now, 1, 2)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/repeat"
+	"tidecast/internal/protocol/store"
 )
 
 // standing is what the log says of an update, which is its publisher, its counter and its content.
@@ -23,6 +25,34 @@ const (
 	// unindexed: the node cannot tell until it has read more of its log.
 	unindexed
 )
+
+// index returns the indexer of a node that may become the post.
+func (l *offers) index() *repeat.Indexer {
+	if l.indexer == nil {
+		l.indexer = repeat.NewIndexer(repeat.Node{Folder: l.folder, Disk: l.disk, Log: l.log, Packet: l.ownPacket, Unreleased: l.unreleased})
+	}
+	l.indexer.Enter(l.term, &l.facts.terms)
+	return l.indexer
+}
+
+func (l *offers) unreleased() (packets store.Span, leads bool) {
+	if l.post == nil {
+		return packets, false
+	}
+	return store.Span{From: l.post.released, To: l.post.head.packets}, true
+}
+
+// noteReleased lets the batch's own round have the disk before the index does.
+func (l *offers) noteReleased(now time.Duration, from, to uint64) {
+	l.index().Released(now, now+roundPatience, from, to)
+}
+
+// followLog indexes what a spare has gained, so that its term need not wait for that, and what a post has mended.
+func (l *offers) followLog(now time.Duration) {
+	if l.me.IsPost() && l.term != nil && !l.closed {
+		l.index().CatchUp(now, min(l.mark.packets, l.log.End()))
+	}
+}
 
 // findUpdate looks for an update in the log, and returns the number of the one that it has found.
 // It is for nodes that may lead.
@@ -60,27 +90,21 @@ func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter, si
 	if p := l.post; p != nil {
 		written, end = p.released, p.head.packets
 	}
-	if !l.indexUpTo(now, written) || l.awaitsHoles(written) {
+	x, mending := l.index(), func() bool { return l.history.backlog.Refilling(0) || l.frontier() < written }
+	if !x.ReadUpTo(now, written) || x.AwaitsHoles(mending) {
 		return 0, unindexed
 	}
-	x := &l.indexer
-	var reached uint64
-	var err error
-	x.blocks, err = x.Blocks(publisher, counter, x.blocks[:0])
-	if gaps := x.covered.Gaps; err == nil && len(gaps) > 0 && gaps[len(gaps)-1].To > since {
-		reached, err = x.BrokenAt(publisher)
-	}
-	if err != nil {
-		l.indexFailed(now, err)
+	blocks, inHole, ok := x.Search(now, publisher, counter, since, make([]uint64, 0, 4))
+	if !ok {
 		return 0, unindexed
 	}
-	if s = absent; counter < reached {
+	if inHole {
 		s = unreadable
 	}
-	for _, block := range x.blocks {
+	for _, block := range blocks {
 		// Retries come in order, so the search goes round the block from where the last one ended.
 		for i := range uint64(packet.BlockSize) {
-			n := block*packet.BlockSize + (x.lastFound+i)%packet.BlockSize
+			n := block*packet.BlockSize + (l.lastFound+i)%packet.BlockSize
 			if n >= end {
 				continue
 			}
@@ -96,7 +120,7 @@ func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter, si
 					seq, s = number, verdict
 				}
 				if s == present {
-					x.lastFound = n
+					l.lastFound = n
 					return seq, s
 				}
 			}

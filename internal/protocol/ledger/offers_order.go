@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -152,16 +151,6 @@ func (t *ticket) share(repeat *ticket) {
 	}
 }
 
-// findWaiting returns the ticket of that very update, if it is in the waiting room.
-func (d *desk) findWaiting(r packet.Record) *ticket {
-	for _, t := range d.byName[name{r.Publisher, r.Counter}] {
-		if bytes.Equal(t.Body, r.Body) {
-			return t
-		}
-	}
-	return nil
-}
-
 // offerRecovered queues an update of a stranded branch, unless the post has it already or cannot tell.
 func (l *offers) offerRecovered(now time.Duration, record packet.Record) rescue.Fate {
 	p := l.post
@@ -183,7 +172,7 @@ func (l *offers) offerRecovered(now time.Duration, record packet.Record) rescue.
 	case s == unindexed || p.couldPass(t) || retrying && p.awaitsRetry(now):
 		return rescue.Busy
 	}
-	l.enqueue(now, t)
+	l.letWait(now, t)
 	return rescue.Taken
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/repeat"
 )
 
 // checkpointGap is a log so long that a start must not read it all.
@@ -37,7 +38,7 @@ func TestARetryOfARecoveredUpdateThatCannotBeNumberedIsAnswered(t *testing.T) {
 	m.await("a recovered update", time.Minute, func() bool { return m.status(5).Waiting > 0 })
 	m.partition(5)
 	m.pace = 4
-	first := m.nodes[5].ledger.next()
+	first := m.nodes[5].ledger.post.queues[0].tickets[0]
 	if outcome := m.offer(5, first.Publisher[0], first.Counter, first.Body); outcome.Verdict != Unknown {
 		t.Fatalf("%+v", outcome)
 	}
@@ -110,7 +111,7 @@ func TestASpareKnowsEveryUpdateInALongLog(t *testing.T) {
 	p := m.publisher('a')
 	p.window = 2000
 	p.publish(*retryAfter)
-	m.run(spareSaveGap + 5*time.Second)
+	m.run(repeat.SpareSaveGap + 5*time.Second)
 	m.powerLoss(0, 3)
 	m.start(3)
 	reads := m.countReads(3)

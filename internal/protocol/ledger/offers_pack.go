@@ -27,11 +27,8 @@ func (l *offers) Wanted() int {
 	if l.post == nil || l.post.blocked || l.post.waiting == 0 {
 		return 0
 	}
-	return max(1, (l.post.waitingBytes+l.packetHolds()-1)/l.packetHolds())
+	return 1 + (l.post.waitingBytes-1)/l.post.packer.Holds()
 }
-
-// packetHolds is how many bytes of updates a full packet has taken of late.
-func (l *offers) packetHolds() int { return l.post.packer.Holds() }
 
 // Admit takes waiting offers into at most that many packets, and returns how many it made.
 // They are held, for the scheduler to send, once they are signed and synced. pace is admission's
@@ -86,24 +83,21 @@ func (l *offers) fill(now time.Duration) {
 	if len(p.unsigned) == 0 {
 		return
 	}
-	for t := l.next(); t != nil; t = l.next() {
-		if t.pieces == 0 {
-			t.takenAt = now // with its first piece, or the time that a large update takes to send would be hidden
+	n := p.head.packets - 1
+	for t := p.next(n); t != nil; t = p.next(n) {
+		if t.packed == 0 {
+			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
 		}
 		used := p.packer.Used()
 		taken, whole := p.packer.Add(t.Record, t.packed, p.mayCompress)
 		if whole || taken > 0 {
-			l.took(t, taken, p.packer.Used()-used)
+			p.took(t, taken, p.packer.Used()-used)
 		}
-		if whole {
-			l.number(t)
-			p.dense = p.updateRate.add(now, time.Second, 1) >= busyFeed && l.packetHolds() >= 2*l.capacity
-			continue
+		if !whole {
+			break
 		}
-		if taken > 0 {
-			t.pieces++
-		}
-		break
+		l.number(t)
+		p.dense = p.updateRate.add(now, time.Second, 1) >= busyFeed && p.packer.Holds() >= 2*l.capacity
 	}
 	last := &p.unsigned[len(p.unsigned)-1]
 	*last = p.packer.Append((*last)[:0])
@@ -112,7 +106,7 @@ func (l *offers) fill(now time.Duration) {
 // number gives the next number to an update whose last byte is packed.
 func (l *offers) number(t *ticket) {
 	p := l.post
-	l.unqueue(t)
+	p.unqueue(t)
 	p.head.updates++
 	t.seq, t.Body = p.head.updates, nil
 	l.indexer.Add(t.Publisher, t.Counter, (p.head.packets-1)/packet.BlockSize)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -160,5 +161,60 @@ func TestPublishersShareTheAirAndNotTheBytesBeforeCompression(t *testing.T) {
 	}
 	if share := rate(true) / rate(false); share < 0.4 || share > 0.6 {
 		t.Errorf("beside photos, text goes at %.2f of its rate alone", share)
+	}
+}
+
+// A tablet that has shed a large update reads it through a cache of 16,384 packets.
+func TestALargeUpdateThatOrdersKeepOvertakingCanStillBeRead(t *testing.T) {
+	m, _ := shortOfRoom(t, chain, 2)
+	m.awaitState(0, StateAccepting)
+	m.halted, m.pace = true, 4
+	photo := noise(900 * testCapacity)
+	accepted := m.send(0, PublisherID{'p'}, 1, string(photo))
+	post := m.nodes[0].ledger
+	post.Admit(m.now, 1, 200)
+	orders := m.flood('U', testCapacity)
+	orders.urgent, orders.total = true, 30_000
+	m.run(2 * hop)
+	m.halted = false
+	orders.publish(0)
+	if m.run(10 * time.Second); accepted.Verdict != Accepted {
+		t.Fatalf("%+v", accepted)
+	}
+	m.await("the photo at the last tablet", time.Minute, func() bool {
+		updates, err := m.nodes[4].ledger.Read(Cursor{Seq: accepted.Cursor.Seq - 1}, 1, nil)
+		must(t, err)
+		m.nodes[4].step()
+		m.run(20 * hop)
+		return len(updates) == 1 && bytes.Equal(updates[0].Body, photo)
+	})
+}
+
+func TestLargeUpdatesEndInTimeAndStillLetOrdersThrough(t *testing.T) {
+	const capacity = 1000
+	w := newWaitingRoom(capacity, 100)
+	for name := range byte(mostBegun) {
+		w.enqueue(&ticket{Record: packet.Record{Publisher: PublisherID{name}, Counter: 1, Body: make([]byte, 900*capacity)}}, capacity)
+	}
+	var lastOrder uint64
+	for n, ended := uint64(0), 0; ended < mostBegun; n++ {
+		if n >= 100 && w.byOwner[owner{publisher: PublisherID{'U'}}] == nil {
+			w.enqueue(&ticket{Record: packet.Record{Publisher: PublisherID{'U'}, Counter: n, Urgent: true, Body: make([]byte, capacity)}}, capacity)
+		}
+		next := w.next(n)
+		if next.packed == 0 {
+			next.firstPacket = n
+		}
+		if w.took(next, capacity, capacity); next.packed == len(next.Body) {
+			w.unqueue(next)
+		}
+		if next.Urgent || n < 100 {
+			lastOrder = n
+		} else if next.queue == nil {
+			ended++
+		}
+		if n-next.firstPacket > longestSpread+mostBegun || n-lastOrder > 10*mostBegun {
+			t.Fatalf("at packet %d, an update began at %d, and the last order went at %d", n, next.firstPacket, lastOrder)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/repeat"
 	"tidecast/internal/protocol/store"
 )
 
@@ -164,7 +165,7 @@ func TestPostStartsFromItsCheckpoint(t *testing.T) {
 	p := m.publisher('a')
 	p.window = 2000
 	p.publish(checkpointGap + 3000)
-	m.run(postSaveGap + time.Second)
+	m.run(repeat.PostSaveGap + time.Second)
 	m.powerLoss(0)
 	m.start(0)
 	reads := m.countReads(0)

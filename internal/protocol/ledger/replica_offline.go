@@ -114,7 +114,7 @@ func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) 
 		held, added = l.seedLog(now, l.log, l.term.ID(), b.Start, b.Packets[:marked-b.Start])
 		l.deliver(now)
 		if uint64(held) == marked-b.Start {
-			l.history.plan.Stick = l.history.plan.Stick.Add(b.Start, marked)
+			l.history.plan.Stick.Add(store.Span{From: b.Start, To: marked})
 		}
 		if b.Start%l.log.SegmentPackets() == 0 {
 			l.shed(now)

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/keep"
+	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -92,9 +93,9 @@ func (l *replica) shed(now time.Duration) {
 }
 
 // verifiableRuns is what is on the disk, less the remnants of damaged blocks, which no other node could take.
-func (l *replica) verifiableRuns() (runs keep.Runs) {
+func (l *replica) verifiableRuns() (runs store.Spans) {
 	for from, to := range l.log.SyncedRuns {
-		runs = runs.Add(packet.BlockStart(from+packet.BlockSize-1), l.signedEnd(to))
+		runs.Add(store.Span{From: packet.BlockStart(from + packet.BlockSize - 1), To: l.signedEnd(to)})
 	}
 	return runs
 }

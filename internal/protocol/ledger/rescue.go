@@ -63,7 +63,7 @@ func (l *offers) rescuer() *rescue.Rescuer {
 func (h rescueHost) Load() rescue.Load {
 	p := h.l.post
 	return rescue.Load{
-		Blocked: p.blocked, Pace: p.pace, Waiting: h.l.packetsIn(p.byOwner[owner{rescue: true}]), Room: p.room(), Recovered: p.recovered,
+		Blocked: p.blocked, Pace: p.pace, Waiting: p.packetsIn(p.byOwner[owner{rescue: true}]), Room: p.room(), Recovered: p.recovered,
 		Head: p.head.packets, Confirmed: p.confirmed.packets,
 	}
 }

@@ -27,12 +27,12 @@ func dieAt(sim *vfs.Sim, nth int) (died func() bool) {
 
 func TestPowerLostAtEveryWriteAndSync(t *testing.T) {
 	steps := []struct {
-		withdraw, put span
+		withdraw, put Span
 		version       byte
 	}{
-		{put: span{0, 3}}, {put: span{3, 100}}, {put: span{500, 700}}, {put: span{100, 300}},
-		{withdraw: span{20, 30}, put: span{20, 25}, version: 1},
-		{withdraw: span{200, math.MaxUint64}, put: span{200, 520}, version: 2},
+		{put: Span{0, 3}}, {put: Span{3, 100}}, {put: Span{500, 700}}, {put: Span{100, 300}},
+		{withdraw: Span{20, 30}, put: Span{20, 25}, version: 1},
+		{withdraw: Span{200, math.MaxUint64}, put: Span{200, 520}, version: 2},
 	}
 	for nth, finished := 1, false; !finished; nth++ {
 		for seed := range uint64(10) {
@@ -41,14 +41,14 @@ func TestPowerLostAtEveryWriteAndSync(t *testing.T) {
 			// sure is what the last good Sync promised, and hoped is that with the step in progress.
 			sure, hoped := map[uint64][]byte{}, map[uint64][]byte{}
 			for _, step := range steps {
-				for n := step.withdraw.from; n < min(step.withdraw.to, 700); n++ {
+				for n := step.withdraw.From; n < min(step.withdraw.To, 700); n++ {
 					delete(hoped, n)
 				}
-				for n := step.put.from; n < step.put.to; n++ {
+				for n := step.put.From; n < step.put.To; n++ {
 					hoped[n] = sample(n, step.version)
 				}
-				r.Withdraw(r.now, step.withdraw.from, step.withdraw.to)
-				r.fill(step.put.from, step.put.to, step.version)
+				r.Withdraw(r.now, step.withdraw.From, step.withdraw.To)
+				r.fill(step.put.From, step.put.To, step.version)
 				if r.sync() != nil {
 					break
 				}
@@ -129,7 +129,7 @@ func TestWhatARestartFindsInThePageCacheIsSynced(t *testing.T) {
 				found++
 			}
 			r.cutPower()
-			r.expect(0, span{0, found})
+			r.expect(0, Span{0, found})
 		}
 	}
 }
@@ -146,12 +146,12 @@ func TestAFailedSyncVouchesForNothingAndIsMadeGood(t *testing.T) {
 				t.Fatalf("a failed %v gave %v, and Err %v", op, err, r.Err())
 			}
 			equal(t, "the first unsynced packet", r.Unsynced(0), 100)
-			r.expect(0, span{0, 300})
+			r.expect(0, Span{0, 300})
 			r.wait(time.Second)
 			must(t, r.Err())
 			equal(t, "the first unsynced packet", r.Unsynced(0), 300)
 			r.cutPower()
-			r.expect(0, span{0, 300})
+			r.expect(0, Span{0, 300})
 		}
 	}
 }
@@ -178,7 +178,7 @@ func TestDamageBecomesMissingAndIsRepaired(t *testing.T) {
 					r.fill(n, n+1, 0)
 					must(t, r.sync())
 					r.cutPower()
-					r.expect(0, span{0, 640})
+					r.expect(0, Span{0, 640})
 				}
 			})
 		}
@@ -192,7 +192,7 @@ func TestDamageInTheLastSegmentCostsOnlyItsPacket(t *testing.T) {
 	r.edit(r.name(0), flip(r.offset(40)))
 	r.edit(r.name(0), func(file vfs.File) error { return file.Truncate(r.offset(99) + 10) })
 	r.reopen()
-	r.expect(0, span{0, 40}, span{41, 99})
+	r.expect(0, Span{0, 40}, Span{41, 99})
 }
 
 func TestMisplacedAndMissingFilesAreHoles(t *testing.T) {
@@ -202,7 +202,7 @@ func TestMisplacedAndMissingFilesAreHoles(t *testing.T) {
 	r.reopen()
 	must(t, r.sim.Rename(r.name(0), r.name(128)))
 	r.wait(scrubRest + 20*scrubInterval)
-	r.expect(0, span{256, 400})
+	r.expect(0, Span{256, 400})
 }
 
 func TestALostHeaderIsRebuiltButLendsNothingToAnotherSite(t *testing.T) {
@@ -212,7 +212,7 @@ func TestALostHeaderIsRebuiltButLendsNothingToAnotherSite(t *testing.T) {
 	r.edit("log.state", func(file vfs.File) error { return file.Truncate(100) })
 	damaged := r.sim.Snapshot()
 	r.reopen()
-	r.expect(0, span{0, 200})
+	r.expect(0, Span{0, 200})
 
 	r.sim.Restore(damaged)
 	r.config.Site[0]++
@@ -237,9 +237,9 @@ func TestAFullDiskKeepsTheRecentStreamAndMends(t *testing.T) {
 	equal(t, "the room", r.Room(), 0)
 	equal(t, "the first unsynced packet", r.Unsynced(0), 100)
 	equal(t, "the first wanted packet", r.Missing(0), end)
-	recent := span{end - maxChunks*chunkPackets, end}
-	equal(t, "the floor", r.Floor(), recent.from)
-	r.expect(0, span{0, 100}, recent)
+	recent := Span{end - maxChunks*chunkPackets, end}
+	equal(t, "the floor", r.Floor(), recent.From)
+	r.expect(0, Span{0, 100}, recent)
 
 	r.sim.SetCapacity(0)
 	r.wait(lastRetry)
@@ -249,7 +249,7 @@ func TestAFullDiskKeepsTheRecentStreamAndMends(t *testing.T) {
 	equal(t, "the floor", r.Floor(), 0)
 	equal(t, "the chunks in memory", len(r.memory.order), keptChunks)
 	r.cutPower()
-	r.expect(0, span{0, 100}, recent)
+	r.expect(0, Span{0, 100}, recent)
 }
 
 func TestALogOpensOnADiskWithNoRoomAtAll(t *testing.T) {
@@ -264,7 +264,7 @@ func TestALogOpensOnADiskWithNoRoomAtAll(t *testing.T) {
 	sim.SetCapacity(0)
 	must(t, r.sync())
 	r.cutPower()
-	r.expect(0, span{0, 10})
+	r.expect(0, Span{0, 10})
 }
 
 func TestAStalledDiskShedsAndSaysSo(t *testing.T) {

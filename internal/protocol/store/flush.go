@@ -97,11 +97,11 @@ func (l *Log) gather(buffer *[]byte) *batch {
 	for _, c := range dirty {
 		for run := range c.runs(c.dirty) {
 			*buffer = append(*buffer, l.memory.slots(c, run)...)
-			b.packets.add(run)
+			b.packets.Add(run)
 		}
 		c.writing, c.dirty = c.dirty, 0
-		if segment := l.segment(c.first); !b.partial && l.held.covers(segment) {
-			b.complete.add(segment)
+		if segment := l.segment(c.first); !b.partial && l.held.Covers(segment) {
+			b.complete.Add(segment)
 		}
 	}
 	b.slots = slices.Clip(*buffer)
@@ -118,7 +118,7 @@ func (l *Log) flushed(now time.Duration, b *batch, err error) {
 			c.dirty |= c.writing // a failed sync may have lost them, so they are written afresh
 		} else {
 			for run := range c.runs(c.writing) {
-				l.synced.add(run)
+				l.synced.Add(run)
 			}
 		}
 		c.writing = 0
@@ -129,7 +129,7 @@ func (l *Log) flushed(now time.Duration, b *batch, err error) {
 	switch {
 	case err != nil:
 		for _, s := range b.erase {
-			l.erase.add(s)
+			l.erase.Add(s)
 		}
 		l.failed(now, err)
 	case b.partial:

@@ -25,7 +25,7 @@ func TestFormatOneKeepsOpening(t *testing.T) {
 	path := t.TempDir()
 	must(t, os.CopyFS(path, os.DirFS(fixture)))
 	r := realRig(t, path)
-	r.expect(0, span{0, 140}, span{150, 160})
+	r.expect(0, Span{0, 140}, Span{150, 160})
 	_, value := openValue(t, r.config.FS)
 	equal(t, "the value", string(value), "second")
 }
@@ -37,8 +37,8 @@ func TestSegmentsDependOnlyOnTheirPackets(t *testing.T) {
 	must(t, r.sync())
 	r.Withdraw(r.now, 0, 150)
 	r.Withdraw(r.now, 150, 300)
-	for _, s := range []span{{150, 160}, {60, 140}, {0, 60}} {
-		r.fill(s.from, s.to, 0)
+	for _, s := range []Span{{150, 160}, {60, 140}, {0, 60}} {
+		r.fill(s.From, s.To, 0)
 		must(t, r.sync())
 	}
 	for _, name := range []string{r.name(0), r.name(128)} {
@@ -86,6 +86,6 @@ func FuzzFolder(f *testing.F) {
 		r.fill(0, 256, 0)
 		must(t, r.sync())
 		r.cutPower()
-		r.expect(0, span{0, 256})
+		r.expect(0, Span{0, 256})
 	})
 }

@@ -108,11 +108,11 @@ func (r *rig) sync() error {
 }
 
 // expect checks that the log holds exactly these ranges, with the right bytes.
-func (r *rig) expect(version byte, want ...span) {
+func (r *rig) expect(version byte, want ...Span) {
 	r.t.Helper()
-	for n := range max(r.End(), spans(want).end()) + 1 {
+	for n := range max(r.End(), Spans(want).End()) + 1 {
 		got := r.Read(n, nil)
-		if held := spans(want).has(n); held && !bytes.Equal(got, sample(n, version)) || !held && got != nil || held != r.Has(n) {
+		if held := Spans(want).has(n); held && !bytes.Equal(got, sample(n, version)) || !held && got != nil || held != r.Has(n) {
 			r.t.Fatalf("packet %d reads as %x; the log holds %v, want %v", n, got, r.held, want)
 		}
 	}

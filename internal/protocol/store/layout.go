@@ -56,22 +56,22 @@ func (y *layout) bytes(slots uint64) int64 { return int64(slots) * int64(y.slotS
 func (y *layout) sealedSize() int64 { return y.bytes(y.segmentPackets) + 1 }
 
 // segment is the range of the file that packet n belongs in.
-func (y *layout) segment(n uint64) span {
+func (y *layout) segment(n uint64) Span {
 	first := n - n%y.segmentPackets
-	return span{first, first + y.segmentPackets}
+	return Span{first, first + y.segmentPackets}
 }
 
 func (y *layout) offset(n uint64) int64 { return y.bytes(n % y.segmentPackets) }
 
 // name is the file that packet n belongs in.
 func (y *layout) name(n uint64) string {
-	return fmt.Sprintf("%012d%s", y.segment(n).from, segmentSuffix)
+	return fmt.Sprintf("%012d%s", y.segment(n).From, segmentSuffix)
 }
 
 // segments lists the segments that have files. Other files in the folder are not the log's.
-func (y *layout) segments(folder vfs.FS) ([]span, error) {
+func (y *layout) segments(folder vfs.FS) ([]Span, error) {
 	names, err := folder.List()
-	var found []span
+	var found []Span
 	for _, name := range names {
 		first, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 62)
 		if err == nil && y.name(first) == name {
@@ -115,12 +115,12 @@ func (y *layout) readSlots(file vfs.File, n uint64, slots []byte) error {
 }
 
 // scan calls visit with each slot of a range within one segment, and stops at visit's first error.
-func (y *layout) scan(file vfs.File, within span, visit func(n uint64, slot []byte) error) error {
+func (y *layout) scan(file vfs.File, within Span, visit func(n uint64, slot []byte) error) error {
 	size := y.slotSize()
 	buffer := takeBuffer(max(scanBytes, size))
 	defer buffers.Put(buffer)
-	for n := within.from; n < within.to; {
-		slots := (*buffer)[:y.bytes(min(within.to-n, uint64(len(*buffer)/size)))]
+	for n := within.From; n < within.To; {
+		slots := (*buffer)[:y.bytes(min(within.To-n, uint64(len(*buffer)/size)))]
 		failed := y.readSlots(file, n, slots) != nil
 		for ; len(slots) > 0; slots, n = slots[size:], n+1 {
 			// One bad sector must not cost its neighbours, so each slot gets a try of its own.
@@ -139,10 +139,10 @@ func (y *layout) scan(file vfs.File, within span, visit func(n uint64, slot []by
 const unreadable = 0xff
 
 // intact returns the packets of a range within one segment that the file holds whole.
-func (y *layout) intact(file vfs.File, within span) (good spans) {
+func (y *layout) intact(file vfs.File, within Span) (good Spans) {
 	_ = y.scan(file, within, func(n uint64, slot []byte) error { // fails only if this does
 		if y.sound(slot, n) {
-			good.add(span{n, n + 1})
+			good.Add(Span{n, n + 1})
 		}
 		return nil
 	})

@@ -22,17 +22,17 @@ type Log struct {
 	memory memory
 	scrub  scrub
 
-	held     spans  // readable, from memory or disk
-	synced   spans  // the part of held that is durable
-	shed     spans  // lost from memory before the disk took them; not wanted until it mends
+	held     Spans  // readable, from memory or disk
+	synced   Spans  // the part of held that is durable
+	shed     Spans  // lost from memory before the disk took them; not wanted until it mends
 	trimmed  uint64 // see Trimmed
-	lost     spans  // synced, and then failed to read; see Reread
+	lost     Spans  // synced, and then failed to read; see Reread
 	revision uint64
 	damaged  uint64
-	unproven spans // segments that Open found on a read-only disk, and that no job has synced since
+	unproven Spans // segments that Open found on a read-only disk, and that no job has synced since
 	refusal  error // see Refuse
 
-	erase   spans  // ranges that the next job clears from the disk
+	erase   Spans  // ranges that the next job clears from the disk
 	freeing int64  // bytes of those that were trimmed
 	fresh   int    // packets put since the last job began
 	waiting []Done // for the next job
@@ -58,9 +58,9 @@ func (l *Log) Put(now time.Duration, n uint64, packet []byte) {
 		l.makeRoom()
 	}
 	l.encode(l.memory.claim(n), n, packet)
-	l.held.add(span{n, n + 1})
+	l.held.Add(Span{n, n + 1})
 	if len(l.shed) > 0 {
-		l.shed.remove(span{n, n + 1})
+		l.shed.Remove(Span{n, n + 1})
 	}
 	if l.fresh++; l.fresh >= eagerPackets {
 		l.flushBy(now, now)
@@ -72,8 +72,8 @@ func (l *Log) Put(now time.Duration, n uint64, packet []byte) {
 func (l *Log) makeRoom() {
 	c := l.memory.evict()
 	for lost := range c.runs(c.unsynced()) {
-		l.held.remove(lost)
-		l.shed.add(lost)
+		l.held.Remove(lost)
+		l.shed.Add(lost)
 		if l.err == nil {
 			l.err = ErrTooSlow
 		}
@@ -88,7 +88,7 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 		if !l.held.has(n) {
 			return nil
 		}
-		var lost span
+		var lost Span
 		if slot, lost = l.files.read(n); slot == nil {
 			l.lose(lost)
 			return nil
@@ -99,43 +99,43 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 
 // lose gives up on what the disk should hold of a range. The slots are left as they are: a refill
 // overwrites them, and a fault that passes has then destroyed nothing.
-func (l *Log) lose(s span) {
+func (l *Log) lose(s Span) {
 	for {
-		part := l.synced.next(s.from).overlap(s)
+		part := l.synced.next(s.From).overlap(s)
 		if part.empty() {
 			return
 		}
-		l.damaged += part.to - part.from
+		l.damaged += part.To - part.From
 		l.drop(part)
-		l.lost.add(part)
+		l.lost.Add(part)
 		l.revision++
 	}
 }
 
 // drop forgets a range, and reports whether any of it counted as held.
-func (l *Log) drop(s span) bool {
+func (l *Log) drop(s Span) bool {
 	l.memory.forget(s)
-	l.synced.remove(s)
-	l.lost.remove(s)
-	wasShed := l.shed.remove(s)
-	return l.held.remove(s) || wasShed
+	l.synced.Remove(s)
+	l.lost.Remove(s)
+	wasShed := l.shed.Remove(s)
+	return l.held.Remove(s) || wasShed
 }
 
 // Withdraw makes the packets from from up to to missing. They leave the disk before any later Put
 // reaches it, but a crash before Sync is done may bring them back.
 func (l *Log) Withdraw(now time.Duration, from, to uint64) {
-	s := span{from, min(to, numberLimit)}
+	s := Span{from, min(to, numberLimit)}
 	if s.empty() {
 		return
 	}
 	if l.drop(s) {
 		l.revision++
 	}
-	if s.from < l.trimmed && l.trimmed < s.to { // what replaces them may end below the floor
-		l.trimmed = l.segment(s.from).from
+	if s.From < l.trimmed && l.trimmed < s.To { // what replaces them may end below the floor
+		l.trimmed = l.segment(s.From).From
 		l.revision++
 	}
-	l.erase.add(s)
+	l.erase.Add(s)
 	l.flushBy(now, now)
 }
 
@@ -155,31 +155,31 @@ func (l *Log) Missing(from uint64) uint64 {
 // NextHeld is the first held packet at or after from, if there is one.
 func (l *Log) NextHeld(from uint64) (uint64, bool) {
 	s := l.held.next(from)
-	return s.from, !s.empty()
+	return s.From, !s.empty()
 }
 
 // Run is the first stretch of held packets at or after from. It is empty if there is none.
 func (l *Log) Run(from uint64) (first, end uint64) {
 	s := l.held.next(from)
-	return s.from, s.to
+	return s.From, s.To
 }
 
 // RunStart is the lowest packet from which all before end are held.
 func (l *Log) RunStart(end uint64) uint64 {
 	if end > 0 && l.held.has(end-1) {
-		return l.held[l.held.search(end-1)].from
+		return l.held[l.held.search(end-1)].From
 	}
 	return end
 }
 
 // CountWithin is how many packets from from up to to are held.
-func (l *Log) CountWithin(from, to uint64) uint64 { return l.held.within(span{from, to}) }
+func (l *Log) CountWithin(from, to uint64) uint64 { return l.held.Within(Span{from, to}) }
 
 // Count is how many packets at or after from are held.
 func (l *Log) Count(from uint64) uint64 { return l.held.count(from) }
 
 // End is one more than the highest held packet, or 0.
-func (l *Log) End() uint64 { return l.held.end() }
+func (l *Log) End() uint64 { return l.held.End() }
 
 // Unsynced is the first packet at or after from that is not durable here.
 func (l *Log) Unsynced(from uint64) uint64 {
@@ -190,7 +190,7 @@ func (l *Log) Unsynced(from uint64) uint64 {
 }
 
 // Floor is the packet after the last that was trimmed or shed.
-func (l *Log) Floor() uint64 { return max(l.trimmed, l.shed.end()) }
+func (l *Log) Floor() uint64 { return max(l.trimmed, l.shed.End()) }
 
 // Revision changes whenever Missing may have gone back.
 func (l *Log) Revision() uint64 { return l.revision }

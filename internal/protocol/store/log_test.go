@@ -17,7 +17,7 @@ func TestHolesSurviveARestartAndFillInPlace(t *testing.T) {
 	r.fill(70, 200, 0)
 	must(t, r.sync())
 	r.cutPower()
-	r.expect(0, span{70, 200}, span{1000, 1300})
+	r.expect(0, Span{70, 200}, Span{1000, 1300})
 	equal(t, "the first missing packet", r.Missing(0), 0)
 	equal(t, "the live frontier", r.Missing(1024), 1300)
 	next, _ := r.NextHeld(200)
@@ -28,7 +28,7 @@ func TestHolesSurviveARestartAndFillInPlace(t *testing.T) {
 	equal(t, "the first unsynced packet", r.Unsynced(0), 0)
 	must(t, r.sync())
 	r.cutPower()
-	r.expect(0, span{0, 1300})
+	r.expect(0, Span{0, 1300})
 	equal(t, "the first unsynced packet", r.Unsynced(0), 1300)
 }
 
@@ -66,7 +66,7 @@ func TestWaitersShareASync(t *testing.T) {
 }
 
 func TestWithdrawnPacketsStayGone(t *testing.T) {
-	for name, gone := range map[string]span{
+	for name, gone := range map[string]Span{
 		"head": {0, 10}, "middle": {140, 150}, "segments": {100, 400}, "tail": {300, math.MaxUint64}, "all": {0, math.MaxUint64},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,11 +74,11 @@ func TestWithdrawnPacketsStayGone(t *testing.T) {
 			r.fill(0, 600, 0)
 			must(t, r.sync())
 			r.reopen()
-			r.expect(0, span{0, 600}) // opens the files that are about to go
-			r.Withdraw(r.now, gone.from, gone.to)
+			r.expect(0, Span{0, 600}) // opens the files that are about to go
+			r.Withdraw(r.now, gone.From, gone.To)
 			equal(t, "the revision", r.Revision(), 1)
-			left := spans{{0, 600}}
-			left.remove(gone)
+			left := Spans{{0, 600}}
+			left.Remove(gone)
 			must(t, r.sync())
 			r.expect(0, left...)
 			r.cutPower()
@@ -86,7 +86,7 @@ func TestWithdrawnPacketsStayGone(t *testing.T) {
 			r.fill(0, 600, 0)
 			must(t, r.sync())
 			r.cutPower()
-			r.expect(0, span{0, 600})
+			r.expect(0, Span{0, 600})
 		})
 	}
 }
@@ -102,7 +102,7 @@ func TestTrimmingDeletesAnySegmentAndOutlivesARestart(t *testing.T) {
 	must(t, r.sync())
 	equal(t, "the bytes being freed after a sync", r.Freeing(), 0)
 	r.cutPower()
-	r.expect(0, span{0, 128}, span{256, 384}, span{512, 640}, span{768, 1000})
+	r.expect(0, Span{0, 128}, Span{256, 384}, Span{512, 640}, Span{768, 1000})
 	equal(t, "the first missing packet after a restart", r.Missing(0), 640)
 	equal(t, "the log's size", r.Stats().Bytes, r.bytes(1000-3*128))
 	equal(t, "the segments", fmt.Sprint(r.Segments()), "[0 2 4 6 7]")
@@ -124,7 +124,7 @@ func TestTrimmingFreesAFullDisk(t *testing.T) {
 	}
 	must(t, r.sync())
 	r.cutPower()
-	r.expect(0, span{768, 1100})
+	r.expect(0, Span{768, 1100})
 	equal(t, "the floor", r.Floor(), 768)
 }
 

@@ -26,12 +26,12 @@ type chunk struct {
 func (c *chunk) unsynced() uint64 { return c.dirty | c.writing }
 
 // runs yields the stretches of packets whose bits are set.
-func (c *chunk) runs(mask uint64) iter.Seq[span] {
-	return func(yield func(span) bool) {
+func (c *chunk) runs(mask uint64) iter.Seq[Span] {
+	return func(yield func(Span) bool) {
 		for mask != 0 {
 			from := bits.TrailingZeros64(mask)
 			to := from + bits.TrailingZeros64(^(mask >> from))
-			if !yield(span{c.first + uint64(from), c.first + uint64(to)}) {
+			if !yield(Span{c.first + uint64(from), c.first + uint64(to)}) {
 				return
 			}
 			mask &^= 1<<to - 1
@@ -47,8 +47,8 @@ type memory struct {
 	spare    []*chunk
 }
 
-func (m *memory) slots(c *chunk, s span) []byte {
-	return c.slots[int(s.from-c.first)*m.slotSize : int(s.to-c.first)*m.slotSize]
+func (m *memory) slots(c *chunk, s Span) []byte {
+	return c.slots[int(s.From-c.first)*m.slotSize : int(s.To-c.first)*m.slotSize]
 }
 
 func (m *memory) chunkOf(n uint64) *chunk {
@@ -65,7 +65,7 @@ func (m *memory) find(n uint64) []byte {
 	if c == nil || c.present>>(n%chunkPackets)&1 == 0 {
 		return nil
 	}
-	return m.slots(c, span{n, n + 1})
+	return m.slots(c, Span{n, n + 1})
 }
 
 // isFull reports whether packet n needs a chunk to be evicted first.
@@ -82,7 +82,7 @@ func (m *memory) claim(n uint64) []byte {
 	}
 	c.present |= 1 << (n % chunkPackets)
 	c.dirty |= 1 << (n % chunkPackets)
-	return m.slots(c, span{n, n + 1})
+	return m.slots(c, Span{n, n + 1})
 }
 
 func (m *memory) add(first uint64) *chunk {
@@ -131,10 +131,10 @@ func (m *memory) shrink() {
 }
 
 // forget drops a range of packets.
-func (m *memory) forget(s span) {
+func (m *memory) forget(s Span) {
 	for _, c := range m.order {
-		if part := s.overlap(span{c.first, c.first + chunkPackets}); !part.empty() {
-			mask := uint64(1)<<(part.to-c.first) - uint64(1)<<(part.from-c.first)
+		if part := s.overlap(Span{c.first, c.first + chunkPackets}); !part.empty() {
+			mask := uint64(1)<<(part.To-c.first) - uint64(1)<<(part.From-c.first)
 			c.present &^= mask
 			c.dirty &^= mask
 			c.writing &^= mask

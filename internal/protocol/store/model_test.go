@@ -77,7 +77,7 @@ func (m *model) act(version byte) {
 
 // crash keeps what was synced, and adopts whatever else survived.
 func (m *model) crash() {
-	promised := append(spans{}, m.synced...)
+	promised := append(Spans{}, m.synced...)
 	if m.random.IntN(2) == 0 {
 		m.cutPower()
 	} else {

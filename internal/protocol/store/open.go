@@ -85,11 +85,11 @@ func (l *Log) survey(folder vfs.FS) error {
 		return err
 	}
 	for _, segment := range segments {
-		err := withFile(folder, l.name(segment.from), false, func(file vfs.File) error {
+		err := withFile(folder, l.name(segment.From), false, func(file vfs.File) error {
 			found, err := l.surveySegment(file, segment)
 			for _, s := range found {
-				l.held.add(s)
-				l.synced.add(s)
+				l.held.Add(s)
+				l.synced.Add(s)
 			}
 			return err
 		})
@@ -100,22 +100,22 @@ func (l *Log) survey(folder vfs.FS) error {
 	return nil
 }
 
-func (l *Log) surveySegment(file vfs.File, segment span) (spans, error) {
+func (l *Log) surveySegment(file vfs.File, segment Span) (Spans, error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
 	if size == l.sealedSize() {
-		return spans{segment}, nil
+		return Spans{segment}, nil
 	}
 	if err := persist(file.Sync); unlessReadOnly(err) != nil {
 		return nil, err
 	} else if err != nil {
 		l.err = err
-		l.unproven.add(segment)
+		l.unproven.Add(segment)
 	}
-	found := l.intact(file, segment.overlap(span{0, segment.from + uint64(size/l.bytes(1))}))
-	if found.covers(segment) {
+	found := l.intact(file, segment.overlap(Span{0, segment.From + uint64(size/l.bytes(1))}))
+	if found.Covers(segment) {
 		_ = l.seal(file) // without it, the next start only reads this file again
 	}
 	return found, nil

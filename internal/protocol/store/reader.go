@@ -20,13 +20,13 @@ type openFiles struct {
 }
 
 type openFile struct {
-	segment span
+	segment Span
 	vfs.File
 }
 
 // read returns packet n's slot, good until the next call. Failing that, it returns the packets that
 // the disk has lost, which are none if the trouble is not the disk's, such as too many open files.
-func (f *openFiles) read(n uint64) (slot []byte, lost span) {
+func (f *openFiles) read(n uint64) (slot []byte, lost Span) {
 	if f.slot == nil {
 		f.slot = make([]byte, f.slotSize())
 	}
@@ -35,19 +35,19 @@ func (f *openFiles) read(n uint64) (slot []byte, lost span) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, f.segment(n)
 		} else if err != nil {
-			return nil, span{}
+			return nil, Span{}
 		}
 		if f.readSlots(file, n, f.slot) == nil && f.sound(f.slot, n) {
-			return f.slot, span{}
+			return f.slot, Span{}
 		}
 		f.close() // the file may have been replaced since it was opened
 	}
-	return nil, span{n, n + 1}
+	return nil, Span{n, n + 1}
 }
 
 func (f *openFiles) fileOf(n uint64) (vfs.File, error) {
 	for i, file := range f.open {
-		if file.segment.from <= n && n < file.segment.to {
+		if file.segment.From <= n && n < file.segment.To {
 			copy(f.open[1:i+1], f.open[:i])
 			f.open[0] = file
 			return file.File, nil

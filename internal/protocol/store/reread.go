@@ -4,9 +4,9 @@ import "slices"
 
 // Unreadable reports whether any packet from from up to to has failed to read, and not been replaced or withdrawn.
 func (l *Log) Unreadable(from, to uint64) bool {
-	return slices.ContainsFunc(l.lost, func(s span) bool {
-		s = s.overlap(span{from, to})
-		return !s.empty() && !l.held.covers(s)
+	return slices.ContainsFunc(l.lost, func(s Span) bool {
+		s = s.overlap(Span{from, to})
+		return !s.empty() && !l.held.Covers(s)
 	})
 }
 
@@ -14,14 +14,14 @@ func (l *Log) Unreadable(from, to uint64) bool {
 // whether any came back.
 func (l *Log) Reread(limit int) (found bool) {
 	for _, s := range slices.Clone(l.lost) {
-		for n := s.from; n < s.to && limit > 0; n, limit = n+1, limit-1 {
-			one := span{n, n + 1}
+		for n := s.From; n < s.To && limit > 0; n, limit = n+1, limit-1 {
+			one := Span{n, n + 1}
 			if l.held.has(n) {
-				l.lost.remove(one)
+				l.lost.Remove(one)
 			} else if slot, _ := l.files.read(n); slot != nil {
-				l.lost.remove(one)
-				l.held.add(one)
-				l.synced.add(one)
+				l.lost.Remove(one)
+				l.held.Add(one)
+				l.synced.Add(one)
 				found = true
 			}
 		}
@@ -30,4 +30,4 @@ func (l *Log) Reread(limit int) (found bool) {
 }
 
 // Extent is End, counting the packets that have failed to read.
-func (l *Log) Extent() uint64 { return max(l.held.end(), l.lost.end()) }
+func (l *Log) Extent() uint64 { return max(l.held.End(), l.lost.End()) }

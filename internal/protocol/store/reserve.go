@@ -14,10 +14,10 @@ func (y *layout) reserve(file vfs.File, offset, size int64) {
 
 // prepareNext makes the next segment's file as a stream passes the middle of this one. On a slow
 // disk, the folder's sync would otherwise hold up the batch that must already sync two files.
-func (w *writer) prepareNext(b *batch, segment span) error {
+func (w *writer) prepareNext(b *batch, segment Span) error {
 	small := b.packets.count(0) < w.segmentPackets/4 // a bulk write is in no hurry, and may be the last
-	if b.awaited && small && b.packets.has(segment.from+w.segmentPackets/2) {
-		return w.withSegment(w.segment(segment.to), func(vfs.File) error { return nil })
+	if b.awaited && small && b.packets.has(segment.From+w.segmentPackets/2) {
+		return w.withSegment(w.segment(segment.To), func(vfs.File) error { return nil })
 	}
 	return nil
 }

@@ -40,11 +40,11 @@ func (l *Log) startScrub(now time.Duration) {
 		l.scrub = scrub{at: now + scrubRest}
 		return
 	}
-	window := l.segment(ahead.from).overlap(span{ahead.from, min(ahead.from+scrubPackets, l.synced.end())})
-	l.scrub, l.busy = scrub{now + scrubInterval, window.to}, true
-	var good spans
+	window := l.segment(ahead.From).overlap(Span{ahead.From, min(ahead.From+scrubPackets, l.synced.End())})
+	l.scrub, l.busy = scrub{now + scrubInterval, window.To}, true
+	var good Spans
 	work := func() error {
-		return withFile(l.writer.folder, l.name(window.from), false, func(file vfs.File) error {
+		return withFile(l.writer.folder, l.name(window.From), false, func(file vfs.File) error {
 			good = l.intact(file, window)
 			return nil
 		})
@@ -54,12 +54,12 @@ func (l *Log) startScrub(now time.Duration) {
 		l.busy, l.scrub.at = false, max(l.scrub.at, began+min(scrubShare*(now-began), scrubRest))
 		// No job has written meanwhile, so whatever still counts as synced should have been found.
 		if errors.Is(err, fs.ErrNotExist) {
-			l.lose(l.segment(window.from))
+			l.lose(l.segment(window.From))
 		} else if err == nil {
-			from := window.from
-			for _, s := range append(good, span{window.to, window.to}) {
-				l.lose(span{from, s.from})
-				from = s.to
+			from := window.From
+			for _, s := range append(good, Span{window.To, window.To}) {
+				l.lose(Span{from, s.From})
+				from = s.To
 			}
 		}
 		l.Wake(now)

@@ -5,80 +5,86 @@ import (
 	"sort"
 )
 
-// span is the packet numbers from from up to, but without, to.
-type span struct{ from, to uint64 }
+// Span is the packet numbers from From up to, but without, To.
+type Span struct{ From, To uint64 }
 
-func (s span) empty() bool { return s.from >= s.to }
+func (s Span) empty() bool { return s.From >= s.To }
 
-func (s span) overlap(other span) span { return span{max(s.from, other.from), min(s.to, other.to)} }
+func (s Span) overlap(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }
 
-// spans is a set of packet numbers: sorted ranges that do not touch.
-type spans []span
+// Spans is a set of packet numbers: sorted ranges that do not touch.
+type Spans []Span
 
 // search is the index of the first range that ends after n.
-func (set spans) search(n uint64) int {
-	return sort.Search(len(set), func(i int) bool { return set[i].to > n })
+func (set Spans) search(n uint64) int {
+	return sort.Search(len(set), func(i int) bool { return set[i].To > n })
 }
 
 // gap is the first number at or after from that is not in the set.
-func (set spans) gap(from uint64) uint64 {
-	if i := set.search(from); i < len(set) && set[i].from <= from {
-		return set[i].to
+func (set Spans) gap(from uint64) uint64 {
+	if i := set.search(from); i < len(set) && set[i].From <= from {
+		return set[i].To
 	}
 	return from
 }
 
 // next is the first stretch of the set at or after from, or an empty one.
-func (set spans) next(from uint64) span {
+func (set Spans) next(from uint64) Span {
 	if i := set.search(from); i < len(set) {
-		return span{max(from, set[i].from), set[i].to}
+		return Span{max(from, set[i].From), set[i].To}
 	}
-	return span{}
+	return Span{}
 }
 
-func (set spans) has(n uint64) bool { return set.gap(n) > n }
+func (set Spans) has(n uint64) bool { return set.gap(n) > n }
 
-func (set spans) covers(s span) bool { return set.gap(s.from) >= s.to }
+// Covers reports whether all of a range is in the set.
+func (set Spans) Covers(s Span) bool { return set.gap(s.From) >= s.To }
 
-func (set spans) end() uint64 {
+// End is one more than the highest in the set, or 0.
+func (set Spans) End() uint64 {
 	if len(set) == 0 {
 		return 0
 	}
-	return set[len(set)-1].to
+	return set[len(set)-1].To
+}
+
+// Clip returns the part of the set that is in a range.
+func (set Spans) Clip(s Span) (part Spans) {
+	for next := set.next(s.From).overlap(s); !next.empty(); next = set.next(next.To).overlap(s) {
+		part = append(part, next)
+	}
+	return part
 }
 
 // count is how many of the set are at or after from.
-func (set spans) count(from uint64) (total uint64) {
-	for _, s := range set[set.search(from):] {
-		total += s.to - max(s.from, from)
-	}
-	return total
-}
+func (set Spans) count(from uint64) uint64 { return set.Within(Span{from, numberLimit}) }
 
-// within is how many of the set are in a range.
-func (set spans) within(s span) (total uint64) {
-	for _, other := range set[set.search(s.from):] {
+// Within is how many of the set are in a range.
+func (set Spans) Within(s Span) (total uint64) {
+	for _, other := range set[set.search(s.From):] {
 		part := other.overlap(s)
 		if part.empty() {
 			break
 		}
-		total += part.to - part.from
+		total += part.To - part.From
 	}
 	return total
 }
 
-func (set *spans) add(s span) {
+// Add puts a range in.
+func (set *Spans) Add(s Span) {
 	if s.empty() {
 		return
 	}
 	old := *set
-	first := set.search(s.from)
-	if first > 0 && old[first-1].to == s.from {
+	first := set.search(s.From)
+	if first > 0 && old[first-1].To == s.From {
 		first--
 	}
 	last := first
-	for ; last < len(old) && old[last].from <= s.to; last++ {
-		s = span{min(s.from, old[last].from), max(s.to, old[last].to)}
+	for ; last < len(old) && old[last].From <= s.To; last++ {
+		s = Span{min(s.From, old[last].From), max(s.To, old[last].To)}
 	}
 	if last == first+1 {
 		old[first] = s
@@ -87,18 +93,18 @@ func (set *spans) add(s span) {
 	*set = slices.Replace(old, first, last, s)
 }
 
-// remove takes a range out, and reports whether any of it was there.
-func (set *spans) remove(s span) bool {
+// Remove takes a range out, and reports whether any of it was there.
+func (set *Spans) Remove(s Span) bool {
 	old := *set
-	first := set.search(s.from)
+	first := set.search(s.From)
 	last := first
-	for last < len(old) && old[last].from < s.to {
+	for last < len(old) && old[last].From < s.To {
 		last++
 	}
 	if s.empty() || last == first {
 		return false
 	}
-	ends := []span{{old[first].from, s.from}, {s.to, old[last-1].to}}
-	*set = slices.Replace(old, first, last, slices.DeleteFunc(ends, span.empty)...)
+	ends := []Span{{old[first].From, s.From}, {s.To, old[last-1].To}}
+	*set = slices.Replace(old, first, last, slices.DeleteFunc(ends, Span.empty)...)
 	return true
 }

@@ -15,7 +15,7 @@ import (
 type Tail struct {
 	log      *Log
 	keep     uint64 // packets before this are the log's too
-	held     spans
+	held     Spans
 	unsynced map[uint64][]byte
 }
 
@@ -24,17 +24,17 @@ type Tail struct {
 func (l *Log) Detach(now time.Duration, from, keep uint64) *Tail {
 	t := &Tail{log: l, keep: keep, held: slices.Clone(l.held), unsynced: map[uint64][]byte{}}
 	for _, s := range l.lost {
-		t.held.add(s)
+		t.held.Add(s)
 	}
 	for _, s := range l.held {
-		if l.held.has(s.to + 1) {
-			t.held.add(span{s.to, s.to + 1}) // Open takes a damaged packet for one that never came
+		if l.held.has(s.To + 1) {
+			t.held.Add(Span{s.To, s.To + 1}) // Open takes a damaged packet for one that never came
 		}
 	}
-	t.held.remove(span{0, from})
+	t.held.Remove(Span{0, from})
 	for _, c := range l.memory.order {
 		for run := range c.runs(c.unsynced()) {
-			for n := max(from, run.from); n < run.to; n++ {
+			for n := max(from, run.From); n < run.To; n++ {
 				t.unsynced[n] = bytes.Clone(content(l.memory.find(n)))
 			}
 		}
@@ -50,13 +50,13 @@ func (t *Tail) Runs(yield func(from, to uint64) bool) { t.held.each(yield) }
 // Runs yields each stretch of packets that the log holds, in order.
 func (l *Log) Runs(yield func(from, to uint64) bool) { l.held.each(yield) }
 
-func (set *spans) each(yield func(from, to uint64) bool) {
-	for s := set.next(0); !s.empty() && yield(s.from, s.to); s = set.next(s.to) {
+func (set *Spans) each(yield func(from, to uint64) bool) {
+	for s := set.next(0); !s.empty() && yield(s.From, s.To); s = set.next(s.To) {
 	}
 }
 
 // End is one more than the highest packet that the tail holds, or 0.
-func (t *Tail) End() uint64 { return t.held.end() }
+func (t *Tail) End() uint64 { return t.held.End() }
 
 // Read returns packet n, or nil if it is not held or is damaged. After an error it may yet be read.
 func (t *Tail) Read(n uint64) ([]byte, error) {
@@ -76,7 +76,7 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 		return nil, err
 	}
 	if !l.valid(slot, n) && !l.mend(slot, n) {
-		t.held.remove(span{n, n + 1})
+		t.held.Remove(Span{n, n + 1})
 		l.damaged++
 		return nil, nil
 	}
@@ -86,8 +86,8 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 // Release gives the room of the packets from from on back to the disk.
 func (t *Tail) Release(from uint64) {
 	l := t.log
-	t.held.remove(span{from, numberLimit})
-	gone := spans{{max(from, t.keep), numberLimit}}
+	t.held.Remove(Span{from, numberLimit})
+	gone := Spans{{max(from, t.keep), numberLimit}}
 	// If this fails, the log erases them along with the rest once it may write.
 	l.disk.Run(func() error { return l.writer.eraseAll(gone) }, func(time.Duration, error) { l.files.close() })
 }

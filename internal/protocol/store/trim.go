@@ -10,7 +10,7 @@ func (l *Log) SegmentBytes() int64 { return l.sealedSize() }
 
 // Segments numbers the files that hold any packet, from 0 for the start of the stream.
 func (l *Log) Segments() (held []uint32) {
-	for n, ok := l.NextHeld(0); ok; n, ok = l.NextHeld(l.segment(n).to) {
+	for n, ok := l.NextHeld(0); ok; n, ok = l.NextHeld(l.segment(n).To) {
 		held = append(held, uint32(n/l.segmentPackets))
 	}
 	return held
@@ -22,14 +22,14 @@ func (l *Log) SyncedRuns(yield func(from, to uint64) bool) { l.synced.each(yield
 // Trim deletes the segment of packet n to make room. If it goes for good, Trimmed rises past it.
 func (l *Log) Trim(now time.Duration, n uint64, forGood bool) {
 	segment := l.segment(n)
-	l.freeing += l.bytes(l.synced.within(segment))
+	l.freeing += l.bytes(l.synced.Within(segment))
 	if forGood {
-		l.trimmed = max(l.trimmed, segment.to)
+		l.trimmed = max(l.trimmed, segment.To)
 	} else {
 		l.revision++
 	}
 	l.drop(segment)
-	l.erase.add(segment)
+	l.erase.Add(segment)
 	l.flushBy(now, now)
 }
 
@@ -38,7 +38,7 @@ func (l *Log) Trimmed() uint64 { return l.trimmed }
 
 // Untrim wants back all that was trimmed from the segment of packet n on.
 func (l *Log) Untrim(n uint64) {
-	l.trimmed = min(l.trimmed, l.segment(n).from)
+	l.trimmed = min(l.trimmed, l.segment(n).From)
 	l.revision++
 }
 

@@ -11,12 +11,12 @@ import (
 // batch is the work of one job.
 type batch struct {
 	trimmed  uint64
-	erase    spans
-	unproven spans // segments to sync as they are
+	erase    Spans
+	unproven Spans // segments to sync as they are
 	refusal  error // is the result, if there are packets to write
-	packets  spans
+	packets  Spans
 	slots    []byte // those packets' slots, end to end
-	complete spans  // segments that this fills
+	complete Spans  // segments that this fills
 	awaited  bool   // somebody waited for it as it began
 
 	// Only the loop uses these.
@@ -49,17 +49,17 @@ func (w *writer) commit(b *batch) error {
 	}
 	rest := b.slots
 	for next := b.packets.next(0); !next.empty(); {
-		segment := w.segment(next.from)
+		segment := w.segment(next.From)
 		err := w.withSegment(segment, func(file vfs.File) error {
-			for ; !next.overlap(segment).empty(); next = b.packets.next(min(next.to, segment.to)) {
-				size := w.bytes(min(next.to, segment.to) - next.from)
-				w.reserve(file, w.offset(next.from), size)
-				if _, err := file.WriteAt(rest[:size], w.offset(next.from)); err != nil {
+			for ; !next.overlap(segment).empty(); next = b.packets.next(min(next.To, segment.To)) {
+				size := w.bytes(min(next.To, segment.To) - next.From)
+				w.reserve(file, w.offset(next.From), size)
+				if _, err := file.WriteAt(rest[:size], w.offset(next.From)); err != nil {
 					return err
 				}
 				rest = rest[size:]
 			}
-			if err := file.Sync(); err != nil || !b.complete.covers(segment) {
+			if err := file.Sync(); err != nil || !b.complete.Covers(segment) {
 				return err
 			}
 			return w.seal(file)
@@ -74,9 +74,9 @@ func (w *writer) commit(b *batch) error {
 	return nil
 }
 
-func (w *writer) syncAll(segments spans) error {
-	for s := segments.next(0); !s.empty(); s = segments.next(w.segment(s.from).to) {
-		if err := withFile(w.folder, w.name(s.from), false, vfs.File.Sync); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (w *writer) syncAll(segments Spans) error {
+	for s := segments.next(0); !s.empty(); s = segments.next(w.segment(s.From).To) {
+		if err := withFile(w.folder, w.name(s.From), false, vfs.File.Sync); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -96,8 +96,8 @@ func (w *writer) writeHeader(trimmed uint64) error {
 }
 
 // withSegment opens a segment's file, which it first makes durably if there is none.
-func (w *writer) withSegment(segment span, use func(vfs.File) error) error {
-	name := w.name(segment.from)
+func (w *writer) withSegment(segment Span, use func(vfs.File) error) error {
+	name := w.name(segment.From)
 	useDurably := func(file vfs.File) error {
 		if err := w.syncDir(); err != nil {
 			return err
@@ -126,7 +126,7 @@ func (w *writer) syncDir() error {
 func (y *layout) seal(file vfs.File) error { return file.Truncate(y.sealedSize()) }
 
 // eraseAll goes by the files, not by what the log holds: a failed job may have left good slots.
-func (w *writer) eraseAll(ranges spans) error {
+func (w *writer) eraseAll(ranges Spans) error {
 	if len(ranges) == 0 {
 		return nil
 	}
@@ -135,11 +135,11 @@ func (w *writer) eraseAll(ranges spans) error {
 		return err
 	}
 	for _, segment := range segments {
-		if ranges.covers(segment) {
+		if ranges.Covers(segment) {
 			w.dirUnsynced = true
-			err = removeFile(w.folder, w.name(segment.from))
-		} else if !ranges.next(segment.from).overlap(segment).empty() {
-			err = withFile(w.folder, w.name(segment.from), false, func(file vfs.File) error {
+			err = removeFile(w.folder, w.name(segment.From))
+		} else if !ranges.next(segment.From).overlap(segment).empty() {
+			err = withFile(w.folder, w.name(segment.From), false, func(file vfs.File) error {
 				return w.eraseWithin(file, segment, ranges)
 			})
 		}
@@ -150,7 +150,7 @@ func (w *writer) eraseAll(ranges spans) error {
 	return w.syncDir()
 }
 
-func (w *writer) eraseWithin(file vfs.File, segment span, ranges spans) error {
+func (w *writer) eraseWithin(file vfs.File, segment Span, ranges Spans) error {
 	size, err := file.Size()
 	if err != nil {
 		return err
@@ -162,9 +162,9 @@ func (w *writer) eraseWithin(file vfs.File, segment span, ranges spans) error {
 			return err
 		}
 	}
-	for s := ranges.next(segment.from).overlap(segment); !s.empty() && w.offset(s.from) < size; s = ranges.next(s.to).overlap(segment) {
-		if w.bytes(s.to-segment.from) >= size {
-			err = file.Truncate(w.offset(s.from))
+	for s := ranges.next(segment.From).overlap(segment); !s.empty() && w.offset(s.From) < size; s = ranges.next(s.To).overlap(segment) {
+		if w.bytes(s.To-segment.From) >= size {
+			err = file.Truncate(w.offset(s.From))
 		} else {
 			err = w.blank(file, s)
 		}
@@ -176,7 +176,7 @@ func (w *writer) eraseWithin(file vfs.File, segment span, ranges spans) error {
 }
 
 // blank zeroes the slots that hold anything. Holes are left alone, so it needs no new space.
-func (w *writer) blank(file vfs.File, within span) error {
+func (w *writer) blank(file vfs.File, within Span) error {
 	zeros := make([]byte, w.slotSize())
 	return w.scan(file, within, func(n uint64, slot []byte) error {
 		if bytes.Equal(slot, zeros) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -69,7 +70,7 @@ func (c *camp) run(span time.Duration) {
 func (c *camp) tend(m *member) {
 	self := Self{Epoch: 1, Room: m.room, Head: c.head}
 	for _, segment := range m.held {
-		self.Held = self.Held.Add(uint64(segment)*segmentPackets, uint64(segment+1)*segmentPackets)
+		self.Held.Add(m.packetsOf(segment))
 	}
 	m.Review(c.now, self, func(site.ID) bool { return false })
 	var shed []uint32
@@ -195,10 +196,10 @@ func TestTheLastCopyIsKeptHoweverWordsCross(t *testing.T) {
 
 func TestACopyWithAHoleDoesNotStandForOneWithout(t *testing.T) {
 	k := New(1, segmentPackets, func(uint64, []byte) {})
-	k.Stick = Runs{0, 64, 128, 9000}
-	for _, own := range []Runs{{0, 9000}, {0, 64, 192, 9000}} {
+	k.Stick = store.Spans{{To: 64}, {From: 128, To: 9000}}
+	for _, own := range []store.Spans{{{To: 9000}}, {{To: 64}, {From: 192, To: 9000}}} {
 		k.describe(Self{Epoch: 1, Room: Recent, Head: 8, Held: own})
-		if shed, _, _ := k.Shed(0, []uint32{0}, 1); len(shed) != len(own)/2-1 {
+		if shed, _, _ := k.Shed(0, []uint32{0}, 1); len(shed) != len(own)-1 {
 			t.Errorf("holding %v, it sheds %v", own, shed)
 		}
 	}
@@ -227,17 +228,17 @@ func TestALargeSiteKeepsItsRecentHistoryWhole(t *testing.T) {
 
 func TestAnAnswerHoldsThreeDaysAndNeverClaimsMore(t *testing.T) {
 	for segments, whole := range map[uint64]bool{0: true, 4750: true, 50_000: false} {
-		random, held := rand.New(rand.NewPCG(1, 0)), Runs{}
+		random, held := rand.New(rand.NewPCG(1, 0)), store.Spans(nil)
 		for segment := range segments {
 			if random.IntN(2) == 0 {
-				held = held.Add(segment*segmentPackets+uint64(random.IntN(200)/199*64), (segment+1)*segmentPackets)
+				held.Add(store.Span{From: segment*segmentPackets + uint64(random.IntN(200)/199*64), To: (segment + 1) * segmentPackets})
 			}
 		}
-		raw := held.encode(segmentPackets)
+		raw := encodeRuns(held, segmentPackets)
 		heard := decodeRuns(raw, segmentPackets)
 		t.Logf("%d segments take %d bytes", segments, len(raw))
-		if len(raw) > runsRoom || !held.includes(heard, 0, numberLimit) || slices.Equal(held, heard) != whole {
-			t.Errorf("of %d segments, %d runs became %d, in %d bytes", segments, len(held)/2, len(heard)/2, len(raw))
+		if len(raw) > runsRoom || !includes(held, heard, store.Span{To: numberLimit}) || slices.Equal(held, heard) != whole {
+			t.Errorf("of %d segments, %d runs became %d, in %d bytes", segments, len(held), len(heard), len(raw))
 		}
 	}
 }

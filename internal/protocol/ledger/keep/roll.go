@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -27,13 +28,13 @@ type Self struct {
 	// Room is how many segments it may keep, and Head the stream's newest.
 	Room, Head uint32
 	// Held is what it has synced, and another node could verify.
-	Held Runs
+	Held store.Spans
 }
 
 // answer is a member's latest word on what it holds.
 type answer struct {
 	message.Holding
-	held   Runs
+	held   store.Spans
 	dropAt time.Duration
 }
 
@@ -164,9 +165,7 @@ func (k *Keeper) describe(self Self) {
 	if self.Room != Unlimited {
 		own.Room = min(self.Room-Recent, self.Head+1)
 	}
-	for from, to := range self.Held.within(0, uint64(own.Old)*k.segment) {
-		own.held = own.held.Add(from, to)
-	}
+	own.held = self.Held.Clip(store.Span{To: uint64(own.Old) * k.segment})
 	if own.differs(k.own) {
 		k.own, k.plan = own, nil
 	}
@@ -179,6 +178,6 @@ func (k *Keeper) answer(now time.Duration) time.Duration {
 	}
 	k.said, k.saidAt = k.own, now
 	k.said.Round = k.round
-	k.flood(uint64(k.own.ID), message.Encode(k.said.Holding, k.said.held.encode(k.segment)))
+	k.flood(uint64(k.own.ID), message.Encode(k.said.Holding, encodeRuns(k.said.held, k.segment)))
 	return now + k.turn()
 }

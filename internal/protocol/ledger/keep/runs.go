@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+
+	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -20,59 +22,25 @@ const (
 	deflated
 )
 
-// Runs is a set of packets, as the rising numbers at which its runs start and end in turn.
-type Runs []uint64
-
-// Add returns the set with a run that lies beyond all its others.
-func (r Runs) Add(from, to uint64) Runs {
-	switch last := len(r) - 1; {
-	case from >= to || last > 0 && from < r[last]:
-	case last > 0 && from == r[last]:
-		r[last] = to
-	default:
-		r = append(r, from, to)
-	}
-	return r
+// includes reports whether held has all that other has of a span.
+func includes(held, other store.Spans, within store.Span) bool {
+	return !slices.ContainsFunc(other.Clip(within), func(s store.Span) bool { return !held.Covers(s) })
 }
 
-// within yields the runs, as far as they lie from from up to to.
-func (r Runs) within(from, to uint64) func(func(from, to uint64) bool) {
-	return func(yield func(from, to uint64) bool) {
-		i, _ := slices.BinarySearch(r, from+1)
-		for i -= i % 2; i < len(r) && r[i] < to && yield(max(r[i], from), min(r[i+1], to)); i += 2 {
-		}
-	}
-}
-
-func (r Runs) count(from, to uint64) (packets uint64) {
-	for from, to := range r.within(from, to) {
-		packets += to - from
-	}
-	return packets
-}
-
-// includes reports whether r has all that other has from from up to to.
-func (r Runs) includes(other Runs, from, to uint64) bool {
-	for from, to := range other.within(from, to) {
-		if r.count(from, to) < to-from {
-			return false
-		}
-	}
-	return true
-}
-
-// encode writes the lengths of the gaps and runs, in segments where they are whole ones. What does not
+// encodeRuns writes the lengths of the gaps and runs, in segments where they are whole ones. What does not
 // fit is left out, so that a copy may go uncounted but none is made up.
-func (r Runs) encode(segment uint64) []byte {
+func encodeRuns(runs store.Spans, segment uint64) []byte {
 	lengths := []byte{plain}
 	var last uint64
-	for _, edge := range r {
-		if length := edge - last; length%segment == 0 {
-			lengths = binary.AppendUvarint(lengths, length/segment*2)
-		} else {
-			lengths = binary.AppendUvarint(lengths, length*2+1)
+	for _, run := range runs {
+		for _, length := range [...]uint64{run.From - last, run.To - run.From} {
+			if length%segment == 0 {
+				lengths = binary.AppendUvarint(lengths, length/segment*2)
+			} else {
+				lengths = binary.AppendUvarint(lengths, length*2+1)
+			}
 		}
-		last = edge
+		last = run.To
 	}
 	if len(lengths) <= runsRoom {
 		return lengths
@@ -81,23 +49,26 @@ func (r Runs) encode(segment uint64) []byte {
 	w, _ := flate.NewWriter(out, flate.HuffmanOnly) // the level is valid, and a Buffer takes every write
 	_, _ = w.Write(lengths)
 	if _ = w.Close(); out.Len() > runsRoom {
-		return r[len(r)/16*2+2:].encode(segment)
+		return encodeRuns(runs[len(runs)/8+1:], segment)
 	}
 	return out.Bytes()
 }
 
 // decodeRuns reads as many whole runs as raw has.
-func decodeRuns(raw []byte, segment uint64) (r Runs) {
+func decodeRuns(raw []byte, segment uint64) (runs store.Spans) {
 	if len(raw) > 0 && raw[0] == deflated {
 		raw, _ = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(raw[1:])), mostRunBytes))
 	}
-	for edge, lengths := uint64(0), raw[min(len(raw), 1):]; ; {
+	for edge, inRun, lengths := uint64(0), false, raw[min(len(raw), 1):]; ; inRun = !inRun {
 		code, size := binary.Uvarint(lengths)
 		unit := []uint64{segment, 1}[code%2]
 		if size <= 0 || code/2 > (numberLimit-edge)/unit {
-			return r[:len(r)/2*2]
+			return runs
 		}
-		edge += code / 2 * unit
-		r, lengths = append(r, edge), lengths[size:]
+		end := edge + code/2*unit
+		if inRun {
+			runs.Add(store.Span{From: edge, To: end})
+		}
+		edge, lengths = end, lengths[size:]
 	}
 }

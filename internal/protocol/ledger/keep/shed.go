@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -21,7 +23,7 @@ type shedder struct {
 	mine  *disk
 	share []uint32
 	// Stick is what the stick holds that is being imported.
-	Stick Runs
+	Stick store.Spans
 
 	// asked is the first round whose answers are recent enough, or 0 while nothing must be shed.
 	asked           uint32
@@ -56,9 +58,12 @@ func (k *Keeper) current() *plan {
 }
 
 // counts reports whether a disk has a copy of a segment. A few holes do not undo one: they are mended, or lost everywhere.
-func (k *Keeper) counts(held Runs, segment uint32) bool {
-	start := uint64(segment) * k.segment
-	return held.count(start, start+k.segment) >= k.segment-k.segment/16
+func (k *Keeper) counts(held store.Spans, segment uint32) bool {
+	return held.Within(k.packetsOf(segment)) >= k.segment-k.segment/16
+}
+
+func (k *Keeper) packetsOf(segment uint32) store.Span {
+	return store.Span{From: uint64(segment) * k.segment, To: uint64(segment+1) * k.segment}
 }
 
 // Share lists the old segments that this node is to fetch, in order.
@@ -126,9 +131,9 @@ func (k *Keeper) Shed(now time.Duration, candidates []uint32, excess int) (shed 
 // shed on the other's word, so that word must be from a later round than this node's own, or from a
 // roomier member in the same round. The last in that order keeps its copy.
 func (k *Keeper) isElsewhere(segment uint32) bool {
-	from, to := uint64(segment)*k.segment, uint64(segment+1)*k.segment
-	return k.Stick.includes(k.own.held, from, to) || slices.ContainsFunc(k.answers, func(a answer) bool {
+	packets := k.packetsOf(segment)
+	return includes(k.Stick, k.own.held, packets) || slices.ContainsFunc(k.answers, func(a answer) bool {
 		outranks := after(a.Round, k.said.Round) || a.Round == k.said.Round && a.compare(k.said) < 0
-		return !after(k.asked, a.Round) && outranks && a.held.includes(k.own.held, from, to)
+		return !after(k.asked, a.Round) && outranks && includes(a.held, k.own.held, packets)
 	})
 }

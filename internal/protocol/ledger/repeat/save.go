@@ -21,14 +21,11 @@ const (
 	fanIn = 4
 )
 
-// Span is the packets from From up to To.
-type Span struct{ From, To uint64 }
-
 // Coverage says which packets have been added: the first End of Term's history, but for Gaps.
 type Coverage struct {
 	Term packet.Term
 	End  uint64
-	Gaps []Span `json:",omitempty"`
+	Gaps store.Spans `json:",omitempty"`
 }
 
 // manifest names the tables that make up the index, and what they cover.

@@ -1,0 +1,228 @@
+package repeat
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	// readStep is how many packets are read before the node sees to its links again.
+	readStep = 4096
+	// spareRest follows each step at a spare, where nobody waits for it, and postRest at the post.
+	spareRest, postRest = 40 * time.Millisecond, time.Millisecond
+	// What the index has not saved is read from the log at a start, and is forgotten if a hole has come
+	// there meanwhile. So it is saved this often at the post and at a spare, unless that would take
+	// more than one part in saveShare of the disk's time.
+	PostSaveGap, SpareSaveGap = 2 * time.Second, 20 * time.Second
+	saveShare, mostSaveGap    = 50, 5 * time.Minute
+	// diskRetry is how long after a failed write the next is tried.
+	diskRetry = time.Second
+)
+
+// Node is what an Indexer needs of its node.
+type Node struct {
+	Folder vfs.FS
+	Disk   store.Runner
+	Log    *store.Log
+	// Packet returns one of those that are Unreleased.
+	Packet func(n uint64) (packet.Packet, bool)
+	// Unreleased reports whether the node is the post, and what it has numbered and not yet synced.
+	Unreleased func() (packets store.Span, leads bool)
+}
+
+// Indexer keeps the Index in step with the log of a node that may become the post. It must cover every
+// packet that the log holds: an update that it passed over would be published again when retried.
+type Indexer struct {
+	*Index
+	node Node
+	// DueAt is when CatchUp is next due.
+	DueAt time.Duration
+
+	covered         Coverage
+	unsaved         bool          // it covers more than the last save did
+	rereading       bool          // it has lost what it knew, and the log is not yet whole enough to tell it all again
+	restUntil       time.Duration // after a failed write
+	savedAt, saveAt time.Duration // when the last save began, and the soonest for the next
+}
+
+// NewIndexer goes on from what was last saved.
+func NewIndexer(node Node) *Indexer {
+	index, covered := Open(node.Folder, node.Disk)
+	return &Indexer{Index: index, node: node, covered: covered, DueAt: control.Never}
+}
+
+// Enter gives up the claim to cover any packets that are not in a term's history.
+func (x *Indexer) Enter(term *lineage.Term, terms *lineage.Tree) {
+	if c := &x.covered; c.Term != term.ID() {
+		c.Term, c.End = term.ID(), terms.Reach(term, c.Term, c.End)
+		c.Gaps.Remove(store.Span{From: c.End, To: math.MaxUint64})
+	}
+}
+
+// Lead says that the node is now the post, and will Add the updates from packet first on as it numbers them.
+func (x *Indexer) Lead(first uint64) {
+	x.extend(first)
+	x.saveAt = 0
+}
+
+// extend adds the packets up to end as a gap that is yet to be read.
+func (x *Indexer) extend(end uint64) {
+	x.covered.Gaps.Add(store.Span{From: x.covered.End, To: end})
+	x.covered.End = max(x.covered.End, end)
+}
+
+// Released covers packets whose updates the post has added. They are saved no sooner than notBefore, unless memory is full.
+func (x *Indexer) Released(now, notBefore time.Duration, from, to uint64) {
+	x.extend(from)
+	x.covered.End, x.unsaved = max(x.covered.End, to), true
+	if x.DueAt = min(x.DueAt, max(x.saveAt, notBefore)); x.Full() {
+		x.save(now)
+	}
+}
+
+// CatchUp takes a step of reading the first packets of the log, and of saving.
+func (x *Indexer) CatchUp(now time.Duration, packets uint64) {
+	x.DueAt = control.Never
+	x.ReadUpTo(now, packets)
+	x.save(now)
+}
+
+// Search appends the blocks in which an update may end. inHole says that it was taken in a hole from packet
+// since on, which the index has never read. If ok is false, it cannot tell just now.
+func (x *Indexer) Search(now time.Duration, publisher packet.Publisher, counter, since uint64, into []uint64) (blocks []uint64, inHole, ok bool) {
+	var reached uint64
+	blocks, err := x.Blocks(publisher, counter, into)
+	if err == nil && x.covered.Gaps.End() > since {
+		reached, err = x.BrokenAt(publisher)
+	}
+	x.rereadIfLost(now, err)
+	return blocks, counter < reached, err == nil
+}
+
+// rereadIfLost has the whole log read again if the index has lost what it knew.
+func (x *Indexer) rereadIfLost(now time.Duration, err error) {
+	if !errors.Is(err, ErrLost) {
+		return
+	}
+	unreleased, _ := x.node.Unreleased()
+	for n := unreleased.From; n < unreleased.To; n++ {
+		p, _ := x.node.Packet(n)
+		x.addPacket(n, p)
+	}
+	x.covered.Gaps.Add(store.Span{To: x.covered.End})
+	x.DueAt, x.rereading = now, true
+}
+
+// AwaitsHoles reports that an index which is being made again lacks packets that may yet be mended. The
+// disk that lost the index is likely to fail some reads of the log too.
+func (x *Indexer) AwaitsHoles(mending func() bool) bool {
+	x.rereading = x.rereading && len(x.covered.Gaps) > 0 && mending()
+	return x.rereading
+}
+
+func (x *Indexer) addPacket(n uint64, p packet.Packet) {
+	for _, record := range p.Ends() {
+		x.Add(record.Publisher, record.Counter, n/packet.BlockSize)
+	}
+}
+
+// ReadUpTo takes a step towards having the first packets of the log indexed, and reports whether
+// all that are held are. Holes are read once they are mended.
+func (x *Indexer) ReadUpTo(now time.Duration, packets uint64) bool {
+	x.extend(packets)
+	for budget := uint64(readStep); ; {
+		from, to := x.nextUnread()
+		switch {
+		case from == to:
+			return true
+		case x.Full() && x.Saving() && now >= x.restUntil:
+			return false // the end of the disk's job brings the next step
+		case budget == 0:
+			x.save(now)
+			x.DueAt = min(x.DueAt, now+x.byRole(postRest, spareRest))
+			return false
+		}
+		budget -= x.read(now, from, min(to, from+budget))
+	}
+}
+
+func (x *Indexer) byRole(atPost, atSpare time.Duration) time.Duration {
+	if _, leads := x.node.Unreleased(); leads {
+		return atPost
+	}
+	return atSpare
+}
+
+// nextUnread finds the first held packet in a gap, and the end of that gap.
+func (x *Indexer) nextUnread() (from, to uint64) {
+	for _, gap := range x.covered.Gaps {
+		if n, ok := x.node.Log.NextHeld(gap.From); ok && n < gap.To {
+			return n, gap.To
+		}
+	}
+	return 0, 0
+}
+
+// read indexes packets of a gap until one cannot be read, and returns how many it tried.
+func (x *Indexer) read(now time.Duration, from, to uint64) (tried uint64) {
+	beyondHole := x.covered.Gaps[0].From < from
+	for n := from; n < to; n++ {
+		raw := x.node.Log.Read(n, nil)
+		if raw == nil {
+			return n - from + 1
+		}
+		p, _ := packet.Parse(raw) // one in a newer format has no updates that this node could find
+		x.addPacket(n, p)
+		x.covered.Gaps.Remove(store.Span{From: n, To: n + 1})
+		if x.unsaved = true; beyondHole {
+			x.rereadIfLost(now, x.noteBreaks(p))
+		}
+	}
+	return to - from
+}
+
+// noteBreaks remembers each publisher whose updates go on in a packet beyond a hole, with the one before
+// unknown. All its earlier ones were taken, so a retry of one is not new.
+func (x *Indexer) noteBreaks(p packet.Packet) error {
+	for _, r := range p.Ends() {
+		if r.Counter == 1 {
+			continue
+		}
+		if blocks, err := x.Blocks(r.Publisher, r.Counter-1, nil); errors.Is(err, ErrLost) {
+			return err
+		} else if len(blocks) == 0 {
+			x.AddBroken(r.Publisher, r.Counter)
+		}
+	}
+	return nil
+}
+
+// save starts a save if one is due, and moves it on by one job.
+func (x *Indexer) save(now time.Duration) {
+	switch {
+	case x.Saving() || !x.unsaved && !x.Full():
+	case x.Full() || now >= x.saveAt:
+		x.Save(x.covered)
+		x.unsaved, x.savedAt = false, now
+	default:
+		x.DueAt = min(x.DueAt, x.saveAt)
+	}
+	if now < x.restUntil {
+		x.DueAt = min(x.DueAt, x.restUntil)
+		return
+	}
+	x.Step(func(now time.Duration, err error) {
+		gap := max(x.byRole(PostSaveGap, SpareSaveGap), saveShare*(now-x.savedAt))
+		if x.DueAt, x.saveAt = now, now+min(gap, mostSaveGap); err != nil {
+			x.restUntil = now + diskRetry
+			x.rereadIfLost(now, err)
+		}
+	})
+}
