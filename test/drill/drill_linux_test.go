@@ -19,6 +19,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/programtest"
 )
 
@@ -71,11 +72,15 @@ func (s *shell) paste(commands string) (output string, ok bool) {
 	return "", false
 }
 
-// shows reports whether output has each of the wanted lines, in which … stands for any text.
+var noLine = regexp.MustCompile(`^\(no "(.*)" line\)\n`)
+
+// shows reports whether output has each of the wanted lines, in which … stands for any text, and none that they rule out.
 func shows(output, wanted string) bool {
 	for line := range strings.Lines(wanted) {
-		pattern := regexp.MustCompile(` *… *`).ReplaceAllString(regexp.QuoteMeta(strings.TrimSpace(line)), ".*")
-		if !regexp.MustCompile("(?m)^" + pattern).MatchString(output) {
+		ruledOut := noLine.MatchString(line)
+		line = strings.TrimSpace(noLine.ReplaceAllString(line, "$1"))
+		pattern := regexp.MustCompile(` *… *`).ReplaceAllString(regexp.QuoteMeta(line), ".*")
+		if regexp.MustCompile("(?m)^"+pattern).MatchString(output) == ruledOut {
 			return false
 		}
 	}
@@ -111,14 +116,15 @@ func (s *shell) accepted() int {
 
 var blocks = regexp.MustCompile("(?s)```sh\n(.*?)\n```(?:\n\n```text\n(.*?)```)?")
 
-func TestTheRunbookWordForWord(t *testing.T) {
-	runbook, err := os.ReadFile("../../docs/operating/runbook.md")
-	if err != nil {
-		t.Fatal(err)
+func TestTheDrillWordForWord(t *testing.T) {
+	longtest.Only(t)
+	incident, end, found := strings.Cut(page(t, "drill.md"), "## 9. End the incident")
+	if !found {
+		t.Fatal("the drill has no end")
 	}
 	net := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(250)) // apart from any other run
 	s := openShell(t, net)
-	for _, block := range blocks.FindAllStringSubmatch(string(runbook), -1) {
+	for _, block := range blocks.FindAllStringSubmatch(incident, -1) {
 		s.step(block[1], block[2])
 		s.accepted()
 	}
@@ -144,7 +150,9 @@ func TestTheRunbookWordForWord(t *testing.T) {
 		}
 	}
 	s.step("on boat-7 subscribe --count 1 --cursor boat-7.cursor", "gauge 4\n")
-	s.step("stop publisher; kill $(jobs -p); wait", "")
+	for _, block := range blocks.FindAllStringSubmatch(end, -1) {
+		s.step(block[1], block[2])
+	}
 }
 
 func readsTheFeed(ctx context.Context, t *testing.T, node *client.Client, lines int) {

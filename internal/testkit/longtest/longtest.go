@@ -1,0 +1,20 @@
+// Package longtest keeps the long cases out of a plain `go test ./...`, which is to take under two minutes on three
+// cores. They run with TIDECAST_LONG=1, which .ci/run sets. It is a variable because `go test ./...` refuses a flag
+// that any one package lacks.
+package longtest
+
+import (
+	"flag"
+	"os"
+	"testing"
+)
+
+const variable = "TIDECAST_LONG"
+
+// Only skips the test unless the long cases are wanted, or somebody has chosen it with -run.
+func Only(t testing.TB) {
+	t.Helper()
+	if os.Getenv(variable) == "" && flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("a long case: set " + variable + "=1, or name it with -run")
+	}
+}
