@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -30,6 +31,7 @@ func followLog(t *testing.T, node *meshtest.Node) (await func(want string)) {
 }
 
 func TestARevocationAndAPromotionAreLogged(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.New(t, 5)
 	if _, err := mesh.Office.Spare("tablet-1"); err != nil {

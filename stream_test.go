@@ -13,6 +13,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/mailbox"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -130,6 +131,7 @@ func TestStreamStopsAtAnUpdateOverTheLimit(t *testing.T) {
 }
 
 func TestAWaitAtThePublisherShowsOnEveryNodeUntilItEnds(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.Start(t, 3)
 	for _, publish := range []func(context.Context, tidecast.Stream) error{mesh.Nodes[0].PublishStream, client.New(mesh.Nodes[0].HTTP, "").Publish} {

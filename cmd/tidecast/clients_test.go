@@ -14,6 +14,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -105,6 +106,7 @@ func TestPublishWithPatienceWaitsForAPostThatIsDown(t *testing.T) {
 }
 
 func TestPublishOutlivesTheReaderOfItsNumbers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const count = 3 * tidecast.MaxWindow
 	post := meshtest.Start(t, 3).Nodes[0]
@@ -136,6 +138,7 @@ func fullPipe(t *testing.T) *os.File {
 }
 
 func TestPublishInterruptedOnAFullPipeGivesItsKey(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
 	var notices strings.Builder

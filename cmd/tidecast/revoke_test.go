@@ -17,6 +17,7 @@ import (
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -113,6 +114,7 @@ func TestASparesPostKeyDoesNotWorkInAnotherFolder(t *testing.T) {
 }
 
 func TestARevokedSparesPromotionDoesNotComeBackWithItsTablets(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh, spare := startWithSpare(t, 6)
 	post, ctx := mesh.Nodes[0], meshtest.Context(t)
@@ -144,6 +146,7 @@ func TestARevokedSparesPromotionDoesNotComeBackWithItsTablets(t *testing.T) {
 }
 
 func TestANodeThatHearsNoPostVoidsNoTerm(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh, spare := startWithSpare(t, 5)
 	stale, ctx := mesh.Nodes[1], meshtest.Context(t)
@@ -225,6 +228,7 @@ func TestRevokingASpareOfAnOlderSiteEndsTheSharedKey(t *testing.T) {
 }
 
 func TestAnOlderSiteIsUpgradedWithNoFileCarried(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh, ctx := releasedSite(t), meshtest.Context(t)
 	office, spare := t.TempDir(), mesh.Nodes[3] // apart from the nodes, whose folders stay as they were

@@ -10,10 +10,12 @@ import (
 
 	"tidecast"
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
 func TestPlainSubscribeSaysThatAnUpdateIsRecovered(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.Start(t, 5)
 	post := mesh.Nodes[0]
@@ -65,6 +67,7 @@ func TestPlainSubscribeSaysThatAnUpdateIsRecovered(t *testing.T) {
 
 // Every copy of one packet has a flipped bit.
 func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const updates, slot = 300, 1156
 	mesh, ctx := meshtest.StartUncompressed(t, 3), meshtest.Context(t)

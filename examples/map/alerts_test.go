@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -96,6 +97,7 @@ func TestAnotherWebPageCannotDismissAnAlert(t *testing.T) {
 }
 
 func TestAnUrgentUpdateStaysUpUntilItIsDismissed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node, file := newFakeNode(t), holding(t, "")
 	address, stop := start(t, node.address, file, "127.0.0.1:0")

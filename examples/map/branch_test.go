@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
 // The post loses its disk while the only other holders of the last updates are away.
 func TestABridgeClosedAtTheNewPostStaysClosedAfterTheHeal(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.Start(t, 5)
 	onBranch, onStream := newAtlas(), newAtlas()

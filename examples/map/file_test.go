@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 func open(t testing.TB, name string) *stateFile {
@@ -59,6 +61,7 @@ func TestOneMovingBoatWritesOnlyItself(t *testing.T) {
 }
 
 func TestAFullStreamWritesUnder100KBASecondAndTheFileStaysSmall(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	f, padding := open(t, holding(t, "")), strings.Repeat("x", 900)
 	roads(f.atlas)

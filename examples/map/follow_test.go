@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -81,6 +82,7 @@ func showMap(t *testing.T, node string) browsertest.Tab {
 }
 
 func TestALongHistoryIsReadBehindTheLiveStream(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	node.change(func() {
@@ -133,6 +135,7 @@ func TestALongLossIsOneGap(t *testing.T) {
 }
 
 func TestWhatAnUnreadGapMayChangeIsFaded(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	node.publish(unit("call", "Call", 5, 51))
@@ -149,6 +152,7 @@ func TestWhatAnUnreadGapMayChangeIsFaded(t *testing.T) {
 }
 
 func TestThePageIsNotLiveWhileUpdatesWaitAtThePost(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	node.change(func() { node.postWait = 140 })
@@ -201,6 +205,7 @@ func followUntil(t *testing.T, address string, a *atlas, done func(state) bool) 
 }
 
 func TestThePageNoticesAFrozenNode(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	tab := showMap(t, node.address)

@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 	"tidecast/internal/testkit/porttest"
 )
@@ -50,6 +51,7 @@ func point(name string) string {
 }
 
 func TestThePageFollowsTheStreamThroughRestarts(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh, file := meshtest.Start(t, 3), filepath.Join(t.TempDir(), "map.json")
 	address, stop := start(t, mesh.Nodes[2].HTTP, file, porttest.Reserve(t))

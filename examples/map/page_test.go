@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
 )
 
 // withModules lets a test's expressions use the page's map and features.
@@ -34,6 +35,7 @@ const labelsOverlap = `(boxes => boxes.some((a, i) => boxes.slice(i + 1).some(b 
 	([...document.querySelectorAll(".label")].map(label => label.getBoundingClientRect()))`
 
 func TestAUnitAmong800IsFoundAndFollowedByTouch(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	fleet(node, 0)
@@ -66,6 +68,7 @@ func TestAUnitAmong800IsFoundAndFollowedByTouch(t *testing.T) {
 }
 
 func TestCoveredFeaturesCanBeReachedByTouch(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	const markup = `<img src=x onerror="document.title='run'">`
@@ -94,6 +97,7 @@ func TestCoveredFeaturesCanBeReachedByTouch(t *testing.T) {
 }
 
 func TestEveryUnitOfACrowdCanBeReachedAndTheListsKeepUp(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	for i := range 130 {
@@ -124,6 +128,7 @@ func TestEveryUnitOfACrowdCanBeReachedAndTheListsKeepUp(t *testing.T) {
 }
 
 func TestAStrayDoesNotShrinkTheSite(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	node := newFakeNode(t)
 	node.publish(unit("a", "Boat 1", -2.6, 51.5), unit("b", "Boat 2", -2.61, 51.51), unit("c", "Boat 3", -2.62, 51.5),

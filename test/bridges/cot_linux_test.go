@@ -15,6 +15,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/longtest"
 )
 
 func event(uid, kind string, life time.Duration, detail string) string {
@@ -76,6 +77,7 @@ func expectMarkersOnce(t *testing.T, stream *output, count int) {
 }
 
 func TestWhatIsReadInAnOutageOutlastsRestarts(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	r := startRow(t)
 	stream := r.follow()
@@ -111,6 +113,7 @@ func TestWhatIsReadInAnOutageOutlastsRestarts(t *testing.T) {
 }
 
 func TestOneBridgeFinishesWhatTwoBegan(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	r := startRow(t)
 	stream, back := r.follow(), r.without(1)
@@ -129,6 +132,7 @@ func TestOneBridgeFinishesWhatTwoBegan(t *testing.T) {
 }
 
 func TestEventsFollowThePostToASpare(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	for _, told := range []bool{true, false} {
 		t.Run(fmt.Sprint("told of the spare: ", told), func(t *testing.T) {
@@ -161,6 +165,7 @@ func TestEventsFollowThePostToASpare(t *testing.T) {
 }
 
 func TestEveryDatagramArrivesOrIsCounted(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	r := startRow(t)
 	stream := r.follow()
@@ -184,7 +189,8 @@ func TestEveryDatagramArrivesOrIsCounted(t *testing.T) {
 }
 
 func TestAFullBridgeAnswersPingsTakesEmergenciesAndCountsTheRest(t *testing.T) {
-	beginSlow(t)
+	longtest.Only(t)
+	begin(t)
 	r := startRow(t)
 	stream := r.follow()
 	bridge, address := r.cotIn()
@@ -200,6 +206,7 @@ func TestAFullBridgeAnswersPingsTakesEmergenciesAndCountsTheRest(t *testing.T) {
 }
 
 func TestEmergenciesAndChatPassAndNewerPositionsReplaceOlder(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	r := startRow(t)
 	stream := r.follow()

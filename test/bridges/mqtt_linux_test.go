@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/testkit/longtest"
 )
 
 // mqttSite is a row with a broker, and what its far tablet has read.
@@ -86,6 +87,7 @@ func TestAMessageIsAcknowledgedOnlyOnceTheMeshHasIt(t *testing.T) {
 }
 
 func TestNoBreakDuringAnOutageRepeatsOrLosesAReading(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	for name, interrupt := range map[string]func(s mqttSite, bridge *process, way *link){
 		"the bridge stops":     func(_ mqttSite, bridge *process, _ *link) { bridge.stop(syscall.SIGTERM); bridge.again() },
@@ -131,6 +133,7 @@ func TestEqualReadingsAreNotTakenForRepeats(t *testing.T) {
 }
 
 func TestASecondBridgeStandsByUntilTheFirstHasGone(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	first := s.subscribe("--topic", "#")
@@ -151,6 +154,7 @@ func TestASecondBridgeStandsByUntilTheFirstHasGone(t *testing.T) {
 }
 
 func TestASparesBridgeTakesOverWhenItIsPromoted(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	broker, r := startBroker(t), newRow(t)
 	run(t, r.program, "site", "spare", "--dir", r.site, "tablet-2")
@@ -176,6 +180,7 @@ func TestASparesBridgeTakesOverWhenItIsPromoted(t *testing.T) {
 }
 
 func TestEachMessageComesOnceHoweverTopicsOverlapOrChange(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	bridge := s.subscribe("--session", "s", "--topic", "gauges/#", "--topic", "gauges/4", "--topic", "+/4", "--topic", "old/#", "--topic", "orders/#")
@@ -201,6 +206,7 @@ func TestEachMessageComesOnceHoweverTopicsOverlapOrChange(t *testing.T) {
 }
 
 func TestOrdersAndQuietGaugesPassABacklog(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	s.subscribe("--topic", "#", "--urgent-topic", "orders/#")
@@ -223,6 +229,7 @@ func TestOrdersAndQuietGaugesPassABacklog(t *testing.T) {
 }
 
 func TestABrokerThatLosesPowerHasSavedWhatItWasSent(t *testing.T) {
+	longtest.Only(t)
 	begin(t)
 	s := startMQTTSite(t)
 	bridge := s.subscribe("--topic", "#")
@@ -268,7 +275,8 @@ func TestAFailureToConnectNamesItsCause(t *testing.T) {
 }
 
 func TestALargeMessageCrossesASlowLink(t *testing.T) {
-	beginSlow(t)
+	longtest.Only(t)
+	begin(t)
 	s := startMQTTSite(t)
 	way := newLink(t, s.broker.address, 128_000/8)
 	flags := []string{"--topic", "#", "--urgent-topic", "orders/#", "--broker", way.address}
@@ -287,7 +295,8 @@ func TestALargeMessageCrossesASlowLink(t *testing.T) {
 }
 
 func TestALongOutageCostsNoReadingEvenAtQoS0(t *testing.T) {
-	beginSlow(t)
+	longtest.Only(t)
+	begin(t)
 	s := startMQTTSite(t)
 	bridge := s.subscribe("--topic", "#")
 	back := s.without(1)

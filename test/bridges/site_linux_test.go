@@ -3,7 +3,6 @@ package bridges
 import (
 	"bytes"
 	"context"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -100,8 +99,6 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-var slow = flag.Bool("slow", false, "also run the tests that must outlast a timeout, which take about a minute")
-
 // TestMain gives the tests a network of their own, in which they can choose ports and use multicast.
 func TestMain(m *testing.M) {
 	if programtest.Inside() != "" {
@@ -118,13 +115,6 @@ func begin(t *testing.T) {
 		t.Skip("it needs a network namespace")
 	}
 	t.Parallel()
-}
-
-func beginSlow(t *testing.T) {
-	if !*slow {
-		t.Skip("run it with -slow")
-	}
-	begin(t)
 }
 
 var portsGiven atomic.Int32

@@ -12,6 +12,7 @@ import (
 	"tidecast"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 var quota = []string{"--quota=40MB"}
@@ -25,6 +26,7 @@ func (n *node) stored() *store.Reader {
 
 // Each tablet has room for four old segments and the newest two, so six old ones fit three times.
 func TestSmallDisksKeepRoomAndThreeCopiesByDefault(t *testing.T) {
+	longtest.Only(t)
 	const size = 7 * segmentBytes
 	s := newSite(t, 4)
 	post, tablets := s.nodes[0], s.nodes[1:]
@@ -67,6 +69,7 @@ func TestSmallDisksKeepRoomAndThreeCopiesByDefault(t *testing.T) {
 }
 
 func TestHistoryCrossesTrimmedTabletsAndAFlippedBitStopsNothing(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t, 4)
 	post, late := s.nodes[0], s.nodes[3]
 	s.startLinked(3, quota...)
@@ -99,6 +102,7 @@ func TestHistoryCrossesTrimmedTabletsAndAFlippedBitStopsNothing(t *testing.T) {
 }
 
 func TestATabletWhoseCardIsReadOnlyRelaysFromMemory(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t, 5)
 	relay, beyond := s.nodes[3], s.nodes[4]
 	relay.insertDisk(10 * segmentBytes)
@@ -123,6 +127,7 @@ func TestATabletWhoseCardIsReadOnlyRelaysFromMemory(t *testing.T) {
 }
 
 func TestAnEmptiedPostGoesOnFromWhatTrimmedTabletsHold(t *testing.T) {
+	longtest.Only(t)
 	const first = 2*segment + 1
 	s := newSite(t, 3)
 	post, tablets := s.nodes[0], s.nodes[1:]

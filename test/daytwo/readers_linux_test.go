@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -113,6 +114,7 @@ func pastReaders(b *testing.B, readers int, query string) {
 }
 
 func TestALatestReaderOnALateTabletGetsOnlyNewUpdatesAndHistoryFollows(t *testing.T) {
+	longtest.Only(t)
 	const backlog, count = 2 * segment, 50
 	s := newSite(t, 4)
 	late := s.nodes[3]

@@ -11,6 +11,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/testkit/denytest"
+	"tidecast/internal/testkit/longtest"
 )
 
 const ipv6On = "echo 0 >/proc/sys/net/ipv6/conf/lan/accept_dad; echo 0 >/proc/sys/net/ipv6/conf/lan/disable_ipv6"
@@ -57,6 +58,7 @@ func TestDiscoveryOnALineThatCarriesNoBroadcasts(t *testing.T) {
 }
 
 func TestLinkOutlivesNewAddressesAtBothEnds(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("lan", 1)
 	s.startBoth()
@@ -150,6 +152,7 @@ func TestNameThatResolvesOnlyLater(t *testing.T) {
 }
 
 func TestListedPeersThatAreOffCrowdNothingOut(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("lan", 1)
 	var peers []string

@@ -3,6 +3,8 @@ package paths
 import (
 	"fmt"
 	"testing"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 const (
@@ -55,6 +57,7 @@ func (s *site) singly(card string) {
 }
 
 func TestPathThatShrinksInMidStream(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("wan", 1)
 	s.singly("wan")
@@ -68,6 +71,7 @@ func TestPathThatShrinksInMidStream(t *testing.T) {
 }
 
 func TestCableIsUsedBesideAWiFiThatIsolatesItsClients(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, subnets := range map[string][2]int{"in two subnets": {1, 2}, "in the same subnet": {1, 1}} {
 		t.Run(name, func(t *testing.T) {
@@ -98,6 +102,7 @@ func TestPathThatWorksOneWayIsPassedOver(t *testing.T) {
 }
 
 func TestLinkMovesToACableAndBackWhenThatIsCut(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("radio", 1)
 	s.shape("radio", "500kbit")
@@ -113,6 +118,7 @@ func TestLinkMovesToACableAndBackWhenThatIsCut(t *testing.T) {
 }
 
 func TestLinkLeavesAPathThatGrowsWorse(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(s *site){
 		"slow":  func(s *site) { s.shape("first", "500kbit") },

@@ -16,6 +16,7 @@ import (
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -90,6 +91,7 @@ func TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew(t *testing.T) {
 
 // The post loses its disk while the only other holders of the last updates are away.
 func TestClientsOnBothSidesOfABranchEndWithTheNewPostsWord(t *testing.T) {
+	longtest.Only(t)
 	mesh := meshtest.Start(t, 5)
 	publish(t, mesh, "radio check")
 	for _, node := range mesh.Nodes[3:] {

@@ -19,6 +19,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/client"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -179,6 +180,7 @@ func TestANodeThatDiesBeforeItsFirstAnswerIsNoticed(t *testing.T) {
 }
 
 func TestAFrozenNodeIsNoticed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	frozen, err := net.Listen("tcp", "127.0.0.1:0") // the system takes connections for it
 	if err != nil {
@@ -201,6 +203,7 @@ func TestAFrozenNodeIsNoticed(t *testing.T) {
 }
 
 func TestAPostThatCannotAnswerYetIsNotTakenForFrozen(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body) // a stream ends only when its client hangs up

@@ -19,6 +19,7 @@ import (
 	"tidecast/internal/protocol/core"
 	"tidecast/internal/protocol/watch"
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -96,6 +97,7 @@ func serving(o overview.Overview) http.HandlerFunc {
 }
 
 func TestThePageIsUsableWith800Tablets(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	tab := showing(t, serving(crowd()))
 	tab.Await("Holding back: the links to the 200 tablets from Équipe 7", "Équipe 100 to Équipe 700: 60 packets/s", "100 of 801 tablets",
@@ -121,6 +123,7 @@ func TestThePageIsUsableWith800Tablets(t *testing.T) {
 }
 
 func TestThePageWorksByTouchOnATablet(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	tab := showing(t, serving(crowd()))
 	tab.Await("100 of 801 tablets")
@@ -160,6 +163,7 @@ func TestTheBannerSaysThatUpdatesWait(t *testing.T) {
 }
 
 func TestThePagesSayThatUpdatesWaitAtAPublisher(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.Start(t, 3)
 	go func() {
@@ -175,6 +179,7 @@ func TestThePagesSayThatUpdatesWaitAtAPublisher(t *testing.T) {
 }
 
 func TestNoFilterHidesWhatASearchShouldFind(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	var shown atomic.Pointer[overview.Overview]
 	shown.Store(new(crowd()))
@@ -195,6 +200,7 @@ func TestNoFilterHidesWhatASearchShouldFind(t *testing.T) {
 }
 
 func TestAWrongTokenIsNotShownAsAnOutage(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	showing(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }).Await("running, but the token is wrong")
 }

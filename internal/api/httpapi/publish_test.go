@@ -12,6 +12,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -62,6 +63,7 @@ func (f stallingFolder) SyncDir() error {
 
 // It takes the 10 s for which a post waits on its witnesses.
 func TestARequestWithoutAKeyIsNeverInvitedToRetryWhatIsTaken(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	m := meshtest.New(t, 3)
 	var stall sync.RWMutex

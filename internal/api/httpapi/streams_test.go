@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 	"tidecast/internal/testkit/porttest"
 )
@@ -95,6 +96,7 @@ func (f following) end() error {
 }
 
 func TestRealClientsSeeEachEventAtOnceAndCanTellABreakFromAnEnd(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.Start(t, 3)
 	post, tablet := mesh.Nodes[0], mesh.Nodes[1]

@@ -8,6 +8,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -27,6 +28,7 @@ func startCopy(t *testing.T, of, beside *meshtest.Node) *tidecast.Node {
 }
 
 func TestThePageWarnsOfOneFolderOnTwoTabletsUntilOneStops(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.Start(t, 3)
 	twin := startCopy(t, mesh.Nodes[2], mesh.Nodes[1])
@@ -40,6 +42,7 @@ func TestThePageWarnsOfOneFolderOnTwoTabletsUntilOneStops(t *testing.T) {
 }
 
 func TestThePagesOfAReplacedPostAndOfACopiedOneSaySo(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	mesh := meshtest.New(t, 5)
 	post, spare := mesh.Nodes[0], mesh.Nodes[1]

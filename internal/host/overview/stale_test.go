@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/lab/sim"
+	"tidecast/internal/testkit/longtest"
 )
 
 // stale runs until that second, and returns a node's staleness in seconds.
@@ -37,6 +38,7 @@ func TestAHealthyMeshIsFreshIdleOrBusy(t *testing.T) {
 }
 
 func TestTheFarEndOfALongLossyChainIsFreshWhileIdle(t *testing.T) {
+	longtest.Only(t)
 	var links []string
 	for i := range 79 {
 		links = append(links, fmt.Sprintf("[%d,%d,200]", i, i+1))

@@ -16,6 +16,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 func quiet(_, _ uint64) {}
@@ -207,6 +208,7 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestAQuotaTrimsTabletsButNeverThePost(t *testing.T) {
+	longtest.Only(t)
 	const segment, last = 16384, 2*16384 + 100
 	s, stick := newSite(t), t.TempDir()
 	s.publish(last)

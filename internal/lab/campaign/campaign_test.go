@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many seeds TestCampaign and TestMatching try")
@@ -25,6 +26,7 @@ func TestCampaign(t *testing.T) {
 }
 
 func TestTrialsSurviveTheirFilesAndCoverEveryFault(t *testing.T) {
+	longtest.Only(t)
 	events, faults := map[scenario.Kind]bool{}, map[FaultKind]bool{}
 	for seed := range uint64(2000) {
 		trial := Draw(seed)

@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	"tidecast/internal/lab/sim"
+	"tidecast/internal/testkit/longtest"
 )
 
 var allTrials = flag.Bool("all-trials", false, "whether TestTrialsThatOnceBrokeAPromise also runs those in testdata/long")
 
 func TestReturnsThatOnceBrokeAPromise(t *testing.T) {
+	longtest.Only(t)
 	for seed, cause := range map[uint64]string{
 		300112: "links to tablets behind it were taken for supply",
 		300080: "a quick restart elsewhere was not taken for a change",
@@ -32,6 +34,7 @@ func TestReturnsThatOnceBrokeAPromise(t *testing.T) {
 
 // Each file's first line says why it failed.
 func TestTrialsThatOnceBrokeAPromise(t *testing.T) {
+	longtest.Only(t)
 	pattern := "testdata/quick/*.yaml"
 	if *allTrials {
 		pattern = "testdata/*/*.yaml"

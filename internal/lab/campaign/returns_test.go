@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/sim"
+	"tidecast/internal/testkit/longtest"
 )
 
 var (
@@ -128,6 +129,7 @@ func (a absence) play(t *testing.T, options sim.Options) cost {
 }
 
 func TestBacklogsAtTheEdgesOfThePromiseAreCleared(t *testing.T) {
+	longtest.Only(t)
 	series := []int{4, 5, 6}
 	for name, c := range map[string]struct {
 		absence
@@ -198,6 +200,7 @@ func TestDrawnReturns(t *testing.T) {
 }
 
 func TestARingOfLaggardsStopsRelayingWhenNobodyNeedsIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	s, err := scenario.Parse([]byte(`{nodes: 8, duration: 200s, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: max}],
 		links: [[0,1,400], [0,2,400], [1,3,50], [2,3,50], [3,4,400], [4,5,200], [5,6,300], [6,4,100], [4,7,400]],

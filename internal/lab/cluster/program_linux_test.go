@@ -17,6 +17,7 @@ import (
 
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/record"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/porttest"
 	"tidecast/internal/testkit/programtest"
 )
@@ -148,6 +149,7 @@ events:
 }
 
 func TestThePublisherMovesToASpare(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t, sixNodes+`duration: 9s
 events: [{at: 2.5s, do: crash, nodes: [0]}, {at: 2.6s, do: promote, spare: 2}]
 `)
@@ -180,6 +182,7 @@ func TestNoProcessOutlivesItsBox(t *testing.T) {
 }
 
 func TestKilledBoxesRejoinTheirRun(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t, sixNodes+"duration: 7s")
 	addresses := []string{porttest.Reserve(t), porttest.Reserve(t), porttest.Reserve(t)}
 	startAt := time.Now().Add(time.Second).Format(time.RFC3339Nano)

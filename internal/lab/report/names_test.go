@@ -10,9 +10,11 @@ import (
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/sim"
 	"tidecast/internal/testkit/browsertest"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestThePageNamesAndMarksItsTabletsAndOpensAtTheFirstBreach(t *testing.T) {
+	longtest.Only(t)
 	dir := saved(t, `nodes: 5
 names: [Town hall, Boat 1, node 4, "<b>Łódź</b>", O'Brien]
 links: [[0,1,400],[0,2,400],[1,3,160],[2,3,40]]`)
@@ -28,6 +30,7 @@ links: [[0,1,400],[0,2,400],[1,3,160],[2,3,40]]`)
 }
 
 func TestThePostIsNeverTheFurthestBehind(t *testing.T) {
+	longtest.Only(t)
 	s := parse(t, "duration: 5s\nnodes: 3\nlinks: [[0,1,400],[0,2,400]]\nload: [{at: 0s, pps: 20}]")
 	run, err := sim.New(s, sim.Options{StandIn: true})
 	if err != nil {
@@ -52,6 +55,7 @@ func TestThePostIsNeverTheFurthestBehind(t *testing.T) {
 }
 
 func TestEveryLateTabletAndEveryAbsentOneCanBeFoundOnTheMap(t *testing.T) {
+	longtest.Only(t)
 	var links []string
 	for node := 1; node <= 20; node++ {
 		links = append(links, fmt.Sprintf("[%d,%d,400]", (node-1)/3, node))

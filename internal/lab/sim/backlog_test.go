@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/testkit/longtest"
 )
 
 // spur has tablet 3 behind tablet 2, on a link of 300 packets/s which is the site's cut.
@@ -31,6 +32,7 @@ func pace(t *testing.T, run *Sim, node int, from, to float64) (read, accepted fl
 
 // The checker holds the reader in order to `rate`, and after the short absence also to `delay` and `admission`.
 func TestAGapBehindALiveReaderIsABacklog(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, away := range []int{120} {
 		t.Run(fmt.Sprint(away, " s away"), func(t *testing.T) {
@@ -51,6 +53,7 @@ func TestAGapBehindALiveReaderIsABacklog(t *testing.T) {
 }
 
 func TestAGapThatNeighboursHaveShedIsABacklog(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		site   string
@@ -74,6 +77,7 @@ func TestAGapThatNeighboursHaveShedIsABacklog(t *testing.T) {
 
 // A map takes the newest thousand updates first, then the thousand before, and stays live meanwhile.
 func TestHistoryComesNewestFirstForAReaderFromLatest(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, quotas := range map[string]map[int]int64{"with room": nil, "at a small tablet": {3: 2}} {
 		t.Run(name, func(t *testing.T) {
@@ -113,6 +117,7 @@ func TestHistoryComesNewestFirstForAReaderFromLatest(t *testing.T) {
 }
 
 func TestACrewBehindOneLinkFetchesItsHistoryOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, `nodes: 7, links: [[0,1,1000], [0,2,1000], [1,2,1000], [2,3,300], [3,4,1000], [4,5,1000], [3,6,1000]],
 		duration: 9h, load: [{pps: 300}, {at: 60s, pps: 0}],

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 func expectEveryPromiseKept(t *testing.T, text string) *Sim {
@@ -39,6 +40,7 @@ links: [[0,1,400],[0,2,400],[0,3,400],[1,2,400],[2,3,400],[1,4,100],[2,5,100],[3
 
 // Over one bridge it would take 212 s, and the deadline is 209 s.
 func TestALongBranchReturnsOverTheWholeCut(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	expectBranchBack(t, 20_000, `
 duration: 64s
@@ -47,6 +49,7 @@ events: [{at: 3s, do: partition, nodes: [0,1,2,3]}, {at: 58s, do: promote, spare
 }
 
 func TestABranchOfFortySecondsIsBackInAMinuteBesideAFlatOutLoad(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	expectBranchBack(t, 11_000, `
 duration: 127s

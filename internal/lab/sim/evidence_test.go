@@ -3,10 +3,13 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // Slow syncs and long updates let a tablet sync the start of one before the post has shown where to look.
 func TestEvidenceOutlastsDamageThatComesBeforeTheFirstLook(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for ms := 3000; ms < 3300; ms += 20 {
 		keepsPromises(t, start(t, fmt.Sprintf(triangle+`seed: %d, duration: 4s, disk: {sync_time: 50ms},

@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/lab/air"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 const triangle = "nodes: 3, links: [[0,1,400], [0,2,400], [1,2,400]], "
@@ -103,6 +104,7 @@ func TestALinkThatWorksOneWayOnly(t *testing.T) {
 }
 
 func TestANodeWakesFromALongPause(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for node := range 2 {
 		run := start(t, ring+fmt.Sprintf(`duration: 330s, load: [{pps: max}, {at: 4s, pps: 2}, {at: 305s, pps: 100}],
@@ -116,6 +118,7 @@ func TestANodeWakesFromALongPause(t *testing.T) {
 }
 
 func TestAFrozenReaderHoldsNobodyUpAndCostsNoMemory(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, "nodes: 3, links: [[0,1,400], [1,2,400]], duration: 615s, load: [{pps: 5}], events: [{at: 605s, do: heal}]", Options{})
 	runUntil(t, run, 5)
@@ -262,6 +265,7 @@ func TestBadDisksGiveNoAcknowledgement(t *testing.T) {
 // Payloads are real, since many short pieces of a branch would share a frame. The spare may wait
 // 10 s for packets that its side has only heard of, so the partition lasts that much longer.
 func TestALongStrandedBranchComesAgainInTime(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	keepsPromises(t, start(t, `nodes: 6, duration: 100s, load: [{pps: 300}],
 		links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400], [3,4,400], [3,5,400], [4,5,400]],

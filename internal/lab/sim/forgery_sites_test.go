@@ -10,6 +10,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 var forgerySeeds = flag.Int("forgery-seeds", 0, "how many seeds to give each site and forgery; 0 tries the worst forgeries once")
@@ -58,6 +59,7 @@ var slyForgeries = map[string]forgery{
 }
 
 func TestOnAnySiteTheStreamGetsPastForgersAndNobodyElseIsNamed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	kinds := maps.Clone(forgeries)
 	maps.Copy(kinds, slyForgeries)

@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/protocol/seal"
 	"tidecast/internal/protocol/watch"
 	"tidecast/internal/protocol/wire"
+	"tidecast/internal/testkit/longtest"
 )
 
 // Node 3 forges. It is the only way to nodes 4 to 6 until 10 s, when honest links come into reach.
@@ -116,6 +117,7 @@ func outlastForger(t *testing.T, pps int, forge forgery, revoked bool) {
 }
 
 func TestAMemberThatForgesFoolsNobodyAndTheMeshRecovers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, pps := range []int{400, 80} { // the stream fits a link and travels plain, or does not and is mixed
 		for name, forge := range forgeries {
@@ -160,6 +162,7 @@ func lying(liar int, lie func(*wire.Pulse)) Tamper {
 }
 
 func TestAFalsePulseEndsWithItsLast(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, lie := range map[string]func(*wire.Pulse){
 		"head":           func(p *wire.Pulse) { p.Head += 1 << 40 },

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 var (
@@ -74,6 +75,7 @@ func flowFromPost(run *Sim, to int) float64 {
 }
 
 func TestHistoryCrossesOnAllPathsAtOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	// Three ways of two, three and four hops, each a third of the max-flow.
 	if lateArrival(t, "radio: {loss: 0.02}, links: [[0,1,400], [1,7,400], [0,2,400], [2,3,400], [3,7,400], [0,4,400], [4,5,400], [5,6,400], [6,7,400]]", 8, 200) < 0.85 {
@@ -82,6 +84,7 @@ func TestHistoryCrossesOnAllPathsAtOnce(t *testing.T) {
 }
 
 func TestHistoryComesOnAllLinksWhereOneNeighbourHoldsIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	if lateArrival(t, "links: [[0,4,100], [0,1,400], [0,2,400], [0,3,400], [1,4,400], [2,4,400], [3,4,400]]", 5, 150) < 0.85 {
 		t.Error("some path was left idle")
@@ -98,6 +101,7 @@ func TestHistoryCrossesWideSites(t *testing.T) {
 }
 
 func TestALatestReaderIsLiveSoonAfterLinking(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	t.Run("alone", func(t *testing.T) { latestReader(t, ring, "3", 3000) })
 	t.Run("behind others that were away", func(t *testing.T) {
@@ -162,6 +166,7 @@ func fewestCopies(t *testing.T, run *Sim) int {
 
 // No tablet can hold the stream. Together they have room for it a little more than twice.
 func TestSmallDisksKeepThreeCopies(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	seconds, pps, looks := 480, 300, 4
 	if *shedHours > 0 {
@@ -194,6 +199,7 @@ func TestSmallDisksKeepThreeCopies(t *testing.T) {
 }
 
 func TestHistoryTakesWhatALiveStreamLeavesAndSlowsNobody(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, ring+`duration: 330s, radio: {loss: 0.02}, load: [{pps: 300}],
 		events: [{at: 0s, do: crash, nodes: [3]}, {at: 200s, do: restart, nodes: [3]}]`, quick)

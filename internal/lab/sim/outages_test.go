@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestAReaderAheadOfItsNodeAfterAPowerCutWaitsAndSkipsNothing(t *testing.T) {
@@ -18,6 +20,7 @@ func TestAReaderAheadOfItsNodeAfterAPowerCutWaitsAndSkipsNothing(t *testing.T) {
 }
 
 func TestEightHundredNodesStartInTheSameInstantAndAgainAfterAPowerCut(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	all := "0"
 	for node := 1; node < 800; node++ {
@@ -34,6 +37,7 @@ func TestEightHundredNodesStartInTheSameInstantAndAgainAfterAPowerCut(t *testing
 
 // The 60,000 updates that it misses all come at the end of the hour, which keeps the run short.
 func TestATabletBackAfterAnHourCatchesUpInFlatMemory(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const back = 3600
 	run := start(t, tail+`duration: 3780s, load: [{pps: 0}, {at: 3400s, pps: 300}, {at: 3600s, pps: 100}],

@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"tidecast/internal/testkit/longtest"
+)
 
 func TestThePostStopsInTimeWhenTheCutCollapses(t *testing.T) {
 	t.Parallel()
@@ -10,6 +14,7 @@ func TestThePostStopsInTimeWhenTheCutCollapses(t *testing.T) {
 }
 
 func TestTheLoadMayLeapPastAStripOfNarrowCuts(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	keepsPromises(t, start(t, `nodes: 32, duration: 85s, layout: {kind: levee, pps: 200}, radio: {loss: 0.01, jitter: 2ms},
 		load: [{pps: 2}, {at: 62s, pps: max}]`, Options{StandIn: true}), 4000)

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // farCut is a fast chain around the post and another beyond it, joined at both ends by links of 60 and 40.
@@ -35,6 +37,7 @@ func TestLinksWithRoomCarryEachPacketOnce(t *testing.T) {
 }
 
 func TestAWipedTabletOnTheOnlyBridgeRelaysWhileItRefills(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, tail+`duration: 100s, load: [{pps: 300}],
 		events: [{at: 80s, do: crash, nodes: [3]}, {at: 80.5s, do: restart, nodes: [3], disk: empty}]`, quick)
@@ -58,6 +61,7 @@ func TestAWipedTabletOnTheOnlyBridgeRelaysWhileItRefills(t *testing.T) {
 }
 
 func TestALongCatchUpNeitherStallsOthersNorStarves(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	result := keepsPromises(t, start(t, tail+`duration: 160s, load: [{pps: max}],
 		events: [{at: 1s, do: crash, nodes: [4]}, {at: 70s, do: restart, nodes: [4]}]`, quick), 50_000)

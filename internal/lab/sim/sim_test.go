@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 // ring is five nodes with the post among them, and a chord.
@@ -95,6 +96,7 @@ func TestARunFollowsFromItsSeedOnAnyNumberOfCores(t *testing.T) {
 }
 
 func TestStandInsLeaveTheScheduleAsItIs(t *testing.T) {
+	longtest.Only(t)
 	for _, policy := range baseline.Policies {
 		t.Run(policy.Name, func(t *testing.T) { testStandIns(t, policy.Name) })
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 // stream offers updates of that size evenly for a time, as a publisher that does not wait.
@@ -63,6 +64,7 @@ func TestAStreamOfSmallUpdatesSharesPacketsSignaturesAndSyncs(t *testing.T) {
 }
 
 func TestMorePublishersThatWaitNeverGetLessBetweenThem(t *testing.T) {
+	longtest.Only(t)
 	for _, pairs := range [][][2]int{triangle, chain} {
 		before := 0
 		for _, publishers := range []int{1, 2, 3, 5, 20} {

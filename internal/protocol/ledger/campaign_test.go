@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/testkit/longtest"
 )
 
 var seeds = flag.Int("seeds", 12, "how many seeds each of the random tests tries")
@@ -108,6 +109,7 @@ func (m *mesh) calm(publishers ...*publisher) {
 // Any number of disks may be full or failing here, since that alone destroys nothing. Power is cut
 // only once they work again: a branch that a full disk could not take is in memory.
 func TestRandomBadDisks(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

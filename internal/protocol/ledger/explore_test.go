@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 var depth = flag.Int("depth", 2, "how many moves each explored sequence has at most")
@@ -64,6 +66,7 @@ func TestEverySequenceOfDiskMoves(t *testing.T) {
 }
 
 func TestEverySequenceOfIslandMoves(t *testing.T) {
+	longtest.Only(t)
 	explore(t, *depth, islandMoves(), func(t testing.TB) *story {
 		s := threeIslands(t)
 		s.takeOver(3)

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/repeat"
+	"tidecast/internal/testkit/longtest"
 )
 
 // send offers an update at a node, and returns where its outcome will be put.
@@ -135,6 +136,7 @@ func (m *mesh) expectKeys(count int) {
 }
 
 func TestAKeyIsHonouredAfterAnyNumberOfOthers(t *testing.T) {
+	longtest.Only(t)
 	const count = 9*repeat.MaxFresh + 1000 // the first release forgot after eight times that
 	m := running(t, triangle)
 	m.publishKeys(count)

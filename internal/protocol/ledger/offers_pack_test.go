@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/testkit/longtest"
 )
 
 var compressedStorms = flag.Int("compressed-storms", 8, "how many seeds of storms to run on compressed updates")
@@ -106,6 +107,7 @@ func TestARetryIsKnownInAnOpenPacketAndInAnOldBlock(t *testing.T) {
 }
 
 func TestStormsSpareCompressedUpdatesThatTakeTurns(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(*compressedStorms) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

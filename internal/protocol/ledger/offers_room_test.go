@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/testkit/longtest"
 )
 
 // crowded is a site whose post makes 200 packets a second, for publishers that keep it busy.
@@ -133,6 +134,7 @@ func TestSmallUpdatesPassALargeOneThatIsBeingSent(t *testing.T) {
 }
 
 func TestMorePublishersOfLargeUpdatesThanMayBeBegunAllGetTheirTurn(t *testing.T) {
+	longtest.Only(t)
 	m := crowded(t)
 	var publishers []*publisher
 	for name := range byte(mostBegun + 4) {
@@ -147,6 +149,7 @@ func TestMorePublishersOfLargeUpdatesThanMayBeBegunAllGetTheirTurn(t *testing.T)
 }
 
 func TestPublishersShareTheAirAndNotTheBytesBeforeCompression(t *testing.T) {
+	longtest.Only(t)
 	rate := func(rivals bool) float64 {
 		m := newMesh(t, 1, triangle)
 		m.capacity, m.pace = packet.Capacity, 1

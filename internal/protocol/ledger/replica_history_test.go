@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestAReaderThatIsCutOffAfterAJumpWaits(t *testing.T) {
@@ -60,6 +61,7 @@ func TestASlowReaderGetsWhatItsTabletHasShedMeanwhile(t *testing.T) {
 }
 
 func TestASavedCursorWorksAnywhereInWhatAnImportLeftOut(t *testing.T) {
+	longtest.Only(t)
 	m, p := shortOfRoom(t, chain, 2, 4)
 	p.size = func(counter uint64) int { return []int{8, 700, testCapacity}[counter/500%3] }
 	p.publish(3000)

@@ -7,11 +7,13 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 // Tablets with and without room lose power, disks and bits, are cut off and jump to the live stream, while
 // the post keeps its disk. Afterwards the site must accept, and a tablet with room must have everything.
 func TestRandomHolesAllMend(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 const (
@@ -192,6 +193,7 @@ func TestAReaderWaitsForAHolderThatIsOutOfReach(t *testing.T) {
 }
 
 func TestATabletWithLittleRoomHandsItsReaderAllHistory(t *testing.T) {
+	longtest.Only(t)
 	const segment = 16384 // the real size, since the fetcher brings 8,192 packets at once
 	m := newMesh(t, 1, chain)
 	m.quota, m.pace = 1, 256

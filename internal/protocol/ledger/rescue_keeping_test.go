@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // strandCamp has the first camp accept that many updates alone, and then promotes the other's spare.
@@ -112,6 +113,7 @@ func TestTwoDamagedCopiesOfABranchMakeAWholeOne(t *testing.T) {
 }
 
 func TestAHolderKeepsItsBranchThroughAnyTimeOnABadDisk(t *testing.T) {
+	longtest.Only(t)
 	for name, spoil := range map[string]func(*vfs.Sim){
 		"full": func(disk *vfs.Sim) { disk.SetCapacity(1) },
 		"failing": func(disk *vfs.Sim) {

@@ -10,9 +10,11 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestAFullDiskLosesNothingOfALongBranch(t *testing.T) {
+	longtest.Only(t)
 	m := running(t, twoCamps)
 	m.makeSpare(5)
 	m.pace = 64

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 // At 5,000 frames a second, jitter reorders up to 25 frames, and the radio's queue lasts 6 ms.
 func TestAFastLinkIsMeasuredAndKeptFullDespiteJitter(t *testing.T) {
+	longtest.Only(t)
 	for _, radio := range []scenario.Radio{
 		{}, {Jitter: 2 * ms, Loss: 0.01}, {Jitter: 5 * ms, Loss: 0.05}, {Jitter: 2 * ms, Loss: 0.05, LossBurst: 10}, {Jitter: 5 * ms, Loss: 0.2, LossBurst: 3},
 		{Jitter: 10 * ms, Loss: 0.05},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 // onEachLink runs a test on every radio at every rate.
@@ -96,6 +97,7 @@ func TestANewOrQuietLinkIsSoonMeasured(t *testing.T) {
 }
 
 func TestChangesOfRateAreFollowed(t *testing.T) {
+	longtest.Only(t)
 	for _, back := range []float64{0, flatOut} {
 		onEachLink(t, []float64{400}, func(t *testing.T, r *rig) {
 			r.stations[0].load, r.stations[1].load = flatOut, back
@@ -171,6 +173,7 @@ func TestALossIsKnownAsSoonAsReorderingAllows(t *testing.T) {
 
 // In 40 minutes the ack's frame number and its time both wrap, and the clocks part by a quarter of a second.
 func TestCountersWrapAndClocksDrift(t *testing.T) {
+	longtest.Only(t)
 	for _, drift := range []float64{-100e-6, 100e-6} {
 		t.Run(fmt.Sprint(drift), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/assume"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 )
 
 // river has two banks of 30, and four weak pairs between them.
@@ -87,6 +88,7 @@ func TestHealMergesTwoFullIslands(t *testing.T) {
 }
 
 func TestConvoyIsHandedFromCrewToCrew(t *testing.T) {
+	longtest.Only(t)
 	p := &plan{}
 	for i := range 5 {
 		p.crew(12, 900*float64(i), 0, 100)

@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 )
 
 const noisy = "loss: 0.01, loss_burst: 4, signal_noise: 0.2, scan_loss: 0.05"
@@ -29,6 +30,7 @@ func TestRatesFollowWhatIsMeasuredAtEachSignal(t *testing.T) {
 }
 
 func TestAStillSiteOnANoisyRadioKeepsItsLinks(t *testing.T) {
+	longtest.Only(t)
 	p := &plan{radio: noisy}
 	p.crew(40, 0, 0, 1200)
 	p.eachRadio(t, func(m *mesh) {
@@ -42,6 +44,7 @@ func TestAStillSiteOnANoisyRadioKeepsItsLinks(t *testing.T) {
 }
 
 func TestGoodLinksAreFoundWithNoSignal(t *testing.T) {
+	longtest.Only(t)
 	for _, kind := range []string{"crews", "shelter"} {
 		text := "{seed: 900, duration: 1h, nodes: 160, layout: {kind: " + kind + "}, radio: {signal: false}, load: [{pps: 300}]}"
 		newMesh(t, text).expect(45, 300)
@@ -61,6 +64,7 @@ func TestCrossingsDoNotWaitForASlowRadiosFirstLinks(t *testing.T) {
 }
 
 func TestAReturningTabletSoonHasFourFastLinks(t *testing.T) {
+	longtest.Only(t)
 	p := &plan{}
 	p.crew(30, 0, 0, 100)
 	p.crew(30, 1200, 0, 100)
@@ -76,6 +80,7 @@ func TestAReturningTabletSoonHasFourFastLinks(t *testing.T) {
 }
 
 func TestAWalkerReplacesLinksBeforeTheyFade(t *testing.T) {
+	longtest.Only(t)
 	p := &plan{}
 	for i := range 4 {
 		p.crew(12, 900*float64(i), 0, 100)

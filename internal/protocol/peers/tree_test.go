@@ -3,6 +3,8 @@ package peers
 import (
 	"fmt"
 	"testing"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // road puts that many more tablets in a line from a node, and returns the last.
@@ -35,6 +37,7 @@ func TestSlotsGoToTheDistrictAndNotToLoneTablets(t *testing.T) {
 }
 
 func TestSlotsGoToTheLargestDistrictsBeyondTheView(t *testing.T) {
+	longtest.Only(t)
 	p := &plan{}
 	for _, size := range []int{8, 14, 9, 13, 10, 12, 11} {
 		p.road(0, size)
