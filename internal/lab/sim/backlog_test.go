@@ -34,7 +34,7 @@ func pace(t *testing.T, run *Sim, node int, from, to float64) (read, accepted fl
 func TestAGapBehindALiveReaderIsABacklog(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for _, away := range []int{120} {
+	for _, away := range []int{27, 120} {
 		t.Run(fmt.Sprint(away, " s away"), func(t *testing.T) {
 			t.Parallel()
 			back := 20 + away
@@ -60,8 +60,10 @@ func TestAGapThatNeighboursHaveShedIsABacklog(t *testing.T) {
 		away   int
 		quotas map[int]int64
 	}{
+		"short":                      {spur, 27, map[int]int64{2: 2}},
 		"long":                       {spur, 120, map[int]int64{2: 2}},
 		"long, at a small tablet":    {spur, 120, map[int]int64{2: 2, 3: 2}},
+		"short, and the cut is far":  {"nodes: 5, links: [[0,1,1000], [0,4,1000], [1,4,1000], [1,2,300], [2,3,1000]], ", 27, map[int]int64{2: 2}},
 		"long, and one link has all": {"nodes: 4, links: [[0,1,1000], [0,2,1000], [1,2,1000], [2,3,150], [1,3,150]], ", 120, map[int]int64{2: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
