@@ -124,8 +124,8 @@ func (j *judge) due(from, to time.Duration, capacity float64) (due float64, ease
 	due, spared := j.target(from, to, capacity), 0.0
 	if load := j.offered(from, to); due < fewUpdates*packets(int64(load.meanBytes)) {
 		spared = packets(int64(load.mostBytes))
-	} else if last := packets(int64(j.offered(to-delayLimit, to).mostBytes)); due < fewUpdates*last && j.scenario.Load[j.loadAt(to)].Feed != nil {
-		spared = last // a feed's updates can differ a thousandfold
+	} else if due > 0 && j.scenario.Load[j.loadAt(to)].Feed != nil { // a photo or two at the end are a rise, too
+		spared = max(0, j.target(to-delayLimit, to, capacity)-j.target(from-delayLimit, from, capacity))
 	}
 	for _, load := range j.loadsAround(from, to) {
 		if from < load.At && load.At < to {

@@ -44,8 +44,10 @@ func (h *host) suffer(event scenario.Event) {
 		h.crash()
 		switch event.Disk {
 		case scenario.DiskEmpty:
+			h.noteLastCopies()
 			h.disk.replace()
 		case scenario.DiskOld:
+			h.noteLastCopies()
 			h.disk.files.Restore(h.snapshot)
 		}
 		h.start()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 
 	"tidecast/internal/protocol/store"
@@ -17,11 +18,37 @@ func (s *Sim) noteScarcity() {
 	s.warned = slices.ContainsFunc(s.hosts, func(h *host) bool { return h.running() && h.node.Ledger().Status(h.clock()).Scarce > 0 })
 }
 
-// LostAfterWarning reports that a node has warned of too few copies, and that some packet which these nodes
-// should have is now on none of their disks.
+// noteLastCopies looks, before a node's disk is lost, for packets that every other disk has shed. The end of the
+// run would not show those of a branch that is then stranded.
+func (h *host) noteLastCopies() {
+	s := h.sim
+	own, err := store.OpenReader(h.disk.files)
+	if !s.warned || err != nil {
+		return
+	}
+	var others []*store.Reader
+	for _, other := range s.hosts {
+		if log, err := store.OpenReader(other.disk.files); err == nil && other != h {
+			others = append(others, log)
+		}
+	}
+	// Packets after the last that has a copy may never have been sent.
+	alone := false
+	for n := uint64(0); !s.lostLastCopy; n++ {
+		raw := own.Read(n, nil)
+		if raw == nil {
+			return
+		}
+		copied := slices.ContainsFunc(others, func(log *store.Reader) bool { return bytes.Equal(log.Read(n, nil), raw) })
+		s.lostLastCopy, alone = alone && copied, alone || !copied
+	}
+}
+
+// LostAfterWarning reports that a node has warned of too few copies, and that since then the last copy of some
+// packet has been lost, or is now on none of these nodes' disks.
 func (s *Sim) LostAfterWarning(nodes []int) bool {
-	if !s.warned {
-		return false
+	if !s.warned || s.lostLastCopy {
+		return s.lostLastCopy
 	}
 	var logs []*store.Reader
 	var marked uint64

@@ -72,15 +72,16 @@ type Sim struct {
 	publisher *publisher
 	evidence  evidence
 
-	now        time.Duration
-	nextSample time.Duration
-	nextEvent  int
-	actions    []Action // still to do, in order
-	totals     totals
-	drain      drain
-	warned     bool // of too few copies
-	usurped    bool
-	err        error // the first node to fail
+	now          time.Duration
+	nextSample   time.Duration
+	nextEvent    int
+	actions      []Action // still to do, in order
+	totals       totals
+	drain        drain
+	warned       bool // of too few copies
+	lostLastCopy bool // after that
+	usurped      bool
+	err          error // the first node to fail
 }
 
 // New starts every node, at time 0.
