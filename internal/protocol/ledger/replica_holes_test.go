@@ -154,7 +154,6 @@ func TestHistoryCrossesTabletsThatDoNotKeepIt(t *testing.T) {
 		if parcels := m.told[message.KindParcel]; loss == 0 && parcels > 3*6500 {
 			t.Errorf("%d parcels for three hops", parcels)
 		}
-		m.run(shedGap)
 		p.expectGaps(3, 0)
 	}
 }

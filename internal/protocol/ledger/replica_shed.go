@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -74,10 +73,7 @@ func (l *replica) shed(now time.Duration) {
 	}
 
 	frontier := l.frontier()
-	// What lies beyond the mark stays: the post may need this node's receipt for it.
-	surplus := h.plan.Surplus(held, uint32(min(frontier, l.mark.packets)/size))
-	surplus = slices.DeleteFunc(surplus, func(segment uint32) bool { return uint64(segment+1)*size > l.mark.packets })
-	surplus, waiting, stuck := h.plan.Shed(now, surplus, len(held)-int(room))
+	surplus, waiting, stuck := h.plan.Shed(now, held, len(held)-int(room), uint32(min(frontier, l.mark.packets)/size), uint32(l.mark.packets/size))
 	for _, segment := range surplus {
 		start := uint64(segment) * size
 		h.backlog.Shedding(start, start+size)

@@ -67,15 +67,19 @@ func (c *camp) run(span time.Duration) {
 	}
 }
 
-func (c *camp) tend(m *member) {
+func (c *camp) tendWithoutFetching(m *member) {
 	self := Self{Epoch: 1, Room: m.room, Head: c.head}
 	for _, segment := range m.held {
 		self.Held.Add(m.packetsOf(segment))
 	}
 	m.Review(c.now, self, func(site.ID) bool { return false })
 	var shed []uint32
-	shed, _, m.stuck = m.Shed(c.now, m.Surplus(m.held, c.head), len(m.held)-int(m.room))
+	shed, _, m.stuck = m.Shed(c.now, m.held, len(m.held)-int(m.room), c.head, c.head)
 	m.held = slices.DeleteFunc(m.held, func(segment uint32) bool { return slices.Contains(shed, segment) })
+}
+
+func (c *camp) tend(m *member) {
+	c.tendWithoutFetching(m)
 	if share := m.Share(); len(share) > 0 && len(m.held) <= int(m.room) && c.copies(share[0]) > 0 && !slices.Contains(m.held, share[0]) {
 		m.held, c.fetched = append(m.held, share[0]), c.fetched+1
 		slices.Sort(m.held)
@@ -199,7 +203,7 @@ func TestACopyWithAHoleDoesNotStandForOneWithout(t *testing.T) {
 	k.Stick = store.Spans{{To: 64}, {From: 128, To: 9000}}
 	for _, own := range []store.Spans{{{To: 9000}}, {{To: 64}, {From: 192, To: 9000}}} {
 		k.describe(Self{Epoch: 1, Room: Recent, Head: 8, Held: own})
-		if shed, _, _ := k.Shed(0, []uint32{0}, 1); len(shed) != len(own)-1 {
+		if shed, _, _ := k.Shed(0, []uint32{0}, 1, 8, 8); len(shed) != len(own)-1 {
 			t.Errorf("holding %v, it sheds %v", own, shed)
 		}
 	}

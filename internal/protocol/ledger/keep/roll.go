@@ -95,7 +95,7 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 	k.enter(now, heard.Round)
 	a := answer{heard, decodeRuns(runs, k.segment), control.Never}
 	if heard.Round != k.round {
-		a.dropAt = now + 2*k.turn() + patience
+		a.dropAt = now + k.answerTime()
 	}
 	if at < 0 || a.differs(k.answers[at]) {
 		k.plan = nil
@@ -117,7 +117,7 @@ func (k *Keeper) enter(now time.Duration, round uint32) bool {
 	}
 	k.missed, k.round, k.roundAt = round != k.round+1, round, now
 	for i := range k.answers {
-		k.answers[i].dropAt = min(k.answers[i].dropAt, now+2*k.turn()+patience)
+		k.answers[i].dropAt = min(k.answers[i].dropAt, now+k.answerTime())
 	}
 	k.flood(0, k.Greeting())
 	return true
@@ -127,6 +127,9 @@ func (k *Keeper) enter(now time.Duration, round uint32) bool {
 func (k *Keeper) turn() time.Duration {
 	return leastGap + time.Duration(len(k.answers)*len(k.answers))*10*time.Millisecond
 }
+
+// answerTime is how long a member has to answer a round.
+func (k *Keeper) answerTime() time.Duration { return 2*k.turn() + patience }
 
 // Review calls and answers the roll, and returns when to look again. A site in which no disk has come
 // near to full says nothing.

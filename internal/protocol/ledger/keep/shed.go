@@ -13,8 +13,6 @@ const (
 	askGap = time.Second
 	// gatherTime is how long it waits for the last answers. In a small site, those who have gone stop counting by then.
 	gatherTime = patience + time.Second
-	// stuckTime is how long it goes on storing while it can shed nothing.
-	stuckTime = 3 * time.Second
 )
 
 // shedder is a node's own part of the plan, and its wait for leave to shed.
@@ -75,11 +73,11 @@ func (k *Keeper) Share() []uint32 {
 // Scarce is about how many packets are on fewer than Copies disks in reach.
 func (k *Keeper) Scarce() uint64 { return uint64(k.current().scarce) * k.segment }
 
-// Surplus orders the held segments that could be shed, the first to go first. The Recent ones stay, and
-// so do those at the frontier, where a node that is behind is filling in.
-func (k *Keeper) Surplus(held []uint32, frontier uint32) []uint32 {
+// surplus orders the held segments that could be shed, the first to go first. The Recent ones stay, and so do those
+// at the frontier, where a node that is behind is filling in, and those not yet marked, whose receipts the post may need.
+func (k *Keeper) surplus(held []uint32, frontier, marked uint32) []uint32 {
 	p := k.current()
-	candidates := slices.DeleteFunc(slices.Clone(held), func(s uint32) bool { return s >= k.own.Old || s <= frontier && frontier-s < Recent })
+	candidates := slices.DeleteFunc(slices.Clone(held), func(s uint32) bool { return s >= min(k.own.Old, marked) || s <= frontier && frontier-s < Recent })
 	rank := func(segment uint32) int {
 		switch kept := k.mine.holds[segment]; {
 		case kept && p.copies[segment] <= Copies:
@@ -95,9 +93,13 @@ func (k *Keeper) Surplus(held []uint32, frontier uint32) []uint32 {
 	return candidates
 }
 
-// Shed returns up to excess of the candidates, in order, that are on another disk too. It calls the roll
-// to find out, so ask again while waiting is set. stuck says that some must go, and none can.
-func (k *Keeper) Shed(now time.Duration, candidates []uint32, excess int) (shed []uint32, waiting, stuck bool) {
+// Shed returns up to excess of the held segments, in order, that are on another disk too. It calls the roll to find
+// out, so ask again while waiting is set. stuck says that some must go, and that everybody has had time to answer.
+func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, marked uint32) (shed []uint32, waiting, stuck bool) {
+	var candidates []uint32
+	if excess > 0 {
+		candidates = k.surplus(held, frontier, marked)
+	}
 	if excess = min(excess, len(candidates)); excess <= 0 {
 		k.asked = 0
 		return nil, false, false
@@ -117,7 +119,7 @@ func (k *Keeper) Shed(now time.Duration, candidates []uint32, excess int) (shed 
 		}
 	}
 	waiting = len(shed) < excess
-	stuck = waiting && now >= k.overAt+stuckTime
+	stuck = waiting && now >= k.overAt+k.answerTime()
 	if now < k.overAt+gatherTime && slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
 		return nil, true, stuck
 	}

@@ -1,0 +1,71 @@
+package keep
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+var tablets = flag.Int("tablets", 80, "how many take part in TestTheRollCallOfALargeSiteStaysSmall")
+
+// Every tablet is full, and each meets a new segment at a time of its own. The site is a strip, and news takes 4 s to cross it.
+func TestTheRollCallOfALargeSiteStaysSmall(t *testing.T) {
+	const room, old, segmentTime, span = 12, 24, 40 * time.Second, 2 * time.Minute
+	random := rand.New(rand.NewPCG(1, 0))
+	c := &camp{head: old}
+	sent, bytes, stride := make([]int, *tablets+1), make([]int, *tablets+1), *tablets/40
+	var mail []func()
+	var tell func(from int, raw []byte)
+	tell = func(from int, raw []byte) {
+		if c.now >= segmentTime {
+			sent[from], bytes[from] = sent[from]+1, bytes[from]+len(raw)
+		}
+		for _, to := range []int{from - stride, from - 1, from + 1, from + stride} {
+			if to >= 0 && to < len(c.members) {
+				mail = append(mail, func() { c.members[to].Hear(c.now, raw, func(uint64) { tell(to, raw) }) })
+			}
+		}
+	}
+	var lag []time.Duration
+	for id := range *tablets + 1 {
+		m := &member{room: room, Keeper: New(site.ID(id), segmentPackets, func(_ uint64, raw []byte) { tell(id, raw) })}
+		for segment := range uint32(old) {
+			m.held = append(m.held, segment)
+		}
+		if id == 0 {
+			m.room = Unlimited
+		} else {
+			random.Shuffle(old, func(i, j int) { m.held[i], m.held[j] = m.held[j], m.held[i] })
+			m.held = slices.Sorted(slices.Values(m.held[:room]))
+		}
+		c.members, lag = append(c.members, m), append(lag, time.Duration(random.IntN(int(segmentTime/tick)))*tick)
+	}
+	lag[0] = 0
+	for ; c.now < segmentTime+span; c.now += tick {
+		due := mail
+		mail = nil
+		for _, deliver := range due {
+			deliver()
+		}
+		for id, m := range c.members {
+			c.head = old + uint32((c.now+segmentTime-lag[id])/segmentTime) - 1
+			if c.head >= old && !slices.Contains(m.held, c.head) {
+				m.held = append(m.held, c.head)
+			}
+			if len(m.held) <= int(m.room) && id > 0 && (c.now+lag[id])%(2*time.Second) > 0 {
+				continue
+			}
+			if c.tendWithoutFetching(m); m.stuck && c.now >= segmentTime {
+				t.Fatalf("at %v tablet %d has stopped storing, with the post in reach", c.now, id)
+			}
+		}
+	}
+	messages, size := float64(slices.Max(sent))/span.Seconds(), float64(slices.Max(bytes))/span.Seconds()
+	if t.Logf("a link carries %.1f messages and %.0f bytes a second", messages, size); messages > 8 || size > 400 {
+		t.Error("that is too much")
+	}
+}
