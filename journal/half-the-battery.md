@@ -45,6 +45,21 @@ Each change was then left out alone, in three runs side by side. One run differs
 
 Run in turn, the release took 4.2 to 4.7% and this 2.4 to 2.5%. That is 0.55, and misses the half.
 
+## Is the timer slack still worth executing the program twice?
+
+It is an odd thing for a program to do, and [fewer rounds](filling-packets.md) had since removed many of the syncs that it helps with. So I measured it again, meaning to delete it if
+it gained little. The two builds ran side by side on a busy x86 machine. No ARM tablet was to be had.
+
+| | without | with | gain |
+| --- | --- | --- | --- |
+| `BenchmarkCost`, mean of four runs: the worst tablet, in % of a core | 1.42 | 1.28 | 9% |
+| Its wake-ups a second | 201 | 138 | 31% |
+| The post, in % of a core | 6.4 | 5.8 | 9% |
+| `cluster` with 24 nodes at 300 packets/s for 40 s, mean of three runs: CPU seconds in all | 46.1 | 44.1 | 4% |
+
+The build with slack won every pair. For the emulator the gain is little. For a tablet it is a third of its wake-ups, which is what its battery goes on, for 33 lines. So it stays.
+`TimerSlackNSec=` in the service would do the same with no code, but only for nodes that systemd starts, and those are not the tablets that run Android.
+
 ## What is left
 
 About 60% of what remains comes once a round: two syncs at 25%, the monitor at 9%, signatures, the reader, and the frames for receipts and marks. The rest is three batches of data a round, and reports.

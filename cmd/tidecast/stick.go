@@ -53,7 +53,7 @@ func runExport(cmd *cobra.Command, args []string) error {
 		summary += " The stick can be removed.\n"
 	}
 	if result.Lacking > 0 {
-		summary += fmt.Sprintf("It lacks %d that this node has trimmed, has lost or has yet to store.\n", result.Lacking)
+		summary += fmt.Sprintf("It lacks %d that this node has shed, has lost or has yet to store.\n", result.Lacking)
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), summary)
 	return err

@@ -138,6 +138,7 @@ func TestAnswersMayReturnByAnotherCard(t *testing.T) {
 }
 
 func TestNameThatResolvesOnlyLater(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t)
 	s.plainCable("wan", 1)
 	hosts := filepath.Join(s.dir, "hosts")

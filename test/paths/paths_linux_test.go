@@ -28,6 +28,7 @@ func (s *site) tunnel(card string, limit int) {
 }
 
 func TestStreamCrossesAPathThatDropsLargeDatagrams(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		limit  int

@@ -115,6 +115,7 @@ func TestClientsOnBothSidesOfABranchEndWithTheNewPostsWord(t *testing.T) {
 }
 
 func TestEventsOnBothSidesOfAHoleAreServed(t *testing.T) {
+	longtest.Only(t)
 	const updates, slotBytes = 300, 1156
 	mesh, history := meshtest.StartUncompressed(t, 3), []string{eventText("shelter", "before", time.Hour)}
 	for n := range updates {

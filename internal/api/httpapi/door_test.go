@@ -7,9 +7,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestAFullDoorDropsSilentClientsAndRefusesInWords(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const places = 3
 	entered, release := make(chan struct{}, places), make(chan struct{})

@@ -88,6 +88,7 @@ func TestAStickSeedsATabletAndIsBroughtUpToDate(t *testing.T) {
 }
 
 func TestUpdatesThatAreNotAcceptedStayOffTheStick(t *testing.T) {
+	longtest.Only(t)
 	s, stick := exported(t)
 	post := s.nodes[0]
 	post.Offer(s.now, ledger.Offer{Counter: 301, Body: body(301), Done: func(time.Duration, ledger.Outcome) {}})

@@ -9,7 +9,7 @@ import (
 var (
 	ErrRevoked     = errors.New("this node is revoked")
 	ErrSharedKey   = errors.New("this node has only the shared post key, which the site has retired; `tidecast site spare` makes it one of its own")
-	errNoTermsLeft = errors.New("the newest ballot has the highest count that there is; revoke the member that made it")
+	errNoTermsLeft = errors.New("a member has asked for the highest term that there is; revoke that member")
 )
 
 // FirstTenure is the least LastTerm for a key of the first post, which needed no promotion.

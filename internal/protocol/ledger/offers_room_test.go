@@ -169,6 +169,7 @@ func TestPublishersShareTheAirAndNotTheBytesBeforeCompression(t *testing.T) {
 
 // A tablet that has shed a large update reads it through a cache of 16,384 packets.
 func TestALargeUpdateThatOrdersKeepOvertakingCanStillBeRead(t *testing.T) {
+	longtest.Only(t)
 	m, _ := shortOfRoom(t, chain, 2)
 	m.awaitState(0, StateAccepting)
 	m.halted, m.pace = true, 4

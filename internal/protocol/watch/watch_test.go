@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/radio"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/wire"
+	"tidecast/internal/testkit/longtest"
 )
 
 // station is a node with one link, whose riders reach the next station at once.
@@ -63,6 +64,7 @@ func typical(id site.ID, made time.Duration) Report {
 }
 
 func TestAWholeSiteBehindOneSlowLinkIsHeardInTimeAndWithinBudget(t *testing.T) {
+	longtest.Only(t)
 	for _, tablets := range []site.ID{30, 800, 10000} {
 		post := newStation(t, 0, 0, nil)
 		relay := newStation(t, 1, 40, post)

@@ -1,0 +1,142 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried, their numbers, what failed, and why one won. An entry is not rewritten when the
+code moves on, so its figures and its words are those of its day. [The manual](../README.md#manual) describes the product as it is, and [performance](../docs/performance.md) has
+today's figures. Some designs that lost are kept as patches in [lost/](lost/).
+
+If you read only three, read [the prototypes](prototypes.md), [learnt quotas](learnt-quotas.md) and [nothing on hearsay](nothing-on-hearsay.md).
+
+## What to send on a link
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Prototypes](prototypes.md) | Send random mixtures of blocks, so that far-apart links need not agree. | 97% of the cut on a strip, where the best uncoded rule got 29% |
+| [Classes](classes-scheduler.md) | Request packets in 16 in-order classes. **Replaced** as the default by [mixtures](mixtures-and-quotas.md), and kept as a baseline. | Wastes almost nothing, but gets 35 to 78% of a cut of several full links |
+| [Mixtures and quotas](mixtures-and-quotas.md) | Send plain packets where there is room, and a quota of mixtures where there is not. Its rules were **replaced** by [learnt quotas](learnt-quotas.md). | 95% or more of those cuts |
+| [Resting links](resting-links.md) | The receiver silences links that add nothing. **Replaced** by [learnt quotas](learnt-quotas.md). | Wasted data fell from 62% to about 2% |
+| [Learnt quotas](learnt-quotas.md) | Each link learns which symbols help its peer, and puts off any beyond its quota. | 40 of 40 sites keep every promise, from 27; 1.2 frames a delivery, from 1.66 |
+| [The bytes of a frame](bytes-of-a-frame.md) | Send a seed in place of coefficients, spread signatures, and leave out known header bytes. | 13% more updates where air is paid by the byte |
+| [Finding a forger](finding-a-forger.md) | After a block fails, take each from one neighbour that vouches for it. | No honest node accused in 900 runs; the worst lag fell from 53 s to under 7 |
+
+## How fast the post sends
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Admission](admission.md) | Steer by the worst tablet's lag and intake. **Replaced** by [queues at links](queues-at-links.md). | 95% of a still cut |
+| [Queues at links](queues-at-links.md) | Steer by the longest queue too. **Replaced** by [steering by shortfall](steering-by-shortfall.md). | A cut that falls from 700 to 40 keeps its promises |
+| [Steering by shortfall](steering-by-shortfall.md) | Find the cut from the repairs that links are asked for, in three phases. | A mean of 95.5% of the cut on 40 sites, rings included |
+| [Catching up](catching-up.md) | A returning tablet asks for a ceiling on the pace. Its timing was **replaced** by [slowing late](slowing-late.md). | 1 failed return in 400, from 46 |
+| [Slowing late](slowing-late.md) | Slow for a returning tablet only as late as the promise allows. | Where tablets keep leaving, the others are 3 s behind, from 58 |
+
+## Links and networks
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Choosing links](choosing-links.md) | Value a link by what its loss would cause, and bid for better ones. | The whole load on sites where the four strongest links never connect |
+| [Links on a real site](links-on-a-real-site.md) | Recognise rare pairs, probe before dropping, and count the tablets behind a link. | No tablet left out of a real mesh, from 15; no link changes on a noisy radio |
+| [Link rates](link-rates.md) | Model the radio's queue from arrival times. **Replaced** by [a filter](a-filter-for-link-rates.md). | Links 99.9% used, with about 5 ms queued |
+| [Air time by the byte](air-time-by-the-byte.md) | Measure what a byte costs when a link starts. **Replaced** by [a filter](a-filter-for-link-rates.md). | The whole cut on such radios, from 43% |
+| [A filter for link rates](a-filter-for-link-rates.md) | Time every frame, and follow the queue with a Kalman filter. | Rates within 1%, where a link of 400 had read 200 to 490 |
+| [Late wake-ups](late-wake-ups.md) | A node that is often woken late keeps more in its radio's queue. | 99% of the cut on a machine that stalls, from 86% |
+| [The handshake](link-handshake.md) | Both ends start a Noise exchange, so that neither needs a role. | A link in two trips, which old frames cannot wedge |
+| [Links over UDP](links-over-udp.md) | Name a peer by a number drawn at each start, and tag greetings with the site's key. | Restarts, replays and other sites disturb no link |
+| [Untidy networks](untidy-networks.md) | Find each path's largest datagram, and move to the best path. | 300 updates a second, from 0, on a path that drops large datagrams |
+| [Fast links](fast-links.md) | Add threads by the work done, and hand the kernel many datagrams at once. | Over 20,000 updates a second on a LAN, and still one thread on a radio |
+
+## Packets, order and acceptance
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Blocks verify alone](blocks-verify-alone.md) | Sign a hash that starts afresh every 64 packets. | Any block can be checked without the others, for 42 signatures a second |
+| [Marks outside packets](marks-outside-packets.md) | Send the word that an update is accepted beside the data, and not in the log. | A lone update reaches 800 tablets in 0.26 s |
+| [Batches and rounds](batches-and-rounds.md) | The post alone times signatures and syncs. | A third of the post's writes to flash; two publishers that wait get 391 updates a second, from 29 |
+| [Compressing blocks](compressing-blocks.md) | Compress each block with a codec of our own. | Mixed map data shrinks 12 times, where zstd gives 7.5 |
+| [Filling packets](filling-packets.md) | Let a busy feed wait up to 250 ms for full packets. | 17 packets a second, from 195, and half a tablet's CPU |
+| [Publishing in order](publishing-in-order.md) | Publish over one endless request, with one retry loop. | Many updates open at once, none lost or doubled |
+| [The log has the last word](the-log-has-the-last-word.md) | Recognise a repeat by comparing it with the log. | A key is honoured for the whole log, and not for 15 minutes |
+| [Orders overtake](orders-overtake.md) | Give each publisher a queue, and let an update pass one that is half sent. | No order refused in an overload, from half; 1.5 s to arrive, from 4.7 |
+| [The wait at the post](the-wait-at-the-post.md) | Tell every tablet how long updates wait before they are sent. | A map that is 140 s old no longer says "Live" |
+
+## Disks, history and recovery
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Fixed slots](fixed-slots.md) | Give every packet a fixed place in the log. | No index, and a start in 34 ms with 78 million packets |
+| [Recovering the post](recovering-the-post.md) | A starting post asks the tablets what they hold, and opens a new term. | An emptied post of 800 tablets accepts again in under 3 s |
+| [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md). | Five ways to lose accepted updates are closed |
+| [History behind the stream](history-behind-the-stream.md) | Fetch gaps apart from the live stream, from any distance. Partly **replaced** by [one way for history](one-way-for-history.md). | One bad bit no longer stops a tablet or the site |
+| [One way for history](one-way-for-history.md) | Fetch gaps and branches by one protocol, and count a gap as a backlog. | A reader behind a gap gets about 300 updates a second, from 5 |
+| [Shedding different parts](shedding-different-parts.md) | Tablets shed by a plan made from each one's room. **Replaced** by [only copies that exist](only-copies-that-exist.md). | Old history stays on three disks, while all are in reach |
+| [Only copies that exist](only-copies-that-exist.md) | Shed only what another disk has just said that it holds. | Two ways to lose the last copy are closed |
+| [Beside a hole](beside-a-hole.md) | Answer `unknown` for a repeat that cannot be compared, and mend one bad bit in a branch. | A rerun over a lost segment repeats nothing, from 12,288 updates |
+| [An export is a log](export-is-a-log.md) | Write a stick with the log's own code, and check it as a neighbour's data. | No second format, and 129 MB a second |
+| [Locks without flock](locks-without-flock.md) | Fall back on a socket's name as the lock. | A node runs on Android's shared storage, and on a read-only card |
+| [The ledger's jobs](ledger-jobs.md) | Give each job a type that can reach only those below it. | The compiler keeps the parts apart |
+
+## Keys
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Keys of their own](keys-of-their-own.md) | Each post and spare signs with its own key. | Revoking one ends its power |
+| [Withheld updates](withheld-updates.md) | Keep what a revoked post accepted, and let a trusted one rule on it. | An honest spare's updates are no longer dropped in silence |
+
+## Battery
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Cheap wake-ups](cheap-wake-ups.md) | Use one thread, a kernel timer and raw socket calls. Its timers for syncs were **replaced** by [batches and rounds](batches-and-rounds.md). | 3.6% of a core, from 6.3% |
+| [Half the battery](half-the-battery.md) | Line timers up, and let the kernel end sleeps late. | 2.4% of a core, from 4.4%; 14 idle wake-ups a second, from 56 |
+
+## Readers, the map and the bridges
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Readers come last](readers-come-last.md) | Ration those who read history. | With 100 of them, tablets behind get 299 updates a second, from 106 |
+| [Output that survives a kill](output-that-survives-a-kill.md) | `subscribe` compares its output file with what it would print. | An exact copy after 150 kills |
+| [Knowing that one is current](knowing-that-one-is-current.md) | Date each word from the post by the node's own clock. | A tablet that is cut off knows it, with no clocks that agree |
+| [A map in any order](a-map-in-any-order.md) | Each feature remembers when its update was first accepted. | A late tablet's map is live in 2 s; 54 KB saved a second, from 2,631 |
+| [A map that says what it knows](a-map-that-says-what-it-knows.md) | Read history from its newest end. | 800 units are in their right places after 12 s, from 78 |
+| [Bridges](bridges.md) | The bridges keep no file. Mostly **replaced** by [a spool](a-spool-for-the-bridges.md) and [what ATAK needs](what-atak-needs.md). | The broker is the queue, so no confirmed reading is lost |
+| [A spool for the bridges](a-spool-for-the-bridges.md) | Save on disk whatever only the bridge knows. | A stop or an outage loses and repeats nothing |
+| [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
+| [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
+
+## Planning and watching
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Planning relays](planning-relays.md) | Add rows of relays across the cut, and then drop those not needed. | A plan for 800 places in seconds |
+| [Reading positions](reading-positions.md) | Account for every column of a sheet. | None of 186 variants of a file is misread |
+| [Tablets' reports](tablet-reports.md) | Relays tell the tablets behind them how often to report. | Reports 7.5 s old on a long strip, from 211 s, for 1% of a link |
+| [Warnings that end](warnings-that-end.md) | Read each warning from evidence that ends with its cause. | Four false warnings are gone |
+| [Logs and alerts](logs-and-alerts.md) | Log the differences between one second's status and the next. | Every change is logged, and a flapping state makes under 1,750 lines in 72 hours |
+
+## The laboratory
+
+| Entry | Decision | Gain |
+| --- | --- | --- |
+| [Emulated air](emulated-air.md) | Write the radio's rules once, as messages between two ends. | The simulator and real processes use the same radio |
+| [Simulator windows](simulator-windows.md) | Step all nodes in parallel through windows of 4.5 ms. | The same run on any number of cores |
+| [Simulated disks](simulated-disk.md) | Disks share pages that are equal. | 150 KB of memory for a log of 2.7 MB |
+| [Real-time air](real-time-air.md) | Run each computer's radio in one loop that ticks every 2 ms. | About 1% of a core for each node |
+| [Real power cuts](real-power-cuts.md) | Undo a killed node's unsynced writes from a record of them. | Power loss on real processes, with no need for root |
+| [The smallest cut](smallest-cut.md) | Keep the flow from one tablet to the next. | Under 1 ms for 800 nodes, from 15 s |
+| [Records of a run](records-of-a-run.md) | Record each distinct delivery once, and each reader's unbroken runs. | Every byte is checked, for 24 ns a delivery |
+| [Reading the promises](reading-the-promises.md) | Where a promise is unclear, take the reading that cannot flatter. | Seven excuses that passed bad runs are closed |
+| [Judging the choice of links](judging-the-choice-of-links.md) | Hold the nodes to the best links that the checker can find. | A poor choice no longer lowers the target |
+| [The fault campaign](fault-campaign.md) | Draw small meshes with overlapping faults, and take evidence from the disks. | It catches three planted bugs, and found faults that no written test had |
+| [A stricter checker](a-stricter-checker.md) | Take back the checker's allowances, and keep each trial as a file. | 16 failures shown in 3,000 seeds, from about 2 |
+| [Auditing from outside](auditing-from-outside.md) | Test the built program with code that shares nothing with it. | It sees an early acknowledgement even when nothing is lost |
+| [Quick tests](quick-tests.md) | Run long cases only in CI or by name, and reserve the ports that tests use twice. | `go test ./...` takes about a third of the CPU |
+
+## Measurements
+
+These record what was found, and decide nothing by themselves.
+
+| Entry | Question | Answer |
+| --- | --- | --- |
+| [The first working version](first-working.md) | What did the work after it buy? | Little rate on the usual sites, and many cases that had failed |
+| [Three failures](three-failures.md) | Do simpler schedulers fail as feared? | Only near the cut. With room to spare, they differ mostly in air time. |
+| [Against GossipSub and JetStream](peers-compared.md) | How do tuned alternatives do in the same air time? | tidecast carried 2.16 times as much, before compression. |
+| [Runs on real machines](runs-on-real-machines.md) | Do 800 processes match the simulator? The scheduler has since been **replaced**: see the next entry. | Within three points of the cut |
+| [Where real processes differed](where-real-processes-differed.md) | Do they still? | At radio rates, mostly. A LAN and a link of 100 kbit/s each showed faults. |
