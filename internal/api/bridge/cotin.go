@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,7 +26,7 @@ const (
 func (b *Bridge) FromCoT(ctx context.Context, ports []*Port) error {
 	defer b.lastNotices()
 	// Until a node answers, it is not known which site's spool this run continues.
-	first, err := b.openFreeSpool(startingSpool)
+	first, err := b.openFreeSpool(startingSpool, hasNoOffers)
 	if err != nil {
 		return err
 	}
@@ -59,12 +60,20 @@ func (b *Bridge) FromCoT(ctx context.Context, ports []*Port) error {
 }
 
 // openFreeSpool lets several bridges share a folder.
-func (b *Bridge) openFreeSpool(name string) (*spool, error) {
+func (b *Bridge) openFreeSpool(name string, suits func(*spool) bool) (*spool, error) {
 	for number := 1; ; number++ {
-		if s, err := b.openSpool(fmt.Sprint(name, "-", number)); !errors.Is(err, errSpoolInUse) {
+		s, err := b.openSpool(fmt.Sprint(name, "-", number))
+		if err == nil && !suits(s) {
+			_ = s.db.Close() // nothing was written
+		} else if !errors.Is(err, errSpoolInUse) {
 			return s, err
 		}
 	}
+}
+
+// hasNoOffers is false for a spool that finishOthers has begun. Its offers must go on under their own names, so cannot be moved.
+func hasNoOffers(s *spool) bool {
+	return !slices.ContainsFunc(s.found, func(m *message) bool { return m.Offer != (offer{}) })
 }
 
 func (o *outbox) publishEvents(ctx context.Context) error {
@@ -72,7 +81,7 @@ func (o *outbox) publishEvents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	spool, err := o.openFreeSpool("cot-in-" + s.site)
+	spool, err := o.openFreeSpool("cot-in-"+s.site, func(*spool) bool { return true })
 	if err != nil {
 		return err
 	}

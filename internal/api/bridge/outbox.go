@@ -30,6 +30,8 @@ type outbox struct {
 
 	saving sync.Mutex // is taken before mu
 	spool  *spool
+	// former has messages that are moving to spool. It stays locked until they are saved or sent, or they would be sent from both.
+	former *spool
 
 	mu      sync.Mutex
 	queue   *queue
@@ -89,16 +91,14 @@ func (o *outbox) moveTo(s *spool) error {
 		waiting = append(waiting, subject.waiting...)
 	}
 	slices.SortFunc(waiting, func(a, b *message) int { return cmp.Compare(a.id, b.id) })
-	old := o.spool
+	o.former = o.spool
 	o.load(s)
 	for _, m := range waiting {
+		m.stored = false
 		o.insert(m)
 	}
 	o.mu.Unlock()
-	if err := o.write(); err != nil {
-		return errors.Join(err, old.db.Close())
-	}
-	return errors.Join(os.Remove(old.path), old.db.Close())
+	return o.write()
 }
 
 func (o *outbox) hasRoom(urgent bool) bool {
@@ -213,22 +213,35 @@ func (o *outbox) write() error {
 	changed, copies := o.unsaved, map[uint64]*message{}
 	o.unsaved = map[uint64]*message{}
 	for id, m := range changed {
-		if copies[id] = new(*m); m.Accepted && m.Delivery == (delivery{}) {
+		switch {
+		case !m.settled():
+			copies[id] = new(*m)
+		case m.stored:
 			copies[id] = nil
+		default: // it came and went unsaved, as all do while the disk is full
+			delete(changed, id)
 		}
 	}
 	o.mu.Unlock()
-	if len(changed) == 0 {
-		return nil
+	var err error
+	if len(copies) > 0 {
+		err = o.spool.save(copies)
 	}
-	err := o.spool.save(copies)
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if err != nil {
 		o.say("cannot write %s (%v): what waits here is lost if this bridge stops", o.spool.path, err)
-		o.mu.Lock()
-		defer o.mu.Unlock()
 		maps.Copy(o.unsaved, changed)
+		return err
 	}
-	return err
+	for id, m := range changed {
+		m.stored = copies[id] != nil
+	}
+	if former := o.former; former != nil {
+		o.former = nil
+		return errors.Join(os.Remove(former.path), former.db.Close())
+	}
+	return nil
 }
 
 // keepSaving runs until ctx ends.
@@ -264,6 +277,9 @@ func (o *outbox) close() error {
 		err = fmt.Errorf("stopped with %d that the mesh has not accepted, and could not save them: %w", o.held, err)
 	} else if o.held > 0 {
 		o.Notice(fmt.Sprintf("stopped with %d that the mesh has not accepted; they go when this bridge next publishes (%s)", o.held, o.spool.path))
+	}
+	if o.former != nil {
+		err = errors.Join(err, o.former.db.Close())
 	}
 	return errors.Join(err, o.spool.db.Close())
 }

@@ -38,6 +38,8 @@ type message struct {
 	Accepted bool  `json:"accepted,omitzero"`
 
 	id uint64 // in the order of arrival
+	// stored is set while the spool has it.
+	stored bool
 }
 
 type offer struct {
@@ -45,6 +47,9 @@ type offer struct {
 	Publisher string   `json:"publisher"`
 	Counter   uint64   `json:"counter"`
 }
+
+// settled reports that nothing more need be known of it.
+func (m *message) settled() bool { return m.Accepted && m.Delivery == (delivery{}) }
 
 func (m *message) weight() int { return len(m.Body) + bookkeeping }
 

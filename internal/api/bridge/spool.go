@@ -67,7 +67,7 @@ func (s *spool) open() (damaged bool, err error) {
 			return nil
 		}
 		return tx.Bucket(messagesBucket).ForEach(func(key, value []byte) error {
-			m := &message{id: binary.BigEndian.Uint64(key)}
+			m := &message{id: binary.BigEndian.Uint64(key), stored: true}
 			s.found = append(s.found, m)
 			return json.Unmarshal(value, m)
 		})
