@@ -23,7 +23,7 @@ func TestTheAuditImportsNothingOfTheProduct(t *testing.T) {
 
 func TestADiskHoldsAnUpdateOnceBothEndsAreSynced(t *testing.T) {
 	r := newRecorder()
-	body := r.newOffer("", 3000, false, rand.NewChaCha8([32]byte{})).body
+	body := r.newOffer(history.Update{Size: 3000}, false, rand.NewChaCha8([32]byte{})).body
 	r.synced(1, body[:1000])
 	r.synced(2, body[1000:])
 	for _, packet := range [][]byte{body[:8], body[8:2995], body[2995:]} {
@@ -35,9 +35,28 @@ func TestADiskHoldsAnUpdateOnceBothEndsAreSynced(t *testing.T) {
 	}
 }
 
+func TestACompressedUpdateIsFoundByItsNumber(t *testing.T) {
+	publisher := strings.Repeat("p", 16)
+	// After 7 updates come one of 2 stored bytes, and 3 compressed ones of which the last is unfinished.
+	records := "\x04\x00" + publisher + "\x01hi" + "\x06\x18\x02\x09"
+	packet := "\x64\x03\x00\x00\x00\x00\x00\x00\x00\xab" + "clock!" + "\x07\x00" + string(rune(len(records))) + records + "section"
+	r := newRecorder()
+	r.syncedSlot(2, append([]byte{0, 0, 0, 0, byte(len(packet) + 1), 0}, packet...))
+	for seq := 7; seq <= 11; seq++ {
+		o := r.newOffer(history.Update{Size: 1000}, true, rand.NewChaCha8([32]byte{}))
+		r.ended(o, history.Attempt{Verdict: history.Accepted, Cursor: history.Cursor{Seq: seq, Term: "3.ab"}})
+	}
+	r.findUntagged()
+	for id, update := range r.record.Updates {
+		if _, held := update.Synced[2]; held != (id >= 1 && id <= 3) || update.Synced == nil {
+			t.Errorf("number %d is held by %v", id+7, update.Synced)
+		}
+	}
+}
+
 func TestAReaderRecordsUpdatesNoticesAndForeignBytes(t *testing.T) {
 	m := &mesh{recorder: newRecorder()}
-	m.newOffer("", indexSize, false, rand.NewChaCha8([32]byte{}))
+	m.newOffer(history.Update{Size: indexSize}, false, rand.NewChaCha8([32]byte{}))
 	r := m.newReader("reader", 0, false)
 	r.consume(strings.NewReader(`id: 1@site.1.aa
 data: {"cursor":"1@site.1.aa","base64":"AAAA"}

@@ -130,6 +130,9 @@ func playCase(ctx context.Context, o options, c cases.Case) error {
 	if broken == nil {
 		fmt.Printf("%s, %.0f s: passed\n", c.Name, time.Since(began).Seconds())
 		return diary.Close()
+	} else if errors.Is(broken, cases.ErrSkipped) {
+		fmt.Printf("%s: %v\n", c.Name, broken)
+		return diary.Close()
 	}
 	fmt.Printf("%s, %.0f s: BROKEN: %v\n", c.Name, time.Since(began).Seconds(), broken)
 	return errors.Join(diary.Close(), brokenIn(o, c.Name, dir))
@@ -181,6 +184,7 @@ func tell(ctx context.Context, o options, mount *disk.Mount, slot int) error {
 	m := &mesh{
 		recorder: newRecorder(), ctx: running, binary: o.binary, dir: dir, mount: mount, diary: diary,
 		random: rand.New(rand.NewPCG(o.seed, uint64(slot))),
+		text:   float64((o.seed+uint64(slot)+2)%3) / 2, // any three stories in a row have none, half and all
 	}
 	if err = m.build(slot); err == nil {
 		m.play(s)
@@ -190,6 +194,7 @@ func tell(ctx context.Context, o options, mount *disk.Mount, slot int) error {
 	if err := errors.Join(err, diary.Close(), context.Cause(ctx)); err != nil {
 		return fmt.Errorf("%s: %w; see %s", s.name, err, dir)
 	}
+	m.findUntagged()
 	result := history.Check(&m.record)
 	fmt.Printf("%s, seed %d, %.0f s: %s", s.name, o.seed, m.now().Seconds(), describe(result))
 	record, err := json.Marshal(&m.record)
@@ -206,8 +211,8 @@ func describe(r history.Result) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d accepted, %d after a retry, %d recovered, %d notices\n", r.Accepted, r.Retried, r.Recovered, r.Notices)
 	if s := r.Speed; s != nil {
-		fmt.Fprintf(&text, "  cut %.0f, share %.3f, p99 %.2f s, backlog %.2f s, %d catching up, machine stalled %.0f%% of the judged time\n",
-			s.Cut, s.Share, s.P99.Seconds(), s.Backlog, s.CatchingUp, 100*s.Stalled)
+		fmt.Fprintf(&text, "  cut %.0f, share %.3f, p99 %.2f s, urgent %.2f s, backlog %.2f s, %d catching up, machine stalled %.0f%% of the judged time\n",
+			s.Cut, s.Share, s.P99.Seconds(), s.Urgent.Seconds(), s.Backlog, s.CatchingUp, 100*s.Stalled)
 	}
 	for _, check := range slices.Sorted(maps.Keys(r.Breaches)) {
 		found := r.Breaches[check]

@@ -46,7 +46,7 @@ func (n *node) address() string { return netip.AddrPortFrom(n.host, httpPort).St
 
 // mesh is one site with its links, disks and clients. Only the story's goroutine starts and stops nodes.
 type mesh struct {
-	// text is the share of updates that shrink.
+	// text is the share of updates that shrink during the faults, apart from those by which the rate is counted.
 	text float64
 	*recorder
 	ctx         context.Context
@@ -114,7 +114,12 @@ func (m *mesh) note(format string, args ...any) {
 
 // insert gives a stopped node a disk.
 func (m *mesh) insert(i int, image disk.Image) {
-	m.nodes[i].disk = m.mount.PowerOn(image, m.nodes[i].syncTime, func(data []byte) { m.synced(i, data) })
+	m.nodes[i].disk = m.mount.PowerOn(image, m.nodes[i].syncTime, func(sector disk.Sector) {
+		m.synced(i, sector.Bytes())
+		for _, slot := range sector.Slots(slotSize) {
+			m.syncedSlot(i, slot)
+		}
+	})
 }
 
 func (m *mesh) start(nodes ...int) {

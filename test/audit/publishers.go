@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"tidecast/test/audit/history"
@@ -55,7 +56,8 @@ type publisher struct {
 	bytes  *rand.ChaCha8
 	random *rand.Rand
 	// text is the share of its updates that shrink.
-	text float64
+	text   float64
+	urgent bool
 }
 
 func (m *mesh) fork() *rand.Rand { return rand.New(rand.NewPCG(m.random.Uint64(), 0)) }
@@ -63,7 +65,7 @@ func (m *mesh) fork() *rand.Rand { return rand.New(rand.NewPCG(m.random.Uint64()
 func (m *mesh) newPublisher(making context.Context, kind string, target func() int) *publisher {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], m.random.Uint64())
-	return &publisher{m, making, fmt.Sprintf("%s-%x", kind, seed[:4]), target, rand.NewChaCha8(seed), m.fork(), m.text}
+	return &publisher{m, making, fmt.Sprintf("%s-%x", kind, seed[:4]), target, rand.NewChaCha8(seed), m.fork(), m.text, false}
 }
 
 // make returns a key and updates whose sizes are spread evenly on a log scale.
@@ -72,7 +74,7 @@ func (p *publisher) make(count, least, most int) (string, []offer) {
 	offers := make([]offer, count)
 	for i := range offers {
 		size := float64(least) * math.Pow(float64(most)/float64(least), p.random.Float64())
-		offers[i] = p.m.newOffer(key, int(size), p.random.Float64() < p.text, p.bytes)
+		offers[i] = p.m.newOffer(history.Update{Sequence: key, Size: int(size), Urgent: p.urgent}, p.random.Float64() < p.text, p.bytes)
 	}
 	return key, offers
 }
@@ -92,11 +94,11 @@ func (p *publisher) post(ctx context.Context, node int, path, key string, body i
 
 // try makes one attempt, as a batch if there are several updates, and reports whether all were accepted.
 func (p *publisher) try(key string, offers []offer) bool {
-	path, body := "/v1/updates", offers[0].body
+	path, body := fmt.Sprint("/v1/updates?urgent=", p.urgent), offers[0].body
 	outcomes := make([]outcome, 1)
 	var answer any = &outcomes[0]
 	if len(offers) > 1 {
-		path, body, answer = "/v1/updates/batch?format=framed", nil, &outcomes
+		path, body, answer = fmt.Sprint("/v1/updates/batch?format=framed&urgent=", p.urgent), nil, &outcomes
 		for _, o := range offers {
 			body = append(body, framed(o)...)
 		}
@@ -149,8 +151,23 @@ func (p *publisher) impatient() {
 	}
 }
 
+// orders sends an urgent update of one packet each second, without waiting for the one before.
+func (p *publisher) orders() {
+	p.text, p.urgent = 0, true
+	var senders sync.WaitGroup
+	for sleep(p.making, time.Second) {
+		key, offers := p.make(1, 1024, 1024)
+		senders.Go(func() { p.insist(func() bool { return p.try(key, offers) }) })
+	}
+	senders.Wait()
+}
+
+// drawUrgency makes one in four of the next updates urgent. It is for a publisher with nothing left to retry.
+func (p *publisher) drawUrgency() { p.urgent = p.random.IntN(4) == 0 }
+
 func (p *publisher) batches() {
 	for sleep(p.making, 500*time.Millisecond) {
+		p.drawUrgency()
 		key, offers := p.make(2+p.random.IntN(40), indexSize, 1500)
 		p.insist(func() bool { return p.try(key, offers) })
 	}
@@ -158,6 +175,7 @@ func (p *publisher) batches() {
 
 func (p *publisher) files() {
 	for least := largest; sleep(p.making, 5*time.Second); least = 4096 {
+		p.drawUrgency()
 		key, offers := p.make(1, least, largest)
 		p.insist(func() bool { return p.try(key, offers) })
 	}
@@ -166,6 +184,7 @@ func (p *publisher) files() {
 // commandLine runs `tidecast publish --key` on the same input until it succeeds.
 func (p *publisher) commandLine() {
 	for sleep(p.making, 2*time.Second) {
+		p.drawUrgency()
 		key, offers := p.make(10, indexSize, 3000)
 		var input strings.Builder
 		for _, o := range offers {
@@ -173,7 +192,8 @@ func (p *publisher) commandLine() {
 		}
 		p.insist(func() bool {
 			node, sent := p.target(), p.m.now()
-			cmd := p.m.command(p.m.ctx, "publish", "--base64", "--key", key, "--patience", "5s", "--node", p.m.nodes[node].address())
+			cmd := p.m.command(p.m.ctx, "publish", "--base64", "--key", key, "--patience", "5s",
+				fmt.Sprint("--urgent=", p.urgent), "--node", p.m.nodes[node].address())
 			cmd.Stdin = strings.NewReader(input.String())
 			out, err := cmd.Output()
 			numbers := strings.Fields(string(out))

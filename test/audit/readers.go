@@ -18,7 +18,8 @@ import (
 type message struct {
 	Cursor, Origin, Text string
 	Base64               []byte
-	Recovered            bool
+	Recovered, Urgent    bool
+	Time                 time.Time
 	Kind, Resume, Reason string
 }
 
@@ -122,7 +123,9 @@ func (r *reader) consume(from io.Reader, prefix string) {
 			r.m.surprise("%s got %.200s", r.reading.Name, data)
 		default:
 			r.cursor = got.Cursor
-			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Cursor), Recovered: got.Recovered, Origin: parseCursor(got.Origin)}, append(got.Base64, got.Text...))
+			r.m.read(r.reading, history.Event{
+				Cursor: parseCursor(got.Cursor), Recovered: got.Recovered, Origin: parseCursor(got.Origin), Urgent: got.Urgent, Stamp: r.m.at(got.Time),
+			}, append(got.Base64, got.Text...))
 		}
 	}
 }

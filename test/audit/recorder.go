@@ -15,7 +15,7 @@ import (
 
 // A body starts with its index. A longer one has a tag at each end, by which a disk sees that it has been synced.
 // Each tag is there twice, since the end of a packet may split one. Only bodies that are plainly random are stored as
-// they are, so text and short ones have no tags. Power cuts still show whether those were synced.
+// they are, so text and short ones have no tags, and are found by their numbers.
 const (
 	tagMagic    = "\xa7audit"
 	tagSize     = len(tagMagic) + 4
@@ -38,14 +38,16 @@ type recorder struct {
 	record   history.Record
 	byHash   map[[sha256.Size]byte]int
 	tags     map[tagOnDisk]bool
-	freshest history.Time // the latest first offer among accepted updates
-	volume   float64      // packets accepted
+	numbers  map[history.Cursor]map[int]history.Time // when each disk first synced the end of each update
+	freshest history.Time                            // the latest first offer among accepted updates
+	volume   float64                                 // packets accepted
 }
 
 func newRecorder() *recorder {
 	return &recorder{
 		start: time.Now(), byHash: map[[sha256.Size]byte]int{}, tags: map[tagOnDisk]bool{},
-		record: history.Record{Stalls: map[history.Time]time.Duration{}},
+		numbers: map[history.Cursor]map[int]history.Time{},
+		record:  history.Record{Stalls: map[history.Time]time.Duration{}},
 	}
 }
 
@@ -56,6 +58,9 @@ func (r *recorder) with(use func(*history.Record)) {
 	defer r.mu.Unlock()
 	use(&r.record)
 }
+
+// at is when the wall clock showed that time.
+func (r *recorder) at(wall time.Time) history.Time { return wall.Sub(r.start) }
 
 func (r *recorder) surprise(format string, args ...any) {
 	text := fmt.Sprintf("at %.1f s, ", r.now().Seconds()) + fmt.Sprintf(format, args...)
@@ -68,7 +73,8 @@ type offer struct {
 	body []byte
 }
 
-func (r *recorder) newOffer(sequence string, size int, text bool, random *rand.ChaCha8) offer {
+func (r *recorder) newOffer(update history.Update, text bool, random *rand.ChaCha8) offer {
+	size := update.Size
 	body := make([]byte, size)
 	_, _ = random.Read(body) // never fails
 	for i := 0; text && i < size; i++ {
@@ -80,7 +86,7 @@ func (r *recorder) newOffer(sequence string, size int, text bool, random *rand.C
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id := len(r.record.Updates)
-	update := history.Update{Sequence: sequence, Size: size, Offered: r.now()}
+	update.Offered = r.now()
 	copy(body, binary.LittleEndian.AppendUint32(nil, uint32(id))[:indexSize])
 	if text {
 		update.Size /= textShrinks

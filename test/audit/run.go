@@ -23,9 +23,7 @@ func (m *mesh) play(s story) {
 	faulty, endFaults := context.WithCancel(loaded)
 	defer endFaults()
 	rate := s.load * m.record.Cut()
-	// During the faults, no update shrinks, or half do, or all but those by which the rate is counted.
 	const feedRate = 60
-	m.text = float64(m.random.IntN(3)) / 2
 	m.note("%.0f%% of the updates are text", 100*m.text)
 	var publishers sync.WaitGroup
 	for side := range m.targets {
@@ -39,10 +37,10 @@ func (m *mesh) play(s story) {
 		publishers.Go(m.newPublisher(faulty, "single", target).oneAtATime)
 		publishers.Go(m.newPublisher(faulty, "batch", target).batches)
 		publishers.Go(m.newPublisher(faulty, "impatient", target).impatient)
+		publishers.Go(m.newPublisher(faulty, "file", target).files)
 		if side == 0 {
 			publishers.Go(m.newPublisher(faulty, "cli", target).commandLine)
-		} else {
-			publishers.Go(m.newPublisher(faulty, "file", target).files)
+			publishers.Go(m.newPublisher(loaded, "order", target).orders)
 		}
 	}
 	m.resumes()
@@ -59,6 +57,31 @@ func (m *mesh) play(s story) {
 	m.note("end of the load")
 	m.with(func(r *history.Record) { r.End = m.now() })
 	m.drain(&publishers)
+	m.requireVariety()
+}
+
+// requireVariety fails a story in which a check had nothing to judge.
+func (m *mesh) requireVariety() {
+	met := map[string]bool{}
+	m.with(func(r *history.Record) {
+		for _, reading := range r.Readings {
+			for _, event := range reading.Events {
+				if !event.Notice && event.Update != history.Foreign {
+					update := &r.Updates[event.Update]
+					met["urgent"] = met["urgent"] || event.Urgent
+					met["large"] = met["large"] || update.Packets() > 64
+					met["untagged"] = met["untagged"] || update.Synced == nil
+					met["tagged"] = met["tagged"] || update.Synced != nil
+					met["recovered"] = met["recovered"] || event.Recovered || !r.MayBranch
+				}
+			}
+		}
+	})
+	for _, kind := range []string{"urgent", "large", "untagged", "tagged", "recovered"} {
+		if !met[kind] {
+			m.surprise("the story ended with no %s update to judge", kind)
+		}
+	}
 }
 
 // drain waits for the publishers and then the readers, up to the deadline of `eventual`, and reads every log afresh.

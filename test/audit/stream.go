@@ -46,7 +46,7 @@ func (s *stream) request() {
 	writer.Go(func() { _ = pipe.CloseWithError(s.write(ctx, pipe, node, from)) }) // always nil
 
 	last := outcome{Verdict: history.Unknown}
-	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d", s.name, from)
+	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d&urgent=%v", s.name, from, s.urgent)
 	if response, err := exchange(ctx, s.m.nodes[node].address(), path, body); err == nil {
 		for answers := json.NewDecoder(response.Body); ; {
 			var answer outcome
@@ -125,7 +125,7 @@ func (s *stream) offer(n int) (offer, bool) {
 			s.due = time.Now().Add(-time.Second)
 		}
 		s.due = s.due.Add(s.gap)
-		s.open = append(s.open, s.m.newOffer(s.name, 1024, s.text > 0, s.bytes))
+		s.open = append(s.open, s.m.newOffer(history.Update{Sequence: s.name, Size: 1024, Urgent: s.urgent}, s.text > 0, s.bytes))
 	}
 	if n < s.accepted || n-s.accepted >= len(s.open) {
 		return offer{}, false

@@ -172,8 +172,7 @@ func readOnlyWitness(s *site) {
 	card := s.log(1)
 	check(os.Mkdir(card, 0o700))
 	if err := syscall.Mount("card", card, "tmpfs", 0, "size=100m"); err != nil {
-		s.note("SKIPPED: %v", err)
-		return
+		check(fmt.Errorf("%w: it cannot mount: %w", ErrSkipped, err))
 	}
 	defer func() { _ = syscall.Unmount(card, syscall.MNT_DETACH) }() // it goes with its last user
 	s.start(s.all()...)

@@ -76,8 +76,8 @@ func (s *site) offerEverywhere(round int, meanwhile func()) {
 		if !s.status(p).Accepting {
 			continue
 		}
-		name := fmt.Sprint(anySize, "input", round/2)
-		labels := append(series(name, 20), series(fmt.Sprint(anySize, "round", round, "at", p), s.random.IntN(150))...)
+		name := fmt.Sprint(mixed, "input", round/2)
+		labels := append(series(name, 20), series(fmt.Sprint(mixed, "round", round, "at", p), s.random.IntN(150))...)
 		var r result
 		publishers.Go(func() { r = s.try(lines(labels), "publish", s.at(p), "--key", name, "--patience", "2s") })
 		record = append(record, func() { s.told(r, labels...) })

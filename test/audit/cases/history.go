@@ -50,7 +50,7 @@ func (r *reader) reached() int {
 
 // gapBehindALiveReader has a tablet return after 27 s to a full cut, and jump to the live stream as it does for a bridge.
 func gapBehindALiveReader(s *site) {
-	const cut = 300
+	const cut, span = 300, 20
 	s.open(3)
 	s.spur(cut)
 	s.feed(cut)
@@ -61,11 +61,14 @@ func gapBehindALiveReader(s *site) {
 	s.start(3)
 	live := s.follow(3, "latest")
 	s.sleep(patience + 5*time.Second)
-	for range 10 {
+	from := s.status(post).Delivered
+	for range span {
 		head := s.status(post).Delivered
 		expect(min(r.reached(), live.reached()) > head-5*cut, "the readers are at %d and %d of %d", r.reached(), live.reached(), head)
 		s.sleep(time.Second)
 	}
+	accepted := (s.status(post).Delivered - from) / span
+	expect(accepted >= cut*85/100, "the post accepted %d a second, on a cut of %d", accepted, cut)
 }
 
 // gapThatANeighbourShed has too long a backlog to clear in a minute, so it is due the rate alone.
@@ -173,8 +176,7 @@ func readerOnAReadOnlyCard(s *site) {
 	card := s.log(3)
 	check(os.Mkdir(card, 0o700))
 	if err := syscall.Mount("card", card, "tmpfs", 0, "size=200m"); err != nil {
-		s.note("SKIPPED: %v", err)
-		return
+		check(fmt.Errorf("%w: it cannot mount: %w", ErrSkipped, err))
 	}
 	defer func() { _ = syscall.Unmount(card, syscall.MNT_DETACH) }() // it goes with its last user
 	s.start(s.all()...)

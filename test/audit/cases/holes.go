@@ -2,6 +2,7 @@ package cases
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io/fs"
 	"os"
@@ -41,21 +42,21 @@ func segmentOf(folder string, packet int) string {
 	return filepath.Join(folder, fmt.Sprintf("%012d.seg", packet/segment*segment))
 }
 
-// rot flips a bit in each of these packets.
+// rot flips a bit in each of these packets, which must be full.
 func (s *site) rot(folder string, packets ...int) {
 	s.note("rot in packets %v of %s", packets, folder)
 	for _, packet := range packets {
 		file := must(os.OpenFile(segmentOf(folder, packet), os.O_RDWR, 0))
-		one, at := make([]byte, 1), int64(packet%segment*slot+200)
-		must(file.ReadAt(one, at))
-		expect(one[0] != 0, "packet %d of %s is not where the manual says", packet, folder)
-		one[0] ^= 1
-		must(file.WriteAt(one, at))
+		start, at := make([]byte, 200), int64(packet%segment*slot)
+		must(file.ReadAt(start, at))
+		expect(int(binary.LittleEndian.Uint16(start[4:])) > len(start), "packet %d of %s is not where the manual says", packet, folder)
+		start[len(start)-1] ^= 1
+		must(file.WriteAt(start[len(start)-1:], at+int64(len(start)-1)))
 		check(file.Close())
 	}
 }
 
-// rotUpdate flips a bit in every copy of an update in a stopped node's folder.
+// rotUpdate flips a bit in every copy of an update, which must not shrink, in a stopped node's folder.
 func (s *site) rotUpdate(i int, label string) {
 	copies := 0
 	check(filepath.WalkDir(s.log(i), func(path string, entry fs.DirEntry, err error) error {
@@ -63,7 +64,9 @@ func (s *site) rotUpdate(i int, label string) {
 			return err
 		}
 		data := must(os.ReadFile(path))
-		at := bytes.Index(data, []byte(" "+label+" "))
+		// The end of a packet may split one of the two.
+		body := []byte(bodyOf(label))
+		at := max(bytes.Index(data, body[16:32]), bytes.Index(data, body[32:48]))
 		if at < 0 {
 			return nil
 		}
@@ -87,6 +90,16 @@ func (s *site) logSize(i int) (size int64) {
 	return size
 }
 
+// packets counts the slots in use in a node's first segment.
+func (s *site) packets(i int) (count int) {
+	for one := range slices.Chunk(must(os.ReadFile(segmentOf(s.log(i), 0))), slot) {
+		if len(one) > 6 && binary.LittleEndian.Uint16(one[4:]) != 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *site) limit(quota string, nodes ...int) {
 	for _, i := range nodes {
 		s.nodes[i].flags = []string{"--quota", quota}
@@ -98,6 +111,7 @@ func (s *site) fill(nodes ...int) {
 	labels := series("old", longLog)
 	s.publish(post, labels...)
 	s.reaches(labels[longLog-1], nodes...)
+	expect(s.logSize(post) >= longLog*slot, "%d updates take only %d bytes, so no quota would be reached", longLog, s.logSize(post))
 }
 
 func (s *site) awaitShedding(nodes ...int) {

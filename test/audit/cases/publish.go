@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"strconv"
@@ -17,26 +16,6 @@ const token = "the-audit's-own-token"
 
 // client uses no proxy.
 var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: time.Second}}
-
-// anySize starts the label of an update that may share a packet, or take many.
-const anySize = "~"
-
-// bodyOf makes an update from its label, by which scripts know it. It usually fills one packet.
-func bodyOf(label string) string {
-	size := 1024
-	if strings.HasPrefix(label, anySize) {
-		draw := int(crc32.ChecksumIEEE([]byte(label)))
-		size = 50 + draw>>4%(16<<(draw%11))
-	}
-	return strings.Repeat(label+" ", size/len(label)+1)[:size-1] + "."
-}
-
-func labelOf(body string) string {
-	if label, _, padded := strings.Cut(body, " "); padded && label != "" && body == bodyOf(label) {
-		return label
-	}
-	return "short:" + body
-}
 
 func series(name string, count int) []string {
 	labels := make([]string, count)

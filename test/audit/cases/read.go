@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -16,10 +17,10 @@ import (
 
 // event is an update or a notice.
 type event struct {
-	Seq, First           int
-	Cursor, Origin, Text string
-	Recovered            bool
-	Kind, Resume         string
+	Seq, First                 int
+	Cursor, Origin, Text       string
+	Recovered, Urgent          bool
+	Kind, Resume, Time, Base64 string
 }
 
 func numberOf(cursor string) int {
@@ -48,7 +49,9 @@ func (v *view) take(e event) {
 	switch e.Kind {
 	case "":
 		complain(unless(e.Seq > 0 && (v.cursor == "" || e.Seq == last+1), "number %d came after %d", e.Seq, last))
-		e.Text = labelOf(e.Text)
+		body, err := base64.StdEncoding.DecodeString(e.Base64)
+		complain(unless(err == nil, "number %d is not base64", e.Seq))
+		e.Text, e.Base64 = labelOf(e.Text+string(body)), ""
 		v.updates, v.cursor = append(v.updates, e), e.Cursor
 	case "branch":
 		v.branches++
@@ -91,12 +94,14 @@ type reader struct {
 	stop context.CancelFunc
 	mu   sync.Mutex
 	view view
+	// arrivals is when each number came.
+	arrivals map[int]time.Time
 }
 
 // follow starts at a number, or at "latest".
 func (s *site) follow(i int, from string) *reader {
 	ctx, stop := context.WithCancel(s.ctx)
-	r := &reader{site: s, node: i, stop: stop}
+	r := &reader{site: s, node: i, stop: stop, arrivals: map[int]time.Time{}}
 	if seq, err := strconv.Atoi(from); err == nil {
 		r.view.cursor = strconv.Itoa(seq - 1)
 	}
@@ -138,6 +143,7 @@ func (r *reader) request(ctx context.Context, address string) {
 		}
 		r.mu.Lock()
 		r.view.take(e)
+		r.arrivals[e.Seq] = time.Now()
 		r.mu.Unlock()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,7 +30,7 @@ type Case struct {
 }
 
 // All has every case.
-var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases, historyCases, copyCases)
+var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases, historyCases, copyCases, loadCases, bridgeCases)
 
 // Setting is what a case needs from its caller.
 type Setting struct {
@@ -77,6 +78,9 @@ type site struct {
 	// nobody is an address of ours with no node, so that no command falls back on the default one.
 	nobody netip.AddrPort
 }
+
+// ErrSkipped means that this machine cannot play a case.
+var ErrSkipped = errors.New("skipped")
 
 type failure struct{ error }
 
@@ -173,11 +177,15 @@ func (r result) String() string {
 
 // try runs a command to its end. It may be called beside the script.
 func (s *site) try(input string, args ...string) result {
+	return s.pipe(strings.NewReader(input), args...)
+}
+
+func (s *site) pipe(input io.Reader, args ...string) result {
 	ctx, stop := context.WithTimeout(s.ctx, 3*patience)
 	defer stop()
 	var out, notices bytes.Buffer
 	cmd := s.command(ctx, args...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), &out, &notices
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, &out, &notices
 	err := cmd.Run()
 	r := result{out.String(), notices.String(), err}
 	s.note("%.200s: %v", strings.Join(args, " "), r)
@@ -233,8 +241,7 @@ func (s *site) launch(i int) error {
 	n := s.nodes[i]
 	s.note("start %d %v", i, n.flags)
 	cmd := s.command(s.ctx, append([]string{
-		"node", n.folder, "--no-discovery", "--no-compression", // scripts count packets, and look for their updates on disk
-		"--listen", n.udp.String(), "--http", n.http.String(), "--peer", strings.Join(n.peers, ","),
+		"node", n.folder, "--no-discovery", "--listen", n.udp.String(), "--http", n.http.String(), "--peer", strings.Join(n.peers, ","),
 	}, n.flags...)...)
 	cmd.Stderr = s.Diary
 	out := must(cmd.StdoutPipe())
@@ -296,6 +303,7 @@ type status struct {
 	Delivered    int
 	Missing      int      `json:"history_missing"`
 	Stale        *float64 `json:"stale_s"`
+	PostWait     float64  `json:"post_wait_s"`
 	NeverCurrent bool     `json:"never_current"`
 	Links        []struct{ Peer string }
 }

@@ -55,11 +55,11 @@ type Disk struct {
 	off      bool
 	top      *folderNode
 	syncTime time.Duration
-	observe  func(synced []byte)
+	observe  func(Sector)
 }
 
 // PowerOn makes a disk from an image. Each sync takes syncTime, and shows observe what it made durable.
-func (m *Mount) PowerOn(image Image, syncTime time.Duration, observe func(synced []byte)) *Disk {
+func (m *Mount) PowerOn(image Image, syncTime time.Duration, observe func(Sector)) *Disk {
 	name := fmt.Sprint(m.made.Add(1))
 	d := &Disk{Path: filepath.Join(m.path, name), syncTime: syncTime, observe: observe}
 	d.top = &folderNode{disk: d}

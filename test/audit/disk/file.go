@@ -100,7 +100,7 @@ func (f *file) beginSync() flush {
 }
 
 // endSync makes the pages durable.
-func (f *file) endSync(begun flush, observe func([]byte)) {
+func (f *file) endSync(begun flush, observe func(Sector)) {
 	maps.Copy(f.synced.pages, begun.pages)
 	f.synced.size = begun.size
 	f.synced.show(slices.Collect(maps.Keys(begun.pages)), observe)
@@ -111,7 +111,7 @@ func (f *file) endSync(begun flush, observe func([]byte)) {
 }
 
 // showSurvivors keeps back those beyond a tear, or an update would count as held with its middle missing.
-func (c *content) showSurvivors(observe func([]byte)) {
+func (c *content) showSurvivors(observe func(Sector)) {
 	c.survivors = slices.DeleteFunc(c.survivors, func(index int64) bool {
 		whole := len(c.tears) == 0 || index < slices.Min(c.tears)
 		if whole {
@@ -121,11 +121,28 @@ func (c *content) showSurvivors(observe func([]byte)) {
 	})
 }
 
-// show gives the observer each of those pages, with Margin bytes on either side.
-func (c content) show(pages []int64, observe func([]byte)) {
-	window := make([]byte, pageSize+2*Margin)
+// Sector is a page of a file that has just become durable. It is valid only while the observer runs.
+type Sector struct {
+	file   content
+	offset int64
+}
+
+// Bytes returns the page, with Margin bytes on either side.
+func (s Sector) Bytes() []byte {
+	return s.file.read(make([]byte, pageSize+2*Margin), max(0, s.offset-Margin))
+}
+
+// Slots takes the file for a row of slots of that size, and returns what is durable of those that the page touches.
+func (s Sector) Slots(size int64) (slots [][]byte) {
+	for at := s.offset / size * size; at < s.offset+pageSize; at += size {
+		slots = append(slots, s.file.read(make([]byte, size), at))
+	}
+	return slots
+}
+
+func (c content) show(pages []int64, observe func(Sector)) {
 	for _, index := range pages {
-		observe(c.read(window, max(0, index*pageSize-Margin)))
+		observe(Sector{c, index * pageSize})
 	}
 }
 

@@ -15,7 +15,7 @@ func TestAPowerCutKeepsWhatWasSyncedAndMayTearTheRest(t *testing.T) {
 	f.write(old, 0)
 	begun := f.beginSync()
 	f.write(fresh, 2500) // too late for this sync
-	f.endSync(begun, func([]byte) {})
+	f.endSync(begun, func(Sector) {})
 	kept := map[int]bool{}
 	for seed := range uint64(100) {
 		left := all(f.afterPowerCut(rand.New(rand.NewPCG(seed, 0))))
@@ -33,7 +33,7 @@ func TestASyncAfterAFailedOneDoesNotSaveItsPages(t *testing.T) {
 	f := newFile(content{})
 	f.write([]byte("lost"), 0)
 	f.beginSync()
-	f.endSync(f.beginSync(), func([]byte) {})
+	f.endSync(f.beginSync(), func(Sector) {})
 	if string(all(f.cached)) != "lost" || bytes.Contains(all(f.synced), []byte("lost")) {
 		t.Errorf("%q in the cache, and %q on the disk", all(f.cached), all(f.synced))
 	}
@@ -42,7 +42,7 @@ func TestASyncAfterAFailedOneDoesNotSaveItsPages(t *testing.T) {
 func TestTheObserverSeesAcrossPages(t *testing.T) {
 	f, seen := newFile(content{}), false
 	f.write([]byte("straddle"), pageSize-4)
-	f.endSync(f.beginSync(), func(data []byte) { seen = seen || bytes.Contains(data, []byte("straddle")) })
+	f.endSync(f.beginSync(), func(s Sector) { seen = seen || bytes.Contains(s.Bytes(), []byte("straddle")) })
 	if !seen {
 		t.Error("a string on two pages was not seen whole")
 	}
@@ -67,7 +67,7 @@ func TestWhatAPowerCutSparesCountsUpToATearAndThenOnceThatIsMended(t *testing.T)
 		f.write(written, 0)
 		f = newFile(f.afterPowerCut(rand.New(rand.NewPCG(seed, 0))))
 		sawEnd := false
-		observe := func(window []byte) { sawEnd = sawEnd || bytes.Count(window, []byte("c")) == pageSize }
+		observe := func(s Sector) { sawEnd = sawEnd || bytes.Count(s.Bytes(), []byte("c")) == pageSize }
 		f.synced.showSurvivors(observe)
 		for at := 0; at < len(written); at += pageSize {
 			left := all(f.synced)

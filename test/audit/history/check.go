@@ -35,8 +35,10 @@ func Check(record *Record) Result {
 		}
 	}
 	c.checkStream()
+	stamps := map[taking]Time{}
 	for _, reading := range c.Readings {
 		c.checkDeliveries(reading)
+		c.checkMarks(reading, stamps)
 		c.checkView(reading)
 	}
 	for id := range c.Updates {

@@ -23,7 +23,7 @@ func steady(gap time.Duration, offered float64) *Record {
 			Attempts: []Attempt{{Sent: at, Ended: at + 4*ms, Verdict: Accepted, Cursor: cursor}},
 		})
 		for _, reading := range r.Readings {
-			reading.Events = append(reading.Events, Event{At: at + 5*ms, Cursor: cursor, Update: id})
+			reading.Events = append(reading.Events, Event{At: at + 5*ms, Stamp: at, Cursor: cursor, Update: id})
 		}
 	}
 	return r
@@ -57,7 +57,7 @@ func setOrigin(r *Record, origin Cursor) {
 func startAfresh(r *Record, term string) {
 	r.MayBranch, r.Healed = true, r.End
 	b := r.Readings[1]
-	b.Events = slices.Insert(b.Events, 0, b.Events[0], Event{At: r.End, Cursor: Cursor{2, term}}, Event{At: r.End, Notice: true, Node: 1})
+	b.Events = slices.Insert(b.Events, 0, b.Events[0], Event{At: r.End, Stamp: 100 * ms, Cursor: Cursor{2, term}}, Event{At: r.End, Notice: true, Node: 1})
 }
 
 // refill has reader b start again from update 1 at the last fault, and read at the given rate.
@@ -77,7 +77,7 @@ func longAway(r *Record) {
 	for id := range r.Updates {
 		at, cursor := time.Duration(id+1)*100*ms, Cursor{id + 1, "1"}
 		r.Updates[id] = Update{Size: 1024, Offered: at, Attempts: []Attempt{{Ended: at, Verdict: Accepted, Cursor: cursor}}}
-		inEveryReading(r, func(e []Event) []Event { return append(e, Event{At: at, Cursor: cursor, Update: id}) })
+		inEveryReading(r, func(e []Event) []Event { return append(e, Event{At: at, Stamp: at, Cursor: cursor, Update: id}) })
 	}
 }
 
@@ -121,14 +121,20 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 		{"changed bytes", func(r *Record) { r.Readings[1].Events[5].Update = Foreign }, []string{"prefix/agreement", "prefix/bytes"}},
 		{"two bodies for one number", func(r *Record) { r.Readings[1].Events[5].Update = 4 }, []string{"prefix/agreement"}},
 		{"a retry published again", func(r *Record) {
-			inEveryReading(r, func(e []Event) []Event { return append(e, Event{At: r.End, Cursor: Cursor{len(e) + 1, "1"}}) })
+			inEveryReading(r, func(e []Event) []Event {
+				return append(e, Event{At: r.End, Stamp: 100 * ms, Cursor: Cursor{len(e) + 1, "1"}})
+			})
 		}, []string{"prefix/once"}},
 		{"a retry given another number", func(r *Record) {
 			r.Updates[5].Attempts = append(r.Updates[5].Attempts, Attempt{Verdict: Accepted, Cursor: Cursor{99, "1"}})
 		}, []string{"prefix/number"}},
 		{"a stream out of order", func(r *Record) {
 			r.Updates[5].Attempts, r.Updates[6].Attempts, r.Updates[6].Synced = nil, nil, nil
-			inEveryReading(r, func(e []Event) []Event { e[5].Update, e[6].Update = 6, 5; return e })
+			inEveryReading(r, func(e []Event) []Event {
+				e[5].Update, e[6].Update = 6, 5
+				e[5].At, e[5].Stamp = e[6].At, e[6].Stamp
+				return e
+			})
 		}, []string{"prefix/order"}},
 		{"a branch with no cause", func(r *Record) { strand(r); r.MayBranch = false }, []string{"prefix/branch", "prefix/number"}},
 		{"a branch crossed without notice", func(r *Record) {
@@ -182,6 +188,23 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 		{"a recovered update with another's old cursor", func(r *Record) { strand(r); setOrigin(r, Cursor{3, "0"}) }, []string{"prefix/origin"}},
 		{"a node that is behind and says so", func(r *Record) { r.Claims = []Claim{{At: 20 * time.Second, Stale: 6 * time.Second, Delivered: 100}} }, nil},
 		{"a node that is behind and looks live", func(r *Record) { r.Claims = []Claim{{At: 20 * time.Second, Stale: time.Second, Delivered: 100}} }, []string{"status/stale"}},
+		{"an order that loses its mark", func(r *Record) { r.Updates[5].Urgent = true }, []string{"marks/urgent"}},
+		{"a mark that nobody asked for", func(r *Record) { r.Readings[1].Events[5].Urgent = true }, []string{"marks/urgent"}},
+		{"a time before the offer", func(r *Record) { inEveryReading(r, func(e []Event) []Event { e[5].Stamp -= 20 * ms; return e }) }, []string{"marks/time"}},
+		{"a time after the acceptance", func(r *Record) {
+			inEveryReading(r, func(e []Event) []Event { e[5].At += 50 * ms; e[5].Stamp += 20 * ms; return e })
+		}, []string{"marks/time"}},
+		{"two times for one update", func(r *Record) { r.Readings[1].Events[5].Stamp += ms }, []string{"marks/time"}},
+		{"a recovered update with a new time", func(r *Record) {
+			strand(r)
+			inEveryReading(r, func(e []Event) []Event { e[len(e)-1].Stamp = r.End; return e })
+		}, []string{"marks/time"}},
+		{"an order that waits its turn, flat out", func(r *Record) {
+			*r = *steady(50*ms, 40)
+			r.Updates[1500].Urgent = true
+			r.Updates[1500].Offered -= 5 * time.Second
+			inEveryReading(r, func(e []Event) []Event { e[1500].Urgent = true; return e })
+		}, []string{"delay/urgent"}},
 		{"a node that exits", func(r *Record) { r.Surprises = []string{"exit status 2"} }, []string{"operation"}},
 	} {
 		record := light()

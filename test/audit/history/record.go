@@ -36,10 +36,11 @@ type Attempt struct {
 type Update struct {
 	// Sequence names the stream or batch whose order it must keep.
 	Sequence string
-	Size     int // in packets' bytes, which are fewer for text
+	Size     int  // in packets' bytes, which are fewer for text
+	Urgent   bool `json:",omitempty"`
 	Offered  Time
 	Attempts []Attempt
-	// Synced is when each node's disk first held both ends of the body. It is nil for a body that has no tags.
+	// Synced is when each node's disk first held both ends of the body, or for one with no tags the packet where it ends.
 	Synced map[int]Time
 }
 
@@ -52,6 +53,9 @@ type Event struct {
 	Cursor    Cursor
 	Update    int
 	Recovered bool `json:",omitempty"`
+	Urgent    bool `json:",omitempty"`
+	// Stamp is the time that came with the update.
+	Stamp Time
 	// Origin is the cursor that a recovered update is said to have had.
 	Origin Cursor `json:",omitzero"`
 	Notice bool   `json:",omitempty"`

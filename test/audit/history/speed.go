@@ -20,6 +20,8 @@ const (
 type Speed struct {
 	Cut, Share float64
 	P99        time.Duration
+	// Urgent is the longest that an urgent update took, from its first offer.
+	Urgent time.Duration
 	// Backlog is in seconds of the cut.
 	Backlog float64
 	// CatchingUp counts readers that were excused from delay by a long backlog.
@@ -118,6 +120,7 @@ func (c *checker) checkSpeed() {
 			c.breach("admission/backlog", "%s was %.1f s of the cut behind", reading.Name, worst)
 		}
 		c.checkDelay(reading.Name, view)
+		c.checkOrders(reading.Name, view)
 	}
 }
 
