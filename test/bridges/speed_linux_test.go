@@ -3,6 +3,7 @@ package bridges
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,9 +21,10 @@ func TestFlatOut(t *testing.T) {
 	s := mqttSite{row: startRow(t), broker: startBroker(t)}
 	s.subscribe("--topic", "#")
 	_, address := s.cotIn()
-	var readings, events strings.Builder
+	var readings []string
+	var events strings.Builder
 	for n := range *flatOut {
-		fmt.Fprintln(&readings, noise(750))
+		readings = append(readings, noise(750)+"\n")
 		events.WriteString(event(fmt.Sprint("marker-", n), "a-f-G", time.Hour, "<remarks>"+noise(560)+"</remarks>"))
 	}
 	delivered := uint64(0)
@@ -30,9 +32,18 @@ func TestFlatOut(t *testing.T) {
 		began := time.Now()
 		send()
 		delivered += uint64(*flatOut)
-		s.await(3, "all of them", func(s tidecast.Status) bool { return s.Delivered == delivered })
+		for goal := delivered - uint64(*flatOut); goal < delivered; { // in steps, since each wait has a limit
+			goal = min(goal+20_000, delivered)
+			s.await(3, "the next of them", func(s tidecast.Status) bool { return s.Delivered >= goal })
+			t.Logf("%d after %.1f s", goal, time.Since(began).Seconds())
+		}
 		t.Logf("%s: %.0f a second", name, float64(*flatOut)/time.Since(began).Seconds())
 	}
-	measure("mqtt", func() { s.broker.sendLines("gauges/4", readings.String()) })
+	measure("mqtt", func() {
+		// mosquitto_pub leaves early if its packet ids wrap round.
+		for part := range slices.Chunk(readings, 50_000) {
+			s.broker.sendLines("gauges/4", strings.Join(part, ""))
+		}
+	})
 	measure("cot-in", func() { write(t, dial(t, "tcp", address), events.String()) })
 }

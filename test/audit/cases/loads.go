@@ -48,9 +48,9 @@ type feed struct {
 	ended chan result
 }
 
-func (s *site) pace(labels []string, gap time.Duration, flags ...string) feed {
+func (s *site) pace(i int, labels []string, gap time.Duration, flags ...string) feed {
 	f := feed{&pacedLines{labels: labels, gap: gap, began: time.Now()}, make(chan result, 1)}
-	s.clients.Go(func() { f.ended <- s.pipe(f.pacedLines, append([]string{"publish", s.at(post)}, flags...)...) })
+	s.clients.Go(func() { f.ended <- s.pipe(f.pacedLines, append([]string{"publish", s.at(i)}, flags...)...) })
 	return f
 }
 
@@ -82,10 +82,11 @@ func (r *reader) delays(f feed, from int) (delays []time.Duration) {
 // textThroughANarrowLink offers five times what the link could carry uncompressed.
 func textThroughANarrowLink(s *site) {
 	const cut, rate, settling, judged = 40, 200, 20, 20
+	s.slowTo(cut)
 	s.open(3)
 	s.spur(cut)
 	r := s.follow(3, "1")
-	f := s.pace(series(text+"gauge", rate*(settling+judged)), time.Second/rate)
+	f := s.pace(post, series(text+"gauge", rate*(settling+judged)), time.Second/rate)
 	s.finish(f)
 	delays := r.delays(f, rate*settling)
 	p99 := delays[len(delays)*99/100]
@@ -97,12 +98,13 @@ func textThroughANarrowLink(s *site) {
 // ordersOvertake offers twice the cut, with a photo every 15 s, from the first second of the overload.
 func ordersOvertake(s *site) {
 	const cut, span = 60, 45
+	s.slowTo(cut)
 	s.open(3)
 	s.spur(cut)
 	r := s.follow(3, "1")
-	busy, photos := s.pace(series("busy", 90*span), time.Second/90), s.pace(series(photo+"camera", span/15), 15*time.Second)
-	typed := s.pace(series(text+"typed-order", span), time.Second, "--urgent")
-	quiet := s.pace(series(text+"quiet", span), time.Second)
+	busy, photos := s.pace(post, series("busy", 90*span), time.Second/90), s.pace(post, series(photo+"camera", span/15), 15*time.Second)
+	typed := s.pace(post, series(text+"typed-order", span), time.Second, "--urgent")
+	quiet := s.pace(post, series(text+"quiet", span), time.Second)
 	labels := series(text+"posted-order", span)
 	var sent [span]time.Time
 	var answers [span]answer
@@ -138,9 +140,9 @@ func ordersOvertake(s *site) {
 
 // smallBesideLarge crashes the post while two photos and small updates are taking turns.
 func smallBesideLarge(s *site) {
-	s.open(2)
 	s.slowTo(40)
-	first, second := s.pace(series(photo+"north", 3), 0, "--key", "north"), s.pace(series(photo+"south", 3), 0, "--key", "south")
+	s.open(2)
+	first, second := s.pace(post, series(photo+"north", 3), 0, "--key", "north"), s.pace(post, series(photo+"south", 3), 0, "--key", "south")
 	s.sleep(3 * time.Second)
 	small := series(text+"small", 8)
 	for _, label := range small[:4] {
@@ -160,13 +162,14 @@ func smallBesideLarge(s *site) {
 // waitAtThePost has the far tablet tell how old its news is, while it keeps up with the post.
 func waitAtThePost(s *site) {
 	const cut, rate, span = 60, 300, 30
+	s.slowTo(cut)
 	s.open(3)
 	s.spur(cut)
 	calm := func() string {
 		return unless(s.status(post).PostWait < 1 && s.status(3).PostWait < 1, "nothing waits, but post_wait_s is %.1f", s.status(3).PostWait)
 	}
 	s.await(0, calm)
-	f := s.pace(series("reading", rate*span), time.Second/rate)
+	f := s.pace(post, series("reading", rate*span), time.Second/rate)
 	s.sleep(span * time.Second)
 	// The post says how far it has come. The oldest update beyond that has waited since it was due.
 	waited := time.Since(f.due(s.status(post).Delivered)).Seconds()
@@ -188,13 +191,16 @@ func waitAtThePost(s *site) {
 	s.await(patience, calm)
 }
 
+// textGap keeps text under the rate above which a post stops compressing.
+const textGap = time.Millisecond
+
 // fillWithText publishes enough text for several blocks of full packets, and sees that it shrank.
 func (s *site) fillWithText(i int, key, name string) (labels []string) {
 	labels = series(text+name, 6000)
 	before := s.packets(i)
-	s.publishAs(key, i, labels...)
+	s.finish(s.pace(i, labels, textGap, "--key", key))
 	packets := s.packets(i) - before
-	expect(packets > 3*block && packets < len(labels)/2, "%d updates of text took %d packets", len(labels), packets)
+	expect(packets > 3*block && packets < len(labels)/4, "%d updates of text took %d packets", len(labels), packets)
 	return labels
 }
 
@@ -235,7 +241,7 @@ func textOnABranch(s *site) {
 	before := stranded.awaitUpdate(photo + "order").updates
 	ended := time.Now()
 	s.publishAs("gauges", spare, labels[:1000]...)
-	s.fillWithText(spare, "", "east")
+	s.fillWithText(spare, "east", "east")
 	s.sleep(3 * time.Second)
 	s.mustExport(1, "stick")
 	s.wipe(west...)
