@@ -36,6 +36,12 @@ I first meant to call it tight at half the pace. That would hold the end of an u
 The post knows the far cut only through its pace, which is generous until the mesh has pushed back. The rule for busy feeds does not depend on the pace, so a feed that
 fits a weak link only in full packets gets them from its first second.
 
-## Not tried
+## What lost
 
-Rounds of 500 ms would halve the CPU of the tablet with the reader, by extrapolation. Half a second on every position seemed too much to pay by default.
+The aim was half the old CPU for a tablet with a reader. It is at 0.63 of it, and one with no reader at 0.43. The reader's part is about 0.5% of a core, of which 0.3 is
+expanding with cold caches. zstd would have taken about a fifth of that, and carried 37% less.
+
+| option | CPU with the reader, of the old | why not |
+| --- | --- | --- |
+| Batches of 400 ms | 0.59 | A p99 of 0.41 s in place of 0.26, and still not half |
+| The same, reading through the model's tables before each section to warm the cache | 0.58 | Within the noise |
