@@ -57,7 +57,7 @@ promise to every other tablet. So one reader must wait. After 120 s away:
 | option | the reader in order | the reader from `latest` |
 | --- | --- | --- |
 | Live always first (`lost/live-always-first.patch`) | 22 a second, which breaks `rate` | Live throughout |
-| **Live first for 48 s, then the gap if it is still long** | 294 a second | Stands still while the links are that full |
+| **Live first for 48 s, then the gap if it was long** | 294 a second | Stands still while the links are that full |
 
 The tablet is current at the same moment either way. I chose the second because `rate` is promised and liveness is not. It is the choice that
 I am least sure of, since a map that stands still is worse for a crew than a slow archive. It is kept as narrow as I could: a short backlog, a
@@ -101,6 +101,10 @@ window does that already: behind two others that were away, a reader is live aft
   link of 300. Whether a backlog is long is now judged by what has really come.
 - **Going back for every starved reader** cost more than it gained on links of 40 packets/s, where each move throws away seconds of
   half-decoded blocks. A gap that no neighbour offers must now be long.
+- **I judged a backlog by what was left of it.** In seed 10372 one of 51 s had shrunk to 8 s when the post stopped slowing, and its reader then
+  got 3 a second. A backlog now stays long until its reader is current.
+- **One threshold served for going back and for staying there.** On real processes the measured rates waver, and a tablet left the gap and
+  returned, which gave its reader 224 a second. With a margin for staying, three runs gave 313 to 329.
 
 ## What is left
 

@@ -43,6 +43,8 @@ type wait struct {
 	exact   bool
 	guesses int
 	lacking uint64 // from there up to the frontier
+	// mostLacking is the most that they have lacked of the whole stream, at any look since they began to wait.
+	mostLacking float64
 
 	// seen and missed say that they have asked, and found nothing, since the last Update.
 	seen, missed            bool
@@ -131,7 +133,7 @@ func (b *Backlog) followReaders(now time.Duration) {
 		}
 		if w.missed {
 			if now >= w.missedAt+waitSpan {
-				w.since = now
+				w.since, w.mostLacking = now, 0
 			}
 			w.missed, w.missedAt = false, now
 		}

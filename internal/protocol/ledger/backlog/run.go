@@ -24,8 +24,10 @@ const (
 	lookGap = 3 * time.Second
 	// twice is what a link must carry, in streams, to bring both the stream and a gap at its promised rate.
 	twice = 1.9
-	// A reader of the live stream gives way to one that has waited for liveGrace and still lacks longBacklog of
-	// what the links bring. By then the post has cleared any shorter backlog, and `rate` is about to be due.
+	// meterSlack is how far the links' measured rates may waver before a run that has gone back leaves again.
+	meterSlack = 1.4
+	// A reader of the live stream gives way to one that has waited for liveGrace and has lacked longBacklog of
+	// what the links bring. By then the post is clearing any shorter backlog, and `rate` is about to be due.
 	liveGrace   = promise.Settle - 4*lookGap
 	longBacklog = promise.ShortBacklog * 2 / 3
 )
@@ -147,15 +149,21 @@ func (b *Backlog) favour(now time.Duration, w *wait, last look) {
 	made := marked - min(last.mark, marked)
 	both := twice * float64(made) / (now - last.at).Seconds()
 	_, links := b.linkRates(0)
-	long := float64(w.lacking+marked-min(b.last.frontier, marked)) > b.intake*longBacklog.Seconds()
+	lacking, longest := float64(w.lacking+marked-min(b.last.frontier, marked)), b.intake*longBacklog.Seconds()
+	w.mostLacking = max(w.mostLacking, lacking)
+	long := lacking > longest
 	shed := w.packet < b.log.Trimmed()
 	offered := !b.fewOffer(w.packet) && (b.returned || b.offered(w.packet, last.frontier))
 	// History from further off shares its way with the live stream, which the nodes on that way still need.
-	fetched := links < both && b.fetcher.Width(b.term, w.packet) >= both
+	slack := 1.0
+	if b.returned {
+		slack = meterSlack
+	}
+	fetched := links < both*slack && b.fetcher.Width(b.term, w.packet)*slack >= both
 	// The post soon clears a short backlog, and each move costs the scheduler its unfinished blocks.
 	helps := offered && (long || !shed) || fetched && long
 	// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one.
-	overdue := long && !shed && now >= w.since+liveGrace
+	overdue := w.mostLacking > longest && !shed && now >= w.since+liveGrace
 	starved := w.packet < b.passed && last.reader != fetch.None && w.packet <= last.reader+made
 	going := starved && helps && (!b.live || overdue)
 	if going {
