@@ -3,6 +3,7 @@ package tidecast
 import (
 	"crypto/ed25519"
 	"crypto/hmac"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -90,6 +91,10 @@ func (n *Node) Republish(name string, dismiss bool) error {
 		} else if name == site.PostName {
 			holder = site.PostID
 		}
-		return n.core.Ledger().Rule(now, holder, !dismiss)
+		err := n.core.Ledger().Rule(now, holder, !dismiss)
+		if others := n.withheld(); errors.Is(err, ledger.ErrNothingWithheld) && others != nil {
+			return fmt.Errorf("%w, but those of %q are; a revoked member is known only by its number", err, others[0].Post)
+		}
+		return err
 	})
 }

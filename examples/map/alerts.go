@@ -28,6 +28,8 @@ type alert struct {
 	Time      time.Time `json:"time,omitzero"`
 	Feature   string    `json:"feature,omitzero"` // the key of the first that it draws
 	Dismissed bool      `json:"dismissed,omitzero"`
+	// Seen is the Place that it had when it was dismissed.
+	Seen place `json:"seen,omitzero"`
 }
 
 func newAlert(u update, c content, feature string) alert {
@@ -49,10 +51,13 @@ func newAlert(u update, c content, feature string) alert {
 func (a *atlas) raise(fresh alert) {
 	alerts := slices.Clone(a.state.Alerts)
 	if at := slices.IndexFunc(alerts, func(old alert) bool { return old.Key == fresh.Key }); at >= 0 {
-		if fresh.Place.before(alerts[at].Place) {
-			return
+		old := alerts[at]
+		// History comes newest first. If an alarm turns out to have been cancelled since it was dismissed, this is a new one.
+		dismissed := old.Dismissed && (old.Text == fresh.Text || fresh.Place.before(old.Seen))
+		if fresh.Place.before(old.Place) {
+			fresh = old
 		}
-		fresh.Dismissed = alerts[at].Dismissed && alerts[at].Text == fresh.Text
+		fresh.Dismissed, fresh.Seen = dismissed, old.Seen
 		alerts = slices.Delete(alerts, at, at+1)
 	}
 	at, _ := slices.BinarySearchFunc(alerts, fresh.Place, func(old alert, p place) int { return slices.Compare(p[:], old.Place[:]) })
@@ -79,8 +84,10 @@ func (a *atlas) dismiss(seen map[string]string) {
 	defer a.mu.Unlock()
 	a.revision++
 	alerts := slices.Clone(a.state.Alerts)
-	for i := range alerts {
-		alerts[i].Dismissed = alerts[i].Dismissed || seen[alerts[i].Key] == alerts[i].Text
+	for i, shown := range alerts {
+		if !shown.Dismissed && seen[shown.Key] == shown.Text {
+			alerts[i].Dismissed, alerts[i].Seen = true, shown.Place
+		}
 	}
 	if !slices.ContainsFunc(alerts, func(a alert) bool { return !a.Dismissed }) {
 		a.state.AlertsDropped = 0

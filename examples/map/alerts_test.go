@@ -64,6 +64,26 @@ func TestAnAlarmIsOneAlertHoweverOftenItIsRepeated(t *testing.T) {
 	}
 }
 
+func TestASecondAlarmIsShownThoughTheEndOfTheFirstIsReadAfterIt(t *testing.T) {
+	const raised = "911 Alert from Boat 7."
+	sos := event("b7-9-1-1", "b-a-o-tbl", here, `<emergency type="911 Alert">Boat 7</emergency>`)
+	over := event("b7-9-1-1", "b-a-o-can", here, `<emergency cancel="true">Boat 7</emergency>`)
+	a := newAtlas()
+	read := func(seq uint64, text string) []string {
+		a.merge(update{Seq: seq, Cursor: cursorAt(seq, 1), Text: text})
+		return standing(a)
+	}
+	read(10, sos)
+	a.dismiss(map[string]string{"alarm b7-9-1-1": raised})
+	read(30, sos)
+	if got := read(5, over); got != nil {
+		t.Errorf("the end of an earlier alarm brings back %q", got)
+	}
+	if got := read(20, over); !slices.Equal(got, []string{raised}) {
+		t.Errorf("the second alarm is shown as %q", got)
+	}
+}
+
 func TestTheNewestAlertsAreKeptAndTheRestCounted(t *testing.T) {
 	a := newAtlas()
 	for i := range mostAlerts + 5 {

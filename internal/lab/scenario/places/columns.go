@@ -55,6 +55,8 @@ type source struct {
 
 const absent = -1
 
+var partNames = [...]string{minutes: "minutes", seconds: "seconds"}
+
 // angleColumns are those that make up a latitude or a longitude.
 type angleColumns struct {
 	axis
@@ -124,7 +126,7 @@ func (t *table) sources() (found []source, err error) {
 		for _, column := range columns {
 			t.used[column] = true
 		}
-		if err := cmp.Or(t.complete(lat), t.complete(lon)); err != nil {
+		if err := cmp.Or(t.complete(lat), t.complete(lon), t.matches(lat, lon), t.matches(lon, lat)); err != nil {
 			return nil, err
 		}
 		found = append(found, source{
@@ -206,7 +208,7 @@ func (t *table) complete(a *angleColumns) error {
 		}
 		if last++; t.header[last] != "" {
 			return fmt.Errorf("%s holds whole numbers, and %s may carry them on: head it %q, or move it away",
-				t.title(before), t.title(last), a.name+[]string{minutes: " minutes", seconds: " seconds"}[p])
+				t.title(before), t.title(last), a.name+" "+partNames[p])
 		}
 		a.at[p], t.used[last] = last, true
 	}
@@ -224,6 +226,17 @@ func (t *table) complete(a *angleColumns) error {
 			return nil
 		case slices.ContainsFunc(t.filled(column), func(cell string) bool { return respell(cell) == a.negative }):
 			return fmt.Errorf("%s may say which way the %s goes: head it \"%s/%s\" if it does, and otherwise delete it", t.title(column), a.name, a.positive, a.negative)
+		}
+	}
+	return nil
+}
+
+// matches refuses an angle that stops at a whole number where the other goes on. A part that is its own has then
+// been missed, or been given to the other, as under "Lat, Lon, Min, Min".
+func (t *table) matches(a, other *angleColumns) error {
+	for p := minutes; p <= seconds; p++ {
+		if before := a.at[p-1]; a.at[p] == absent && other.at[p] != absent && before != absent && t.all(before, wholeNumber) {
+			return fmt.Errorf("the %s has %s, and the %s has none: head their columns \"latitude %[2]s\" and \"longitude %[2]s\"", other.name, partNames[p], a.name)
 		}
 	}
 	return nil
