@@ -9,12 +9,11 @@ import (
 // cut answers the first question: what can the narrowest part of the mesh carry? It searches for that after each
 // change, and then holds it. Only a mesh under load is evidence, so an idle one leaves the answer as it is.
 type cut struct {
-	rate  float64 // the answer
-	found bool    // the search is over
-	peak  float64 // the most that the worst tablet has gained a second, since the cut was last full
+	rate            float64 // the answer
+	found, searched bool    // the search is over; one has ever been
+	peak            float64 // the most that the worst tablet has gained a second, since the cut was last full
 	// former is what the peak was before it fell. A search opens there, as its guess, in case the tablets that lowered it have gone.
 	former, guess float64
-	likely        float64 // what the last search found, if that may still hold
 
 	spell, empty float64 // how long offers have been waiting, and how long with no queue at any link
 	// While searching, mark is the peak when it last moved. Then it is the rate at the last shortfall.
@@ -50,12 +49,10 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	if c.empty += r.dt; !r.pressed || r.queue > noQueue || !c.found {
 		c.empty = 0
 	}
-	if c.found && r.changed {
-		c.restart(c.rate)
-	} else if c.empty > turn {
-		c.restart(0)
+	if c.found && r.changed || c.empty > turn {
+		c.restart()
 	}
-	if r.changed && fill < roomy {
+	if (r.changed || r.starting()) && fill < roomy && !c.found {
 		c.guess = c.former
 	}
 	if !c.found {
@@ -65,8 +62,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	}
 }
 
-// restart begins a search. Unless that shows much more, the answer will be no higher than likely, which is more exact.
-func (c *cut) restart(likely float64) { c.found, c.since, c.mark, c.likely = false, 0, c.peak, likely }
+func (c *cut) restart() { c.found, c.since, c.mark = false, 0, c.peak }
 
 // thorough reports a search with time to wait for a long loop: the site is still, and the promises are not yet due.
 func thorough(r reading) bool { return calmTime < r.calm && r.calm < long }
@@ -105,17 +101,15 @@ func (c *cut) search(r reading, fill float64) {
 	case c.since <= wait:
 	case r.calm < calmTime: // what is found would not last
 		c.guess, c.since = 0, wait
-	case c.peak < surprise*c.likely:
-		c.settle(min(above*c.peak, c.likely))
 	default:
+		if !c.searched { // the first guess was no more than that
+			c.former, c.searched = c.peak, true
+		}
 		c.settle(min(above*c.peak, max(r.bound, c.peak)))
 	}
 }
 
 func (c *cut) settle(rate float64) {
-	if c.climb == 0 { // the first guess was no more than that
-		c.former = rate
-	}
 	c.found, c.since, c.rate, c.mark, c.climb, c.guess = true, 0, rate, rate, slowClimb, 0
 }
 
@@ -135,10 +129,8 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 	}
 	room := 1 - r.shortfall/aimedShortfall
 	switch {
-	case fill > 1 && c.peak < collapse*c.rate:
-		c.restart(c.rate)
-	case c.rate > surprise*c.mark:
-		c.restart(0)
+	case fill > 1 && c.peak < collapse*c.rate, c.rate > surprise*c.mark:
+		c.restart()
 	case c.spell < turn:
 	case room < 0 && !fresh && c.rate > c.peak: // under the peak, a shortfall comes of loss and not of the cut
 		c.mark, c.climb = c.rate, slowClimb

@@ -38,6 +38,9 @@ type reading struct {
 	changed bool    // news of that has just come
 }
 
+// starting reports that the links of a new site may still be forming.
+func (r *reading) starting() bool { return r.running < 2*linking }
+
 // onLAN reports links far faster than radios.
 func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 
