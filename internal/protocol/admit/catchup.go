@@ -124,7 +124,7 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	switch {
 	case c.measured == 0:
 		c.atChange, c.atReturn, c.warmth, c.best = then, lacking, 0, 0
-		if !c.active && calm > linking { // a reader has only now asked for history, which no promise hurries
+		if !c.active && calm > 2*linking { // a reader has only now asked for history, which no promise hurries
 			c.atChange = math.Inf(1)
 		}
 	case SecondsBetween(c.changed, own.Changed) > attachTime.Seconds():

@@ -31,3 +31,24 @@ func TestEverySiteIsAScenarioWithASlotForEachPair(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryDayIsAScenarioThatItsCutCanCarry(t *testing.T) {
+	for seed := range uint64(5) {
+		days, err := Days(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range days {
+			if again, err := scenario.Parse(s.Encode()); err != nil || len(again.Events) != len(s.Events) {
+				t.Fatalf("%s does not read back: %v", s.Name, err)
+			}
+			offered := 0.0
+			for i, load := range s.Load[1:] {
+				offered += s.Load[i].PPS * (load.At - s.Load[i].At).Seconds()
+			}
+			if s.Layout != nil && offered > 0.75*Cut(s)*s.Duration.Seconds() { // a boat is no part of the cut
+				t.Errorf("%s is offered %.0f packets, with a cut of %.0f", s.Name, offered, Cut(s))
+			}
+		}
+	}
+}
