@@ -54,7 +54,7 @@ number of which the publisher never heard, and there the updates are indistingui
 
 I expected the first two to fail seeds at once. Neither has failed any since.
 
-## Three allowances that I added
+## Four allowances that I added
 
 Each is for something that no product could do, and each has a test or a count that holds it to that.
 
@@ -62,6 +62,8 @@ Each is for something that no product could do, and each has a test or a count t
   max-flow, and only the time that 85% of that flow needs.
 - **A disk that takes no writes** is no witness, cannot lead, and cannot answer a poll, since an answer is a synced promise. The simulator records when that
   starts and ends, and judging resumes a minute after the end.
+- **Photos at a window's end.** In a light feed, two photos offered in the last half second were a quarter of the window, and broke `rate` with every delay under a second.
+  What the last 5 s hold beyond the 5 s before the window now counts as a rise in the load.
 - **Shed history that is lost with a disk.** Tablets with no room for three copies shed down to fewer. The checker could have read the disks at the end
   and owed only what they hold, but then a node that deleted too much would excuse itself. So the checker stays strict, and the campaign sets a trial aside only if
   some node had warned of too few copies and a packet is on no disk in reach. It prints how many it set aside.
@@ -74,6 +76,13 @@ to the latest, which were known from real processes and had never shown in the c
 - The governor ignored a tablet whose card was read-only, so behind a slow link it fell 100 s behind and stayed there.
 - On a fading link a tablet stood still for 15 s. I blamed the link's probes, which slow down to four a second. That was wrong: the other end already probes
   twenty times a second. The seed passed once the scheduler stopped taking honest missing rows for a forgery.
+- A witness that had stepped over a gap vouched for the packet in which an update ended, and lacked the one in which it began. Each packet was on three disks, but
+  only two held the whole update. It takes a reader from the latest, a full disk at the other witness, and an update that straddles the mark. It showed once in 1,200
+  seeds that were picked for small segments and bad disks, and in 5 of 40 variants of that trial with larger updates. With the witness waiting for the start, none fails.
+  One of the five did at first, because the simulator never looked again at a gap that had filled.
+- A tablet that had jumped did not serve the part of a block that it held before its gap.
+
+The three planted bugs are still caught: by 59 of 60 seeds, 43 of 60, and 16 of 360.
 
 A feed offered flat out is 8,000 updates a second to compress, twice, and to expand at every reader. With those, 200 seeds took 394 s of CPU, of which over 60% went on
 compression. Feeds are now held to 800 a second, which fills only slow links. So the campaign does not try a fast link that is full of compressed updates.
