@@ -222,7 +222,7 @@ func TestAFullTabletRelaysDeliversAndMends(t *testing.T) {
 	runUntil(t, run, 4)
 	run.FillDisk(3, true)
 	runUntil(t, run, 20)
-	if node, _ := run.Node(3); run.Cursor(3).Seq < 1900 || run.Cursor(4).Seq < 1900 || !node.Ledger().Impaired() {
+	if node, _ := run.Node(3); run.Cursor(3).Seq < 1900 || run.Cursor(4).Seq < 1900 || node.Ledger().Status(run.Now()).DiskTrouble == "" {
 		t.Errorf("the full tablet has %d updates and the one beyond it %d, or it does not say it is full", run.Cursor(3).Seq, run.Cursor(4).Seq)
 	}
 	run.FillDisk(3, false)

@@ -32,6 +32,31 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// Several large updates are under way at once, so that crashes, forks and rescues all fall inside some.
+func TestRandomFaultsAmongUpdatesThatTakeTurns(t *testing.T) {
+	longtest.Only(t)
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, seed, [][][2]int{twoCamps, chain, triangle}[seed%3])
+			m.pace = 1
+			var all []*publisher
+			for i := range uint64(4) {
+				p := m.publisher('a' + byte(i))
+				p.urgent, p.text = i == 3, i%2 == seed%2
+				p.size = func(counter uint64) int { return []int{20, 700, 64, 2500, 300}[(counter*7+i)%5] }
+				all = append(all, p)
+			}
+			m.startAll()
+			m.makeSpare(len(m.nodes) - 1)
+			for range 2 {
+				m.storm(all...)
+				m.calm(all...)
+			}
+		})
+	}
+}
+
 func (m *mesh) storm(publishers ...*publisher) {
 	random, posts := m.random, []int{0, len(m.nodes) - 1}
 	some := func() (ids []int) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -18,12 +17,9 @@ const refillPatience = 10 * time.Second
 // could open. A hole in what was accepted stays a hole, so that what follows keeps its numbers. One beyond
 // that ends the list. Only the mark says what was accepted: a term may open on packets that the post alone holds.
 func (l *election) soundRuns() (sound stretch.Set, end uint64) {
-	for from, to := range l.log.Runs {
-		if from = packet.BlockStart(from + packet.BlockSize - 1); from > l.mark.packets {
-			break
-		}
-		if to = l.signedEnd(to); from < to {
-			sound, end = append(sound, stretch.Stretch{Branch: l.term.ID(), From: from, To: to}), to
+	for _, run := range l.verifiable(l.log.Runs) {
+		if run.From <= l.mark.packets {
+			sound, end = append(sound, stretch.Stretch{Branch: l.term.ID(), From: run.From, To: run.To}), run.To
 		}
 	}
 	return sound, end

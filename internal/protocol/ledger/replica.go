@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -116,15 +117,17 @@ func (l *replica) parsed(n uint64) (packet.Packet, bool) {
 	return p, err == nil
 }
 
-// signedEnd is the most packets, up to limit, that end in a held signature. Only there can
-// another node verify them.
-func (l *replica) signedEnd(limit uint64) uint64 {
-	for ; limit%packet.BlockSize != 0; limit-- {
-		if p, ok := l.parsed(limit - 1); ok && p.Signed {
-			break
+// verifiable is runs of the log, cut to start with a block and end in a signature. Another node could take no more of them.
+func (l *replica) verifiable(runs iter.Seq2[uint64, uint64]) (sound store.Spans) {
+	for from, to := range runs {
+		for ; to%packet.BlockSize != 0; to-- {
+			if p, ok := l.parsed(to - 1); ok && p.Signed {
+				break
+			}
 		}
+		sound.Add(store.Span{From: packet.BlockStart(from + packet.BlockSize - 1), To: to})
 	}
-	return limit
+	return sound
 }
 
 func (l *replica) diskTrouble() error {

@@ -94,7 +94,7 @@ func TestFullTabletRelaysDeliversAndMends(t *testing.T) {
 	p.window = 1000
 	p.publish(20000) // more than its memory holds
 	m.settle(p)
-	if s := m.status(1); s.DiskTrouble == "" || !m.nodes[1].ledger.Impaired() || m.nodes[1].ledger.Floor() == 0 {
+	if s := m.status(1); s.DiskTrouble == "" || m.nodes[1].ledger.log.Err() == nil || m.nodes[1].ledger.Floor() == 0 {
 		t.Fatalf("%+v", s)
 	}
 	disk.SetCapacity(0)

@@ -136,13 +136,7 @@ func (h historyHost) shared(term TermID) uint64 {
 
 func (h historyHost) Held(term TermID) stretch.Set {
 	held := slices.DeleteFunc(h.l.shelf.Standing(), func(s stretch.Stretch) bool { return s.Branch != term })
-	shared := h.shared(term)
-	for from, to := range h.l.log.Runs {
-		if from < shared {
-			held = append(held, stretch.Stretch{Branch: term, From: from, To: min(to, shared)})
-		}
-	}
-	return stretch.Join(held)
+	return stretch.Join(append(held, stretch.Of(term, h.l.log.Runs, h.shared(term))...))
 }
 
 func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {

@@ -57,9 +57,6 @@ func (l *replica) NextHeld(from uint64) (uint64, bool) { return l.log.NextHeld(f
 // Count is how many verified packets at or after from this node holds.
 func (l *replica) Count(from uint64) uint64 { return l.log.Count(from) }
 
-// Impaired reports that this node cannot keep up for reasons of its own, and must not hold the post back.
-func (l *replica) Impaired() bool { return l.log.Err() != nil }
-
 // Packet appends held packet n to into, or returns nil if it cannot be read.
 func (l *replica) Packet(n uint64, into []byte) []byte {
 	if n >= l.above.sendable() {

@@ -87,13 +87,8 @@ func (l *replica) Stored(seq uint64) iter.Seq[Update] {
 	}
 }
 
-func (l *replica) markedRuns() (marked stretch.Set) {
-	for from, to := range l.log.Runs {
-		if to = min(to, l.mark.packets); from < to {
-			marked = append(marked, stretch.Stretch{Branch: l.term.ID(), From: from, To: to})
-		}
-	}
-	return marked
+func (l *replica) markedRuns() stretch.Set {
+	return stretch.Of(l.term.ID(), l.log.Runs, l.mark.packets)
 }
 
 // Holding counts the packets that Blocks has: those of the history, and those of branches.

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/keep"
-	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -67,7 +65,7 @@ func (l *replica) noteGrowth(now time.Duration, packets uint64) {
 func (l *replica) shed(now time.Duration) {
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
-	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiableRuns()}
+	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns)}
 	if h.shedAt, h.grown = h.plan.Review(now, self, l.Revoked), 0; h.shedAt != control.Never {
 		h.shedAt = min(h.shedAt, now+shedGap)
 	}
@@ -86,14 +84,6 @@ func (l *replica) shed(now time.Duration) {
 		l.log.Refuse(errLastCopy)
 	}
 	h.fetcher.Review() // the share may have changed
-}
-
-// verifiableRuns is what is on the disk, less the remnants of damaged blocks, which no other node could take.
-func (l *replica) verifiableRuns() (runs store.Spans) {
-	for from, to := range l.log.SyncedRuns {
-		runs.Add(store.Span{From: packet.BlockStart(from + packet.BlockSize - 1), To: l.signedEnd(to)})
-	}
-	return runs
 }
 
 func (l *replica) newKeeper() *keep.Keeper {

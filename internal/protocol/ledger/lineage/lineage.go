@@ -104,6 +104,14 @@ func (t *Term) AtUpdate(seq uint64) *Term {
 	return t
 }
 
+// Reach is how many of the first packets of term id's history are also in's.
+func (t *Tree) Reach(in *Term, id packet.Term, packets uint64) uint64 {
+	if in != nil && id == in.Term {
+		return packets
+	}
+	return min(packets, Share(t.Find(id), in).Packets)
+}
+
 // Shared is how much of two histories is the same.
 type Shared struct{ Packets, Updates uint64 }
 

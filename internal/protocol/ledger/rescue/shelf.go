@@ -88,14 +88,10 @@ func (s *Shelf) find(term packet.Term) *branch {
 func (s *Shelf) Held() stretch.Set {
 	var all []stretch.Stretch
 	for _, b := range s.branches {
-		for from, to := range b.log.Runs {
-			all = append(all, stretch.Stretch{Branch: b.term, From: from, To: to})
-		}
+		all = append(all, stretch.Of(b.term, b.log.Runs, stretch.Limit)...)
 	}
 	for _, m := range s.salvages {
-		for from, to := range m.tail.Runs {
-			all = append(all, stretch.Stretch{Branch: m.term, From: from, To: to})
-		}
+		all = append(all, stretch.Of(m.term, m.tail.Runs, stretch.Limit)...)
 	}
 	return stretch.Join(all)
 }

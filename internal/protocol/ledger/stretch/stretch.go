@@ -4,6 +4,7 @@ package stretch
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"tidecast/internal/base/packet"
@@ -36,6 +37,16 @@ func (s Stretch) Overlaps(other Stretch) bool {
 
 // Set is stretches in the order of their branches and numbers. No two of them touch.
 type Set []Stretch
+
+// Of names the runs of one branch, as far as they lie before packet end.
+func Of(branch packet.Term, runs iter.Seq2[uint64, uint64], end uint64) (set Set) {
+	for from, to := range runs {
+		if from < end {
+			set = append(set, Stretch{branch, from, min(to, end)})
+		}
+	}
+	return set
+}
 
 // Join returns the packets that are in any of the stretches. It reuses all.
 func Join(all []Stretch) Set {
