@@ -46,6 +46,14 @@ At first a tablet waited 1 s for answers, while a silent member went on counting
 repair came later. With the post's disk wiped the moment that publishing ended, one run in four of `keepers-out-of-reach` had a segment on no disk in reach. The wait now outlasts the count, and
 costs nothing when everyone answers. In a large site the count lasts longer than the wait, and the fetch that follows is the cure.
 
+## A large site
+
+`TestTheRollCallOfALargeSiteStaysSmall` lays full tablets in a strip that news crosses in 4 s, and has each shed every 40 s at a time of its own. With `-tablets 80`,
+`800` and `10000`, the busiest link carries 3.2, 4.9 and 5.3 messages a second. The count levels off because all who ask at about the same time share a round.
+
+That test showed a false alarm. A tablet stopped storing after a fixed 3 s without leave to shed, so far tablets did so for every segment, with the
+post's answer still on its way. It now waits as long as a silent member goes on counting: 3 to 4 s in a small site, and 85 s in a large one.
+
 ## One other copy, not two
 
 A tablet sheds when *one* other disk has the segment. Insisting on two would stop a site of small tablets: they would all stop storing, and the post would have no

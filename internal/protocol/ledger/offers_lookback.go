@@ -98,7 +98,7 @@ func (l *offers) searchLog(now time.Duration, publisher PublisherID, counter, si
 	if !ok {
 		return 0, unindexed
 	}
-	if inHole {
+	if s = absent; inHole {
 		s = unreadable
 	}
 	for _, block := range blocks {
