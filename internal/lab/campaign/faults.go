@@ -203,11 +203,22 @@ func (d *drawing) noise(from, to time.Duration) { d.fault(Fault{At: from, Until:
 func (d *drawing) mend() {
 	d.faultsEnd += time.Millisecond
 	d.do(d.faultsEnd, scenario.Heal)
-	if d.lastWord {
+	if d.lastWord || d.promotionsCannotBeOrdered() {
 		d.faultsEnd += lastWordAfter
 		d.do(d.faultsEnd, scenario.Promote)
 	}
 	if len(d.damaged) < mostDamaged && d.oneIn(5) {
 		d.do(d.faultsEnd, d.death(), d.victim())
 	}
+}
+
+// promotionsCannotBeOrdered reports that the post is promoted and then restarts, in a trial that also promotes a
+// spare. Nodes trust no wall clock, so either may then win, and the manual has the operator promote again.
+func (d *drawing) promotionsCannotBeOrdered() bool {
+	events := d.Scenario.Events
+	return len(d.posts()) > 1 && slices.ContainsFunc(events, func(promotion scenario.Event) bool {
+		return promotion.Do == scenario.Promote && promotion.Spare == nil && slices.ContainsFunc(events, func(e scenario.Event) bool {
+			return e.Do == scenario.Restart && e.At > promotion.At && slices.Contains(e.Nodes, 0)
+		})
+	})
 }
