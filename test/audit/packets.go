@@ -110,11 +110,12 @@ func (r *recorder) syncedSlot(node int, slot []byte) {
 	}
 }
 
-// findUntagged gives each update that has no tags the first syncs of any number under which a client saw it.
+// findUntagged gives each update whose tags no disk showed the first syncs of any number under which a client saw it.
+// Some have no tags, and once in many thousands the post takes random bytes for text and compresses them.
 func (r *recorder) findUntagged() {
 	cursors := map[int]map[history.Cursor]bool{}
 	for id, update := range r.record.Updates {
-		if update.Synced == nil {
+		if len(update.Synced) == 0 {
 			cursors[id] = map[history.Cursor]bool{}
 			for _, attempt := range update.Attempts {
 				cursors[id][attempt.Cursor] = true
