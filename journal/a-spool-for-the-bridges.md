@@ -35,6 +35,8 @@ These were reasoned through, and not built.
 - **Acknowledge MQTT once the spool has it.** The broker would drain at once, and every message could be reordered. But a reading would then
   be on one disk, the post's, which is the one whose loss a spare is there for.
 - **Acknowledge out of order.** A spare that takes over would repeat less. MQTT forbids it, and with one message stuck, packet ids can wrap round to its id.
+- **Have a spare's bridge look in the log** for the readings that the broker sends again, and drop those that are there. A gauge that repeats its value
+  gives a new reading the same bytes as an old one, so this would turn some repeats into losses.
 - **Use the packet id and payload as the update's key,** with no file. Ids are reused and gauges repeat their values, so new readings would be dropped.
 
 The spool does use the packet id, to know a message that the broker sends again. It is safe only while that id is unacknowledged, so the bridge
@@ -67,5 +69,10 @@ that has no record of the old one, both stay, and a broker like mosquitto repeat
 
 - A killed process's file lock seemed certain to be gone once it had been waited for. On a busy machine it was not. The next run took a fresh
   file, and left the old one's events waiting. A bridge now waits a second for a lock, and also finishes any spool that it finds unused.
+- Carrying on from memory on a full disk seemed free. But each message that came and went left a note to delete it from the file, and those grew without
+  end. A message that was never saved now leaves none.
+- Events that come before any node has answered go in a starting spool, and move once the site is known. If the move could not be written, they were
+  sent from both files. If another bridge had begun to send that spool, the move lost those that it had offered. The starting spool now stays locked until its
+  events are saved or sent, and one with offers is finished where it is.
 - A tenth of a second seemed enough to take the connections that were queued at a stop. Under the race detector it was not, and their events were
   lost without a count. Each socket is now read until it is quiet.

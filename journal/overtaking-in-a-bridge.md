@@ -44,6 +44,18 @@ The 19 s came from the window. It grew while the post was overshooting, and the 
 
 Shrinking faster was the first guess. It cannot take back what is already at the post.
 
+A slow window seemed to be why a burst of 30,000 messages goes more slowly than it once did, so we tried growing by 2 while the post's wait is under 50 ms.
+These are three alternate runs each from a cold start, on a very busy machine. The last column is two runs of 45 s in the overload.
+
+| Window | MQTT, a second | `cot-in`, a second | Oldest position |
+| --- | --- | --- | --- |
+| **Grow by 1/2** | 3,200 to 4,100 | 6,800 to 11,200 | 12 and 14 s |
+| Grow by 2 while the wait is slight | 4,300 to 6,800 | 7,000 to 10,200 | 12 and 23 s |
+| Always 8 MiB | 5,200 to 6,600 | 9,600 to 10,800 | |
+
+The post does not make updates wait while it overshoots, so a slight wait is no sign of room. Even a window that is always open gains little. The cost is in the first seconds only:
+of 100,000 MQTT messages, the last 80,000 went at 17,000 a second.
+
 ## Turns, in one rule
 
 Round robin would shuffle a burst even on an idle mesh, and replacing at once would thin a track that the mesh could carry whole. So both begin
