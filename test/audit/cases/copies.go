@@ -20,6 +20,7 @@ var copyCases = []Case{
 	{"last-copy", lastCopy},
 	{"upgrade-while-split", upgradeWhileSplit},
 	{"republish", republish},
+	{"dismiss", dismiss},
 	{"rerun-after-a-lost-segment", rerunAfterALostSegment},
 	{"wiped-witness", wipedWitness},
 	{"read-only-witness", readOnlyWitness},
@@ -117,7 +118,8 @@ func (s *site) awaitWithheld(i, updates int) (name string) {
 	return name
 }
 
-func republish(s *site) {
+// withhold has a revoked spare accept 100 updates out of reach, and returns the name under which the post lists them.
+func (s *site) withhold() string {
 	s.fork()
 	s.revoke(spare, post)
 	labels := series("east", 100)
@@ -126,10 +128,27 @@ func republish(s *site) {
 	s.kill(spare)
 	s.heal()
 	s.awaitWithheld(4, 100)
-	name := s.awaitWithheld(post, 0)
+	s.awaitWithheld(post, 0)
 	s.sleep(5 * time.Second)
 	expect(s.status(post).Delivered == 1, "a revoked spare's updates were published unasked")
-	s.run("republish", name, s.at(post))
+	// They must outlast a restart of everyone, or the operator could not take time to decide.
+	s.restart(post, 1, 2, 4, 5)
+	s.awaitWithheld(4, 100)
+	return s.awaitWithheld(post, 0)
+}
+
+func dismiss(s *site) {
+	s.run("republish", s.withhold(), "--dismiss", s.at(post))
+	s.awaitWithheld(post, -1)
+	for _, label := range series("east", 100) {
+		delete(s.accepted, label)
+	}
+	s.goesOn(1, 2, 4, 5)
+	s.whole(post, 1, 2, 4, 5)
+}
+
+func republish(s *site) {
+	s.run("republish", s.withhold(), s.at(post))
 	s.whole(post, 1, 2, 4, 5)
 	s.awaitWithheld(4, -1)
 }

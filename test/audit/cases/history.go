@@ -14,6 +14,7 @@ var historyCases = []Case{
 	{"gap-that-a-neighbour-shed", gapThatANeighbourShed},
 	{"cut-off-after-a-jump", cutOffAfterAJump},
 	{"slow-reader-at-a-small-tablet", slowReaderAtASmallTablet},
+	{"shed-history-without-the-post", shedHistoryWithoutThePost},
 	{"stick-on-a-small-tablet", stickOnASmallTablet},
 	{"reader-on-a-read-only-card", readerOnAReadOnlyCard},
 	{"newest-first", newestFirst},
@@ -156,6 +157,18 @@ func slowReaderAtASmallTablet(s *site) {
 		s.awaitShedding(3)
 	}()
 	s.readsAllWithinQuota(r)
+}
+
+// shedHistoryWithoutThePost leaves the old segments on one tablet, two hops from the reader's.
+func shedHistoryWithoutThePost(s *site) {
+	s.enrol(3)
+	s.limit("40MB", 2, 3)
+	s.start(s.all()...)
+	s.fill(1, 2, 3)
+	s.awaitShedding(2, 3)
+	s.kill(post)
+	s.split([]int{1, 2}, []int{2, 3})
+	s.readsAllWithinQuota(s.follow(3, "1"))
 }
 
 func stickOnASmallTablet(s *site) {

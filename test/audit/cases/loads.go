@@ -6,12 +6,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 var loadCases = []Case{
 	{"text-through-a-narrow-link", textThroughANarrowLink},
 	{"orders-overtake", ordersOvertake},
+	{"orders-pass-a-crowd", ordersPassACrowd},
 	{"small-beside-large", smallBesideLarge},
 	{"wait-at-the-post", waitAtThePost},
 	{"holes-in-text", holesInText},
@@ -91,7 +93,7 @@ func textThroughANarrowLink(s *site) {
 	delays := r.delays(f, rate*settling)
 	p99 := delays[len(delays)*99/100]
 	s.note("the p99 is %v", p99)
-	expect(p99 < mostDelay, "the far tablet has a p99 of %v", p99)
+	expect(p99 <= 2*time.Second, "the far tablet has a p99 of %v", p99)
 	s.whole(s.all()...)
 }
 
@@ -136,6 +138,44 @@ func ordersOvertake(s *site) {
 	s.note("the slowest order took %v, and the quiet gauge %v", worst, worstQuiet)
 	expect(worst < mostDelay, "an order took %v to reach the far tablet", worst)
 	expect(worstQuiet < mostDelay, "a quiet gauge waited %v behind a busy one", worstQuiet)
+}
+
+// ordersPassACrowd has so many publishers waiting that a fair share would be no use to an order of ten packets.
+func ordersPassACrowd(s *site) {
+	const cut, crowd = 60, 200
+	s.slowTo(cut)
+	s.open(3)
+	s.spur(cut)
+	r := s.follow(3, "1")
+	var publishers sync.WaitGroup
+	var over atomic.Bool
+	defer over.Store(true)
+	for n := range crowd {
+		labels := series(fmt.Sprint("crowd", n), 40)
+		for _, label := range labels {
+			s.doubtful[label] = true
+		}
+		publishers.Go(func() {
+			for !over.Load() && s.request(post, "POST", "/v1/updates/batch", labels[0], lines(labels)).code != http.StatusOK {
+				time.Sleep(time.Second)
+			}
+		})
+	}
+	s.sleep(20 * time.Second)
+	for n := range 5 {
+		labels, sent := series(fmt.Sprint("order", n), 10), time.Now()
+		offered := s.offer(post, labels, "--urgent")
+		expect(offered.err == nil && offered.notices == "", "an order met %v", offered)
+		r.awaitUpdate(labels[9])
+		took := r.delay(labels[9], sent)
+		s.note("an order took %v", took)
+		expect(took < mostDelay, "an order took %v to reach the far tablet", took)
+	}
+	expect(len(r.now().updates) < crowd*40/2, "the site was not overloaded")
+	over.Store(true)
+	s.slowTo(100000)
+	publishers.Wait()
+	s.whole(s.all()...)
 }
 
 // smallBesideLarge crashes the post while two photos and small updates are taking turns.
