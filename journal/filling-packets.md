@@ -20,8 +20,6 @@ so each run had the old program beside it. CPU is in percent of a core.
 | Before compression, in a later run | 195 | 0.10 s | 2.2 | 2.5 |
 | **A busy feed waits for 6 packets or 250 ms, with the quicker coder** | 16.9 | 0.25 s | 1.0 | 1.5 |
 
-Holding the part-filled packet for the round is free, since readers wait for the round's mark anyway.
-
 I had expected a ninth of the packets to cost a ninth of the CPU. It saved a twentieth. A tablet's time goes on waking: for each round it verifies, syncs,
 sends a receipt, takes a mark and passes it on, about 0.15% of a core for each round a second. Only fewer rounds save that, and they cost delay.
 
@@ -30,15 +28,34 @@ awaited. Incompressible loads and quiet feeds keep their timing. From 72 packets
 
 ## When the cut is tight
 
-A part-filled packet in each round costs up to 10 packets a second. The post gives that up, and holds the packet for up to 250 ms, when its pace has under 20 to spare.
-I first meant to call it tight at half the pace. That would hold the end of an update back from one round in a few at 300 of 330, to save 1.5%.
+Part-filled packets can be 30 a second. Under a pace of 60 the post holds such a packet for up to 250 ms. These are p99 delays in seconds, across a simulated cut of 24:
+
+| the cut counts as tight when | 30 updates of 100 bytes a second | 80 of 150 bytes | 80 of the mixed feed |
+| --- | --- | --- | --- |
+| Never | 8.9 | 7.2 | 7.2 |
+| Offers have lately waited, and the pace has under 20 packets a second to spare | 8.9 | 6.3 | 4.6 |
+| The pace has under 20 to spare | 0.43 | 0.79 | 0.43 |
+| The pace is under 45 | 0.43 | 0.52 | 0.43 |
+| **The pace is under 60** | 0.43 | 0.31 | 0.43 |
+
+All five gave the same delays with these loads on a cut of 40, and with six loads on a cut of 100.
 
 The post knows the far cut only through its pace, which is generous until the mesh has pushed back. The rule for busy feeds does not depend on the pace, so a feed that
 fits a weak link only in full packets gets them from its first second.
 
 ## What lost
 
-The aim was half the old CPU for a tablet with a reader. It is at 0.63 of it, and one with no reader at 0.43. The reader's part is about 0.5% of a core, of which 0.3 is
+**Always holding a part-filled packet for the next round.** I took that to be free, since readers wait for the round's mark anyway, and on loopback it was. Across a
+simulated cut of two links of 50 it was not: fewer packets in bursts reached the far side later. It is in the second and later rows above, but not in the product.
+
+| p99 delay, in seconds | held for the round | not held |
+| --- | --- | --- |
+| 30 random updates of 100 bytes a second | 0.33 | 0.12 |
+| 20 of the mixed feed | 0.31 | 0.11 |
+| 50 of 1 to 2,000 bytes | 1.15 | 0.34 |
+| 85 of 1 to 2,000 bytes, which is near the cut | 0.70 | 1.80 |
+
+**Longer batches.** The aim was half the old CPU for a tablet with a reader. It is at 0.63 of it, and one with no reader at 0.43. The reader's part is about 0.5% of a core, of which 0.3 is
 expanding with cold caches. zstd would have taken about a fifth of that, and carried 37% less.
 
 | option | CPU with the reader, of the old | why not |

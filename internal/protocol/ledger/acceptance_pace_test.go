@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,9 +11,12 @@ import (
 
 // stream offers updates of that size evenly for a time, as a publisher that does not wait.
 func (m *mesh) stream(perSecond, size int, span time.Duration, done func(time.Duration, Outcome)) {
+	noise := rand.NewChaCha8([32]byte{})
 	for i := range int(span.Seconds()) * perSecond {
 		m.after(time.Duration(i)*time.Second/time.Duration(perSecond), func() {
-			m.nodes[0].ledger.Offer(m.now, Offer{Publisher: PublisherID{'s'}, Counter: uint64(i + 1), Body: make([]byte, size), Streamed: true, Done: done})
+			body := make([]byte, size)
+			_, _ = noise.Read(body) // never fails
+			m.nodes[0].ledger.Offer(m.now, Offer{Publisher: PublisherID{'s'}, Counter: uint64(i + 1), Body: body, Streamed: true, Done: done})
 			m.nodes[0].step()
 		})
 	}

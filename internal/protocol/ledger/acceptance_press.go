@@ -18,9 +18,9 @@ const (
 	roundGap = 3*batchGap - batchGap/2
 	// roundPatience is how long a batch waits for a round to cover it, before one is made without.
 	roundPatience = 4 * batchGap
-	// A packet costs a frame of air however empty it is. So one with room left waits for the next round, which readers wait
-	// for anyway. While the pace has less than ampleSpare packets a second to spare, it waits up to fillPatience to be filled.
-	ampleSpare   = 20
+	// A packet costs a frame of air however empty it is, and each batch may end with one that has room left. Under tightPace
+	// those would take half of the pace or more, so such a packet waits up to fillPatience to be filled.
+	tightPace    = 2 * float64(time.Second) / float64(batchGap)
 	fillPatience = 250 * time.Millisecond
 	// A feed of busyFeed updates a second that shrinks to half or less makes so few packets that tablets would spend more on
 	// waking for them than on the packets. Its batches wait for fullBatch packets, or for fillPatience.
@@ -37,7 +37,6 @@ type press struct {
 	unsigned  [][]byte       // the packets before head that wait for the disk to be free
 	packer    *packet.Packer // at the last packet
 	startedAt time.Duration  // when that was begun
-	tight     bool           // the pace has little to spare
 	awaited   bool           // a publisher waits for an update in unsigned, or one is urgent
 	digest    *packet.Digest
 	released  uint64
@@ -90,9 +89,8 @@ func (l *acceptance) flush(now time.Duration) {
 		p.reviewBy(due)
 		return
 	}
-	round := p.awaited || now >= p.promptedAt+roundGap
 	batch := p.unsigned
-	if due := p.fillingUntil(round); now < due {
+	if due := p.startedAt + fillPatience; now < due && p.pace < tightPace && !p.awaited && p.packer.Open() {
 		p.reviewBy(due)
 		if batch = batch[:len(batch)-1]; len(batch) == 0 && p.released == p.digest.Next() {
 			return
@@ -101,7 +99,7 @@ func (l *acceptance) flush(now time.Duration) {
 		p.packer.Close()
 	}
 	kind := plainBatch
-	if len(batch) > 0 && round {
+	if len(batch) > 0 && (p.awaited || now >= p.promptedAt+roundGap) {
 		if kind, p.promptedAt = promptBatch, now; p.awaited {
 			kind = awaitedBatch
 		}
@@ -144,19 +142,6 @@ func (l *acceptance) flush(now time.Duration) {
 		}
 		l.flush(now)
 	})
-}
-
-// fillingUntil is how long the last packet is to stay out of batches, so that more updates can join it.
-func (p *press) fillingUntil(round bool) time.Duration {
-	switch {
-	case p.awaited || !p.packer.Open():
-		return 0
-	case p.tight:
-		return p.startedAt + fillPatience
-	case round:
-		return 0
-	}
-	return p.promptedAt + 3*batchGap
 }
 
 // leftOfBlock counts the packets from n to the end of its block.

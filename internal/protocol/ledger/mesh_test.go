@@ -34,9 +34,11 @@ type mesh struct {
 	pairs  [][2]int
 	cut    map[int]int // the island of each node
 	loss   float64
-	pace   int  // packets that the post may make, and a link move, in each hop's time
-	halted bool // the post admits nothing
-	told   map[message.Kind]int
+	pace   int // packets that the post may make, and a link move, in each hop's time
+	// toldPace, unless 0, is the packets a second that the post is told in place of that.
+	toldPace float64
+	halted   bool // the post admits nothing
+	told     map[message.Kind]int
 	// tamper may change a packet on its way, or drop it.
 	tamper func(from, to int, n uint64, raw []byte) []byte
 	// unheard picks out messages that never arrive.

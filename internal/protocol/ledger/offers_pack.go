@@ -50,7 +50,7 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 	for packets = min(packets, l.log.Room()-len(p.unsigned)); made < packets && p.waiting > 0; made++ {
 		l.pack(now)
 	}
-	p.tight = pace-p.packetRate.add(now, time.Second, made) < ampleSpare
+	p.packetRate.add(now, time.Second, made)
 	l.flush(now)
 	return made
 }

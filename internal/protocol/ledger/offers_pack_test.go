@@ -63,6 +63,17 @@ func TestAQuietFeedLeavesAtOnceAndABusyOneFillsItsPackets(t *testing.T) {
 	}
 }
 
+func TestATightPaceFillsPacketsThatAnAmpleOneSendsAtOnce(t *testing.T) {
+	for pace, want := range map[float64]uint64{40: 4, 400: 30} {
+		m := compressing(t, 1, triangle, packet.Capacity)
+		m.toldPace = pace
+		m.feed(30, 10)
+		if made := m.status(0).Held; made < 9*want || made > 11*want {
+			t.Errorf("a pace of %v made %d packets in 10 s", pace, made)
+		}
+	}
+}
+
 func TestAnUrgentUpdateDoesNotWaitForABusyFeedsBatch(t *testing.T) {
 	m := compressing(t, 1, triangle, packet.Capacity)
 	var waited []time.Duration

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ func (m *mesh) tick() {
 	m.after(hop, m.tick)
 	for _, n := range m.nodes {
 		if n.ledger != nil && n.ledger.Wanted() > 0 && !m.halted {
-			n.ledger.Admit(m.now, m.pace, float64(m.pace)/hop.Seconds())
+			n.ledger.Admit(m.now, m.pace, cmp.Or(m.toldPace, float64(m.pace)/hop.Seconds()))
 		}
 	}
 	for _, pair := range m.pairs {
