@@ -16,40 +16,73 @@ var (
 	channelTablets = flag.Int("channel-tablets", 8, "beside the post")
 	downRate       = flag.String("down-rate", "3mbit", "of BenchmarkUnevenLinks, away from the post")
 	upRate         = flag.String("up-rate", "100kbit", "and towards it")
+	shaper         = flag.String("shaper", "burst 3000 latency 200ms", "the rest of their tbf")
 	offered        = flag.Int("offered", 0, "updates of 1 KB a second in those two, or 0 for all that the post takes")
 )
 
 // BenchmarkSharedChannel sends all the site's UDP through one queue.
 func BenchmarkSharedChannel(b *testing.B) {
-	s := newPost(b, *channelTablets)
-	air := s.newHost("air")
-	air.sh(`ip link add air type bridge; ip link set air up; ip link add queue type ifb; ip link set queue up
-		tc qdisc add dev queue root handle 1: tbf rate %s burst 3000 limit 1; tc qdisc add dev queue parent 1:1 pfifo limit %d`, *channelRate, *channelQueue)
-	hosts := []*host{s.post}
-	for i := range *channelTablets {
-		hosts = append(hosts, s.newHost(fmt.Sprintf("tablet-%0*d", len(fmt.Sprint(*channelTablets)), i+1)))
+	s, hosts := newHosts(b, *channelTablets)
+	hub := s.hub(hosts)
+	hub.sh(`ip link add queue type ifb; ip link set queue up; tc qdisc add dev queue root handle 1: tbf rate %s burst 3000 limit 1
+		tc qdisc add dev queue parent 1:1 pfifo limit %d`, *channelRate, *channelQueue)
+	for i := range hosts {
+		hub.sh(`tc qdisc add dev %s ingress
+			tc filter add dev %[1]s ingress protocol ip u32 match ip protocol 17 0xff action mirred egress redirect dev queue`, card(i))
 	}
-	for i, h := range hosts {
-		card := fmt.Sprint("card", i)
-		cable(h, air, card, fmt.Sprintf("10.0.0.%d/24", i+1), "")
-		h.sh("ip link set %s gso_max_segs 1", card) // or a burst would count as one packet
-		air.sh(`ip link set %s master air; tc qdisc add dev %[1]s ingress
-			tc filter add dev %[1]s ingress protocol ip u32 match ip protocol 17 0xff action mirred egress redirect dev queue`, card)
-	}
-	s.measure(b, hosts, func() (sent, dropped float64) { return air.queued("queue") })
+	s.measure(b, hosts, func() (sent, dropped float64) { return hub.queued("queue") })
 }
 
-// BenchmarkUnevenLinks gives the post a line to each of two tablets, with little room for their answers.
+// BenchmarkUnevenLinks leaves tablets little room for their answers.
 func BenchmarkUnevenLinks(b *testing.B) {
-	s := newPost(b, 2)
-	hosts := []*host{s.post, s.newHost("tablet-1"), s.newHost("tablet-2")}
-	for i, h := range hosts[1:] {
-		card := fmt.Sprint("card", i)
-		cable(s.post, h, card, fmt.Sprintf("10.0.%d.1/24", i), fmt.Sprintf("10.0.%d.2/24", i))
-		s.post.limit(card, *downRate)
-		h.limit(card, *upRate)
+	shape := func(down, up *host, card string) {
+		for h, rate := range map[*host]string{down: *downRate, up: *upRate} {
+			h.sh("tc qdisc replace dev %s root tbf rate %s %s", card, rate, *shaper)
+		}
 	}
-	s.measure(b, hosts, func() (sent, dropped float64) { return s.post.queued("card0") })
+	line := func(down, up *host, i int) {
+		cable(down, up, card(i), fmt.Sprintf("10.0.%d.1/24", i), fmt.Sprintf("10.0.%d.2/24", i))
+		shape(down, up, card(i))
+	}
+	for name, layOut := range map[string]func(s *site, hosts []*host){
+		"star":  func(_ *site, h []*host) { line(h[0], h[1], 1); line(h[0], h[2], 2) },
+		"chain": func(_ *site, h []*host) { line(h[0], h[1], 1); line(h[1], h[2], 2) },
+		"hub": func(s *site, h []*host) {
+			hub := s.hub(h)
+			shape(hub, h[1], card(1))
+			shape(hub, h[2], card(2))
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			s, hosts := newHosts(b, 2)
+			layOut(s, hosts)
+			s.measure(b, hosts, func() (sent, dropped float64) { return hosts[2].queued(card(2)) })
+		})
+	}
+}
+
+// newHosts returns the post's host, and then those of that many tablets.
+func newHosts(b *testing.B, tablets int) (*site, []*host) {
+	s := newPost(b, tablets)
+	hosts := []*host{s.post}
+	for i := range tablets {
+		hosts = append(hosts, s.newHost(fmt.Sprintf("tablet-%0*d", len(fmt.Sprint(tablets)), i+1)))
+	}
+	return s, hosts
+}
+
+func card(host int) string { return fmt.Sprint("card", host) }
+
+// hub joins the hosts by a switch.
+func (s *site) hub(hosts []*host) *host {
+	hub := s.newHost("hub")
+	hub.sh("ip link add hub type bridge; ip link set hub up")
+	for i, h := range hosts {
+		cable(h, hub, card(i), fmt.Sprintf("10.0.0.%d/24", i+1), "")
+		h.sh("ip link set %s gso_max_segs 1", card(i)) // or a burst would count as one packet
+		hub.sh("ip link set %s master hub", card(i))
+	}
+	return hub
 }
 
 // queued counts the packets that a card's queue has sent and dropped.

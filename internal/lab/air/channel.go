@@ -11,8 +11,8 @@ import (
 // joins all the ends, so its driver must run them one at a time, and call Pass.
 type Channel struct {
 	radio   *scenario.Radio
-	coming  []offer         // in order of time
-	leaves  []time.Duration // when each frame in the queue is off the air
+	coming  []offer           // in order of time
+	leaves  [][]time.Duration // when each frame in a queue is off the air; by node for uplinks
 	traffic ChannelTraffic
 }
 
@@ -47,19 +47,23 @@ func (c *Channel) Next() time.Duration {
 // end must be within the Lookahead of the earliest time at which an end may still send.
 func (c *Channel) Pass(end time.Duration, carry func(*Message)) {
 	for ; c.Next() < end; c.coming = c.coming[1:] {
-		o := &c.coming[0]
-		for len(c.leaves) > 0 && c.leaves[0] <= o.At {
-			c.leaves = c.leaves[1:]
+		o, queue := &c.coming[0], &c.leaves[0]
+		if c.radio.Channel.Uplinks {
+			queue = &c.leaves[o.From]
 		}
-		if c.traffic.Offered++; len(c.leaves) == c.radio.Channel.Queue {
+		leaves := *queue
+		for len(leaves) > 0 && leaves[0] <= o.At {
+			leaves = leaves[1:]
+		}
+		if c.traffic.Offered++; len(leaves) == c.radio.Channel.Queue {
 			c.traffic.Dropped++
 			continue
 		}
-		if len(c.leaves) > 0 {
-			o.At = c.leaves[len(c.leaves)-1]
+		if len(leaves) > 0 {
+			o.At = leaves[len(leaves)-1]
 		}
 		o.At += charged(airTime(c.radio.Channel.PPS), c.radio.ByteShare, len(o.Frame))
-		c.leaves = append(c.leaves, o.At)
+		*queue = append(leaves, o.At)
 		if o.At += o.jitter; !o.lost {
 			carry(&o.Message)
 		}

@@ -17,7 +17,7 @@ func (s *Scenario) Encode() []byte {
 		r.MaxLinks, r.Latency, r.Jitter, r.Loss, r.ByteShare, r.ConnectTime,
 		flowList(r.RateByRange, func(p RangeRate) string { return numbers(p.Metres, p.PPS) }))
 	if r.Shared() {
-		fmt.Fprintf(&out, "  channel: {pps: %s, queue: %d},\n", decimal(r.Channel.PPS), r.Channel.Queue)
+		fmt.Fprintf(&out, "  channel: {pps: %s, queue: %d, uplinks: %v},\n", decimal(r.Channel.PPS), r.Channel.Queue, r.Channel.Uplinks)
 	}
 	fmt.Fprintf(&out, "  loss_burst: %v, signal: %v, signal_noise: %v, scan_loss: %v, clock_drift: %v}\n",
 		r.LossBurst, !r.NoSignal, r.SignalNoise, r.ScanLoss, r.ClockDrift)

@@ -119,8 +119,8 @@ func (r *Radio) read(v value) {
 	r.ByteShare = v.key("byte_share").number(r.ByteShare, 0, 1)
 	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
 	if channel := v.key("channel"); channel.present() {
-		channel.allow("pps", "queue")
-		r.Channel = Channel{channel.required("pps").number(0, 1, MaxPPS), channel.key("queue").whole(100, 1, MaxQueue)}
+		channel.allow("pps", "queue", "uplinks")
+		r.Channel = Channel{channel.required("pps").number(0, 1, MaxPPS), channel.key("queue").whole(100, 1, MaxQueue), channel.key("uplinks").truth(false)}
 	}
 
 	table := v.key("rate_by_range")

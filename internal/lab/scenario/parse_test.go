@@ -12,7 +12,7 @@ const everyKey = `name: every key
 seed: 7
 duration: 3m
 nodes: 3
-radio: {max_links: 2, latency: 1ms, jitter: 3ms, loss: 0.25, byte_share: 0.5, channel: {pps: 900, queue: 50}, connect_time: 1s, rate_by_range: [[10, 100], [20, 50]]}
+radio: {max_links: 2, latency: 1ms, jitter: 3ms, loss: 0.25, byte_share: 0.5, channel: {pps: 900, queue: 50, uplinks: true}, connect_time: 1s, rate_by_range: [[10, 100], [20, 50]]}
 disk: {sync_time: 9ms, capacity_mb: 1.5}
 positions: [[0, 0], [5, -5], [15.5, 0]]
 load:
@@ -50,7 +50,7 @@ func TestEveryKeyIsRead(t *testing.T) {
 	const s, ms = time.Second, time.Millisecond
 	want := &Scenario{
 		Name: "every key", Seed: 7, Duration: 180 * s, Nodes: 3,
-		Radio: Radio{MaxLinks: 2, Latency: ms, Jitter: 3 * ms, Loss: 0.25, LossBurst: 1, ByteShare: 0.5, Channel: Channel{900, 50}, ConnectTime: s,
+		Radio: Radio{MaxLinks: 2, Latency: ms, Jitter: 3 * ms, Loss: 0.25, LossBurst: 1, ByteShare: 0.5, Channel: Channel{900, 50, true}, ConnectTime: s,
 			RateByRange: []RangeRate{{10, 100}, {20, 50}}},
 		Disk:      Disk{9 * ms, 1.5},
 		Positions: []Point{{0, 0}, {5, -5}, {15.5, 0}},

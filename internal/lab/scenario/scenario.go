@@ -60,11 +60,12 @@ type Radio struct {
 
 // Channel is one queue that the frames of all links pass. The zero value is none.
 type Channel struct {
-	PPS   float64 // full frames a second, for everybody together
-	Queue int     // frames that it holds, the one on the air included
+	PPS     float64 // full frames a second, for everybody together
+	Queue   int     // frames that it holds, the one on the air included
+	Uplinks bool    // each tablet has such a queue to itself, for all that it sends, and the post has none
 }
 
-// Shared reports whether all links share a Channel.
+// Shared reports whether links share a Channel.
 func (r *Radio) Shared() bool { return r.Channel.PPS > 0 }
 
 // RangeRate is a pair's rate at one distance.
