@@ -178,6 +178,9 @@ func (h *host) limit(card, rate string) {
 
 func (h *host) start(flags ...string) {
 	h.Helper()
+	if h == h.post { // or the tests' padded updates would leave every link idle
+		flags = append(flags, "--no-compression")
+	}
 	var output bytes.Buffer
 	node := h.launch(nil, &output, append([]string{program, "node", filepath.Join("site", h.name)}, flags...)...)
 	h.Cleanup(func() {

@@ -77,6 +77,7 @@ type Node struct {
 	pacer   *admit.Pacer
 	waited  func(now time.Duration) time.Duration
 	cushion link.Cushion
+	warning link.Warning
 	shortBy int // bytes that the ledger's packets lack, if they stand in for full ones
 	bans    map[site.ID]ban
 	ports   []*port // by control.Port; nil where the slot is free

@@ -46,7 +46,7 @@ func (n *Node) serve(p *port) time.Duration {
 			n.cargo = data
 		}
 		if due := n.frameDue(p); tag == 0 && !p.dataOwed && due > n.now {
-			return min(due, p.session.Deadline())
+			return min(due, p.sent.ResumeAt(n.now), p.session.Deadline())
 		}
 		n.send(p, data, tag)
 	}

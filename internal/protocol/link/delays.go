@@ -14,11 +14,16 @@ const (
 	alarmSlack, alarmLevel = 0.75, 7.5
 )
 
+// delay is how long a timed frame took to arrive, plus the difference of the two clocks.
+func (m *meter) delay(frame *departure) float64 {
+	const tick = float64(wire.Tick) / float64(time.Second)
+	expected := int64(frame.at/wire.Tick) + int64(m.mean[base]/tick)
+	return float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - frame.at.Seconds()
+}
+
 // arrived takes in when the last frame arrived. It left gap after the one before, and was expected to wait so long.
 func (m *meter) arrived(frame *departure, gap, wait float64) {
-	const tick = float64(wire.Tick) / float64(time.Second)
-	expected := int64(m.sentAt/wire.Tick) + int64(m.mean[base]/tick)
-	delay := float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - m.sentAt.Seconds()
+	delay := m.delay(frame)
 	m.jitter = max(min(m.jitter, m.longTrip*m.longTrip/4), minJitter*minJitter)
 	// A delay that a long pause does nothing to shorten is no queue.
 	if late, _ := m.surprise(delay, m.jitter); m.timed == 0 || m.staleBase && gap > maxAir && late > gap/2 {

@@ -25,6 +25,9 @@ const (
 	ackGrace = 30 * time.Millisecond
 	// patience is how long data then goes on, and lossPatience how much longer if every frame were lost.
 	patience, lossPatience = 150 * time.Millisecond, 3 * time.Second
+	// On a link that fades it goes on for the longest fade too. Acks are asked for at the link's own pace
+	// for fadeProbes of those, so that the end of one is seen at once.
+	fadeProbes = 3
 	// maxUnsettled keeps frame numbers unambiguous in an ack's 16 bits.
 	maxUnsettled = remembered / 2
 )
@@ -40,6 +43,7 @@ type departure struct {
 	Cargo
 	at      time.Duration
 	ackBy   time.Duration // when the peer should answer, but for the round trip; or control.Never
+	planned time.Duration // how long the meter expected it to spend in the radio
 	bytes   int
 	settled bool
 
@@ -63,13 +67,26 @@ type Departures struct {
 	rtt      time.Duration
 }
 
-// NewDepartures returns a link whose rate is yet to be measured.
-func NewDepartures(now time.Duration) Departures {
-	return Departures{pace: newPace(now), first: 1, ackBy: control.Never, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond}
+// NewDepartures returns a link whose rate is yet to be measured. All of a node's links have the same warning.
+func NewDepartures(now time.Duration, warning *Warning) Departures {
+	return Departures{pace: newPace(now, warning), first: 1, ackBy: control.Never, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond}
 }
 
 // Goodput is the frames of data a second that get through, a guess until Measured.
-func (d *Departures) Goodput() float64 { return (1 - d.loss.share()) / d.air }
+func (d *Departures) Goodput() float64 {
+	if d.sharing.isShared {
+		return (1 - d.loss.share()) * d.allowance.rate
+	}
+	return (1 - d.loss.share()) / d.air
+}
+
+// ResumeAt is when a link that has spent its part of a shared channel may send data again, or else control.Never.
+func (d *Departures) ResumeAt(now time.Duration) time.Duration {
+	if d.allowance.spent(now) {
+		return d.allowance.paidAt - standing
+	}
+	return control.Never
+}
 
 // RoundTrip is the smoothed time from sending a frame to its earliest possible ack.
 func (d *Departures) RoundTrip() time.Duration { return d.rtt }
@@ -108,12 +125,14 @@ func (d *Departures) overdueAt() time.Duration {
 func (d *Departures) Awaiting() bool { return d.awaited > 0 }
 
 // Troubled reports that frames may be overflowing the radio, so that few would get through.
-func (d *Departures) Troubled(now time.Duration) bool { return d.vague || now >= d.overdueAt() }
+func (d *Departures) Troubled(now time.Duration) bool {
+	return d.vague && !d.sharing.isShared || now >= d.overdueAt()
+}
 
-// Stalled reports that acks have stopped, so that data would probably be lost.
+// Stalled reports that no data may go: acks have stopped, so that it would probably be lost, or it waits for ResumeAt.
 func (d *Departures) Stalled(now time.Duration) bool {
-	return d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && len(d.log) >= mostQueued ||
-		now-d.overdueAt() > d.rtt+patience+time.Duration(d.loss.share()*float64(lossPatience)))
+	return d.allowance.spent(now) || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && len(d.log) >= mostQueued ||
+		now-d.overdueAt() > d.rtt+patience+duration(d.loss.share()*lossPatience.Seconds()+float64(d.loss.fade)*d.air))
 }
 
 // ProbeDue is when to send a frame if there is no other reason to: to measure the link, or because an
@@ -121,6 +140,9 @@ func (d *Departures) Stalled(now time.Duration) bool {
 func (d *Departures) ProbeDue() time.Duration {
 	if d.train > 0 {
 		return d.lastSent
+	}
+	if d.probes < fadeProbes*d.loss.fade && !d.sharing.isShared {
+		return max(d.overdueAt(), d.probedAt+max(duration(d.air), standing))
 	}
 	return max(d.overdueAt(), d.probedAt+min(d.rtt+ackGrace*time.Duration(d.probes), Heartbeat))
 }
@@ -130,7 +152,7 @@ func (d *Departures) Want(now time.Duration, cargo wire.Want) wire.Want {
 	switch {
 	case d.train == 1 || d.train == 0 && (d.highest == 0 || now >= d.overdueAt()):
 		return wire.WantNow
-	case (d.vague || d.unchecked()) && cargo != wire.WantNothing && d.freeAt > now:
+	case (d.vague || d.unchecked()) && cargo != wire.WantNothing && d.freeAt > now && !d.sharing.isShared:
 		return max(cargo, wire.WantSoon)
 	}
 	return cargo
@@ -151,7 +173,10 @@ func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Ca
 		d.trainsPaid = max(d.trainsPaid, now) + trainCost
 	}
 	d.enqueue(now, bytes, time.Hour)
-	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, bytes: bytes}
+	if d.sharing.isShared {
+		d.allowance.charge(now, float64(bytes)/d.dataBytes)
+	}
+	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, planned: d.freeAt - now, bytes: bytes}
 	if want != wire.WantNothing {
 		frame.ackBy = now + ackWait[want]
 	}

@@ -11,7 +11,7 @@ import (
 // A neighbour that is enrolled may still say anything.
 func TestWildAcksLeaveALinkUsable(t *testing.T) {
 	for seed := range uint64(300) {
-		random, d, now := rand.New(rand.NewPCG(seed, 0)), NewDepartures(0), time.Duration(0)
+		random, d, now := rand.New(rand.NewPCG(seed, 0)), NewDepartures(0, new(Warning)), time.Duration(0)
 		scale := uint32(1) << (seed % 25)
 		for range 300 {
 			for range random.IntN(40) {

@@ -10,6 +10,8 @@ const (
 	// More than outage frames lost in a row say that the link was gone, and nothing of what it is like.
 	outage  = 48
 	maxLoss = 0.9
+	// longestFade is the most frames lost in a row that a link is expected to come back from.
+	longestFade = 150
 )
 
 // lossMeter is the share of a link's frames that are lost.
@@ -19,6 +21,7 @@ type lossMeter struct {
 	lost, bursts float64 // frames, and runs of them, of late
 	lastLost     bool
 	silent       int    // frames lost in a row
+	fade         int    // and the most that have been, before one arrived again
 	noted        []bool // fates that count once an arrival shows that the radio had room
 }
 
@@ -26,7 +29,7 @@ func (l *lossMeter) share() float64 { return min(l.long, maxLoss) }
 
 func (l *lossMeter) note(lost bool) {
 	if l.silent++; !lost {
-		l.silent = 0
+		l.fade, l.silent = min(max(l.fade, l.silent-1), longestFade), 0
 	}
 	if l.silent > outage {
 		l.discard()

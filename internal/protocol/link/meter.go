@@ -28,6 +28,8 @@ type meter struct {
 	ceiling   ceiling
 	bucket    bucket
 	loss      lossMeter
+	sharing   sharing
+	allowance allowance
 	sentAt    time.Duration // of the last frame in the filter
 	longTrip  float64       // about the longest round trip of late, which bounds both waits and jitter
 	jitter    float64       // the variance of an arrival about its mean
@@ -45,10 +47,11 @@ type meter struct {
 	measured          bool
 }
 
-func newMeter(now time.Duration) meter {
+func newMeter(now time.Duration, warning *Warning) meter {
 	m := meter{sentAt: now, air: firstAir, airDeviation: unknown, dataBytes: typicalBytes, jitter: firstJitter * firstJitter, vague: true, longTrip: unknown}
 	m.mean[airTime] = firstAir
 	m.change()
+	m.sharing, m.allowance.paidAt = newSharing(now, warning), now
 	return m
 }
 
@@ -62,7 +65,7 @@ func (m *meter) change() {
 	}
 	m.forget(airTime, doubt)
 	m.forget(perByte, doubt)
-	m.ceiling.deepest = 0
+	m.ceiling.deepest, m.sharing.changed = 0, true
 	m.later, m.sooner, m.staleBase = 0, 0, true
 }
 
@@ -102,6 +105,9 @@ func (m *meter) pass(frame *departure) {
 		m.loss.discard()
 	} else if frame.described && !full && m.timed > 0 { // a link's first frames may beat the handshake to the peer
 		m.loss.note(frame.missing)
+	}
+	if frame.described && (m.timed > 0 || frame.timed) {
+		m.share(frame)
 	}
 	if frame.missing && (full || m.swamped) {
 		m.forget(finish, m.longTrip+m.air)

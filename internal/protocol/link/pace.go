@@ -19,6 +19,8 @@ const (
 	restMargin = time.Millisecond
 	// A train is frames sent back to back to measure a link: about trainTime of them, within limits.
 	leastTrain, mostTrain, trainTime = 4, 20, 0.08
+	// None starts while frames wait over trainWait, since on a thin line it would hold up acks for seconds.
+	trainWait = 0.15
 	// Each padded frame adds trainCost to a debt of time, and none starts while that is over trainDebt.
 	trainCost, trainDebt = 500 * time.Millisecond, 40 * time.Second
 )
@@ -39,14 +41,14 @@ type pace struct {
 	trainsPaid time.Duration // when the debt for trains is paid
 }
 
-func newPace(now time.Duration) pace {
-	return pace{meter: newMeter(now), freeAt: now, restedAt: now, restGap: restMargin, most: duration(mostQueued * firstAir), trainsPaid: now}
+func newPace(now time.Duration, warning *Warning) pace {
+	return pace{meter: newMeter(now, warning), freeAt: now, restedAt: now, restGap: restMargin, most: duration(mostQueued * firstAir), trainsPaid: now}
 }
 
 // roomAt is when the queue is short enough for another frame: to be woken for it, and if awake anyway.
 func (p *pace) roomAt(cushion time.Duration) (asleep, awake time.Duration) {
 	switch {
-	case p.train > 0:
+	case p.train > 0 || p.sharing.isShared:
 		return 0, 0
 	case !p.vague && (p.staleBase && !p.bucket.shaped && p.air >= negligible && p.restedAt <= p.sentAt || p.freeAt-p.restedAt > restEvery):
 		return p.freeAt + p.restGap, p.freeAt + p.restGap
@@ -95,7 +97,7 @@ func (p *pace) trainFrames() float64 {
 // considerTrain starts one if ordinary frames have left the air time vague. The filter has taken in
 // the frames before first, and next is the next to leave.
 func (p *pace) considerTrain(now time.Duration, first, next uint64) {
-	if !p.vague || first <= p.trainEnd || p.freeAt-now > duration(2*p.air)+standing || p.trainsPaid-now > trainDebt {
+	if !p.vague || p.sharing.isShared || p.sharing.wait > trainWait || first <= p.trainEnd || p.freeAt-now > duration(2*p.air)+standing || p.trainsPaid-now > trainDebt {
 		return
 	}
 	p.train = int(p.trainFrames())

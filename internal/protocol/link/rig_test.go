@@ -190,7 +190,7 @@ func (s *station) time() time.Duration {
 func (s *station) Asked(_ time.Duration, peer radio.Addr) { s.end.Answer(peer, true) }
 
 func (s *station) Linked(time.Duration, radio.Addr) {
-	s.linked, s.sent = true, NewDepartures(s.time())
+	s.linked, s.sent = true, NewDepartures(s.time(), new(Warning))
 	s.cushion.Sleep(s.time(), control.Never)
 }
 
@@ -265,7 +265,7 @@ func (s *station) serve(now time.Duration) (wake time.Duration) {
 	for s.sent.Free(now, s.cushion.Size()) {
 		data := s.backlog > 0 && !s.sent.Stalled(now)
 		if due := min(s.sent.LastSent()+Heartbeat, s.got.AckDue(), s.sent.ProbeDue()); !data && due > now {
-			return min(wake, due)
+			return min(wake, due, s.sent.ResumeAt(now))
 		}
 		s.send(now, data)
 	}

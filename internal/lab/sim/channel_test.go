@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// onChannel starts a site whose nodes are all in reach, on links that charge by the byte as UDP does.
+func onChannel(t *testing.T, nodes int, linkPPS float64, channel, load string) *Sim {
+	positions := "[0, 0]"
+	for i := 1; i < nodes; i++ {
+		positions += fmt.Sprintf(", [%d, 0]", 10*i)
+	}
+	return start(t, fmt.Sprintf(`nodes: %d, duration: 1m, load: [{pps: %s}], positions: [%s], radio: {latency: 300us, jitter: 300us,
+		byte_share: 0.966, connect_time: 50ms, rate_by_range: [[900, %g]], channel: {%s}}`, nodes, load, positions, linkPPS, channel), Options{StandIn: true})
+}
+
+func (s *Sim) leastRead() uint64 {
+	least := s.Cursor(1).Seq
+	for node := 2; node < len(s.hosts); node++ {
+		least = min(least, s.Cursor(node).Seq)
+	}
+	return least
+}
+
+// The channel carries about 510 frames of data a second, which is 102 for each tablet.
+func TestLinksShareAChannelWithoutFloodingIt(t *testing.T) {
+	for _, c := range []struct {
+		queue int
+		load  string
+	}{{50, "75"}, {50, "max"}, {500, "max"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			run := onChannel(t, 6, 20_000, fmt.Sprint("pps: 430, queue: ", c.queue), c.load)
+			runUntil(t, run, 20)
+			before, read := run.ChannelTraffic(), run.leastRead()
+			for second := 20.0; second < 40; second += 5 {
+				accepted := run.Accepted()
+				if runUntil(t, run, second+5); run.leastRead() < accepted {
+					t.Errorf("at %v a tablet is over 5 s behind", run.Now())
+				}
+			}
+			after := run.ChannelTraffic()
+			dropped, rate := float64(after.Dropped-before.Dropped)/float64(after.Offered-before.Offered), float64(run.leastRead()-read)/20
+			if dropped > 0.2 || rate < 70 {
+				t.Errorf("%.0f%% of frames were dropped, and the slowest tablet read %.0f updates a second", 100*dropped, rate)
+			}
+		})
+	}
+}
+
+// Links of 3 Mbit/s carry about 308 updates a second, and each tablet can send 0.1 Mbit/s in all.
+func TestTabletsLeaveThinUplinksToTheirAcks(t *testing.T) {
+	t.Parallel()
+	run := onChannel(t, 3, 259, "pps: 8.6, queue: 60, uplinks: true", "max")
+	runUntil(t, run, 40)
+	read := run.leastRead()
+	if runUntil(t, run, 60); run.leastRead()-read < 20*278 {
+		t.Errorf("the slowest tablet read %d updates a second", (run.leastRead()-read)/20)
+	}
+}

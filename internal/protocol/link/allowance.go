@@ -1,0 +1,72 @@
+package link
+
+import "time"
+
+const (
+	// After a good round an allowance rises by rise frames a second, or by half if that is less, and by
+	// calmRise of itself too if nothing queued.
+	rise, calmRise = 5, 0.02
+	// After a bad one it falls to what was of use, but keeps at least kept of itself: a link that is
+	// starved holds up whole blocks.
+	kept, leastAllowance = 0.85, 2
+	// A queue of over longWait seconds is bad even if it drops nothing, and costs longWaitCost of a round.
+	longWait, longWaitCost = 0.03, 0.1
+)
+
+// allowance is a link's part of a shared channel. The meter takes others' frames for changes of its own
+// link, and is no guide there.
+type allowance struct {
+	rate    float64       // frames of data a second
+	fastest float64       // that the meter has ever been sure of
+	paidAt  time.Duration // when the frames sent so far are paid for
+}
+
+// adjust moves the rate by a round that took that many seconds, on a radio with that loss.
+func (a *allowance) adjust(r *round, took, loss float64) {
+	// Wasted frames count too, so that the air goes to the links that bring news.
+	useful := min((1-r.lost/r.frames)/(1-loss), 1) * (1 - r.wasted/r.frames)
+	if r.least > longWait {
+		useful = min(useful, 1-longWaitCost)
+	}
+	if r.least > leastWait && useful < 1 || r.most > leastWait && r.lossy(loss) {
+		a.rate = max(min(a.rate, r.size/took)*useful, kept*a.rate, leastAllowance)
+	} else if a.rate += min(rise, a.rate/2); r.least <= leastWait {
+		a.rate *= 1 + calmRise
+	}
+}
+
+// spent reports that no data may go now.
+func (a *allowance) spent(now time.Duration) bool { return now < a.paidAt-standing-headroom }
+
+// charge pays for a frame of that size. Acks go while it is spent, and are then free, or they could keep data out for good.
+func (a *allowance) charge(now time.Duration, size float64) {
+	if !a.spent(now) {
+		a.paidAt = max(a.paidAt, now) + duration(size/a.rate)
+	}
+}
+
+// share takes in a frame whose fate is known, before the filter is told when it arrived.
+func (m *meter) share(frame *departure) {
+	s, a := &m.sharing, &m.allowance
+	if s.count(frame, float64(frame.bytes)/m.dataBytes); !frame.timed {
+		return
+	}
+	if s.arrived(frame, m.delay(frame)) {
+		m.loss.discard()
+	}
+	ended, took, wasShared := s.round, (frame.at - s.from).Seconds(), s.isShared
+	if took < roundTime || s.frames < roundFrames {
+		return
+	}
+	if !m.vague {
+		a.fastest = max(a.fastest, 1/m.air)
+	}
+	if s.endRound(frame.at, m.loss.share()); !s.isShared {
+		return
+	}
+	if !wasShared { // what was taken for the radio's loss may have been drops
+		a.rate, m.loss = max(ended.size/took, leastAllowance), lossMeter{}
+	}
+	a.adjust(&ended, took, m.loss.share())
+	a.rate = min(a.rate, max(a.fastest, 1/m.air))
+}

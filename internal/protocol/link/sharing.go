@@ -1,0 +1,127 @@
+package link
+
+import (
+	"math"
+	"time"
+)
+
+// Times are in seconds, unless they are durations.
+const (
+	// Frames are judged in rounds, of at least that time and that many frames.
+	roundTime, roundFrames = 0.2, 6
+	// A frame has queued if it waited over leastWait, and behind others' frames if it waited that, and
+	// jitters times the usual step between two delays, beyond what the meter planned. Even jitter spans 3.4 steps.
+	leastWait, jitters = 3e-3, 4
+	// The step starts as that of a very jittery radio, which must not be taken for a queue meanwhile.
+	firstStep = 20e-3
+	// A round is crowded if crowdedShare of its frames did so, with under mostOwn of the link's own in the
+	// queue. More are a radio that has slowed, which is the meter's to follow.
+	crowdedShare, mostOwn = 0.3, 10
+	// A round is lossy if it lost lossMargin of its frames more than the radio does by chance. Beyond
+	// heavyLoss even the radio's usual loss is in doubt, since it may have been learnt in a full queue.
+	lossMargin, heavyLoss = 0.1, 0.35
+	// Signs of sharing add up to enoughSigns, and fade by signsFade in a second.
+	enoughSigns, signsFade = 4, 0.3
+	// sharingMemory is how long a link stays shared with no sign of it, and how long the least delay is kept.
+	sharingMemory = 20 * time.Second
+	// warningTime is how long the links of a node are wary once one of them has found itself shared.
+	warningTime = 10 * time.Second
+)
+
+// Warning passes between the links of one node. Links that back off leave the channel to those that have
+// yet to notice, so once one is sure, the others take a hint.
+type Warning struct{ until time.Duration }
+
+// round is what became of some frames in a row.
+type round struct {
+	from                 time.Duration
+	frames, lost, wasted float64
+	size                 float64 // of them all, in frames of data
+	timed, behindOthers  float64
+	least, most          float64 // of their waits
+	changed              bool    // the meter has had to start afresh
+}
+
+// lossy reports that more frames were lost than a radio with that loss explains.
+func (r *round) lossy(loss float64) bool {
+	usual := r.frames * loss
+	return r.lost > usual+2*math.Sqrt(usual)+lossMargin*r.frames
+}
+
+// sharing finds out that a link's frames queue with those of others. A radio loses frames whatever their
+// delay, and the meter foresees their waits. A shared queue makes waits that it cannot foresee, and drops
+// frames only when they are long.
+type sharing struct {
+	round
+	warning *Warning
+
+	floor, nextFloor float64 // the least delay, and the same since floorAt
+	floorAt          time.Duration
+	wait, longest    float64 // above the floor: of the last frame, and the longest of late
+	step             float64 // the median difference between one wait and the next
+
+	signs    float64
+	isShared bool
+	until    time.Duration // when it stops being so
+}
+
+func newSharing(now time.Duration, warning *Warning) sharing {
+	never := math.Inf(1)
+	return sharing{round: round{from: now, least: never}, warning: warning, floor: never, nextFloor: never, floorAt: now, step: firstStep}
+}
+
+// count takes in the fate of a frame of that size.
+func (s *sharing) count(frame *departure, size float64) {
+	if s.frames, s.size = s.frames+1, s.size+size; frame.missing {
+		s.lost++
+	} else if frame.wasted {
+		s.wasted++
+	}
+}
+
+// arrived takes in a frame's delay, and reports whether the queue may have been full since the frame before.
+func (s *sharing) arrived(frame *departure, delay float64) (full bool) {
+	if frame.at-s.floorAt > sharingMemory {
+		s.floor, s.nextFloor, s.floorAt = s.nextFloor, delay, frame.at
+	}
+	s.floor, s.nextFloor = min(s.floor, delay), min(s.nextFloor, delay)
+	before := s.wait
+	s.wait = delay - s.floor
+	s.timed, s.least, s.most, s.longest = s.timed+1, min(s.least, s.wait), max(s.most, s.wait), max(s.longest, s.wait)
+	if math.Abs(s.wait-before) > s.step {
+		s.step *= 1.05
+	} else {
+		s.step = max(s.step/1.05, negligible)
+	}
+	behindOthers := s.wait-frame.planned.Seconds() > leastWait+jitters*s.step
+	if behindOthers {
+		s.behindOthers++
+	}
+	return behindOthers || s.isShared && max(s.wait, before) > max(s.longest/2, leastWait)
+}
+
+// endRound judges a round that ends now, on a radio with that loss, and begins the next.
+func (s *sharing) endRound(now time.Duration, loss float64) {
+	took := (now - s.from).Seconds()
+	s.signs = max(s.signs-signsFade*took, 0)
+	if own := s.most / took * s.size * s.timed / s.frames; own < mostOwn {
+		if crowded := s.behindOthers >= crowdedShare*s.timed; crowded && s.lossy(loss) {
+			s.signs += 2
+		} else if crowded && s.changed {
+			s.signs++
+		}
+		if s.lost > heavyLoss*s.frames && s.behindOthers > 0 && s.timed >= roundFrames/2 { // a fade ends a round with one arrival
+			s.signs++
+		}
+	}
+	sure := s.signs >= enoughSigns
+	if sure {
+		s.signs, s.warning.until = enoughSigns, now+warningTime
+	}
+	hint := s.behindOthers > 0 || s.most > leastWait && s.changed
+	if sure || hint && now < s.warning.until || s.isShared && s.changed {
+		s.until = now + sharingMemory
+	}
+	s.isShared, s.longest = now < s.until, s.longest*math.Exp(-took/sharingMemory.Seconds())
+	s.round = round{from: now, least: math.Inf(1)}
+}

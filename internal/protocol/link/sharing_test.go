@@ -1,0 +1,60 @@
+package link
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidecast/internal/lab/scenario"
+)
+
+func TestARadiosOwnLossIsNotTakenForASharedChannel(t *testing.T) {
+	for _, kind := range []scenario.Radio{
+		{Loss: 0.2, Jitter: 20 * ms}, {Loss: 0.2, Jitter: 80 * ms}, {Loss: 0.8, Jitter: 2 * ms}, {Loss: 0.1, LossBurst: 30, Jitter: 2 * ms},
+	} {
+		for _, load := range []float64{20, flatOut} {
+			t.Run(fmt.Sprint(kind.Loss, kind.Jitter, load == flatOut), func(t *testing.T) {
+				t.Parallel()
+				kind.Latency = 2 * ms
+				r := newRig(t, kind, 130, 1)
+				r.stations[0].load = load
+				r.watch = func() {
+					if r.stations[0].sent.sharing.isShared || r.stations[1].sent.sharing.isShared {
+						t.Fatalf("at %v the link is taken to be shared", r.now)
+					}
+				}
+				r.run(time.Minute)
+			})
+		}
+	}
+}
+
+// A longer path with more loss looks just like a full queue, until backing off has done nothing for either.
+func TestALinkWronglyTakenToBeSharedRecovers(t *testing.T) {
+	r := newRig(t, radios()["near"], 100, 1)
+	a := r.stations[0]
+	a.load = flatOut
+	r.run(10 * time.Second)
+	r.tune(r.rate, 0.5)
+	r.detour = 60 * ms
+	if r.run(5 * time.Second); !a.sent.sharing.isShared {
+		t.Fatal("the link did not back off")
+	}
+	r.run(3 * sharingMemory)
+	const span = 20 * time.Second
+	if busy := r.run(span).busy.Seconds() / span.Seconds(); busy < 0.98 {
+		t.Errorf("the link is busy only %.3f of the time", busy)
+	}
+}
+
+func TestALinkThatFadesIsKeptBusy(t *testing.T) {
+	for _, rate := range []float64{60, 180} {
+		r := newRig(t, scenario.Radio{Latency: 2 * ms, Jitter: 2 * ms, Loss: 0.1, LossBurst: 30}, rate, 1)
+		r.stations[0].load = flatOut
+		r.run(time.Minute)
+		const span = 2 * time.Minute
+		if busy := r.run(span).busy.Seconds() / span.Seconds(); busy < 0.97 {
+			t.Errorf("at %g frames a second the link was busy %.3f of the time", rate, busy)
+		}
+	}
+}
