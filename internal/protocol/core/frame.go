@@ -65,7 +65,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 	}
 	pulse := &n.gauge.Pulse
 	if f.HasPulse = !withData || pulse.Stamp != p.pulseStamp || n.now-p.pulseAt >= pulseGap || n.gauge.News(p.number); f.HasPulse {
-		f.Pulse = n.gauge.Tell(p.number)
+		f.Pulse, f.Goodput = n.gauge.Tell(p.number), p.sent.Goodput()
 	}
 	frame = f.AppendState(n.frame[:seal.Header])
 	acks := p.got.Unconfirmed() && (!withData || p.sent.Troubled(n.now) || p.got.AckRides(n.now, len(f.Report) > 0))

@@ -105,7 +105,7 @@ func (n *Node) transmit(p *port, frame []byte) {
 
 func (n *Node) join(p *port) {
 	p.joined, p.greet, p.heardAt = true, true, n.now
-	n.view.Links[p.number] = schedule.LinkView{Goodput: p.sent.Goodput(), RoundTrip: p.sent.RoundTrip()}
+	n.view.Links[p.number] = schedule.LinkView{Goodput: p.sent.Goodput(), GoodputIn: p.sent.Goodput(), RoundTrip: p.sent.RoundTrip()}
 	for _, party := range n.parties {
 		party.Joined(n.now, p.number, *p.session.Peer())
 	}

@@ -85,7 +85,7 @@ func (n *Node) takeState(p *port, number uint64, f *wire.Frame) {
 	if f.HasPulse && number > p.pulseFrom {
 		view := &n.view.Links[p.number]
 		p.pulseFrom, view.Intake, view.Prefix, view.CatchingUp = number, f.Pulse.Intake, f.Pulse.Prefix, f.Pulse.CatchingUp
-		p.peerDepth = f.Pulse.Depth
+		p.peerDepth, view.GoodputIn = f.Pulse.Depth, max(f.Goodput, 1)
 		n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
 	}
 	if len(f.Report) > 0 && number >= max(p.reportFrom, p.ackFrom) {

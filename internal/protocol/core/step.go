@@ -101,8 +101,7 @@ func (n *Node) review(leads bool) {
 		view := &n.view.Links[p.number]
 		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
 		total, narrowest = total+view.Goodput, min(narrowest, view.Goodput)
-		// The way out says little of the way in, when the peer is too busy to answer.
-		inflow += max(view.Goodput, view.UsefulIn)
+		inflow += max(view.GoodputIn, view.UsefulIn)
 		measured = measured && p.sent.Measured()
 		if p.trading {
 			n.gauge.Queued(p.number, n.policy.Pressure(p.number))
@@ -115,7 +114,9 @@ func (n *Node) review(leads bool) {
 		Partial: n.policy.Partial(), Ahead: n.ledger.Count(n.gauge.Pulse.Prefix), Awaited: backlog.Awaited, Post: leads,
 	}
 	if n.reviewedAt = n.now; measured && total > 0 {
-		self.Narrowest, self.Inflow = narrowest, inflow
+		if self.Narrowest = narrowest; !leads { // the stream does not come in at the post
+			self.Inflow = inflow
+		}
 	}
 	n.gauge.Update(n.now, self)
 	if leads {

@@ -42,6 +42,7 @@ type View struct {
 // LinkView is one neighbour, indexed by port.
 type LinkView struct {
 	Goodput    float64 // frames a second that get through to it
+	GoodputIn  float64 // and from it, as it says
 	Loss       float64 // the share of frames that do not
 	RoundTrip  time.Duration
 	UsefulIn   float64 // packets a second from it that taught this node something

@@ -3,7 +3,7 @@
 //	flags     1 byte: which of the next five are there, and how soon an ack is wanted
 //	epoch     4 bytes: the history in which the pulse, report and data are meant
 //	ack       which of the peer's frames arrived, and when
-//	pulse     the stream as this node sees it
+//	pulse     the stream as this node sees it, and this link's goodput
 //	report    length, then the scheduler's backlogs
 //	messages  length, then (party, length, bytes) for each
 //	data      the rest: a packet or a mixture, or nothing
@@ -45,6 +45,7 @@ type Frame struct {
 	Epoch                      uint32
 	Ack                        Ack
 	Pulse                      Pulse
+	Goodput                    float64 // from the sender to the receiver; it goes with the pulse
 	Report                     []byte
 	Messages                   []byte
 	Data                       []byte
@@ -70,7 +71,7 @@ func (f *Frame) AppendState(b []byte) []byte {
 		b = f.Ack.append(b)
 	}
 	if f.HasPulse {
-		b = f.Pulse.Append(b)
+		b = appendNumbers(f.Pulse.Append(b), fromRate(f.Goodput))
 	}
 	if len(f.Report) > 0 {
 		b = appendSection(b, f.Report)
@@ -102,6 +103,7 @@ func (f *Frame) Decode(body []byte) error {
 	}
 	if f.HasPulse = flags&flagPulse != 0; f.HasPulse {
 		f.Pulse.read(&r)
+		f.Goodput = toRate(r.Uvarint())
 	}
 	if flags&flagReport != 0 {
 		f.Report = r.Section()

@@ -156,6 +156,7 @@ func (m *Mesh) receive(e *end) {
 	policy := e.node.Policy
 	view := &e.node.view.Links[e.port]
 	view.Goodput, view.RoundTrip = e.PPS*(1-min(e.Loss, 0.9)), 2*(e.Latency+e.airTime())
+	view.GoodputIn = view.Goodput
 	view.UsefulIn *= 1 - step.Seconds() // an average over a second
 	for len(e.peer.flying) > 0 && e.peer.flying[0].arrives <= m.Now {
 		f := e.peer.flying[0]
