@@ -97,7 +97,7 @@ func siteInit(office *enrol.Office) *cobra.Command {
 		fmt.Fprintf(cmd.OutOrStdout(), "Made a site in %s. Tablets: %d.\n"+
 			"Copy each member's folder to its machine, and there run `tidecast node FOLDER`.\n"+
 			"The post's is %s, and the first tablet's is %s.\n"+
-			"Keep %s off the tablets: it enrols and revokes.\n",
+			"Keep %s off the post and the tablets: it enrols and revokes.\n",
 			*office, len(names), office.Folder(site.PostName), office.Folder(names[0]), enrol.AuthorityFile)
 		if len(names) == 1 {
 			notice(cmd, "the post accepts nothing until it reaches two tablets; `tidecast site add` enrols another")
