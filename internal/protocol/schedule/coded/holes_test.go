@@ -10,23 +10,49 @@ import (
 	"tidecast/internal/testkit/scheduletest"
 )
 
-// On a lossy ring, nodes hear from both sides. Their links learn to send less, and now and then that leaves one
-// a row short. A block lasts two seconds here, so waiting for its end would show.
+// Each symbol brings one more packet, so the reader stays a row short and its block never stands still.
 func TestAMissingRowIsAskedForBeforeItsBlockEnds(t *testing.T) {
-	m, links := scheduletest.Ring(t, 4, 100, policy)
-	for _, l := range links {
-		l.Latency, l.Loss = 10*time.Millisecond, 0.1
+	const made, missed, roundTrip = 10, 4, 5 * tick
+	random := rand.New(rand.NewPCG(1, 1))
+	start := func(store *scheduletest.Store) *Scheduler {
+		view := &schedule.View{Head: made, Pace: 5, Links: []schedule.LinkView{{Goodput: 400, RoundTrip: roundTrip, Prefix: made}}}
+		s := New(0, schedule.Config{Store: store, View: view, Random: random, MaxPacket: 32})
+		s.Joined(0, 0)
+		return s
 	}
-	if behind := m.Run(time.Minute, 32); behind > 12 {
-		t.Errorf("a node fell %d behind", behind)
+	store, source := &scheduletest.Store{T: t}, mix.New(32)
+	reader, neighbour := start(store), start(&scheduletest.Store{T: t, Prefix: made})
+	for n := range made {
+		if source.AddPacket(n, scheduletest.Content(uint64(n))); n != missed {
+			reader.Received(0, 0, source.AppendMixture(appendHeader(nil, 0, mixtureMark), mix.Size, nil, random))
+		}
+	}
+	var answers [][]byte
+	for now := tick; now < 4*roundTrip; now += tick {
+		reader.Step(now)
+		neighbour.Reported(now, 0, reader.Report(now, 0, nil))
+		if data, tag := neighbour.Next(now, 0, nil); tag != 0 {
+			if answers = append(answers, data); now < roundTrip {
+				t.Errorf("it was asked after %v, while a lost frame could still be resent", now)
+			}
+		}
+	}
+	if len(answers) != 1 || store.Prefix != missed {
+		t.Fatalf("with %d packets read, %d symbols answered the nack and its repeats", store.Prefix, len(answers))
+	}
+	if reader.Received(4*roundTrip, 0, answers[0]); store.Prefix != made {
+		t.Errorf("the answer let it read only %d packets", store.Prefix)
 	}
 }
 
-// The last link is a little slower than the stream, so its symbols are mixtures, and they queue.
+// The link to the triangle is a little slower than the stream, so its symbols are mixtures, and they queue.
 func TestAQueueAtTheOnlyLinkDoesNotStopReading(t *testing.T) {
-	m := scheduletest.New(t, 3, policy)
+	m := scheduletest.New(t, 5, policy)
 	m.Link(0, 1, 400)
 	m.Link(1, 2, 20)
+	m.Link(2, 3, 400)
+	m.Link(3, 4, 400)
+	m.Link(4, 2, 400)
 	if m.Run(2800*time.Millisecond, 22); m.Nodes[2].Prefix < 50 {
 		t.Errorf("it has read %d packets of the 55 that the link could bring", m.Nodes[2].Prefix)
 	}
@@ -63,5 +89,28 @@ func TestOnlyRowsThatMixUnmadePacketsAreTakenForForgeries(t *testing.T) {
 				t.Errorf("wary is %v", s.wary.on)
 			}
 		})
+	}
+}
+
+// Requests trail the stream by a round trip, so mixtures of all that the supplier holds would never catch up with it.
+func TestAWaryNodeReadsABlockAsItGrows(t *testing.T) {
+	m := scheduletest.New(t, 2, policy)
+	m.Link(0, 1, 400).Latency = 50 * time.Millisecond
+	m.Run(time.Second, 4)
+	m.Nodes[1].Forged++
+	m.Nodes[1].Policy.Reset(m.Now)
+	if behind := m.Run(2500*time.Millisecond, 20); behind > 10 {
+		t.Errorf("it fell %d behind", behind)
+	}
+}
+
+// A link that thinned would leave every block short, with nobody to bring the rest.
+func TestADeadEndReadsAtItsLinksRateWhateverThePace(t *testing.T) {
+	m := scheduletest.New(t, 3, policy)
+	m.Link(0, 1, 100)
+	m.Link(1, 2, 400)
+	m.Run(time.Second, 10)
+	if m.Run(2*time.Second, 200); m.Nodes[2].Prefix < 200 {
+		t.Errorf("it has read %d packets of the 210 that the link could bring", m.Nodes[2].Prefix)
 	}
 }

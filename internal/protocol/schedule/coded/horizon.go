@@ -6,8 +6,8 @@ import "tidecast/internal/protocol/schedule/mix"
 const headSlack = 3
 
 // premature reports that the post cannot have made a block yet. A symbol forged for it would spread, lie in wait,
-// and stall the mesh long after its forger had gone. A head that the lane itself has passed is stale, and says nothing.
-func (s *Scheduler) premature(l *lane, index uint64) bool {
+// and stall the mesh long after its forger had gone. A head that the window itself has passed is stale, and says nothing.
+func (s *Scheduler) premature(win *window, index uint64) bool {
 	horizon := s.View.Head + mix.Size + uint64(headSlack*s.View.Pace)
-	return l.next <= horizon && horizon < index*mix.Size
+	return win.next <= horizon && horizon < index*mix.Size
 }

@@ -18,13 +18,13 @@ type nack struct {
 // watchHoles sends a nack once later rows have waited a round trip for a packet. It goes to the neighbour
 // with the most room among those that have the packet.
 func (s *Scheduler) watchHoles(now time.Duration) {
-	l, k := &s.lanes[0], &s.nack
-	b := l.slot(l.base).block
-	if k.packet/mix.Size != l.base {
+	win, k := &s.windows[0], &s.nack
+	b := win.entry(win.base).block
+	if k.packet/mix.Size != win.base {
 		k.to = nil
 	}
-	if s.wary.on || s.View.CatchingUp || b == nil || b.Holes() == 0 || k.packet != l.next {
-		k.packet, k.since = l.next, now
+	if s.wary.on || s.View.CatchingUp || b == nil || b.Holes() == 0 || k.packet != win.next {
+		k.packet, k.since = win.next, now
 		return
 	}
 	if (now - k.since).Seconds() < s.roundTrip() {
@@ -32,20 +32,20 @@ func (s *Scheduler) watchHoles(now time.Duration) {
 	}
 	var best *neighbour
 	for _, n := range s.neighbours {
-		if n.link.Prefix > l.next && (best == nil || n.link.Goodput-n.link.UsefulIn > best.link.Goodput-best.link.UsefulIn) {
+		if n.link.Prefix > win.next && (best == nil || n.link.Goodput-n.link.UsefulIn > best.link.Goodput-best.link.UsefulIn) {
 			best = n
 		}
 	}
 	if best != nil {
-		k.to, k.holes, k.since = best, b.Holes()&(1<<(best.link.Prefix-l.base*mix.Size)-1), now
-		best.told.news, best.told.urgent = true, true
+		k.to, k.holes, k.since = best, b.Holes()&(1<<(best.link.Prefix-win.base*mix.Size)-1), now
+		best.told.changed, best.told.urgent = true, true
 	}
 }
 
 // nacked is what is still missing of the places that a neighbour was asked for.
 func (s *Scheduler) nacked(n *neighbour) uint64 {
-	l := &s.lanes[0]
-	if b := l.slot(l.base).block; b != nil && s.nack.to == n && s.nack.packet/mix.Size == l.base {
+	win := &s.windows[0]
+	if b := win.entry(win.base).block; b != nil && s.nack.to == n && s.nack.packet/mix.Size == win.base {
 		return s.nack.holes & b.Holes()
 	}
 	return 0

@@ -7,7 +7,7 @@ import (
 )
 
 // origin is who answers for the unverified rows of a block. It lives and dies with those rows, so that no
-// change of lane, link or wariness can lay one neighbour's symbols at another's door.
+// change of window, link or wariness can lay one neighbour's symbols at another's door.
 type origin struct {
 	voucher *neighbour // the first to add a row
 	mixed   bool       // some row is not on the voucher's word
@@ -63,9 +63,9 @@ func (s *Scheduler) culprit() *neighbour {
 	return all.voucher
 }
 
-// appendVouched appends a mixture that this node answers for. It is made from the store's verified packets
+// appendVouched appends a mixture of the packets before end, which this node answers for. It is made from the store's verified packets
 // alone: a decoded row can be false in its end mark, which no signature covers.
-func (s *Scheduler) appendVouched(out []byte, n *neighbour, index uint64) []byte {
+func (s *Scheduler) appendVouched(out []byte, n *neighbour, index uint64, end int) []byte {
 	b := n.vouching
 	if b == nil {
 		b = &block{Block: mix.New(s.MaxPacket)}
@@ -76,5 +76,5 @@ func (s *Scheduler) appendVouched(out []byte, n *neighbour, index uint64) []byte
 		b.index = index
 	}
 	s.load(b, int(s.verified(index)))
-	return b.AppendMixture(appendHeader(out, index, vouchedMark), mix.Size, nil, s.Random)
+	return b.AppendMixture(appendHeader(out, index, vouchedMark), end, nil, s.Random)
 }

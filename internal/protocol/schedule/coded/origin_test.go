@@ -45,7 +45,7 @@ func (v *victim) fail() {
 func (v *victim) vouch(port control.Port, n uint64) {
 	b := mix.New(32)
 	b.AddPacket(int(n%mix.Size), scheduletest.Content(n))
-	v.laneOf(n / mix.Size).slot(n / mix.Size).asked[port] = 1
+	v.windowOf(n / mix.Size).entry(n / mix.Size).asked[port] = 1
 	if !v.Received(0, port, b.AppendMixture(appendHeader(nil, n/mix.Size, vouchedMark), mix.Size, nil, v.Random)) {
 		v.T.Fatalf("packet %d was refused", n)
 	}
@@ -56,13 +56,13 @@ func TestOnlyOneWhoVouchedForAllThatCanHaveFailedIsConvicted(t *testing.T) {
 		before func(*victim)
 		guilty []control.Port
 	}{
-		"alone":                  {func(v *victim) { v.vouch(1, 0) }, []control.Port{1}},
-		"after a verified part":  {func(v *victim) { v.vouch(0, 0); v.checked = 1; v.Reset(0); v.vouch(1, 1) }, []control.Port{1}},
-		"with another":           {func(v *victim) { v.vouch(0, 1); v.vouch(1, 0) }, nil},
-		"with one who has left":  {func(v *victim) { v.vouch(0, 1); v.Left(0, 0); v.vouch(1, 0) }, nil},
-		"on a leaver's port":     {func(v *victim) { v.vouch(0, 0); v.Left(0, 0); v.Joined(0, 0) }, nil},
-		"after a reset":          {func(v *victim) { v.vouch(0, 0); v.Reset(0); v.vouch(1, 1) }, nil},
-		"beside a lane now shut": {func(v *victim) { v.handingOver(&block{index: 200, origin: unvouched}, 200*mix.Size); v.vouch(1, 0) }, nil},
+		"alone":                    {func(v *victim) { v.vouch(1, 0) }, []control.Port{1}},
+		"after a verified part":    {func(v *victim) { v.vouch(0, 0); v.checked = 1; v.Reset(0); v.vouch(1, 1) }, []control.Port{1}},
+		"with another":             {func(v *victim) { v.vouch(0, 1); v.vouch(1, 0) }, nil},
+		"with one who has left":    {func(v *victim) { v.vouch(0, 1); v.Left(0, 0); v.vouch(1, 0) }, nil},
+		"on a leaver's port":       {func(v *victim) { v.vouch(0, 0); v.Left(0, 0); v.Joined(0, 0) }, nil},
+		"after a reset":            {func(v *victim) { v.vouch(0, 0); v.Reset(0); v.vouch(1, 1) }, nil},
+		"beside a window now shut": {func(v *victim) { v.handingOver(&block{index: 200, origin: unvouched}, 200*mix.Size); v.vouch(1, 0) }, nil},
 	} {
 		v := newVictim(t)
 		story.before(v)

@@ -7,21 +7,21 @@ import (
 )
 
 // source is what a link has learnt of the gains that reach its node by one port, or from the store.
-// A block passes a node in waves, one for each way from the post. Each has its own port, so this tells them apart.
+// In a loop, a block reaches a node once by each path from the post. The port tells those apart.
 type source struct {
-	worth  float64 // how far such a gain is news to the peer
-	news   float64 // the recent gains, each by its worth
-	weight float64 // the symbols that a unit of that news earns
+	usefulness float64 // how likely such a gain is to be new to the peer
+	supplied   float64 // the recent gains, each by its usefulness
+	weight     float64 // the symbols that one useful gain earns
 }
 
-var unknownSource = source{worth: 1, weight: 1}
+var unknownSource = source{usefulness: 1, weight: 1}
 
 // plan is how a link turns its node's gains into symbols.
 type plan struct {
 	sources    []source // by port, and last the store
 	gains, fed float64  // the node's recent gains, and those that the peer brought
 	quota      float64  // symbols a block
-	full       bool     // there is more news than quota
+	full       bool     // there are more useful gains than quota
 	carry      float64  // the part of a symbol that earlier quotas left over
 }
 
@@ -33,19 +33,17 @@ func (p *plan) forget() {
 }
 
 // learn takes in the fate of a symbol that a source earned.
-func (s *source) learn(fate link.Fate, why reason) {
-	switch fate {
-	case link.Arrived:
-		rise := worthRise
-		if why == requested || why == nacked {
-			rise = neededRise
-		}
-		s.worth = min(s.worth+rise, mostWorth)
-	case link.Wasted:
-		if why != nacked {
-			s.worth = max(s.worth-worthFall, 0)
-		}
-	case link.Lost:
+func (s *Scheduler) learn(n *neighbour, from *source, fate link.Fate, why reason) {
+	// A change shows only once the symbols in flight have been acknowledged. Full steps for all of them would overshoot.
+	flying := min(n.link.Goodput, s.pace(n)) * (n.link.RoundTrip + link.AckDelay).Seconds()
+	step := min(stepsPerTrip/flying, 1)
+	switch {
+	case fate == link.Arrived && (why == requested || why == nacked):
+		from.usefulness = min(from.usefulness+step*neededRise, mostUsefulness)
+	case fate == link.Arrived:
+		from.usefulness = min(from.usefulness+step*helpedRise, mostUsefulness)
+	case fate == link.Wasted && why != nacked:
+		from.usefulness = max(from.usefulness-step*wastedFall, 0)
 	}
 }
 
@@ -67,45 +65,46 @@ func (s *Scheduler) watchPace(elapsed float64) {
 // pace is the rate that a link's quotas are planned for.
 func (s *Scheduler) pace(n *neighbour) float64 {
 	if n.link.CatchingUp && n.peer.windows[1].width == 0 {
-		if n.link.Intake < boost*assume.SlowestLink { // one link brings it all, and a smaller quota would only make its prefix lumpy
-			return max(n.link.Intake, 1)
+		if n.peer.sole { // a quota under a whole block would only make its prefix trail its rank
+			return n.link.Goodput
 		}
-		return n.link.Intake * boost
+		return max(n.link.Intake*boost, 1)
 	}
 	return max(s.View.Pace, 1)
 }
 
-// replan sets a link's quota, and the weights with which its usual news just fills that.
+// replan sets a link's quota, and the weights with which its usual gains just fill that.
 func (s *Scheduler) replan(n *neighbour) {
 	if n.link.CatchingUp || s.View.CatchingUp {
 		n.repairs = 0 // history's quotas say nothing of the post's pace
 	}
 	p, pace := &n.plan, s.pace(n)
 	part := min(n.link.Goodput/pace, 2)
-	kept := min(newsMemory/p.gains, 1)
+	if n.peer.deadEnd { // no other link can bring the rest, whatever the pace
+		part = 2
+	}
+	kept := min(supplyMemory/p.gains, 1)
 	p.quota, p.gains, p.fed = part*mix.Size, p.gains*kept, p.fed*kept
-	var narrow, wide float64 // the news, as shares of a block, by the kind of link that brings it
+	var narrow, wide float64 // the useful gains, as shares of a block, by the kind of link that brings them
 	for i := range p.sources {
-		if p.sources[i].news *= kept; s.View.HoldingBack {
-			p.sources[i].worth = max(p.sources[i].worth, pressedWorth)
-		}
-		supply, from := p.sources[i].news/p.gains, s.portAt(i)
+		p.sources[i].supplied *= kept
+		supply, from := p.sources[i].supplied/p.gains, s.portAt(i)
 		if from != nil {
-			// Past its own part, a supply is left over from a lighter load. It would thin a wave at every hop.
+			// Past its own part, a supply is left over from a lighter load. It would thin the block at every hop.
 			supply = min(supply, from.link.Goodput/pace)
 		}
-		if n.inLaneWith(from) {
+		if n.keepsUpWith(from) {
 			narrow += supply
 		} else {
 			wide += supply
 		}
 	}
-	// News from a wider link comes last: the node that it came from has had it for longer, and has its own
-	// links over the cut. So side-by-side lanes each pass on their own symbols, and wait for no other.
+	// Gains from a wider link come last: the node that they came from has had them for longer, and has its own
+	// links over the cut. So side-by-side paths each pass on their own symbols, and wait for no other.
 	p.full = narrow+wide > part
 	for i := range p.sources {
 		room, supply, from := max(part-narrow, 0), wide, s.portAt(i)
-		if n.inLaneWith(from) {
+		if n.keepsUpWith(from) {
 			room, supply = part, narrow
 		}
 		if p.sources[i].weight = 1; room < supply && (from == nil || room < passOn*supply) {
@@ -122,7 +121,7 @@ func (s *Scheduler) portAt(source int) *neighbour {
 	return s.ports[source]
 }
 
-// inLaneWith reports that news from a neighbour, or from the store if nil, comes no faster than this link could pass it on.
-func (n *neighbour) inLaneWith(from *neighbour) bool {
-	return from == nil || from.link.Goodput < laneWidth*n.link.Goodput
+// keepsUpWith reports that gains from a neighbour, or from the store if nil, come no faster than this link could pass them on.
+func (n *neighbour) keepsUpWith(from *neighbour) bool {
+	return from == nil || from.link.Goodput < sameRate*n.link.Goodput
 }

@@ -8,44 +8,44 @@ import (
 )
 
 // relay is when a node that is far behind also carries the live stream. History alone is the quickest
-// way to catch up, so the second lane opens only while a neighbour ahead needs it.
+// way to catch up, so the second window opens only while a neighbour ahead needs it.
 type relay struct {
 	until time.Duration
-	spell time.Duration // doubles each time that the lane is needed again
-	ledAt time.Duration // when the lane last held something that a neighbour was waiting for
-	// begged is set while a neighbour in the lane is starved. Only then does this node say that the lane
+	spell time.Duration // doubles each time that the window is needed again
+	ledAt time.Duration // when the window last held something that a neighbour was waiting for
+	// begged is set while a neighbour in the window is starved. Only then does this node say that the window
 	// is, or tablets in a ring would keep each other relaying for nobody.
 	begged bool
 }
 
 const (
 	starvedAfter = 400 * time.Millisecond
-	// futileAfter is how long the second lane stays open with nothing to offer.
+	// futileAfter is how long the second window stays open with nothing to offer.
 	futileAfter = time.Second
 )
 
-// starved reports that this node's foremost lane is behind the post, and that no neighbour is ahead of it.
+// starved reports that this node's foremost window is behind the post, and that no neighbour is ahead of it.
 func (s *Scheduler) starved(now time.Duration) bool {
-	l := &s.lanes[0]
-	if s.lanes[1].open {
-		if l = &s.lanes[1]; !s.relay.begged {
+	win := &s.windows[0]
+	if s.windows[1].open {
+		if win = &s.windows[1]; !s.relay.begged {
 			return false
 		}
 	}
-	if now-l.gainedAt < starvedAfter || s.View.Head <= l.next {
+	if now-win.gainedAt < starvedAfter || s.View.Head <= win.next {
 		return false
 	}
 	for _, n := range s.neighbours {
-		if n.peer.rank(l.base) > l.slot(l.base).rank {
+		if n.peer.rank(win.base) > win.entry(win.base).rank {
 			return false
 		}
 	}
 	return true
 }
 
-// watchRelay opens, moves and closes the second lane.
+// watchRelay opens, moves and closes the second window.
 func (s *Scheduler) watchRelay(now time.Duration) {
-	history, live, r := &s.lanes[0], &s.lanes[1], &s.relay
+	history, live, r := &s.windows[0], &s.windows[1], &s.relay
 	r.begged = false
 	for _, n := range s.neighbours {
 		w := n.peer.foremost()
@@ -58,7 +58,7 @@ func (s *Scheduler) watchRelay(now time.Duration) {
 			}
 		} else if s.needsRelay(n, w.base) {
 			r.until, r.ledAt = now+max(r.spell, firstRelay), now
-			s.openLane(now, live, s.Store.Missing(w.base*mix.Size))
+			s.openWindow(now, live, s.Store.Missing(w.base*mix.Size))
 			live.start = w.base
 			s.announce()
 		}
@@ -67,7 +67,7 @@ func (s *Scheduler) watchRelay(now time.Duration) {
 		if now > r.until {
 			r.spell = 2 * max(r.spell, firstRelay)
 		}
-		*live = lane{}
+		*live = window{}
 		s.announce()
 	}
 	if !s.View.CatchingUp {
@@ -75,7 +75,7 @@ func (s *Scheduler) watchRelay(now time.Duration) {
 	}
 }
 
-func (p *peerState) foremost() *window {
+func (p *peerState) foremost() *peerWindow {
 	if p.windows[1].width > 0 {
 		return &p.windows[1]
 	}

@@ -108,7 +108,7 @@ func (l *lenient) Put(now time.Duration, n uint64, _ []byte) {
 
 func FuzzPeer(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 3 | askFollows, 9, 0}, []byte{1, mixtureMark, 1, 7, 2, 0, 'h', 'i'})
-	f.Add([]byte{flagTwoLanes | flagWary, 0, 0, 1, 0xff, 0xff, 90, 200, 40}, []byte{1, 63, 'x'})
+	f.Add([]byte{flagTwoWindows | flagWary, 0, 0, 1, 0xff, 0xff, 90, 200, 40}, []byte{1, 63, 'x'})
 	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, 35, 'x'})
 	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, mixtureMark, 1, 7, 2, 'h', 'i'})
 	f.Fuzz(func(t *testing.T, report, data []byte) {

@@ -20,8 +20,8 @@ func (b *block) clear() {
 	b.origin = origin{}
 }
 
-// slot is one block of a lane's window. Its block is nil until a symbol arrives.
-type slot struct {
+// entry is one block of a window. Its block is nil until a symbol arrives.
+type entry struct {
 	rank  uint8
 	block *block
 	// got and asked are the symbols that have helped, and those that are wanted.
@@ -30,31 +30,31 @@ type slot struct {
 	movedAt    time.Duration // when it last gained, fell behind or was asked for
 }
 
-// lane is a window of blocks that this node is receiving.
-type lane struct {
+// window is a run of blocks that this node is receiving.
+type window struct {
 	open     bool
 	start    uint64 // every block from start to base is whole
 	base     uint64 // the oldest unfinished block
 	top      uint64 // one past the newest block with any rank
 	next     uint64 // the next packet for the store, in block base
 	gainedAt time.Duration
-	slots    [windowBlocks]slot
+	entries  [windowBlocks]entry
 }
 
-func (l *lane) slot(index uint64) *slot { return &l.slots[index%windowBlocks] }
+func (win *window) entry(index uint64) *entry { return &win.entries[index%windowBlocks] }
 
-func (s *Scheduler) width(l *lane) uint64 {
-	if l == &s.lanes[0] && s.lanes[1].open {
+func (s *Scheduler) width(win *window) uint64 {
+	if win == &s.windows[0] && s.windows[1].open {
 		return narrowBlocks
 	}
 	return windowBlocks
 }
 
-// laneOf finds the lane whose window has a block, or nil.
-func (s *Scheduler) laneOf(index uint64) *lane {
-	for i := range s.lanes {
-		if l := &s.lanes[i]; l.open && index-l.base < windowBlocks {
-			return l
+// windowOf finds the window that has a block, or nil.
+func (s *Scheduler) windowOf(index uint64) *window {
+	for i := range s.windows {
+		if win := &s.windows[i]; win.open && index-win.base < windowBlocks {
+			return win
 		}
 	}
 	return nil
@@ -62,8 +62,8 @@ func (s *Scheduler) laneOf(index uint64) *lane {
 
 // rank is what this node could send of a block.
 func (s *Scheduler) rank(index uint64) uint8 {
-	if l := s.laneOf(index); l != nil {
-		return l.slot(index).rank
+	if win := s.windowOf(index); win != nil {
+		return win.entry(index).rank
 	}
 	if index*mix.Size < s.Store.Floor() {
 		return 0
@@ -83,59 +83,59 @@ func (s *Scheduler) verified(index uint64) uint8 {
 	return uint8(min(s.Store.Verified(first)-first, uint64(s.rank(index))))
 }
 
-func (s *Scheduler) openLane(now time.Duration, l *lane, next uint64) {
+func (s *Scheduler) openWindow(now time.Duration, win *window, next uint64) {
 	base := next / mix.Size
-	*l = lane{open: true, start: base, base: base, top: base, next: next, gainedAt: now}
-	s.fillSlots(l, base)
+	*win = window{open: true, start: base, base: base, top: base, next: next, gainedAt: now}
+	s.fillEntries(win, base)
 }
 
-// fillSlots sets up the window's slots from a block on.
-func (s *Scheduler) fillSlots(l *lane, from uint64) {
-	for index := from; index < l.base+windowBlocks; index++ {
-		fresh := slot{rank: s.stored(index), block: s.blocks[index]}
+// fillEntries sets up the window's entries from a block on.
+func (s *Scheduler) fillEntries(win *window, from uint64) {
+	for index := from; index < win.base+windowBlocks; index++ {
+		fresh := entry{rank: s.stored(index), block: s.blocks[index]}
 		if b := fresh.block; b != nil {
 			s.load(b, int(fresh.rank))
 			fresh.rank = uint8(b.Rank())
 		}
-		if *l.slot(index) = fresh; fresh.rank > 0 {
-			l.top = max(l.top, index+1)
+		if *win.entry(index) = fresh; fresh.rank > 0 {
+			win.top = max(win.top, index+1)
 		}
 	}
-	s.top = max(s.top, l.top)
+	s.top = max(s.top, win.top)
 }
 
 // advance hands decoded packets to the store, and moves the window past whatever the store holds.
-func (s *Scheduler) advance(now time.Duration, l *lane) {
+func (s *Scheduler) advance(now time.Duration, win *window) {
 	// After a forgery a Reset is due, and must know who supplied the block that failed.
 	for s.Store.Forgeries() == s.wary.forgeries {
-		b := l.slot(l.base).block
-		missing := s.Store.Missing(l.base * mix.Size)
-		switch i := int(l.next % mix.Size); {
-		case missing > l.next:
-			s.adopt(now, l, missing)
-		case missing == l.next && b != nil && b.Plain()>>i&1 != 0:
-			s.handingOver(b, l.next)
-			s.Store.Put(now, l.next, b.Packet(i))
-			s.moveTo(l, l.next+1)
+		b := win.entry(win.base).block
+		missing := s.Store.Missing(win.base * mix.Size)
+		switch i := int(win.next % mix.Size); {
+		case missing > win.next:
+			s.adopt(now, win, missing)
+		case missing == win.next && b != nil && b.Plain()>>i&1 != 0:
+			s.handingOver(b, win.next)
+			s.Store.Put(now, win.next, b.Packet(i))
+			s.moveTo(win, win.next+1)
 		default:
 			return
 		}
 	}
 }
 
-func (s *Scheduler) moveTo(l *lane, next uint64) {
-	end := l.base + windowBlocks
-	if l.next = next; next/mix.Size > l.base {
-		l.base = next / mix.Size
-		l.top = max(l.top, l.base)
-		s.fillSlots(l, max(end, l.base))
+func (s *Scheduler) moveTo(win *window, next uint64) {
+	end := win.base + windowBlocks
+	if win.next = next; next/mix.Size > win.base {
+		win.base = next / mix.Size
+		win.top = max(win.top, win.base)
+		s.fillEntries(win, max(end, win.base))
 	}
 }
 
 // adopt takes note of packets that the store got another way: the post's own, or those beyond a hole.
-func (s *Scheduler) adopt(now time.Duration, l *lane, to uint64) {
-	from := l.next
-	s.moveTo(l, to)
+func (s *Scheduler) adopt(now time.Duration, win *window, to uint64) {
+	from := win.next
+	s.moveTo(win, to)
 	for _, b := range s.cached {
 		if from/mix.Size <= b.index && b.index <= to/mix.Size {
 			stored := s.stored(b.index)
@@ -145,14 +145,14 @@ func (s *Scheduler) adopt(now time.Duration, l *lane, to uint64) {
 			s.load(b, int(stored))
 		}
 	}
-	last := l.slot(l.base)
+	last := win.entry(win.base)
 	if last.rank = max(last.rank, uint8(to%mix.Size)); last.block != nil {
 		s.load(last.block, int(to%mix.Size))
 		last.rank = uint8(last.block.Rank())
 	}
-	l.top, l.gainedAt = max(l.top, (to+mix.Size-1)/mix.Size), now
-	s.top = max(s.top, l.top)
-	if to-from > windowBlocks*mix.Size { // too many to be news: neighbours start afresh, and ask
+	win.top, win.gainedAt = max(win.top, (to+mix.Size-1)/mix.Size), now
+	s.top = max(s.top, win.top)
+	if to-from > windowBlocks*mix.Size { // too many to pass on one by one: neighbours start afresh, and ask
 		for _, n := range s.neighbours {
 			n.peer = peerState{}
 		}
@@ -160,7 +160,7 @@ func (s *Scheduler) adopt(now time.Duration, l *lane, to uint64) {
 		return
 	}
 	for n := from; n < to; n++ {
-		s.gained(now, n/mix.Size, uint8(n%mix.Size)+1, len(s.ports), int(n%mix.Size))
+		s.gained(n/mix.Size, uint8(n%mix.Size)+1, len(s.ports), int(n%mix.Size))
 	}
 }
 
@@ -205,7 +205,7 @@ func (s *Scheduler) load(b *block, count int) {
 func (s *Scheduler) evictUnused(now time.Duration) {
 	s.spare = slices.DeleteFunc(s.spare, func(b *block) bool { return now-b.usedAt > spareFor })
 	s.evict(func(b *block) bool {
-		if l := s.laneOf(b.index); l != nil {
+		if win := s.windowOf(b.index); win != nil {
 			return false
 		}
 		return now-max(b.usedAt, b.gainedAt) > cacheFor ||
@@ -227,10 +227,10 @@ func (s *Scheduler) evict(unused func(*block) bool) {
 
 // Partial implements schedule.Policy.
 func (s *Scheduler) Partial() uint64 {
-	l := &s.lanes[0]
-	held := l.base * mix.Size
-	for index := l.base; index < l.top; index++ {
-		held += uint64(l.slot(index).rank)
+	win := &s.windows[0]
+	held := win.base * mix.Size
+	for index := win.base; index < win.top; index++ {
+		held += uint64(win.entry(index).rank)
 	}
-	return held - min(held, l.next)
+	return held - min(held, win.next)
 }
