@@ -1,5 +1,8 @@
 # Learnt quotas
 
+What this entry calls *worth* is now usefulness, and *news* is a gain that is new to the peer. A *wave* is the part of a block that comes by one path.
+[Where the last points go](lumpy-delivery.md) has the rules that have since been dropped.
+
 ## The problem
 
 The first coded scheduler kept every promise on 27 of the 40 sites of `any_site.py` (seed 1: median share 0.92, worst 0.47, 1.66 frames a delivery).
