@@ -48,7 +48,7 @@ On 120 sites flat out, each alone. A mean moves by about 0.002 with any change a
 | Without doubling the last symbol on lossy links | 119 | 0.953 | 1.97 s | It stays, for lossy chains |
 
 Every way of repairing sooner buys about 5% of delay, and risks the trap in which a loop's near side repairs what its far side should bring. I took
-one of them, halving the wait and dropping its term for the size of the gap, after 360 good runs. Fresh seeds then showed a ring at 0.48 after a
+one of them, halving the wait and dropping its term for the size of the gap, after several hundred good runs. Fresh seeds then showed a ring at 0.48 after a
 leap in load, and 76 of 80 loops kept against 78. I put the old rule back.
 
 I did not build a buffer that releases updates evenly. It would lift the figure to the rank's 0.97 by making every reader wait as long as the
@@ -91,10 +91,11 @@ For *n* tablets that is about 1.1 + 0.16 *n* seconds, which passes 5 s at 24. Th
 | Plan for 0.95 | 5.95 s | 7.15 s | 7.96 s |
 | And witnesses up to 20 hops away | 5.27 s | 7.26 s | 7.71 s |
 | Plan for 0.98 | 5.17 s | 6.66 s | 7.33 s |
-| And symbols past a quota go only in idle time unless a small gap was asked for | 4.84 s | 6.06 s | 6.83 s |
+| And a symbol past its quota waits for idle time unless it was asked for | 4.84 s | 6.06 s | 6.83 s |
 
 Far witnesses have the block half a lap sooner, but their receipts must travel half a lap back, nearly as slowly as data. That gain was not worth
-signed receipts from every tablet. The last row's rule cost uneven days three promises in 40, since a burst needs the near side. So the post
+signed receipts from every tablet. In all four rows, large gaps were served only in idle time, which gains up to 0.8 s. But that broke four more
+of 40 uneven days, since a burst needs the near side. So the post
 asks for more patience only where a lap is long.
 
 A lower plan is slower, which I had not expected. It raises every quota, and the surplus fills links that had a little idle time.
