@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"math/big"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -20,34 +21,19 @@ const answerRoom = 1000
 // A reply that a broken link loses is asked for again by the next round, which finds new ways.
 type call struct {
 	message.Call
-	skip     skips
+	wanted   *big.Int // has a bit for each member from Start on whose answer is still to go upstream
 	raw      []byte
 	heardAt  time.Duration
 	upstream *neighbour
-	// passed holds the members whose answers have gone upstream in this round.
-	passed map[site.ID]bool
 }
 
-// skips has a bit set for each reply that the post does not need.
-type skips []byte
-
-func newSkips(count int) skips { return bytes.Repeat([]byte{0xff}, (count+7)/8) }
-
-func (s skips) want(i uint64) {
-	if i/8 < uint64(len(s)) {
-		s[i/8] &^= 1 << (i % 8)
-	}
-}
-
-func (s skips) wants(i uint64) bool { return i/8 < uint64(len(s)) && s[i/8]>>(i%8)&1 == 0 }
-
-func (l *election) sendCall(now time.Duration, fields message.Call, skip skips) {
-	l.call = call{Call: fields, skip: skip, raw: l.signAsPost(fields.Term, fields, skip), heardAt: now}
+func (l *election) sendCall(now time.Duration, fields message.Call, wanted []byte) {
+	l.call = call{Call: fields, raw: l.signAsPost(fields.Term, fields, wanted), heardAt: now}
 	l.tellOthers(nil, 0, l.call.raw, control.Now)
 }
 
 func (l *election) heardCall(now time.Duration, from *neighbour, raw []byte) {
-	fields, skip, ok := message.Decode[message.Call](raw)
+	fields, wanted, ok := message.Decode[message.Call](raw)
 	if ok && fields.Term.After(l.promise()) {
 		from.earlyCall = bytes.Clone(raw)
 		return
@@ -56,7 +42,7 @@ func (l *election) heardCall(now time.Duration, from *neighbour, raw []byte) {
 	if !ok || !newer || fields.Term != l.promise() || !l.keys.SignedByPost(fields.Term, raw) {
 		return
 	}
-	l.call = call{Call: fields, skip: bytes.Clone(skip), raw: bytes.Clone(raw), heardAt: now, upstream: from, passed: map[site.ID]bool{}}
+	l.call = call{Call: fields, wanted: new(big.Int).SetBytes(wanted), raw: bytes.Clone(raw), heardAt: now, upstream: from}
 	l.tellOthers(from, 0, raw, control.Now)
 	l.answerPoll(now)
 	l.contest(now, fields.Promoted)
@@ -86,13 +72,14 @@ func (l *election) repeatCall(now time.Duration, to *neighbour) {
 // passUp sends a member's answer towards the post, once in a round.
 func (l *election) passUp(voter site.ID, raw []byte) {
 	if l.call.wants(voter) {
-		l.call.passed[voter] = true
+		l.call.wanted.SetBit(l.call.wanted, int(uint64(voter)-l.call.Start), 0)
 		l.tell(l.call.upstream, uint64(voter), raw, control.Now)
 	}
 }
 
 func (c *call) wants(voter site.ID) bool {
-	return c.upstream != nil && c.skip.wants(uint64(voter)-c.Start) && !c.passed[voter]
+	place := uint64(voter) - c.Start
+	return c.upstream != nil && place < callWindow && c.wanted.Bit(int(place)) == 1
 }
 
 // answerPoll tells a polling post what this node knows, once its promise is durable.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/big"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -175,11 +176,13 @@ func (l *election) callRoster(now time.Duration, silent []site.ID) {
 	p := l.poll
 	windows := uint32(silent[len(silent)-1]-silent[0])/callWindow + 1
 	start := silent[0] + site.ID(p.round%windows*callWindow)
-	skip := newSkips(min(int(silent[len(silent)-1]-start)+1, callWindow))
+	wanted := new(big.Int)
 	for _, id := range silent {
-		skip.want(uint64(id) - uint64(start))
+		if place := uint64(id) - uint64(start); place < callWindow {
+			wanted.SetBit(wanted, int(place), 1)
+		}
 	}
 	p.round++
 	p.callAt, p.callGap = now+p.callGap/time.Duration(windows), min(p.callGap*2, mostCallGap)
-	l.sendCall(now, message.Call{Term: p.term, Round: p.round, Start: uint64(start), Promoted: l.sincePromotion(now)}, skip)
+	l.sendCall(now, message.Call{Term: p.term, Round: p.round, Start: uint64(start), Promoted: l.sincePromotion(now)}, wanted.Bytes())
 }

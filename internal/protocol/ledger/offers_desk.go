@@ -146,7 +146,9 @@ func (l *offers) expireOffers(now time.Duration) {
 		p.unqueue(t)
 	}
 	if p.stalledFor(now) > maxConfirm {
-		p.taken, unknown = partition(p.taken, func(t *ticket) bool { return now-t.takenAt < maxWait })
+		overdue := func(t *ticket) bool { return now-t.takenAt >= maxWait }
+		unknown = slices.DeleteFunc(slices.Clone(p.taken), func(t *ticket) bool { return !overdue(t) })
+		p.taken = slices.DeleteFunc(p.taken, overdue)
 	}
 	if p.stalledFor(now) > maxConfirm || now-p.packedAt > maxConfirm {
 		// Those that stay keep their places, but nobody is left waiting on them.
@@ -167,17 +169,6 @@ func (l *offers) expireOffers(now time.Duration) {
 }
 
 func ignoreOutcome(time.Duration, Outcome) {}
-
-func partition(all []*ticket, stays func(*ticket) bool) (kept, gone []*ticket) {
-	for _, t := range all {
-		if stays(t) {
-			kept = append(kept, t)
-		} else {
-			gone = append(gone, t)
-		}
-	}
-	return kept, gone
-}
 
 // acceptUpTo answers the offers of so many updates. An answer may end the term.
 func (l *offers) acceptUpTo(now time.Duration, updates uint64) {

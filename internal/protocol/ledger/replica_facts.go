@@ -43,17 +43,12 @@ type savedFacts struct {
 	Facts   [][]byte
 }
 
-func (l *replica) openFacts() error {
+func (l *replica) openFacts() (err error) {
 	f := &l.facts
 	f.known = map[[16]byte]bool{}
 	l.keys = authority.New(l.me, l.notary, &f.terms)
-	value, data, err := l.openValue("facts")
-	if err != nil {
-		return err
-	}
-	f.value = value
 	var saved savedFacts
-	err = decodeVersioned("the ledger's facts", data, &saved, &saved.Version)
+	f.value, err = l.openValue("facts", &saved, &saved.Version)
 	for _, raw := range saved.Facts {
 		l.addFact(raw)
 	}

@@ -43,28 +43,23 @@ type stateFile struct {
 	promised TermID
 }
 
-// openValue treats a damaged value as one that was never set: the mesh holds what it said.
-func (l *replica) openValue(name string) (*store.Value, []byte, error) {
+// openValue reads a saved value into a struct whose Version field is at version. It treats a damaged
+// value as one that was never set: the mesh holds what it said.
+func (l *replica) openValue(name string, into any, version *int) (*store.Value, error) {
 	value, data, err := store.OpenValue(l.folder, l.disk, name)
-	if errors.Is(err, store.ErrDamaged) {
-		err = nil
+	if data == nil && (err == nil || errors.Is(err, store.ErrDamaged)) {
+		return value, nil
 	}
-	return value, data, err
-}
-
-// decodeVersioned reads a saved value into a struct whose Version field is at version.
-func decodeVersioned(name string, data []byte, into any, version *int) error {
-	if data == nil {
-		return nil
+	if err == nil {
+		err = json.Unmarshal(data, into) // it goes on past a field of another shape
 	}
-	err := json.Unmarshal(data, into) // it goes on past a field of another shape
 	if *version > stateVersion {
 		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
 	}
 	if err != nil {
-		return fmt.Errorf("read %s: %w", name, err)
+		return nil, fmt.Errorf("read the ledger's file %q: %w", name, err)
 	}
-	return nil
+	return value, nil
 }
 
 func encodeValue(value any) []byte {
@@ -75,14 +70,9 @@ func encodeValue(value any) []byte {
 	return data
 }
 
-func (l *replica) openState() error {
+func (l *replica) openState() (err error) {
 	s := &l.state
-	value, data, err := l.openValue("ledger")
-	if err != nil {
-		return err
-	}
-	s.value = value
-	err = decodeVersioned("the ledger's state", data, &s.state, &s.Version)
+	s.value, err = l.openValue("ledger", &s.state, &s.Version)
 	s.Version = stateVersion
 	return err
 }

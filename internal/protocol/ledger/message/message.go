@@ -83,8 +83,8 @@ type Relayed struct {
 	Unmarked uint32 // how far the mark trails Held
 }
 
-// Call floods from a post that polls the members from Start on, and leaves a way back to it. Its tail has
-// a bit set for each member whose answer need not come. The post's key signs it.
+// Call floods from a post that polls the members from Start on, and leaves a way back to it. Its tail is a
+// big-endian number with a bit set for each member whose answer is needed. The post's key signs it.
 type Call struct {
 	Term  packet.Term
 	Round uint32
