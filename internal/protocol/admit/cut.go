@@ -52,7 +52,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	if c.found && r.changed || c.empty > turn {
 		c.restart()
 	}
-	if (r.changed || r.starting()) && fill < roomy && !c.found {
+	if (r.changed || r.forming()) && fill < roomy && !c.found {
 		c.guess = c.former
 	}
 	if !c.found {

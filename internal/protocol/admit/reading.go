@@ -18,6 +18,7 @@ func (t *trend) growth() float64 { return t.value - t.past }
 type reading struct {
 	dt      float64 // since the last reading
 	running float64 // since the first packet was admitted
+	linked  float64 // how much of that it took most of the roster to link
 	pressed bool    // offers are waiting
 
 	made, fastest float64 // the rate admitted, and its recent best
@@ -27,35 +28,40 @@ type reading struct {
 	// No cut is under the narrowest link, or over the bound, which is the least that any node's own links bring it.
 	narrowest, bound float64
 
-	outstanding float64 // packets that the worst tablet is not known to hold
-	unread      float64 // packets that its readers lack, since a block of mixtures may wait for one last row
-	fewBehind   bool    // nearly all tablets are current
-	trip        float64 // to the worst tablet and back
-	queue       float64 // the longest that stands along a path
-	shortfall   float64
+	outstanding     float64 // packets that the worst tablet is not known to hold
+	unread          float64 // packets that its readers lack, since a block of mixtures may wait for one last row
+	many, fewBehind bool    // there are enough tablets for one to be few; nearly all are current
+	trip            float64 // to the worst tablet and back
+	queue           float64 // the longest that stands along a path
+	shortfall       float64
 
 	calm    float64 // since the site last changed
 	changed bool    // news of that has just come
 }
 
-// starting reports that the links of a new site may still be forming.
 func (r *reading) starting() bool { return r.running < 2*linking }
+
+// forming reports that tablets are still finding their links. The last of those take as long again as the first.
+func (r *reading) forming() bool { return r.starting() && r.running <= 2*r.linked }
 
 // onLAN reports links far faster than radios.
 func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 
 // follow takes in a pulse. proven is a rate that the mesh is known to carry.
-func (r *reading) follow(dt, admitted, total, proven float64, pulse *wire.Pulse) {
+func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pulse) {
 	calm := SecondsBetween(pulse.Changed, pulse.Stamp)
 	r.dt, r.calm, r.changed = dt, calm, calm < r.calm
 	r.pressed, r.shortfall, r.narrowest = pulse.HoldingBack, pulse.Shortfall, pulse.Narrowest
-	r.fewBehind = max(pulse.Behind, 1) <= few*pulse.Tablets
+	r.many, r.fewBehind = few*pulse.Tablets >= 1, max(pulse.Behind, 1) <= few*pulse.Tablets
 	Smooth(&r.made, admitted, dt, quick)
 	Smooth(&r.fastest, r.made, dt, slow)
 	if r.fastest = max(r.fastest, r.made); r.running > 0 || admitted > 0 {
 		r.running += dt
 	}
-	if r.bound = total; Lower(headroom*pulse.Inflow, total) {
+	if pulse.Tablets < (1-few)*float64(post.Members) && r.starting() {
+		r.linked = r.running
+	}
+	if r.bound = post.Goodput; Lower(headroom*pulse.Inflow, r.bound) {
 		r.bound = headroom * pulse.Inflow
 	}
 	// A queue that empties now and then is only a burst.
@@ -68,7 +74,7 @@ func (r *reading) follow(dt, admitted, total, proven float64, pulse *wire.Pulse)
 	if pulse.Echo > 0 {
 		r.followWorst(float64(held), SecondsBetween(0, min(pulse.Echo, pulse.Stamp)), SecondsBetween(pulse.Echo, pulse.Stamp))
 		// When the worst tablet goes, the least rank leaps. That proves no more than was sent.
-		r.carried = min(r.carried, total, max(gentle*r.fastest, proven))
+		r.carried = min(r.carried, post.Goodput, max(gentle*r.fastest, proven))
 	}
 }
 

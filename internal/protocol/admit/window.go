@@ -56,7 +56,8 @@ func (w *window) throughDip(r reading, fill float64) float64 {
 		w.credit = min(calmTime*w.load, mostCredit)
 	}
 	load, credit := w.load, w.credit
-	if r.running < linking && r.fewBehind { // nothing has fitted yet, but a few must not hold up the many
+	// At the start nothing has fitted yet. But a few must not hold up the many, nor a slow link that is about to be replaced.
+	if r.running < linking && r.fewBehind || r.forming() && r.many {
 		load, credit = assume.Stream, mostCredit
 	}
 	if credit = min(credit, slowest*(aim-calmTime-r.calm)); credit <= 0 {
