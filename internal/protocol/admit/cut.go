@@ -35,11 +35,9 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	}
 	// A turn is the time that a change of pace takes to show.
 	turn := r.trip + 2*quick + min((r.unread+packet.BlockSize)/c.flow(), mostDelay)
-	switch {
-	case fill > 1 && r.carried < collapse*c.peak:
-		Smooth(&c.peak, r.carried, r.dt, 2*quick)
-	case r.pressed && c.spell > turn && (c.found || r.calm < calmTime),
-		!r.pressed && r.queue > fullQueue && r.fastest < surprise*r.carried:
+	// The peak fades only while the mesh is seen to carry all that it can. A search on a still site keeps its best reading.
+	if fill > 1 && r.carried < collapse*c.peak || r.pressed && c.spell > turn && (c.found || r.calm < calmTime) ||
+		!r.pressed && r.queue > fullQueue && r.fastest < surprise*r.carried {
 		Smooth(&c.peak, r.carried, r.dt, slow)
 	}
 	c.peak = max(c.peak, r.carried)
@@ -80,10 +78,7 @@ func (c *cut) search(r reading, fill float64) {
 	}
 	step := stretch
 	if !thorough(r) {
-		step = max(stretch-2*r.shortfall, gentle)
-	}
-	if r.calm < calmTime && fill > roomy {
-		step = gentle
+		step = max(stretch-3*r.shortfall, gentle)
 	}
 	// A link's meter learns of a faster path only from frames that queue, so a bound that is met with none is doubted.
 	if c.rate = max(min(max(step*c.peak, c.guess), r.bound), gentle*c.peak); r.queue <= noQueue {
@@ -115,13 +110,8 @@ func (c *cut) settle(rate float64) {
 
 // hold keeps the rate just short of that at which quotas fall short.
 func (c *cut) hold(r reading, fill, slowing, turn float64) {
-	fresh := c.since < 2*turn // the search's overshoot has not cleared yet
-	switch {
-	case fresh && c.peak > headroom*c.rate: // links were still learning when it ended
-		c.rate = min(c.peak/headroom, max(r.bound, c.rate))
-		c.mark = max(c.mark, c.rate)
-	case c.since > turn && fill > 1 && r.shortfall > grossShortfall && c.rate > surprise*c.peak: // the cut is full, and not just fading
-		Smooth(&c.rate, c.peak, r.dt, slow)
+	if c.since > turn && fill > 1 && r.shortfall > grossShortfall && c.rate > surprise*c.peak {
+		Smooth(&c.rate, c.peak, r.dt, slow) // the cut is full, and not just fading
 	}
 	bounded := c.rate > r.bound && r.queue > noQueue
 	if c.mark = min(c.mark, c.rate); bounded {
@@ -132,7 +122,8 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 	case fill > 1 && c.peak < collapse*c.rate, c.rate > surprise*c.mark:
 		c.restart()
 	case c.spell < turn:
-	case room < 0 && !fresh && c.rate > c.peak: // under the peak, a shortfall comes of loss and not of the cut
+	// A shortfall may be left over from the search. Under the peak, it comes of loss and not of the cut.
+	case room < 0 && c.since > 2*turn && c.rate > c.peak:
 		c.mark, c.climb = c.rate, slowClimb
 		c.rate *= math.Exp(-gain * min(r.shortfall-aimedShortfall, 2*grossShortfall) * r.dt / turn)
 	case room > 0 && fill < 1 && slowing < mostSlowing && !bounded:

@@ -16,10 +16,11 @@ func (t *trend) growth() float64 { return t.value - t.past }
 
 // reading is what the post has admitted and heard, smoothed. Rates are in packets a second, and times in seconds.
 type reading struct {
-	dt      float64 // since the last reading
-	running float64 // since the first packet was admitted
-	linked  float64 // how much of that it took most of the roster to link
-	pressed bool    // offers are waiting
+	dt       float64 // since the last reading
+	running  float64 // since the first packet was admitted
+	linked   float64 // how much of that it took most of the roster to link
+	gathered bool    // they have
+	pressed  bool    // offers are waiting
 
 	made, fastest float64 // the rate admitted, and its recent best
 	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut.
@@ -58,7 +59,7 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	if r.fastest = max(r.fastest, r.made); r.running > 0 || admitted > 0 {
 		r.running += dt
 	}
-	if pulse.Tablets < (1-few)*float64(post.Members) && r.starting() {
+	if r.gathered = r.gathered || pulse.Tablets >= (1-few)*float64(post.Members); !r.gathered {
 		r.linked = r.running
 	}
 	if r.bound = post.Goodput; Lower(headroom*pulse.Inflow, r.bound) {
