@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"math"
+
 	"tidecast/internal/base/assume"
 	"tidecast/internal/base/packet"
 )
@@ -16,12 +18,13 @@ type window struct {
 	credit float64 // the packets that a tablet may lack while that load goes on being admitted
 }
 
-// fill is the share of the window that is taken. The window is in seconds of what the cut carries, but never so many
-// packets more than usual that the slowest link could not clear them in good time.
-func (w *window) fill(r reading, c *cut) float64 {
+// measure returns the window's size in packets, and the share of it that is taken. It is in seconds of what the cut
+// carries, but never so many packets more than usual that the slowest link could not clear them in good time.
+func (w *window) measure(r reading, c *cut) (size, fill float64) {
 	flow, least := c.flow(), 0.0
 	if !c.found {
-		if r.running > linking { // by when every link has been measured
+		// A radio's rate is soon known. A cable's is not: behind a shaper it reads fast until it is loaded.
+		if r.running > linking && r.narrowest < surprise*assume.FastestLink {
 			flow = max(flow, r.narrowest)
 		}
 		if c.guess > stretch*c.peak && r.queue < fullQueue {
@@ -31,8 +34,8 @@ func (w *window) fill(r reading, c *cut) float64 {
 	if r.pressed || r.outstanding > w.usual {
 		Smooth(&w.usual, r.outstanding, r.dt, 2*calmTime)
 	}
-	size := min(flow*r.trip+max(least, packet.BlockSize+flow, windowTime*flow), w.usual+max(mostSurge, flow/4))
-	return max(r.outstanding/size, r.unread/(packet.BlockSize+promisedDelay*flow))
+	size = min(flow*r.trip+max(least, packet.BlockSize+flow, windowTime*flow), w.usual+max(mostSurge, flow/4))
+	return size, max(r.outstanding/size, r.unread/(packet.BlockSize+promisedDelay*flow))
 }
 
 // opening is the share of a rate that a window lets through.
@@ -47,7 +50,7 @@ func slowing(r reading, flow float64) float64 {
 // throughDip is what may be admitted whatever the cut carries. Just after a change, a load that fitted is likely to fit
 // again, and meanwhile only the tablets beyond the dip need wait.
 func (w *window) throughDip(r reading, fill float64) float64 {
-	const slowest = 0.8 * assume.SlowestLink // after loss
+	const slowest = 0.9 * assume.SlowestLink // after loss
 	if r.pressed {
 		w.credit = max(w.credit-payback*max(r.carried, slowest)*r.dt, 0)
 		Smooth(&w.load, min(r.carried, w.load), r.dt, long)
@@ -58,9 +61,9 @@ func (w *window) throughDip(r reading, fill float64) float64 {
 	load, credit := w.load, w.credit
 	// At the start nothing has fitted yet. But a few must not hold up the many, nor a slow link that is about to be replaced.
 	if r.running < linking && r.fewBehind || r.forming() && r.many {
-		load, credit = assume.Stream, mostCredit
+		load, credit = assume.Stream, math.Inf(1)
 	}
-	if credit = min(credit, slowest*(aim-calmTime-r.calm)); credit <= 0 {
+	if credit = min(credit, slowest*(aim-r.calm)); credit <= 0 {
 		return 0
 	}
 	// It shuts sharply, so that nearly all of the credit is of use.
