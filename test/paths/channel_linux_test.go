@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
+	"net"
 	"testing"
 	"time"
 )
@@ -14,13 +16,14 @@ var (
 	channelRate    = flag.String("channel-rate", "10mbit", "of BenchmarkSharedChannel, as tc takes it")
 	channelQueue   = flag.Int("channel-queue", 100, "in packets")
 	channelTablets = flag.Int("channel-tablets", 8, "beside the post")
+	channelRivals  = flag.Int("channel-rivals", 0, "endless TCP uploads through the same queue")
 	downRate       = flag.String("down-rate", "3mbit", "of BenchmarkUnevenLinks, away from the post")
 	upRate         = flag.String("up-rate", "100kbit", "and towards it")
 	shaper         = flag.String("shaper", "burst 3000 latency 200ms", "the rest of their tbf")
 	offered        = flag.Int("offered", 0, "updates of 1 KB a second in those two, or 0 for all that the post takes")
 )
 
-// BenchmarkSharedChannel sends all the site's UDP through one queue.
+// BenchmarkSharedChannel sends all the site's traffic through one queue.
 func BenchmarkSharedChannel(b *testing.B) {
 	s, hosts := newHosts(b, *channelTablets)
 	hub := s.hub(hosts)
@@ -28,9 +31,33 @@ func BenchmarkSharedChannel(b *testing.B) {
 		tc qdisc add dev queue parent 1:1 pfifo limit %d`, *channelRate, *channelQueue)
 	for i := range hosts {
 		hub.sh(`tc qdisc add dev %s ingress
-			tc filter add dev %[1]s ingress protocol ip u32 match ip protocol 17 0xff action mirred egress redirect dev queue`, card(i))
+			tc filter add dev %[1]s ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev queue`, card(i))
+	}
+	for i := range *channelRivals {
+		hosts[1].upload(s.post, fmt.Sprint("10.0.0.1:", 9000+i))
 	}
 	s.measure(b, hosts, func() (sent, dropped float64) { return hub.queued("queue") })
+}
+
+// upload keeps a TCP connection to another host's address full, until the test ends.
+func (h *host) upload(to *host, address string) {
+	h.sh("echo reno >/proc/sys/net/ipv4/tcp_congestion_control") // which does not back off for delay
+	var listener net.Listener
+	var out, in net.Conn
+	err := to.do(func() (err error) { listener, err = net.Listen("tcp", address); return err })
+	if err == nil {
+		defer func() { _ = listener.Close() }()
+		err = h.do(func() (err error) { out, err = net.Dial("tcp", address); return err })
+	}
+	if err == nil {
+		in, err = listener.Accept()
+	}
+	if err != nil {
+		h.Fatal(err)
+	}
+	h.Cleanup(func() { _, _ = out.Close(), in.Close() })
+	go func() { _, _ = io.Copy(out, rand.Reader) }()
+	go func() { _, _ = io.Copy(io.Discard, in) }()
 }
 
 // BenchmarkUnevenLinks leaves tablets little room for their answers.
@@ -66,7 +93,7 @@ func newHosts(b *testing.B, tablets int) (*site, []*host) {
 	s := newPost(b, tablets)
 	hosts := []*host{s.post}
 	for i := range tablets {
-		hosts = append(hosts, s.newHost(fmt.Sprintf("tablet-%0*d", len(fmt.Sprint(tablets)), i+1)))
+		hosts = append(hosts, s.newHost(fmt.Sprint("tablet-", i+1)))
 	}
 	return s, hosts
 }
