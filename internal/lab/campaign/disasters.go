@@ -162,7 +162,6 @@ func (d *drawing) revoke() {
 	d.damaged = append(d.damaged, node)
 	from, _ := d.span()
 	if d.oneIn(2) {
-		d.do(from, scenario.Promote) // it changes nothing at a working post, and lets the checker expect a branch
 		d.do(from, scenario.Partition, append(d.victims(), node)...)
 		d.fault(Fault{At: from + time.Millisecond, Do: Usurp, Node: node})
 		d.lastWord = true
