@@ -55,7 +55,7 @@ simulated cut of two links of 50 it was not: fewer packets in bursts reached the
 | 50 of 1 to 2,000 bytes | 1.15 | 0.34 |
 | 85 of 1 to 2,000 bytes, which is near the cut | 0.70 | 1.80 |
 
-**Longer batches.** The aim was half the old CPU for a tablet with a reader. It is at 0.63 of it, and one with no reader at 0.43. The reader's part is about 0.5% of a core, of which 0.3 is
+**Longer batches.** The aim was half the old CPU for a tablet with a reader. It is at 0.61 to 0.71 of it in seven pairs of runs, and one with no reader at about 0.44. The reader's part is about 0.5% of a core, of which 0.3 is
 expanding with cold caches. zstd would have taken about a fifth of that, and carried 37% less.
 
 | option | CPU with the reader, of the old | why not |

@@ -170,3 +170,18 @@ The ring's links carry 40 frames a second, so JetStream's batches of 16 took ove
 Only seed 1 at 48 nodes was run, and the peers were not run with a fixed cost for each datagram.
 GossipSub's peer scoring and partial messages were not tried, nor JetStream streams
 striped over several trees, which would need a global plan for each site.
+
+## On a real feed
+
+The feed was the mix of [compressing blocks](compressing-blocks.md), and everyone paid by the byte. Each peer got one brotli stream at quality 9, and its tunings from above.
+Rates are updates a second, to within 3%, from a busy machine.
+
+| site | GossipSub | JetStream | tidecast | over the better peer |
+| --- | --- | --- | --- | --- |
+| `tight` | 1,857 | 1,437 | 6,900 or more | 3.7 |
+| `ring` | 638 | 737 | 1,300 | 1.8 |
+
+tidecast's figures are single trials at chosen rates, not finished searches. On `tight` 6,900 was the highest tried. On `ring` 1,550 failed on drift and 1,700 passed, and a
+search under the earlier governor had stopped at 1,078, so the drift test is noisy there. JetStream's messages of 16 KB kept up at no rate on the ring.
+
+About 1.45 of each ratio is the codec, which a peer's application could use too.
