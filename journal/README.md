@@ -16,7 +16,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Resting links](resting-links.md) | The receiver silences links that add nothing. **Replaced** by [learnt quotas](learnt-quotas.md). | Wasted data fell from 62% to about 2% |
 | [Learnt quotas](learnt-quotas.md) | Each link learns which symbols help its peer, and puts off any beyond its quota. | 40 of 40 sites keep every promise, from 27; 1.2 frames a delivery, from 1.66 |
 | [Missing rows](missing-rows.md) | Name the packets that keep a growing block from being read, and let a sole supplier mix only what is needed. | p99 on slow sites fell by a sixth, and on 800 tablets from 0.53 to 0.47 s |
-| [Lumpy delivery](lumpy-delivery.md) | Accept about 96% of the cut in the worst 20 s, learn more slowly on long links, and keep the AVX-512 loop. | Slow shortcuts keep their promises; four rules fewer |
+| [Lumpy delivery](lumpy-delivery.md) | Accept about 96% of the cut in the worst 20 s, learn more slowly on long links, and keep the AVX-512 loop. | A tenth less delay behind slow shortcuts; four rules fewer |
 | [The bytes of a frame](bytes-of-a-frame.md) | Send a seed in place of coefficients, spread signatures, and leave out known header bytes. | 13% more updates where air is paid by the byte |
 | [Finding a forger](finding-a-forger.md) | After a block fails, take each from one neighbour that vouches for it. | No honest node accused in 900 runs; the worst lag fell from 53 s to under 7 |
 

@@ -59,8 +59,16 @@ unluckiest block.
 `shortcut` at 80 ms a hop broke `delay`. A trace of one block showed a tablet that was sent 45 useless symbols next to one that was 23 short. A link
 took a full learning step for each symbol, with 120 in flight. That is a loop gain of five, so usefulness swung between its limits.
 
-Now one round trip's symbols add up to 20 steps at most. On four such sites the promises kept went from 1 to 4, and the median p99 from 6.3 to 3.8 s.
-Other sites did not move. A limit of 8 gained nothing more, and sent more frames.
+Now one round trip's symbols add up to a limited number of steps. With the earlier governor, a limit of 20 took four such sites from 1 kept to 4,
+and their median p99 from 6.3 to 3.8 s. Today's governor keeps them by itself, so the gain is smaller.
+
+| limit | six shortcuts: mean share, median p99 | 24 sites of rings in a row: mean share |
+| --- | --- | --- |
+| None | 0.887, 3.56 s | 0.922 |
+| 32 (taken) | 0.902, 3.17 s | 0.922 |
+| 20 | 0.891, 2.99 s | 0.912 |
+
+Three of those 24 sites break `rate` whatever the limit, and did so before this work. Their p99 is near 4 s where others have 2 s. I did not trace why.
 
 ## Rules that went
 
