@@ -91,7 +91,9 @@ func (r *recorder) newOffer(update history.Update, text bool, random *rand.ChaCh
 	if text {
 		update.Size /= textShrinks
 	} else if size >= leastTagged {
-		update.Synced = map[int]history.Time{}
+		if update.Synced = map[int]history.Time{}; update.Packets() > 1 {
+			update.Begun = map[int]history.Time{}
+		}
 		for end, at := range []int{indexSize, size - 2*tagSize} {
 			copy(body[at:], bytes.Repeat(binary.LittleEndian.AppendUint32([]byte(tagMagic), uint32(2*id+end)), 2))
 		}
@@ -123,7 +125,13 @@ func (r *recorder) synced(node int, data []byte) {
 		tag := binary.LittleEndian.Uint32(data)
 		r.with(func(record *history.Record) {
 			// A tag that a packet's end has split can name any index. It would need its twin to count.
-			if r.tags[tagOnDisk{tag, node}] || int(tag/2) >= len(record.Updates) {
+			if int(tag/2) >= len(record.Updates) {
+				return
+			}
+			if begun := record.Updates[tag/2].Begun; begun != nil && tag%2 == 0 && !r.tags[tagOnDisk{tag ^ 1, node}] {
+				begun[node] = r.now()
+			}
+			if r.tags[tagOnDisk{tag, node}] {
 				return
 			}
 			r.tags[tagOnDisk{tag, node}] = true

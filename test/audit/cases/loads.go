@@ -84,7 +84,6 @@ func (r *reader) delays(f feed, from int) (delays []time.Duration) {
 // textThroughANarrowLink offers five times what the link could carry uncompressed.
 func textThroughANarrowLink(s *site) {
 	const cut, rate, settling, judged = 40, 200, 20, 20
-	s.slowTo(cut)
 	s.open(3)
 	s.spur(cut)
 	r := s.follow(3, "1")
@@ -100,7 +99,6 @@ func textThroughANarrowLink(s *site) {
 // ordersOvertake offers twice the cut, with a photo every 15 s, from the first second of the overload.
 func ordersOvertake(s *site) {
 	const cut, span = 60, 45
-	s.slowTo(cut)
 	s.open(3)
 	s.spur(cut)
 	r := s.follow(3, "1")
@@ -143,7 +141,6 @@ func ordersOvertake(s *site) {
 // ordersPassACrowd has so many publishers waiting that a fair share would be no use to an order of ten packets.
 func ordersPassACrowd(s *site) {
 	const cut, crowd = 60, 200
-	s.slowTo(cut)
 	s.open(3)
 	s.spur(cut)
 	r := s.follow(3, "1")
@@ -180,8 +177,8 @@ func ordersPassACrowd(s *site) {
 
 // smallBesideLarge crashes the post while two photos and small updates are taking turns.
 func smallBesideLarge(s *site) {
-	s.slowTo(40)
 	s.open(2)
+	s.slowTo(40) // after the links have seemed fast, though nothing has tested them
 	first, second := s.pace(post, series(photo+"north", 3), 0, "--key", "north"), s.pace(post, series(photo+"south", 3), 0, "--key", "south")
 	s.sleep(3 * time.Second)
 	small := series(text+"small", 8)
@@ -202,7 +199,6 @@ func smallBesideLarge(s *site) {
 // waitAtThePost has the far tablet tell how old its news is, while it keeps up with the post.
 func waitAtThePost(s *site) {
 	const cut, rate, span = 60, 300, 30
-	s.slowTo(cut)
 	s.open(3)
 	s.spur(cut)
 	calm := func() string {

@@ -24,6 +24,8 @@ type checker struct {
 	stream []Event
 	// place is where each update first stands in the stream.
 	place map[int]int
+	// moved is the packets that each update gains or gives up, for long ones that took turns with it.
+	moved map[int]float64
 }
 
 // Check holds a record against every promise.

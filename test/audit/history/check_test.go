@@ -98,6 +98,18 @@ func longUpdate(r *Record, packets int) {
 	})
 }
 
+// takeTurns has update 800 be 6 s of the cut, sent beside the others over 20 s. Readers are that far behind the post.
+func takeTurns(r *Record, lag time.Duration) {
+	r.Updates[800].Size, r.Updates[800].Begun = 120*1024, map[int]Time{0: r.Updates[600].Offered}
+	inEveryReading(r, func(e []Event) []Event {
+		for i := range e {
+			e[i].At += lag
+		}
+		return e
+	})
+	r.End -= lag
+}
+
 func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 	for _, c := range []struct {
 		what   string
@@ -184,6 +196,8 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 		{"80% of the cut, flat out", func(r *Record) { *r = *steady(62500*time.Microsecond, 40) }, []string{"rate"}},
 		{"4 s spent on one long update", func(r *Record) { longUpdate(r, 40) }, nil},
 		{"a freeze of 4 s that ends in an update of two packets", func(r *Record) { longUpdate(r, 2) }, []string{"rate"}},
+		{"a long update that takes turns, and comes a second late", func(r *Record) { takeTurns(r, time.Second) }, nil},
+		{"a long update that takes turns, and comes 7 s late", func(r *Record) { r.End += 7 * time.Second; takeTurns(r, 7*time.Second) }, []string{"admission/backlog", "delay"}},
 		{"a recovered update with no old cursor", func(r *Record) { strand(r); setOrigin(r, Cursor{}) }, []string{"prefix/origin"}},
 		{"a recovered update with another's old cursor", func(r *Record) { strand(r); setOrigin(r, Cursor{3, "0"}) }, []string{"prefix/origin"}},
 		{"a node that is behind and says so", func(r *Record) { r.Claims = []Claim{{At: 20 * time.Second, Stale: 6 * time.Second, Delivered: 100}} }, nil},

@@ -42,6 +42,8 @@ type Update struct {
 	Attempts []Attempt
 	// Synced is when each node's disk first held both ends of the body, or for one with no tags the packet where it ends.
 	Synced map[int]Time
+	// Begun is when each disk last synced the start of a long body, before it held the end.
+	Begun map[int]Time `json:",omitempty"`
 }
 
 // Foreign stands for delivered bytes that nobody published.

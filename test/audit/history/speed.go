@@ -38,12 +38,40 @@ type progress struct {
 	long []bool
 }
 
+// shareOutLongUpdates credits the packets of a long update to those that were numbered while the post was sending it,
+// evenly over that time. Whoever has one of those has the packets before it too.
+func (c *checker) shareOutLongUpdates() {
+	c.moved = map[int]float64{}
+	for index, event := range c.stream {
+		if event.Update == Foreign {
+			continue
+		}
+		long := &c.Updates[event.Update]
+		begun, known := long.Begun[c.Post]
+		ended := long.Synced[c.Post]
+		if !known || ended <= begun {
+			continue
+		}
+		// The part that was sent by a time belongs to the last update of that time, or to those before it.
+		later, laterPart := event.Update, 1.0
+		for _, other := range slices.Backward(c.stream[:index]) {
+			if other.Update == Foreign || c.Updates[other.Update].Synced[c.Post] <= begun {
+				break
+			}
+			part := min(laterPart, float64(c.Updates[other.Update].Synced[c.Post]-begun)/float64(ended-begun))
+			c.moved[later] -= part * long.Packets()
+			c.moved[other.Update] += part * long.Packets()
+			later, laterPart = other.Update, part
+		}
+	}
+}
+
 func (c *checker) progressOf(events []Event) progress {
 	var p progress
 	total := 0.0
 	for _, event := range events {
 		if event.Update != Foreign {
-			total += c.Updates[event.Update].Packets()
+			total += c.Updates[event.Update].Packets() + c.moved[event.Update]
 			p.times, p.totals = append(p.times, event.At), append(p.totals, total)
 			p.long = append(p.long, c.Updates[event.Update].Packets() > 1)
 		}
@@ -76,6 +104,7 @@ func (c *checker) checkSpeed() {
 			c.Speed.Stalled += length.Seconds() / (c.End - from).Seconds()
 		}
 	}
+	c.shareOutLongUpdates()
 	var acceptances []Event
 	again := map[int]Time{}
 	for id := range c.Updates {
