@@ -19,7 +19,8 @@ about 115 of them took over a second each or waited for over three. Those are si
 
 A test that is named with `-run` runs without the variable. Otherwise every command in the manual that repeats a measurement would have passed by doing nothing.
 
-The tests that are left take 148 s of CPU. Each feature keeps at least one, so the plain command still runs the campaign, a browser, a broker and real processes. Flags remain where they
+The tests that are left take 148 s of CPU. Held to two busy cores, with the code compiled, the command takes 110 s. From an empty build cache it takes 383 s of CPU in all, over half of it compiling.
+Each feature keeps at least one, so the plain command still runs the campaign, a browser, a broker and real processes. Flags remain where they
 give a size, such as the number of seeds.
 
 ## Ports

@@ -63,9 +63,18 @@ func resolves(top fs.FS, target *url.URL) bool {
 	return err == nil && slices.Contains(anchors(page), target.Fragment)
 }
 
-// faults lists the references that lead nowhere, and the manual's pages that the README leaves out.
+// indexes names the page that must list every page under each folder.
+var indexes = map[string]string{"docs": "README.md", "journal": "journal/README.md"}
+
+func indexOf(page string) string {
+	folder, _, _ := strings.Cut(page, "/")
+	return indexes[folder]
+}
+
+// faults lists the references that lead nowhere, and the pages that their index leaves out.
 func faults(t *testing.T, top fs.FS) (found []string) {
-	var pages, listed []string
+	var pages []string
+	listed := map[string]bool{}
 	err := fs.WalkDir(top, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -74,7 +83,7 @@ func faults(t *testing.T, top fs.FS) (found []string) {
 			return fs.SkipDir
 		case path.Ext(name) != ".md" && path.Ext(name) != ".go", path.Dir(name) == "test/manual": // whose faults are made up
 			return nil
-		case strings.HasPrefix(name, "docs/"):
+		case indexOf(name) != "" && indexOf(name) != name:
 			pages = append(pages, name)
 		}
 		text, err := fs.ReadFile(top, name)
@@ -82,8 +91,8 @@ func faults(t *testing.T, top fs.FS) (found []string) {
 			if !resolves(top, target) {
 				found = append(found, fmt.Sprintf("%s: no %s", name, target))
 			}
-			if name == "README.md" {
-				listed = append(listed, target.Path)
+			if name == indexOf(target.Path) {
+				listed[target.Path] = true
 			}
 		}
 		return err
@@ -92,8 +101,8 @@ func faults(t *testing.T, top fs.FS) (found []string) {
 		t.Fatalf("read %d pages: %v", len(pages), err)
 	}
 	for _, page := range pages {
-		if !slices.Contains(listed, page) {
-			found = append(found, page+" is not in README.md")
+		if !listed[page] {
+			found = append(found, page+" is not in "+indexOf(page))
 		}
 	}
 	return found
@@ -107,14 +116,17 @@ func TestEveryLinkResolvesAndEveryPageIsListed(t *testing.T) {
 
 func TestEachKindOfFaultIsSeen(t *testing.T) {
 	got := faults(t, fstest.MapFS{
-		"README.md":   {Data: []byte("[a](docs/a.md#4-the-posts-log) [b](docs/a.md#comment) [c](https://example.com/x) `f[0](x)`")},
-		"docs/a.md":   {Data: []byte("## 4. The post's `log`\n```sh\n# comment\n```\n[up](../README.md) [gone](gone.md) [self](#nowhere)")},
-		"docs/b.md":   {},
-		"pkg/code.go": {Data: []byte("// See docs/moved.md.")},
+		"README.md":         {Data: []byte("[a](docs/a.md#4-the-posts-log) [b](docs/a.md#comment) [c](https://example.com/x) `f[0](x)`")},
+		"docs/a.md":         {Data: []byte("## 4. The post's `log`\n```sh\n# comment\n```\n[up](../README.md) [gone](gone.md) [self](#nowhere)")},
+		"docs/b.md":         {},
+		"journal/README.md": {Data: []byte("[x](x.md) [b](../docs/b.md)")},
+		"journal/x.md":      {Data: []byte("[y](y.md)")},
+		"journal/y.md":      {},
+		"pkg/code.go":       {Data: []byte("// See docs/moved.md.")},
 	})
 	want := []string{
 		"README.md: no docs/a.md#comment", "docs/a.md: no docs/gone.md", "docs/a.md: no docs/a.md#nowhere",
-		"pkg/code.go: no docs/moved.md", "docs/b.md is not in README.md",
+		"pkg/code.go: no docs/moved.md", "docs/b.md is not in README.md", "journal/y.md is not in journal/README.md",
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
