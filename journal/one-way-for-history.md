@@ -106,6 +106,24 @@ window does that already: behind two others that were away, a reader is live aft
 - **One threshold served for going back and for staying there.** On real processes the measured rates waver, and a tablet left the gap and
   returned, which gave its reader 224 a second. With a margin for staying, three runs gave 313 to 329.
 
+## Many readers at once
+
+Each test so far had one reader. With several, four things went wrong.
+
+| case | before | after |
+| --- | --- | --- |
+| Three readers of shed history on one tablet, 200 spare packets/s, 60 s | 10,880, 0 and 0 updates. The first reader's next blocks were always the most urgent. | 4,032, 3,280 and 3,512. One that has moved goes to the back. |
+| A reader behind a link of 400, under a stream of 300, while a tablet beyond it fills a gap that nobody reads | 48 a second | 92. Background orders are held back. |
+| Seed 200859: two small tablets in series behind a link of 40 | Their readers stood still for 56 s, and `admission` broke | All promises kept. A relay also serves and fills its readers' cache. |
+| Four times as many searches at once as a node remembers, on five nodes | They never ended: two million messages a second on links with no limit | Over in 2 s |
+
+Priority for readers could have gone in the sender's queue. That needs another urgency on every link. The node at the receiving end of a link
+sees every order that will cross it, so it can do the same by not sending some. That also replaced a rule by which a node kept its own
+lesser wants off such a link.
+
+The searches went round because a node made room for a new one by forgetting the oldest, and then took the next word of that for a new search.
+A hop count would end each, but only after many laps. A full node now stays out instead.
+
 ## What is left
 
 The code grew. The fetcher, the backlog and the reading of updates are about 650 lines longer than what they replaced, because the cache,

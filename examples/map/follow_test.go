@@ -25,6 +25,7 @@ type fakeNode struct {
 	address    string
 	texts      []string
 	postWait   float64
+	heldUp     bool
 	// The node is still fetching the updates up to fetching, and lacks those after lacksAfter up to lacksThrough.
 	fetching, lacksAfter, lacksThrough uint64
 }
@@ -50,14 +51,15 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	look := func() {
 		n.change(func() {
 			now.texts, now.fetching, now.lacksAfter, now.lacksThrough = n.texts, n.fetching, n.lacksAfter, n.lacksThrough
-			now.postWait = n.postWait
+			now.postWait, now.heldUp = n.postWait, n.heldUp
 		})
 	}
 	lacks := func(after uint64) bool { return after >= now.lacksAfter && after < now.lacksThrough }
 	after := seqOf(r.FormValue("after"))
 	switch look(); {
 	case r.URL.Path == "/v1/status":
-		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.3,"post_wait_s":%v}`, len(now.texts), now.postWait)
+		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.3,"post_wait_s":%v,"waiting_for":{"holds_up_live":%t}}`,
+			len(now.texts), now.postWait, now.heldUp)
 		return
 	case lacks(after):
 		w.WriteHeader(http.StatusGone)
@@ -161,6 +163,17 @@ func TestThePageIsNotLiveWhileUpdatesWaitAtThePost(t *testing.T) {
 	tab.Until(`document.querySelector("header.stale") && !document.body.innerText.includes("Live")`)
 	node.change(func() { node.postWait = 5 })
 	tab.Await("Live.")
+}
+
+func TestThePageSaysWhenAnotherProgramHoldsItUp(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	node.change(func() { node.heldUp = true })
+	tab := showMap(t, node.address)
+	tab.Await("Another program on this tablet is reading old updates")
+	node.change(func() { node.heldUp = false })
+	tab.Until(`!document.body.innerText.includes("Another program")`)
 }
 
 func TestAShortGapThatIsSlowToFillHoldsUpNothing(t *testing.T) {

@@ -31,7 +31,9 @@ type condition struct {
 	Stale *float64 `json:"stale_s"`
 	// PostWait is how long updates wait to be sent, which Stale does not count.
 	PostWait float64 `json:"post_wait_s"`
-	Unsaved  string  `json:"unsaved,omitzero"` // why the last save failed
+	// HeldUp says that the node gives its links to another program, which reads a long history.
+	HeldUp  bool   `json:"held_up,omitzero"`
+	Unsaved string `json:"unsaved,omitzero"` // why the last save failed
 }
 
 // watch asks the node how it is until ctx ends.
@@ -77,7 +79,7 @@ func (h *health) condition(seq uint64) condition {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.settle(seq)
-	c := condition{Connected: h.answering, PostWait: h.status.PostWait, Unsaved: h.unsaved}
+	c := condition{Connected: h.answering, PostWait: h.status.PostWait, HeldUp: h.status.WaitingFor.HoldsUpLive, Unsaved: h.unsaved}
 	if !h.currentAt.IsZero() {
 		c.Stale = new(time.Since(h.currentAt).Seconds())
 	}

@@ -86,6 +86,9 @@ type nodeStatus struct {
 	PacketsMade    uint64  `json:"packets_made"`
 	HistoryMissing uint64  `json:"history_missing"`
 	PostWait       float64 `json:"post_wait_s"`
+	WaitingFor     struct {
+		HoldsUpLive bool `json:"holds_up_live"`
+	} `json:"waiting_for"`
 	// Stale leaves out history that is still to come, which the map tells of by its gaps.
 	Stale *float64 `json:"live_stale_s"`
 }

@@ -31,6 +31,7 @@ function notices() {
   return [
     unread + gone > 0 && "This picture is partial: features may be missing or out of date." +
       (unread ? ` Earlier updates still to read: ${whole(unread)}. They may change what is faded.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : ""),
+    last.held_up && "Another program on this tablet is reading old updates, and the radio cannot bring new ones too. Stop it to get them now.",
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
     strays.length > 0 && `Far from the rest: ${strays.slice(0, 3).map(f => isolate(nameOf(f).slice(0, 40))).join(", ")}` +
       `${strays.length > 3 ? ` and ${whole(strays.length - 3)} more` : ""}. Find it by name to go there.`,

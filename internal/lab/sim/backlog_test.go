@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,7 +107,7 @@ func TestHistoryComesNewestFirstForAReaderFromLatest(t *testing.T) {
 				if at > back+10 && through == newest {
 					t.Fatalf("after 10 s the map still lacks the newest %d updates", step)
 				}
-				if lag := run.Accepted() - min(run.Accepted(), run.hosts[3].latestReader.cursor.Seq); at > back+10 && lag > 5*200 {
+				if lag := run.Accepted() - min(run.Accepted(), run.hosts[3].latestReader.cursor.Seq); at > back+10 && lag > 2*200 {
 					t.Fatalf("at %.1f s the live reader is %d behind", at, lag)
 				}
 			}
@@ -115,6 +116,71 @@ func TestHistoryComesNewestFirstForAReaderFromLatest(t *testing.T) {
 				t.Error("that is too few")
 			}
 		})
+	}
+}
+
+// Stopping the reader in order gives the links back to the other.
+func TestALiveReaderThatIsHeldUpIsToldSo(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, spur+`duration: 9h, load: [{pps: 300}], events: [{at: 20s, do: crash, nodes: [3]}, {at: 140s, do: restart, nodes: [3]}]`, quick)
+	runUntil(t, run, 140)
+	run.ReadLatest(3, true)
+	heldUp := func(at float64) (said bool, lag uint64) {
+		runUntil(t, run, at)
+		node, now := run.Node(3)
+		return node.Ledger().Status(now).Wait.HoldsUpLive, run.Accepted() - min(run.Accepted(), run.hosts[3].latestReader.cursor.Seq)
+	}
+	for at := 160.0; at < 230; at++ {
+		if said, lag := heldUp(at); !said && lag > 10*300 || said && at < 185 {
+			t.Fatalf("at %v s the live reader is %d behind, and the status says that it is held up: %t", at, lag, said)
+		}
+	}
+	run.FreezeReader(3, true)
+	run.ReadLatest(3, false)
+	run.ReadLatest(3, true)
+	if said, lag := heldUp(245); said || lag > 5*300 {
+		t.Errorf("15 s after the other reader stopped, a live one is %d behind", lag)
+	}
+}
+
+// The readers in order on the way get all that the stream leaves, though the last tablet fills its own gap through them.
+func TestALatestReaderStaysLiveBehindTabletsWhoseReadersAreStarved(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, `nodes: 6, links: [[0,1,400], [0,2,400], [1,2,400], [2,5,400], [5,4,400], [4,3,400]], duration: 9h, load: [{pps: 300}],
+		events: [{at: 2s, do: crash, nodes: [3,4,5]}, {at: 80s, do: restart, nodes: [3,4,5]}]`, quick)
+	run.FreezeReader(3, true)
+	runUntil(t, run, 80)
+	run.ReadLatest(3, true)
+	for at := 86.0; at < 150; at++ {
+		if runUntil(t, run, at); run.hosts[3].latestReader.cursor.Seq+300 < run.Accepted() {
+			t.Fatalf("at %v s the reader is at %d of %d", at, run.hosts[3].latestReader.cursor.Seq, run.Accepted())
+		}
+	}
+	if read, _ := pace(t, run, 4, 150, 170); read < 85 {
+		t.Error("the stream leaves 100")
+	}
+}
+
+func TestReadersOfShedHistoryTakeTurns(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, spur+`duration: 9h, load: [{pps: 300}, {at: 100s, pps: 100}]`, withQuotas(map[int]int64{3: 2}))
+	starts, read := []uint64{0, 10_000, 20_000}, make([]uint64, 3)
+	for at := 100.0; at < 140; at += 0.1 {
+		runUntil(t, run, at)
+		node, _ := run.Node(3)
+		for i, first := range starts {
+			updates, err := node.Ledger().Read(ledger.Cursor{Seq: first + read[i]}, 1000, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			read[i] += uint64(len(updates))
+		}
+	}
+	if slices.Min(read) < 40*200/3*2/3 {
+		t.Errorf("in 40 s of 200 spare packets a second, they read %v", read)
 	}
 }
 

@@ -149,7 +149,11 @@ func TestQuotaTrimsTabletsButNotThePost(t *testing.T) {
 	if m.nodes[1].ledger.log.Has(0) || m.nodes[0].ledger.Count(0) != m.status(0).Held {
 		t.Errorf("the wrong node has shed\n%s", m)
 	}
-	p.readRange(1, 0, 100)
+	for id := range 2 {
+		if gaps := p.readRange(id, 0, 100); len(gaps) > 0 {
+			t.Errorf("node %d has the gaps %v", id, gaps)
+		}
+	}
 	m.powerLoss(1)
 	m.start(1)
 	p.publish(10)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
@@ -120,6 +119,8 @@ func (h historyHost) Verified(term TermID, start uint64, block [][]byte) [][]byt
 
 func (h historyHost) Posting() bool { return h.l.above.role() != follower }
 
+func (h historyHost) Witnessing() bool { return h.l.above.onDuty() }
+
 func (h historyHost) Moved() {
 	h.l.intake.reset()
 	h.l.intake.revision++
@@ -140,8 +141,10 @@ func (h historyHost) Held(term TermID) stretch.Set {
 }
 
 func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
-	if n < h.shared(term) && h.l.log.Has(n) {
-		return h.l.log.Read(n, into)
+	if n < h.shared(term) {
+		if raw := h.l.history.backlog.Packet(n, into); raw != nil {
+			return raw
+		}
 	}
 	if raw := h.l.shelf.Packet(term, n); raw != nil {
 		return append(into, raw...)
@@ -161,8 +164,7 @@ func (h historyHost) Wants(yield func(fetch.Want) bool) {
 }
 
 func (h historyHost) Keeps(term TermID, start uint64) bool {
-	b := h.l.history.backlog
-	return term == h.l.term.ID() && start+packet.BlockSize <= b.Passed() && h.l.log.Err() == nil && b.Keeps(start)
+	return term == h.l.term.ID() && h.l.history.backlog.Uses(start)
 }
 
 func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *fetch.Block) fetch.Verdict {
@@ -173,12 +175,12 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		}
 		return fetch.Taken
 	}
-	verdict, logged := l.history.backlog.Take(now, start, block)
+	verdict, good := l.history.backlog.Take(now, start, block)
 	if verdict == fetch.Forged {
 		l.intake.forged++
 	}
-	l.noteGrowth(now, logged)
-	l.reading.Extend(min(start+logged, l.frontier(), l.mark.packets)) // the live run may have got nothing since a jump
+	l.noteGrowth(now, good)
+	l.reading.Extend(min(start+good, l.frontier(), l.mark.packets)) // the live run may have got nothing since a jump
 	l.progressed(now)
 	return verdict
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/testkit/longtest"
@@ -95,15 +96,38 @@ func TestASavedCursorWorksAnywhereInWhatAnImportLeftOut(t *testing.T) {
 func TestAReaderFarBehindOnAReadOnlyCardGetsEverything(t *testing.T) {
 	m, p := shortOfRoom(t, chain, 0)
 	m.pace, p.window = 256, 2000
-	m.nodes[4].disk.SetFault(func(op vfs.Op, _ string) error {
-		if op == vfs.OpWrite {
-			return syscall.EROFS
-		}
-		return nil
-	})
+	m.nodes[4].makeReadOnly()
 	p.publish(20_000) // more than a log's memory holds
 	if m.run(3 * time.Second); m.nodes[4].ledger.log.Has(100) {
 		t.Fatal("the tablet still has it all")
 	}
 	p.expectGaps(4, 0)
+}
+
+func TestAReadOnlyTabletThatJumpsOnAnIdleStreamServesItsReadersToTheEnd(t *testing.T) {
+	for _, after := range []uint64{0, 5000} { // the second has read at another node
+		m, p := shortOfRoom(t, chain, 4)
+		m.nodes[4].makeReadOnly()
+		p.publish(100)
+		m.run(5 * time.Second)
+		m.partition(4)
+		p.publish(100*packet.BlockSize - 100) // so the live run starts with nothing in it
+		m.run(5 * time.Second)
+		m.partition()
+		tablet, place := m.nodes[4].ledger, new(Latest)
+		m.await("a jump", 5*time.Second, func() bool {
+			tablet.Start(m.now, place)
+			return tablet.Missing(0) == p.total
+		})
+		p.expectGaps(4, after)
+	}
+}
+
+func (n *node) makeReadOnly() {
+	n.disk.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpWrite {
+			return syscall.EROFS
+		}
+		return nil
+	})
 }

@@ -95,7 +95,7 @@ func (l *replica) noteEnd(seq uint64) {
 	if r.Packets >= b.Passed() {
 		b.Live(r.Packets)
 	}
-	if seq == r.Updates && l.Behind() {
+	if l.Behind() {
 		b.Await(seq, backlog.Gap{From: r.Packets, To: r.Packets, Before: seq, Resume: seq})
 	}
 }

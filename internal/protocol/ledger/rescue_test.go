@@ -111,6 +111,10 @@ func TestRescueGoesOnWhenTheLongestCopyReturns(t *testing.T) {
 	if s := m.status(5); s.Delivered == 200 || s.Stranded != 1 {
 		t.Fatalf("the post does not count the branch that it is rescuing: %s", m)
 	}
+	m.await("the rescue", time.Minute, func() bool { return m.status(5).Stranded == 0 })
+	if m.status(5).Delivered != 200 {
+		t.Fatalf("the post stopped counting the branch too soon: %s", m)
+	}
 	m.settle(p)
 }
 

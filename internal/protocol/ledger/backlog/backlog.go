@@ -38,6 +38,8 @@ type Node interface {
 	Verified(term packet.Term, start uint64, block [][]byte) [][]byte
 	// Posting reports that the node is the post, or about to be. Its live run then never goes back.
 	Posting() bool
+	// Witnessing reports that the post wants the node's receipts, which wait until it has refilled.
+	Witnessing() bool
 	// Moved says that the live run is somewhere else, so that the scheduler must start afresh.
 	Moved()
 }

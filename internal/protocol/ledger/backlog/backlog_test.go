@@ -57,6 +57,7 @@ func (r *rig) Gained() uint64                                            { retur
 func (r *rig) Share() []uint32                                           { return r.share }
 func (*rig) Verified(_ packet.Term, _ uint64, packets [][]byte) [][]byte { return packets }
 func (*rig) Posting() bool                                               { return false }
+func (*rig) Witnessing() bool                                            { return false }
 func (*rig) Moved()                                                      {}
 func (*rig) Review()                                                     {}
 func (r *rig) Width(packet.Term, uint64) float64                         { return r.width }
@@ -180,7 +181,7 @@ func TestThePostIsNotSlowedForWhatCannotCome(t *testing.T) {
 	r.run(2*time.Second, 0, r.readerAt(segment, 64000))
 	r.expectAwaited(0)
 	gap := Gap{From: segment, To: 64000, Before: segment, Resume: 64000}
-	if wait := r.Backlog.Waiting(); r.Await(segment, gap) || wait != (Wait{segment + 1, 64000, true}) || r.Refilling(0) {
+	if wait := r.Backlog.Waiting(); r.Await(segment, gap) || wait != (Wait{segment + 1, 64000, true, false}) || r.Refilling(0) {
 		t.Errorf("a reader of what is out of reach waits for %+v", wait)
 	}
 	if r.absence = fetch.Lost; !r.Await(segment, gap) {
@@ -277,6 +278,9 @@ func TestWhenTheRunGoesBackForAStarvedReader(t *testing.T) {
 			}
 			if back := r.Frontier() == segment; back != (c.backAfter > 0) || back && (r.now > c.backAfter || c.live && r.now < liveGrace) {
 				t.Fatalf("at %v the run is at %d", r.now, r.Frontier())
+			}
+			if said := r.Backlog.Waiting().HoldsUpLive; said != (c.live && c.backAfter > 0) {
+				t.Errorf("the status says that live readers are held up: %t", said)
 			}
 			if c.backAfter > 0 {
 				r.expectAwaited(0) // it is the frontier's lag now

@@ -10,6 +10,11 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
+// Uses reports whether the log or a waiting reader can use a block that is passing on its way to another node.
+func (b *Backlog) Uses(start uint64) bool {
+	return start < b.passed && (!b.failing && b.Keeps(start) || b.distance(start) <= readAhead*packet.BlockSize)
+}
+
 // Keeps reports whether the log is meant to have the block of packet n. Of what it has shed, it is meant to
 // have its share, and the whole of any segment that it holds a part of.
 func (b *Backlog) Keeps(n uint64) bool {
@@ -98,7 +103,8 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 		}
 	}
 	for _, gap := range slices.Backward(backward) {
-		if !yield(fetch.Want{Stretch: gap, Backward: true}) {
+		needed := b.node.Posting() || b.node.Witnessing() && gap.To > b.log.Trimmed()
+		if !yield(fetch.Want{Stretch: gap, Backward: true, Background: !needed}) {
 			return
 		}
 	}
@@ -127,8 +133,8 @@ func (b *Backlog) appendStripes(gaps []stretch.Stretch) []stretch.Stretch {
 }
 
 // Take keeps as much of a fetched block as the newest signature vouches for: in the log if it is meant to be
-// there, and otherwise in the cache. It also returns how many packets the log has gained.
-func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (verdict fetch.Verdict, logged uint64) {
+// there, and otherwise in the cache. It also returns how many packets that is.
+func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (verdict fetch.Verdict, kept uint64) {
 	var block [][]byte
 	for i, raw := range packets {
 		if own := b.Packet(start+uint64(i), nil); own != nil {
@@ -145,14 +151,13 @@ func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (v
 		for i, raw := range good {
 			b.log.Put(now, start+uint64(i), raw)
 		}
-		logged = uint64(len(good))
 	}
-	b.moved = true
+	b.moved, kept = true, uint64(len(good))
 	switch rest := block[len(good):]; {
 	case slices.ContainsFunc(rest, packet.IsSigned) || len(rest) > 0 && len(block) == packet.BlockSize:
-		return fetch.Forged, logged
+		return fetch.Forged, kept
 	case slices.ContainsFunc(packets[len(good):], func(raw []byte) bool { return raw != nil }):
-		return fetch.Incomplete, logged
+		return fetch.Incomplete, kept
 	}
-	return fetch.Taken, logged
+	return fetch.Taken, kept
 }

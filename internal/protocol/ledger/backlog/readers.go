@@ -52,6 +52,7 @@ type wait struct {
 }
 
 type readers struct {
+	// waits are served in order, and one that has moved goes to the back, so that readers take turns.
 	waits []*wait
 	// hindmost is the furthest back of those that are waiting for packets which may come, or nil.
 	hindmost *wait
@@ -73,7 +74,7 @@ func (b *Backlog) findWait(seq uint64) *wait {
 // Advanced says that a reader has gone from one update to another, and is now at packet n.
 func (b *Backlog) Advanced(from, to, n uint64) {
 	if w := b.findWait(from); w != nil && from != to {
-		b.waits = slices.DeleteFunc(b.waits, func(other *wait) bool { return other.seq == to && other != w })
+		b.waits = append(slices.DeleteFunc(b.waits, func(other *wait) bool { return other == w || other.seq == to }), w)
 		if w.seq, w.packet, w.exact, w.guesses = to, n, true, 0; n < b.Floor() { // one in the live run needs nothing fetched
 			w.seen, b.moved = true, true
 		}
@@ -172,6 +173,8 @@ type Wait struct {
 	First, Last uint64
 	// OutOfReach says that no node in reach holds the first of them.
 	OutOfReach bool
+	// HoldsUpLive says that they have the links, and that readers of the newest updates wait for them.
+	HoldsUpLive bool
 }
 
 // Waiting is what the reader that is furthest back is waiting for in a gap.
@@ -180,5 +183,5 @@ func (b *Backlog) Waiting() Wait {
 	if w == nil || w.gap.Resume <= w.seq {
 		return Wait{}
 	}
-	return Wait{w.seq + 1, w.gap.Resume, w != b.hindmost}
+	return Wait{w.seq + 1, w.gap.Resume, w != b.hindmost, b.pressed}
 }

@@ -165,3 +165,44 @@ func TestWhatAnyNodeInReachHoldsComes(t *testing.T) {
 		})
 	}
 }
+
+// Each node forgets searches before they have gone round a loop. One that joined them again would keep them going for ever.
+func TestMoreSearchesThanANodeRemembersDieDown(t *testing.T) {
+	m := newMesh(t, 1, [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3}, [2]int{3, 4}, [2]int{4, 0}, [2]int{1, 3})
+	m.disorder = 0.1
+	for n := range uint64(4 * maxSearches) {
+		m.nodes[n%5].originate(m.now, place{stream, n * block})
+	}
+	m.run(2 * time.Second)
+	clear(m.told)
+	if m.run(time.Second); len(m.told) > 0 {
+		t.Fatalf("nobody wants anything, and the mesh still sends %v a second", m.told)
+	}
+	m.nodes[0].hold(stream, 0, 1000)
+	m.nodes[2].want(stream, 0, 1000, false)
+	m.await(time.Minute)
+}
+
+func TestWhatNobodyWaitsForGivesWayOnASharedLink(t *testing.T) {
+	m := newMesh(t, 1, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3}, [2]int{1, 4})
+	const packets = 40 * block
+	m.nodes[0].hold(stream, 0, 4*packets)
+	for i, id := range []int{1, 3, 4} {
+		m.nodes[id].want(stream, uint64(i+1)*packets, uint64(i+2)*packets, true)
+	}
+	m.run(time.Second)
+	m.nodes[2].want(stream, 0, packets, false)
+	m.run(3 * time.Second)
+	before := m.nodes[2].lacking()
+	if m.run(5 * time.Second); before-m.nodes[2].lacking() < uint64(5*time.Second/tick)-block {
+		t.Errorf("the reader got %d packets of the link's %d", before-m.nodes[2].lacking(), 5*time.Second/tick)
+	}
+	// One whose orders are held back gets a reader, who wants those very blocks.
+	before = m.nodes[3].lacking()
+	m.nodes[3].wants[0].Background = false
+	m.nodes[3].Review()
+	if m.run(3 * time.Second); m.nodes[2].lacking() == 0 || before-m.nodes[3].lacking() < 2*block {
+		t.Errorf("the second reader got %d packets", before-m.nodes[3].lacking())
+	}
+	m.await(time.Minute)
+}

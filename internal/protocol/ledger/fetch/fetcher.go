@@ -33,6 +33,8 @@ type Block [packet.BlockSize][]byte
 type Want struct {
 	stretch.Stretch
 	Backward bool
+	// Background says that nobody waits for them, so they give way to other nodes' wants on every link.
+	Background bool
 }
 
 // Verdict is what a node made of a block.
@@ -54,7 +56,7 @@ type Node interface {
 	Read(term packet.Term, n uint64, into []byte) []byte
 	// Leads reports whether the node is the post of that term.
 	Leads(term packet.Term) bool
-	// Wants yields what to fetch, the most urgent first.
+	// Wants yields what to fetch, the most urgent first, and those in the background last.
 	Wants(yield func(Want) bool)
 	// Keeps reports whether the node can use a block that it is passing on for another.
 	Keeps(term packet.Term, start uint64) bool
@@ -148,13 +150,14 @@ func (f *Fetcher) Wake(now time.Duration) {
 	f.dueAt = control.Never
 	f.reviewOrders(now)
 	f.gather(now)
+	f.sendOrders(now)
 }
 
 // Check reports the first invariant that does not hold. They hold between any two calls.
 func (f *Fetcher) Check() error {
 	linked := func(port control.Port) bool { return slices.Contains(f.ports, port) }
 	switch {
-	case len(f.searches) > maxSearches || len(f.orders) > maxOrders+maxLanes*lookAhead || len(f.lanes) > maxLanes:
+	case len(f.searches) > maxSearches || len(f.orders) > maxOrders+2*maxLanes*lookAhead || len(f.lanes) > maxLanes:
 		return errors.New("the fetcher's memory is bounded")
 	case slices.ContainsFunc(f.lanes, func(l *lane) bool { return !linked(l.via) }):
 		return errors.New("a lane starts at a neighbour")

@@ -69,16 +69,21 @@ func (f *Fetcher) lacks(now time.Duration, w Want, yield func(lack) bool) {
 // gather keeps every lane busy with the most urgent blocks that it leads to, and searches where none leads.
 func (f *Fetcher) gather(now time.Duration) {
 	f.reviewLanes(now)
-	orderedAt := map[place]time.Duration{} // the time of each block's latest order
+	latest := map[place]*order{} // for each block
 	for _, o := range f.orders {
-		if o.keep {
-			orderedAt[o.block] = o.placedAt
+		if o.keep && (!o.background || !latest[o.block].serves(false)) {
+			latest[o.block] = o
 		}
 	}
-	var slow []lack
-	blocks, searches, wanting := 0, 0, false
+	var slow []*order
+	blocks, searches, wanting, background := 0, 0, false, false
+	f.loadOrders(now, false)
 	for w := range f.node.Wants {
-		wanting = true
+		// Orders in the background may be held back further on, so they take no room from the others.
+		if wanting = true; w.Background && !background {
+			background = true
+			f.loadOrders(now, true)
+		}
 		f.lacks(now, w, func(l lack) bool {
 			if blocks++; !f.hasLane(l.first()) && searches < searchesAtOnce {
 				searches++
@@ -86,14 +91,12 @@ func (f *Fetcher) gather(now time.Duration) {
 			} else if blocks == 1 {
 				f.findMoreLanes(now, l.first())
 			}
-			at, ordered := orderedAt[l.block]
-			if ordered && now >= at+overtakeAfter {
-				slow = append(slow, l)
-			} else if !ordered && f.ask(now, l) {
-				orderedAt[l.block], ordered = now, true
-			}
-			if !ordered {
-				f.reserve(l.first())
+			next, last := &order{lack: l, background: w.Background}, latest[l.block]
+			ordered := last.serves(w.Background)
+			if ordered && now >= last.placedAt+overtakeAfter {
+				slow = append(slow, next)
+			} else if !ordered && f.ask(now, next) {
+				latest[l.block], ordered = next, true
 			}
 			return ordered && blocks < lookAhead
 		})
@@ -101,38 +104,25 @@ func (f *Fetcher) gather(now time.Duration) {
 			break
 		}
 	}
-	for _, l := range slow {
-		f.ask(now, l)
+	for _, o := range slow {
+		f.ask(now, o)
 	}
 	if blocks > 0 {
 		f.wakeBy(now + overtakeAfter)
 	}
 	// Only the remains of blocks that were lost, or are wanted no more, can add up to so many.
-	if !wanting && len(orderedAt) == 0 || len(f.gathered) > 2*lookAhead+maxOrders {
+	if !wanting && len(latest) == 0 || len(f.gathered) > 2*lookAhead+maxOrders {
 		clear(f.gathered)
 	}
 	f.reviewLosses(now)
 }
 
-// reserve keeps less urgent wants off the links by which a packet is to come, though they have lanes of their own there.
-func (f *Fetcher) reserve(p place) {
-	for _, l := range f.lanes {
-		if l.leadsTo(p) {
-			for _, other := range f.lanes {
-				if other.via == l.via && !other.leadsTo(p) {
-					other.room = 0
-				}
-			}
-		}
-	}
-}
-
-// ask orders a lack on the lane with the most room, and reports whether one had any.
-func (f *Fetcher) ask(now time.Duration, wanted lack) bool {
+// ask places an order of the node's own on the lane with the most room, and reports whether one had any.
+func (f *Fetcher) ask(now time.Duration, wanted *order) bool {
 	var best *lane
 	for _, l := range f.lanes {
 		if f.hasRoom(l) && l.leadsTo(wanted.first()) && (best == nil || l.room > best.room) &&
-			!slices.ContainsFunc(f.orders, func(o *order) bool { return o.lane == l && o.block == wanted.block }) {
+			!slices.ContainsFunc(f.orders, func(o *order) bool { return o.lane == l && o.block == wanted.block && o.serves(wanted.background) }) {
 			best = l
 		}
 	}
@@ -141,7 +131,8 @@ func (f *Fetcher) ask(now time.Duration, wanted lack) bool {
 	}
 	f.load(now, best)
 	wanted.packets &= below(wanted.block.n, best.end)
-	f.place(now, &order{lack: wanted, asker: nobody, via: best.via, search: best.search, lane: best, keep: true}, best.cost)
+	wanted.asker, wanted.via, wanted.search, wanted.lane, wanted.cost, wanted.keep = nobody, best.via, best.search, best, best.cost, true
+	f.place(now, wanted)
 	return true
 }
 

@@ -24,6 +24,8 @@ const (
 	// A search for another lane comes after leastProbeGap while the last added a twentieth to the
 	// rate, and then ever more rarely.
 	leastProbeGap, mostProbeGap = 2 * time.Second, 16 * time.Second
+	// There is none while busySearches have passed in the last mostProbeGap. So many nodes fill the links with one lane each.
+	busySearches = 64
 )
 
 // lane is one path to a holder: a neighbour, and the search whose trail goes on from there.
@@ -59,6 +61,14 @@ func (f *Fetcher) load(now time.Duration, l *lane) {
 	l.add()
 	f.links[l.via].add()
 	l.usedAt = now
+}
+
+func (f *Fetcher) loadOrders(now time.Duration, background bool) {
+	for _, o := range f.orders {
+		if o.lane != nil && o.background == background {
+			f.load(now, o.lane)
+		}
+	}
 }
 
 // pace counts packets in this paceSpan and the one before.
@@ -107,11 +117,6 @@ func (f *Fetcher) reviewLanes(now time.Duration) {
 	for _, port := range f.ports {
 		f.links[port].review(now)
 	}
-	for _, o := range f.orders {
-		if o.lane != nil {
-			f.load(now, o.lane)
-		}
-	}
 	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return now > l.usedAt+laneLife })
 	for _, s := range f.searches {
 		if s.wanted {
@@ -141,7 +146,10 @@ func (f *Fetcher) findMoreLanes(now time.Duration, p place) {
 		gap = leastProbeGap
 	}
 	f.probe = probe{now, gap, f.fetched, max(rate, f.probe.rate)}
-	f.openLanes(now, f.seek(now, p))
+	recent := slices.DeleteFunc(slices.Clone(f.searches), func(s *search) bool { return now > s.since+mostProbeGap })
+	if len(recent) < busySearches {
+		f.openLanes(now, f.seek(now, p))
+	}
 }
 
 // openLanes takes the ways that a search has found so far, each once.

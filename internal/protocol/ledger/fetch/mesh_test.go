@@ -150,7 +150,7 @@ func (n *node) hold(term packet.Term, from, to uint64) {
 }
 
 func (n *node) want(term packet.Term, from, to uint64, backward bool) {
-	n.wants = append(n.wants, Want{stretch.Stretch{Branch: term, From: from, To: to}, backward})
+	n.wants = append(n.wants, Want{stretch.Stretch{Branch: term, From: from, To: to}, backward, backward})
 	n.Review()
 }
 
@@ -198,7 +198,7 @@ func (n *node) Wants(yield func(Want) bool) {
 			slices.Reverse(lacked)
 		}
 		for _, s := range lacked {
-			if !yield(Want{s, w.Backward}) {
+			if !yield(Want{s, w.Backward, w.Background}) {
 				return
 			}
 		}

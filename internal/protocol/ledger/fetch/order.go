@@ -22,22 +22,41 @@ const (
 // order is what this node has asked a neighbour for and is still to get, for itself or for another neighbour.
 type order struct {
 	lack
-	asker, via control.Port // asker is nobody for the node's own
-	search     *search
-	lane       *lane // of the node's own
-	keep       bool  // the node wants the block too
+	asker, via       control.Port // asker is nobody for the node's own
+	search           *search
+	lane             *lane  // of the node's own
+	cost             uint32 // of the lead that it follows
+	keep             bool   // the node wants the block too
+	background, sent bool
 
 	placedAt, movedAt time.Duration
 }
 
-// place sends an order along a lead of that cost.
-func (f *Fetcher) place(now time.Duration, o *order, cost uint32) {
+// serves reports that an order, which may be nil, is urgent enough for a want.
+func (o *order) serves(background bool) bool { return o != nil && (background || !o.background) }
+
+func (f *Fetcher) place(now time.Duration, o *order) {
 	o.placedAt, o.movedAt, o.search.usedAt = now, now, now
 	f.orders = append(f.orders, o)
-	f.serial++
-	told := message.Order{Term: o.block.term, From: o.search.at.n, Start: o.block.n, Packets: o.packets, Cost: cost}
-	f.tell(o.via, place{n: f.serial}, message.Encode(told, nil), control.Soon)
 	f.wakeBy(now + serveGap)
+}
+
+// sendOrders holds back those in the background while others are open on their link. All orders for a link
+// pass the node at its end, so that is enough to give a narrow one to the readers who wait behind it.
+func (f *Fetcher) sendOrders(now time.Duration) {
+	var awaited [control.MaxPorts]bool
+	for _, o := range f.orders {
+		awaited[o.via] = awaited[o.via] || !o.background
+	}
+	for _, o := range f.orders {
+		if o.sent || o.background && awaited[o.via] {
+			continue
+		}
+		o.sent, o.movedAt, f.serial = true, now, f.serial+1
+		f.tell(o.via, place{n: f.serial}, message.Encode(message.Order{
+			Term: o.block.term, From: o.search.at.n, Start: o.block.n, Packets: o.packets, Cost: o.cost, Background: o.background,
+		}, nil), control.Soon)
+	}
 }
 
 // heardOrder sends what the node holds, and orders the rest along the search's best lead.
@@ -48,13 +67,22 @@ func (f *Fetcher) heardOrder(now time.Duration, asker control.Port, heard messag
 		return
 	}
 	f.serve(asker, &rest)
-	s := f.findSearch(place{heard.Term, heard.From})
+	s, most := f.findSearch(place{heard.Term, heard.From}), maxOrders
+	if heard.Background {
+		most /= 2 // those that are held back must leave room for the others
+	}
 	switch {
 	case rest.packets == 0:
-	case s == nil || s.via == nobody || !s.best.covers(rest.first().n) || s.best.cost >= heard.Cost || len(f.orders) >= maxOrders:
+	case s == nil || s.via == nobody || !s.best.covers(rest.first().n) || s.best.cost >= heard.Cost || len(f.orders) >= most:
 		f.refuse(asker, rest.block)
-	case !slices.ContainsFunc(f.orders, func(o *order) bool { return o.asker == asker && o.search == s && o.lack == rest }):
-		f.place(now, &order{lack: rest, asker: asker, via: s.via, search: s, keep: f.node.Keeps(heard.Term, heard.Start)}, s.best.cost)
+	case !slices.ContainsFunc(f.orders, func(o *order) bool {
+		return o.asker == asker && o.search == s && o.lack == rest && o.serves(heard.Background)
+	}):
+		f.place(now, &order{
+			lack: rest, asker: asker, via: s.via, search: s, cost: s.best.cost,
+			keep: f.node.Keeps(heard.Term, heard.Start), background: heard.Background,
+		})
+		f.sendOrders(now)
 	}
 }
 
@@ -104,7 +132,7 @@ func (f *Fetcher) heardParcel(now time.Duration, via control.Port, at place, con
 	}
 	var filled *order
 	for _, o := range f.orders {
-		if o.via == via {
+		if o.via == via && o.sent {
 			o.movedAt = now
 		}
 		if !due(o) {

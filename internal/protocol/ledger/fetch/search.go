@@ -19,8 +19,9 @@ import (
 // lack one block share one search, the highest round.
 
 const (
-	// maxSearches bounds the searches that a node remembers.
-	maxSearches = 256
+	// A node remembers maxSearches, each for searchLife after its last use, and stays out of any more. If it forgot one that
+	// was still spreading it would join that again, and searches would then go round a loop for ever.
+	maxSearches, searchLife = 1024, 20 * time.Second
 	// searchGap is the least time between two rounds of a search.
 	searchGap = time.Second
 	// searchPatience is how long a first round may take. Each that is given up doubles it.
@@ -146,10 +147,14 @@ func (f *Fetcher) join(now time.Duration, at place, round uint64, parent control
 		s.patience = min(2*old.patience, mostPatience)
 	}
 	if old == nil && len(f.searches) == maxSearches {
-		old = slices.MinFunc(f.searches, func(a, b *search) int { return cmp.Compare(a.usedAt, b.usedAt) })
+		old = f.stalestSearch()
 	}
 	f.searches = append(slices.DeleteFunc(f.searches, func(s *search) bool { return s == old }), s)
 	return s
+}
+
+func (f *Fetcher) stalestSearch() *search {
+	return slices.MinFunc(f.searches, func(a, b *search) int { return cmp.Compare(a.usedAt, b.usedAt) })
 }
 
 // ownLead is the first stretch that the node holds from a packet on, and the end of the one before.
@@ -175,6 +180,8 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 		case own.covers(at.n):
 			f.tellTrail(port, &search{at: at, round: t.Round}, holding, own)
 			return
+		case s == nil && len(f.searches) == maxSearches && now < f.stalestSearch().usedAt+searchLife:
+			return
 		case s == nil || t.Round > s.round:
 			s, news = f.join(now, at, t.Round, port), true
 		case s.over || now >= s.spentAt():
@@ -184,7 +191,7 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 			return
 		}
 	}
-	s.below, s.post = max(s.below, min(t.Below, at.n)), s.post || t.Post
+	s.below, s.post, s.usedAt = max(s.below, min(t.Below, at.n)), s.post || t.Post, now
 	if t.Stage != looking && s.awaited>>port&1 != 0 {
 		s.awaited &^= 1 << port
 		news = news || s.awaited == 0

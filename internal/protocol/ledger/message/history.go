@@ -42,6 +42,8 @@ type Order struct {
 	Term                 packet.Term
 	From, Start, Packets uint64
 	Cost                 uint32
+	// Background says that nobody waits for them.
+	Background bool
 }
 
 // Parcel has as its tail so many bytes of Padding, and then packet Number of Term's history.
