@@ -114,7 +114,7 @@ Each test so far had one reader. With several, four things went wrong.
 | --- | --- | --- |
 | Three readers of shed history on one tablet, 200 spare packets/s, 60 s | 10,880, 0 and 0 updates. The first reader's next blocks were always the most urgent. | 4,032, 3,280 and 3,512. One that has moved goes to the back. |
 | A reader behind a link of 400, under a stream of 300, while a tablet beyond it fills a gap that nobody reads | 48 a second | 92. Background orders are held back. |
-| Seed 200859: two small tablets in series behind a link of 40 | Their readers stood still for 56 s, and `admission` broke | All promises kept. A relay also serves and fills its readers' cache. |
+| 400 small tablets, each with a reader at its own place in shed history, for 60 s | 68 updates each on average, and none at 239 tablets | 871, and none at 40 |
 | Four times as many searches at once as a node remembers, on five nodes | They never ended: two million messages a second on links with no limit | Over in 2 s |
 
 Priority for readers could have gone in the sender's queue. That needs another urgency on every link. The node at the receiving end of a link
@@ -123,6 +123,14 @@ lesser wants off such a link.
 
 The searches went round because a node made room for a new one by forgetting the oldest, and then took the next word of that for a new search.
 A hop count would end each, but only after many laps. A full node now stays out instead.
+
+A relay also serves orders from its readers' cache, and fills that from what it passes on. I took that for the cure of seed 200859, which
+has two small tablets in series behind a link of 40. It passed once, by luck. Its real cause is that the post restarts while five blocks are
+on order. They still cross the link, under the old term's name, and are then thrown away. That costs 8 s, and the backlog clears 1 s late. A
+cure needs a way to take back a message that is queued on a link.
+
+On eight sites of 40 tablets that had all shed the history (`-run WideSites -history-sites 8`), a late tablet got 82% of its max-flow or
+more, and met every deadline.
 
 ## What is left
 

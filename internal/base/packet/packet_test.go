@@ -111,6 +111,14 @@ func TestFullUpdateIsOnePacketWhateverItsNumbers(t *testing.T) {
 	}
 }
 
+func TestNoMoreUpdatesAreReadFromAPacketThanItMayHold(t *testing.T) {
+	first := append([]byte{longestRun << 1, recordCompressed}, make([]byte, len(Publisher{})+1)...)
+	p := Packet{version: lastVersion, records: append(first, slices.Repeat([]byte{longestRun<<1 | 1}, Capacity)...)}
+	if p.Through() != maxPieces {
+		t.Errorf("it has %d", p.Through())
+	}
+}
+
 func TestUpdateWithNoEndIsPassedOver(t *testing.T) {
 	cut := pack(8, 0, []Record{{Counter: 1, Body: []byte("never finished, this one")}})[:2]
 	retry := []Record{{Counter: 1, Body: []byte("the next term's first")}}
@@ -164,9 +172,13 @@ func FuzzParse(f *testing.F) {
 			if err != nil {
 				return
 			}
+			ends := p.Through() - p.Before
+			if p.version >= versionTimed && ends > maxPieces {
+				t.Fatalf("%d updates in one packet", ends)
+			}
 			for seq, end := range p.Ends() {
 				r, _, _ := reader.Update(log.source, uint64(n), p, end)
-				if len(r.Body) > 2*MaxExpanded+len(first)+len(second) || seq-p.Before > p.Through()-p.Before {
+				if len(r.Body) > 2*MaxExpanded+len(first)+len(second) || seq-p.Before > ends {
 					t.Fatalf("update %d of %d bytes from %+v", seq, len(r.Body), p)
 				}
 			}

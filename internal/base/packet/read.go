@@ -97,7 +97,7 @@ func (s *stream) expand(p Packet) bool {
 	for _, piece := range p.Pieces() {
 		count += int(flagIf(piece.compressed, 1))
 	}
-	if count > maxPieces || s.Expand(p.section, count, MaxExpanded) != nil {
+	if s.Expand(p.section, count, MaxExpanded) != nil {
 		s.restart(s.term, s.from)
 		return false
 	}

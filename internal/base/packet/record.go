@@ -76,7 +76,7 @@ const (
 )
 
 // Pieces yields every piece, with the number of the next update to end. It stops at one that is cut
-// short, which the post never signs.
+// short or past the limit, which the post never signs.
 func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
 	return func(yield func(uint64, Piece) bool) {
 		var piece Piece
@@ -85,7 +85,7 @@ func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
 			if p.version < versionTimed {
 				p.readOldHead(&in, &piece)
 			} else {
-				count = p.readHead(&in, &piece)
+				count = min(p.readHead(&in, &piece), maxPieces-int(seq-p.Before-1))
 			}
 			for ; count > 0 && !in.short; count, seq = count-1, seq+1 {
 				if piece.Unfinished = p.unfinished && count == 1 && len(in.rest) == 0; !yield(seq, piece) {

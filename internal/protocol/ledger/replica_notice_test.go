@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"syscall"
 	"testing"
 	"time"
+
+	"tidecast/internal/base/vfs"
 )
 
 func TestReaderThatWasToldOfABranchIsNotGivenItAgainAfterAPowerCut(t *testing.T) {
@@ -25,5 +28,27 @@ func TestReaderThatWasToldOfABranchIsNotGivenItAgainAfterAPowerCut(t *testing.T)
 		if u.Cursor.Term != term {
 			t.Fatalf("sent back to update %d, the reader got %d of the stranded branch again", resume.Seq, u.Cursor.Seq)
 		}
+	}
+}
+
+func TestReaderThatWasToldOfABranchIsNotGivenItAgainByAReadOnlyCard(t *testing.T) {
+	m, _, _ := splitSite(t)
+	m.run(5 * time.Second)
+	n := m.nodes[1]
+	n.disk.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			return nil
+		}
+		return syscall.EROFS
+	})
+	m.partition()
+	m.await("a notice", time.Minute, func() bool { return n.reader.notices > 0 })
+	m.crash(1)
+	m.partition(1)
+	m.start(1)
+	m.run(2 * time.Second)
+	m.partition()
+	if m.run(time.Minute); n.reader.notices != 1 || n.reader.cursor.Seq != m.status(1).Delivered {
+		t.Fatalf("the reader had %d notices\n%s", n.reader.notices, m)
 	}
 }

@@ -60,6 +60,9 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 	if l.term == nil || after.Term.After(l.term.Term) && !l.keys.Void(after.Term) {
 		return into, nil
 	}
+	if l.facts.forgetful {
+		return into, nil // it may have told this reader of a branch, and been unable to save the term that stranded it
+	}
 	if after.Term != l.term.Term && !after.Term.IsZero() {
 		term := l.facts.terms.Find(after.Term)
 		if term == nil && !l.Informed() {
