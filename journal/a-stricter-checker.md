@@ -95,13 +95,13 @@ sentences, and gains `findings`.
 
 ## What still fails
 
-With the new governor, three lots of fresh seeds on three successive commits failed 2 of about 3,900, 0 of 2,936 and 2 of 2,234. None of those four broke `durable`, `prefix` or `eventual`.
+With the new governor, four lots of fresh seeds on four successive commits failed 2 of about 3,900, 0 of 2,936, 2 of 2,234 and 0 of 4,451. None of those four broke `durable`, `prefix` or `eventual`.
 The failures that are understood and not cured:
 
 | kind | seeds | why it stands |
 | --- | --- | --- |
 | With one fast witness and no second, the post takes in 1,500 to 2,500 packets that it cannot accept. A tablet behind a link of 40 then has a long backlog, though by accepted updates it is short | 2006345 (kept as a file), 108775 | The post may run some seconds ahead of its mark, and that is a minute of a slow link |
 | A tablet behind one slow link, whose neighbours keep only 256 packets, does not get its gap in time | 200859, 301572 | It costs time only |
-| A tablet with a read-only card tells its reader of a branch, restarts, and hands the branch out again | 302283 | It cannot save the new term. The notice's cursor would have to name that term |
+| A tablet with a read-only card tells its reader of a branch, restarts, and hands the branch out again | 302283 | A node that starts read-only now waits to hear from its neighbours. With none in reach it still forgets: the notice's cursor would have to name the new term |
 | A post is rolled back to before its first term, a second into the site's life, and is answered by two tablets that have no link to a holder yet | 201325 | Readers are told, and nothing is lost. Waiting for more answers would delay every first start |
 | Two disks are lost from a stranded branch that its third holder had shed, after a warning | 216759 | Probably nothing could have kept it, but the campaign cannot show that, so it counts as a failure |
