@@ -48,3 +48,14 @@ func TestLinksShareAChannelWithoutFloodingIt(t *testing.T) {
 		})
 	}
 }
+
+// Links of 3 Mbit/s carry about 308 updates a second, and each tablet can send 0.1 Mbit/s in all.
+func TestTabletsLeaveThinUplinksToTheirAcks(t *testing.T) {
+	t.Parallel()
+	run := onChannel(t, 3, 259, "pps: 8.6, queue: 60, uplinks: true", "max")
+	runUntil(t, run, 40)
+	read := run.leastRead()
+	if runUntil(t, run, 60); run.leastRead()-read < 20*278 {
+		t.Errorf("the slowest tablet read %d updates a second", (run.leastRead()-read)/20)
+	}
+}

@@ -68,7 +68,7 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 // roundTrip is the seconds from a request to its first symbol, on the slowest link.
 func (s *Scheduler) roundTrip() (seconds float64) {
 	for _, n := range s.neighbours {
-		seconds = max(seconds, n.link.RoundTrip.Seconds()+1/n.link.Goodput)
+		seconds = max(seconds, n.link.RoundTrip.Seconds()+1/n.link.GoodputIn)
 	}
 	return seconds
 }
@@ -92,7 +92,7 @@ func (s *Scheduler) share(entry *entry, leads byPort) (asked byPort) {
 		var most uint8
 		for _, n := range s.neighbours {
 			most = max(most, leads[n.port])
-			load := float64(entry.got[n.port]+asked[n.port]+1) / n.link.Goodput * (1 + snubWeight*n.snubs*n.snubs)
+			load := float64(entry.got[n.port]+asked[n.port]+1) / n.link.GoodputIn * (1 + snubWeight*n.snubs*n.snubs)
 			if asked[n.port] < leads[n.port] && (best == nil || load < least) {
 				best, least = n, load
 			}
@@ -109,7 +109,7 @@ func (s *Scheduler) share(entry *entry, leads byPort) (asked byPort) {
 func (s *Scheduler) relieve(entry *entry, leads byPort, busy *byPort) {
 	for _, idle := range s.neighbours {
 		for _, n := range s.neighbours {
-			flying := n.link.RoundTrip.Seconds() * n.link.Goodput
+			flying := n.link.RoundTrip.Seconds() * n.link.GoodputIn
 			if half := min(entry.asked[n.port]/2, leads[idle.port]); busy[idle.port] == 0 && idle.snubs == 0 && float64(half) > flying/2 {
 				asked := entry.asked
 				asked[n.port], asked[idle.port], busy[idle.port] = asked[n.port]-half, half, half

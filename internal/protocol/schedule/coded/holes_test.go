@@ -15,7 +15,7 @@ func TestAMissingRowIsAskedForBeforeItsBlockEnds(t *testing.T) {
 	const made, missed, roundTrip = 10, 4, 5 * tick
 	random := rand.New(rand.NewPCG(1, 1))
 	start := func(store *scheduletest.Store) *Scheduler {
-		view := &schedule.View{Head: made, Pace: 5, Links: []schedule.LinkView{{Goodput: 400, RoundTrip: roundTrip, Prefix: made}}}
+		view := &schedule.View{Head: made, Pace: 5, Links: []schedule.LinkView{{Goodput: 400, GoodputIn: 400, RoundTrip: roundTrip, Prefix: made}}}
 		s := New(0, schedule.Config{Store: store, View: view, Random: random, MaxPacket: 32})
 		s.Joined(0, 0)
 		return s
@@ -62,7 +62,7 @@ func TestOnlyRowsThatMixUnmadePacketsAreTakenForForgeries(t *testing.T) {
 	for name, honest := range map[string]bool{"an honest row is missing": true, "the last packet is never made": false} {
 		t.Run(name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
-			view := &schedule.View{Head: 10, Pace: 5, Links: []schedule.LinkView{{Goodput: 100}}}
+			view := &schedule.View{Head: 10, Pace: 5, Links: []schedule.LinkView{{Goodput: 100, GoodputIn: 100}}}
 			s := New(0, schedule.Config{Store: &scheduletest.Store{T: t}, View: view, Random: random, MaxPacket: 32})
 			s.Joined(0, 0)
 			source := mix.New(32)

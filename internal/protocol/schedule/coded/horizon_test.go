@@ -15,7 +15,7 @@ func TestASymbolFarPastTheHeadIsRefusedUnlessTheHeadIsStale(t *testing.T) {
 		head, block uint64
 		taken       bool
 	}{{base * mix.Size, base + 2, true}, {base * mix.Size, base + 16, false}, {0, base + 16, true}} {
-		view := &schedule.View{Head: c.head, Pace: 30, Links: []schedule.LinkView{{Goodput: 100}}}
+		view := &schedule.View{Head: c.head, Pace: 30, Links: []schedule.LinkView{{Goodput: 100, GoodputIn: 100}}}
 		store := &scheduletest.Store{T: t, Prefix: base * mix.Size}
 		s := New(0, schedule.Config{Store: store, View: view, Random: rand.New(rand.NewPCG(1, 1)), MaxPacket: 32})
 		s.Joined(0, 0)

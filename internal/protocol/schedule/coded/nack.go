@@ -32,7 +32,7 @@ func (s *Scheduler) watchHoles(now time.Duration) {
 	}
 	var best *neighbour
 	for _, n := range s.neighbours {
-		if n.link.Prefix > win.next && (best == nil || n.link.Goodput-n.link.UsefulIn > best.link.Goodput-best.link.UsefulIn) {
+		if n.link.Prefix > win.next && (best == nil || n.link.GoodputIn-n.link.UsefulIn > best.link.GoodputIn-best.link.UsefulIn) {
 			best = n
 		}
 	}

@@ -27,7 +27,7 @@ func newVictim(t *testing.T) *victim {
 	t.Helper()
 	v := &victim{lenient: lenient{scheduletest.Store{T: t}}}
 	v.Scheduler = New(0, schedule.Config{
-		Store: v, View: &schedule.View{Head: 200, Links: []schedule.LinkView{{Goodput: 100}, {Goodput: 100}}},
+		Store: v, View: &schedule.View{Head: 200, Links: []schedule.LinkView{{Goodput: 100, GoodputIn: 100}, {Goodput: 100, GoodputIn: 100}}},
 		Random: rand.New(rand.NewPCG(1, 1)), MaxPacket: 32, Convict: func(port control.Port) { v.convicted = append(v.convicted, port) },
 	})
 	v.Joined(0, 0)

@@ -91,7 +91,7 @@ func (s *Scheduler) replan(n *neighbour) {
 		supply, from := p.sources[i].supplied/p.gains, s.portAt(i)
 		if from != nil {
 			// Past its own part, a supply is left over from a lighter load. It would thin the block at every hop.
-			supply = min(supply, from.link.Goodput/pace)
+			supply = min(supply, from.link.GoodputIn/pace)
 		}
 		if n.keepsUpWith(from) {
 			narrow += supply
@@ -123,5 +123,5 @@ func (s *Scheduler) portAt(source int) *neighbour {
 
 // keepsUpWith reports that gains from a neighbour, or from the store if nil, come no faster than this link could pass them on.
 func (n *neighbour) keepsUpWith(from *neighbour) bool {
-	return from == nil || from.link.Goodput < sameRate*n.link.Goodput
+	return from == nil || from.link.GoodputIn < sameRate*n.link.Goodput
 }

@@ -112,7 +112,7 @@ func FuzzPeer(f *testing.F) {
 	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, 35, 'x'})
 	f.Add([]byte{0, 1, 0, 1, askFollows, 9}, []byte{1, mixtureMark, 1, 7, 2, 'h', 'i'})
 	f.Fuzz(func(t *testing.T, report, data []byte) {
-		view := &schedule.View{Pace: 300, Links: []schedule.LinkView{{Goodput: 100}}}
+		view := &schedule.View{Pace: 300, Links: []schedule.LinkView{{Goodput: 100, GoodputIn: 100}}}
 		const held = 100
 		s := New(0, schedule.Config{Store: &lenient{scheduletest.Store{T: t, Prefix: held}}, View: view, Random: rand.New(rand.NewPCG(1, 1)), MaxPacket: 32})
 		s.Joined(0, 0)
