@@ -39,6 +39,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Link rates](link-rates.md) | Model the radio's queue from arrival times. **Replaced** by [a filter](a-filter-for-link-rates.md). | Links 99.9% used, with about 5 ms queued |
 | [Air time by the byte](air-time-by-the-byte.md) | Measure what a byte costs when a link starts. **Replaced** by [a filter](a-filter-for-link-rates.md). | The whole cut on such radios, from 43% |
 | [A filter for link rates](a-filter-for-link-rates.md) | Time every frame, and follow the queue with a Kalman filter. | Rates within 1%, where a link of 400 had read 200 to 490 |
+| [A shared channel](a-shared-channel.md) | Tell a shared queue from a lossy radio by waits that the meter did not plan, and then send within an allowance. | About 3% of frames dropped on one channel, from 75% |
 | [Late wake-ups](late-wake-ups.md) | A node that is often woken late keeps more in its radio's queue. | 99% of the cut on a machine that stalls, from 86% |
 | [The handshake](link-handshake.md) | Both ends start a Noise exchange, so that neither needs a role. | A link in two trips, which old frames cannot wedge |
 | [Links over UDP](links-over-udp.md) | Name a peer by a number drawn at each start, and tag greetings with the site's key. | Restarts, replays and other sites disturb no link |
