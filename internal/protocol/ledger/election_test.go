@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/base/packet"
 )
 
 func (m *mesh) expectState(id int, state State) {
@@ -216,7 +218,7 @@ func TestWitnessWithAnOldDiskVouchesForAndServesNothingOfItsOldTerm(t *testing.T
 		}
 	}
 	m.tamper = func(from, _ int, n uint64, raw []byte) []byte {
-		if !m.nodes[5].ledger.inTerm(n, raw) {
+		if p, err := packet.Parse(raw); err != nil || p.Term != m.nodes[5].ledger.term.AtPacket(n).ID() {
 			t.Fatalf("node %d sent packet %d of a stranded branch", from, n)
 		}
 		return raw

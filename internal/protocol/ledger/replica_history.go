@@ -40,17 +40,15 @@ func (l *replica) synced() uint64 { return l.log.Unsynced(min(l.Floor(), l.histo
 
 // Backlog is the history before Missing(0) that the post is to slow for.
 type Backlog struct {
-	// Awaited counts the packets that a waiting reader lacks and a node in reach may hold. While there are
-	// any, Oldest is the one that the reader stands at.
-	Awaited, Oldest uint64
+	// Awaited counts the packets that a waiting reader lacks and a node in reach may hold.
+	Awaited uint64
 	// Fetched counts all the packets that have come other than by the scheduler.
 	Fetched uint64
 }
 
 // Backlog takes no time, so it may be asked at every step.
 func (l *replica) Backlog() Backlog {
-	awaited, oldest := l.history.backlog.Awaited()
-	return Backlog{awaited, oldest, l.history.fetcher.Fetched()}
+	return Backlog{l.history.backlog.Awaited(), l.history.fetcher.Fetched()}
 }
 
 // followHistory brings the live run up to date with the log and the mark.

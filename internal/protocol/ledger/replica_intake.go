@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
 )
 
 // The least time between two checks of a signature. The first after a pause is never delayed.
@@ -179,7 +180,7 @@ func (l *replica) verify(now time.Duration, a *arrival) {
 			return
 		case n < end-1:
 			a.digest.Add(raw)
-		case !l.vouches(a.digest, raw):
+		case !l.vouches(l.term, a.digest, raw):
 			l.reject(a)
 			return
 		}
@@ -207,17 +208,12 @@ func (l *replica) arrived(a *arrival, n uint64) []byte {
 	return l.log.Read(n, l.scratch[:0])
 }
 
-// vouches takes raw as the digest's next packet, and reports whether it is signed for the block so far.
-func (l *replica) vouches(digest *packet.Digest, raw []byte) bool {
-	n := digest.Next()
-	return l.inTerm(n, raw) && digest.Verify(raw, l.keys.PostKey(l.term.AtPacket(n).ID()), l.notary.Verify)
-}
-
-// inTerm reports whether raw is of the term that made packet n. The post's signature on a stranded
-// packet is as good as any.
-func (l *replica) inTerm(n uint64, raw []byte) bool {
+// vouches takes raw as the digest's next packet of a history, and reports whether it is signed for the block so far.
+// It must be of the term that made that packet, since the post's signature on a stranded one is as good as any.
+func (l *replica) vouches(history *lineage.Term, digest *packet.Digest, raw []byte) bool {
+	maker := history.AtPacket(digest.Next()).ID()
 	p, err := packet.Parse(raw)
-	return err == nil && p.Term == l.term.AtPacket(n).ID()
+	return err == nil && p.Term == maker && digest.Verify(raw, l.keys.PostKey(maker), l.notary.Verify)
 }
 
 // verified returns as much of a block of a branch's history as its last signature vouches for.
@@ -234,8 +230,7 @@ func (l *replica) verified(branch TermID, start uint64, block [][]byte) [][]byte
 	for _, raw := range block[:last] {
 		digest.Add(raw)
 	}
-	maker := l.facts.terms.Find(branch).AtPacket(start + uint64(last)).ID()
-	if p, _ := packet.Parse(block[last]); p.Term != maker || !digest.Verify(block[last], l.keys.PostKey(maker), l.notary.Verify) {
+	if !l.vouches(l.facts.terms.Find(branch), digest, block[last]) {
 		return nil
 	}
 	return block

@@ -258,3 +258,29 @@ func TestABranchThatFailsToReadForAWhileComesBackWhole(t *testing.T) {
 	s.end()
 	s.expectEmptyShelves()
 }
+
+// A new round of claims clears a lie that is told once. This one is told in every round.
+func TestAClaimThatIsRepeatedAndNeverMetHoldsUpNoOtherBranch(t *testing.T) {
+	s := strandCamp(t, 100)
+	var branch TermID
+	s.partition()
+	s.await("a branch", time.Second, func() bool {
+		held := s.nodes[1].ledger.shelf.Held()
+		if len(held) > 0 {
+			branch = held[0].Branch
+		}
+		return len(held) > 0
+	})
+	lies := 0
+	s.rewrite = func(to int, raw []byte) []byte {
+		if claim, _, ok := message.Decode[message.Claim](raw); ok && to == 5 {
+			lies++
+			return message.Encode(claim, stretch.Set{{Branch: branch, To: 1 << 40}}.Encode(100))
+		}
+		return raw
+	}
+	s.await("every update", 2*time.Minute, func() bool { return s.lacking(5) == 0 })
+	if s.run(time.Minute); lies < 2 {
+		t.Errorf("it was told %d times", lies)
+	}
+}

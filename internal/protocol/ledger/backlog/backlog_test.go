@@ -142,7 +142,7 @@ func (r *rig) expectWants(want ...string) {
 
 func (r *rig) expectAwaited(want uint64) {
 	r.t.Helper()
-	if got, _ := r.Awaited(); got != want {
+	if got := r.Awaited(); got != want {
 		r.t.Fatalf("at %v the governor is told of %d packets, not %d", r.now, got, want)
 	}
 }

@@ -159,13 +159,13 @@ func (b *Backlog) countLacking() {
 	}
 }
 
-// Awaited counts the packets behind the frontier that a waiting reader lacks, and says where it stands. It
-// is 0 for a reader that waits for packets which nobody in reach holds, since no pace would help that.
-func (b *Backlog) Awaited() (packets, oldest uint64) {
-	if w := b.hindmost; w != nil && w.lacking > 0 {
-		return w.lacking, w.packet
+// Awaited counts the packets behind the frontier that a waiting reader lacks. It is 0 for a reader that waits
+// for packets which nobody in reach holds, since no pace would help that.
+func (b *Backlog) Awaited() uint64 {
+	if b.hindmost == nil {
+		return 0
 	}
-	return 0, 0
+	return b.hindmost.lacking
 }
 
 // Wait is the updates from First to Last, which a reader is waiting for. The zero value is none.
