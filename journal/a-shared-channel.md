@@ -63,6 +63,10 @@ two links share one way up. There were three causes, of which only the first was
 These are single runs on a busy machine, and include the end of a slow start. The last step also helped the shared channel, where the two directions
 of a link get very different allowances: over 14 sites the rate went from 0.84 to 0.95, and the worst lag from 5 s to 2 s.
 
+A large bucket is still a fault. Further runs gave 268 to 316 with 16 kB, and 163 to 245 with 32 kB. The bucket hides the queue while it refills, so an
+allowance climbs until acks wait 1 to 2.7 s again. Cutting the allowance of a link that wastes half its frames, queue or no queue, changed nothing
+(271 and 318; 164 to 273).
+
 ## Long fades
 
 With 10% loss in runs of 30 frames, a site's worst 20 s got 0.77 to 0.89 of its cut. The rate was read well enough. But data stopped half a second into a
