@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/scenario/anysite"
 )
 
@@ -16,9 +17,13 @@ type sweep []*outcome
 
 // anySite runs the sweep at that share of each cut, or flat out at 0.
 func (l *lab) anySite(share float64) (sweep, error) {
+	return l.sweepOf(func(seed uint64) ([]*scenario.Scenario, error) { return anysite.All(seed, share) })
+}
+
+func (l *lab) sweepOf(draw func(seed uint64) ([]*scenario.Scenario, error)) (sweep, error) {
 	var jobs []job
 	for seed := range uint64(l.seeds) {
-		sites, err := anysite.All(l.firstSeed+seed, share)
+		sites, err := draw(l.firstSeed + seed)
 		if err != nil {
 			return nil, err
 		}
@@ -79,10 +84,14 @@ func anySiteSection(l *lab) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	uneven, err := l.sweepOf(anysite.Days)
+	if err != nil {
+		return "", err
+	}
 	totals := newTable("load", "kept every promise", "share: worst, median, best", "p99: median, worst", "frames per delivery: median, worst")
 	misses := newTable("site that missed", "load", "nodes", "cut", "share", "p99", "promises")
-	for i, s := range []sweep{flat, steady} {
-		load := []string{"flat out", fmt.Sprintf("%g%% of the cut", 100*steadyShare)}[i]
+	for i, s := range []sweep{flat, steady, uneven} {
+		load := []string{"flat out", fmt.Sprintf("%g%% of the cut", 100*steadyShare), "uneven"}[i]
 		worst, median, best := s.spread(byShare)
 		_, usual, slowest := s.spread(byDelay)
 		_, frames, mostFrames := s.spread(byFrames)
@@ -93,7 +102,7 @@ func anySiteSection(l *lab) (string, error) {
 		}
 	}
 	pieces := []string{totals.String(), "The worst share and p99 of each shape on each radio, flat out:\n", flat.byShape()}
-	if len(flat.misses())+len(steady.misses()) > 0 {
+	if len(flat.misses())+len(steady.misses())+len(uneven.misses()) > 0 {
 		pieces = append(pieces, misses.String())
 	}
 	return paragraphs(append(pieces, measuredWith("--seeds %d --first-seed %d", l.seeds, l.firstSeed))...), nil
