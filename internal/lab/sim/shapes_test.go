@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidecast/internal/lab/scenario/anysite"
+	"tidecast/internal/testkit/longtest"
 )
 
 var allShapes = flag.Bool("all-shapes", false, "run TestAnySite on every shape and radio")
@@ -35,5 +36,43 @@ func TestAnySite(t *testing.T) {
 			}
 			keepsPromises(t, run, 1000)
 		})
+	}
+}
+
+// Every shape on the near radio. The figures page has the whole sweep, and its misses.
+func TestUnevenDays(t *testing.T) {
+	longtest.Only(t)
+	days, err := anysite.Days(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, day := range days {
+		if day.Radio.Latency > anysite.Radios[0].Latency {
+			continue
+		}
+		t.Run(day.Name, func(t *testing.T) {
+			t.Parallel()
+			run, err := New(day, quick)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if result, err := run.Judge(t.Context()); err != nil || !result.OK() || result.Settled == nil {
+				t.Errorf("%v, %v", result, err)
+			}
+		})
+	}
+}
+
+func TestABoatThatPassesCostsTheOthersNothing(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,40]], duration: 60s, load: [{pps: 200}], events: [
+		{at: 0s, do: link, a: 2, b: 3, pps: 0}, {at: 20s, do: link, a: 2, b: 3, pps: 40}, {at: 40s, do: link, a: 2, b: 3, pps: 0}]`, quick)
+	for second := 20.0; second < 55; second++ {
+		if runUntil(t, run, second); float64(run.Cursor(1).Seq) < 200*(second-0.5) {
+			t.Fatalf("at %v s a tablet ashore had %d updates of %v", second, run.Cursor(1).Seq, 200*second)
+		}
+	}
+	if run.Cursor(3).Seq < 15*40 {
+		t.Errorf("the boat got %d updates in 20 s", run.Cursor(3).Seq)
 	}
 }

@@ -66,6 +66,7 @@ type catchUp struct {
 
 	changed  uint64  // the stamp of the last change that it has allowed for
 	atChange float64 // packets that it lacked then
+	short    bool    // few enough to be owed within the minute
 
 	gained       float64 // packets since the last update
 	measured     float64 // seconds for which intake has been measured
@@ -148,6 +149,8 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	if c.active && c.measured > intakeMemory && lacking < warmUp*c.intake {
 		reach = c.intake
 	}
+	// Intake is less than max-flow, but no more than its own links can reach it.
+	c.short = c.atChange < shortBacklog*c.reach && (self.Inflow == 0 || c.atChange < 1.02*promise.ShortBacklog.Seconds()*self.Inflow)
 	// A return may be dated too early. That is safe to aim by, but not to give up by.
 	return c.ceiling(owed, calm, deadline-SecondsBetween(max(own.Changed, c.returned), own.Stamp), own.HoldingBack), reach
 }
@@ -155,11 +158,11 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 // ceiling is the pace that a backlog of owed seconds of intake allows, calm seconds after the site's last change
 // and with left seconds in which the post may be slowed.
 func (c *catchUp) ceiling(owed, calm, left float64, overloaded bool) float64 {
-	share, short := math.Inf(1), c.atChange < shortBacklog*c.reach
-	if c.measured > linking && (max(c.measured, calm) > lookAhead || short && overloaded) {
+	share := math.Inf(1)
+	if c.measured > linking && (max(c.measured, calm) > lookAhead || c.short && overloaded) {
 		share = 1 - leastShare - leastGain/c.reach
 	}
-	if left > 0 && short && owed < left+giveUp {
+	if left > 0 && c.short && owed < left+giveUp {
 		spare := (1-keptShare)*(aim-calm) - owed
 		share = min(share, keptShare+spare/braking)
 		if c.reach < c.best/2 { // it may be leaving, so the stream goes on at its rate for a while before it nearly stops

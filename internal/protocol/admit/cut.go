@@ -9,11 +9,12 @@ import (
 // cut answers the first question: what can the narrowest part of the mesh carry? It searches for that after each
 // change, and then holds it. Only a mesh under load is evidence, so an idle one leaves the answer as it is.
 type cut struct {
-	rate            float64 // the answer
-	found, searched bool    // the search is over; one has ever been
-	peak            float64 // the most that the worst tablet has gained a second, since the cut was last full
+	rate  float64 // the answer
+	found bool    // the search is over
+	peak  float64 // the most that the worst tablet has gained a second, since the cut was last full
 	// former is what the peak was before it fell. A search opens there, as its guess, in case the tablets that lowered it have gone.
 	former, guess float64
+	tested        bool // former is no longer the first guess
 
 	spell, empty float64 // how long offers have been waiting, and how long with no queue at any link
 	// While searching, mark is the peak when it last moved. Then it is the rate at the last shortfall.
@@ -29,19 +30,27 @@ func (c *cut) flow() float64 { return max(c.peak, leastPace) }
 func (c *cut) follow(r reading, fill, slowing float64) {
 	if r.pressed {
 		c.spell, c.since = c.spell+r.dt, c.since+r.dt
-		Smooth(&c.former, c.peak, r.dt, long)
 	} else {
 		Smooth(&c.spell, 0, r.dt, 1) // on a slow cut, offers are seen to wait only now and then
 	}
 	// A turn is the time that a change of pace takes to show.
 	turn := r.trip + 2*quick + min((r.unread+packet.BlockSize)/c.flow(), mostDelay)
-	// The peak fades only while the mesh is seen to carry all that it can. A search on a still site keeps its best reading.
-	if fill > 1 && r.carried < collapse*c.peak || r.pressed && c.spell > turn && (c.found || r.calm < calmTime) ||
-		!r.pressed && r.queue > fullQueue && r.fastest < surprise*r.carried {
+	// The peak fades only while the mesh is seen to carry all that it can.
+	collapsed := fill > 1 && r.carried < collapse*c.peak
+	overloaded := r.pressed && c.spell > turn && (c.found || r.calm < calmTime) // a search on a still site keeps its best
+	barelyFits := !r.pressed && r.queue > fullQueue && r.fastest < surprise*r.carried
+	if collapsed || overloaded || barelyFits {
 		Smooth(&c.peak, r.carried, r.dt, slow)
 	}
 	c.peak = max(c.peak, r.carried)
-	c.former = max(c.former, c.peak)
+	// Where one tablet's own links are the cut, the rest of the site has not been tested.
+	ownLinks := r.bound < stretch*c.peak
+	if c.former = max(c.former, c.peak); r.pressed && !ownLinks {
+		Smooth(&c.former, c.peak, r.dt, long)
+	}
+	if c.found && !c.tested && !ownLinks && r.pressed && r.queue > quietQueue { // the first guess was no more than that
+		c.former, c.tested = c.peak, true
+	}
 
 	// Links with nothing waiting have room, though no scan may show why.
 	if c.empty += r.dt; !r.pressed || r.queue > noQueue || !c.found {
@@ -97,15 +106,9 @@ func (c *cut) search(r reading, fill float64) {
 	case r.calm < calmTime: // what is found would not last
 		c.guess, c.since = 0, wait
 	default:
-		if !c.searched { // the first guess was no more than that
-			c.former, c.searched = c.peak, true
-		}
-		c.settle(min(above*c.peak, max(r.bound, c.peak)))
+		c.rate = min(above*c.peak, max(r.bound, c.peak))
+		c.found, c.since, c.mark, c.climb, c.guess = true, 0, c.rate, slowClimb, 0
 	}
-}
-
-func (c *cut) settle(rate float64) {
-	c.found, c.since, c.rate, c.mark, c.climb, c.guess = true, 0, rate, rate, slowClimb, 0
 }
 
 // hold keeps the rate just short of that at which quotas fall short.
@@ -122,8 +125,9 @@ func (c *cut) hold(r reading, fill, slowing, turn float64) {
 	case fill > 1 && c.peak < collapse*c.rate, c.rate > surprise*c.mark:
 		c.restart()
 	case c.spell < turn:
-	// A shortfall may be left over from the search. Under the peak, it comes of loss and not of the cut.
-	case room < 0 && c.since > 2*turn && c.rate > c.peak:
+	// A shortfall may be left over from the search. And where the mesh carries all that is planned, less what the post
+	// holds back for queues, it comes of loss: lowering the rate would only fill links with more than is needed.
+	case room < 0 && c.since > turn && c.rate*(1-slowing/2) > c.peak:
 		c.mark, c.climb = c.rate, slowClimb
 		c.rate *= math.Exp(-gain * min(r.shortfall-aimedShortfall, 2*grossShortfall) * r.dt / turn)
 	case room > 0 && fill < 1 && slowing < mostSlowing && !bounded:

@@ -177,3 +177,21 @@ func TestThePostRisesSlowlyOnlyWhileAReturnCouldBeOwed(t *testing.T) {
 		t.Errorf("the pace is held at %.0f after 40 s", r.most())
 	}
 }
+
+func TestNoLimitOfThePostsOwnGoesUnderTheLeastRate(t *testing.T) {
+	f := newFunnel()
+	f.pacer = NewPacer(0, 600, NewGovernor())
+	f.tamper = func(w *wire.Worst) { w.Tablets = 2 } // most of the roster is away
+	if o := f.run(flatOut, 40, 30*second); o.admitted < 0.98*600 {
+		t.Errorf("with a least rate of 600 the post admitted %.0f a second", o.admitted)
+	}
+}
+
+func TestACableThatReadsFastUntilItIsLoadedIsNotFlooded(t *testing.T) {
+	f := lan()
+	f.tamper = func(w *wire.Worst) { w.Narrowest = 100_000 }
+	f.run(1, 40, time.Minute)
+	if o := f.run(flatOut, 40, 20*second); o.backlog > 8*40 {
+		t.Errorf("%.0f packets waited before a cut of 40", o.backlog)
+	}
+}

@@ -16,11 +16,15 @@ func (t *trend) growth() float64 { return t.value - t.past }
 
 // reading is what the post has admitted and heard, smoothed. Rates are in packets a second, and times in seconds.
 type reading struct {
-	dt       float64 // since the last reading
-	running  float64 // since the first packet was admitted
-	linked   float64 // how much of that it took most of the roster to link
-	gathered bool    // they have
-	pressed  bool    // offers are waiting
+	Post
+	dt      float64 // since the last reading
+	running float64 // since the first packet was admitted
+	// linked is how much of that passed until most of the roster was gathered.
+	linked   float64
+	gathered bool
+
+	pressed bool    // offers are waiting
+	fitting float64 // how long a steady load has gone in without waiting
 
 	made, fastest float64 // the rate admitted, and its recent best
 	// carried is the rate at which the worst tablet's rank grows. Past the cut, that is the cut.
@@ -29,21 +33,19 @@ type reading struct {
 	// No cut is under the narrowest link, or over the bound, which is the least that any node's own links bring it.
 	narrowest, bound float64
 
-	outstanding     float64 // packets that the worst tablet is not known to hold
-	unread          float64 // packets that its readers lack, since a block of mixtures may wait for one last row
-	many, fewBehind bool    // there are enough tablets for one to be few; nearly all are current
-	trip            float64 // to the worst tablet and back
-	queue           float64 // the longest that stands along a path
-	shortfall       float64
+	outstanding float64 // packets that the worst tablet is not known to hold
+	unread      float64 // packets that its readers lack, since a block of mixtures may wait for one last row
+	fewBehind   bool    // nearly all tablets are current
+	trip        float64 // to the worst tablet and back
+	queue       float64 // the longest that stands along a path
+	shortfall   float64
 
 	calm    float64 // since the site last changed
 	changed bool    // news of that has just come
 }
 
-func (r *reading) starting() bool { return r.running < 2*linking }
-
 // forming reports that tablets are still finding their links. The last of those take as long again as the first.
-func (r *reading) forming() bool { return r.starting() && r.running <= 2*r.linked }
+func (r *reading) forming() bool { return r.running <= 2*min(r.linked, linking) }
 
 // onLAN reports links far faster than radios.
 func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
@@ -53,8 +55,11 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	calm := SecondsBetween(pulse.Changed, pulse.Stamp)
 	r.dt, r.calm, r.changed = dt, calm, calm < r.calm
 	r.pressed, r.shortfall, r.narrowest = pulse.HoldingBack, pulse.Shortfall, pulse.Narrowest
-	r.many, r.fewBehind = few*pulse.Tablets >= 1, max(pulse.Behind, 1) <= few*pulse.Tablets
+	r.Post, r.fewBehind = post, max(pulse.Behind, 1) <= few*pulse.Tablets
 	Smooth(&r.made, admitted, dt, quick)
+	if r.fitting += dt; r.pressed || r.made < r.fastest/2 {
+		r.fitting = 0
+	}
 	Smooth(&r.fastest, r.made, dt, slow)
 	if r.fastest = max(r.fastest, r.made); r.running > 0 || admitted > 0 {
 		r.running += dt

@@ -59,8 +59,10 @@ func (w *window) throughDip(r reading, fill float64) float64 {
 		w.credit = min(calmTime*w.load, mostCredit)
 	}
 	load, credit := w.load, w.credit
-	// At the start nothing has fitted yet. But a few must not hold up the many, nor a slow link that is about to be replaced.
-	if r.running < linking && r.fewBehind || r.forming() && r.many {
+	// At the start nothing has fitted yet. But one tablet with weak links must not hold up the many, and nor must
+	// the slow links on which the crews of a large site hang for their first seconds.
+	weakTablet := r.running < linking && r.fewBehind && r.bound < assume.Stream && r.Goodput > assume.Stream
+	if weakTablet || r.forming() && r.Members >= largeSite {
 		load, credit = assume.Stream, math.Inf(1)
 	}
 	if credit = min(credit, slowest*(aim-r.calm)); credit <= 0 {
