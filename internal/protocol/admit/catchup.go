@@ -146,7 +146,7 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 		return 0, 0
 	}
 	owed := lacking/c.reach + min(float64(self.Ahead)/readRate, longestRead)
-	if c.active && c.measured > intakeMemory && lacking < warmUp*c.intake {
+	if c.measured > intakeMemory && lacking < warmUp*c.intake {
 		reach = c.intake
 	}
 	// Intake is less than max-flow, but no more than its own links can reach it.

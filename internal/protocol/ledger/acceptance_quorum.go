@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
 )
@@ -11,6 +12,9 @@ import (
 const (
 	// maxLag is how far numbering may run ahead of acceptance, beyond the usual trip.
 	maxLag = 5 * time.Second
+	// mostUnaccepted is how many packets it may run ahead once acceptance is late. Every tablet must fetch them, though
+	// no promise counts them yet, and the slowest link takes 10 s over these.
+	mostUnaccepted = 10 * assume.SlowestLink
 	// maxTrip bounds what counts as usual, or a backlog that kept growing would never seem late.
 	maxTrip = 5 * time.Second
 	// The post asks one hop further for receipts after reachShort with too few witnesses, or after
@@ -69,6 +73,12 @@ func (t *tallies) lag(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - t.ends[0].signedAt
+}
+
+// tooFarAhead reports that numbering must wait for acceptance.
+func (p *post) tooFarAhead(now time.Duration) bool {
+	late := p.lag(now) - p.trip
+	return late > maxLag || late > reachStall && p.head.packets-p.confirmed.packets > mostUnaccepted
 }
 
 // reachAmong is how many hops from a post with that many neighbours are to send receipts.
