@@ -26,7 +26,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | --- | --- | --- |
 | [Admission](admission.md) | Steer by the worst tablet's lag and intake. **Replaced** by [queues at links](queues-at-links.md). | 95% of a still cut |
 | [Queues at links](queues-at-links.md) | Steer by the longest queue too. **Replaced** by [steering by shortfall](steering-by-shortfall.md). | A cut that falls from 700 to 40 keeps its promises |
-| [Steering by shortfall](steering-by-shortfall.md) | Find the cut from the repairs that links are asked for, in three phases. | A mean of 95.5% of the cut on 40 sites, rings included |
+| [Steering by shortfall](steering-by-shortfall.md) | Find the cut from the repairs that links are asked for, in three phases. Its phases were **replaced** by [three questions](three-questions.md). | A mean of 95.5% of the cut on 40 sites, rings included |
+| [Three questions](three-questions.md) | Admit the least of what the cut carries, what a window lets through, and what tablets far behind ask for. | 117 of 120 uneven days keep their promises |
 | [Catching up](catching-up.md) | A returning tablet asks for a ceiling on the pace. Its timing was **replaced** by [slowing late](slowing-late.md). | 1 failed return in 400, from 46 |
 | [Slowing late](slowing-late.md) | Slow for a returning tablet only as late as the promise allows. | Where tablets keep leaving, the others are 3 s behind, from 58 |
 

@@ -96,6 +96,7 @@ and follow that tablet down.
 | A returning tablet was 1,200 packets behind just as it became current | The old peak came back after the ceiling lifted. |
 | A shaped line of 40 a second was sent 2,900 packets | It read fast while idle, and the narrowest link sized the window. Only a radio's rate is trusted now, and no more than a window goes in between two readings. |
 | The first guess stood for a minute on a cut of 38 | The ledger's own brake held offers, so the governor never saw a load. A full window now counts as one. |
+| A slow tablet ended 200 s behind, after a spell with one witness | The post numbered up to 1,700 packets that it could not accept. It now stops at 400 once acceptance stands still. Stopping whenever acceptance was late also stopped a long loop's first trip. |
 | A map that read history in steps nearly stopped the post 52 s after a change | Each step looked like a short backlog that was due. |
 | An idle, lossy chain kept "changing" | Two seconds without a stamp counted as an absence. |
 
@@ -114,5 +115,5 @@ and follow that tablet down.
 - **A leap from idle on a far or lossy radio** still misses `rate` in its first window on half of such sites. With the plan exactly at the cut, the mesh carries 75% for
   three or four seconds while links learn their shares, and a window that opens at the leap also loses one trip. A prior from link rates lost.
 - **A boat with a short backlog** nearly stops the post while it stays. The promise requires that of a tablet that might stay, and these are the worst days of `any_day.py`.
-- **Size.** The post's side is 480 lines, as I aimed, and has 33 named numbers and some plain factors. Catching up has 190 lines and 19 numbers more. Each of those answers a
+- **Size.** The post's side is 500 lines, and has 33 named numbers and some plain factors. Catching up has 190 lines and 19 numbers more. Each of those answers a
   failed seed, so I changed its rules and did not rewrite it.

@@ -12,8 +12,8 @@ import (
 const (
 	// maxLag is how far numbering may run ahead of acceptance, beyond the usual trip.
 	maxLag = 5 * time.Second
-	// mostUnaccepted is how many packets it may run ahead once acceptance is late. Every tablet must fetch them, though
-	// no promise counts them yet, and the slowest link takes 10 s over these.
+	// mostUnaccepted is how many packets it may run ahead while acceptance stands still. Every tablet must
+	// fetch them, though no promise counts them yet, and the slowest link takes 10 s over these.
 	mostUnaccepted = 10 * assume.SlowestLink
 	// maxTrip bounds what counts as usual, or a backlog that kept growing would never seem late.
 	maxTrip = 5 * time.Second
@@ -76,9 +76,16 @@ func (t *tallies) lag(now time.Duration) time.Duration {
 }
 
 // tooFarAhead reports that numbering must wait for acceptance.
-func (p *post) tooFarAhead(now time.Duration) bool {
+func (l *acceptance) tooFarAhead(now time.Duration) bool {
+	p := l.post
 	late := p.lag(now) - p.trip
-	return late > maxLag || late > reachStall && p.head.packets-p.confirmed.packets > mostUnaccepted
+	if late > reachStall && p.head.packets-p.confirmed.packets > mostUnaccepted {
+		// Before a first trip is known, standing still may only be a long loop.
+		if p.trip > 0 && p.stalledFor(now) > reachStall || l.witnesses() < quorum {
+			return true
+		}
+	}
+	return late > maxLag
 }
 
 // reachAmong is how many hops from a post with that many neighbours are to send receipts.

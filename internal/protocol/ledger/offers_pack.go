@@ -39,7 +39,7 @@ func (l *offers) Admit(now time.Duration, packets int, pace float64) int {
 		return 0
 	}
 	p.pace = max(pace, 1)
-	if p.blocked || p.tooFarAhead(now) {
+	if p.blocked || l.tooFarAhead(now) {
 		return 0
 	}
 	if p.confirmed == p.head {
