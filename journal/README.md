@@ -144,3 +144,4 @@ These record what was found, and decide nothing by themselves.
 | [Against GossipSub and JetStream](peers-compared.md) | How do tuned alternatives do in the same air time? | tidecast carried 2.16 times as much, before compression. |
 | [Runs on real machines](runs-on-real-machines.md) | Do 800 processes match the simulator? The scheduler has since been **replaced**: see the next entry. | Within three points of the cut |
 | [Where real processes differed](where-real-processes-differed.md) | Do they still? | At radio rates, mostly. A LAN and a link of 100 kbit/s each showed faults. |
+| [Reading the manual back](reading-the-manual-back.md) | Can a model that has not seen the code follow the manual? | In outline, yes. Rules for rare cases came back wrong where they had no example, and were rewritten. |
