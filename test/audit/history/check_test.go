@@ -110,6 +110,20 @@ func takeTurns(r *Record, lag time.Duration) {
 	r.End -= lag
 }
 
+// keptCursor adds a reader at that node, who had all but 20 s at the last fault and is still catching up a minute later.
+func keptCursor(r *Record, node int) {
+	longAway(r)
+	refill(r, 12)
+	events := slices.Clone(r.Readings[1].Events)
+	for i := range 1800 {
+		events[i].At = r.Readings[0].Events[i].At
+	}
+	for i := 1800; i < len(events); i++ {
+		events[i].At = max(r.Readings[0].Events[i].At, r.Settled+40*time.Second+time.Duration(i-1800)*time.Second/12)
+	}
+	r.Readings = append(r.Readings, &Reading{Name: "c", Node: node, Timed: true, Events: events})
+}
+
 func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 	for _, c := range []struct {
 		what   string
@@ -119,6 +133,8 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 		{"nothing", func(*Record) {}, nil},
 		{"a branch that is mended", strand, nil},
 		{"a long backlog that shrinks", func(r *Record) { longAway(r); refill(r, 12) }, nil},
+		{"a reader with a short backlog at a tablet with a long one", func(r *Record) { keptCursor(r, 2) }, nil},
+		{"the same reader at a tablet that is current", func(r *Record) { keptCursor(r, 1) }, []string{"admission/backlog", "delay"}},
 		{"a long backlog that grows", func(r *Record) { longAway(r); refill(r, 9) }, []string{"rate/catch-up"}},
 		{"an answer before the third sync", func(r *Record) { r.Updates[5].Attempts[0].Ended -= 2 * ms }, []string{"durable/synced"}},
 		{"three disks without a post's", func(r *Record) { r.Updates[5].Synced = map[int]Time{1: 0, 3: 0, 4: 0} }, []string{"durable/synced", "prefix/three-disks"}},

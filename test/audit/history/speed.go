@@ -126,6 +126,13 @@ func (c *checker) checkSpeed() {
 	slices.SortFunc(acceptances, func(a, b Event) int { return int(a.At - b.At) })
 	accepted := c.progressOf(acceptances)
 	c.checkRate("the post", accepted)
+	// A tablet's backlog is that of its hindmost reader. One whose cursor is from before the disk was lost waits for it all.
+	backlogs := map[int]float64{}
+	for _, reading := range c.Readings {
+		if view, _ := reading.View(); reading.Timed {
+			backlogs[reading.Node] = max(backlogs[reading.Node], accepted.by(c.Settled)-c.progressOf(view).by(c.Settled))
+		}
+	}
 	for _, reading := range c.Readings {
 		if !reading.Timed {
 			continue
@@ -134,7 +141,7 @@ func (c *checker) checkSpeed() {
 		got := c.progressOf(view)
 		c.checkRate(reading.Name, got)
 		behind := func(t Time) float64 { return accepted.by(t) - got.by(t) }
-		if behind(c.Settled) > longBacklog.Seconds()*c.MaxFlow(reading.Node) && behind(from) >= mostDelay.Seconds()*c.Speed.Cut {
+		if backlogs[reading.Node] > longBacklog.Seconds()*c.MaxFlow(reading.Node) && behind(from) >= mostDelay.Seconds()*c.Speed.Cut {
 			c.Speed.CatchingUp++
 			if behind(c.End) >= behind(from) {
 				c.breach("rate/catch-up", "%s was %.0f packets behind, and then %.0f", reading.Name, behind(from), behind(c.End))
