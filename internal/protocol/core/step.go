@@ -71,7 +71,7 @@ func (n *Node) followStream() (due time.Duration) {
 		n.review(leads)
 	}
 	view := &n.view
-	view.Intake, view.Patience = pulse.Intake, pulse.Patience
+	view.Intake, view.Patience, view.Post = pulse.Intake, pulse.Patience, leads
 	view.Head, view.Pace, view.HoldingBack, view.CatchingUp = pulse.Head, pulse.Pace, pulse.HoldingBack, pulse.CatchingUp
 	if !leads {
 		return control.Never

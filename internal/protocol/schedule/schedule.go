@@ -36,6 +36,7 @@ type View struct {
 	Intake      float64 // packets a second that this node is gaining
 	HoldingBack bool    // the post is offered more than it takes
 	CatchingUp  bool    // this node is far behind
+	Post        bool    // this node makes the packets, so Head is exact
 	Links       []LinkView
 }
 

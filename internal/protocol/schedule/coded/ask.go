@@ -83,6 +83,11 @@ func (s *Scheduler) noteSnubs(now time.Duration, entry *entry) {
 	}
 }
 
+// provenRate is the rate that a neighbour states, as far as this node has measured it. One in doubt could state any.
+func (n *neighbour) provenRate() float64 {
+	return min(n.link.GoodputIn, max(n.link.Goodput, n.link.UsefulIn))
+}
+
 // share splits a block's lack so that each link's part of the whole block nears its rate's share. So a link
 // that has had its quota is asked last.
 func (s *Scheduler) share(entry *entry, leads byPort) (asked byPort) {
@@ -92,7 +97,11 @@ func (s *Scheduler) share(entry *entry, leads byPort) (asked byPort) {
 		var most uint8
 		for _, n := range s.neighbours {
 			most = max(most, leads[n.port])
-			load := float64(entry.got[n.port]+asked[n.port]+1) / n.link.GoodputIn * (1 + snubWeight*n.snubs*n.snubs)
+			rate := n.link.GoodputIn
+			if n.snubs > 0 {
+				rate = n.provenRate() / (1 + snubWeight*n.snubs*n.snubs)
+			}
+			load := float64(entry.got[n.port]+asked[n.port]+1) / rate
 			if asked[n.port] < leads[n.port] && (best == nil || load < least) {
 				best, least = n, load
 			}

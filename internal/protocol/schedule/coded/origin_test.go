@@ -86,3 +86,20 @@ func TestANodeVouchesForItsStoreAndNotForWhatItDecoded(t *testing.T) {
 		t.Errorf("it sent %q", data)
 	}
 }
+
+// Port 0 claims every packet and an impossible rate, and sends nothing.
+func TestANeighbourThatOverstatesItsRateIsPassedOver(t *testing.T) {
+	for _, wary := range []bool{true, false} {
+		v := newVictim(t)
+		v.wary.on, v.View.Links[0].GoodputIn = wary, 1e12
+		v.Reported(0, 0, []byte{0, 1, 1, 0})
+		v.Reported(0, 1, []byte{0, 1, 1, 0})
+		entry := v.windows[0].entry(0)
+		for now := tick; now < 2*vouchTime && entry.asked[1] < mix.Size/2; now += tick {
+			v.Step(now)
+		}
+		if entry.asked[1] < mix.Size/2 {
+			t.Errorf("wary %v: the honest neighbour is asked for %d symbols", wary, entry.asked[1])
+		}
+	}
+}
