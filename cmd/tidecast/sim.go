@@ -143,7 +143,7 @@ func (f *simFlags) runCampaign(cmd *cobra.Command, args []string) error {
 	})
 	fmt.Fprintf(out, "%d of %d seeds from %d passed, in %.1f s\n", tried-failed, tried, f.seed, time.Since(began).Seconds())
 	if lossy > 0 {
-		fmt.Fprintf(out, "In %d of those, a disk was lost after a warning that tablets had no room for more copies, so only durable and prefix were judged\n", lossy)
+		fmt.Fprintf(out, "In %d of those, a disk was lost after a warning that tablets had no room for more copies, so readers were allowed to wait at the hole\n", lossy)
 	}
 	if err == nil && failed > 0 {
 		err = fmt.Errorf("%d seeds broke a promise", failed)

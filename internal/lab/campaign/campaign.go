@@ -76,13 +76,13 @@ func (c Campaign) try(ctx context.Context, seed uint64) (failure *Failure, excus
 type Outcome struct {
 	*check.Result
 	// Excused says that shed history was lost with a disk, where there had been no room for more copies. Readers
-	// then rightly wait at the hole, so only their prefixes, and the syncs before each acceptance, are judged.
+	// then rightly wait at the hole, so what they lack, and with it the rate and delay, is not held against the trial.
 	Excused bool
 }
 
 // Broken says why the trial fails. Unlike a scenario, it may leave a tablet out of reach for good.
 func (o Outcome) Broken() error {
-	if o.Excused && *o.Promises.Durable && *o.Promises.Prefix && len(o.Problems) == 0 {
+	if o.Excused && *o.Promises.Durable && *o.Promises.Prefix && o.Unexplained == 0 && len(o.Problems) == 0 {
 		return nil
 	}
 	return o.Result.Broken()
@@ -107,14 +107,12 @@ func (t Trial) judge(ctx context.Context, policy string) (Outcome, error) {
 
 // lostForWantOfRoom looks at the disks in reach of each node that is said to lack updates.
 func lostForWantOfRoom(run *sim.Sim, result *check.Result) bool {
-	frames, lacking := result.Timeline.Frames, result.Of("eventual")
+	frames := result.Timeline.Frames
 	links := flow.New(result.Nodes, frames[len(frames)-1].Held)
-	for _, finding := range lacking {
-		for _, node := range finding.Nodes {
-			if !run.LostAfterWarning(links.Component(node, nil)) {
-				return false
-			}
+	for _, node := range result.Lacking {
+		if !run.LostAfterWarning(links.Component(node, nil)) {
+			return false
 		}
 	}
-	return len(lacking) > 0
+	return len(result.Lacking) > 0
 }

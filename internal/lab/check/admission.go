@@ -16,7 +16,7 @@ func (j *judge) admission() (found breaches) {
 	if from, idle := j.couldAccept(); idle && len(j.stream.accepted) == 0 {
 		found.add("the post could accept for %s from %v, and accepted nothing", clock(patience), from)
 	}
-	if j.judgedSeconds > 0 {
+	if j.result.Unexplained += found.count(); j.judgedSeconds > 0 {
 		j.checkBacklog(&found)
 	}
 	return found

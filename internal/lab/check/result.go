@@ -40,6 +40,10 @@ type Result struct {
 	Boxes    *Boxes    `json:"boxes,omitempty"`
 
 	Timeline Timeline `json:"-"`
+	// Lacking lists the nodes whose readers never got all that they were owed. Unexplained counts the breaches
+	// of eventual and admission that a hole in the stream would not account for.
+	Lacking     []int `json:"-"`
+	Unexplained int   `json:"-"`
 
 	whoIsUnserved string
 }

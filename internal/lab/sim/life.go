@@ -54,6 +54,7 @@ func (h *host) suffer(event scenario.Event) {
 	case scenario.Snapshot:
 		h.snapshot = h.disk.files.Snapshot()
 	case scenario.Corrupt:
+		h.sim.damaged = true
 		h.disk.files.Corrupt(corruptBits)
 	case scenario.Pause:
 		h.pause()

@@ -22,6 +22,7 @@ func (s *Sim) noteScarcity() {
 // run would not show those of a branch that is then stranded.
 func (h *host) noteLastCopies() {
 	s := h.sim
+	s.damaged = true
 	own, err := store.OpenReader(h.disk.files)
 	if !s.warned || err != nil {
 		return
@@ -44,23 +45,34 @@ func (h *host) noteLastCopies() {
 	}
 }
 
-// LostAfterWarning reports that a node has warned of too few copies, and that since then the last copy of some
-// packet has been lost, or is now on none of these nodes' disks.
+// LostAfterWarning reports that a node has warned of too few copies, and that since then a fault has taken the last
+// copy of some packet, or put it out of these nodes' reach. A packet that is gone with no such fault was deleted.
 func (s *Sim) LostAfterWarning(nodes []int) bool {
 	if !s.warned || s.lostLastCopy {
 		return s.lostLastCopy
 	}
-	var logs []*store.Reader
+	var inReach, beyond []*store.Reader
 	var marked uint64
-	for _, node := range nodes {
-		if log, err := store.OpenReader(s.Disk(node)); err == nil && s.hosts[node].running() {
-			logs, marked = append(logs, log), max(marked, s.hosts[node].node.Ledger().Status(s.hosts[node].clock()).Marked)
+	for node, h := range s.hosts {
+		log, err := store.OpenReader(s.Disk(node))
+		if err != nil {
+			continue
+		}
+		if h.running() && slices.Contains(nodes, node) {
+			inReach, marked = append(inReach, log), max(marked, h.node.Ledger().Status(h.clock()).Marked)
+		} else {
+			beyond = append(beyond, log)
 		}
 	}
+	lost := false
 	for n := range marked {
-		if !slices.ContainsFunc(logs, func(log *store.Reader) bool { return log.Read(n, nil) != nil }) {
-			return true
+		holds := func(log *store.Reader) bool { return log.Read(n, nil) != nil }
+		if slices.ContainsFunc(inReach, holds) {
+			continue
+		}
+		if lost = s.damaged || slices.ContainsFunc(beyond, holds); !lost || s.damaged {
+			break
 		}
 	}
-	return false
+	return lost
 }

@@ -80,6 +80,7 @@ type Sim struct {
 	drain        drain
 	warned       bool // of too few copies
 	lostLastCopy bool // after that
+	damaged      bool // a fault has taken data from some disk
 	usurped      bool
 	err          error // the first node to fail
 }

@@ -78,6 +78,7 @@ func Stored(disk *vfs.Sim, n uint64) []byte {
 
 // Rot flips a bit of packet n in a node's log.
 func (s *Sim) Rot(node int, n uint64) error {
+	s.damaged = true
 	s.hosts[node].record(record.Rotted, "")
 	return store.Flip(s.Disk(node), n)
 }
