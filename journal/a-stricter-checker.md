@@ -66,7 +66,9 @@ Each is for something that no product could do, and each has a test or a count t
   What the last 5 s hold beyond the 5 s before the window now counts as a rise in the load.
 - **Shed history that is lost with a disk.** Tablets with no room for three copies shed down to fewer. The checker could have read the disks at the end
   and owed only what they hold, but then a node that deleted too much would excuse itself. So the checker stays strict, and the campaign sets a trial aside only if
-  some node had warned of too few copies and a packet is on no disk in reach. It prints how many it set aside.
+  some node had warned of too few copies and a packet is on no disk in reach. It prints how many it set aside. At first that let off every breach but of
+  `durable` and `prefix`, and needed no fault, so a node that warned and then deleted a last copy did excuse itself. Now a disk must have been
+  damaged or be out of reach, and only what readers lack, with the rate and delay, is let off.
 
 ## What the new draws found
 

@@ -133,13 +133,13 @@ func TestBacklogsAtTheEdgesOfThePromiseAreCleared(t *testing.T) {
 	series := []int{4, 5, 6}
 	for name, c := range map[string]struct {
 		absence
-		keeps cost // the least that the post may slow to
+		keeps cost // the least that the post may slow to; a backlog of b seconds must cost the minute b/60
 	}{
-		"at the line, on the slowest link": {absence{links: "[1,4,40]", away: []int{4}, maxFlow: 40, backlog: 44, load: "100", loss: 0.1}, cost{0.03, 0.03, 0.03}},
-		"half way to the line, in series":  {absence{links: "[1,4,80], [4,5,60], [5,6,400]", away: series, maxFlow: 60, backlog: 22, load: "100"}, cost{0.85, 0.05, 0.55}},
+		"at the line, on the slowest link": {absence{links: "[1,4,40]", away: []int{4}, maxFlow: 40, backlog: 44, load: "100", loss: 0.1}, cost{0.4, 0.04, 0.22}},
+		"half way to the line, in series":  {absence{links: "[1,4,80], [4,5,60], [5,6,400]", away: series, maxFlow: 60, backlog: 22, load: "100"}, cost{1, 0.09, 0.55}},
 		"past the line":                    {absence{links: "[1,4,80]", away: []int{4}, maxFlow: 80, backlog: 52, load: "100"}, cost{0.85, 0.85, 0.85}},
 		"under it when the mesh settles anew": {
-			absence{links: "[1,4,60]", away: []int{4}, maxFlow: 60, backlog: 55, load: "30", aftershock: 30 * time.Second}, cost{0.85, 0.05, 0.7},
+			absence{links: "[1,4,60]", away: []int{4}, maxFlow: 60, backlog: 55, load: "30", aftershock: 30 * time.Second}, cost{0.95, 0.35, 0.85},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -33,6 +33,7 @@ func (j *judge) readLatestReaders() {
 	for node, r := range readers {
 		if open := j.followLatest(node, r); open != nil {
 			j.latest = append(j.latest, open)
+			j.checkLatestBranch(open)
 		}
 	}
 }
@@ -59,6 +60,29 @@ func (j *judge) followLatest(node int, all reader) (open *latestReader) {
 		}
 	})
 	return open
+}
+
+// checkLatestBranch finds a reader that still holds updates of another history than its node's other reader.
+func (j *judge) checkLatestBranch(r *latestReader) {
+	var held []stretch
+	r.replay(func(notice record.Notice) {
+		held = slices.DeleteFunc(held, func(s stretch) bool { return s.first > notice.After })
+		if n := len(held); n > 0 {
+			held[n-1].last = min(held[n-1].last, notice.After)
+		}
+	}, func(span record.Span) {
+		s := stretch{term: span.Term, first: span.First}
+		for _, s.last = range span.Steps() {
+		}
+		held = append(held, s)
+	})
+	for _, s := range held {
+		last := min(s.last, j.readers[r.node].length, uint64(len(r.line.updates)))
+		if c, known := j.stream.delivery(s.term, last); known && last >= s.first && c.update != r.line.updates[last-1] {
+			j.misread.add("%v's reader from the latest holds number %d of another branch, and had no notice", oneNode(r.node), last)
+			return
+		}
+	}
 }
 
 // latestCurves yields those of the readers that had joined by then, at the wanted nodes.

@@ -41,3 +41,26 @@ func TestAReaderIsToldOfAGapOnlyIfThePostMayHaveItToo(t *testing.T) {
 		expect(t, st.judge(), broken, "")
 	}
 }
+
+func TestAReaderFromTheLatestCrossesNoBranchWithoutNotice(t *testing.T) {
+	t.Parallel()
+	for broken, skipped := range map[string]int{"": 0, "prefix": 3} { // the notice, and the two numbers that it takes back
+		st := branched(t, wipedAndPromoted)
+		got := slices.Delete(slices.Clone(st.got[1]), 10, 10+skipped)
+		st.latest = map[int][]delivery{1: append([]delivery{{at: sec, notice: record.Joined}}, got[5:]...)}
+		expect(t, st.judge(), broken, "")
+	}
+}
+
+func TestOnlyLackedUpdatesCanBePutDownToAHole(t *testing.T) {
+	t.Parallel()
+	st := newStory(t, twoBridges+light, 100)
+	st.got[5] = st.got[5][:4999]
+	if result := st.judge(); !slices.Equal(result.Lacking, []int{5}) || result.Unexplained != 0 {
+		t.Errorf("%v lack updates, and %d breaches are unexplained", result.Lacking, result.Unexplained)
+	}
+	st.faults = []record.Fault{{At: 9 * sec, Node: 3, Kind: record.ToldOfGap}}
+	if result := st.judge(); result.Unexplained != 1 {
+		t.Errorf("with a false notice of a gap, %d breaches are unexplained", result.Unexplained)
+	}
+}
