@@ -29,8 +29,8 @@ func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
 		"time to spare":                  {10_000, 0, 3, 10, 400 * (keptShare + ((1-keptShare)*(aim-3)-25)/braking)},
 		"most of it held already":        {100_000, 90_000, latest - longestRead/(1-keptShare), 10, 400 * keptShare},
 		"the latest moment is near":      {10_000, 0, latest - 1, 10, 400 * (keptShare + (1-keptShare)/braking)},
-		"the latest moment":              {10_000, 0, latest, 10, 400 * keptShare},
-		"never a halt, even so late":     {18_000, 0, 20, 10, 400 * keptShare / 2},
+		"the latest moment":              {10_000, 0, latest, 10, 40},
+		"never a halt, even so late":     {18_000, 0, 20, 10, 20},
 		"too long, and may soon be gone": {100_000, 0, 3, 10, 0},
 		"too long, and here to stay":     {100_000, 0, 3, 46, shrinking},
 		"too long, and due to shrink":    {100_000, 0, 46, 10, shrinking},
@@ -42,6 +42,16 @@ func TestATabletSlowsThePostNoSoonerAndNoMoreThanThePromiseNeeds(t *testing.T) {
 		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100 - c.calm), Pace: 300}
 		if got := tablet.ask(c.measured, c.lag, c.ahead, pulse); math.Abs(got-c.want) > 2 {
 			t.Errorf("%s: it asked for a pace of %.0f, want %.0f", name, got, c.want)
+		}
+	}
+}
+
+func TestAShortBacklogShrinksEarlyOnlyBehindAPostThatIsOverloadedAnyway(t *testing.T) {
+	for _, overloaded := range []bool{true, false} {
+		tablet := catchUp{active: true}
+		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(90), Pace: 300, HoldingBack: overloaded}
+		if got := tablet.ask(10, 4000, 0, pulse); got < 370 || got < 400 != overloaded {
+			t.Errorf("overloaded %v: with an intake of 400 it asked for a pace of %.0f", overloaded, got)
 		}
 	}
 }
