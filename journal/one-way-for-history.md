@@ -132,6 +132,21 @@ cure needs a way to take back a message that is queued on a link.
 On eight sites of 40 tablets that had all shed the history (`-run WideSites -history-sites 8`), a late tablet got 82% of its max-flow or
 more, and met every deadline.
 
+## A slow lane in front of a reader
+
+On real processes, with every link at 300 packets/s, a reader of shed history got 211 to 304 a second while the tablet fetched 294. The
+stream filled the shortest way, so a block ordered along it took 5 to 10 s. A slow block was ordered again only when a lane had nothing new
+to bring, which in a long gap is never. The tablet then took its run for stuck, went to the live stream, and came back 3 s later.
+
+| in the simulator, on four such loads | the reader's worst 20 s, in updates a second |
+| --- | --- |
+| Before | 182 to 284 |
+| A run that has gone back stays while a lane leads to its next packet | 249 to 284 |
+| Also, order again a block that one 1.5 s younger has passed | 265 to 275 |
+| **The same at 0.5 s** | 272 to 297 |
+
+I also tried closing the slow lane. That left one lane, at times the slow one, and the post fell to 223 a second on real processes.
+
 ## What is left
 
 The code grew. The fetcher, the backlog and the reading of updates are about 650 lines longer than what they replaced, because the cache,

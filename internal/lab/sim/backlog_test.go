@@ -197,3 +197,18 @@ func TestACrewBehindOneLinkFetchesItsHistoryOnce(t *testing.T) {
 	}
 	t.Logf("it took %v", run.Now()-time.Minute)
 }
+
+// The stream all but fills the shortest way, so a block that is ordered along it comes long after those behind it.
+func TestABlockOnAFullPathDoesNotHoldUpItsReader(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, `nodes: 4, links: [[0,1,300], [0,2,300], [1,2,300], [2,3,300]], duration: 9h, load: [{pps: 300}],
+		events: [{at: 20s, do: crash, nodes: [3]}, {at: 140s, do: restart, nodes: [3]}]`, withQuotas(map[int]int64{2: 2}))
+	var seqs []uint64
+	for at := 200.0; at < 280; at++ {
+		runUntil(t, run, at)
+		if seqs = append(seqs, run.Cursor(3).Seq); len(seqs) > 20 && seqs[len(seqs)-1]-seqs[len(seqs)-21] < 20*300*85/100 {
+			t.Fatalf("the reader got %d updates in the 20 s to %v s", seqs[len(seqs)-1]-seqs[len(seqs)-21], at)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (b *Backlog) placeRun(now time.Duration) {
 func (b *Backlog) jumpIfStuck(now time.Duration) {
 	frontier := b.Frontier()
 	switch way := b.wayPast(frontier); {
-	case way == 0:
+	case way == 0, b.returned && b.fetcher.Width(b.term, frontier) > 0: // the fetcher is bringing them
 		b.jumpAt = control.Never
 	case b.jumpAt == control.Never || b.stuckOn != frontier:
 		b.stuckOn, b.asked, b.jumpAt = frontier, false, now+stuckAfter

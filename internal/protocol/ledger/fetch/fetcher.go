@@ -86,6 +86,8 @@ type Fetcher struct {
 	lanes    []*lane
 	links    [control.MaxPorts]flow
 	probe    probe
+	// filledFrom is, for each link, when the latest order that has come in full was placed.
+	filledFrom [control.MaxPorts]time.Duration
 	// gathered holds, by their first packet, the blocks that are on their way in.
 	gathered map[place]*Block
 	losses   []*loss

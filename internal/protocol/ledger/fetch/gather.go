@@ -15,6 +15,9 @@ const (
 	// overtakeAfter is how long a block may be on its way before a lane with nothing new to bring is
 	// asked for it too. Without that, one slow lane would hold up all.
 	overtakeAfter = 3 * time.Second
+	// passedBy is how much later a block may be ordered on the same link, and still come first. Past that the
+	// first block's lane is held up further off, and another is asked for it at once, or a reader would wait for it.
+	passedBy = 500 * time.Millisecond
 	// searchesAtOnce is how many wants with no lane a node searches for at a time. Each search may flood.
 	searchesAtOnce = 2
 )
@@ -93,10 +96,11 @@ func (f *Fetcher) gather(now time.Duration) {
 			}
 			next, last := &order{lack: l, background: w.Background}, latest[l.block]
 			ordered := last.serves(w.Background)
-			if ordered && now >= last.placedAt+overtakeAfter {
-				slow = append(slow, next)
-			} else if !ordered && f.ask(now, next) {
+			passed := ordered && !last.background && last.placedAt+passedBy < f.filledFrom[last.via]
+			if (passed || !ordered) && f.ask(now, next) {
 				latest[l.block], ordered = next, true
+			} else if ordered && now >= last.placedAt+overtakeAfter {
+				slow = append(slow, next)
 			}
 			return ordered && blocks < lookAhead
 		})
@@ -149,6 +153,7 @@ func (f *Fetcher) collect(at place, content []byte) {
 // unpack hands the node a block of which an order has come in full.
 func (f *Fetcher) unpack(now time.Duration, o *order) {
 	f.Review()
+	f.filledFrom[o.via] = max(f.filledFrom[o.via], o.placedAt)
 	verdict := f.node.Take(now, o.block.term, o.block.n, f.gathered[o.block])
 	if verdict == Forged {
 		f.closeLane(o.lane)
