@@ -30,6 +30,14 @@ func TestFindsEveryWeakCrossing(t *testing.T) {
 	})
 }
 
+func TestCrewsJoinUpAsTheyFillTheirSlots(t *testing.T) {
+	p := &plan{}
+	for i := range 6 {
+		p.crew(40, 1000*float64(i), 0, 100)
+	}
+	p.eachRadio(t, func(m *mesh) { m.expect(3, assume.Stream) })
+}
+
 func TestShelterSpendsSlotsOutside(t *testing.T) {
 	p := &plan{}
 	p.crew(20, 0, 0, 50)

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A free slot goes to the highest rate × (hops apart − 1)^spread, with up to fillJitter more at random.
+	// A peer's score for a free slot is its rate × (hops apart − 1)^spread. Up to fillJitter more parts equals.
 	spread, fillJitter = 0.75, 0.5
 	// A peer that must give up a link counts for this share of its rate, and less the dearer that link is.
 	seatShare = 0.5
@@ -42,6 +42,8 @@ func (c *Chooser) fill(now time.Duration) (dialled bool) {
 	return dialled
 }
 
+// bestToFill gives the first half of the slots to the fastest peers, and draws lots for the rest. If all went
+// to the fastest, each crew would spend its slots on itself, and have to bid for seconds to join the next.
 func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
 	top, hungry := 0.0, c.hungry(now)
 	for i := range c.crowd.peers {
@@ -49,8 +51,12 @@ func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
 		if !p.open && (!hungry || p.price >= seat(p.rate)) {
 			continue
 		}
-		far := float64(max(c.view.hops(p.id)-1, 1))
-		score := p.rate * math.Pow(far, spread) * (1 + fillJitter*c.config.Random.Float64())
+		score := p.rate * math.Pow(float64(max(c.view.hops(p.id)-1, 1)), spread)
+		if p.open && len(c.slots) >= c.free() {
+			score /= c.config.Random.ExpFloat64() // each then wins in proportion to its score
+		} else {
+			score *= 1 + fillJitter*c.config.Random.Float64()
+		}
 		if !p.open {
 			score *= seatShare * (1 - p.price/seat(p.rate)/2)
 		} else if p.rare() && !c.view.shows(p.id) {
