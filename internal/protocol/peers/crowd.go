@@ -114,12 +114,6 @@ func (c *crowd) find(addr radio.Addr) *peer {
 	return &c.peers[i]
 }
 
-// hears reports whether the last scan found a peer.
-func (c *crowd) hears(addr radio.Addr) bool {
-	p := c.find(addr)
-	return p != nil && p.missed == 0
-}
-
 func (c *crowd) note(now time.Duration, addr radio.Addr, change func(*history)) {
 	h := c.history[addr]
 	change(&h)

@@ -135,7 +135,7 @@ func (c *Chooser) review() {
 // redial calls the peers for which a slot was kept, once they are heard again.
 func (c *Chooser) redial(now time.Duration) {
 	for _, s := range c.slots {
-		if p := c.crowd.find(s.addr); s.state == away && c.crowd.hears(s.addr) {
+		if p := c.crowd.find(s.addr); s.state == away && p != nil && p.missed == 0 {
 			s.enter(now, opening)
 			s.rate, s.health = p.rate, health{}
 			c.config.Radio.Dial(s.addr)
