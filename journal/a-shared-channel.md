@@ -88,5 +88,12 @@ Counting long fades into the link's loss lowered the p99 by half a second, but b
 Nothing that I could measure. On 40 drawn sites of private links, flat out, the median went from 0.957 to 0.961 of the cut. On 40 drawn days, readers were
 0.77 s late at the median before and 0.78 s after.
 
+A private path that holds all its frames now and then is misread. With holds of up to 200 ms about twice a second, a full link of 60 counted as shared
+nine tenths of the time, and was 92% busy. A link of 400 that carried 30 did too, and its allowance dipped to 23. Holds of up to 40 ms were never misread,
+nor were pauses of the nodes themselves. No link was silent for longer than a heartbeat.
+
+The rate that a neighbour states is only its word. At first a neighbour that stated an impossible one, and sent nothing, was asked for every block for
+ever. So a node that is wary, or whose request has brought nothing, believes no more than it has measured. Forty drawn days came out the same.
+
 A link that backs off for delay can be starved by TCP, which does not. With up to 20 uploads in the same queue, nodes still got the 200 updates a second
 that they were offered. But those uploads never overflowed the queue, so this is weak evidence. No real Wi-Fi has been tried.
