@@ -130,7 +130,7 @@ on order. They still cross the link, under the old term's name, and are then thr
 cure needs a way to take back a message that is queued on a link.
 
 On eight sites of 40 tablets that had all shed the history (`-run WideSites -history-sites 8`), a late tablet got 82% of its max-flow or
-more, and met every deadline.
+more before these changes, and met every deadline.
 
 ## A slow lane in front of a reader
 
@@ -146,6 +146,11 @@ to bring, which in a long gap is never. The tablet then took its run for stuck, 
 | **The same at 0.5 s** | 272 to 297 |
 
 I also tried closing the slow lane. That left one lane, at times the slow one, and the post fell to 223 a second on real processes.
+
+The rule has a price on wide sites with no stream, where a block that is ordered twice takes room from others. A late tablet there gets 73%
+of its max-flow or more, and got 76% or more; three of the eight sites fell from about 97% to 78%. `lost/order-again-only-on-wide-ways.patch`
+waits 3 s unless the way has room to spare. It gave 259 to 281 in the table above, and kept `rate` in two of four real runs, against four of five.
+Always waiting 3 s gave 85% and 92% on two of those wide sites. I kept the short wait, since the deadline there needs only half of the max-flow.
 
 ## What is left
 
