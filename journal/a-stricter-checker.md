@@ -104,6 +104,6 @@ The failures that are understood and not cured:
 | --- | --- | --- |
 | With one fast witness and no second, the post takes in 1,500 to 2,500 packets that it cannot accept. A tablet behind a link of 40 then has a long backlog, though by accepted updates it is short | 2006345 (kept as a file), 108775 | The post may run some seconds ahead of its mark, and that is a minute of a slow link |
 | A tablet behind one slow link, whose neighbours keep only 256 packets, does not get its gap in time | 200859, 301572 | It costs time only |
-| A tablet with a read-only card tells its reader of a branch, restarts, and hands the branch out again | 302283 | A node that starts read-only now waits to hear from its neighbours. With none in reach it still forgets: the notice's cursor would have to name the new term |
+| A tablet with a read-only card tells its reader of a branch, restarts, and hands the branch out again | 302283 | First, a node that started read-only waited to hear from its neighbours. Seed 5002833 mended the card before the restart. Now a node that could not save the new term names it in the notice's cursor, so the reader remembers it, and the wait is gone |
 | A post is rolled back to before its first term, a second into the site's life, and is answered by two tablets that have no link to a holder yet | 201325 | Readers are told, and nothing is lost. Waiting for more answers would delay every first start |
 | Two disks are lost from a stranded branch that its third holder had shed, after a warning | 216759 | Probably nothing could have kept it, but the campaign cannot show that, so it counts as a failure |

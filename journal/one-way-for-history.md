@@ -152,6 +152,20 @@ of its max-flow or more, and got 76% or more; three of the eight sites fell from
 waits 3 s unless the way has room to spare. It gave 259 to 281 in the table above, and kept `rate` in two of four real runs, against four of five.
 Always waiting 3 s gave 85% and 92% on two of those wide sites. I kept the short wait, since the deadline there needs only half of the max-flow.
 
+## Orders that cannot be taken back
+
+Seed 5001800 looked like a reader that was stuck for good. It was a queue of 130 s on a link of 40, which the scheduler kept full. Two things fed it.
+Each search opened a lane, and each new lane was allowed one order however full its link was. And a relay that had gone back passed on its neighbour's orders,
+then served them from what its own scheduler brought, and left each one's 64 packets queued upstream.
+
+| change | the reader moves again after | also cures |
+| --- | --- | --- |
+| None | Over 100 s | |
+| At most three orders beyond a link's room | 62 s | 301572 and 5006814 |
+| And a relay holds back orders for what its scheduler is bringing | 40 s | |
+
+The seed now keeps `eventual`. It still misses `rate`, because ten blocks that were ordered before the relay went back cross the link for nothing.
+
 ## What is left
 
 The code grew. The fetcher, the backlog and the reading of updates are about 650 lines longer than what they replaced, because the cache,

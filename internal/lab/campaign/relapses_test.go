@@ -64,3 +64,20 @@ func (t Trial) keepsPromises(test *testing.T) {
 		test.Error(err)
 	}
 }
+
+// This trial still misses `rate`, since the first few orders cannot be withdrawn: see journal/one-way-for-history.md.
+func TestStaleOrdersDoNotKeepHistoryFromAReader(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	trial, err := Read("testdata/stale-orders.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := trial.judge(t.Context(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if kept := result.Promises; !*kept.Eventual || !*kept.Prefix || !*kept.Durable {
+		t.Error(result.Broken())
+	}
+}

@@ -73,7 +73,6 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 	l.restoreMark()
 	l.restorePost(now)
 	l.expectFacts(now)
-	l.facts.forgetful = l.log.Err() != nil
 	l.learned(now)
 	return l, nil
 }

@@ -31,8 +31,6 @@ type facts struct {
 	// informed says that neighbours have had until quietAt to bring any that are missing.
 	informed bool
 	quietAt  time.Duration
-	// forgetful says that the node started on a disk that cannot be written, and has not been informed since.
-	forgetful bool
 }
 
 const (
@@ -102,7 +100,6 @@ func (l *replica) noteQuiet(now time.Duration) {
 	if l.facts.informed = now >= l.facts.quietAt; !l.facts.informed {
 		l.choresBy(l.facts.quietAt)
 	}
-	l.facts.forgetful = l.facts.forgetful && !l.facts.informed
 }
 
 // Informed reports whether a term that this node has not heard of is unknown to those in its reach

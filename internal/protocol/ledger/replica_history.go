@@ -161,6 +161,10 @@ func (h historyHost) Wants(yield func(fetch.Want) bool) {
 	h.l.history.backlog.Wants(yield)
 }
 
+func (h historyHost) Expects(term TermID, start uint64) bool {
+	return term == h.l.term.ID() && h.l.history.backlog.Expects(start)
+}
+
 func (h historyHost) Keeps(term TermID, start uint64) bool {
 	return term == h.l.term.ID() && h.l.history.backlog.Uses(start)
 }

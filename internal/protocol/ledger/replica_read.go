@@ -60,9 +60,6 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 	if l.term == nil || after.Term.After(l.term.Term) && !l.keys.Void(after.Term) {
 		return into, nil
 	}
-	if l.facts.forgetful {
-		return into, nil // it may have told this reader of a branch, and been unable to save the term that stranded it
-	}
 	if after.Term != l.term.Term && !after.Term.IsZero() {
 		term := l.facts.terms.Find(after.Term)
 		if term == nil && !l.Informed() {
@@ -72,7 +69,11 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 			if l.SavingFacts() {
 				return into, nil // after a crash now, the node would hand out the branch again
 			}
-			return into, &StrandedError{l.cursorAt(shared)}
+			resume := l.cursorAt(shared)
+			if l.term.Term.After(l.facts.savedTerm) { // the disk has failed, so the reader's cursor must remember the term
+				resume.Term = l.term.Term
+			}
+			return into, &StrandedError{resume}
 		}
 	}
 	r, seq := l.reading, after.Seq

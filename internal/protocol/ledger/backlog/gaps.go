@@ -15,6 +15,12 @@ func (b *Backlog) Uses(start uint64) bool {
 	return start < b.passed && (!b.failing && b.Keeps(start) || b.distance(start) <= readAhead*packet.BlockSize)
 }
 
+// Expects reports that the scheduler has brought a block, or is about to.
+func (b *Backlog) Expects(start uint64) bool {
+	frontier := b.Frontier()
+	return b.Floor() <= start && (start+packet.BlockSize <= frontier || start < frontier+ShortGap && b.offered(frontier, start+1))
+}
+
 // Keeps reports whether the log is meant to have the block of packet n. Of what it has shed, it is meant to
 // have its share, and the whole of any segment that it holds a part of.
 func (b *Backlog) Keeps(n uint64) bool {

@@ -60,6 +60,8 @@ type Node interface {
 	Wants(yield func(Want) bool)
 	// Keeps reports whether the node can use a block that it is passing on for another.
 	Keeps(term packet.Term, start uint64) bool
+	// Expects reports that the node has a block by other means, or is about to.
+	Expects(term packet.Term, start uint64) bool
 	// Take hands over what has come of a block. None of it has been verified.
 	Take(now time.Duration, term packet.Term, start uint64, block *Block) Verdict
 }

@@ -19,6 +19,8 @@ const (
 	// link, whatever its lanes, or a reader's next block would queue behind them all.
 	leastOrders = 2
 	paceSpan    = time.Second
+	// mostOverbooked is how many orders a link may have beyond that.
+	mostOverbooked = 3
 	// laneLife is how long a lane with no orders is kept.
 	laneLife = 10 * time.Second
 	// A search for another lane comes after leastProbeGap while the last added a twentieth to the
@@ -53,8 +55,10 @@ func (f *flow) review(now time.Duration) {
 func (f *flow) add() { f.orders, f.room = f.orders+1, f.room-1 }
 
 // hasRoom gives each lane one order even on a full link, so that a stalled one cannot keep the others idle.
+// That has a limit, since each search may open a lane, and on a link that brings nothing their orders would pile up.
 func (f *Fetcher) hasRoom(l *lane) bool {
-	return l.room > 0 && (l.orders == 0 || f.links[l.via].room > 0)
+	room := f.links[l.via].room
+	return l.room > 0 && (room > 0 || l.orders == 0 && room > -mostOverbooked)
 }
 
 func (f *Fetcher) load(now time.Duration, l *lane) {

@@ -205,6 +205,8 @@ func (n *node) Wants(yield func(Want) bool) {
 	}
 }
 
+func (n *node) Expects(packet.Term, uint64) bool { return false }
+
 func (n *node) Keeps(term packet.Term, start uint64) bool {
 	return slices.ContainsFunc(n.wants, func(w Want) bool { return w.Covers(stretch.Stretch{Branch: term, From: start, To: start + 1}) })
 }

@@ -49,7 +49,8 @@ func (f *Fetcher) sendOrders(now time.Duration) {
 		awaited[o.via] = awaited[o.via] || !o.background
 	}
 	for _, o := range f.orders {
-		if o.sent || o.background && awaited[o.via] {
+		// An order cannot be withdrawn, and a block that came twice would stand in the way of later ones.
+		if o.sent || o.background && awaited[o.via] || o.asker != nobody && f.node.Expects(o.block.term, o.block.n) {
 			continue
 		}
 		o.sent, o.movedAt, f.serial = true, now, f.serial+1
