@@ -33,18 +33,22 @@ func numbersIn(text, pattern string) (numbers []int) {
 	return numbers
 }
 
-// repeatsIn fails unless numbers has each of 1 to last, and first has them in order.
-func repeatsIn(t *testing.T, what string, numbers []int, last int) int {
+// repeatsIn fails unless numbers has each of 1 to last, and first has those of each source in order.
+// The sources made them in rotation. A bridge lets its sources take turns, so one may overtake another.
+func repeatsIn(t *testing.T, what string, numbers []int, last, sources int) int {
 	t.Helper()
-	next := 1
+	came := map[int]bool{}
 	for _, number := range numbers {
-		if number > next {
-			t.Fatalf("%s %d came before %d", what, number, next)
+		if number < 1 || number > last {
+			t.Fatalf("%s %d was never sent", what, number)
 		}
-		next = max(next, number+1)
+		if before := number - sources; before > 0 && !came[before] {
+			t.Fatalf("%s %d came before %d", what, number, before)
+		}
+		came[number] = true
 	}
-	if next != last+1 {
-		t.Fatalf("%d of %d %ss came", next-1, last, what)
+	if len(came) != last {
+		t.Fatalf("%d of %d %ss came", len(came), last, what)
 	}
 	return len(numbers) - last
 }
@@ -144,8 +148,8 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 	tak.await(regexp.QuoteMeta(last))
 	eventually(t, "the last event", func() bool { return strings.Contains(stream.String(), fmt.Sprintf(">%d x", count+1)) })
 
-	t.Logf("killing the MQTT bridge repeated %d readings", repeatsIn(t, "reading", numbersIn(stream.String(), readingPattern), count))
-	if repeats := repeatsIn(t, "event", numbersIn(stream.String(), `>(\d+) x`), count+1); repeats > 0 {
+	t.Logf("killing the MQTT bridge repeated %d readings", repeatsIn(t, "reading", numbersIn(stream.String(), readingPattern), count, 1))
+	if repeats := repeatsIn(t, "event", numbersIn(stream.String(), `>(\d+) x`), count+1, units); repeats > 0 {
 		t.Errorf("%d events came twice", repeats)
 	}
 	for unit := range units {

@@ -43,7 +43,7 @@ func (s mqttSite) repeats(topic string, last int) int {
 	eventually(s.t, fmt.Sprint("reading ", last, " on ", topic), func() bool {
 		return strings.Contains(s.stream.String(), fmt.Sprintf(`{"topic":%q,"json":%s`, topic, reading(last)))
 	})
-	return repeatsIn(s.t, "reading", s.readings(topic), last)
+	return repeatsIn(s.t, "reading", s.readings(topic), last, 1)
 }
 
 // expectOnce sends one more reading, behind which no repeat can hide.
