@@ -17,6 +17,8 @@ const (
 	// A round is crowded if crowdedShare of its frames did so, with under mostOwn of the link's own in the
 	// queue. More are a radio that has slowed, which is the meter's to follow.
 	crowdedShare, mostOwn = 0.3, 10
+	// With no loss it is a sign only if all its frames waited deepWait. A radio that has slowed adds less than that.
+	deepWait = 0.1
 	// A round is lossy if it lost lossMargin of its frames more than the radio does by chance. Beyond
 	// heavyLoss even the radio's usual loss is in doubt, since it may have been learnt in a full queue.
 	lossMargin, heavyLoss = 0.1, 0.35
@@ -107,7 +109,7 @@ func (s *sharing) endRound(now time.Duration, loss float64) {
 	if own := s.most / took * s.size * s.timed / s.frames; own < mostOwn {
 		if crowded := s.behindOthers >= crowdedShare*s.timed; crowded && s.lossy(loss) {
 			s.signs += 2
-		} else if crowded && s.changed {
+		} else if crowded && s.changed && s.least > deepWait {
 			s.signs++
 		}
 		if s.lost > heavyLoss*s.frames && s.behindOthers > 0 && s.timed >= roundFrames/2 { // a fade ends a round with one arrival

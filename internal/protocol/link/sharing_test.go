@@ -58,3 +58,24 @@ func TestALinkThatFadesIsKeptBusy(t *testing.T) {
 		}
 	}
 }
+
+// When a radio slows, each frame takes longer than the least delay seen, as if it had waited behind others,
+// and on a real machine the meter may start afresh several times.
+func TestOnlyLongWaitsShowASharedChannelThatDropsNothing(t *testing.T) {
+	for wait, shared := range map[time.Duration]bool{45 * ms: false, 200 * ms: true} {
+		s := newSharing(0, new(Warning))
+		s.step = negligible
+		s.arrived(&departure{}, 0.006)
+		for n := 1; n <= 60; n++ {
+			frame := &departure{at: time.Duration(n) * 30 * ms}
+			s.count(frame, 1)
+			if s.arrived(frame, 0.006+wait.Seconds()); n%10 == 0 {
+				s.changed = true
+				s.endRound(frame.at, 0.01)
+			}
+		}
+		if s.isShared != shared {
+			t.Errorf("with waits of %v, shared is %t", wait, s.isShared)
+		}
+	}
+}
