@@ -92,6 +92,11 @@ A private path that holds all its frames now and then is misread. With holds of 
 nine tenths of the time, and was 92% busy. A link of 400 that carried 30 did too, and its allowance dipped to 23. Holds of up to 40 ms were never misread,
 nor were pauses of the nodes themselves. No link was silent for longer than a heartbeat.
 
+One misreading did cost. On real processes a private link that fell from 240 to 40 frames a second made every link of every node back off, and the site then
+carried 0.73 of its cut for good. Each frame now took 20 ms longer than the least delay seen, the meter started afresh several times, and that counted as
+four signs with no frame lost. The emulated radio never showed it. A round with no loss is now a sign only if all its frames waited 100 ms. On shared channels with
+queues of 20, 100 and 500, over 24 seeds, the slowest tablet got 94, 86 and 83 updates a second, against 96, 84 and 84.
+
 The rate that a neighbour states is only its word. At first a neighbour that stated an impossible one, and sent nothing, was asked for every block for
 ever. So a node that is wary, or whose request has brought nothing, believes no more than it has measured. Forty drawn days came out the same.
 

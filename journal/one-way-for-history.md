@@ -161,10 +161,16 @@ then served them from what its own scheduler brought, and left each one's 64 pac
 | change | the reader moves again after | also cures |
 | --- | --- | --- |
 | None | Over 100 s | |
-| At most three orders beyond a link's room | 62 s | 301572 and 5006814 |
+| At most three orders beyond a link's room | 62 s | 301572 and 7752162 |
 | And a relay holds back orders for what its scheduler is bringing | 40 s | |
 
 The seed now keeps `eventual`. It still misses `rate`, because ten blocks that were ordered before the relay went back cross the link for nothing.
+
+Seed 5006814 passed with this change alone, and fails again with the one above, so its trial is not kept. Its reader lacks only 181 packets. But a node that goes back
+reports a change of the site, the brake is put off by that, and the gap is filled about 20 s late.
+
+The fetcher's own random test found one more fault at seed 280 of 300. Two orders for a block each brought a part and were then refused. The node had every
+packet, so it ordered no more, and no order was filled, so it never looked at them. What is left by a dead order is now handed over. 4,000 seeds pass.
 
 ## What is left
 

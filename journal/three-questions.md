@@ -97,6 +97,7 @@ and follow that tablet down.
 | A shaped line of 40 a second was sent 2,900 packets | It read fast while idle, and the narrowest link sized the window. Only a radio's rate is trusted now, and no more than a window goes in between two readings. |
 | The first guess stood for a minute on a cut of 38 | The ledger's own brake held offers, so the governor never saw a load. A full window now counts as one. |
 | A slow tablet ended 200 s behind, after a spell with one witness | The post numbered up to 1,700 packets that it could not accept. It now stops at 400 once acceptance stands still. Stopping whenever acceptance was late also stopped a long loop's first trip. |
+| On a channel with a deep queue, a search ended at 43 where 100 was carried | It had counted the seconds in which the window was shut and a backlog drained. Not counting them took the mean of 24 seeds from 78 to 82, and the worst uneven day from 33 s late to 22. |
 | A map that read history in steps nearly stopped the post 52 s after a change | Each step looked like a short backlog that was due. |
 | An idle, lossy chain kept "changing" | Two seconds without a stamp counted as an absence. |
 
@@ -107,6 +108,7 @@ and follow that tablet down.
 - **Pulling the rate down to the mean on a gross shortfall:** p90 late 4.2 to 5.9 s, for the same reason.
 - **Taking away the links' headroom when a shortfall shows under a load that fits.** It helped one slow cut, and trapped loops at 75% load on their near side.
 - **Keeping the last answer when a new search finds nothing surprising:** no figure moved.
+- **Climbing through a small shortfall while no queue stands,** and **letting the peak rise past what was admitted while a backlog drains:** no gain on 80 sites.
 - **Steps of 1.2:** p90 late 2.4 to 2.8 s.
 - **Letting a short backlog wait 45 s too, behind an overloaded post.** The post raced, and paid it all back with less time to spare. A returning branch then missed its minute.
 

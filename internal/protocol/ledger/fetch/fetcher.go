@@ -92,8 +92,10 @@ type Fetcher struct {
 	filledFrom [control.MaxPorts]time.Duration
 	// gathered holds, by their first packet, the blocks that are on their way in.
 	gathered map[place]*Block
-	losses   []*loss
-	lookAt   time.Duration // when a loss is next searched for again
+	// unseen are those of them with packets that the node has yet to be handed.
+	unseen []place
+	losses []*loss
+	lookAt time.Duration // when a loss is next searched for again
 
 	fetched uint64
 	serial  uint64 // keeps one order from replacing another
@@ -153,6 +155,7 @@ func (f *Fetcher) Deadline() time.Duration { return f.dueAt }
 func (f *Fetcher) Wake(now time.Duration) {
 	f.dueAt = control.Never
 	f.reviewOrders(now)
+	f.handOverOrphans(now)
 	f.gather(now)
 	f.sendOrders(now)
 }

@@ -117,6 +117,7 @@ func (f *Fetcher) gather(now time.Duration) {
 	// Only the remains of blocks that were lost, or are wanted no more, can add up to so many.
 	if !wanting && len(latest) == 0 || len(f.gathered) > 2*lookAhead+maxOrders {
 		clear(f.gathered)
+		f.unseen = nil
 	}
 	f.reviewLosses(now)
 }
@@ -146,7 +147,9 @@ func (f *Fetcher) collect(at place, content []byte) {
 	}
 	if slot := &f.gathered[at.block()][at.n%packet.BlockSize]; *slot == nil {
 		*slot = bytes.Clone(content)
-		f.fetched++
+		if f.fetched++; !slices.Contains(f.unseen, at.block()) {
+			f.unseen = append(f.unseen, at.block())
+		}
 	}
 }
 
@@ -154,11 +157,26 @@ func (f *Fetcher) collect(at place, content []byte) {
 func (f *Fetcher) unpack(now time.Duration, o *order) {
 	f.Review()
 	f.filledFrom[o.via] = max(f.filledFrom[o.via], o.placedAt)
-	verdict := f.node.Take(now, o.block.term, o.block.n, f.gathered[o.block])
-	if verdict == Forged {
+	if f.handOver(now, o.block) == Forged {
 		f.closeLane(o.lane)
 	}
+}
+
+func (f *Fetcher) handOver(now time.Duration, block place) Verdict {
+	f.unseen = slices.DeleteFunc(f.unseen, func(p place) bool { return p == block })
+	verdict := f.node.Take(now, block.term, block.n, f.gathered[block])
 	if verdict != Incomplete {
-		delete(f.gathered, o.block)
+		delete(f.gathered, block)
+	}
+	return verdict
+}
+
+// handOverOrphans hands over what came for orders that have since been given up. It may be all that the node
+// lacked, and then no further order would be placed, or filled.
+func (f *Fetcher) handOverOrphans(now time.Duration) {
+	for _, block := range slices.Clone(f.unseen) {
+		if !slices.ContainsFunc(f.orders, func(o *order) bool { return o.keep && o.block == block }) {
+			f.handOver(now, block)
+		}
 	}
 }
