@@ -33,7 +33,11 @@ func TestReadNeedsNoNodeAndNoKey(t *testing.T) {
 	if err := json.Unmarshal([]byte(use(t, mesh.Nodes[1], newSubscribeCommand(), "", `"urgent":true`, "--json", "--from=2", "--count=1")), &live); err != nil {
 		t.Fatal(err)
 	}
-	if live.Time.Before(began.Add(-time.Second)) || live.Time.After(time.Now()) {
+	slack := time.Second
+	if os.Getenv("TIDECAST_WILD_CLOCK") != "" { // test/purity has the wall clock jump by up to two days
+		slack += 48 * time.Hour
+	}
+	if live.Time.Before(began.Add(-slack)) || live.Time.After(time.Now().Add(slack-time.Second)) {
 		t.Errorf("an update of %v has the time %v", began, live.Time)
 	}
 	for _, node := range mesh.Nodes {
