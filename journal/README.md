@@ -37,6 +37,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | --- | --- | --- |
 | [Choosing links](choosing-links.md) | Value a link by what its loss would cause, and bid for better ones. | The whole load on sites where the four strongest links never connect |
 | [Links on a real site](links-on-a-real-site.md) | Recognise rare pairs, probe before dropping, and count the tablets behind a link. | No tablet left out of a real mesh, from 15; no link changes on a noisy radio |
+| [Drawing lots for slots](drawing-lots-for-slots.md) | Give half of a node's slots to peers drawn in proportion to their rates. | 800 tablets join up in 2 s, from as much as 7.5; no stale start in 20 days, from 4 |
 | [Link rates](link-rates.md) | Model the radio's queue from arrival times. **Replaced** by [a filter](a-filter-for-link-rates.md). | Links 99.9% used, with about 5 ms queued |
 | [Air time by the byte](air-time-by-the-byte.md) | Measure what a byte costs when a link starts. **Replaced** by [a filter](a-filter-for-link-rates.md). | The whole cut on such radios, from 43% |
 | [A filter for link rates](a-filter-for-link-rates.md) | Time every frame, and follow the queue with a Kalman filter. | Rates within 1%, where a link of 400 had read 200 to 490 |
