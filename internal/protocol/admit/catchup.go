@@ -74,6 +74,7 @@ type catchUp struct {
 	warmth       float64 // how far the intake has taken over from the links' rates
 	intake       float64
 	recent, best float64
+	least        float64 // that it asks for, unless a short backlog is due
 	reach        float64 // the most that it is thought able to take in
 }
 
@@ -151,6 +152,11 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	}
 	// Intake is less than max-flow, but no more than its own links can reach it.
 	c.short = c.atChange < shortBacklog*c.reach && (self.Inflow == 0 || c.atChange < 1.02*promise.ShortBacklog.Seconds()*self.Inflow)
+	// A tablet that is current takes in only what the post sends. If its gap cannot use what is freed, as when many share one
+	// narrow way, each ceiling would lower the next.
+	if c.least = 0; !c.active {
+		c.least = min(c.best, self.Inflow) / 2
+	}
 	// A return may be dated too early. That is safe to aim by, but not to give up by.
 	return c.ceiling(owed, calm, deadline-SecondsBetween(max(own.Changed, c.returned), own.Stamp), own.HoldingBack), reach
 }
@@ -160,7 +166,7 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 func (c *catchUp) ceiling(owed, calm, left float64, overloaded bool) float64 {
 	share := math.Inf(1)
 	if c.measured > linking && (max(c.measured, calm) > lookAhead || c.short && overloaded) {
-		share = 1 - leastShare - leastGain/c.reach
+		share = max(1-leastShare-leastGain/c.reach, c.least/c.reach)
 	}
 	if left > 0 && c.short && owed < left+giveUp {
 		spare := (1-keptShare)*(aim-calm) - owed

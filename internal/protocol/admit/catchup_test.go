@@ -131,3 +131,17 @@ func TestATabletLevelWithOneNearerThePostFollowsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapThatGetsNothingDoesNotBringThePostToAHalt(t *testing.T) {
+	var tablet catchUp
+	pulse, pace := &wire.Pulse{Stamp: stamps(1000), Pace: 50}, 50.0
+	for range 5 * time.Minute / Period {
+		tablet.gained = pace * Period.Seconds()
+		if ceiling, _ := tablet.update(Period.Seconds(), 0, Own{Awaited: 100_000, Inflow: 400}, pulse, nil); ceiling > 0 {
+			pace = min(ceiling, 50)
+		}
+	}
+	if pace < 24 || pace > 26 {
+		t.Errorf("the pace ended at %.1f", pace)
+	}
+}
