@@ -37,8 +37,8 @@ type Config struct {
 	// NoCompression, on the post, sends and stores updates as they are. Compression carries several times as many
 	// real updates, so turn it off only where their lengths must not depend on each other: see docs/operating/security.md.
 	NoCompression bool
-	// Quota is the most bytes of log that a tablet keeps; older history is trimmed. With zero,
-	// and in any case, it trims to leave part of its disk free.
+	// Quota is the most bytes of log that a tablet keeps; older history is shed. With zero,
+	// and in any case, it sheds to leave part of its disk free.
 	Quota int64
 
 	// Emulation is for this module's own emulator.

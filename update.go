@@ -42,7 +42,8 @@ var ErrOtherSite = ledger.ErrOtherSite
 // the reader saw after Resume are not in the stream under those numbers; the accepted ones among
 // them come again, marked Recovered.
 type BranchError struct {
-	// Resume is the last update that both histories share. Read on from it.
+	// Resume is the last update that both histories share. Read on from it. To find what to undo, compare
+	// Seq alone: a node whose disk has failed puts its newest term here, so that the reader remembers it.
 	Resume Cursor
 }
 
@@ -50,22 +51,16 @@ func (e *BranchError) Error() string {
 	return fmt.Sprintf("the cursor is on a stranded branch, which left the stream after update %d", e.Resume.Seq)
 }
 
-// TrimmedError says that the node has removed the updates asked for, to make room. Only a node of an earlier
-// release says so, through the client: this one fetches them for the reader.
+// TrimmedError said that the node had removed the updates asked for, to make room.
+//
+// Deprecated: Nothing returns it, since a node fetches such updates for its reader. Remove the code that handles it.
 type TrimmedError struct {
-	// First is the next update that the node holds, and Resume the cursor before it. Another gap may follow.
-	First  uint64
-	Resume Cursor
-	// KeepsOlder says that the node still holds some updates from before those that it removed.
+	First      uint64
+	Resume     Cursor
 	KeepsOlder bool
 }
 
-func (e *TrimmedError) Error() string {
-	if e.KeepsOlder {
-		return fmt.Sprintf("this node has trimmed its history: the next update that it holds is %d", e.First)
-	}
-	return fmt.Sprintf("this node has trimmed its history: its oldest update is %d", e.First)
-}
+func (e *TrimmedError) Error() string { return "this node has trimmed its history" }
 
 // HoleError says that neither the post nor any node in reach has the updates asked for. The node goes on
 // looking, so the same cursor works once a holder is back or a stick has been imported.

@@ -14,7 +14,7 @@ import (
 const leastQuota = 40_000_000
 
 func addQuotaFlag(cmd *cobra.Command, bytes *int64) {
-	cmd.Flags().Var((*quota)(bytes), "quota", "on a tablet, trim old history to keep the log under this size, such as 20GB; 0 trims only to leave disk free")
+	cmd.Flags().Var((*quota)(bytes), "quota", "on a tablet, shed old history to keep the log under this size, such as 20GB; 0 sheds only to leave disk free")
 }
 
 // quota is the flag's value in bytes.

@@ -63,7 +63,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case lacks(after):
 		w.WriteHeader(http.StatusGone)
-		fmt.Fprintf(w, `{"kind":"trimmed","resume":%q}`, cursorAt(now.lacksThrough, 1))
+		fmt.Fprintf(w, `{"kind":"hole","resume":%q}`, cursorAt(now.lacksThrough, 1))
 		return
 	}
 	for ; !lacks(after); look() {
@@ -186,7 +186,7 @@ func TestAShortGapThatIsSlowToFillHoldsUpNothing(t *testing.T) {
 	}
 }
 
-func TestTrimmedHistoryIsPassedOverAndTakenIfItReturns(t *testing.T) {
+func TestAHoleIsPassedOverAndTakenIfItIsMended(t *testing.T) {
 	t.Parallel()
 	node, a := newFakeNode(t), newAtlas()
 	node.publish(unit("shelter", "Shelter", 5, 51), unit("boat", "then", 5, 51), unit("boat", "now", 5, 51))

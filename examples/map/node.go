@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 )
 
 const (
@@ -27,13 +26,12 @@ type refusal struct {
 	Kind   string `json:"kind"`
 	Reason string `json:"reason"`
 	Resume string `json:"resume"` // the cursor to go on from
-	First  uint64 `json:"first"`
 }
 
 func (r *refusal) Error() string { return fmt.Sprintf("the node answered %s: %s", r.status, r.Reason) }
 
 // isGap reports that the node lacks the updates up to Resume.
-func (r *refusal) isGap() bool { return r.Kind == "trimmed" || r.Kind == "hole" }
+func (r *refusal) isGap() bool { return r.Kind == "hole" }
 
 // get returns the body of an answer. Any error but a *refusal may pass by itself.
 func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
@@ -54,9 +52,6 @@ func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	}
 	r := &refusal{status: response.Status}
 	_ = json.NewDecoder(io.LimitReader(response.Body, longestAnswer)).Decode(r) // without one, the status says enough
-	if r.Resume == "" {
-		r.Resume = strconv.FormatUint(max(r.First, 1)-1, 10)
-	}
 	return nil, r
 }
 

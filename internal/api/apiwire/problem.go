@@ -9,7 +9,6 @@ import (
 // The kinds of Problem that a reader can act on.
 const (
 	Branch         = "branch"
-	Trimmed        = "trimmed"
 	Hole           = "hole"
 	OtherSite      = "other_site"
 	TooManyReaders = "too_many_readers"
@@ -20,11 +19,10 @@ var ErrTooManyReaders = errors.New("too many readers")
 
 // Problem is an error as JSON.
 type Problem struct {
-	Reason     string           `json:"reason"`
-	Kind       string           `json:"kind,omitzero"`
-	Resume     *tidecast.Cursor `json:"resume,omitzero"`
-	First      uint64           `json:"first,omitzero"`
-	KeepsOlder bool             `json:"keeps_older,omitzero"`
+	Reason string           `json:"reason"`
+	Kind   string           `json:"kind,omitzero"`
+	Resume *tidecast.Cursor `json:"resume,omitzero"`
+	First  uint64           `json:"first,omitzero"`
 }
 
 // NewProblem prepares an error for the wire.
@@ -32,8 +30,6 @@ func NewProblem(err error) Problem {
 	problem := Problem{Reason: err.Error()}
 	if branch, ok := errors.AsType[*tidecast.BranchError](err); ok {
 		problem.Kind, problem.Resume = Branch, &branch.Resume
-	} else if trimmed, ok := errors.AsType[*tidecast.TrimmedError](err); ok {
-		problem.Kind, problem.First, problem.Resume, problem.KeepsOlder = Trimmed, trimmed.First, &trimmed.Resume, trimmed.KeepsOlder
 	} else if hole, ok := errors.AsType[*tidecast.HoleError](err); ok {
 		problem.Kind, problem.First, problem.Resume = Hole, hole.First, &hole.Resume
 	} else if errors.Is(err, tidecast.ErrOtherSite) {
@@ -52,8 +48,6 @@ func (p Problem) Native() error {
 	case p.Resume == nil:
 	case p.Kind == Branch:
 		return &tidecast.BranchError{Resume: *p.Resume}
-	case p.Kind == Trimmed:
-		return &tidecast.TrimmedError{First: p.First, Resume: *p.Resume, KeepsOlder: p.KeepsOlder}
 	case p.Kind == Hole:
 		return &tidecast.HoleError{First: p.First, Resume: *p.Resume}
 	}

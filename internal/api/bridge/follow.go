@@ -150,11 +150,11 @@ func (f *follower) read(ctx context.Context, after tidecast.Cursor, take func(ti
 		switch problem := apiwire.NewProblem(err); {
 		case errors.Is(err, errEnough):
 			return nil
-		case problem.Kind != apiwire.Hole && problem.Kind != apiwire.Trimmed:
+		case problem.Kind != apiwire.Hole:
 			return err
 		default:
 			f.say("%v; events from the updates between are missing", err)
-			if problem.Kind == apiwire.Hole && after != tidecast.Latest {
+			if after != tidecast.Latest {
 				hole(span{after, problem.Resume.Seq})
 			}
 			if after = *problem.Resume; !take(tidecast.Update{Cursor: after}) {

@@ -12,7 +12,7 @@ import (
 
 // Subscribe hands deliver the updates that follow after, in batches that are valid only during the
 // call. It reconnects by itself, and returns on ctx's end, deliver's error, a *tidecast.BranchError
-// (subscribe again from its Resume), a *tidecast.TrimmedError, a *tidecast.HoleError or another refusal.
+// (subscribe again from its Resume), a *tidecast.HoleError or another refusal.
 func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
 	for {
 		var callerErr error

@@ -114,7 +114,7 @@ func startingCursor(r *http.Request) (tidecast.Cursor, error) {
 
 func readErrorCode(err error) int {
 	switch apiwire.NewProblem(err).Kind {
-	case apiwire.Trimmed, apiwire.Hole:
+	case apiwire.Hole:
 		return http.StatusGone
 	case apiwire.Branch, apiwire.OtherSite:
 		return http.StatusConflict

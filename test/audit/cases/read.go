@@ -61,7 +61,7 @@ func (v *view) take(e event) {
 		if e.Resume != "" {
 			v.cursor = e.Resume
 		}
-	case "hole", "trimmed":
+	case "hole":
 		complain(unless(e.First > last+1 && e.First == numberOf(e.Resume)+1, "a gap after %d says to go on at %d, after %q", last, e.First, e.Resume))
 		e.Seq = last + 1
 		v.gaps, v.cursor = append(v.gaps, e), e.Resume
