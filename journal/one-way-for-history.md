@@ -166,6 +166,10 @@ then served them from what its own scheduler brought, and left each one's 64 pac
 
 The seed now keeps `eventual`. It still misses `rate`, because ten blocks that were ordered before the relay went back cross the link for nothing.
 
+At first the three were counted from the link's present room. But the room shrinks when a lane stalls further off, so that lane's own orders used up all three, and
+no other lane got one until they timed out. With two holders behind one relay, a fetch of 26 s took 85 s. Now only orders that were placed on a full link count,
+and it takes 29 to 32 s, as it does with no limit.
+
 Seed 5006814 passed with this change alone, and fails again with the one above, so its trial is not kept. Its reader lacks only 181 packets. But a node that goes back
 reports a change of the site, the brake is put off by that, and the gap is filled about 20 s late.
 

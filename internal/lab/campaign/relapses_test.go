@@ -77,7 +77,7 @@ func TestStaleOrdersDoNotKeepHistoryFromAReader(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if kept := result.Promises; !*kept.Eventual || !*kept.Prefix || !*kept.Durable {
+	if kept := result.Promises; !*kept.Eventual || !*kept.Prefix || !*kept.Durable || len(result.Problems) > 0 {
 		t.Error(result.Broken())
 	}
 }

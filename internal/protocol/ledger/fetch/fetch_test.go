@@ -206,3 +206,45 @@ func TestWhatNobodyWaitsForGivesWayOnASharedLink(t *testing.T) {
 	}
 	m.await(time.Minute)
 }
+
+func TestAnOrderWaitsOnlyWhileTheRelayExpectsItsBlock(t *testing.T) {
+	m := line(t, 3)
+	relay := m.nodes[1]
+	m.nodes[0].hold(stream, 0, 2*block)
+	relay.expects = true
+	m.nodes[2].want(stream, 0, 2*block, false)
+	if m.run(2 * time.Second); m.told[message.KindParcel] > 0 {
+		t.Fatal("a block that was on its way was ordered too")
+	}
+	relay.hold(stream, 0, block)
+	if m.run(serveGap + 2*block*tick); m.told[message.KindParcel] != block || m.nodes[2].lacking() != block {
+		t.Fatalf("the block that came to the relay took %d parcels", m.told[message.KindParcel])
+	}
+	relay.expects = false
+	m.await(serveGap + 2*block*tick)
+}
+
+func TestWhatCameForAnOrderThatIsGivenUpIsHandedOver(t *testing.T) {
+	m := line(t, 2)
+	asker := m.nodes[1]
+	m.nodes[0].hold(stream, 0, block)
+	asker.want(stream, 0, block, false)
+	for asker.Fetched() < block/2 {
+		m.run(tick)
+	}
+	m.cut(0, 1)
+	if m.run(time.Second); asker.lacking() != block-asker.Fetched() || len(asker.taken) != 1 {
+		t.Errorf("%d packets came, and it lacks %d after %d hand-overs", asker.Fetched(), asker.lacking(), len(asker.taken))
+	}
+}
+
+func TestALaneThatStallsFurtherOffLeavesItsLinkToOthers(t *testing.T) {
+	m := newMesh(t, 1, [2]int{0, 2}, [2]int{1, 2}, [2]int{2, 3})
+	const packets = 30 * block
+	m.nodes[0].hold(stream, 0, packets)
+	m.nodes[1].hold(stream, 0, packets)
+	m.nodes[3].want(stream, 0, packets, false)
+	m.run(leastProbeGap * 3 / 4) // the first lane has all the link's room
+	m.nodes[0].stalled[2] = true
+	m.await(packets*tick + 2*overtakeAfter)
+}

@@ -134,9 +134,10 @@ func (f *Fetcher) ask(now time.Duration, wanted *order) bool {
 	if best == nil {
 		return false
 	}
-	f.load(now, best)
+	wanted.overbooked = f.links[best.via].room <= 0
 	wanted.packets &= below(wanted.block.n, best.end)
 	wanted.asker, wanted.via, wanted.search, wanted.lane, wanted.cost, wanted.keep = nobody, best.via, best.search, best, best.cost, true
+	f.load(now, wanted)
 	f.place(now, wanted)
 	return true
 }

@@ -19,7 +19,7 @@ const (
 	// link, whatever its lanes, or a reader's next block would queue behind them all.
 	leastOrders = 2
 	paceSpan    = time.Second
-	// mostOverbooked is how many orders a link may have beyond that.
+	// mostOverbooked is how many orders may be open that were placed on a link with no room.
 	mostOverbooked = 3
 	// laneLife is how long a lane with no orders is kept.
 	laneLife = 10 * time.Second
@@ -44,33 +44,37 @@ func (l *lane) leadsTo(p place) bool { return l.search.at.term == p.term && l.co
 // flow is the node's own orders on a lane or a link.
 type flow struct {
 	pace pace
-	// orders are open, and there is room for so many more, during gather.
-	orders, room int
+	// orders are open, some of them overbooked, and there is room for so many more, during gather.
+	orders, overbooked, room int
 }
 
 func (f *flow) review(now time.Duration) {
-	f.orders, f.room = 0, leastOrders+f.pace.at(now).rate()/packet.BlockSize
+	f.orders, f.overbooked, f.room = 0, 0, leastOrders+f.pace.at(now).rate()/packet.BlockSize
 }
 
-func (f *flow) add() { f.orders, f.room = f.orders+1, f.room-1 }
+func (f *flow) add(o *order) {
+	if f.orders, f.room = f.orders+1, f.room-1; o.overbooked {
+		f.overbooked++
+	}
+}
 
 // hasRoom gives each lane one order even on a full link, so that a stalled one cannot keep the others idle.
 // That has a limit, since each search may open a lane, and on a link that brings nothing their orders would pile up.
 func (f *Fetcher) hasRoom(l *lane) bool {
-	room := f.links[l.via].room
-	return l.room > 0 && (room > 0 || l.orders == 0 && room > -mostOverbooked)
+	link := &f.links[l.via]
+	return l.room > 0 && (link.room > 0 || l.orders == 0 && link.overbooked < mostOverbooked)
 }
 
-func (f *Fetcher) load(now time.Duration, l *lane) {
-	l.add()
-	f.links[l.via].add()
-	l.usedAt = now
+func (f *Fetcher) load(now time.Duration, o *order) {
+	o.lane.add(o)
+	f.links[o.via].add(o)
+	o.lane.usedAt = now
 }
 
 func (f *Fetcher) loadOrders(now time.Duration, background bool) {
 	for _, o := range f.orders {
 		if o.lane != nil && o.background == background {
-			f.load(now, o.lane)
+			f.load(now, o)
 		}
 	}
 }

@@ -40,6 +40,9 @@ type node struct {
 	forges bool
 	taken  []uint64 // the blocks, in the order in which they came
 	queues map[control.Port][]queued
+	// expects stands for a scheduler that is about to bring everything, and stalled for links that carry no parcels.
+	expects bool
+	stalled [control.MaxPorts]bool
 }
 
 type queued struct {
@@ -118,7 +121,7 @@ func (n *node) depart(port control.Port) (leaving [][]byte) {
 	parcels, m := 0, n.mesh
 	n.queues[port] = slices.DeleteFunc(n.queues[port], func(q queued) bool {
 		if message.KindOf(q.raw) == message.KindParcel {
-			if parcels++; parcels > 1 {
+			if parcels++; parcels > 1 || n.stalled[port] {
 				return false
 			}
 		}
@@ -205,7 +208,7 @@ func (n *node) Wants(yield func(Want) bool) {
 	}
 }
 
-func (n *node) Expects(packet.Term, uint64) bool { return false }
+func (n *node) Expects(packet.Term, uint64) bool { return n.expects }
 
 func (n *node) Keeps(term packet.Term, start uint64) bool {
 	return slices.ContainsFunc(n.wants, func(w Want) bool { return w.Covers(stretch.Stretch{Branch: term, From: start, To: start + 1}) })
