@@ -88,6 +88,8 @@ type Fetcher struct {
 	lanes    []*lane
 	links    [control.MaxPorts]flow
 	probe    probe
+	// supplied counts what each link brings, whoever it is for.
+	supplied [control.MaxPorts]pace
 	// filledFrom is, for each link, when the latest order that has come in full was placed.
 	filledFrom [control.MaxPorts]time.Duration
 	// gathered holds, by their first packet, the blocks that are on their way in.

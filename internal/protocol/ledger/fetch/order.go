@@ -77,13 +77,20 @@ func (f *Fetcher) heardOrder(now time.Duration, asker control.Port, heard messag
 	case rest.packets == 0:
 	case s == nil || s.via == nobody || !s.best.covers(rest.first().n) || s.best.cost >= heard.Cost || len(f.orders) >= most:
 		f.refuse(asker, rest.block)
-	case !slices.ContainsFunc(f.orders, func(o *order) bool {
-		return o.asker == asker && o.search == s && o.lack == rest && o.serves(heard.Background)
-	}):
-		f.place(now, &order{
-			lack: rest, asker: asker, via: s.via, search: s, cost: s.best.cost,
-			keep: f.node.Keeps(heard.Term, heard.Start), background: heard.Background,
-		})
+	default:
+		for _, o := range f.orders {
+			if o.asker == asker && o.search == s && o.block == rest.block && o.serves(heard.Background) {
+				rest.packets &^= o.packets // the message has come twice
+			}
+		}
+		for via, packets := range f.split(now, s, asker, rest) {
+			if packets != 0 {
+				f.place(now, &order{
+					lack: lack{rest.block, packets}, asker: asker, via: control.Port(via), search: s, cost: s.best.cost,
+					keep: f.node.Keeps(heard.Term, heard.Start), background: heard.Background,
+				})
+			}
+		}
 		f.sendOrders(now)
 	}
 }
@@ -132,6 +139,7 @@ func (f *Fetcher) heardParcel(now time.Duration, via control.Port, at place, con
 	if !slices.ContainsFunc(f.orders, func(o *order) bool { return o.via == via && due(o) }) {
 		return
 	}
+	f.supplied[via].at(now).latest++
 	var filled *order
 	for _, o := range f.orders {
 		if o.via == via && o.sent {
