@@ -143,14 +143,30 @@ to bring, which in a long gap is never. The tablet then took its run for stuck, 
 | Before | 182 to 284 |
 | A run that has gone back stays while a lane leads to its next packet | 249 to 284 |
 | Also, order again a block that one 1.5 s younger has passed | 265 to 275 |
-| **The same at 0.5 s** | 272 to 297 |
+| The same at 0.5 s | 272 to 297 |
 
 I also tried closing the slow lane. That left one lane, at times the slow one, and the post fell to 223 a second on real processes.
 
 The rule has a price on wide sites with no stream, where a block that is ordered twice takes room from others. A late tablet there gets 73%
 of its max-flow or more, and got 76% or more; three of the eight sites fell from about 97% to 78%. `lost/order-again-only-on-wide-ways.patch`
 waits 3 s unless the way has room to spare. It gave 259 to 281 in the table above, and kept `rate` in two of four real runs, against four of five.
-Always waiting 3 s gave 85% and 92% on two of those wide sites. I kept the short wait, since the deadline there needs only half of the max-flow.
+Always waiting 3 s gave 85% and 92% on two of those wide sites. At first I kept the short wait, since the deadline there needs only half of the max-flow.
+
+### Dividing the order
+
+The short wait still missed `rate` in 7 of 20 real runs, with the post at 218 to 252. That site has 290 packets a second to spare for history, 260 on one link and 30 on
+another, and needs 276. A block on the slow link takes 2 s. Ordering it again throws that link's work away, and waiting for it makes the reader lumpy. So the relay now
+divides each order between its links to holders.
+
+| on real processes, 7 or 8 runs each | kept `rate` | the post |
+| --- | --- | --- |
+| Order again after 1.5 s | 6 of 7 | 253 to 271 |
+| After 0.5 s, but only the first block | 5 of 7 | 223 to 270 |
+| That, with two more orders open | 4 of 7 | 197 to 272 |
+| Divide, and order again after 0.5 s | 8 of 8, one by a hair | 258 to 271 |
+| **Divide, and order again after 1.5 s** | 8 of 8 | 259 to 274 |
+
+In the simulator, 4 of 64 windows had the reader slower than the post before, and none does now.
 
 ## Orders that cannot be taken back
 

@@ -3,6 +3,7 @@ package fetch
 import (
 	"flag"
 	"fmt"
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -247,4 +248,15 @@ func TestALaneThatStallsFurtherOffLeavesItsLinkToOthers(t *testing.T) {
 	m.run(leastProbeGap * 3 / 4) // the first lane has all the link's room
 	m.nodes[0].stalled[2] = true
 	m.await(packets*tick + 2*overtakeAfter)
+}
+
+func TestARelayDividesAnOrderByWhatItsLinksBring(t *testing.T) {
+	m := newMesh(t, 1, [2]int{0, 2}, [2]int{1, 2}, [2]int{2, 3})
+	relay, s := m.nodes[2], &search{via: 0, holders: 0b11}
+	s.leads[0], s.leads[1] = lead{end: block}, lead{end: block}
+	relay.supplied[0].latest, relay.supplied[1].latest = 32-leastSupply, 224-leastSupply
+	parts := relay.split(0, s, 3, lack{place{stream, 0}, below(0, block)})
+	if bits.OnesCount64(parts[0]) != 8 || parts[1] != ^parts[0] {
+		t.Errorf("the slow link got %064b, and the fast one %064b", parts[0], parts[1])
+	}
 }

@@ -17,7 +17,7 @@ const (
 	overtakeAfter = 3 * time.Second
 	// passedBy is how much later a block may be ordered on the same link, and still come first. Past that the
 	// first block's lane is held up further off, and another is asked for it at once, or a reader would wait for it.
-	passedBy = 500 * time.Millisecond
+	passedBy = 1500 * time.Millisecond
 	// searchesAtOnce is how many wants with no lane a node searches for at a time. Each search may flood.
 	searchesAtOnce = 2
 )
