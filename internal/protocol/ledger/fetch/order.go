@@ -126,6 +126,11 @@ func (f *Fetcher) reviewOrders(now time.Duration) {
 		f.wakeBy(f.servedAt + serveGap)
 		return o.packets == 0
 	})
+	for _, o := range f.orders {
+		if look && o.asker != nobody {
+			f.reroute(now, o)
+		}
+	}
 }
 
 func (f *Fetcher) refuse(asker control.Port, block place) {

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -33,4 +34,14 @@ func (f *Fetcher) split(now time.Duration, s *search, asker control.Port, l lack
 		open[best]++
 	}
 	return parts
+}
+
+// reroute moves a neighbour's order off a link that has stopped, if split would now give that link none of it.
+func (f *Fetcher) reroute(now time.Duration, o *order) {
+	if !o.sent || now < o.movedAt+passedBy || o.search.via == nobody || o.search.via == o.asker || o.search.holders>>o.via&1 == 0 {
+		return
+	}
+	if parts := f.split(now, o.search, o.asker, o.lack); parts[o.via] == 0 {
+		o.via, o.sent, o.movedAt = control.Port(slices.IndexFunc(parts[:], func(packets uint64) bool { return packets != 0 })), false, now
+	}
 }
