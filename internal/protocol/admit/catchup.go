@@ -35,6 +35,8 @@ const (
 	// The post is slowed as late as leaves it keptShare of the tablet's intake, and over about braking seconds.
 	// A backlog that would still be late by giveUp is not pressed for.
 	keptShare, braking, giveUp = 0.1, 3.0, 15.0
+	// One that is nearly gone at the deadline gets overtime, since the stream would leave its last blocks little.
+	overtime = 1.5
 	// The measured intake takes over from the links' rates in warmUp seconds, or once the backlog has grown by
 	// mostGrowth seconds of it. It forgets over intakeMemory.
 	warmUp, mostGrowth, intakeMemory = 6.0, 1.0, 3.0
@@ -168,7 +170,7 @@ func (c *catchUp) ceiling(owed, calm, left float64, overloaded bool) float64 {
 	if c.measured > linking && (max(c.measured, calm) > lookAhead || c.short && overloaded) {
 		share = max(1-leastShare-leastGain/c.reach, c.least/c.reach)
 	}
-	if left > 0 && c.short && owed < left+giveUp {
+	if (left > 0 || left > -overtime && owed < braking) && c.short && owed < left+giveUp {
 		spare := (1-keptShare)*(aim-calm) - owed
 		share = min(share, keptShare+spare/braking)
 		if c.reach < c.best/2 { // it may be leaving, so the stream goes on at its rate for a while before it nearly stops
