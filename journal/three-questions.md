@@ -99,6 +99,8 @@ and follow that tablet down.
 | A slow tablet ended 200 s behind, after a spell with one witness | The post numbered up to 1,700 packets that it could not accept. It now stops at 400 once acceptance stands still. Stopping whenever acceptance was late also stopped a long loop's first trip. |
 | On a channel with a deep queue, a search ended at 43 where 100 was carried | It had counted the seconds in which the window was shut and a backlog drained. Not counting them took the mean of 24 seeds from 78 to 82, and the worst uneven day from 33 s late to 22. |
 | 400 readers of shed history took the post from 50 a second to 2 | Each asked for 93% of an intake that was only the stream, so the ceilings compounded. They now stop at half. |
+| After that, a wiped branch behind a link of 40 came back to a post at 800 a second | The search had not ended when it left, so nothing limited the rise. A draining queue of over a second now counts as a full cut for that. |
+| The last four blocks of a gap took 6 s | The brake lifted at its deadline, and the stream left them little. A backlog of under 3 s now gets 1.5 s more. |
 | A map that read history in steps nearly stopped the post 52 s after a change | Each step looked like a short backlog that was due. |
 | An idle, lossy chain kept "changing" | Two seconds without a stamp counted as an absence. |
 

@@ -94,8 +94,7 @@ func (c *cut) search(r reading, fill float64) {
 		c.rate = max(c.rate, step*c.peak)
 	}
 
-	draining := r.made < drainShare*r.carried // a backlog that clears while little goes in shows no limit
-	if c.peak > gentle*c.mark || c.peak < c.mark/gentle || c.spell < r.trip || draining {
+	if c.peak > gentle*c.mark || c.peak < c.mark/gentle || c.spell < r.trip || r.draining() {
 		c.mark, c.since = c.peak, 0
 	}
 	wait := plateauTrips*r.trip + 1

@@ -47,6 +47,9 @@ type reading struct {
 // forming reports that tablets are still finding their links. The last of those take as long again as the first.
 func (r *reading) forming() bool { return r.running <= 2*min(r.linked, linking) }
 
+// draining reports a backlog that clears while little goes in, which shows no limit.
+func (r *reading) draining() bool { return r.made < drainShare*r.carried }
+
 // onLAN reports links far faster than radios.
 func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 
