@@ -120,6 +120,9 @@ func (f *Fetcher) Joined(port control.Port) {
 func (f *Fetcher) Left(now time.Duration, port control.Port) {
 	f.ports = slices.DeleteFunc(f.ports, func(p control.Port) bool { return p == port })
 	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool { return o.asker == port })
+	for _, o := range f.orders {
+		o.search.forget(port) // a later round may have taken its place in searches
+	}
 	for _, s := range f.searches {
 		if s.forget(port); !s.over && s.awaited == 0 {
 			f.spread(now, s)

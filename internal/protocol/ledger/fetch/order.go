@@ -27,6 +27,7 @@ type order struct {
 	lane             *lane  // of the node's own
 	cost             uint32 // of the lead that it follows
 	keep             bool   // the node wants the block too
+	moves            uint8  // to another link
 	overbooked       bool   // it was placed on a link with no room
 	background, sent bool
 

@@ -37,11 +37,13 @@ func (f *Fetcher) split(now time.Duration, s *search, asker control.Port, l lack
 }
 
 // reroute moves a neighbour's order off a link that has stopped, if split would now give that link none of it.
+// Each move doubles the wait, so that an order which no link will fill is given up in the end.
 func (f *Fetcher) reroute(now time.Duration, o *order) {
-	if !o.sent || now < o.movedAt+passedBy || o.search.via == nobody || o.search.via == o.asker || o.search.holders>>o.via&1 == 0 {
+	if !o.sent || now < o.movedAt+passedBy<<o.moves || o.search.via == nobody || o.search.via == o.asker || o.search.holders>>o.via&1 == 0 {
 		return
 	}
 	if parts := f.split(now, o.search, o.asker, o.lack); parts[o.via] == 0 {
+		o.moves++
 		o.via, o.sent, o.movedAt = control.Port(slices.IndexFunc(parts[:], func(packets uint64) bool { return packets != 0 })), false, now
 	}
 }
