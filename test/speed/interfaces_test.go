@@ -206,7 +206,8 @@ func (s span) readEvents() {
 		number, rest, _ := bytes.Cut(line, []byte(","))
 		_, text, _ := bytes.Cut(rest, []byte(`"text":"`))
 		seq, _ := strconv.ParseUint(string(number), 10, 64)
-		s.check(want, seq, append([]byte{}, bytes.TrimSuffix(text, []byte(`"}`))...))
+		text, _, _ = bytes.Cut(text, []byte(`"`))
+		s.check(want, seq, append([]byte{}, text...))
 	})
 	s.must(response.Body.Close())
 }
