@@ -47,11 +47,11 @@ const (
 	patience = time.Minute
 )
 
-// ports are below those that the system hands out.
+// ports are below those that the system hands out, which on some begin at 16384.
 var lastPort atomic.Uint32
 
 func (s Setting) newAddress() netip.AddrPort {
-	return netip.AddrPortFrom(s.Host, uint16(21000+lastPort.Add(1)))
+	return netip.AddrPortFrom(s.Host, uint16(11000+lastPort.Add(1)))
 }
 
 type node struct {
