@@ -94,7 +94,7 @@ and follow that tablet down.
 | --- | --- |
 | A cut of 40 was held at 20 for good | To ignore the leap in the least rank when a tablet goes, I capped what is carried by what was lately admitted. While a backlog drained, that lowered the peak. The cap now only stops the peak from rising. |
 | A returning tablet was 1,200 packets behind just as it became current | The old peak came back after the ceiling lifted. |
-| A shaped line of 40 a second was sent 2,900 packets | It read fast while idle, and the narrowest link sized the window. Only a radio's rate is trusted now, and the first window takes four readings to fill. With one, 280 packets went into a window of 128, and the first orders took over 5 s in a quarter of real runs. |
+| A shaped line of 40 a second was sent 2,900 packets | It read fast while idle, and the narrowest link sized the window. Only a radio's rate is trusted now, and the first window takes four readings to fill. With one, 280 packets went into a window of 128, and the first orders took over 5 s in a quarter of real runs. With four they did in a tenth, so such links now start with a window of little over a block. |
 | The first guess stood for a minute on a cut of 38 | The ledger's own brake held offers, so the governor never saw a load. A full window now counts as one. |
 | A slow tablet ended 200 s behind, after a spell with one witness | The post numbered up to 1,700 packets that it could not accept. It now stops at 400 once acceptance stands still. Stopping whenever acceptance was late also stopped a long loop's first trip. |
 | On a channel with a deep queue, a search ended at 43 where 100 was carried | It had counted the seconds in which the window was shut and a backlog drained. Not counting them took the mean of 24 seeds from 78 to 82, and the worst uneven day from 33 s late to 22. |

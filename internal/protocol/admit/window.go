@@ -35,6 +35,10 @@ func (w *window) measure(r reading, c *cut) (size, fill float64) {
 		Smooth(&w.usual, r.outstanding, r.dt, 2*calmTime)
 	}
 	size = min(flow*r.trip+max(least, packet.BlockSize+flow, windowTime*flow), w.usual+max(mostSurge, flow/4))
+	if !c.found && lanShare*c.guess > firstGuess && c.peak < firstGuess {
+		// Links that read as fast as a LAN and carry less than radios lose frames until their meters have learnt.
+		size = min(size, packet.BlockSize+flow/2)
+	}
 	return size, max(r.outstanding/size, r.unread/(packet.BlockSize+promisedDelay*flow))
 }
 

@@ -12,10 +12,10 @@ func TestARadiosOwnLossIsNotTakenForASharedChannel(t *testing.T) {
 	for _, kind := range []scenario.Radio{
 		{Loss: 0.2, Jitter: 20 * ms}, {Loss: 0.2, Jitter: 80 * ms}, {Loss: 0.8, Jitter: 2 * ms}, {Loss: 0.1, LossBurst: 30, Jitter: 2 * ms},
 	} {
+		kind.Latency = 2 * ms
 		for _, load := range []float64{20, flatOut} {
 			t.Run(fmt.Sprint(kind.Loss, kind.Jitter, load == flatOut), func(t *testing.T) {
 				t.Parallel()
-				kind.Latency = 2 * ms
 				r := newRig(t, kind, 130, 1)
 				r.stations[0].load = load
 				r.watch = func() {
