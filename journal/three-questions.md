@@ -115,8 +115,22 @@ and follow that tablet down.
 - **Steps of 1.2:** p90 late 2.4 to 2.8 s.
 - **Letting a short backlog wait 45 s too, behind an overloaded post.** The post raced, and paid it all back with less time to spare. A returning branch then missed its minute.
 
+## Where it ended
+
+On seeds that I had not tuned on:
+
+| test | result |
+| --- | --- |
+| `any_day.py`, seeds 71 to 75 | 191 of 200 kept; late: median 1.13 s, p90 3.1 s |
+| `any_site.py`, the same seeds | 199 of 200; median 0.958, worst 0.70; 1.18 frames |
+| The same for 600 s, seed 76 | 39 of 40; median 0.947 |
+| The uneven scenarios, three seeds | 24 of 24 |
+| Slow sites | 126 of 128; median p99 1.11 s |
+
 ## What is left
 
+- **Churn with a noisy radio, at 800 tablets.** Two days of ten left nearly every tablet 15 and 26 s stale. I have not traced them. On smaller sites such a day came from a crossing
+  that was given up and took 26 s to win back.
 - **A leap from idle on a far or lossy radio** still misses `rate` in its first window on half of such sites. With the plan exactly at the cut, the mesh carries 75% for
   three or four seconds while links learn their shares, and a window that opens at the leap also loses one trip. A prior from link rates lost.
 - **A boat with a short backlog** nearly stops the post while it stays. The promise requires that of a tablet that might stay, and these are the worst days of `any_day.py`.
