@@ -34,7 +34,7 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 	err = n.look(func(now time.Duration) error {
 		status := n.core.Ledger().Status(now)
 		_, heard := n.core.Stale(now)
-		tenure.LastTerm = n.core.Ledger().LastTerm(key)
+		tenure.LastTerm = n.core.Ledger().Election().LastTerm(key)
 		tenure.Live = status.State == ledger.StateAccepting || status.Role != ledger.RolePost && heard.Known && heard.Age < liveWithin
 		if !status.Term.IsZero() {
 			tenure.Post = new(uint32(status.Post))
@@ -91,7 +91,7 @@ func (n *Node) Republish(name string, dismiss bool) error {
 		} else if name == site.PostName {
 			holder = site.PostID
 		}
-		err := n.core.Ledger().Rule(now, holder, !dismiss)
+		err := n.core.Ledger().Election().Rule(now, holder, !dismiss)
 		if others := n.withheld(); errors.Is(err, ledger.ErrNothingWithheld) && others != nil {
 			return fmt.Errorf("%w, but those of %q are; a revoked member is known only by its number", err, others[0].Post)
 		}

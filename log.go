@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A node looks at its status each logGap. The post draws its overview, which costs more, every overviewEvery looks.
-	logGap, overviewEvery = time.Second, 10
+	// A node looks at its status each second. Its free space and the post's overview cost more, and wait for every tenth look.
+	closerEvery = 10
 	// settleTime is how long a node may be without links, or behind, before that is news.
 	settleTime = 30 * time.Second
 	// firstReports is how long a post waits before it names the tablets that it has not heard from.
@@ -29,19 +29,27 @@ const (
 func (n *Node) LogChanges(ctx context.Context, logger *slog.Logger) {
 	log := changes.New(logger)
 	for look := 0; ; look++ {
-		status, err := n.Status()
+		closer, read := look%closerEvery == 0, n.statusInMemory
+		if closer {
+			read = n.Status
+		}
+		status, err := read()
 		if err != nil {
 			return
 		}
 		logStatus(ctx, log, status)
-		if look%overviewEvery == 0 {
+		if closer {
 			site, err := n.Overview()
 			if err != nil {
 				return
 			}
 			logSite(ctx, log, site, status)
 		}
-		if !sleep(ctx, logGap) {
+		select {
+		case <-n.nextSecond():
+		case <-n.life.Done():
+			return
+		case <-ctx.Done():
 			return
 		}
 	}

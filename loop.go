@@ -6,13 +6,32 @@ import (
 	"time"
 )
 
-// longestSleep keeps a deadline of "never" from overflowing a timer.
-const longestSleep = time.Minute
+const (
+	// The ledger's timers and the readers both read the disk while they hold the loop. After a turn longer than
+	// longTurn, each rests for restFactor times as long. So the links keep a third of the time on any disk.
+	longTurn, restFactor = 10 * time.Millisecond, 2
+	// longestRest bounds that, since the process may have been stopped during the turn.
+	longestRest = 2 * time.Second
+)
+
+// restAfter does some work, and returns the end of the rest that it needs, or 0. Work that has read nothing
+// was long only because the machine is busy, and a rest would add to the delay.
+func (n *Node) restAfter(work func()) time.Duration {
+	began, reads := n.now(), n.folder.Reads()
+	if work(); n.folder.Reads() == reads {
+		return 0
+	}
+	ended := n.now()
+	if ended-began < longTurn {
+		return 0
+	}
+	return ended + min(restFactor*(ended-began), longestRest)
+}
 
 // progress changes whenever a waiting reader may have something new to hear.
 type progress struct {
-	delivered, epoch, revision    uint64
-	informed, savingFacts, behind bool
+	delivered, epoch, revision uint64
+	informed, behind           bool
 }
 
 func (n *Node) now() time.Duration {
@@ -60,7 +79,35 @@ func (n *Node) look(input func(now time.Duration) error) error {
 	return input(n.now())
 }
 
+// lookAsReader is look for readers, of whom there may be hundreds. Only one at a time waits for the loop, so
+// that frames do not queue behind them all.
+func (n *Node) lookAsReader(input func(now time.Duration) error) error {
+	n.readers.Lock()
+	defer n.readers.Unlock()
+	if rest := n.readers.restUntil - n.now(); rest > 0 {
+		sleep(n.life, rest)
+	}
+	return n.look(func(now time.Duration) (err error) {
+		n.readers.restUntil = n.restAfter(func() { err = input(now) })
+		return err
+	})
+}
+
+// stepCore returns when the core is next due.
+func (n *Node) stepCore(now time.Duration) (due time.Duration) {
+	if now < n.restUntil || now < n.core.Ledger().Deadline() {
+		return n.core.Step(now)
+	}
+	n.restUntil = n.restAfter(func() { due = n.core.Step(now) })
+	n.core.RestLedger(n.restUntil)
+	return due
+}
+
 func (n *Node) step(now time.Duration) {
+	if now >= n.secondAt {
+		n.secondAt = now.Truncate(time.Second) + time.Second
+		n.second.fire()
+	}
 	due := now
 	// What one part does can make another due at once. Twice round spares a wake-up for that.
 	for pass := 0; pass < 2 && due <= now; pass++ {
@@ -68,7 +115,7 @@ func (n *Node) step(now time.Duration) {
 			n.radio.Wake(now, n.core)
 		}
 		n.intake.Resume(now)
-		due = min(n.core.Step(now), n.radio.Deadline(), n.intake.Deadline(), now+longestSleep)
+		due = min(n.stepCore(now), n.radio.Deadline(), n.intake.Deadline(), n.secondAt)
 	}
 	n.radio.Flush()
 	if due != n.armed {
@@ -80,12 +127,33 @@ func (n *Node) step(now time.Duration) {
 	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10)
 
 	log := n.core.Ledger()
-	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed(), log.SavingFacts(), log.Behind()}); seen != n.seen {
+	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed(), log.Behind()}); seen != n.seen {
 		n.seen = seen
-		if n.changed != nil {
-			close(n.changed)
-			n.changed = nil
-		}
+		n.changed.fire()
+	}
+}
+
+// nextSecond is closed at the next whole second of the node's clock. Links beat then, so unlike a timer it adds no wake-up.
+func (n *Node) nextSecond() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.second.next()
+}
+
+// signal wakes those who wait for something on the loop. It costs nothing while none do.
+type signal struct{ waited chan struct{} }
+
+func (s *signal) next() <-chan struct{} {
+	if s.waited == nil {
+		s.waited = make(chan struct{})
+	}
+	return s.waited
+}
+
+func (s *signal) fire() {
+	if s.waited != nil {
+		close(s.waited)
+		s.waited = nil
 	}
 }
 

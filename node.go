@@ -47,19 +47,27 @@ type Node struct {
 	workers sync.WaitGroup
 	close   func() error
 
+	readers struct {
+		sync.Mutex // held by the one whose turn it is to read
+		restUntil  time.Duration
+	}
+
 	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
 	mu           sync.Mutex
 	core         *core.Node // nil once closed
 	radio        radio.Driver
 	roster       []site.Member // empty on a tablet
 	armed        time.Duration // when the alarm will ring
+	restUntil    time.Duration // of the ledger's timers
 	intake       publish.Intake
 	tally        overview.Tally
 	historyReads historyReads
 	load         threads.Load
 	bytesRead    uint64
 	seen         progress
-	changed      chan struct{} // closed when seen changes; nil while no reader waits
+	changed      signal // fires when seen does
+	second       signal // fires at secondAt
+	secondAt     time.Duration
 }
 
 // Start opens the node's folder and joins the mesh. It does not wait for links.
@@ -166,6 +174,12 @@ func (n *Node) Promote() error {
 	})
 }
 
+// ForgetKeys has the post take as new any key that only a part of the log which it has never had could show to be used.
+// An update that was published there under such a key is published again if it is repeated.
+func (n *Node) ForgetKeys() error {
+	return n.try(func(now time.Duration) error { return n.core.Ledger().ForgetKeys(now) })
+}
+
 // Revoke spreads a revocation that the site's key has signed, which drops a tablet from the mesh.
 func (n *Node) Revoke(signed []byte) error {
 	return n.try(func(now time.Duration) error { return n.core.Ledger().Revoke(now, signed) })
@@ -198,7 +212,7 @@ func (n *Node) SetRoster(signed []byte) error {
 func (n *Node) checkNewer(roster []site.Member) error {
 	for _, m := range n.roster {
 		i, listed := slices.BinarySearchFunc(roster, m.ID, func(m site.Member, id site.ID) int { return cmp.Compare(m.ID, id) })
-		if listed && !roster[i].SignKey.Equal(m.SignKey) || i == len(roster) && !n.core.Ledger().Revoked(m.ID) {
+		if listed && !roster[i].SignKey.Equal(m.SignKey) || i == len(roster) && !n.core.Ledger().Keys().Revoked(m.ID) {
 			return fmt.Errorf("the roster lacks %s, whom the post does not know to be revoked: it may be from an old copy of %s", m.Name, enrol.AuthorityFile)
 		}
 	}

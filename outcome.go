@@ -53,6 +53,9 @@ type Publisher struct {
 	// Urgent puts the updates offered now ahead of all other publishers' that are not, and marks them
 	// so for readers. It is for orders and alarms: urgent updates can take the whole of the mesh's pace.
 	Urgent bool
+	// New says that the updates offered now have never been offered before. A post that lacks part of its log takes
+	// them without looking there, so leave it unset if this could be a rerun. A fresh Name implies it.
+	New bool
 }
 
 // PublishError is the outcome of the first update that was not accepted. It stands for all later

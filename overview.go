@@ -40,8 +40,11 @@ func (n *Node) Overview() (*Overview, error) {
 	return &drawn, nil
 }
 
-// room looks at the disk that holds the node's folder.
+// room looks at the disk that holds the node's log, which may be a card of its own.
 func (n *Node) room() (free int64, known bool) {
-	free, size := vfs.Space(n.dir)
+	free, size := n.folder.Space()
+	if size == 0 { // a full disk may have kept the log's folder from being made
+		free, size = vfs.Space(n.dir)
+	}
 	return free, size > 0
 }

@@ -16,26 +16,25 @@ type pipeline struct {
 	*mailbox.Box[Outcome]
 	node      *Node
 	publisher ledger.PublisherID
-	sent      uint64
-	urgent    bool
+	from      Publisher         // Sent counts on
 	open      *publish.Pipeline // from the first Send; it belongs to the loop
 }
 
 func (n *Node) newPipeline(from Publisher) Pipeline {
 	name := sha256.Sum256([]byte(from.Name))
-	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: ledger.PublisherID(name[:]), sent: from.Sent, urgent: from.Urgent}
+	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: ledger.PublisherID(name[:]), from: from}
 }
 
 func (p *pipeline) Send(bodies [][]byte) {
 	n := p.node
 	n.turn(func(now time.Duration) {
 		if p.open == nil {
-			p.open = n.intake.Open(now, p.publisher, p.sent, p.report)
-			p.open.Urgent = p.urgent
+			p.open = n.intake.Open(now, p.publisher, p.from.Sent, p.report)
+			p.open.Urgent, p.open.New = p.from.Urgent, p.from.New
 		}
-		before := p.sent
-		p.sent += uint64(len(bodies))
-		n.tally.Offered(now, p.publisher, before, p.sent)
+		before := p.from.Sent
+		p.from.Sent += uint64(len(bodies))
+		n.tally.Offered(now, p.publisher, before, p.from.Sent)
 		p.open.Send(now, bodies)
 	})
 }

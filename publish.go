@@ -22,7 +22,7 @@ func (n *Node) Publish(ctx context.Context, key string, body []byte) (Outcome, e
 // PublishMany is Publish for several updates in order, and returns an outcome for each. If only
 // the first few are accepted, repeat the whole call.
 func (n *Node) PublishMany(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
-	return n.publish(ctx, Publisher{Name: nameFor(key, bodies)}, bodies)
+	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), New: key == ""}, bodies)
 }
 
 // PublishUrgent is Publish for an order or an alarm: see Publisher.Urgent.
@@ -33,7 +33,12 @@ func (n *Node) PublishUrgent(ctx context.Context, key string, body []byte) (Outc
 
 // PublishManyUrgent is PublishMany for orders or alarms.
 func (n *Node) PublishManyUrgent(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
-	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), Urgent: true}, bodies)
+	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), Urgent: true, New: key == ""}, bodies)
+}
+
+// PublishNew is PublishMany, or PublishManyUrgent, for a key that has never been used: see Publisher.New. Retry with those.
+func (n *Node) PublishNew(ctx context.Context, key string, bodies [][]byte, urgent bool) ([]Outcome, error) {
+	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), Urgent: urgent, New: true}, bodies)
 }
 
 func (n *Node) publish(ctx context.Context, from Publisher, bodies [][]byte) ([]Outcome, error) {

@@ -79,7 +79,7 @@ type Status struct {
 	Withheld []Withheld `json:"withheld,omitzero"`
 
 	LogBytes int64 `json:"log_bytes"`
-	// DiskFree is the bytes left on the disk that holds the node's folder, and nil where the system will not say.
+	// DiskFree is the bytes left on the disk that holds the node's log, and nil where the system will not say.
 	DiskFree *int64 `json:"disk_free_bytes"`
 	// DiskTrouble is empty while the disk works.
 	DiskTrouble string `json:"disk_trouble,omitzero"`
@@ -127,7 +127,16 @@ type Counters struct {
 }
 
 // Status returns the node's view. Its only error is ErrClosed.
-func (n *Node) Status() (status Status, err error) {
+func (n *Node) Status() (Status, error) {
+	status, err := n.statusInMemory()
+	if free, known := n.room(); known {
+		status.DiskFree = &free
+	}
+	return status, err
+}
+
+// statusInMemory lacks DiskFree, whose system call would wake the runtime's other threads.
+func (n *Node) statusInMemory() (status Status, err error) {
 	err = n.look(func(now time.Duration) error {
 		stream, log, counted := n.core.Status(now), n.core.Ledger().Status(now), n.core.Counters()
 		air := n.radioReport(now)
@@ -157,7 +166,7 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
 		status.Withheld = n.withheld()
-		revoked := n.core.Ledger().RevokedNumbers()
+		revoked := n.core.Ledger().Keys().RevokedNumbers()
 		for _, id := range revoked {
 			status.Revoked = append(status.Revoked, n.nameOf(id, nil))
 		}
@@ -183,9 +192,6 @@ func (n *Node) Status() (status Status, err error) {
 		}
 		return nil
 	})
-	if free, known := n.room(); known {
-		status.DiskFree = &free
-	}
 	return status, err
 }
 
@@ -207,14 +213,18 @@ func (n *Node) ownWarnings() (warnings []string) {
 	add := func(format string, args ...any) {
 		warnings = append(warnings, overview.Isolate(n.Name())+fmt.Sprintf(format, args...))
 	}
-	if n.core.Ledger().Rivalled() {
+	if n.core.Ledger().Election().Rivalled() {
 		add(" has been started on a second device, and the two have stopped each other. " +
 			"Stop the copy, and then run `tidecast promote` on the one that is to be the post.")
 	}
-	if n.core.Ledger().LeadsUnderSharedKey() {
+	if n.core.Ledger().Election().LeadsUnderSharedKey() {
 		add(" signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
 	}
-	if err := n.core.Ledger().Disqualified(); err != nil {
+	if n.core.Ledger().KeysWait() {
+		add(" lacks old history, and takes no update under a key that it does not know. " +
+			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")
+	}
+	if err := n.core.Ledger().Election().Disqualified(); err != nil {
 		add(" cannot be promoted: %v.", err)
 	}
 	for _, w := range n.withheld() {

@@ -1,7 +1,6 @@
 package tidecast
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -64,7 +63,9 @@ const waitReportGap = time.Second
 // or unanswered. It returns nil once Bodies is closed and all are accepted, the cause of ctx's end, or a
 // *PublishError when a retry cannot help or Patience has run out. Callbacks run on the caller's goroutine.
 func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
-	s.Publisher.Name = cmp.Or(s.Publisher.Name, rand.Text())
+	if s.Publisher.Name == "" {
+		s.Publisher.Name, s.Publisher.New = rand.Text(), true
+	}
 	r := streamRun{Stream: s, window: publish.Window{Limit: s.Window, Settled: s.Publisher.Sent}, start: time.Now()}
 	r.reportDue = time.NewTicker(waitReportGap)
 	defer r.reportDue.Stop()
@@ -119,7 +120,7 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 	for r.Bodies != nil || r.window.Len() > 0 {
 		if fresh := r.window.Send(time.Since(r.start)); len(fresh) > 0 {
 			if p == nil {
-				p = open(Publisher{r.Publisher.Name, r.window.Settled, r.Publisher.Urgent})
+				p = open(Publisher{r.Publisher.Name, r.window.Settled, r.Publisher.Urgent, r.Publisher.New && r.window.Untried()})
 				defer p.Close()
 				ready = p.Ready()
 			}
@@ -189,6 +190,7 @@ func (r *streamRun) settle(outcomes []Outcome) (setback Outcome, failed bool) {
 			return o, true
 		}
 		r.report(o, r.window.Accept())
+		r.Publisher.New = r.Publisher.New || !o.Repeat // it has got beyond any earlier run
 		r.stuckSince, r.takenAt = now, r.takenAt[1:]
 	}
 	return Outcome{}, false
@@ -212,6 +214,9 @@ func (r *streamRun) passOver(count uint64) bool {
 // reportAll gives a setback to every unanswered update, and returns it as the first one got it.
 func (r *streamRun) reportAll(setback Outcome) Outcome {
 	defer r.flush()
+	if setback.Verdict == Unknown && !setback.Untaken {
+		r.window.Tried()
+	}
 	doubt := setback
 	doubt.Verdict, doubt.Untaken = Unknown, setback.Untaken || setback.Verdict == Refused
 	for attempt, inDoubt := range r.window.Fail(setback.Verdict == Unknown) {

@@ -151,3 +151,36 @@ func TestAWaitAtThePublisherShowsOnEveryNodeUntilItEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamCallsItsUpdatesNewOnlyWhileNoPostCanHaveThem(t *testing.T) {
+	untaken, repeat := lost, accepted
+	untaken.Untaken, repeat.Repeat = true, true
+	for _, c := range []struct {
+		name   string
+		script []tidecast.Outcome
+		want   []bool // for each pipeline
+	}{
+		{"", []tidecast.Outcome{busy, untaken, lost, busy, accepted, accepted}, []bool{true, true, true, false, false}},
+		{"rerun", []tidecast.Outcome{repeat, busy, accepted}, []bool{false, false}},
+		{"first run", []tidecast.Outcome{accepted, busy, accepted}, []bool{false, true}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			post := &scriptedPost{t: t, script: func() (next tidecast.Outcome) {
+				next, c.script = c.script[0], c.script[1:]
+				return next
+			}}
+			bodies := make(chan []byte, 2)
+			bodies <- []byte("one")
+			bodies <- []byte("two")
+			close(bodies)
+			var got []bool
+			err := tidecast.Stream{Publisher: tidecast.Publisher{Name: c.name}, Bodies: bodies}.Run(t.Context(), func(from tidecast.Publisher) tidecast.Pipeline {
+				got = append(got, from.New)
+				return post.open(from)
+			})
+			if err != nil || !slices.Equal(got, c.want) {
+				t.Errorf("publisher %q was new on its pipelines as %v: %v", c.name, got, err)
+			}
+		})
+	}
+}

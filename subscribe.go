@@ -72,13 +72,10 @@ func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: 
 // Read is Node.Read from the reader's place.
 func (r *Reader) Read(ctx context.Context) ([]Update, error) {
 	for n := r.node; ctx.Err() == nil; {
-		var changed chan struct{}
+		var changed <-chan struct{}
 		var filled <-chan time.Time
 		updates, err := r.read(func() {
-			if n.changed == nil {
-				n.changed = make(chan struct{})
-			}
-			if changed = n.changed; n.seen.delivered > r.after.Seq || n.seen.behind || r.after == Latest {
+			if changed = n.changed.next(); n.seen.delivered > r.after.Seq || n.seen.behind || r.after == Latest {
 				filled = time.After(gapPoll)
 			}
 		})
@@ -104,7 +101,7 @@ func (r *Reader) read(none func()) ([]Update, error) {
 	var found []ledger.Update
 	var rest time.Duration
 	n := r.node
-	err := n.look(func(now time.Duration) (err error) {
+	err := n.lookAsReader(func(now time.Duration) (err error) {
 		log, after, started := n.core.Ledger(), ledger.Cursor(r.after), true
 		if r.after == Latest {
 			after, started = log.Start(now, &r.latest)

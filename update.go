@@ -43,7 +43,7 @@ var ErrOtherSite = ledger.ErrOtherSite
 // them come again, marked Recovered.
 type BranchError struct {
 	// Resume is the last update that both histories share. Read on from it. To find what to undo, compare
-	// Seq alone: a node whose disk has failed puts its newest term here, so that the reader remembers it.
+	// Seq alone: a node that has no next update yet, or whose disk has failed, puts its newest term here.
 	Resume Cursor
 }
 

@@ -14,9 +14,10 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Classes](classes-scheduler.md) | Request packets in 16 in-order classes. **Replaced** as the default by [mixtures](mixtures-and-quotas.md), and kept as a baseline. | Wastes almost nothing, but gets 35 to 78% of a cut of several full links |
 | [Mixtures and quotas](mixtures-and-quotas.md) | Send plain packets where there is room, and a quota of mixtures where there is not. Its rules were **replaced** by [learnt quotas](learnt-quotas.md). | 95% or more of those cuts |
 | [Resting links](resting-links.md) | The receiver silences links that add nothing. **Replaced** by [learnt quotas](learnt-quotas.md). | Wasted data fell from 62% to about 2% |
-| [Learnt quotas](learnt-quotas.md) | Each link learns which symbols help its peer, and puts off any beyond its quota. | 40 of 40 sites keep every promise, from 27; 1.2 frames a delivery, from 1.66 |
+| [Learnt quotas](learnt-quotas.md) | Each link learns which symbols help its peer, and puts off any beyond its quota. Its doubling of a block's last symbol was **removed**, and its count of the shortfall **replaced**, in [the far side of a loop](the-far-side.md). | 40 of 40 sites keep every promise, from 27; 1.2 frames a delivery, from 1.66 |
 | [Missing rows](missing-rows.md) | Name the packets that keep a growing block from being read, and let a sole supplier mix only what is needed. | p99 on slow sites fell by a sixth, and on 800 tablets from 0.53 to 0.47 s |
 | [Lumpy delivery](lumpy-delivery.md) | Accept about 96% of the cut in the worst 20 s, learn more slowly on long links, and keep the AVX-512 loop. | A tenth less delay behind slow shortcuts; four rules fewer |
+| [The far side of a loop](the-far-side.md) | Keep a quota for the gains that come last, and deal a ring its packets plain. | The worst rings in a row get 0.94 of the cut, from 0.87; slow rings are up to 0.9 s sooner |
 | [The bytes of a frame](bytes-of-a-frame.md) | Send a seed in place of coefficients, spread signatures, and leave out known header bytes. | 13% more updates where air is paid by the byte |
 | [Finding a forger](finding-a-forger.md) | After a block fails, take each from one neighbour that vouches for it. | No honest node accused in 900 runs; the worst lag fell from 53 s to under 7 |
 
@@ -28,6 +29,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Queues at links](queues-at-links.md) | Steer by the longest queue too. **Replaced** by [steering by shortfall](steering-by-shortfall.md). | A cut that falls from 700 to 40 keeps its promises |
 | [Steering by shortfall](steering-by-shortfall.md) | Find the cut from the repairs that links are asked for, in three phases. Its phases were **replaced** by [three questions](three-questions.md). | A mean of 95.5% of the cut on 40 sites, rings included |
 | [Three questions](three-questions.md) | Admit the least of what the cut carries, what a window lets through, and what tablets far behind ask for. | 117 of 120 uneven days keep their promises |
+| [A cut that changed unseen](a-cut-that-changed-unseen.md) | Doubt the peak after a change that no load has tested, and leap to twice the peak once a loop is mended. | 120 of 120 drawn returns keep their promises, against 112, and 240 of 240 narrow sites, against 224 |
 | [Catching up](catching-up.md) | A returning tablet asks for a ceiling on the pace. Its timing was **replaced** by [slowing late](slowing-late.md). | 1 failed return in 400, from 46 |
 | [Slowing late](slowing-late.md) | Slow for a returning tablet only as late as the promise allows. | Where tablets keep leaving, the others are 3 s behind, from 58 |
 
@@ -38,10 +40,13 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Choosing links](choosing-links.md) | Value a link by what its loss would cause, and bid for better ones. | The whole load on sites where the four strongest links never connect |
 | [Links on a real site](links-on-a-real-site.md) | Recognise rare pairs, probe before dropping, and count the tablets behind a link. | No tablet left out of a real mesh, from 15; no link changes on a noisy radio |
 | [Drawing lots for slots](drawing-lots-for-slots.md) | Give half of a node's slots to peers drawn in proportion to their rates. | 800 tablets join up in 2 s, from as much as 7.5; no stale start in 20 days, from 4 |
+| [Settled links](settled-links.md) | Ask more of a bid once links have stood, and count no silence during a stall of the node itself. | A calmer mesh after a heal; no link lost when a machine stalls for 10 s |
 | [Link rates](link-rates.md) | Model the radio's queue from arrival times. **Replaced** by [a filter](a-filter-for-link-rates.md). | Links 99.9% used, with about 5 ms queued |
 | [Air time by the byte](air-time-by-the-byte.md) | Measure what a byte costs when a link starts. **Replaced** by [a filter](a-filter-for-link-rates.md). | The whole cut on such radios, from 43% |
 | [A filter for link rates](a-filter-for-link-rates.md) | Time every frame, and follow the queue with a Kalman filter. | Rates within 1%, where a link of 400 had read 200 to 490 |
-| [A shared channel](a-shared-channel.md) | Tell a shared queue from a lossy radio by waits that the meter did not plan, and then send within an allowance. | About 3% of frames dropped on one channel, from 75% |
+| [A queue that jitter hides](a-queue-that-jitter-hides.md) | Where delays cannot show the queue, pace by which frames of a burst are lost. | 1.6% of frames dropped on a fast and jittery link, from 71% or more |
+| [A shared channel](a-shared-channel.md) | Tell a shared queue from a lossy radio by waits that the meter did not plan, and then send within an allowance. Its steps were **replaced** by those of [a deep shared queue](a-deep-shared-queue.md). | About 3% of frames dropped on one channel, from 75% |
+| [A deep shared queue](a-deep-shared-queue.md) | Move allowances more gently, and trust no rate that was measured among the frames of others. | 5 to 8% more updates on one channel |
 | [Late wake-ups](late-wake-ups.md) | A node that is often woken late keeps more in its radio's queue. | 99% of the cut on a machine that stalls, from 86% |
 | [The handshake](link-handshake.md) | Both ends start a Noise exchange, so that neither needs a role. | A link in two trips, which old frames cannot wedge |
 | [Links over UDP](links-over-udp.md) | Name a peer by a number drawn at each start, and tag greetings with the site's key. | Restarts, replays and other sites disturb no link |
@@ -68,15 +73,20 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | --- | --- | --- |
 | [Fixed slots](fixed-slots.md) | Give every packet a fixed place in the log. | No index, and a start in 34 ms with 78 million packets |
 | [Recovering the post](recovering-the-post.md) | A starting post asks the tablets what they hold, and opens a new term. | An emptied post of 800 tablets accepts again in under 3 s |
-| [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md). | Five ways to lose accepted updates are closed |
+| [Nothing on hearsay](nothing-on-hearsay.md) | Keep a stranded branch until its updates are seen in the stream. Its way of fetching was **replaced** by [one way for history](one-way-for-history.md), and its settlements by [settling by rounds](settling-by-rounds.md). Its choice not to save the mark before answering was **reversed** in [a cursor that remembers](a-cursor-that-remembers.md). | Five ways to lose accepted updates are closed |
 | [History behind the stream](history-behind-the-stream.md) | Fetch gaps apart from the live stream, from any distance. Partly **replaced** by [one way for history](one-way-for-history.md). | One bad bit no longer stops a tablet or the site |
-| [One way for history](one-way-for-history.md) | Fetch gaps and branches by one protocol, and count a gap as a backlog. | A reader behind a gap gets about 300 updates a second, from 5 |
+| [One way for history](one-way-for-history.md) | Fetch gaps and branches by one protocol, and count a gap as a backlog. Its orders, and its way of sharing a full link, were **replaced** by [a window for each lane](a-window-for-each-lane.md) and [pressing for a gap](pressing-for-a-gap.md). | A reader behind a gap gets about 300 updates a second, from 5 |
+| [A window for each lane](a-window-for-each-lane.md) | Order packets by each path's own rate, and withdraw what has come another way. | Five rules go, and the worst of eight wide sites gets 96% of its max-flow, from 75% |
+| [Pressing for a gap](pressing-for-a-gap.md) | Send history first on a starved tablet's links, and never move its live run back. | No guess at whether it will help, and it works on a read-only card |
 | [Shedding different parts](shedding-different-parts.md) | Tablets shed by a plan made from each one's room. **Replaced** by [only copies that exist](only-copies-that-exist.md). | Old history stays on three disks, while all are in reach |
 | [Only copies that exist](only-copies-that-exist.md) | Shed only what another disk has just said that it holds. | Two ways to lose the last copy are closed |
-| [Beside a hole](beside-a-hole.md) | Answer `unknown` for a repeat that cannot be compared, and mend one bad bit in a branch. | A rerun over a lost segment repeats nothing, from 12,288 updates |
+| [Beside a hole](beside-a-hole.md) | Answer `unknown` for a repeat that cannot be compared, or a key that an unread hole may hold. Mend one bad bit in a branch. | A rerun over a lost segment repeats nothing, from 12,288 updates |
+| [Settling by rounds](settling-by-rounds.md) | Make a settlement the start of a round of claims, and keep a rescue's progress as sets of packets. | One flood in place of two, at the same speed; an update across two holders comes back |
+| [A cursor that remembers](a-cursor-that-remembers.md) | Hold a notice until the reader's cursor can name the new term, and save the post's mark before it answers. | Three kinds of wrong answer are gone |
 | [An export is a log](export-is-a-log.md) | Write a stick with the log's own code, and check it as a neighbour's data. | No second format, and 129 MB a second |
 | [Locks without flock](locks-without-flock.md) | Fall back on a socket's name as the lock. | A node runs on Android's shared storage, and on a read-only card |
-| [The ledger's jobs](ledger-jobs.md) | Give each job a type that can reach only those below it. | The compiler keeps the parts apart |
+| [The ledger's jobs](ledger-jobs.md) | Give each of the post's jobs a package, with a small interface to its node. | Each is tested alone, at the cost of 472 lines |
+| [A post's first start](a-posts-first-start.md) | End a site's newness after its first opening, and let a new post hear late answers. | Two campaign seeds are cured |
 
 ## Keys
 
@@ -97,6 +107,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | Entry | Decision | Gain |
 | --- | --- | --- |
 | [Readers come last](readers-come-last.md) | Ration those who read history. | With 100 of them, tablets behind get 299 updates a second, from 106 |
+| [Slow disks and the loop](slow-disks-and-the-loop.md) | Read 64 packets at once, and rest readers and the ledger's timers after a long turn. | A node that sweeps a branch on a slow disk keeps its links |
 | [Output that survives a kill](output-that-survives-a-kill.md) | `subscribe` compares its output file with what it would print. | An exact copy after 150 kills |
 | [Knowing that one is current](knowing-that-one-is-current.md) | Date each word from the post by the node's own clock. | A tablet that is cut off knows it, with no clocks that agree |
 | [A map in any order](a-map-in-any-order.md) | Each feature remembers when its update was first accepted. | A late tablet's map is live in 2 s; 54 KB saved a second, from 2,631 |
@@ -145,4 +156,5 @@ These record what was found, and decide nothing by themselves.
 | [Against GossipSub and JetStream](peers-compared.md) | How do tuned alternatives do in the same air time? | tidecast carried 2.16 times as much, before compression. |
 | [Runs on real machines](runs-on-real-machines.md) | Do 800 processes match the simulator? The scheduler has since been **replaced**: see the next entry. | Within three points of the cut |
 | [Where real processes differed](where-real-processes-differed.md) | Do they still? | At radio rates, mostly. A LAN and a link of 100 kbit/s each showed faults. |
+| [Winning back speed](winning-back-speed.md) | Why had real processes slowed since the second release? | JSON answers, a pause that outlasted its cause, and a timer. Short runs on a LAN mostly time the governor's start. |
 | [Reading the manual back](reading-the-manual-back.md) | Can a model that has not seen the code follow the manual? | In outline, yes. Rules for rare cases came back wrong where they had no example, and were rewritten. |

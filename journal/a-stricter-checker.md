@@ -105,5 +105,26 @@ The failures that are understood and not cured:
 | With one fast witness and no second, the post takes in 1,500 to 2,500 packets that it cannot accept. A tablet behind a link of 40 then has a long backlog, though by accepted updates it is short | 2006345 (kept as a file), 108775 | The post may run some seconds ahead of its mark, and that is a minute of a slow link |
 | A tablet behind one slow link, whose neighbours keep only 256 packets, does not get its gap in time | 200859, 301572 | It costs time only |
 | A tablet with a read-only card tells its reader of a branch, restarts, and hands the branch out again | 302283 | First, a node that started read-only waited to hear from its neighbours. Seed 5002833 mended the card before the restart. Now a node that could not save the new term names it in the notice's cursor, so the reader remembers it, and the wait is gone |
-| A post is rolled back to before its first term, a second into the site's life, and is answered by two tablets that have no link to a holder yet | 201325 | Readers are told, and nothing is lost. Waiting for more answers would delay every first start |
+| A post is rolled back to before its first term, a second into the site's life, and is answered by two tablets that have no link to a holder yet | 201325 | Cured since: see [a post's first start](a-posts-first-start.md) |
 | Two disks are lost from a stranded branch that its third holder had shed, after a warning | 216759 | Probably nothing could have kept it, but the campaign cannot show that, so it counts as a failure |
+
+## Later: three judgements made exact
+
+| judgement | what was wrong | now |
+| --- | --- | --- |
+| Which update a recovered one is, where its publisher was never answered | It counted on from the last answered update, across a block that was lost. Seed 8002695 had 7 duplicates of one-byte updates, none real | Recovered updates whose bytes leave no doubt place those around them. The same records show none |
+| Photos at a window's end | A photo just before the window cancelled the allowance for one at its end (8012176, 9001762). It also spared up to 5 s of anything | Only an update over a hundredth of the window is spared, for 2 s plus its time at the cut, and never under overload |
+| Shed history that is lost with a disk | After a warning, any fault on any disk excused any lost update. Yet it did not look in stranded branches, so 216759 failed | The simulator compares a disk before and after each fault. The first update that a reader lacks must be in a block that was damaged, or that no other disk had |
+
+In 216759 the third holder had shed by the rules, on the word of two disks that were both lost later. None of 60 variants of that trial fails now.
+
+## Twenty thousand seeds on one commit
+
+Seeds 50,000,000 to 50,019,999 gave one failure, against 7 in 20,007 before these cures. None broke `durable`, `prefix` or `eventual`, and the first four kinds under "What still fails" did not show.
+
+The one is 50007339: tablets that keep 512 packets, flat out at 1,200 a second. The window lets a tablet be two seconds behind, and its neighbours have by then shed what it needs. [Pressing](pressing-for-a-gap.md) has the
+tries. Keeping the newest blocks whatever the quota would pass, but only by undoing the small segments that the campaign draws on purpose.
+
+Seed 9012264, of that kind, was kept as a trial when it passed by chance, and failed again within the hour. It is now held only to `durable`, `prefix` and `eventual`, and is listed as a miss.
+
+After two more small cures, the next 20,000 seeds gave four failures, so one lot flatters. [Performance](../docs/performance.md#drawn-faults) lists them.

@@ -145,3 +145,83 @@ Each old form was tried on the new code.
 | History behind a reader from `latest`, 1,000 in place of 3,000; no drops at a shaper | Pass in the old form, which is back. The lower floor stays for the new site that needed it. |
 | The slowest 10 s after a return, 0.05 in place of 0.45 | Fair. The post now slows late on purpose, and the first 10 s and the whole minute are held higher than before. |
 | Clock drift for 40 minutes in place of 150 | Fair. Every counter still wraps, and the old length passes. |
+
+## What was still missing
+
+I went through each reported loss and starved reader, and looked for the case that holds it.
+
+| Gap | Added | On the second release |
+| --- | --- | --- |
+| No story made a tablet jump, so no sync was ever watched at a witness with a gap | The story `jumps`, and readers from `latest` in the record | Not run |
+| The last copy was squeezed by a quota, and never by another file | `crowded-last-copy` | Loses 32,768 updates |
+| Shed history had one reader at a time | `many-places-in-shed-history` | Says `trimmed` |
+| No cursor met a node that had forgotten its term | Four cases in `cursors.go` | One was run, and passes |
+| No test opened a branch that an earlier release had stored | Three cases in `upgrades.go`, run from both earlier releases | |
+| The drawn cases never shed | `upheaval-on-small-disks` | Not run |
+
+The first form of `crowded-last-copy` passed on the second release too, because that looked at its disk only when the log grew or the node started. The case now
+restarts the node. Running a new case on the code that had the fault is the only way that I know to see that it proves something.
+
+Two things in the reports still have no case on real processes. Counting free space in fragments needs an odd file system, and has a test of its own. A false head or stamp
+needs a forger, which the simulator has.
+
+| What the audit found | Cure |
+| --- | --- |
+| `notice-then-an-old-disk`: a tablet told its reader of a branch, was rolled back, and handed the branch out again | The reader's cursor names the new term |
+| `branch-that-just-fits`: for a while the new post stored a whole branch before it published any. With room for 1.5 times the stream, its disk filled, and it refused everything for good | It keeps a window of the branch in memory |
+| `jumps`, seed 5103, and `long-branch`, seed 5110: shares of 0.83 and 0.84. After slowing for a tablet, the post took 13 s and more to get back to the cut | A change to the governor |
+| `gap-that-a-neighbour-shed`, beside other cases on three cores: the reader got 28 a second on seed 5111, and 169 on seed 5114, from a link of 300. Alone it passed | A search that had not finished could move the fast lane to a full link. Blocks still come in lumps, up to about 2 s late |
+| Status gave the free space of the node's folder, where `log/` was on another disk | It measures the log's |
+
+I found the second by reading the change, and wrote the case to prove it. The stories could not have: their disks have no size.
+
+### Changes to the audit itself
+
+| Change | Why it is as strict |
+| --- | --- |
+| A recovered update is dated by the post's sync of its new number, and not of its tags | The two were the same moment until the post stored branches. The tags then made the post seem 45 s ahead of its readers, with every delay under 1.4 s |
+| `key-in-a-hole-of-a-new-post` no longer wants a new key taken while the hole lasts | It excused a duplicate for that. It now allows none, also after a restart, and wants publishing without a key to go on |
+| A reader from `latest` is judged from its first update | My first form started it at `Tidecast-Resume`, which is only a safe place to come back to. It may pass over nothing that is offered 10 s after it asked |
+| An emptied post is barred for longer than its refill takes | Stricter. A post that skips its poll had passed `quick` on seed 5124, since it spent the whole wait fetching. It now fails on that seed and on 5125. On 5126 it waits for packets that it has heard of, and accepts nothing |
+| Stories take turns, two for every three cores | Each needs 1.1 cores. Eight at once on six cores kept the audit waiting for 20 to 47% of the time, and five of them broke `rate` or `delay` |
+
+### The checks that had been loosened
+
+| Check | Verdict |
+| --- | --- |
+| Small segments; quotas with rot, frozen readers and a damaged post; the deadline of `eventual`; a returning history; "recovered" with no branch; a promotion that changes nothing; judging after a full disk | Undone, as [that entry](a-stricter-checker.md#the-allowances) says |
+| `stranded_branches` when the longest copy returns | Back, for the holder and for the post |
+| The link of 5,000 frames a second with 20 ms of jitter | It was still missing, and still failed: 71% of frames were dropped. [It is cured](a-queue-that-jitter-hides.md), and back with its first limits |
+| The post's slowest 10 s after a return | Not undone: 0.45 is now 0.09. The first 10 s and the whole minute are held higher than before, which is what slowing late means. A second row had gone from 0.5 to 0.35 for no reason, and is back |
+| The campaign's excuse for shed history | Too wide: any fault of any disk, at any time, excused a deleted last copy. The fault must now have taken that very block |
+| A feed's last photos in a window | The new rule spares 2 s of large updates, where the old spared 5 s of any. It no longer sets them against those at the window's start, but windows slide by a second |
+| A trial that was excused from `rate`, `delay` and `admission` | Cured, and judged like the rest. Seed 9012264 now has that excuse. It failed before too, and is a known miss |
+| An order is withdrawn once its packets have come another way | It lost the row in which the asker itself gets them, and that row failed. Cured, and back |
+
+The other two planted bugs still fail `quick` at the first run, by `durable/synced`.
+
+### The last runs
+
+Each had eight cores to itself, and was the only run of its seed. The protocol is the same in both commits. The upgrades started from the second release, and on seed 5202
+from the first as well. The audit was kept waiting for 1% of the judged time at most.
+
+| Story | c426dbb, seed 5201: share | p99 | 49401c9, seed 5202: share | p99 |
+| --- | --- | --- | --- | --- |
+| `crashes` | 0.950 | 1.65 s | 0.959 | 1.41 s |
+| `tablet-disks` | 0.998 | 0.99 s | 0.999 | 0.41 s |
+| `post-disks` | 1.005 | 0.30 s | 0.999 | 0.37 s |
+| `promotion` | 1.000 | 0.26 s | 1.004 | 0.24 s |
+| `long-branch` | 0.950 | 2.16 s | 0.951 | 1.34 s |
+| `absence` | 0.964 | 0.99 s | 0.940 | 1.80 s |
+| `light-absence` | 0.995 | 1.06 s | 1.339 | 0.86 s |
+| `links` | 0.916 | 2.46 s | 0.880 | 2.74 s |
+| `jumps` | 0.975 | 2.15 s | 0.963 | 1.36 s |
+
+Every check of every story passed, and so did all 98 cases, with none skipped. `quick` ran on seed 5202, and passed. A share over 1 is a publisher's queue that was still draining.
+
+On 3179725, the only run of seed 5301 passed every check of the nine stories, and all 98 cases with none skipped; the upgrades started from the second release (70c0f8e). The lowest share was 0.898,
+in `links`, and the longest p99 was 3.53 s, in `absence`. The audit missed a fault that I found by reading that commit, and reproduced with the `rescue` package's fixture: settling the end of a known
+update also settles an unpublished one that takes turns with it, so a holder that has shed history deletes its part of that update.
+It is [cured](settling-by-rounds.md#the-end-of-an-update-left-alone), with a test.
+
+On 438b23f, the only run of seed 5302 passed all 98 cases and eight of the nine stories. `long-branch` broke `delay` and `admission`: the stranded side was still 10 s behind, 70 to 85 s after the heal. Nothing was lost, and the cause is not known.

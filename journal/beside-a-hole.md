@@ -15,12 +15,33 @@ That alone makes the rerun wait for ever at line 1. The options, of which only t
 | Call it accepted | Other content under an old key would be reported as published, and lost |
 | **`unknown`, with a count that the publisher may pass over** | `publish` prints 0 for those lines. It exits 0 only if a later line is a true repeat, which shows that the input is the same |
 
-## The duplicate that is left
+## A key that leaves no trace
 
-If all of a key's updates lie in a part that the post has never held, and every copy is out of reach, nothing in reach tells a repeat from a new update.
+If all of a key's updates lie in a part that the post has never held, nothing in the post's reach tells a repeat from a new update. For a while such a repeat was published again, and the manual warned
+of it. The fault was wider than the warning: a key whose *last* updates lay in the hole had those repeated too, and so had a stranded update.
 
-- Refusing unknown keys until the hole is mended would stop every new keyed publisher, perhaps for good, just after the operator has said to go on.
-- Every tablet could keep the index, and hand it to a new post. That would close the case, at the cost of indexing on every tablet and of another transfer protocol. I did not build it.
+| option | outcome |
+| --- | --- |
+| Every tablet keeps the index, or a filter of the keys that it sheds, and hands it to a new post | Not built. It needs parsing on every tablet and another transfer protocol. The tablets that cover a hole may be out of reach too, so the last row would still be needed. |
+| The log carries a Bloom filter of all keys so far, in each segment | Not built. It would also cover a hole that is on no disk, but 16 KB holds about 10,000 keys, which is half a minute of keyed requests at full rate. Once full, it is the next row. |
+| Answer `unknown` to every key that the index does not know, until the hole is mended | It would stop every new publisher, perhaps for good, just after the operator has said to go on. |
+| The same, for a fixed time | The duplicate comes back when the time is up, and as silently. |
+| **The same, but only where nothing shows that the update is new** | Chosen |
+
+Three things show it, and between them leave only new keys that somebody has chosen, and publishers that were quiet since the hole:
+
+- The publisher's update before lies beyond every unread hole. That keeps each running stream going.
+- The publisher says so, with `New`. Whoever draws a name knows that it is new, until an attempt ends in doubt. That keeps `publish`, `curl` without a key and the bridges going.
+- Every tablet has told the post that it lacks that part. The stream then holds the first copy nowhere, so nobody who reads it from then on meets two. A reader that had the first before it was lost would. I chose that over
+  stopping new keys at a post that has just resumed by itself, with no operator at hand.
+
+At first only the answers to the poll before the term counted. Of 6,340 sequences of four disk moves, two then stopped new keys for good, with every tablet in reach: one packet rots on every disk, and a spare that has not
+read it is promoted during a split. So the post keeps its poll, and calls the silent tablets again while it has an unread hole, or a stranded update waits on any. That also frees stranded updates, which used to wait for the post's next start.
+
+Otherwise the key waits for the hole, or for `promote --forget-keys`. At first that was a second promotion of the running post, which a script that repeats
+its promotions would have sent by accident. It is now a command of its own, and a warning names it. The index saves how far holes are given up, or each restart would stop new keys again.
+
+The audit's `key-in-an-unread-hole` runs all this on real processes.
 
 ## One flipped bit in a branch
 

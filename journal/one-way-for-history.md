@@ -1,5 +1,7 @@
 # One way for history, and a gap as a backlog
 
+Later entries replace its [orders](a-window-for-each-lane.md), and [the run that goes back](pressing-for-a-gap.md).
+
 ## The problem
 
 A tablet that went to the live stream left its gap to a fetcher that got spare frames, and the post did not know of it. So a tablet that

@@ -34,3 +34,12 @@ the system had first given it. Any other socket of any test could take that mean
 | A loopback address for each test | It works on Linux alone, and the map listens only on 127.0.0.1. |
 | A network namespace for each test | Linux alone again. The tests that have one already keep it. |
 | **Ports below those that the system gives out, each locked by a second one** | Chosen. The lock works across processes, and ends with a test that is killed. |
+
+## From an empty build cache
+
+Later the command took 121 s on three idle cores from an empty build cache, and 61 s with the code compiled. Compiling, vetting and linking were over half of its CPU time, and the
+standard library alone was over a quarter of that. No test stood out, and nor did any function in their profiles, but for a helper that called `t.Helper` on every step.
+
+I moved 25 more tests to the long cases, gave the two campaigns a third of their seeds, and linked the program without the debugger's tables. That gave 110 s and 47 s. A later run took 123 s, with the same
+CPU time in the tests themselves, so 16 more tests followed. Three runs side by side then took 109 to 114 s. With no tests to run at all, an
+empty cache would still take over 60 s. The browser's libraries are 11 s of CPU, but a build tag would leave the pages with no quick test.

@@ -49,4 +49,17 @@ The flags in the pages' tables were compared with each command's help.
 
 - The steps that need systemd, mosquitto, Prometheus or ATAK were read, and not run. Nor were the drill and `go test ./...`, which CI runs.
 - Most figures and limits were taken on trust. Only those in a sentence that was rewritten were compared with the code.
-- The rewritten pages have not had a second fresh reading.
+- The pages that were rewritten after this reading have not been read afresh as a whole.
+
+## A second reading
+
+After the changes to history, the governor and the ledger, a model read the changed passages in the same way, and then the code behind most of them. It ran no commands from the pages.
+
+| What came back wrong | What was changed |
+| --- | --- |
+| "If every tablet tells the post that it lacks a part of the log, the post stops looking there" did not say that keys are then forgotten, and that old input can be published twice. | The page says so. |
+| `new=true` read as a flag to leave on. On a retry it can publish an update twice. | The page says when to leave it out. |
+| Pages that nobody had touched were out of date. The governor's still counted a shortfall in frames, and the table of messages had no withdrawals. The operator's pages lacked a new site's wait, and the command line's lacked `--forget-keys`. | Corrected from the code. |
+| The first of the architecture's four rules forbade what a post now does with a tail that it never accepted. | The rule names that case. |
+| Rules with no example again: which gains a link passes on first, when the post leaps, a lane's window, and two rows on when a tablet presses. | Each has numbers, or names who does what. |
+| *Leap* had three meanings, *round* and *window* four, and *lane* two. *Urgent* was also used of history. | *Leap*, *round* and *lane* have one each. The glossary says of each window whose it is. The package `ledger/press` still shares a word with pressing, and the glossary warns of it. |

@@ -9,6 +9,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/host/udp"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 	"tidecast/radiotest"
 )
@@ -47,6 +48,7 @@ func checkUDP(t *testing.T, spareSlots int, spoil func(*spoilt)) error {
 }
 
 func TestUDPRadioKeepsTheRules(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	if err := checkUDP(t, 0, func(*spoilt) {}); err != nil {
 		t.Error(err)

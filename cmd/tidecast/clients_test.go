@@ -176,7 +176,7 @@ func TestPromoteClaimsNothingOfAPostThatLacksTablets(t *testing.T) {
 func TestPublishGivesUpWithTheReason(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 2).Nodes[0]
-	post.Await("its ballot to be saved", func(s tidecast.Status) bool { return strings.Contains(s.Reason, "two") })
+	post.Await("its term to open", func(s tidecast.Status) bool { return strings.Contains(s.Reason, "up to date") })
 	got := use(t, post, newPublishCommand(), "", "error: ", "--patience=100ms", "x")
 	if !strings.Contains(got, "two") {
 		t.Errorf("%q does not say that the post needs two other nodes", got)

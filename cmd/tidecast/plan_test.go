@@ -11,9 +11,11 @@ import (
 
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/scenario/places"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestAPlanForASampleCountsThePacketsThatItMakes(t *testing.T) {
+	longtest.Only(t)
 	dir := t.TempDir()
 	file, sample := filepath.Join(dir, "places.csv"), filepath.Join(dir, "gauges.ndjson")
 	var readings []byte

@@ -21,7 +21,15 @@ It needs the node's token or, if that has none, the right to read the node's fol
 	}
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the node to start accepting")
 	folder := cmd.Flags().String("dir", "", "a `folder` with the node's keys, if it has no token and its own cannot be read from here")
+	forget := cmd.Flags().Bool("forget-keys", false, "promote nothing, but have the running post take as new any key that it could only find in the part of its log that it lacks")
 	return asClient(cmd, func(node *client.Client, _ []string) error {
+		if *forget {
+			err := node.ForgetKeys(cmd.Context(), *folder)
+			if err == nil {
+				notice(cmd, "the post now takes any key that it does not know as new")
+			}
+			return err
+		}
 		return interruptibly(cmd, func() error { return promote(cmd, node, *folder, *wait) })
 	})
 }

@@ -89,7 +89,7 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 	var passed uint64    // updates that the post could not compare
 	var unconfirmed bool // no repeat has since shown that this is the same input
 	err = node.Publish(ctx, tidecast.Stream{
-		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent}, Bodies: bodies, Patience: p.patience,
+		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent, New: p.key == ""}, Bodies: bodies, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)

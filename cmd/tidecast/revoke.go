@@ -15,7 +15,7 @@ import (
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
-	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/election"
 )
 
 // livePatience is how long a node that has only just linked is given to hear the post.
@@ -107,7 +107,7 @@ func (r *revoker) revoke(id site.ID, key ed25519.PublicKey) error {
 		return err
 	}
 	if id == site.PostID || id == site.Nobody {
-		tenure.LastTerm = max(tenure.LastTerm, ledger.FirstTenure)
+		tenure.LastTerm = max(tenure.LastTerm, election.FirstTenure)
 	}
 	return r.node.Revoke(r.cmd.Context(), r.authority.Sign(site.Revocation{ID: id, Key: key, LastTerm: tenure.LastTerm}))
 }

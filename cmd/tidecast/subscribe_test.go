@@ -69,7 +69,7 @@ func TestPlainSubscribeSaysThatAnUpdateIsRecovered(t *testing.T) {
 func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	const updates, slot = 300, 1156
+	const updates, slot = 400, 1156
 	mesh, ctx := meshtest.StartUncompressed(t, 3), meshtest.Context(t)
 	post, tablet := mesh.Nodes[0], mesh.Nodes[1]
 	if err := post.PublishStream(ctx, tidecast.Stream{Bodies: meshtest.Bodies(ctx, 1, updates, 1024)}); err != nil {
@@ -78,13 +78,14 @@ func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
 	for _, node := range mesh.Nodes {
 		node.Await("all", func(s tidecast.Status) bool { return s.Delivered == updates })
 	}
-	// Memory still holds the newest four blocks.
+	// Memory still holds the newest four blocks, and the block that was last read from the disk.
 	for _, node := range mesh.Nodes {
 		file, err := os.OpenFile(filepath.Join(node.Config.Dir, site.LogFolder, "000000000000.seg"), os.O_WRONLY, 0)
 		if err == nil {
 			_, err = file.WriteAt([]byte("rot"), 10*slot+500)
 		}
-		if err := errors.Join(err, file.Close()); err != nil {
+		_, later := node.Read(ctx, tidecast.Cursor{Seq: 100})
+		if err := errors.Join(err, file.Close(), later); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -92,8 +93,8 @@ func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
 	use(t, tablet, newSubscribeCommand(), "", "error: there is a hole in the stream that no node in reach can fill: "+
 		"the next update that this node holds is 12; to go on from there, run again with --from 12 or --skip-gaps")
 	use(t, tablet, newSubscribeCommand(), "", `"kind":"hole"`, "--json", "--skip-gaps", "--count=11")
-	use(t, post, newPublishCommand(), "", "301\n", "after the hole")
-	use(t, tablet, newSubscribeCommand(), "", "after the hole\n", "--skip-gaps", "--count=300")
+	use(t, post, newPublishCommand(), "", "401\n", "after the hole")
+	use(t, tablet, newSubscribeCommand(), "", "after the hole\n", "--skip-gaps", "--count=400")
 	_, err := tablet.Read(ctx, tidecast.Cursor{Seq: 10})
 	if hole, ok := errors.AsType[*tidecast.HoleError](err); !ok || hole.First != 12 || hole.Resume.Seq != 11 {
 		t.Errorf("Read gave %v", err)

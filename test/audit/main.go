@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +35,7 @@ type options struct {
 	seed                 uint64
 	jobs                 int
 	stories, binary, out string
+	earlier              string
 }
 
 func main() {
@@ -42,6 +44,7 @@ func main() {
 	flag.StringVar(&o.stories, "stories", "load,cases", "which to run: names, load for all those under load, or cases for all the scripted ones")
 	flag.IntVar(&o.jobs, "jobs", 16, "how many cases run at once")
 	flag.StringVar(&o.binary, "binary", "", "the program to audit (default: build this checkout's)")
+	flag.StringVar(&o.earlier, "earlier", "", "the program of an earlier release, for the cases that upgrade a site")
 	flag.StringVar(&o.out, "out", "", "a folder for each story's diary and record (default: a temporary one, kept on failure)")
 	flag.Parse()
 	if err := audit(o); err != nil {
@@ -77,6 +80,11 @@ func audit(o options) (err error) {
 	}
 	if o.binary, err = filepath.Abs(o.binary); err != nil {
 		return err
+	}
+	if o.earlier != "" {
+		if o.earlier, err = filepath.Abs(o.earlier); err != nil {
+			return err
+		}
 	}
 	// The cases come first and alone, since their bulk would spoil the others' rates.
 	return errors.Join(playCases(ctx, o, scripts), tellStories(ctx, o, slots, filepath.Join(scratch, "disks")))
@@ -126,7 +134,7 @@ func playCase(ctx context.Context, o options, c cases.Case) error {
 	ctx, stop := context.WithTimeoutCause(ctx, longest, errTooLong)
 	defer stop()
 	began := time.Now()
-	broken := c.Run(ctx, cases.Setting{Binary: o.binary, Seed: o.seed, Host: ownAddress(250), Diary: diary})
+	broken := c.Run(ctx, cases.Setting{Binary: o.binary, Earlier: o.earlier, Seed: o.seed, Host: ownAddress(250), Diary: diary})
 	if broken == nil {
 		fmt.Printf("%s, %.0f s: passed\n", c.Name, time.Since(began).Seconds())
 		return diary.Close()
@@ -162,12 +170,16 @@ func tellStories(ctx context.Context, o options, slots []int, mountPoint string)
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithTimeoutCause(ctx, longest, errTooLong)
-	defer stop()
 	failures := make([]error, len(stories))
+	// A story needs over a core, and more at its peaks. With too few, the links and disks that the audit serves run late.
+	turns := make(chan struct{}, max(1, runtime.NumCPU()*2/3))
 	var running sync.WaitGroup
 	for _, slot := range slots {
-		running.Go(func() { failures[slot] = tell(ctx, o, mount, slot) })
+		turns <- struct{}{}
+		running.Go(func() {
+			failures[slot] = tell(ctx, o, mount, slot)
+			<-turns
+		})
 	}
 	running.Wait()
 	return errors.Join(append(failures, mount.Close())...)
@@ -180,6 +192,8 @@ func tell(ctx context.Context, o options, mount *disk.Mount, slot int) error {
 	if err != nil {
 		return err
 	}
+	ctx, giveUp := context.WithTimeoutCause(ctx, longest, errTooLong)
+	defer giveUp()
 	running, stop := context.WithCancel(ctx)
 	m := &mesh{
 		recorder: newRecorder(), ctx: running, binary: o.binary, dir: dir, mount: mount, diary: diary,
@@ -195,6 +209,7 @@ func tell(ctx context.Context, o options, mount *disk.Mount, slot int) error {
 		return fmt.Errorf("%s: %w; see %s", s.name, err, dir)
 	}
 	m.findUntagged()
+	m.dateRecoveries()
 	result := history.Check(&m.record)
 	fmt.Printf("%s, seed %d, %.0f s: %s", s.name, o.seed, m.now().Seconds(), describe(result))
 	record, err := json.Marshal(&m.record)

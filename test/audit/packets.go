@@ -110,6 +110,25 @@ func (r *recorder) syncedSlot(node int, slot []byte) {
 	}
 }
 
+// dateRecoveries finds each recovered update on the post's disk by its new number. The tags may show earlier, when
+// the post has merely stored the branch.
+func (r *recorder) dateRecoveries() {
+	post := r.record.Post
+	for _, reading := range r.record.Readings {
+		for _, event := range reading.Events {
+			if at, ok := r.numbers[event.Cursor][post]; ok && event.Recovered && event.Update != history.Foreign {
+				update := &r.record.Updates[event.Update]
+				update.Republished = at
+				for _, begun := range r.begunAgain[tagOnDisk{uint32(2 * event.Update), post}] {
+					if begun <= at {
+						update.Begun[post] = begun
+					}
+				}
+			}
+		}
+	}
+}
+
 // findUntagged gives each update whose tags no disk showed the first syncs of any number under which a client saw it.
 // Some have no tags, and once in many thousands the post takes random bytes for text and compresses them.
 func (r *recorder) findUntagged() {

@@ -28,6 +28,8 @@ type reader struct {
 	reading *history.Reading
 	cursor  string
 	node    int // that it is reading from
+	// late is set for a reader from `latest`.
+	late *history.LateReading
 }
 
 func (m *mesh) newReader(name string, node int, timed bool) *reader {
@@ -38,12 +40,21 @@ func (m *mesh) newReader(name string, node int, timed bool) *reader {
 
 // follow reads a node's stream to the end of the run, and keeps its own cursor through every restart.
 func (m *mesh) follow(name string, node int) {
-	r := m.newReader(fmt.Sprintf("%s at node %d", name, node), node, true)
-	m.clients.Go(func() {
-		for sleep(m.ctx, retryPause) {
-			r.request(m.ctx, node)
-		}
-	})
+	m.clients.Go(m.newReader(fmt.Sprintf("%s at node %d", name, node), node, true).stay)
+}
+
+// followLatest does the same from `latest`, which makes a tablet that is behind jump to the live stream.
+func (m *mesh) followLatest(node int) {
+	m.note("a reader from latest at %d", node)
+	late := &history.LateReading{Reading: history.Reading{Name: fmt.Sprint("a reader from latest at node ", node), Node: node, Timed: true}}
+	m.with(func(r *history.Record) { r.Late = append(r.Late, late) })
+	m.clients.Go((&reader{m: m, reading: &late.Reading, node: node, late: late}).stay)
+}
+
+func (r *reader) stay() {
+	for sleep(r.m.ctx, retryPause) {
+		r.request(r.m.ctx, r.node)
+	}
 }
 
 // roam takes one cursor to another node every second.
@@ -90,10 +101,16 @@ func (r *reader) request(ctx context.Context, node int) {
 	}
 	if r.cursor != "" {
 		request.Header.Set("Last-Event-ID", r.cursor)
+	} else if r.late != nil {
+		request.URL.RawQuery = "from=latest"
 	}
 	response, err := client.Do(request)
 	if err != nil {
 		return // the node is down
+	}
+	if resume := response.Header.Get("Tidecast-Resume"); r.late != nil && r.cursor == "" && resume != "" {
+		r.cursor = resume
+		r.m.with(func(*history.Record) { r.late.Answered = r.m.now() })
 	}
 	prefix := "data: "
 	if response.StatusCode != http.StatusOK {

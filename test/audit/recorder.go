@@ -34,20 +34,22 @@ type tagOnDisk struct {
 type recorder struct {
 	start time.Time
 
-	mu       sync.Mutex
-	record   history.Record
-	byHash   map[[sha256.Size]byte]int
-	tags     map[tagOnDisk]bool
-	numbers  map[history.Cursor]map[int]history.Time // when each disk first synced the end of each update
-	freshest history.Time                            // the latest first offer among accepted updates
-	volume   float64                                 // packets accepted
+	mu         sync.Mutex
+	record     history.Record
+	byHash     map[[sha256.Size]byte]int
+	tags       map[tagOnDisk]bool
+	numbers    map[history.Cursor]map[int]history.Time // when each disk first synced the end of each update
+	begunAgain map[tagOnDisk][]history.Time            // when a disk that held a long update synced its start once more
+	freshest   history.Time                            // the latest first offer among accepted updates
+	volume     float64                                 // packets accepted
 }
 
 func newRecorder() *recorder {
 	return &recorder{
 		start: time.Now(), byHash: map[[sha256.Size]byte]int{}, tags: map[tagOnDisk]bool{},
-		numbers: map[history.Cursor]map[int]history.Time{},
-		record:  history.Record{Stalls: map[history.Time]time.Duration{}},
+		numbers:    map[history.Cursor]map[int]history.Time{},
+		begunAgain: map[tagOnDisk][]history.Time{},
+		record:     history.Record{Stalls: map[history.Time]time.Duration{}},
 	}
 }
 
@@ -128,8 +130,12 @@ func (r *recorder) synced(node int, data []byte) {
 			if int(tag/2) >= len(record.Updates) {
 				return
 			}
-			if begun := record.Updates[tag/2].Begun; begun != nil && tag%2 == 0 && !r.tags[tagOnDisk{tag ^ 1, node}] {
-				begun[node] = r.now()
+			if begun := record.Updates[tag/2].Begun; begun != nil && tag%2 == 0 {
+				if start := (tagOnDisk{tag, node}); r.tags[tagOnDisk{tag ^ 1, node}] {
+					r.begunAgain[start] = append(r.begunAgain[start], r.now())
+				} else {
+					begun[node] = r.now()
+				}
 			}
 			if r.tags[tagOnDisk{tag, node}] {
 				return

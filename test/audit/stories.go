@@ -27,6 +27,7 @@ var stories = []story{
 	{name: "absence", load: 2, faults: absence},
 	{name: "links", load: 4, faults: links},
 	{name: "light-absence", load: 0.7, faults: absence},
+	{name: "jumps", load: 1, faults: jumps},
 }
 
 // inAnyOrder plays each fault once, and waits for the post after each.
@@ -121,7 +122,10 @@ func (m *mesh) loseTwoCopies() {
 	m.empty(post)
 	m.empty(wiped)
 	m.start(post, wiped)
-	m.barred(post, 4, "it lost its log and a tablet has not answered")
+	// A post that skipped its poll would first fetch what it can, through the emptied witness. The wait must outlast that.
+	var refill float64
+	m.with(func(r *history.Record) { refill = m.volume / r.Links[wiped-witnessA].Rate })
+	m.barred(post, 4+6*refill, "it lost its log and a tablet has not answered")
 	m.cutPower(post)
 	m.start(post)
 	m.barred(post, 2, "a restart does not make up for a tablet that has not answered")
@@ -224,6 +228,27 @@ func absence(m *mesh) {
 	m.kill(7)
 	m.about(25)
 	m.start(7)
+}
+
+// jumps has tablets that are behind go to the live stream, and lose power while they have a gap. One of them is then
+// a witness that the post needs. It ends as a tablet returns to a full cut, with one reader in order and one from `latest`.
+func jumps(m *mesh) {
+	m.about(6)
+	jump := func(i int) { m.followLatest(i); m.start(i); m.about(2) }
+	witness, far := m.anyOf(witnessA, witnessB), m.anyOf(3, 4, 5, 6)
+	m.inAnyOrder(
+		func() {
+			m.cutPower(witness)
+			m.empty(witness)
+			jump(witness)
+			m.loseHolders()
+			m.start(holders...)
+		},
+		func() { m.kill(far); m.about(10); jump(far); m.flurry(far) },
+	)
+	m.kill(7)
+	m.about(25)
+	jump(7)
 }
 
 // links changes every link's rate under a full load, twice. They stay within the 40 to 400 packets/s of real sites.

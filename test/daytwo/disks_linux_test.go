@@ -1,6 +1,7 @@
 package daytwo
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -144,5 +145,21 @@ func TestAnEmptiedPostGoesOnFromWhatTrimmedTabletsHold(t *testing.T) {
 		if held := n.read(1); len(held) != s.published+1-first || !held[first] {
 			t.Errorf("%s has %d of %d updates", n.dir, len(held), s.published)
 		}
+	}
+}
+
+func TestFreeSpaceIsThatOfTheLogsDisk(t *testing.T) {
+	const size = 64 << 20
+	s := newSite(t, 2)
+	post := s.nodes[0]
+	log := filepath.Join(post.dir, "log")
+	s.must(os.MkdirAll(log, 0o700))
+	if err := unix.Mount("card", log, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
+		t.Skip("cannot mount a disk:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(log, unix.MNT_DETACH) })
+	post.start(nil)
+	if status, err := post.Status(s.ctx); err != nil || status.DiskFree == nil || *status.DiskFree > size {
+		t.Errorf("the status is %+v, %v", status, err)
 	}
 }

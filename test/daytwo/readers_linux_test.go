@@ -28,6 +28,7 @@ func (n *node) openEvents(ctx context.Context, query string) (*http.Response, er
 }
 
 func TestIdleReadersCannotUseUpThePostsFiles(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t, 3)
 	post := s.nodes[0]
 	post.openFiles = 256

@@ -72,7 +72,7 @@ func readLine(r *bufio.Reader) (line []byte, end byte, _ error) {
 			return nil, 0, err
 		}
 		data, _ := r.Peek(r.Buffered())
-		if at := bytes.IndexAny(data, "\r\n"); at >= 0 {
+		if at := lineLength(data); at < len(data) {
 			line, end = append(line, data[:at]...), data[at]
 			_, _ = r.Discard(at + 1) // they are buffered
 			return line, end, nil
@@ -81,6 +81,16 @@ func readLine(r *bufio.Reader) (line []byte, end byte, _ error) {
 		_, _ = r.Discard(len(data))
 	}
 	return nil, 0, ErrTooLong
+}
+
+// lineLength counts the bytes before any line end. bytes.IndexAny would look at them one at a time.
+func lineLength(data []byte) int {
+	for _, end := range []byte("\n\r") {
+		if at := bytes.IndexByte(data, end); at >= 0 {
+			data = data[:at]
+		}
+	}
+	return len(data)
 }
 
 func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {

@@ -59,7 +59,7 @@ func (o *outbox) openStream(kind laneKind) tidecast.Stream {
 	}
 	wake(o.work)
 	return tidecast.Stream{
-		Publisher: tidecast.Publisher{Name: s.last.Publisher, Sent: s.last.Counter - uint64(len(offered)), Urgent: kind&urgentLane != 0},
+		Publisher: tidecast.Publisher{Name: s.last.Publisher, Sent: s.last.Counter - uint64(len(offered)), Urgent: kind&urgentLane != 0, New: len(offered) == 0},
 		Bodies:    s.bodies,
 		Report:    func(a tidecast.Attempt) { o.report(kind, a) },
 		Waited: func() time.Duration {

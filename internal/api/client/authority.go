@@ -21,6 +21,16 @@ func (c *Client) Promote(ctx context.Context) error { return c.PromoteWithKeys(c
 
 // PromoteWithKeys is Promote where the node's keys are not at the path by which the node knows them.
 func (c *Client) PromoteWithKeys(ctx context.Context, folder string) error {
+	return c.command(ctx, "/v1/promote", folder)
+}
+
+// ForgetKeys is tidecast.Node.ForgetKeys. It needs what PromoteWithKeys does.
+func (c *Client) ForgetKeys(ctx context.Context, folder string) error {
+	return c.command(ctx, "/v1/promote?forget_keys=true", folder)
+}
+
+// command answers the node's challenge, if it sets one.
+func (c *Client) command(ctx context.Context, path, folder string) error {
 	var answered string
 	var refusal error
 	for range promoteTries {
@@ -31,14 +41,14 @@ func (c *Client) PromoteWithKeys(ctx context.Context, folder string) error {
 		if refusal != nil && challenge.Text == answered {
 			break // nobody used it up, so that was not the cause
 		}
-		if answered, refusal = challenge.Text, c.promote(ctx, challenge, folder); refusal == nil {
+		if answered, refusal = challenge.Text, c.prove(ctx, challenge, path, folder); refusal == nil {
 			break
 		}
 	}
 	return refusal
 }
 
-func (c *Client) promote(ctx context.Context, challenge apiwire.Challenge, folder string) error {
+func (c *Client) prove(ctx context.Context, challenge apiwire.Challenge, path, folder string) error {
 	prover := New(c.address, c.token)
 	if challenge.Text != "" {
 		identity, err := enrol.Load(cmp.Or(folder, challenge.Folder))
@@ -47,7 +57,7 @@ func (c *Client) promote(ctx context.Context, challenge apiwire.Challenge, folde
 		}
 		prover.proof = identity.Proof(challenge.Text)
 	}
-	return prover.ask(ctx, http.MethodPost, "/v1/promote", nil, new(tidecast.Status))
+	return prover.ask(ctx, http.MethodPost, path, nil, new(tidecast.Status))
 }
 
 // Tenure asks which terms a key has opened.

@@ -29,6 +29,9 @@ const (
 // ErrUnreachable marks a failure to reach the node, or to hear its answer.
 var ErrUnreachable = errors.New("no answer from a node")
 
+// errNoConnection is the ErrUnreachable of a request that was never sent.
+var errNoConnection = fmt.Errorf("%w", ErrUnreachable)
+
 var errSilent = errors.New("it was silent")
 
 func silentFor(wait time.Duration) error { return fmt.Errorf("%w for %v", errSilent, wait) }
@@ -116,10 +119,13 @@ func (c closer) Close() error { return c() }
 
 // unreachable prefers the cause of ctx's end, which shows on the connection only as its closing.
 func (c *Client) unreachable(ctx context.Context, err error) error {
+	kind := ErrUnreachable
 	if inner, ok := errors.AsType[*net.OpError](err); ok {
-		err = inner.Err
+		if err = inner.Err; inner.Op == "dial" {
+			kind = errNoConnection
+		}
 	}
-	return fmt.Errorf("%w at %s (%w)", ErrUnreachable, c.address, cmp.Or(context.Cause(ctx), err))
+	return fmt.Errorf("%w at %s (%w)", kind, c.address, cmp.Or(context.Cause(ctx), err))
 }
 
 // ask makes a request that is answered at once, with JSON.

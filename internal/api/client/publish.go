@@ -1,9 +1,10 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,9 @@ import (
 // silenceTime is how long a node may owe an answer before it is taken for frozen. It is long enough
 // for the largest update to cross the slowest link.
 const silenceTime = time.Minute
+
+// answerBuffer holds hundreds of lines, and is far longer than any one.
+const answerBuffer = 64 << 10
 
 type (
 	// Stream is an ordered series of updates to publish.
@@ -43,7 +47,7 @@ func (c *Client) Publish(ctx context.Context, stream Stream) error {
 			setback := tidecast.Outcome{Verdict: tidecast.Refused}
 			if err := p.exchange(c, from); err != nil {
 				if setback.Reason = err.Error(); errors.Is(err, ErrUnreachable) {
-					setback.Verdict, setback.RetryAfter = tidecast.Unknown, reconnectTime
+					setback.Verdict, setback.RetryAfter, setback.Untaken = tidecast.Unknown, reconnectTime, errors.Is(err, errNoConnection)
 				}
 				if errors.Is(err, errSilent) && p.owed.Load() > 0 {
 					setback.Reason = cmp.Or(c.whyUnanswered(ctx), setback.Reason)
@@ -112,22 +116,34 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) error {
 	p.workers.Go(func() { requestWriter.CloseWithError(p.write(requestWriter)) })
 	defer func() { _ = request.Close() }()
 
-	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d&urgent=%t", url.QueryEscape(from.Name), from.Sent, from.Urgent)
+	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d&urgent=%t&new=%t", url.QueryEscape(from.Name), from.Sent, from.Urgent, from.New)
 	answer, err := c.open(p.life, http.MethodPost, path, request)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = answer.Close() }()
-	for lines := json.NewDecoder(answer); ; {
+	var outcomes []tidecast.Outcome
+	lines := bufio.NewReaderSize(answer, answerBuffer)
+	for {
+		line, err := lines.ReadSlice('\n')
 		var outcome apiwire.Outcome
-		if err := lines.Decode(&outcome); err != nil {
+		if err == nil {
+			outcome, err = apiwire.ParseOutcomeLine(line)
+		}
+		if err != nil {
+			p.Put(outcomes...)
 			return c.unreachable(p.life, err)
 		}
-		p.owed.Add(-1)
+		outcomes = append(outcomes, outcome.Native())
+		if rest, _ := lines.Peek(lines.Buffered()); outcome.Verdict == tidecast.Accepted && bytes.IndexByte(rest, '\n') >= 0 {
+			continue // those that came together are passed on together
+		}
+		p.owed.Add(-int64(len(outcomes)))
 		p.watchdog.Reset(p.silence)
-		if p.Put(outcome.Native()); outcome.Verdict != tidecast.Accepted {
+		if p.Put(outcomes...); outcome.Verdict != tidecast.Accepted {
 			return nil
 		}
+		outcomes = outcomes[:0]
 	}
 }
 

@@ -51,12 +51,20 @@ func (s *Server) setChallenge() (apiwire.Challenge, error) {
 }
 
 func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
+	if err := checkQuery(r, []string{"forget_keys"}); err != nil { // or a mistyped one would promote
+		refuse(w, err)
+		return
+	}
 	proof, _ := hex.DecodeString(r.Header.Get(apiwire.ProofHeader))
 	if s.token == "" && !s.challenge.spend(func(text string) bool { return s.node.CheckProof(text, proof) }) {
 		fail(w, http.StatusForbidden, errNoProof)
 		return
 	}
-	if err := s.node.Promote(); err != nil {
+	command := s.node.Promote
+	if isSet(r, "forget_keys") {
+		command = s.node.ForgetKeys
+	}
+	if err := command(); err != nil {
 		fail(w, http.StatusConflict, err)
 		return
 	}

@@ -107,6 +107,8 @@ func TestRefusals(t *testing.T) {
 	expect(t, tablet, "POST /v1/updates", "x", 409, `"refused"`)
 	expect(t, tablet, "POST /v1/updates/stream", "x", 409, `"refused"`)
 	expect(t, tablet, "POST /v1/promote", "", 403, "proof")
+	expect(t, tablet, "POST /v1/promote?forget-keys=true", "", 400, "takes forget_keys")
+	expect(t, tablet, "POST /v1/promote?forget_keys=yes", "", 400, "want forget_keys=true")
 	expect(t, tablet, "POST /v1/revoke", "forged", 400, "reason")
 	expect(t, post, "POST /v1/roster", "forged", 400, "reason")
 	expect(t, post, "POST /v1/updates", "", 400, "empty")

@@ -83,10 +83,11 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte
 	if isUrgent(r) {
 		attempt = s.node.PublishManyUrgent
 	}
-	outcomes, _ := attempt(r.Context(), key, bodies)
 	if !drawn {
+		outcomes, _ := attempt(r.Context(), key, bodies)
 		return codeFor(w, outcomes[last]), outcomes
 	}
+	outcomes, _ := s.node.PublishNew(r.Context(), key, bodies, isUrgent(r))
 	taken := mayHaveTaken(outcomes[0])
 	for taken && outcomes[last].RetryAfter > 0 && time.Now().Before(giveUpAt) && r.Context().Err() == nil {
 		select {

@@ -47,8 +47,10 @@ func checkQuery(r *http.Request, parameters []string) error {
 			return fmt.Errorf("%.40q is no parameter of this request, which takes %s", name, cmp.Or(strings.Join(parameters, ", "), "none"))
 		}
 	}
-	if _, err := strconv.ParseBool(query.Get("urgent")); query.Has("urgent") && err != nil {
-		return fmt.Errorf("urgent is %.40q: want urgent=true or urgent=false", query.Get("urgent"))
+	for _, flag := range []string{"urgent", "new", "forget_keys"} {
+		if _, err := strconv.ParseBool(query.Get(flag)); query.Has(flag) && err != nil {
+			return fmt.Errorf("%s is %.40q: want %[1]s=true or %[1]s=false", flag, query.Get(flag))
+		}
 	}
 	return nil
 }
@@ -66,9 +68,11 @@ func checkBody(r *http.Request, limit int64) error {
 }
 
 // isUrgent is false for a value that checkQuery refuses.
-func isUrgent(r *http.Request) bool {
-	urgent, _ := strconv.ParseBool(r.URL.Query().Get("urgent"))
-	return urgent
+func isUrgent(r *http.Request) bool { return isSet(r, "urgent") }
+
+func isSet(r *http.Request, flag string) bool {
+	set, _ := strconv.ParseBool(r.URL.Query().Get(flag))
+	return set
 }
 
 // number reads a query parameter.

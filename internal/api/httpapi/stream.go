@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"iter"
@@ -19,7 +18,7 @@ import (
 func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	connection := http.NewResponseController(w)
 	w.Header().Set("Connection", "close") // the body may be left half read
-	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), givenKey(r)), Urgent: isUrgent(r)}
+	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), givenKey(r)), Urgent: isUrgent(r), New: isSet(r, "new")}
 	var err error
 	if from.Sent, err = number(r, "sent", 0); err == nil && from.Sent > 0 && from.Name == "" {
 		err = errors.New("sent needs the publisher that sent them")
@@ -36,7 +35,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	defer memory.leave()
 	keyless := from.Name == ""
 	if keyless {
-		from.Name, _ = idempotencyKey(w, r)
+		from.Name, from.New = idempotencyKey(w, r)
 	}
 	w.Header().Set("Content-Type", apiwire.OutcomeLines)
 
@@ -52,19 +51,21 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	}()
 
 	// Writes fail only if the client has gone, which ends ctx.
-	answers, started := json.NewEncoder(w), false
+	var answers []byte
+	started := false
 	err = s.node.PublishStream(ctx, tidecast.Stream{
 		Publisher: from, Bodies: bodies, Patience: -1,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
-				_ = answers.Encode(apiwire.NewOutcome(a.Outcome))
+				answers = apiwire.NewOutcome(a.Outcome).AppendLine(answers)
 				meter.accepted()
-				started = true
 			}
 		},
 		Flush: func() {
-			if started {
+			if len(answers) > 0 {
+				_, _ = w.Write(answers)
 				_ = connection.Flush()
+				answers, started = answers[:0], true
 			}
 		},
 	})
@@ -85,7 +86,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		}
 		w.WriteHeader(cmp.Or(code, codeFor(w, last)))
 	}
-	_ = answers.Encode(apiwire.NewOutcome(last))
+	_, _ = w.Write(apiwire.NewOutcome(last).AppendLine(nil))
 }
 
 // meter charges a stream for each update from its first byte until it is accepted.

@@ -40,6 +40,8 @@ const (
 	Now
 	// Onward is for what spreads from the post: Soon to a neighbour that is further from it, and Idle to others.
 	Onward
+	// Hurried is for bulk that must not wait for data. It is Spare, but it and all before it on that link go first.
+	Hurried
 )
 
 // Outbox sends one party's messages.
@@ -49,6 +51,24 @@ type Outbox interface {
 	Tell(port Port, key uint64, message []byte, urgency Urgency)
 	// Waiting counts this party's messages on that port that are not yet known to have arrived.
 	Waiting(port Port) int
+}
+
+// BulkOutbox is the Outbox of a party that sends Spare messages, which may wait long.
+type BulkOutbox interface {
+	Outbox
+	// Withdraw stops sending the message with that key, if there is one. It may still arrive.
+	Withdraw(port Port, key uint64)
+	Link(port Port) Link
+}
+
+// Link is what has been measured of the way to a neighbour.
+type Link struct {
+	// Goodput is the frames a second that get through, and at least 1.
+	Goodput float64
+	// RoundTrip is how long a Soon message takes to be answered, and Queue how long the oldest Spare one has waited.
+	RoundTrip, Queue time.Duration
+	// Starved says that the neighbour is waiting for this node to bring it the live stream.
+	Starved bool
 }
 
 // Party is a part of a node that talks to its counterparts. Times are on the node's monotonic clock.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 func reading(random *rand.Rand) []byte {
@@ -152,6 +154,7 @@ func TestNoPacketExpandsPastTheLimit(t *testing.T) {
 }
 
 func TestLiveReadersExpandEachPacketOnce(t *testing.T) {
+	longtest.Only(t)
 	log := compressed(readings(1, 100_000))
 	var reader Reader
 	lookedBack := 0

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 )
 
 // LockName is the file that OpenFolder adds to a directory.
@@ -14,7 +15,8 @@ const LockName = "lock"
 
 // Folder is a directory on a real disk, which one process at a time holds for writing.
 type Folder struct {
-	path string
+	path  string
+	reads atomic.Uint64
 
 	mu    sync.Mutex
 	ready bool // the directory is durably there, and its lock file is held
@@ -78,7 +80,7 @@ func (f readOnlyFolder) Open(name string, _ bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readOnlyFile{realFile{file}}, nil
+	return readOnlyFile{realFile{file, f.folder}}, nil
 }
 
 // readOnlyFile has nothing to sync, and some read-only media would refuse the call.
@@ -136,13 +138,13 @@ func (f *Folder) Open(name string, create bool) (File, error) {
 	file, err := os.OpenFile(filepath.Join(f.path, name), flags, 0o600)
 	if unwritable(err) && !create {
 		if file, readErr := os.Open(filepath.Join(f.path, name)); readErr == nil {
-			return frozenFile{realFile{file}, err}, nil
+			return frozenFile{realFile{file, f}, err}, nil
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return realFile{file}, nil
+	return realFile{file, f}, nil
 }
 
 // frozenFile is a file on a disk that has become read-only. It can still be read.
@@ -186,7 +188,18 @@ func (f *Folder) unmade() bool {
 
 func (f *Folder) SyncDir() error { return SyncDirectory(f.path) }
 
-type realFile struct{ *os.File }
+// Reads counts the reads of the folder's files so far.
+func (f *Folder) Reads() uint64 { return f.reads.Load() }
+
+type realFile struct {
+	*os.File
+	folder *Folder
+}
+
+func (f realFile) ReadAt(into []byte, offset int64) (int, error) {
+	f.folder.reads.Add(1)
+	return f.File.ReadAt(into, offset)
+}
 
 func (f realFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -12,6 +12,7 @@ import (
 
 	"tidecast/internal/base/sheet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestANodeSyncsItsKeysAndStartsEvenIfItCannot(t *testing.T) {
@@ -41,6 +42,7 @@ func TestKeyFilesPastTheirLimitsAreRefusedUnread(t *testing.T) {
 }
 
 func TestTheLargestSiteFitsItsFiles(t *testing.T) {
+	longtest.Only(t)
 	const longestMember = 4 + 32 + 32 + 1 + site.MaxName
 	record := ok(site.NewAuthority(bytes.NewReader(make([]byte, 64)))).Record()
 	content := authorityContent{Members: make([]byte, site.MaxMembers*longestMember), SiteSecret: record.SiteSeed}

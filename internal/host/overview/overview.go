@@ -131,10 +131,10 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 		}
 	}
 	for _, member := range roster {
-		s.Revoked[member.ID] = log.Revoked(member.ID)
+		s.Revoked[member.ID] = log.Keys().Revoked(member.ID)
 	}
 	for _, contact := range s.Contacts {
-		s.Revoked[contact.ID] = log.Revoked(contact.ID)
+		s.Revoked[contact.ID] = log.Keys().Revoked(contact.ID)
 	}
 	return s
 }

@@ -15,6 +15,7 @@ import (
 	"tidecast/internal/host/overview"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/sim"
+	"tidecast/internal/testkit/longtest"
 )
 
 var (
@@ -105,6 +106,7 @@ func TestATabletLeftBehindByTheLeastRateIsShown(t *testing.T) {
 }
 
 func TestATabletThatIsLeftBehindIsNotBlamedForThePace(t *testing.T) {
+	longtest.Only(t)
 	o := simulate(t, `{duration: 60s, nodes: 6, links: [[0,1,100], [0,2,100], [1,2,400], [1,3,400], [2,3,400], [3,4,40], [2,5,50]],
 	  load: [{at: 0s, pps: 300}]}`, sim.Options{MinRate: 100}).at(50, 0)
 	if !strings.Contains(o.Why, "the links to the 3 tablets from n") || o.Narrowest.Who() != "n4" {
@@ -113,6 +115,7 @@ func TestATabletThatIsLeftBehindIsNotBlamedForThePace(t *testing.T) {
 }
 
 func TestReportsFindAPromotedSpare(t *testing.T) {
+	longtest.Only(t)
 	o := simulate(t, "{duration: 70s, "+crews+`load: [{at: 0s, pps: 50}],
 	  events: [{at: 10s, do: crash, nodes: [0]}, {at: 12s, do: promote, spare: 6}]}`, sim.Options{}).at(65, 6)
 	if o.Counts[overview.Current] != 6 || stateOf(o, "n0") == overview.Current || o.Post.Name != "n6" {
@@ -209,6 +212,7 @@ func (m mesh) cost(from, to int) (c cost) {
 }
 
 func TestReportsKeepAnIdleLinkQuiet(t *testing.T) {
+	longtest.Only(t)
 	c := simulate(t, "{duration: 50s, nodes: 60, layout: {kind: bridges, pps: 80}, load: [{at: 0s, pps: 0}]}", sim.Options{}).cost(20, 50)
 	if c.mostFrames > 5 || c.worstShare > 0.02 || c.mostMissing > 0 {
 		t.Errorf("%+v", c)

@@ -33,6 +33,7 @@ func (m mesh) wantFresh(from, to int) {
 }
 
 func TestAHealthyMeshIsFreshIdleOrBusy(t *testing.T) {
+	longtest.Only(t)
 	simulate(t, `{duration: 80s, nodes: 40, layout: {kind: corridor}, radio: {loss: 0.1},
 	  load: [{at: 0s, pps: 0}, {at: 40s, pps: 30}, {at: 55s, pps: 0}]}`, sim.Options{}).wantFresh(25, 80)
 }

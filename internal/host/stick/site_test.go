@@ -43,7 +43,9 @@ type testNode struct {
 	folder *vfs.Folder
 }
 
-func (n *testNode) Waiting(control.Port) int { return 0 }
+func (n *testNode) Waiting(control.Port) int       { return 0 }
+func (n *testNode) Withdraw(control.Port, uint64)  {}
+func (n *testNode) Link(control.Port) control.Link { return control.Link{Goodput: 400} }
 
 func (n *testNode) Tell(to control.Port, _ uint64, message []byte, _ control.Urgency) {
 	s, message := n.site, bytes.Clone(message)

@@ -109,8 +109,8 @@ func (t Trial) judge(ctx context.Context, policy string) (Outcome, error) {
 func lostForWantOfRoom(run *sim.Sim, result *check.Result) bool {
 	frames := result.Timeline.Frames
 	links := flow.New(result.Nodes, frames[len(frames)-1].Held)
-	for _, node := range result.Lacking {
-		if !run.LostAfterWarning(links.Component(node, nil)) {
+	for _, lack := range result.Lacking {
+		if !run.LostAfterWarning(links.Component(lack.Node, nil), lack.Seq) {
 			return false
 		}
 	}

@@ -11,16 +11,17 @@ import (
 	"tidecast/internal/testkit/longtest"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many seeds TestCampaign and TestMatching try")
+var seeds = flag.Uint64("seeds", 12, "how many seeds TestCampaign, TestMatching and TestVariants try")
 
 func TestCampaign(t *testing.T) {
 	var tried uint64
-	err := Campaign{Count: *seeds}.Run(t.Context(), func(failure *Failure, _ bool) {
+	count := longtest.Seeds(*seeds)
+	err := Campaign{Count: count}.Run(t.Context(), func(failure *Failure, _ bool) {
 		if tried++; failure != nil {
 			t.Error(failure)
 		}
 	})
-	if err != nil || tried != *seeds {
+	if err != nil || tried != count {
 		t.Errorf("%d seeds were tried: %v", tried, err)
 	}
 }

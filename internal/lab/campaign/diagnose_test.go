@@ -15,10 +15,10 @@ import (
 )
 
 var (
-	trialFile = flag.String("trial", "", "the trial.yaml that TestShrink and TestLook work on")
+	trialFile = flag.String("trial", "", "the trial.yaml that TestShrink, TestLook and TestVariants work on")
 	lookAt    = flag.Duration("at", 0, "when TestLook prints every node's status")
 	matching  = flag.String("matching", "", "what the file of a trial must match for TestMatching to try it")
-	firstSeed = flag.Uint64("first-seed", 0, "where TestMatching starts")
+	firstSeed = flag.Uint64("first-seed", 0, "where TestMatching and TestVariants start")
 )
 
 func givenTrial(t *testing.T) Trial {
@@ -126,6 +126,19 @@ func TestLook(t *testing.T) {
 		if node, now := run.Node(number); node != nil {
 			t.Logf("node %d, reader at %d: %+v", number, run.Cursor(number).Seq, node.Ledger().Status(now))
 		}
+	}
+}
+
+// TestVariants runs a trial under other seeds, to tell a cure from luck.
+func TestVariants(t *testing.T) {
+	trial := givenTrial(t)
+	for seed := range *seeds {
+		variant, s := trial, *trial.Scenario
+		variant.Scenario, s.Seed = &s, *firstSeed+seed
+		t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
+			t.Parallel()
+			variant.keepsPromises(t)
+		})
 	}
 }
 

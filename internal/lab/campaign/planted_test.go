@@ -20,16 +20,16 @@ var bugs = []struct {
 	rarity                           uint64 // multiplies the seeds, for a bug that few trials can show
 }{
 	{
-		"an acknowledgement before the sync", "ledger/acceptance_witness.go",
-		"synced := l.synced()", "synced := l.log.Missing(0)", "durable", 1,
+		"an acknowledgement before the sync", "ledger/witness.go",
+		"l.synced()", "l.log.Missing(0)", "durable", 1,
 	},
 	{
-		"one receipt counted twice", "ledger/acceptance_receipts.go",
+		"one receipt counted twice", "ledger/quorum/receipts.go",
 		"best, second = max(best, value), max(second, min(best, value))", "best, second = max(best, value), max(best, value)", "durable", 1,
 	},
 	{
-		"a post that skips its poll", "ledger/election_poll.go",
-		"l.silent(l.roster.ids)", "l.silent(nil)", "prefix", 6,
+		"a post that skips its poll", "ledger/election/poll.go",
+		"silent := e.silent(p, e.keys.Roster)", "silent := e.silent(p, nil)", "prefix", 6,
 	},
 }
 

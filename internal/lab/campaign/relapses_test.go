@@ -65,11 +65,11 @@ func (t Trial) keepsPromises(test *testing.T) {
 	}
 }
 
-// This trial still misses `rate`, since the first few orders cannot be withdrawn: see journal/one-way-for-history.md.
-func TestStaleOrdersDoNotKeepHistoryFromAReader(t *testing.T) {
+// This trial misses rate and delay, as docs/design/history.md says under Limits. It may cost only time.
+func TestNeighboursThatKeepASecondOfTheStreamLoseNothing(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	trial, err := Read("testdata/stale-orders.yaml")
+	trial, err := Read("testdata/a-second-of-history.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -139,7 +139,7 @@ func TestBacklogsAtTheEdgesOfThePromiseAreCleared(t *testing.T) {
 		"half way to the line, in series":  {absence{links: "[1,4,80], [4,5,60], [5,6,400]", away: series, maxFlow: 60, backlog: 22, load: "100"}, cost{1, 0.09, 0.55}},
 		"past the line":                    {absence{links: "[1,4,80]", away: []int{4}, maxFlow: 80, backlog: 52, load: "100"}, cost{0.85, 0.85, 0.85}},
 		"under it when the mesh settles anew": {
-			absence{links: "[1,4,60]", away: []int{4}, maxFlow: 60, backlog: 55, load: "30", aftershock: 30 * time.Second}, cost{0.95, 0.35, 0.85},
+			absence{links: "[1,4,60]", away: []int{4}, maxFlow: 60, backlog: 55, load: "30", aftershock: 30 * time.Second}, cost{0.95, 0.5, 0.85},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -58,6 +58,29 @@ func TestAnUpdateThatWasNeverAnsweredIsPlacedByItsNeighbours(t *testing.T) {
 	expect(t, st.judge(), "", "")
 }
 
+// Updates 3 to 8 were lost with a damaged block, so counting on from update 2 would take update 12 for update 9.
+func TestRecoveredUpdatesThatWereNeverAnsweredArePlacedByEachOther(t *testing.T) {
+	t.Parallel()
+	recovering := func(ids ...uint64) *story {
+		st := newStory(t, twoBridges+"duration: 12s\nload: [{at: 0s, pps: 1}]\nevents: ["+wipedAndPromoted+"]", 1000)
+		for id := uint64(3); id <= 12; id++ {
+			st.answers[id-1] = record.Answer{Update: id, Sent: st.answers[id-1].Sent, At: st.answers[id-1].At, Verdict: record.Unknown}
+		}
+		st.keepFirst(2)
+		for node := range st.got {
+			for i, id := range ids {
+				st.got[node] = append(st.got[node], delivery{
+					at: 12 * sec, term: secondTerm, seq: uint64(3 + i), hash: hashOf(id), recovered: true, origin: place{firstTerm, id - 6},
+				})
+			}
+		}
+		st.rehash(12, 9)
+		return st
+	}
+	expect(t, recovering(9, 10, 11, 12).judge(), "", "")
+	expect(t, recovering(9, 10, 11, 9).judge(), "prefix", "got update 9 twice")
+}
+
 func TestOnlyWhatCanMakeABranchExcusesOne(t *testing.T) {
 	t.Parallel()
 	for events, broken := range map[string]string{

@@ -81,7 +81,7 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		if at == never {
 			lacks := func(u *update) bool { return c.line.seqOf[u.index]-1 >= i.readers[node].length }
 			first := slices.IndexFunc(owed, lacks)
-			i.result.Lacking = append(i.result.Lacking, node)
+			i.result.Lacking = append(i.result.Lacking, Lack{node, owed[first].ack.Seq})
 			found.add("%v lacks %d accepted updates at the end, from number %d, which was accepted at %v",
 				oneNode(node), count(owed[first:], lacks), owed[first].ack.Seq, owed[first].ack.At)
 			continue

@@ -16,6 +16,7 @@ import (
 
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 )
 
 func save(t *testing.T, run *record.Run) string {
@@ -119,6 +120,7 @@ func TestARealNetworkCutAndOverloadAreReported(t *testing.T) {
 
 // Whatever a broken node or a damaged file puts in the records, the checker must give an answer.
 func TestScrambledRecordsNeverPanic(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	st := branched(t, "{at: 1s, do: promote}, {at: 0s, do: churn, for: 11s, share: 0.1}")
 	st.scenario.Duration, st.end = 95*sec, 96*sec

@@ -24,11 +24,12 @@ type identifier struct {
 	*stream
 	withHash  map[uint64][]*update
 	landmarks map[record.Term][]landmark // in order of number; made when first needed
+	origins   map[place]*update          // of the recovered updates whose bytes leave no doubt
 }
 
 // identifyContents finds the update behind each delivery.
 func (j *judge) identifyContents() {
-	s := identifier{stream: &j.stream, withHash: map[uint64][]*update{}}
+	s := identifier{stream: &j.stream, withHash: map[uint64][]*update{}, origins: map[place]*update{}}
 	for _, u := range s.updates {
 		s.withHash[u.Hash] = append(s.withHash[u.Hash], u)
 	}
@@ -39,7 +40,9 @@ func (j *judge) identifyContents() {
 	var unsure, recovered []record.Content
 	for _, content := range j.run.Contents {
 		if content.Recovered {
-			recovered = append(recovered, content)
+			if recovered = append(recovered, content); len(s.withHash[content.Hash]) == 1 {
+				s.origins[place{content.OriginTerm, content.OriginSeq}] = s.withHash[content.Hash][0]
+			}
 		} else if u := s.holder(place{content.Term, content.Seq}, content.Hash); u != nil {
 			s.claim(content, u)
 		} else if candidates := s.withHash[content.Hash]; len(candidates) == 1 {
@@ -125,6 +128,9 @@ func (s *identifier) findLandmarks() {
 				s.landmarks[c.term] = append(s.landmarks[c.term], landmark{seq, c.update.ID})
 			}
 		}
+	}
+	for origin, u := range s.origins {
+		s.landmarks[origin.term] = append(s.landmarks[origin.term], landmark{origin.seq, u.ID})
 	}
 	for _, known := range s.landmarks {
 		slices.SortFunc(known, func(a, b landmark) int { return cmp.Or(cmp.Compare(a.seq, b.seq), cmp.Compare(a.id, b.id)) })

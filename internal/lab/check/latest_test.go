@@ -56,7 +56,7 @@ func TestOnlyLackedUpdatesCanBePutDownToAHole(t *testing.T) {
 	t.Parallel()
 	st := newStory(t, twoBridges+light, 100)
 	st.got[5] = st.got[5][:4999]
-	if result := st.judge(); !slices.Equal(result.Lacking, []int{5}) || result.Unexplained != 0 {
+	if result := st.judge(); len(result.Lacking) != 1 || result.Lacking[0].Node != 5 || result.Unexplained != 0 {
 		t.Errorf("%v lack updates, and %d breaches are unexplained", result.Lacking, result.Unexplained)
 	}
 	st.faults = []record.Fault{{At: 9 * sec, Node: 3, Kind: record.ToldOfGap}}

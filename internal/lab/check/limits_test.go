@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestRecordsPastALimitAreRefusedInWords(t *testing.T) {
+	longtest.Only(t)
 	run := newStory(t, twoBridges+"duration: 1s\nload: [{pps: 5}]\n", 100).run()
 	swell := func(path string) error { return os.Truncate(path, 9<<30) }
 	for file, spoil := range map[string]func(path string) error{

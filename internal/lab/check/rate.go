@@ -13,6 +13,8 @@ import (
 const (
 	// fewUpdates in a window make its rate too coarse to hold against 85%.
 	fewUpdates = 100
+	// largeTrip is how long a large update has to arrive, beyond the time that the cut needs for it.
+	largeTrip = 2 * time.Second
 	// windowsShown is the most that a result lists.
 	windowsShown = 200
 )
@@ -118,14 +120,14 @@ func (j *judge) window(from time.Duration, seconds int) window {
 }
 
 // due is the packets that a window must carry. What is on its way at its end normally makes up for what
-// was at its start. It does not for 5 s of a rise in the load, nor for one update of a handful, so the
-// window is eased by those, though never by more than its last 5 s.
+// was at its start. It does not for 5 s of a rise in the load, for one update of a handful, nor for a
+// feed's last photos, so the window is eased by those, though never by more than its last 5 s.
 func (j *judge) due(from, to time.Duration, capacity float64) (due float64, eased bool) {
 	due, spared := j.target(from, to, capacity), 0.0
 	if load := j.offered(from, to); due < fewUpdates*packets(int64(load.meanBytes)) {
 		spared = packets(int64(load.mostBytes))
-	} else if due > 0 && j.scenario.Load[j.loadAt(to)].Feed != nil { // a photo or two at the end are a rise, too
-		spared = max(0, j.target(to-delayLimit, to, capacity)-j.target(from-delayLimit, from, capacity))
+	} else if due > 0 && j.scenario.Load[j.loadAt(to)].Feed != nil {
+		spared = max(0, due-(load.packets-j.largeOnTheirWay(to, due, capacity)))
 	}
 	for _, load := range j.loadsAround(from, to) {
 		if from < load.At && load.At < to {
@@ -134,6 +136,19 @@ func (j *judge) due(from, to time.Duration, capacity float64) (due float64, ease
 		}
 	}
 	return max(due-spared, j.target(from, to-delayLimit, capacity)), spared > 0
+}
+
+// largeOnTheirWay is the packets of the updates that are each over a hundredth of what is due, and were offered so
+// shortly before a time that they need not have arrived.
+func (j *judge) largeOnTheirWay(at time.Duration, due, capacity float64) (sum float64) {
+	first, last := j.offeredBetween(at-delayLimit, at)
+	for _, u := range slices.Backward(j.stream.updates[first:last]) {
+		size := packets(u.size())
+		if size*fewUpdates > due && (at-u.Offered-largeTrip).Seconds()*capacity < size {
+			sum += size
+		}
+	}
+	return sum
 }
 
 // enter counts a tablet in, and returns its share.

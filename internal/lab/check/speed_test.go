@@ -98,6 +98,26 @@ func TestRisingAndSparseLoadsAreNotFailedForWhatIsOnItsWay(t *testing.T) {
 	}
 }
 
+func TestAFeedsPhotoIsDueTwoSecondsAfterItCouldHaveCrossedTheCut(t *testing.T) {
+	t.Parallel()
+	for late, broken := range map[time.Duration]string{1500 * ms: "", 4 * sec: "rate"} {
+		st := newStory(t, twoBridges+"duration: 100s\nload: [{at: 0s, pps: 30, feed: generated}]", 1000)
+		// The first photo comes shortly before a window, and the second at its end.
+		for i := range st.updates {
+			if st.updates[i].Bytes = 50; i == 30*67 || i == 30*89+15 {
+				st.updates[i].Bytes = 20_000
+			}
+		}
+		st.retime(5, func(d delivery) time.Duration {
+			if d.seq == 30*89+16 {
+				return d.at + late
+			}
+			return d.at
+		})
+		expect(t, st.judge(), broken, "")
+	}
+}
+
 func TestNothingIsJudgedWithoutTwentySettledSeconds(t *testing.T) {
 	t.Parallel()
 	for at, judged := range map[string]bool{"20s": true, "21s": false} {

@@ -123,6 +123,7 @@ func (s site) judge(outs ...string) *check.Result {
 }
 
 func TestEveryEventOnRealProcesses(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t, sixNodes+`duration: 7s
 events:
   - {at: 2s, do: snapshot, nodes: [4]}

@@ -212,3 +212,29 @@ func TestABlockOnAFullPathDoesNotHoldUpItsReader(t *testing.T) {
 		}
 	}
 }
+
+// Tablet 4 holds all the history, so it is a way to the gap, but it gets the stream only through tablet 3.
+func TestATabletThatPressesDoesNotStarveACurrentOneBehindIt(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, `nodes: 5, links: [[0,1,1000], [0,2,1000], [1,2,1000], [2,3,310], [3,4,310]], duration: 9h, load: [{pps: 300}, {at: 220s, pps: 900}, {at: 220.5s, pps: 300}],
+		events: [{at: 200s, do: crash, nodes: [3]}, {at: 200.5s, do: restart, nodes: [3], disk: empty}]`, quick)
+	runUntil(t, run, 200.5)
+	run.FreezeReader(3, true)
+	run.ReadLatest(3, true)
+	runUntil(t, run, 210)
+	run.ReadLatest(3, false)
+	var seq uint64
+	before := run.Accepted()
+	for at := 210.0; at < 250; at += 0.1 {
+		runUntil(t, run, at)
+		node, _ := run.Node(3)
+		updates, err := node.Ledger().Read(ledger.Cursor{Seq: seq}, 1000, nil)
+		if seq += uint64(len(updates)); err != nil || run.Cursor(4).Seq+3*300 < run.Accepted() {
+			t.Fatalf("at %.1f s tablet 4 has %d of %d updates: %v", at, run.Cursor(4).Seq, run.Accepted(), err)
+		}
+	}
+	if accepted := run.Accepted() - before; accepted < 40*300*95/100 || seq < 40*280 {
+		t.Errorf("in 40 s the post accepted %d updates, and the reader got %d", accepted, seq)
+	}
+}

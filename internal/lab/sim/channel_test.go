@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"tidecast/internal/testkit/longtest"
 )
 
 // onChannel starts a site whose nodes are all in reach, on links that charge by the byte as UDP does.
@@ -25,6 +27,7 @@ func (s *Sim) leastRead() uint64 {
 
 // The channel carries about 510 frames of data a second, which is 102 for each tablet.
 func TestLinksShareAChannelWithoutFloodingIt(t *testing.T) {
+	longtest.Only(t)
 	for _, c := range []struct {
 		queue int
 		load  string
@@ -51,6 +54,7 @@ func TestLinksShareAChannelWithoutFloodingIt(t *testing.T) {
 
 // Links of 3 Mbit/s carry about 308 updates a second, and each tablet can send 0.1 Mbit/s in all.
 func TestTabletsLeaveThinUplinksToTheirAcks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := onChannel(t, 3, 259, "pps: 8.6, queue: 60, uplinks: true", "max")
 	runUntil(t, run, 40)

@@ -95,6 +95,7 @@ func TestLongCatchUpOverOneSlowLinkKeepsTheLink(t *testing.T) {
 }
 
 func TestALinkThatWorksOneWayOnly(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, pair := range [][2]int{{0, 1}, {1, 0}, {1, 2}} {
 		run := start(t, ring+"duration: 20s, load: [{pps: 100}]",
@@ -153,6 +154,7 @@ func TestTheStreamGoesIdleAndStartsAgain(t *testing.T) {
 }
 
 func TestLinksChangeWhileThePostHoldsBack(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, `nodes: 6, links: [[0,1,400], [0,2,400], [1,3,80], [2,4,80], [3,5,400], [4,5,400], [3,4,400]],
 		duration: 40s, load: [{pps: max}], events: [
@@ -216,6 +218,7 @@ func TestATabletOfAnotherSiteGetsAndDisturbsNothing(t *testing.T) {
 }
 
 func TestAFullTabletRelaysDeliversAndMends(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, `nodes: 5, links: [[0,1,400], [0,2,400], [2,3,400], [3,4,400]], duration: 25s, load: [{pps: 100}],
 		events: [{at: 35s, do: power_loss, nodes: [3]}, {at: 35s, do: partition, nodes: [3]}, {at: 35s, do: restart, nodes: [3]}]`, Options{})

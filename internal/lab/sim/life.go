@@ -44,18 +44,15 @@ func (h *host) suffer(event scenario.Event) {
 		h.crash()
 		switch event.Disk {
 		case scenario.DiskEmpty:
-			h.noteLastCopies()
-			h.disk.replace()
+			h.loseDisk(h.disk.replace)
 		case scenario.DiskOld:
-			h.noteLastCopies()
-			h.disk.files.Restore(h.snapshot)
+			h.loseDisk(func() { h.disk.files.Restore(h.snapshot) })
 		}
 		h.start()
 	case scenario.Snapshot:
 		h.snapshot = h.disk.files.Snapshot()
 	case scenario.Corrupt:
-		h.sim.damaged = true
-		h.disk.files.Corrupt(corruptBits)
+		h.damage(func() { h.disk.files.Corrupt(corruptBits) })
 	case scenario.Pause:
 		h.pause()
 	case scenario.Resume:

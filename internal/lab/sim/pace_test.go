@@ -7,6 +7,7 @@ import (
 )
 
 func TestThePostStopsInTimeWhenTheCutCollapses(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	keepsPromises(t, start(t, `nodes: 5, duration: 100s, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: max}],
 		links: [[0,1,400], [0,2,400], [1,2,400], [1,3,400], [2,3,400], [1,4,350], [2,4,350]],

@@ -96,6 +96,7 @@ func (p *publisher) takeFromPile() bool {
 // hangUp ends the connections to the post, and every open offer with them.
 func (p *publisher) hangUp(verdict record.Verdict) {
 	for _, s := range p.senders() {
+		s.window.Tried()
 		s.fail(true, verdict)
 		s.pausedTo = 0
 	}

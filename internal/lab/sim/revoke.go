@@ -14,7 +14,7 @@ func (s *Sim) Revoke(member, at int) {
 	}
 	defer h.catch()
 	log := h.node.Ledger()
-	statement := s.hosts[0].identity.Post.Authority().Sign(site.Revocation{ID: revoked.ID, Key: revoked.SignKey, LastTerm: log.LastTerm(revoked.SignKey)})
+	statement := s.hosts[0].identity.Post.Authority().Sign(site.Revocation{ID: revoked.ID, Key: revoked.SignKey, LastTerm: log.Election().LastTerm(revoked.SignKey)})
 	if err := log.Revoke(h.clock(), statement); err != nil {
 		h.fail(err)
 	}

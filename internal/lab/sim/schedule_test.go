@@ -23,6 +23,7 @@ func TestFarApartLinksOfACutCarryDifferentData(t *testing.T) {
 }
 
 func TestALoadThatLeapsPastTheCutKeepsEveryPromise(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	keepsPromises(t, start(t, `nodes: 5, links: [[0,1,400], [0,2,400], [1,3,100], [2,4,60], [3,4,400]],
 		duration: 100s, load: [{pps: 100}, {at: 65s, pps: max}]`, quick), 11_000)
@@ -71,6 +72,7 @@ func TestALongCatchUpNeitherStallsOthersNorStarves(t *testing.T) {
 }
 
 func TestAStragglerSetsThePaceUnlessItMayFallBehind(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const straggler = "nodes: 4, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,40]], duration: 60s, load: [{pps: 300}]"
 	for _, c := range []struct{ minRate, least, most float64 }{{0, 34, 44}, {100, 290, 400}} {

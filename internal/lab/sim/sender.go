@@ -85,7 +85,7 @@ func (s *sender) send() {
 	if s.pipeline == nil {
 		p.intake.Post = h.node.Ledger()
 		s.pipeline = p.intake.Open(h.clock(), s.key, s.window.Settled-s.open.bases[len(s.open.bases)-1], s.answered)
-		s.pipeline.Urgent = s.key == urgentKey
+		s.pipeline.Urgent, s.pipeline.New = s.key == urgentKey, s.key != reusedKey && s.window.Untried()
 	}
 	s.pipeline.Send(h.clock(), s.window.Send(h.now))
 }
@@ -99,6 +99,9 @@ func (s *sender) answered(outcome ledger.Outcome) {
 		})
 		p.lastAccepted, o.first, o.ids, o.hashes = outcome.Cursor, o.first+1, o.ids[1:], o.hashes[1:]
 		return
+	}
+	if outcome.Verdict == ledger.Unknown && !outcome.Untaken {
+		s.window.Tried()
 	}
 	s.fail(outcome.Verdict == ledger.Unknown, record.Unknown)
 	if s.key == reusedKey && outcome.Verdict == ledger.Refused && outcome.RetryAfter == 0 && p.post.node.Ledger().Leads() {

@@ -11,6 +11,7 @@ import (
 var allShapes = flag.Bool("all-shapes", false, "run TestAnySite on every shape and radio")
 
 func TestALoopIsFilledFromBothSides(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	settled := keepsPromises(t, start(t, `nodes: 8, duration: 82s, radio: {loss: 0.01, latency: 40ms}, load: [{pps: max}],
 		links: [[0,1,100], [1,2,100], [2,3,100], [3,4,100], [4,5,100], [5,6,100], [6,7,100], [7,0,100]]`, quick), 14_000).Settled
@@ -64,6 +65,7 @@ func TestUnevenDays(t *testing.T) {
 }
 
 func TestABoatThatPassesCostsTheOthersNothing(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	run := start(t, `nodes: 4, links: [[0,1,400], [0,2,400], [1,2,400], [2,3,40]], duration: 60s, load: [{pps: 200}], events: [
 		{at: 0s, do: link, a: 2, b: 3, pps: 0}, {at: 20s, do: link, a: 2, b: 3, pps: 40}, {at: 40s, do: link, a: 2, b: 3, pps: 0}]`, quick)

@@ -1,9 +1,13 @@
 package sim
 
 import (
-	"bytes"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/store"
 )
 
@@ -18,61 +22,106 @@ func (s *Sim) noteScarcity() {
 	s.warned = slices.ContainsFunc(s.hosts, func(h *host) bool { return h.running() && h.node.Ledger().Status(h.clock()).Scarce > 0 })
 }
 
-// noteLastCopies looks, before a node's disk is lost, for packets that every other disk has shed. The end of the
-// run would not show those of a branch that is then stranded.
-func (h *host) noteLastCopies() {
-	s := h.sim
-	s.damaged = true
-	own, err := store.OpenReader(h.disk.files)
-	if !s.warned || err != nil {
-		return
-	}
-	var others []*store.Reader
-	for _, other := range s.hosts {
-		if log, err := store.OpenReader(other.disk.files); err == nil && other != h {
-			others = append(others, log)
+// copyOf names a packet in any history.
+type copyOf struct {
+	term packet.Term
+	n    uint64
+}
+
+// copies lists the packets in a node's log and stranded branches. With each is the numbers of the updates that
+// need its block.
+func (h *host) copies() map[copyOf]store.Span {
+	found := map[copyOf]store.Span{}
+	size := h.sim.options.Storage.SegmentPackets
+	names, _ := h.disk.files.List() // a disk that cannot be read has no copies
+	for _, name := range names {
+		prefix, first, isSegment := segmentOf(name)
+		log, err := store.OpenReader(vfs.Prefixed(h.disk.files, prefix))
+		for start := first; isSegment && err == nil && start < first+size; start += packet.BlockSize {
+			var block []copyOf
+			var updates store.Span
+			for n := start; n < start+packet.BlockSize; n++ {
+				if p, err := packet.Parse(log.Read(n, nil)); err == nil {
+					if block = append(block, copyOf{p.Term, n}); len(block) == 1 {
+						updates.From = p.Before + 1
+					}
+					updates.To = p.Through() + 2
+				}
+			}
+			for _, c := range block {
+				found[c] = updates
+			}
 		}
 	}
-	// Packets after the last that has a copy may never have been sent.
-	alone := false
-	for n := uint64(0); !s.lostLastCopy; n++ {
-		raw := own.Read(n, nil)
-		if raw == nil {
-			return
-		}
-		copied := slices.ContainsFunc(others, func(log *store.Reader) bool { return bytes.Equal(log.Read(n, nil), raw) })
-		s.lostLastCopy, alone = alone && copied, alone || !copied
+	return found
+}
+
+// destroyed lists the copies that a fault takes from a node's disk.
+func (h *host) destroyed(fault func()) (gone map[copyOf]store.Span) {
+	if h.sim.options.Storage.SegmentPackets > 0 {
+		gone = h.copies()
+	}
+	if fault(); len(gone) > 0 {
+		h.dropCopies(gone)
+	}
+	return gone
+}
+
+// dropCopies leaves in a list only what this node lacks.
+func (h *host) dropCopies(list map[copyOf]store.Span) {
+	for c := range h.copies() {
+		delete(list, c)
 	}
 }
 
-// LostAfterWarning reports that a node has warned of too few copies, and that since then a fault has taken the last
-// copy of some packet, or put it out of these nodes' reach. A packet that is gone with no such fault was deleted.
-func (s *Sim) LostAfterWarning(nodes []int) bool {
-	if !s.warned || s.lostLastCopy {
-		return s.lostLastCopy
+// damage notes all that a fault destroys. The node may not know of it, so others may yet shed on its word.
+func (h *host) damage(fault func()) { h.sim.noteTaken(h.destroyed(fault)) }
+
+// loseDisk notes only what no other disk has.
+func (h *host) loseDisk(fault func()) {
+	gone := h.destroyed(fault)
+	for _, other := range h.sim.hosts {
+		if len(gone) > 0 {
+			other.dropCopies(gone)
+		}
 	}
-	var inReach, beyond []*store.Reader
-	var marked uint64
+	h.sim.noteTaken(gone)
+}
+
+func (s *Sim) noteTaken(gone map[copyOf]store.Span) {
+	for _, updates := range gone {
+		s.taken.Add(updates)
+	}
+}
+
+// LostAfterWarning reports that a node has warned of too few copies, and that a fault has taken the last copy of the
+// update with that number, or put it out of these nodes' reach. An update that is gone with no such fault was deleted.
+func (s *Sim) LostAfterWarning(nodes []int, seq uint64) bool {
+	if !s.warned {
+		return false
+	}
+	beyond := map[copyOf]store.Span{}
 	for node, h := range s.hosts {
-		log, err := store.OpenReader(s.Disk(node))
-		if err != nil {
-			continue
-		}
-		if h.running() && slices.Contains(nodes, node) {
-			inReach, marked = append(inReach, log), max(marked, h.node.Ledger().Status(h.clock()).Marked)
-		} else {
-			beyond = append(beyond, log)
+		if !h.running() || !slices.Contains(nodes, node) {
+			maps.Copy(beyond, h.copies())
 		}
 	}
-	lost := false
-	for n := range marked {
-		holds := func(log *store.Reader) bool { return log.Read(n, nil) != nil }
-		if slices.ContainsFunc(inReach, holds) {
-			continue
-		}
-		if lost = s.damaged || slices.ContainsFunc(beyond, holds); !lost || s.damaged {
-			break
+	for _, node := range nodes {
+		if h := s.hosts[node]; h.running() {
+			h.dropCopies(beyond)
 		}
 	}
-	return lost
+	lost := slices.Clone(s.taken)
+	for _, updates := range beyond {
+		lost.Add(updates)
+	}
+	return lost.Covers(store.Span{From: seq, To: seq + 1})
+}
+
+// segmentOf reads the name of a segment's file: what comes before its number, and its first packet.
+func segmentOf(name string) (prefix string, first uint64, ok bool) {
+	stem, ok := strings.CutSuffix(name, ".seg")
+	prefix = stem[:strings.LastIndex(stem, "-")+1]
+	first, err := strconv.ParseUint(stem[len(prefix):], 10, 64)
+	return prefix, first, ok && err == nil
 }

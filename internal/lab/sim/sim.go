@@ -23,7 +23,8 @@ import (
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/world"
 	"tidecast/internal/protocol/core"
-	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/store"
 )
 
 // Options is how a scenario is run. The zero value is the default.
@@ -72,17 +73,16 @@ type Sim struct {
 	publisher *publisher
 	evidence  evidence
 
-	now          time.Duration
-	nextSample   time.Duration
-	nextEvent    int
-	actions      []Action // still to do, in order
-	totals       totals
-	drain        drain
-	warned       bool // of too few copies
-	lostLastCopy bool // after that
-	damaged      bool // a fault has taken data from some disk
-	usurped      bool
-	err          error // the first node to fail
+	now        time.Duration
+	nextSample time.Duration
+	nextEvent  int
+	actions    []Action // still to do, in order
+	totals     totals
+	drain      drain
+	warned     bool        // of too few copies
+	taken      store.Spans // the numbers of the updates that faults have destroyed a copy of, which may have been the last
+	usurped    bool
+	err        error // the first node to fail
 }
 
 // New starts every node, at time 0.
@@ -129,7 +129,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	}
 	sim.crew = newCrew(sim)
 	sim.publisher = newPublisher(sim)
-	if err := ledger.Found(sim.hosts[0].disk.files); err != nil {
+	if err := election.Found(sim.hosts[0].disk.files); err != nil {
 		return nil, err
 	}
 	for _, h := range sim.hosts {

@@ -77,8 +77,8 @@ func Stored(disk *vfs.Sim, n uint64) []byte {
 }
 
 // Rot flips a bit of packet n in a node's log.
-func (s *Sim) Rot(node int, n uint64) error {
-	s.damaged = true
+func (s *Sim) Rot(node int, n uint64) (err error) {
 	s.hosts[node].record(record.Rotted, "")
-	return store.Flip(s.Disk(node), n)
+	s.hosts[node].damage(func() { err = store.Flip(s.Disk(node), n) })
+	return err
 }

@@ -62,7 +62,8 @@ type catchUp struct {
 	away   bool // the stream has just leapt ahead of this tablet
 	fell   bool // its prefix has just fallen
 
-	awake float64 // seconds since this node started, or was last frozen
+	settled float64 // seconds since it last lacked anything
+	awake   float64 // seconds since this node started, or was last frozen
 
 	returned uint64 // the stamp at which it was last back in touch
 
@@ -113,15 +114,21 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 		c.returned = own.Stamp
 	}
 	switch {
+	case self.Yielding && self.Awaited > 0 && !c.away:
+		c.active = true
 	case behind <= currentLag, leader != nil && !leader.CatchingUp && own.Intake >= own.MinRate:
 		c.active = false
 	case c.away, !c.active && (behind > stuckLag && own.Intake < slowest || behind > stuckLag/2 && own.Lenient && SecondsBetween(c.returned, own.Stamp) < linking):
 		c.active, c.measured = true, 0
 	}
 	if c.away = false; !c.active && self.Awaited == 0 {
-		c.measured, c.gained = 0, 0
+		// A backlog that the live run has just jumped is awaited only once a reader has met it, and is still the same one.
+		if c.settled, c.gained = c.settled+dt, 0; c.settled > awayAfter.Seconds() {
+			c.measured = 0
+		}
 		return 0, 0
 	}
+	c.settled = 0
 	lacking := float64(lag - min(lag, self.Ahead) + self.Awaited)
 	calm := SecondsBetween(own.Changed, own.Stamp)
 	then := lacking - float64(own.Head-own.ChangedHead) + c.intake*min(calm, c.measured)

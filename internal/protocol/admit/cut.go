@@ -9,17 +9,23 @@ import (
 // cut answers the first question: what can the narrowest part of the mesh carry? It searches for that after each
 // change, and then holds it. Only a mesh under load is evidence, so an idle one leaves the answer as it is.
 type cut struct {
-	rate  float64 // the answer
-	found bool    // the search is over
-	peak  float64 // the most that the worst tablet has gained a second, since the cut was last full
+	rate    float64 // the answer
+	found   bool    // the search is over
+	peak    float64 // the most that the worst tablet has gained a second, since the cut was last full
+	doubted bool    // the site has changed under a load that fitted, so the peak may no longer hold
 	// former is what the peak was before it fell. A search opens there, as its guess, in case the tablets that lowered it have gone.
 	former, guess float64
 	tested        bool // former is no longer the first guess
 
+	// best is the highest peak of all, and served the most tablets for which a cut has been found.
+	best, served float64
+	leapDue      bool
+	leaping      float64 // how much longer a leap lasts, while positive
+
 	spell, empty float64 // how long offers have been waiting, and how long with no queue at any link
-	// While searching, mark is the peak when it last moved. Then it is the rate at the last shortfall.
+	// While searching, mark is what was carried when that last moved. Then it is the rate at the last shortfall.
 	mark  float64
-	since float64 // how long offers have waited since the peak moved, or the search ended
+	since float64 // how long offers have waited since mark moved, or the search ended
 	climb float64 // the share by which the rate rises in a turn
 }
 
@@ -35,14 +41,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	}
 	// A turn is the time that a change of pace takes to show.
 	turn := r.trip + 2*quick + min((r.unread+packet.BlockSize)/c.flow(), mostDelay)
-	// The peak fades only while the mesh is seen to carry all that it can.
-	collapsed := fill > 1 && r.carried < collapse*c.peak
-	overloaded := r.pressed && c.spell > turn && (c.found || r.calm < calmTime) // a search on a still site keeps its best
-	barelyFits := !r.pressed && r.queue > fullQueue && r.fastest < surprise*r.carried
-	if collapsed || overloaded || barelyFits {
-		Smooth(&c.peak, r.carried, r.dt, slow)
-	}
-	c.peak = max(c.peak, r.carried)
+	c.followPeak(r, fill, turn)
 	// Where one tablet's own links are the cut, the rest of the site has not been tested.
 	ownLinks := r.bound < stretch*c.peak
 	if c.former = max(c.former, c.peak); r.pressed && !ownLinks {
@@ -62,6 +61,7 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	if (r.changed || r.forming()) && fill < roomy && !c.found {
 		c.guess = c.former
 	}
+	c.leap(r)
 	if !c.found {
 		c.search(r, fill)
 	} else if r.pressed {
@@ -69,24 +69,69 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	}
 }
 
+// followPeak lowers the peak only on evidence that the mesh carries all that it can.
+func (c *cut) followPeak(r reading, fill, turn float64) {
+	c.doubted = c.doubted || r.changed && !r.pressed
+	collapsed := fill > 1 && r.carried < collapse*c.peak
+	overloaded := r.pressed && c.spell > turn && (c.found || r.calm < calmTime) // a search on a still site keeps its best
+	switch {
+	case c.doubted && c.spell > r.trip+1:
+		c.peak, c.doubted = r.carried, false
+	case r.busy && c.peak > stretch*r.carried: // the window is sized by the peak, and must shut even if no offer waits
+		Smooth(&c.peak, r.carried, r.dt, quick)
+	case collapsed || overloaded:
+		Smooth(&c.peak, r.carried, r.dt, slow)
+	}
+	if r.bound > 0 {
+		c.peak = min(c.peak, surprise*r.bound)
+	}
+	c.peak = max(c.peak, r.carried)
+	c.best = max(c.best, c.peak)
+}
+
+// leap tries up to twice the peak, once after each change, if the site may have carried that before. A loop that has been
+// mended goes on carrying only what its near side does, until links plan for far more.
+func (c *cut) leap(r reading) {
+	if c.leaping -= r.dt; r.changed || r.rejoined {
+		c.leapDue, c.leaping = r.running > linking, 0
+	}
+	if c.found && !c.leapDue && !r.awaited {
+		c.served = max(c.served, r.tablets)
+	}
+	if !c.leapDue || !r.pressed || r.calm < calmTime || r.awaited {
+		return
+	}
+	guess := min(2*c.peak, r.bound)
+	if c.leapDue = false; r.tablets < c.served+0.5 || c.doubted { // with more tablets than ever, the best says little
+		guess = min(guess, c.best)
+	}
+	if guess > max(stretch*c.peak, c.guess) {
+		c.restart()
+		c.guess, c.leaping = guess, plateauTrips*r.trip+leapTime
+	}
+}
+
 func (c *cut) restart() { c.found, c.since, c.mark = false, 0, c.peak }
 
-// thorough reports a search with time to wait for a long loop: the site is still, and the promises are not yet due.
-func thorough(r reading) bool { return calmTime < r.calm && r.calm < long }
+// thorough reports a search that waits for a long loop: a leap, or one on a still site before the promises are due.
+func (c *cut) thorough(r reading) bool { return c.leaping > 0 || calmTime < r.calm && r.calm < long }
 
 // search plans for well over what the mesh has carried, until that stops growing. Only a large step
 // shows the cut: after a small one, the near side of a loop makes up the difference alone.
 func (c *cut) search(r reading, fill float64) {
 	if fill < roomy {
 		c.guess = max(c.guess, r.narrowest)
+		if !c.tested && r.onRadios() { // few cuts are of one link
+			c.guess = max(c.guess, min(guessedLinks*r.narrowest, r.bound))
+		}
 	}
 	if r.onLAN() && r.pressed && r.outstanding < quietQueue*c.rate {
 		c.guess = max(c.guess, min(c.rate*(1+r.dt/quick), lanShare*r.bound))
-	} else if r.queue > fullQueue || c.spell > r.trip+1 && r.outstanding > (r.trip+quick)*r.made {
+	} else if c.leaping <= 0 && (r.queue > fullQueue || c.spell > r.trip+1 && r.outstanding > (r.trip+quick)*r.made) {
 		Smooth(&c.guess, 0, r.dt, slow)
 	}
 	step := stretch
-	if !thorough(r) {
+	if !c.thorough(r) {
 		step = max(stretch-3*r.shortfall, gentle)
 	}
 	// A link's meter learns of a faster path only from frames that queue, so a bound that is met with none is doubted.
@@ -94,15 +139,15 @@ func (c *cut) search(r reading, fill float64) {
 		c.rate = max(c.rate, step*c.peak)
 	}
 
-	if c.peak > gentle*c.mark || c.peak < c.mark/gentle || c.spell < r.trip || r.draining() {
-		c.mark, c.since = c.peak, 0
+	if r.carried > gentle*c.mark || c.peak < c.mark/gentle || c.spell < r.trip || r.draining() {
+		c.mark, c.since = r.carried, 0
 	}
 	wait := plateauTrips*r.trip + 1
-	if thorough(r) {
+	if c.thorough(r) {
 		wait += loopWait
 	}
 	switch {
-	case c.since <= wait:
+	case c.since <= wait, c.leaping > 0:
 	case r.calm < calmTime: // what is found would not last
 		c.guess, c.since = 0, wait
 	default:

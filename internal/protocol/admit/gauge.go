@@ -53,6 +53,8 @@ type Own struct {
 	Partial, Ahead, Awaited uint64
 	Narrowest, Inflow       float64
 	Post                    bool
+	// Yielding says that its links bring history before the live stream, so its lag says nothing of the cut.
+	Yielding bool
 }
 
 // Gauge is one node's running values.
@@ -126,8 +128,8 @@ func (g *Gauge) Advance(now time.Duration, prefix uint64) bool {
 	if prefix/packet.BlockSize > own.Prefix/packet.BlockSize {
 		g.blockLag = own.Head - packet.BlockStart(prefix)
 	}
-	g.catchUp.fell = g.catchUp.fell || prefix < own.Prefix
-	own.Prefix = prefix
+	g.catchUp.fell = g.catchUp.fell || prefix+packet.BlockSize < own.Prefix // less is a block that is taken again
+	own.Prefix, own.CatchingUp = prefix, own.CatchingUp || g.catchUp.fell   // one that falls with it must not think it current
 	return now-g.updatedAt >= Period
 }
 

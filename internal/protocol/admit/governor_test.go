@@ -92,6 +92,18 @@ func TestAShortDipWaitsBeforeItAndCostsNobodyElse(t *testing.T) {
 	}
 }
 
+func TestACutThatFellUnderALoadThatFittedIsNotFlooded(t *testing.T) {
+	for _, load := range []float64{60, 100, 160} {
+		f := newFunnel()
+		f.late = 400 * time.Millisecond
+		f.run(200, 400, 10*second)
+		f.change().run(15, 40, 70*second)
+		if o := f.run(load, 40, 30*second); o.backlog > 4.5*40 {
+			t.Errorf("offered %v a second, a cut of 40 had %.1f s waiting", load, o.backlog/40)
+		}
+	}
+}
+
 func TestALastingFallIsPaidBackGentlyAndInTime(t *testing.T) {
 	f := newFunnel()
 	f.run(300, 600, time.Minute)
@@ -166,15 +178,24 @@ func TestOnlyAFewMayBeLeftBehindAndOnlyWhileTheSiteChanges(t *testing.T) {
 }
 
 func TestThePostRisesSlowlyOnlyWhileAReturnCouldBeOwed(t *testing.T) {
-	r := restraint{base: 40}
+	r, most := restraint{base: 40, tablets: 5}, 0.0
 	for range 40 * time.Second / Period {
-		if r.made < 45*40 && r.most() > 3.2*40 {
-			t.Fatalf("the pace may be %.0f when a tablet on 40 a second lacks %.0f", r.most(), r.made)
+		if most = r.follow(min(most, 3200)*Period.Seconds(), 4); r.made < 45*40 && most > 3.2*40 {
+			t.Fatalf("the pace may be %.0f when a tablet on 40 a second lacks %.0f", most, r.made)
 		}
-		r.made += min(r.most(), 3200) * Period.Seconds()
 	}
-	if r.most() < 3200 {
-		t.Errorf("the pace is held at %.0f after 40 s", r.most())
+	if most < 3200 {
+		t.Errorf("the pace is held at %.0f after 40 s", most)
+	}
+}
+
+func TestThePostRisesAtOnceWhenTheCutDoesAndNoTabletHasGone(t *testing.T) {
+	f := newFunnel()
+	f.run(300, 600, time.Minute)
+	f.change().run(300, 40, 25*second)
+	f.change().run(300, 600, 4*second)
+	if o := f.run(300, 600, 5*second); o.crossed < 300 {
+		t.Errorf("4 s after a cut of 40 became 600, %.0f a second crossed", o.crossed)
 	}
 }
 

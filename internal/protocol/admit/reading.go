@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"tidecast/internal/base/assume"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -35,13 +37,17 @@ type reading struct {
 
 	outstanding float64 // packets that the worst tablet is not known to hold
 	unread      float64 // packets that its readers lack, since a block of mixtures may wait for one last row
+	tablets     float64 // how many are heard
 	fewBehind   bool    // nearly all tablets are current
 	trip        float64 // to the worst tablet and back
 	queue       float64 // the longest that stands along a path
+	busy        bool    // the queue is long just now, so the worst tablet gets all that the cut can carry
 	shortfall   float64
 
 	calm    float64 // since the site last changed
 	changed bool    // news of that has just come
+	// A tablet that is catching up asks for a ceiling, and relays little. It has rejoined when the last ceiling goes.
+	awaited, rejoined bool
 }
 
 // forming reports that tablets are still finding their links. The last of those take as long again as the first.
@@ -50,6 +56,9 @@ func (r *reading) forming() bool { return r.running <= 2*min(r.linked, linking) 
 // draining reports a backlog that clears while little goes in, which shows no limit.
 func (r *reading) draining() bool { return r.made < drainShare*r.carried }
 
+// onRadios reports that the narrowest link's rate can be trusted. A cable's cannot: behind a shaper it reads fast until it is loaded.
+func (r *reading) onRadios() bool { return r.narrowest < surprise*assume.FastestLink }
+
 // onLAN reports links far faster than radios.
 func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 
@@ -57,8 +66,9 @@ func (r *reading) onLAN() bool { return lanShare*r.bound > firstGuess }
 func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pulse) {
 	calm := SecondsBetween(pulse.Changed, pulse.Stamp)
 	r.dt, r.calm, r.changed = dt, calm, calm < r.calm
+	r.awaited, r.rejoined = pulse.Ceiling > 0, r.awaited && pulse.Ceiling == 0
 	r.pressed, r.shortfall, r.narrowest = pulse.HoldingBack, pulse.Shortfall, pulse.Narrowest
-	r.Post, r.fewBehind = post, max(pulse.Behind, 1) <= few*pulse.Tablets
+	r.Post, r.tablets, r.fewBehind = post, pulse.Tablets, max(pulse.Behind, 1) <= few*pulse.Tablets
 	Smooth(&r.made, admitted, dt, quick)
 	if r.fitting += dt; r.pressed || r.made < r.fastest/2 {
 		r.fitting = 0
@@ -76,6 +86,8 @@ func (r *reading) follow(dt, admitted, proven float64, post Post, pulse *wire.Pu
 	// A queue that empties now and then is only a burst.
 	Smooth(&r.queue, pulse.Queue, dt, slow)
 	r.queue = min(r.queue, stretch*pulse.Queue)
+	// On a lossy path the queues add up to a second whatever the load, but with little shortfall.
+	r.busy = pulse.Queue > fullQueue && pulse.Shortfall > 2*grossShortfall && pulse.Head > pulse.Held+packet.BlockSize
 
 	held := min(pulse.Held, pulse.Head)
 	r.outstanding = float64(pulse.Head - held)

@@ -10,13 +10,16 @@ import (
 // return up to 3 s late, and at twenty times that tablet's rate would by then have made a backlog that
 // is owed within a minute into one that cannot be cleared in two. It ends when the backlog is too long to be owed.
 type restraint struct {
-	base float64 // what the cut carried when it was last full, or 0
-	made float64 // packets since
+	// What the cut carried when it was last full, and how many tablets were heard then.
+	base, tablets float64
+	made          float64 // packets since
+	lost          bool    // fewer tablets have been heard since
 }
 
-// most is the highest pace that is safe.
-func (r *restraint) most() float64 {
-	if base := max(r.base, assume.SlowestLink); r.base > 0 && r.made < shortBacklog*base {
+// follow takes in the packets that were just admitted and the tablets that are heard, and returns the highest pace that is safe.
+func (r *restraint) follow(packets, tablets float64) float64 {
+	r.made, r.lost = r.made+packets, r.lost || tablets < r.tablets-0.5
+	if base := max(r.base, assume.SlowestLink); r.lost && r.made < shortBacklog*base {
 		return restraintFactor * base
 	}
 	return math.Inf(1)

@@ -23,11 +23,10 @@ type window struct {
 func (w *window) measure(r reading, c *cut) (size, fill float64) {
 	flow, least := c.flow(), 0.0
 	if !c.found {
-		// A radio's rate is soon known. A cable's is not: behind a shaper it reads fast until it is loaded.
-		if r.running > linking && r.narrowest < surprise*assume.FastestLink {
+		if r.running > linking && r.onRadios() {
 			flow = max(flow, r.narrowest)
 		}
-		if c.guess > stretch*c.peak && r.queue < fullQueue {
+		if c.guess > stretch*c.peak && !r.busy {
 			least = blind
 		}
 	}

@@ -26,5 +26,5 @@ func (n *Node) convict(port control.Port) {
 // shuns reports that a member is revoked, or banned for now.
 func (n *Node) shuns(peer *site.Member) bool {
 	b, banned := n.bans[peer.ID]
-	return banned && n.now < b.until || n.ledger.Shuns(peer)
+	return banned && n.now < b.until || n.ledger.Keys().Shuns(peer)
 }

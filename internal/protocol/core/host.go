@@ -2,11 +2,12 @@ package core
 
 import (
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/radio"
 	"tidecast/internal/protocol/peers"
 )
 
-// outbox is one party's control.Outbox.
+// outbox is one party's control.BulkOutbox.
 type outbox struct {
 	node  *Node
 	party uint8
@@ -22,6 +23,9 @@ func (o outbox) Tell(port control.Port, key uint64, message []byte, urgency cont
 			urgency = control.Soon
 		}
 	}
+	if urgency == control.Hurried {
+		urgency, p.hurriedAt = control.Spare, o.node.now
+	}
 	p.outbox.Put(o.node.now, o.party, key, message, urgency)
 }
 
@@ -30,6 +34,26 @@ func (o outbox) Waiting(port control.Port) int {
 		return p.outbox.Count(o.party)
 	}
 	return 0
+}
+
+func (o outbox) Withdraw(port control.Port, key uint64) {
+	if p := o.node.ports[port]; p != nil {
+		p.outbox.Withdraw(o.party, key)
+	}
+}
+
+func (o outbox) Link(port control.Port) control.Link {
+	p := o.node.ports[port]
+	if p == nil {
+		return control.Link{Goodput: 1}
+	}
+	_, since := p.outbox.First(control.Spare)
+	own, theirs := &o.node.gauge.Pulse, &o.node.view.Links[port]
+	level := max(own.Prefix, theirs.Prefix)-min(own.Prefix, theirs.Prefix) <= 2*packet.BlockSize
+	return control.Link{
+		Goodput: max(p.sent.Goodput(), 1), RoundTrip: p.sent.RoundTrip() + soonGap, Queue: max(o.node.now-since, 0),
+		Starved: level && p.peerDepth > own.Depth && !theirs.CatchingUp && float64(own.Head-own.Prefix) > packet.BlockSize+own.Pace/2,
+	}
 }
 
 // host is the node as its Chooser sees it.

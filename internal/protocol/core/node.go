@@ -86,6 +86,7 @@ type Node struct {
 	epoch, revision uint64        // the ledger's, as the policy last knew them
 	fetched         uint64        // of the ledger's Backlog, as the gauge knows it
 	reviewedAt      time.Duration
+	restUntil       [partyCount]time.Duration
 	counters        Counters
 	freshness       freshness
 

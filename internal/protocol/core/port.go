@@ -38,11 +38,13 @@ type port struct {
 	peerEpochFrom, ackFrom, pulseFrom, reportFrom uint64
 
 	soonAt      time.Duration // when a frame last left for a Soon message
+	dataAt      time.Duration // with data
 	pulseAt     time.Duration // and with the pulse
 	pulseStamp  uint64        // the stamp in that
 	pulseOwed   bool          // the last frame left out a pulse that was due
 	dataOwed    bool          // the last frame passed over data for messages
 	sparePassed int           // frames of data in a row that have passed a Spare message
+	hurriedAt   time.Duration // Spare messages from up to then go before data
 }
 
 func (n *Node) portOf(peer radio.Addr) *port {

@@ -77,7 +77,7 @@ func (n *Node) takeAck(p *port, ack *wire.Ack) {
 		}
 	})
 	view := &n.view.Links[p.number]
-	view.Goodput, view.Loss, view.RoundTrip = p.sent.Goodput(), p.sent.Loss(), p.sent.RoundTrip()
+	view.Goodput, view.RoundTrip = p.sent.Goodput(), p.sent.RoundTrip()
 }
 
 // takeState passes on a pulse and a report, unless newer ones have overtaken them.

@@ -17,6 +17,8 @@ const (
 	lagGap = 15 * time.Millisecond
 	// spareEvery is how many frames of data may pass a Spare message.
 	spareEvery = 100
+	// rideFrames is the gap in data, in frames, after which no more is expected soon.
+	rideFrames = 3
 	// greetGap is how often an end says it is ready until it hears the same.
 	greetGap = 60 * time.Millisecond
 )
@@ -41,11 +43,15 @@ func (n *Node) serve(p *port) time.Duration {
 			return min(p.sent.FreeAt(cushion), p.session.Deadline())
 		}
 		data, tag := n.cargo[:0], uint64(0)
-		if p.dataOwed = !p.dataOwed && n.messagesOverdue(p); !p.dataOwed && p.trading && !p.sent.Stalled(n.now) {
+		_, spareSince := p.outbox.First(control.Spare)
+		if p.dataOwed = !p.dataOwed && n.messagesOverdue(p); !p.dataOwed && spareSince > p.hurriedAt && p.trading && !p.sent.Stalled(n.now) {
 			data, tag = n.policy.Next(n.now, p.number, data)
 			n.cargo = data
 		}
-		if due := n.frameDue(p); tag == 0 && !p.dataOwed && due > n.now {
+		if tag != 0 {
+			p.dataAt = n.now
+		}
+		if due := max(n.frameDue(p), n.rideUntil(p)); tag == 0 && !p.dataOwed && due > n.now {
 			return min(due, p.sent.ResumeAt(n.now), p.session.Deadline())
 		}
 		n.send(p, data, tag)
@@ -83,6 +89,16 @@ func (n *Node) messagesOverdue(p *port) bool {
 		}
 	}
 	return false
+}
+
+// rideUntil is how long a link that the stream keeps busy waits for data to ride with. A frame sent into a short
+// gap would hold up all the data that follows, at every hop.
+func (n *Node) rideUntil(p *port) time.Duration {
+	rate := n.view.Links[p.number].Goodput
+	if n.view.Pace < rate || p.sent.Padding() > 0 {
+		return 0
+	}
+	return p.dataAt + min(time.Duration(rideFrames/rate*float64(time.Second)), link.Heartbeat/2)
 }
 
 // frameDue is when a frame is worth sending without data.

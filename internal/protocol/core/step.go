@@ -6,14 +6,15 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/admit"
+	"tidecast/internal/protocol/schedule"
 )
 
 // Step does what is due, fills the links that are free, and returns when it is next due.
 func (n *Node) Step(now time.Duration) time.Duration {
 	n.now = now
 	n.cushion.Wake(now)
-	for _, party := range n.parties {
-		if party.Deadline() <= now {
+	for i, party := range n.parties {
+		if n.deadline(i) <= now {
 			party.Wake(now)
 		}
 	}
@@ -27,11 +28,18 @@ func (n *Node) Step(now time.Duration) time.Duration {
 			due = min(due, n.serve(p))
 		}
 	}
-	for _, party := range n.parties {
-		due = min(due, party.Deadline())
+	for i := range n.parties {
+		due = min(due, n.deadline(i))
 	}
 	n.cushion.Sleep(now, due)
 	return due
+}
+
+// RestLedger puts off the ledger's timers, so that its work on a slow disk leaves time for the links.
+func (n *Node) RestLedger(until time.Duration) { n.restUntil[ledgerParty] = until }
+
+func (n *Node) deadline(party int) time.Duration {
+	return max(n.parties[party].Deadline(), n.restUntil[party])
 }
 
 // leads reports whether this node is the post of the current term.
@@ -71,7 +79,7 @@ func (n *Node) followStream() (due time.Duration) {
 		n.review(leads)
 	}
 	view := &n.view
-	view.Intake, view.Patience, view.Post = pulse.Intake, pulse.Patience, leads
+	view.Intake, view.Inflow, view.Patience, view.Post = pulse.Intake, pulse.Inflow, pulse.Patience, leads
 	view.Head, view.Pace, view.HoldingBack, view.CatchingUp = pulse.Head, pulse.Pace, pulse.HoldingBack, pulse.CatchingUp
 	if !leads {
 		return control.Never
@@ -101,17 +109,24 @@ func (n *Node) review(leads bool) {
 		view := &n.view.Links[p.number]
 		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
 		total, narrowest = total+view.Goodput, min(narrowest, view.Goodput)
-		inflow += max(view.GoodputIn, view.UsefulIn)
 		measured = measured && p.sent.Measured()
+		var pressure schedule.Pressure
 		if p.trading {
-			n.gauge.Queued(p.number, n.policy.Pressure(p.number))
+			pressure = n.policy.Pressure(p.number)
+			n.gauge.Queued(p.number, pressure)
+		}
+		if inflow += view.UsefulIn; !pressure.DeadEnd {
+			inflow += max(view.GoodputIn-view.UsefulIn, 0)
 		}
 	}
 	backlog := n.ledger.Backlog()
 	n.gauge.Gained(float64(backlog.Fetched - min(n.fetched, backlog.Fetched)))
 	n.fetched = backlog.Fetched
 	self := admit.Own{
-		Partial: n.policy.Partial(), Ahead: n.ledger.Count(n.gauge.Pulse.Prefix), Awaited: backlog.Awaited, Post: leads,
+		Partial: n.policy.Partial(), Ahead: n.ledger.Count(n.gauge.Pulse.Prefix), Awaited: backlog.Awaited, Yielding: backlog.Pressing, Post: leads,
+	}
+	if backlog.Missing {
+		self.Partial = 0 // so that the post waits, or the neighbours would shed one block after another
 	}
 	if n.reviewedAt = n.now; measured && total > 0 {
 		if self.Narrowest = narrowest; !leads { // the stream does not come in at the post
@@ -120,7 +135,7 @@ func (n *Node) review(leads bool) {
 	}
 	n.gauge.Update(n.now, self)
 	if leads {
-		n.pacer.Update(n.now, &n.gauge.Pulse, admit.Post{Goodput: total, Members: n.ledger.Members()})
+		n.pacer.Update(n.now, &n.gauge.Pulse, admit.Post{Goodput: total, Members: len(n.ledger.Keys().Roster)})
 	}
 	if leads && n.waited != nil {
 		n.gauge.Pulse.PostWait = n.waited(n.now).Seconds()

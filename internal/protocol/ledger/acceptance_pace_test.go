@@ -24,11 +24,12 @@ func (m *mesh) stream(perSecond, size int, span time.Duration, done func(time.Du
 }
 
 func TestAdmissionKeepsItsPaceWhileAcceptanceRunsSecondsLate(t *testing.T) {
+	longtest.Only(t)
 	const late, rate = 4500 * time.Millisecond, 300
 	m := running(t, triangle)
 	madeAt := map[uint64]time.Duration{}
 	m.tamper = func(from, _ int, n uint64, raw []byte) []byte {
-		for made := uint64(len(madeAt)); made < m.nodes[0].ledger.post.released; made++ {
+		for made := uint64(len(madeAt)); made < m.nodes[0].ledger.post.press.Released; made++ {
 			madeAt[made] = m.now
 		}
 		// Whole blocks come late, as they do round a long loop.

@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -33,13 +34,15 @@ func newSolo(b *testing.B, id int) *solo {
 	b.Cleanup(func() { must(b, folder.Close()) })
 	s := &solo{b: b, folder: folder, random: rand.NewChaCha8([32]byte{})}
 	_, s.site = testSite(b, 3)
-	must(b, Found(folder))
+	must(b, election.Found(folder))
 	s.open(id)
 	return s
 }
 
 func (s *solo) Tell(control.Port, uint64, []byte, control.Urgency) {}
 func (s *solo) Waiting(control.Port) int                           { return 0 }
+func (s *solo) Withdraw(control.Port, uint64)                      {}
+func (s *solo) Link(control.Port) control.Link                     { return control.Link{Goodput: 400} }
 func (s *solo) Run(work func() error, done func(time.Duration, error)) {
 	s.jobs = append(s.jobs, func() { done(s.now, work()) })
 }
@@ -65,7 +68,7 @@ func (s *solo) open(id int) {
 	}
 	for _, tablet := range s.site[1:] {
 		s.Joined(s.now, control.Port(tablet.ID), tablet.Member)
-		s.Heard(s.now, control.Port(tablet.ID), s.notary.Sign(tablet.SignSecret, message.Answer{Poll: s.poll.term, Voter: tablet.ID}, nil))
+		s.Heard(s.now, control.Port(tablet.ID), s.notary.Sign(tablet.SignSecret, message.Answer{Poll: s.promise(), Voter: tablet.ID}, nil))
 	}
 	for !s.Leads() {
 		s.advance(time.Millisecond)
@@ -75,7 +78,7 @@ func (s *solo) open(id int) {
 
 func (s *solo) confirm() {
 	for port := range control.Port(2) {
-		s.Heard(s.now, port+1, message.Encode(message.Receipt{Term: s.term.Term, Held: s.post.released, Marked: s.post.released}, nil))
+		s.Heard(s.now, port+1, message.Encode(message.Receipt{Term: s.term.Term, Held: s.post.press.Released, Marked: s.post.press.Released}, nil))
 	}
 	s.advance(roundPatience)
 }

@@ -15,7 +15,7 @@ var seeds = flag.Int("seeds", 12, "how many seeds each of the random tests tries
 
 // At most one disk is ever unreliable between two calms, or an accepted update could rightly be lost.
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(longtest.Seeds(*seeds)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newMesh(t, seed, [][][2]int{twoCamps, twoCamps, chain, triangle}[seed%4])

@@ -205,13 +205,13 @@ func (m *mesh) durableAt(cursor Cursor, packets uint64) (ids []int) {
 // signature can verify that, so it rightly stays until another holder brings the rest.
 func (n *node) awaitsRescue() bool {
 	l := n.ledger
-	if stranded := l.shelf.Stranded() > 0; !stranded || l.Leads() {
+	if stranded := l.shelf.Unsettled() > 0; !stranded || l.Leads() {
 		return stranded
 	}
 	return slices.ContainsFunc(l.shelf.Held(), func(run stretch.Stretch) bool {
 		start, shared := packet.BlockStart(run.From), l.reachIn(l.term, run.Branch, run.To)
 		remnant := run.From > max(start, shared) && run.To <= start+packet.BlockSize
-		return shared < run.To && !remnant && !l.shelf.Claims.IsSettled(run)
+		return shared < run.To && !remnant && !l.shelf.Claims.Settled.Covers(run)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -91,4 +92,32 @@ func TestAPromotionEndsTheWaitForLastNeighbours(t *testing.T) {
 	m.promote(0)
 	m.run(promotedQuiet + time.Second)
 	m.expectState(0, StateAccepting)
+}
+
+func TestANewSiteStaysNewUntilItsFirstOpeningIsSaved(t *testing.T) {
+	for cut := time.Duration(0); cut < 200*time.Millisecond; cut += syncTime {
+		m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}})
+		m.startAll()
+		m.run(cut)
+		m.powerLoss(0, 3)
+		m.start(0)
+		m.awaitState(0, StateAccepting) // without node 3, and with no promotion
+	}
+}
+
+// Tablets 1 and 2 know nothing of the site's first term, and are the first to be linked.
+func TestAPostRolledBackToBeforeItsFirstTermWaitsForLateAnswers(t *testing.T) {
+	m := newMesh(t, 1, [][2]int{{0, 1}, {0, 2}, {0, 3}, {0, 4}})
+	m.start(0, 3, 4)
+	m.publisher('a').publish(10)
+	m.wipe(0)
+	must(t, election.Found(m.nodes[0].disk))
+	m.partition(3, 4)
+	m.start(0, 1, 2)
+	m.run(time.Second)
+	m.partition()
+	m.awaitState(0, StateAccepting)
+	if before := m.nodes[0].ledger.term.Before; before != 10 {
+		t.Fatalf("the term opened after %d updates", before)
+	}
 }

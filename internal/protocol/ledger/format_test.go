@@ -12,6 +12,8 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/repeat"
 )
 
 // The formats package runs the same site from outside. A node there would get by without these parts.
@@ -27,10 +29,11 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	must(t, err)
 	defer func() { must(t, l.Close(0)) }()
 
-	if l.state.HighWater != l.log.End() || l.state.Doubt != "" || len(l.state.Neighbours) != 2 || l.ownTerm() != l.term.Term {
+	own, _, _ := message.Decode[message.Opening](l.state.Opening)
+	if l.state.HighWater != l.log.End() || l.state.Doubt != "" || len(l.state.Neighbours) != 2 || own.Term != l.term.Term {
 		t.Errorf("the state is %+v", l.state.state)
 	}
-	if !l.Revoked(6) {
+	if !l.keys.Revoked(6) {
 		t.Errorf("the facts are %+v", l.facts)
 	}
 	for !l.index().ReadUpTo(0, l.log.End()) {
@@ -38,7 +41,7 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	first, _ := packet.Parse(l.reading.Packet(0))
 	for seq, end := range first.Ends() {
 		record, _, _ := l.reading.Bodies.Update(l.reading.Packet, 0, first, end)
-		if found, s := l.findUpdate(0, record); found != seq || s != present {
+		if found, s := l.index().FindUpdate(0, record); found != seq || s != repeat.Present {
 			t.Errorf("update %d was found as %d", seq, found)
 		}
 	}

@@ -15,11 +15,11 @@ func FuzzHeard(f *testing.F) {
 	term := seed.term.Term
 	for _, fields := range []message.Fields{
 		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{Serial: 1, Round: message.Round{Term: term}},
-		message.Settlement{Term: term}, message.Hello{}, message.Mark{Term: term, Packets: 99},
+		message.Settlement{Round: message.Round{Term: term, Count: 1}}, message.Hello{}, message.Mark{Term: term, Packets: 99},
 		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
 		message.Relayed{Nonce: term.Nonce, Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
 		message.Answer{Poll: term, Voter: 1},
-		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Asks: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
+		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Pressing: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
 		message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},
 		message.Trail{Term: term, From: 99, Round: 9, Start: 99, End: 1 << 63, Post: true}, message.Order{Term: term, Packets: 1<<64 - 1},
 		message.Parcel{Term: term, Number: 5}, message.Refusal{Term: term},

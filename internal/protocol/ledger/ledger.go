@@ -1,36 +1,31 @@
 // Package ledger decides what the stream is: it packs, signs and accepts updates at the post, and
 // verifies, stores and delivers them everywhere. It does not move packets; the scheduler does.
 //
-// Four of its jobs are types, each with the files that bear its name. Each builds on those
-// before it, and reaches those after it only through a small interface.
+// The replica, in the files that bear its name, verifies, stores and delivers one history. Each other job is a package
+// that knows nothing of this one, and has tests of its own. The Ledger wires them together.
 //
-//	replica     verifies, stores and delivers one history, at every node
-//	acceptance  gets packets onto three disks, at the post and its witnesses
-//	offers      takes each update once and in its publisher's order, at the post
-//	election    opens terms, and moves nodes into them
+//	election   opens terms
+//	offers     takes each update once and in its publisher's order, at the post
+//	repeat     finds the updates that the log has already
+//	press      numbers, signs and syncs them
+//	quorum     gets them onto three disks
+//	authority  says who may sign for which term
+//	backlog    owns what a node lacks of its history
+//	fetch      finds packets and brings them, where the scheduler does not
+//	reading    finds updates by their numbers
+//	rescue     brings back the updates that a new term has stranded
 //
-// Others are packages, which know nothing of those four. Among them:
+// An update passes through these in order:
 //
-//	backlog  owns what a node lacks of its history
-//	fetch    finds packets and brings them, where the scheduler does not
-//	reading  finds updates by their numbers
-//	rescue   brings back the updates that a new term has stranded
+//	offers.Desk        the post checks it for a repeat, and it waits for admission and its publisher's turn
+//	press.Press        it gets its number, and the post signs and syncs it before it lets it travel
+//	replica_intake.go  every other node verifies and stores it
+//	quorum.Witness     nodes near the post sync it and send receipts
+//	quorum.Tally       the post signs a mark on two receipts, and answers the publisher on two more
+//	replica_mark.go    the mark floods the mesh
+//	replica_read.go    readers get what is both held and marked
 //
-// An update passes through these files in order:
-//
-//	offers_order.go        the post checks it for a repeat, and for its publisher's order
-//	offers_desk.go         it waits for admission
-//	offers_room.go         its publisher's turn comes
-//	offers_pack.go         it gets its number and a place in a packet
-//	acceptance_press.go    the post signs and syncs it, and only then lets it travel
-//	replica_intake.go      every other node verifies and stores it
-//	acceptance_witness.go  nodes near the post sync it and send receipts
-//	acceptance_quorum.go   the post signs a mark on two receipts, and answers the publisher on two more
-//	replica_mark.go        the mark floods the mesh
-//	replica_read.go        readers get what is both held and marked
-//
-// election_role.go names a node's roles, and invariants.go what holds in each. docs/operating/promises.md says what
-// this guarantees.
+// docs/operating/promises.md says what this guarantees.
 package ledger
 
 import (
@@ -40,28 +35,39 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/offers"
+	"tidecast/internal/protocol/ledger/quorum"
+	"tidecast/internal/protocol/ledger/repeat"
 )
 
 // diskRetry is how long after a failed write the next is tried.
 const diskRetry = time.Second
 
 // Ledger is one node's copy of the stream. It is a control.Party.
-type Ledger struct{ election }
+type Ledger struct {
+	replica
+	desk    *offers.Desk
+	indexer *repeat.Indexer // nil until it is first needed
+	post    *post           // nil unless the node leads its term
+
+	// caughtUp says that the node has had all that it is meant to keep, since it started or last fell behind.
+	caughtUp      bool
+	noCompression bool
+	wallClock     func() time.Time
+}
 
 // Open reads the disk. A post starts its poll.
-func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, error) {
-	l := new(Ledger)
+func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger, error) {
+	l := &Ledger{noCompression: config.NoCompression, wallClock: config.WallClock}
 	l.replica = replica{
 		me: config.Identity, folder: config.FS, disk: config.Disk, outbox: outbox, above: l,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
-		roster:   newRoster(config.Identity.Roster),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
 		choresAt: control.Never,
 	}
-	l.clerk, l.whyNotLeading, l.random = l, l.notLeading, config.Random
-	l.noCompression, l.wallClock = config.NoCompression, config.WallClock
 	var err error
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
@@ -70,8 +76,11 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 	if err := errors.Join(l.openState(), l.openFacts(), l.openShelf(now)); err != nil {
 		return nil, errors.Join(err, l.log.Close())
 	}
+	l.election = election.New(host{l}, l.keys, &l.state.Record, l.log, l.folder, l.disk, config.Random)
+	l.witness = quorum.NewWitness(host{l}, l.keys, l.log)
+	l.desk = offers.NewDesk(host{l}, l.me.Site, l.capacity)
 	l.restoreMark()
-	l.restorePost(now)
+	l.election.Start(now)
 	l.expectFacts(now)
 	l.learned(now)
 	return l, nil
@@ -81,7 +90,7 @@ func Open(now time.Duration, config Config, outbox control.Outbox) (*Ledger, err
 // mesh it is a crash.
 func (l *Ledger) Close(now time.Duration) error {
 	l.closed = true
-	l.becomeFollower(now)
+	l.election.Resign(now)
 	return errors.Join(l.log.Close(), l.shelf.Close())
 }
 
@@ -92,11 +101,9 @@ func (l *Ledger) Deadline() time.Duration {
 		due = min(due, l.indexer.DueAt)
 	}
 	if l.post != nil {
-		due = min(due, l.post.markAt, l.post.reviewAt)
-	} else if l.poll != nil {
-		due = min(due, l.poll.reviewAt)
+		due = min(due, l.post.reviewAt)
 	}
-	return min(due, l.shelf.Deadline())
+	return min(due, l.election.Deadline(), l.shelf.Deadline())
 }
 
 // Wake does what is due.
@@ -108,9 +115,8 @@ func (l *Ledger) Wake(now time.Duration) {
 		l.log.Wake(now)
 	}
 	if l.shelf.Deadline() <= now {
-		if l.shelf.Wake(now); l.post != nil {
-			l.post.reviewBy(now + claimGap) // its own shelf may have more to give
-		}
+		l.shelf.Wake(now)
+		l.reviewPostBy(now + claimGap) // its own shelf may have more to give
 	}
 	l.wakeHistory(now)
 	if l.choresAt <= now {
@@ -119,21 +125,18 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.indexer != nil && l.indexer.DueAt <= now {
 		l.followLog(now)
 	}
-	if l.poll != nil && l.poll.reviewAt <= now {
-		l.reviewPoll(now)
-	}
-	if l.post != nil && l.post.markAt <= now {
-		l.tally(now)
+	if l.election.Deadline() <= now {
+		l.election.Wake(now)
 	}
 	if l.post != nil && l.post.reviewAt <= now {
-		l.reviewPost(now)
+		l.post.review(now)
 	}
 }
 
 // chores does the saving that nobody waits for, and tries again whatever the disk failed to do.
 func (l *Ledger) chores(now time.Duration) {
 	l.choresAt = control.Never
-	if l.state.stale && l.state.err == nil && l.inRound() {
+	if l.state.stale && l.state.err == nil && (l.witness.Busy || l.post != nil && l.post.press.Busy()) {
 		l.choresBy(now + lazyMarkSave) // rounds save the state, and one more sync would hold them up
 	} else if l.state.stale {
 		l.saveState(nil)
@@ -143,27 +146,21 @@ func (l *Ledger) chores(now time.Duration) {
 	l.expireUnsigned(now)
 	l.noteQuiet(now)
 	l.followLog(now)
-	l.witness.resting = false
-	l.vouch(now)
+	l.witness.Retry(now)
 }
 
-// reviewPost does whatever at the post depends on time passing.
-func (l *Ledger) reviewPost(now time.Duration) {
-	p := l.post
-	p.reviewAt = control.Never
-	if p.stalledFor(now) > maxConfirm && l.log.Missing(l.mark.packets) < p.digest.Next() {
-		// The only copy of an unmarked packet is damaged. A term cannot have another in its place.
-		l.state.HighWater = l.mark.packets
-		l.becomeCandidate(now, false)
-		return
+// index returns the indexer of a node that may become the post.
+func (l *Ledger) index() *repeat.Indexer {
+	if l.indexer == nil {
+		l.indexer = repeat.NewIndexer(repeat.Node{Folder: l.folder, Disk: l.disk, Log: l.log})
 	}
-	p.receipts.forget(func(r receipt) bool { return l.tabletKey(r.witness) == nil })
-	p.blocked = l.obstacle(now) != ""
-	l.flush(now)
-	l.adjustReach(now)
-	p.reviewBy(p.rescuer.Review(now))
-	l.expireOffers(now)
-	if p.blocked || p.reach > 1 || p.confirmed != p.head || p.waiting > 0 {
-		p.reviewBy(now + reviewGap)
+	l.indexer.Enter(l.term, &l.facts.terms)
+	return l.indexer
+}
+
+// followLog indexes what a spare has gained, so that its term need not wait for that, and what a post has mended.
+func (l *Ledger) followLog(now time.Duration) {
+	if l.me.IsPost() && l.term != nil && !l.closed {
+		l.index().CatchUp(now, min(l.mark.packets, l.log.End()))
 	}
 }

@@ -20,7 +20,8 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	if roll := l.history.plan.Greeting(); roll != nil {
 		l.tell(n, 0, roll, control.Soon)
 	}
-	l.repeatCall(now, n)
+	l.election.Joined(now, port)
+	l.witness.Joined(n.peer())
 	l.shelf.Claims.Joined(port)
 	l.assignDuties(now)
 }
@@ -36,13 +37,10 @@ func (l *Ledger) Left(now time.Duration, port control.Port) {
 	l.history.fetcher.Left(now, port)
 	l.shelf.Claims.Left(port)
 	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
-	if l.call.upstream == n {
-		l.call.upstream = nil
-	}
-	l.witness.relayed.forget(func(r receipt) bool { return r.via == n })
-	if l.post != nil {
-		l.post.receipts.forget(func(r receipt) bool { return r.via == n })
-		l.post.reviewBy(now)
+	l.election.Left(port)
+	if l.witness.Left(port); l.post != nil {
+		l.post.tally.Left(port)
+		l.post.ReviewBy(now)
 	}
 	l.assignDuties(now)
 }
@@ -59,18 +57,22 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 	case message.KindHello:
 		l.heardHello(from, raw)
 	case message.KindDuty:
-		l.heardDuty(now, from, raw)
-	case message.KindReceipt:
-		l.heardReceipt(now, from, raw)
-	case message.KindRelayed:
-		l.heardRelayed(now, from, raw)
+		if l.witness.HeardDuty(port, raw) {
+			l.assignDuties(now)
+		}
+	case message.KindReceipt, message.KindRelayed:
+		if l.post != nil {
+			l.post.heardReceipt(now, from.peer(), raw)
+		} else {
+			l.witness.Relay(port, raw)
+		}
 	case message.KindCall:
-		l.heardCall(now, from, raw)
+		l.election.HeardCall(now, port, raw)
 	case message.KindAnswer:
-		l.heardAnswer(now, raw)
+		l.election.HeardAnswer(now, raw)
 	case message.KindClaim, message.KindSettlement:
 		l.heardOfBranch(now, from, raw)
-	case message.KindFloor, message.KindTrail, message.KindOrder, message.KindParcel, message.KindRefusal:
+	case message.KindFloor, message.KindTrail, message.KindOrder, message.KindParcel, message.KindRefusal, message.KindWithdrawal:
 		l.heardHistory(now, from, raw)
 	case message.KindRoll, message.KindHolding:
 		l.heardOfKeeping(now, from, raw)

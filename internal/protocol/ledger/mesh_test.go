@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -39,6 +40,8 @@ type mesh struct {
 	toldPace float64
 	halted   bool // the post admits nothing
 	told     map[message.Kind]int
+	// full links carry Spare messages only when hurried.
+	full bool
 	// tamper may change a packet on its way, or drop it.
 	tamper func(from, to int, n uint64, raw []byte) []byte
 	// unheard picks out messages that never arrive.
@@ -67,6 +70,7 @@ type node struct {
 type link struct {
 	to     *node
 	latest map[uint64]int // by key, the serial of the message that still stands
+	unsent []func()       // Spare messages, while the mesh is full
 }
 
 type event struct {
@@ -119,8 +123,8 @@ func testSite(t testing.TB, count int) (*site.Authority, []*site.Identity) {
 }
 
 func must(t testing.TB, err error) {
-	t.Helper()
 	if err != nil {
+		t.Helper()
 		t.Fatal(err)
 	}
 }
@@ -136,7 +140,7 @@ func newMesh(t testing.TB, seed uint64, pairs [][2]int) *mesh {
 	for i, identity := range identities {
 		m.nodes = append(m.nodes, &node{mesh: m, id: i, identity: identity, disk: vfs.NewSim(m.random.Uint64())})
 	}
-	must(t, Found(m.nodes[0].disk))
+	must(t, election.Found(m.nodes[0].disk))
 	m.after(hop, m.tick)
 	return m
 }

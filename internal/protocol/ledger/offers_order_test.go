@@ -9,6 +9,7 @@ import (
 
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/repeat"
+	"tidecast/internal/testkit/longtest"
 )
 
 // checkpointGap is a log so long that a start must not read it all.
@@ -38,8 +39,11 @@ func TestARetryOfARecoveredUpdateThatCannotBeNumberedIsAnswered(t *testing.T) {
 	m.await("a recovered update", time.Minute, func() bool { return m.status(5).Waiting > 0 })
 	m.partition(5)
 	m.pace = 4
-	first := m.nodes[5].ledger.post.queues[0].tickets[0]
-	if outcome := m.offer(5, first.Publisher[0], first.Counter, first.Body); outcome.Verdict != Unknown {
+	first := uint64(1)
+	for old.accepted[first].Seq <= m.nodes[5].ledger.term.Before {
+		first++
+	}
+	if outcome := m.offer(5, old.id[0], first, old.body(first)); outcome.Verdict != Unknown {
 		t.Fatalf("%+v", outcome)
 	}
 	m.partition()
@@ -63,6 +67,7 @@ func TestAnOldRefusalDoesNotBarAPublisherWhoseUpdatesAreStranded(t *testing.T) {
 }
 
 func TestAPublisherThatStartsItsInputAgainGetsEveryNumber(t *testing.T) {
+	longtest.Only(t)
 	m := running(t, triangle)
 	m.pace = 256
 	for _, n := range m.nodes {
@@ -102,6 +107,7 @@ func (m *mesh) countReads(id int) *int {
 var retryAfter = flag.Uint64("retry-after", checkpointGap+3000, "how many packets TestASpareKnowsEveryUpdateInALongLog publishes")
 
 func TestASpareKnowsEveryUpdateInALongLog(t *testing.T) {
+	longtest.Only(t)
 	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}})
 	m.makeSpare(3)
 	m.pace = 256

@@ -47,6 +47,7 @@ func (m *mesh) feed(perSecond, seconds int) (delays []time.Duration) {
 }
 
 func TestAQuietFeedLeavesAtOnceAndABusyOneFillsItsPackets(t *testing.T) {
+	longtest.Only(t)
 	quiet := compressing(t, 1, triangle, packet.Capacity)
 	if worst := slices.Max(quiet.feed(5, 4)); worst > oneRound {
 		t.Errorf("a quiet feed waited %v", worst)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -34,16 +36,19 @@ func noise(size int) []byte {
 // overtakes returns how many packets the post made from an offer until it had its number.
 func (m *mesh) overtakes(offer Offer) uint64 {
 	m.t.Helper()
-	p, outcome := m.nodes[0].ledger.post, new(Outcome)
-	before := p.head.packets
+	head, outcome := &m.nodes[0].ledger.post.press.Head, new(Outcome)
+	seen := []quorum.Position{*head}
 	offer.Done = func(_ time.Duration, o Outcome) { *outcome = o }
 	m.nodes[0].ledger.Offer(m.now, offer)
-	m.await("a number", time.Minute, func() bool { return p.byName[name{offer.Publisher, offer.Counter}] == nil })
-	made := p.head.packets - before
-	if m.await("an answer", time.Minute, func() bool { return *outcome != Outcome{} }); outcome.Verdict != Accepted {
+	m.await("an answer", time.Minute, func() bool {
+		seen = append(seen, *head)
+		return *outcome != Outcome{}
+	})
+	if outcome.Verdict != Accepted {
 		m.t.Fatalf("%+v", outcome)
 	}
-	return made
+	numbered := slices.IndexFunc(seen, func(p quorum.Position) bool { return p.Updates >= outcome.Cursor.Seq })
+	return seen[numbered].Packets - seen[0].Packets
 }
 
 func TestAnUrgentUpdatePassesAFullRoom(t *testing.T) {
@@ -67,7 +72,7 @@ func TestAnUrgentUpdateKeepsItsPublishersOrder(t *testing.T) {
 	first := m.send(0, PublisherID{'U'}, 1, "routine")
 	second := new(Outcome)
 	m.nodes[0].ledger.Offer(m.now, Offer{Publisher: PublisherID{'U'}, Counter: 2, Body: []byte("order"), Urgent: true, Done: func(_ time.Duration, o Outcome) { *second = o }})
-	before := m.nodes[0].ledger.post.head.updates
+	before := m.nodes[0].ledger.post.press.Head.Updates
 	m.halted = false
 	if m.run(time.Second); first.Cursor.Seq > before+2 || second.Cursor.Seq != first.Cursor.Seq+1 {
 		t.Errorf("after update %d came %+v and %+v", before, first, second)
@@ -192,33 +197,4 @@ func TestALargeUpdateThatOrdersKeepOvertakingCanStillBeRead(t *testing.T) {
 		m.run(20 * hop)
 		return len(updates) == 1 && bytes.Equal(updates[0].Body, photo)
 	})
-}
-
-func TestLargeUpdatesEndInTimeAndStillLetOrdersThrough(t *testing.T) {
-	const capacity = 1000
-	w := newWaitingRoom(capacity, 100)
-	for name := range byte(mostBegun) {
-		w.enqueue(&ticket{Record: packet.Record{Publisher: PublisherID{name}, Counter: 1, Body: make([]byte, 900*capacity)}}, capacity)
-	}
-	var lastOrder uint64
-	for n, ended := uint64(0), 0; ended < mostBegun; n++ {
-		if n >= 100 && w.byOwner[owner{publisher: PublisherID{'U'}}] == nil {
-			w.enqueue(&ticket{Record: packet.Record{Publisher: PublisherID{'U'}, Counter: n, Urgent: true, Body: make([]byte, capacity)}}, capacity)
-		}
-		next := w.next(n)
-		if next.packed == 0 {
-			next.firstPacket = n
-		}
-		if w.took(next, capacity, capacity); next.packed == len(next.Body) {
-			w.unqueue(next)
-		}
-		if next.Urgent || n < 100 {
-			lastOrder = n
-		} else if next.queue == nil {
-			ended++
-		}
-		if n-next.firstPacket > longestSpread+mostBegun || n-lastOrder > 10*mostBegun {
-			t.Fatalf("at packet %d, an update began at %d, and the last order went at %d", n, next.firstPacket, lastOrder)
-		}
-	}
 }

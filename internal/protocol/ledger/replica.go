@@ -9,8 +9,10 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/store"
@@ -24,8 +26,11 @@ type replica struct {
 	disk     Disk
 	notary   message.Notary
 	capacity int
-	outbox   control.Outbox
+	outbox   control.BulkOutbox
 	above    duties
+	// Every node has a part in these.
+	election *election.Election
+	witness  *quorum.Witness
 
 	// log holds only verified packets, all of term's history. term is nil until one is known.
 	log  *store.Log
@@ -33,10 +38,9 @@ type replica struct {
 	// shelf holds the verified packets of every other history.
 	shelf *rescue.Shelf
 
-	state  stateFile
-	facts  facts
-	keys   *authority.Keys
-	roster roster
+	state stateFile
+	facts facts
+	keys  *authority.Keys
 
 	neighbours []*neighbour
 	byPort     [control.MaxPorts]*neighbour
@@ -50,24 +54,15 @@ type replica struct {
 	closed   bool
 }
 
-// duties is all that a replica knows of the jobs above it.
+// duties is all that a replica knows of the post.
 type duties interface {
 	role() role
 	// sendable is how many packets may leave the node. Only a post has any that may not.
 	sendable() uint64
-	// isOpening reports that a candidate has chosen its history, which must then not grow.
-	isOpening() bool
-	onDuty() bool
 	// rescuer is the post's, or nil at any other node.
 	rescuer() *rescue.Rescuer
-	witnessGap() time.Duration
-	noteArrival(n uint64, raw []byte)
-
-	// These follow news: of the log or the mark, of packets at a candidate, of a fact, and of a durable promise.
-	vouch(now time.Duration)
-	refilled(now time.Duration)
+	// learned follows a new fact.
 	learned(now time.Duration)
-	answerPoll(now time.Duration)
 }
 
 // Epoch names the history in which packet numbers are meant: neighbours trade packets only while

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/repeat"
 	"tidecast/internal/protocol/store"
+	"tidecast/internal/testkit/longtest"
 )
 
 // The story has a first start, a stream, a restart of the post and more stream.
@@ -160,6 +161,7 @@ func TestQuotaTrimsTabletsButNotThePost(t *testing.T) {
 }
 
 func TestPostStartsFromItsCheckpoint(t *testing.T) {
+	longtest.Only(t)
 	m := newMesh(t, 1, triangle)
 	m.pace = 256
 	m.startAll()

@@ -77,7 +77,7 @@ func (l *replica) saveFacts() {
 		} else {
 			f.saved, f.savedTerm = f.saving, term
 			l.saveFacts()
-			l.above.vouch(now)
+			l.witness.Vouch(now)
 		}
 	})
 }
@@ -103,12 +103,8 @@ func (l *replica) noteQuiet(now time.Duration) {
 }
 
 // Informed reports whether a term that this node has not heard of is unknown to those in its reach
-// too. Until then, Read keeps a cursor of such a term waiting.
+// too. Until then, Read may keep a stranded cursor waiting.
 func (l *replica) Informed() bool { return l.facts.informed }
-
-// SavingFacts reports that facts are on their way to the disk. Until they get there, or the disk
-// fails, Read keeps a stranded cursor waiting.
-func (l *replica) SavingFacts() bool { return l.facts.saving > l.facts.saved }
 
 func (l *replica) heardHello(from *neighbour, raw []byte) {
 	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {

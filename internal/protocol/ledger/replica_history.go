@@ -44,11 +44,16 @@ type Backlog struct {
 	Awaited uint64
 	// Fetched counts all the packets that have come other than by the scheduler.
 	Fetched uint64
+	// Pressing says that they go before the live stream.
+	Pressing bool
+	// Missing says that the live run needs packets which a neighbour has shed, so what the scheduler holds beyond them is of no use yet.
+	Missing bool
 }
 
 // Backlog takes no time, so it may be asked at every step.
 func (l *replica) Backlog() Backlog {
-	return Backlog{l.history.backlog.Awaited(), l.history.fetcher.Fetched()}
+	b := l.history.backlog
+	return Backlog{b.Awaited(), l.history.fetcher.Fetched(), b.Pressing(), b.Missing()}
 }
 
 // followHistory brings the live run up to date with the log and the mark.
@@ -75,7 +80,7 @@ func (l *replica) wakeHistory(now time.Duration) {
 		return
 	}
 	l.deliver(now)
-	l.above.vouch(now)
+	l.witness.Vouch(now)
 	if h.shedAt <= now {
 		l.shed(now)
 	}
@@ -117,12 +122,15 @@ func (h historyHost) Verified(term TermID, start uint64, block [][]byte) [][]byt
 
 func (h historyHost) Posting() bool { return h.l.above.role() != follower }
 
-func (h historyHost) Witnessing() bool { return h.l.above.onDuty() }
+func (h historyHost) Witnessing() bool { return h.l.witness.OnDuty() }
 
 func (h historyHost) Moved() {
 	h.l.intake.reset()
 	h.l.intake.revision++
 }
+
+// Mended keeps the packets that await a signature. Dropping them would set the prefix back, which the governor takes for a fault.
+func (h historyHost) Mended() { h.l.intake.revision++ }
 
 func (h historyHost) Leads(term TermID) bool {
 	return h.l.above.role() == leader && term == h.l.term.Term
@@ -161,10 +169,6 @@ func (h historyHost) Wants(yield func(fetch.Want) bool) {
 	h.l.history.backlog.Wants(yield)
 }
 
-func (h historyHost) Expects(term TermID, start uint64) bool {
-	return term == h.l.term.ID() && h.l.history.backlog.Expects(start)
-}
-
 func (h historyHost) Keeps(term TermID, start uint64) bool {
 	return term == h.l.term.ID() && h.l.history.backlog.Uses(start)
 }
@@ -173,7 +177,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 	l := h.l
 	if term != l.term.ID() {
 		if rescuer := l.above.rescuer(); rescuer != nil {
-			rescuer.Take(term, start, block)
+			return rescuer.Take(now, term, start, block)
 		}
 		return fetch.Taken
 	}

@@ -47,6 +47,7 @@ func TestAReaderGetsWhatIsFetchedThoughNothingHasComeSinceAJump(t *testing.T) {
 }
 
 func TestASlowReaderGetsWhatItsTabletHasShedMeanwhile(t *testing.T) {
+	longtest.Only(t)
 	m, p := shortOfRoom(t, chain, 2, 4)
 	p.publish(12 * smallSegment)
 	m.start(4)

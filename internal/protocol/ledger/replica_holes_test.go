@@ -143,6 +143,7 @@ func TestALateTabletLosesOnlyTheBlockOfAHole(t *testing.T) {
 }
 
 func TestHistoryCrossesTabletsThatDoNotKeepIt(t *testing.T) {
+	longtest.Only(t)
 	for _, loss := range []float64{0, 0.2} {
 		m, p := shortOfRoom(t, twoCamps, 2, 5)
 		p.publish(6000)
@@ -329,6 +330,7 @@ func (m *mesh) fewestCopies() int {
 }
 
 func TestSmallDisksShedDifferentPartsAndSayWhenTheyCannot(t *testing.T) {
+	longtest.Only(t)
 	m, p := shortOfRoom(t, twoCamps, 0)
 	sizes := []int64{0, 16, 12, 12, 8, 7} // in segments; less a tenth and the newest two, room for 18 old ones twice
 	for id, size := range sizes {
@@ -409,10 +411,10 @@ func TestAnEmptiedPostGoesOnFromWhatTrimmedTabletsHold(t *testing.T) {
 	}
 }
 
-func TestAStarvedReadersGapGoesBackToTheSchedulerUnlessAnotherReaderIsLive(t *testing.T) {
+func TestAStarvedReadersGapGoesBeforeTheStreamUnlessAnotherReaderIsLive(t *testing.T) {
 	m, p := shortOfRoom(t, chain, 0, 4)
 	p.publish(6000)
-	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.full = true
 	m.start(4)
 	p.total, p.window = 1<<20, 2
 	tablet := m.nodes[4]
@@ -437,5 +439,5 @@ func TestAStarvedReadersGapGoesBackToTheSchedulerUnlessAnotherReaderIsLive(t *te
 	if got := len(tablet.reader.got); got > 1000 {
 		t.Fatalf("the test has let %d updates of history through", got)
 	}
-	m.await("history by the scheduler", 15*time.Second, func() bool { return tablet.reader.cursor.Seq > live.Seq })
+	m.await("history", 15*time.Second, func() bool { return tablet.reader.cursor.Seq > live.Seq })
 }

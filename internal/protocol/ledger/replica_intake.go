@@ -75,7 +75,7 @@ func (l *replica) Put(now time.Duration, n uint64, raw []byte) {
 	if l.log.Has(n) || n < l.history.backlog.Passed() {
 		return
 	}
-	ownTail := n >= l.above.sendable() || l.above.isOpening()
+	ownTail := n >= l.above.sendable() || l.election.Opening() != TermID{}
 	if l.Epoch() == 0 || ownTail {
 		l.intake.revision++ // the scheduler must not count it as held
 		return
@@ -91,7 +91,7 @@ func (l *replica) Put(now time.Duration, n uint64, raw []byte) {
 	}
 	a.put(n, raw)
 	l.intake.taken++
-	l.above.noteArrival(n, raw)
+	l.witness.Arrived(n, raw)
 	l.intake.putAt = now
 	l.choresBy(now + unsignedPatience)
 	// A whole block cannot wait, since its arrival may be reused. Nor does the repair of a hole.
@@ -114,8 +114,8 @@ func (l *replica) planCheck(now time.Duration) {
 	if l.above.role() == candidate || l.mark.packets > l.reading.Packets {
 		gap = promptCheck
 	}
-	if l.above.onDuty() {
-		gap = min(gap, l.above.witnessGap())
+	if l.witness.OnDuty() {
+		gap = min(gap, l.witness.CheckGap())
 	}
 	in.checkAt = max(now, in.checkedAt+gap)
 }
@@ -132,7 +132,7 @@ func (l *replica) check(now time.Duration) {
 // expireUnsigned lets a witness fetch afresh the packets that it has been unable to verify.
 func (l *replica) expireUnsigned(now time.Duration) {
 	in := &l.intake
-	if !l.above.onDuty() || !slices.ContainsFunc(in.blocks[:], func(a arrival) bool { return a.pending != 0 }) {
+	if !l.witness.OnDuty() || !slices.ContainsFunc(in.blocks[:], func(a arrival) bool { return a.pending != 0 }) {
 		return
 	}
 	if now < in.putAt+unsignedPatience {
@@ -145,10 +145,8 @@ func (l *replica) expireUnsigned(now time.Duration) {
 // progressed acts on packets that have reached the log.
 func (l *replica) progressed(now time.Duration) {
 	l.deliver(now)
-	l.above.vouch(now)
-	if l.above.role() == candidate {
-		l.above.refilled(now)
-	}
+	l.witness.Vouch(now)
+	l.election.Refilled(now)
 }
 
 // verify checks the newest signature that a block holds in order, and moves what it covers to the

@@ -9,14 +9,16 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/quorum"
 )
 
 // revokeAt does what `tidecast site revoke` does at a node that hears the post.
 func (m *mesh) revokeAt(at, id int) {
 	authority, _ := testSite(m.t, len(m.nodes))
 	l, key := m.nodes[at].ledger, m.nodes[id].identity.SignKey
-	must(m.t, l.Revoke(m.now, authority.Sign(site.Revocation{ID: site.ID(id), Key: key, LastTerm: l.LastTerm(key)})))
+	must(m.t, l.Revoke(m.now, authority.Sign(site.Revocation{ID: site.ID(id), Key: key, LastTerm: l.election.LastTerm(key)})))
 	m.nodes[at].step()
 }
 
@@ -45,7 +47,7 @@ func TestAnAppointmentIsOfNoUseToAnotherTablet(t *testing.T) {
 }
 
 func TestARevokedSparePromotedOutOfReachFencesNobody(t *testing.T) {
-	for name, island := range map[string][]int{"beside one tablet": {4, 5}, "with a quorum": {3, 4, 5}} {
+	for name, island := range map[string][]int{"beside one tablet": {4, 5}, "with a quorum.Size": {3, 4, 5}} {
 		t.Run(name, func(t *testing.T) {
 			m, p := campsWithSpare(t)
 			term := m.status(0).Term
@@ -53,7 +55,7 @@ func TestARevokedSparePromotedOutOfReachFencesNobody(t *testing.T) {
 			m.revokeAt(1, 5)
 			m.promote(5)
 			m.run(10 * time.Second)
-			if len(island) > quorum {
+			if len(island) > quorum.Size {
 				if outcome := m.offer(5, 'x', 1, []byte("x from a thief")); outcome.Verdict != Accepted {
 					t.Fatalf("%+v", outcome)
 				}
@@ -105,7 +107,7 @@ func TestRevokingThePostKeepsItsHistoryAndEndsItsTerm(t *testing.T) {
 	m.revokeAt(4, 0)
 	m.partition()
 	m.await("the post to stand down", time.Minute, func() bool { return !m.nodes[0].ledger.Leads() })
-	if err := m.nodes[0].ledger.Promote(m.now); !errors.Is(err, ErrRevoked) {
+	if err := m.nodes[0].ledger.Promote(m.now); !errors.Is(err, election.ErrRevoked) {
 		t.Errorf("promoting it gave %v", err)
 	}
 	m.wipe(0, 3)
@@ -197,18 +199,6 @@ func TestPromotionWorksAfterABallotNearTheTop(t *testing.T) {
 	}
 }
 
-func TestTenuresNeverWrap(t *testing.T) {
-	takeovers := 0
-	for count := uint32(1); count < lastCount; count, takeovers = tenureEnd(count)+1, takeovers+1 {
-		if tenureEnd(count) < count {
-			t.Fatalf("the tenure of %d ends at %d", count, tenureEnd(count))
-		}
-	}
-	if takeovers < 298_000 {
-		t.Errorf("only %d takeovers", takeovers)
-	}
-}
-
 // twinOf enrols another tablet under a number that is taken, as an old copy of the site's folder would.
 func twinOf(t *testing.T, id int) (*site.Authority, *site.Identity) {
 	old, _ := testSite(t, id)
@@ -222,7 +212,7 @@ func TestRevokingOneOfTwoWithOneNumberSparesTheOther(t *testing.T) {
 	old, twin := twinOf(t, 2)
 	post := m.nodes[0].ledger
 	must(t, post.Revoke(m.now, old.Revoke(twin.ID)))
-	if !post.Shuns(&twin.Member) || post.Shuns(&m.nodes[2].identity.Member) || post.Revoked(2) {
+	if !post.keys.Shuns(&twin.Member) || post.keys.Shuns(&m.nodes[2].identity.Member) || post.keys.Revoked(2) {
 		t.Error("the wrong one is revoked")
 	}
 	m.publisher('a').publish(5) // which takes node 2's receipts
@@ -266,7 +256,7 @@ func TestTheSharedKeyIsRetiredUnderLoad(t *testing.T) {
 	p.total += 200
 	m.run(50 * time.Millisecond)
 	at := m.nodes[1].ledger
-	must(t, at.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, LastTerm: at.LastTerm(shared)})))
+	must(t, at.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, LastTerm: at.election.LastTerm(shared)})))
 	m.run(time.Second)
 	for _, id := range []int{0, 2} {
 		must(t, at.Appoint(m.now, authority.Appoint(m.nodes[id].identity.Member)))
@@ -279,7 +269,7 @@ func TestTheSharedKeyIsRetiredUnderLoad(t *testing.T) {
 	if key := at.keys.PostKey(m.status(1).Term); !key.Equal(m.nodes[0].identity.SignKey) {
 		t.Errorf("the post does not sign with its own key\n%s", m)
 	}
-	if err := m.nodes[5].ledger.Promote(m.now); !errors.Is(err, ErrSharedKey) {
+	if err := m.nodes[5].ledger.Promote(m.now); !errors.Is(err, election.ErrSharedKey) {
 		t.Errorf("the shared key alone gave %v", err)
 	}
 

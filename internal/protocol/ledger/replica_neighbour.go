@@ -6,6 +6,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/quorum"
 )
 
 // neighbour is the other end of a joined link.
@@ -17,11 +18,9 @@ type neighbour struct {
 	marked uint64
 	// mark is its newest, which may count for more once this node knows more.
 	mark []byte
-	// earlyCall is a call that has overtaken its ballot.
-	earlyCall []byte
-	// asks is the duty that it gives this node, and asked the duty that it was given.
-	asks, asked message.Duty
 }
+
+func (n *neighbour) peer() quorum.Peer { return quorum.Peer{Port: n.port, ID: n.id, Key: n.key} }
 
 // tell sends raw in place of any earlier message of the same kind and subject.
 func (l *replica) tell(to *neighbour, subject uint64, raw []byte, urgency control.Urgency) {
@@ -35,12 +34,4 @@ func (l *replica) tellOthers(except *neighbour, subject uint64, raw []byte, urge
 			l.tell(n, subject, raw, urgency)
 		}
 	}
-}
-
-func (l *replica) neighbourIDs() []site.ID {
-	ids := make([]site.ID, len(l.neighbours))
-	for i, n := range l.neighbours {
-		ids[i] = n.id
-	}
-	return ids
 }

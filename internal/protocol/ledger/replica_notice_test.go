@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -51,4 +52,43 @@ func TestReaderThatWasToldOfABranchIsNotGivenItAgainByAReadOnlyCard(t *testing.T
 	if m.run(time.Minute); n.reader.notices != 1 || n.reader.cursor.Seq != m.status(1).Delivered {
 		t.Fatalf("the reader had %d notices\n%s", n.reader.notices, m)
 	}
+}
+
+func TestReaderThatWasToldOfABranchIsNotGivenItAgainByAnOldDisk(t *testing.T) {
+	s := strandCamp(t, 100)
+	n := s.nodes[1]
+	n.reader.paused = false
+	s.await("the branch", time.Second, func() bool { return len(n.reader.got) == 100 })
+	old := n.disk.Snapshot()
+	s.crash(5) // so the new term has no updates
+	s.partition()
+	s.await("a notice", time.Minute, func() bool { return n.reader.notices > 0 })
+	s.crash(1)
+	n.disk.Restore(old)
+	s.partition(1)
+	s.start(1)
+	if s.run(time.Minute); len(n.reader.got) > 0 {
+		t.Fatalf("the reader got %d stranded updates again", len(n.reader.got))
+	}
+	s.end()
+	if s.run(time.Second); n.reader.notices != 1 || len(n.reader.got) != 101 {
+		t.Fatalf("the reader had %d notices\n%s", n.reader.notices, s.mesh)
+	}
+}
+
+// Programs find what to undo by comparing it with the cursors that they hold.
+func TestANoticeNamesTheLastSharedUpdateByItsOwnCursorWhereTheStreamGoesOn(t *testing.T) {
+	m, _, _ := splitSite(t)
+	m.run(time.Second)
+	n := m.nodes[1]
+	n.reader.paused = true
+	m.partition()
+	m.await("a notice", time.Second, func() bool {
+		_, err := n.ledger.Read(n.reader.cursor, 1, nil)
+		notice, told := errors.AsType[*StrandedError](err)
+		if told && notice.Resume != n.reader.got[notice.Resume.Seq-1].Cursor {
+			t.Fatalf("resume at %v", notice.Resume)
+		}
+		return told
+	})
 }

@@ -44,17 +44,11 @@ type Block struct {
 // Blocks yields the node's marked history, and then the branches that it keeps.
 func (l *replica) Blocks(yield func(Block) bool) {
 	each := func(set stretch.Set, read func(TermID, uint64) []byte) bool {
-		var b Block
-		for _, s := range set {
-			for start := packet.BlockStart(s.From); start < s.To; start += packet.BlockSize {
-				if b.Term == s.Branch && b.Start == start && b.Packets != nil {
-					continue // it has a hole, and so lies in two stretches
-				}
-				b = Block{Term: s.Branch, Start: start}
-				for n := start; n < start+packet.BlockSize; n++ {
-					if b.Packets = append(b.Packets, nil); set.Reach(s.Branch, n) > n {
-						b.Packets[n-start] = read(s.Branch, n)
-					}
+		for _, s := range set.Blocks() {
+			for start := s.From; start < s.To; start += packet.BlockSize {
+				b := Block{s.Branch, start, make([][]byte, packet.BlockSize)}
+				for n := start; n < min(start+packet.BlockSize, s.To); n++ {
+					b.Packets[n-start] = read(s.Branch, n)
 				}
 				if !yield(b) {
 					return false

@@ -48,7 +48,7 @@ func (l *replica) Delivered() uint64 { return l.reading.Updates }
 
 // cursorAt is the cursor of update seq in the node's history.
 func (l *replica) cursorAt(seq uint64) Cursor {
-	return Cursor{l.me.Site, l.term.AtUpdate(seq).ID(), seq}
+	return Cursor{Site: l.me.Site, Term: l.term.AtUpdate(seq).ID(), Seq: seq}
 }
 
 // Read appends up to limit updates that follow after. It returns none while the node is behind the
@@ -66,14 +66,7 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
-			if l.SavingFacts() {
-				return into, nil // after a crash now, the node would hand out the branch again
-			}
-			resume := l.cursorAt(shared)
-			if l.term.Term.After(l.facts.savedTerm) { // the disk has failed, so the reader's cursor must remember the term
-				resume.Term = l.term.Term
-			}
-			return into, &StrandedError{resume}
+			return into, l.notice(l.cursorAt(shared))
 		}
 	}
 	r, seq := l.reading, after.Seq
@@ -91,6 +84,19 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 		l.noteEnd(seq)
 	}
 	return into, nil
+}
+
+// notice sends a stranded reader back, or is nil while that had better wait. A node can forget a term, as with an old
+// disk, so the reader's cursor must name the new one. The next update does that, and leaves resume a plain
+// update's cursor, which programs compare with those that they hold. If none comes, resume must do it.
+func (l *replica) notice(resume Cursor) error {
+	if next, _ := l.Read(resume, 1, nil); len(next) == 0 || l.term.Term.After(l.facts.savedTerm) {
+		if !l.Informed() {
+			return nil
+		}
+		resume.Term = l.term.Term
+	}
+	return &StrandedError{resume}
 }
 
 // noteEnd takes note of a reader that has all there is. It wants the live stream, unless it stands before a jump.
@@ -112,9 +118,9 @@ func (l *replica) Behind() bool {
 
 // update is the delivery of a record that ends in p.
 func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Update {
-	u := Update{Cursor: Cursor{l.me.Site, p.Term, seq}, Body: record.Body, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
+	u := Update{Cursor: Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, Body: record.Body, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
 	if record.Origin.Seq > 0 {
-		u.Origin = Cursor{l.me.Site, record.Origin.Term, record.Origin.Seq}
+		u.Origin = Cursor{Site: l.me.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
 	}
 	return u
 }

@@ -66,7 +66,7 @@ func (l *replica) shed(now time.Duration) {
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns)}
-	if h.shedAt, h.grown = h.plan.Review(now, self, l.Revoked), 0; h.shedAt != control.Never {
+	if h.shedAt, h.grown = h.plan.Review(now, self, l.keys.Revoked), 0; h.shedAt != control.Never {
 		h.shedAt = min(h.shedAt, now+shedGap)
 	}
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/store"
 )
 
@@ -19,18 +19,7 @@ type state struct {
 	// Promise is the fact with the newest ballot heard of. Older terms get no receipts.
 	Promise []byte `json:",omitempty"`
 	Mark    []byte `json:",omitempty"`
-
-	// The rest is a post's. Ballot and Opening are its own latest, which nobody hears of until they are here.
-	Ballot  []byte `json:",omitempty"`
-	Opening []byte `json:",omitempty"`
-	// Voided is a term of its own that a retired key has made void, until it has ruled on that.
-	Voided TermID `json:",omitzero"`
-	// HighWater is a length that the log has been synced to. No mark exceeds it.
-	HighWater uint64 `json:",omitempty"`
-	// Doubt is why the log cannot be trusted to hold all that was accepted. It lasts until a term opens.
-	Doubt      string    `json:",omitempty"`
-	Promoted   bool      `json:",omitempty"`
-	Neighbours []site.ID `json:",omitempty"`
+	election.Record
 }
 
 // stateFile keeps a state on disk.
@@ -94,7 +83,7 @@ func (l *replica) saveState(done store.Done) {
 			l.choresBy(now + diskRetry)
 		} else if promise != s.promised {
 			s.promised = promise
-			l.above.answerPoll(now)
+			l.election.Answer(now)
 		}
 		if done != nil {
 			done(now, err)

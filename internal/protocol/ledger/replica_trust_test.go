@@ -103,7 +103,7 @@ func TestRevocationSpreadsAndLasts(t *testing.T) {
 		m.partition(id)
 		m.powerLoss(id)
 		m.start(id)
-		if !n.ledger.Revoked(3) || n.ledger.Revoked(4) {
+		if !n.ledger.keys.Revoked(3) || n.ledger.keys.Revoked(4) {
 			t.Errorf("node %d has the wrong revocations", id)
 		}
 	}

@@ -1,23 +1,14 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
-	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
-	"tidecast/internal/protocol/ledger/message"
 )
 
 // A void term may be a thief's, or a good spare's that was out of reach when its key ended. So its updates
 // are kept where they are, and withheld from the stream until a post or spare rules on them.
-
-var (
-	// ErrNothingWithheld means that there is nothing to rule on.
-	ErrNothingWithheld = errors.New("no updates of that member are withheld")
-	errCannotRule      = errors.New("only the post or a spare can rule on withheld updates")
-)
 
 // Withheld is the void terms of one post or spare that nobody has ruled on.
 type Withheld struct {
@@ -46,24 +37,4 @@ func (l *replica) Withheld() (all []Withheld) {
 		all[at].Updates += last - term.Before
 	}
 	return all
-}
-
-// Rule is the operator's word on a member's void terms: to publish their updates again, or only to stop
-// showing them. The first can follow the second.
-func (l *election) Rule(now time.Duration, holder site.ID, publish bool) error {
-	if l.mayLead() != nil || l.keys.Appointment == nil {
-		return errCannotRule
-	}
-	err := ErrNothingWithheld
-	for _, term := range l.keys.VoidTerms(l.term) {
-		if term.Holder == holder {
-			l.rule(now, term.Term, publish)
-			err = nil
-		}
-	}
-	return err
-}
-
-func (l *election) rule(now time.Duration, term TermID, publish bool) {
-	l.learn(now, nil, l.notary.Sign(l.me.SignSecret, message.Ruling{Term: term, Publish: publish}, l.keys.Appointment))
 }

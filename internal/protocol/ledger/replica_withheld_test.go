@@ -33,7 +33,7 @@ func (m *mesh) expectWithheld(id int, want ...Withheld) {
 
 func (m *mesh) rule(at int, holder site.ID, publish bool) error {
 	defer m.nodes[at].step()
-	return m.nodes[at].ledger.Rule(m.now, holder, publish)
+	return m.nodes[at].ledger.election.Rule(m.now, holder, publish)
 }
 
 func TestWithheldUpdatesOfARevokedSpareAreShownAndPublishedOnTheOperatorsWord(t *testing.T) {
@@ -85,7 +85,7 @@ func TestWithheldUpdatesUnderTheSharedKeyReturnUnaskedWithTheirSpare(t *testing.
 	east := m.acceptApart()
 	post := m.nodes[0].ledger
 	must(t, post.Appoint(m.now, authority.Appoint(m.nodes[0].identity.Member)))
-	must(t, post.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, LastTerm: post.LastTerm(shared)})))
+	must(t, post.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, LastTerm: post.election.LastTerm(shared)})))
 	west.publish(20)
 	m.partition()
 	m.run(10 * time.Second)

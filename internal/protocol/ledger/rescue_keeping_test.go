@@ -74,7 +74,8 @@ func TestATailWhoseOnlyMarkDiedWithThePostComesBack(t *testing.T) {
 	s.powerLoss(0)
 	s.wipe(1, 2)
 	s.start(0)
-	s.nodes[0].ledger.mark, s.nodes[0].ledger.state.Mark = mark{}, nil // as if it was never saved
+	l := s.nodes[0].ledger
+	l.mark, l.state.Mark, l.reading.Packets, l.reading.Updates = mark{}, nil, 0, 0 // earlier releases answered before they saved it
 	s.end()
 	s.expectEmptyShelves()
 }
@@ -144,9 +145,10 @@ func TestAFalseSettlementDeletesNothing(t *testing.T) {
 	s.publishAt(5, 100)
 	s.halted = true
 	s.partition()
-	post.shelf.Claims.Settle(post.signAsPost(post.term.Term, message.Settlement{Stretch: stretch.Stretch{Branch: branch, To: 100}, Term: post.term.Term, Packets: 100}, nil))
+	lie := message.Settlement{Round: message.Round{Term: post.term.Term, Count: 1}, Packets: 100}
+	post.Heard(s.now, 3, post.keys.SignAsPost(post.term.Term, lie, stretch.Set{{Branch: branch, To: 100}}.Encode(100)))
 	s.run(time.Minute)
-	if kept := s.nodes[1].ledger.shelf.Held(); len(s.nodes[1].ledger.shelf.Claims.Settlements()) != 1 || len(kept) != 1 || kept[0].To-kept[0].From != 100 {
+	if kept := s.nodes[1].ledger.shelf.Held(); len(s.nodes[1].ledger.shelf.Claims.Settled) != 1 || len(kept) != 1 || kept[0].To-kept[0].From != 100 {
 		t.Fatalf("the holder kept %v", kept)
 	}
 }
@@ -157,7 +159,7 @@ func TestAClaimThatIsNeverMetHoldsUpNoOtherBranch(t *testing.T) {
 	s.unheard = func(to int, kind message.Kind) bool { return to == 3 && kind == message.KindOrder }
 	lie := message.Claim{Serial: 1000, Round: message.Round{Term: post.term.Term}}
 	s.partition()
-	s.await("a claim", time.Second, func() bool { return len(post.shelf.Claims.Claimed()) > 0 })
+	s.await("a claim", time.Second, func() bool { return len(post.shelf.Claims.Claimed) > 0 })
 	post.Heard(s.now, 3, message.Encode(lie, stretch.Set{{Branch: s.nodes[1].ledger.shelf.Held()[0].Branch, To: 1 << 40}}.Encode(100)))
 	s.await("every update", 2*time.Minute, func() bool { return s.lacking(5) == 0 })
 }

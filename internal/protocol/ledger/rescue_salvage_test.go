@@ -92,7 +92,7 @@ func TestAFalseLastPieceOfABranchIsCalledForAgain(t *testing.T) {
 	forged := 0
 	m.rewrite = func(to int, raw []byte) []byte {
 		parcel, tail, ok := message.Decode[message.Parcel](raw)
-		if claimed := post.shelf.Claims.Claimed(); !ok || to != 5 || len(claimed) == 0 || parcel.Number != claimed[0].To-1 || forged > 0 {
+		if claimed := post.shelf.Claims.Claimed; !ok || to != 5 || len(claimed) == 0 || parcel.Number != claimed[0].To-1 || forged > 0 {
 			return raw
 		}
 		forged++
@@ -137,7 +137,7 @@ func TestAReaderOfATermThatNobodyInReachKnowsIsNotKeptWaiting(t *testing.T) {
 	m.publisher('a').publish(10)
 	l := m.nodes[1].ledger
 	m.run(factsQuiet)
-	_, err := l.Read(Cursor{l.me.Site, TermID{Count: 1, Nonce: 1}, 5}, 1, nil)
+	_, err := l.Read(Cursor{Site: l.me.Site, Term: TermID{Count: 1, Nonce: 1}, Seq: 5}, 1, nil)
 	if notice, ok := errors.AsType[*StrandedError](err); !ok || notice.Resume.Seq != 0 {
 		t.Fatal(err)
 	}

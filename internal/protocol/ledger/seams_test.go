@@ -93,7 +93,7 @@ func (n *node) Run(work func() error, done func(time.Duration, error)) {
 }
 
 // Tell implements control.Outbox. A lost message comes later, unless another has replaced it.
-func (n *node) Tell(port control.Port, key uint64, raw []byte, _ control.Urgency) {
+func (n *node) Tell(port control.Port, key uint64, raw []byte, urgency control.Urgency) {
 	m, link := n.mesh, n.links[port]
 	if len(raw) > control.MaxMessage {
 		m.t.Fatalf("a message of %d bytes", len(raw))
@@ -127,7 +127,19 @@ func (n *node) Tell(port control.Port, key uint64, raw []byte, _ control.Urgency
 			}
 		})
 	}
-	send()
+	if link.unsent = append(link.unsent, send); m.full && urgency == control.Spare {
+		return
+	}
+	last := len(link.unsent) - 1
+	if urgency == control.Hurried {
+		last = 0
+	}
+	for _, send := range link.unsent[last:] {
+		send()
+	}
+	link.unsent = link.unsent[:last]
 }
 
-func (n *node) Waiting(control.Port) int { return 0 }
+func (n *node) Waiting(control.Port) int       { return 0 }
+func (n *node) Withdraw(control.Port, uint64)  {}
+func (n *node) Link(control.Port) control.Link { return control.Link{Goodput: 400} }

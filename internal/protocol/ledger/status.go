@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/backlog"
+	"tidecast/internal/protocol/ledger/offers"
 )
 
 // Role is a node's part in the site.
@@ -77,7 +78,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 		Role: RoleTablet, State: StateFollowing, Term: l.term.ID(),
 		Delivered: l.Delivered(), Held: l.frontier(), Synced: l.log.Unsynced(l.Floor()), Marked: l.mark.packets,
 		Lacking: l.history.backlog.Lacking(), Wait: l.history.backlog.Waiting(), Scarce: l.history.plan.Scarce(),
-		Stranded: l.shelf.Stranded(), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
+		Stranded: l.shelf.Unsettled(), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
 	}
 	if l.term != nil {
 		s.Post = l.term.Holder
@@ -89,9 +90,9 @@ func (l *Ledger) Status(now time.Duration) Status {
 		s.Role = RoleSpare
 	}
 	if p := l.post; p != nil {
-		s.Role, s.State, s.Reason = RolePost, StateAccepting, l.obstacle(now)
-		s.Accepted, s.Witnesses, s.Waiting = p.confirmed.updates, l.witnesses(), p.waiting
-		s.Unanswered = l.roster.find(p.passedOver)
+		s.Role, s.State, s.Reason = RolePost, StateAccepting, p.obstacle(now)
+		s.Accepted, s.Witnesses, s.Waiting = p.tally.Confirmed.Updates, p.tally.Witnesses(), l.desk.Len()
+		s.Unanswered = l.keys.Members(p.PassedOver...)
 		if s.Reason != "" {
 			s.State = StateRefusing
 		}
@@ -99,13 +100,13 @@ func (l *Ledger) Status(now time.Duration) Status {
 	}
 	s.Reason = l.notLeading().Reason
 	switch {
-	case l.poll != nil:
-		s.Role, s.State = RolePost, StateRecovering
-		if l.poll.needsPromote {
+	case l.election.Polling():
+		wait := l.election.Waiting()
+		if s.Role, s.State = RolePost, StateRecovering; wait.NeedsPromote {
 			s.State = StateNeedsPromote
 		}
-		s.Unanswered, s.Awaited = l.roster.find(l.silent(l.roster.ids)), l.roster.find(l.silent(l.poll.awaited))
-	case l.fenced():
+		s.Unanswered, s.Awaited = l.keys.Members(wait.Silent...), l.keys.Members(wait.Awaited...)
+	case l.election.Fenced():
 		s.State = StateFenced
 	case l.term == nil:
 		s.State = StateJoining
@@ -113,26 +114,25 @@ func (l *Ledger) Status(now time.Duration) Status {
 	return s
 }
 
-// fenced reports, of a node that is not the post, whether it has been.
-func (l *Ledger) fenced() bool { return l.me.IsPost() && (l.me.ID == 0 || l.state.Ballot != nil) }
-
 // notLeading is the answer to an offer at a node that is not in a term of its own. One that has been
 // the post cannot refuse: it may have taken the same update before.
 func (l *Ledger) notLeading() Outcome {
 	switch {
 	case l.closed:
-		return Outcome{Verdict: Unknown, Reason: "the node is stopping", RetryAfter: slowRetry}
-	case l.poll != nil:
-		reason := "the post is starting its term, and waits for " + l.poll.waitingFor
+		return Outcome{Verdict: Unknown, Reason: "the node is stopping", RetryAfter: offers.SlowRetry}
+	case l.election.Polling():
+		reason := "the post is starting its term, and waits for " + l.election.Waiting().For
 		if err := l.diskTrouble(); err != nil {
 			reason += "; its disk is full or failing: " + err.Error()
 		}
-		return Outcome{Verdict: Unknown, Reason: reason, RetryAfter: slowRetry}
-	case l.Disqualified() != nil && l.fenced():
-		return Outcome{Verdict: Unknown, Reason: l.Disqualified().Error()}
-	case l.fenced():
-		holder := l.keys.Ballot.Holder
-		name := cmp.Or(l.roster.members[holder].Name, fmt.Sprint("member ", holder))
+		return Outcome{Verdict: Unknown, Reason: reason, RetryAfter: offers.SlowRetry}
+	case l.election.Disqualified() != nil && l.election.Fenced():
+		return Outcome{Verdict: Unknown, Reason: l.election.Disqualified().Error()}
+	case l.election.Fenced():
+		name := fmt.Sprint("member ", l.keys.Ballot.Holder)
+		for _, holder := range l.keys.Members(l.keys.Ballot.Holder) {
+			name = cmp.Or(holder.Name, name)
+		}
 		return Outcome{Verdict: Unknown, Reason: "this node is no longer the post: " + name + " has taken over"}
 	case l.me.IsPost():
 		return Outcome{Verdict: Refused, Reason: "this node is a spare post that has not been promoted"}

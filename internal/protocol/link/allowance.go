@@ -5,12 +5,14 @@ import "time"
 const (
 	// After a good round an allowance rises by rise frames a second, or by half if that is less, and by
 	// calmRise of itself too if nothing queued.
-	rise, calmRise = 5, 0.02
+	rise, calmRise = 2.5, 0.02
 	// After a bad one it falls to what was of use, but keeps at least kept of itself: a link that is
 	// starved holds up whole blocks.
 	kept, leastAllowance = 0.85, 2
 	// A queue of over longWait seconds is bad even if it drops nothing, and costs longWaitCost of a round.
-	longWait, longWaitCost = 0.03, 0.1
+	longWait, longWaitCost = 0.06, 0.05
+	// It stays within the link's own rate, or overUse times what it sends. A rate that was measured among others' frames may be far too low.
+	overUse = 1.5
 )
 
 // allowance is a link's part of a shared channel. The meter takes others' frames for changes of its own
@@ -68,5 +70,5 @@ func (m *meter) share(frame *departure) {
 		a.rate, m.loss = max(ended.size/took, leastAllowance), lossMeter{}
 	}
 	a.adjust(&ended, took, m.loss.share())
-	a.rate = min(a.rate, max(a.fastest, 1/m.air))
+	a.rate = min(a.rate, max(a.fastest, 1/m.air, overUse*ended.size/took))
 }

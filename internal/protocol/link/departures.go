@@ -212,7 +212,7 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	}
 	d.heardAt, d.probes = now, 0
 	annotate(frames, ack)
-	if d.vague {
+	if d.vague || d.overflow.hidden {
 		d.boundAir(frames, now-ack.Held)
 	}
 	closed := len(frames) - int(min(ack.Open, uint64(len(frames))))

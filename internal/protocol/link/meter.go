@@ -27,12 +27,14 @@ type meter struct {
 	filter
 	ceiling   ceiling
 	bucket    bucket
+	overflow  overflow
 	loss      lossMeter
 	sharing   sharing
 	allowance allowance
 	sentAt    time.Duration // of the last frame in the filter
 	longTrip  float64       // about the longest round trip of late, which bounds both waits and jitter
 	jitter    float64       // the variance of an arrival about its mean
+	missing   float64       // the share of frames of late, whether the radio lost them or had no room
 	timed     float64       // arrivals so far
 	later     float64       // the evidence that frames have come to arrive later than expected
 	sooner    float64       // and sooner
@@ -101,13 +103,19 @@ func (m *meter) pass(frame *departure) {
 	if full {
 		m.ceiling.count(frame.missing)
 	}
-	if m.swamped = m.swamped || m.full(); m.swamped {
+	if m.overflow.hidden && frame.described {
+		m.followDrops(frame, gap)
+		m.loss.note(frame.missing)
+	} else if m.swamped = m.swamped || m.full(); m.swamped {
 		m.loss.discard()
 	} else if frame.described && !full && m.timed > 0 { // a link's first frames may beat the handshake to the peer
 		m.loss.note(frame.missing)
 	}
 	if frame.described && (m.timed > 0 || frame.timed) {
 		m.share(frame)
+		if m.missing *= 1 - 1.0/missingMemory; frame.missing {
+			m.missing += 1.0 / missingMemory
+		}
 	}
 	if frame.missing && (full || m.swamped) {
 		m.forget(finish, m.longTrip+m.air)

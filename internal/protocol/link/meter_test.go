@@ -46,6 +46,7 @@ func (r *rig) expectFullUse(t *testing.T, span time.Duration, frames float64) *t
 }
 
 func TestABusyLinkIsMeasuredAndKeptFull(t *testing.T) {
+	longtest.Only(t)
 	for name, prepare := range map[string]func(*rig){
 		"one way":   func(*rig) {},
 		"both ways": func(r *rig) { r.stations[1].load = flatOut },

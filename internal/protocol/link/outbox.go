@@ -75,6 +75,18 @@ func (o *Outbox) Put(now time.Duration, party uint8, key uint64, body []byte, ur
 	m.place = o.waiting[urgency].PushBack(m)
 }
 
+// Withdraw forgets a message, if there is one with that party and key.
+func (o *Outbox) Withdraw(party uint8, key uint64) {
+	if m := o.byKey[messageKey{party, key}]; m != nil {
+		if m.place != nil {
+			o.waiting[m.urgency].Remove(m.place)
+		}
+		m.round++
+		delete(o.byKey, m.messageKey)
+		o.counts[party]--
+	}
+}
+
 // Count is the number of a party's messages not yet known to have arrived.
 func (o *Outbox) Count(party uint8) int { return o.counts[party] }
 
@@ -152,9 +164,7 @@ func (o *Outbox) Settle(frame uint64, fate Fate) {
 		}
 		m := r.message
 		if m.copies--; fate != Lost {
-			m.round++
-			delete(o.byKey, m.messageKey)
-			o.counts[m.party]--
+			o.Withdraw(m.party, m.key)
 		} else if m.copies == 0 {
 			m.round, m.place = m.round+1, o.waiting[m.urgency].PushFront(m)
 		}

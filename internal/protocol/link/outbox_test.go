@@ -77,3 +77,16 @@ func TestSpareMessagesGoLastAndInOrder(t *testing.T) {
 		t.Errorf("%d messages and %d frames are left", o.Count(1), len(o.flying))
 	}
 }
+
+func TestAWithdrawnMessageIsNotSentOrSentAgain(t *testing.T) {
+	var o Outbox
+	o.Put(0, 1, 1, []byte("flying"), control.Spare)
+	o.Load(nil, 100, 7, 0, 0)
+	o.Put(0, 1, 2, []byte("waiting"), control.Spare)
+	for key := range uint64(4) {
+		o.Withdraw(1, key)
+	}
+	if o.Settle(7, Lost); o.Count(1) != 0 || o.Foremost() != 0 {
+		t.Errorf("%d messages are left", o.Count(1))
+	}
+}

@@ -50,6 +50,9 @@ func (p *pace) roomAt(cushion time.Duration) (asleep, awake time.Duration) {
 	switch {
 	case p.train > 0 || p.sharing.isShared:
 		return 0, 0
+	case p.overflow.hidden:
+		asleep = p.freeAt - duration(burstFrames*p.air)
+		return asleep, asleep - duration((burstFrames-0.5)*p.air)
 	case !p.vague && (p.staleBase && !p.bucket.shaped && p.air >= negligible && p.restedAt <= p.sentAt || p.freeAt-p.restedAt > restEvery):
 		return p.freeAt + p.restGap, p.freeAt + p.restGap
 	}
@@ -67,6 +70,10 @@ func (p *pace) enqueue(at time.Duration, bytes int, holds time.Duration) {
 
 // replan works out the queue afresh, from the filter and the frames that it has yet to take in.
 func (p *pace) replan(flying []departure) {
+	if p.hiddenQueue() {
+		p.vague, p.measured, p.airDeviation = false, true, unknown // any estimate of the filter's may follow this one
+		return
+	}
 	p.conclude()
 	untilAck := min(ackEvery, Heartbeat.Seconds()/p.air)
 	p.restGap = restMargin + duration(min(doubts*p.doubt(float64(len(flying))), unknown))
@@ -81,6 +88,8 @@ func (p *pace) replan(flying []departure) {
 		p.most = min(p.most, duration(max(p.ceiling.wait-p.air/2, p.air/2)))
 	} else if p.air < negligible { // no radio, but a cable with deep buffers
 		p.most = cableQueue
+	} else if p.overflow.deep() {
+		p.most = duration(deepFrames * p.air)
 	}
 	p.freeAt = p.sentAt + duration(p.mean[finish])
 	holds := duration(max(radioFrames*p.air, radioTime, p.mean[finish]))

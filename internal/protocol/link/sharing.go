@@ -26,7 +26,7 @@ const (
 	enoughSigns, signsFade = 4, 0.3
 	// sharingMemory is how long a link stays shared with no sign of it, and how long the least delay is kept.
 	sharingMemory = 20 * time.Second
-	// warningTime is how long the links of a node are wary once one of them has found itself shared.
+	// warningTime is how long the links of a node are wary once one of them has found itself shared, or still waits deepWait.
 	warningTime = 10 * time.Second
 )
 
@@ -117,8 +117,8 @@ func (s *sharing) endRound(now time.Duration, loss float64) {
 		}
 	}
 	sure := s.signs >= enoughSigns
-	if sure {
-		s.signs, s.warning.until = enoughSigns, now+warningTime
+	if s.signs = min(s.signs, enoughSigns); sure || s.isShared && s.least > deepWait {
+		s.warning.until = now + warningTime
 	}
 	hint := s.behindOthers > 0 || s.most > leastWait && s.changed
 	if sure || hint && now < s.warning.until || s.isShared && s.changed {

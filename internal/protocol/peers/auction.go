@@ -1,8 +1,6 @@
 package peers
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"tidecast/internal/base/radio"
@@ -12,10 +10,11 @@ import (
 const (
 	// hysteresis is the least net weight that pays for connecting.
 	hysteresis = 4
+	// A bidder asks for settledHysteresis more once its links have stood for settleTime. Any small gain that
+	// is real has been taken by then, and the rest come and go with the post's pace.
+	settledHysteresis, settleTime = 12, 20 * time.Second
 	// A bidder waits while maxRivals in reach bid more, or a whole crew would swap for one cut at once.
 	maxRivals = 2
-	// maxChecks bounds the max-flows spent on one bid.
-	maxChecks = 12
 	// jitter spreads the bids of a crowd over its equally good peers.
 	jitter = 0.2
 
@@ -38,6 +37,7 @@ type auction struct {
 	// toll is the worth of the links lately given up, and is added to the price. It ends a tug of war
 	// over this node's slots. A link that is lost or changes rate clears it, since the site has changed.
 	toll       float64
+	stirredAt  time.Duration // when a link last ended, or was measured anew
 	restTo     time.Duration
 	letDowns   int
 	turnedAway int // scans in a row
@@ -114,24 +114,17 @@ func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
 	return s
 }
 
-// offer is a peer, and the gain from a link to it.
-type offer struct {
-	*peer
-	gain float64
-	luck float64 // what is left of the gain, for ranking only
-}
-
-func (o offer) net() float64 { return o.gain - o.price }
-
-// rank lets luck act on the rate alone, or it would decide between the peers on another island.
-func (o offer) rank() float64 { return o.net() - (1-o.luck)*min(o.gain, o.rate) }
-
 // placeBid is the max-weight step: it finds the peer whose link would gain most over what both would give up.
 func (c *Chooser) placeBid(now time.Duration) {
 	a, price := &c.auction, c.price(now)
 	supply := c.view.supply(c.island.root.id(), c.backlog.reserve())
-	var offers []offer
-	rivals, shownBid := 0, unpackWeight(packWeight(a.bid))
+	floor := price + hysteresis
+	if now-a.stirredAt > settleTime {
+		floor += settledHysteresis
+	}
+	var best *peer
+	var bestGain, bestRank float64
+	rivals, choices, shownBid := 0, 0, unpackWeight(packWeight(a.bid))
 	for i := range c.crowd.peers {
 		p := &c.crowd.peers[i]
 		if p.bid > shownBid || p.bid == shownBid && p.id < c.config.Identity.ID {
@@ -140,40 +133,29 @@ func (c *Chooser) placeBid(now time.Duration) {
 		if nameOf(p.id) == a.want {
 			c.crowd.skip(now, p.addr) // it has not called
 		}
-		if o := (offer{peer: p, gain: c.gain(now, p, supply)}); o.net() > price+hysteresis && c.available(now, p) {
-			o.luck = 1 - jitter*c.config.Random.Float64()
-			offers = append(offers, o)
+		gain := c.gain(now, p, supply)
+		if gain-p.price <= floor || !c.available(now, p) {
+			continue
+		}
+		choices++
+		// Chance acts on the rate alone, or it would decide between the peers on another island.
+		chance := jitter * c.config.Random.Float64()
+		rank := func() float64 { return gain - p.price - chance*min(gain, p.rate) }
+		if best != nil && rank() <= bestRank {
+			continue // which spares most peers a max-flow
+		}
+		if gain = min(gain, c.mostGain(p)); gain-p.price > floor && (best == nil || rank() > bestRank) {
+			best, bestGain, bestRank = p, gain, rank()
 		}
 	}
-	best, shown := c.bestOf(offers, price+hysteresis), a.bid > 0
+	shown := a.bid > 0
 	a.bid, a.want, a.wanted = 0, nameless, a.want
-	if best.peer == nil {
+	if best == nil {
 		return
 	}
-	a.bid = best.gain - price
+	a.bid = bestGain - price
 	// With so few to choose from there can be no stampede, and a rare pair must not wait behind a crowd.
-	if shown && rivals < maxRivals || len(offers) <= maxRivals {
-		a.want, a.limit = nameOf(best.id), best.net()
+	if shown && rivals < maxRivals || choices <= maxRivals {
+		a.want, a.limit = nameOf(best.id), bestGain-best.price
 	}
-}
-
-// bestOf checks the most promising offers against the view, and returns the best that nets more than floor.
-func (c *Chooser) bestOf(offers []offer, floor float64) (best offer) {
-	slices.SortFunc(offers, func(a, b offer) int { return cmp.Compare(b.rank(), a.rank()) })
-	checks := 0
-	for _, o := range offers {
-		if best.peer != nil && o.rank() <= best.rank() {
-			break
-		}
-		if c.view.shows(o.id) {
-			if checks++; checks > maxChecks {
-				continue
-			}
-			o.gain = min(o.gain, c.mostGain(o.peer))
-		}
-		if o.net() > floor && (best.peer == nil || o.rank() > best.rank()) {
-			best = o
-		}
-	}
-	return best
 }

@@ -22,6 +22,7 @@ func river() *plan {
 }
 
 func TestFindsEveryWeakCrossing(t *testing.T) {
+	longtest.Only(t)
 	river().eachRadio(t, func(m *mesh) {
 		m.expect(10, 100)
 		m.expect(40, 400)
@@ -31,6 +32,7 @@ func TestFindsEveryWeakCrossing(t *testing.T) {
 }
 
 func TestCrewsJoinUpAsTheyFillTheirSlots(t *testing.T) {
+	longtest.Only(t)
 	p := &plan{}
 	for i := range 6 {
 		p.crew(40, 1000*float64(i), 0, 100)
@@ -39,6 +41,7 @@ func TestCrewsJoinUpAsTheyFillTheirSlots(t *testing.T) {
 }
 
 func TestShelterSpendsSlotsOutside(t *testing.T) {
+	longtest.Only(t)
 	p := &plan{}
 	p.crew(20, 0, 0, 50)
 	p.crew(150, 1350, 0, 50)

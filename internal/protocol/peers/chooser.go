@@ -30,6 +30,7 @@ type Chooser struct {
 	told         uint64 // numbers the messages sent, so that a neighbour can tell the newest
 	nextTick     time.Duration
 	aloneAt      time.Duration // when it last had no joined link
+	tendedAt     time.Duration
 	nextProbe    time.Duration
 	doubtScansTo time.Duration // until when a scan that misses a peer is not believed
 	hurryTo      time.Duration // until when free slots are filled at every tick, and not only at scans
@@ -41,11 +42,13 @@ func New(now time.Duration, config Config, outbox control.Outbox) *Chooser {
 		config:    config,
 		outbox:    outbox,
 		key:       newBeaconKey(config.Identity),
-		crowd:     crowd{history: map[radio.Addr]history{}},
+		crowd:     crowd{history: map[radio.Addr]*history{}},
 		island:    newIsland(now, config.Identity.ID, config.Random.Uint32()),
 		branch:    branch{place: place{parent: nobody, size: 1}},
+		auction:   auction{stirredAt: now},
 		nextProbe: control.Never,
 		aloneAt:   now,
+		tendedAt:  now,
 		nextTick:  now + tick,
 	}
 	c.announce(now)
@@ -139,7 +142,7 @@ func (c *Chooser) Joined(now time.Duration, port control.Port, peer site.Member)
 		c.auction.letDowns = 0
 	}
 	s.join(now, port, peer.ID)
-	c.crowd.forgive(s.addr)
+	c.crowd.about(now, s.addr).strikes = 0
 	c.view.stale = true
 	c.climb(now)
 	c.tellBeat(s, control.Soon)

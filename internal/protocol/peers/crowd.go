@@ -51,8 +51,7 @@ type history struct {
 // crowd is who is in reach.
 type crowd struct {
 	peers   []peer // in order of address
-	byName  []namedPeer
-	history map[radio.Addr]history
+	history map[radio.Addr]*history
 	rates   rates
 }
 
@@ -97,7 +96,7 @@ func (c *crowd) expectRates(now time.Duration) {
 		}
 		p.rate, p.tried = c.rates.at(p.signal), false
 	}
-	maps.DeleteFunc(c.history, func(_ radio.Addr, h history) bool { return now-h.touched > memory })
+	maps.DeleteFunc(c.history, func(_ radio.Addr, h *history) bool { return now-h.touched > memory })
 	for addr, h := range c.history {
 		if p := c.find(addr); p != nil && h.rate > 0 && (p.blind || math.Abs(h.signal-p.signal) < sameSignal) {
 			p.rate, p.tried = h.rate, true
@@ -114,45 +113,38 @@ func (c *crowd) find(addr radio.Addr) *peer {
 	return &c.peers[i]
 }
 
-func (c *crowd) note(now time.Duration, addr radio.Addr, change func(*history)) {
-	h := c.history[addr]
-	change(&h)
-	h.touched = now
-	c.history[addr] = h
+// about returns what is known of a peer, to be changed now.
+func (c *crowd) about(now time.Duration, addr radio.Addr) *history {
+	if c.history[addr] == nil {
+		c.history[addr] = new(history)
+	}
+	c.history[addr].touched = now
+	return c.history[addr]
 }
 
 func (c *crowd) remember(now time.Duration, addr radio.Addr, rate float64) {
 	if p := c.find(addr); p != nil {
+		h := c.about(now, addr)
+		h.rate, h.signal = rate, p.signal
 		c.rates.learn(p.signal, rate)
-		c.note(now, addr, func(h *history) { h.rate, h.signal = rate, p.signal })
 	}
 }
 
 // skip passes over a peer for a moment, so that another gets a turn.
-func (c *crowd) skip(now time.Duration, addr radio.Addr) {
-	c.note(now, addr, func(h *history) { h.skipTo = max(h.skipTo, now+skipTime) })
-}
+func (c *crowd) skip(now time.Duration, addr radio.Addr) { c.about(now, addr).skipTo = now + skipTime }
 
 // strike refuses all dealings with a peer for a while.
 func (c *crowd) strike(now time.Duration, addr radio.Addr) {
-	c.note(now, addr, func(h *history) {
-		h.distrustTo = now + firstStrike<<h.strikes
-		h.skipTo = h.distrustTo
-		h.strikes = min(h.strikes+1, maxStrikes-1)
-	})
-}
-
-func (c *crowd) forgive(addr radio.Addr) {
-	if h, ok := c.history[addr]; ok {
-		h.strikes = 0
-		c.history[addr] = h
-	}
+	h := c.about(now, addr)
+	h.distrustTo, h.strikes = now+firstStrike<<h.strikes, min(h.strikes+1, maxStrikes-1)
 }
 
 func (c *crowd) skips(now time.Duration, addr radio.Addr) bool {
-	return now < c.history[addr].skipTo
+	h := c.history[addr]
+	return h != nil && now < max(h.skipTo, h.distrustTo)
 }
 
 func (c *crowd) distrusts(now time.Duration, addr radio.Addr) bool {
-	return now < c.history[addr].distrustTo
+	h := c.history[addr]
+	return h != nil && now < h.distrustTo
 }

@@ -1,13 +1,10 @@
 package peers
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
-	// A peer's score for a free slot is its rate × (hops apart − 1)^spread. Up to fillJitter more parts equals.
-	spread, fillJitter = 0.75, 0.5
+	// A peer's score for a free slot is its rate, and spread times that if it is out of view. Up to fillJitter more parts equals.
+	spread, fillJitter = 2, 0.5
 	// A peer that must give up a link counts for this share of its rate, and less the dearer that link is.
 	seatShare = 0.5
 )
@@ -51,7 +48,10 @@ func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
 		if !p.open && (!hungry || p.price >= seat(p.rate)) {
 			continue
 		}
-		score := p.rate * math.Pow(float64(max(c.view.hops(p.id)-1, 1)), spread)
+		score, far := p.rate, !c.view.shows(p.id)
+		if far {
+			score *= spread
+		}
 		if p.open && len(c.slots) >= c.free() {
 			score /= c.config.Random.ExpFloat64() // each then wins in proportion to its score
 		} else {
@@ -59,7 +59,7 @@ func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
 		}
 		if !p.open {
 			score *= seatShare * (1 - p.price/seat(p.rate)/2)
-		} else if p.rare() && !c.view.shows(p.id) {
+		} else if p.rare() && far {
 			score *= tabletWeight
 		}
 		if score > top && c.available(now, p) {

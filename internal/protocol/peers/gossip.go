@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/wire"
 )
 
 // A message is its kind, a number that grows with each, and a body, all in unsigned varints:
@@ -35,23 +36,10 @@ func appendNumbers(out []byte, numbers ...uint64) []byte {
 	return out
 }
 
-// numbers reads varints. After any that is malformed or too large, it is bad and yields zeros.
-type numbers struct {
-	rest []byte
-	bad  bool
-}
+// upTo reads a number, and cuts one that is too large down to the limit.
+func upTo(in *wire.Reader, limit uint64) uint64 { return min(in.Uvarint(), limit) }
 
-func (r *numbers) next(limit uint64) uint64 {
-	value, size := binary.Uvarint(r.rest)
-	if size <= 0 || value > limit {
-		r.rest, r.bad = nil, true
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return value
-}
-
-func (r *numbers) id() site.ID { return site.ID(r.next(uint64(nobody - 1))) }
+func readID(in *wire.Reader) site.ID { return site.ID(upTo(in, uint64(nobody-1))) }
 
 func (c *Chooser) tell(s *slot, kind uint64, body []byte, urgency control.Urgency) {
 	c.told++
@@ -80,27 +68,27 @@ func (c *Chooser) spreadBeat(now time.Duration, formerRoot rank) {
 
 // Heard takes a neighbour's message. One that is malformed or overtaken changes nothing.
 func (c *Chooser) Heard(now time.Duration, port control.Port, message []byte) {
-	in := numbers{rest: message}
-	kind, number := in.next(messageKinds-1), in.next(math.MaxUint64)
+	in := wire.NewReader(message)
+	kind, number := in.Uvarint(), in.Uvarint()
 	s := c.slotAt(port)
-	if s == nil || in.bad || number <= s.newest[kind] {
+	if s == nil || kind >= messageKinds || number <= s.newest[kind] {
 		return
 	}
 	if kind == beatMessage {
 		c.heardBeat(now, s, &in)
-	} else if records := readRecords(&in); !in.bad {
+	} else if records := readRecords(&in); in.OK() {
 		s.records, c.view.stale = records, true
 	}
-	if !in.bad {
+	if in.OK() {
 		s.newest[kind] = number
 	}
 }
 
-func (c *Chooser) heardBeat(now time.Duration, s *slot, in *numbers) {
-	word, tablets := func() uint32 { return uint32(in.next(math.MaxUint32)) }, func() int { return int(in.next(mostTablets)) }
-	b := beat{label{rank(in.next(uint64(2*notPost - 1))), word()}, word(), tablets()}
-	theirs := place{int(in.next(mostDepth)), site.ID(word()) - 1, tablets(), word(), squeeze(in.next(mostSqueeze))}
-	if in.bad {
+func (c *Chooser) heardBeat(now time.Duration, s *slot, in *wire.Reader) {
+	word, tablets := func() uint32 { return uint32(upTo(in, math.MaxUint32)) }, func() int { return int(upTo(in, mostTablets)) }
+	b := beat{label{rank(upTo(in, uint64(2*notPost-1))), word()}, word(), tablets()}
+	theirs := place{int(upTo(in, mostDepth)), site.ID(word()) - 1, tablets(), word(), squeeze(upTo(in, mostSqueeze))}
+	if !in.OK() {
 		return
 	}
 	s.root = b.root
@@ -119,12 +107,12 @@ func appendRecord(out []byte, r record) []byte {
 	return out
 }
 
-func readRecords(in *numbers) (records []record) {
-	links := make([]heldLink, 0, len(in.rest)/2)
-	for len(in.rest) > 0 {
-		r, first := record{id: in.id(), hops: int(in.next(radius - 1))}, len(links)
-		for range in.next(control.MaxPorts) {
-			links = append(links, heldLink{in.id(), uint32(in.next(math.MaxUint32))})
+func readRecords(in *wire.Reader) (records []record) {
+	links := make([]heldLink, 0, in.Len()/2)
+	for in.Len() > 0 {
+		r, first := record{id: readID(in), hops: int(upTo(in, radius-1))}, len(links)
+		for range upTo(in, control.MaxPorts) {
+			links = append(links, heldLink{readID(in), uint32(upTo(in, math.MaxUint32))})
 		}
 		r.links = links[first:]
 		records = append(records, r)

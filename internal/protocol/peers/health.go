@@ -32,8 +32,8 @@ const (
 
 // health is how a joined link is doing.
 type health struct {
-	silence  time.Duration
-	missed   bool // a scan has missed the peer since its last frame
+	silence  time.Duration // while this node was awake
+	missed   bool          // a scan has missed the peer since its last frame
 	missedAt time.Duration
 	measured bool
 }
@@ -54,13 +54,19 @@ func (c *Chooser) patience() (silence, probing time.Duration) {
 
 // tend measures the links, probes those in doubt, and lets go of those that are dead.
 func (c *Chooser) tend(now time.Duration) {
-	c.nextProbe = control.Never
+	awake := now - c.tendedAt
+	if awake > 2*tick {
+		// This node has stalled, and has neither listened nor probed. Its peers may have stalled with it.
+		c.island.at, c.doubtScansTo = min(c.island.at+awake, now), max(c.doubtScansTo, now+deadSilence)
+		awake = 0
+	}
+	c.tendedAt, c.nextProbe = now, control.Never
 	for i := len(c.slots) - 1; i >= 0; i-- {
 		switch s := c.slots[i]; {
 		case s.state == joined:
 			link := c.config.Host.Link(s.port)
 			c.measure(now, s, link.SendRate)
-			if c.isDead(now, s, link.Silence) {
+			if c.isDead(now, s, link.Silence, awake) {
 				c.drop(now, s, true)
 			} else if usual, _ := c.patience(); s.missed || s.silence > usual {
 				c.tellBeat(s, control.Soon) // the peer acknowledges it
@@ -72,18 +78,18 @@ func (c *Chooser) tend(now time.Duration) {
 	}
 }
 
-func (c *Chooser) isDead(now time.Duration, s *slot, silence time.Duration) bool {
-	if s.silence = silence; s.missed && now-silence > s.missedAt+inFlight {
+func (c *Chooser) isDead(now time.Duration, s *slot, silence, awake time.Duration) bool {
+	if s.silence = min(silence, s.silence+awake); s.missed && now-silence > s.missedAt+inFlight {
 		s.missed, c.doubtScansTo = false, now+scanDoubt
 	}
 	switch {
 	case !s.missed:
-		return silence > deadSilence
+		return s.silence > deadSilence
 	case now < c.doubtScansTo:
 		usual, probing := c.patience()
-		return max(now-s.missedAt, silence-usual) >= probing
+		return max(min(now-s.missedAt, s.silence), s.silence-usual) >= probing
 	}
-	return silence > goneSilence
+	return s.silence > goneSilence
 }
 
 func (c *Chooser) measure(now time.Duration, s *slot, rate float64) {
@@ -93,6 +99,6 @@ func (c *Chooser) measure(now time.Duration, s *slot, rate float64) {
 	if now-s.since > 2*measureTime {
 		c.auction.toll = 0
 	}
-	s.rate, s.measured, c.view.stale = rate, true, true
+	s.rate, s.measured, c.view.stale, c.auction.stirredAt = rate, true, true, now
 	c.crowd.remember(now, s.addr, rate)
 }

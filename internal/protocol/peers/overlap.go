@@ -1,10 +1,6 @@
 package peers
 
-import (
-	"cmp"
-	"math/rand/v2"
-	"slices"
-)
+import "math/rand/v2"
 
 // A pair is rare if hardly anyone hears both its ends, as across a river. Any narrow cut of the site is made
 // of such pairs, and they show before a single link is held. Each beacon names a few of those that its node
@@ -33,18 +29,12 @@ func (o overlap) nearness() float64 {
 	return shared * shared * shared
 }
 
-type namedPeer struct {
-	name name
-	*peer
-}
-
 // compare takes in the names that the last scan's beacons showed.
 func (c *crowd) compare() {
-	c.byName = c.byName[:0]
+	byName := make(map[name]*peer, len(c.peers))
 	for i := range c.peers {
-		c.byName = append(c.byName, namedPeer{nameOf(c.peers[i].id), &c.peers[i]})
+		byName[nameOf(c.peers[i].id)] = &c.peers[i]
 	}
-	slices.SortFunc(c.byName, func(a, b namedPeer) int { return cmp.Compare(a.name, b.name) })
 	for i := range c.peers {
 		p := &c.peers[i]
 		if p.missed > 0 || p.hears[0] == nameless {
@@ -53,9 +43,9 @@ func (c *crowd) compare() {
 		const kept = 1 - 1.0/overlapMemory
 		p.overlap = overlap{kept*p.scans + 1, kept * p.signs, kept * p.strangers}
 		for _, heard := range p.hears {
-			if at, found := slices.BinarySearchFunc(c.byName, heard, func(n namedPeer, heard name) int { return cmp.Compare(n.name, heard) }); found {
+			if named := byName[heard]; named != nil {
 				p.signs++
-				c.byName[at].signs++
+				named.signs++
 			} else {
 				p.strangers++
 			}

@@ -99,7 +99,7 @@ func (c *Chooser) take(now time.Duration, addr radio.Addr) *slot {
 // vacate ends a slot that the radio has freed. If the peer may return and others compete for the slot,
 // it is kept: under churn most pairs are back within seconds, and a rare one is hard to win again.
 func (c *Chooser) vacate(now time.Duration, s *slot, mayReturn bool) {
-	if s.displaced {
+	if c.auction.stirredAt = now; s.displaced {
 		c.auction.letDown(now)
 	}
 	if mayReturn {

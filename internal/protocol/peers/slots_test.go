@@ -57,6 +57,20 @@ func TestPausedPeerIsLetGoAndTakenBack(t *testing.T) {
 	m.expectHeld(32.5, 24)
 }
 
+// The nodes of one machine stall together, and none has been silent while another listened.
+func TestNodesThatStallTogetherKeepTheirLinks(t *testing.T) {
+	for _, stall := range []float64{1, 4, 20} {
+		p := &plan{load: "0"}
+		p.clique(9)
+		all := []int{0, 1, 2, 3, 4, 5, 6, 7, 8}
+		p.event(20, "pause", all...)
+		p.event(20+stall, "resume", all...)
+		m := p.start(t, 1)
+		m.expect(19, 1200)
+		m.expectCalm(60)
+	}
+}
+
 func TestSlowLossyLinksAreKept(t *testing.T) {
 	p := ring(12, 40)
 	p.radio = "loss: 0.1"

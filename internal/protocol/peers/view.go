@@ -150,16 +150,6 @@ func (v *view) shows(id site.ID) bool {
 	return ok
 }
 
-func (v *view) size() int { return len(v.nodes) }
-
-// hops is how far a node is over held links, or one past the rim if it is not in view.
-func (v *view) hops(id site.ID) int {
-	if i, ok := v.index[id]; ok {
-		return v.nodes[i].hops
-	}
-	return radius + 2
-}
-
 // bypass is the flow, up to limit, that could reach a peer over links in view other than its own.
 func (v *view) bypass(id site.ID, limit float64) float64 {
 	to, ok := v.index[id]

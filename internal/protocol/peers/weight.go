@@ -82,7 +82,7 @@ func (c *Chooser) gain(now time.Duration, p *peer, supply float64) float64 {
 		if c.holds(opening) {
 			return 0 // a link that is on its way may lead there
 		}
-		return tabletWeight*float64(max(c.island.size, c.view.size())) + rate
+		return tabletWeight*float64(max(c.island.size, len(c.view.nodes))) + rate
 	}
 	relief := 0.0
 	if c.relieves(p) {
@@ -112,7 +112,7 @@ func (c *Chooser) gain(now time.Duration, p *peer, supply float64) float64 {
 func (c *Chooser) mostGain(p *peer) float64 {
 	b := &c.backlog
 	bypass, behind := c.view.bypass(p.id, 2*b.reserve()), pressure(b.Lag, p.lag)
-	if behind > 0 && bypass <= ample*b.demand || c.relieves(p) {
+	if !c.view.shows(p.id) || behind > 0 && bypass <= ample*b.demand || c.relieves(p) {
 		return math.Inf(1)
 	}
 	return max(foresight*b.value(p.rate, bypass, p.rare()), hasteWeight*p.rate*behind)

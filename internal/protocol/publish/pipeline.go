@@ -17,8 +17,8 @@ const (
 
 // Pipeline is the post's end of one connection from a publisher.
 type Pipeline struct {
-	// Urgent is set before the first Send.
-	Urgent bool
+	// These are set before the first Send. See ledger.Offer.
+	Urgent, New bool
 
 	intake    *Intake
 	publisher ledger.PublisherID
@@ -101,7 +101,7 @@ func (p *Pipeline) offer(now time.Duration) {
 	counter, rewinds := p.settled+uint64(p.offered), s.rewinds
 	p.offering = s
 	p.intake.Post.Offer(now, ledger.Offer{
-		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, Streamed: now < p.streamsUntil,
+		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Streamed: now < p.streamsUntil,
 		Done: func(at time.Duration, o ledger.Outcome) {
 			// While earlier updates are open, a refusal could not even be reported, and the post would idle.
 			place, busy := int(counter-p.settled-1), o.Verdict == ledger.Refused && o.RetryAfter > 0 && !p.halted
@@ -150,5 +150,8 @@ func (p *Pipeline) answer(now time.Duration, s *sending, outcome ledger.Outcome)
 			p.intake.remember(now, p, first.outcome.RetryAfter)
 		}
 		p.report(first.outcome)
+	}
+	if p.paused && p.offered == 0 && outcome.Verdict == ledger.Accepted {
+		p.resumeAt = now // the room has drained sooner than the post expected
 	}
 }

@@ -112,3 +112,14 @@ func TestOnlyAPublisherThatRunsAheadOfItsAnswersCountsAsStreaming(t *testing.T) 
 		}
 	}
 }
+
+func TestAPausedPipelineGoesOnOnceAllThatItOfferedIsAccepted(t *testing.T) {
+	post := &post{room: 2}
+	in := &Intake{Post: post}
+	in.Open(0, ledger.PublisherID{}, 0, func(ledger.Outcome) {}).Send(0, make([][]byte, 3))
+	post.room = 9
+	post.accept(time.Millisecond)
+	if in.Resume(time.Millisecond); len(post.taken) != 1 {
+		t.Errorf("the post is idle until %v", in.Deadline())
+	}
+}

@@ -38,7 +38,8 @@ type Window struct {
 	weights  []int32
 	sent     []time.Duration // for the first of bodies, over the present pipeline
 	weight   int
-	doubtful int // how many of bodies have had an attempt that may have been taken
+	doubtful int    // how many of bodies have had an attempt that may have been taken
+	tried    uint64 // the last counter that Tried covers
 }
 
 // Len counts the updates that are not yet accepted.
@@ -95,3 +96,9 @@ func (w *Window) Fail(inDoubt bool) iter.Seq2[Attempt, bool] {
 
 // InDoubt reports whether the first update that is not accepted may have been taken.
 func (w *Window) InDoubt() bool { return w.doubtful > 0 }
+
+// Tried notes, before Fail, that a post may have taken the open updates from the present pipeline.
+func (w *Window) Tried() { w.tried = max(w.tried, w.Settled+uint64(len(w.sent))) }
+
+// Untried reports that no post can have taken from this window any update that is not accepted.
+func (w *Window) Untried() bool { return w.Settled >= w.tried }

@@ -34,6 +34,7 @@ type View struct {
 	Pace        float64 // packets a second that links should plan for
 	Patience    float64 // the share of their usual wait that links are to allow another way round a loop
 	Intake      float64 // packets a second that this node is gaining
+	Inflow      float64 // at the post, the least that one tablet's links can bring it, or 0 if none has said
 	HoldingBack bool    // the post is offered more than it takes
 	CatchingUp  bool    // this node is far behind
 	Post        bool    // this node makes the packets, so Head is exact
@@ -44,7 +45,6 @@ type View struct {
 type LinkView struct {
 	Goodput    float64 // frames a second that get through to it
 	GoodputIn  float64 // and from it, as it says
-	Loss       float64 // the share of frames that do not
 	RoundTrip  time.Duration
 	UsefulIn   float64 // packets a second from it that taught this node something
 	Intake     float64 // packets a second that it is gaining from all its links
@@ -68,6 +68,8 @@ type Pressure struct {
 	Queue float64
 	// Shortfall is the share of its symbols that make up for short quotas. It grows when the plan is past the cut.
 	Shortfall float64
+	// DeadEnd says that the peer has no other way to the post, so the stream cannot come in by this link.
+	DeadEnd bool
 }
 
 // Unmetered gives a policy with no quotas or mixtures its Pressure and Partial.

@@ -52,6 +52,8 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func takeBuffer(size int) *[]byte {
 	buffer := buffers.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	*buffer = resized(*buffer, size)
 	return buffer
 }
+
+func resized(buffer []byte, size int) []byte { return slices.Grow(buffer[:0], size)[:size] }

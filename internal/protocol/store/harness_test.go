@@ -145,8 +145,8 @@ func sample(n uint64, version byte) []byte {
 }
 
 func must(t testing.TB, err error) {
-	t.Helper()
 	if err != nil {
+		t.Helper()
 		t.Fatal(err)
 	}
 }

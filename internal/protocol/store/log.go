@@ -70,8 +70,7 @@ func (l *Log) Put(now time.Duration, n uint64, packet []byte) {
 }
 
 func (l *Log) makeRoom() {
-	c := l.memory.evict()
-	for lost := range c.runs(c.unsynced()) {
+	for lost := range l.memory.evict() {
 		l.held.Remove(lost)
 		l.shed.Add(lost)
 		if l.err == nil {

@@ -164,3 +164,29 @@ func TestReaderSeesOnlyWhatIsSynced(t *testing.T) {
 	must(t, r.sync())
 	equal(t, "a synced packet", string(reader.Read(2, nil)), string(sample(2, 0)))
 }
+
+func TestReadingInOrderTakesAChunkAtATime(t *testing.T) {
+	const packets = 8 * chunkPackets
+	r := newRig(t, 1)
+	r.fill(0, packets, 0)
+	must(t, r.sync())
+	r.reopen()
+	reads := 0
+	r.sim.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			reads++
+		}
+		return nil
+	})
+	r.expect(0, Span{0, packets})
+	for n := uint64(packets); n > 0; n-- {
+		equal(t, "a packet read backwards", string(r.Read(n-1, nil)), string(sample(n-1, 0)))
+	}
+	equal(t, "the reads of the disk", reads, 15)
+
+	// What was read ahead is not taken for the packets that replace it.
+	r.Withdraw(r.now, 0, packets)
+	r.fill(0, packets, 1)
+	must(t, r.sync())
+	r.expect(1, Span{0, packets})
+}

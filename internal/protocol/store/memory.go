@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 const (
@@ -27,11 +28,12 @@ func (c *chunk) unsynced() uint64 { return c.dirty | c.writing }
 
 // runs yields the stretches of packets whose bits are set.
 func (c *chunk) runs(mask uint64) iter.Seq[Span] {
+	first := c.first // the chunk may be reused meanwhile
 	return func(yield func(Span) bool) {
 		for mask != 0 {
 			from := bits.TrailingZeros64(mask)
 			to := from + bits.TrailingZeros64(^(mask >> from))
-			if !yield(Span{c.first + uint64(from), c.first + uint64(to)}) {
+			if !yield(Span{first + uint64(from), first + uint64(to)}) {
 				return
 			}
 			mask &^= 1<<to - 1
@@ -42,21 +44,24 @@ func (c *chunk) runs(mask uint64) iter.Seq[Span] {
 // memory holds every packet that is not yet synced, and the last few that are.
 type memory struct {
 	slotSize int
-	chunks   map[uint64]*chunk // by first packet
-	order    []*chunk          // least recently put first
-	spare    []*chunk
+	order    []*chunk // least recently put first
 }
+
+// spareChunks serves every log in the process.
+var spareChunks = sync.Pool{New: func() any { return new(chunk) }}
 
 func (m *memory) slots(c *chunk, s Span) []byte {
 	return c.slots[int(s.From-c.first)*m.slotSize : int(s.To-c.first)*m.slotSize]
 }
 
+// chunkOf looks from the newest, which is nearly always the one.
 func (m *memory) chunkOf(n uint64) *chunk {
-	first := n - n%chunkPackets
-	if last := len(m.order) - 1; last >= 0 && m.order[last].first == first {
-		return m.order[last]
+	for _, c := range slices.Backward(m.order) {
+		if c.first == n-n%chunkPackets {
+			return c
+		}
 	}
-	return m.chunks[first]
+	return nil
 }
 
 // find returns packet n's slot, or nil.
@@ -75,7 +80,12 @@ func (m *memory) isFull(n uint64) bool { return len(m.order) >= maxChunks && m.c
 func (m *memory) claim(n uint64) []byte {
 	c := m.chunkOf(n)
 	if c == nil {
-		c = m.add(n - n%chunkPackets)
+		c = spareChunks.Get().(*chunk)
+		if size := chunkPackets * m.slotSize; len(c.slots) != size { // it is new, or from a log of another packet size
+			c.slots = make([]byte, size)
+		}
+		*c = chunk{first: n - n%chunkPackets, slots: c.slots}
+		m.order = append(m.order, c)
 	} else if last := len(m.order) - 1; m.order[last] != c {
 		i := slices.Index(m.order, c)
 		m.order = append(slices.Delete(m.order, i, i+1), c)
@@ -85,29 +95,13 @@ func (m *memory) claim(n uint64) []byte {
 	return m.slots(c, Span{n, n + 1})
 }
 
-func (m *memory) add(first uint64) *chunk {
-	var c *chunk
-	if last := len(m.spare) - 1; last >= 0 {
-		c, m.spare = m.spare[last], m.spare[:last]
-		*c = chunk{first: first, slots: c.slots}
-	} else {
-		c = &chunk{first: first, slots: make([]byte, chunkPackets*m.slotSize)}
-	}
-	m.chunks[first] = c
-	m.order = append(m.order, c)
-	return c
-}
-
-// evict frees one chunk, a synced one if it can, and returns it until the next claim.
-func (m *memory) evict() *chunk {
+// evict frees one chunk, a synced one if it can, and returns the packets that were only there.
+func (m *memory) evict() (lost iter.Seq[Span]) {
 	i := max(0, slices.IndexFunc(m.order, func(c *chunk) bool { return c.unsynced() == 0 }))
 	c := m.order[i]
+	defer spareChunks.Put(c)
 	m.order = slices.Delete(m.order, i, i+1)
-	delete(m.chunks, c.first)
-	if len(m.spare) < 2*eagerPackets/chunkPackets {
-		m.spare = append(m.spare, c)
-	}
-	return c
+	return c.runs(c.unsynced())
 }
 
 func (m *memory) unsyncedChunks() (count int) {
@@ -119,12 +113,8 @@ func (m *memory) unsyncedChunks() (count int) {
 	return count
 }
 
-// shrink frees all but the newest few synced chunks. Spares that go unused dwindle, or one catch-up
-// would cost its memory for good.
+// shrink frees all but the newest few synced chunks.
 func (m *memory) shrink() {
-	if len(m.spare) > keptChunks {
-		m.spare = slices.Delete(m.spare, 0, 1)
-	}
 	for limit := m.unsyncedChunks() + keptChunks; len(m.order) > limit; {
 		m.evict()
 	}

@@ -42,7 +42,7 @@ func Open(now time.Duration, config Config) (*Log, error) {
 	l := &Log{
 		layout: w.layout, writer: w, disk: config.Disk, trimmed: w.trimmed,
 		files:   openFiles{layout: w.layout, folder: config.FS},
-		memory:  memory{slotSize: w.slotSize(), chunks: map[uint64]*chunk{}},
+		memory:  memory{slotSize: w.slotSize()},
 		flushAt: never,
 	}
 	if err := l.survey(config.FS); err != nil {

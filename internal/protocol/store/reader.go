@@ -11,12 +11,13 @@ import (
 // maxOpenFiles is enough for four neighbours and a few readers, each at its own place in history.
 const maxOpenFiles = 8
 
-// openFiles reads single slots, keeping the most recently used segments open.
+// openFiles reads slots, keeping the most recently used segments open.
 type openFiles struct {
 	layout
 	folder vfs.FS
 	open   []openFile // most recently used first
-	slot   []byte
+	slots  []byte     // as the disk last gave them
+	loaded Span       // whose they are
 }
 
 type openFile struct {
@@ -27,9 +28,6 @@ type openFile struct {
 // read returns packet n's slot, good until the next call. Failing that, it returns the packets that
 // the disk has lost, which are none if the trouble is not the disk's, such as too many open files.
 func (f *openFiles) read(n uint64) (slot []byte, lost Span) {
-	if f.slot == nil {
-		f.slot = make([]byte, f.slotSize())
-	}
 	for range 2 {
 		file, err := f.fileOf(n)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -37,13 +35,32 @@ func (f *openFiles) read(n uint64) (slot []byte, lost Span) {
 		} else if err != nil {
 			return nil, Span{}
 		}
-		if f.readSlots(file, n, f.slot) == nil && f.sound(f.slot, n) {
-			return f.slot, Span{}
+		if slot, err = f.load(file, n); err == nil && f.sound(slot, n) {
+			return slot, Span{}
 		}
 		f.close() // the file may have been replaced since it was opened
 	}
 	return nil, Span{n, n + 1}
 }
+
+// load returns packet n's slot, whatever is in it. Reading in order takes a chunk at a time, since a
+// slow disk is nearly as long over one slot.
+func (f *openFiles) load(file vfs.File, n uint64) ([]byte, error) {
+	chunk := Span{n - n%chunkPackets, n - n%chunkPackets + chunkPackets}
+	inOrder := n == f.loaded.To || n+1 == f.loaded.From
+	if (f.loaded == chunk || inOrder && f.fill(file, chunk) == nil) && f.valid(f.slot(n), n) {
+		return f.slot(n), nil
+	}
+	err := f.fill(file, Span{n, n + 1})
+	return f.slot(n), err
+}
+
+func (f *openFiles) fill(file vfs.File, s Span) error {
+	f.slots, f.loaded = resized(f.slots, int(f.bytes(s.To-s.From))), s
+	return f.readSlots(file, s.From, f.slots)
+}
+
+func (f *openFiles) slot(n uint64) []byte { return f.slots[f.bytes(n-f.loaded.From):][:f.slotSize()] }
 
 func (f *openFiles) fileOf(n uint64) (vfs.File, error) {
 	for i, file := range f.open {
@@ -69,7 +86,11 @@ func (f *openFiles) keep(count int) {
 	}
 }
 
-func (f *openFiles) close() { f.keep(0) }
+// close must follow every erasure, after which a slot may come to hold another packet.
+func (f *openFiles) close() {
+	f.keep(0)
+	f.loaded = Span{}
+}
 
 // appendContent is never nil, even for an empty packet.
 func appendContent(into, slot []byte) []byte {

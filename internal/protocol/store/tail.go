@@ -67,20 +67,20 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 		return raw, nil
 	}
 	l := t.log
-	slot := make([]byte, l.slotSize())
+	var slot []byte
 	file, err := l.files.fileOf(n)
 	if err == nil {
-		err = l.readSlots(file, n, slot)
+		slot, err = l.files.load(file, n)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if !l.valid(slot, n) && !l.mend(slot, n) {
+	if slot == nil || !l.valid(slot, n) && !l.mend(slot, n) {
 		t.held.Remove(Span{n, n + 1})
 		l.damaged++
 		return nil, nil
 	}
-	return content(slot), nil
+	return appendContent(nil, slot), nil
 }
 
 // Release gives the room of the packets from from on back to the disk.

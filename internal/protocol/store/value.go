@@ -150,22 +150,26 @@ func (f *valueFile) save(data []byte) (err error) {
 	return err
 }
 
-// encode returns the next generation's cell, and where its first copy goes.
-func (f *valueFile) encode(data []byte, cellSize int) (cell []byte, offset int) {
-	cell = append(make([]byte, cellHeader, cellHeader+len(data)), data...)
+// encode returns both copies of the next generation's cell, and where they go.
+func (f *valueFile) encode(data []byte, cellSize int) (pair []byte, offset int) {
+	pair = make([]byte, cellSize+cellHeader+len(data))
+	cell := append(pair[:cellHeader], data...)
 	binary.LittleEndian.PutUint64(cell[4:], f.generation+1)
 	binary.LittleEndian.PutUint32(cell[12:], uint32(len(data)))
 	binary.LittleEndian.PutUint32(cell, cellSum(cellSize, cell[4:]))
-	return cell, int((f.generation+1)%2) * 2 * cellSize
+	copy(pair[cellSize:], cell)
+	return pair, int((f.generation+1)%2) * 2 * cellSize
 }
 
 func (f *valueFile) overwrite(data []byte) error {
-	cell, offset := f.encode(data, f.cellSize)
-	return withFile(f.folder, f.name, false, func(file vfs.File) error {
-		for _, at := range [...]int{offset, offset + f.cellSize} {
-			if _, err := file.WriteAt(cell, int64(at)); err != nil {
-				return err
-			}
+	pair, offset := f.encode(data, f.cellSize)
+	return f.writeSynced(f.name, false, pair, offset)
+}
+
+func (f *valueFile) writeSynced(name string, create bool, data []byte, offset int) error {
+	return withFile(f.folder, name, create, func(file vfs.File) error {
+		if _, err := file.WriteAt(data, int64(offset)); err != nil {
+			return err
 		}
 		return file.Sync()
 	})
@@ -180,22 +184,15 @@ func (f *valueFile) replace(data []byte) error {
 	if size > mostCell {
 		return fmt.Errorf("%s cannot hold %d bytes", f.name, len(data))
 	}
-	cell, offset := f.encode(data, size)
+	pair, offset := f.encode(data, size)
 	whole := make([]byte, cells*size)
-	copy(whole[offset:], cell)
-	copy(whole[offset+size:], cell)
+	copy(whole[offset:], pair)
 	draft := f.name + ".new"
 	// A leftover draft is removed rather than reused: after a torn rename it may be the value's own file.
-	err := removeFile(f.folder, draft)
-	if err == nil {
-		err = withFile(f.folder, draft, true, func(file vfs.File) error {
-			if _, err := file.WriteAt(whole, 0); err != nil {
-				return err
-			}
-			return file.Sync()
-		})
+	if err := removeFile(f.folder, draft); err != nil {
+		return err
 	}
-	if err != nil {
+	if err := f.writeSynced(draft, true, whole, 0); err != nil {
 		return err
 	}
 	f.cellSize = 0 // until the rename is durable, it is unknown which file has the name

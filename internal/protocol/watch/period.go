@@ -2,6 +2,7 @@ package watch
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"time"
 
@@ -28,27 +29,6 @@ func Patience(period time.Duration, members int) time.Duration {
 	return 3*period + time.Second + time.Duration(members)*time.Second/30
 }
 
-// census counts the tablets whose reports have lately passed through this node.
-type census struct {
-	seen    map[site.ID]struct{}
-	last    int // the count when seen was last cleared
-	clearAt time.Duration
-}
-
-func (c *census) note(id site.ID) {
-	if len(c.seen) < mostQueued {
-		c.seen[id] = struct{}{}
-	}
-}
-
-func (c *census) count(now, period time.Duration) int {
-	if now >= c.clearAt {
-		c.last, c.clearAt = len(c.seen), now+period+leastPeriod
-		clear(c.seen)
-	}
-	return max(c.last, len(c.seen))
-}
-
 // reviewPeriod works out how often the tablets beyond this node may report, and tells its neighbours of
 // a change. Without that, every relay on a long and narrow way would hold a queue, and the waits add up.
 func (w *Watch) reviewPeriod(now time.Duration) {
@@ -58,8 +38,9 @@ func (w *Watch) reviewPeriod(now time.Duration) {
 			period, budget = max(period, p.asked), budget+bytes
 		}
 	}
-	if tablets := w.census.count(now, w.period); budget > 0 {
-		needed := math.Ceil(float64(tablets) * reportSize / (fullness * budget))
+	maps.DeleteFunc(w.passed, func(_ site.ID, at time.Duration) bool { return now-at > 2*w.period+leastPeriod })
+	if budget > 0 {
+		needed := math.Ceil(float64(len(w.passed)) * reportSize / (fullness * budget))
 		period = max(period, time.Duration(min(needed, mostPeriod.Seconds()))*time.Second)
 	}
 	// Reports leave at reviews, so a period is a whole number of them.

@@ -82,7 +82,7 @@ type Watch struct {
 	reports     int // that this node has made
 
 	period time.Duration
-	census census
+	passed map[site.ID]time.Duration // when each tablet last reported through this node
 
 	reviewAt, reportAt, sendAt, sentAt time.Duration
 	key                                uint64
@@ -106,7 +106,7 @@ func New(now time.Duration, id site.ID, ports int, host Host, outbox control.Out
 	return &Watch{
 		host: host, outbox: outbox, ports: make([]port, ports), reviewAt: first, reportAt: first, sendAt: now, sentAt: now,
 		queued: map[source]Report{}, heard: map[site.ID]Contact{}, life: host.NewLife(),
-		period: leastPeriod, census: census{seen: map[site.ID]struct{}{}},
+		period: leastPeriod, passed: map[site.ID]time.Duration{},
 	}
 }
 
@@ -141,7 +141,9 @@ func (w *Watch) take(now time.Duration, report Report) {
 		w.heard[report.ID] = contact
 		return
 	}
-	w.census.note(report.ID)
+	if len(w.passed) < mostQueued {
+		w.passed[report.ID] = now
+	}
 	from := source{report.ID, report.Life}
 	last, known := w.queued[from]
 	if known && report.Made < last.Made || !known && len(w.order) >= mostQueued {

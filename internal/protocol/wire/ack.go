@@ -120,7 +120,7 @@ func (a *Ack) read(r *Reader) {
 	var at uint32
 	for i := range counts & MaxTimes {
 		if i == 0 {
-			at = uint32(r.Uint16()) | uint32(r.Byte())<<16
+			at = r.fixed(TickBits / 8)
 		} else {
 			zigzag := uint32(r.Uvarint())
 			at = (at - (zigzag>>1 ^ -(zigzag & 1))) & (1<<TickBits - 1)

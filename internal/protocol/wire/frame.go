@@ -96,7 +96,7 @@ func (f *Frame) Decode(body []byte) error {
 	f.Want, f.Report, f.Messages = Want(flags>>wantShift)&WantNow, nil, nil
 	f.Awaiting = flags&flagAwaiting != 0
 	if f.HasEpoch = flags&flagEpoch != 0; f.HasEpoch {
-		f.Epoch = r.Uint32()
+		f.Epoch = r.fixed(4)
 	}
 	if f.HasAck = flags&flagAck != 0; f.HasAck {
 		f.Ack.read(&r)

@@ -83,7 +83,7 @@ const (
 // Append appends the pulse as it travels.
 func (p *Pulse) Append(b []byte) []byte {
 	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
-	changed, ceiling := p.Changed > 0 && changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
+	changed, ceiling := changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
 	b = append(b, byte(p.Patience/patienceUnit), flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
 		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(p.PostWait >= waitUnit, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
 	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))

@@ -31,29 +31,19 @@ func (r *Reader) Bytes(n int) []byte {
 	return b
 }
 
-// Byte takes one byte.
-func (r *Reader) Byte() byte {
-	if b := r.Bytes(1); b != nil {
-		return b[0]
+// fixed takes a little-endian number of so many bytes.
+func (r *Reader) fixed(size int) (v uint32) {
+	for i, b := range r.Bytes(size) {
+		v |= uint32(b) << (8 * i)
 	}
-	return 0
+	return v
 }
+
+// Byte takes one byte.
+func (r *Reader) Byte() byte { return byte(r.fixed(1)) }
 
 // Uint16 takes a little-endian number.
-func (r *Reader) Uint16() uint16 {
-	if b := r.Bytes(2); b != nil {
-		return binary.LittleEndian.Uint16(b)
-	}
-	return 0
-}
-
-// Uint32 takes a little-endian number.
-func (r *Reader) Uint32() uint32 {
-	if b := r.Bytes(4); b != nil {
-		return binary.LittleEndian.Uint32(b)
-	}
-	return 0
-}
+func (r *Reader) Uint16() uint16 { return uint16(r.fixed(2)) }
 
 // Uvarint takes a variable-length number below 2^56, so that sums of a few cannot overflow.
 func (r *Reader) Uvarint() uint64 {

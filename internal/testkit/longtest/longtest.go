@@ -14,7 +14,17 @@ const variable = "TIDECAST_LONG"
 // Only skips the test unless the long cases are wanted, or somebody has chosen it with -run.
 func Only(t testing.TB) {
 	t.Helper()
-	if os.Getenv(variable) == "" && flag.Lookup("test.run").Value.String() == "" {
+	if !wanted() {
 		t.Skip("a long case: set " + variable + "=1, or name it with -run")
 	}
 }
+
+// Seeds is all of a test's seeds where the long cases are wanted, and otherwise the first third.
+func Seeds[N int | uint64](all N) N {
+	if wanted() {
+		return all
+	}
+	return (all + 2) / 3
+}
+
+func wanted() bool { return os.Getenv(variable) != "" || flag.Lookup("test.run").Value.String() != "" }

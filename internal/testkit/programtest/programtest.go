@@ -60,7 +60,8 @@ func buildIn(dir string) (string, error) {
 		}
 		return program, os.Symlink(given, program)
 	}
-	if output, err := exec.Command("go", "build", "-o", program, "tidecast/cmd/tidecast").CombinedOutput(); err != nil {
+	// Linking takes half as long without the debugger's tables.
+	if output, err := exec.Command("go", "build", "-ldflags=-w", "-o", program, "tidecast/cmd/tidecast").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, output)
 	}
 	return program, nil

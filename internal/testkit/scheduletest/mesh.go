@@ -119,7 +119,7 @@ func (m *Mesh) Run(duration time.Duration, pps float64) (backlog int) {
 		m.Now += step
 		post.Prefix = first + uint64(pps*(m.Now-start).Seconds())
 		for _, n := range m.Nodes {
-			n.view.Head, n.view.Pace, n.view.Patience = post.Prefix, pps, 1
+			n.view.Head, n.view.Pace, n.view.Patience, n.view.Post = post.Prefix, pps, 1, n == post
 			for _, e := range n.ends {
 				m.receive(e)
 			}

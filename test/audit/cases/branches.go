@@ -12,6 +12,7 @@ import (
 
 var branchCases = []Case{
 	{"branch-beyond-quotas", branchBeyondQuotas},
+	{"branch-that-just-fits", branchThatJustFits},
 	{"rot-in-a-kept-branch", rotInAKeptBranch},
 	{"holder-loses-its-mark", holderLosesItsMark},
 	{"branch-on-slow-links", branchOnSlowLinks},
@@ -198,6 +199,21 @@ func branchBeyondQuotas(s *site) {
 	s.allBut(2*segment, spare)
 	s.start(post)
 	s.whole(spare, post)
+}
+
+// branchThatJustFits gives the new post a disk with room for the whole stream and half as much again.
+func branchThatJustFits(s *site) {
+	s.enrol(5, spare)
+	_, eject := s.card(spare, fmt.Sprint(longLog*slot*3/2))
+	defer eject()
+	s.start(s.all()...)
+	s.goesOn(s.all()...)
+	s.split(west, east)
+	s.promote(spare)
+	s.fill(1, 2)
+	s.heal()
+	s.whole(spare, 4)
+	s.publish(spare, "last")
 }
 
 // rotInAKeptBranch damages a branch that its holders have put aside while the new post is down.

@@ -18,6 +18,7 @@ import (
 var copyCases = []Case{
 	{"keepers-out-of-reach", keepersOutOfReach},
 	{"last-copy", lastCopy},
+	{"crowded-last-copy", crowdedLastCopy},
 	{"upgrade-while-split", upgradeWhileSplit},
 	{"republish", republish},
 	{"dismiss", dismiss},
@@ -185,15 +186,41 @@ func wipedWitness(s *site) {
 	s.whole(2)
 }
 
-// readOnlyWitness needs the right to mount, and without it only says so.
-func readOnlyWitness(s *site) {
-	s.enrol(2)
-	card := s.log(1)
-	check(os.Mkdir(card, 0o700))
-	if err := syscall.Mount("card", card, "tmpfs", 0, "size=100m"); err != nil {
+// card puts a node's log on a disk of its own. That needs the right to mount, and without it the case is skipped.
+func (s *site) card(i int, size string) (folder string, eject func()) {
+	folder = s.log(i)
+	check(os.Mkdir(folder, 0o700))
+	if err := syscall.Mount("card", folder, "tmpfs", 0, "size="+size); err != nil {
 		check(fmt.Errorf("%w: it cannot mount: %w", ErrSkipped, err))
 	}
-	defer func() { _ = syscall.Unmount(card, syscall.MNT_DETACH) }() // it goes with its last user
+	return folder, func() { _ = syscall.Unmount(folder, syscall.MNT_DETACH) } // it goes with its last user
+}
+
+// crowdedLastCopy has another file take nearly all the room on the only disk that is left.
+func crowdedLastCopy(s *site) {
+	const size = 200 << 20
+	s.enrol(2)
+	card, eject := s.card(1, fmt.Sprint(size))
+	defer eject()
+	s.start(s.all()...)
+	s.fill(1, 2)
+	s.sleep(3 * time.Second)
+	s.wipe(post, 2)
+	other := filepath.Join(card, "other")
+	check(os.WriteFile(other, make([]byte, size*97/100-s.logSize(1)), 0o600))
+	s.sleep(6 * time.Second)
+	s.restart(1) // a node whose log is not growing may not look at its disk until then
+	s.sleep(8 * time.Second)
+	check(os.Remove(other))
+	s.start(post, 2)
+	s.goesOn(1, 2)
+	s.whole(s.all()...)
+}
+
+func readOnlyWitness(s *site) {
+	s.enrol(2)
+	card, eject := s.card(1, "100m")
+	defer eject()
 	s.start(s.all()...)
 	s.goesOn(1, 2)
 	s.stop(1)

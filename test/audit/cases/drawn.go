@@ -11,6 +11,7 @@ import (
 var drawnCases = []Case{
 	{"upheaval", func(s *site) { upheaval(s, 0) }},
 	{"upheaval-with-bad-disks", func(s *site) { upheaval(s, 2) }},
+	{"upheaval-on-small-disks", upheavalOnSmallDisks},
 }
 
 var posts = []int{post, spare, secondSpare}
@@ -53,6 +54,52 @@ func upheaval(s *site, badDisks int) {
 		r.awaitStream(slices.DeleteFunc(slices.Clone(stream.updates), func(u event) bool {
 			return slices.ContainsFunc(gaps, func(gap event) bool { return gap.Seq <= u.Seq && u.Seq < gap.First })
 		}))
+	}
+}
+
+// upheavalOnSmallDisks draws splits, promotions, crashes, sticks and readers from `latest` while tablets shed. No disk
+// that may hold a last copy is lost, so every reader must get everything.
+func upheavalOnSmallDisks(s *site) {
+	const rounds = 6
+	small := []int{1, 2, 4, 5}
+	s.enrol(5, spare)
+	s.limit("40MB", small...)
+	s.start(s.all()...)
+	s.publish(post, series("old", 2*segment)...)
+	readers := []*reader{s.follow(1, "1"), s.follow(4, "1")}
+	for round := range rounds {
+		s.random.Shuffle(len(small), func(a, b int) { small[a], small[b] = small[b], small[a] })
+		if s.heal(); s.random.IntN(3) > 0 {
+			s.split([]int{post, small[0], small[1]}, []int{spare, small[2], small[3]})
+		}
+		at := []int{post, spare}[s.random.IntN(2)]
+		s.try("", "promote", s.at(at), "--wait", "15s")
+		labels := series(fmt.Sprint("round", round), s.random.IntN(segment)+1)
+		done := make(chan result, 1)
+		s.clients.Go(func() { done <- s.try(lines(labels), "publish", s.at(at), "--patience", "5s") })
+		s.sleep(time.Duration(s.random.IntN(2000)) * time.Millisecond)
+		victim := small[s.random.IntN(len(small))]
+		s.kill(victim)
+		if s.random.IntN(3) == 0 {
+			stick := fmt.Sprint("stick", round)
+			s.export(s.random.IntN(len(s.nodes)), stick)
+			s.try("", "import", s.nodes[victim].folder, s.stick(stick), "--quota", "40MB")
+			check(os.RemoveAll(s.stick(stick)))
+		}
+		s.start(victim)
+		readers = append(readers, s.follow(small[s.random.IntN(len(small))], "latest"))
+		s.told(<-done, labels...)
+	}
+	s.heal()
+	s.sleep(8 * time.Second)
+	s.promote(spare)
+	s.publish(spare, "last")
+	stream := s.whole(spare, post, small[0])
+	s.publish(spare, "very-last")
+	for _, r := range readers {
+		v := r.awaitUpdate("very-last")
+		from := v.updates[0].Seq - 1
+		expect(len(v.gaps) == 0 && slices.Equal(v.updates[:len(v.updates)-1], stream.updates[from:]), "the reader at node %d has %v, and a new one %v", r.node, v, stream)
 	}
 }
 

@@ -3,7 +3,6 @@ package cases
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"strconv"
 	"syscall"
 	"time"
@@ -15,6 +14,7 @@ var historyCases = []Case{
 	{"cut-off-after-a-jump", cutOffAfterAJump},
 	{"slow-reader-at-a-small-tablet", slowReaderAtASmallTablet},
 	{"shed-history-without-the-post", shedHistoryWithoutThePost},
+	{"many-places-in-shed-history", manyPlacesInShedHistory},
 	{"stick-on-a-small-tablet", stickOnASmallTablet},
 	{"reader-on-a-read-only-card", readerOnAReadOnlyCard},
 	{"newest-first", newestFirst},
@@ -47,6 +47,18 @@ func (r *reader) reached() int {
 	v := r.now()
 	expect(len(v.gaps) == 0, "the reader at node %d has %v", r.node, v)
 	return numberOf(v.cursor)
+}
+
+// noteProgress tells the diary how far a reader has got, every few seconds, since a status shows only the end.
+func (r *reader) noteProgress() {
+	s := r.site
+	s.clients.Go(func() {
+		for ; s.ctx.Err() == nil; time.Sleep(3 * time.Second) {
+			r.mu.Lock()
+			s.note("the reader at node %d is at %d", r.node, numberOf(r.view.cursor))
+			r.mu.Unlock()
+		}
+	})
 }
 
 // gapBehindALiveReader has a tablet return after 27 s to a full cut, and jump to the live stream as it does for a bridge.
@@ -84,6 +96,7 @@ func gapThatANeighbourShed(s *site) {
 	s.feed(cut)
 	s.start(3)
 	r := s.follow(3, "1")
+	r.noteProgress()
 	s.sleep(patience)
 	read, accepted := r.reached(), s.status(post).Delivered
 	s.sleep(span * time.Second)
@@ -171,6 +184,21 @@ func shedHistoryWithoutThePost(s *site) {
 	s.readsAllWithinQuota(s.follow(3, "1"))
 }
 
+// manyPlacesInShedHistory has more readers than a node serves at once, each in a block of its own, and all stay connected.
+func manyPlacesInShedHistory(s *site) {
+	const count, apart = 100, 300
+	s.smallTablets()
+	s.slowTo(2000)
+	var readers []*reader
+	for n := range count {
+		readers = append(readers, s.follow(1, strconv.Itoa(1+n*apart)))
+	}
+	for n, r := range readers {
+		s.judge(1, r.awaitUpdate(fmt.Sprint("old-", n*apart+block)))
+	}
+	s.goesOn(1, 2)
+}
+
 func stickOnASmallTablet(s *site) {
 	s.enrol(3)
 	s.limit("40MB", 3)
@@ -183,15 +211,10 @@ func stickOnASmallTablet(s *site) {
 	s.readsAllWithinQuota(s.follow(3, "1"))
 }
 
-// readerOnAReadOnlyCard needs the right to mount, and without it only says so.
 func readerOnAReadOnlyCard(s *site) {
 	s.enrol(3)
-	card := s.log(3)
-	check(os.Mkdir(card, 0o700))
-	if err := syscall.Mount("card", card, "tmpfs", 0, "size=200m"); err != nil {
-		check(fmt.Errorf("%w: it cannot mount: %w", ErrSkipped, err))
-	}
-	defer func() { _ = syscall.Unmount(card, syscall.MNT_DETACH) }() // it goes with its last user
+	card, eject := s.card(3, "200m")
+	defer eject()
 	s.start(s.all()...)
 	s.goesOn(3)
 	s.stop(3)

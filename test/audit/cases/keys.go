@@ -21,6 +21,7 @@ var keyCases = []Case{
 	{"key-in-a-hole", keyInAHole},
 	{"key-in-a-hole-after-a-restart", keyInAHoleAfterARestart},
 	{"key-in-a-hole-of-a-new-post", keyInAHoleOfANewPost},
+	{"key-in-an-unread-hole", keyInAnUnreadHole},
 	{"recovery-beside-a-hole", recoveryBesideAHole},
 	{"curl-retries", curlRetries},
 	{"zeros", zeros},
@@ -192,9 +193,8 @@ func (s *site) hideKeyed() {
 	}
 }
 
-// repeatHidden may get any answer but a second number.
-func (s *site) repeatHidden() {
-	s.allBut(perHole, post)
+// repeatUnseen may get any answer but a second number.
+func (s *site) repeatUnseen() {
 	for range 3 {
 		a := s.request(post, "POST", "/v1/updates", "k", bodyOf("keyed"))
 		s.note("the repeat is answered with %v", a)
@@ -202,6 +202,12 @@ func (s *site) repeatHidden() {
 		s.sleep(3 * time.Second)
 	}
 	s.try(lines([]string{"a", "b"}), "publish", s.at(post), "--key", "input", "--patience", "5s")
+}
+
+// repeatHidden is for a post that has read the block before, and so must go on taking new keys.
+func (s *site) repeatHidden() {
+	s.allBut(perHole, post)
+	s.repeatUnseen()
 	s.put(post, "a new key", "new")
 	s.start(3)
 	s.awaitMended(post)
@@ -221,20 +227,56 @@ func keyInAHoleAfterARestart(s *site) {
 	s.repeatHidden()
 }
 
-// keyInAHoleOfANewPost has a post that never saw the update. It cannot tell a repeat from a new update, and must go on,
-// so only a repeat after the holder's return is judged.
+// keyInAHoleOfANewPost has a post that never saw the update. It cannot tell a repeat from a new key, so both must wait
+// for the holder, while publishing without a key goes on.
 func keyInAHoleOfANewPost(s *site) {
 	s.hideKeyed()
 	s.wipe(post)
 	s.start(post)
 	s.promote(post)
 	s.allBut(perHole, post)
-	s.put(post, "a new key", "new")
+	s.repeatUnseen()
+	s.goesOn(1, 2)
+	s.put(post, "", "keyless")
+	s.restart(post)
+	s.promote(post)
+	s.repeatUnseen()
 	s.start(3)
 	s.awaitMended(post)
 	expect(s.put(post, "k", "keyed") == 2, "a repeat got a new number although the post's log holds its update")
+	s.put(post, "a new key", "new")
 	s.publishAs("input", post, "a", "b", "c")
 	s.whole(post)
+}
+
+// keyInAnUnreadHole promotes an emptied post without tablet 3, which alone has the oldest segment, and a key's only update in it.
+func keyInAnUnreadHole(s *site) {
+	s.enrol(3)
+	s.limit("40MB", 1, 2)
+	s.start(s.all()...)
+	s.publishAs("old", post, "order")
+	labels := series("line", longLog)
+	s.publish(post, labels...)
+	s.reaches(labels[longLog-1], 1, 2, 3)
+	s.awaitShedding(1, 2)
+	s.stop(3)
+	s.wipe(post)
+	s.start(post)
+	s.promote(post)
+
+	r := s.offer(post, []string{"order"}, "--key", "old", "--patience", "3s")
+	expect(r.err != nil && strings.Contains(r.notices, "--forget-keys"), "the rerun gave %v", r)
+	s.goesOn(1, 2)
+	s.put(post, "", "keyless")
+	s.promote(post)
+	expect(strings.Contains(s.run("status", s.at(post)).out, "--forget-keys"), "the post does not warn of it")
+	s.run("promote", "--forget-keys", s.at(post))
+	s.put(post, "fresh", "keyed")
+
+	s.start(3)
+	s.whole(post)
+	s.publishAs("old", post, "order")
+	expect(s.status(post).Delivered == longLog+4, "%d lines made %d updates", longLog+4, s.status(post).Delivered)
 }
 
 // recoveryBesideAHole strands an update whose retry is in a part of the new post's log that is damaged.

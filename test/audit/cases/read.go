@@ -100,11 +100,17 @@ type reader struct {
 
 // follow starts at a number, or at "latest".
 func (s *site) follow(i int, from string) *reader {
-	ctx, stop := context.WithCancel(s.ctx)
-	r := &reader{site: s, node: i, stop: stop, arrivals: map[int]time.Time{}}
+	var start view
 	if seq, err := strconv.Atoi(from); err == nil {
-		r.view.cursor = strconv.Itoa(seq - 1)
+		start.cursor = strconv.Itoa(seq - 1)
 	}
+	return s.resume(i, from, start)
+}
+
+// resume goes on from a view's cursor, if it has one.
+func (s *site) resume(i int, from string, start view) *reader {
+	ctx, stop := context.WithCancel(s.ctx)
+	r := &reader{site: s, node: i, stop: stop, view: start, arrivals: map[int]time.Time{}}
 	address := "http://" + s.nodes[i].http.String() + "/v1/updates?from=" + from
 	s.clients.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {

@@ -30,12 +30,14 @@ type Case struct {
 }
 
 // All has every case.
-var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases, historyCases, copyCases, loadCases, bridgeCases)
+var All = slices.Concat(drawnCases, holeCases, branchCases, keyCases, authorityCases, stickCases, readerCases, cursorCases, historyCases, copyCases, loadCases, bridgeCases, upgradeCases)
 
 // Setting is what a case needs from its caller.
 type Setting struct {
 	Binary string
-	Seed   uint64
+	// Earlier is the program of an earlier release, if there is one to upgrade from.
+	Earlier string
+	Seed    uint64
 	// Host is a loopback address that belongs to this process.
 	Host  netip.Addr
 	Diary io.Writer

@@ -18,7 +18,7 @@ type Result struct {
 }
 
 type checker struct {
-	*Record
+	Record
 	Result
 	// stream is the longest view of any reader, which all else must agree with.
 	stream []Event
@@ -30,13 +30,17 @@ type checker struct {
 
 // Check holds a record against every promise.
 func Check(record *Record) Result {
-	c := &checker{Record: record, Result: Result{Breaches: map[string][]string{}}, place: map[int]int{}}
+	c := &checker{Record: *record, Result: Result{Breaches: map[string][]string{}}, place: map[int]int{}}
 	for _, reading := range c.Readings {
 		if view, _ := reading.View(); len(view) > len(c.stream) {
 			c.stream = view
 		}
 	}
 	c.checkStream()
+	c.Readings = slices.Clone(c.Readings)
+	for _, late := range c.Late {
+		c.joinLate(late)
+	}
 	stamps := map[taking]Time{}
 	for _, reading := range c.Readings {
 		c.checkDeliveries(reading)
@@ -90,6 +94,23 @@ func (c *checker) checkStream() {
 		}
 		latest[sequence] = event.Update
 	}
+}
+
+// joinLate gives a reader from `latest` what it chose to pass over, so that from there on it is judged as any other.
+func (c *checker) joinLate(late *LateReading) {
+	if len(late.Events) == 0 {
+		c.breach("prefix/latest", "%s got nothing", late.Name)
+		return
+	}
+	passed := c.stream[:min(max(late.Events[0].Cursor.Seq-1, 0), len(c.stream))]
+	for i, event := range passed {
+		if event.Update != Foreign && c.Updates[event.Update].Offered > late.Answered+newsTime {
+			c.breach("prefix/latest", "%s began at %v, and passed over number %d, which was offered long after", late.Name, late.Answered, i+1)
+		}
+	}
+	whole := late.Reading
+	whole.Events = slices.Concat(passed, late.Events)
+	c.Readings = append(c.Readings, &whole)
 }
 
 func (c *checker) checkOrigin(event Event) {
@@ -169,7 +190,7 @@ func (c *checker) checkView(reading *Reading) {
 	}
 }
 
-// newsTime is how long after a heal every node has heard of the other side's terms.
+// newsTime is how long after a heal or a start a node has heard of the others' terms, and of their newest update.
 const newsTime = 10 * time.Second
 
 // mustStartAfresh reports whether a reader took its cursor to a node that cannot have heard of its

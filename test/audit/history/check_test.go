@@ -124,6 +124,27 @@ func keptCursor(r *Record, node int) {
 	r.Readings = append(r.Readings, &Reading{Name: "c", Node: node, Timed: true, Events: events})
 }
 
+// recoverLate has the updates from 70 s on come from a branch, and reach readers that long after the post's sync.
+func recoverLate(r *Record, lag time.Duration) {
+	r.MayBranch = true
+	for id := 700; id < len(r.Updates); id++ {
+		update, origin := &r.Updates[id], Cursor{id + 1, "0"}
+		update.Republished, update.Offered, update.Synced = update.Offered, ms, map[int]Time{0: 2 * ms, 1: 2 * ms, 2: 2 * ms}
+		update.Attempts = []Attempt{{Ended: 3 * ms, Verdict: Accepted, Cursor: origin}}
+		for _, reading := range r.Readings {
+			event := &reading.Events[id]
+			event.At, event.Stamp, event.Recovered, event.Origin = update.Republished+lag, ms, true, origin
+		}
+	}
+}
+
+// joinLate adds a reader from `latest`, which asks at 10.05 s and starts after that number.
+func joinLate(r *Record, after int) *LateReading {
+	late := &LateReading{Reading{Name: "late", Node: 1, Timed: true, Events: slices.Clone(r.Readings[0].Events[after:])}, 10050 * ms}
+	r.Late = append(r.Late, late)
+	return late
+}
+
 func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 	for _, c := range []struct {
 		what   string
@@ -235,6 +256,20 @@ func TestEachCheckFailsOnARecordThatBreaksIt(t *testing.T) {
 			r.Updates[1500].Offered -= 5 * time.Second
 			inEveryReading(r, func(e []Event) []Event { e[1500].Urgent = true; return e })
 		}, []string{"delay/urgent"}},
+		{"a branch that the post stores long before it publishes it", func(r *Record) { recoverLate(r, ms) }, nil},
+		{"one that reaches readers 11 s after that", func(r *Record) { recoverLate(r, 11*time.Second) }, []string{"admission/backlog", "delay", "rate"}},
+		{"a reader from latest", func(r *Record) { joinLate(r, 100) }, nil},
+		{"one that passes over a new update", func(r *Record) { joinLate(r, 201) }, []string{"prefix/latest"}},
+		{"one that gets nothing", func(r *Record) { joinLate(r, 100).Events = nil }, []string{"prefix/latest"}},
+		{"one that skips a number", func(r *Record) {
+			late := joinLate(r, 100)
+			late.Events = slices.Delete(late.Events, 5, 6)
+		}, []string{"eventual", "prefix/agreement", "prefix/consecutive"}},
+		{"one that is starved", func(r *Record) {
+			for i, events := 0, joinLate(r, 100).Events; i < len(events); i++ {
+				events[i].At = r.End + time.Second
+			}
+		}, []string{"admission/backlog", "delay", "rate"}},
 		{"a node that exits", func(r *Record) { r.Surprises = []string{"exit status 2"} }, []string{"operation"}},
 	} {
 		record := light()

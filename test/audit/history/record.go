@@ -42,6 +42,8 @@ type Update struct {
 	Attempts []Attempt
 	// Synced is when each node's disk first held both ends of the body, or for one with no tags the packet where it ends.
 	Synced map[int]Time
+	// Republished is when the post synced it as a recovered update.
+	Republished Time `json:",omitempty"`
 	// Begun is when each disk last synced the start of a long body, before it held the end.
 	Begun map[int]Time `json:",omitempty"`
 }
@@ -72,6 +74,13 @@ type Reading struct {
 	// Timed readers stayed on one node through the judged time, and count for rate and delay.
 	Timed  bool
 	Events []Event
+}
+
+// LateReading is what a reader from `latest` got, in a run with no branch.
+type LateReading struct {
+	Reading
+	// Answered is when the node first took its request.
+	Answered Time
 }
 
 // Bar is a time in which the documents say that a node takes no new update.
@@ -118,6 +127,7 @@ type Record struct {
 
 	Updates  []Update
 	Readings []*Reading
+	Late     []*LateReading
 	Bars     []Bar
 	Outages  []Outage
 	Claims   []Claim
@@ -172,6 +182,9 @@ func (r *Record) Lacked(reading *Reading, by Time) (lacked int) {
 	}
 	return lacked
 }
+
+// taken is the first outward sign that the post has put the update in the stream that stands.
+func (u *Update) taken(post int) Time { return max(u.Synced[post], u.Republished) }
 
 // Packets is the air time that the update needs.
 func (u *Update) Packets() float64 { return float64(u.Size) / 1024 }

@@ -48,17 +48,17 @@ func (c *checker) shareOutLongUpdates() {
 		}
 		long := &c.Updates[event.Update]
 		begun, known := long.Begun[c.Post]
-		ended := long.Synced[c.Post]
+		ended := long.taken(c.Post)
 		if !known || ended <= begun {
 			continue
 		}
 		// The part that was sent by a time belongs to the last update of that time, or to those before it.
 		later, laterPart := event.Update, 1.0
 		for _, other := range slices.Backward(c.stream[:index]) {
-			if other.Update == Foreign || c.Updates[other.Update].Synced[c.Post] <= begun {
+			if other.Update == Foreign || c.Updates[other.Update].taken(c.Post) <= begun {
 				break
 			}
-			part := min(laterPart, float64(c.Updates[other.Update].Synced[c.Post]-begun)/float64(ended-begun))
+			part := min(laterPart, float64(c.Updates[other.Update].taken(c.Post)-begun)/float64(ended-begun))
 			c.moved[later] -= part * long.Packets()
 			c.moved[other.Update] += part * long.Packets()
 			later, laterPart = other.Update, part
@@ -106,22 +106,11 @@ func (c *checker) checkSpeed() {
 	}
 	c.shareOutLongUpdates()
 	var acceptances []Event
-	again := map[int]Time{}
 	for id := range c.Updates {
 		if attempt, ok := c.Updates[id].Acceptance(); ok {
-			acceptances = append(acceptances, Event{At: attempt.Ended, Update: id})
+			// The post accepts a stranded update again, and tells no client, so its sync marks the time.
+			acceptances = append(acceptances, Event{At: max(attempt.Ended, c.Updates[id].Republished), Update: id})
 		}
-	}
-	// The post accepts a stranded update again, and tells no client, so its sync marks the time.
-	for _, event := range c.stream {
-		if event.Recovered && event.Update != Foreign {
-			if at, ok := c.Updates[event.Update].Synced[c.Post]; ok {
-				again[event.Update] = at
-			}
-		}
-	}
-	for i, event := range acceptances {
-		acceptances[i].At = max(event.At, again[event.Update])
 	}
 	slices.SortFunc(acceptances, func(a, b Event) int { return int(a.At - b.At) })
 	accepted := c.progressOf(acceptances)
@@ -174,7 +163,7 @@ func (c *checker) checkRate(who string, p progress) {
 func (c *checker) pileGone() Time {
 	from, pile := c.Settled+Settling, 0.0
 	for i := range c.Updates {
-		if update := &c.Updates[i]; update.Offered < from-time.Second && update.Synced[c.Post] > from {
+		if update := &c.Updates[i]; update.Offered < from-time.Second && update.taken(c.Post) > from {
 			pile += update.Packets()
 		}
 	}
@@ -196,8 +185,8 @@ func (c *checker) checkDelay(who string, view []Event) {
 		// Under a light load the post may not hide a queue. Flat out or behind a pile, its sync is the first outward sign of taking.
 		update := &c.Updates[event.Update]
 		start := update.Offered
-		if synced, ok := update.Synced[c.Post]; ok && (event.Recovered || piled && start < pileGone) {
-			start = synced
+		if taken := update.taken(c.Post); taken > 0 && (event.Recovered || piled && start < pileGone) {
+			start = taken
 		}
 		switch {
 		case start < c.Settled+Settling || start > c.End:

@@ -14,6 +14,7 @@ import (
 	"tidecast/internal/lab/cluster/tether"
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/porttest"
 )
 
@@ -150,6 +151,7 @@ func TestOneBoxEnforcesAndCountsTheRate(t *testing.T) {
 func boxAddress(t *testing.T) netip.AddrPort { return netip.MustParseAddrPort(porttest.Reserve(t)) }
 
 func TestTwoBoxesWhoseClocksDisagree(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	config := Config{Scenario: pair(t), BoxOf: []int{0, 1}, Boxes: []netip.AddrPort{boxAddress(t), boxAddress(t)}, RunID: 7}
 	near, recorder := start(t, config, time.Now())

@@ -23,12 +23,15 @@ type Keys struct {
 	Appointment []byte
 	// Changed is set by a revocation or that appointment, for the node to clear once it has acted.
 	Changed bool
+	// Roster has the numbers that SetRoster was given, in order.
+	Roster []site.ID
 
-	me     *site.Identity
-	notary message.Notary
-	tree   *lineage.Tree
-	bids   []bid
-	terms  map[packet.Term]ed25519.PublicKey
+	me      *site.Identity
+	notary  message.Notary
+	tree    *lineage.Tree
+	members map[site.ID]site.Member
+	bids    []bid
+	terms   map[packet.Term]ed25519.PublicKey
 	// revoked has, for each revoked key, the revocation that leaves it the fewest terms.
 	revoked map[string]site.Revocation
 	// revokedNumbers is what version 1 revoked.
@@ -53,6 +56,7 @@ func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 	if me.IsPost() {
 		k.Appointment = me.Post.Appointment
 	}
+	k.SetRoster(me.Roster)
 	tree.Void, tree.Withheld = k.Void, k.withheld
 	return k
 }
@@ -165,6 +169,39 @@ func (k *Keys) SignedByPost(term packet.Term, raw []byte) bool {
 	return k.notary.Check(k.PostKey(term), raw)
 }
 
+// Me is the node's identity.
+func (k *Keys) Me() *site.Identity { return k.me }
+
+// Terms is the tree that the facts make.
+func (k *Keys) Terms() *lineage.Tree { return k.tree }
+
+// Sign signs a message with the node's own key.
+func (k *Keys) Sign(fields message.Fields, tail []byte) []byte {
+	return k.notary.Sign(k.me.SignSecret, fields, tail)
+}
+
+// SignBallot signs a bid of the node's own: under its appointment, or if it has none with the shared key.
+func (k *Keys) SignBallot(term packet.Term) []byte {
+	secret := k.me.SignSecret
+	if k.Appointment == nil {
+		secret = k.me.Post.SharedSecret
+	}
+	return k.notary.Sign(secret, message.Ballot{Term: term, Holder: k.me.ID}, k.Appointment)
+}
+
+// PostSecret signs for a term of this node's own, once its ballot is a fact.
+func (k *Keys) PostSecret(term packet.Term) ed25519.PrivateKey {
+	if shared := k.me.Post.SharedSecret; shared != nil && !k.PostKey(term).Equal(k.me.SignKey) {
+		return shared
+	}
+	return k.me.SignSecret
+}
+
+// SignAsPost signs a message with PostSecret.
+func (k *Keys) SignAsPost(term packet.Term, fields message.Fields, tail []byte) []byte {
+	return k.notary.Sign(k.PostSecret(term), fields, tail)
+}
+
 // IsHolder reports whether a ballot is a member's. Under the shared key only the number can tell.
 func (k *Keys) IsHolder(ballot message.Ballot, id site.ID, key ed25519.PublicKey) bool {
 	signer := k.PostKey(ballot.Term)
@@ -189,12 +226,7 @@ func (k *Keys) AnyRevocation(match func(site.Revocation) bool) bool {
 	return false
 }
 
-// RevokedNumber reports whether any member with that number is revoked.
-func (k *Keys) RevokedNumber(id site.ID) bool {
-	return k.revokedNumbers[id] || k.AnyRevocation(func(r site.Revocation) bool { return r.ID == id })
-}
-
-// RevokedNumbers lists those numbers, in order.
+// RevokedNumbers lists the numbers of revoked members, in order.
 func (k *Keys) RevokedNumbers() []site.ID {
 	ids := slices.Collect(maps.Keys(k.revokedNumbers))
 	for _, r := range k.revoked {

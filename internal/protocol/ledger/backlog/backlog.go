@@ -8,7 +8,8 @@
 //	   shed         ^      hole        being filled ^ Floor       ^ Frontier
 //	                Trimmed
 //
-//	run.go      moves the live run forward past a gap, or back into one
+//	run.go      moves the live run past a gap
+//	press.go    gives the links to a gap, where they cannot bring the live stream too
 //	gaps.go     lists what is to be fetched, and takes it in
 //	readers.go  follows the readers that wait, and finds their place in a gap
 //	cache.go    holds fetched blocks that the log is not to keep
@@ -36,20 +37,22 @@ type Node interface {
 	Share() []uint32
 	// Verified returns as much of a block as a signature vouches for.
 	Verified(term packet.Term, start uint64, block [][]byte) [][]byte
-	// Posting reports that the node is the post, or about to be. Its live run then never goes back.
+	// Posting reports that the node is the post, or about to be. The live stream then always comes first.
 	Posting() bool
 	// Witnessing reports that the post wants the node's receipts, which wait until it has refilled.
 	Witnessing() bool
 	// Moved says that the live run is somewhere else, so that the scheduler must start afresh.
 	Moved()
+	// Mended says that the live run has grown at its old end, where the scheduler may remember a hole.
+	Mended()
 }
 
 // Fetcher is a fetch.Fetcher, which documents its methods.
 type Fetcher interface {
 	Review()
 	Absent(term packet.Term, n uint64) (absence fetch.Absence, from, to uint64)
-	Width(term packet.Term, n uint64) float64
-	LinkRate(port control.Port) float64
+	Fetched() uint64
+	Uses(port control.Port) bool
 }
 
 // Backlog belongs to the node's loop.
@@ -57,9 +60,9 @@ type Backlog struct {
 	log     *store.Log
 	node    Node
 	fetcher Fetcher
-	outbox  control.Outbox
+	outbox  control.BulkOutbox
 
-	neighbours []*neighbour
+	neighbours []neighbour
 	serial     uint32 // of the latest Floor message
 
 	history
@@ -69,6 +72,7 @@ type Backlog struct {
 type history struct {
 	term packet.Term
 	run
+	press
 	readers
 	cache cache
 	// revision and failing are the log's, as last seen.
@@ -77,7 +81,7 @@ type history struct {
 }
 
 // New returns the backlog of a node that is in no term.
-func New(log *store.Log, node Node, fetcher Fetcher, outbox control.Outbox) *Backlog {
+func New(log *store.Log, node Node, fetcher Fetcher, outbox control.BulkOutbox) *Backlog {
 	b := &Backlog{log: log, node: node, fetcher: fetcher, outbox: outbox}
 	b.Enter(packet.Term{})
 	return b
@@ -85,7 +89,10 @@ func New(log *store.Log, node Node, fetcher Fetcher, outbox control.Outbox) *Bac
 
 // Enter starts afresh in a term. The log holds nothing of any other history.
 func (b *Backlog) Enter(term packet.Term) {
-	b.history = history{term: term, run: run{found: b.log.End(), jumpAt: control.Never}, readers: readers{moved: true}}
+	// Of the gaps that it finds, only a torn tail is the scheduler's: a reader is likely to wait in it.
+	end := b.log.End()
+	tail, _ := b.log.NextHeld(end - min(end, ShortGap))
+	b.history = history{term: term, run: run{tail: tail, found: end, stuckAt: control.Never}, readers: readers{moved: true}}
 	b.fetcher.Review()
 }
 
@@ -94,7 +101,7 @@ func (b *Backlog) Deadline() time.Duration {
 	if b.moved || b.logChanged() {
 		return 0
 	}
-	return min(b.jumpAt, b.expireAt)
+	return min(min(b.stuckAt, control.Never-stuckAfter)+stuckAfter, b.expireAt)
 }
 
 func (b *Backlog) logChanged() bool {
@@ -122,50 +129,41 @@ func (b *Backlog) Check() error {
 		return errors.New("the live run moves by whole blocks")
 	case len(b.waits) > maxWaits || len(b.cache) > cacheBlocks:
 		return errors.New("readers take bounded memory")
-	case b.pressed && !b.returned:
-		return errors.New("a reader of the live stream waits only for a run that has gone back")
+	case b.overriding && !b.pressing:
+		return errors.New("a reader of the live stream waits only for history that has the links")
 	}
 	return nil
 }
 
-// neighbour is the other end of a joined link, and what its scheduler last offered.
+// neighbour is the other end of a joined link, and what it last said of its live run.
 type neighbour struct {
-	port  control.Port
-	floor message.Floor
+	port control.Port
+	message.Floor
 }
 
 // Joined says that a link is authenticated.
 func (b *Backlog) Joined(port control.Port) {
-	n := &neighbour{port: port}
-	if b.neighbours = append(b.neighbours, n); b.told > 0 {
-		b.tellFloor(false, control.Soon, n)
+	if b.neighbours = append(b.neighbours, neighbour{port: port}); b.told > 0 || b.pressing {
+		b.tellFloor(control.Soon)
 	}
 }
 
 // Left says that a joined link has ended.
 func (b *Backlog) Left(port control.Port) {
-	b.neighbours = slices.DeleteFunc(b.neighbours, func(n *neighbour) bool { return n.port == port })
+	b.neighbours = slices.DeleteFunc(b.neighbours, func(n neighbour) bool { return n.port == port })
 }
 
 // Heard takes a neighbour's Floor. Update is then due.
 func (b *Backlog) Heard(port control.Port, floor message.Floor) {
-	from := b.neighbours[slices.IndexFunc(b.neighbours, func(n *neighbour) bool { return n.port == port })]
-	if floor.Serial > from.floor.Serial {
-		from.floor = floor
-	}
-	if floor.Asks {
-		b.tellFloor(false, control.Soon, from)
+	if from := &b.neighbours[slices.IndexFunc(b.neighbours, func(n neighbour) bool { return n.port == port })]; floor.Serial > from.Serial {
+		from.Floor = floor
 	}
 }
 
-func (b *Backlog) tellFloor(asks bool, urgency control.Urgency, to ...*neighbour) {
+func (b *Backlog) tellFloor(urgency control.Urgency) {
 	b.serial++
-	raw := message.Encode(message.Floor{Epoch: b.term.Nonce, Serial: b.serial, Packet: b.Floor(), Frontier: b.Frontier(), Asks: asks}, nil)
-	key := uint64(message.KindFloor)
-	if asks {
-		key |= 1 << 8 // an answer must not replace a question
-	}
-	for _, n := range to {
-		b.outbox.Tell(n.port, key, raw, urgency)
+	raw := message.Encode(message.Floor{Epoch: b.term.Nonce, Serial: b.serial, Packet: b.Floor(), Frontier: b.Frontier(), Pressing: b.pressing}, nil)
+	for _, n := range b.neighbours {
+		b.outbox.Tell(n.port, uint64(message.KindFloor), raw, urgency)
 	}
 }

@@ -29,7 +29,6 @@ type rig struct {
 	now    time.Duration
 	marked uint64
 	share  []uint32
-	width  float64
 	// The packets from absentFrom up to absentTo have that absence.
 	absence              fetch.Absence
 	absentFrom, absentTo uint64
@@ -59,9 +58,12 @@ func (*rig) Verified(_ packet.Term, _ uint64, packets [][]byte) [][]byte { retur
 func (*rig) Posting() bool                                               { return false }
 func (*rig) Witnessing() bool                                            { return false }
 func (*rig) Moved()                                                      {}
+func (*rig) Mended()                                                     {}
+func (*rig) Fetched() uint64                                             { return 0 }
 func (*rig) Review()                                                     {}
-func (r *rig) Width(packet.Term, uint64) float64                         { return r.width }
-func (*rig) LinkRate(control.Port) float64                               { return 300 }
+func (*rig) Uses(port control.Port) bool                                 { return port == 0 }
+func (*rig) Link(control.Port) control.Link                              { return control.Link{Goodput: 300} }
+func (*rig) Withdraw(control.Port, uint64)                               {}
 func (*rig) Tell(control.Port, uint64, []byte, control.Urgency)          {}
 
 func (r *rig) Absent(_ packet.Term, n uint64) (fetch.Absence, uint64, uint64) {
@@ -92,14 +94,14 @@ func (r *rig) put(from, to uint64) {
 // neighbourHas has the neighbour offer all from that packet on.
 func (r *rig) neighbourHas(from uint64) {
 	r.serial++
-	r.Heard(0, message.Floor{Epoch: term.Nonce, Serial: r.serial, Packet: from, Frontier: fetch.None})
+	r.Heard(0, message.Floor{Epoch: term.Nonce, Serial: r.serial, Packet: from})
 }
 
-// run lets time pass under a stream of that pace. The live run keeps up unless it has gone back, and the readers ask at each poll.
+// run lets time pass under a stream of that pace. The live run keeps up unless the node is pressing, and the readers ask at each poll.
 func (r *rig) run(span time.Duration, pace uint64, readers ...func()) {
 	for end := r.now + span; r.now < end; r.now += poll {
 		from := r.marked
-		if r.marked += pace / uint64(time.Second/poll); r.Frontier() == from {
+		if r.marked += pace / uint64(time.Second/poll); r.Frontier() == from && !r.pressing {
 			r.put(from, r.marked)
 		}
 		for _, read := range readers {
@@ -217,13 +219,13 @@ func TestShedHistoryReachesAReaderAndNotTheLog(t *testing.T) {
 
 func TestWhatAWaitingReaderIsCloseToOutlastsItsSegment(t *testing.T) {
 	r := jumped(t, 2*segment)
-	r.put(2*segment, 30*segment)
+	r.put(2*segment, 60*segment)
 	r.run(poll, 0, r.readerAt(segment, 2*segment))
-	for n := uint64(2 * segment); n < 28*segment; n += segment {
+	for n := uint64(2 * segment); n < 58*segment; n += segment {
 		r.Shedding(n, n+segment)
 		r.log.Trim(r.now, n, true)
 	}
-	if r.update(); len(r.appendGaps(nil, 2*segment, 12*segment, r.Run)) > 0 || r.Packet(20*segment, nil) != nil {
+	if r.update(); len(r.appendGaps(nil, 2*segment, 26*segment, r.Run)) > 0 || r.Packet(26*segment, nil) != nil {
 		t.Errorf("the cache has %d blocks", len(r.cache))
 	}
 }
@@ -251,40 +253,72 @@ func TestAReadersPlaceInALongGapIsFoundInFewBlocks(t *testing.T) {
 	}
 }
 
-func TestWhenTheRunGoesBackForAStarvedReader(t *testing.T) {
+// priorities lists those of the wants, and where each begins.
+func (r *rig) priorities() (list []string) {
+	for w := range r.Wants {
+		list = append(list, fmt.Sprint(w.Priority, "@", w.From))
+	}
+	return list
+}
+
+func TestWhenANodePressesForAStarvedReader(t *testing.T) {
 	for name, c := range map[string]struct {
-		gapEnd, neighbourFrom, pace uint64
-		width                       float64
-		live                        bool
-		backAfter                   time.Duration // 0 for never
+		gapEnd uint64
+		live   bool
+		beyond *message.Floor // what a second neighbour says, through which no lane leads
+		after  time.Duration  // 0 for never
 	}{
-		"a neighbour offers the gap":              {gapEnd: 64000, pace: 300, backAfter: 3 * lookGap},
-		"a live reader, and a long backlog":       {gapEnd: 64000, pace: 300, live: true, backAfter: liveGrace + 2*lookGap},
-		"a live reader, and a short backlog":      {gapEnd: 6400, pace: 300, live: true},
-		"it comes from further, on a wide way":    {gapEnd: 64000, neighbourFrom: 60000, pace: 300, width: 600, backAfter: 3 * lookGap},
-		"it comes from further, on a full way":    {gapEnd: 64000, neighbourFrom: 60000, pace: 300, width: 300},
-		"it comes from further, and links are up": {gapEnd: 64000, neighbourFrom: 60000, pace: 100, width: 600},
+		"no other reader":                      {gapEnd: 64000, after: (liveLooks + 2) * lookGap},
+		"a live reader, and a long backlog":    {gapEnd: 64000, live: true, after: liveGrace + 2*lookGap},
+		"a live reader, and a short backlog":   {gapEnd: 6400, live: true},
+		"a neighbour needs the stream":         {gapEnd: 64000, beyond: &message.Floor{Packet: 64000}},
+		"that neighbour is pressing too":       {gapEnd: 64000, beyond: &message.Floor{Packet: 64000, Pressing: true}, after: (liveLooks + 2) * lookGap},
+		"that neighbour is further back still": {gapEnd: 64000, beyond: &message.Floor{}, after: (liveLooks + 2) * lookGap},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := jumped(t, c.gapEnd)
-			r.width = c.width
-			r.neighbourHas(c.neighbourFrom)
+			if r.neighbourHas(c.gapEnd); c.beyond != nil {
+				c.beyond.Epoch, c.beyond.Serial = term.Nonce, 1
+				r.Joined(1)
+				r.Heard(1, *c.beyond)
+			}
 			readers := []func(){r.readerAt(segment, c.gapEnd)}
 			if c.live {
 				readers = append(readers, r.liveReader)
 			}
-			for r.Frontier() > segment && r.now < 2*time.Minute {
-				r.run(poll, c.pace, readers...)
+			for !r.Pressing() && r.now < 2*time.Minute {
+				r.run(poll, 300, readers...)
 			}
-			if back := r.Frontier() == segment; back != (c.backAfter > 0) || back && (r.now > c.backAfter || c.live && r.now < liveGrace) {
-				t.Fatalf("at %v the run is at %d", r.now, r.Frontier())
+			if pressing := r.priorities()[0] == "1@1024"; pressing != (c.after > 0) || pressing && (r.now > c.after || c.live && r.now < liveGrace) {
+				t.Fatalf("at %v it wants %v", r.now, r.priorities())
 			}
-			if said := r.Backlog.Waiting().HoldsUpLive; said != (c.live && c.backAfter > 0) {
-				t.Errorf("the status says that live readers are held up: %t", said)
+			if r.run(2*lookGap, 300, readers...); r.Backlog.Waiting().HoldsUpLive != (c.live && c.after > 0) {
+				t.Errorf("the status says %+v", r.Backlog.Waiting())
 			}
-			if c.backAfter > 0 {
-				r.expectAwaited(0) // it is the frontier's lag now
+			r.expectAwaited(c.gapEnd - segment)
+			if r.run((liveLooks+1)*lookGap, 300); r.Pressing() {
+				t.Error("it presses for a reader that has gone")
 			}
 		})
+	}
+}
+
+func TestTheLastOfAGapIsUrgent(t *testing.T) {
+	r := jumped(t, segment+3*block)
+	if r.run(5*lookGap, 300, r.readerAt(segment, segment+3*block), r.liveReader); r.priorities()[0] != "2@1024" {
+		t.Errorf("it wants %v", r.priorities())
+	}
+}
+
+func TestABlockThatNeighboursHaveJustShedIsUrgent(t *testing.T) {
+	for marked, want := range map[uint64][]string{segment + 4*block: {"2@1029"}, 64000: nil} {
+		r := newRig(t)
+		r.put(0, segment+5)
+		r.run(5*lookGap, 0)
+		r.marked = marked
+		r.neighbourHas(segment + 2*block)
+		if r.run(missedAfter+poll, 0); !slices.Equal(r.priorities(), want) {
+			t.Errorf("with %d marked it wants %v", marked, r.priorities())
+		}
 	}
 }

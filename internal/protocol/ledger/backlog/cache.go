@@ -9,8 +9,8 @@ import (
 	"tidecast/internal/protocol/ledger/fetch"
 )
 
-// cacheBlocks is 19 MB of full packets.
-const cacheBlocks = 4 * readAhead
+// cacheBlocks is 29 MB of full packets, and holds all that the fastest radio brings while a short backlog is cleared.
+const cacheBlocks = 6 * readAhead
 
 // cache holds verified packets for readers, where the log has shed them or cannot store them. Its blocks are in order.
 type cache []*cached
@@ -54,7 +54,7 @@ func (b *Backlog) distance(n uint64) uint64 {
 // Shedding says that the log is about to delete those packets. Any that a waiting reader is close to go to the cache.
 func (b *Backlog) Shedding(from, to uint64) {
 	for start := from; start < to; start += packet.BlockSize {
-		if b.distance(start) > 3*readAhead*packet.BlockSize {
+		if b.distance(start) > 2*cacheBlocks*packet.BlockSize {
 			continue
 		}
 		var packets [][]byte

@@ -1,7 +1,6 @@
 package backlog
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -13,12 +12,6 @@ import (
 // Uses reports whether the log or a waiting reader can use a block that is passing on its way to another node.
 func (b *Backlog) Uses(start uint64) bool {
 	return start < b.passed && (!b.failing && b.Keeps(start) || b.distance(start) <= readAhead*packet.BlockSize)
-}
-
-// Expects reports that the scheduler has brought a block, or is about to.
-func (b *Backlog) Expects(start uint64) bool {
-	frontier := b.Frontier()
-	return b.Floor() <= start && (start+packet.BlockSize <= frontier || start < frontier+ShortGap && b.offered(frontier, start+1))
 }
 
 // Keeps reports whether the log is meant to have the block of packet n. Of what it has shed, it is meant to
@@ -82,75 +75,68 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 	if b.term.IsZero() {
 		return
 	}
-	var forward []stretch.Stretch
+	var wants []fetch.Want
+	want := func(priority fetch.Priority, gaps ...stretch.Stretch) {
+		for _, gap := range gaps {
+			wants = append(wants, fetch.Want{Stretch: gap, Priority: priority})
+		}
+	}
+	// The next block of a tablet that is all but current is a part of the live stream. In spare frames it would
+	// come so late that the neighbours had shed many more.
+	frontier, marked := b.Frontier(), b.node.Marked()
+	if b.missing {
+		want(fetch.Urgent, b.appendGaps(nil, frontier, min(packet.BlockStart(frontier)+packet.BlockSize, marked), b.log.Run)...)
+	}
 	for _, w := range b.waits {
+		if b.overriding && w != b.hindmost {
+			continue // a reader of the live stream, once the run has left it behind, would take half of the links
+		}
 		to := min(b.pastAbsent(w.packet, fetch.Unfound), stretch.Limit) + packet.BlockSize
-		if w.exact {
+		if w.guesses == 0 {
 			to += packet.BlockSize * uint64(readAhead/len(b.waits))
 		}
-		forward = b.appendGaps(forward, packet.BlockStart(w.packet), min(packet.BlockStart(to), b.passed), b.Run)
+		want(b.priority(w), b.appendGaps(nil, packet.BlockStart(w.packet), min(packet.BlockStart(to), b.passed), b.Run)...)
 	}
-	if b.returned {
-		forward = b.appendStripes(forward)
-	}
-	var backward stretch.Set
+	var gaps stretch.Set
 	if !b.failing {
-		backward = b.gaps()
+		gaps = b.gaps()
 	}
-	for _, gap := range backward {
+	for _, gap := range gaps {
 		if w := b.hindmost; w != nil && gap.To > w.packet && w.packet >= b.log.Trimmed() {
 			gap.From = max(gap.From, packet.BlockStart(w.packet))
-			forward = append(forward, gap)
+			want(b.priority(w), gap)
 		}
 	}
-	for _, gap := range forward {
-		if !yield(fetch.Want{Stretch: gap}) {
-			return
-		}
+	if b.pressing && b.idleShare(frontier) > 0 {
+		want(fetch.Pressing, b.appendGaps(nil, frontier, marked, b.log.Run)...)
 	}
-	for _, gap := range slices.Backward(backward) {
-		needed := b.node.Posting() || b.node.Witnessing() && gap.To > b.log.Trimmed()
-		if !yield(fetch.Want{Stretch: gap, Backward: true, Background: !needed}) {
-			return
+	for _, gap := range slices.Backward(gaps) {
+		rest := fetch.Want{Stretch: gap, Backward: true, Priority: fetch.Background}
+		if b.node.Posting() || b.node.Witnessing() && gap.To > b.log.Trimmed() {
+			rest.Priority = fetch.Usual
 		}
+		wants = append(wants, rest)
 	}
+	slices.Values(wants)(yield)
 }
 
-// appendStripes appends the blocks beyond the frontier that are for the links which the scheduler leaves idle. Each
-// block goes one way or the other by its number, in proportion to the links' rates, so that none comes twice.
-func (b *Backlog) appendStripes(gaps []stretch.Stretch) []stretch.Stretch {
-	// The first few seconds are all the scheduler's, which would get there before the fetcher.
-	const stripes, lead, reach = 16, 4 * time.Second, 4 * readAhead * packet.BlockSize
-	from := b.Frontier()
-	idle, all := b.linkRates(from)
-	if idle == 0 {
-		return gaps
+// priority hurries the last second's worth that a reader lacks. On full links it would take a hundred.
+func (b *Backlog) priority(w *wait) fetch.Priority {
+	switch {
+	case w == b.hindmost && w.packet < b.passed && b.isLittle(w.lacking, time.Second):
+		return fetch.Urgent
+	// A neighbour that holds the gap looks like no dependant, but may still get the stream only from here.
+	case b.pressing && !slices.ContainsFunc(b.neighbours, func(other neighbour) bool { return b.outbox.Link(other.port).Starved }):
+		return fetch.Pressing
 	}
-	share, to := uint64(math.Round(stripes*idle/all)), packet.BlockStart(min(from+reach, b.node.Marked()))
-	if share == stripes {
-		return b.appendGaps(gaps, from, to, b.log.Run)
-	}
-	for n := packet.BlockStart(from + uint64(all*lead.Seconds())); n < to; n += packet.BlockSize {
-		if n/packet.BlockSize*share%stripes < share {
-			gaps = b.appendGaps(gaps, n, n+packet.BlockSize, b.log.Run)
-		}
-	}
-	return gaps
+	return fetch.Usual
 }
 
 // Take keeps as much of a fetched block as the newest signature vouches for: in the log if it is meant to be
 // there, and otherwise in the cache. It also returns how many packets that is.
 func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (verdict fetch.Verdict, kept uint64) {
-	var block [][]byte
-	for i, raw := range packets {
-		if own := b.Packet(start+uint64(i), nil); own != nil {
-			raw = own
-		} else if raw == nil {
-			break
-		}
-		block = append(block, raw)
-	}
-	good := b.node.Verified(b.term, start, block)
+	own := func(n uint64) []byte { return b.Packet(n, nil) }
+	good, verdict := packets.Verify(start, own, func(block [][]byte) [][]byte { return b.node.Verified(b.term, start, block) })
 	if b.failing || !b.Keeps(start) {
 		b.remember(start, good)
 	} else {
@@ -158,12 +144,6 @@ func (b *Backlog) Take(now time.Duration, start uint64, packets *fetch.Block) (v
 			b.log.Put(now, start+uint64(i), raw)
 		}
 	}
-	b.moved, kept = true, uint64(len(good))
-	switch rest := block[len(good):]; {
-	case slices.ContainsFunc(rest, packet.IsSigned) || len(rest) > 0 && len(block) == packet.BlockSize:
-		return fetch.Forged, kept
-	case slices.ContainsFunc(packets[len(good):], func(raw []byte) bool { return raw != nil }):
-		return fetch.Incomplete, kept
-	}
-	return fetch.Taken, kept
+	b.moved = true
+	return verdict, uint64(len(good))
 }

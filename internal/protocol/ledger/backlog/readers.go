@@ -22,8 +22,6 @@ const (
 	waitSpan = time.Second
 	// readerLife is how long blocks are still fetched and kept for a reader that has stopped asking.
 	readerLife = 10 * time.Second
-	// evenGuesses is how often a reader's place is guessed from the updates in a packet, before halving joins in.
-	evenGuesses = 3
 )
 
 // Gap is packets that a reader has met and the node cannot read.
@@ -38,9 +36,8 @@ type Gap struct {
 type wait struct {
 	seq uint64
 	gap Gap
-	// packet is where they are. Unless that is exact, it is the latest of so many guesses.
+	// packet is where they are, or else the latest of so many guesses.
 	packet  uint64
-	exact   bool
 	guesses int
 	lacking uint64 // from there up to the frontier
 	// mostLacking is the most that they have lacked of the whole stream, at any look since they began to wait.
@@ -75,7 +72,7 @@ func (b *Backlog) findWait(seq uint64) *wait {
 func (b *Backlog) Advanced(from, to, n uint64) {
 	if w := b.findWait(from); w != nil && from != to {
 		b.waits = append(slices.DeleteFunc(b.waits, func(other *wait) bool { return other == w || other.seq == to }), w)
-		if w.seq, w.packet, w.exact, w.guesses = to, n, true, 0; n < b.Floor() { // one in the live run needs nothing fetched
+		if w.seq, w.packet, w.guesses = to, n, 0; n < b.Floor() { // one in the live run needs nothing fetched
 			w.seen, b.moved = true, true
 		}
 	}
@@ -91,7 +88,7 @@ func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
 	if w != nil {
 		standing := w.guesses > 0 && gap.From <= w.packet && w.packet < gap.To && b.pastAbsent(w.packet, fetch.Unfound) == w.packet
 		w.gap, w.seen, w.missed, b.moved = gap, true, true, true
-		if w.exact = seq <= gap.Before || seq >= gap.Resume || gap.To-gap.From <= 2*packet.BlockSize; w.exact {
+		if seq <= gap.Before || seq >= gap.Resume || gap.To-gap.From <= 2*packet.BlockSize {
 			w.packet, w.guesses = gap.From, 0
 		} else if !standing {
 			w.guesses++
@@ -102,9 +99,10 @@ func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
 }
 
 // guess is a packet of the gap to look at next. The block that comes for it narrows the gap from one side.
+// Every other guess halves the gap, since a packet may hold one update or a thousand.
 func (b *Backlog) guess(w *wait) uint64 {
 	gap, share := w.gap, 0.5
-	if w.guesses <= evenGuesses || w.guesses%2 == 1 {
+	if w.guesses%2 == 1 {
 		share = float64(w.seq-gap.Before) / float64(gap.Resume-gap.Before)
 	}
 	n := min(gap.From+uint64(share*float64(gap.To-gap.From)), gap.To-1)
@@ -134,7 +132,10 @@ func (b *Backlog) followReaders(now time.Duration) {
 		}
 		if w.missed {
 			if now >= w.missedAt+waitSpan {
-				w.since, w.mostLacking = now, 0
+				// The post must not run free between a jump and the time when its gap would count.
+				if w.since, w.mostLacking = now, 0; b.leftBehind > 0 {
+					w.since -= waitSpan
+				}
 			}
 			w.missed, w.missedAt = false, now
 		}
@@ -155,7 +156,11 @@ func (b *Backlog) followReaders(now time.Duration) {
 
 func (b *Backlog) countLacking() {
 	if w := b.hindmost; w != nil {
-		w.lacking = stretch.Set(b.appendGaps(nil, w.packet, b.Frontier(), b.Run)).Count()
+		from := w.packet
+		if w.guesses > 0 { // the governor plans by this, so it must not be too low
+			from = w.gap.From
+		}
+		w.lacking = stretch.Set(b.appendGaps(nil, from, b.Frontier(), b.Run)).Count()
 	}
 }
 
@@ -183,5 +188,5 @@ func (b *Backlog) Waiting() Wait {
 	if w == nil || w.gap.Resume <= w.seq {
 		return Wait{}
 	}
-	return Wait{w.seq + 1, w.gap.Resume, w != b.hindmost, b.pressed}
+	return Wait{w.seq + 1, w.gap.Resume, w != b.hindmost, b.overriding && b.Frontier()+packet.BlockSize < b.last.mark}
 }

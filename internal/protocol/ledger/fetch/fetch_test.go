@@ -3,7 +3,6 @@ package fetch
 import (
 	"flag"
 	"fmt"
-	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many meshes TestWhatAnyNodeInReachHoldsComes draws")
@@ -45,7 +45,7 @@ func TestWantsComeInTheirOrderAndFromTheirEnd(t *testing.T) {
 	urgent := slices.DeleteFunc(slices.Clone(taken), func(start uint64) bool { return start >= 30*block })
 	later := slices.DeleteFunc(slices.Clone(taken), func(start uint64) bool { return start < 30*block })
 	// The nearer ones have the link while the search goes on, and share it with the last of the urgent ones.
-	if slices.Reverse(later); !slices.IsSorted(urgent) || !slices.IsSorted(later) || slices.Index(taken, 16*block) > 16+leastOrders {
+	if slices.Reverse(later); !slices.IsSorted(urgent) || !slices.IsSorted(later) || slices.Index(taken, 16*block) > 16+2 {
 		t.Errorf("the blocks came as %v", taken)
 	}
 }
@@ -70,18 +70,32 @@ func TestARelayThatWantsTheSameKeepsWhatItPassesOn(t *testing.T) {
 	}
 }
 
-func TestWidthIsWhatTheNeighbourCanGet(t *testing.T) {
-	for want, pairs := range map[float64][][2]int{
-		200: {{0, 1}, {1, 2}, {2, 3}},
-		400: {{0, 2}, {1, 2}, {2, 3}},
-	} {
-		m := newMesh(t, 1, pairs...)
-		m.nodes[0].hold(stream, 0, 1000)
-		m.nodes[1].hold(stream, 0, 1000)
-		m.nodes[3].want(stream, 0, 1000, false)
-		if m.run(time.Second); m.nodes[3].Width(stream, 500) != want {
-			t.Errorf("on %v the width is %v, not %v", pairs, m.nodes[3].Width(stream, 500), want)
+func TestHowFarAnOrderGoesBeforeTheStream(t *testing.T) {
+	for _, c := range []struct {
+		asker, relay Priority
+		hurried      [2]bool // at the holder, and at the relay
+	}{{Usual, Pressing, [2]bool{true, false}}, {Pressing, Usual, [2]bool{false, true}}, {Pressing, Pressing, [2]bool{true, true}}, {Urgent, Usual, [2]bool{true, true}}} {
+		m := line(t, 3)
+		m.nodes[0].hold(stream, 0, 20*block)
+		m.nodes[1].want(stream, 0, 10*block, false)
+		m.nodes[2].want(stream, 10*block, 20*block, false)
+		m.nodes[1].wants[0].Priority, m.nodes[2].wants[0].Priority = c.relay, c.asker
+		if m.run(time.Second); c.hurried != [2]bool{m.nodes[0].hurried, m.nodes[1].hurried} {
+			t.Errorf("%+v: the holder hurried: %t, and the relay: %t", c, m.nodes[0].hurried, m.nodes[1].hurried)
 		}
+	}
+}
+
+func TestPacketsThatAreStuckOnOrderCanBeHurried(t *testing.T) {
+	m := line(t, 3)
+	holder := m.nodes[0]
+	holder.hold(stream, 0, 4)
+	holder.stalled[1] = true
+	m.nodes[2].want(stream, 0, 4, false)
+	m.run(5 * time.Second)
+	m.nodes[2].wants[0].Priority = Urgent
+	if m.run(time.Second); !holder.hurried {
+		t.Error("the holder has not heard that they are urgent")
 	}
 }
 
@@ -185,6 +199,7 @@ func TestMoreSearchesThanANodeRemembersDieDown(t *testing.T) {
 }
 
 func TestWhatNobodyWaitsForGivesWayOnASharedLink(t *testing.T) {
+	longtest.Only(t)
 	m := newMesh(t, 1, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3}, [2]int{1, 4})
 	const packets = 40 * block
 	m.nodes[0].hold(stream, 0, 4*packets)
@@ -200,7 +215,7 @@ func TestWhatNobodyWaitsForGivesWayOnASharedLink(t *testing.T) {
 	}
 	// One whose orders are held back gets a reader, who wants those very blocks.
 	before = m.nodes[3].lacking()
-	m.nodes[3].wants[0].Background = false
+	m.nodes[3].wants[0].Priority = Usual
 	m.nodes[3].Review()
 	if m.run(3 * time.Second); m.nodes[2].lacking() == 0 || before-m.nodes[3].lacking() < 2*block {
 		t.Errorf("the second reader got %d packets", before-m.nodes[3].lacking())
@@ -208,21 +223,32 @@ func TestWhatNobodyWaitsForGivesWayOnASharedLink(t *testing.T) {
 	m.await(time.Minute)
 }
 
-func TestAnOrderWaitsOnlyWhileTheRelayExpectsItsBlock(t *testing.T) {
-	m := line(t, 3)
-	relay := m.nodes[1]
-	m.nodes[0].hold(stream, 0, 2*block)
-	relay.expects = true
-	m.nodes[2].want(stream, 0, 2*block, false)
-	if m.run(2 * time.Second); m.told[message.KindParcel] > 0 {
-		t.Fatal("a block that was on its way was ordered too")
+func TestAnOrderIsWithdrawnOnceItsPacketsHaveComeAnotherWay(t *testing.T) {
+	for _, gainer := range []int{1, 2, 3} {
+		m := line(t, 4)
+		m.nodes[0].hold(stream, 0, 2*block)
+		m.nodes[0].stalled[1] = true
+		m.nodes[3].want(stream, 0, 2*block, false)
+		if m.run(2 * time.Second); m.nodes[0].Waiting(1) == 0 {
+			t.Fatal("nothing was ordered")
+		}
+		m.nodes[gainer].hold(stream, 0, 2*block)
+		m.await(serveGap + 4*block*tick)
+		if m.run(2 * serveGap); m.nodes[0].Waiting(1) > 0 || slices.ContainsFunc(m.nodes, func(n *node) bool { return len(n.orders) > 0 }) {
+			t.Errorf("node %d has the packets, and %d are still queued", gainer, m.nodes[0].Waiting(1))
+		}
 	}
-	relay.hold(stream, 0, block)
-	if m.run(serveGap + 2*block*tick); m.told[message.KindParcel] != block || m.nodes[2].lacking() != block {
-		t.Fatalf("the block that came to the relay took %d parcels", m.told[message.KindParcel])
+}
+
+func TestAWithdrawalThatALaterOrderHasOvertakenIsVoid(t *testing.T) {
+	holder := line(t, 2).nodes[0]
+	holder.hold(stream, 0, block)
+	holder.Heard(0, 1, message.Encode(message.Order{Term: stream, Packets: 0b111, Serial: 3}, nil))
+	for serial, left := range []int{2: 3, 4: 1} {
+		if holder.Heard(0, 1, message.Encode(message.Withdrawal{Term: stream, Packets: 0b11, Serial: uint32(serial)}, nil)); left > 0 && holder.Waiting(1) != left {
+			t.Errorf("withdrawal %d leaves %d parcels", serial, holder.Waiting(1))
+		}
 	}
-	relay.expects = false
-	m.await(serveGap + 2*block*tick)
 }
 
 func TestWhatCameForAnOrderThatIsGivenUpIsHandedOver(t *testing.T) {
@@ -247,16 +273,77 @@ func TestALaneThatStallsFurtherOffLeavesItsLinkToOthers(t *testing.T) {
 	m.nodes[3].want(stream, 0, packets, false)
 	m.run(leastProbeGap * 3 / 4) // the first lane has all the link's room
 	m.nodes[0].stalled[2] = true
-	m.await(packets*tick + 2*overtakeAfter)
+	m.await(packets*tick + 6*time.Second)
 }
 
-func TestARelayDividesAnOrderByWhatItsLinksBring(t *testing.T) {
+// The stream leaves one of a relay's links to holders an eighth of the other.
+func TestASlowLinkAddsWhatItCanAndHoldsUpNoBlock(t *testing.T) {
+	longtest.Only(t)
 	m := newMesh(t, 1, [2]int{0, 2}, [2]int{1, 2}, [2]int{2, 3})
-	relay, s := m.nodes[2], &search{via: 0, holders: 0b11}
-	s.leads[0], s.leads[1] = lead{end: block}, lead{end: block}
-	relay.supplied[0].latest, relay.supplied[1].latest = 32-leastSupply, 224-leastSupply
-	parts := relay.split(0, s, 3, lack{place{stream, 0}, below(0, block)})
-	if bits.OnesCount64(parts[0]) != 8 || parts[1] != ^parts[0] {
-		t.Errorf("the slow link got %064b, and the fast one %064b", parts[0], parts[1])
+	const packets = 100 * block
+	m.nodes[0].hold(stream, 0, packets)
+	m.nodes[1].hold(stream, 0, packets)
+	asker := m.nodes[3]
+	asker.want(stream, 0, packets, false)
+	busy := func(span time.Duration) {
+		for end := m.now + span; m.now < end; m.run(tick) {
+			m.nodes[0].stalled[2], m.nodes[1].stalled[2] = m.now/tick%16 != 0, m.now/tick%2 != 0
+		}
 	}
+	busy(10 * time.Second)
+	for range 5 {
+		before := asker.Held(stream).Reach(stream, 0)
+		busy(8 * time.Second)
+		// The links carry 100 and 12.5 packets a second, and the count moves by blocks.
+		if got := asker.Held(stream).Reach(stream, 0) - before; got < 900-block {
+			t.Errorf("in the 8 s to %v, %d packets came in order", m.now, got)
+		}
+	}
+}
+
+// stalledHolders has node 0 order some packets through node 1, whose two holders send nothing.
+func stalledHolders(t *testing.T, packets uint64) *mesh {
+	m := newMesh(t, 1, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3})
+	for _, holder := range m.nodes[2:] {
+		holder.hold(stream, 0, block)
+		holder.stalled[1] = true
+	}
+	m.nodes[0].want(stream, 0, packets, false)
+	m.run(500 * time.Millisecond)
+	return m
+}
+
+func TestLinksThatBringNothingGatherNoQueue(t *testing.T) {
+	m := stalledHolders(t, block)
+	for range 100 {
+		if m.run(time.Second); m.nodes[2].Waiting(1)+m.nodes[3].Waiting(1) > block {
+			t.Fatalf("at %v they have %d and %d parcels queued", m.now, m.nodes[2].Waiting(1), m.nodes[3].Waiting(1))
+		}
+	}
+}
+
+func TestAnOrderThatNoLinkFillsIsGivenUp(t *testing.T) {
+	m := stalledHolders(t, 1)
+	m.nodes[0].wants = nil
+	if m.run(2 * orderPatience); len(m.nodes[1].orders)+m.nodes[2].Waiting(1)+m.nodes[3].Waiting(1) > 0 {
+		t.Errorf("%d orders are still open", len(m.nodes[1].orders))
+	}
+}
+
+// A block may be in the readers' cache when the log comes to want it.
+func TestAWantIsFetchedThoughTheNodeCanAlreadyReadIt(t *testing.T) {
+	m := line(t, 6)
+	asker := m.nodes[5]
+	m.nodes[0].hold(stream, 0, block)
+	m.nodes[0].stalled[1], asker.cached = true, true
+	asker.want(stream, 0, block, false)
+	m.run(time.Second)
+	if clear(m.told); len(asker.orders) == 0 {
+		t.Fatal("nothing is on order")
+	}
+	if m.run(time.Second); m.told[message.KindWithdrawal] > 0 {
+		t.Error("it withdraws what it still wants")
+	}
+	m.nodes[0].stalled[1] = false
+	m.await(2 * time.Second)
 }

@@ -5,7 +5,7 @@
 //
 //	search.go  finds the nearest holders of a packet, or that there are none in reach
 //	lanes.go   turns searches into paths, until more bring no more
-//	gather.go  asks for the wanted blocks on all those paths at once, and collects them
+//	gather.go  asks for the wanted packets on all those paths at once, and collects them
 //	order.go   serves what others ask for, or passes it along
 //	lost.go    remembers what nobody had, and looks again
 package fetch
@@ -33,9 +33,22 @@ type Block [packet.BlockSize][]byte
 type Want struct {
 	stretch.Stretch
 	Backward bool
-	// Background says that nobody waits for them, so they give way to other nodes' wants on every link.
-	Background bool
+	Priority Priority
 }
+
+// Priority says how packets compete for a link with the live stream, and with others.
+type Priority int8
+
+const (
+	// Background packets have nobody waiting for them, so they give way to all others.
+	Background Priority = iota - 1
+	// Usual ones take the frames that the stream leaves.
+	Usual
+	// Pressing ones go before the stream on the node's own links, and on those of relays that have such wants themselves.
+	Pressing
+	// Urgent ones go before the stream on every link, so they must be few.
+	Urgent
+)
 
 // Verdict is what a node made of a block.
 type Verdict uint8
@@ -60,8 +73,6 @@ type Node interface {
 	Wants(yield func(Want) bool)
 	// Keeps reports whether the node can use a block that it is passing on for another.
 	Keeps(term packet.Term, start uint64) bool
-	// Expects reports that the node has a block by other means, or is about to.
-	Expects(term packet.Term, start uint64) bool
 	// Take hands over what has come of a block. None of it has been verified.
 	Take(now time.Duration, term packet.Term, start uint64, block *Block) Verdict
 }
@@ -74,55 +85,57 @@ type place struct {
 
 func (p place) block() place { return place{p.term, packet.BlockStart(p.n)} }
 
+// key names the message of that kind about the packet, in an outbox.
+func (p place) key(kind message.Kind) uint64 { return (p.term.Nonce+p.n)<<8 | uint64(kind) }
+
 // Fetcher is one node's part in the protocol. It belongs to the node's loop.
 type Fetcher struct {
 	id      site.ID
 	node    Node
-	outbox  control.Outbox
+	outbox  control.BulkOutbox
 	ports   []control.Port
 	padding int
 
 	searches []*search
-	orders   []*order
-	servedAt time.Duration // see reviewOrders
 	lanes    []*lane
-	links    [control.MaxPorts]flow
-	probe    probe
-	// supplied counts what each link brings, whoever it is for.
-	supplied [control.MaxPorts]pace
-	// filledFrom is, for each link, when the latest order that has come in full was placed.
-	filledFrom [control.MaxPorts]time.Duration
+	// The next search for another lane is probeGap after probedAt.
+	probedAt, probeGap time.Duration
+
+	orders []*order
+	// serial counts the orders and withdrawals sent, and heard is that of each neighbour's latest order.
+	serial uint32
+	heard  [control.MaxPorts]uint32
+
 	// gathered holds, by their first packet, the blocks that are on their way in.
-	gathered map[place]*Block
+	gathered map[place]*gathering
 	// unseen are those of them with packets that the node has yet to be handed.
-	unseen []place
+	unseen    []place
+	waryUntil time.Duration // see mayShare
+	fetched   uint64
+	pressing  bool // some want was Pressing, at the last look
+
 	losses []*loss
 	lookAt time.Duration // when a loss is next searched for again
 
-	fetched uint64
-	serial  uint64 // keeps one order from replacing another
-	dueAt   time.Duration
+	wokeAt, dueAt time.Duration
 }
 
 // New returns a fetcher with no neighbours. Where packets are stand-ins of less than the full capacity, it
 // pads them, so that they cost a link what real ones would.
-func New(id site.ID, node Node, outbox control.Outbox, capacity int) *Fetcher {
-	return &Fetcher{id: id, node: node, outbox: outbox, padding: packet.Capacity - capacity, gathered: map[place]*Block{}, dueAt: control.Never}
+func New(id site.ID, node Node, outbox control.BulkOutbox, capacity int) *Fetcher {
+	return &Fetcher{id: id, node: node, outbox: outbox, padding: packet.Capacity - capacity, gathered: map[place]*gathering{}, dueAt: control.Never}
 }
 
 // Joined says that there is a new neighbour, who may have what nobody had.
 func (f *Fetcher) Joined(port control.Port) {
-	f.ports = append(f.ports, port)
+	f.ports, f.heard[port] = append(f.ports, port), 0
 	f.Retry()
 }
 
 // Left says that a link has ended.
 func (f *Fetcher) Left(now time.Duration, port control.Port) {
 	f.ports = slices.DeleteFunc(f.ports, func(p control.Port) bool { return p == port })
-	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool { return o.asker == port })
-	for _, o := range f.orders {
-		o.search.forget(port) // a later round may have taken its place in searches
-	}
+	f.retire(func(o *order) bool { return o.asker == port })
 	for _, s := range f.searches {
 		if s.forget(port); !s.over && s.awaited == 0 {
 			f.spread(now, s)
@@ -133,12 +146,14 @@ func (f *Fetcher) Left(now time.Duration, port control.Port) {
 	f.Review()
 }
 
-// Heard takes a Trail, Order, Parcel or Refusal, and ignores anything else.
+// Heard takes a Trail, Order, Withdrawal, Parcel or Refusal, and ignores anything else.
 func (f *Fetcher) Heard(now time.Duration, port control.Port, raw []byte) {
 	if parcel, tail, ok := message.Decode[message.Parcel](raw); ok && int(parcel.Padding) < len(tail) {
 		f.heardParcel(now, port, place{parcel.Term, parcel.Number}, tail[parcel.Padding:], raw)
 	} else if heard, _, ok := message.Decode[message.Order](raw); ok {
 		f.heardOrder(now, port, heard)
+	} else if withdrawal, _, ok := message.Decode[message.Withdrawal](raw); ok {
+		f.heardWithdrawal(port, withdrawal)
 	} else if trail, _, ok := message.Decode[message.Trail](raw); ok {
 		f.heardTrail(now, port, trail)
 	} else if refusal, _, ok := message.Decode[message.Refusal](raw); ok {
@@ -151,25 +166,25 @@ func (f *Fetcher) Heard(now time.Duration, port control.Port, raw []byte) {
 func (f *Fetcher) Fetched() uint64 { return f.fetched }
 
 // Review says that the node may want something new.
-func (f *Fetcher) Review() { f.dueAt = 0 }
+func (f *Fetcher) Review() { f.wakeBy(f.wokeAt + orderGap) }
 
 // Deadline is when Wake is next due, or control.Never.
 func (f *Fetcher) Deadline() time.Duration { return f.dueAt }
 
 // Wake does what is due.
 func (f *Fetcher) Wake(now time.Duration) {
-	f.dueAt = control.Never
+	f.wokeAt, f.dueAt = now, control.Never
 	f.reviewOrders(now)
-	f.handOverOrphans(now)
 	f.gather(now)
-	f.sendOrders(now)
+	f.handOver(now)
+	f.reviewLosses(now)
 }
 
 // Check reports the first invariant that does not hold. They hold between any two calls.
 func (f *Fetcher) Check() error {
 	linked := func(port control.Port) bool { return slices.Contains(f.ports, port) }
 	switch {
-	case len(f.searches) > maxSearches || len(f.orders) > maxOrders+2*maxLanes*lookAhead || len(f.lanes) > maxLanes:
+	case len(f.searches) > maxSearches || len(f.orders) > 2*maxOrders || len(f.lanes) > maxLanes:
 		return errors.New("the fetcher's memory is bounded")
 	case slices.ContainsFunc(f.lanes, func(l *lane) bool { return !linked(l.via) }):
 		return errors.New("a lane starts at a neighbour")
@@ -187,5 +202,5 @@ func (f *Fetcher) wakeBy(at time.Duration) { f.dueAt = min(f.dueAt, at) }
 
 // tell sends raw in place of any earlier message of its kind about the same packet.
 func (f *Fetcher) tell(port control.Port, about place, raw []byte, urgency control.Urgency) {
-	f.outbox.Tell(port, (about.term.Nonce+about.n)<<8|uint64(message.KindOf(raw)), raw, urgency)
+	f.outbox.Tell(port, about.key(message.KindOf(raw)), raw, urgency)
 }

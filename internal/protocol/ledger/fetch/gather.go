@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"bytes"
 	"math/bits"
 	"slices"
 	"time"
@@ -12,12 +11,12 @@ import (
 const (
 	// lookAhead is how many blocks may be on their way at once.
 	lookAhead = 128
-	// overtakeAfter is how long a block may be on its way before a lane with nothing new to bring is
-	// asked for it too. Without that, one slow lane would hold up all.
-	overtakeAfter = 3 * time.Second
-	// passedBy is how much later a block may be ordered on the same link, and still come first. Past that the
-	// first block's lane is held up further off, and another is asked for it at once, or a reader would wait for it.
-	passedBy = 1500 * time.Millisecond
+	// orderGap is the least time between rounds of ordering, so that an order is for more than a packet or two.
+	orderGap = 50 * time.Millisecond
+	// lateSpan is the wait in queues after which packets are ordered on another lane too. Without that, one slow lane would hold up all.
+	lateSpan = 2 * queueSpan
+	// waryFor is how long after a forgery each block comes by one lane, so that the next is traced to its lane.
+	waryFor = time.Minute
 	// searchesAtOnce is how many wants with no lane a node searches for at a time. Each search may flood.
 	searchesAtOnce = 2
 )
@@ -30,6 +29,14 @@ type lack struct {
 
 func (l lack) first() place {
 	return place{l.block.term, l.block.n + uint64(bits.TrailingZeros64(l.packets))}
+}
+
+// gathering is what has come of a block, and the lane on which it was last ordered, if any.
+type gathering struct {
+	packets Block
+	have    uint64
+	lane    *lane
+	lateAt  time.Duration
 }
 
 // below is the bits of a block's packets that come before packet n.
@@ -52,11 +59,7 @@ func (f *Fetcher) lacks(now time.Duration, w Want, yield func(lack) bool) {
 			}
 		}
 		if gathered := f.gathered[l.block]; gathered != nil {
-			for i, raw := range gathered {
-				if raw != nil {
-					l.packets &^= 1 << i
-				}
-			}
+			l.packets &^= gathered.have
 		}
 		if l.packets != 0 && !yield(l) {
 			return
@@ -69,24 +72,22 @@ func (f *Fetcher) lacks(now time.Duration, w Want, yield func(lack) bool) {
 	}
 }
 
-// gather keeps every lane busy with the most urgent blocks that it leads to, and searches where none leads.
+// gather keeps every lane busy with the most urgent packets that it leads to, and searches where none leads.
 func (f *Fetcher) gather(now time.Duration) {
 	f.reviewLanes(now)
-	latest := map[place]*order{} // for each block
+	coming := map[place][]*order{}
 	for _, o := range f.orders {
-		if o.keep && (!o.background || !latest[o.block].serves(false)) {
-			latest[o.block] = o
+		if o.keep {
+			coming[o.block] = append(coming[o.block], o)
+		}
+		if o.lane != nil {
+			o.lane.load(now, o)
 		}
 	}
-	var slow []*order
-	blocks, searches, wanting, background := 0, 0, false, false
-	f.loadOrders(now, false)
+	blocks, searches, wanting := 0, 0, false
+	f.pressing = false
 	for w := range f.node.Wants {
-		// Orders in the background may be held back further on, so they take no room from the others.
-		if wanting = true; w.Background && !background {
-			background = true
-			f.loadOrders(now, true)
-		}
+		wanting, f.pressing = true, f.pressing || w.Priority == Pressing
 		f.lacks(now, w, func(l lack) bool {
 			if blocks++; !f.hasLane(l.first()) && searches < searchesAtOnce {
 				searches++
@@ -94,90 +95,89 @@ func (f *Fetcher) gather(now time.Duration) {
 			} else if blocks == 1 {
 				f.findMoreLanes(now, l.first())
 			}
-			next, last := &order{lack: l, background: w.Background}, latest[l.block]
-			ordered := last.serves(w.Background)
-			passed := ordered && !last.background && last.placedAt+passedBy < f.filledFrom[last.via]
-			if (passed || !ordered) && f.ask(now, next) {
-				latest[l.block], ordered = next, true
-			} else if ordered && now >= last.placedAt+overtakeAfter {
-				slow = append(slow, next)
-			}
-			return ordered && blocks < lookAhead
+			return f.ask(now, l, w.Priority, coming) && blocks < lookAhead
 		})
 		if blocks >= lookAhead {
 			break
 		}
 	}
-	for _, o := range slow {
-		f.ask(now, o)
-	}
 	if blocks > 0 {
-		f.wakeBy(now + overtakeAfter)
+		f.wakeBy(now + searchGap)
 	}
 	// Only the remains of blocks that were lost, or are wanted no more, can add up to so many.
-	if !wanting && len(latest) == 0 || len(f.gathered) > 2*lookAhead+maxOrders {
+	if len(f.unseen) == 0 && !wanting && len(coming) == 0 || len(f.gathered) > 2*lookAhead+maxOrders {
 		clear(f.gathered)
 		f.unseen = nil
 	}
-	f.reviewLosses(now)
 }
 
-// ask places an order of the node's own on the lane with the most room, and reports whether one had any.
-func (f *Fetcher) ask(now time.Duration, wanted *order) bool {
-	var best *lane
+// ask divides among the lanes, the fastest first, the packets that are not on order, or are later than the lane would be.
+// It reports whether all are now on order.
+func (f *Fetcher) ask(now time.Duration, wanted lack, priority Priority, coming map[place][]*order) bool {
 	for _, l := range f.lanes {
-		if f.hasRoom(l) && l.leadsTo(wanted.first()) && (best == nil || l.room > best.room) &&
-			!slices.ContainsFunc(f.orders, func(o *order) bool { return o.lane == l && o.block == wanted.block && o.serves(wanted.background) }) {
-			best = l
+		part := lack{wanted.block, wanted.packets & below(wanted.block.n, l.end)}
+		for _, o := range coming[wanted.block] {
+			if (o.lane == l || now < o.lateAt+l.wait()) && priority <= max(o.priority, l.priority) {
+				part.packets &^= o.packets
+			}
 		}
+		for room := l.room(priority); bits.OnesCount64(part.packets) > room; {
+			part.packets &^= 1 << (bits.Len64(part.packets) - 1)
+		}
+		if part.packets == 0 || !l.leadsTo(part.first()) || !f.mayShare(now, l, part.block) || len(f.orders) >= 2*maxOrders {
+			continue
+		}
+		o := &order{lack: part, asker: nobody, via: l.via, lane: l, keep: true, priority: priority, lateAt: now + l.span(lateSpan)}
+		f.place(now, o, l.search, l.cost)
+		g := f.gathering(o.block)
+		g.lane, g.lateAt = l, o.lateAt
+		l.load(now, o)
+		coming[o.block] = append(coming[o.block], o)
 	}
-	if best == nil {
-		return false
+	for _, o := range coming[wanted.block] {
+		wanted.packets &^= o.packets
 	}
-	wanted.overbooked = f.links[best.via].room <= 0
-	wanted.packets &= below(wanted.block.n, best.end)
-	wanted.asker, wanted.via, wanted.search, wanted.lane, wanted.cost, wanted.keep = nobody, best.via, best.search, best, best.cost, true
-	f.load(now, wanted)
-	f.place(now, wanted)
-	return true
+	return wanted.packets == 0
+}
+
+// mayShare reports whether a lane may bring a part of a block. A forger would spoil every block that it had a part in.
+func (f *Fetcher) mayShare(now time.Duration, l *lane, block place) bool {
+	g := f.gathered[block]
+	return now >= f.waryUntil || g == nil || g.lane == l || now >= g.lateAt
+}
+
+func (f *Fetcher) gathering(block place) *gathering {
+	if f.gathered[block] == nil {
+		f.gathered[block] = new(gathering)
+	}
+	return f.gathered[block]
 }
 
 func (f *Fetcher) collect(at place, content []byte) {
-	if f.gathered[at.block()] == nil {
-		f.gathered[at.block()] = new(Block)
-	}
-	if slot := &f.gathered[at.block()][at.n%packet.BlockSize]; *slot == nil {
-		*slot = bytes.Clone(content)
+	if g, i := f.gathering(at.block()), at.n%packet.BlockSize; g.packets[i] == nil {
+		g.packets[i], g.have = slices.Clone(content), g.have|1<<i
 		if f.fetched++; !slices.Contains(f.unseen, at.block()) {
 			f.unseen = append(f.unseen, at.block())
 		}
 	}
 }
 
-// unpack hands the node a block of which an order has come in full.
-func (f *Fetcher) unpack(now time.Duration, o *order) {
-	f.Review()
-	f.filledFrom[o.via] = max(f.filledFrom[o.via], o.placedAt)
-	if f.handOver(now, o.block) == Forged {
-		f.closeLane(o.lane)
-	}
-}
-
-func (f *Fetcher) handOver(now time.Duration, block place) Verdict {
-	f.unseen = slices.DeleteFunc(f.unseen, func(p place) bool { return p == block })
-	verdict := f.node.Take(now, block.term, block.n, f.gathered[block])
-	if verdict != Incomplete {
-		delete(f.gathered, block)
-	}
-	return verdict
-}
-
-// handOverOrphans hands over what came for orders that have since been given up. It may be all that the node
-// lacked, and then no further order would be placed, or filled.
-func (f *Fetcher) handOverOrphans(now time.Duration) {
-	for _, block := range slices.Clone(f.unseen) {
-		if !slices.ContainsFunc(f.orders, func(o *order) bool { return o.keep && o.block == block }) {
-			f.handOver(now, block)
+// handOver gives the node what has come of each block of which no more is on order.
+func (f *Fetcher) handOver(now time.Duration) {
+	f.unseen = slices.DeleteFunc(f.unseen, func(block place) bool {
+		if slices.ContainsFunc(f.orders, func(o *order) bool { return o.keep && o.block == block }) {
+			return false
 		}
-	}
+		switch g := f.gathered[block]; f.node.Take(now, block.term, block.n, &g.packets) {
+		case Forged:
+			f.closeLane(g.lane)
+			f.waryUntil = now + waryFor
+			delete(f.gathered, block)
+		case Taken:
+			delete(f.gathered, block)
+		case Incomplete:
+		}
+		f.Review()
+		return true
+	})
 }

@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -15,16 +17,14 @@ import (
 
 const (
 	maxLanes = 12
-	// A lane gets leastOrders blocks to bring, and as many more as it brought in the last paceSpan. So does a
-	// link, whatever its lanes, or a reader's next block would queue behind them all.
-	leastOrders = 2
-	paceSpan    = time.Second
-	// mostOverbooked is how many orders may be open that were placed on a link with no room.
-	mostOverbooked = 3
+	// A lane has on order what it brought in its last round trip and queueSpan, and leastWindow packets more. So its
+	// narrowest link has about that long a queue, whatever its rate. See journal/a-window-for-each-lane.md.
+	queueSpan, leastWindow = 700 * time.Millisecond, 16
+	// Background orders aim at a shorter queue, so they dwindle wherever anybody's others have built the longer one.
+	backgroundSpan = 100 * time.Millisecond
 	// laneLife is how long a lane with no orders is kept.
 	laneLife = 10 * time.Second
-	// A search for another lane comes after leastProbeGap while the last added a twentieth to the
-	// rate, and then ever more rarely.
+	// A search for another lane comes after leastProbeGap if the last added one, and otherwise ever more rarely.
 	leastProbeGap, mostProbeGap = 2 * time.Second, 16 * time.Second
 	// There is none while busySearches have passed in the last mostProbeGap. So many nodes fill the links with one lane each.
 	busySearches = 64
@@ -35,75 +35,42 @@ type lane struct {
 	lead
 	search *search
 	via    control.Port
-	flow
-	usedAt time.Duration
+	// brought counts the packets that have come, and forgets them over span(queueSpan). open counts those on order.
+	brought            float64
+	open               int
+	priority           Priority // the highest of those
+	reviewedAt, usedAt time.Duration
 }
 
 func (l *lane) leadsTo(p place) bool { return l.search.at.term == p.term && l.covers(p.n) }
 
-// flow is the node's own orders on a lane or a link.
-type flow struct {
-	pace pace
-	// orders are open, some of them overbooked, and there is room for so many more, during gather.
-	orders, overbooked, room int
+// span is the time from one order to the next that takes its place, if the lane has that long a queue.
+func (l *lane) span(queue time.Duration) time.Duration {
+	return time.Duration(l.trip)*time.Millisecond + orderGap + queue
 }
 
-func (f *flow) review(now time.Duration) {
-	f.orders, f.overbooked, f.room = 0, 0, leastOrders+f.pace.at(now).rate()/packet.BlockSize
+// wait is about how long the lane needs for what it has on order.
+func (l *lane) wait() time.Duration {
+	return time.Duration(float64(l.span(queueSpan)) * float64(l.open) / (l.brought + 1))
 }
 
-func (f *flow) add(o *order) {
-	if f.orders, f.room = f.orders+1, f.room-1; o.overbooked {
-		f.overbooked++
+// room is how many more packets the lane may have on order. Each order costs frames, so a little room counts as none.
+func (l *lane) room(priority Priority) int {
+	if priority > max(l.priority, Usual) {
+		return leastWindow // what is on order may be stuck behind the stream, and this order will hurry it
 	}
-}
-
-// hasRoom gives each lane one order even on a full link, so that a stalled one cannot keep the others idle.
-// That has a limit, since each search may open a lane, and on a link that brings nothing their orders would pile up.
-func (f *Fetcher) hasRoom(l *lane) bool {
-	link := &f.links[l.via]
-	return l.room > 0 && (link.room > 0 || l.orders == 0 && link.overbooked < mostOverbooked)
-}
-
-func (f *Fetcher) load(now time.Duration, o *order) {
-	o.lane.add(o)
-	f.links[o.via].add(o)
-	o.lane.usedAt = now
-}
-
-func (f *Fetcher) loadOrders(now time.Duration, background bool) {
-	for _, o := range f.orders {
-		if o.lane != nil && o.background == background {
-			f.load(now, o)
-		}
+	window := leastWindow + int(l.brought)
+	if priority == Background {
+		window = 1 + int(l.brought*l.span(backgroundSpan).Seconds()/l.span(queueSpan).Seconds())
 	}
-}
-
-// pace counts packets in this paceSpan and the one before.
-type pace struct {
-	span         time.Duration
-	last, latest int
-}
-
-func (p *pace) at(now time.Duration) *pace {
-	switch span := now / paceSpan; span - p.span {
-	case 0:
-	case 1:
-		*p = pace{span: span, last: p.latest}
-	default:
-		*p = pace{span: span}
+	if room := window - l.open; room > min(window/4, packet.BlockSize/2) {
+		return room
 	}
-	return p
+	return 0
 }
 
-func (p *pace) rate() int { return max(p.last, p.latest) }
-
-// probe is the node's latest search for more lanes.
-type probe struct {
-	at, gap time.Duration
-	// fetched is the count when it began, and rate the most packets a second that have come between two.
-	fetched uint64
-	rate    float64
+func (l *lane) load(now time.Duration, o *order) {
+	l.open, l.priority, l.usedAt = l.open+bits.OnesCount64(o.packets), max(l.priority, o.priority), now
 }
 
 func (f *Fetcher) hasLane(p place) bool {
@@ -113,19 +80,18 @@ func (f *Fetcher) hasLane(p place) bool {
 // closeLane gives up a lane, which may be nil, and has another looked for soon.
 func (f *Fetcher) closeLane(gone *lane) {
 	if at := slices.Index(f.lanes, gone); at >= 0 {
-		f.lanes, f.probe.gap = slices.Delete(f.lanes, at, at+1), leastProbeGap
+		f.lanes, f.probeGap = slices.Delete(f.lanes, at, at+1), leastProbeGap
 	}
 }
 
-// reviewLanes drops the lanes that are idle, adds those that searches have found, and works out the room in each.
+// reviewLanes drops the lanes that are idle, puts the fastest first, and adds those that searches have found.
 func (f *Fetcher) reviewLanes(now time.Duration) {
-	for _, l := range f.lanes {
-		l.review(now)
-	}
-	for _, port := range f.ports {
-		f.links[port].review(now)
-	}
-	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return now > l.usedAt+laneLife })
+	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool {
+		l.brought *= math.Exp((l.reviewedAt - now).Seconds() / l.span(queueSpan).Seconds())
+		l.lead, l.open, l.priority, l.reviewedAt = l.search.leads[l.via], 0, Usual, now
+		return now > l.usedAt+laneLife
+	})
+	slices.SortStableFunc(f.lanes, func(a, b *lane) int { return cmp.Compare(b.brought, a.brought) })
 	for _, s := range f.searches {
 		if s.wanted {
 			f.openLanes(now, s)
@@ -136,7 +102,7 @@ func (f *Fetcher) reviewLanes(now time.Duration) {
 // findLane searches for a packet that no lane leads to.
 func (f *Fetcher) findLane(now time.Duration, p place) {
 	s := f.seek(now, p)
-	f.probe = probe{at: now, gap: leastProbeGap, fetched: f.fetched}
+	f.probedAt, f.probeGap = now, leastProbeGap
 	if f.openLanes(now, s); s.over && !s.outdated && !s.best.covers(p.n) {
 		f.addLoss(now, s)
 	} else if !f.hasLane(p) {
@@ -146,50 +112,44 @@ func (f *Fetcher) findLane(now time.Duration, p place) {
 
 // findMoreLanes searches now and then for a packet that some lane leads to.
 func (f *Fetcher) findMoreLanes(now time.Duration, p place) {
-	if now <= f.probe.at+f.probe.gap {
+	if now <= f.probedAt+f.probeGap {
 		return
 	}
-	rate, gap := float64(f.fetched-f.probe.fetched)/(now-f.probe.at).Seconds(), min(2*f.probe.gap, mostProbeGap)
-	if rate >= 1.05*f.probe.rate {
-		gap = leastProbeGap
-	}
-	f.probe = probe{now, gap, f.fetched, max(rate, f.probe.rate)}
+	f.probedAt, f.probeGap = now, min(2*f.probeGap, mostProbeGap)
 	recent := slices.DeleteFunc(slices.Clone(f.searches), func(s *search) bool { return now > s.since+mostProbeGap })
 	if len(recent) < busySearches {
 		f.openLanes(now, f.seek(now, p))
 	}
 }
 
-// openLanes takes the ways that a search has found so far, each once.
+// openLanes takes the ways that a search has found so far, each once. With maxLanes, a new one takes the slowest's place.
 func (f *Fetcher) openLanes(now time.Duration, s *search) {
 	s.wanted = !s.over
 	for _, port := range f.ports {
-		best := port == s.via && (s.over || !f.hasLane(s.at))
-		rivals := slices.DeleteFunc(slices.Clone(f.lanes), func(l *lane) bool { return l.via != port || !l.leadsTo(s.at) })
 		// Only an origin knows that its neighbours' ways are not through itself.
-		if unused := s.origin && len(rivals) == 0; s.opened>>port&1 != 0 || !s.leads[port].covers(s.at.n) || !unused && !best {
+		way := s.leads[port]
+		if s.opened>>port&1 != 0 || !way.covers(s.at.n) || !s.origin && port != s.via {
 			continue
 		}
-		// Lanes that add nothing would only lengthen a link's queue, so the new one then takes another's place.
-		if len(f.lanes) == maxLanes && len(rivals) == 0 {
-			rivals = f.lanes
+		// Until the search is over its way may change, and a good lane would be changed with it.
+		if !s.over && slices.ContainsFunc(f.lanes, func(l *lane) bool { return l.via == port && l.leadsTo(s.at) }) {
+			continue
 		}
-		if len(f.lanes) == maxLanes || len(rivals) > 0 && f.probe.gap > leastProbeGap {
-			slowest := slices.MinFunc(rivals, func(a, b *lane) int { return cmp.Compare(a.pace.rate(), b.pace.rate()) })
-			f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return l == slowest })
-		}
-		f.lanes = append(f.lanes, &lane{lead: s.leads[port], search: s, via: port, usedAt: now, flow: flow{room: leastOrders}})
 		s.opened |= 1 << port
+		if at := slices.IndexFunc(f.lanes, func(l *lane) bool {
+			return l.via == port && l.path == way.path && l.search.at.term == s.at.term && l.start <= way.end && way.start <= l.end
+		}); at >= 0 {
+			f.lanes[at].lead, f.lanes[at].search = way, s // its holder may have gained more, or shed some
+			continue
+		}
+		if len(f.lanes) < maxLanes {
+			f.probeGap = leastProbeGap
+		}
+		f.lanes = append(f.lanes[:min(len(f.lanes), maxLanes-1)], &lane{lead: way, search: s, via: port, brought: leastWindow, reviewedAt: now, usedAt: now})
 	}
 }
 
-// Width is the frames a second that the widest known path to a holder of packet n carries as far as a
-// neighbour of this node. It is 0 if no path is known.
-func (f *Fetcher) Width(term packet.Term, n uint64) (widest float64) {
-	for _, l := range f.lanes {
-		if l.leadsTo(place{term, n}) {
-			widest = max(widest, float64(l.search.leads[l.via].width))
-		}
-	}
-	return widest
+// Uses reports whether a lane starts at that port.
+func (f *Fetcher) Uses(port control.Port) bool {
+	return slices.ContainsFunc(f.lanes, func(l *lane) bool { return l.via == port })
 }

@@ -97,7 +97,14 @@ func (f *Fetcher) recheck(now time.Duration, s *search) {
 
 // reviewLosses searches again for each wanted loss that is new, and now and then for an old one.
 func (f *Fetcher) reviewLosses(now time.Duration) {
-	f.losses = slices.DeleteFunc(f.losses, func(l *loss) bool { return now > l.wantedAt+lossLife })
+	f.losses = slices.DeleteFunc(f.losses, func(l *loss) bool {
+		// A holder joins nobody's round, so its own search for a packet that it has since gained might never end.
+		if own, _ := f.ownLead(place{l.Branch, l.From}); own.covers(l.From) {
+			f.Review()
+			return true
+		}
+		return now > l.wantedAt+lossLife
+	})
 	var stalest *loss
 	for _, l := range slices.Clone(f.losses) {
 		f.wakeBy(l.wantedAt + lossLife + 1)

@@ -33,21 +33,23 @@ type mesh struct {
 
 type node struct {
 	*Fetcher
-	mesh   *mesh
-	held   map[place]bool
-	wants  []Want
-	post   bool
-	forges bool
-	taken  []uint64 // the blocks, in the order in which they came
-	queues map[control.Port][]queued
-	// expects stands for a scheduler that is about to bring everything, and stalled for links that carry no parcels.
-	expects bool
+	mesh    *mesh
+	held    map[place]bool
+	wants   []Want
+	post    bool
+	cached  bool // it can read even what it does not hold
+	forges  bool
+	hurried bool     // it has sent some parcel before the stream
+	taken   []uint64 // the blocks, in the order in which their last parts came
+	queues  map[control.Port][]queued
+	// stalled links carry no parcels.
 	stalled [control.MaxPorts]bool
 }
 
 type queued struct {
-	key uint64
-	raw []byte
+	key   uint64
+	raw   []byte
+	since time.Duration
 }
 
 func newMesh(t *testing.T, seed uint64, pairs ...[2]int) *mesh {
@@ -134,17 +136,30 @@ func (n *node) depart(port control.Port) (leaving [][]byte) {
 	return leaving
 }
 
-func (n *node) Tell(port control.Port, key uint64, raw []byte, _ control.Urgency) {
+func (n *node) Tell(port control.Port, key uint64, raw []byte, urgency control.Urgency) {
+	n.hurried = n.hurried || urgency == control.Hurried
 	if at := slices.IndexFunc(n.queues[port], func(q queued) bool { return q.key == key }); at >= 0 {
 		n.queues[port][at].raw = bytes.Clone(raw)
 	} else {
-		n.queues[port] = append(n.queues[port], queued{key, bytes.Clone(raw)})
+		n.queues[port] = append(n.queues[port], queued{key, bytes.Clone(raw), n.mesh.now})
 	}
 }
 
 func (n *node) Waiting(port control.Port) int { return len(n.queues[port]) }
 
-func (n *node) Goodput(control.Port) float64 { return 1 / tick.Seconds() }
+func (n *node) Withdraw(port control.Port, key uint64) {
+	if queue, linked := n.queues[port]; linked {
+		n.queues[port] = slices.DeleteFunc(queue, func(q queued) bool { return q.key == key })
+	}
+}
+
+func (n *node) Link(port control.Port) control.Link {
+	link := control.Link{Goodput: 1 / tick.Seconds(), RoundTrip: 2 * tick}
+	if queue := n.queues[port]; len(queue) > 0 {
+		link.Queue = n.mesh.now - queue[0].since
+	}
+	return link
+}
 
 func (n *node) hold(term packet.Term, from, to uint64) {
 	for ; from < to; from++ {
@@ -153,7 +168,11 @@ func (n *node) hold(term packet.Term, from, to uint64) {
 }
 
 func (n *node) want(term packet.Term, from, to uint64, backward bool) {
-	n.wants = append(n.wants, Want{stretch.Stretch{Branch: term, From: from, To: to}, backward, backward})
+	w := Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Backward: backward}
+	if backward {
+		w.Priority = Background
+	}
+	n.wants = append(n.wants, w)
 	n.Review()
 }
 
@@ -178,7 +197,7 @@ func (n *node) Held(term packet.Term) stretch.Set {
 
 func (n *node) Read(term packet.Term, number uint64, into []byte) []byte {
 	switch p := (place{term, number}); {
-	case !n.held[p]:
+	case !n.held[p] && !n.cached:
 		return nil
 	case n.forges:
 		return append(into, "forged"...)
@@ -201,14 +220,12 @@ func (n *node) Wants(yield func(Want) bool) {
 			slices.Reverse(lacked)
 		}
 		for _, s := range lacked {
-			if !yield(Want{s, w.Backward, w.Background}) {
+			if !yield(Want{s, w.Backward, w.Priority}) {
 				return
 			}
 		}
 	}
 }
-
-func (n *node) Expects(packet.Term, uint64) bool { return n.expects }
 
 func (n *node) Keeps(term packet.Term, start uint64) bool {
 	return slices.ContainsFunc(n.wants, func(w Want) bool { return w.Covers(stretch.Stretch{Branch: term, From: start, To: start + 1}) })
@@ -225,6 +242,6 @@ func (n *node) Take(_ time.Duration, term packet.Term, start uint64, block *Bloc
 			n.held[place{term, start + uint64(i)}] = true
 		}
 	}
-	n.taken = append(n.taken, start)
+	n.taken = append(slices.DeleteFunc(n.taken, func(part uint64) bool { return part == start }), start)
 	return Taken
 }

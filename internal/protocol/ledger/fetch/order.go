@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ const (
 	// orderPatience is how long a link with orders may bring nothing. Broken paths are refused at once,
 	// so this is a backstop, long enough to wait behind other orders on a link that the stream fills.
 	orderPatience = time.Minute
-	// serveGap is how often a node looks whether it has gained what it has ordered for others.
+	// serveGap is how often a node looks whether it has gained by other means what it has ordered.
 	serveGap = 200 * time.Millisecond
 	// A node refuses more work past maxOrders, or for a link on which maxQueued messages wait.
 	maxOrders, maxQueued = 1024, 8192
@@ -22,116 +23,91 @@ const (
 // order is what this node has asked a neighbour for and is still to get, for itself or for another neighbour.
 type order struct {
 	lack
-	asker, via       control.Port // asker is nobody for the node's own
-	search           *search
-	lane             *lane  // of the node's own
-	cost             uint32 // of the lead that it follows
-	keep             bool   // the node wants the block too
-	moves            uint8  // to another link
-	overbooked       bool   // it was placed on a link with no room
-	background, sent bool
+	// owed is the packets that its link has yet to bring. That is more than it lacks if some have come another way.
+	owed       uint64
+	asker, via control.Port // asker is nobody for the node's own
+	from       uint64       // names the search that it follows
+	lane       *lane        // of the node's own
+	keep       bool         // the node wants the block too
+	priority   Priority
 
-	placedAt, movedAt time.Duration
+	lateAt, movedAt time.Duration
 }
 
-// serves reports that an order, which may be nil, is urgent enough for a want.
-func (o *order) serves(background bool) bool { return o != nil && (background || !o.background) }
-
-func (f *Fetcher) place(now time.Duration, o *order) {
-	o.placedAt, o.movedAt, o.search.usedAt = now, now, now
+func (f *Fetcher) place(now time.Duration, o *order, s *search, cost uint32) {
+	o.owed, o.from, o.movedAt, s.usedAt, f.serial = o.packets, s.at.n, now, now, f.serial+1
 	f.orders = append(f.orders, o)
+	priority := o.priority
+	if priority == Pressing && !f.pressing {
+		priority = Usual // the stream on this node's links is not the asker's to give up
+	}
+	f.tell(o.via, place{n: uint64(f.serial)}, message.Encode(message.Order{
+		Term: o.block.term, From: o.from, Start: o.block.n, Packets: o.packets, Cost: cost, Serial: f.serial, Priority: int8(priority),
+	}, nil), control.Soon)
 	f.wakeBy(now + serveGap)
-}
-
-// sendOrders holds back those in the background while others are open on their link. All orders for a link
-// pass the node at its end, so that is enough to give a narrow one to the readers who wait behind it.
-func (f *Fetcher) sendOrders(now time.Duration) {
-	var awaited [control.MaxPorts]bool
-	for _, o := range f.orders {
-		awaited[o.via] = awaited[o.via] || !o.background
-	}
-	for _, o := range f.orders {
-		// An order cannot be withdrawn, and a block that came twice would stand in the way of later ones.
-		if o.sent || o.background && awaited[o.via] || o.asker != nobody && f.node.Expects(o.block.term, o.block.n) {
-			continue
-		}
-		o.sent, o.movedAt, f.serial = true, now, f.serial+1
-		f.tell(o.via, place{n: f.serial}, message.Encode(message.Order{
-			Term: o.block.term, From: o.search.at.n, Start: o.block.n, Packets: o.packets, Cost: o.cost, Background: o.background,
-		}, nil), control.Soon)
-	}
 }
 
 // heardOrder sends what the node holds, and orders the rest along the search's best lead.
 func (f *Fetcher) heardOrder(now time.Duration, asker control.Port, heard message.Order) {
-	rest := lack{place{heard.Term, heard.Start}, heard.Packets}
+	rest := &order{lack: lack{place{heard.Term, heard.Start}, heard.Packets}, asker: asker, priority: Priority(heard.Priority), lateAt: now + lateSpan}
 	if heard.Start%packet.BlockSize != 0 || f.outbox.Waiting(asker) >= maxQueued {
 		f.refuse(asker, rest.block)
 		return
 	}
-	f.serve(asker, &rest)
-	s, most := f.findSearch(place{heard.Term, heard.From}), maxOrders
-	if heard.Background {
-		most /= 2 // those that are held back must leave room for the others
+	f.heard[asker] = max(f.heard[asker], heard.Serial)
+	for _, o := range f.orders {
+		if o.asker == asker && o.from == heard.From && o.block == rest.block && o.priority >= rest.priority {
+			rest.packets &^= o.packets // the message has come twice
+		}
 	}
-	switch {
+	f.serve(rest)
+	switch s := f.findSearch(place{heard.Term, heard.From}); {
 	case rest.packets == 0:
-	case s == nil || s.via == nobody || !s.best.covers(rest.first().n) || s.best.cost >= heard.Cost || len(f.orders) >= most:
+	case s == nil || s.via == nobody || !s.best.covers(rest.first().n) || s.best.cost >= heard.Cost || len(f.orders) >= maxOrders:
 		f.refuse(asker, rest.block)
 	default:
-		for _, o := range f.orders {
-			if o.asker == asker && o.search == s && o.block == rest.block && o.serves(heard.Background) {
-				rest.packets &^= o.packets // the message has come twice
-			}
-		}
-		for via, packets := range f.split(now, s, asker, rest) {
-			if packets != 0 {
-				f.place(now, &order{
-					lack: lack{rest.block, packets}, asker: asker, via: control.Port(via), search: s, cost: s.best.cost,
-					keep: f.node.Keeps(heard.Term, heard.Start), background: heard.Background,
-				})
-			}
-		}
-		f.sendOrders(now)
+		rest.via, rest.keep = s.via, f.node.Keeps(heard.Term, heard.Start)
+		f.place(now, rest, s, s.best.cost)
 	}
 }
 
-// serve sends the packets that the node holds of a lack, and takes them out of it.
-func (f *Fetcher) serve(asker control.Port, l *lack) {
-	padding := make([]byte, f.padding)
-	for todo := l.packets; todo != 0; todo &= todo - 1 {
-		at := lack{l.block, todo}.first()
+// serve fills an order as far as the node has its packets.
+func (f *Fetcher) serve(o *order) {
+	padding, g := make([]byte, f.padding), f.gathered[o.block]
+	for todo := o.packets; todo != 0; todo &= todo - 1 {
+		at := lack{o.block, todo}.first()
 		header := message.Encode(message.Parcel{Term: at.term, Number: at.n, Padding: uint16(f.padding)}, padding)
 		if parcel := f.node.Read(at.term, at.n, header); parcel != nil {
-			f.tell(asker, at, parcel, control.Spare)
-			l.packets &^= 1 << (at.n % packet.BlockSize)
+			f.fill(o, at, parcel)
+		} else if g != nil && g.have&todo&-todo != 0 {
+			f.fill(o, at, append(header, g.packets[at.n%packet.BlockSize]...))
 		}
 	}
 }
 
-// reviewOrders gives up the orders that have stood still, and meets neighbours' from what the node has gained
+// fill takes a packet out of an order, and sends it to the neighbour that asked, if any.
+func (f *Fetcher) fill(o *order, at place, parcel []byte) {
+	urgency := control.Spare
+	if o.priority > Usual {
+		urgency = control.Hurried
+	}
+	if o.packets &^= 1 << (at.n % packet.BlockSize); o.asker != nobody {
+		f.tell(o.asker, at, parcel, urgency)
+	}
+}
+
+// reviewOrders gives up the orders that have stood still, and meets others from what the node has gained
 // meanwhile. A node that is catching up itself fills its links with the very blocks that they wait for.
 func (f *Fetcher) reviewOrders(now time.Duration) {
 	f.cancel(func(o *order) bool { return now >= o.movedAt+orderPatience })
-	look := now >= f.servedAt+serveGap
-	if look {
-		f.servedAt = now
-	}
-	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool {
-		if f.wakeBy(o.movedAt + orderPatience); o.asker == nobody {
-			return false
+	f.retire(func(o *order) bool {
+		// The node may want for its log what it can read from its cache.
+		if at := o.first(); f.node.Read(at.term, at.n, nil) != nil && (o.asker != nobody || f.node.Held(at.term).Reach(at.term, at.n) > at.n) {
+			f.serve(o)
 		}
-		if first := o.first(); look && f.node.Read(first.term, first.n, nil) != nil {
-			f.serve(o.asker, &o.lack)
-		}
-		f.wakeBy(f.servedAt + serveGap)
+		f.wakeBy(now + serveGap)
 		return o.packets == 0
 	})
-	for _, o := range f.orders {
-		if look && o.asker != nobody {
-			f.reroute(now, o)
-		}
-	}
 }
 
 func (f *Fetcher) refuse(asker control.Port, block place) {
@@ -145,37 +121,69 @@ func (f *Fetcher) heardParcel(now time.Duration, via control.Port, at place, con
 	if !slices.ContainsFunc(f.orders, func(o *order) bool { return o.via == via && due(o) }) {
 		return
 	}
-	f.supplied[via].at(now).latest++
-	var filled *order
+	var by *lane // the last to be asked, since any earlier one was late
 	for _, o := range f.orders {
-		if o.via == via && o.sent {
+		if o.via == via {
 			o.movedAt = now
 		}
 		if !due(o) {
 			continue
 		}
-		if o.packets &^= bit; o.asker != nobody {
-			f.tell(o.asker, at, raw, control.Spare)
-		} else if o.via == via {
-			o.lane.pace.at(now).latest++
-			f.links[via].pace.at(now).latest++
+		if o.via == via {
+			o.owed, by = o.owed&^bit, cmp.Or(o.lane, by)
 		}
-		if !o.keep {
-			continue
-		}
-		if f.collect(at, content); o.packets == 0 && (filled == nil || o.via == via) {
-			filled = o
+		if f.fill(o, at, raw); o.keep {
+			f.collect(at, content)
+			f.Review()
 		}
 	}
-	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool { return o.packets == 0 })
-	if filled != nil {
-		f.unpack(now, filled)
+	if by != nil {
+		by.brought++
+	}
+	f.retire(func(o *order) bool { return o.packets == 0 })
+}
+
+// heardWithdrawal takes packets off the link's queue, and out of the orders that would bring them.
+func (f *Fetcher) heardWithdrawal(asker control.Port, heard message.Withdrawal) {
+	if heard.Serial < f.heard[asker] {
+		return // it has been overtaken, perhaps by a new order for the same packets
+	}
+	block := place{heard.Term, heard.Start}
+	for todo := heard.Packets; todo != 0; todo &= todo - 1 {
+		f.outbox.Withdraw(asker, lack{block, todo}.first().key(message.KindParcel))
+	}
+	f.retire(func(o *order) bool {
+		if o.asker == asker && o.block == block {
+			o.packets &^= heard.Packets
+		}
+		return o.packets == 0
+	})
+}
+
+// retire drops some orders, and withdraws what their links still owe to them alone.
+func (f *Fetcher) retire(done func(*order) bool) {
+	var unfilled []*order
+	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool {
+		gone := done(o)
+		if gone && o.owed != 0 && slices.Contains(f.ports, o.via) {
+			unfilled = append(unfilled, o)
+		}
+		return gone
+	})
+	for _, o := range unfilled {
+		for _, other := range f.orders {
+			if other.via == o.via && other.block == o.block {
+				o.owed &^= other.packets
+			}
+		}
+		f.serial++
+		f.tell(o.via, place{n: uint64(f.serial)}, message.Encode(message.Withdrawal{Term: o.block.term, Start: o.block.n, Packets: o.owed, Serial: f.serial}, nil), control.Soon)
 	}
 }
 
 // cancel gives up some orders, and the lanes that they were on.
 func (f *Fetcher) cancel(failed func(*order) bool) {
-	f.orders = slices.DeleteFunc(f.orders, func(o *order) bool {
+	f.retire(func(o *order) bool {
 		if !failed(o) {
 			return false
 		}

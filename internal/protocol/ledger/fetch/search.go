@@ -28,6 +28,8 @@ const (
 	searchPatience, mostPatience = 5 * time.Second, 3 * time.Minute
 	// usualRate, in frames a second, is the scale of costs.
 	usualRate = assume.FastestLink
+	// pathHash is any large odd number.
+	pathHash = 40503
 )
 
 // The stages of a Trail.
@@ -47,7 +49,7 @@ type lead struct {
 	start, end uint64
 	first      uint64 // the first of them that is not before the packet searched for
 	cost       uint32 // see linkCost
-	width      uint16 // the frames a second that the neighbour can get of them
+	trip, path uint16 // as in message.Trail
 }
 
 var noLead = lead{first: None}
@@ -161,7 +163,7 @@ func (f *Fetcher) stalestSearch() *search {
 func (f *Fetcher) ownLead(at place) (own lead, below uint64) {
 	for _, held := range f.node.Held(at.term) {
 		if held.To > at.n {
-			return lead{start: held.From, end: held.To, first: max(held.From, at.n), width: math.MaxUint16}, below
+			return lead{start: held.From, end: held.To, first: max(held.From, at.n)}, below
 		}
 		below = held.To
 	}
@@ -200,8 +202,7 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 		s.holders |= 1 << port
 	}
 	// What an origin hears after the end may lead back through itself.
-	told := lead{t.Start, t.End, max(t.Start, at.n), t.Cost, t.Width}
-	s.leads[port].width = max(s.leads[port].width, told.width)
+	told := lead{t.Start, t.End, max(t.Start, at.n), t.Cost, t.Trip, t.Path}
 	if told.first < told.end && told.before(s.leads[port]) && (!s.origin || !s.over) {
 		if s.leads[port] = told; told.before(s.best) {
 			s.best, s.via, news = told, port, news || !s.origin
@@ -250,38 +251,17 @@ func (f *Fetcher) spread(now time.Duration, s *search) {
 }
 
 func (f *Fetcher) tellTrail(port control.Port, s *search, stage uint8, l lead) {
-	if s.via != nobody && stage != holding {
-		l.width = uint16(min(f.widthOf(s), math.MaxUint16))
-	}
+	link := f.outbox.Link(port)
 	f.tell(port, s.at, message.Encode(message.Trail{
 		Term: s.at.term, From: s.at.n, Round: s.round, Stage: stage, Below: s.below, Post: s.post,
-		Start: l.start, End: l.end, Width: l.width, Cost: uint32(min(float64(l.cost)+f.linkCost(port), math.MaxUint32)),
+		Start: l.start, End: l.end, Cost: uint32(min(float64(l.cost)+linkCost(link), math.MaxUint32)),
+		Trip: uint16(min(int64(l.trip)+link.RoundTrip.Milliseconds(), math.MaxUint16)), Path: l.path*pathHash + uint16(f.id),
 	}, nil), control.Soon)
-}
-
-// widthOf is what a search's best path can bring the node, or its links to holders together if that is more.
-// Other paths may share a link further on, so they are not added.
-func (f *Fetcher) widthOf(s *search) float64 {
-	direct := 0.0
-	for _, port := range f.ports {
-		if s.holders>>port&1 != 0 {
-			direct += f.LinkRate(port)
-		}
-	}
-	return max(direct, min(float64(s.best.width), f.LinkRate(s.via)))
 }
 
 // linkCost grows with the time that one more block would take to leave by a link. Being its square, it
 // makes the cheapest way nearly the widest, and leads each search round the links that are already full.
-func (f *Fetcher) linkCost(port control.Port) float64 {
-	wait := float64(f.outbox.Waiting(port)+packet.BlockSize) / f.LinkRate(port) / (packet.BlockSize / usualRate)
+func linkCost(link control.Link) float64 {
+	wait := (link.Queue.Seconds() + packet.BlockSize/link.Goodput) / (packet.BlockSize / usualRate)
 	return 1 + 4*wait*wait
-}
-
-// LinkRate is the frames a second that a link carries, or the same for all if the outbox cannot tell.
-func (f *Fetcher) LinkRate(port control.Port) float64 {
-	if metered, ok := f.outbox.(control.Metered); ok {
-		return max(metered.Goodput(port), 1)
-	}
-	return usualRate
 }

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 )
 
 var tablets = flag.Int("tablets", 80, "how many take part in TestTheRollCallOfALargeSiteStaysSmall")
 
 // Every tablet is full, and each meets a new segment at a time of its own. The site is a strip, and news takes 4 s to cross it.
 func TestTheRollCallOfALargeSiteStaysSmall(t *testing.T) {
+	longtest.Only(t)
 	const room, old, segmentTime, span = 12, 24, 40 * time.Second, 2 * time.Minute
 	random := rand.New(rand.NewPCG(1, 0))
 	c := &camp{head: old}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/testkit/longtest"
 )
 
 // shelves is disks that carry out each plan at once. They are in the plan's order, so the post is first.
@@ -44,6 +45,7 @@ func (s *shelves) grow(old, step int) *plan {
 }
 
 func TestPlansSettleOnThreeCopiesWhereverSizesAllow(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		rooms, scale := make([]int, 2+random.IntN(10)), []int{6, 30, 400}[seed%3]

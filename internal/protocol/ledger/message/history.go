@@ -9,16 +9,16 @@ const (
 	KindOrder
 	KindParcel
 	KindRefusal
+	KindWithdrawal
 )
 
 // Floor says that the sender's scheduler can supply the packets from Packet up to Frontier, and none
 // before. The highest Serial stands.
 type Floor struct {
-	Epoch            uint64
-	Serial           uint32
-	Packet, Frontier uint64
-	// Asks wants a Floor in answer.
-	Asks bool
+	Epoch, Packet, Frontier uint64
+	Serial                  uint32
+	// Pressing says that the sender has put history before the live stream, and so can do without that.
+	Pressing bool
 }
 
 // Trail is one step of a search for the first packet, at or after From in Term's history, that anybody holds.
@@ -29,8 +29,8 @@ type Trail struct {
 	Stage       uint8
 	Start, End  uint64
 	Cost        uint32
-	// Width is the frames a second that the sender can get of that stretch.
-	Width uint16
+	// Trip is the way's round trip in milliseconds, and Path a hash of the nodes on it.
+	Trip, Path uint16
 	// Below is the end of the nearest stretch before From, and Post says that Term's post has taken part.
 	Below uint64
 	Post  bool
@@ -41,9 +41,16 @@ type Trail struct {
 type Order struct {
 	Term                 packet.Term
 	From, Start, Packets uint64
-	Cost                 uint32
-	// Background says that nobody waits for them.
-	Background bool
+	Cost, Serial         uint32
+	// Priority is a fetch.Priority.
+	Priority int8
+}
+
+// Withdrawal takes back an Order for those packets. It is void once an Order with a higher Serial has come.
+type Withdrawal struct {
+	Term           packet.Term
+	Start, Packets uint64
+	Serial         uint32
 }
 
 // Parcel has as its tail so many bytes of Padding, and then packet Number of Term's history.
@@ -59,8 +66,9 @@ type Refusal struct {
 	Start uint64
 }
 
-func (Floor) Kind() Kind   { return KindFloor }
-func (Trail) Kind() Kind   { return KindTrail }
-func (Order) Kind() Kind   { return KindOrder }
-func (Parcel) Kind() Kind  { return KindParcel }
-func (Refusal) Kind() Kind { return KindRefusal }
+func (Floor) Kind() Kind      { return KindFloor }
+func (Trail) Kind() Kind      { return KindTrail }
+func (Order) Kind() Kind      { return KindOrder }
+func (Parcel) Kind() Kind     { return KindParcel }
+func (Withdrawal) Kind() Kind { return KindWithdrawal }
+func (Refusal) Kind() Kind    { return KindRefusal }

@@ -91,6 +91,8 @@ type Call struct {
 	Start uint64
 	// Promoted is how long ago the operator promoted this post, as far as it remembers, or 0.
 	Promoted time.Duration
+	// InTerm says that the term is open already. Otherwise its opening ends the call.
+	InTerm bool
 }
 
 // Answer is a synced promise to give terms before Poll no more receipts. Voter signs it, and knows
@@ -125,7 +127,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindBallot, KindOpening, KindRuling, KindSettlement, KindRound, KindMark, KindRelayed, KindCall, KindAnswer:
+	case KindBallot, KindOpening, KindRuling, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer:
 		return ed25519.SignatureSize
 	}
 	return 0

@@ -115,7 +115,7 @@ func (x *Index) stored(key uint64) ([]entry, error) {
 	}
 	for _, t := range x.tables {
 		var err error
-		if entries, err = t.find(x.folder, key, entries); err != nil {
+		if entries, err = t.find(x.folder, key, key, entries); err != nil {
 			return nil, x.failed(err)
 		}
 	}

@@ -31,10 +31,16 @@ type Node struct {
 	Folder vfs.FS
 	Disk   store.Runner
 	Log    *store.Log
-	// Packet returns one of those that are Unreleased.
-	Packet func(n uint64) (packet.Packet, bool)
-	// Unreleased reports whether the node is the post, and what it has numbered and not yet synced.
-	Unreleased func() (packets store.Span, leads bool)
+}
+
+// Tail is the end of a post's log that it is still making.
+type Tail interface {
+	// Unreleased is the packets that are numbered and not yet synced.
+	Unreleased() store.Span
+	// Unsigned is packet n if it is not in the log yet, and otherwise nil.
+	Unsigned(n uint64) []byte
+	// Seal stops packet n from growing.
+	Seal(n uint64)
 }
 
 // Indexer keeps the Index in step with the log of a node that may become the post. It must cover every
@@ -45,9 +51,14 @@ type Indexer struct {
 	// DueAt is when CatchUp is next due.
 	DueAt time.Duration
 
+	term      *lineage.Term
+	terms     *lineage.Tree
+	tail      Tail // nil unless the node is the post
+	bodies    packet.Reader
+	lastFound uint64 // the packet in which a search last ended
+
 	covered         Coverage
 	unsaved         bool          // it covers more than the last save did
-	rereading       bool          // it has lost what it knew, and the log is not yet whole enough to tell it all again
 	restUntil       time.Duration // after a failed write
 	savedAt, saveAt time.Duration // when the last save began, and the soonest for the next
 }
@@ -60,17 +71,22 @@ func NewIndexer(node Node) *Indexer {
 
 // Enter gives up the claim to cover any packets that are not in a term's history.
 func (x *Indexer) Enter(term *lineage.Term, terms *lineage.Tree) {
+	x.term, x.terms = term, terms
 	if c := &x.covered; c.Term != term.ID() {
 		c.Term, c.End = term.ID(), terms.Reach(term, c.Term, c.End)
+		c.Waived = min(c.Waived, c.End)
 		c.Gaps.Remove(store.Span{From: c.End, To: math.MaxUint64})
 	}
 }
 
-// Lead says that the node is now the post, and will Add the updates from packet first on as it numbers them.
-func (x *Indexer) Lead(first uint64) {
-	x.extend(first)
-	x.saveAt = 0
+// Lead says that the node is now the post, and will Add the updates of its term as it numbers them.
+func (x *Indexer) Lead(tail Tail) {
+	x.extend(x.term.First)
+	x.tail, x.saveAt = tail, 0
 }
+
+// Follow says that the term is over.
+func (x *Indexer) Follow() { x.tail = nil }
 
 // extend adds the packets up to end as a gap that is yet to be read.
 func (x *Indexer) extend(end uint64) {
@@ -94,37 +110,18 @@ func (x *Indexer) CatchUp(now time.Duration, packets uint64) {
 	x.save(now)
 }
 
-// Search appends the blocks in which an update may end. inHole says that it was taken in a hole from packet
-// since on, which the index has never read. If ok is false, it cannot tell just now.
-func (x *Indexer) Search(now time.Duration, publisher packet.Publisher, counter, since uint64, into []uint64) (blocks []uint64, inHole, ok bool) {
-	var reached uint64
-	blocks, err := x.Blocks(publisher, counter, into)
-	if err == nil && x.covered.Gaps.End() > since {
-		reached, err = x.BrokenAt(publisher)
-	}
-	x.rereadIfLost(now, err)
-	return blocks, counter < reached, err == nil
-}
-
 // rereadIfLost has the whole log read again if the index has lost what it knew.
 func (x *Indexer) rereadIfLost(now time.Duration, err error) {
 	if !errors.Is(err, ErrLost) {
 		return
 	}
-	unreleased, _ := x.node.Unreleased()
+	unreleased := x.unreleased()
 	for n := unreleased.From; n < unreleased.To; n++ {
-		p, _ := x.node.Packet(n)
+		p, _ := packet.Parse(x.packet(n))
 		x.addPacket(n, p)
 	}
 	x.covered.Gaps.Add(store.Span{To: x.covered.End})
-	x.DueAt, x.rereading = now, true
-}
-
-// AwaitsHoles reports that an index which is being made again lacks packets that may yet be mended. The
-// disk that lost the index is likely to fail some reads of the log too.
-func (x *Indexer) AwaitsHoles(mending func() bool) bool {
-	x.rereading = x.rereading && len(x.covered.Gaps) > 0 && mending()
-	return x.rereading
+	x.DueAt, x.covered.Waived = now, 0
 }
 
 func (x *Indexer) addPacket(n uint64, p packet.Packet) {
@@ -154,7 +151,7 @@ func (x *Indexer) ReadUpTo(now time.Duration, packets uint64) bool {
 }
 
 func (x *Indexer) byRole(atPost, atSpare time.Duration) time.Duration {
-	if _, leads := x.node.Unreleased(); leads {
+	if x.tail != nil {
 		return atPost
 	}
 	return atSpare

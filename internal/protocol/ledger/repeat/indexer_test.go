@@ -7,12 +7,18 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
 
 const logPackets = 4 * packet.BlockSize
 
-var gauge = packet.Publisher{'g'}
+var gauge, term = packet.Publisher{'g'}, packet.Term{Count: 1, Nonce: 1}
+
+func reading(counter uint64) packet.Record {
+	return packet.Record{Publisher: gauge, Counter: counter, Body: []byte("2.4 m")}
+}
 
 // crowdedFolder opens no files while the process has too many.
 type crowdedFolder struct {
@@ -37,15 +43,18 @@ func spareWith(t *testing.T, first uint64) (*Indexer, *crowdedFolder) {
 		}
 		return log
 	}
-	log, packer := open(), packet.NewPacker(packet.Capacity, packet.Term{Count: 1, Nonce: 1})
+	log, packer := open(), packet.NewPacker(packet.Capacity, term)
 	for n := first; n < logPackets; n++ {
 		packer.Start(n, n)
-		packer.Add(packet.Record{Publisher: gauge, Counter: n + 1, Body: []byte("2.4 m")}, 0, false)
+		packer.Add(reading(n+1), 0, false)
 		log.Put(0, n, packer.Append(nil))
 	}
 	log.Sync(0, func(time.Duration, error) {})
-	unreleased := func() (store.Span, bool) { return store.Span{}, false }
-	return NewIndexer(Node{Folder: vfs.NewSim(2), Disk: atOnce{}, Log: open(), Unreleased: unreleased}), folder
+	var terms lineage.Tree
+	terms.Add(message.Opening{Term: term})
+	x := NewIndexer(Node{Folder: vfs.NewSim(2), Disk: atOnce{}, Log: open()})
+	x.Enter(terms.Newest(), &terms)
+	return x, folder
 }
 
 func TestPacketsThatCannotBeOpenedJustNowAreNotPassedOver(t *testing.T) {
@@ -57,8 +66,8 @@ func TestPacketsThatCannotBeOpenedJustNowAreNotPassedOver(t *testing.T) {
 		t.Fatal("it does not read the log")
 	}
 	for n := range uint64(logPackets) {
-		if blocks, inHole, ok := x.Search(0, gauge, n+1, 0, nil); !ok || inHole || len(blocks) != 1 || blocks[0] != n/packet.BlockSize {
-			t.Fatalf("update %d is looked for in blocks %v", n+1, blocks)
+		if seq, s := x.FindUpdate(0, reading(n+1)); s != Present || seq != n+1 {
+			t.Fatalf("update %d stands at %d, as number %d", n+1, s, seq)
 		}
 	}
 }
@@ -68,11 +77,28 @@ func TestOnlyThePublishersCountersBeforeTheEndOfAHoleAreInIt(t *testing.T) {
 	x, _ := spareWith(t, first)
 	x.ReadUpTo(0, logPackets)
 	for counter := uint64(1); counter <= logPackets+1; counter++ {
-		if _, inHole, _ := x.Search(0, gauge, counter, 0, nil); inHole != (counter <= first) {
+		if inHole := x.FindCounter(0, gauge, counter) == Unreadable; inHole != (counter <= first) {
 			t.Fatalf("update %d is in the hole: %v", counter, inHole)
 		}
 	}
-	if _, inHole, _ := x.Search(0, gauge, 1, first, nil); inHole {
+	stranded := reading(1)
+	stranded.Origin.Term = term
+	if _, s := x.FindUpdate(0, stranded); s != Absent {
 		t.Error("a hole before the fork counts against a stranded update")
+	}
+}
+
+func TestOnlyAnUpdateThatFollowsOneBeyondEveryHoleIsSurelyNew(t *testing.T) {
+	x, _ := spareWith(t, 2*packet.BlockSize)
+	x.extend(logPackets)
+	x.Waive(0) // it does not know its holes yet
+	x.ReadUpTo(0, logPackets)
+	stranger := packet.Record{Publisher: packet.Publisher{'s'}, Counter: 1}
+	for _, want := range []Standing{Untraced, Absent} {
+		_, next := x.FindUpdate(0, reading(logPackets+1))
+		if _, s := x.FindUpdate(0, stranger); s != want || next != Absent {
+			t.Fatalf("a new key stands at %d, and a known one's next update at %d", s, next)
+		}
+		x.Waive(0)
 	}
 }

@@ -26,6 +26,8 @@ type Coverage struct {
 	Term packet.Term
 	End  uint64
 	Gaps store.Spans `json:",omitempty"`
+	// Waived is the packet before which gaps are taken to hold no update that will be offered again.
+	Waived uint64 `json:",omitempty"`
 }
 
 // manifest names the tables that make up the index, and what they cover.
@@ -129,9 +131,9 @@ func (x *Index) mergeStep(s *save, then func(next func()) store.Done) {
 	x.disk.Run(func() (err error) {
 		if m == nil {
 			sweep(x.folder, tables)
-			m = newMerge(x.folder, id, s.frozen, tables[s.kept:])
+			m = &merge{out: table{ID: id}, fresh: s.frozen, tables: tables[s.kept:]}
 		}
-		if finished, err = m.step(); err != nil {
+		if finished, err = m.step(x.folder); err != nil {
 			_ = x.folder.Remove(m.out.name()) // a full disk needs the room; failing that, the next sweep takes it
 		}
 		return err

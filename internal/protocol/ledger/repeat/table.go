@@ -53,14 +53,6 @@ func (t table) appendPage(into []byte, page uint64, entries []entry) []byte {
 	return into
 }
 
-func (t table) open(folder vfs.FS) (vfs.File, error) {
-	file, err := folder.Open(t.name(), false)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = ErrLost
-	}
-	return file, err
-}
-
 // read replaces into with the entries of one page.
 func (t table) read(file vfs.File, page uint64, into []entry) ([]entry, error) {
 	var buffer [pageSize]byte
@@ -76,22 +68,24 @@ func (t table) read(file vfs.File, page uint64, into []entry) ([]entry, error) {
 	return into, nil
 }
 
-// find appends the entries with that key.
-func (t table) find(folder vfs.FS, key uint64, into []entry) ([]entry, error) {
-	file, err := t.open(folder)
-	if err != nil {
+// find appends the entries with keys from first to last.
+func (t table) find(folder vfs.FS, first, last uint64, into []entry) ([]entry, error) {
+	file, err := folder.Open(t.name(), false)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrLost
+	} else if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }() // it was only read
-	page, err := t.seek(file, key)
+	page, err := t.seek(file, first)
 	entries := make([]entry, 0, pageEntries)
 	for ; err == nil && page < t.pages(); page++ {
 		entries, err = t.read(file, page, entries)
 		for _, e := range entries {
-			if e.key > key {
+			if e.key > last {
 				return into, nil
 			}
-			if e.key == key {
+			if e.key >= first {
 				into = append(into, e)
 			}
 		}

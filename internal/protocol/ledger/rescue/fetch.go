@@ -1,7 +1,7 @@
 package rescue
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -12,96 +12,99 @@ import (
 // fetchAhead is how far fetching may run ahead of publishing, so that a slow way does not stop the others.
 const fetchAhead = 64 * packet.BlockSize
 
-// reach is the first packet that a rescue lacks and cannot get just now.
-func (rs *Rescuer) reach(r *rescue) uint64 {
-	claimed := rs.shelf.Claims.Claimed()
-	for n := r.To; ; {
-		next := max(claimed.Reach(r.Branch, n), rs.shelf.shared(r.Branch, rs.shelf.log.Unsynced(n)))
-		if next <= n && r.pieces[n] == nil {
-			return n
-		}
-		n = max(next, n+1)
-	}
+// place is the start of a block of a branch.
+type place struct {
+	branch packet.Term
+	start  uint64
 }
 
-// fetch gathers the packets ahead from this node's own logs, and has the rest fetched.
-func (rs *Rescuer) fetch(now time.Duration, r *rescue, reach uint64) {
-	shared := rs.shelf.shared(r.Branch, reach)
-	r.fetchTo = min(reach, packet.BlockStart(r.To+fetchAhead))
-	for n := r.To; n < r.fetchTo; n++ {
-		if r.pieces[n] != nil {
-			continue
-		}
-		raw := rs.shelf.Packet(r.Branch, n)
-		if raw == nil && n < shared {
-			raw = rs.shelf.log.Read(n, nil)
-		}
-		if raw != nil {
-			r.pieces[n] = raw
-			continue
-		}
-		// Its holder has gone, or has found it damaged.
-		if absence, _, _ := rs.fetcher.Absent(r.Branch, n); absence != 0 && now >= rs.roundAt {
-			rs.roundAt = now + roundGap
-			rs.shelf.Claims.Renew(rs.post.Sign)
-			rs.fetcher.Retry()
-		}
-	}
-	rs.fetcher.Review()
+// held lists the stranded packets that the post has, on its own shelf or fetched.
+func (rs *Rescuer) held() stretch.Set {
+	return stretch.Join(append(rs.shelf.Stranded(), rs.shelf.rescuable(slices.Clone(rs.fetched))...))
 }
 
-// Wants yields the packets that the moving rescue is waiting for.
+// lacking lists the claimed packets that the post needs next, and does not have.
+func (rs *Rescuer) lacking() stretch.Set {
+	claimed := rs.claimed()
+	next := claimed.Minus(rs.done).Minus(rs.postponed).Blocks()
+	for i, run := range next {
+		// Blocks that wait for a hole in the post's log to be mended stay in memory, and so count as ahead.
+		waiting := rs.fetched.Within(rs.postponed.Minus(rs.broken)).Within(stretch.Set{{Branch: run.Branch, To: stretch.Limit}})
+		next[i].To = min(run.To, run.From+packet.BlockStart(fetchAhead-min(fetchAhead, waiting.Count())))
+	}
+	return claimed.Within(stretch.Join(append(next, rs.postponed...))).Minus(rs.shelf.Standing()).Minus(rs.fetched)
+}
+
+// claimed lists the packets that are claimed, and are not in the post's log.
+func (rs *Rescuer) claimed() stretch.Set {
+	claimed := rs.shelf.rescuable(slices.Clone(rs.shelf.Claims.Claimed))
+	for _, run := range claimed {
+		claimed = claimed.Minus(stretch.Of(run.Branch, rs.shelf.node.Log.Runs, rs.shelf.shared(run.Branch, run.To)))
+	}
+	return claimed
+}
+
+// Wants yields the packets to fetch.
 func (rs *Rescuer) Wants(yield func(fetch.Want) bool) {
-	r := rs.moving
-	if r == nil {
-		return
-	}
-	for n := r.To; n < r.fetchTo; n++ {
-		from := n
-		for n < r.fetchTo && r.pieces[n] == nil {
-			n++
-		}
-		if from < n && !yield(fetch.Want{Stretch: stretch.Stretch{Branch: r.Branch, From: from, To: n}}) {
+	for _, run := range rs.lacking() {
+		if !yield(fetch.Want{Stretch: run}) {
 			return
 		}
 	}
 }
 
-// Take keeps fetched packets of a branch until their turn comes to be verified.
-func (rs *Rescuer) Take(branch packet.Term, start uint64, block *fetch.Block) {
-	for _, r := range rs.rescues {
-		for i, raw := range block {
-			if n := start + uint64(i); raw != nil && r.Branch == branch && r.To <= n && n < r.fetchTo && r.pieces[n] == nil {
-				r.pieces[n] = raw
-			}
+// Take keeps as much of a fetched block as a signature vouches for.
+func (rs *Rescuer) Take(now time.Duration, branch packet.Term, start uint64, block *fetch.Block) fetch.Verdict {
+	if !slices.ContainsFunc(rs.lacking(), restOfBlock(branch, start).Overlaps) {
+		return fetch.Taken // a late copy of what is done would stay for good
+	}
+	good, verdict := rs.verify(branch, start, block)
+	if got := (stretch.Stretch{Branch: branch, From: start, To: start + uint64(len(good))}); got.Valid() {
+		rs.blocks[place{branch, start}], rs.fetched = good, rs.fetched.With(got)
+		rs.movedAt, rs.postponed = now, rs.postponed.Minus(stretch.Set{got})
+		if len(rs.known) > 0 && slices.ContainsFunc(rs.broken, got.Overlaps) {
+			rs.retryAt = now // the whole update may differ, and must then be published before its start is settled
 		}
+		rs.shelf.tendBy(now) // and so a review
+	}
+	return verdict
+}
+
+// forgetBefore lets go of the fetched blocks that lead up to packet n and are done.
+func (rs *Rescuer) forgetBefore(branch packet.Term, n uint64) {
+	for end := packet.BlockStart(n); end > 0; end -= packet.BlockSize {
+		block := restOfBlock(branch, end-packet.BlockSize)
+		if !rs.fetched.Covers(block) || !rs.done.Covers(block) {
+			return
+		}
+		delete(rs.blocks, place{branch, block.From})
+		rs.fetched = rs.fetched.Minus(stretch.Set{block})
 	}
 }
 
-// takePieces verifies the block at r.To as far as the last signature before end, and makes its updates ready.
-func (rs *Rescuer) takePieces(r *rescue, end uint64) {
-	start := packet.BlockStart(r.To)
-	var block [][]byte
-	for n := start; n < end; n++ {
-		block = append(block, r.pieces[n])
+// verify returns the packets of a block that a signature vouches for, among those that have come and the post's own.
+func (rs *Rescuer) verify(branch packet.Term, start uint64, block *fetch.Block) ([][]byte, fetch.Verdict) {
+	good, verdict := block.Verify(start, rs.source(branch), func(all [][]byte) [][]byte { return rs.shelf.node.Verified(branch, start, all) })
+	if verdict == fetch.Incomplete {
+		rs.broken = rs.broken.With(restOfBlock(branch, start+uint64(len(good))))
 	}
-	end = start + uint64(len(rs.shelf.replica.Verified(r.Branch, start, block)))
-	var needed uint64 // the first packet of any update that may end later
-	for shared := rs.shelf.shared(r.Branch, end); r.To < end; r.To++ {
-		p, _ := packet.Parse(r.pieces[r.To])
-		needed = r.To - min(r.To, p.Back)
-		for seq, last := range p.Ends() {
-			if r.To < shared {
-				break
-			}
-			// One that began before the stretch is left to the rescue that has its start.
-			if record, _, whole := rs.shelf.bodies.Update(func(n uint64) []byte { return r.pieces[n] }, r.To, p, last); whole {
-				if !record.Recovered {
-					record.Origin = packet.Origin{Term: p.Term, Seq: seq}
-				}
-				r.ready = append(r.ready, record)
-			}
+	return good, verdict
+}
+
+func restOfBlock(branch packet.Term, n uint64) stretch.Stretch {
+	return stretch.Stretch{Branch: branch, From: n, To: packet.BlockStart(n) + packet.BlockSize}
+}
+
+// source is a branch's history, as far as the post holds it.
+func (rs *Rescuer) source(branch packet.Term) packet.Source {
+	return func(n uint64) []byte {
+		if block := rs.blocks[place{branch, packet.BlockStart(n)}]; n%packet.BlockSize < uint64(len(block)) {
+			return block[n%packet.BlockSize]
 		}
+		raw := rs.shelf.Packet(branch, n)
+		if raw == nil && rs.shelf.shared(branch, n+1) > n {
+			return rs.shelf.node.Log.Read(n, nil)
+		}
+		return raw
 	}
-	maps.DeleteFunc(r.pieces, func(n uint64, _ []byte) bool { return n < packet.BlockStart(needed) })
 }

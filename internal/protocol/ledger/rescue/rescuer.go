@@ -1,8 +1,6 @@
 package rescue
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -10,20 +8,18 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/rescue/claims"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
 const (
 	// roundGap is the least time between rounds of claims.
 	roundGap = 5 * time.Second
-	// fetchPatience is how long a rescue waits for its next block.
-	fetchPatience = 20 * time.Second
-	// reviewGap is how often a rescue that waits for the post or for pieces looks again.
+	// reviewGap is how often a rescuer with work in hand looks again.
 	reviewGap = 100 * time.Millisecond
-	// gapPatience is how long a stretch that follows a gap waits for it to fill, which keeps each publisher's
-	// order. The first rest after a failure is as long.
-	gapPatience = 10 * time.Second
-	longestRest = time.Hour
+	// patience is how long a rescuer waits for packets that it lacks. What follows a gap waits for that to fill,
+	// which keeps each publisher's order.
+	patience = 10 * time.Second
 	// Against publishers that would take all of the pace, a rescue gets leastShare of it. It gets mostShare
 	// while that is what ends it within rescueTime, so that the site is current a minute after a heal.
 	leastShare, mostShare = 0.5, 0.9
@@ -35,7 +31,16 @@ type Post interface {
 	Load() Load
 	// Recover queues an update. Against busy publishers, those so queued get that share of the pace.
 	Recover(now time.Duration, record packet.Record, share float64) Fate
-	Sign(fields message.Fields) []byte
+	// Knows reports whether the log has an update under that publisher and counter, whose body ends with those bytes.
+	Knows(now time.Duration, publisher packet.Publisher, counter uint64, end []byte) bool
+	Sign(fields message.Fields, tail []byte) []byte
+}
+
+// Fetcher is the node's fetch.Fetcher, which asks the rescuer for its Wants.
+type Fetcher interface {
+	Review()
+	Retry()
+	Absent(term packet.Term, n uint64) (absence fetch.Absence, from, to uint64)
 }
 
 // Fate is what a post does with a stranded update.
@@ -66,169 +71,191 @@ type Load struct {
 type Rescuer struct {
 	shelf   *Shelf
 	post    Post
-	fetcher *fetch.Fetcher
-	rescues []*rescue // by branch and number; the first that can move does
-	moving  *rescue   // that one, or nil
+	fetcher Fetcher
+
+	// Each whole update that ends in done is in the log, in the waiting room or ready. Those that are ready end in block.
+	done  stretch.Set
+	block stretch.Stretch
+	ready []packet.Record
+	// What is postponed is tried again at retryAt.
+	postponed stretch.Set
+	retryAt   time.Duration
+	// blocks holds the verified packets that fetched lists. They stay in memory, since the disk may have room for only their new copies.
+	blocks  map[place][][]byte
+	fetched stretch.Set
+	// broken lists packets that have come, but lack what would verify them, or the start of an update.
+	// Of those, known end updates that the log has. A holder keeps such an end when it has dropped the start.
+	// Updates take turns in packets, so what is also doubtful for the sake of another is not settled.
+	broken, known, doubtful stretch.Set
+	// startedAt is when the work in hand began, or control.Never, and movedAt when packets last came.
+	startedAt, movedAt time.Duration
+
+	// The updates of offered are in the first head packets of the log, and are settled once those are accepted.
+	offered stretch.Set
+	head    uint64
+	// listed is what the latest settlement named.
+	listed  stretch.Set
 	roundAt time.Duration
 }
 
 // NewRescuer returns a rescuer with nothing to do yet.
-func NewRescuer(shelf *Shelf, post Post, fetcher *fetch.Fetcher) *Rescuer {
-	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher}
+func NewRescuer(shelf *Shelf, post Post, fetcher Fetcher) *Rescuer {
+	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, blocks: map[place][][]byte{}, startedAt: control.Never}
 }
 
-// rescue goes through one unbroken stretch of a branch, in order. A gap starts another.
-type rescue struct {
-	// Stretch starts at a block and ends at a signature. Each update within it is in the log, the waiting
-	// room, ready or aside.
-	stretch.Stretch
-	pieces  map[uint64][]byte // verified before To, as far back as later updates need
-	fetchTo uint64
-	ready   []packet.Record
-	// aside are the updates that were InHole. They are offered again at asideAt, and nothing is settled meanwhile.
-	aside   []packet.Record
-	asideAt time.Duration
-
-	// settled is the To of the latest settlement, and since the log's length when work went on from there.
-	settled, since uint64
-	// next is the settlement to make once its Packets are confirmed. Its To is 0 while there is none.
-	next message.Settlement
-
-	movedAt, dueAt time.Duration
-	// It rests until restUntil, or after a failure only until more than failedAt can be had.
-	rest, restUntil time.Duration
-	failedAt        uint64
-}
-
-// Review moves every rescue on as far as it can just now, and returns when to look again. Call it also
-// after the shelf has heard anything, and when the post stops being blocked.
+// Review does what can be done just now, and returns when to look again. Call it also after the shelf has
+// heard or done anything, and when the post stops being blocked.
 func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
-	due, rs.moving = control.Never, nil
-	rs.findRescues(now)
-	blocked := rs.post.Load().Blocked
-	for _, r := range rs.rescues {
-		if len(r.aside) > 0 && len(r.ready) == 0 && now >= r.asideAt {
-			r.ready, r.aside = r.aside, nil
-		}
-		reach := rs.reach(r)
-		resting := now < r.restUntil && (r.failedAt == 0 || reach <= r.failedAt)
-		switch {
-		case blocked:
-			if r.movedAt = now; resting && r.failedAt == 0 {
-				r.restUntil = now + gapPatience // publishers cannot fill a gap meanwhile
-			}
-		case len(r.ready) == 0 && (reach <= r.To || resting):
-			if r.movedAt = now; !rs.settle(now, r) {
-				due = min(due, now+reviewGap)
-			} else if reach > r.To {
-				due = min(due, r.restUntil)
-			}
-		case rs.moving != nil:
-			r.movedAt = now
-		default:
-			rs.advance(now, r, reach)
-			rs.moving, due = r, min(due, now+reviewGap)
-		}
+	if len(rs.shelf.Claims.Claimed)+len(rs.fetched) == 0 || rs.post.Load().Blocked {
+		rs.startedAt = control.Never
+		return control.Never
 	}
-	return due
+	if rs.startedAt == control.Never && rs.Stranded() > 0 {
+		rs.startedAt, rs.movedAt = now, now
+	}
+	if now >= rs.retryAt {
+		rs.postponed, rs.retryAt = nil, now+patience
+	}
+	busy, lacking := rs.publish(now), rs.lacking()
+	if len(lacking) > 0 {
+		rs.fetcher.Review()
+	}
+	// Each settlement has holders read their history, so it waits for packets that are still coming.
+	coming := len(lacking.Minus(rs.broken)) > 0 && now < rs.movedAt+patience
+	if load := rs.post.Load(); !busy && !coming && load.Recovered == 0 {
+		rs.noteOffered(load.Head)
+	}
+	if rs.settle(now, lacking); busy || rs.Stranded() > 0 || len(rs.unlisted()) > 0 {
+		return now + reviewGap
+	}
+	rs.startedAt = control.Never
+	return rs.retryAt
 }
 
-// findRescues starts a rescue for each claim that no other will come to.
-func (rs *Rescuer) findRescues(now time.Duration) {
-	rs.rescues = slices.DeleteFunc(rs.rescues, func(r *rescue) bool {
-		return rs.shelf.terms.Withheld(r.Branch) || r.To == r.From && rs.reach(r) == r.From
-	})
-	for _, claim := range rs.shelf.Claims.Claimed() {
-		if !rs.shelf.rescuable(claim) {
-			continue
-		}
-		r := &rescue{Stretch: claim, pieces: map[uint64][]byte{}, since: rs.post.Load().Head, movedAt: now, dueAt: now + rescueTime, rest: gapPatience}
-		if r.To = packet.BlockStart(claim.From); rs.reach(r) < claim.From {
-			r.To += packet.BlockSize // a block cannot be verified without its start
-		}
-		r.From, r.settled = r.To, r.To
-		if r.From > rs.shelf.shared(r.Branch, r.From) {
-			r.restUntil = now + gapPatience
-		}
-		covered := slices.ContainsFunc(rs.rescues, func(other *rescue) bool {
-			return other.Branch == r.Branch && other.From <= r.From && r.From < rs.reach(other)
+// publish takes a step through what the post holds, and reports whether there is more to do at once.
+func (rs *Rescuer) publish(now time.Duration) (busy bool) {
+	for blocks := 0; rs.queueReady(now) && blocks < step/packet.BlockSize; blocks++ {
+		passed := stretch.Join(slices.Concat(rs.done, rs.postponed))
+		todo := rs.held().Minus(passed)
+		at := slices.IndexFunc(todo, func(run stretch.Stretch) bool {
+			afterGap := rs.shelf.shared(run.Branch, run.From) < run.From && passed.Reach(run.Branch, run.From-1) < run.From
+			return !afterGap || now >= rs.movedAt+patience
 		})
-		if r.From < claim.To && !covered {
-			rs.rescues = append(rs.rescues, r)
+		if at < 0 {
+			return false
 		}
+		rs.readBlock(now, todo[at].Branch, todo[at].From)
 	}
-	slices.SortStableFunc(rs.rescues, func(a, b *rescue) int { return cmp.Or(a.Branch.Compare(b.Branch), cmp.Compare(a.From, b.From)) })
+	return true
 }
 
-// advance fetches, verifies and queues what it can of the packets before reach.
-func (rs *Rescuer) advance(now time.Duration, r *rescue, reach uint64) {
-	rs.fetch(now, r, reach)
-	for blocks := 0; rs.queueReady(now, r, reach) && r.To < reach && blocks < step/packet.BlockSize; blocks++ {
-		end := min(reach, packet.BlockStart(r.To)+packet.BlockSize)
-		gathered := r.To
-		for gathered < end && r.pieces[gathered] != nil {
-			gathered++
-		}
-		if gathered < end && now-r.movedAt < fetchPatience {
-			return
-		}
-		if rs.takePieces(r, gathered); r.To < end {
-			// The rest is damaged, false or not coming. Its holder may only have said so, and others must go on.
-			maps.DeleteFunc(r.pieces, func(n uint64, _ []byte) bool { return n >= r.To })
-			r.fetchTo = 0
-			r.restUntil, r.failedAt, r.rest = now+r.rest, reach, min(2*r.rest, longestRest)
-			return
-		}
-		r.movedAt, r.rest, r.restUntil, r.failedAt = now, gapPatience, 0, 0
+// readBlock makes ready the updates that end in a block from one packet on, as far as that can be verified.
+func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64) {
+	start, source := packet.BlockStart(from), rs.source(branch)
+	good, _ := rs.verify(branch, start, new(fetch.Block))
+	if rs.block = (stretch.Stretch{Branch: branch, From: from, To: start + uint64(len(good))}); !rs.block.Valid() {
+		rs.giveUp(restOfBlock(branch, from))
+		return
 	}
-	r.movedAt = now
+	rs.done = rs.done.With(rs.block)
+	first, _ := packet.Parse(good[0])
+	rs.forgetBefore(branch, start-min(start, first.Back))
+	for n := max(from, rs.shelf.shared(branch, rs.block.To)); n < rs.block.To; n++ {
+		p, _ := packet.Parse(good[n-start])
+		for seq, last := range p.Ends() {
+			record, lacking, whole := rs.shelf.bodies.Update(source, n, p, last)
+			if !whole {
+				end := stretch.Stretch{Branch: branch, From: lacking, To: n + 1}
+				body, _, read := rs.shelf.bodies.Piece(source, n, p, last)
+				if rs.giveUp(end); read && rs.post.Knows(now, last.Publisher, last.Counter, body) {
+					rs.known = rs.known.With(stretch.Stretch{Branch: branch, From: max(lacking, from), To: n + 1}) // only what has been read
+				} else {
+					rs.doubtful = rs.doubtful.With(end)
+				}
+				continue
+			}
+			if !record.Recovered {
+				record.Origin = packet.Origin{Term: p.Term, Seq: seq}
+			}
+			rs.ready = append(rs.ready, record)
+		}
+	}
 }
 
-// queueReady reports whether all of a rescue's ready updates have gone to the waiting room.
-func (rs *Rescuer) queueReady(now time.Duration, r *rescue, reach uint64) bool {
-	for ; len(r.ready) > 0; r.ready = r.ready[1:] {
+// giveUp postpones packets that are of no use until others come.
+func (rs *Rescuer) giveUp(run stretch.Stretch) {
+	rs.broken = rs.broken.With(run)
+	rs.postpone(run)
+}
+
+func (rs *Rescuer) postpone(run stretch.Stretch) {
+	rs.done, rs.postponed = rs.done.Minus(stretch.Set{run}), rs.postponed.With(run)
+}
+
+// queueReady reports whether all the ready updates have gone to the waiting room.
+func (rs *Rescuer) queueReady(now time.Duration) bool {
+	left := float64(rs.shelf.Claims.Claimed.Minus(rs.done).Count())
+	for ; len(rs.ready) > 0; rs.ready = rs.ready[1:] {
 		load, share := rs.post.Load(), leastShare
-		if needed := float64(reach-r.To) / load.Pace / (r.dueAt - now).Seconds(); needed > leastShare && needed <= 1 {
+		if needed := left / load.Pace / (rescueTime - (now - rs.startedAt)).Seconds(); needed > leastShare && needed <= 1 {
 			share = mostShare
 		}
 		if load.Waiting >= share*float64(load.Room) {
 			return false
 		}
-		switch rs.post.Recover(now, r.ready[0], share) {
+		switch rs.post.Recover(now, rs.ready[0], share) {
 		case Busy:
 			return false
 		case InHole:
-			r.aside, r.asideAt = append(r.aside, r.ready[0]), now+gapPatience
+			rs.postpone(rs.block)
+			rs.doubtful = rs.doubtful.With(rs.block)
 		}
 	}
 	return true
 }
 
-// settle tells the holders of a stretch that has stopped growing, once all its updates are accepted. It
-// reports whether that is done.
-func (rs *Rescuer) settle(now time.Duration, r *rescue) bool {
-	load := rs.post.Load()
-	if r.settled == r.To {
-		r.since = load.Head
-		return true
+// noteOffered is for when no recovered update waits outside the log, which has that many packets.
+func (rs *Rescuer) noteOffered(head uint64) {
+	offered := stretch.Join(append(rs.known.Minus(rs.doubtful).Within(rs.held()), rs.done...))
+	for _, run := range rs.done { // holders keep some of what comes before the fork
+		offered = offered.With(stretch.Stretch{Branch: run.Branch, To: rs.shelf.shared(run.Branch, run.To)})
 	}
-	if r.next.To != r.To && load.Recovered == 0 && len(r.aside) == 0 {
-		r.next = message.Settlement{Stretch: r.Stretch, Term: rs.shelf.replica.Term().Term, Since: r.since, Packets: load.Head}
+	if !slices.Equal(offered, rs.offered) {
+		rs.offered, rs.head = offered, head
 	}
-	if r.next.To == r.To && load.Confirmed >= r.next.Packets {
-		r.settled = r.To
-		rs.shelf.Claims.Settle(rs.post.Sign(r.next))
-		rs.shelf.tendBy(now)
-	}
-	return r.settled == r.To
 }
 
-// unfinished lists the rescues that have more to do.
-func (rs *Rescuer) unfinished() (open []stretch.Stretch) {
-	for _, r := range rs.rescues {
-		if r.settled < r.To || rs.reach(r) > max(r.To, r.failedAt) {
-			open = append(open, r.Stretch)
-		}
+// toList is what the next settlement would name: what has been offered, and is claimed all the same.
+func (rs *Rescuer) toList() stretch.Set {
+	unclaimed := func(run stretch.Stretch) bool { return !slices.ContainsFunc(rs.shelf.Claims.Claimed, run.Overlaps) }
+	return stretch.Decode(slices.DeleteFunc(slices.Clone(rs.offered), unclaimed).Encode(claims.Room))
+}
+
+func (rs *Rescuer) unlisted() stretch.Set { return rs.toList().Minus(rs.listed) }
+
+// settle starts a round when there is news for holders, or when one of them has gone or has found damage.
+func (rs *Rescuer) settle(now time.Duration, lacking stretch.Set) {
+	gone := slices.ContainsFunc(lacking, func(run stretch.Stretch) bool {
+		absence, _, _ := rs.fetcher.Absent(run.Branch, run.From)
+		return absence != 0
+	})
+	if now < rs.roundAt || rs.post.Load().Confirmed < rs.head || !gone && len(rs.unlisted()) == 0 {
+		return
 	}
-	return open
+	next := message.Settlement{Round: rs.shelf.Claims.Latest.Round, Packets: rs.head}
+	next.Count++
+	rs.listed, rs.roundAt = rs.toList(), now+roundGap
+	rs.shelf.settle(now, rs.post.Sign(next, rs.listed.Encode(claims.Room)))
+	if gone {
+		rs.fetcher.Retry()
+	}
+}
+
+// Stranded counts the branches that the post has yet to publish again, as far as it can.
+func (rs *Rescuer) Stranded() int {
+	open := stretch.Join(append(rs.claimed(), rs.held()...)).Minus(rs.broken)
+	if rs.post.Load().Confirmed >= rs.head {
+		open = open.Minus(rs.offered)
+	}
+	return branches(open)
 }

@@ -31,23 +31,23 @@ type salvage struct {
 
 // Strand cuts the log back to its first keep packets, and saves the rest as a branch of logTerm.
 func (s *Shelf) Strand(now time.Duration, logTerm packet.Term, keep uint64) {
-	end := s.log.Extent()
+	end := s.node.Log.Extent()
 	if end <= keep {
 		// Even beyond the log's end: packets that could not be read may be readable after a restart.
-		s.log.Withdraw(now, keep, math.MaxUint64)
+		s.node.Log.Withdraw(now, keep, math.MaxUint64)
 		return
 	}
 	from := keep
-	if p, ok := s.parsed(keep); ok {
+	if p, err := packet.Parse(s.node.Log.Read(keep, nil)); err == nil {
 		from -= p.Back // the fork fell inside an update
 	}
 	// A salvage that a crash cut short may have left only packets of an earlier term.
 	for _, b := range s.branches {
-		if b.log.Has(end) && s.terms.Reach(s.terms.Find(logTerm), b.term, end) == end {
+		if b.log.Has(end) && s.node.Terms.Reach(s.node.Terms.Find(logTerm), b.term, end) == end {
 			logTerm = b.term
 		}
 	}
-	s.salvages = append(s.salvages, &salvage{term: logTerm, tail: s.log.Detach(now, packet.BlockStart(from), keep)})
+	s.salvages = append(s.salvages, &salvage{term: logTerm, tail: s.node.Log.Detach(now, packet.BlockStart(from), keep)})
 }
 
 // Salvage takes a step of any salvage at once, for a caller that keeps no time, and reports whether there is more.
@@ -84,16 +84,16 @@ func (s *Shelf) moveTail(now time.Duration) {
 		m.tail.Release(from)
 		s.tendBy(now)
 	}
-	b, err := s.openBranch(now, m.term)
+	log, err := s.Branch(now, m.term)
 	if err == nil {
-		err = m.copyTo(now, b.log, from, end)
+		err = m.copyTo(now, log, from, end)
 	}
 	if err != nil {
 		moved(now, err)
 		return
 	}
 	m.syncing = true
-	b.log.Sync(now, moved)
+	log.Sync(now, moved)
 }
 
 func (m *salvage) copyTo(now time.Duration, log *store.Log, from, to uint64) error {

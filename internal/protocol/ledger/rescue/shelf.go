@@ -11,7 +11,6 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/lineage"
-	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/rescue/claims"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
@@ -28,11 +27,8 @@ var errRemoving = errors.New("an earlier branch's files are still being removed"
 // Shelf is all that a node holds of histories that the stream has left. A packet comes here by a salvage,
 // and leaves only by a sweep, which has found its updates in the node's own synced history.
 type Shelf struct {
-	replica Replica
-	log     *store.Log
-	terms   *lineage.Tree
-	folder  vfs.FS
-	disk    store.Runner
+	node Node
+	term *lineage.Term // the node's history, or nil
 	// Claims is the node's part in telling the post of branches.
 	Claims *claims.Claims
 
@@ -75,10 +71,10 @@ func (s *Shelf) Close() (err error) {
 	return err
 }
 
-func (s *Shelf) find(term packet.Term) *branch {
+func (s *Shelf) find(term packet.Term) *store.Log {
 	for _, b := range s.branches {
 		if b.term == term {
-			return b
+			return b.log
 		}
 	}
 	return nil
@@ -98,8 +94,8 @@ func (s *Shelf) Held() stretch.Set {
 
 // Read returns a packet that Held lists, or nil.
 func (s *Shelf) Read(term packet.Term, n uint64) (raw []byte) {
-	if b := s.find(term); b != nil {
-		raw = b.log.Read(n, nil)
+	if log := s.find(term); log != nil {
+		raw = log.Read(n, nil)
 	}
 	for _, m := range s.salvages {
 		if raw == nil && m.term == term {
@@ -110,40 +106,37 @@ func (s *Shelf) Read(term packet.Term, n uint64) (raw []byte) {
 }
 
 // Open finds the branches in a node's folder.
-func Open(now time.Duration, c Config) (*Shelf, error) {
-	s := &Shelf{replica: c.Replica, log: c.Log, terms: c.Terms, folder: c.FS, disk: c.Disk, dueAt: control.Never}
-	s.Claims = claims.New(claimant{s}, c.Outbox)
-	names, err := s.folder.List()
+func Open(now time.Duration, node Node) (*Shelf, error) {
+	s := &Shelf{node: node, dueAt: control.Never}
+	s.Claims = claims.New(s.Stranded, node.SignedByPost, node.Outbox)
+	names, err := s.node.FS.List()
 	for _, name := range names {
 		var term packet.Term
 		if _, scanErr := fmt.Sscanf(name, branchPrefix, &term.Count, &term.Nonce); scanErr == nil && err == nil {
-			_, err = s.openBranch(now, term)
+			_, err = s.Branch(now, term)
 		}
 	}
 	return s, err
 }
 
 // Enter follows the node into a new term, once Strand has cut its log back.
-func (s *Shelf) Enter(now time.Duration) {
-	s.Claims.Enter(s.replica.Term().Term)
+func (s *Shelf) Enter(now time.Duration, term *lineage.Term) {
+	s.term = term
+	s.Claims.Enter(term.Term)
 	s.sweeper = sweeper{} // it was reading another history
 	s.tendBy(now)
 }
 
-// Heard takes a neighbour's message about stranded packets.
+// Heard takes a neighbour's claim or settlement.
 func (s *Shelf) Heard(now time.Duration, port control.Port, raw []byte) {
-	if s.Claims.Heard(port, raw); message.KindOf(raw) == message.KindSettlement {
-		s.tendBy(now)
-	}
+	s.Claims.Heard(port, raw)
+	s.settle(now, raw)
 }
 
-// Branch returns the log of a branch, for packets that the caller has verified.
-func (s *Shelf) Branch(now time.Duration, term packet.Term) (*store.Log, error) {
-	b, err := s.openBranch(now, term)
-	if err != nil {
-		return nil, err
+func (s *Shelf) settle(now time.Duration, raw []byte) {
+	if s.Claims.Settle(raw) {
+		s.sweepAgain(now)
 	}
-	return b.log, nil
 }
 
 // Logs yields the log of each branch.
@@ -156,23 +149,22 @@ func (s *Shelf) Logs(yield func(*store.Log) bool) {
 }
 
 func (s *Shelf) branchFolder(term packet.Term) vfs.FS {
-	return vfs.Prefixed(s.folder, fmt.Sprintf(branchPrefix, term.Count, term.Nonce))
+	return vfs.Prefixed(s.node.FS, fmt.Sprintf(branchPrefix, term.Count, term.Nonce))
 }
 
-func (s *Shelf) openBranch(now time.Duration, term packet.Term) (*branch, error) {
-	if b := s.find(term); b != nil {
-		return b, nil
+// Branch returns the log of a branch, for packets that the caller has verified.
+func (s *Shelf) Branch(now time.Duration, term packet.Term) (*store.Log, error) {
+	if log := s.find(term); log != nil {
+		return log, nil
 	}
 	if s.removing > 0 {
 		return nil, errRemoving
 	}
-	log, err := s.replica.OpenLog(now, s.branchFolder(term))
-	if err != nil {
-		return nil, err
+	log, err := s.node.OpenLog(now, s.branchFolder(term))
+	if err == nil {
+		s.branches = append(s.branches, &branch{term, log})
 	}
-	b := &branch{term, log}
-	s.branches = append(s.branches, b)
-	return b, nil
+	return log, err
 }
 
 // Wake does what is due of the shelf's slow work, a bounded step at a time.
@@ -190,6 +182,7 @@ func (s *Shelf) Wake(now time.Duration) {
 		s.moveTail(now)
 		return
 	}
+	s.dropShared(now)
 	s.sweep(now)
 	s.removeEmptyBranches()
 }
@@ -202,31 +195,30 @@ func (s *Shelf) reread(now time.Duration) {
 	s.rereadAt = now + rereadGap
 	for _, b := range s.branches {
 		if b.log.Reread(step) {
-			s.sweeper = sweeper{}
 			s.Claims.Review()
-			s.tendBy(now)
+			s.sweepAgain(now)
 		}
 	}
 }
 
 // restore gives the log what it lacks of a branch that has become the stream's history again.
 func (s *Shelf) restore(now time.Duration) {
-	room, restored := min(s.log.Room(), step), false
+	room, restored := min(s.node.Log.Room(), step), false
 	for _, run := range s.Standing() {
 		end := s.shared(run.Branch, run.To)
-		for n := s.log.Missing(run.From); n < end; n = s.log.Missing(n + 1) {
+		for n := s.node.Log.Missing(run.From); n < end; n = s.node.Log.Missing(n + 1) {
 			if room--; room < 0 {
 				s.tendBy(now + stepRest)
 				break
 			}
 			if raw := s.Packet(run.Branch, n); raw != nil {
-				s.log.Put(now, n, raw)
+				s.node.Log.Put(now, n, raw)
 				restored = true
 			}
 		}
 	}
 	if restored {
-		s.replica.Restored(now)
+		s.node.Restored(now)
 	}
 }
 
@@ -238,7 +230,7 @@ func (s *Shelf) removeEmptyBranches() {
 		folder, err := s.branchFolder(b.term), b.log.Close()
 		// Files that a failure leaves behind are swept again after the next start.
 		s.removing++
-		s.disk.Run(func() error { return errors.Join(err, removeAll(folder)) }, func(now time.Duration, _ error) {
+		s.node.Disk.Run(func() error { return errors.Join(err, removeAll(folder)) }, func(now time.Duration, _ error) {
 			s.removing--
 			s.tendBy(now)
 		})

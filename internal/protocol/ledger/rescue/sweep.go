@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/protocol/ledger/rescue/claims"
+	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -19,17 +20,15 @@ const (
 // sweeper takes from the shelf the blocks whose every update it has read in the node's own marked and
 // synced history. A settlement only says when and where to look.
 type sweeper struct {
-	done []*claims.Settlement
-	// hint is the settlement being checked, or nil. The packets of its branch from from up to to are the lot.
-	hint     *claims.Settlement
-	from, to uint64
-	// sought is what the lot holds and the history has yet to show. It is nil between lots.
+	// todo is the settled packets that are still to be looked at.
+	todo stretch.Set
+	// lot is whole blocks of one branch, and sought is what they hold and the history has yet to show.
+	lot    stretch.Stretch
 	sought map[name][]soughtPiece
-
-	// The history is read from where the last update was found, since they mostly come in order, and
-	// then once from the fork.
-	next, lastFound uint64
-	fromFork        bool
+	size   int // of all that has been sought for the lot
+	// Updates mostly come in order, so each search starts where the last one ended, and goes once round the
+	// history since the fork. left is how much of that round remains, or 0 while the lot is being read.
+	next, left uint64
 }
 
 type name struct {
@@ -48,29 +47,49 @@ func (p soughtPiece) isIn(body []byte) bool {
 	return bytes.Equal(body, p.body) || !p.whole && bytes.Contains(body, p.body)
 }
 
+func (s *Shelf) sweepAgain(now time.Duration) {
+	s.sweeper.todo = s.Claims.Settled
+	s.tendBy(now)
+}
+
 // sweep takes one step towards an empty shelf.
 func (s *Shelf) sweep(now time.Duration) {
 	w := &s.sweeper
-	if w.hint == nil {
-		s.dropShared(now)
-		s.pickSettlement(now)
-	}
-	if w.hint == nil {
+	if w.sought == nil && !s.startLot() {
 		return
 	}
-	b := s.find(w.hint.Branch)
-	if w.sought == nil && !s.loadLot(b) {
-		w.done, w.hint = append(w.done, w.hint), nil
-	} else if s.seek() {
-		s.dropLot(now, b)
+	log, fork := s.find(w.lot.Branch), s.shared(w.lot.Branch, stretch.Limit)
+	from, to := max(fork, s.node.Log.Trimmed()), s.Claims.Latest.Packets
+	switch {
+	case log == nil:
+		w.sought = nil
+	case !s.secures(now, fork, to):
+		return
+	case w.left == 0:
+		if s.readLot(log, fork) {
+			w.left = max(to, from) - from + 1
+		}
+	case s.seek(from, to):
+		s.dropLot(now, log, fork)
 	}
 	s.tendBy(now + stepRest)
+}
+
+// startLot reports whether the shelf holds any settled packet that has yet to be looked at.
+func (s *Shelf) startLot() bool {
+	w := &s.sweeper
+	if w.todo = w.todo.Within(s.Held()); len(w.todo) == 0 {
+		return false
+	}
+	start := packet.BlockStart(w.todo[0].From)
+	*w = sweeper{todo: w.todo, next: w.next, lot: stretch.Stretch{Branch: w.todo[0].Branch, From: start, To: start}, sought: map[name][]soughtPiece{}}
+	return true
 }
 
 // secures reports whether the node's history is marked and synced from one packet up to another, as far
 // as its quota keeps it. If not, the shelf is looked at again later.
 func (s *Shelf) secures(now time.Duration, from, to uint64) bool {
-	secure := s.replica.Marked() >= to && s.log.Unsynced(max(from, s.log.Trimmed())) >= to
+	secure := s.node.Marked() >= to && s.node.Log.Unsynced(max(from, s.node.Log.Trimmed())) >= to
 	if !secure {
 		s.tendBy(now + syncWait)
 	}
@@ -82,90 +101,75 @@ func (s *Shelf) dropShared(now time.Duration) {
 	for _, b := range s.branches {
 		from, _ := b.log.NextHeld(0)
 		if end := b.log.End(); s.shared(b.term, end) == end && s.secures(now, from, end) {
-			s.release(now, b, from, end)
+			s.release(now, b.log, end, from, end)
 		}
 	}
 }
 
-// release drops a branch's packets, but not while it has one that the log should have too and cannot read.
-func (s *Shelf) release(now time.Duration, b *branch, from, to uint64) {
-	for n := max(from, s.log.Trimmed()); n < s.shared(b.term, to); n++ {
-		if b.log.Has(n) && s.log.Read(n, nil) == nil {
+// release drops a branch's packets, but not while it has one before the fork that the node's own log cannot read.
+func (s *Shelf) release(now time.Duration, log *store.Log, fork, from, to uint64) {
+	for n := max(from, s.node.Log.Trimmed()); n < min(fork, to); n++ {
+		if log.Has(n) && s.node.Log.Read(n, nil) == nil {
 			s.tendBy(now + diskRetry)
 			return
 		}
 	}
-	b.log.Withdraw(now, from, to)
+	log.Withdraw(now, from, to)
 }
 
-func (s *Shelf) pickSettlement(now time.Duration) {
-	w, hints := &s.sweeper, s.Claims.Settlements()
-	w.done = slices.DeleteFunc(w.done, func(hint *claims.Settlement) bool { return !slices.Contains(hints, hint) })
-	for _, hint := range hints {
-		fork := s.shared(hint.Branch, hint.To)
-		if s.find(hint.Branch) != nil && !slices.Contains(w.done, hint) && s.secures(now, fork, hint.Packets) {
-			*w = sweeper{done: w.done, hint: hint, to: packet.BlockStart(max(hint.From, fork)), lastFound: hint.Since}
-			return
-		}
-	}
-}
-
-// loadLot reads the next whole blocks of the settled stretch, and reports whether there are any.
-func (s *Shelf) loadLot(b *branch) bool {
+// readLot adds a step of blocks to the lot, and reports whether it is complete.
+func (s *Shelf) readLot(log *store.Log, fork uint64) (complete bool) {
 	w := &s.sweeper
-	if b == nil {
-		return false
-	}
-	first, held := b.log.NextHeld(w.to)
-	if !held || first >= w.hint.To {
-		return false
-	}
-	w.from = packet.BlockStart(first)
-	w.to = min(w.from+lotSize, packet.BlockStart(w.hint.To+packet.BlockSize-1))
-	w.sought, w.next, w.fromFork = map[name][]soughtPiece{}, w.lastFound, false
-	stranded := func(n uint64) []byte { return b.log.Read(n, nil) }
-	for n, size := max(w.from, s.shared(b.term, w.to)), 0; n < w.to; n++ {
-		p, err := packet.Parse(stranded(n))
-		unread := err != nil && (b.log.Has(n) || b.log.Unreadable(n, n+1))
-		for _, piece := range p.Pieces() {
-			body, _, ok := s.bodies.Piece(stranded, n, p, piece)
-			update := name{piece.Publisher, piece.Counter}
-			w.sought[update] = append(w.sought[update], soughtPiece{n, bytes.Clone(body), !piece.Continued && !piece.Unfinished})
-			unread, size = unread || !ok, size+len(body)
+	stranded := func(n uint64) []byte { return log.Read(n, nil) }
+	for blocks := 0; blocks < step/packet.BlockSize && !complete; blocks++ {
+		for n := max(w.lot.To, fork); n < w.lot.To+packet.BlockSize; n++ {
+			p, err := packet.Parse(stranded(n))
+			unread := err != nil && (log.Has(n) || log.Unreadable(n, n+1))
+			for _, piece := range p.Pieces() {
+				body, _, ok := s.bodies.Piece(stranded, n, p, piece)
+				update := name{piece.Publisher, piece.Counter}
+				w.sought[update] = append(w.sought[update], soughtPiece{n, bytes.Clone(body), !piece.Continued && !piece.Unfinished})
+				unread, w.size = unread || !ok, w.size+len(body)
+			}
+			if unread {
+				w.sought[name{}] = append(w.sought[name{}], soughtPiece{packet: n}) // no update has counter 0
+			}
 		}
-		if unread {
-			w.sought[name{}] = append(w.sought[name{}], soughtPiece{packet: n}) // no update has counter 0
-		}
-		if size >= lotBytes && packet.EndsBlock(n) {
-			w.to = n + 1
-		}
+		w.lot.To += packet.BlockSize
+		complete = w.size >= lotBytes || w.lot.To-w.lot.From >= lotSize || w.todo.Reach(w.lot.Branch, w.lot.To) == w.lot.To
 	}
-	return true
+	if complete {
+		w.todo = w.todo.Minus(stretch.Set{w.lot})
+	}
+	return complete
 }
 
-// seek reads a step of the history, and reports whether the search is over.
-func (s *Shelf) seek() bool {
+// seek reads a step of the history from one packet up to another, and reports whether the search is over.
+func (s *Shelf) seek(from, to uint64) bool {
 	w := &s.sweeper
+	history := func(n uint64) []byte { return s.node.Log.Read(n, nil) }
 	for range step {
-		if len(w.sought) == 0 || w.next >= w.hint.Packets && w.fromFork {
+		if w.next < from || w.next >= to {
+			w.next = from
+		}
+		if w.left--; w.left == 0 || w.next >= to {
 			return true
 		}
-		if w.next >= w.hint.Packets {
-			w.next, w.fromFork = max(s.log.Trimmed(), s.shared(w.hint.Branch, w.hint.To)), true
-		}
-		p, _ := s.parsed(w.next)
+		p, _ := packet.Parse(history(w.next))
 		for _, end := range p.Ends() {
 			update := name{end.Publisher, end.Counter}
 			pieces, sought := w.sought[update]
 			if !sought {
 				continue
 			}
-			if record, _, whole := s.bodies.Update(func(n uint64) []byte { return s.log.Read(n, nil) }, w.next, p, end); whole {
-				w.lastFound = w.next
+			if record, _, whole := s.bodies.Update(history, w.next, p, end); whole {
 				if w.sought[update] = slices.DeleteFunc(pieces, func(p soughtPiece) bool { return p.isIn(record.Body) }); len(w.sought[update]) == 0 {
 					delete(w.sought, update)
 				}
 			}
+		}
+		if len(w.sought) == 0 {
+			return true
 		}
 		w.next++
 	}
@@ -173,24 +177,23 @@ func (s *Shelf) seek() bool {
 }
 
 // dropLot lets go of each block of the lot that has nothing left to seek.
-func (s *Shelf) dropLot(now time.Duration, b *branch) {
+func (s *Shelf) dropLot(now time.Duration, log *store.Log, fork uint64) {
 	w := &s.sweeper
-	fork := s.shared(b.term, w.hint.To)
-	// The one exception: a tablet whose quota has trimmed the new copies has no room for the old ones.
-	crowded := s.log.Trimmed() > fork && b.log.End() <= w.hint.To
+	// The one exception: a tablet that had to shed the new copies has no room for the old ones.
+	crowded := s.node.Log.Trimmed() > fork && s.Claims.Settled.Covers(stretch.Stretch{Branch: w.lot.Branch, From: w.lot.From, To: log.End()})
 	kept := map[uint64]bool{}
 	for _, pieces := range w.sought {
 		for _, piece := range pieces {
 			kept[packet.BlockStart(piece.packet)] = !crowded
 		}
 	}
-	for start := w.from; start < w.to; start += packet.BlockSize {
+	for start := w.lot.From; start < w.lot.To; start += packet.BlockSize {
 		from := start
 		if start <= fork {
-			from, _ = b.log.NextHeld(0) // those before were kept only for an update across the fork
+			from, _ = log.NextHeld(0) // those before were kept only for an update across the fork
 		}
 		if !kept[start] {
-			s.release(now, b, from, start+packet.BlockSize)
+			s.release(now, log, fork, from, start+packet.BlockSize)
 		}
 	}
 	w.sought = nil

@@ -12,14 +12,10 @@ import (
 func (s *Shelf) Standing() stretch.Set {
 	var all []stretch.Stretch
 	for _, run := range s.Held() {
-		for s.terms.Withheld(run.Branch) && run.From < run.To {
-			if term := s.terms.Find(run.Branch); term != nil {
-				run.Branch, run.To = term.Parent, min(run.To, term.First)
-			} else {
-				run.To = 0
-			}
+		for term := s.node.Terms.Find(run.Branch); term != nil && s.node.Terms.Withheld(run.Branch); term = s.node.Terms.Find(run.Branch) {
+			run.Branch, run.To = term.Parent, min(run.To, term.First)
 		}
-		if run.From < run.To {
+		if run.Valid() && !s.node.Terms.Withheld(run.Branch) {
 			all = append(all, run)
 		}
 	}
@@ -28,24 +24,13 @@ func (s *Shelf) Standing() stretch.Set {
 
 // Packet returns packet n of a branch's history from the shelf, or nil.
 func (s *Shelf) Packet(branch packet.Term, n uint64) []byte {
-	raw := s.Read(branch, n)
-	for term := range s.branchTerms {
-		if raw == nil && s.terms.Withheld(term) && s.terms.Reach(s.terms.Find(branch), term, n+1) > n {
-			raw = s.Read(term, n)
+	if raw := s.Read(branch, n); raw != nil {
+		return raw
+	}
+	for _, run := range s.Held() {
+		if run.From <= n && n < run.To && s.node.Terms.Withheld(run.Branch) && s.node.Terms.Reach(s.node.Terms.Find(branch), run.Branch, n+1) > n {
+			return s.Read(run.Branch, n)
 		}
 	}
-	return raw
-}
-
-func (s *Shelf) branchTerms(yield func(packet.Term) bool) {
-	for _, b := range s.branches {
-		if !yield(b.term) {
-			return
-		}
-	}
-	for _, m := range s.salvages {
-		if !yield(m.term) {
-			return
-		}
-	}
+	return nil
 }

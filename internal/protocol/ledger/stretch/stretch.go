@@ -72,6 +72,47 @@ func (set Set) Reach(branch packet.Term, from uint64) uint64 {
 	return from
 }
 
+// Covers reports whether all of a stretch is in the set.
+func (set Set) Covers(s Stretch) bool { return set.Reach(s.Branch, s.From) >= s.To }
+
+// With returns the set and a stretch, unless that is empty.
+func (set Set) With(s Stretch) Set {
+	if !s.Valid() {
+		return set
+	}
+	return Join(append(slices.Clone(set), s))
+}
+
+// Blocks returns the set with each stretch taken back to the start of its block, without which it cannot be verified.
+func (set Set) Blocks() Set {
+	all := slices.Clone(set)
+	for i := range all {
+		all[i].From = packet.BlockStart(all[i].From)
+	}
+	return Join(all)
+}
+
+// Within returns the packets that are in other too.
+func (set Set) Within(other Set) Set { return set.Minus(set.Minus(other)) }
+
+// Minus returns the packets that are not in other.
+func (set Set) Minus(other Set) (rest Set) {
+	for _, s := range set {
+		for _, o := range other {
+			if s.Overlaps(o) {
+				if s.From < o.From {
+					rest = append(rest, Stretch{s.Branch, s.From, o.From})
+				}
+				s.From = o.To
+			}
+		}
+		if s.From < s.To {
+			rest = append(rest, s)
+		}
+	}
+	return rest
+}
+
 // Count is how many packets the set has.
 func (set Set) Count() (packets uint64) {
 	for _, s := range set {

@@ -29,3 +29,16 @@ func TestImpossibleStretchesAreLeftOut(t *testing.T) {
 		t.Fatal(got)
 	}
 }
+
+func TestSetsAddAndSubtractWithoutChangingEachOther(t *testing.T) {
+	set, other := Set{{a, 0, 10}, {b, 0, 10}}, Set{{a, 2, 4}, {a, 6, 20}}
+	if got := set.Minus(other); !slices.Equal(got, Set{{a, 0, 2}, {a, 4, 6}, {b, 0, 10}}) {
+		t.Error(got)
+	}
+	if got := set.Within(other); !slices.Equal(got, Set{{a, 2, 4}, {a, 6, 10}}) {
+		t.Error(got)
+	}
+	if got := other.With(Stretch{a, 4, 6}).With(Stretch{b, 3, 3}); !slices.Equal(got, Set{{a, 2, 20}}) || other.Covers(Stretch{a, 3, 7}) {
+		t.Error(got, other)
+	}
+}

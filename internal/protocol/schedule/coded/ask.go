@@ -12,17 +12,29 @@ type byPort [control.MaxPorts]uint8
 
 // arrived counts a symbol against what its link was asked for. One that comes unasked shows that the block
 // is moving again and may fill by itself, so it cancels the requests.
-func (s *Scheduler) arrived(now time.Duration, entry *entry, port control.Port, grew bool) {
-	asked := entry.asked[port] > 0
+func (s *Scheduler) arrived(now time.Duration, entry *entry, n *neighbour, grew, prompted bool) {
+	asked := entry.asked[n.port] > 0
 	if asked {
-		entry.asked[port]--
+		entry.asked[n.port]--
 	}
 	if !grew {
 		return
 	}
-	entry.got[port]++
+	entry.got[n.port]++
 	if entry.movedAt = now; !asked || entry.rank == mix.Size {
 		s.request(entry, byPort{})
+	}
+	switch n.helped++; {
+	case !prompted: // the quotas were not spent after all, so earlier repairs show no shortfall
+		entry.flowedAt, entry.repairs = now, byPort{}
+	case s.wary.on || s.View.CatchingUp || n.link.CatchingUp: // these quotas say nothing of the post's pace
+	case asked && mix.Size-entry.rank < smallGap && float64(entry.got[n.port])*s.View.Pace > mix.Size*n.link.GoodputIn:
+		entry.repairs[n.port]++
+	}
+	if entry.rank == mix.Size {
+		for _, n := range s.neighbours {
+			n.repairs += float64(entry.repairs[n.port])
+		}
 	}
 }
 
@@ -37,14 +49,12 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 		top = max(top, w.base+w.reported)
 	}
 	end, trip := min(top, win.base+s.width(win)), s.roundTrip()
-	var busy byPort
-	for index := win.base; index < end; index++ {
-		for _, n := range s.neighbours {
-			busy[n.port] |= win.entry(index).asked[n.port]
-		}
-	}
+	flowedAt := win.flowedAt
 	for index := win.base; index < end; index++ {
 		entry, leads, behind := win.entry(index), byPort{}, false
+		// Links serve blocks in order. While a longer path is still bringing an older one, a large gap is yet to have its turn.
+		coming := (now-flowedAt).Seconds() < flowTrips*trip && mix.Size-entry.rank > smallGap && !s.View.CatchingUp
+		flowedAt = max(flowedAt, entry.flowedAt)
 		for _, n := range s.neighbours {
 			if theirs := n.peer.rank(index); theirs > entry.rank {
 				leads[n.port], behind = theirs-entry.rank, true
@@ -55,12 +65,11 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 			entry.behind, entry.movedAt = behind, now
 		case s.wary.on:
 			s.askOne(now, index, entry, leads, trip)
+		case coming:
 		case (now - entry.movedAt).Seconds() > stillTrips*trip:
 			s.noteSnubs(now, entry)
 			entry.movedAt = now
 			s.request(entry, s.share(entry, leads))
-		case s.View.CatchingUp:
-			s.relieve(entry, leads, &busy)
 		}
 	}
 }
@@ -97,7 +106,7 @@ func (s *Scheduler) share(entry *entry, leads byPort) (asked byPort) {
 		var most uint8
 		for _, n := range s.neighbours {
 			most = max(most, leads[n.port])
-			rate := n.link.GoodputIn
+			rate := max(n.link.GoodputIn-relayWeight*n.relayed/countMemory, 1)
 			if n.snubs > 0 {
 				rate = n.provenRate() / (1 + snubWeight*n.snubs*n.snubs)
 			}
@@ -113,30 +122,10 @@ func (s *Scheduler) share(entry *entry, leads byPort) (asked byPort) {
 	}
 }
 
-// relieve gives half of a link's request to one that has none. A link that also brings the live stream is
-// slower with history than its rate says.
-func (s *Scheduler) relieve(entry *entry, leads byPort, busy *byPort) {
-	for _, idle := range s.neighbours {
-		for _, n := range s.neighbours {
-			flying := n.link.RoundTrip.Seconds() * n.link.GoodputIn
-			if half := min(entry.asked[n.port]/2, leads[idle.port]); busy[idle.port] == 0 && idle.snubs == 0 && float64(half) > flying/2 {
-				asked := entry.asked
-				asked[n.port], asked[idle.port], busy[idle.port] = asked[n.port]-half, half, half
-				s.request(entry, asked)
-			}
-		}
-	}
-}
-
 // request replaces what a block's links are asked for.
 func (s *Scheduler) request(entry *entry, asked byPort) {
-	if asked == (byPort{}) && entry.asked == asked {
-		return
-	}
 	for _, n := range s.neighbours {
-		if before, now := entry.asked[n.port], asked[n.port]; before > 0 || now > 0 {
-			n.told.changed, n.told.urgent = true, n.told.urgent || now > before
-		}
+		n.told.urgent = n.told.urgent || asked[n.port] > entry.asked[n.port]
 	}
 	entry.asked = asked
 }

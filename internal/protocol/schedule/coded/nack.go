@@ -12,7 +12,8 @@ type nack struct {
 	packet uint64 // the one that the node is waiting for
 	since  time.Duration
 	to     *neighbour
-	holes  uint64 // a bit for each place in that packet's block
+	index  uint64 // the block that it was sent for
+	holes  uint64 // a bit for each place in that
 }
 
 // watchHoles sends a nack once later rows have waited a round trip for a packet. It goes to the neighbour
@@ -20,9 +21,6 @@ type nack struct {
 func (s *Scheduler) watchHoles(now time.Duration) {
 	win, k := &s.windows[0], &s.nack
 	b := win.entry(win.base).block
-	if k.packet/mix.Size != win.base {
-		k.to = nil
-	}
 	if s.wary.on || s.View.CatchingUp || b == nil || b.Holes() == 0 || k.packet != win.next {
 		k.packet, k.since = win.next, now
 		return
@@ -37,15 +35,15 @@ func (s *Scheduler) watchHoles(now time.Duration) {
 		}
 	}
 	if best != nil {
-		k.to, k.holes, k.since = best, b.Holes()&(1<<(best.link.Prefix-win.base*mix.Size)-1), now
-		best.told.changed, best.told.urgent = true, true
+		k.to, k.index, k.holes, k.since = best, win.base, b.Holes()&(1<<(best.link.Prefix-win.base*mix.Size)-1), now
+		best.told.urgent = true
 	}
 }
 
 // nacked is what is still missing of the places that a neighbour was asked for.
 func (s *Scheduler) nacked(n *neighbour) uint64 {
 	win := &s.windows[0]
-	if b := win.entry(win.base).block; b != nil && s.nack.to == n && s.nack.packet/mix.Size == win.base {
+	if b := win.entry(win.base).block; b != nil && s.nack.to == n && s.nack.index == win.base {
 		return s.nack.holes & b.Holes()
 	}
 	return 0

@@ -1,6 +1,8 @@
 package coded
 
 import (
+	"math"
+
 	"tidecast/internal/base/assume"
 	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/schedule/mix"
@@ -18,18 +20,18 @@ var unknownSource = source{usefulness: 1, weight: 1}
 
 // plan is how a link turns its node's gains into symbols.
 type plan struct {
-	sources    []source // by port, and last the store
-	gains, fed float64  // the node's recent gains, and those that the peer brought
-	quota      float64  // symbols a block
-	full       bool     // there are more useful gains than quota
-	carry      float64  // the part of a symbol that earlier quotas left over
+	sources []source // by port, and last the store
+	gains   float64  // the node's recent gains
+	quota   float64  // symbols a block
+	full    bool     // there are more useful gains than quota
+	phase   float64  // of its dither, so that the links of a cut do not all round down together
 }
 
 func (p *plan) forget() {
 	for i := range p.sources {
 		p.sources[i] = unknownSource
 	}
-	p.gains, p.fed = 1, 0
+	p.gains = 1
 }
 
 // learn takes in the fate of a symbol that a source earned.
@@ -75,53 +77,51 @@ func (s *Scheduler) pace(n *neighbour) float64 {
 
 // replan sets a link's quota, and the weights with which its usual gains just fill that.
 func (s *Scheduler) replan(n *neighbour) {
-	if n.link.CatchingUp || s.View.CatchingUp {
-		n.repairs = 0 // history's quotas say nothing of the post's pace
-	}
 	p, pace := &n.plan, s.pace(n)
 	part := min(n.link.Goodput/pace, 2)
 	if n.peer.deadEnd { // no other link can bring the rest, whatever the pace
 		part = 2
 	}
 	kept := min(supplyMemory/p.gains, 1)
-	p.quota, p.gains, p.fed = part*mix.Size, p.gains*kept, p.fed*kept
+	p.gains *= kept
+	slowest := math.Inf(1)
+	for _, from := range s.neighbours {
+		if p.sources[from.port].supplied > leastSupply*p.gains {
+			slowest = min(slowest, from.link.GoodputIn)
+		}
+	}
+	// Suppliers of one rate are all narrow. Error in their rates would otherwise give one of them the whole quota.
+	isNarrow := func(from *neighbour) bool {
+		return from == nil || from.link.GoodputIn < sameRate*max(n.link.Goodput, slowest)
+	}
 	var narrow, wide float64 // the useful gains, as shares of a block, by the kind of link that brings them
 	for i := range p.sources {
 		p.sources[i].supplied *= kept
-		supply, from := p.sources[i].supplied/p.gains, s.portAt(i)
+		supply, from := p.sources[i].supplied/p.gains, s.ports[i]
 		if from != nil {
 			// Past its own part, a supply is left over from a lighter load. It would thin the block at every hop.
 			supply = min(supply, from.link.GoodputIn/pace)
 		}
-		if n.keepsUpWith(from) {
+		if isNarrow(from) {
 			narrow += supply
 		} else {
 			wide += supply
 		}
 	}
+	least := passOn
+	if n.peer.sole {
+		least = solePassOn
+	}
+	p.quota, p.full = part*mix.Size, narrow+wide > part
 	// Gains from a wider link come last: the node that they came from has had them for longer, and has its own
 	// links over the cut. So side-by-side paths each pass on their own symbols, and wait for no other.
-	p.full = narrow+wide > part
 	for i := range p.sources {
-		room, supply, from := max(part-narrow, 0), wide, s.portAt(i)
-		if n.keepsUpWith(from) {
+		room, supply, from := max(part-narrow, 0), wide, s.ports[i]
+		if isNarrow(from) {
 			room, supply = part, narrow
 		}
-		if p.sources[i].weight = 1; room < supply && (from == nil || room < passOn*supply) {
+		if p.sources[i].weight = 1; room < supply && (from == nil || room < least*supply) {
 			p.sources[i].weight = room / supply
 		}
 	}
-}
-
-// portAt is the neighbour that a source stands for, or nil for the store or a free port.
-func (s *Scheduler) portAt(source int) *neighbour {
-	if source == len(s.ports) {
-		return nil
-	}
-	return s.ports[source]
-}
-
-// keepsUpWith reports that gains from a neighbour, or from the store if nil, come no faster than this link could pass them on.
-func (n *neighbour) keepsUpWith(from *neighbour) bool {
-	return from == nil || from.link.GoodputIn < sameRate*n.link.Goodput
 }

@@ -147,3 +147,39 @@ func TestADeadNeighbourIsSoonPassedOver(t *testing.T) {
 		t.Errorf("it still lacks %d packets", m.Behind())
 	}
 }
+
+// With mixtures, every node of a full ring would wait for each block's end.
+func TestARingIsReadPacketByPacket(t *testing.T) {
+	m, _ := scheduletest.Ring(t, 6, 40, policy)
+	m.Run(5*time.Second, 76)
+	if behind := m.Run(10*time.Second, 76); behind > mix.Size/2 || m.WastedShare() > 0.05 {
+		t.Errorf("a node fell %d behind, and %.3f of the data was wasted", behind, m.WastedShare())
+	}
+}
+
+// The half of a block that comes the long way round is not asked of the near side, however long the lap.
+func TestALargeGapIsNotAskedForWhileOlderBlocksFlow(t *testing.T) {
+	for name, mark := range map[string]byte{"the far side is on its way": 0, "older blocks are only being repaired": promptedBit} {
+		t.Run(name, func(t *testing.T) {
+			near := schedule.LinkView{Goodput: 100, GoodputIn: 100, RoundTrip: 2 * tick}
+			view := &schedule.View{Head: 2 * mix.Size, Pace: 200, Links: []schedule.LinkView{near, near}}
+			s := New(0, schedule.Config{Store: &scheduletest.Store{T: t}, View: view, Random: rand.New(rand.NewPCG(1, 1)), MaxPacket: 32})
+			s.Joined(0, 0)
+			s.Joined(0, 1)
+			s.Reported(0, 0, []byte{0, 2, 2, 0}) // it has both blocks
+			now := time.Duration(0)
+			for place := range byte(mix.Size / 2) {
+				now += tick
+				s.Received(now, 1, append(appendHeader(nil, 0, mark|place), scheduletest.Content(uint64(place))...))
+				s.Step(now)
+			}
+			asked := func() bool { return s.windows[0].entry(1).asked[0] > 0 }
+			if asked() != (mark == promptedBit) {
+				t.Errorf("asked for the second block: %v", asked())
+			}
+			if s.Step(now + 10*tick); !asked() {
+				t.Error("it did not ask once the far side had stopped")
+			}
+		})
+	}
+}

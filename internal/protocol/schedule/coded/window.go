@@ -10,9 +10,9 @@ import (
 // block is one block in memory: being decoded, or read from the store to serve a neighbour.
 type block struct {
 	*mix.Block
-	index            uint64
-	origin           origin
-	gainedAt, usedAt time.Duration
+	index  uint64
+	origin origin
+	usedAt time.Duration
 }
 
 func (b *block) clear() {
@@ -26,8 +26,10 @@ type entry struct {
 	block *block
 	// got and asked are the symbols that have helped, and those that are wanted.
 	got, asked byPort
+	repairs    byPort        // those that came past their links' quotas, since flowedAt
 	behind     bool          // a neighbour holds more of it
 	movedAt    time.Duration // when it last gained, fell behind or was asked for
+	flowedAt   time.Duration // when it last gained a symbol that no request had caused
 }
 
 // window is a run of blocks that this node is receiving.
@@ -38,6 +40,7 @@ type window struct {
 	top      uint64 // one past the newest block with any rank
 	next     uint64 // the next packet for the store, in block base
 	gainedAt time.Duration
+	flowedAt time.Duration // the latest of the blocks before base
 	entries  [windowBlocks]entry
 }
 
@@ -126,7 +129,7 @@ func (s *Scheduler) advance(now time.Duration, win *window) {
 func (s *Scheduler) moveTo(win *window, next uint64) {
 	end := win.base + windowBlocks
 	if win.next = next; next/mix.Size > win.base {
-		win.base = next / mix.Size
+		win.base, win.flowedAt = next/mix.Size, max(win.flowedAt, win.entry(win.base).flowedAt)
 		win.top = max(win.top, win.base)
 		s.fillEntries(win, max(end, win.base))
 	}
@@ -154,13 +157,12 @@ func (s *Scheduler) adopt(now time.Duration, win *window, to uint64) {
 	s.top = max(s.top, win.top)
 	if to-from > windowBlocks*mix.Size { // too many to pass on one by one: neighbours start afresh, and ask
 		for _, n := range s.neighbours {
-			n.peer = peerState{}
+			n.peer, n.told.urgent = peerState{}, true
 		}
-		s.announce()
 		return
 	}
 	for n := from; n < to; n++ {
-		s.gained(n/mix.Size, uint8(n%mix.Size)+1, len(s.ports), int(n%mix.Size))
+		s.gained(gain{index: n / mix.Size, rank: uint8(n%mix.Size) + 1, from: len(s.View.Links), place: int(n % mix.Size)})
 	}
 }
 
@@ -174,7 +176,7 @@ func (s *Scheduler) block(now time.Duration, index uint64) *block {
 		} else {
 			b = &block{Block: mix.New(s.MaxPacket)}
 		}
-		b.index, b.gainedAt = index, now
+		b.index = index
 		s.blocks[index], s.cached = b, append(s.cached, b)
 		s.load(b, int(s.stored(index)))
 	}
@@ -204,18 +206,9 @@ func (s *Scheduler) load(b *block, count int) {
 // evictUnused drops the blocks that neither this node nor a neighbour is working on.
 func (s *Scheduler) evictUnused(now time.Duration) {
 	s.spare = slices.DeleteFunc(s.spare, func(b *block) bool { return now-b.usedAt > spareFor })
-	s.evict(func(b *block) bool {
-		if win := s.windowOf(b.index); win != nil {
-			return false
-		}
-		return now-max(b.usedAt, b.gainedAt) > cacheFor ||
-			!slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.peer.queue(b.index) != nil })
-	})
-}
-
-func (s *Scheduler) evict(unused func(*block) bool) {
 	s.cached = slices.DeleteFunc(s.cached, func(b *block) bool {
-		if !unused(b) {
+		wanted := func(n *neighbour) bool { return n.peer.queue(b.index) != nil }
+		if s.windowOf(b.index) != nil || now-b.usedAt <= cacheFor && slices.ContainsFunc(s.neighbours, wanted) {
 			return false
 		}
 		if delete(s.blocks, b.index); len(s.spare) < windowBlocks/2 {

@@ -1,15 +1,14 @@
 // Package claims tells the post which stranded packets there are, so that it can fetch them, and tells their
 // holders when it has published them again.
 //
-// Each node tells its neighbours all the claims that it has heard in the present round, so they flood. A claim
-// outlasts its holder. When the post cannot find what was claimed it starts a new round, in which only those
-// that are still there claim again. All of it is state on links, with no timer: a mesh that has nothing
-// stranded, or has lost its post, says nothing.
+// Each node tells its neighbours all the claims that it has heard in the present round, so they flood, and
+// outlast their holders. The post starts the next round with a settlement, which says what it has published. Then
+// each holder that is still there claims whatever else it has. All of it is state on links, with no timer: a
+// mesh that has nothing stranded, or has lost its post, says nothing.
 package claims
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"slices"
 
 	"tidecast/internal/base/control"
@@ -18,68 +17,47 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-// claimRoom is what a message.Claim has left for its tail.
-const claimRoom = control.MaxMessage - control.MaxRider
-
-// Node is what Claims need of the node that they are in.
-type Node interface {
-	// Stranded lists the node's own packets that are not in its history.
-	Stranded() []stretch.Stretch
-	// SignedByPost checks a message against a term's key.
-	SignedByPost(term packet.Term, raw []byte) bool
-	// Shares reports whether the node's history includes the first packets of a term's.
-	Shares(term packet.Term, packets uint64) bool
-}
+// Room is what a claim or a settlement has left for its stretches.
+const Room = control.MaxMessage - control.MaxRider
 
 // Claims is one node's part.
 type Claims struct {
-	node   Node
-	outbox control.Outbox
-	// round is the newest heard of in the node's term. Round 0 has no signature.
-	round message.Claim
-	// claimed is the longest stretches heard of in it, less each that one settlement covers.
-	claimed stretch.Set
-	// settlements hold in the node's history. None covers another.
-	settlements []*Settlement
-	peers       []*peer
+	// Latest is the settlement that began the present round.
+	Latest message.Settlement
+	// Claimed is the longest stretches heard of in that round.
+	Claimed stretch.Set
+	// Settled is all that this node has heard to be settled in its term. It is only a hint: it is not saved,
+	// and it lets nobody delete anything.
+	Settled stretch.Set
+
+	signed       []byte // Latest, as the post sent it
+	stranded     func() stretch.Set
+	signedByPost func(term packet.Term, raw []byte) bool
+	outbox       control.Outbox
+	peers        []*peer
 }
 
 // peer is the other end of a joined link.
 type peer struct {
 	port control.Port
-	// round and claimed are the latest that it said, perhaps for a term which this node is not in yet.
-	round   message.Claim
+	// claim and claimed are the latest that it said, perhaps for a term which this node is not in yet.
+	claim   message.Claim
 	claimed stretch.Set
-	// told is the latest message to it, with no serial, or nil.
+	// told is the latest claim to it, with no serial, or nil.
 	told   []byte
 	serial uint32
-	// settled lists the settlements that it was sent in this term.
-	settled []*Settlement
 }
 
-// New returns the claims of a node that is in no term.
-func New(node Node, outbox control.Outbox) *Claims { return &Claims{node: node, outbox: outbox} }
+// New returns the claims of a node that is in no term. stranded lists its own packets that are not in its history.
+func New(stranded func() stretch.Set, signedByPost func(term packet.Term, raw []byte) bool, outbox control.Outbox) *Claims {
+	return &Claims{stranded: stranded, signedByPost: signedByPost, outbox: outbox}
+}
 
-// Enter starts afresh in a term. Settlements that its history does not include no longer count.
+// Enter starts afresh in a term, whose history may lack what was settled in another.
 func (c *Claims) Enter(term packet.Term) {
-	c.round, c.claimed = message.Claim{Round: message.Round{Term: term}}, nil
-	c.settlements = slices.DeleteFunc(c.settlements, func(s *Settlement) bool { return !c.node.Shares(s.Term, s.Packets) })
-	for _, p := range c.peers {
-		p.settled = nil
-	}
+	c.Latest, c.Claimed, c.Settled = message.Settlement{Round: message.Round{Term: term}}, nil, nil
 	c.Review()
 }
-
-// Renew starts the next round. Only the post can sign it.
-func (c *Claims) Renew(sign func(message.Fields) []byte) {
-	next := message.Round{Term: c.round.Term, Count: c.round.Count + 1}
-	signed := sign(next)
-	c.round, c.claimed = message.Claim{Round: next, Signature: [ed25519.SignatureSize]byte(signed[len(signed)-ed25519.SignatureSize:])}, nil
-	c.Review()
-}
-
-// Claimed is what some node has said that it holds, and is not known to be settled.
-func (c *Claims) Claimed() stretch.Set { return c.claimed }
 
 // Joined says that a link is authenticated.
 func (c *Claims) Joined(port control.Port) {
@@ -92,56 +70,50 @@ func (c *Claims) Left(port control.Port) {
 	c.peers = slices.DeleteFunc(c.peers, func(p *peer) bool { return p.port == port })
 }
 
-// Heard takes a Claim or Settlement from a joined link, and ignores one that is malformed or forged.
+// Heard takes a Claim from a joined link, and ignores anything else.
 func (c *Claims) Heard(port control.Port, raw []byte) {
 	from := c.peers[slices.IndexFunc(c.peers, func(p *peer) bool { return p.port == port })]
-	if round, tail, ok := message.Decode[message.Claim](raw); ok && round.Serial > from.round.Serial {
-		if round.Term != from.round.Term {
-			from.settled = nil
-		}
-		from.round, from.claimed = round, stretch.Decode(tail)
+	if claim, tail, ok := message.Decode[message.Claim](raw); ok && claim.Serial > from.claim.Serial {
+		from.claim, from.claimed = claim, stretch.Decode(tail)
 		c.Review()
-	} else {
-		c.Settle(raw)
 	}
 }
+
+// Settle takes a Settlement, and reports whether it was a true one that began a new round.
+func (c *Claims) Settle(raw []byte) bool {
+	heard, tail, ok := message.Decode[message.Settlement](raw)
+	if !ok || heard.Term != c.Latest.Term || heard.Count <= c.Latest.Count || !c.signedByPost(heard.Term, raw) {
+		return false
+	}
+	c.Latest, c.signed = heard, bytes.Clone(raw)
+	c.Claimed, c.Settled = nil, stretch.Join(append(stretch.Decode(tail), c.Settled...))
+	c.Review()
+	return true
+}
+
+// Own is what this node claims. It leaves out only whole runs, since an update may lie across any seam.
+func (c *Claims) Own() stretch.Set { return slices.DeleteFunc(c.stranded(), c.Settled.Covers) }
 
 // Review works out what is claimed again, and tells each peer what has changed for it.
 func (c *Claims) Review() {
-	c.followRound()
-	all := append(c.node.Stranded(), c.claimed...)
+	round, all := c.Latest.Round, append(c.Own(), c.Claimed...)
 	for _, p := range c.peers {
-		if p.round.Round == c.round.Round {
+		if p.claim.Round == round {
 			all = append(all, p.claimed...)
 		}
 	}
-	tail := stretch.Join(slices.DeleteFunc(all, c.IsSettled)).Encode(claimRoom)
-	c.claimed = slices.DeleteFunc(stretch.Decode(tail), c.IsSettled)
-	news := message.Encode(c.round, tail)
+	tail := stretch.Join(all).Encode(Room)
+	c.Claimed = stretch.Decode(tail)
+	news := message.Encode(message.Claim{Round: round}, tail)
 	for _, p := range c.peers {
-		if (len(tail) > 0 || c.round.Count > 0) && !bytes.Equal(news, p.told) {
-			round := c.round
-			p.told, p.serial, round.Serial = news, p.serial+1, p.serial+1
-			c.tell(p, stretch.Stretch{}, message.Encode(round, tail))
+		inTerm := p.claim.Serial > 0 && p.claim.Term == round.Term
+		if inTerm && p.claim.Count < round.Count {
+			c.outbox.Tell(p.port, uint64(message.KindSettlement), c.signed, control.Now)
 		}
-		c.tellSettlements(p)
-	}
-}
-
-// followRound goes on to the newest round that a peer can prove.
-func (c *Claims) followRound() {
-	for _, p := range c.peers {
-		switch heard := p.round; {
-		case heard.Term != c.round.Term || heard.Count <= c.round.Count:
-		case c.node.SignedByPost(heard.Term, message.Encode(heard.Round, heard.Signature[:])):
-			c.round, c.claimed = message.Claim{Round: heard.Round, Signature: heard.Signature}, nil
-		default:
-			p.round.Round = message.Round{}
+		// An empty claim shows the peer which round this node is in.
+		if (len(tail) > 0 || inTerm) && !bytes.Equal(news, p.told) {
+			p.told, p.serial = news, p.serial+1
+			c.outbox.Tell(p.port, uint64(message.KindClaim), message.Encode(message.Claim{Serial: p.serial, Round: round}, tail), control.Now)
 		}
 	}
-}
-
-// tell sends raw in place of any earlier message of the same kind about the same first packet.
-func (c *Claims) tell(to *peer, about stretch.Stretch, raw []byte) {
-	c.outbox.Tell(to.port, (about.Branch.Nonce+about.From)<<8|uint64(message.KindOf(raw)), raw, control.Now)
 }

@@ -17,7 +17,12 @@ var (
 	signature    = bytes.Repeat([]byte{7}, ed25519.SignatureSize)
 )
 
-func sign(fields message.Fields) []byte { return message.Encode(fields, signature) }
+func settlement(count uint32, signature []byte, settled ...stretch.Stretch) []byte {
+	fields := message.Settlement{Round: message.Round{Term: term, Count: count}}
+	return message.Encode(fields, append(stretch.Set(settled).Encode(Room), signature...))
+}
+
+func signedByPost(_ packet.Term, raw []byte) bool { return bytes.HasSuffix(raw, signature) }
 
 // ring is nodes that each have a link to the next, on the port of its number. Node 0 is the post.
 type ring struct {
@@ -27,21 +32,18 @@ type ring struct {
 
 type node struct {
 	*Claims
-	ring     *ring
-	port     control.Port
-	stranded []stretch.Stretch
+	ring *ring
+	port control.Port
+	held stretch.Set
 }
-
-func (n *node) Stranded() []stretch.Stretch { return slices.Clone(n.stranded) }
-
-func (*node) SignedByPost(_ packet.Term, raw []byte) bool { return bytes.HasSuffix(raw, signature) }
-
-func (*node) Shares(packet.Term, uint64) bool { return true }
 
 func (*node) Waiting(control.Port) int { return 0 }
 
 func (n *node) Tell(port control.Port, _ uint64, raw []byte, _ control.Urgency) {
-	n.ring.air = append(n.ring.air, func() { n.ring.nodes[port].Heard(n.port, raw) })
+	n.ring.air = append(n.ring.air, func() {
+		n.ring.nodes[port].Heard(n.port, raw)
+		n.ring.nodes[port].Settle(raw)
+	})
 }
 
 func newRing() *ring {
@@ -49,7 +51,7 @@ func newRing() *ring {
 	r := new(ring)
 	for i := range control.Port(size) {
 		n := &node{ring: r, port: i}
-		n.Claims = New(n, n)
+		n.Claims = New(func() stretch.Set { return slices.Clone(n.held) }, signedByPost, n)
 		n.Enter(term)
 		n.Joined((i + 1) % size)
 		n.Joined((i + size - 1) % size)
@@ -59,7 +61,7 @@ func newRing() *ring {
 }
 
 func (r *ring) strand(node int, stretches ...stretch.Stretch) {
-	r.nodes[node].stranded = stretches
+	r.nodes[node].held = stretches
 	r.nodes[node].Review()
 }
 
@@ -74,7 +76,7 @@ func (r *ring) expect(t *testing.T, want ...stretch.Stretch) {
 		r.air = r.air[:len(r.air)-1]
 		next()
 	}
-	if got := r.nodes[0].Claimed(); !slices.Equal(got, want) {
+	if got := r.nodes[0].Claimed; !slices.Equal(got, want) {
 		t.Fatalf("the post has the claims %v, not %v", got, want)
 	}
 }
@@ -90,7 +92,7 @@ func TestClaimsAddUpAndOutlastTheirHolderUntilTheNextRound(t *testing.T) {
 	r.expect(t, part(0, 200), part(300, 400))
 	r.strand(3)
 	r.expect(t, part(0, 200), part(300, 400))
-	r.nodes[0].Renew(sign)
+	r.nodes[0].Settle(settlement(1, signature))
 	r.expect(t, part(0, 100))
 }
 
@@ -98,20 +100,40 @@ func TestOnlyThePostEndsAClaim(t *testing.T) {
 	r := newRing()
 	r.strand(2, part(0, 100))
 	r.expect(t, part(0, 100))
-	settlement, forged := message.Settlement{Stretch: part(0, 100), Term: term}, make([]byte, ed25519.SignatureSize)
-	r.nodes[1].Heard(0, message.Encode(settlement, forged))
-	r.nodes[1].Heard(0, message.Encode(message.Claim{Serial: 99, Round: message.Round{Term: term, Count: 9}}, nil))
-	if r.expect(t, part(0, 100)); r.nodes[1].round.Count != 0 || len(r.nodes[1].Settlements()) > 0 {
+	r.nodes[1].Settle(settlement(1, make([]byte, ed25519.SignatureSize), part(0, 100)))
+	r.nodes[3].Heard(4, message.Encode(message.Claim{Serial: 99, Round: message.Round{Term: term, Count: 9}}, nil))
+	if r.expect(t, part(0, 100)); r.nodes[1].Latest.Count != 0 || r.nodes[3].Latest.Count != 0 || len(r.nodes[1].Settled) > 0 {
 		t.Fatal("a forgery was believed")
 	}
-	r.nodes[0].Settle(sign(settlement))
-	if r.expect(t); !r.nodes[2].IsSettled(part(0, 100)) {
+	r.nodes[0].Settle(settlement(1, signature, part(0, 100)))
+	if r.expect(t); !r.nodes[2].Settled.Covers(part(0, 100)) {
 		t.Error("the holder has not heard")
 	}
 	r.strand(3, part(0, 64))
-	if r.expect(t); !r.nodes[3].IsSettled(part(0, 64)) {
+	if r.expect(t); !r.nodes[3].Settled.Covers(part(0, 64)) {
 		t.Error("a holder that came late has not heard")
 	}
+	r.nodes[0].Settle(settlement(2, signature))
+	r.expect(t) // holders remember
+}
+
+func TestAClaimCrossesNodesThatHaveForgottenTheRound(t *testing.T) {
+	r := newRing()
+	r.nodes[0].Settle(settlement(1, signature))
+	r.strand(2, part(0, 10))
+	r.expect(t, part(0, 10))
+	for _, port := range []control.Port{1, 4} {
+		n := r.nodes[port]
+		n.Claims = New(n.stranded, signedByPost, n)
+		n.Enter(term)
+		for _, peer := range []control.Port{port - 1, (port + 1) % 5} {
+			n.Joined(peer)
+			r.nodes[peer].Left(port)
+			r.nodes[peer].Joined(port)
+		}
+	}
+	r.strand(2, part(0, 100))
+	r.expect(t, part(0, 100))
 }
 
 func TestAClaimWaitsForANodeToEnterItsTerm(t *testing.T) {

@@ -1,0 +1,84 @@
+package backlog
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/promise"
+)
+
+// On every link the scheduler's frames go first, and the fetcher gets the rest. Where that starves a reader, the node
+// presses: it has the gap sent first on its own links, and the live stream gets what is left.
+
+const (
+	// lookGap is the time over which the fetcher's progress is compared with the stream's.
+	lookGap = time.Second
+	// liveLooks is for how many looks a reader of the live stream counts. On a slow link it gets something only that often.
+	liveLooks = 3
+	// Such a reader gives way to one that has waited for liveGrace and has lacked longBacklog of what the links
+	// bring. By then the post is clearing any shorter backlog, and `rate` is about to be due.
+	liveGrace   = promise.Settle * 4 / 5
+	longBacklog = promise.ShortBacklog * 2 / 3
+)
+
+type press struct {
+	last look
+	// intake is the packets a second that the node has lately gained. While a reader is starved, that is all its links can bring.
+	intake float64
+	// live counts down the looks since a reader had all of the live run.
+	live int
+	// leftBehind does the same once the run has jumped, and left that reader in a gap.
+	leftBehind int
+	// overriding says that the node stays pressing even for such a reader.
+	pressing, overriding bool
+}
+
+// look is how the stream and the node's counts of packets stood at one moment.
+type look struct {
+	at                    time.Duration
+	mark, gained, fetched uint64
+}
+
+// Pressing reports that history has the node's links before the live stream.
+func (b *Backlog) Pressing() bool { return b.pressing }
+
+// look starts pressing for a waiting reader if the fetcher is slower than the stream, and stops when another has the better claim.
+func (b *Backlog) look(now time.Duration) {
+	last, w, was := b.last, b.hindmost, b.pressing
+	b.last = look{now, b.node.Marked(), b.node.Gained(), b.fetcher.Fetched()}
+	span, made, behind := (now - last.at).Seconds(), b.last.mark-min(last.mark, b.last.mark), b.last.mark-min(b.Frontier(), b.last.mark)
+	gained, fetched := b.last.gained-last.gained, b.last.fetched-last.fetched
+	b.intake += (float64(gained)/span - b.intake) / 3
+	if w != nil && w.packet < b.passed && !b.node.Posting() {
+		longest := b.intake * longBacklog.Seconds()
+		w.mostLacking = max(w.mostLacking, float64(w.lacking+behind))
+		starved := fetched < max(made, gained-fetched) // the scheduler may have a backlog of its own
+		// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one.
+		overdue := w.mostLacking > longest && w.packet >= b.log.Trimmed() && now >= w.since+liveGrace
+		// Where the links have room for both readers, they take turns.
+		overdue = overdue && (starved || b.intake*span < 2*float64(made))
+		b.pressing = (starved || was) && (b.live == 0 || overdue) && !b.hasDependant(w.packet)
+		b.overriding = b.pressing && overdue
+	} else { // the reader may have reached a live run that has stood still meanwhile
+		b.pressing = was && (b.live > 0 || w != nil) && !b.isLittle(behind, time.Second) && !b.hasDependant(b.Frontier())
+		b.overriding = false
+	}
+	if b.live, b.leftBehind = max(b.live-1, 0), max(b.leftBehind-1, 0); was != b.pressing {
+		b.tellFloor(control.Soon)
+		b.fetcher.Review()
+	}
+}
+
+// isLittle reports whether the node takes in so many packets, give or take a block, within that time.
+func (b *Backlog) isLittle(packets uint64, within time.Duration) bool {
+	return float64(packets) <= packet.BlockSize+b.intake*within.Seconds()
+}
+
+// hasDependant reports that a neighbour beyond packet n wants the live stream, and has no way to it but through this node.
+func (b *Backlog) hasDependant(n uint64) bool {
+	return slices.ContainsFunc(b.neighbours, func(other neighbour) bool {
+		return b.beyond(other, n) && !other.Pressing && !b.fetcher.Uses(other.port)
+	})
+}

@@ -1,0 +1,83 @@
+package election
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"io"
+	"math"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+)
+
+// A post's restarts count up by one, within a tenure. A promotion goes to the next tenure, which puts
+// it beyond all the terms that the old post, out of reach, may open by restarting.
+const (
+	tenureLength = 1_000_000
+	// Tenures are short from here on, so that the counts last for 298,000 takeovers and not 4,294.
+	shortTenuresFrom  = 4_000_000_000
+	shortTenureLength = 1000
+
+	// emptyTenures is how many in a row promotions may use up without opening a term.
+	emptyTenures = 16
+
+	// FirstTenure is the least LastTerm for a key of the first post, which needed no promotion.
+	FirstTenure = tenureLength
+
+	lastCount = math.MaxUint32 - 1
+)
+
+// tenureEnd is the highest count in the same tenure.
+func tenureEnd(count uint32) uint32 {
+	length := uint64(tenureLength)
+	if count > shortTenuresFrom {
+		length = shortTenureLength
+	}
+	return uint32(min((uint64(max(count, 1))+length-1)/length*length, lastCount-1))
+}
+
+// LastTerm is the Revocation.LastTerm that leaves a key the terms which this node knows it to have
+// opened, with any restarts since, and no later promotion.
+func (e *Election) LastTerm(key ed25519.PublicKey) uint32 {
+	if count := e.keys.NewestOpened(key); count > 0 {
+		return tenureEnd(count)
+	}
+	return 0
+}
+
+// newestOpened is the count of the newest term that has had a post, as far as this node knows.
+func (e *Election) newestOpened() uint32 {
+	count := e.terms.Newest().ID().Count
+	if logTerm := e.node.LogTerm(); !e.keys.Void(logTerm) {
+		count = max(count, logTerm.Count)
+	}
+	return count
+}
+
+// tenureLimit is the highest count from which a promotion still goes to the next tenure.
+func (e *Election) tenureLimit() uint32 {
+	limit := tenureEnd(e.newestOpened())
+	for range emptyTenures - 1 {
+		limit = tenureEnd(limit + 1)
+	}
+	return limit
+}
+
+// nextBallot signs a ballot newer than any term that this node knows of.
+func (e *Election) nextBallot(promotion bool) ([]byte, packet.Term) {
+	count := max(e.newestOpened(), e.keys.Ballot.Term.Count, e.ownBallot().Count)
+	if promotion && count <= e.tenureLimit() || e.sharesTenure(count) {
+		count = max(count, tenureEnd(count))
+	}
+	var nonce [8]byte
+	if _, err := io.ReadFull(e.random, nonce[:]); err != nil {
+		panic(err) // a term with no nonce could be mistaken for another
+	}
+	term := packet.Term{Count: min(count, lastCount-1) + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
+	return e.keys.SignBallot(term), term
+}
+
+// sharesTenure reports whether a revoked key could still outbid a term with that count.
+func (e *Election) sharesTenure(count uint32) bool {
+	return e.keys.AnyRevocation(func(r site.Revocation) bool { return r.LastTerm == tenureEnd(count) })
+}

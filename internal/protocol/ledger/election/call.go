@@ -1,0 +1,127 @@
+package election
+
+import (
+	"bytes"
+	"cmp"
+	"math/big"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// callLife is how long a call is passed to new neighbours. The post repeats one sooner while it matters.
+const callLife = 3 * mostCallGap
+
+// answerRoom is what an answer has for the list of its voter's packets.
+const answerRoom = 1000
+
+// call is the post's latest question to the whole mesh. Replies go back the way that it first came.
+// A reply that a broken link loses is asked for again by the next round, which finds new ways.
+type call struct {
+	message.Call
+	wanted   *big.Int // has a bit for each member from Start on whose answer is still to go upstream
+	raw      []byte
+	heardAt  time.Duration
+	upstream control.Port
+}
+
+func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, wanted []byte) {
+	fields := message.Call{Term: term, Round: 1, Start: start, InTerm: e.won != nil}
+	if e.call.Term == term {
+		fields.Round += e.call.Round
+	}
+	if e.promotedAt != nil {
+		fields.Promoted = now - *e.promotedAt
+	}
+	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, wanted), heardAt: now}
+	e.node.Flood(control.MaxPorts, e.call.raw)
+}
+
+// HeardCall passes a new call on, and answers it.
+func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
+	fields, wanted, ok := message.Decode[message.Call](raw)
+	if ok && fields.Term.After(e.keys.Ballot.Term) {
+		e.early[from] = bytes.Clone(raw)
+		return
+	}
+	newer := fields.Term.After(e.call.Term) || fields.Term == e.call.Term && fields.Round > e.call.Round
+	if !ok || !newer || fields.Term != e.keys.Ballot.Term || !e.keys.SignedByPost(fields.Term, raw) {
+		return
+	}
+	e.call = call{Call: fields, wanted: new(big.Int).SetBytes(wanted), raw: bytes.Clone(raw), heardAt: now, upstream: from}
+	e.node.Flood(from, raw)
+	e.Answer(now)
+	e.contest(now, fields.Promoted)
+}
+
+// TakeEarlyCalls hears again the calls that came before their ballots.
+func (e *Election) TakeEarlyCalls(now time.Duration) {
+	for port, early := range e.early {
+		e.early[port] = nil
+		e.HeardCall(now, control.Port(port), early)
+	}
+}
+
+// callIsOpen reports whether the post may still be waiting for replies.
+func (e *Election) callIsOpen(now time.Duration) bool {
+	c := &e.call
+	return c.raw != nil && now-c.heardAt < callLife && c.Term == e.keys.Ballot.Term && (c.InTerm || c.Term.After(e.terms.Newest().ID()))
+}
+
+// Joined passes an open call to a new neighbour.
+func (e *Election) Joined(now time.Duration, to control.Port) {
+	if e.callIsOpen(now) {
+		e.node.Tell(to, 0, e.call.raw, control.Now)
+	}
+}
+
+// Left says that a link has ended. No answer goes that way again.
+func (e *Election) Left(port control.Port) {
+	if e.early[port] = nil; e.call.upstream == port {
+		e.call.wanted = nil
+	}
+}
+
+// passUp sends a member's answer towards the post, once in a round.
+func (e *Election) passUp(voter site.ID, raw []byte) {
+	if e.call.wants(voter) {
+		e.call.wanted.SetBit(e.call.wanted, int(uint64(voter)-e.call.Start), 0)
+		e.node.Tell(e.call.upstream, uint64(voter), raw, control.Now)
+	}
+}
+
+func (c *call) wants(voter site.ID) bool {
+	place := uint64(voter) - c.Start
+	return c.wanted != nil && place < callWindow && c.wanted.Bit(int(place)) == 1
+}
+
+// Answer tells a polling post what this node knows, once its promise is durable.
+func (e *Election) Answer(now time.Duration) {
+	c := &e.call
+	if !e.callIsOpen(now) || c.Term != e.node.Promised() || !c.wants(e.me.ID) {
+		return
+	}
+	sound, end := e.soundRuns()
+	// Damage may have shortened the log, but the mark still tells how much was accepted.
+	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
+	if e.node.Term() == nil {
+		answer.Term = e.node.LogTerm()
+	}
+	e.passUp(e.me.ID, e.keys.Sign(answer, sound.Encode(answerRoom)))
+}
+
+// HeardAnswer counts an answer at the candidate, and elsewhere passes it on.
+func (e *Election) HeardAnswer(now time.Duration, raw []byte) {
+	answer, sound, ok := message.Decode[message.Answer](raw)
+	switch p := cmp.Or(e.poll, e.won); {
+	case !ok:
+	case p != nil && answer.Poll == p.term:
+		e.countAnswer(now, p, vote{answer, stretch.Decode(sound)}, raw)
+	case e.callIsOpen(now) && answer.Poll == e.call.Term:
+		e.passUp(answer.Voter, raw)
+	}
+}

@@ -1,0 +1,68 @@
+package election
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+)
+
+// Why a post doubts its log.
+const (
+	doubtMissing  = "its log is missing"
+	doubtShort    = "the end of its log is damaged"
+	doubtOld      = "its log is older than the mesh's"
+	doubtTakeover = "it is taking over from another post"
+)
+
+// Found marks a post's folder as that of a site which has never run. Nothing else tells a first start from one with an emptied disk.
+func Found(folder vfs.FS) error {
+	file, err := folder.Open(site.NewSiteFile, true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), folder.SyncDir())
+}
+
+func (e *Election) isNewSite() bool {
+	file, err := e.folder.Open(site.NewSiteFile, false)
+	return err == nil && file.Close() == nil
+}
+
+func (e *Election) endNewSite() error {
+	if err := e.folder.Remove(site.NewSiteFile); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	return e.folder.SyncDir()
+}
+
+// Start starts a poll if, as far as its disk knows, this node is the post.
+func (e *Election) Start(now time.Duration) {
+	newest := e.keys.Ballot
+	if e.mayLead() != nil || !e.keys.NewestIsOwn() {
+		return
+	}
+	switch {
+	case e.record.Doubt != "":
+	case e.record.Opening == nil && (e.log.End() > 0 || !e.isNewSite()):
+		e.record.Doubt = doubtMissing
+	case newest.Term != e.ownBallot():
+		e.record.Doubt = doubtOld
+	case e.log.End() < e.record.HighWater:
+		e.record.Doubt = doubtShort
+	}
+	e.becomeCandidate(now, false)
+}
+
+// doubt notes, for this life and any that follow before a term opens, that the log may lack accepted updates.
+func (e *Election) doubt(why string) {
+	if e.record.Doubt == "" {
+		e.record.Doubt = why
+		e.node.Save(nil)
+	}
+}

@@ -1,0 +1,203 @@
+// Package election decides who leads which term. A node is a follower, a candidate or the post:
+//
+//	follower  -> candidate   it starts as the holder of the newest ballot, or is promoted
+//	candidate -> candidate   it is outbid in its own name, or promoted, and bids higher
+//	candidate -> post        enough have answered, its log is refilled and its opening is durable
+//	post      -> candidate   it must open a term without a damaged packet, or under another key
+//	either    -> follower    another holds a newer ballot, or its key is revoked
+package election
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
+)
+
+// Record is what a node with a post's key must remember beside its log.
+type Record struct {
+	// Ballot and Opening are its own latest, which nobody hears of until they are saved.
+	Ballot  []byte `json:",omitempty"`
+	Opening []byte `json:",omitempty"`
+	// Voided is a term of its own that a retired key has made void, until it has ruled on that.
+	Voided packet.Term `json:",omitzero"`
+	// HighWater is a length that the log has been synced to. No mark exceeds it.
+	HighWater uint64 `json:",omitempty"`
+	// Doubt is why the log cannot be trusted to hold all that was accepted. It lasts until a term opens.
+	Doubt      string    `json:",omitempty"`
+	Promoted   bool      `json:",omitempty"`
+	Neighbours []site.ID `json:",omitempty"`
+}
+
+// Node is the replica that an election is about, and its links.
+type Node interface {
+	// Term is the node's history, or nil. LogTerm is that of the last packet that can be read.
+	Term() *lineage.Term
+	LogTerm() packet.Term
+	Marked() uint64
+	// Verifiable is the runs of the log that another node could take.
+	Verifiable() store.Spans
+	// Index takes a step towards knowing every update in the first packets, and reports whether it does.
+	Index(now time.Duration, packets uint64) bool
+
+	// Save makes the Record and the newest ballot durable. Promised is the term of the one that is.
+	Save(done store.Done)
+	Promised() packet.Term
+	// Learn spreads a fact, and Align enters the newest term.
+	Learn(now time.Duration, fact []byte)
+	FactsSaved() bool
+	Align(now time.Duration)
+
+	Neighbours() []site.ID
+	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
+	// Flood tells every neighbour but the one at a port, if there is one.
+	Flood(except control.Port, raw []byte)
+
+	// Lead and Resign begin and end a term of the node's own.
+	Lead(now time.Duration, opened Opened)
+	Resign(now time.Duration)
+}
+
+// Election is one node's part in the making of terms.
+type Election struct {
+	node   Node
+	me     *site.Identity
+	keys   *authority.Keys
+	terms  *lineage.Tree
+	record *Record
+	log    *store.Log
+	folder vfs.FS
+	disk   store.Runner
+	random io.Reader
+
+	poll *poll // set while the node is a candidate
+	won  *poll // set while it leads the term that this opened
+	// call is the latest of a candidate or post, this node or another. early has those that overtook their ballots.
+	call       call
+	early      [control.MaxPorts][]byte
+	outbid     int            // see twinBids
+	promotedAt *time.Duration // the operator's latest word in this life, or nil
+}
+
+// New is a follower until Start.
+func New(node Node, keys *authority.Keys, record *Record, log *store.Log, folder vfs.FS, disk store.Runner, random io.Reader) *Election {
+	return &Election{node: node, me: keys.Me(), keys: keys, terms: keys.Terms(), record: record, log: log, folder: folder, disk: disk, random: random}
+}
+
+// Polling reports that the node is a candidate.
+func (e *Election) Polling() bool { return e.poll != nil }
+
+// Fenced reports, of a node that is not the post, whether it has been.
+func (e *Election) Fenced() bool { return e.me.IsPost() && (e.me.ID == 0 || e.record.Ballot != nil) }
+
+// Learned brings the node's role into line with its facts.
+func (e *Election) Learned(now time.Duration) {
+	e.reviewStanding(now)
+	e.chooseRole(now)
+}
+
+// Entered says that the node is in another term.
+func (e *Election) Entered(now time.Duration) {
+	if e.Answer(now); e.poll != nil {
+		e.poll.reviewAt = now
+	}
+}
+
+// reach is how many of the first packets of a term's history are the node's too.
+func (e *Election) reach(term packet.Term, packets uint64) uint64 {
+	return e.terms.Reach(e.node.Term(), term, packets)
+}
+
+// twinBids is how often one poll may be outbid in this post's own name before it takes that for the
+// work of a running copy of itself, and gives way. A promoted post holds out twice as long.
+const twinBids = 8
+
+func (e *Election) ownBallot() packet.Term {
+	ballot, _, _ := message.Decode[message.Ballot](e.record.Ballot)
+	return ballot.Term
+}
+
+func (e *Election) ownTerm() packet.Term {
+	opening, _, _ := message.Decode[message.Opening](e.record.Opening)
+	return opening.Term
+}
+
+// chooseRole answers a ballot newer than this node's own.
+func (e *Election) chooseRole(now time.Duration) {
+	newest := e.keys.Ballot
+	switch {
+	case e.mayLead() != nil:
+	case !newest.Term.After(e.ownBallot()):
+		e.announcePromotion(now) // the news may be of a rival's ballot
+	case e.keys.NewestIsOwn() && (e.outbid < twinBids || e.record.Promoted && e.outbid < 2*twinBids):
+		// It is from a life that this disk does not remember.
+		if e.poll != nil && e.poll.balloted {
+			e.outbid++
+		}
+		e.doubt(doubtOld)
+		e.becomeCandidate(now, e.record.Promoted)
+	case e.poll != nil && e.poll.tries > 0:
+		e.poll.tries--
+		e.doubt(doubtTakeover)
+		e.becomeCandidate(now, true)
+	default:
+		e.record.Promoted = false
+		e.Resign(now)
+	}
+}
+
+// Rivalled reports that a running copy of this node has been bidding against it, and neither has led since.
+func (e *Election) Rivalled() bool { return e.outbid >= twinBids/2 && e.keys.NewestIsOwn() }
+
+// Resign ends this node's poll or term.
+func (e *Election) Resign(now time.Duration) {
+	led := e.won != nil
+	if e.poll, e.won = nil, nil; led {
+		e.node.Resign(now)
+	}
+}
+
+// Reopen has the post begin a new term, in which its log is whole if it has that many packets.
+func (e *Election) Reopen(now time.Duration, packets uint64) {
+	e.record.HighWater = packets
+	e.becomeCandidate(now, false)
+}
+
+func (e *Election) becomeCandidate(now time.Duration, promotion bool) {
+	ballot, term := e.nextBallot(promotion)
+	e.record.Ballot = ballot
+	next := &poll{
+		term: term, answers: map[site.ID]vote{}, end: e.log.End(), Wait: Wait{For: "its disk"},
+		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
+	}
+	if e.poll != nil {
+		next.tries = e.poll.tries
+	}
+	e.Resign(now)
+	e.poll = next
+}
+
+// Check names an invariant that does not hold.
+func (e *Election) Check() error {
+	switch p, term := e.poll, e.node.Term(); {
+	case p != nil && e.won != nil:
+		return errors.New("a node has one role")
+	case (p != nil || e.won != nil) && !e.me.IsPost():
+		return errors.New("only a node with a post's key bids or leads")
+	case e.won != nil && (term == nil || term.Holder != e.me.ID || term.Term != e.keys.Ballot.Term):
+		return errors.New("a post leads only the newest term that it has heard of")
+	case p != nil && !p.balloted && (len(p.answers) > 0 || p.opening != nil):
+		return errors.New("a ballot is durable before anybody answers it")
+	case p != nil && p.opening != nil && !p.term.After(p.opening.Parent):
+		return errors.New("a term is newer than its parent")
+	}
+	return nil
+}

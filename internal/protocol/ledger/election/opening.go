@@ -1,0 +1,116 @@
+package election
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// opening is a term on its way to the post's disk: first the log and the facts that it builds on,
+// then the record itself. Nobody hears of it until then.
+type opening struct {
+	message.Opening
+	digest   *packet.Digest
+	synced   bool // the log
+	promoted bool
+}
+
+// Opened is what a poll hands to the term that it has opened.
+type Opened struct {
+	// Digest stands at the term's first packet.
+	Digest *packet.Digest
+	// PassedOver lists the tablets whose answers a promotion went without.
+	PassedOver []site.ID
+}
+
+// startOpening chooses the first packets of the log as the new term's history.
+func (e *Election) startOpening(now time.Duration, first uint64) {
+	p := e.poll
+	o := &opening{digest: packet.NewDigest(e.me.Site), promoted: e.record.Promoted}
+	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first}
+	if first > 0 {
+		last, err := packet.Parse(e.log.Read(first-1, nil))
+		if err != nil {
+			return
+		}
+		o.Before = last.Through()
+	}
+	for o.digest.Rewind(first); o.digest.Next() < first; {
+		raw := e.log.Read(o.digest.Next(), nil)
+		if raw == nil {
+			return // the next review sees the hole
+		}
+		o.digest.Add(raw)
+	}
+	// What follows a damaged packet would be stranded, and come back as recovered. But the post saves its mark
+	// before it answers, so where its own record is sound it knows that none of that was accepted.
+	if s := e.record; !s.Promoted && (s.Doubt == "" || s.Doubt == doubtShort) && first < e.log.Extent() {
+		e.log.Withdraw(now, first, math.MaxUint64)
+	}
+	p.opening, p.For = o, "its disk"
+	e.continueOpening(now, p)
+}
+
+func (e *Election) continueOpening(now time.Duration, p *poll) {
+	o := p.opening
+	// then goes on if a write has worked and the poll still stands, and otherwise comes back later.
+	then := func(next func(now time.Duration)) func(time.Duration, error) {
+		p.saving = true
+		return func(now time.Duration, err error) {
+			p.saving, p.reviewAt = false, now+diskRetry
+			if e.poll == p && err == nil {
+				next(now)
+			}
+		}
+	}
+	switch {
+	case !o.synced:
+		e.log.Sync(now, then(func(now time.Duration) {
+			if o.synced = e.log.Unsynced(packet.BlockStart(max(o.First, 1)-1)) >= o.First; !o.synced {
+				p.opening = nil
+				e.node.Align(now)
+				return
+			}
+			e.continueOpening(now, p)
+		}))
+	case !e.node.FactsSaved():
+		p.reviewAt = now + newsGap
+	default:
+		s := e.record
+		_, appointment, _ := message.Decode[message.Ballot](s.Ballot)
+		s.Opening = e.keys.SignAsPost(o.Term, o.Opening, appointment)
+		s.HighWater, s.Doubt, s.Promoted, s.Neighbours = o.First, "", false, e.node.Neighbours()
+		e.node.Save(then(func(time.Duration) {
+			// A folder with neither an opening nor this file would be taken for one that has lost its log.
+			e.disk.Run(e.endNewSite, then(func(now time.Duration) { e.finishOpening(now, p) }))
+		}))
+	}
+}
+
+func (e *Election) finishOpening(now time.Duration, p *poll) {
+	e.node.Learn(now, e.record.Opening)
+	if e.node.Term().ID() != p.term {
+		// A newer term, or a revocation, came while the record was being saved.
+		p.reviewAt = now + reviewGap
+		return
+	}
+	opened := Opened{Digest: p.opening.digest}
+	if p.opening.promoted {
+		opened.PassedOver = e.silent(p, e.keys.Roster)
+	}
+	e.poll, e.won, e.outbid = nil, p, 0
+	p.damaged, p.reviewAt, p.callAt = e.log.Stats().Damaged, now, now
+	e.node.Lead(now, opened)
+	e.announcePromotion(now)
+}
+
+// Opening is the term of a candidate that has chosen its history, which must then not grow. Otherwise it is zero.
+func (e *Election) Opening() packet.Term {
+	if e.poll == nil || e.poll.opening == nil {
+		return packet.Term{}
+	}
+	return e.poll.term
+}

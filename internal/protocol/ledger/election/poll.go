@@ -1,0 +1,221 @@
+package election
+
+import (
+	"math/big"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/quorum"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+const (
+	// neighbourPatience is how long a post with a whole log waits for its last neighbours.
+	neighbourPatience = 30 * time.Second
+	// promotedQuiet is how long a promoted post waits after the latest answer, for more.
+	promotedQuiet = 3 * time.Second
+	// Calls are repeated after leastCallGap, and more slowly while they bring nothing.
+	leastCallGap = time.Second
+	mostCallGap  = 4 * time.Second
+	// A poll looks at its timeouts every reviewGap, lets news gather for newsGap, and rests a failed disk for diskRetry.
+	reviewGap, newsGap, diskRetry = 100 * time.Millisecond, 10 * time.Millisecond, time.Second
+	// callWindow is how many members one call can name.
+	callWindow = 8000
+)
+
+// poll is a post's recovery: it asks the mesh what it holds, fetches the longest tail, and opens a term.
+type poll struct {
+	term packet.Term
+	// balloted says that the ballot is durable and has gone out; saving that it is on its way to the disk.
+	balloted, saving bool
+	tries            int // see promotionTries
+	answers          map[site.ID]vote
+	// end is the length of the log when the poll began. Anything longer shows that it is old.
+	end     uint64
+	opening *opening // set once the history is chosen
+	Wait
+
+	// heardAll is the last finding of HeardAll, and damaged the log's count of damage when the answers were asked for.
+	heardAll bool
+	damaged  uint64
+
+	round   uint32
+	callGap time.Duration
+	callAt  time.Duration
+
+	startedAt, answeredAt, refilledAt, reviewAt time.Duration
+}
+
+// Wait is what holds a poll up, for the operator.
+type Wait struct {
+	For          string
+	NeedsPromote bool
+	// Silent lists the tablets that have not answered, and Awaited those whose answers would end the wait.
+	Silent, Awaited []site.ID
+}
+
+// Waiting is for a candidate.
+func (e *Election) Waiting() Wait {
+	p := e.poll
+	return Wait{p.For, p.NeedsPromote, e.silent(p, e.keys.Roster), e.silent(p, p.Awaited)}
+}
+
+// vote is an answer, and the packets of its term's history that its voter can supply.
+type vote struct {
+	message.Answer
+	sound stretch.Set
+}
+
+// sendBallot makes the ballot durable and then known. A post that heard of a ballot of its own which
+// its disk lacked would take the disk for an old one.
+func (e *Election) sendBallot(p *poll) {
+	p.saving = true
+	e.node.Save(func(now time.Duration, err error) {
+		if p.saving = false; e.poll != p {
+			return
+		}
+		if err != nil {
+			p.reviewAt = now + diskRetry
+			return
+		}
+		p.balloted, p.reviewAt = true, now
+		e.node.Learn(now, e.record.Opening) // in case this poll cut the last one short
+		e.node.Learn(now, e.record.Ballot)
+	})
+}
+
+func (e *Election) countAnswer(now time.Duration, p *poll, answer vote, raw []byte) {
+	if _, heard := p.answers[answer.Voter]; heard || !e.keys.SignedByTablet(answer.Voter, raw) {
+		return
+	}
+	p.answers[answer.Voter] = answer
+	p.answeredAt, p.callGap = now, leastCallGap
+	p.reviewAt = min(p.reviewAt, now+newsGap)
+}
+
+// Refilled notes that packets have come from a neighbour.
+func (e *Election) Refilled(now time.Duration) {
+	p := e.poll
+	if p == nil {
+		return
+	}
+	if e.log.End() > p.end {
+		e.doubt(doubtOld)
+	}
+	p.refilledAt, p.reviewAt = now, min(p.reviewAt, now+newsGap)
+}
+
+// silent lists the tablets that have not answered.
+func (e *Election) silent(p *poll, among []site.ID) (ids []site.ID) {
+	for _, id := range among {
+		if _, heard := p.answers[id]; !heard && e.keys.TabletKey(id) != nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Deadline is when Wake is next due, or control.Never.
+func (e *Election) Deadline() time.Duration {
+	if e.poll == nil {
+		return control.Never
+	}
+	return e.poll.reviewAt
+}
+
+// Wake takes the poll's next step.
+func (e *Election) Wake(now time.Duration) {
+	p := e.poll
+	p.reviewAt = control.Never
+	switch {
+	case p.saving:
+		return
+	case !p.balloted:
+		e.sendBallot(p)
+		return
+	case p.opening != nil:
+		e.continueOpening(now, p)
+		return
+	}
+	p.reviewAt = now + reviewGap
+	silent := e.silent(p, e.keys.Roster)
+	e.callRoster(now, p, silent)
+	longest, known := e.longestTail()
+	if longest > p.end || e.node.Term().ID().After(e.ownTerm()) {
+		e.doubt(doubtOld)
+	}
+	p.NeedsPromote, p.Awaited = false, nil
+	switch {
+	case len(silent) > 0 && !e.heardEnough(now):
+		p.refilledAt = now
+	case !known && (!e.record.Promoted || now-p.answeredAt < refillPatience):
+		p.For = "the records of earlier terms"
+		p.NeedsPromote = now-p.startedAt >= refillPatience
+		e.askAgain(now, e.log.End())
+	default:
+		if e.record.Doubt == "" && len(silent) > 0 {
+			longest = max(longest, e.record.HighWater)
+		}
+		e.refill(now, longest, silent)
+	}
+}
+
+// heardEnough reports whether the post may go on without the tablets that are silent.
+func (e *Election) heardEnough(now time.Duration) bool {
+	p := e.poll
+	p.Awaited = e.keys.Roster
+	switch {
+	case e.record.Doubt != "" && !e.record.Promoted:
+		p.For, p.NeedsPromote = "every tablet's answer, or for `tidecast promote`, because "+e.record.Doubt, true
+	case len(p.answers) < quorum.Size:
+		p.For = "answers: fewer than two other nodes are in reach"
+	case e.record.Promoted:
+		p.For, p.Awaited = "the last answers", nil
+		return now-p.answeredAt >= promotedQuiet
+	case len(e.record.Neighbours) == 0: // a new site, or a copy of its folder from before the first term
+		p.For, p.Awaited = "the last answers", nil
+		return now-p.answeredAt >= promotedQuiet || now-p.startedAt >= neighbourPatience
+	default:
+		p.For, p.Awaited = "the answers of its last neighbours", e.record.Neighbours
+		if len(e.silent(p, p.Awaited)) <= 1 || now-p.startedAt >= neighbourPatience {
+			p.Awaited = nil
+			return true
+		}
+	}
+	return false
+}
+
+// longestTail is the most of the newest term's history that anyone is known to hold. known is false
+// while the post has yet to hear of a term that someone is in.
+func (e *Election) longestTail() (longest uint64, known bool) {
+	logTerm := e.node.LogTerm()
+	term := e.node.Term().ID()
+	known = !logTerm.After(term) && !e.ownTerm().After(term)
+	longest = e.node.Marked()
+	for _, answer := range e.poll.answers {
+		known = known && !answer.Term.After(term)
+		longest = max(longest, e.reach(answer.Term, answer.Packets))
+	}
+	return longest, known
+}
+
+// callRoster floods a call for the answers of silent tablets, a window at a time, if one is due.
+func (e *Election) callRoster(now time.Duration, p *poll, silent []site.ID) {
+	if now < p.callAt || len(silent) == 0 {
+		return
+	}
+	windows := uint32(silent[len(silent)-1]-silent[0])/callWindow + 1
+	start := silent[0] + site.ID(p.round%windows*callWindow)
+	wanted := new(big.Int)
+	for _, id := range silent {
+		if place := uint64(id) - uint64(start); place < callWindow {
+			wanted.SetBit(wanted, int(place), 1)
+		}
+	}
+	p.round++
+	p.callAt, p.callGap = now+p.callGap/time.Duration(windows), min(p.callGap*2, mostCallGap)
+	e.sendCall(now, p.term, uint64(start), wanted.Bytes())
+}

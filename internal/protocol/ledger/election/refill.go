@@ -1,0 +1,85 @@
+package election
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// refillPatience is how long a refill may stand still before the post asks again or, if promoted, gives up.
+const refillPatience = 10 * time.Second
+
+// soundRuns lists what another node could verify of the log, and where that ends, which is where a term
+// could open. A hole in what was accepted stays a hole, so that what follows keeps its numbers. One beyond
+// that ends the list. Only the mark says what was accepted: a term may open on packets that the post alone holds.
+func (e *Election) soundRuns() (sound stretch.Set, end uint64) {
+	for _, run := range e.node.Verifiable() {
+		if run.From <= e.node.Marked() {
+			sound, end = append(sound, stretch.Stretch{Branch: e.node.Term().ID(), From: run.From, To: run.To}), run.To
+		}
+	}
+	return sound, end
+}
+
+// offersMore reports whether a voter has packets of the post's history that its log lacks.
+func (e *Election) offersMore(v vote) bool {
+	return slices.ContainsFunc(v.sound, func(s stretch.Stretch) bool { return e.log.Missing(s.From) < e.reach(v.Term, s.To) })
+}
+
+// refill waits until the log reaches longest and has all that the voters have, and then opens the term.
+func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
+	p, revision := e.poll, e.log.Revision()
+	_, first := e.soundRuns()
+	if e.node.Term() == nil {
+		first = 0
+	}
+	short := first < longest || slices.ContainsFunc(slices.Collect(maps.Values(p.answers)), e.offersMore)
+	// A publisher may be retrying an update that lies in a new hole, and a silent tablet may hold it.
+	own, _, _ := message.Decode[message.Opening](e.record.Opening)
+	unsure := len(silent) > 0 && e.log.Missing(own.First) < first && !e.record.Promoted
+	stuck := now-p.refilledAt >= refillPatience
+	if unsure || short && (!stuck || !e.record.Promoted) {
+		p.For = "its log to be refilled"
+		if stuck {
+			p.For, p.NeedsPromote, p.Awaited = "packets that no node in reach holds, or for `tidecast promote`", true, silent
+			e.askAgain(now, first)
+		}
+		return
+	}
+	p.For = "its log to be read"
+	if e.node.Index(now, first) && e.log.Revision() == revision { // reading may have shown damage
+		e.startOpening(now, first)
+	} else {
+		p.reviewAt = now + time.Millisecond
+	}
+}
+
+// askAgain forgets the answers that promised more than has come: those tablets may have lost it since.
+func (e *Election) askAgain(now time.Duration, held uint64) {
+	if p := e.poll; now-p.answeredAt >= refillPatience {
+		maps.DeleteFunc(p.answers, func(_ site.ID, v vote) bool {
+			return v.Term.After(e.node.Term().ID()) || e.reach(v.Term, v.Packets) > held || e.offersMore(v)
+		})
+	}
+}
+
+// HeardAll reports that every tablet has told the post that it has nothing which the post lacks. Each call
+// until then asks those again that have not.
+func (e *Election) HeardAll(now time.Duration) bool {
+	p := e.won
+	if damaged := e.log.Stats().Damaged; damaged != p.damaged { // the new hole may be in what came after their answers
+		p.heardAll, p.damaged = false, damaged
+		clear(p.answers)
+	}
+	if !p.heardAll && now >= p.reviewAt {
+		maps.DeleteFunc(p.answers, func(_ site.ID, v vote) bool { return e.offersMore(v) })
+		silent := e.silent(p, e.keys.Roster)
+		p.heardAll, p.reviewAt = len(silent) == 0, now+reviewGap
+		e.callRoster(now, p, silent)
+	}
+	return p.heardAll
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/rescue"
+	"tidecast/internal/protocol/store"
+)
+
+// role is a node's part in the making of terms.
+type role string
+
+const (
+	follower  role = "follower"
+	candidate role = "candidate"
+	leader    role = "post"
+)
+
+// These are the replica's duties.
+
+func (l *Ledger) role() role {
+	switch {
+	case l.post != nil:
+		return leader
+	case l.election.Polling():
+		return candidate
+	}
+	return follower
+}
+
+func (l *Ledger) sendable() uint64 {
+	if l.post == nil {
+		return math.MaxUint64
+	}
+	return l.post.press.Released
+}
+
+func (l *Ledger) rescuer() *rescue.Rescuer {
+	if l.post == nil {
+		return nil
+	}
+	return l.post.rescuer
+}
+
+// host is the ledger as an election.Node, a quorum.Replica and an offers.Node.
+type host struct{ l *Ledger }
+
+func (h host) Term() *lineage.Term                  { return h.l.term }
+func (h host) Marked() uint64                       { return h.l.mark.packets }
+func (h host) Verifiable() store.Spans              { return h.l.verifiable(h.l.log.Runs) }
+func (h host) Save(done store.Done)                 { h.l.saveState(done) }
+func (h host) Promised() TermID                     { return h.l.state.promised }
+func (h host) Learn(now time.Duration, fact []byte) { h.l.learn(now, nil, fact) }
+func (h host) FactsSaved() bool                     { return h.l.facts.saved == len(h.l.facts.all) }
+func (h host) Align(now time.Duration)              { h.l.align(now) }
+func (h host) RetryLater(now time.Duration)         { h.l.choresBy(now + diskRetry) }
+func (h host) NotLeading() Outcome                  { return h.l.notLeading() }
+func (h host) Obstacle(now time.Duration) string    { return h.l.post.obstacle(now) }
+func (h host) Holds() int                           { return h.l.post.press.Holds() }
+func (h host) HolesAreFinal(now time.Duration) bool { return h.l.election.HeardAll(now) }
+func (h host) Mending() bool                        { return h.l.history.backlog.Refilling(0) }
+
+func (h host) LogTerm() TermID {
+	term, _ := h.l.lastTerm()
+	return term
+}
+
+func (h host) Index(now time.Duration, packets uint64) bool {
+	return h.l.index().ReadUpTo(now, packets)
+}
+
+func (h host) Neighbours() (ids []site.ID) {
+	for _, n := range h.l.neighbours {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
+func (h host) Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency) {
+	h.l.tell(h.l.byPort[port], subject, raw, urgency)
+}
+
+func (h host) Flood(except control.Port, raw []byte) {
+	for _, n := range h.l.neighbours {
+		if n.port != except {
+			h.l.tell(n, 0, raw, control.Now)
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package offers
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/assume"
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/repeat"
+	"tidecast/internal/protocol/ledger/rescue"
+)
+
+const (
+	// maxWait is how long an offer may wait for admission, and MaxConfirm for a post that is stuck to confirm it.
+	maxWait    = 3 * time.Second
+	MaxConfirm = 10 * time.Second
+	// SlowRetry is the Retry-After where the cause is not the pace.
+	SlowRetry  = 250 * time.Millisecond
+	leastRetry = 2 * time.Millisecond
+
+	meshIsFull = "the mesh is carrying all that it can"
+)
+
+// Node is what a desk asks of its node. Only NotLeading is asked outside a term.
+type Node interface {
+	NotLeading() Outcome
+	// Obstacle is why the post takes no new updates just now, or empty.
+	Obstacle(now time.Duration) string
+	// Holds is how many bytes of updates a packet has lately held.
+	Holds() int
+	// Mending reports that a node in reach may fill a hole in the log, and HolesAreFinal that no tablet at all can.
+	Mending() bool
+	HolesAreFinal(now time.Duration) bool
+}
+
+// History is the updates that the stream has already. See repeat.Indexer.
+type History interface {
+	FindUpdate(now time.Duration, r packet.Record) (uint64, repeat.Standing)
+	FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) repeat.Standing
+	Add(publisher packet.Publisher, counter, block uint64)
+	AddBroken(publisher packet.Publisher, counter uint64)
+}
+
+// Desk is where offers wait: for admission, and then for their receipts.
+type Desk struct {
+	node       Node
+	site       [16]byte
+	capacity   int
+	turnedAway map[packet.Publisher]owed
+	inTerm
+}
+
+// inTerm is zero while the node is not the post.
+type inTerm struct {
+	term    *lineage.Term
+	history History
+	waitingRoom
+	taken    []*ticket // numbered and not yet accepted, by number
+	accepted uint64
+
+	retriesUntil, retriesForgottenAt time.Duration
+}
+
+type name struct {
+	publisher packet.Publisher
+	counter   uint64
+}
+
+// ticket is an offer in the post's hands.
+type ticket struct {
+	packet.Record
+	done               func(time.Duration, Outcome)
+	offeredAt, takenAt time.Duration
+	seq                uint64
+	queue              *queue // while it waits
+	packed             int    // bytes of Body that are in packets already
+	firstPacket        uint64 // of those
+	awaited            bool   // its publisher does nothing until it is answered
+	repeat             bool   // of an update that another offer brought
+}
+
+func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
+
+// NewDesk is for packets of that capacity. It turns offers away until Lead.
+func NewDesk(node Node, site [16]byte, capacity int) *Desk {
+	return &Desk{node: node, site: site, capacity: capacity}
+}
+
+// Lead opens the desk for a term of the node's own.
+func (d *Desk) Lead(term *lineage.Term, history History) {
+	d.inTerm = inTerm{term: term, history: history, waitingRoom: newWaitingRoom(d.capacity, assume.Stream)}
+}
+
+// Resign ends the term, and answers the offers that are still open.
+func (d *Desk) Resign(now time.Duration) {
+	open := slices.Concat(d.taken, d.queued())
+	d.inTerm = inTerm{}
+	for _, t := range open {
+		d.turnAway(now, t, Outcome{Verdict: Unknown, Reason: "the post's term ended before the update was confirmed", RetryAfter: SlowRetry})
+	}
+}
+
+func (d *Desk) queued() (all []*ticket) {
+	for _, q := range d.queues {
+		all = append(all, q.tickets...)
+	}
+	return all
+}
+
+// SetPace sizes the waiting room, and the Retry-After, for so many packets a second.
+func (d *Desk) SetPace(pace float64) { d.pace = pace }
+
+// Len counts the offers that wait for admission.
+func (d *Desk) Len() int { return d.waiting }
+
+// Bytes is about how much of packets they would fill, before compression.
+func (d *Desk) Bytes() int { return d.waitingBytes }
+
+// Since is when the first of them came, or control.Never.
+func (d *Desk) Since() time.Duration {
+	since := control.Never
+	for _, q := range d.queues {
+		since = min(since, q.tickets[0].offeredAt)
+	}
+	return since
+}
+
+// RescueLoad is the waiting room's part of a rescue.Load.
+func (d *Desk) RescueLoad() rescue.Load {
+	return rescue.Load{Pace: d.pace, Waiting: d.packetsIn(d.byOwner[owner{rescue: true}]), Room: d.room(), Recovered: d.recovered}
+}
+
+// busy refuses an offer until about a third of the room has drained.
+func (d *Desk) busy(reason string) Outcome {
+	wait := time.Duration(float64(d.room()) / d.pace / 3 * float64(time.Second))
+	return Outcome{Verdict: Refused, Reason: reason, RetryAfter: min(max(wait, leastRetry), time.Second)}
+}
+
+// Offer reports whether an offer has joined the waiting room.
+func (d *Desk) Offer(now time.Duration, offer Offer) bool {
+	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed}
+	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}
+	switch {
+	case len(t.Body) > packet.MaxUpdate:
+		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf("the update is %d bytes, and the limit is %d", len(t.Body), packet.MaxUpdate)})
+	case t.Counter == 0:
+		t.done(now, Outcome{Verdict: Refused, Reason: "a publisher's counter starts at 1"})
+	case d.term == nil:
+		outcome := d.node.NotLeading()
+		outcome.Untaken = true
+		d.turnAway(now, t, outcome)
+	case d.joinEarlier(now, t, offer.New), d.refuseOutOfOrder(now, t):
+	case d.node.Obstacle(now) != "":
+		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: d.node.Obstacle(now), RetryAfter: SlowRetry})
+	case !d.hasRoom(t) || d.couldPass(t):
+		d.turnAway(now, t, d.busy(meshIsFull))
+	default:
+		d.repaid(now, t)
+		d.enqueue(t, d.node.Holds())
+		return true
+	}
+	return false
+}
+
+// Pack moves as much of the waiting room as fits into packet n. See press.Source.
+func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from int, awaited bool) (taken int, used float64, seq uint64)) {
+	for t := d.next(n); t != nil; t = d.next(n) {
+		if t.packed == 0 {
+			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
+		}
+		taken, used, seq := add(t.Record, t.packed, t.awaited || t.Urgent)
+		if seq > 0 || taken > 0 {
+			d.took(t, taken, used)
+		}
+		if seq == 0 {
+			return
+		}
+		d.unqueue(t)
+		t.seq, t.Body = seq, nil
+		d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize)
+		d.taken = append(d.taken, t)
+	}
+}
+
+// AcceptUpTo answers the offers of so many updates. An answer may end the term.
+func (d *Desk) AcceptUpTo(now time.Duration, updates uint64) {
+	for d.accepted = updates; len(d.taken) > 0 && d.taken[0].seq <= updates; {
+		t := d.taken[0]
+		d.taken[0], d.taken = nil, d.taken[1:]
+		d.accept(now, t)
+	}
+}
+
+func (d *Desk) accept(now time.Duration, t *ticket) {
+	cursor := lineage.Cursor{Site: d.site, Term: d.term.AtUpdate(t.seq).ID(), Seq: t.seq}
+	t.done(now, Outcome{Verdict: Accepted, Cursor: cursor, Waited: t.takenAt - t.offeredAt, Repeat: t.repeat})
+}
+
+// Expire answers the offers that have waited too long, given how long acceptance and packing have stood still.
+func (d *Desk) Expire(now, unconfirmed, unpacked time.Duration) {
+	// Once begun, an update is finished, and a recovered one has nobody to offer it again.
+	stays := func(t *ticket) bool { return t.Recovered || t.packed > 0 }
+	var refused, unknown []*ticket
+	for _, q := range d.queues {
+		if at := slices.IndexFunc(q.tickets, func(t *ticket) bool { return !stays(t) }); at >= 0 && now-q.tickets[at].offeredAt > maxWait {
+			refused = append(refused, q.tickets[at:]...) // all together, or a later update could pass an earlier one
+		}
+	}
+	for _, t := range slices.Backward(refused) {
+		d.unqueue(t)
+	}
+	if unconfirmed > MaxConfirm {
+		overdue := func(t *ticket) bool { return now-t.takenAt >= maxWait }
+		unknown = slices.DeleteFunc(slices.Clone(d.taken), func(t *ticket) bool { return !overdue(t) })
+		d.taken = slices.DeleteFunc(d.taken, overdue)
+	}
+	if max(unconfirmed, unpacked) > MaxConfirm {
+		// Those that stay keep their places, but nobody is left waiting on them.
+		for _, t := range d.queued() {
+			if stays(t) && now-t.offeredAt > maxWait {
+				unknown = append(unknown, new(*t))
+				t.done = ignoreOutcome
+			}
+		}
+	}
+	reason := cmp.Or(d.node.Obstacle(now), meshIsFull)
+	for _, t := range unknown {
+		t.done(now, Outcome{Verdict: Unknown, Reason: reason, RetryAfter: SlowRetry})
+	}
+	for _, t := range refused {
+		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: reason, RetryAfter: SlowRetry})
+	}
+}
+
+func ignoreOutcome(time.Duration, Outcome) {}
+
+// Check names an invariant that does not hold.
+func (d *Desk) Check() error {
+	if d.recovered < 0 || d.recovered > d.waiting {
+		return errors.New("recovered updates are counted as they wait")
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package offers
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/repeat"
+	"tidecast/internal/protocol/ledger/rescue"
+)
+
+const capacity = 100
+
+// office is a desk with its Node, and a History that is a list.
+type office struct {
+	*Desk
+	now      time.Duration
+	obstacle string
+	final    bool
+	unknown  repeat.Standing // of all that is not in log
+	log      []packet.Record
+}
+
+func newOffice(count uint32) *office {
+	o := new(office)
+	o.Desk = NewDesk(o, [16]byte{}, capacity)
+	o.Lead(&lineage.Term{Opening: message.Opening{Term: packet.Term{Count: count}}}, o)
+	return o
+}
+
+func (o *office) NotLeading() Outcome                  { return Outcome{Verdict: Refused, Reason: "not the post"} }
+func (o *office) Obstacle(time.Duration) string        { return o.obstacle }
+func (o *office) Holds() int                           { return capacity }
+func (o *office) Mending() bool                        { return !o.final }
+func (o *office) HolesAreFinal(time.Duration) bool     { return o.final }
+func (o *office) Add(packet.Publisher, uint64, uint64) {}
+func (o *office) AddBroken(packet.Publisher, uint64)   {}
+
+func (o *office) FindUpdate(_ time.Duration, r packet.Record) (uint64, repeat.Standing) {
+	at := slices.IndexFunc(o.log, func(old packet.Record) bool { return old.Publisher == r.Publisher && old.Counter == r.Counter })
+	switch {
+	case at < 0:
+		return 0, o.unknown
+	case r.Body != nil && string(o.log[at].Body) != string(r.Body):
+		return uint64(at + 1), repeat.Different
+	}
+	return uint64(at + 1), repeat.Present
+}
+
+func (o *office) FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) repeat.Standing {
+	_, s := o.FindUpdate(now, packet.Record{Publisher: publisher, Counter: counter})
+	return s
+}
+
+var unanswered = Outcome{Reason: "unanswered"}
+
+func (o *office) offer(publisher byte, counter uint64, body string) *Outcome {
+	outcome := new(unanswered)
+	o.Offer(o.now, Offer{Publisher: packet.Publisher{publisher}, Counter: counter, Body: []byte(body), Done: func(_ time.Duration, got Outcome) { *outcome = got }})
+	return outcome
+}
+
+// number packs all that waits.
+func (o *office) number() {
+	o.Pack(o.now, 0, func(r packet.Record, from int, _ bool) (int, float64, uint64) {
+		o.log = append(o.log, r)
+		return len(r.Body) - from, float64(len(r.Body) - from), uint64(len(o.log))
+	})
+}
+
+func TestARepeatSharesTheFateOfTheFirstAtEveryStage(t *testing.T) {
+	o := newOffice(1)
+	first, whileWaiting, other := o.offer('a', 1, "x"), o.offer('a', 1, "x"), o.offer('a', 1, "y")
+	o.number()
+	whileUnconfirmed := o.offer('a', 1, "x")
+	if *first != unanswered || *whileUnconfirmed != unanswered || other.Verdict != Refused {
+		t.Fatalf("before acceptance: %+v, %+v, %+v", first, whileUnconfirmed, other)
+	}
+	o.AcceptUpTo(0, 1)
+	for _, again := range []*Outcome{whileWaiting, whileUnconfirmed, o.offer('a', 1, "x")} {
+		if again.Verdict != Accepted || again.Cursor != first.Cursor || !again.Repeat || first.Repeat || len(o.log) != 1 {
+			t.Errorf("after %+v came %+v", first, again)
+		}
+	}
+}
+
+func TestALaterCounterNeverPassesARefusedOneEvenInTheNextTerm(t *testing.T) {
+	o := newOffice(2)
+	o.obstacle = "no witnesses"
+	o.offer('a', 5, "x")
+	o.obstacle = ""
+	term := o.term
+	o.Resign(0)
+	o.Lead(term, o)
+	if later := o.offer('a', 6, "y"); later.Verdict != Refused || later.RetryAfter == 0 {
+		t.Fatalf("%+v", later)
+	}
+	o.offer('a', 5, "x")
+	if o.offer('a', 6, "y"); o.Len() != 2 {
+		t.Fatalf("in order, %d were taken", o.Len())
+	}
+}
+
+func TestACounterWithNoneBeforeItIsAMistakeOnlyInASitesFirstTerm(t *testing.T) {
+	for count, taken := range map[uint32]int{1: 0, 2: 1} {
+		o := newOffice(count)
+		if outcome := o.offer('a', 7, "x"); o.Len() != taken || outcome.RetryAfter > 0 {
+			t.Errorf("in term %d: %+v", count, outcome)
+		}
+	}
+}
+
+func TestOnlyAnOfferThatCannotComeOutIsRefused(t *testing.T) {
+	for name, end := range map[string]func(*office){
+		"the term ends":   func(o *office) { o.Resign(0) },
+		"the post sticks": func(o *office) { o.Expire(MaxConfirm+1, MaxConfirm+1, 0) },
+	} {
+		o := newOffice(1)
+		numbered := o.offer('a', 1, "x")
+		o.number()
+		if end(o); numbered.Verdict != Unknown || *numbered == unanswered || numbered.Untaken {
+			t.Errorf("when %s: %+v", name, numbered)
+		}
+	}
+	o := newOffice(1)
+	early := o.offer('a', 1, "x")
+	o.now = maxWait
+	late := o.offer('a', 2, "y")
+	o.Expire(maxWait+1, 0, 0)
+	if o.number(); early.Verdict != Refused || late.Verdict != Refused || len(o.log) > 0 {
+		t.Errorf("after a long wait: %+v, %+v", early, late)
+	}
+}
+
+func TestNothingThatAHoleMayHoldIsTakenWhileItCouldBeMended(t *testing.T) {
+	for _, want := range []struct {
+		standing      repeat.Standing
+		final, isNew  bool
+		taken         bool
+		whenRecovered rescue.Fate
+	}{
+		{repeat.Unindexed, true, true, false, rescue.Busy},
+		{repeat.Unreadable, false, false, false, rescue.InHole},
+		{repeat.Unreadable, true, false, false, rescue.Taken},
+		{repeat.Untraced, false, false, false, rescue.InHole},
+		{repeat.Untraced, false, true, true, rescue.InHole},
+		{repeat.Untraced, true, false, true, rescue.Taken},
+	} {
+		o := newOffice(2)
+		o.unknown, o.final = want.standing, want.final
+		var outcome Outcome
+		taken := o.Offer(0, Offer{Counter: 1, New: want.isNew, Done: func(_ time.Duration, got Outcome) { outcome = got }})
+		if taken != want.taken || outcome.Untaken == taken || outcome.Verdict != Unknown {
+			t.Errorf("%+v: %+v", want, outcome)
+		}
+		if fate := o.Recover(0, packet.Record{Publisher: packet.Publisher{'r'}, Counter: 1}, 0.5); fate != want.whenRecovered {
+			t.Errorf("%+v: a stranded update's fate is %v", want, fate)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+// Package offers takes each publisher's updates in order and once, decides whose go next, and answers them.
+//
+//	order.go  an offer is checked for a repeat, and for its publisher's order
+//	room.go   it waits for its publisher's turn
+//	desk.go   it is packed, and waits for its receipts
+package offers
+
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
+)
+
+// Offer is one update on its way in. A publisher counts its updates from 1, and they are accepted in
+// that order, each once however often it is offered. Other content under a counter that is taken is refused. So after an offer that was not accepted, the
+// publisher goes on from that counter.
+type Offer struct {
+	Publisher packet.Publisher
+	Counter   uint64
+	// Body must not change until Done.
+	Body []byte
+	// Streamed says that the publisher goes on without waiting for the answer. The update may then
+	// wait a little for company, which spares batteries and flash.
+	Streamed bool
+	// Urgent puts the update ahead of other publishers' in the waiting room.
+	Urgent bool
+	// New says that no post can have taken the update before, so that it need not wait for a hole to be read.
+	New bool
+	// Done is called once on the node's loop, perhaps before Offer returns.
+	Done func(now time.Duration, outcome Outcome)
+}
+
+// Verdict is how an offer ended.
+type Verdict uint8
+
+const (
+	// Unknown offers may or may not be delivered, and are safe to retry.
+	Unknown Verdict = iota
+	// Accepted offers are on three disks.
+	Accepted
+	// Refused offers are never delivered.
+	Refused
+)
+
+// Outcome is the answer to an offer.
+type Outcome struct {
+	Verdict    Verdict
+	Cursor     lineage.Cursor // of an accepted update
+	Waited     time.Duration  // from this offer until the post took it in
+	Reason     string         // why it was not accepted
+	RetryAfter time.Duration  // zero where a retry cannot help
+	// Repeat says that an earlier offer brought the update.
+	Repeat bool
+	// Untaken says that this offer took nothing, and is Unknown only because an earlier one may have.
+	Untaken bool
+	// Unreadable counts the counters, from this one on, that lie in a hole which no node in reach can mend.
+	Unreadable uint64
+}

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+// blindPost returns a site whose emptied post was promoted without node 3, the only one to hold the oldest updates.
+// Key 1 has its only update there, and key 2 its last.
+func blindPost(t *testing.T) (*mesh, *publisher) {
+	m, p := shortOfRoom(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}}, 2)
+	m.makeSpare(3)
+	m.insist(0, keyNumber(1), 1, "order")
+	m.insist(0, keyNumber(2), 1, "first")
+	m.insist(0, keyNumber(2), 2, "second")
+	p.publish(3300)
+	m.run(5 * time.Second)
+	m.crash(3)
+	m.wipe(0)
+	m.nodes[0].useSmallSegments()
+	m.start(0)
+	m.promote(0)
+	m.awaitState(0, StateAccepting)
+	return m, p
+}
+
+func (m *mesh) expectUntaken(key int, counter uint64, body string) {
+	m.t.Helper()
+	if o := m.send(0, keyNumber(key), counter, body); o.Verdict != Unknown || !o.Untaken || o.RetryAfter == 0 {
+		m.t.Fatalf("update %d of key %d: %+v", counter, key, o)
+	}
+}
+
+func TestAKeyThatMayLieInAnUnreadHoleWaitsUntilThatIsMended(t *testing.T) {
+	m, p := blindPost(t)
+	m.expectUntaken(1, 1, "order")
+	if m.promote(0); !m.nodes[0].ledger.KeysWait() {
+		t.Fatal("a repeated promotion has ended the wait")
+	}
+	m.expectUntaken(1, 1, "order")
+	m.expectUntaken(2, 2, "second")
+	m.expectUntaken(3, 1, "truly new")
+
+	p.publish(100)
+	var drawn Outcome
+	m.nodes[0].ledger.Offer(m.now, Offer{Publisher: keyNumber(4), Counter: 1, New: true, Done: func(_ time.Duration, o Outcome) { drawn = o }})
+	if next := m.insist(0, keyNumber(4), 2, "and its next"); drawn.Verdict != Accepted || next.Verdict != Accepted {
+		t.Fatalf("under a drawn name: %+v, %+v", drawn, next)
+	}
+
+	m.start(3)
+	if o := m.insist(0, keyNumber(1), 1, "order"); !o.Repeat || o.Cursor.Seq != 1 {
+		t.Errorf("the repeat: %+v", o)
+	}
+	if o := m.insist(0, keyNumber(3), 1, "truly new"); o.Verdict != Accepted || o.Repeat {
+		t.Errorf("the new key: %+v", o)
+	}
+}
+
+func TestNewKeysAreTakenForGoodOnceAHoleIsGivenUp(t *testing.T) {
+	for name, giveUp := range map[string]func(m *mesh){
+		"by the operator": func(m *mesh) { must(m.t, m.nodes[0].ledger.ForgetKeys(m.now)) },
+		"since the last tablet comes back without it": func(m *mesh) {
+			m.wipe(3)
+			m.start(3)
+		},
+		"since no tablet has it at a start": func(m *mesh) {
+			m.wipe(0, 3)
+			m.start(0, 3)
+			m.awaitState(0, StateAccepting)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, _ := blindPost(t)
+			m.expectUntaken(3, 1, "new")
+			giveUp(m)
+			for key := 3; key <= 4; key++ {
+				if o := m.insist(0, keyNumber(key), 1, "new"); o.Verdict != Accepted {
+					t.Fatalf("%+v", o)
+				}
+				m.run(5 * time.Second)
+				m.powerLoss(0, 3)
+				m.start(0)
+			}
+		})
+	}
+}
+
+func TestASpareWithAnUnreadHoleTakesNewKeysOnceASplitHeals(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	s.publishAt(0, 70)
+	s.powerLoss(0)
+	s.start(0)
+	s.run(time.Second)
+	s.destroy(func() { s.rot(10, 0, 1, 2, 3, 4, 5) })
+	s.partition(0, 1, 2)
+	s.takeOver(5)
+	if !s.nodes[5].ledger.KeysWait() {
+		t.Fatal("the spare has read the hole")
+	}
+	s.end()
+}

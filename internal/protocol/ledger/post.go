@@ -1,0 +1,189 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/offers"
+	"tidecast/internal/protocol/ledger/press"
+	"tidecast/internal/protocol/ledger/quorum"
+	"tidecast/internal/protocol/ledger/rescue"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	// reviewGap is how often a post with work in hand looks at its timeouts.
+	reviewGap = 100 * time.Millisecond
+	// stallRefusal is how long acceptance may be overdue before new offers are refused.
+	stallRefusal = 6 * time.Second
+)
+
+// post wires together the parts of a node that numbers updates, for one term. It is a press.Post and a rescue.Post.
+type post struct {
+	l *Ledger
+	election.Opened
+	press   *press.Press
+	tally   *quorum.Tally
+	rescuer *rescue.Rescuer
+
+	blocked  bool // whether there was an obstacle at the last look
+	reviewAt time.Duration
+}
+
+func (h host) Lead(now time.Duration, opened election.Opened) {
+	l := h.l
+	p := &post{l: l, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
+	p.press = press.New(now, press.Config{
+		Source: l.desk, Post: p, Log: l.log, Tally: p.tally, Term: l.term, Digest: opened.Digest, Secret: l.keys.PostSecret(l.term.Term),
+		Capacity: l.capacity, NoCompression: l.noCompression, WallClock: l.wallClock,
+	})
+	l.index().Lead(p.press)
+	l.desk.Lead(l.term, l.indexer)
+	p.rescuer, l.post = rescue.NewRescuer(l.shelf, p, l.history.fetcher), p
+	l.assignDuties(now)
+}
+
+func (h host) Resign(now time.Duration) {
+	l := h.l
+	if released := l.post.press.Released; released < l.log.End() && !l.closed {
+		l.log.Withdraw(now, released, math.MaxUint64) // the scheduler is about to be shown the whole log, and a term has only what was synced
+	}
+	l.post.press.Stop()
+	l.post = nil
+	l.indexer.Follow()
+	l.assignDuties(now)
+	l.desk.Resign(now)
+}
+
+// Offer hands an update to the post. It waits briefly for Admit, or is refused.
+func (l *Ledger) Offer(now time.Duration, offer Offer) {
+	if l.desk.Offer(now, offer) {
+		l.post.blocked = false
+		l.post.ReviewBy(now + reviewGap)
+		l.post.press.TopUp(now)
+	}
+}
+
+// Waiting counts the offers that wait for admission, and gives the time of the first.
+func (l *Ledger) Waiting() (count int, since time.Duration) { return l.desk.Len(), l.desk.Since() }
+
+// Wanted is roughly how many packets the waiting offers would fill; 0 unless this is a post that may number.
+func (l *Ledger) Wanted() int {
+	if l.desk.Len() == 0 || l.post.blocked {
+		return 0
+	}
+	return 1 + (l.desk.Bytes()-1)/l.post.press.Holds()
+}
+
+// Admit takes waiting offers into at most that many packets, and returns how many it made.
+// They are held, for the scheduler to send, once they are signed and synced. pace is admission's
+// packets a second, from which the ledger sizes its waiting room and its Retry-After.
+func (l *Ledger) Admit(now time.Duration, packets int, pace float64) int {
+	p := l.post
+	if l.desk.SetPace(max(pace, 1)); p == nil || p.blocked || p.tally.TooFarAhead(now) {
+		return 0
+	}
+	return p.press.Admit(now, packets, pace)
+}
+
+// obstacle is why the post takes no new updates just now, or empty.
+func (p *post) obstacle(now time.Duration) string {
+	switch err := p.l.diskTrouble(); {
+	case err != nil:
+		return "the post's disk is full or failing: " + err.Error()
+	case p.tally.Witnesses() < quorum.Size:
+		return "fewer than two other nodes are in reach and up to date"
+	case p.tally.StalledFor(now) > stallRefusal:
+		return "fewer than two other nodes are confirming updates"
+	}
+	return ""
+}
+
+// reviewPostBy does nothing at a node that is not the post.
+func (l *Ledger) reviewPostBy(at time.Duration) {
+	if l.post != nil {
+		l.post.ReviewBy(at)
+	}
+}
+
+func (p *post) ReviewBy(at time.Duration) { p.reviewAt = min(p.reviewAt, at) }
+
+// review does whatever at the post depends on time passing.
+func (p *post) review(now time.Duration) {
+	l := p.l
+	p.reviewAt = control.Never
+	if p.tally.StalledFor(now) > offers.MaxConfirm && p.press.LostUnmarked() {
+		l.election.Reopen(now, l.mark.packets) // a term cannot have another packet in the place of that one
+		return
+	}
+	if l.indexer.Blind() && l.election.HeardAll(now) {
+		l.indexer.Waive(now)
+	}
+	p.tally.ForgetRevoked()
+	p.blocked = p.obstacle(now) != ""
+	p.press.Flush(now)
+	if p.tally.AdjustReach(now, len(l.neighbours), l.diskTrouble() == nil) {
+		l.assignDuties(now)
+	}
+	p.ReviewBy(p.rescuer.Review(now))
+	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
+	if p.blocked || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
+		p.ReviewBy(now + reviewGap)
+	}
+}
+
+func (p *post) heardReceipt(now time.Duration, from quorum.Peer, raw []byte) {
+	if p.tally.Heard(from, raw, p.press.Released) {
+		if p.Count(now); p.blocked {
+			p.ReviewBy(now)
+		}
+	}
+}
+
+// Count marks what a quorum holds, and accepts what a quorum holds with its mark.
+func (p *post) Count(now time.Duration) {
+	if packets, urgency := p.tally.Markable(p.press.HighWater); packets > p.Marked() {
+		m := message.Mark{Term: p.l.term.Term, Packets: packets}
+		p.l.takeMark(now, mark{m, packets}, p.Sign(m, nil), urgency)
+	}
+	p.tally.Confirm(now, p.press.SavedMark)
+	p.l.desk.AcceptUpTo(now, p.tally.Confirmed.Updates)
+	p.press.Flush(now)
+}
+
+func (p *post) Marked() uint64 { return p.l.mark.packets }
+
+func (p *post) SaveProgress(highWater uint64, done store.Done) {
+	l := p.l
+	if l.state.HighWater = highWater; len(l.neighbours) > 0 {
+		l.state.Neighbours = host{l}.Neighbours()
+	}
+	l.saveState(done)
+}
+
+// Released lets the batch's own round have the disk before the index does.
+func (p *post) Released(now time.Duration, from, to uint64) {
+	p.l.indexer.Released(now, now+quorum.RoundPatience, from, to)
+}
+
+func (p *post) Load() rescue.Load {
+	load := p.l.desk.RescueLoad()
+	load.Blocked, load.Head, load.Confirmed = p.blocked, p.press.Head.Packets, p.tally.Confirmed.Packets
+	return load
+}
+
+func (p *post) Recover(now time.Duration, record packet.Record, share float64) rescue.Fate {
+	return p.l.desk.Recover(now, record, share)
+}
+
+func (p *post) Knows(now time.Duration, publisher packet.Publisher, counter uint64, end []byte) bool {
+	return p.l.index().HasEnd(now, publisher, counter, end)
+}
+
+func (p *post) Sign(fields message.Fields, tail []byte) []byte {
+	return p.l.keys.SignAsPost(p.l.term.Term, fields, tail)
+}

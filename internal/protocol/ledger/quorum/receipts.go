@@ -1,0 +1,106 @@
+// Package quorum gets packets onto three disks. The post gives the nodes near it a duty. Each of those, as a Witness,
+// syncs what it holds and sends a receipt, and the post's Tally says what may be marked and what is accepted.
+package quorum
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+const (
+	// Size is how many nodes besides the post must hold an update.
+	Size = 2
+	// Slack is how many packets a node may trail the mark by and still be of use as a witness.
+	Slack = 2048
+	// maxReach is the most hops from which the post asks for receipts.
+	maxReach = 32
+	// maxReceipts bounds the witnesses that a node keeps track of.
+	maxReceipts = 64
+)
+
+// Peer is the other end of a joined link.
+type Peer struct {
+	Port control.Port
+	ID   site.ID
+	Key  ed25519.PublicKey // says who it is, where two members have been given one ID
+}
+
+// receipt is the most that one witness has vouched for in the current term. marked never exceeds held.
+type receipt struct {
+	witness      site.ID
+	held, marked uint64
+	hops         uint8 // to the post, or at a relay to the next node on
+	via          control.Port
+	signed       []byte // if it was relayed
+}
+
+// parseRelayed reads a signed receipt for the term with that nonce. It shares raw, and does not check the signature.
+func parseRelayed(via control.Port, raw []byte, nonce uint64) (receipt, bool) {
+	signed, hops := raw[:len(raw)-1], raw[len(raw)-1]
+	heard, _, ok := message.Decode[message.Relayed](signed)
+	marked := heard.Held - min(heard.Held, uint64(heard.Unmarked))
+	return receipt{heard.Witness, heard.Held, marked, hops, via, signed}, ok && hops <= maxReach && heard.Nonce == nonce
+}
+
+// receipts has at most one receipt for each witness.
+type receipts []receipt
+
+func (rs *receipts) forget(gone func(receipt) bool) { *rs = slices.DeleteFunc(*rs, gone) }
+
+func (rs receipts) of(witness site.ID) int {
+	return slices.IndexFunc(rs, func(r receipt) bool { return r.witness == witness })
+}
+
+// isNews reports whether r says more than its witness has said, or says it by a shorter way.
+func (rs receipts) isNews(r receipt) bool {
+	at := rs.of(r.witness)
+	if at < 0 {
+		return true
+	}
+	old := rs[at]
+	return r.held > old.held || r.marked > old.marked || r.held == old.held && r.marked == old.marked && r.hops < old.hops
+}
+
+func (rs *receipts) add(r receipt) {
+	at := rs.of(r.witness)
+	if at < 0 && len(*rs) == maxReceipts {
+		at = rs.of(slices.MinFunc(*rs, func(a, b receipt) int { return cmp.Compare(a.held, b.held) }).witness)
+	}
+	if at < 0 {
+		*rs = append(*rs, r)
+	} else {
+		(*rs)[at] = r
+	}
+}
+
+func held(r receipt) uint64   { return r.held }
+func marked(r receipt) uint64 { return r.marked }
+
+// agreed is the most that a quorum of different witnesses has reached, if there are that many.
+func (rs receipts) agreed(measure func(receipt) uint64) (uint64, bool) {
+	var best, second uint64
+	for _, r := range rs {
+		value := measure(r)
+		best, second = max(best, value), max(second, min(best, value))
+	}
+	return second, len(rs) >= Size
+}
+
+// adds reports whether r raises what the best two witnesses have vouched for.
+func (rs receipts) adds(r receipt) bool {
+	var asHeld, asMarked int
+	for _, other := range rs {
+		if other.witness != r.witness && other.held >= r.held {
+			asHeld++
+		}
+		if other.witness != r.witness && other.marked >= r.marked {
+			asMarked++
+		}
+	}
+	return min(asHeld, asMarked) < Size
+}

@@ -1,0 +1,163 @@
+package repeat
+
+import (
+	"bytes"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/store"
+)
+
+// Standing is what the log says of an update, which is its publisher, its counter and its content.
+// Where several apply, the highest stands.
+type Standing uint8
+
+const (
+	Absent Standing = iota
+	// Outdone means that only a recovered update has that publisher and counter, with other content.
+	Outdone
+	// Untraced means that nothing shows it, but that it could lie in a hole which the index has never read.
+	Untraced
+	// Unreadable means that it, or its counter, is known to lie in a hole.
+	Unreadable
+	// Different means that this history took other content under that publisher and counter.
+	Different
+	Present
+	// Unindexed means that the node cannot tell until it has read more of its log.
+	Unindexed
+)
+
+// FindUpdate looks for an update in the log, and returns the number of the one that it has found.
+func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s Standing) {
+	// A stranded update can have come again only since its branch parted from this history.
+	since := x.terms.Reach(x.term, r.Origin.Term, x.node.Log.End())
+	seq, s = x.search(now, r.Publisher, r.Counter, since, func(n uint64, p packet.Packet, end packet.Piece) Standing {
+		if x.tail != nil {
+			x.tail.Seal(n) // a packet must not grow once it has been expanded
+		}
+		switch found, _, whole := x.bodies.Update(x.packet, n, p, end); {
+		case !whole:
+			return Unreadable
+		case bytes.Equal(found.Body, r.Body):
+			return Present
+		case found.Recovered:
+			return Outdone
+		}
+		return Different
+	})
+	if unread := x.covered.Gaps.End(); s < Untraced && unread > max(since, x.covered.Waived) {
+		// It would follow its publisher's last update, unless that one has come again out of its place.
+		_, before := x.search(now, r.Publisher, r.Counter-1, since, func(n uint64, _ packet.Packet, end packet.Piece) Standing {
+			if n < unread || end.Recovered {
+				return Absent
+			}
+			return Present
+		})
+		if before != Present {
+			s = Untraced
+		}
+	}
+	return seq, s
+}
+
+// Blind reports that all that is held has been read, and that a hole is left for which updates are Untraced.
+func (x *Indexer) Blind() bool {
+	from, to := x.nextUnread()
+	return from == to && x.covered.Gaps.End() > x.covered.Waived
+}
+
+// Waive gives up the holes for which it is Blind.
+func (x *Indexer) Waive(now time.Duration) {
+	if x.Blind() {
+		x.covered.Waived, x.unsaved, x.DueAt = x.covered.End, true, now
+	}
+}
+
+// FindCounter is FindUpdate for any content.
+func (x *Indexer) FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) Standing {
+	_, s := x.search(now, publisher, counter, 0, func(uint64, packet.Packet, packet.Piece) Standing { return Present })
+	if len(x.covered.Gaps) > 0 {
+		return max(s, Untraced)
+	}
+	return s
+}
+
+// HasEnd reports whether the log has an update under that publisher and counter, whose body ends with those bytes.
+func (x *Indexer) HasEnd(now time.Duration, publisher packet.Publisher, counter uint64, suffix []byte) bool {
+	_, s := x.search(now, publisher, counter, 0, func(n uint64, p packet.Packet, end packet.Piece) Standing {
+		if x.tail != nil {
+			x.tail.Seal(n) // as in FindUpdate
+		}
+		if found, _, whole := x.bodies.Update(x.packet, n, p, end); whole && bytes.HasSuffix(found.Body, suffix) {
+			return Present
+		}
+		return Outdone // a later copy may match
+	})
+	return s == Present
+}
+
+// judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
+type judge func(n uint64, p packet.Packet, end packet.Piece) Standing
+
+// search suspects the holes that it has never read only from packet since on.
+func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter, since uint64, judge judge) (seq uint64, s Standing) {
+	unreleased := x.unreleased()
+	if !x.ReadUpTo(now, unreleased.From) {
+		return 0, Unindexed
+	}
+	var reached uint64
+	blocks, err := x.Blocks(publisher, counter, make([]uint64, 0, 4))
+	if err == nil && x.covered.Gaps.End() > since {
+		reached, err = x.BrokenAt(publisher)
+	}
+	if x.rereadIfLost(now, err); err != nil {
+		return 0, Unindexed
+	}
+	if counter < reached {
+		s = Unreadable
+	}
+	for _, block := range blocks {
+		// Retries come in order, so the search goes round the block from where the last one ended.
+		for i := range uint64(packet.BlockSize) {
+			n := block*packet.BlockSize + (x.lastFound+i)%packet.BlockSize
+			if n >= unreleased.To {
+				continue
+			}
+			p, err := packet.Parse(x.packet(n))
+			if err != nil {
+				s = max(s, Unreadable)
+				continue
+			}
+			for number, found := range p.Ends() {
+				if found.Counter != counter || found.Publisher != publisher {
+					continue
+				}
+				if verdict := judge(n, p, found); verdict > s {
+					seq, s = number, verdict
+				}
+				if s == Present {
+					x.lastFound = n
+					return seq, s
+				}
+			}
+		}
+	}
+	return seq, s
+}
+
+func (x *Indexer) unreleased() store.Span {
+	if x.tail == nil {
+		return store.Span{From: x.node.Log.End(), To: x.node.Log.End()}
+	}
+	return x.tail.Unreleased()
+}
+
+// packet is the log as a packet.Source, with the post's tail.
+func (x *Indexer) packet(n uint64) []byte {
+	if x.tail != nil {
+		if raw := x.tail.Unsigned(n); raw != nil {
+			return raw
+		}
+	}
+	return x.node.Log.Read(n, nil)
+}

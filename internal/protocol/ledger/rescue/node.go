@@ -1,0 +1,68 @@
+// Package rescue gets the updates of a stranded branch back into the stream, and never lets their last copy go.
+//
+//	salvage.go  a node that enters another history moves its tail out of the log
+//	shelf.go    and keeps it as a branch
+//	claims/     its claim reaches the post
+//	fetch.go    the post has the packets fetched, and verifies them
+//	rescuer.go  queues the updates that its log lacks, and says when they are accepted
+//	sweep.go    the holder reads them in its own history, and only then drops the branch
+package rescue
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/store"
+)
+
+// Node is what a shelf needs from the node that it is in.
+type Node struct {
+	// Log holds verified packets of the node's history, and Marked is how many of that are accepted.
+	Log    *store.Log
+	Marked func() uint64
+	Terms  *lineage.Tree
+	FS     vfs.FS
+	Disk   store.Runner
+	Outbox control.Outbox
+	// Verified returns as much of a block of a term's history as a signature vouches for.
+	Verified     func(term packet.Term, start uint64, block [][]byte) [][]byte
+	SignedByPost func(term packet.Term, raw []byte) bool
+	// OpenLog opens another log like the node's own.
+	OpenLog func(now time.Duration, folder vfs.FS) (*store.Log, error)
+	// Restored says that the shelf has put packets in the node's log.
+	Restored func(now time.Duration)
+	// Rescuer is the post's, or nil at any other node.
+	Rescuer func() *Rescuer
+}
+
+// shared is how many of the first packets of a branch's history are the node's too.
+func (s *Shelf) shared(branch packet.Term, packets uint64) uint64 {
+	return s.node.Terms.Reach(s.term, branch, packets)
+}
+
+// rescuable keeps the stretches that are outside the node's history, and can be verified. It reuses all.
+func (s *Shelf) rescuable(all stretch.Set) stretch.Set {
+	return slices.DeleteFunc(all, func(run stretch.Stretch) bool {
+		return s.term == nil || s.node.Terms.Find(run.Branch) == nil || s.node.Terms.Withheld(run.Branch) || s.shared(run.Branch, run.To) == run.To
+	})
+}
+
+// Stranded lists what the shelf holds for a post to publish again.
+func (s *Shelf) Stranded() stretch.Set { return s.rescuable(s.Standing()) }
+
+// Unsettled counts the branches that the post is publishing again, or that another node is keeping for it.
+func (s *Shelf) Unsettled() int {
+	if rs := s.node.Rescuer(); rs != nil {
+		return rs.Stranded()
+	}
+	return branches(s.Claims.Own())
+}
+
+func branches(set stretch.Set) int {
+	return len(slices.CompactFunc(set, func(a, b stretch.Stretch) bool { return a.Branch == b.Branch }))
+}

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/reading"
+)
+
+// Why the operator's word may come to nothing.
+var ErrNoPostKey, ErrNothingWithheld = election.ErrNoPostKey, election.ErrNothingWithheld
+
+// Leads reports whether this node is the post of the term that it is in.
+func (l *Ledger) Leads() bool { return l.post != nil }
+
+// Promote is the operator's word that a post which lost its log may resume, or that a spare is to take over.
+func (l *Ledger) Promote(now time.Duration) error { return l.election.Promote(now) }
+
+// KeysWait reports that a post answers Unknown for keys that it does not know, since it has never read a hole.
+func (l *Ledger) KeysWait() bool { return l.post != nil && l.indexer.Blind() }
+
+// ForgetKeys is the operator's word to stop turning away the keys that only a hole could show to be used.
+func (l *Ledger) ForgetKeys(now time.Duration) error {
+	if l.post == nil {
+		return errors.New(l.notLeading().Reason)
+	}
+	l.indexer.Waive(now)
+	return nil
+}
+
+// Election has the rest of the operator's commands, and says what stands in this node's way.
+func (l *Ledger) Election() *election.Election { return l.election }
+
+// align moves the node into the newest term that it knows. After a start it goes by the terms written
+// in the log's own packets, so a crash at any point, or the loss of the facts, only makes it start again.
+func (l *Ledger) align(now time.Duration) {
+	newest := l.facts.terms.Newest()
+	if newest == l.term || newest == nil {
+		return
+	}
+	if l.election.Opening().After(newest.Term) {
+		return // the post has chosen its history, and a term that turns up now is stranded by it
+	}
+	logTerm, held := l.term.ID(), true
+	if l.term == nil {
+		logTerm, held = l.lastTerm()
+	}
+	if logTerm.After(newest.Term) && !l.keys.Void(logTerm) {
+		return // the log is ahead of the facts, which neighbours will bring
+	}
+	keep := uint64(0)
+	if from := l.facts.terms.Find(logTerm); from != nil {
+		keep = lineage.Share(from, newest).Packets
+	} else if held {
+		keep = l.searchFork(newest)
+	}
+	l.shelf.Strand(now, logTerm, keep)
+	l.enter(now, newest)
+}
+
+// enter makes term the node's history. The log holds nothing of any other.
+func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
+	l.term = term
+	l.intake.reset()
+	l.reading = reading.New(l.history.backlog)
+	l.history.backlog.Enter(term.Term)
+	l.witness.Entered()
+	l.shelf.Enter(now, term)
+	l.rejudgeMarks(now)
+	l.assignDuties(now)
+	l.election.Entered(now)
+}
+
+// learned brings the node into line with its facts.
+func (l *Ledger) learned(now time.Duration) {
+	if !bytes.Equal(l.keys.Promise, l.state.Promise) {
+		l.saveState(nil)
+	}
+	l.saveFacts()
+	l.election.Learned(now)
+	l.align(now)
+	l.shelf.Claims.Review()
+	l.takeEarlyMarks(now)
+	l.election.TakeEarlyCalls(now)
+	l.reviewPostBy(now)
+}

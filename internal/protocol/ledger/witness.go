@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/quorum"
+)
+
+// assignDuties follows any change in the links, the term, the node's role or a neighbour's duty.
+func (l *Ledger) assignDuties(now time.Duration) {
+	var reach uint8
+	if l.post != nil {
+		reach = l.post.tally.Reach(len(l.neighbours))
+		l.post.ReviewBy(now + reviewGap)
+	}
+	if l.witness.Assign(reach) {
+		l.expireUnsigned(now)
+		l.planCheck(now)
+		l.witness.Vouch(now)
+	}
+}
+
+// Vouchable requires that the node is on duty in the newest term that it has heard of, would still
+// know that term after a crash, and has caught up. Going to the live stream for a reader is not
+// catching up. Damage that comes to light later does not undo it.
+func (h host) Vouchable(now time.Duration) (uint64, bool) {
+	l := h.l
+	if l.Epoch() == 0 || l.frontier()+quorum.Slack < max(l.mark.packets, l.term.First) {
+		l.caughtUp = false
+		return 0, false
+	}
+	if !l.witness.OnDuty() || l.closed || l.term.Term != l.promise() || l.term.Term != l.facts.savedTerm {
+		return 0, false
+	}
+	if l.caughtUp = l.caughtUp || !l.history.backlog.Refilling(l.log.Trimmed()); !l.caughtUp || l.lacksStartOfUnmarked() {
+		h.RetryLater(now) // the gap may turn out to be lost everywhere
+		return 0, false
+	}
+	return l.synced(), true
+}
+
+// lacksStartOfUnmarked reports that an update which is yet to be accepted began in a gap behind the live run.
+// A receipt for its end would count this disk as a copy of all of it.
+func (l *replica) lacksStartOfUnmarked() bool {
+	if l.Floor() <= l.log.Trimmed() {
+		return false
+	}
+	p, held := l.parsed(l.mark.packets)
+	start := packet.BlockStart(l.mark.packets - min(p.Back, l.mark.packets))
+	return held && start < l.Floor() && l.history.backlog.Refilling(max(start, l.log.Trimmed()))
+}
+
+func (h host) CheckFirst(now time.Duration) bool {
+	if now == h.l.intake.checkedAt {
+		return false
+	}
+	h.l.intake.unchecked = true
+	h.l.planCheck(now)
+	return true
+}
