@@ -161,7 +161,7 @@ func TestANodeRefusesAnotherSitesLogOrANewerOneAndLeavesItAsItWas(t *testing.T) 
 		reason string
 		spoil  func(dir, log string) (nodeFolder string)
 	}{
-		{"newer format", newer("log", func(data []byte) []byte { data[0]++; return data })},
+		{"newer format", newer("log", func(data []byte) []byte { data[0] = store.Format + 1; return data })},
 		{"newer format", newer("ledger", version)},
 		{"newer format", newer("facts", version)},
 		{"newer format", newer("facts", func([]byte) []byte { return []byte(`{"Version":2,"Facts":"another shape"}`) })},

@@ -68,12 +68,16 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
 		choresAt: control.Never,
 	}
-	var err error
+	// These come first, since opening the log raises its format, and a folder that is refused must stay as it was.
+	err := errors.Join(l.openState(), l.openFacts())
+	if err != nil {
+		return nil, err
+	}
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
 	}
 	l.openHistory(now, config.Quota)
-	if err := errors.Join(l.openState(), l.openFacts(), l.openShelf(now)); err != nil {
+	if err := l.openShelf(now); err != nil {
 		return nil, errors.Join(err, l.log.Close())
 	}
 	l.election = election.New(host{l}, l.keys, &l.state.Record, l.log, l.folder, l.disk, config.Random)

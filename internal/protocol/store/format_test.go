@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"tidecast/internal/base/vfs"
@@ -28,6 +30,30 @@ func TestFormatOneKeepsOpening(t *testing.T) {
 	r.expect(0, Span{0, 140}, Span{150, 160})
 	_, value := openValue(t, r.config.FS)
 	equal(t, "the value", string(value), "second")
+}
+
+// Earlier releases refuse a higher format, and would take newer packets for damage.
+func TestAnOlderFormatIsRaisedBeforeAnyPacketIsWritten(t *testing.T) {
+	for _, headerFails := range []bool{false, true} {
+		r := newRig(t, 1)
+		old := r.header(0)
+		old[0] = 1
+		must(t, r.writer.headerFile.save(old))
+		r.sim.SetFault(func(op vfs.Op, name string) error {
+			if headerFails && op != vfs.OpRead && name != r.name(0) && name != "." {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.reopen()
+		r.fill(0, 10, 0)
+		equal(t, "the failure of the sync", errors.Is(r.sync(), syscall.EIO), headerFails)
+		_, h, err := readHeader(headerFile(r.sim))
+		must(t, err)
+		_, err = r.sim.Open(r.name(0), false)
+		equal(t, "whether packets were written", err == nil, !headerFails)
+		equal(t, "whether older releases refuse the folder", h.Format > 1, !headerFails)
+	}
 }
 
 func TestSegmentsDependOnlyOnTheirPackets(t *testing.T) {

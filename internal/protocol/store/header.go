@@ -8,8 +8,9 @@ import (
 	"tidecast/internal/base/vfs"
 )
 
-// Format is the version of the files that this code writes.
-const Format = 1
+// Format is the version of the files that this code writes. It rises with anything in a folder that an older
+// release would misread, the packets and the facts included, since that release would write over it.
+const Format = 2
 
 var (
 	// ErrOtherSite means that a folder holds the log of a different site.
@@ -37,22 +38,22 @@ func (y *layout) header(trimmed uint64) []byte {
 	return data
 }
 
-func readHeader(file *valueFile) (y layout, trimmed uint64, err error) {
+func readHeader(file *valueFile) (y layout, h header, err error) {
 	data, err := file.load()
 	if err != nil {
-		return y, 0, err
+		return y, h, err
 	}
 	if len(data) >= 4 {
 		if format := binary.LittleEndian.Uint32(data); format > Format {
-			return y, 0, fmt.Errorf("%w (%d; this tidecast reads up to %d): upgrade tidecast", ErrNewerFormat, format, Format)
+			return y, h, fmt.Errorf("%w (%d; this tidecast reads up to %d): upgrade tidecast", ErrNewerFormat, format, Format)
 		}
 	}
-	var h header
 	if _, err := binary.Decode(data, binary.LittleEndian, &h); err != nil {
-		return y, 0, fmt.Errorf("%s is %w", file.name, ErrDamaged)
+		return y, h, fmt.Errorf("%s is %w", file.name, ErrDamaged)
 	}
 	y, err = newLayout(h.Site, int(h.MaxPacket), uint64(h.SegmentPackets))
-	return y, min(h.Trimmed, numberLimit), err
+	h.Trimmed = min(h.Trimmed, numberLimit)
+	return y, h, err
 }
 
 // SiteOf names the site whose log a folder holds.

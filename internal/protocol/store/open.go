@@ -49,8 +49,12 @@ func Open(now time.Duration, config Config) (*Log, error) {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	l.scrub.begin(now, l.End())
-	if err := cmp.Or(l.err, l.writer.writeHeader(w.trimmed)); err != nil {
-		l.failed(now, err)
+	// A folder that is only being read may keep an older format. The first job that writes raises it, or fails.
+	if err := l.writer.writeHeader(w.trimmed); w.needsHeader {
+		l.err = cmp.Or(l.err, err)
+	}
+	if l.err != nil {
+		l.failed(now, l.err)
 	}
 	return l, nil
 }
@@ -58,7 +62,9 @@ func Open(now time.Duration, config Config) (*Log, error) {
 // openWriter reads the folder's header, or plans one.
 func openWriter(config Config) (w writer, err error) {
 	w = writer{folder: config.FS, headerFile: headerFile(config.FS)}
-	w.layout, w.trimmed, err = readHeader(w.headerFile)
+	var h header
+	w.layout, h, err = readHeader(w.headerFile)
+	w.trimmed, w.format = h.Trimmed, h.Format
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged):
 		// Slots prove their own site and number, so nothing wrong can be read without a header.

@@ -31,7 +31,8 @@ type writer struct {
 	folder      vfs.FS
 	headerFile  *valueFile
 	needsHeader bool
-	trimmed     uint64 // as the header has it
+	format      uint32 // as the header has it
+	trimmed     uint64 // likewise
 	dirUnsynced bool   // a file was made or removed since the last SyncDir that worked
 }
 
@@ -87,11 +88,11 @@ func (w *writer) syncAll(segments Spans) error {
 }
 
 func (w *writer) writeHeader(trimmed uint64) error {
-	if !w.needsHeader && trimmed == w.trimmed {
+	if !w.needsHeader && w.format == Format && trimmed == w.trimmed {
 		return nil
 	}
 	err := w.headerFile.save(w.header(trimmed))
-	w.needsHeader, w.trimmed = err != nil, trimmed
+	w.needsHeader, w.format, w.trimmed = err != nil, Format, trimmed
 	return err
 }
 
