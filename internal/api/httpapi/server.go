@@ -14,6 +14,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/base/rebind"
 	"tidecast/internal/base/site"
 )
 
@@ -44,7 +45,7 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	if err := CheckToken(token); err != nil {
 		return nil, err
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
+	listener, err := rebind.Patiently(func() (*net.TCPListener, error) { return net.ListenTCP("tcp", resolved) })
 	if err != nil {
 		return nil, err
 	}

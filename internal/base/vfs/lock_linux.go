@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"tidecast/internal/base/rebind"
 )
 
 // namedLock keeps its file open, since on FAT an inode's number lasts only that long.
@@ -30,8 +32,8 @@ func lockByName(path string, cause error) (io.Closer, error) {
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	lock := namedLock{file, os.NewFile(uintptr(socket), "lock")}
 	if err = errors.Join(statErr, err); err == nil {
-		name := sha256.Sum256(fmt.Append(nil, place.Dev, place.Ino, "/", rest))
-		err = unix.Bind(socket, &unix.SockaddrUnix{Name: fmt.Sprintf("@tidecast/%x", name)})
+		name := &unix.SockaddrUnix{Name: fmt.Sprintf("@tidecast/%x", sha256.Sum256(fmt.Append(nil, place.Dev, place.Ino, "/", rest)))}
+		_, err = rebind.Patiently(func() (int, error) { return socket, unix.Bind(socket, name) })
 	}
 	if err == nil {
 		return lock, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/radio"
+	"tidecast/internal/base/rebind"
 )
 
 // socketBuffer rides out a pause of some tens of milliseconds on a fast link. The system may grant less.
@@ -44,7 +45,7 @@ type Socket struct {
 
 // Listen opens a socket at a host:port.
 func Listen(address string) (*Socket, error) {
-	conn, err := net.ListenPacket("udp", address)
+	conn, err := rebind.Patiently(func() (net.PacketConn, error) { return net.ListenPacket("udp", address) })
 	if err != nil {
 		return nil, err
 	}
