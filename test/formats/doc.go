@@ -19,4 +19,14 @@
 //	          Tablet 4 is still on the old branch, and tablet 5 has never run.
 //	export/   made from tablet 1 at the end
 //	*.cursor  as `subscribe --cursor` left them: after update 150, on the branch, and at the end
+//
+// testdata/release3.zip must never be made again either. The third release, da554ec, wrote it:
+//
+//	site/     a post and seven tablets. Tablet 3 is a spare, 6 has no log and 7 is revoked. The post took 300
+//	          compressed updates under the key "gauges", a photo and an order. The spare took over, stranding one
+//	          update, which came again. The post took the site back, stranding another, which tablet 1 has put aside
+//	          and the post has yet to fetch. Tablets 3 and 5 are still on that branch.
+//	export/   made from tablet 1 at the end, with that branch
+//	*.cursor  as `subscribe --cursor` left them: after update 150 (with middle.out), on the first branch, and after 305
+//	map.json  the map's state at the end
 package formats

@@ -30,7 +30,7 @@ func uncompressedStream() [][]byte {
 func cursorIn(t *testing.T, dir, name string) (cursor tidecast.Cursor) {
 	text, err := os.ReadFile(filepath.Join(dir, name+".cursor"))
 	must(t, err)
-	must(t, cursor.UnmarshalText(bytes.TrimSpace(text)))
+	must(t, cursor.UnmarshalText(bytes.Fields(text)[0]))
 	return cursor
 }
 
