@@ -48,6 +48,7 @@ func (n *Node) runJobs() bool {
 // is synced already, and it fetches the rest again.
 func (n *Node) closeLedger(log *ledger.Ledger) error {
 	n.mu.Lock()
+	log.CheckFiles(n.now())
 	log.Flush(n.now(), func(time.Duration, error) {})
 	n.mu.Unlock()
 	for n.runJobs() {

@@ -55,6 +55,23 @@ func (s *Sim) inject(op Op, name string) error {
 	return nil
 }
 
+// SetOpenFault is SetFault for the opening of files that exist.
+func (s *Sim) SetOpenFault(fault func(name string) error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.openFault = fault
+}
+
+func (s *Sim) injectOpen(name string) error {
+	if s.openFault == nil {
+		return nil
+	}
+	if err := s.openFault(name); err != nil {
+		return &fs.PathError{Op: "open", Path: name, Err: err}
+	}
+	return nil
+}
+
 // SetCapacity makes writes that would take Used past bytes fail with ENOSPC; 0 is no limit.
 func (s *Sim) SetCapacity(bytes int64) {
 	s.mutex.Lock()

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -15,8 +17,9 @@ const LockName = "lock"
 
 // Folder is a directory on a real disk, which one process at a time holds for writing.
 type Folder struct {
-	path  string
-	reads atomic.Uint64
+	path   string
+	writes bool // it is no view, so it makes the directory when it needs it
+	reads  atomic.Uint64
 
 	mu    sync.Mutex
 	ready bool // the directory is durably there, and its lock file is held
@@ -26,7 +29,7 @@ type Folder struct {
 // OpenFolder makes the directory if need be and locks it. If the disk is read-only or full, the folder
 // opens all the same, and is made when a file is first made in it.
 func OpenFolder(path string) (*Folder, error) {
-	f := &Folder{path: filepath.Clean(path)}
+	f := &Folder{path: filepath.Clean(path), writes: true}
 	err := f.prepare()
 	if unwritable(err) {
 		var lock io.Closer
@@ -38,7 +41,23 @@ func OpenFolder(path string) (*Folder, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	f.promoteStandIns()
 	return f, nil
+}
+
+// remake makes and locks the directory again if it has been deleted. If its parent is gone too, the disk has been
+// taken away, and nothing is to be written in its place.
+func (f *Folder) remake() error {
+	_, own := os.Stat(f.path)
+	_, parent := os.Stat(filepath.Dir(f.path))
+	if !errors.Is(own, os.ErrNotExist) || parent != nil {
+		return nil
+	}
+	_ = f.Close() // those locks are on a file that is gone
+	f.mu.Lock()
+	f.ready = false
+	f.mu.Unlock()
+	return f.prepare()
 }
 
 func (f *Folder) prepare() error {
@@ -47,7 +66,7 @@ func (f *Folder) prepare() error {
 	if f.ready {
 		return nil
 	}
-	name := filepath.Join(f.path, LockName)
+	name := f.pathOf(LockName)
 	if err := makeDurably(f.path); err != nil {
 		return err
 	}
@@ -76,7 +95,7 @@ type readOnlyFolder struct {
 func (f readOnlyFolder) List() ([]string, error) { return f.folder.List() }
 
 func (f readOnlyFolder) Open(name string, _ bool) (File, error) {
-	file, err := os.Open(filepath.Join(f.folder.path, name))
+	file, err := os.Open(f.folder.pathOf(name))
 	if err != nil {
 		return nil, err
 	}
@@ -130,14 +149,19 @@ func (f *Folder) Close() (err error) {
 func (f *Folder) Open(name string, create bool) (File, error) {
 	flags := os.O_RDWR
 	if create {
-		if err := f.prepare(); err != nil {
+		if err := errors.Join(f.remake(), f.prepare()); err != nil {
 			return nil, err
 		}
 		flags |= os.O_CREATE
 	}
-	file, err := os.OpenFile(filepath.Join(f.path, name), flags, 0o600)
+	path := filepath.Join(f.path, name)
+	file, err := os.OpenFile(path, flags, 0o600)
+	if isWrecked(err) {
+		path = f.pathOf(name)
+		file, err = os.OpenFile(path, flags, 0o600)
+	}
 	if unwritable(err) && !create {
-		if file, readErr := os.Open(filepath.Join(f.path, name)); readErr == nil {
+		if file, readErr := os.Open(path); readErr == nil {
 			return frozenFile{realFile{file, f}, err}, nil
 		}
 	}
@@ -157,15 +181,15 @@ func (f frozenFile) WriteAt([]byte, int64) (int, error) { return 0, f.why }
 func (f frozenFile) Truncate(int64) error               { return f.why }
 func (f frozenFile) Sync() error                        { return f.why }
 
-func (f *Folder) Remove(name string) error { return os.Remove(filepath.Join(f.path, name)) }
+func (f *Folder) Remove(name string) error { return os.Remove(f.pathOf(name)) }
 
 func (f *Folder) Rename(from, to string) error {
-	return os.Rename(filepath.Join(f.path, from), filepath.Join(f.path, to))
+	return os.Rename(f.pathOf(from), f.pathOf(to))
 }
 
 func (f *Folder) List() ([]string, error) {
 	entries, err := os.ReadDir(f.path)
-	if errors.Is(err, os.ErrNotExist) && f.unmade() {
+	if errors.Is(err, os.ErrNotExist) && f.writes {
 		return nil, nil
 	}
 	if err != nil {
@@ -174,19 +198,19 @@ func (f *Folder) List() ([]string, error) {
 	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
 		if !entry.IsDir() {
-			names = append(names, entry.Name())
+			names = append(names, strings.TrimRight(entry.Name(), standInMark))
 		}
 	}
-	return names, nil
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
-func (f *Folder) unmade() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return !f.ready && len(f.locks) > 0
+func (f *Folder) SyncDir() error {
+	if err := f.remake(); err != nil {
+		return err
+	}
+	return SyncDirectory(f.path)
 }
-
-func (f *Folder) SyncDir() error { return SyncDirectory(f.path) }
 
 // Reads counts the reads of the folder's files so far.
 func (f *Folder) Reads() uint64 { return f.reads.Load() }

@@ -11,16 +11,17 @@ import (
 // Sim is a disk in memory whose faults follow from its seed. Disks share pages of equal content, so
 // thousands of copies of one log cost little more than one.
 type Sim struct {
-	mutex    sync.Mutex
-	random   *rand.Rand
-	files    directory
-	durable  directory // as of the last SyncDir
-	pending  []entry   // what has happened to the directory since
-	life     int       // counts power losses and restores, which end all open files
-	capacity int64
-	syncs    uint64
-	fault    Fault
-	onSync   func(name string, offset int64, data []byte)
+	mutex     sync.Mutex
+	random    *rand.Rand
+	files     directory
+	durable   directory // as of the last SyncDir
+	pending   []entry   // what has happened to the directory since
+	life      int       // counts power losses and restores, which end all open files
+	capacity  int64
+	syncs     uint64
+	fault     Fault
+	openFault func(name string) error
+	onSync    func(name string, offset int64, data []byte)
 }
 
 type directory map[string]*inode
@@ -57,6 +58,8 @@ func (s *Sim) Open(name string, create bool) (File, error) {
 		if err := s.changeDirectory(entry{to: name, file: &inode{}}); err != nil {
 			return nil, err
 		}
+	} else if err := s.injectOpen(name); err != nil {
+		return nil, err
 	}
 	return &simFile{disk: s, name: name, file: s.files[name], life: s.life}, nil
 }

@@ -33,3 +33,27 @@ func (s *Sim) Space() (free, size int64) {
 	}
 	return max(0, s.capacity-s.used()), s.capacity
 }
+
+// Allocated is the room that a file takes on its disk: less than its length if it has holes, and more if room is set aside.
+func Allocated(file File) int64 {
+	if f, ok := file.(interface{ allocated() int64 }); ok {
+		return f.allocated()
+	}
+	size, _ := file.Size() // a file that has no size takes no room that could be freed
+	return size
+}
+
+func (f realFile) allocated() int64 {
+	const unit = 512
+	var info unix.Stat_t
+	if unix.Fstat(int(f.Fd()), &info) != nil {
+		return 0
+	}
+	return info.Blocks * unit
+}
+
+func (f *simFile) allocated() int64 {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	return f.file.pages * pageSize
+}

@@ -107,7 +107,7 @@ func TestADamagedStickGivesWhatIsGoodAndCanBeMended(t *testing.T) {
 	segment := filepath.Join(stick, "000000000000.seg")
 	data, err := os.ReadFile(segment)
 	must(t, err)
-	data[100*1156+500] ^= 1
+	data[100*1156+500] ^= 3 // one bit would be mended
 	must(t, os.WriteFile(segment, data, 0o600))
 	got, err := s.seed("late", stick)
 	if !errors.Is(err, ErrPartial) || got != (Imported{Added: 300 - packet.BlockSize, Delivered: 64}) {

@@ -66,7 +66,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
-		choresAt: control.Never,
+		choresAt: control.Never, filesAt: now + filesGap, segmentPackets: config.SegmentPackets,
 	}
 	// These come first, since opening the log raises its format, and a folder that is refused must stay as it was.
 	err := errors.Join(l.openState(), l.openFacts())
@@ -100,7 +100,7 @@ func (l *Ledger) Close(now time.Duration) error {
 
 // Deadline is when Wake is next due, or control.Never.
 func (l *Ledger) Deadline() time.Duration {
-	due := min(l.log.Deadline(), l.historyDeadline(), l.intake.checkAt, l.choresAt)
+	due := min(l.log.Deadline(), l.historyDeadline(), l.intake.checkAt, l.choresAt, l.filesAt)
 	if l.indexer != nil {
 		due = min(due, l.indexer.DueAt)
 	}
@@ -125,6 +125,9 @@ func (l *Ledger) Wake(now time.Duration) {
 	l.wakeHistory(now)
 	if l.choresAt <= now {
 		l.chores(now)
+	}
+	if l.filesAt <= now {
+		l.CheckFiles(now)
 	}
 	if l.indexer != nil && l.indexer.DueAt <= now {
 		l.followLog(now)

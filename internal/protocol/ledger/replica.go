@@ -21,13 +21,14 @@ import (
 // replica is what every node does: it verifies, keeps and delivers one history, and spreads the facts
 // that say which history that is.
 type replica struct {
-	me       *site.Identity
-	folder   vfs.FS
-	disk     Disk
-	notary   message.Notary
-	capacity int
-	outbox   control.BulkOutbox
-	above    duties
+	me             *site.Identity
+	folder         vfs.FS
+	disk           Disk
+	notary         message.Notary
+	capacity       int
+	segmentPackets uint64 // see Config
+	outbox         control.BulkOutbox
+	above          duties
 	// Every node has a part in these.
 	election *election.Election
 	witness  *quorum.Witness
@@ -50,6 +51,7 @@ type replica struct {
 	history    history
 
 	choresAt time.Duration // when chores is next due
+	filesAt  time.Duration // and CheckFiles
 	scratch  []byte
 	closed   bool
 }
@@ -92,13 +94,6 @@ func (l *replica) searchFork(term *lineage.Term) uint64 {
 	return end
 }
 
-func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
-	return store.Open(now, store.Config{
-		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead,
-		Mend: folder != l.folder, // a stranded branch
-	})
-}
-
 func (l *replica) choresBy(at time.Duration) { l.choresAt = min(l.choresAt, at) }
 
 // parsed returns held packet n. Its records last until the next call.
@@ -123,11 +118,4 @@ func (l *replica) verifiable(runs iter.Seq2[uint64, uint64]) (sound store.Spans)
 		sound.Add(store.Span{From: packet.BlockStart(from + packet.BlockSize - 1), To: to})
 	}
 	return sound
-}
-
-func (l *replica) diskTrouble() error {
-	if err := l.log.Err(); err != nil {
-		return err
-	}
-	return l.state.err
 }

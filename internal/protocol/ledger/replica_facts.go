@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ type facts struct {
 	// saving and saved count how many of all have been handed to the disk, and are durable.
 	saving, saved int
 	savedTerm     TermID // the newest among those saved
+	err           error  // of the last save
+	// unread says that a file which may have more has failed to read.
+	unread bool
 
 	// informed says that neighbours have had until quietAt to bring any that are missing.
 	informed bool
@@ -36,6 +40,7 @@ type facts struct {
 const (
 	// factsQuiet is how long after a start, or the last news, the facts count as complete.
 	factsQuiet = 5 * time.Second
+	factsName  = "facts"
 )
 
 type savedFacts struct {
@@ -48,11 +53,16 @@ func (l *replica) openFacts() (err error) {
 	f.known = map[[16]byte]bool{}
 	l.keys = authority.New(l.me, l.notary, &f.terms)
 	var saved savedFacts
-	f.value, err = l.openValue("facts", &saved, &saved.Version)
+	f.value, err = l.openValue(factsName, &saved, &saved.Version)
 	for _, raw := range saved.Facts {
 		l.addFact(raw)
 	}
 	f.saving, f.saved, f.savedTerm = len(f.all), len(f.all), f.terms.Newest().ID()
+	copies, complete := store.Remnants(l.folder, factsName)
+	for _, raw := range factsIn(copies) {
+		l.addFact(raw)
+	}
+	f.unread = !complete
 	l.addFact(l.state.Promise)
 	l.state.promised = l.promise()
 	l.addFact(l.state.Opening)
@@ -62,7 +72,7 @@ func (l *replica) openFacts() (err error) {
 
 func (l *replica) saveFacts() {
 	f := &l.facts
-	if f.saving == len(f.all) || f.saving > f.saved || l.closed {
+	if f.saving == len(f.all) && f.err == nil || f.saving > f.saved || l.closed {
 		return
 	}
 	f.saving = len(f.all)
@@ -71,13 +81,49 @@ func (l *replica) saveFacts() {
 		if l.closed {
 			return
 		}
-		if err != nil {
+		if l.noteFactsSaved(now, err); err != nil {
 			f.saving = f.saved
-			l.choresBy(now + diskRetry)
 		} else {
 			f.saved, f.savedTerm = f.saving, term
 			l.saveFacts()
 			l.witness.Vouch(now)
+		}
+	})
+}
+
+func (l *replica) noteFactsSaved(now time.Duration, err error) {
+	if l.facts.err = err; err != nil {
+		l.choresBy(now + diskRetry)
+	}
+}
+
+// factsIn lists the facts in some copies of their file. Each proves itself, so a copy that is out of date does no harm.
+func factsIn(copies [][]byte) (all [][]byte) {
+	for _, data := range copies {
+		var saved savedFacts
+		if json.Unmarshal(data, &saved) == nil {
+			all = append(all, saved.Facts...)
+		}
+	}
+	return all
+}
+
+// rereadFacts tries again a file that could not be read at the start, since it may have a revocation that no neighbour knows.
+func (l *replica) rereadFacts() {
+	if !l.facts.unread {
+		return
+	}
+	var copies [][]byte
+	var complete bool
+	l.facts.unread = false
+	l.disk.Run(func() error {
+		copies, complete = store.Remnants(l.folder, factsName)
+		return nil
+	}, func(now time.Duration, _ error) {
+		if l.facts.unread = !complete; !l.closed {
+			for _, raw := range factsIn(copies) {
+				l.learn(now, nil, raw)
+			}
 		}
 	})
 }

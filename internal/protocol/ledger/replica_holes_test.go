@@ -41,17 +41,21 @@ func (n *node) useSmallSegments() {
 	must(n.mesh.t, errors.Join(err, log.Close()))
 }
 
-// flip damages packet n on the node's disk, and has the node read it.
-func (n *node) flip(number uint64) {
+// spoil flips some bits of a packet on the node's disk.
+func (n *node) spoil(number uint64, bits byte) {
 	t := n.mesh.t
 	file, err := n.disk.Open(fmt.Sprintf("%012d.seg", number-number%smallSegment), false)
 	must(t, err)
 	at, bit := int64(number%smallSegment*slotBytes+30), make([]byte, 1)
 	_, readErr := file.ReadAt(bit, at)
-	_, writeErr := file.WriteAt([]byte{bit[0] ^ 1}, at)
+	_, writeErr := file.WriteAt([]byte{bit[0] ^ bits}, at)
 	must(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
-	if n.ledger.log.Read(number, nil) != nil {
-		t.Fatalf("packet %d survived", number)
+}
+
+// flip damages a packet beyond mending, and has the node read it.
+func (n *node) flip(number uint64) {
+	if n.spoil(number, 3); n.ledger.log.Read(number, nil) != nil {
+		n.mesh.t.Fatalf("packet %d survived", number)
 	}
 	n.step()
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
-	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/keep"
 )
 
@@ -32,10 +31,8 @@ func (l *replica) room() uint32 {
 		return keep.Unlimited
 	}
 	bytes := int64(math.MaxInt64)
-	if disk, ok := l.folder.(vfs.Sized); ok {
-		if free, size := disk.Space(); size > 0 {
-			bytes = free + l.log.Stats().Bytes + l.log.Freeing() - min(size/10, mostReserve)
-		}
+	if usable, size := l.log.Space(); size > 0 {
+		bytes = usable - min(size/10, mostReserve)
 	}
 	if quota := l.history.quota; quota > 0 {
 		bytes = min(bytes, quota)
@@ -71,7 +68,11 @@ func (l *replica) shed(now time.Duration) {
 	}
 
 	frontier := l.frontier()
-	surplus, waiting, stuck := h.plan.Shed(now, held, len(held)-int(room), uint32(min(frontier, l.mark.packets)/size), uint32(l.mark.packets/size))
+	excess := len(held) - int(room)
+	if !l.log.CanTrim(now) {
+		excess, h.shedAt = 0, min(h.shedAt, now+shedGap)
+	}
+	surplus, waiting, stuck := h.plan.Shed(now, held, excess, uint32(min(frontier, l.mark.packets)/size), uint32(l.mark.packets/size))
 	for _, segment := range surplus {
 		start := uint64(segment) * size
 		h.backlog.Shedding(start, start+size)

@@ -78,10 +78,7 @@ func (l *replica) saveState(done store.Done) {
 		if l.closed {
 			return
 		}
-		if s.err = err; err != nil {
-			s.stale = true
-			l.choresBy(now + diskRetry)
-		} else if promise != s.promised {
+		if l.noteStateSaved(now, err); err == nil && promise != s.promised {
 			s.promised = promise
 			l.election.Answer(now)
 		}
@@ -89,4 +86,11 @@ func (l *replica) saveState(done store.Done) {
 			done(now, err)
 		}
 	})
+}
+
+func (l *replica) noteStateSaved(now time.Duration, err error) {
+	if l.state.err = err; err != nil {
+		l.state.stale = true
+		l.choresBy(now + diskRetry)
+	}
 }

@@ -57,7 +57,10 @@ func (l *Ledger) align(now time.Duration) {
 	} else if held {
 		keep = l.searchFork(newest)
 	}
-	l.shelf.Strand(now, logTerm, keep)
+	// After a start, packets that cannot be read yet are most likely of the newest term. Each is judged when it is read.
+	if l.term != nil || keep < l.log.End() || l.log.Doubtful().End() <= keep {
+		l.shelf.Strand(now, logTerm, keep)
+	}
 	l.enter(now, newest)
 }
 

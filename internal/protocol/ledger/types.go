@@ -25,6 +25,8 @@ type Config struct {
 	Verify site.Verifier
 	// Capacity is packet.Capacity, also if 0, or less where a simulation carries short stand-in updates.
 	Capacity int
+	// SegmentPackets, unless 0, is the size of a new log's files, so that a short simulation fills many.
+	SegmentPackets uint64
 	// Quota is how many bytes of history a tablet keeps, or 0 for all. A node with the post's key keeps all.
 	Quota int64
 	// NoCompression makes a post store updates as they are.

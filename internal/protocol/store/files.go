@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"tidecast/internal/base/vfs"
@@ -24,6 +25,14 @@ func tell(waiting []Done, now time.Duration, err error) {
 		done(now, err)
 	}
 }
+
+// IsShortage reports that a call failed for want of open files or memory, which says nothing of the disk.
+func IsShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// stopsAStart reports an error that is the operator's to put right. A node starts without a file that fails in any other way.
+func stopsAStart(err error) bool { return IsShortage(err) || errors.Is(err, fs.ErrPermission) }
 
 // withFile opens a file for one use. Writers keep none open, so that one deleted under a running
 // node cannot go on taking writes that seem durable.

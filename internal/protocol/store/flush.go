@@ -38,20 +38,35 @@ func (l *Log) Deadline() time.Duration {
 	switch {
 	case l.busy || l.closed || l.tails > 0:
 		return never
+	case len(l.proofs) > 0:
+		return 0
 	case len(l.synced) == 0:
-		return l.flushAt
+		return min(l.flushAt, l.rereadAt())
 	}
-	return min(l.flushAt, l.scrub.at)
+	return min(l.flushAt, l.rereadAt(), l.scrub.at)
 }
 
 // Wake starts the job that is due, if any.
 func (l *Log) Wake(now time.Duration) {
-	switch {
-	case now < l.Deadline():
-	case now >= l.flushAt:
-		l.flush()
-	default:
-		l.startScrub(now)
+	for now >= l.Deadline() {
+		// Writes take turns with the reading that somebody needs, or a busy log would never do any.
+		switch yields := l.wrote && len(l.trims) == 0 && (len(l.proofs) > 0 || now >= l.rereadAt()); {
+		case now >= l.flushAt && !yields:
+			l.flush()
+		case now >= l.rereadAt():
+			l.startReread(now)
+		case len(l.proofs) > 0:
+			l.continueProof()
+		default:
+			l.startScrub(now)
+		}
+	}
+}
+
+// flushSoon has the next Wake flush, unless a retry is waiting its turn.
+func (l *Log) flushSoon() {
+	if l.backoff == 0 || l.flushAt == never {
+		l.flushAt = 0
 	}
 }
 
@@ -68,7 +83,7 @@ func (l *Log) flushBy(now, at time.Duration) {
 func (l *Log) flush() {
 	buffer := takeBuffer(0)
 	b := l.gather(buffer)
-	l.running, l.busy, l.flushAt, l.fresh = b, true, never, 0
+	l.running, l.busy, l.wrote, l.flushAt, l.fresh = b, true, true, never, 0
 	l.disk.Run(func() error { return l.writer.commit(b) }, func(now time.Duration, err error) {
 		buffers.Put(buffer)
 		l.flushed(now, b, err)
@@ -80,9 +95,9 @@ func (l *Log) flush() {
 func (l *Log) gather(buffer *[]byte) *batch {
 	b := &batch{
 		trimmed: l.trimmed, erase: l.erase, unproven: l.unproven, refusal: l.refusal,
-		waiting: l.waiting, awaited: len(l.waiting) > 0, freeing: l.freeing,
+		waiting: l.waiting, awaited: len(l.waiting) > 0, trims: l.trims,
 	}
-	l.erase, l.waiting, l.freeing = nil, nil, 0
+	l.erase, l.waiting, l.trims = nil, nil, nil
 	var dirty []*chunk
 	for _, c := range l.memory.order {
 		if c.dirty == 0 {
@@ -100,7 +115,9 @@ func (l *Log) gather(buffer *[]byte) *batch {
 			b.packets.Add(run)
 		}
 		c.writing, c.dirty = c.dirty, 0
-		if segment := l.segment(c.first); !b.partial && l.held.Covers(segment) {
+		segment := l.segment(c.first)
+		b.written.Add(Span{segment.From, l.synced.Clip(segment).End()})
+		if !b.partial && l.held.Covers(segment) {
 			b.complete.Add(segment)
 		}
 	}
@@ -110,21 +127,28 @@ func (l *Log) gather(buffer *[]byte) *batch {
 
 func (l *Log) flushed(now time.Duration, b *batch, err error) {
 	l.running, l.busy = nil, false
-	if len(b.erase) > 0 {
+	if len(b.erase)+len(b.trims)+len(b.vanished) > 0 {
 		l.files.close() // some may have been removed
 	}
+	for _, s := range b.vanished {
+		l.lose(s)
+	}
+	l.endTrims(now, b.trims)
+	l.resize(b.sizes)
+	l.measure()
 	for _, c := range l.memory.order {
 		if err != nil {
 			c.dirty |= c.writing // a failed sync may have lost them, so they are written afresh
 		} else {
 			for run := range c.runs(c.writing) {
 				l.synced.Add(run)
+				l.forgetLost(run)
 			}
 		}
 		c.writing = 0
 	}
 	if err == nil {
-		l.unproven = nil
+		l.unproven, l.trimAt = nil, 0
 	}
 	switch {
 	case err != nil:
@@ -145,7 +169,9 @@ func (l *Log) flushed(now time.Duration, b *batch, err error) {
 func (l *Log) failed(now time.Duration, err error) {
 	l.err = err
 	l.backoff = min(max(2*l.backoff, firstRetry), lastRetry)
-	l.flushAt = now + l.backoff
+	if l.flushAt = now + l.backoff; len(l.trims) > 0 {
+		l.flushAt = now // deleting may work where writing does not
+	}
 }
 
 // caughtUp ends any trouble, and returns what to tell those who waited for b. If packets were shed,

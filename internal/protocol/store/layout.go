@@ -10,6 +10,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -38,14 +39,13 @@ type layout struct {
 	siteSum        uint32
 	maxPacket      int
 	segmentPackets uint64
-	mends          bool
 }
 
 func newLayout(site [16]byte, maxPacket int, segmentPackets uint64) (layout, error) {
 	if maxPacket < 1 || maxPacket >= 1<<16-1 || segmentPackets == 0 || segmentPackets > 1<<20 || segmentPackets%chunkPackets != 0 {
 		return layout{}, fmt.Errorf("a log cannot hold packets of %d bytes in segments of %d", maxPacket, segmentPackets)
 	}
-	return layout{site, crc32.Checksum(site[:], castagnoli), maxPacket, segmentPackets, false}, nil
+	return layout{site, crc32.Checksum(site[:], castagnoli), maxPacket, segmentPackets}, nil
 }
 
 func (y *layout) slotSize() int { return slotHeader + y.maxPacket }
@@ -114,8 +114,8 @@ func (y *layout) readSlots(file vfs.File, n uint64, slots []byte) error {
 	return err
 }
 
-// scan calls visit with each slot of a range within one segment, and stops at visit's first error.
-func (y *layout) scan(file vfs.File, within Span, visit func(n uint64, slot []byte) error) error {
+// scan calls visit with each slot of a range within one segment, or why it cannot be read. It stops at visit's first error.
+func (y *layout) scan(file vfs.File, within Span, visit func(n uint64, slot []byte, unread error) error) error {
 	size := y.slotSize()
 	buffer := takeBuffer(max(scanBytes, size))
 	defer buffers.Put(buffer)
@@ -123,11 +123,11 @@ func (y *layout) scan(file vfs.File, within Span, visit func(n uint64, slot []by
 		slots := (*buffer)[:y.bytes(min(within.To-n, uint64(len(*buffer)/size)))]
 		failed := y.readSlots(file, n, slots) != nil
 		for ; len(slots) > 0; slots, n = slots[size:], n+1 {
-			// One bad sector must not cost its neighbours, so each slot gets a try of its own.
-			if failed && y.readSlots(file, n, slots[:size]) != nil {
-				slots[0] = unreadable
+			var unread error
+			if failed { // one bad sector must not cost its neighbours, so each slot gets a try of its own
+				unread = y.readSlots(file, n, slots[:size])
 			}
-			if err := visit(n, slots[:size]); err != nil {
+			if err := visit(n, slots[:size], unread); err != nil {
 				return err
 			}
 		}
@@ -135,16 +135,28 @@ func (y *layout) scan(file vfs.File, within Span, visit func(n uint64, slot []by
 	return nil
 }
 
-// unreadable marks a slot that could not be read, so that it looks neither valid nor empty.
-const unreadable = 0xff
+func isBlank(slot []byte) bool { return bytes.Count(slot, []byte{0}) == len(slot) }
 
-// intact returns the packets of a range within one segment that the file holds whole.
-func (y *layout) intact(file vfs.File, within Span) (good Spans) {
-	_ = y.scan(file, within, func(n uint64, slot []byte) error { // fails only if this does
-		if y.sound(slot, n) {
-			good.Add(Span{n, n + 1})
+// findings is what the disk gave for a range of slots. One that is in none of the sets could not be read, because of err.
+type findings struct {
+	good, garbled, blank Spans
+	err                  error
+}
+
+// inspect reads a range within one segment.
+func (y *layout) inspect(file vfs.File, within Span) (f findings) {
+	_ = y.scan(file, within, func(n uint64, slot []byte, unread error) error { // fails only if this does
+		switch one := (Span{n, n + 1}); {
+		case unread != nil:
+			f.err = unread
+		case y.valid(slot, n):
+			f.good.Add(one)
+		case isBlank(slot):
+			f.blank.Add(one)
+		default:
+			f.garbled.Add(one)
 		}
 		return nil
 	})
-	return good
+	return f
 }

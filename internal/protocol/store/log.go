@@ -21,24 +21,29 @@ type Log struct {
 	files  openFiles
 	memory memory
 	scrub  scrub
+	losses
+	space
+	vouch   func(start uint64, block [][]byte) int // see Config
+	belongs func(n uint64, packet []byte) bool
+	proofs  []*proof // the first is being read
 
 	held     Spans  // readable, from memory or disk
 	synced   Spans  // the part of held that is durable
 	shed     Spans  // lost from memory before the disk took them; not wanted until it mends
 	trimmed  uint64 // see Trimmed
-	lost     Spans  // synced, and then failed to read; see Reread
 	revision uint64
-	damaged  uint64
-	unproven Spans // segments that Open found on a read-only disk, and that no job has synced since
+	unproven Spans // segments that Open could not sync, and that no job has synced since
 	refusal  error // see Refuse
 
-	erase   Spans  // ranges that the next job clears from the disk
-	freeing int64  // bytes of those that were trimmed
-	fresh   int    // packets put since the last job began
-	waiting []Done // for the next job
+	erase   Spans         // ranges that the next job clears from the disk
+	trims   []trim        // segments that it deletes, or else leaves held
+	trimAt  time.Duration // the soonest for another, after one has failed
+	fresh   int           // packets put since the last job began
+	waiting []Done        // for the next job
 	flushAt time.Duration
 	running *batch // the job that is writing, if any
-	busy    bool   // with that or with scrubbing
+	busy    bool   // with that or with reading
+	wrote   bool   // the last job was for writing
 	closed  bool
 	tails   int // that are detached and not closed
 	err     error
@@ -54,6 +59,16 @@ func (l *Log) Put(now time.Duration, n uint64, packet []byte) {
 	if n >= numberLimit || l.held.has(n) {
 		return
 	}
+	l.keep(n, packet)
+	if l.fresh++; l.fresh >= eagerPackets {
+		l.flushBy(now, now)
+	} else {
+		l.flushBy(now, now+lazyDelay)
+	}
+}
+
+// keep holds a packet in memory, for the next job to write.
+func (l *Log) keep(n uint64, packet []byte) {
 	if l.memory.isFull(n) {
 		l.makeRoom()
 	}
@@ -61,11 +76,6 @@ func (l *Log) Put(now time.Duration, n uint64, packet []byte) {
 	l.held.Add(Span{n, n + 1})
 	if len(l.shed) > 0 {
 		l.shed.Remove(Span{n, n + 1})
-	}
-	if l.fresh++; l.fresh >= eagerPackets {
-		l.flushBy(now, now)
-	} else {
-		l.flushBy(now, now+lazyDelay)
 	}
 }
 
@@ -79,8 +89,8 @@ func (l *Log) makeRoom() {
 	}
 }
 
-// Read appends packet n to into, or returns nil if it is not held. A packet that turns out to be
-// damaged becomes missing.
+// Read appends packet n to into, or returns nil if it is not held. A packet that can be neither read
+// nor mended becomes missing, unless the process is only short of open files or memory.
 func (l *Log) Read(n uint64, into []byte) []byte {
 	slot := l.memory.find(n)
 	if slot == nil {
@@ -90,32 +100,21 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 		var lost Span
 		if slot, lost = l.files.read(n); slot == nil {
 			l.lose(lost)
-			return nil
+			l.mendLost(l.lost.Clip(Span{n, n + 1}))
+			slot = l.memory.find(n)
 		}
+	}
+	if slot == nil {
+		return nil
 	}
 	return appendContent(into, slot)
-}
-
-// lose gives up on what the disk should hold of a range. The slots are left as they are: a refill
-// overwrites them, and a fault that passes has then destroyed nothing.
-func (l *Log) lose(s Span) {
-	for {
-		part := l.synced.next(s.From).overlap(s)
-		if part.empty() {
-			return
-		}
-		l.damaged += part.To - part.From
-		l.drop(part)
-		l.lost.Add(part)
-		l.revision++
-	}
 }
 
 // drop forgets a range, and reports whether any of it counted as held.
 func (l *Log) drop(s Span) bool {
 	l.memory.forget(s)
 	l.synced.Remove(s)
-	l.lost.Remove(s)
+	l.forgetLost(s)
 	wasShed := l.shed.Remove(s)
 	return l.held.Remove(s) || wasShed
 }
@@ -135,6 +134,7 @@ func (l *Log) Withdraw(now time.Duration, from, to uint64) {
 		l.revision++
 	}
 	l.erase.Add(s)
+	l.forgetTrims(s)
 	l.flushBy(now, now)
 }
 

@@ -1,13 +1,16 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"maps"
 	"math/bits"
+	"slices"
 )
 
 // mend puts one flipped bit of packet n's slot right, and reports whether that was all its damage. About
-// one worse slot in 400,000 passes too, so it is a last resort.
+// one worse slot in 400,000 passes too, so only a signature can say that the result is right.
 func (y *layout) mend(slot []byte, n uint64) bool {
 	for bit := 4 * 8; bit < slotHeader*8; bit++ { // the length says what the CRC covers
 		if invert(slot, bit); y.valid(slot, n) {
@@ -36,7 +39,53 @@ func (y *layout) mend(slot []byte, n uint64) bool {
 
 func invert(slot []byte, bit int) { slot[bit/8] ^= 1 << (bit % 8) }
 
-// sound is valid, after any mending that the log is set to do.
-func (y *layout) sound(slot []byte, n uint64) bool {
-	return y.valid(slot, n) || y.mends && y.mend(slot, n)
+// mendBlock returns the packets of n's block that had one bit flipped, and that a signature vouches for once they are
+// mended. unwritten gives a packet that is not to be read from the disk, and onDisk says which are.
+func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n uint64) bool) map[uint64][]byte {
+	if l.vouch == nil {
+		return nil
+	}
+	start, mended := n-n%chunkPackets, map[uint64][]byte{}
+	var block [][]byte
+	for n := start; n < start+chunkPackets; n++ {
+		packet := unwritten(n)
+		if packet == nil && onDisk(n) {
+			slot, err := l.files.slotOf(n)
+			if slot = bytes.Clone(slot); err == nil && l.valid(slot, n) {
+				packet = content(slot)
+			} else if err == nil && l.mend(slot, n) {
+				packet, mended[n] = content(slot), content(slot)
+			}
+		}
+		if packet == nil {
+			break
+		}
+		block = append(block, packet)
+	}
+	if len(mended) > 0 {
+		end := start + uint64(l.vouch(start, block))
+		maps.DeleteFunc(mended, func(n uint64, _ []byte) bool { return n >= end })
+	}
+	return mended
+}
+
+// mendLost takes back what can be mended of the lost packets in these ranges, and has it written afresh.
+func (l *Log) mendLost(garbled Spans) {
+	inMemory := func(n uint64) []byte {
+		if slot := l.memory.find(n); slot != nil {
+			return content(slot)
+		}
+		return nil
+	}
+	onDisk := func(n uint64) bool { return l.synced.has(n) || l.lost.has(n) }
+	for s := garbled.next(0); !s.empty(); s = garbled.next(s.From - s.From%chunkPackets + chunkPackets) {
+		mended := l.mendBlock(s.From, inMemory, onDisk)
+		for _, n := range slices.Sorted(maps.Keys(mended)) {
+			if l.lose(Span{n, n + 1}); !l.held.has(n) && l.belongs(n, mended[n]) {
+				l.keep(n, mended[n])
+				l.regained, l.revision = l.regained+1, l.revision+1
+				l.flushSoon()
+			}
+		}
+	}
 }

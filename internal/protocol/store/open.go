@@ -27,13 +27,15 @@ type Config struct {
 	MaxPacket int
 	// SegmentPackets is the range of a new log's files: a multiple of 64, or 0 for the default.
 	SegmentPackets uint64
-	// Mend has a packet with one flipped bit read as it was written. It is for a log that may be the only
-	// copy. Any other has such a packet fetched afresh.
-	Mend bool
+	// Vouch, unless nil, says how many of a block's first packets a signature covers. The block has 64, and begins at start.
+	// A packet with one flipped bit is mended if it is then among those.
+	Vouch func(start uint64, block [][]byte) int
+	// Belongs, unless nil, says whether a packet that could not be read for a while is of the history that the log now holds.
+	Belongs func(n uint64, packet []byte) bool
 }
 
-// Open reads a folder's log, or starts one. All that it finds is synced. A torn or damaged slot is
-// a hole like any other. A full or read-only disk opens, with Err set.
+// Open reads a folder's log, or starts one. All that it finds is synced. What is damaged or cannot be read is
+// lost, and is tried again. A full or read-only disk opens, with Err set.
 func Open(now time.Duration, config Config) (*Log, error) {
 	w, err := openWriter(config)
 	if err != nil {
@@ -43,11 +45,15 @@ func Open(now time.Duration, config Config) (*Log, error) {
 		layout: w.layout, writer: w, disk: config.Disk, trimmed: w.trimmed,
 		files:   openFiles{layout: w.layout, folder: config.FS},
 		memory:  memory{slotSize: w.slotSize()},
-		flushAt: never,
+		flushAt: never, space: space{sizes: fileSizes{}}, vouch: config.Vouch, belongs: config.Belongs,
+	}
+	if l.belongs == nil {
+		l.belongs = func(uint64, []byte) bool { return true }
 	}
 	if err := l.survey(config.FS); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
+	l.mendLost(l.lost.Without(l.doubtful))
 	l.scrub.begin(now, l.End())
 	// A folder that is only being read may keep an older format. The first job that writes raises it, or fails.
 	if err := l.writer.writeHeader(w.trimmed); w.needsHeader {
@@ -76,7 +82,6 @@ func openWriter(config Config) (w writer, err error) {
 	case w.maxPacket != config.MaxPacket:
 		err = fmt.Errorf("the folder's log is for packets of %d bytes, not %d", w.maxPacket, config.MaxPacket)
 	}
-	w.mends = config.Mend
 	return w, err
 }
 
@@ -91,40 +96,55 @@ func (l *Log) survey(folder vfs.FS) error {
 		return err
 	}
 	for _, segment := range segments {
-		err := withFile(folder, l.name(segment.From), false, func(file vfs.File) error {
-			found, err := l.surveySegment(file, segment)
-			for _, s := range found {
-				l.held.Add(s)
-				l.synced.Add(s)
-			}
-			return err
-		})
-		if err != nil {
+		if err := l.surveySegment(folder, segment); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *Log) surveySegment(file vfs.File, segment Span) (Spans, error) {
-	size, err := file.Size()
-	if err != nil {
-		return nil, err
-	}
-	if size == l.sealedSize() {
-		return Spans{segment}, nil
-	}
-	if err := persist(file.Sync); unlessReadOnly(err) != nil {
-		return nil, err
-	} else if err != nil {
-		l.err = err
+func (l *Log) surveySegment(folder vfs.FS, segment Span) error {
+	var found findings
+	var sizes fileSizes
+	var syncErr error
+	err := withFile(folder, l.name(segment.From), false, func(file vfs.File) error {
+		size, err := file.Size()
+		if sizes.note(segment, file); err != nil {
+			return err
+		}
+		if size == l.sealedSize() {
+			found.good = Spans{segment}
+			return nil
+		}
+		syncErr = persist(file.Sync)
+		end := min(segment.From+uint64(size/l.bytes(1)), segment.To)
+		found = l.inspect(file, Span{segment.From, end})
+		if found.blank.Add(Span{end, segment.To}); found.good.Covers(segment) && syncErr == nil {
+			_ = l.seal(file) // without it, the next start only reads this file again
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case stopsAStart(err):
+		return err
+	case unlessReadOnly(syncErr) != nil:
+		return syncErr
+	case syncErr != nil:
+		l.err = syncErr
 		l.unproven.Add(segment)
 	}
-	found := l.intact(file, segment.overlap(Span{0, segment.From + uint64(size/l.bytes(1))}))
-	if found.Covers(segment) {
-		_ = l.seal(file) // without it, the next start only reads this file again
+	l.resize(sizes)
+	for _, s := range found.good {
+		l.held.Add(s)
+		l.synced.Add(s)
 	}
-	return found, nil
+	lost := Spans{segment}.Without(found.good).Without(found.blank)
+	unread := lost.Without(found.garbled)
+	l.lost, l.doubtful, l.unsurveyed = l.lost.With(lost), l.doubtful.With(unread), l.unsurveyed.With(unread)
+	l.readErr = cmp.Or(err, found.err, l.readErr)
+	return nil
 }
 
 func persist(sync func() error) (err error) {

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
 	"slices"
 
 	"tidecast/internal/base/vfs"
@@ -30,17 +28,26 @@ type openFile struct {
 func (f *openFiles) read(n uint64) (slot []byte, lost Span) {
 	for range 2 {
 		file, err := f.fileOf(n)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil, f.segment(n)
-		} else if err != nil {
+		if IsShortage(err) {
 			return nil, Span{}
+		} else if err != nil {
+			return nil, f.segment(n)
 		}
-		if slot, err = f.load(file, n); err == nil && f.sound(slot, n) {
+		if slot, err = f.load(file, n); err == nil && f.valid(slot, n) {
 			return slot, Span{}
 		}
 		f.close() // the file may have been replaced since it was opened
 	}
 	return nil, Span{n, n + 1}
+}
+
+// slotOf is load, from whichever file has that slot.
+func (f *openFiles) slotOf(n uint64) ([]byte, error) {
+	file, err := f.fileOf(n)
+	if err != nil {
+		return nil, err
+	}
+	return f.load(file, n)
 }
 
 // load returns packet n's slot, whatever is in it. Reading in order takes a chunk at a time, since a

@@ -17,7 +17,10 @@ func (y *layout) reserve(file vfs.File, offset, size int64) {
 func (w *writer) prepareNext(b *batch, segment Span) error {
 	small := b.packets.count(0) < w.segmentPackets/4 // a bulk write is in no hurry, and may be the last
 	if b.awaited && small && b.packets.has(segment.From+w.segmentPackets/2) {
-		return w.withSegment(w.segment(segment.To), func(vfs.File) error { return nil })
+		return w.withSegment(w.segment(segment.To), func(file vfs.File) error {
+			b.sizes.note(w.segment(segment.To), file)
+			return nil
+		})
 	}
 	return nil
 }

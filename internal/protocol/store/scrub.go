@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"time"
-
-	"tidecast/internal/base/vfs"
 )
 
 const (
@@ -34,34 +32,74 @@ func (s *scrub) begin(now time.Duration, end uint64) {
 	}
 }
 
-func (l *Log) startScrub(now time.Duration) {
-	ahead := l.synced.next(l.scrub.next)
-	if ahead.empty() {
-		l.scrub = scrub{at: now + scrubRest}
+func (l *Log) startScrub(began time.Duration) {
+	window := l.windowOf(l.synced, l.scrub.next)
+	if window.empty() {
+		l.scrub = scrub{at: began + scrubRest}
 		return
 	}
-	window := l.segment(ahead.From).overlap(Span{ahead.From, min(ahead.From+scrubPackets, l.synced.End())})
-	l.scrub, l.busy = scrub{now + scrubInterval, window.To}, true
-	var good Spans
-	work := func() error {
-		return withFile(l.writer.folder, l.name(window.From), false, func(file vfs.File) error {
-			good = l.intact(file, window)
-			return nil
-		})
-	}
-	began := now
-	l.disk.Run(work, func(now time.Duration, err error) {
-		l.busy, l.scrub.at = false, max(l.scrub.at, began+min(scrubShare*(now-began), scrubRest))
-		// No job has written meanwhile, so whatever still counts as synced should have been found.
-		if errors.Is(err, fs.ErrNotExist) {
-			l.lose(l.segment(window.From))
-		} else if err == nil {
-			from := window.From
-			for _, s := range append(good, Span{window.To, window.To}) {
-				l.lose(Span{from, s.From})
-				from = s.To
+	l.examine(window, func(now time.Duration, covered Span, _ Spans) {
+		l.scrub = scrub{began + min(max(scrubShare*(now-began), scrubInterval), scrubRest), covered.To}
+	})
+}
+
+// windowOf is as much of a set, from a packet on, as one job reads.
+func (l *Log) windowOf(set Spans, from uint64) Span {
+	first := set.next(from).From
+	return Span{first, set.Clip(l.segment(first).overlap(Span{max(first, from), first + scrubPackets})).End()}
+}
+
+// examine reads a range within one segment from the disk, and makes what the log believes agree with that. then hears
+// how far the findings reach, which is over the whole segment if its file cannot be opened, and what was read whole.
+func (l *Log) examine(window Span, then func(now time.Duration, covered Span, good Spans)) {
+	l.busy, l.wrote = true, false
+	expected := l.synced.Clip(window).With(l.lost.Clip(window))
+	var found findings
+	var sizes fileSizes
+	var needsHeader bool
+	l.disk.Run(func() (err error) {
+		needsHeader = l.writer.checkHeader()
+		found, err = l.writer.examine(window, expected, &sizes)
+		return err
+	}, func(now time.Duration, err error) {
+		if err != nil {
+			if window, found.err = l.segment(window.From), err; errors.Is(err, fs.ErrNotExist) {
+				found.blank = Spans{window}
 			}
 		}
+		if l.busy = false; l.closed {
+			return
+		}
+		if l.resize(sizes); needsHeader {
+			l.flushSoon()
+		}
+		if !IsShortage(found.err) {
+			l.believe(window, found)
+		}
+		then(now, window, found.good)
 		l.Wake(now)
 	})
+}
+
+// believe takes in what was found in a range. No job has written meanwhile, so whatever still counts as synced should have been.
+func (l *Log) believe(window Span, found findings) {
+	for _, s := range (Spans{window}).Without(found.good) {
+		l.lose(s)
+	}
+	missing := l.lost.Clip(window).Without(l.held)
+	for _, s := range found.good {
+		for _, back := range missing.Clip(s) {
+			l.regain(back)
+		}
+	}
+	for _, s := range found.blank {
+		for _, unwritten := range l.unsurveyed.Clip(s) {
+			l.forgetLost(unwritten)
+		}
+	}
+	l.doubtful = l.doubtful.Without(found.blank).Without(found.garbled)
+	if len(missing) > 0 && found.err != nil {
+		l.readErr = found.err
+	}
+	l.mendLost(missing.Intersect(found.garbled))
 }

@@ -57,6 +57,32 @@ func (set Spans) Clip(s Span) (part Spans) {
 	return part
 }
 
+// Without returns the part of the set that is not in another.
+func (set Spans) Without(other Spans) (rest Spans) {
+	for _, s := range set {
+		for from := other.gap(s.From); from < s.To; from = other.gap(from) {
+			to := s.To
+			if next := other.next(from); !next.empty() {
+				to = min(to, next.From)
+			}
+			rest, from = append(rest, Span{from, to}), to
+		}
+	}
+	return rest
+}
+
+// Intersect returns what is in both sets.
+func (set Spans) Intersect(other Spans) Spans { return set.Without(set.Without(other)) }
+
+// With returns all that is in either set.
+func (set Spans) With(other Spans) Spans {
+	both := slices.Clone(set)
+	for _, s := range other {
+		both.Add(s)
+	}
+	return both
+}
+
 // count is how many of the set are at or after from.
 func (set Spans) count(from uint64) uint64 { return set.Within(Span{from, numberLimit}) }
 

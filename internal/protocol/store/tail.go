@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -16,21 +16,14 @@ type Tail struct {
 	log      *Log
 	keep     uint64 // packets before this are the log's too
 	held     Spans
-	unsynced map[uint64][]byte
+	unsynced map[uint64][]byte // or mended
 }
 
-// Detach withdraws the packets from keep on, and returns those from from on, with any that may be mended.
+// Detach withdraws the packets from keep on, and returns those from from on, with any that are lost.
 // A log's tails must be released in the order in which they were made.
 func (l *Log) Detach(now time.Duration, from, keep uint64) *Tail {
-	t := &Tail{log: l, keep: keep, held: slices.Clone(l.held), unsynced: map[uint64][]byte{}}
-	for _, s := range l.lost {
-		t.held.Add(s)
-	}
-	for _, s := range l.held {
-		if l.held.has(s.To + 1) {
-			t.held.Add(Span{s.To, s.To + 1}) // Open takes a damaged packet for one that never came
-		}
-	}
+	l.cancelTrims()
+	t := &Tail{log: l, keep: keep, held: l.held.With(l.lost), unsynced: map[uint64][]byte{}}
 	t.held.Remove(Span{0, from})
 	for _, c := range l.memory.order {
 		for run := range c.runs(c.unsynced()) {
@@ -67,20 +60,19 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 		return raw, nil
 	}
 	l := t.log
-	var slot []byte
-	file, err := l.files.fileOf(n)
-	if err == nil {
-		slot, err = l.files.load(file, n)
-	}
+	slot, err := l.files.slotOf(n)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if slot == nil || !l.valid(slot, n) && !l.mend(slot, n) {
-		t.held.Remove(Span{n, n + 1})
-		l.damaged++
-		return nil, nil
+	if slot != nil && l.valid(slot, n) {
+		return appendContent(nil, slot), nil
 	}
-	return appendContent(nil, slot), nil
+	l.damaged++
+	maps.Copy(t.unsynced, l.mendBlock(n, func(n uint64) []byte { return t.unsynced[n] }, t.held.has))
+	if t.unsynced[n] == nil {
+		t.held.Remove(Span{n, n + 1})
+	}
+	return t.unsynced[n], nil
 }
 
 // Release gives the room of the packets from from on back to the disk.
@@ -89,7 +81,11 @@ func (t *Tail) Release(from uint64) {
 	t.held.Remove(Span{from, numberLimit})
 	gone := Spans{{max(from, t.keep), numberLimit}}
 	// If this fails, the log erases them along with the rest once it may write.
-	l.disk.Run(func() error { return l.writer.eraseAll(gone) }, func(time.Duration, error) { l.files.close() })
+	var sizes fileSizes
+	l.disk.Run(func() error { return l.writer.eraseAll(gone, &sizes) }, func(time.Duration, error) {
+		l.files.close()
+		l.resize(sizes)
+	})
 }
 
 // Stall says why the tail cannot be released just now, which is then the log's Err.

@@ -19,18 +19,76 @@ func (l *Log) Segments() (held []uint32) {
 // SyncedRuns yields each stretch of packets that is on the disk, in order.
 func (l *Log) SyncedRuns(yield func(from, to uint64) bool) { l.synced.each(yield) }
 
-// Trim deletes the segment of packet n to make room. If it goes for good, Trimmed rises past it.
+// trimRest follows a trim that the disk refused.
+const trimRest = 30 * time.Second
+
+// trim is a segment on its way off the disk, with what the log is to believe again if the file stays.
+type trim struct {
+	segment      Span
+	synced, lost Spans
+	trimmed      uint64
+	refused      bool // set by the job
+}
+
+// CanTrim reports whether a segment would go at once. Nothing waits to be deleted, since the reason for it may lapse.
+func (l *Log) CanTrim(now time.Duration) bool { return l.tails == 0 && now >= l.trimAt }
+
+// Trim deletes the segment of packet n to make room, or holds it again if the disk refuses. If it goes for good, Trimmed rises past it.
 func (l *Log) Trim(now time.Duration, n uint64, forGood bool) {
 	segment := l.segment(n)
-	l.freeing += l.bytes(l.synced.Within(segment))
+	l.trims = append(l.trims, trim{segment: segment, synced: l.synced.Clip(segment), lost: l.lost.Clip(segment), trimmed: l.trimmed})
 	if forGood {
 		l.trimmed = max(l.trimmed, segment.To)
 	} else {
 		l.revision++
 	}
 	l.drop(segment)
-	l.erase.Add(segment)
-	l.flushBy(now, now)
+	l.flushAt = now
+	l.Wake(now)
+}
+
+// forgetTrims makes sure that no refusal brings back packets that have been withdrawn.
+func (l *Log) forgetTrims(withdrawn Span) {
+	forget := func(trims []trim) {
+		for i := range trims {
+			trims[i].synced.Remove(withdrawn)
+			trims[i].lost.Remove(withdrawn)
+		}
+	}
+	if forget(l.trims); l.running != nil {
+		forget(l.running.trims)
+	}
+}
+
+// untrim holds a segment again.
+func (l *Log) untrim(t trim) {
+	back := t.synced.Without(l.held)
+	l.held, l.synced, l.shed = l.held.With(back), l.synced.With(back), l.shed.Without(back)
+	l.lost, l.doubtful = l.lost.With(t.lost), l.doubtful.With(t.lost)
+	l.revision++
+}
+
+// cancelTrims holds again the segments that no job has begun to delete, since none is to run for some time.
+func (l *Log) cancelTrims() {
+	for _, t := range l.trims {
+		l.untrim(t)
+		l.trimmed = min(l.trimmed, t.trimmed)
+	}
+	l.trims = nil
+}
+
+// endTrims follows a job. The floor goes back only if nothing went, or what did go would be fetched again.
+func (l *Log) endTrims(now time.Duration, trims []trim) {
+	for _, t := range trims {
+		if t.refused {
+			l.untrim(t)
+			l.cancelTrims()
+			l.trimAt = now + trimRest
+		}
+	}
+	for i := len(trims) - 1; i >= 0 && trims[i].refused; i-- {
+		l.trimmed = min(l.trimmed, trims[i].trimmed)
+	}
 }
 
 // Trimmed is the packet below which history may be absent on purpose. It outlives a restart.
@@ -40,12 +98,4 @@ func (l *Log) Trimmed() uint64 { return l.trimmed }
 func (l *Log) Untrim(n uint64) {
 	l.trimmed = min(l.trimmed, l.segment(n).From)
 	l.revision++
-}
-
-// Freeing is the bytes of trimmed segments that the disk may still count as used.
-func (l *Log) Freeing() int64 {
-	if l.running != nil {
-		return l.freeing + l.running.freeing
-	}
-	return l.freeing
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -109,8 +110,9 @@ func TestAValueWithADamagedLengthTakesLittleMemory(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		disk := &queue{}
-		value, _, err := OpenValue(folder, disk, "v")
-		if runtime.ReadMemStats(&after); !errors.Is(err, ErrDamaged) || after.TotalAlloc-before.TotalAlloc > mostCell {
+		value, data, err := OpenValue(folder, disk, "v")
+		cutOff := length < leastCell
+		if runtime.ReadMemStats(&after); errors.Is(err, ErrDamaged) != cutOff || (string(data) == "old") == cutOff || after.TotalAlloc-before.TotalAlloc > mostCell {
 			t.Fatalf("a file of %d bytes took %d to read, and gave %v", length, after.TotalAlloc-before.TotalAlloc, err)
 		}
 		value.Set([]byte("new"), nil)
@@ -120,4 +122,46 @@ func TestAValueWithADamagedLengthTakesLittleMemory(t *testing.T) {
 		}
 		must(t, folder.Close())
 	}
+}
+
+func TestAValueCutAnywhereIsTheNewestOrDamaged(t *testing.T) {
+	for generations := 2; generations <= 3; generations++ {
+		for length := int64(0); length < cells*leastCell; length += 89 {
+			r := newRig(t, 1)
+			set, _ := openValue(t, r.sim)
+			for i := range generations {
+				must(t, set([]byte{byte(i + 1)}))
+			}
+			r.edit("marks.state", func(file vfs.File) error { return file.Truncate(length) })
+			_, data, err := OpenValue(r.sim, r.queue, "marks")
+			if newest := bytes.Equal(data, []byte{byte(generations)}); newest != (err == nil) || !newest && (data != nil || length > 2*leastCell+cellHeader) {
+				t.Fatalf("cut to %d bytes, generation %d reads as %v, %v", length, generations, data, err)
+			}
+		}
+	}
+}
+
+func TestAValueSetAfterItsFileWasCutCanBeRead(t *testing.T) {
+	r := newRig(t, 1)
+	set, _ := openValue(t, r.sim)
+	must(t, set([]byte("one")))
+	r.edit("marks.state", func(file vfs.File) error { return file.Truncate(100) })
+	must(t, set([]byte("two")))
+	_, got := openValue(t, r.sim)
+	equal(t, "the value", string(got), "two")
+}
+
+func TestAValueThatCannotBeReadIsKeptAside(t *testing.T) {
+	r := newRig(t, 1)
+	for _, text := range []string{"one", "two", "three"} {
+		r.sim.SetOpenFault(func(string) error { return syscall.EIO })
+		v, _, err := OpenValue(r.sim, r.queue, "marks")
+		equal(t, "whether it is called damaged", errors.Is(err, ErrDamaged), text != "one")
+		v.Set([]byte(text), nil)
+		r.drain()
+	}
+	r.sim.SetOpenFault(nil)
+	copies, complete := Remnants(r.sim, "marks")
+	equal(t, "what is left", string(bytes.Join(copies, []byte(" "))), "three one two")
+	equal(t, "whether that is all", complete, true)
 }

@@ -12,6 +12,8 @@ import (
 type batch struct {
 	trimmed  uint64
 	erase    Spans
+	trims    []trim
+	written  Spans // of each segment that gets packets, as much as its file should already have
 	unproven Spans // segments to sync as they are
 	refusal  error // is the result, if there are packets to write
 	packets  Spans
@@ -19,10 +21,13 @@ type batch struct {
 	complete Spans  // segments that this fills
 	awaited  bool   // somebody waited for it as it began
 
+	// The job leaves these for the loop.
+	vanished Spans // the part of written that the files turned out to lack
+	sizes    fileSizes
+
 	// Only the loop uses these.
 	partial bool // some dirty packets were left out
 	waiting []Done
-	freeing int64
 }
 
 // writer does the log's writing, away from the loop.
@@ -39,7 +44,7 @@ type writer struct {
 func (w *writer) commit(b *batch) error {
 	// The floor is saved before the files below it go, or a restart would fetch them again. They go
 	// even if that fails, since a new header may need their space.
-	if err := errors.Join(w.writeHeader(b.trimmed), w.eraseAll(b.erase)); err != nil {
+	if err := errors.Join(w.writeHeader(b.trimmed), w.trimAll(b), w.eraseAll(b.erase, &b.sizes)); err != nil {
 		return err
 	}
 	if err := w.syncAll(b.unproven); err != nil {
@@ -52,6 +57,10 @@ func (w *writer) commit(b *batch) error {
 	for next := b.packets.next(0); !next.empty(); {
 		segment := w.segment(next.From)
 		err := w.withSegment(segment, func(file vfs.File) error {
+			defer b.sizes.note(segment, file)
+			if err := w.checkLength(b, segment, file); err != nil {
+				return err
+			}
 			for ; !next.overlap(segment).empty(); next = b.packets.next(min(next.To, segment.To)) {
 				size := w.bytes(min(next.To, segment.To) - next.From)
 				w.reserve(file, w.offset(next.From), size)
@@ -73,6 +82,57 @@ func (w *writer) commit(b *batch) error {
 		}
 	}
 	return nil
+}
+
+// checkLength notices a file that has been cut, or deleted and made again, before a write hides that.
+func (w *writer) checkLength(b *batch, segment Span, file vfs.File) error {
+	size, err := file.Size()
+	for _, gone := range b.written.Clip(Span{segment.From + uint64(size/w.bytes(1)), segment.To}) {
+		if err == nil {
+			b.vanished.Add(gone)
+			b.complete.Remove(segment)
+		}
+	}
+	return err
+}
+
+// trimAll deletes the files of a batch's trims, and marks those that stay.
+func (w *writer) trimAll(b *batch) (err error) {
+	for i := range b.trims {
+		t := &b.trims[i]
+		if refusal := removeFile(w.folder, w.name(t.segment.From)); refusal != nil {
+			t.refused, err = true, refusal
+		} else {
+			w.dirUnsynced = true
+			b.sizes.note(t.segment, nil)
+		}
+	}
+	if len(b.trims) == 0 || err != nil {
+		return err
+	}
+	return w.syncDir()
+}
+
+// examine reads a range within one segment. If that lacks any of the packets expected, it takes the seal off, so that a restart knows.
+func (w *writer) examine(window Span, expected Spans, sizes *fileSizes) (found findings, err error) {
+	segment := w.segment(window.From)
+	err = withFile(w.folder, w.name(window.From), false, func(file vfs.File) error {
+		if found = w.inspect(file, window); len(expected.Without(found.good)) > 0 {
+			_, _ = w.unseal(file) // the next look at those packets tries again
+		}
+		sizes.note(segment, file)
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		sizes.note(segment, nil)
+	}
+	return found, err
+}
+
+// checkHeader reports whether the header must be written again, as when its file has been deleted.
+func (w *writer) checkHeader() bool {
+	w.needsHeader = w.needsHeader || !w.headerFile.isIntact()
+	return w.needsHeader
 }
 
 func (w *writer) syncAll(segments Spans) error {
@@ -126,8 +186,16 @@ func (w *writer) syncDir() error {
 // next start only reads the file.
 func (y *layout) seal(file vfs.File) error { return file.Truncate(y.sealedSize()) }
 
+// unseal durably takes any seal off a file, and returns its size.
+func (y *layout) unseal(file vfs.File) (size int64, err error) {
+	if size, err = file.Size(); err != nil || size != y.sealedSize() {
+		return size, err
+	}
+	return size - 1, errors.Join(file.Truncate(size-1), file.Sync())
+}
+
 // eraseAll goes by the files, not by what the log holds: a failed job may have left good slots.
-func (w *writer) eraseAll(ranges Spans) error {
+func (w *writer) eraseAll(ranges Spans, sizes *fileSizes) error {
 	if len(ranges) == 0 {
 		return nil
 	}
@@ -138,13 +206,16 @@ func (w *writer) eraseAll(ranges Spans) error {
 	for _, segment := range segments {
 		if ranges.Covers(segment) {
 			w.dirUnsynced = true
-			err = removeFile(w.folder, w.name(segment.From))
+			if err = removeFile(w.folder, w.name(segment.From)); err == nil {
+				sizes.note(segment, nil)
+			}
 		} else if !ranges.next(segment.From).overlap(segment).empty() {
 			err = withFile(w.folder, w.name(segment.From), false, func(file vfs.File) error {
+				defer sizes.note(segment, file)
 				return w.eraseWithin(file, segment, ranges)
 			})
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -152,16 +223,9 @@ func (w *writer) eraseAll(ranges Spans) error {
 }
 
 func (w *writer) eraseWithin(file vfs.File, segment Span, ranges Spans) error {
-	size, err := file.Size()
+	size, err := w.unseal(file) // first, or a power cut could leave the seal on a segment with holes
 	if err != nil {
 		return err
-	}
-	if size == w.sealedSize() {
-		// The seal goes first, or a power cut could leave it on a segment with holes.
-		size--
-		if err := errors.Join(file.Truncate(size), file.Sync()); err != nil {
-			return err
-		}
 	}
 	for s := ranges.next(segment.From).overlap(segment); !s.empty() && w.offset(s.From) < size; s = ranges.next(s.To).overlap(segment) {
 		if w.bytes(s.To-segment.From) >= size {
@@ -179,11 +243,14 @@ func (w *writer) eraseWithin(file vfs.File, segment Span, ranges Spans) error {
 // blank zeroes the slots that hold anything. Holes are left alone, so it needs no new space.
 func (w *writer) blank(file vfs.File, within Span) error {
 	zeros := make([]byte, w.slotSize())
-	return w.scan(file, within, func(n uint64, slot []byte) error {
-		if bytes.Equal(slot, zeros) {
+	return w.scan(file, within, func(n uint64, slot []byte, unread error) error {
+		if unread == nil {
+			slot = bytes.TrimRight(slot, "\x00")
+		}
+		if len(slot) == 0 {
 			return nil
 		}
-		_, err := file.WriteAt(zeros[:len(bytes.TrimRight(slot, "\x00"))], w.offset(n))
+		_, err := file.WriteAt(zeros[:len(slot)], w.offset(n))
 		return err
 	})
 }

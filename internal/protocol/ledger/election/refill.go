@@ -81,5 +81,5 @@ func (e *Election) HeardAll(now time.Duration) bool {
 		p.heardAll, p.reviewAt = len(silent) == 0, now+reviewGap
 		e.callRoster(now, p, silent)
 	}
-	return p.heardAll
+	return p.heardAll && len(e.log.Doubtful()) == 0 // the post's own disk may yet give what it has failed to read
 }

@@ -186,6 +186,10 @@ func (s *Stream) search(seq uint64) (start uint64) {
 			start, low = n, n+1
 		case s.Packet(n) != nil:
 			return start // signed by a post that writes a newer format
+		default:
+			if again, _ := s.nextReadable(n); again == n {
+				return start // it counts as held, and cannot be read just now
+			}
 		}
 	}
 	return start

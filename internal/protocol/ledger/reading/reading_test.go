@@ -80,3 +80,32 @@ func TestEveryCursorGetsItsUpdateOrItsGap(t *testing.T) {
 		}
 	}
 }
+
+// unopenable counts all its packets as held, and gives none once it is shut, as in a process that is out of open files.
+type unopenable struct {
+	history
+	t     *testing.T
+	shut  bool
+	tries int
+}
+
+func (u *unopenable) Packet(n uint64, into []byte) []byte {
+	if !u.shut {
+		return u.history.Packet(n, into)
+	}
+	if u.tries++; u.tries > 10*len(u.history) {
+		u.t.Fatal("the reader goes round for ever")
+	}
+	return nil
+}
+
+func TestAReaderIsToldOfAGapWhereHeldPacketsCannotBeRead(t *testing.T) {
+	whole, _ := pack(false)
+	source := &unopenable{history: whole, t: t}
+	s := New(source)
+	s.Extend(uint64(len(whole)))
+	source.shut = true
+	if place, gap := s.Read(50, 1, nil); gap == nil || place.Seq != 50 {
+		t.Errorf("the reader stands at %+v, with the gap %+v", place, gap)
+	}
+}

@@ -3,13 +3,12 @@ package repeat
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"math"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/store"
 )
 
 // A table's file is its entries in order, in pages of
@@ -71,10 +70,10 @@ func (t table) read(file vfs.File, page uint64, into []entry) ([]entry, error) {
 // find appends the entries with keys from first to last.
 func (t table) find(folder vfs.FS, first, last uint64, into []entry) ([]entry, error) {
 	file, err := folder.Open(t.name(), false)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrLost
-	} else if err != nil {
+	if store.IsShortage(err) {
 		return nil, err
+	} else if err != nil {
+		return nil, ErrLost
 	}
 	defer func() { _ = file.Close() }() // it was only read
 	page, err := t.seek(file, first)

@@ -1,0 +1,35 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestADeletedFolderIsMadeAndLockedAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	folder, err := OpenFolder(path)
+	must(t, errors.Join(err, os.RemoveAll(path)))
+	file, err := folder.Open("a", true)
+	must(t, err)
+	must(t, errors.Join(file.Close(), folder.SyncDir()))
+	if _, err := OpenFolder(path); !errors.Is(err, ErrInUse) {
+		t.Errorf("a second process is told %v", err)
+	}
+	must(t, folder.Close())
+}
+
+func TestAStandInReplacesWhatARepairHasBroughtBack(t *testing.T) {
+	path := t.TempDir()
+	must(t, errors.Join(os.WriteFile(filepath.Join(path, "a"), []byte("old"), 0o600), os.WriteFile(filepath.Join(path, "a"+standInMark), []byte("new"), 0o600)))
+	folder, err := OpenFolder(path)
+	must(t, err)
+	names, listErr := folder.List()
+	data, err := os.ReadFile(filepath.Join(path, "a"))
+	must(t, errors.Join(listErr, err, folder.Close()))
+	if string(data) != "new" || !slices.Equal(names, []string{"a", LockName}) {
+		t.Errorf("the folder has %v, and the file reads %q", names, data)
+	}
+}

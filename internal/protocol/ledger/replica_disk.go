@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/store"
+)
+
+// filesGap is how often the state files are read back. That also shows an idle node that its disk has died.
+const filesGap = 10 * time.Second
+
+// openLog opens the node's own log, or a branch's.
+func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
+	config := store.Config{
+		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead, SegmentPackets: l.segmentPackets,
+		Vouch: l.signedWithin,
+	}
+	if folder == l.folder {
+		config.Belongs = l.inHistory
+	}
+	return store.Open(now, config)
+}
+
+// signedWithin is how many of a block's first packets are as a post signed them, in whichever history.
+func (l *replica) signedWithin(start uint64, block [][]byte) int {
+	for _, raw := range slices.Backward(block) {
+		if p, err := packet.Parse(raw); err == nil && p.Signed && l.facts.terms.Find(p.Term) != nil {
+			return len(l.verified(p.Term, start, block))
+		}
+	}
+	return 0
+}
+
+// inHistory reports whether a packet may be the log's nth. A node that is in no term has yet to sort its log out.
+func (l *replica) inHistory(n uint64, raw []byte) bool {
+	p, err := packet.Parse(raw)
+	return l.term == nil || err == nil && p.Term == l.term.AtPacket(n).ID()
+}
+
+// CheckFiles saves the state and the facts again if their files have been deleted, cut or damaged. It is due before a stop too.
+func (l *Ledger) CheckFiles(now time.Duration) {
+	l.filesAt = now + filesGap
+	l.state.value.Check(l.noteStateSaved)
+	l.facts.value.Check(l.noteFactsSaved)
+	l.rereadFacts()
+}
+
+// diskTrouble says why the disk is not taking writes, or is nil.
+func (l *replica) diskTrouble() error { return cmp.Or(l.log.Err(), l.state.err, l.facts.err) }

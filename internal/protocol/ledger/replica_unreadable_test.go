@@ -1,0 +1,211 @@
+package ledger
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/store"
+)
+
+// failOpens makes the node's files whose names have that part unopenable. With no part, it mends the disk.
+func (n *node) failOpens(part string) {
+	n.disk.SetOpenFault(func(name string) error {
+		if part != "" && strings.Contains(name, part) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// killDisk fails every call.
+func (n *node) killDisk() {
+	n.disk.SetOpenFault(func(string) error { return syscall.EIO })
+	n.disk.SetFault(func(vfs.Op, string) error { return syscall.EIO })
+}
+
+func (m *mesh) restart(ids ...int) {
+	m.crash(ids...)
+	m.start(ids...)
+}
+
+// shedEverywhere returns a site whose first segments are at the post alone.
+func shedEverywhere(t *testing.T) (*mesh, *publisher) {
+	m, p := shortOfRoom(t, triangle, 2)
+	p.publishSlowly(3)
+	m.await("shedding", time.Minute, func() bool { return !m.nodes[1].ledger.log.Has(0) && !m.nodes[2].ledger.log.Has(0) })
+	return m, p
+}
+
+func TestATabletWhoseCardDiesGoesOnDelivering(t *testing.T) {
+	m := running(t, chain)
+	p := m.publisher('a')
+	p.publish(100)
+	m.run(3 * time.Second)
+	m.restart(4)
+	m.run(time.Second)
+	m.nodes[4].killDisk()
+	p.publish(200)
+	if gaps := p.readRange(4, 0, p.total); len(gaps) > 0 {
+		t.Errorf("it has the gaps %v", gaps)
+	}
+}
+
+func TestAnIdlePostSaysThatItsDiskHasDied(t *testing.T) {
+	m := running(t, triangle)
+	m.publisher('a').publish(10)
+	m.run(5 * time.Second)
+	m.nodes[0].killDisk()
+	if m.run(15 * time.Second); m.status(0).State != StateRefusing || m.status(0).DiskTrouble == "" {
+		t.Errorf("%+v", m.status(0))
+	}
+}
+
+func TestANodeStartsWithoutAFileThatItCannotOpen(t *testing.T) {
+	for _, name := range []string{"000000000000.seg", "ledger.state", "facts.state", "index-"} {
+		m, p := shortOfRoom(t, triangle, 0)
+		p.publishSlowly(1)
+		victim := m.nodes[1]
+		if name == "index-" {
+			victim = m.nodes[0]
+		}
+		names, _ := victim.disk.List()
+		m.crash(victim.id)
+		victim.disk.SetOpenFault(func(found string) error {
+			for _, old := range names {
+				if found == old && strings.HasPrefix(found, name) {
+					return syscall.EIO
+				}
+			}
+			return nil
+		})
+		m.start(victim.id)
+		if m.run(5 * time.Second); name != "index-" {
+			victim.failOpens("")
+		}
+		if outcome := m.offerUntilAnswered(0, 'b'); outcome.Verdict != Accepted {
+			t.Fatalf("without %s: %+v", name, outcome)
+		}
+	}
+}
+
+// offerUntilAnswered offers a publisher's first update for up to half a minute.
+func (m *mesh) offerUntilAnswered(id int, publisher byte) (outcome Outcome) {
+	for end := m.now + 30*time.Second; outcome.Verdict != Accepted && m.now < end; m.run(time.Second) {
+		outcome = m.offer(id, publisher, 1, []byte{publisher})
+	}
+	return outcome
+}
+
+func TestPacketsOfTheNewestTermAreNotStrandedForBeingUnreadableAtAStart(t *testing.T) {
+	m, p := shortOfRoom(t, triangle, 0)
+	p.publish(smallSegment + 10)
+	m.restart(0)
+	p.publish(100)
+	m.run(3 * time.Second)
+	m.crash(0, 1, 2)
+	m.nodes[1].failOpens("1024.seg")
+	m.start(1)
+	m.run(3 * time.Second)
+	m.nodes[1].failOpens("")
+	if m.run(10 * time.Second); m.nodes[1].ledger.Count(0) != p.total || m.status(1).Stranded > 0 {
+		t.Errorf("it holds %d of %d packets\n%s", m.nodes[1].ledger.Count(0), p.total, m)
+	}
+}
+
+func TestAPassingReadErrorLeavesNoHoleAndNoDuplicate(t *testing.T) {
+	m, p := shedEverywhere(t)
+	first := m.offerUntilAnswered(0, 'b')
+	p.publishSlowly(3)
+	post := m.nodes[0]
+	post.disk.SetFault(func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	m.offerUntilAnswered(0, 'c')
+	if again := m.offerUntilAnswered(0, 'b'); again.Verdict == Accepted && again.Cursor != first.Cursor {
+		t.Fatalf("update %d was accepted again as %d", first.Cursor.Seq, again.Cursor.Seq)
+	}
+	post.disk.SetFault(nil)
+	if again := m.offerUntilAnswered(0, 'b'); again.Cursor != first.Cursor {
+		t.Fatalf("the retry of update %d was answered %+v", first.Cursor.Seq, again)
+	}
+	if gaps := p.readRange(0, 0, smallSegment); len(gaps) > 0 {
+		t.Errorf("the post has the gaps %v", gaps)
+	}
+}
+
+func TestOneFlippedBitInTheOnlyCopyOfHistoryCostsNothing(t *testing.T) {
+	m, p := shedEverywhere(t)
+	m.nodes[0].spoil(100, 1)
+	for _, id := range []int{1, 0} {
+		if gaps := p.readRange(id, 0, 200); len(gaps) > 0 {
+			t.Errorf("node %d has the gaps %v", id, gaps)
+		}
+	}
+}
+
+func TestARevocationOutlivesDamageToItsFile(t *testing.T) {
+	cut := func(n *node, by int64) {
+		file, err := n.disk.Open("facts.state", false)
+		must(t, err)
+		size, err := file.Size()
+		must(t, errors.Join(err, file.Truncate(size-by), file.Sync(), file.Close()))
+	}
+	for what, spoil := range map[string]func(m *mesh, n *node){
+		"a cut": func(m *mesh, n *node) { cut(n, 1); m.restart(n.id) },
+		"a deletion": func(m *mesh, n *node) {
+			must(t, n.disk.Remove("facts.state"))
+			m.run(15 * time.Second)
+			m.restart(n.id)
+		},
+		"a passing error": func(m *mesh, n *node) {
+			n.failOpens("facts.state")
+			m.restart(n.id)
+			m.run(time.Second)
+			n.failOpens("")
+			m.run(15 * time.Second)
+		},
+	} {
+		m := running(t, chain)
+		m.revokeAt(1, 4)
+		m.run(time.Second)
+		m.partition(3)
+		if spoil(m, m.nodes[3]); !m.nodes[3].ledger.keys.Shuns(&m.nodes[4].identity.Member) {
+			t.Errorf("it is forgotten after %s", what)
+		}
+	}
+}
+
+// A receipt counts as a copy of all that is not yet accepted, so it must stop at damage there.
+func TestAWitnessVouchesForNothingUnacceptedThatItHasLost(t *testing.T) {
+	m, p := shortOfRoom(t, triangle, 0)
+	p.publish(100)
+	m.run(time.Second)
+	witness := m.nodes[1]
+	m.tamper = func(_, to int, _ uint64, raw []byte) []byte {
+		if to == 2 {
+			return nil
+		}
+		return raw
+	}
+	p.total += 50
+	m.await("the witness's sync", time.Minute, func() bool { return witness.ledger.synced() == 150 })
+	m.restart(1)
+	m.tamper = func(_, to int, n uint64, raw []byte) []byte {
+		if to == 1 && n == 120 {
+			return nil
+		}
+		return raw
+	}
+	must(t, store.Flip(witness.disk, 120))
+	witness.ledger.log.Read(120, nil)
+	if m.run(3 * time.Second); m.status(0).Accepted > 120 {
+		t.Errorf("%d updates are accepted, and only two disks have the 121st", m.status(0).Accepted)
+	}
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// rereadGap is the least time between two looks at lost packets that bring none back.
+	rereadGap = 10 * time.Millisecond
+	// A rest follows each pass over them: a short one while the disk gives errors, since those may pass at any time.
+	errorRest, damageRest = time.Second, 10 * time.Second
+)
+
+// losses is the third state of a packet, beside held and absent. A lost packet is offered to nobody. Its slot is
+// left as it is and read again and again, so a fault that passes has destroyed nothing.
+type losses struct {
+	lost       Spans // on the disk as far as anybody knows, and not readable; a refill ends that once it is synced
+	doubtful   Spans // the part of lost for which the disk has yet to give wrong bytes, so that it may be whole
+	unsurveyed Spans // the part of lost that Open could not read, and that may never have been written
+	readErr    error // why the doubtful ones were last not read
+	reread     scrub
+
+	damaged, regained, told uint64
+}
+
+func (s *losses) forgetLost(gone Span) {
+	s.lost.Remove(gone)
+	s.doubtful.Remove(gone)
+	s.unsurveyed.Remove(gone)
+}
+
+// lose gives up, for now, on what the disk should hold of a range.
+func (l *Log) lose(s Span) {
+	for _, part := range l.synced.Clip(s) {
+		l.damaged += part.To - part.From
+		l.drop(part)
+		l.lost.Add(part)
+		l.doubtful.Add(part)
+		l.reread = scrub{next: min(l.reread.next, part.From)}
+		l.revision++
+	}
+}
+
+// regain takes back lost packets that have been read whole, as far as they are still of the log's history.
+func (l *Log) regain(s Span) {
+	for l.files.close(); !s.empty(); s.To-- {
+		if slot, _ := l.files.read(s.To - 1); slot == nil {
+			return
+		} else if l.belongs(s.To-1, content(slot)) {
+			break
+		}
+		l.doubtful.Remove(Span{s.To - 1, s.To})
+	}
+	if s.empty() {
+		return
+	}
+	if l.unsurveyed.Within(s) > 0 {
+		l.unproven.Add(l.segment(s.From))
+		l.flushSoon()
+	}
+	l.forgetLost(s)
+	l.shed.Remove(s)
+	l.held.Add(s)
+	l.synced.Add(s)
+	l.regained, l.revision = l.regained+s.To-s.From, l.revision+1
+}
+
+func (l *Log) rereadAt() time.Duration {
+	if len(l.lost) == 0 {
+		return never
+	}
+	return l.reread.at
+}
+
+// startReread looks at the next of the lost packets, and at once at more if those have come back.
+func (l *Log) startReread(began time.Duration) {
+	window := l.windowOf(l.lost, l.reread.next)
+	if window.empty() {
+		if l.reread = (scrub{at: began + damageRest}); len(l.doubtful) > 0 {
+			l.reread.at = began + errorRest
+		}
+		return
+	}
+	regained := l.regained
+	l.examine(window, func(now time.Duration, covered Span, _ Spans) {
+		if l.reread = (scrub{now, covered.To}); l.regained == regained {
+			l.reread.at += min(max(scrubShare*(now-began), rereadGap), errorRest)
+		}
+	})
+}
+
+// Unreadable reports whether any packet from from up to to has failed to read, and not been replaced or withdrawn.
+func (l *Log) Unreadable(from, to uint64) bool {
+	return slices.ContainsFunc(l.lost.Clip(Span{from, to}), func(s Span) bool { return !l.held.Covers(s) })
+}
+
+// Doubtful lists the packets that are not held, and that the disk may have whole all the same, since it has only failed to read them.
+func (l *Log) Doubtful() Spans { return l.doubtful.Without(l.held) }
+
+// ReadErr says why those cannot be read, or is nil.
+func (l *Log) ReadErr() error {
+	if len(l.Doubtful()) == 0 {
+		return nil
+	}
+	return l.readErr
+}
+
+// Reread reports whether any packet has been mended, or read after all, since the last call.
+func (l *Log) Reread(int) (found bool) {
+	found, l.told = l.regained != l.told, l.regained
+	return found
+}
+
+// Extent is End, counting the packets that have failed to read.
+func (l *Log) Extent() uint64 { return max(l.held.End(), l.lost.End()) }
