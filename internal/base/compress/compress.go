@@ -102,6 +102,9 @@ func (d *Decoder) Reset() {
 // Pieces counts the pieces so far.
 func (d *Decoder) Pieces() int { return len(d.ends) - 1 }
 
+// Size is their length in all.
+func (d *Decoder) Size() int { return len(d.history) - len(preamble) }
+
 // Piece returns one of them, which lasts until Reset and must not be changed.
 func (d *Decoder) Piece(i int) []byte { return d.history[d.ends[i]:d.ends[i+1]] }
 

@@ -77,9 +77,9 @@ func TestAnyMixOfUpdatesComesBackAndAHoleCostsOnlyItsOwn(t *testing.T) {
 		var due []uint64 // those that begin in a later block, or end before the hole
 		for n, raw := range log.packets {
 			p, _ := Parse(raw)
-			data := len(p.section)
+			data := 0
 			for seq, piece := range p.Pieces() {
-				data += len(piece.stored)
+				data += len(piece.stored) * int(flagIf(!piece.compressed || piece.index == 0, 1))
 				begun := uint64(n) - p.Back*uint64(flagIf(piece.Continued, 1))
 				if !piece.Unfinished && (n < hole || BlockStart(begun) > uint64(hole)) {
 					due = append(due, seq)
@@ -193,5 +193,74 @@ func TestCountAndMeterAgreeWithThePacker(t *testing.T) {
 	}
 	if made := len(compressed(records).packets); Count(bodies) != made || (cost+Capacity-1)/Capacity != made || Count(nil) != 0 {
 		t.Errorf("%d packets are counted as %d, and cost %d bytes", made, Count(bodies), cost)
+	}
+}
+
+func TestAnUpdateNeedsNoPacketThatHasNothingOfItsPublishers(t *testing.T) {
+	report := series(1, 1, func(random *rand.Rand) []byte { return fmt.Appendf(nil, "%x", noise(random, 5*Capacity)) })
+	photo := series(2, 1, func(random *rand.Rand) []byte { return noise(random, 5*Capacity) })
+	orders := series(3, 300, func(random *rand.Rand) []byte { return noise(random, Capacity) })
+	turn := 0
+	pick := func() int { turn++; return min(turn%23, 2) }
+	log := interleave(NewPacker(Capacity, testTerm), 0, 0, true, pick, report, photo, orders)
+	for n, raw := range log.packets {
+		p, _ := Parse(raw)
+		needed := false
+		for _, piece := range p.Pieces() {
+			needed = needed || piece.Publisher != orders[0].Publisher
+		}
+		if !needed {
+			log.packets[n] = nil
+		}
+	}
+	_, got := unpack(t, log.packets)
+	for _, want := range []Record{report[0], photo[0]} {
+		if !slices.ContainsFunc(got, func(r Record) bool { return reflect.DeepEqual(r, want) }) {
+			t.Errorf("the update of publisher %d cannot be read", want.Publisher[0])
+		}
+	}
+}
+
+func TestNoLengthShowsWhetherOnePublisherRepeatsAnother(t *testing.T) {
+	secrets := func(seed byte) []Record {
+		random := rand.New(rand.NewPCG(uint64(seed), 1))
+		return series(1, 3, func(*rand.Rand) []byte { return fmt.Appendf(reading(random), " password %x", noise(random, 16)) })
+	}
+	guesses := secrets(1)
+	for i := range guesses {
+		guesses[i].Publisher = Publisher{2}
+	}
+	lengths := func(others []Record) (lengths []int) {
+		p := NewPacker(Capacity, testTerm)
+		for i, guess := range guesses {
+			p.Start(uint64(2*i), 0)
+			p.Add(others[i], 0, true)
+			p.Start(uint64(2*i+1), 0)
+			p.Add(guess, 0, true)
+			lengths = append(lengths, len(p.Append(nil)))
+		}
+		return lengths
+	}
+	right, wrong := lengths(secrets(1)), lengths(secrets(2))
+	if !slices.Equal(right, wrong) || right[2] >= len(guesses[2].Body) {
+		t.Errorf("right guesses take %v bytes, and wrong ones %v", right, wrong)
+	}
+}
+
+func TestMorePublishersThanStreamsComeBackInAnyOrderOfReading(t *testing.T) {
+	var queues [][]Record
+	for publisher := range byte(keptStreams + 3) {
+		queues = append(queues, series(publisher, 30, func(random *rand.Rand) []byte { return bytes.Repeat(reading(random)[:30+random.IntN(60)], 2) }))
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	log := interleave(NewPacker(Capacity, testTerm), 0, 0, true, func() int { return random.IntN(1 + random.IntN(len(queues))) }, queues...)
+	var reader Reader
+	for _, n := range random.Perm(len(log.packets)) {
+		p, _ := Parse(log.packets[n])
+		for seq, end := range p.Ends() {
+			if got, _, _ := reader.Update(log.source, uint64(n), p, end); !reflect.DeepEqual(got, log.updates[seq-1]) {
+				t.Fatalf("update %d differs", seq)
+			}
+		}
 	}
 }

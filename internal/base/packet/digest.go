@@ -9,8 +9,9 @@ import (
 
 const signatureContext = "tidecast packet 1"
 
-// Digest hashes one block's packets in order. A signature covers the site, its packet's number and
-// every byte of the block before it, earlier signatures included, so only the newest needs checking.
+// Digest hashes packets in order. A signature covers the site, its packet's number, and every byte since the
+// start of the block or the last packet that is SignedApart. So damage to one batch leaves the others provable,
+// and each such packet must be verified.
 type Digest struct {
 	site    [16]byte
 	hash    hash.Hash
@@ -27,9 +28,12 @@ func NewDigest(site [16]byte) *Digest { return &Digest{site: site, hash: sha256.
 func (d *Digest) Next() uint64 { return d.next }
 
 // Rewind goes to the start of the block that holds packet n.
-func (d *Digest) Rewind(n uint64) {
+func (d *Digest) Rewind(n uint64) { d.Seek(BlockStart(n)) }
+
+// Seek goes to packet n, which starts a block or follows one that is SignedApart.
+func (d *Digest) Seek(n uint64) {
 	d.hash.Reset()
-	d.next, d.shares, d.spoilt = BlockStart(n), d.shares[:0], false
+	d.next, d.shares, d.spoilt = n, d.shares[:0], false
 }
 
 // BlockStart is the first packet of the block that holds packet n.
@@ -38,8 +42,8 @@ func BlockStart(n uint64) uint64 { return n - n%BlockSize }
 // EndsBlock reports whether packet n is the last of its block, which the post always signs.
 func EndsBlock(n uint64) bool { return n%BlockSize == BlockSize-1 }
 
-// Add takes the next packet without checking it.
-func (d *Digest) Add(raw []byte) { d.close(d.open(raw)) }
+// Add takes the next packet without checking it. One that is SignedApart is then never checked.
+func (d *Digest) Add(raw []byte) { d.close(raw, d.open(raw)) }
 
 // Sign takes the next packet, unsigned, and returns it signed. It changes raw.
 func (d *Digest) Sign(raw []byte, secret ed25519.PrivateKey) []byte {
@@ -63,7 +67,7 @@ func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 			raw = append(raw, byte(size))
 		}
 		if run[i], signature = raw, d.open(raw); i < last {
-			d.close(nil)
+			d.close(raw, nil)
 		}
 	}
 	copy(signature, ed25519.Sign(secret, d.statement()))
@@ -71,15 +75,32 @@ func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 		_, share, _ := split(raw)
 		copy(share, signature[shareAt(i):])
 	}
-	d.close(signature)
+	d.close(run[last], signature)
 }
 
-// Verify takes the next packet, and reports whether its signature vouches for the block so far.
+// Verify takes the next packet, and reports whether its signature vouches for all that it covers.
 func (d *Digest) Verify(raw []byte, key ed25519.PublicKey, verify func(key ed25519.PublicKey, message, signature []byte) bool) bool {
 	signature := d.open(raw)
 	good := signature != nil && !d.spoilt && verify(key, d.statement(), signature)
-	d.close(signature)
+	d.close(raw, signature)
 	return good
+}
+
+// FirstBatch takes packets that follow a missing one, and returns the index of the first that starts a batch
+// which can be verified without it. That is their length if none does.
+func FirstBatch(packets [][]byte) int {
+	shares := 0
+	for i, raw := range packets {
+		_, share, _ := split(raw)
+		if shares += len(share); !SignedApart(raw) {
+			continue
+		}
+		if shares == ed25519.SignatureSize && packets[0][0]>>flagBits >= versionApart {
+			return 0
+		}
+		return i + 1
+	}
+	return len(packets)
 }
 
 // open hashes a packet but for its share, and returns the signature that it completes, or nil.
@@ -106,13 +127,13 @@ func (d *Digest) open(raw []byte) (signature []byte) {
 	return d.shares[left:]
 }
 
-func (d *Digest) close(signature []byte) {
+func (d *Digest) close(raw, signature []byte) {
 	if signature != nil {
 		d.hash.Write(signature)
 		d.shares = d.shares[:0]
 	}
-	if d.next++; d.next%BlockSize == 0 {
-		d.Rewind(d.next)
+	if d.next++; d.next%BlockSize == 0 || SignedApart(raw) {
+		d.Seek(d.next)
 	}
 }
 

@@ -27,12 +27,9 @@ type Packer struct {
 	// begun has the updates that are partly packed, oldest first.
 	begun []begunUpdate
 
-	encoder     *compress.Encoder // nil until something shrinks
-	sniffer     compress.Sniffer
-	streamFrom  uint64 // the packet with which the encoder's stream began
-	streamUntil uint64 // the end of its block
-	misses      int    // packets that grew, since the last that shrank
-	restUntil   uint64 // the packets before this are not compressed
+	senders   []*sender // the latest first
+	misses    int       // packets that grew, since the last that shrank
+	restUntil uint64    // the packets before this are not compressed
 	// bytesIn and bytesOut are fading sums over the packets before this one.
 	bytesIn, bytesOut int
 
@@ -41,7 +38,7 @@ type Packer struct {
 
 type begunUpdate struct {
 	identity
-	from uint64
+	from, last uint64 // the packets of its first piece and its latest
 }
 
 // draft is the packet being made.
@@ -51,11 +48,13 @@ type draft struct {
 	named           map[Publisher]int // where in records
 	previous        Record
 	pieces          int
-	runAt           int // where the last head is, if it counts compressed pieces; else -1
 	stored          int // bytes of bodies in records
-	expanded        int // bytes of bodies in the section
-	compressed      bool
-	closed          bool
+	expanded        int // bytes of bodies in sections
+	sealed          int // bytes of the sections that are in records
+	// open is whose section ends the packet, and is not in records yet. Its head, at runAt, counts its pieces.
+	open   *sender
+	runAt  int
+	closed bool
 }
 
 // NewPacker returns a packer of packets with at most capacity bytes of bodies, as stored.
@@ -76,14 +75,14 @@ func (p *Packer) Start(n, before uint64) {
 	} else if p.expanded > p.sectionLen() {
 		p.misses = 0
 	}
-	header := append(p.header[:0], versionTimed<<flagBits)
+	header := append(p.header[:0], versionApart<<flagBits)
 	header = binary.AppendUvarint(appendTime(appendTerm(header, p.term), time.Time{}), before)
 	if len(p.begun) > 0 {
 		header[0] |= flagContinued
 		header = binary.AppendUvarint(header, n-p.begun[0].from)
 	}
 	clear(p.named)
-	p.draft = draft{number: n, header: header, records: p.records[:0], named: p.named, runAt: -1}
+	p.draft = draft{number: n, header: header, records: p.records[:0], named: p.named}
 }
 
 // Add puts in as much as fits of r's body, of which so many bytes are in earlier packets, and returns how many
@@ -97,24 +96,37 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 	end := min(packed+p.capacity, len(r.Body))
 	rest, sample := r.Body[packed:], r.Body[max(end-p.capacity, 0):end]
 	flags := flagIf(r.Recovered, recordRecovered) | flagIf(r.Urgent, recordUrgent) | flagIf(packed > 0, recordContinued)
-	if mayCompress && p.capacity >= leastCompressed && p.number >= p.restUntil && p.sniffer.Shrinks(sample) {
-		taken, whole = p.addCompressed(r, rest, flags|recordCompressed)
-	} else {
-		taken, whole = p.addStored(r, rest, flags)
+	begun, gap := -1, uint64(0)
+	if packed > 0 {
+		begun = slices.IndexFunc(p.begun, func(u begunUpdate) bool { return u.identity == r.identity() })
+		gap = p.number - p.begun[begun].last
 	}
-	if whole && packed > 0 {
-		p.begun = slices.DeleteFunc(p.begun, func(u begunUpdate) bool { return u.identity == r.identity() })
-	} else if !whole && packed == 0 && taken > 0 {
-		p.begun = append(p.begun, begunUpdate{r.identity(), p.number})
+	var from *sender
+	if mayCompress && p.capacity >= leastCompressed && p.number >= p.restUntil {
+		from = p.sender(r.Publisher)
+	}
+	if from != nil && from.sniffer.Shrinks(sample) {
+		taken, whole = p.addCompressed(r, rest, flags|recordCompressed, gap, from)
+	} else {
+		taken, whole = p.addStored(r, rest, flags, gap)
+	}
+	switch {
+	case whole && packed > 0:
+		p.begun = slices.Delete(p.begun, begun, begun+1)
+	case whole || taken == 0:
+	case packed > 0:
+		p.begun[begun].last = p.number
+	default:
+		p.begun = append(p.begun, begunUpdate{r.identity(), p.number, p.number})
 	}
 	p.previous, p.pieces = r, p.pieces+1
 	p.closed = !whole || p.pieces == maxPieces || p.expanded == MaxExpanded
 	return taken, whole
 }
 
-func (p *Packer) addStored(r Record, rest []byte, flags byte) (taken int, whole bool) {
+func (p *Packer) addStored(r Record, rest []byte, flags byte, gap uint64) (taken int, whole bool) {
 	var buffer [longestName]byte
-	name := p.appendName(buffer[:0], r, flags)
+	name := p.appendName(buffer[:0], r, flags, gap)
 	room := p.room(longestHead + len(name))
 	if whole = len(rest) <= room; !whole {
 		if room <= p.capacity/leastPiece {
@@ -124,66 +136,62 @@ func (p *Packer) addStored(r Record, rest []byte, flags byte) (taken int, whole 
 		rest = rest[:room]
 	}
 	p.addHead(r.Publisher, len(rest), name)
-	p.records, p.stored, p.runAt = append(p.records, rest...), p.stored+len(rest), -1
+	p.records, p.stored = append(p.records, rest...), p.stored+len(rest)
 	return len(rest), whole
 }
 
-func (p *Packer) addCompressed(r Record, rest []byte, flags byte) (taken int, whole bool) {
+func (p *Packer) addCompressed(r Record, rest []byte, flags byte, gap uint64, from *sender) (taken int, whole bool) {
 	var buffer [longestName]byte
-	name := p.appendName(buffer[:0], r, flags)
-	room := p.room(longestHead + len(name) + int(flagIf(!p.compressed, sectionHead)))
+	name := p.appendName(buffer[:0], r, flags, gap)
+	joins := len(name) == 0 && p.records[p.runAt]>>1 < longestRun
+	room := p.room(int(flagIf(!joins, longestHead+sectionHead)) + len(name))
 	if room < compress.LeastRoom {
 		return 0, false
 	}
-	limit := p.sectionLen() + room
-	if !p.compressed {
-		p.startSection()
+	if joins {
+		p.records[p.runAt] += 1 << 1
+		room += from.encoder.Len()
+	} else {
+		p.runAt = p.addHead(r.Publisher, 1, name)
+		p.records, p.open = append(p.records, from.startSection(p.number)), from
 	}
-	taken = p.encoder.Add(rest[:min(len(rest), MaxExpanded-p.expanded)], limit)
+	taken = from.encoder.Add(rest[:min(len(rest), MaxExpanded-p.expanded)], room)
 	if p.expanded += taken; taken < len(rest) {
 		p.header[0] |= flagUnfinished
-	}
-	if len(name) == 0 && p.records[p.runAt]>>1 < longestRun {
-		p.records[p.runAt] += 1 << 1
-	} else {
-		p.runAt = len(p.records)
-		p.addHead(r.Publisher, 1, name)
 	}
 	return taken, taken == len(rest)
 }
 
-// startSection goes on with the block's stream, or starts it.
-func (p *Packer) startSection() {
-	if p.encoder == nil {
-		p.encoder = new(compress.Encoder)
-	}
-	if p.number >= p.streamUntil {
-		p.encoder.Reset()
-		p.streamFrom, p.streamUntil = p.number, BlockStart(p.number)+BlockSize
-	}
-	p.encoder.StartSection()
-	p.header[0] |= versionWithSection << flagBits
-	p.compressed = true
-}
-
-func (p *Packer) sectionLen() int {
-	if !p.compressed {
+// openLen is the length of the open section, if there is one.
+func (p *Packer) openLen() int {
+	if p.open == nil {
 		return 0
 	}
-	return p.encoder.Len()
+	return p.open.encoder.Len()
+}
+
+// sectionLen is the length of all the packet's sections.
+func (p *Packer) sectionLen() int { return p.sealed + p.openLen() }
+
+func (p *Packer) appendOpenSection(to []byte) []byte {
+	if p.open == nil {
+		return to
+	}
+	return p.open.encoder.AppendSection(binary.AppendUvarint(to, uint64(p.openLen())))
 }
 
 // room is how many bytes of bodies fit after a head of that length.
 func (p *Packer) room(head int) int {
-	used := len(p.header) + len(p.records) + p.sectionLen() + int(flagIf(p.compressed, sectionHead))
+	used := len(p.header) + len(p.records) + p.openLen() + int(flagIf(p.open != nil, sectionHead-1))
 	return min(p.capacity-p.stored-p.sectionLen(), p.capacity+MaxOverhead-ed25519.SignatureSize-used-head)
 }
 
 // appendName appends all that says which update r is: nothing, if it follows the record before.
-func (p *Packer) appendName(to []byte, r Record, flags byte) []byte {
-	if p.pieces > 0 && flags&recordContinued == 0 && (p.runAt >= 0) == (flags&recordCompressed != 0) && r.follows(p.previous) {
+func (p *Packer) appendName(to []byte, r Record, flags byte, gap uint64) []byte {
+	if p.pieces > 0 && flags&recordContinued == 0 && (p.open != nil) == (flags&recordCompressed != 0) && r.follows(p.previous) {
 		return to
 	}
+	flags |= flagIf(gap > 1, recordGap)
 	if at, named := p.named[r.Publisher]; named {
 		to = binary.AppendUvarint(append(to, flags|recordNamed), uint64(at))
 	} else {
@@ -192,15 +200,22 @@ func (p *Packer) appendName(to []byte, r Record, flags byte) []byte {
 	if to = binary.AppendUvarint(to, r.Counter); r.Recovered {
 		to = appendTime(binary.AppendUvarint(appendTerm(to, r.Origin.Term), r.Origin.Seq), r.Time)
 	}
+	if gap > 1 {
+		to = binary.AppendUvarint(to, gap)
+	}
 	return to
 }
 
-func (p *Packer) addHead(publisher Publisher, size int, name []byte) {
+// addHead ends any open section and starts a record, and returns where.
+func (p *Packer) addHead(publisher Publisher, size int, name []byte) (at int) {
+	p.records, p.sealed = p.appendOpenSection(p.records), p.sectionLen()
+	at, p.open = len(p.records), nil
 	p.records = binary.AppendUvarint(p.records, uint64(size)<<1|uint64(flagIf(len(name) == 0, 1)))
 	if len(name) > 0 && name[0]&recordNamed == 0 {
 		p.named[publisher] = len(p.records) + 1
 	}
 	p.records = append(p.records, name...)
+	return at
 }
 
 // Used is how much of the packet's capacity its bodies take. A packet is also full at MaxExpanded.
@@ -209,7 +224,7 @@ func (p *Packer) Used() float64 {
 }
 
 // Compressed reports whether the packet has a compressed section.
-func (p *Packer) Compressed() bool { return p.compressed }
+func (p *Packer) Compressed() bool { return p.sectionLen() > 0 }
 
 // Close lets nothing more into the packet.
 func (p *Packer) Close() { p.closed = true }
@@ -219,11 +234,8 @@ func (p *Packer) Open() bool { return !p.closed && p.room(longestHead) > p.capac
 
 // Append appends the packet so far, unsigned and without its time.
 func (p *Packer) Append(to []byte) []byte {
-	if to = append(slices.Grow(to, p.capacity+MaxOverhead), p.header...); !p.compressed {
-		return append(to, p.records...)
-	}
-	to = binary.AppendUvarint(append(to, byte(p.number-p.streamFrom)), uint64(len(p.records)))
-	return p.encoder.AppendSection(append(to, p.records...))
+	to = append(slices.Grow(to, p.capacity+MaxOverhead), p.header...)
+	return p.appendOpenSection(append(to, p.records...))
 }
 
 // Holds is how many bytes of updates a full packet has taken of late.

@@ -18,6 +18,14 @@ func pack(capacity int, before uint64, records []Record) [][]byte {
 	return interleave(NewPacker(capacity, testTerm), 0, before, false, func() int { return 0 }, records).packets
 }
 
+// asVersion changes only the number. Stored pieces in consecutive packets are laid out alike from version 4 on.
+func asVersion(version byte, packets [][]byte) [][]byte {
+	for _, raw := range packets {
+		raw[0] = version<<flagBits | raw[0]%(1<<flagBits)
+	}
+	return packets
+}
+
 // packed is a log, and its updates in the order in which they ended.
 type packed struct {
 	packets [][]byte
@@ -112,8 +120,8 @@ func TestFullUpdateIsOnePacketWhateverItsNumbers(t *testing.T) {
 }
 
 func TestNoMoreUpdatesAreReadFromAPacketThanItMayHold(t *testing.T) {
-	first := append([]byte{longestRun << 1, recordCompressed}, make([]byte, len(Publisher{})+1)...)
-	p := Packet{version: lastVersion, records: append(first, slices.Repeat([]byte{longestRun<<1 | 1}, Capacity)...)}
+	first := append([]byte{longestRun << 1, recordCompressed}, make([]byte, len(Publisher{})+3)...)
+	p := Packet{version: lastVersion, records: append(first, slices.Repeat([]byte{longestRun<<1 | 1, 0, 0}, Capacity/3)...)}
 	if p.Through() != maxPieces {
 		t.Errorf("it has %d", p.Through())
 	}
@@ -127,9 +135,9 @@ func TestUpdateWithNoEndIsPassedOver(t *testing.T) {
 	}
 }
 
-func TestLastSignatureCoversEveryByteOfTheBlock(t *testing.T) {
+func TestTheLastSignatureOfVersion4CoversEveryByteOfTheBlock(t *testing.T) {
 	secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	block := pack(8, 0, []Record{{Body: make([]byte, 24)}})
+	block := asVersion(versionTimed, pack(8, 0, []Record{{Body: make([]byte, 24)}}))
 	signer := NewDigest([16]byte{1})
 	signer.Rewind(BlockSize)
 	block[0] = signer.Sign(block[0], secret)

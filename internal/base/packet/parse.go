@@ -7,15 +7,17 @@ import (
 
 // The high half of a packet's first byte. docs/design/packets.md draws each version.
 const (
-	// Versions 1 to 3 are only read. The recovered records of the first do not say where they were first accepted.
+	// Versions 1 to 7 are only read. The recovered records of the first do not say where they were first accepted.
 	versionWithoutOrigins = 1
-	// versionTimed is written, plus either or both of the next two.
+	// versionTimed and the next three have a time, and pieces that take turns.
 	versionTimed = 4
-	// versionWithShare, in any version but the first, says that a share of a signature and its length end the packet.
+	// versionWithSection and the next end in one compressed section, of a stream that all publishers share.
+	versionWithSection = 6
+	// versionApart is written. Each batch is signed apart from the others, and each publisher is compressed apart.
+	versionApart = 8
+	// versionWithShare, added to any version but the first, says that a share of a signature and its length end the packet.
 	versionWithShare = 1
-	// versionWithSection says that some of its bodies are in a compressed section.
-	versionWithSection = 2
-	lastVersion        = versionTimed | versionWithShare | versionWithSection
+	lastVersion      = versionApart | versionWithShare
 )
 
 // The low half of a packet's first byte.
@@ -47,8 +49,9 @@ type Packet struct {
 	unfinished bool
 	time       uint64
 	records    []byte
+	// In versionWithSection, streamBack is how many packets earlier the section's stream began.
 	section    []byte
-	streamBack uint64 // how many packets earlier the section's stream began
+	streamBack uint64
 }
 
 // IsSigned reports whether raw claims to end in a signature.
@@ -56,6 +59,9 @@ func IsSigned(raw []byte) bool {
 	_, _, ok := split(raw)
 	return ok && raw[0]&flagSigned != 0
 }
+
+// SignedApart reports whether raw claims to end in a signature that no later one covers.
+func SignedApart(raw []byte) bool { return IsSigned(raw) && raw[0]>>flagBits >= versionApart }
 
 // IsPrompt reports whether raw claims to end a batch that witnesses are to sync at once.
 func IsPrompt(raw []byte) bool { return IsSigned(raw) && raw[0]&flagPrompt != 0 }
@@ -76,7 +82,7 @@ func Parse(raw []byte) (Packet, error) {
 	if p.Before = in.number(); raw[0]&flagContinued != 0 {
 		p.Back = in.number()
 	}
-	if p.records = in.rest; p.version >= versionTimed|versionWithSection {
+	if p.records = in.rest; p.version&^versionWithShare == versionWithSection {
 		p.streamBack, p.records = in.fixed(1), in.bytes(in.number())
 		p.section = in.rest
 	}

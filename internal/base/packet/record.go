@@ -55,9 +55,16 @@ type Piece struct {
 	// Continued says that the update began in an earlier packet, and Unfinished that it ends in a later one.
 	Continued, Unfinished bool
 
-	stored     []byte
-	compressed bool
-	index      int // among the pieces of its packet's section
+	// gap is how many packets earlier a continued piece's last one is. Before versionApart it is 0.
+	gap uint64
+	// stored is its bytes or, if it is compressed, its record's section. Then it is the index-th of so many pieces in that.
+	stored        []byte
+	compressed    bool
+	index, pieces int
+	// sectionAt tells the sections of a packet apart.
+	sectionAt int
+	// streamGap is how many packets earlier its publisher's compressed stream last had a section. It is 0 if the stream starts in this packet.
+	streamGap uint64
 }
 
 // The flags that start a record's name.
@@ -67,12 +74,13 @@ const (
 	recordContinued
 	recordCompressed
 	recordNamed // its publisher is given as a place in the packet's records
+	recordGap   // it says how far back the piece is that it continues
 )
 
 const (
 	// longestRun is the most compressed pieces under one head, which is then one byte.
 	longestRun  = 63
-	longestName = 1 + len(Publisher{}) + 2*binary.MaxVarintLen64 + binary.MaxVarintLen32 + nonceSize + timeSize
+	longestName = 1 + len(Publisher{}) + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32 + nonceSize + timeSize
 )
 
 // Pieces yields every piece, with the number of the next update to end. It stops at one that is cut
@@ -132,9 +140,18 @@ func (p Packet) readHead(in *fields, piece *Piece) (count int) {
 		if piece.Recovered = flags&recordRecovered != 0; piece.Recovered {
 			piece.Origin, piece.Time = Origin{in.term(), in.number()}, timeOf(in.fixed(timeSize))
 		}
+		if piece.gap = uint64(flagIf(p.version >= versionApart, 1)); flags&recordGap != 0 {
+			piece.gap = in.number()
+		}
 	}
 	if piece.compressed {
-		return int(min(head>>1, longestRun))
+		piece.pieces = int(min(head>>1, longestRun))
+		if p.version >= versionApart {
+			piece.index, piece.sectionAt = 0, len(p.records)-len(in.rest)
+			piece.streamGap = in.fixed(1)
+			piece.stored = in.bytes(in.number())
+		}
+		return piece.pieces
 	}
 	piece.stored = in.bytes(head >> 1)
 	return 1

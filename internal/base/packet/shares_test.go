@@ -11,8 +11,8 @@ import (
 var testSecret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // signedRun is count full packets that follow those of a block so far, under one signature.
-func signedRun(block [][]byte, count int) [][]byte {
-	d, run := NewDigest([16]byte{}), pack(8, 0, []Record{{Body: bytes.Repeat([]byte{7}, 8*count)}})
+func signedRun(version byte, block [][]byte, count int) [][]byte {
+	d, run := NewDigest([16]byte{}), asVersion(version, pack(8, 0, []Record{{Body: bytes.Repeat([]byte{7}, 8*count)}}))
 	for _, raw := range block {
 		d.Add(raw)
 	}
@@ -20,18 +20,25 @@ func signedRun(block [][]byte, count int) [][]byte {
 	return run
 }
 
-func vouched(block [][]byte) bool {
-	d, last := NewDigest([16]byte{}), len(block)-1
-	for _, raw := range block[:last] {
-		d.Add(raw)
+func vouched(block [][]byte) bool { return vouchedFrom(0, block) }
+
+func vouchedFrom(start uint64, packets [][]byte) bool {
+	d := NewDigest([16]byte{})
+	d.Seek(start)
+	for i, raw := range packets {
+		if i < len(packets)-1 && !SignedApart(raw) {
+			d.Add(raw)
+		} else if !d.Verify(raw, testSecret.Public().(ed25519.PublicKey), ed25519.Verify) {
+			return false
+		}
 	}
-	return d.Verify(block[last], testSecret.Public().(ed25519.PublicKey), ed25519.Verify)
+	return true
 }
 
 func TestARunSharesItsSignatureEvenly(t *testing.T) {
 	for count := 1; count <= BlockSize; count++ {
 		want := []Record{{Body: bytes.Repeat([]byte{7}, 8*count)}}
-		unsigned, run := pack(8, 0, want), signedRun(nil, count)
+		unsigned, run := pack(8, 0, want), signedRun(versionApart, nil, count)
 		for i, raw := range run {
 			if added := len(raw) - len(unsigned[i]); added > min((ed25519.SignatureSize+count-1)/count+1, ed25519.SignatureSize) {
 				t.Errorf("packet %d of %d grew by %d bytes", i, count, added)
@@ -46,11 +53,13 @@ func TestARunSharesItsSignatureEvenly(t *testing.T) {
 	}
 }
 
-// The block has a whole run, one that a term's end cut short, a lone packet, another cut run and a whole one.
-func TestLastSignatureCoversEveryShare(t *testing.T) {
+// Each version has a whole run, one that a term's end cut short, a lone packet, another cut run and a whole one.
+func TestSignaturesCoverEveryShare(t *testing.T) {
 	var block [][]byte
-	for _, run := range []struct{ made, kept int }{{3, 3}, {5, 2}, {1, 1}, {2, 1}, {4, 4}} {
-		block = append(block, signedRun(block, run.made)[:run.kept]...)
+	for _, version := range []byte{versionTimed, versionApart} {
+		for _, run := range []struct{ made, kept int }{{3, 3}, {5, 2}, {1, 1}, {2, 1}, {4, 4}} {
+			block = append(block, signedRun(version, block, run.made)[:run.kept]...)
+		}
 	}
 	if !vouched(block) {
 		t.Fatal("the block does not verify")
@@ -67,7 +76,7 @@ func TestLastSignatureCoversEveryShare(t *testing.T) {
 }
 
 func TestAByteCannotMoveBetweenShares(t *testing.T) {
-	run := signedRun(nil, 2)
+	run := signedRun(versionApart, nil, 2)
 	first, firstShare, _ := split(run[0])
 	second, secondShare, _ := split(run[1])
 	moved := [][]byte{
@@ -76,5 +85,23 @@ func TestAByteCannotMoveBetweenShares(t *testing.T) {
 	}
 	if !vouched(run) || vouched(moved) {
 		t.Errorf("as signed it verifies %v, and with a byte moved %v", vouched(run), vouched(moved))
+	}
+}
+
+func TestEachBatchAfterAMissingPacketVerifiesWithoutIt(t *testing.T) {
+	var block [][]byte
+	starts := []int{0}
+	for _, count := range []int{1, 3, 1, 1, 2, 40, 5} {
+		block = append(block, signedRun(versionApart, block, count)...)
+		starts = append(starts, len(block))
+	}
+	for missing := range block {
+		first := missing + 1 + FirstBatch(block[missing+1:])
+		if want := starts[slices.IndexFunc(starts, func(start int) bool { return start > missing })]; first != want {
+			t.Errorf("after packet %d the next batch is said to start at %d, not %d", missing, first, want)
+		}
+		if !vouchedFrom(uint64(first), block[first:]) || first < len(block) && vouchedFrom(uint64(first+1), block[first:]) {
+			t.Errorf("the batches from packet %d must verify there, and only there", first)
+		}
 	}
 }

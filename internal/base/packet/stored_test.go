@@ -19,9 +19,15 @@ func storedUpdates() [][]Record {
 	return [][]Record{readings(1, 900), series(2, 40, drawBody), recovered}
 }
 
-// testdata/version4.txt has a packet on each line. Logs hold such packets, so it must never be made again.
-func TestStoredPacketsOfVersion4StillRead(t *testing.T) {
-	text, err := os.ReadFile("testdata/version4.txt")
+// Each file has a packet on each line. Logs hold such packets, so it must never be made again.
+func TestStoredPacketsStillRead(t *testing.T) {
+	for _, name := range []string{"version4", "version8"} {
+		t.Run(name, func(t *testing.T) { readStored(t, "testdata/"+name+".txt") })
+	}
+}
+
+func readStored(t *testing.T, path string) {
+	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}

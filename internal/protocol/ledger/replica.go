@@ -86,7 +86,7 @@ func (l *replica) lastTerm() (term TermID, held bool) {
 // searchFork finds how much of the log is in term's history, where the log's own term is unknown.
 func (l *replica) searchFork(term *lineage.Term) uint64 {
 	end := l.log.End()
-	for ; end > l.log.Trimmed(); end-- {
+	for ; end > 0; end-- { // a tablet keeps some segments below those that it has shed
 		if p, ok := l.parsed(end - 1); ok && p.Term == term.AtPacket(end-1).ID() {
 			break
 		}

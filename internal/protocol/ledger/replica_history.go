@@ -166,7 +166,12 @@ func (h historyHost) Wants(yield func(fetch.Want) bool) {
 			}
 		}
 	}
-	h.l.history.backlog.Wants(yield)
+	for want := range h.l.history.backlog.Wants {
+		if !yield(want) {
+			return
+		}
+	}
+	h.l.shelf.Wants(yield)
 }
 
 func (h historyHost) Keeps(term TermID, start uint64) bool {
@@ -181,6 +186,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		}
 		return fetch.Taken
 	}
+	l.shelf.Take(now, start, block)
 	verdict, good := l.history.backlog.Take(now, start, block)
 	if verdict == fetch.Forged {
 		l.intake.forged++

@@ -149,8 +149,8 @@ func (l *replica) progressed(now time.Duration) {
 	l.election.Refilled(now)
 }
 
-// verify checks the newest signature that a block holds in order, and moves what it covers to the
-// log. If it fails, nobody can tell which packet is false, so all the unverified ones go.
+// verify checks the signatures that a block holds in order, and moves what they cover to the
+// log. If one fails, all the unverified packets go.
 func (l *replica) verify(now time.Duration, a *arrival) {
 	if a.pending == 0 || l.Epoch() == 0 {
 		return
@@ -176,7 +176,7 @@ func (l *replica) verify(now time.Duration, a *arrival) {
 		case raw == nil: // damage has come to light
 			l.intake.discard(a)
 			return
-		case n < end-1:
+		case n < first || n < end-1 && !packet.SignedApart(raw):
 			a.digest.Add(raw)
 		case !l.vouches(l.term, a.digest, raw):
 			l.reject(a)
@@ -206,7 +206,7 @@ func (l *replica) arrived(a *arrival, n uint64) []byte {
 	return l.log.Read(n, l.scratch[:0])
 }
 
-// vouches takes raw as the digest's next packet of a history, and reports whether it is signed for the block so far.
+// vouches takes raw as the digest's next packet of a history, and reports whether its signature holds.
 // It must be of the term that made that packet, since the post's signature on a stranded one is as good as any.
 func (l *replica) vouches(history *lineage.Term, digest *packet.Digest, raw []byte) bool {
 	maker := history.AtPacket(digest.Next()).ID()
@@ -214,22 +214,20 @@ func (l *replica) vouches(history *lineage.Term, digest *packet.Digest, raw []by
 	return err == nil && p.Term == maker && digest.Verify(raw, l.keys.PostKey(maker), l.notary.Verify)
 }
 
-// verified returns as much of a block of a branch's history as its last signature vouches for.
-func (l *replica) verified(branch TermID, start uint64, block [][]byte) [][]byte {
-	for len(block) > 0 && !packet.IsSigned(block[len(block)-1]) {
-		block = block[:len(block)-1]
+// verified returns packets of one block of a branch's history up to their last signature, or nil if any fails.
+// They start with the block, or with a batch that is signed apart.
+func (l *replica) verified(branch TermID, start uint64, packets [][]byte) [][]byte {
+	for len(packets) > 0 && !packet.IsSigned(packets[len(packets)-1]) {
+		packets = packets[:len(packets)-1]
 	}
-	if len(block) == 0 {
-		return nil
+	history, digest := l.facts.terms.Find(branch), packet.NewDigest(l.me.Site)
+	digest.Seek(start)
+	for i, raw := range packets {
+		if i < len(packets)-1 && !packet.SignedApart(raw) {
+			digest.Add(raw)
+		} else if !l.vouches(history, digest, raw) {
+			return nil
+		}
 	}
-	last := len(block) - 1
-	digest := packet.NewDigest(l.me.Site)
-	digest.Rewind(start)
-	for _, raw := range block[:last] {
-		digest.Add(raw)
-	}
-	if !l.vouches(l.facts.terms.Find(branch), digest, block[last]) {
-		return nil
-	}
-	return block
+	return packets
 }

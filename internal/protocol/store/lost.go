@@ -107,7 +107,7 @@ func (l *Log) ReadErr() error {
 }
 
 // Reread reports whether any packet has been mended, or read after all, since the last call.
-func (l *Log) Reread(int) (found bool) {
+func (l *Log) Reread() (found bool) {
 	found, l.told = l.regained != l.told, l.regained
 	return found
 }

@@ -9,21 +9,57 @@ import (
 // Verify puts the block that begins at start together with the node's own packets. It returns as much of that
 // as verified vouches for, and what the rest amounts to.
 func (b *Block) Verify(start uint64, own packet.Source, verified func(block [][]byte) [][]byte) (good [][]byte, verdict Verdict) {
-	var block [][]byte
-	for i, raw := range b {
-		if held := own(start + uint64(i)); held != nil {
-			raw = held
-		} else if raw == nil {
-			break
-		}
-		block = append(block, raw)
-	}
+	all := b.with(start, own)
+	block := all[:all.runEnd(0)]
 	good = verified(block)
-	switch rest := block[len(good):]; {
-	case slices.ContainsFunc(rest, packet.IsSigned) || len(rest) > 0 && len(block) == packet.BlockSize:
+	switch {
+	case isForged(block[len(good):], len(block)):
 		return good, Forged
 	case slices.ContainsFunc(b[len(good):], func(raw []byte) bool { return raw != nil }):
 		return good, Incomplete
 	}
 	return good, Taken
+}
+
+// VerifyBatches is Verify that goes on after a missing packet, with the next batch. verified is told where each run of them begins.
+func (b *Block) VerifyBatches(start uint64, own packet.Source, verified func(first uint64, packets [][]byte) [][]byte) (good *Block, verdict Verdict) {
+	all, good := b.with(start, own), new(Block)
+	for first, end := 0, 0; first < len(all); first = end + 1 {
+		if end = all.runEnd(first); first > 0 {
+			first += packet.FirstBatch(all[first:end])
+		}
+		if proved := copy(good[first:], verified(start+uint64(first), all[first:end])); isForged(all[first+proved:end], end) {
+			verdict = Forged
+		}
+	}
+	for i, raw := range b {
+		if raw != nil && good[i] == nil {
+			verdict = max(verdict, Incomplete)
+		}
+	}
+	return good, verdict
+}
+
+// with returns the block with the node's own packets in the place of any that have come.
+func (b *Block) with(start uint64, own packet.Source) *Block {
+	all := *b
+	for i := range all {
+		if held := own(start + uint64(i)); held != nil {
+			all[i] = held
+		}
+	}
+	return &all
+}
+
+// runEnd is the place of the first packet missing from first on.
+func (b *Block) runEnd(first int) int {
+	for first < len(b) && b[first] != nil {
+		first++
+	}
+	return first
+}
+
+// isForged reports that packets which nothing has vouched for, and which end at that place of their block, should have been.
+func isForged(rest [][]byte, end int) bool {
+	return slices.ContainsFunc(rest, packet.IsSigned) || len(rest) > 0 && end == packet.BlockSize
 }

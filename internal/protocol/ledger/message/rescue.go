@@ -19,6 +19,8 @@ type Claim struct {
 type Settlement struct {
 	Round
 	Packets uint64
+	// Damage counts the times that the post has found its log damaged. Each takes back the settlements before it.
+	Damage uint32
 }
 
 func (Claim) Kind() Kind      { return KindClaim }

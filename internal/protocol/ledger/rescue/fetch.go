@@ -58,11 +58,11 @@ func (rs *Rescuer) Take(now time.Duration, branch packet.Term, start uint64, blo
 	if !slices.ContainsFunc(rs.lacking(), restOfBlock(branch, start).Overlaps) {
 		return fetch.Taken // a late copy of what is done would stay for good
 	}
-	good, verdict := rs.verify(branch, start, block)
-	if got := (stretch.Stretch{Branch: branch, From: start, To: start + uint64(len(good))}); got.Valid() {
-		rs.blocks[place{branch, start}], rs.fetched = good, rs.fetched.With(got)
-		rs.movedAt, rs.postponed = now, rs.postponed.Minus(stretch.Set{got})
-		if len(rs.known) > 0 && slices.ContainsFunc(rs.broken, got.Overlaps) {
+	good, runs, verdict := rs.verify(branch, start, block)
+	if len(runs) > 0 {
+		rs.blocks[place{branch, start}], rs.fetched = good, stretch.Join(slices.Concat(rs.fetched, runs))
+		rs.movedAt, rs.postponed = now, rs.postponed.Minus(runs)
+		if len(rs.known) > 0 && len(rs.broken.Within(runs)) > 0 {
 			rs.retryAt = now // the whole update may differ, and must then be published before its start is settled
 		}
 		rs.shelf.tendBy(now) // and so a review
@@ -82,13 +82,18 @@ func (rs *Rescuer) forgetBefore(branch packet.Term, n uint64) {
 	}
 }
 
-// verify returns the packets of a block that a signature vouches for, among those that have come and the post's own.
-func (rs *Rescuer) verify(branch packet.Term, start uint64, block *fetch.Block) ([][]byte, fetch.Verdict) {
-	good, verdict := block.Verify(start, rs.source(branch), func(all [][]byte) [][]byte { return rs.shelf.node.Verified(branch, start, all) })
+// verify returns the packets of a block that signatures vouch for, among those that have come and the post's own.
+// Each batch is signed apart, so a missing packet costs only its own.
+func (rs *Rescuer) verify(branch packet.Term, start uint64, come *fetch.Block) (good *fetch.Block, runs stretch.Set, verdict fetch.Verdict) {
+	good, verdict = come.VerifyBatches(start, rs.source(branch), func(first uint64, packets [][]byte) [][]byte {
+		packets = rs.shelf.node.Verified(branch, first, packets)
+		runs = runs.With(stretch.Stretch{Branch: branch, From: first, To: first + uint64(len(packets))})
+		return packets
+	})
 	if verdict == fetch.Incomplete {
-		rs.broken = rs.broken.With(restOfBlock(branch, start+uint64(len(good))))
+		rs.broken = stretch.Join(append(stretch.Set{restOfBlock(branch, start)}.Minus(runs), rs.broken...))
 	}
-	return good, verdict
+	return good, runs, verdict
 }
 
 func restOfBlock(branch packet.Term, n uint64) stretch.Stretch {
@@ -98,7 +103,7 @@ func restOfBlock(branch packet.Term, n uint64) stretch.Stretch {
 // source is a branch's history, as far as the post holds it.
 func (rs *Rescuer) source(branch packet.Term) packet.Source {
 	return func(n uint64) []byte {
-		if block := rs.blocks[place{branch, packet.BlockStart(n)}]; n%packet.BlockSize < uint64(len(block)) {
+		if block := rs.blocks[place{branch, packet.BlockStart(n)}]; block != nil && block[n%packet.BlockSize] != nil {
 			return block[n%packet.BlockSize]
 		}
 		raw := rs.shelf.Packet(branch, n)

@@ -75,12 +75,15 @@ func digestOf(start uint64, block [][]byte) *packet.Digest {
 	return digest
 }
 
-func verified(_ packet.Term, start uint64, block [][]byte) [][]byte {
-	last := len(block) - 1
-	if last < 0 || !digestOf(start, block[:last]).Verify(block[last], secret.Public().(ed25519.PublicKey), ed25519.Verify) {
-		return nil
+func verified(_ packet.Term, start uint64, packets [][]byte) [][]byte {
+	digest := digestOf(start, nil)
+	digest.Seek(start)
+	for _, raw := range packets {
+		if !digest.Verify(raw, secret.Public().(ed25519.PublicKey), ed25519.Verify) {
+			return nil
+		}
 	}
-	return block
+	return packets
 }
 
 // node is a shelf on a disk of its own, in a term that shares nothing with the branch. As a post it has a
@@ -99,6 +102,7 @@ type node struct {
 	fate    func(packet.Record) Fate
 	absence fetch.Absence // of all that the post wants
 	serial  uint32
+	crowded bool
 }
 
 func (n *node) must(err error) {
@@ -138,7 +142,8 @@ func (n *node) open() {
 	n.log, err = openLog(n.now, n.disk)
 	n.must(err)
 	n.Shelf, err = Open(n.now, Node{
-		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, Verified: verified,
+		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, Verified: verified, Fetcher: n,
+		HasRoom:      func(int64) bool { return !n.crowded },
 		Marked:       func() uint64 { return n.marked },
 		SignedByPost: func(_ packet.Term, raw []byte) bool { return bytes.HasSuffix(raw, signature) },
 		Rescuer:      func() *Rescuer { return n.rescuer },

@@ -5,7 +5,9 @@
 //	claims/     its claim reaches the post
 //	fetch.go    the post has the packets fetched, and verifies them
 //	rescuer.go  queues the updates that its log lacks, and says when they are accepted
-//	sweep.go    the holder reads them in its own history, and only then drops the branch
+//	sweep.go    the holder reads them in its own history
+//	borrow.go   with any of that which it has shed
+//	proven.go   and only then retires the branch, in case that history is undone
 package rescue
 
 import (
@@ -29,13 +31,16 @@ type Node struct {
 	FS     vfs.FS
 	Disk   store.Runner
 	Outbox control.Outbox
-	// Verified returns as much of a block of a term's history as a signature vouches for.
+	// Verified returns as much of a block of a term's history, from the start of a batch, as signatures vouch for.
 	Verified     func(term packet.Term, start uint64, block [][]byte) [][]byte
 	SignedByPost func(term packet.Term, raw []byte) bool
 	// OpenLog opens another log like the node's own.
 	OpenLog func(now time.Duration, folder vfs.FS) (*store.Log, error)
 	// Restored says that the shelf has put packets in the node's log.
 	Restored func(now time.Duration)
+	// HasRoom reports whether the node can spare that many bytes beside its log.
+	HasRoom func(bytes int64) bool
+	Fetcher Fetcher
 	// Rescuer is the post's, or nil at any other node.
 	Rescuer func() *Rescuer
 }
@@ -60,7 +65,20 @@ func (s *Shelf) Unsettled() int {
 	if rs := s.node.Rescuer(); rs != nil {
 		return rs.Stranded()
 	}
-	return branches(s.Claims.Own())
+	own := s.Claims.Own()
+	for i, run := range own {
+		own[i].To = s.signedEnd(run)
+	}
+	return branches(s.rescuable(slices.DeleteFunc(own, s.Claims.Settled.Covers)))
+}
+
+// signedEnd leaves out the end of a run that no signature follows, as after a torn write. No post can publish
+// that from here. It is kept and claimed all the same, since another holder may have the signature.
+func (s *Shelf) signedEnd(run stretch.Stretch) uint64 {
+	for run.To > run.From && run.To%packet.BlockSize != 0 && !packet.IsSigned(s.Packet(run.Branch, run.To-1)) {
+		run.To--
+	}
+	return run.To
 }
 
 func branches(set stretch.Set) int {

@@ -36,7 +36,7 @@ type Post interface {
 	Sign(fields message.Fields, tail []byte) []byte
 }
 
-// Fetcher is the node's fetch.Fetcher, which asks the rescuer for its Wants.
+// Fetcher is the node's fetch.Fetcher, which asks the rescuer and the shelf for their Wants.
 type Fetcher interface {
 	Review()
 	Retry()
@@ -81,7 +81,7 @@ type Rescuer struct {
 	postponed stretch.Set
 	retryAt   time.Duration
 	// blocks holds the verified packets that fetched lists. They stay in memory, since the disk may have room for only their new copies.
-	blocks  map[place][][]byte
+	blocks  map[place]*fetch.Block
 	fetched stretch.Set
 	// broken lists packets that have come, but lack what would verify them, or the start of an update.
 	// Of those, known end updates that the log has. A holder keeps such an end when it has dropped the start.
@@ -96,17 +96,20 @@ type Rescuer struct {
 	// listed is what the latest settlement named.
 	listed  stretch.Set
 	roundAt time.Duration
+	// revision is the log's, as of all that is done. damage is for the next settlement.
+	revision uint64
+	damage   uint32
 }
 
 // NewRescuer returns a rescuer with nothing to do yet.
 func NewRescuer(shelf *Shelf, post Post, fetcher Fetcher) *Rescuer {
-	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, blocks: map[place][][]byte{}, startedAt: control.Never}
+	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.node.Log.Revision()}
 }
 
 // Review does what can be done just now, and returns when to look again. Call it also after the shelf has
 // heard or done anything, and when the post stops being blocked.
 func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
-	if len(rs.shelf.Claims.Claimed)+len(rs.fetched) == 0 || rs.post.Load().Blocked {
+	if rs.doubtDone(); len(rs.shelf.Claims.Claimed)+len(rs.fetched) == 0 && !rs.takesBack() || rs.post.Load().Blocked {
 		rs.startedAt = control.Never
 		return control.Never
 	}
@@ -125,12 +128,28 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	if load := rs.post.Load(); !busy && !coming && load.Recovered == 0 {
 		rs.noteOffered(load.Head)
 	}
-	if rs.settle(now, lacking); busy || rs.Stranded() > 0 || len(rs.unlisted()) > 0 {
+	if rs.settle(now, lacking); busy || rs.Stranded() > 0 || len(rs.unlisted()) > 0 || rs.takesBack() {
 		return now + reviewGap
 	}
 	rs.startedAt = control.Never
 	return rs.retryAt
 }
+
+// doubtDone forgets what is done once the log has lost packets, which may have been the new copies. It waits for
+// the work in hand, or a failing disk could keep a long rescue at its start.
+func (rs *Rescuer) doubtDone() {
+	revision := rs.shelf.node.Log.Revision()
+	if revision == rs.revision || len(rs.ready) > 0 || len(rs.claimed().Minus(rs.done).Minus(rs.postponed).Minus(rs.offered)) > 0 {
+		return
+	}
+	if rs.revision = revision; len(rs.done) > 0 {
+		rs.done, rs.known, rs.offered, rs.listed = nil, nil, nil, nil
+		rs.damage++
+	}
+}
+
+// takesBack reports that holders have yet to hear that the settlements so far no longer stand.
+func (rs *Rescuer) takesBack() bool { return rs.damage != rs.shelf.Claims.Latest.Damage }
 
 // publish takes a step through what the post holds, and reports whether there is more to do at once.
 func (rs *Rescuer) publish(now time.Duration) (busy bool) {
@@ -152,16 +171,23 @@ func (rs *Rescuer) publish(now time.Duration) (busy bool) {
 // readBlock makes ready the updates that end in a block from one packet on, as far as that can be verified.
 func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64) {
 	start, source := packet.BlockStart(from), rs.source(branch)
-	good, _ := rs.verify(branch, start, new(fetch.Block))
-	if rs.block = (stretch.Stretch{Branch: branch, From: from, To: start + uint64(len(good))}); !rs.block.Valid() {
-		rs.giveUp(restOfBlock(branch, from))
+	verified := rs.fetched
+	if verified.Reach(branch, from) == from {
+		_, verified, _ = rs.verify(branch, start, new(fetch.Block))
+	}
+	rest := stretch.Set{restOfBlock(branch, from)}
+	if rs.block = (stretch.Stretch{Branch: branch, From: from, To: min(verified.Reach(branch, from), rest[0].To)}); !rs.block.Valid() {
+		rs.giveUp(rest.Minus(verified)[0])
 		return
 	}
 	rs.done = rs.done.With(rs.block)
-	first, _ := packet.Parse(good[0])
-	rs.forgetBefore(branch, start-min(start, first.Back))
+	first, _ := packet.Parse(source(from))
+	rs.forgetBefore(branch, from-min(from, first.Back))
 	for n := max(from, rs.shelf.shared(branch, rs.block.To)); n < rs.block.To; n++ {
-		p, _ := packet.Parse(good[n-start])
+		p, err := packet.Parse(source(n))
+		if err != nil { // the post's own disk has just failed to give it
+			rs.postpone(stretch.Stretch{Branch: branch, From: n, To: n + 1})
+		}
 		for seq, last := range p.Ends() {
 			record, lacking, whole := rs.shelf.bodies.Update(source, n, p, last)
 			if !whole {
@@ -239,10 +265,10 @@ func (rs *Rescuer) settle(now time.Duration, lacking stretch.Set) {
 		absence, _, _ := rs.fetcher.Absent(run.Branch, run.From)
 		return absence != 0
 	})
-	if now < rs.roundAt || rs.post.Load().Confirmed < rs.head || !gone && len(rs.unlisted()) == 0 {
+	if now < rs.roundAt || rs.post.Load().Confirmed < rs.head || !gone && len(rs.unlisted()) == 0 && !rs.takesBack() {
 		return
 	}
-	next := message.Settlement{Round: rs.shelf.Claims.Latest.Round, Packets: rs.head}
+	next := message.Settlement{Round: rs.shelf.Claims.Latest.Round, Packets: rs.head, Damage: rs.damage}
 	next.Count++
 	rs.listed, rs.roundAt = rs.toList(), now+roundGap
 	rs.shelf.settle(now, rs.post.Sign(next, rs.listed.Encode(claims.Room)))

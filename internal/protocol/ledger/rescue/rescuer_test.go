@@ -84,16 +84,16 @@ func TestTheEndOfAnUpdateThatTheStreamHasIsSettledWithoutItsStart(t *testing.T) 
 	}
 }
 
-func TestABlockWithAPacketMissingHoldsUpNoOther(t *testing.T) {
+func TestAMissingPacketHoldsUpNoOtherBatch(t *testing.T) {
 	branch, post := branchOf(200, 1), newPost(t)
 	post.supply(branch, part(0, 100), part(101, 200))
 	post.run(time.Minute)
-	if post.expectPublished(1, 100, 129, 200); post.Unsettled() != 0 {
+	if post.expectPublished(1, 100, 102, 200); post.Unsettled() != 0 {
 		t.Error("the post counts a branch of which it can publish no more")
 	}
 	post.supply(branch, part(64, 128))
 	post.run(time.Minute)
-	post.expectPublished(1, 100, 129, 200, 101, 128)
+	post.expectPublished(1, 100, 102, 200, 101, 101)
 }
 
 func TestAForgedBlockIsNeitherKeptNorGivenUp(t *testing.T) {
@@ -234,5 +234,20 @@ func TestAKnownEndDoesNotSettlePacketsThatComeLater(t *testing.T) {
 	post.supply(branch, part(64, 128))
 	if post.run(time.Second); post.Claims.Settled.Covers(part(100, 101)) && !slices.Contains(post.counters(), 101) {
 		t.Error("an update is settled before it is published")
+	}
+}
+
+func TestAPostThatFindsDamageTakesBackItsSettlements(t *testing.T) {
+	branch, post := branchOf(100, 1), newPost(t)
+	post.supply(branch, part(0, 100))
+	post.run(10 * time.Second)
+	post.log.Withdraw(post.now, 7, 8)
+	post.stream.updates[7].Counter = 0
+	if post.run(10 * time.Second); len(post.Claims.Settled) > 0 {
+		t.Fatalf("%v is still settled", post.Claims.Settled)
+	}
+	post.supply(branch, part(0, 100))
+	if post.run(10 * time.Second); post.counters()[len(post.counters())-1] != 8 || !post.Claims.Settled.Covers(part(0, 100)) {
+		t.Errorf("the stream has %v, and %v is settled", post.counters(), post.Claims.Settled)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/rescue/claims"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -19,13 +20,10 @@ import (
 // branchPrefix starts the names of the files of a branch's log.
 const branchPrefix = "stranded-%d-%016x-"
 
-// rereadGap is how often packets that have failed to read are tried again.
-const rereadGap = 10 * time.Second
-
 var errRemoving = errors.New("an earlier branch's files are still being removed")
 
 // Shelf is all that a node holds of histories that the stream has left. A packet comes here by a salvage,
-// and leaves only by a sweep, which has found its updates in the node's own synced history.
+// and leaves only by a sweep, which has read its updates in the node's own accepted history.
 type Shelf struct {
 	node Node
 	term *lineage.Term // the node's history, or nil
@@ -34,11 +32,13 @@ type Shelf struct {
 
 	bodies   packet.Reader
 	branches []*branch
+	retired  retired
+	loan     loan
+	revision uint64        // the log's, when the shelf last woke
 	salvages []*salvage    // oldest first; only the first moves
 	sweeper  sweeper       // at rest while there is a salvage
 	removing int           // branches whose files are on their way off the disk
 	dueAt    time.Duration // of the next step
-	rereadAt time.Duration
 	closed   bool
 }
 
@@ -47,17 +47,20 @@ type Shelf struct {
 type branch struct {
 	term packet.Term
 	log  *store.Log
+	// folder has its files, and no others.
+	folder vfs.FS
 }
 
 func (s *Shelf) tendBy(at time.Duration) { s.dueAt = min(s.dueAt, at) }
 
 // Deadline is when Wake is next due, or control.Never.
 func (s *Shelf) Deadline() time.Duration {
-	due := s.dueAt
+	if s.revision != s.node.Log.Revision() && s.node.Rescuer() != nil {
+		return 0 // a review follows each waking
+	}
+	due := min(s.dueAt, s.retiredDeadline())
 	for _, b := range s.branches {
-		if due = min(due, b.log.Deadline()); b.log.Unreadable(0, math.MaxUint64) {
-			due = min(due, s.rereadAt)
-		}
+		due = min(due, b.log.Deadline())
 	}
 	return due
 }
@@ -67,6 +70,9 @@ func (s *Shelf) Close() (err error) {
 	s.closed = true
 	for _, b := range s.branches {
 		err = errors.Join(err, b.log.Close())
+	}
+	for _, p := range s.retired.copies {
+		err = errors.Join(err, p.log.Close())
 	}
 	return err
 }
@@ -116,6 +122,9 @@ func Open(now time.Duration, node Node) (*Shelf, error) {
 			_, err = s.Branch(now, term)
 		}
 	}
+	if err == nil {
+		s.openRetired(now, names)
+	}
 	return s, err
 }
 
@@ -123,7 +132,7 @@ func Open(now time.Duration, node Node) (*Shelf, error) {
 func (s *Shelf) Enter(now time.Duration, term *lineage.Term) {
 	s.term = term
 	s.Claims.Enter(term.Term)
-	s.sweeper = sweeper{} // it was reading another history
+	s.sweeper, s.loan = sweeper{}, loan{} // they were reading another history
 	s.tendBy(now)
 }
 
@@ -148,10 +157,6 @@ func (s *Shelf) Logs(yield func(*store.Log) bool) {
 	}
 }
 
-func (s *Shelf) branchFolder(term packet.Term) vfs.FS {
-	return vfs.Prefixed(s.node.FS, fmt.Sprintf(branchPrefix, term.Count, term.Nonce))
-}
-
 // Branch returns the log of a branch, for packets that the caller has verified.
 func (s *Shelf) Branch(now time.Duration, term packet.Term) (*store.Log, error) {
 	if log := s.find(term); log != nil {
@@ -160,9 +165,10 @@ func (s *Shelf) Branch(now time.Duration, term packet.Term) (*store.Log, error) 
 	if s.removing > 0 {
 		return nil, errRemoving
 	}
-	log, err := s.node.OpenLog(now, s.branchFolder(term))
+	folder := vfs.Prefixed(s.node.FS, fmt.Sprintf(branchPrefix, term.Count, term.Nonce))
+	log, err := s.node.OpenLog(now, folder)
 	if err == nil {
-		s.branches = append(s.branches, &branch{term, log})
+		s.branches = append(s.branches, &branch{term, log, folder})
 	}
 	return log, err
 }
@@ -170,9 +176,13 @@ func (s *Shelf) Branch(now time.Duration, term packet.Term) (*store.Log, error) 
 // Wake does what is due of the shelf's slow work, a bounded step at a time.
 func (s *Shelf) Wake(now time.Duration) {
 	for _, b := range s.branches {
-		b.log.Wake(now)
+		if b.log.Wake(now); b.log.Reread() {
+			s.Claims.Review()
+			s.sweepAgain(now)
+		}
 	}
-	s.reread(now)
+	s.revision = s.node.Log.Revision()
+	s.tendRetired(now)
 	if now < s.dueAt {
 		return
 	}
@@ -187,34 +197,18 @@ func (s *Shelf) Wake(now time.Duration) {
 	s.removeEmptyBranches()
 }
 
-// reread tries what has failed to read again, since nobody else may have it.
-func (s *Shelf) reread(now time.Duration) {
-	if now < s.rereadAt {
-		return
-	}
-	s.rereadAt = now + rereadGap
-	for _, b := range s.branches {
-		if b.log.Reread(step) {
-			s.Claims.Review()
-			s.sweepAgain(now)
-		}
-	}
-}
-
 // restore gives the log what it lacks of a branch that has become the stream's history again.
 func (s *Shelf) restore(now time.Duration) {
 	room, restored := min(s.node.Log.Room(), step), false
 	for _, run := range s.Standing() {
 		end := s.shared(run.Branch, run.To)
-		for n := s.node.Log.Missing(run.From); n < end; n = s.node.Log.Missing(n + 1) {
-			if room--; room < 0 {
+		for n := s.node.Log.Missing(run.From); n < end; n = s.node.Log.Missing(packet.BlockStart(n) + packet.BlockSize) {
+			if room < packet.BlockSize {
 				s.tendBy(now + stepRest)
 				break
 			}
-			if raw := s.Packet(run.Branch, n); raw != nil {
-				s.node.Log.Put(now, n, raw)
-				restored = true
-			}
+			put := s.restoreBlock(now, run.Branch, packet.BlockStart(n))
+			room, restored = room-put, restored || put > 0
 		}
 	}
 	if restored {
@@ -222,19 +216,42 @@ func (s *Shelf) restore(now time.Duration) {
 	}
 }
 
+// restoreBlock returns how many packets it has put in the log. It checks their signatures first, since readers check none.
+func (s *Shelf) restoreBlock(now time.Duration, branch packet.Term, start uint64) (put int) {
+	var shelved fetch.Block
+	for i := range shelved {
+		shelved[i] = s.Packet(branch, start+uint64(i))
+	}
+	own := func(n uint64) []byte { return s.node.Log.Read(n, nil) }
+	end := s.shared(branch, start+packet.BlockSize)
+	clear(shelved[end-start:])
+	good, _ := shelved.VerifyBatches(start, own, func(first uint64, packets [][]byte) [][]byte { return s.node.Verified(s.term.Term, first, packets) })
+	for i, raw := range good {
+		if n := start + uint64(i); raw != nil && !s.node.Log.Has(n) {
+			s.node.Log.Put(now, n, raw)
+			put++
+		}
+	}
+	return put
+}
+
 func (s *Shelf) removeEmptyBranches() {
 	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool {
-		if b.log.End() > 0 || b.log.Unreadable(0, math.MaxUint64) {
-			return false
+		empty := b.log.End() == 0 && !b.log.Unreadable(0, math.MaxUint64)
+		if empty {
+			s.remove(b)
 		}
-		folder, err := s.branchFolder(b.term), b.log.Close()
-		// Files that a failure leaves behind are swept again after the next start.
-		s.removing++
-		s.node.Disk.Run(func() error { return errors.Join(err, removeAll(folder)) }, func(now time.Duration, _ error) {
-			s.removing--
-			s.tendBy(now)
-		})
-		return true
+		return empty
+	})
+}
+
+// remove deletes a branch's files. Any that a failure leaves behind are met again after the next start.
+func (s *Shelf) remove(b *branch) {
+	err := b.log.Close()
+	s.removing++
+	s.node.Disk.Run(func() error { return errors.Join(err, removeAll(b.folder)) }, func(now time.Duration, _ error) {
+		s.removing--
+		s.tendBy(now)
 	})
 }
 

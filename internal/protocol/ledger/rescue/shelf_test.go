@@ -3,10 +3,13 @@ package rescue
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -49,8 +52,8 @@ func TestASweepDropsOnlyTheBlocksThatItFindsInTheHistory(t *testing.T) {
 	n.hearSettled(part(0, 256))
 	n.run(10 * time.Second)
 	n.expectHeld()
-	if names, _ := n.disk.List(); slices.ContainsFunc(names, func(name string) bool { return name[0] == branchPrefix[0] }) {
-		t.Errorf("files are left: %v", names)
+	if n.hasFiles("stranded-") {
+		t.Error("files are left")
 	}
 }
 
@@ -95,4 +98,113 @@ func TestASweepGoesThroughABranchOfSeveralLots(t *testing.T) {
 	n.hearSettled(part(0, uint64(len(branch.packets))))
 	n.run(10 * time.Second)
 	n.expectHeld()
+}
+
+// overtaken is a branch in which a report has packet 62 and the last, and so many small updates lie between.
+func overtaken(small uint64) (branch *history, report packet.Record) {
+	report = update(1<<15, 2)
+	report.Publisher = packet.Publisher{2}
+	turns := []packet.Record{report}
+	for counter := range small {
+		turns = append(turns, update(63+counter, 1))
+	}
+	return inTurns(append(turns, report)...), report
+}
+
+func TestASweepKeepsAllThatAnUnprovenUpdatePassesOver(t *testing.T) {
+	branch, report := overtaken(200)
+	for _, held := range []uint64{264, 256} { // with the report's end, and without
+		n := newHolder(t, &history{packets: branch.packets[:held]})
+		n.accept(branch.updates[:262]...)
+		n.hearSettled(part(0, held))
+		n.run(10 * time.Second)
+		n.expectHeld(part(0, held))
+
+		n.accept(report)
+		n.hearSettled(part(0, held))
+		n.run(10 * time.Second)
+		n.expectHeld()
+	}
+}
+
+func (n *node) hasFiles(prefix string) bool {
+	names, err := n.disk.List()
+	n.must(err)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// sweptHolder has found all of a branch of 100 packets in the new term's history.
+func sweptHolder(t *testing.T) *node {
+	branch := branchOf(100, 1)
+	n := newHolder(t, branch)
+	n.accept(branch.updates...)
+	n.hearSettled(part(0, 100))
+	n.run(10 * time.Second)
+	n.expectHeld()
+	return n
+}
+
+func TestAProvenBranchIsClaimedAgainIfItsProofIsUndone(t *testing.T) {
+	later := packet.Term{Count: 3, Nonce: 33}
+	for first, want := range map[uint64]stretch.Set{100: nil, 99: {part(0, 100)}} {
+		for cutAt := time.Duration(0); cutAt < 12*tick; cutAt += tick {
+			n := sweptHolder(t)
+			enter := func() {
+				n.node.Terms.Add(message.Opening{Term: later, Parent: newTerm, First: first})
+				n.Enter(n.now, n.node.Terms.Find(later))
+			}
+			enter()
+			n.run(cutAt)
+			n.jobs = nil
+			n.disk.PowerLoss()
+			n.open()
+			enter()
+			if n.run(time.Second); !slices.Equal(n.Claims.Own(), want) || n.hasFiles("recovered-") != (want == nil) {
+				t.Fatalf("in a term from packet %d, after a power cut at %v, it claims %v", first, cutAt, n.Claims.Own())
+			}
+		}
+	}
+}
+
+func TestAProvenBranchGivesWayToTheLog(t *testing.T) {
+	n := sweptHolder(t)
+	if n.accept(update(101, 1)); !n.hasFiles("recovered-") {
+		t.Fatal("it is not kept")
+	}
+	n.crowded = true
+	if n.run(2 * roomGap); n.hasFiles("recovered-") {
+		t.Error("it is kept with no room")
+	}
+}
+
+func TestATornTailIsKeptButNotCounted(t *testing.T) {
+	branch := branchOf(10, 1)
+	torn := branchOf(11, 1).packets[10]
+	torn = torn[:len(torn)-len(signature)]
+	torn[0] &^= 1 // its signature was in the next packet
+	branch.packets = append(branch.packets, torn)
+	n := newHolder(t, branch)
+	if n.run(time.Second); n.Unsettled() != 1 {
+		t.Error("the signed part is not counted")
+	}
+	n.accept(branch.updates...)
+	n.hearSettled(part(0, 10))
+	n.run(10 * time.Second)
+	if n.expectHeld(part(0, 11)); n.Unsettled() != 0 {
+		t.Error("a tail that no post can verify is counted")
+	}
+}
+
+func TestOnlySignedPacketsGoBackFromTheShelfToTheLog(t *testing.T) {
+	branch := branchOf(100, 1)
+	branch.packets[70][40] ^= 1 // under a right checksum
+	n := newHolder(t, branch)
+	n.run(time.Second)
+	again := packet.Term{Count: 3, Nonce: 33}
+	n.node.Terms.Add(message.Opening{Term: again, Parent: oldTerm, First: 100})
+	n.node.Restored = func(time.Duration) {}
+	n.Enter(n.now, n.node.Terms.Find(again))
+	if n.run(time.Second); n.log.Has(70) || n.log.Missing(0) < packet.BlockSize {
+		t.Errorf("the log is whole up to %d", n.log.Missing(0))
+	}
 }

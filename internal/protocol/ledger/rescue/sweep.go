@@ -17,18 +17,21 @@ const (
 	syncWait = 2 * time.Second
 )
 
-// sweeper takes from the shelf the blocks whose every update it has read in the node's own marked and
-// synced history. A settlement only says when and where to look.
+// sweeper takes from the shelf the blocks that no update needs, but those that it has read in the node's own
+// accepted history. A settlement only says when and where to look.
 type sweeper struct {
 	// todo is the settled packets that are still to be looked at.
 	todo stretch.Set
-	// lot is whole blocks of one branch, and sought is what they hold and the history has yet to show.
-	lot    stretch.Stretch
-	sought map[name][]soughtPiece
-	size   int // of all that has been sought for the lot
+	// lot is whole blocks of one branch, and sought is what they hold and the first packets of the history have yet to show.
+	lot     stretch.Stretch
+	packets uint64
+	sought  map[name][]soughtPiece
+	size    int // of all that has been sought for the lot
 	// Updates mostly come in order, so each search starts where the last one ended, and goes once round the
 	// history since the fork. left is how much of that round remains, or 0 while the lot is being read.
 	next, left uint64
+	// proven is what the last lot has no more need of, and is still on the shelf.
+	proven stretch.Set
 }
 
 type name struct {
@@ -38,9 +41,10 @@ type name struct {
 
 // soughtPiece is as much of an update as one stranded packet holds.
 type soughtPiece struct {
-	packet uint64
-	body   []byte
-	whole  bool
+	// Its update began no earlier than from.
+	from, packet uint64
+	body         []byte
+	whole        bool
 }
 
 func (p soughtPiece) isIn(body []byte) bool {
@@ -55,22 +59,33 @@ func (s *Shelf) sweepAgain(now time.Duration) {
 // sweep takes one step towards an empty shelf.
 func (s *Shelf) sweep(now time.Duration) {
 	w := &s.sweeper
+	if len(w.proven) > 0 {
+		s.retire(now)
+		return
+	}
 	if w.sought == nil && !s.startLot() {
+		s.loan = loan{}
 		return
 	}
 	log, fork := s.find(w.lot.Branch), s.shared(w.lot.Branch, stretch.Limit)
-	from, to := max(fork, s.node.Log.Trimmed()), s.Claims.Latest.Packets
 	switch {
 	case log == nil:
 		w.sought = nil
-	case !s.secures(now, fork, to):
+	case !s.secures(now, fork, w.packets):
 		return
 	case w.left == 0:
 		if s.readLot(log, fork) {
-			w.left = max(to, from) - from + 1
+			w.left = max(w.packets, fork) - fork + 1
 		}
-	case s.seek(from, to):
-		s.dropLot(now, log, fork)
+	default:
+		over, waits := s.seek(fork)
+		if waits {
+			s.tendBy(now + syncWait)
+			return
+		}
+		if over {
+			w.proven, w.sought = s.proven(log, fork), nil
+		}
 	}
 	s.tendBy(now + stepRest)
 }
@@ -82,7 +97,8 @@ func (s *Shelf) startLot() bool {
 		return false
 	}
 	start := packet.BlockStart(w.todo[0].From)
-	*w = sweeper{todo: w.todo, next: w.next, lot: stretch.Stretch{Branch: w.todo[0].Branch, From: start, To: start}, sought: map[name][]soughtPiece{}}
+	lot := stretch.Stretch{Branch: w.todo[0].Branch, From: start, To: start}
+	*w = sweeper{todo: w.todo, next: w.next, lot: lot, packets: s.Claims.Latest.Packets, sought: map[name][]soughtPiece{}}
 	return true
 }
 
@@ -101,20 +117,20 @@ func (s *Shelf) dropShared(now time.Duration) {
 	for _, b := range s.branches {
 		from, _ := b.log.NextHeld(0)
 		if end := b.log.End(); s.shared(b.term, end) == end && s.secures(now, from, end) {
-			s.release(now, b.log, end, from, end)
+			s.release(now, b.log, end, stretch.Stretch{From: from, To: end})
 		}
 	}
 }
 
 // release drops a branch's packets, but not while it has one before the fork that the node's own log cannot read.
-func (s *Shelf) release(now time.Duration, log *store.Log, fork, from, to uint64) {
-	for n := max(from, s.node.Log.Trimmed()); n < min(fork, to); n++ {
+func (s *Shelf) release(now time.Duration, log *store.Log, fork uint64, run stretch.Stretch) {
+	for n := max(run.From, s.node.Log.Trimmed()); n < min(fork, run.To); n++ {
 		if log.Has(n) && s.node.Log.Read(n, nil) == nil {
 			s.tendBy(now + diskRetry)
 			return
 		}
 	}
-	log.Withdraw(now, from, to)
+	log.Withdraw(now, run.From, run.To)
 }
 
 // readLot adds a step of blocks to the lot, and reports whether it is complete.
@@ -128,11 +144,15 @@ func (s *Shelf) readLot(log *store.Log, fork uint64) (complete bool) {
 			for _, piece := range p.Pieces() {
 				body, _, ok := s.bodies.Piece(stranded, n, p, piece)
 				update := name{piece.Publisher, piece.Counter}
-				w.sought[update] = append(w.sought[update], soughtPiece{n, bytes.Clone(body), !piece.Continued && !piece.Unfinished})
+				sought := soughtPiece{n, n, bytes.Clone(body), !piece.Continued && !piece.Unfinished}
+				if piece.Continued {
+					sought.from -= min(n, p.Back)
+				}
+				w.sought[update] = append(w.sought[update], sought)
 				unread, w.size = unread || !ok, w.size+len(body)
 			}
 			if unread {
-				w.sought[name{}] = append(w.sought[name{}], soughtPiece{packet: n}) // no update has counter 0
+				w.sought[name{}] = append(w.sought[name{}], soughtPiece{from: n, packet: n}) // no update has counter 0
 			}
 		}
 		w.lot.To += packet.BlockSize
@@ -144,58 +164,67 @@ func (s *Shelf) readLot(log *store.Log, fork uint64) (complete bool) {
 	return complete
 }
 
-// seek reads a step of the history from one packet up to another, and reports whether the search is over.
-func (s *Shelf) seek(from, to uint64) bool {
+// seek reads a step of the history since the fork. It reports whether the search is over, or waits for packets to be fetched.
+func (s *Shelf) seek(fork uint64) (over, waits bool) {
 	w := &s.sweeper
-	history := func(n uint64) []byte { return s.node.Log.Read(n, nil) }
-	for range step {
-		if w.next < from || w.next >= to {
-			w.next = from
-		}
-		if w.left--; w.left == 0 || w.next >= to {
-			return true
-		}
-		p, _ := packet.Parse(history(w.next))
-		for _, end := range p.Ends() {
-			update := name{end.Publisher, end.Counter}
-			pieces, sought := w.sought[update]
-			if !sought {
-				continue
-			}
-			if record, _, whole := s.bodies.Update(history, w.next, p, end); whole {
-				if w.sought[update] = slices.DeleteFunc(pieces, func(p soughtPiece) bool { return p.isIn(record.Body) }); len(w.sought[update]) == 0 {
-					delete(w.sought, update)
-				}
-			}
-		}
-		if len(w.sought) == 0 {
-			return true
-		}
-		w.next++
+	if w.next < fork || w.next >= w.packets {
+		w.next = max(fork, min(s.node.Log.Trimmed(), w.packets)) // what needs no fetching comes first
 	}
-	return false
+	for range step {
+		if w.next >= w.packets {
+			w.next = fork
+		}
+		if w.left == 1 || len(w.sought) == 0 {
+			return true, false
+		}
+		if !s.borrow(w.next, w.packets) {
+			return false, true
+		}
+		s.strikeOff(w.next)
+		w.next, w.left = w.next+1, w.left-1
+	}
+	return false, false
 }
 
-// dropLot lets go of each block of the lot that has nothing left to seek.
-func (s *Shelf) dropLot(now time.Duration, log *store.Log, fork uint64) {
+// strikeOff seeks no more the updates that end in packet n of the history.
+func (s *Shelf) strikeOff(n uint64) {
 	w := &s.sweeper
-	// The one exception: a tablet that had to shed the new copies has no room for the old ones.
-	crowded := s.node.Log.Trimmed() > fork && s.Claims.Settled.Covers(stretch.Stretch{Branch: w.lot.Branch, From: w.lot.From, To: log.End()})
-	kept := map[uint64]bool{}
+	p, _ := packet.Parse(s.history(n))
+	for _, end := range p.Ends() {
+		update := name{end.Publisher, end.Counter}
+		pieces, sought := w.sought[update]
+		if !sought {
+			continue
+		}
+		if record, _, whole := s.bodies.Update(s.history, n, p, end); whole {
+			if w.sought[update] = slices.DeleteFunc(pieces, func(p soughtPiece) bool { return p.isIn(record.Body) }); len(w.sought[update]) == 0 {
+				delete(w.sought, update)
+			}
+		}
+	}
+}
+
+// proven lists the blocks of the lot that no update needs which is still sought.
+func (s *Shelf) proven(log *store.Log, fork uint64) (proven stretch.Set) {
+	w := &s.sweeper
+	var needed []stretch.Stretch
 	for _, pieces := range w.sought {
 		for _, piece := range pieces {
-			kept[packet.BlockStart(piece.packet)] = !crowded
+			needed = append(needed, stretch.Stretch{Branch: w.lot.Branch, From: piece.from, To: piece.packet + 1})
 		}
 	}
+	kept, held := stretch.Join(needed), stretch.Of(w.lot.Branch, log.Runs, stretch.Limit)
 	for start := w.lot.From; start < w.lot.To; start += packet.BlockSize {
-		from := start
+		block := restOfBlock(w.lot.Branch, start)
 		if start <= fork {
-			from, _ = log.NextHeld(0) // those before were kept only for an update across the fork
+			block.From = 0 // those before were kept only for an update across the fork
 		}
-		if !kept[start] {
-			s.release(now, log, fork, from, start+packet.BlockSize)
+		// An update may pass over a block, and end in a later lot or on another disk. It is unproven while its start is kept.
+		last, _ := packet.Parse(log.Read(block.To-1, nil))
+		starts := stretch.Set{}.With(stretch.Stretch{Branch: w.lot.Branch, From: block.To - 1 - min(block.To-1, last.Back), To: block.From})
+		if !slices.ContainsFunc(kept, block.Overlaps) && len(starts.Within(held).Minus(proven)) == 0 {
+			proven = proven.With(block)
 		}
 	}
-	w.sought = nil
-	s.Claims.Review()
+	return proven.Within(held)
 }

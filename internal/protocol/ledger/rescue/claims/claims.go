@@ -85,6 +85,9 @@ func (c *Claims) Settle(raw []byte) bool {
 	if !ok || heard.Term != c.Latest.Term || heard.Count <= c.Latest.Count || !c.signedByPost(heard.Term, raw) {
 		return false
 	}
+	if heard.Damage != c.Latest.Damage {
+		c.Settled = nil
+	}
 	c.Latest, c.signed = heard, bytes.Clone(raw)
 	c.Claimed, c.Settled = nil, stretch.Join(append(stretch.Decode(tail), c.Settled...))
 	c.Review()

@@ -1,0 +1,84 @@
+package rescue
+
+import (
+	"maps"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// loan is blocks of the node's history that it has shed, and has fetched for a sweep to read. The post's word
+// would not do in their place: it may be hours old, and the copies that it speaks of may be lost by now.
+type loan struct {
+	// wanted is what lies around the sweep's place, as far as the log has shed it.
+	wanted stretch.Stretch
+	blocks map[uint64][][]byte
+}
+
+// history is the node's own as a packet.Source, with what it has borrowed.
+func (s *Shelf) history(n uint64) []byte {
+	if block := s.loan.blocks[packet.BlockStart(n)]; n%packet.BlockSize < uint64(len(block)) {
+		return block[n%packet.BlockSize]
+	}
+	return s.node.Log.Read(n, nil)
+}
+
+// borrow reports whether the updates that end in packet n can be read, as far as they ever will be. If not, it has
+// them fetched, with more of the first so many packets.
+func (s *Shelf) borrow(n, packets uint64) (ready bool) {
+	trimmed := s.node.Log.Trimmed()
+	if trimmed == 0 {
+		return true
+	}
+	from := n
+	if p, err := packet.Parse(s.history(n)); err == nil {
+		from -= min(n, p.Back)
+	}
+	needed := stretch.Stretch{Branch: s.term.Term, From: packet.BlockStart(from), To: min(n+1, trimmed)}
+	if len(s.unborrowed(needed)) == 0 {
+		return true
+	}
+	needed.To = min(packet.BlockStart(min(n+fetchAhead, packets))+packet.BlockSize, trimmed)
+	maps.DeleteFunc(s.loan.blocks, func(start uint64, _ [][]byte) bool { return start+fetchAhead < needed.From || start >= needed.To })
+	s.loan.wanted = needed
+	s.node.Fetcher.Review()
+	return false
+}
+
+// unborrowed lists the blocks of a stretch that the node lacks, and that are not known to be lost.
+func (s *Shelf) unborrowed(run stretch.Stretch) (lacking stretch.Set) {
+	for start := run.From; start < run.To; start += packet.BlockSize {
+		block := restOfBlock(run.Branch, start)
+		if len(s.loan.blocks[start]) == packet.BlockSize || s.node.Log.CountWithin(block.From, block.To) == packet.BlockSize {
+			continue
+		}
+		if absence, _, _ := s.node.Fetcher.Absent(run.Branch, start); absence != fetch.Lost {
+			lacking = lacking.With(block)
+		}
+	}
+	return lacking
+}
+
+// Wants yields the packets of the node's history that a sweep needs fetched.
+func (s *Shelf) Wants(yield func(fetch.Want) bool) {
+	for _, run := range s.unborrowed(s.loan.wanted) {
+		if !yield(fetch.Want{Stretch: run, Priority: fetch.Background}) {
+			return
+		}
+	}
+}
+
+// Take keeps a fetched block of the node's history, if a sweep needs it.
+func (s *Shelf) Take(now time.Duration, start uint64, block *fetch.Block) {
+	term := s.loan.wanted.Branch
+	if !s.loan.wanted.Overlaps(restOfBlock(term, start)) {
+		return
+	}
+	if s.loan.blocks == nil {
+		s.loan.blocks = map[uint64][][]byte{}
+	}
+	s.loan.blocks[start], _ = block.Verify(start, s.history, func(all [][]byte) [][]byte { return s.node.Verified(term, start, all) })
+	s.tendBy(now + stepRest)
+}

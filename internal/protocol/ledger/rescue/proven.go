@@ -1,0 +1,155 @@
+package rescue
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+const (
+	// retiredPrefix starts the names of a proven copy's files. It has the branch, and then the history that proved it.
+	retiredPrefix = "recovered-%d-%016x-in-%d-%016x-%d-"
+	// roomGap is how often a growing log is measured against the room that proven copies take.
+	roomGap = time.Second
+)
+
+// retired is the packets whose updates a sweep has found. They are neither claimed nor counted, but they are kept while
+// there is room. The term that published them again may yet turn out to be a thief's, and then only their first
+// signatures can tell them from what the thief made up.
+type retired struct {
+	copies []*provenCopy
+	saving bool
+	// The room was last looked at when the log ended at logEnd, and is not looked at again before lookAt.
+	logEnd uint64
+	lookAt time.Duration
+}
+
+// provenCopy is packets of a branch whose updates are all in the first so many of another term's history.
+type provenCopy struct {
+	branch
+	proof
+	recalled bool // its packets are on their way back to the shelf
+}
+
+type proof struct {
+	in      packet.Term
+	packets uint64
+}
+
+// openRetired leaves out a copy that cannot be opened. Its files stay, and are tried again at the next start.
+func (s *Shelf) openRetired(now time.Duration, names []string) {
+	for _, name := range names {
+		var term packet.Term
+		var by proof
+		if _, err := fmt.Sscanf(name, retiredPrefix, &term.Count, &term.Nonce, &by.in.Count, &by.in.Nonce, &by.packets); err == nil {
+			_, _ = s.provenCopy(now, term, by)
+		}
+	}
+}
+
+func (s *Shelf) provenCopy(now time.Duration, term packet.Term, by proof) (*provenCopy, error) {
+	if at := slices.IndexFunc(s.retired.copies, func(p *provenCopy) bool { return p.term == term && p.proof == by }); at >= 0 {
+		return s.retired.copies[at], nil
+	}
+	if s.removing > 0 {
+		return nil, errRemoving
+	}
+	folder := vfs.Prefixed(s.node.FS, fmt.Sprintf(retiredPrefix, term.Count, term.Nonce, by.in.Count, by.in.Nonce, by.packets))
+	log, err := s.node.OpenLog(now, folder)
+	if err != nil {
+		return nil, err
+	}
+	p := &provenCopy{branch: branch{term, log, folder}, proof: by}
+	s.retired.copies = append(s.retired.copies, p)
+	return p, nil
+}
+
+// retire takes a step of what the sweep has proven off the shelf, once a copy of it is synced.
+func (s *Shelf) retire(now time.Duration) {
+	if s.retired.saving {
+		return
+	}
+	w := &s.sweeper
+	run := w.proven[0]
+	run.To = min(run.To, run.From+step)
+	done := func(now time.Duration, err error) {
+		if s.retired.saving = false; err != nil || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
+			s.tendBy(now + diskRetry)
+			return
+		}
+		if log := s.find(run.Branch); log != nil {
+			s.release(now, log, s.shared(run.Branch, stretch.Limit), run)
+		}
+		w.proven = w.proven.Minus(stretch.Set{run})
+		s.Claims.Review()
+		s.tendBy(now)
+	}
+	if !s.node.HasRoom(s.retiredBytes() + int64(run.To-run.From)*packet.MaxSize) {
+		done(now, nil)
+		return
+	}
+	p, err := s.provenCopy(now, run.Branch, proof{s.term.Term, w.packets})
+	if err != nil || p.recalled {
+		s.tendBy(now + diskRetry)
+		return
+	}
+	for n := run.From; n < run.To; n++ {
+		if raw := s.Read(run.Branch, n); raw != nil {
+			p.log.Put(now, n, raw)
+		}
+	}
+	s.retired.saving = true
+	p.log.Sync(now, done)
+}
+
+func (s *Shelf) retiredBytes() (bytes int64) {
+	for _, p := range s.retired.copies {
+		bytes += p.log.Stats().Bytes
+	}
+	return bytes
+}
+
+// recall shelves again each copy whose proof is no part of the node's history.
+func (s *Shelf) recall(now time.Duration) {
+	for _, p := range s.retired.copies {
+		if s.term != nil && !p.recalled && !s.retired.saving && s.node.Terms.Find(p.in) != nil && s.shared(p.in, p.packets) < p.packets {
+			p.recalled = true
+			s.salvages = append(s.salvages, &salvage{term: p.term, tail: p.log.Detach(now, 0, 0)})
+			s.Claims.Review()
+			s.tendBy(now)
+		}
+	}
+}
+
+func (s *Shelf) retiredDeadline() time.Duration {
+	r, due := &s.retired, control.Never
+	for _, p := range r.copies {
+		if due = min(due, p.log.Deadline()); r.logEnd != s.node.Log.End() {
+			due = min(due, r.lookAt)
+		}
+	}
+	return due
+}
+
+// tendRetired removes the copies that are back on the shelf, and the others if the log needs their room.
+func (s *Shelf) tendRetired(now time.Duration) {
+	r, crowded := &s.retired, false
+	s.recall(now)
+	if len(r.copies) > 0 && now >= r.lookAt {
+		r.logEnd, r.lookAt = s.node.Log.End(), now+roomGap
+		crowded = s.term != nil && !s.node.HasRoom(s.retiredBytes())
+	}
+	r.copies = slices.DeleteFunc(r.copies, func(p *provenCopy) bool {
+		p.log.Wake(now)
+		gone := p.recalled && len(s.salvages) == 0 || !p.recalled && crowded && !r.saving
+		if gone {
+			s.remove(&p.branch)
+		}
+		return gone
+	})
+}
