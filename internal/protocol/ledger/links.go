@@ -74,7 +74,7 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardOfBranch(now, from, raw)
 	case message.KindFloor, message.KindTrail, message.KindOrder, message.KindParcel, message.KindRefusal, message.KindWithdrawal:
 		l.heardHistory(now, from, raw)
-	case message.KindRoll, message.KindHolding:
+	case message.KindRoll, message.KindHolding, message.KindChallenge, message.KindProof:
 		l.heardOfKeeping(now, from, raw)
 	default:
 		l.learn(now, from, raw)

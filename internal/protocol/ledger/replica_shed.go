@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/keep"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
 )
 
 const (
@@ -62,7 +65,13 @@ func (l *replica) noteGrowth(now time.Duration, packets uint64) {
 func (l *replica) shed(now time.Duration) {
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
-	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns)}
+	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns), Doubtful: l.log.Doubtful()}
+	for from, to := range l.log.Runs {
+		self.Present.Add(store.Span{From: from, To: to})
+	}
+	if l.term != nil {
+		self.Post = l.term.Holder
+	}
 	if h.shedAt, h.grown = h.plan.Review(now, self, l.keys.Revoked), 0; h.shedAt != control.Never {
 		h.shedAt = min(h.shedAt, now+shedGap)
 	}
@@ -88,7 +97,57 @@ func (l *replica) shed(now time.Duration) {
 }
 
 func (l *replica) newKeeper() *keep.Keeper {
-	return keep.New(l.me.ID, l.log.SegmentPackets(), func(subject uint64, raw []byte) { l.tellOthers(nil, subject, raw, control.Soon) })
+	return keep.New(l.me.ID, l.log.SegmentPackets(), keeperHost{l})
+}
+
+// keeperHost is the replica as a keep.Node.
+type keeperHost struct{ l *replica }
+
+func (h keeperHost) Flood(subject uint64, raw []byte) {
+	h.l.tellOthers(nil, subject, raw, control.Soon)
+}
+
+func (h keeperHost) Prove(now time.Duration, n uint64, done func(time.Duration, store.Spans)) {
+	h.l.log.Prove(now, n, done)
+}
+
+func (h keeperHost) holdsTerm() bool {
+	l := h.l
+	return l.me.IsPost() && l.term != nil && l.keys.IsHolder(message.Ballot{Term: l.term.Term, Holder: l.term.Holder}, l.me.ID, l.me.SignKey)
+}
+
+func (h keeperHost) Credential() []byte {
+	switch me := h.l.me; {
+	case h.holdsTerm():
+		return nil
+	case me.IsPost() && me.Post.Appointment != nil:
+		return me.Post.Appointment
+	default:
+		return me.Certificate
+	}
+}
+
+func (h keeperHost) Sign(fields message.Fields, tail []byte) []byte {
+	if h.holdsTerm() {
+		return h.l.keys.SignAsPost(h.l.term.Term, fields, tail)
+	}
+	return h.l.keys.Sign(fields, tail)
+}
+
+func (h keeperHost) Trust(id site.ID, credential, raw []byte) keep.Trust {
+	l, trust := h.l, keep.Full
+	var signer site.Member
+	if len(credential) == 0 && l.term != nil {
+		signer = site.Member{ID: l.term.Holder, SignKey: l.keys.PostKey(l.term.Term)}
+	} else if spare, err := l.me.CheckAppointment(credential, l.notary.Verify); err == nil {
+		signer = site.Member{ID: spare.ID, SignKey: spare.Key}
+	} else if tablet, err := l.me.CheckCertificate(credential, l.notary.Verify); err == nil {
+		signer, trust = tablet, keep.Half
+	}
+	if signer.ID != id || l.keys.Shuns(&signer) || !l.notary.Check(signer.SignKey, raw) {
+		return keep.None
+	}
+	return trust
 }
 
 func (l *replica) heardOfKeeping(now time.Duration, from *neighbour, raw []byte) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -41,5 +43,44 @@ func TestAQuotaTrimsNothingThatAwaitsItsMarkBeyondAGap(t *testing.T) {
 	m.run(2 * shedGap)
 	if held := last.ledger.Count(marked); held < 5*smallSegment {
 		t.Errorf("only %d of the packets that await their mark are left", held)
+	}
+}
+
+func TestTabletsShedNothingThatThePostHasLostUnawares(t *testing.T) {
+	for what, spoil := range map[string]func(*node){
+		"a file":   func(n *node) { must(t, n.disk.Remove("000000000000.seg")) },
+		"a packet": func(n *node) { n.spoil(500, 3) },
+	} {
+		m, p := shortOfRoom(t, triangle, 2)
+		p.publish(2*smallSegment - 10)
+		m.run(10 * time.Second) // the post's scrub is now at rest
+		spoil(m.nodes[0])
+		p.publish(20)
+		m.await("shedding", time.Minute, func() bool { return !m.nodes[1].ledger.log.Has(0) && !m.nodes[2].ledger.log.Has(0) })
+		m.restart(0)
+		if gaps := p.readRange(0, 0, smallSegment); len(gaps) > 0 {
+			t.Errorf("the post lost %s, and the site %v", what, gaps)
+		}
+	}
+}
+
+func TestAProofCountsOnlyForWhoSignedIt(t *testing.T) {
+	m := running(t, twoCamps)
+	m.makeSpare(5)
+	m.run(time.Second)
+	trust := func(signer, named, credited int) keep.Trust {
+		raw := keeperHost{&m.nodes[signer].ledger.replica}.Sign(message.Proof{ID: site.ID(named)}, nil)
+		return keeperHost{&m.nodes[1].ledger.replica}.Trust(site.ID(named), keeperHost{&m.nodes[credited].ledger.replica}.Credential(), raw)
+	}
+	for c, want := range map[[3]int]keep.Trust{
+		{0, 0, 0}: keep.Full, {5, 5, 5}: keep.Full, {2, 2, 2}: keep.Half,
+		{2, 0, 0}: keep.None, {2, 5, 5}: keep.None, {2, 3, 2}: keep.None, {2, 3, 3}: keep.None, {2, 2, 5}: keep.None,
+	} {
+		if got := trust(c[0], c[1], c[2]); got != want {
+			t.Errorf("signed by %d in the name of %d, with the credential of %d, it weighs %d", c[0], c[1], c[2], got)
+		}
+	}
+	if m.revokeAt(1, 5); trust(5, 5, 5) != keep.None {
+		t.Error("a revoked spare is trusted")
 	}
 }

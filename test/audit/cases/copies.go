@@ -239,7 +239,7 @@ func flippedBitInABranch(s *site) {
 	s.reaches("west-300", 1)
 	s.stop(1)
 	s.wipe(post, 2)
-	s.rot(s.log(1), 100)
+	s.flip(s.log(1), 1, 100)
 	s.heal()
 	s.start(1)
 	s.whole(spare, 1)

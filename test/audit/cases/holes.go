@@ -42,21 +42,26 @@ func segmentOf(folder string, packet int) string {
 	return filepath.Join(folder, fmt.Sprintf("%012d.seg", packet/segment*segment))
 }
 
-// rot flips a bit in each of these packets, which must be full.
-func (s *site) rot(folder string, packets ...int) {
+// twoBits is the least damage that no node mends by itself.
+const twoBits = 3
+
+// rot damages each of these packets, which must be full.
+func (s *site) rot(folder string, packets ...int) { s.flip(folder, twoBits, packets...) }
+
+func (s *site) flip(folder string, bits byte, packets ...int) {
 	s.note("rot in packets %v of %s", packets, folder)
 	for _, packet := range packets {
 		file := must(os.OpenFile(segmentOf(folder, packet), os.O_RDWR, 0))
 		start, at := make([]byte, 200), int64(packet%segment*slot)
 		must(file.ReadAt(start, at))
 		expect(int(binary.LittleEndian.Uint16(start[4:])) > len(start), "packet %d of %s is not where the manual says", packet, folder)
-		start[len(start)-1] ^= 1
+		start[len(start)-1] ^= bits
 		must(file.WriteAt(start[len(start)-1:], at+int64(len(start)-1)))
 		check(file.Close())
 	}
 }
 
-// rotUpdate flips a bit in every copy of an update, which must not shrink, in a stopped node's folder.
+// rotUpdate damages every copy of an update, which must not shrink, in a stopped node's folder.
 func (s *site) rotUpdate(i int, label string) {
 	copies := 0
 	check(filepath.WalkDir(s.log(i), func(path string, entry fs.DirEntry, err error) error {
@@ -72,7 +77,7 @@ func (s *site) rotUpdate(i int, label string) {
 		}
 		s.note("rot in %s of %s", label, path)
 		copies++
-		data[at] ^= 1
+		data[at] ^= twoBits
 		return os.WriteFile(path, data, 0o600)
 	}))
 	expect(copies > 0, "node %d has no copy of %s", i, label)

@@ -1,12 +1,14 @@
 package keep
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
 
@@ -22,16 +24,60 @@ type member struct {
 	held  []uint32
 	away  bool
 	stuck bool
+	// rotten lists the held segments that it would fail to read, which it does not know.
+	rotten []uint32
+	reads  int
+	flood  func(subject uint64, raw []byte)
+	later  func(do func(now time.Duration))
 }
 
-// camp is members that all hear each other, each message after up to lag ticks.
+func (m *member) Flood(subject uint64, raw []byte) { m.flood(subject, raw) }
+
+func (m *member) Credential() []byte {
+	if m.room == Unlimited {
+		return nil
+	}
+	return make([]byte, 150)
+}
+
+// Sign stands for a signature with the signer's number, and whether it is a tablet.
+func (m *member) Sign(fields message.Fields, tail []byte) []byte {
+	signature := make([]byte, ed25519.SignatureSize)
+	signature[0], signature[1] = byte(m.own.ID), byte(len(m.Credential()))
+	return message.Encode(fields, append(tail, signature...))
+}
+
+func (m *member) Trust(id site.ID, _, raw []byte) Trust {
+	switch signature := raw[len(raw)-ed25519.SignatureSize:]; {
+	case signature[0] != byte(id):
+		return None
+	case signature[1] > 0:
+		return Half
+	}
+	return Full
+}
+
+func (m *member) Prove(_ time.Duration, n uint64, done func(time.Duration, store.Spans)) {
+	segment := uint32(n / segmentPackets)
+	m.later(func(now time.Duration) {
+		m.reads++
+		m.held = slices.DeleteFunc(m.held, func(s uint32) bool { return s == segment && slices.Contains(m.rotten, s) })
+		if slices.Contains(m.held, segment) {
+			done(now, store.Spans{m.packetsOf(segment)})
+		} else {
+			done(now, nil)
+		}
+	})
+}
+
+// camp is members that all hear each other, each message after distance ticks and up to lag more.
 type camp struct {
 	members       []*member
 	now           time.Duration
 	head          uint32
-	lag           int
+	lag, distance int
 	random        *rand.Rand
-	mail          [8][]func()
+	mail          [24][]func()
 	sent, fetched int
 }
 
@@ -39,14 +85,16 @@ func newCamp(seed uint64, rooms ...uint32) *camp {
 	c := &camp{random: rand.New(rand.NewPCG(seed, 0))}
 	for id, room := range append([]uint32{Unlimited}, rooms...) {
 		m := &member{room: room, held: []uint32{0}}
-		m.Keeper = New(site.ID(id), segmentPackets, func(_ uint64, raw []byte) {
+		m.Keeper = New(site.ID(id), segmentPackets, m)
+		m.later = func(do func(time.Duration)) { c.mail[0] = append(c.mail[0], func() { do(c.now) }) }
+		m.flood = func(_ uint64, raw []byte) {
 			c.sent++
 			for _, to := range c.members {
-				if slot := c.random.IntN(c.lag + 1); to != m && !to.away {
+				if slot := c.distance + c.random.IntN(c.lag+1); to != m && !to.away {
 					c.mail[slot] = append(c.mail[slot], func() { to.Hear(c.now, raw, func(uint64) {}) })
 				}
 			}
-		})
+		}
 		c.members = append(c.members, m)
 	}
 	return c
@@ -72,6 +120,7 @@ func (c *camp) tendWithoutFetching(m *member) {
 	for _, segment := range m.held {
 		self.Held.Add(m.packetsOf(segment))
 	}
+	self.Present = self.Held
 	m.Review(c.now, self, func(site.ID) bool { return false })
 	var shed []uint32
 	shed, _, m.stuck = m.Shed(c.now, m.held, len(m.held)-int(m.room), c.head, c.head)
@@ -199,7 +248,7 @@ func TestTheLastCopyIsKeptHoweverWordsCross(t *testing.T) {
 }
 
 func TestACopyWithAHoleDoesNotStandForOneWithout(t *testing.T) {
-	k := New(1, segmentPackets, func(uint64, []byte) {})
+	k := New(1, segmentPackets, &member{flood: func(uint64, []byte) {}})
 	k.Stick = store.Spans{{To: 64}, {From: 128, To: 9000}}
 	for _, own := range []store.Spans{{{To: 9000}}, {{To: 64}, {From: 192, To: 9000}}} {
 		k.describe(Self{Epoch: 1, Room: Recent, Head: 8, Held: own})
@@ -238,7 +287,7 @@ func TestAnAnswerHoldsThreeDaysAndNeverClaimsMore(t *testing.T) {
 				held.Add(store.Span{From: segment*segmentPackets + uint64(random.IntN(200)/199*64), To: (segment + 1) * segmentPackets})
 			}
 		}
-		raw := encodeRuns(held, segmentPackets)
+		raw := encodeRuns(held, segmentPackets, runsRoom)
 		heard := decodeRuns(raw, segmentPackets)
 		t.Logf("%d segments take %d bytes", segments, len(raw))
 		if len(raw) > runsRoom || !includes(held, heard, store.Span{To: numberLimit}) || slices.Equal(held, heard) != whole {

@@ -34,7 +34,9 @@ func TestTheRollCallOfALargeSiteStaysSmall(t *testing.T) {
 	}
 	var lag []time.Duration
 	for id := range *tablets + 1 {
-		m := &member{room: room, Keeper: New(site.ID(id), segmentPackets, func(_ uint64, raw []byte) { tell(id, raw) })}
+		m := &member{room: room, flood: func(_ uint64, raw []byte) { tell(id, raw) }}
+		m.later = func(do func(time.Duration)) { mail = append(mail, func() { do(c.now) }) }
+		m.Keeper = New(site.ID(id), segmentPackets, m)
 		for segment := range uint32(old) {
 			m.held = append(m.held, segment)
 		}

@@ -2,8 +2,8 @@
 //
 // A tablet that is short of room calls the roll, and members answer with what their disks hold. From
 // those answers every node works out the same moves, with no master: who sheds which segment, and who
-// fetches one that has too few copies. Apart from that plan, nothing is shed until another disk has
-// just said that it has a copy. docs/design/durability.md has an example.
+// fetches one that has too few copies. Apart from that plan, nothing is shed until there is
+// fresh proof of another copy. docs/design/durability.md has an example.
 package keep
 
 import (

@@ -29,6 +29,23 @@ type Self struct {
 	Room, Head uint32
 	// Held is what it has synced, and another node could verify.
 	Held store.Spans
+	// Present is all that it can read, and Doubtful what its disk has failed to read but may have whole.
+	Present, Doubtful store.Spans
+	// Post holds the term that Epoch names.
+	Post site.ID
+}
+
+// Node is what a Keeper needs of its node.
+type Node interface {
+	// Flood tells all neighbours, in place of anything earlier of that kind and subject.
+	Flood(subject uint64, raw []byte)
+	// Credential is that of a message.Proof, and Sign signs with the key that it stands for.
+	Credential() []byte
+	Sign(fields message.Fields, tail []byte) []byte
+	// Trust checks a signed message that is in a member's name.
+	Trust(id site.ID, credential, raw []byte) Trust
+	// Prove reads the segment of packet n from the disk, and later says what it found whole.
+	Prove(now time.Duration, n uint64, done func(now time.Duration, held store.Spans))
 }
 
 // answer is a member's latest word on what it holds.
@@ -54,8 +71,8 @@ func after(a, b uint32) bool { return a != 0 && (b == 0 || int32(a-b) > 0) }
 // Keeper is one node's part in the roll call, and what follows from it.
 type Keeper struct {
 	segment uint64 // packets
-	// flood tells all neighbours, in place of anything earlier of that kind and subject.
-	flood func(subject uint64, raw []byte)
+	node    Node
+	self    Self // as last reviewed
 
 	round   uint32
 	roundAt time.Duration
@@ -66,11 +83,12 @@ type Keeper struct {
 	saidAt    time.Duration
 
 	shedder
+	proofs
 }
 
 // New returns a keeper that has heard nothing, for segments of so many packets.
-func New(me site.ID, segment uint64, flood func(subject uint64, raw []byte)) *Keeper {
-	return &Keeper{segment: segment, flood: flood, own: answer{Holding: message.Holding{ID: me}}}
+func New(me site.ID, segment uint64, node Node) *Keeper {
+	return &Keeper{segment: segment, node: node, own: answer{Holding: message.Holding{ID: me}}}
 }
 
 // Greeting is what a new neighbour is to be told, or nil. It has no answers: one that was kept is not recent.
@@ -87,10 +105,18 @@ func (k *Keeper) Hear(now time.Duration, raw []byte, pass func(subject uint64)) 
 	if roll, _, ok := message.Decode[message.Roll](raw); ok {
 		return k.enter(now, roll.Round)
 	}
+	if message.KindOf(raw) != message.KindHolding {
+		return k.hearOfProof(now, raw, pass)
+	}
 	heard, runs, ok := message.Decode[message.Holding](raw)
 	at := slices.IndexFunc(k.answers, func(a answer) bool { return a.ID == heard.ID })
 	if !ok || heard.Epoch != k.own.Epoch || heard.ID == k.own.ID || at >= 0 && !after(heard.Round, k.answers[at].Round) {
 		return false
+	}
+	if heard.ID == k.self.Post {
+		if runs, ok = unsigned(runs); !ok || k.node.Trust(heard.ID, nil, raw) == None {
+			return false
+		}
 	}
 	k.enter(now, heard.Round)
 	a := answer{heard, decodeRuns(runs, k.segment), control.Never}
@@ -119,7 +145,7 @@ func (k *Keeper) enter(now time.Duration, round uint32) bool {
 	for i := range k.answers {
 		k.answers[i].dropAt = min(k.answers[i].dropAt, now+k.answerTime())
 	}
-	k.flood(0, k.Greeting())
+	k.node.Flood(0, k.Greeting())
 	return true
 }
 
@@ -134,7 +160,11 @@ func (k *Keeper) answerTime() time.Duration { return 2*k.turn() + patience }
 // Review calls and answers the roll, and returns when to look again. A site in which no disk has come
 // near to full says nothing.
 func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (due time.Duration) {
+	if self.Epoch != k.self.Epoch {
+		k.proofs = proofs{}
+	}
 	k.describe(self)
+	k.forgetProofs(now, gone)
 	before := len(k.answers)
 	k.answers = slices.DeleteFunc(k.answers, func(a answer) bool { return a.Epoch != self.Epoch || now >= a.dropAt || gone(a.ID) })
 	if len(k.answers) != before {
@@ -164,6 +194,7 @@ func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (
 // describe works out what the node would answer. It tells only of old segments, and of no more room than
 // would hold all, so that an answer stands for as long as it can.
 func (k *Keeper) describe(self Self) {
+	k.self = self
 	own := answer{Holding: message.Holding{Epoch: self.Epoch, ID: k.own.ID, Room: self.Room, Old: max(self.Head+1, Recent) - Recent}}
 	if self.Room != Unlimited {
 		own.Room = min(self.Room-Recent, self.Head+1)
@@ -181,6 +212,10 @@ func (k *Keeper) answer(now time.Duration) time.Duration {
 	}
 	k.said, k.saidAt = k.own, now
 	k.said.Round = k.round
-	k.flood(uint64(k.own.ID), message.Encode(k.said.Holding, encodeRuns(k.said.held, k.segment)))
+	encode := message.Encode
+	if k.own.ID == k.self.Post {
+		encode = k.node.Sign
+	}
+	k.node.Flood(uint64(k.own.ID), encode(k.said.Holding, encodeRuns(k.said.held, k.segment, runsRoom)))
 	return now + k.turn()
 }

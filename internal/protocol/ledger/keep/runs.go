@@ -29,7 +29,7 @@ func includes(held, other store.Spans, within store.Span) bool {
 
 // encodeRuns writes the lengths of the gaps and runs, in segments where they are whole ones. What does not
 // fit is left out, so that a copy may go uncounted but none is made up.
-func encodeRuns(runs store.Spans, segment uint64) []byte {
+func encodeRuns(runs store.Spans, segment uint64, room int) []byte {
 	lengths := []byte{plain}
 	var last uint64
 	for _, run := range runs {
@@ -42,14 +42,14 @@ func encodeRuns(runs store.Spans, segment uint64) []byte {
 		}
 		last = run.To
 	}
-	if len(lengths) <= runsRoom {
+	if len(lengths) <= room {
 		return lengths
 	}
 	out := bytes.NewBuffer([]byte{deflated})
 	w, _ := flate.NewWriter(out, flate.HuffmanOnly) // the level is valid, and a Buffer takes every write
 	_, _ = w.Write(lengths)
-	if _ = w.Close(); out.Len() > runsRoom {
-		return encodeRuns(runs[len(runs)/8+1:], segment)
+	if _ = w.Close(); out.Len() > room {
+		return encodeRuns(runs[len(runs)/8+1:], segment, room)
 	}
 	return out.Bytes()
 }

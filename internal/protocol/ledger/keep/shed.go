@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/store"
 )
 
@@ -13,6 +14,8 @@ const (
 	askGap = time.Second
 	// gatherTime is how long it waits for the last answers. In a small site, those who have gone stop counting by then.
 	gatherTime = patience + time.Second
+	// proofTime is how long it goes on storing, beyond that, while a member that claims a copy reads it.
+	proofTime = 20 * time.Second
 )
 
 // shedder is a node's own part of the plan, and its wait for leave to shed.
@@ -24,8 +27,8 @@ type shedder struct {
 	Stick store.Spans
 
 	// asked is the first round whose answers are recent enough, or 0 while nothing must be shed.
-	asked           uint32
-	askedAt, overAt time.Duration
+	asked            uint32
+	calledAt, overAt time.Duration
 }
 
 // current returns the plan that follows from the answers.
@@ -104,38 +107,103 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		k.asked = 0
 		return nil, false, false
 	}
-	if k.asked == 0 {
-		k.overAt = now
+	k.call(now)
+	if now < k.overAt+gatherTime && slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
+		return nil, true, false
 	}
-	if k.asked == 0 || now >= k.askedAt+askGap+k.turn() {
-		k.asked, k.askedAt = max(k.round+1, 1), now
-	}
-	if now >= k.roundAt+leastGap {
-		k.enter(now, k.asked)
-	}
+	proving := 0
 	for _, segment := range candidates {
-		if len(shed) < excess && k.isElsewhere(segment) {
+		if len(shed)+proving == excess {
+			break
+		}
+		if k.replaces(k.Stick, segment) || k.isPlentiful(now, segment) || k.isProven(segment) {
 			shed = append(shed, segment)
+		} else if k.seekProof(now, segment) {
+			proving++
 		}
 	}
-	waiting = len(shed) < excess
-	stuck = waiting && now >= k.overAt+k.answerTime()
-	if now < k.overAt+gatherTime && slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
-		return nil, true, stuck
-	}
-	if !waiting {
+	if len(shed) == excess {
 		k.asked = 0
+		return shed, false, false
 	}
-	return shed, waiting, stuck
+	patience := k.answerTime()
+	if len(shed)+proving == excess {
+		patience += proofTime
+	}
+	return shed, true, now >= k.overAt+patience
 }
 
-// isElsewhere reports whether one disk has all that this one has of a segment. Two tablets must not each
-// shed on the other's word, so that word must be from a later round than this node's own, or from a
-// roomier member in the same round. The last in that order keeps its copy.
-func (k *Keeper) isElsewhere(segment uint32) bool {
+// call starts a round for a tablet that must shed, and more while it waits. An answer to any of them will do, since a far member's may take long.
+func (k *Keeper) call(now time.Duration) {
+	next := max(k.round+1, 1)
+	if k.asked == 0 {
+		k.asked, k.overAt, k.calledAt = next, now, now
+	}
+	if now >= k.roundAt+leastGap && (after(k.asked, k.round) || now >= k.calledAt+askGap+k.turn()) {
+		k.enter(now, next)
+		k.calledAt = now
+	}
+}
+
+// replaces reports whether another copy of a segment leaves this node's of no use to anybody. It must have all that this
+// node could supply or may yet read, and also the odd packets that would make a block of its own whole.
+func (k *Keeper) replaces(other store.Spans, segment uint32) bool {
 	packets := k.packetsOf(segment)
-	return includes(k.Stick, k.own.held, packets) || slices.ContainsFunc(k.answers, func(a answer) bool {
-		outranks := after(a.Round, k.said.Round) || a.Round == k.said.Round && a.compare(k.said) < 0
-		return !after(k.asked, a.Round) && outranks && includes(a.held, k.own.held, packets)
-	})
+	if !includes(other, k.own.held, packets) || !includes(other, k.self.Doubtful, packets) {
+		return false
+	}
+	other, own := other.Clip(packets), k.self.Present.Clip(packets)
+	both := other.With(own)
+	for _, odd := range own.Without(other) {
+		for start := packet.BlockStart(odd.From); start < odd.To; start += packet.BlockSize {
+			if both.Covers(store.Span{From: start, To: start + packet.BlockSize}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// claimants returns the answers that claim all that these sets have of a segment: the post's, or nil, and the others.
+func (k *Keeper) claimants(segment uint32, sets ...store.Spans) (post *answer, others []answer) {
+	for _, a := range k.answers {
+		switch {
+		case slices.ContainsFunc(sets, func(set store.Spans) bool { return !includes(a.held, set, k.packetsOf(segment)) }):
+		case a.ID == k.self.Post:
+			post = &a
+		default:
+			others = append(others, a)
+		}
+	}
+	return post, others
+}
+
+// isPlentiful reports whether the post and two more members claim a segment. Three disks will not all have lost it unawares, and
+// so a large site, in which some tablet is always shedding, is spared the reading. A tablet whose own claim others may be
+// counting on counts only those with lower numbers, so the lowest two shed on nothing but proof.
+func (k *Keeper) isPlentiful(now time.Duration, segment uint32) bool {
+	post, others := k.claimants(segment, k.own.held, k.self.Present, k.self.Doubtful)
+	if k.said.Round != 0 && now < k.saidAt+refreshGap+2*k.answerTime() {
+		others = slices.DeleteFunc(others, func(a answer) bool { return a.ID > k.own.ID && a.Room != Unlimited })
+	}
+	return post != nil && !after(k.asked, post.Round) && len(others) >= Copies-1
+}
+
+// seekProof challenges the members whose proofs would be enough if their claims are true, and reports whether there are any.
+func (k *Keeper) seekProof(now time.Duration, segment uint32) bool {
+	var provers []answer
+	switch post, others := k.claimants(segment, k.own.held, k.self.Doubtful); {
+	case post != nil && after(k.asked, post.Round):
+		return true // its next claim may make the segment plentiful
+	case post != nil:
+		provers = []answer{*post}
+	case len(others) > 1:
+		provers = others[:2]
+	case len(others) > 0 && others[0].Room == Unlimited:
+		provers = others
+	}
+	for _, a := range provers {
+		k.challenge(now, copyAt{a.ID, segment})
+	}
+	return len(provers) > 0
 }

@@ -2,22 +2,40 @@ package message
 
 import "tidecast/internal/base/site"
 
-// The kinds by which members learn which old segments are on whose disks. Neither is signed.
+// The kinds by which members learn which old segments are on whose disks.
 const (
 	KindRoll Kind = iota + 80
 	KindHolding
+	KindChallenge
+	KindProof
 )
 
 // Roll floods a call for every member's Holding.
 type Roll struct{ Round uint32 }
 
 // Holding is a member's one answer in a round. The stream has so many Old segments, and it has Room for
-// so many. Its tail lists the packets of them that it has synced.
+// so many. Its tail lists the packets of them that it has synced. The post adds its signature to that.
 type Holding struct {
 	Epoch            uint64
 	ID               site.ID
 	Round, Old, Room uint32
 }
 
-func (Roll) Kind() Kind    { return KindRoll }
-func (Holding) Kind() Kind { return KindHolding }
+// Challenge floods a call for one member to read a segment from its disk, in this round or a later one.
+type Challenge struct {
+	Epoch          uint64
+	ID             site.ID
+	Round, Segment uint32
+}
+
+// Proof is that member's answer. Its tail is
+//
+//	length of the credential (2) | credential | the packets that it read whole | signature (64)
+//
+// A tablet's credential is its certificate, and a spare's its appointment. The post has none, and signs with its term's key.
+type Proof Challenge
+
+func (Challenge) Kind() Kind { return KindChallenge }
+func (Proof) Kind() Kind     { return KindProof }
+func (Roll) Kind() Kind      { return KindRoll }
+func (Holding) Kind() Kind   { return KindHolding }

@@ -1,0 +1,95 @@
+package keep
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
+)
+
+func (c *camp) readable(segment uint32) bool {
+	return slices.ContainsFunc(c.members, func(m *member) bool { return slices.Contains(m.held, segment) && !slices.Contains(m.rotten, segment) })
+}
+
+func TestNothingIsShedForCopiesThatTheirHoldersCannotRead(t *testing.T) {
+	for seed := range uint64(60) {
+		c := newCamp(seed, slices.Repeat([]uint32{8}, 2+int(seed%4))...)
+		c.lag = int(seed % 5)
+		c.grow(7, time.Second)
+		c.members[0].away = seed%3 == 0
+		for _, id := range c.random.Perm(len(c.members))[:2] {
+			c.members[id].rotten = []uint32{1, 3}
+		}
+		for range 200 {
+			c.members[1+c.random.IntN(len(c.members)-1)].room = Recent
+			if c.run(tick); !c.readable(1) || !c.readable(3) {
+				t.Fatalf("seed %d: the last good copy is gone", seed)
+			}
+		}
+	}
+}
+
+func TestAFarTabletGetsLeaveToShed(t *testing.T) {
+	c := newCamp(1, 8)
+	c.distance = 20
+	c.grow(4, time.Second)
+	c.members[1].room = Recent
+	if c.run(30 * time.Second); len(c.members[1].held) != Recent {
+		t.Errorf("it still holds %v", c.members[1].held)
+	}
+}
+
+func TestOneTabletsLiesMakeNobodyShed(t *testing.T) {
+	c := newCamp(1, 8, 8)
+	c.grow(7, time.Second)
+	honest, thief := c.members[1], c.members[2]
+	c.members[0].away, thief.rotten = true, thief.held
+	c.run(30 * time.Second)
+	honest.room = Recent
+	all := encodeRuns(store.Spans{{To: 6 * segmentPackets}}, segmentPackets, runsRoom)
+	for range 300 {
+		thief.away = true
+		for _, claim := range []message.Holding{{ID: 0, Room: Unlimited}, {ID: 2, Room: Unlimited}, {ID: 7, Room: 50}, {ID: 8, Room: 50}} {
+			claim.Epoch, claim.Round, claim.Old = 1, honest.round, 6
+			thief.flood(0, thief.Sign(claim, all))
+			for segment := range uint32(6) {
+				thief.flood(0, thief.Sign(message.Proof{Epoch: 1, ID: claim.ID, Round: honest.round, Segment: segment}, append([]byte{0, 0}, all...)))
+			}
+		}
+		c.run(tick)
+	}
+	if len(honest.held) != 8 || !honest.stuck {
+		t.Errorf("it holds %v", honest.held)
+	}
+}
+
+func TestWithThePostAwayASpareOrTwoTabletsAreEnough(t *testing.T) {
+	for _, rooms := range [][]uint32{{8, Unlimited}, {8, 9, 9}} {
+		c := newCamp(1, rooms...)
+		c.grow(7, time.Second)
+		c.members[0].away, c.members[1].room = true, Recent
+		if c.run(10 * time.Second); len(c.members[1].held) != Recent {
+			t.Errorf("beside %v it still holds %v", rooms[1:], c.members[1].held)
+		}
+	}
+}
+
+func TestACopyMustHaveWhatThisNodeMayYetReadOrCouldMend(t *testing.T) {
+	k := New(1, segmentPackets, nil)
+	allBut := func(from, to uint64) store.Spans { return store.Spans{{To: from}, {From: to, To: segmentPackets}} }
+	for _, c := range []struct {
+		other, doubtful store.Spans
+		replaces        bool
+	}{
+		{other: allBut(70, 71), replaces: true},
+		{other: allBut(70, 71), doubtful: store.Spans{{From: 70, To: 71}}},
+		{other: allBut(90, 91)},
+	} {
+		k.describe(Self{Epoch: 1, Room: Recent, Head: 8, Held: allBut(70, 128), Present: allBut(70, 71), Doubtful: c.doubtful})
+		if k.replaces(c.other, 0) != c.replaces {
+			t.Errorf("%+v", c)
+		}
+	}
+}
