@@ -71,7 +71,9 @@ func TestTheLastCopyOutlastsAFullDisk(t *testing.T) {
 func TestATabletThatCanShedNothingStopsStoring(t *testing.T) {
 	m, p := shortOfRoom(t, chain, 2)
 	last := m.nodes[4]
-	m.unheard = func(to int, kind message.Kind) bool { return to == last.id && (kind == message.KindHolding || kind == message.KindProof) }
+	m.unheard = func(to int, kind message.Kind) bool {
+		return to == last.id && (kind == message.KindHolding || kind == message.KindProof)
+	}
 	p.publishSlowly(6)
 	if s := m.status(last.id); !strings.Contains(s.DiskTrouble, "no other disk") || s.Delivered != p.total || s.Bytes > 4*segmentBytes || !last.ledger.log.Has(0) {
 		t.Fatalf("it should keep its oldest, and deliver from memory\n%s", m)

@@ -113,11 +113,11 @@ func (w *writer) trimAll(b *batch) (err error) {
 	return w.syncDir()
 }
 
-// examine reads a range within one segment. If that lacks any of the packets expected, it takes the seal off, so that a restart knows.
+// examine reads a range within one segment. If any of the packets expected is damaged, it takes the seal off, so that a restart knows.
 func (w *writer) examine(window Span, expected Spans, sizes *fileSizes) (found findings, err error) {
 	segment := w.segment(window.From)
 	err = withFile(w.folder, w.name(window.From), false, func(file vfs.File) error {
-		if found = w.inspect(file, window); len(expected.Without(found.good)) > 0 {
+		if found = w.inspect(file, window); len(expected.Intersect(found.garbled.With(found.blank))) > 0 {
 			_, _ = w.unseal(file) // the next look at those packets tries again
 		}
 		sizes.note(segment, file)

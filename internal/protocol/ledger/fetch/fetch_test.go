@@ -347,3 +347,25 @@ func TestAWantIsFetchedThoughTheNodeCanAlreadyReadIt(t *testing.T) {
 	m.nodes[0].stalled[1] = false
 	m.await(2 * time.Second)
 }
+
+func TestEachOfManyLossesIsSearchedForInTime(t *testing.T) {
+	for holder, limit := range map[int]time.Duration{1: 3 * time.Second, 2: lookGap + 3*time.Second} { // a neighbour, and a node further off
+		for found := range uint64(3) {
+			m := newMesh(t, 1, [2]int{0, 1}, [2]int{0, 3}, [2]int{3, 2})
+			post := m.nodes[0]
+			post.post = true
+			for start := uint64(0); start < 24*block; start += 2 * block {
+				post.hold(stream, start+block, start+2*block)
+				post.want(stream, start, start+block, false)
+			}
+			m.cut(0, 1)
+			m.cut(3, 2)
+			m.run(time.Minute)
+			m.nodes[holder].hold(stream, found*8*block, found*8*block+block)
+			m.link(map[int]int{1: 0, 2: 3}[holder], holder)
+			if m.run(limit); post.lacking() != 11*block {
+				t.Fatalf("%v after node %d came, %d packets are lacking", limit, holder, post.lacking())
+			}
+		}
+	}
+}

@@ -115,7 +115,7 @@ type Fetcher struct {
 	pressing  bool // some want was Pressing, at the last look
 
 	losses []*loss
-	lookAt time.Duration // when a loss is next searched for again
+	lookAt time.Duration // the soonest that any is searched for again
 
 	wokeAt, dueAt time.Duration
 }

@@ -12,8 +12,8 @@ const (
 	// confirmAfter is how long a second search waits after one that found nobody. The first may have
 	// run while links were still forming.
 	confirmAfter = 6 * time.Second
-	// lookGap is the time between later searches, for one loss each in turn.
-	lookGap = 10 * time.Second
+	// lookGap is the time between later searches for a loss. Those for different losses are at least turnGap apart.
+	lookGap, turnGap = 10 * time.Second, 100 * time.Millisecond
 	// lossLife is how long a loss is remembered once its packets are no longer wanted.
 	lossLife = 30 * time.Second
 )
@@ -38,6 +38,7 @@ type loss struct {
 	post    bool // took part in every search since foundAt
 
 	foundAt, checkedAt, wantedAt time.Duration
+	lookAt                       time.Duration // when the next of the later searches is due
 }
 
 // Absent returns the packets around n that nobody in reach holds, from the start of their first block,
@@ -57,7 +58,9 @@ func (f *Fetcher) Retry() {
 	for _, s := range f.searches {
 		s.outdated = true
 	}
-	f.lookAt = 0
+	for _, l := range f.losses {
+		l.lookAt = 0
+	}
 	f.Review()
 }
 
@@ -91,7 +94,7 @@ func (f *Fetcher) recheck(now time.Duration, s *search) {
 				l.absence = Lost
 			}
 		}
-		l.To, l.checkedAt, f.lookAt = s.lossEnd(), now, now+lookGap
+		l.To, l.checkedAt, l.lookAt = s.lossEnd(), now, now+lookGap
 	}
 }
 
@@ -111,7 +114,7 @@ func (f *Fetcher) reviewLosses(now time.Duration) {
 		switch due := l.foundAt + confirmAfter; {
 		case l.wantedAt < now:
 		case l.checkedAt >= due:
-			if stalest == nil || l.checkedAt < stalest.checkedAt {
+			if stalest == nil || l.lookAt < stalest.lookAt {
 				stalest = l
 			}
 		case now < due:
@@ -121,10 +124,11 @@ func (f *Fetcher) reviewLosses(now time.Duration) {
 		}
 	}
 	if stalest != nil {
-		if now >= f.lookAt {
-			f.lookAt = now + lookGap
+		due := max(f.lookAt, stalest.lookAt)
+		if now >= due {
+			due, f.lookAt, stalest.lookAt = now+turnGap, now+turnGap, now+lookGap
 			f.seek(now, place{stalest.Branch, stalest.From})
 		}
-		f.wakeBy(f.lookAt)
+		f.wakeBy(due)
 	}
 }
