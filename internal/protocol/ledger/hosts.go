@@ -6,6 +6,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/store"
@@ -63,6 +64,11 @@ func (h host) Obstacle(now time.Duration) string    { return h.l.post.obstacle(n
 func (h host) Holds() int                           { return h.l.post.press.Holds() }
 func (h host) HolesAreFinal(now time.Duration) bool { return h.l.election.HeardAll(now) }
 func (h host) Mending() bool                        { return h.l.history.backlog.Refilling(0) }
+
+// AwaitsBranch is never true before a promotion, since a post that resumes by itself has all that it ever sent.
+func (h host) AwaitsBranch(now time.Duration) bool {
+	return h.l.term.Term.Count > election.FirstTenure && (!h.l.election.HeardAll(now) || h.l.post.rescuer.Stranded() > 0)
+}
 
 func (h host) LogTerm() TermID {
 	term, _ := h.l.lastTerm()

@@ -100,3 +100,64 @@ func TestASpareWithAnUnreadHoleTakesNewKeysOnceASplitHeals(t *testing.T) {
 	}
 	s.end()
 }
+
+func TestKeysCanBeForgottenWhileAHoleIsFilling(t *testing.T) {
+	m, _ := blindPost(t)
+	post := m.nodes[0].ledger
+	m.partition(3)
+	m.start(3)
+	post.log.Put(m.now, 100, m.nodes[3].ledger.Packet(100, nil)) // it has just come, and the index has yet to read it
+	if !post.KeysWait() {
+		t.Error("the post does not say that keys wait")
+	}
+	must(t, post.ForgetKeys(m.now))
+	o := m.send(0, keyNumber(3), 1, "new")
+	if m.run(time.Second); o.Verdict != Accepted {
+		t.Errorf("%+v", o)
+	}
+}
+
+// A gauge has readings 1 and 2 accepted on a branch, and goes on with 3 at the next post.
+func TestARerunPutsNoOldUpdateAfterANewOne(t *testing.T) {
+	for _, post := range []int{5, 4} { // that post, or one that knows only its log
+		s := newStory(t, twoCamps, 4, 5)
+		s.partition(0, 1, 2)
+		s.insist(0, keyNumber(1), 1, "first")
+		s.insist(0, keyNumber(1), 2, "second")
+		s.takeOver(5)
+		s.insist(5, keyNumber(1), 3, "third")
+		if s.run(3 * time.Second); post != 5 {
+			s.takeOver(post)
+		}
+		if o := s.send(post, keyNumber(1), 1, "first"); o.Verdict != Unknown || o.Unreadable != 2 {
+			t.Fatalf("node %d answers %+v", post, o)
+		}
+		s.partition()
+		s.await("the branch", time.Minute, func() bool { return s.status(post).Accepted == 3 })
+		if o := s.send(post, keyNumber(1), 1, "first"); !o.Repeat {
+			t.Errorf("node %d then answers %+v", post, o)
+		}
+	}
+}
+
+func TestARetryIsNotRefusedWhileABranchMayHoldIt(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	verdictOfBusyPost := func(isNew bool) (verdict Verdict) {
+		s.halted = true
+		s.nodes[5].ledger.Offer(s.now, Offer{Publisher: keyNumber(1), Counter: 1, New: isNew, Done: func(_ time.Duration, o Outcome) { verdict = o.Verdict }})
+		s.nodes[5].step()
+		s.run(5 * time.Second)
+		s.halted = false
+		return verdict
+	}
+	s.partition(0, 1, 2)
+	s.takeOver(5)
+	if retry, fresh := verdictOfBusyPost(false), verdictOfBusyPost(true); retry != Unknown || fresh != Refused {
+		t.Errorf("during the split a retry gets verdict %d, and a new update %d", retry, fresh)
+	}
+	s.partition()
+	s.run(10 * time.Second)
+	if verdict := verdictOfBusyPost(false); verdict != Refused {
+		t.Errorf("with every tablet in reach, a retry gets verdict %d", verdict)
+	}
+}

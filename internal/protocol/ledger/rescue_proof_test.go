@@ -133,3 +133,12 @@ func TestATabletThatHasLostItsFactsStrandsTheSegmentsBelowThoseItShed(t *testing
 		t.Error("the log keeps a packet of the branch")
 	}
 }
+
+func TestAHolderWithNoRoomForBothCopiesFetchesTheNewOnesAsProof(t *testing.T) {
+	s := strandCamp(t, 3000)
+	holder := s.nodes[0]
+	holder.disk.SetCapacity(holder.disk.Used() * 3 / 2)
+	s.partition()
+	s.await("every update", time.Minute, func() bool { return s.lacking(5) == 0 })
+	s.await("the new copies in the place of the old", time.Minute, func() bool { return !holder.hasBranch() && holder.ledger.log.Unsynced(0) >= 3000 })
+}

@@ -20,14 +20,16 @@ func (l *Ledger) Leads() bool { return l.post != nil }
 func (l *Ledger) Promote(now time.Duration) error { return l.election.Promote(now) }
 
 // KeysWait reports that a post answers Unknown for keys that it does not know, since it has never read a hole.
-func (l *Ledger) KeysWait() bool { return l.post != nil && l.indexer.Blind() }
+func (l *Ledger) KeysWait() bool { return l.post != nil && l.indexer.Lacking() }
 
 // ForgetKeys is the operator's word to stop turning away the keys that only a hole could show to be used.
 func (l *Ledger) ForgetKeys(now time.Duration) error {
 	if l.post == nil {
 		return errors.New(l.notLeading().Reason)
 	}
-	l.indexer.Waive(now)
+	if l.KeysWait() {
+		l.indexer.Forget(now)
+	}
 	return nil
 }
 

@@ -104,7 +104,7 @@ func (p *Pipeline) offer(now time.Duration) {
 		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Streamed: now < p.streamsUntil,
 		Done: func(at time.Duration, o ledger.Outcome) {
 			// While earlier updates are open, a refusal could not even be reported, and the post would idle.
-			place, busy := int(counter-p.settled-1), o.Verdict == ledger.Refused && o.RetryAfter > 0 && !p.halted
+			place, busy := int(counter-p.settled-1), o.Busy() && !p.halted
 			switch atOnce := p.offering == s; {
 			case s.rewinds != rewinds:
 			case busy && atOnce && (place > 0 || now-p.refusedSince < roomPatience):

@@ -36,6 +36,8 @@ type Node interface {
 	// Mending reports that a node in reach may fill a hole in the log, and HolesAreFinal that no tablet at all can.
 	Mending() bool
 	HolesAreFinal(now time.Duration) bool
+	// AwaitsBranch reports that updates which another post took may yet be recovered.
+	AwaitsBranch(now time.Duration) bool
 }
 
 // History is the updates that the stream has already. See repeat.Indexer.
@@ -81,6 +83,8 @@ type ticket struct {
 	packed             int    // bytes of Body that are in packets already
 	firstPacket        uint64 // of those
 	awaited            bool   // its publisher does nothing until it is answered
+	mayRepeat          bool   // an earlier post may have taken it
+	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
 }
 
@@ -143,7 +147,7 @@ func (d *Desk) busy(reason string) Outcome {
 
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
-	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed}
+	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New}
 	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}
 	switch {
 	case len(t.Body) > packet.MaxUpdate:
@@ -154,12 +158,15 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 		outcome := d.node.NotLeading()
 		outcome.Untaken = true
 		d.turnAway(now, t, outcome)
-	case d.joinEarlier(now, t, offer.New), d.refuseOutOfOrder(now, t):
+	case d.joinEarlier(now, t), d.refuseOutOfOrder(now, t):
 	case d.node.Obstacle(now) != "":
 		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: d.node.Obstacle(now), RetryAfter: SlowRetry})
 	case !d.hasRoom(t) || d.couldPass(t):
 		d.turnAway(now, t, d.busy(meshIsFull))
 	default:
+		if t.skips {
+			d.history.AddBroken(t.Publisher, t.Counter)
+		}
 		d.repaid(now, t)
 		d.enqueue(t, d.node.Holds())
 		return true

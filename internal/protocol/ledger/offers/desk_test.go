@@ -36,6 +36,7 @@ func (o *office) Obstacle(time.Duration) string        { return o.obstacle }
 func (o *office) Holds() int                           { return capacity }
 func (o *office) Mending() bool                        { return !o.final }
 func (o *office) HolesAreFinal(time.Duration) bool     { return o.final }
+func (o *office) AwaitsBranch(time.Duration) bool      { return false }
 func (o *office) Add(packet.Publisher, uint64, uint64) {}
 func (o *office) AddBroken(packet.Publisher, uint64)   {}
 

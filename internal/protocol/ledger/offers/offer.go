@@ -54,6 +54,11 @@ type Outcome struct {
 	Repeat bool
 	// Untaken says that this offer took nothing, and is Unknown only because an earlier one may have.
 	Untaken bool
-	// Unreadable counts the counters, from this one on, that lie in a hole which no node in reach can mend.
+	// Unreadable counts the counters, from this one on, that were taken where no node in reach can read them.
 	Unreadable uint64
+
+	declined bool // it would be Refused, but that a stranded branch may hold an earlier offer
 }
+
+// Busy reports that the post would not take the offer in just now, and has nothing else against it.
+func (o Outcome) Busy() bool { return o.RetryAfter > 0 && (o.Verdict == Refused || o.declined) }

@@ -44,6 +44,10 @@ func (d *Desk) turnAway(now time.Duration, t *ticket, outcome Outcome) {
 		}
 		d.turnedAway[t.Publisher] = owed{t.Counter, now}
 	}
+	if outcome.Verdict == Refused && t.mayRepeat && d.term != nil && d.node.AwaitsBranch(now) {
+		outcome.Verdict, outcome.Untaken, outcome.declined = Unknown, true, true
+		outcome.Reason += "; if an earlier post took this update, it may yet come back with a stranded branch"
+	}
 	t.done(now, outcome)
 }
 
@@ -70,7 +74,7 @@ func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket) bool {
 	case told && t.Counter > lowest:
 		d.turnAway(now, t, d.busy("an earlier update of this publisher has not been taken"))
 	case s != repeat.Absent || d.term.Term.Count > 1:
-		d.history.AddBroken(t.Publisher, t.Counter)
+		t.skips = true
 		return false // a hole may hold those before it, or a stranded branch may have accepted them
 	default:
 		reason := fmt.Sprintf("the post has no update %d of this publisher: check its name, and how many it has sent", before)
@@ -87,7 +91,7 @@ var (
 
 // joinEarlier reports whether t's publisher and counter are or may be taken. If so it gives t the
 // fate of the first, or refuses it where their contents differ.
-func (d *Desk) joinEarlier(now time.Duration, t *ticket, isNew bool) bool {
+func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 	if first := d.findWaiting(t.Record); first != nil {
 		d.repaid(now, t)
 		first.share(t)
@@ -108,7 +112,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, isNew bool) bool {
 		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, "which is waiting")})
 	case s == repeat.Unreadable:
 		d.answerInHole(now, t)
-	case s == repeat.Untraced && !isNew && d.byName[name{t.Publisher, t.Counter - 1}] == nil && !d.node.HolesAreFinal(now):
+	case s == repeat.Untraced && t.mayRepeat && d.byName[name{t.Publisher, t.Counter - 1}] == nil && !d.node.HolesAreFinal(now):
 		d.turnAway(now, t, untraced)
 	default:
 		return false
@@ -119,7 +123,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, isNew bool) bool {
 // answerInHole takes nothing. Once no node in reach can mend the hole, it says how many updates the
 // publisher would have to pass over, so that those which follow are not held up for good.
 func (d *Desk) answerInHole(now time.Duration, t *ticket) {
-	reason := "the part of the post's log that may hold this update is damaged, and not yet mended"
+	reason := "the post cannot compare this update with the first under its number, which is in a damaged part of the log or on a stranded branch"
 	outcome := Outcome{Verdict: Unknown, Untaken: true, Reason: reason, RetryAfter: time.Second}
 	if d.node.Mending() {
 		d.turnAway(now, t, outcome)

@@ -178,18 +178,19 @@ func (x *Indexer) read(now time.Duration, from, to uint64) (tried uint64) {
 		p, _ := packet.Parse(raw) // one in a newer format has no updates that this node could find
 		x.addPacket(n, p)
 		x.covered.Gaps.Remove(store.Span{From: n, To: n + 1})
-		if x.unsaved = true; beyondHole {
-			x.rereadIfLost(now, x.noteBreaks(p))
-		}
+		x.unsaved = true
+		x.rereadIfLost(now, x.noteBreaks(p, beyondHole))
 	}
 	return to - from
 }
 
-// noteBreaks remembers each publisher whose updates go on in a packet beyond a hole, with the one before
-// unknown. All its earlier ones were taken, so a retry of one is not new.
-func (x *Indexer) noteBreaks(p packet.Packet) error {
+// noteBreaks remembers each publisher whose updates go on in a packet with the one before unknown. All its earlier
+// ones were taken, in a hole or on a branch, so a retry of one is not new.
+func (x *Indexer) noteBreaks(p packet.Packet, beyondHole bool) error {
+	var last packet.Piece
 	for _, r := range p.Ends() {
-		if r.Counter == 1 {
+		follows := r.Publisher == last.Publisher && r.Counter == last.Counter+1
+		if last = r; r.Counter == 1 || follows || r.Recovered && !beyondHole {
 			continue
 		}
 		if blocks, err := x.Blocks(r.Publisher, r.Counter-1, nil); errors.Is(err, ErrLost) {

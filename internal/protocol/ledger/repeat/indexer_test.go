@@ -82,7 +82,7 @@ func TestOnlyThePublishersCountersBeforeTheEndOfAHoleAreInIt(t *testing.T) {
 		}
 	}
 	stranded := reading(1)
-	stranded.Origin.Term = term
+	stranded.Recovered, stranded.Origin.Term = true, term
 	if _, s := x.FindUpdate(0, stranded); s != Absent {
 		t.Error("a hole before the fork counts against a stranded update")
 	}

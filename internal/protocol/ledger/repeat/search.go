@@ -2,6 +2,7 @@ package repeat
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -18,7 +19,7 @@ const (
 	Outdone
 	// Untraced means that nothing shows it, but that it could lie in a hole which the index has never read.
 	Untraced
-	// Unreadable means that it, or its counter, is known to lie in a hole.
+	// Unreadable means that it, or its counter, is known to lie in a hole, or that its publisher has gone on without it.
 	Unreadable
 	// Different means that this history took other content under that publisher and counter.
 	Different
@@ -31,7 +32,9 @@ const (
 func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s Standing) {
 	// A stranded update can have come again only since its branch parted from this history.
 	since := x.terms.Reach(x.term, r.Origin.Term, x.node.Log.End())
-	seq, s = x.search(now, r.Publisher, r.Counter, since, func(n uint64, p packet.Packet, end packet.Piece) Standing {
+	// It is marked as late, too, so it may come after its publisher's later ones.
+	mayBeLate := r.Recovered && x.covered.Gaps.End() <= since
+	seq, s = x.search(now, r.Publisher, r.Counter, mayBeLate, func(n uint64, p packet.Packet, end packet.Piece) Standing {
 		if x.tail != nil {
 			x.tail.Seal(n) // a packet must not grow once it has been expanded
 		}
@@ -47,7 +50,7 @@ func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s 
 	})
 	if unread := x.covered.Gaps.End(); s < Untraced && unread > max(since, x.covered.Waived) {
 		// It would follow its publisher's last update, unless that one has come again out of its place.
-		_, before := x.search(now, r.Publisher, r.Counter-1, since, func(n uint64, _ packet.Packet, end packet.Piece) Standing {
+		_, before := x.search(now, r.Publisher, r.Counter-1, true, func(n uint64, _ packet.Packet, end packet.Piece) Standing {
 			if n < unread || end.Recovered {
 				return Absent
 			}
@@ -60,22 +63,35 @@ func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s 
 	return seq, s
 }
 
-// Blind reports that all that is held has been read, and that a hole is left for which updates are Untraced.
+// Lacking reports that the log lacks packets which the index has never read, so that updates are Untraced.
+func (x *Indexer) Lacking() bool {
+	return slices.ContainsFunc(x.covered.Gaps, func(gap store.Span) bool {
+		from := max(gap.From, x.covered.Waived)
+		return from < gap.To && x.node.Log.CountWithin(from, gap.To) < gap.To-from
+	})
+}
+
+// Blind reports that it is Lacking, and has read all that is held, so that it knows of every hole.
 func (x *Indexer) Blind() bool {
 	from, to := x.nextUnread()
-	return from == to && x.covered.Gaps.End() > x.covered.Waived
+	return from == to && x.Lacking()
 }
 
 // Waive gives up the holes for which it is Blind.
 func (x *Indexer) Waive(now time.Duration) {
 	if x.Blind() {
-		x.covered.Waived, x.unsaved, x.DueAt = x.covered.End, true, now
+		x.Forget(now)
 	}
+}
+
+// Forget gives up every hole so far. What the log has or gains of them is read all the same.
+func (x *Indexer) Forget(now time.Duration) {
+	x.covered.Waived, x.unsaved, x.DueAt = x.covered.End, true, now
 }
 
 // FindCounter is FindUpdate for any content.
 func (x *Indexer) FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) Standing {
-	_, s := x.search(now, publisher, counter, 0, func(uint64, packet.Packet, packet.Piece) Standing { return Present })
+	_, s := x.search(now, publisher, counter, false, func(uint64, packet.Packet, packet.Piece) Standing { return Present })
 	if len(x.covered.Gaps) > 0 {
 		return max(s, Untraced)
 	}
@@ -84,7 +100,7 @@ func (x *Indexer) FindCounter(now time.Duration, publisher packet.Publisher, cou
 
 // HasEnd reports whether the log has an update under that publisher and counter, whose body ends with those bytes.
 func (x *Indexer) HasEnd(now time.Duration, publisher packet.Publisher, counter uint64, suffix []byte) bool {
-	_, s := x.search(now, publisher, counter, 0, func(n uint64, p packet.Packet, end packet.Piece) Standing {
+	_, s := x.search(now, publisher, counter, true, func(n uint64, p packet.Packet, end packet.Piece) Standing {
 		if x.tail != nil {
 			x.tail.Seal(n) // as in FindUpdate
 		}
@@ -99,15 +115,15 @@ func (x *Indexer) HasEnd(now time.Duration, publisher packet.Publisher, counter 
 // judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
 type judge func(n uint64, p packet.Packet, end packet.Piece) Standing
 
-// search suspects the holes that it has never read only from packet since on.
-func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter, since uint64, judge judge) (seq uint64, s Standing) {
+// search takes a counter that its publisher has gone past for Unreadable, unless it may be late.
+func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter uint64, mayBeLate bool, judge judge) (seq uint64, s Standing) {
 	unreleased := x.unreleased()
 	if !x.ReadUpTo(now, unreleased.From) {
 		return 0, Unindexed
 	}
 	var reached uint64
 	blocks, err := x.Blocks(publisher, counter, make([]uint64, 0, 4))
-	if err == nil && x.covered.Gaps.End() > since {
+	if err == nil && !mayBeLate {
 		reached, err = x.BrokenAt(publisher)
 	}
 	if x.rereadIfLost(now, err); err != nil {

@@ -9,10 +9,10 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-// loan is blocks of the node's history that it has shed, and has fetched for a sweep to read. The post's word
+// loan is blocks of the node's history that it has no room for, and has fetched for a sweep to read. The post's word
 // would not do in their place: it may be hours old, and the copies that it speaks of may be lost by now.
 type loan struct {
-	// wanted is what lies around the sweep's place, as far as the log has shed it.
+	// wanted is what lies around the sweep's place, as far as the log may lack it.
 	wanted stretch.Stretch
 	blocks map[uint64][][]byte
 }
@@ -22,25 +22,34 @@ func (s *Shelf) history(n uint64) []byte {
 	if block := s.loan.blocks[packet.BlockStart(n)]; n%packet.BlockSize < uint64(len(block)) {
 		return block[n%packet.BlockSize]
 	}
+	if s.isFull() && s.node.Log.Unsynced(n) == n {
+		return nil // a copy in memory says nothing of what any disk has now
+	}
 	return s.node.Log.Read(n, nil)
 }
+
+// isFull reports that the disk has no room for the new copies, perhaps until the old ones have gone.
+func (s *Shelf) isFull() bool { return s.node.Log.Err() != nil && !s.node.HasRoom(0) }
 
 // borrow reports whether the updates that end in packet n can be read, as far as they ever will be. If not, it has
 // them fetched, with more of the first so many packets.
 func (s *Shelf) borrow(n, packets uint64) (ready bool) {
-	trimmed := s.node.Log.Trimmed()
-	if trimmed == 0 {
+	unkept := s.node.Log.Trimmed()
+	if s.isFull() {
+		unkept = s.node.Marked()
+	}
+	if unkept == 0 {
 		return true
 	}
 	from := n
 	if p, err := packet.Parse(s.history(n)); err == nil {
 		from -= min(n, p.Back)
 	}
-	needed := stretch.Stretch{Branch: s.term.Term, From: packet.BlockStart(from), To: min(n+1, trimmed)}
+	needed := stretch.Stretch{Branch: s.term.Term, From: packet.BlockStart(from), To: min(n+1, unkept)}
 	if len(s.unborrowed(needed)) == 0 {
 		return true
 	}
-	needed.To = min(packet.BlockStart(min(n+fetchAhead, packets))+packet.BlockSize, trimmed)
+	needed.To = min(packet.BlockStart(min(n+fetchAhead, packets))+packet.BlockSize, unkept)
 	maps.DeleteFunc(s.loan.blocks, func(start uint64, _ [][]byte) bool { return start+fetchAhead < needed.From || start >= needed.To })
 	s.loan.wanted = needed
 	s.node.Fetcher.Review()
@@ -51,7 +60,7 @@ func (s *Shelf) borrow(n, packets uint64) (ready bool) {
 func (s *Shelf) unborrowed(run stretch.Stretch) (lacking stretch.Set) {
 	for start := run.From; start < run.To; start += packet.BlockSize {
 		block := restOfBlock(run.Branch, start)
-		if len(s.loan.blocks[start]) == packet.BlockSize || s.node.Log.CountWithin(block.From, block.To) == packet.BlockSize {
+		if block.To = min(block.To, run.To); start+uint64(len(s.loan.blocks[start])) >= block.To || s.node.Log.Unsynced(start) >= block.To {
 			continue
 		}
 		if absence, _, _ := s.node.Fetcher.Absent(run.Branch, start); absence != fetch.Lost {

@@ -6,7 +6,7 @@
 //	fetch.go    the post has the packets fetched, and verifies them
 //	rescuer.go  queues the updates that its log lacks, and says when they are accepted
 //	sweep.go    the holder reads them in its own history
-//	borrow.go   with any of that which it has shed
+//	borrow.go   or fetches them, if it has no room for them
 //	proven.go   and only then retires the branch, in case that history is undone
 package rescue
 

@@ -71,7 +71,7 @@ func (s *Shelf) sweep(now time.Duration) {
 	switch {
 	case log == nil:
 		w.sought = nil
-	case !s.secures(now, fork, w.packets):
+	case (!s.isFull() || s.node.Marked() < w.packets) && !s.secures(now, fork, w.packets):
 		return
 	case w.left == 0:
 		if s.readLot(log, fork) {
