@@ -35,7 +35,7 @@ own --box. Then give all their folders to "tidecast check". Start a box again to
 			if err := errors.Join(f.readScenario(cmd, args[0]), f.readBoxes(cmd)); err != nil {
 				return err
 			}
-			if err := runBox(cmd, f.Config); err != nil {
+			if err := runBox(cmd, f.Config, args[0]); err != nil {
 				return err
 			}
 			if len(f.Boxes) > 1 {
@@ -88,11 +88,11 @@ func (f *clusterFlags) readBoxes(cmd *cobra.Command) (err error) {
 }
 
 // runBox runs one box with this program as its nodes, and shows its progress.
-func runBox(cmd *cobra.Command, config cluster.Config) (err error) {
+func runBox(cmd *cobra.Command, config cluster.Config, inputs ...string) (err error) {
 	if config.Program, err = os.Executable(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(config.Out, 0o755); err != nil {
+	if err := makeRunFolder(config.Out, append(config.Scenario.FeedFiles(), inputs...)...); err != nil {
 		return err
 	}
 	terminal := cluster.NewTerminal(cmd.ErrOrStderr(), config.Scenario.Duration)

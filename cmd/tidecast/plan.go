@@ -101,10 +101,8 @@ func (f *planFlags) survey(path string) (p *plan.Plan, notes []string, err error
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, name := range []string{"relays.geojson", "scenario.yaml"} {
-		if written := filepath.Join(f.out, name); sameFile(written, path) || sameFile(written, f.radio) || sameFile(written, f.sample) {
-			return nil, nil, fmt.Errorf("%s would be overwritten: give another --out", written)
-		}
+	if err := spareInputs(f.out, []string{"relays.geojson", "scenario.yaml"}, path, f.radio, f.sample); err != nil {
+		return nil, nil, err
 	}
 	model := scenario.New()
 	if f.radio != "" {
@@ -120,12 +118,6 @@ func (f *planFlags) survey(path string) (p *plan.Plan, notes []string, err error
 	}
 	p, err = plan.Survey(file.Places, model.Radio, load)
 	return p, file.Notes, err
-}
-
-func sameFile(a, b string) bool {
-	first, firstErr := os.Stat(a)
-	second, secondErr := os.Stat(b)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // save also removes the report of an earlier plan.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"tidecast/internal/lab/campaign"
 	"tidecast/internal/lab/check"
+	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/sim"
 )
@@ -83,11 +85,14 @@ func (f *simFlags) runScenario(cmd *cobra.Command, path string) error {
 	if given("seeds") {
 		return errors.New("--seeds goes with --campaign")
 	}
+	if err := f.makeFolder(s, path); err != nil {
+		return err
+	}
 	return f.simulate(cmd, s, f.options)
 }
 
 // replay runs one trial of a campaign, and leaves it in the folder to be edited and run again.
-func (f *simFlags) replay(cmd *cobra.Command, trial campaign.Trial) error {
+func (f *simFlags) replay(cmd *cobra.Command, trial campaign.Trial, from string) error {
 	text, err := trial.Encode()
 	if err != nil {
 		return err
@@ -96,14 +101,28 @@ func (f *simFlags) replay(cmd *cobra.Command, trial campaign.Trial) error {
 	if err != nil {
 		return err
 	}
-	if err := f.makeFolder(); err != nil {
+	if err := f.makeFolder(trial.Scenario, from); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(f.out, "trial.yaml"), text, 0o644); err != nil {
+	if err := f.leaveTrial(text, from); err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "%s", text)
 	return f.simulate(cmd, trial.Scenario, options)
+}
+
+// leaveTrial replaces only the file that an earlier replay left, and not even that if it is what is being replayed.
+func (f *simFlags) leaveTrial(text []byte, from string) error {
+	path := filepath.Join(f.out, "trial.yaml")
+	if sameFile(path, from) {
+		return nil
+	}
+	if found, err := os.ReadFile(path); err == nil && !bytes.Equal(found, text) {
+		if _, err := record.ReadMeta(f.out); err != nil {
+			return fmt.Errorf("%s would be overwritten, and no run made it: give another --out", path)
+		}
+	}
+	return os.WriteFile(path, text, 0o644)
 }
 
 func (f *simFlags) runCampaign(cmd *cobra.Command, args []string) error {
@@ -116,13 +135,13 @@ func (f *simFlags) runCampaign(cmd *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
-		return f.replay(cmd, trial)
+		return f.replay(cmd, trial, args[0])
 	}
 	if f.out != "" || f.trace {
 		if f.seeds != 1 {
 			return errors.New("--out and --trace replay one trial of a campaign: add --seeds 1")
 		}
-		return f.replay(cmd, campaign.Draw(f.seed))
+		return f.replay(cmd, campaign.Draw(f.seed), "")
 	}
 
 	var tried, failed, lossy uint64
@@ -151,18 +170,14 @@ func (f *simFlags) runCampaign(cmd *cobra.Command, args []string) error {
 	return err
 }
 
-// makeFolder comes before the run, since a folder that cannot be made is better found then than after it.
-func (f *simFlags) makeFolder() error {
+func (f *simFlags) makeFolder(s *scenario.Scenario, from string) error {
 	if f.out == "" {
 		return errors.New("sim needs --out DIR, a folder for the run's records")
 	}
-	return os.MkdirAll(f.out, 0o755)
+	return makeRunFolder(f.out, append(s.FeedFiles(), from)...)
 }
 
 func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario, options sim.Options) error {
-	if err := f.makeFolder(); err != nil {
-		return err
-	}
 	options.Policy = f.policy
 	if f.trace {
 		options.Trace = cmd.OutOrStdout()

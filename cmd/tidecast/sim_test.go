@@ -72,3 +72,48 @@ func TestSimRefusesWhatItCannotDo(t *testing.T) {
 		}
 	}
 }
+
+func TestARunReplacesOnlyAnEarlierRunsRecords(t *testing.T) {
+	const fed = "# The drill.\nduration: 1s\nnodes: 3\nlinks: [[0, 1, 400], [0, 2, 400]]\nload: [{pps: 20, feed: updates.csv}]\n"
+	dir, elsewhere := t.TempDir(), saveFile(t, simTriangle)
+	refuses := func(name, text string, args ...string) {
+		t.Helper()
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := runSim(t, append(args, "--out", dir)...)
+		if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), name+" would be overwritten") || string(after) != text {
+			t.Fatalf("%s now holds %.40q, and the command said %v", name, after, err)
+		}
+	}
+	for _, name := range []string{"scenario.yaml", "updates.csv", "run.json", "trial.yaml"} {
+		refuses(name, "{}", "--campaign", "--seeds", "1")
+		if err := os.Remove(filepath.Join(dir, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 2 {
+		if out, err := runSim(t, elsewhere, "--duration", "5s", "--out", dir); err != nil {
+			t.Fatal(out, err)
+		}
+	}
+	// Nor are a run's own files replaced once they are its input.
+	refuses("scenario.yaml", simTriangle, filepath.Join(dir, "scenario.yaml"), "--duration", "5s")
+	if err := os.WriteFile(filepath.Join(dir, "fed.yaml"), []byte(fed), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	refuses("updates.csv", "gauge 4\n", filepath.Join(dir, "fed.yaml"))
+}
+
+func TestSimPassesRunsInWhichTheNodesDidRight(t *testing.T) {
+	for name, scenario := range map[string]string{
+		"small updates fill a disk": "duration: 110s\nnodes: 3\nlinks: [[0, 1, 400], [0, 2, 400]]\ndisk: {capacity_mb: 2}\nload: [{pps: 20, bytes: 100}]\n",
+		"a tablet walks back a minute after the load": "duration: 30s\nnodes: 4\npositions: [[0, 0], [200, 0], [0, 200], [900, 0]]\nload: [{pps: 10}]\nevents:\n" +
+			"  - {at: 5s, do: move, nodes: [3], by: [880, 0], speed: 100}\n  - {at: 30s, do: move, nodes: [3], by: [-400, 0], speed: 1.35}\n",
+	} {
+		if out, err := runSim(t, saveFile(t, scenario), "--out", t.TempDir(), "--stand-in=false"); err != nil {
+			t.Errorf("%s: %v\n%s", name, err, out)
+		}
+	}
+}

@@ -9,16 +9,15 @@ import (
 
 // admission: every offer gets an answer that turns out true, the post does accept when it can, and
 // it takes in no more than the mesh is carrying.
-func (j *judge) admission() (found breaches) {
+func (j *judge) admission(backlogs breaches) (found breaches) {
 	for _, u := range j.stream.updates {
 		j.checkAnswers(u, &found)
 	}
 	if from, idle := j.couldAccept(); idle && len(j.stream.accepted) == 0 {
 		found.add("the post could accept for %s from %v, and accepted nothing", clock(patience), from)
 	}
-	if j.result.Unexplained += found.count(); j.judgedSeconds > 0 {
-		j.checkBacklog(&found)
-	}
+	j.result.Unexplained += found.count()
+	found.join(backlogs)
 	return found
 }
 
@@ -65,8 +64,8 @@ func (j *judge) couldAccept() (from time.Duration, found bool) {
 	return 0, false
 }
 
-// checkBacklog looks just before each delivery, where a backlog peaks.
-func (j *judge) checkBacklog(found *breaches) {
+// checkBacklog looks just before each delivery, where a backlog peaks. It returns the longest, in seconds of the cut.
+func (j *judge) checkBacklog(found *breaches) float64 {
 	cuts := make([]float64, j.judgedSeconds+1)
 	for second := range cuts {
 		start := max(0, min(second, j.judgedSeconds-windowSeconds))
@@ -93,7 +92,5 @@ func (j *judge) checkBacklog(found *breaches) {
 			found.add("%v lacked %.1f s of the cut in accepted updates at %v", oneNode(node), worst, worstAt)
 		}
 	}
-	if j.result.Settled != nil {
-		j.result.Settled.BacklogS = up(most)
-	}
+	return up(most)
 }

@@ -23,12 +23,15 @@ type delays struct {
 }
 
 // delay: each connected tablet's p99 is under 5 s, over the updates taken in during the judged time.
-func (j *judge) delay(figures *Settled) (found breaches) {
+func (j *judge) delay(figures *Settled, found *breaches) {
 	fromOffer := j.unpiledSeconds()
 	counts := func(offered time.Duration) bool {
 		return offered >= j.judgedFrom && offered < j.judgedAt(j.judgedSeconds) && fromOffer[(offered-j.judgedFrom)/time.Second]
 	}
-	origins := j.takenBetween(j.judgedFrom, j.judgedAt(j.judgedSeconds))
+	// An update that is still within its time when the spell is disturbed may be late through no fault of the mesh.
+	origins := slices.DeleteFunc(j.takenBetween(j.judgedFrom, j.judgedAt(j.judgedSeconds)), func(o origin) bool {
+		return o.at+j.ownTime(o.update)+delayLimit > j.disturbed
+	})
 	var waits []time.Duration
 	for i, o := range origins {
 		waits = append(waits, o.update.ack.At-o.update.Offered)
@@ -36,6 +39,7 @@ func (j *judge) delay(figures *Settled) (found breaches) {
 			origins[i].at = o.update.Offered
 			figures.DelayFromOffer += 1 / float64(len(origins))
 		}
+		origins[i].at += j.ownTime(o.update)
 	}
 	// What still lay in the pile at the end was dropped. If it had waited past the limit, it counts.
 	dropped, oldest := 0.0, j.oldestInPile(j.judgedAt(j.judgedSeconds))
@@ -54,7 +58,7 @@ func (j *judge) delay(figures *Settled) (found breaches) {
 			found.add("%v's p99 delay is %s, and it was first 5 s behind at %v", oneNode(d.tablet), Seconds(d.p99), overdue)
 		}
 	}
-	for _, d := range j.delaysOf(origins, 0, j.latestCurves(j.mesh.settled, connected), true) {
+	for _, d := range j.delaysOf(origins, 0, j.latestCurves(j.settled, connected), true) {
 		if d.p99 >= delayLimit.Seconds() {
 			found.add("the p99 delay of %v's reader from the latest is %s, from %v on", oneNode(d.tablet), Seconds(d.p99), d.overdue)
 		}
@@ -62,7 +66,15 @@ func (j *judge) delay(figures *Settled) (found breaches) {
 	figures.SlowestTablet, figures.P50S, figures.P99S = all[0].tablet, all[0].p50, all[0].p99
 	figures.DelayFromOffer = down(figures.DelayFromOffer)
 	figures.WaitP99S, _ = p99AndMax(waits)
-	return found
+}
+
+// ownTime is how long an update alone needs at the cut, if that is over the limit. Its delay counts from then.
+func (j *judge) ownTime(u *update) time.Duration {
+	cut := max(j.mesh.at(u.taken).cut.Capacity, j.found)
+	if cut == 0 || packets(u.size()) <= cut*delayLimit.Seconds() {
+		return 0
+	}
+	return time.Duration(packets(u.size()) / cut * float64(time.Second))
 }
 
 // unpiledSeconds marks the seconds of the judged time whose load is under 85% of the cut with no pile left.

@@ -63,9 +63,8 @@ func TestDamageExcusesNoLaterLoss(t *testing.T) {
 	}
 }
 
-func TestANearlyFullDiskExcusesOnlyAStop(t *testing.T) {
+func TestOnlyADiskThatWasSeenToFillExcusesAStop(t *testing.T) {
 	t.Parallel()
-	// Three quarters of the disk are filled after 52 s at this rate.
 	const small = twoBridges + flatOut + "disk: {capacity_mb: 5}"
 	st := newStory(t, small, 70)
 	expect(t, st.judge(), "rate", "the post accepted 70")
@@ -75,6 +74,8 @@ func TestANearlyFullDiskExcusesOnlyAStop(t *testing.T) {
 		st.answers[room+i].Verdict = record.Refused
 	}
 	st.keepFirst(room)
+	expect(t, st.judge(), "rate", "the post accepted 0")
+	st.faults = []record.Fault{{At: 60 * sec, Kind: record.Unwritable}}
 	expect(t, st.judge(), "", "")
 }
 
@@ -128,6 +129,7 @@ func TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds(t *testing.T
 		st := newStory(t, fmt.Sprintf(site, c.promoted), 100)
 		st.refuse(c.promoted, c.goesOn)
 		st.retime(3, func(d delivery) time.Duration { return max(d.at, c.promoted+time.Duration(d.seq)*sec/40) })
-		near(t, "the judged time's start", st.judge().Settled.FromS, c.judgedFrom, 0.5)
+		spells := st.judge().Spells
+		near(t, "the judged time's start", spells[len(spells)-1].FromS, c.judgedFrom, 0.5)
 	}
 }

@@ -9,9 +9,9 @@ import (
 )
 
 // settledFigures has those that belong to no promise.
-func (j *judge) settledFigures() *Settled {
+func (j *judge) settledFigures() Settled {
 	from, to := j.judgedFrom, j.judgedAt(j.judgedSeconds)
-	figures := &Settled{FromS: from.Seconds(), ToS: to.Seconds(), FloorS: j.floorAt(from)}
+	figures := Settled{FromS: from.Seconds(), ToS: to.Seconds(), FloorS: j.floorAt(from)}
 	for second := range j.judgedSeconds {
 		figures.Unattached = max(figures.Unattached, j.mesh.at(j.judgedAt(second)).unattached)
 	}

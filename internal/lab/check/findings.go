@@ -151,6 +151,21 @@ func (b *breaches) add(format string, args ...any) {
 	}
 }
 
+// join adds those of another list.
+func (b *breaches) join(other breaches) {
+	for _, breach := range other.first {
+		b.add(breach.format, breach.args...)
+	}
+	if other.more == 0 {
+		return
+	}
+	b.more += other.more
+	maps.Copy(other.nodes, b.nodes)
+	if b.nodes = other.nodes; b.earliest == nil || other.earliest != nil && *other.earliest < *b.earliest {
+		b.earliest = other.earliest
+	}
+}
+
 func (b *breaches) count() int { return len(b.first) + b.more }
 
 // report adds the breaches to the result as findings of that kind, and says whether there are none.

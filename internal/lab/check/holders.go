@@ -50,11 +50,20 @@ func (i *island) owed() (owed []*update) {
 	// Damage spares what is written later. But that can be delivered only after all before it, so once
 	// one update may be lost, damaged disks are counted on no more.
 	gone, latest := i.lastLosses(true)
-	whole := true
+	whole, furthest := true, uint64(0)
+	for _, node := range i.members {
+		furthest = max(furthest, i.readers[node].length)
+	}
 	for _, u := range i.stream.accepted {
 		if delivered[u.index] || u.ack.Seq < fork && i.outlasts(u, gone, latest) {
 			owed = append(owed, u)
-		} else if whole {
+			continue
+		}
+		// With no post to give its number to another, no reader here can pass an update that may be elsewhere.
+		if !i.accepting && u.ack.Seq > furthest {
+			fork = min(fork, u.ack.Seq)
+		}
+		if whole {
 			whole = false
 			gone, latest = i.lastLosses(false)
 		}

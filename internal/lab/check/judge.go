@@ -46,11 +46,8 @@ type judge struct {
 	lines   []*line
 	// misread is what went wrong in the readers' own sequences.
 	misread breaches
-	// The judged time, in whole seconds from its start. It may be empty.
-	judgedFrom    time.Duration
-	judgedSeconds int
-	// found is the cut of the best links that the checker can find for the judged time.
-	found float64
+	// spell is the one being judged, in what during returns.
+	spell
 }
 
 // Folders judges the records of one run, from one box or many.
@@ -101,55 +98,19 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	j.findCauses()
 	j.readReaders()
 	j.readLatestReaders()
-	j.findJudgedTime()
 
 	overdue, lost := j.eventual()
 	result.Accepted = len(j.stream.accepted)
 	result.Promises.Durable = j.report("durable", j.durable(lost))
 	result.Promises.Prefix = j.report("prefix", j.prefix())
 	result.Promises.Eventual = j.report("eventual", overdue)
-	if j.judgedSeconds >= windowSeconds {
-		j.found = j.mesh.at(j.judgedFrom).bestCut(j.mesh.inReach, j.scenario.Radio.MaxLinks)
-		result.Settled = j.settledFigures()
-		result.Promises.Rate = j.report("rate", j.rate(result.Settled))
-		result.Promises.Delay = j.report("delay", j.delay(result.Settled))
-	}
-	result.Promises.Admission = j.report("admission", j.admission())
+	result.Promises.Admission = j.report("admission", j.admission(j.speed()))
 	result.Churn = j.churn()
 	result.Timeline = j.timeline()
 	j.wholeRunFigures()
 	result.Unserved = j.unserved()
 	j.inWords()
 	return result, nil
-}
-
-// findJudgedTime also finds the tablets that are catching up in it.
-func (j *judge) findJudgedTime() {
-	j.judgedFrom = j.mesh.settled + settleTime
-	// It then has what a post with the longest backlog that is not excused would have.
-	if from := j.postRefilled() + settleTime - catchUpTime; from > j.judgedFrom {
-		j.note("rate and delay are judged only from %v, as the post had a long backlog to fetch first", from)
-		j.judgedFrom = from
-	}
-	stop := min(j.scenario.Duration, j.end)
-	for at := j.judgedFrom; at+time.Second <= stop; at += time.Second {
-		if why := j.mesh.whyNotAccepting(at); why != "" {
-			j.note("rate and delay are not judged from %v: %s", at, why)
-			break
-		}
-		j.judgedSeconds++
-	}
-	if j.judgedFrom+windowSeconds*time.Second > stop {
-		j.note("rate and delay are not judged: that needs publishing to last until %s", clock(j.judgedFrom+windowSeconds*time.Second))
-	}
-	if j.judgedSeconds > 0 {
-		j.findCatchingUp()
-	}
-}
-
-// judgedAt is the time that many seconds into the judged time.
-func (j *judge) judgedAt(second int) time.Duration {
-	return j.judgedFrom + time.Duration(second)*time.Second
 }
 
 func packets(bytes int64) float64 { return float64(bytes) / packetBytes }

@@ -92,7 +92,7 @@ func costs(updates []*update) (mean float64, most int) {
 }
 
 // target is the packets that a mesh of that capacity should carry between two times: the smaller of
-// capacity and load, for each entry of the load in turn. In the judged time a numbered load is also due
+// capacity and load, for each entry of the load in turn. In the judged time it is also due
 // on the links that the checker found, so that poor links cannot flatter the share.
 func (j *judge) target(from, to time.Duration, capacity float64) (sum float64) {
 	for _, load := range j.loadsAround(from, to) {
@@ -101,9 +101,6 @@ func (j *judge) target(from, to time.Duration, capacity float64) (sum float64) {
 			from = load.At
 		}
 	}
-	load := j.offered(from, to)
-	if load.flatOut == 0 && to > j.judgedFrom {
-		capacity = max(capacity, j.found)
-	}
+	load, capacity := j.offered(from, to), max(capacity, j.found)
 	return sum + min(capacity*(to-from).Seconds(), load.packets+capacity*load.flatOut.Seconds())
 }

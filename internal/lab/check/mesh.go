@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"tidecast/internal/base/flow"
@@ -17,7 +18,8 @@ type mesh struct {
 	moments []*moment // seconds in which nothing changed share one
 	// refusing says why the post may not accept in each second, or is empty.
 	refusing []string
-	settled  time.Duration
+	spells   []spell
+	settled  time.Duration // when the last spell begins
 	// inReach is the pairs in reach between running nodes at the end.
 	inReach []flow.Edge
 	disks   []disk
@@ -82,13 +84,9 @@ func (j *judge) playMesh() error {
 		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, logLost: -1,
 	}
 	m := &j.mesh
-	m.settled, m.postDamaged = p.world.Settled(), never
+	m.spells = j.findSpells(p.world.Unrest())
+	m.settled, m.postDamaged = m.spells[len(m.spells)-1].settled, never
 	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1, unwritable: -1}}, j.scenario.Nodes)
-	for _, mishap := range p.mishaps {
-		if mishap.at < j.scenario.Duration {
-			m.settled = max(m.settled, mishap.at)
-		}
-	}
 	var now *moment
 	for at := time.Duration(0); at < j.end+time.Second; at += time.Second {
 		if changed := p.advance(min(at, j.end)); p.world.Err() != nil {
@@ -97,6 +95,9 @@ func (j *judge) playMesh() error {
 			now = p.moment()
 		}
 		m.moments = append(m.moments, now)
+		if i := sort.Search(len(m.spells), func(i int) bool { return m.spells[i].disturbed > at }); at <= m.spells[i].settled+settleTime {
+			m.spells[i].inReach = m.inReach
+		}
 		m.refusing = append(m.refusing, p.whyNotAccepting(at, now))
 	}
 	return nil
@@ -219,11 +220,7 @@ func (p *player) moment() *moment {
 	return m
 }
 
-// fullAt is the share of a disk that updates may fill before the log's own overhead could take the rest.
-const fullAt = 0.75
-
 func (p *player) whyNotAccepting(at time.Duration, m *moment) string {
-	accepted, capacity := p.stream.acceptedBy(at), p.scenario.Disk.CapacityBytes()
 	switch {
 	case !m.running[m.post]:
 		return "the post is down"
@@ -233,10 +230,8 @@ func (p *player) whyNotAccepting(at time.Duration, m *moment) string {
 		return "the post's disk takes no writes"
 	case !p.reachesTwoDisks(m):
 		return "fewer than two of the tablets in reach have a disk that takes writes"
-	case p.logLost >= 0 && accepted == p.stream.acceptedBy(p.logLost) && !p.allCanAnswer(m):
+	case p.logLost >= 0 && p.stream.acceptedBy(at) == p.stream.acceptedBy(p.logLost) && !p.allCanAnswer(m):
 		return "the post has lost its log, cannot ask every tablet, and waits for a promotion"
-	case capacity > 0 && float64(accepted) >= fullAt*float64(capacity) && p.stream.acceptedBy(at+time.Second) == p.stream.acceptedBy(never):
-		return "the post's disk is full"
 	}
 	return ""
 }

@@ -34,7 +34,7 @@ type window struct {
 }
 
 // rate: in every window, each connected tablet gets, and the post accepts, 85% of what is due.
-func (j *judge) rate(figures *Settled) (found breaches) {
+func (j *judge) rate(figures *Settled, found *breaches) {
 	windows := make([]window, j.judgedSeconds-windowSeconds+1)
 	for i := range windows {
 		windows[i] = j.window(j.judgedAt(i), windowSeconds)
@@ -100,11 +100,10 @@ func (j *judge) rate(figures *Settled) (found breaches) {
 		found.add("the post accepted %.0f packets/s from %v to %v, %.1f%% of what was due with %s",
 			slowest.accepted/windowSeconds, slowest.from, slowest.to, 100*figures.AcceptShare, j.describeCut(slowest))
 	}
-	return found
 }
 
 func (j *judge) describeCut(w *window) string {
-	if j.found > w.cut+1 && j.offered(w.from, w.to).packets > w.cut*windowSeconds {
+	if load := j.offered(w.from, w.to); j.found > w.cut+1 && (load.flatOut > 0 || load.packets > w.cut*windowSeconds) {
 		return fmt.Sprintf("a cut of %.0f, where better links give %.0f", w.cut, j.found)
 	}
 	return fmt.Sprintf("a cut of %.0f", w.cut)
@@ -170,7 +169,7 @@ func (w *window) shareOf(got, due float64) float64 {
 // findCatchingUp excuses, until they are current, the tablets whose backlog at settling is over 45 s of
 // their max-flow. The links counted are those of the judged time, since at settling they may have none.
 func (j *judge) findCatchingUp() {
-	settled, m := j.mesh.settled, j.mesh.at(j.judgedFrom)
+	settled, m := j.settled, j.mesh.at(j.judgedFrom)
 	graph := flow.New(len(j.readers), m.counted)
 	for node, c := range j.curves(m.tablet) {
 		excusing := packets(j.stream.acceptedBy(settled)-c.bytesAt(settled)) / catchUpTime.Seconds()
@@ -191,7 +190,7 @@ func (j *judge) findCatchingUp() {
 // postRefilled gives a post the excuse that a tablet has, since it may accept nothing until it has the whole log. If
 // it lacked over 45 s of its max-flow at settling, this is when it went on, or should have at 85% of that flow.
 func (j *judge) postRefilled() time.Duration {
-	settled := j.mesh.settled
+	settled := j.settled
 	m, accepted := j.mesh.at(settled+catchUpTime), j.stream.acceptedBy(settled)
 	if j.mesh.postDamaged > settled {
 		return 0 // it has been the post all along, with its log

@@ -17,8 +17,16 @@ type reader struct {
 	// It ends with the first length updates of line.
 	line   *line
 	length uint64
+	// earlier is what it had just before each notice.
+	earlier []holding
 	// current is when it had caught up, if it had a backlog that excused it; otherwise 0.
 	current time.Duration
+}
+
+// holding is the first updates of a line.
+type holding struct {
+	line   *line
+	length uint64
 }
 
 // stretch is consecutive numbers that a reader got in one term, or got unrecorded before its box died.
@@ -32,7 +40,7 @@ type stretch struct {
 type view struct {
 	node      int
 	stretches []stretch
-	final     bool
+	notices   int // that came before it
 }
 
 func (v view) length() uint64 {
@@ -74,13 +82,16 @@ func (j *judge) readReaders() {
 	}
 	var views []view
 	for node := range j.readers {
-		views = append(views, j.viewsOf(node)...)
+		views, j.readers[node].earlier = append(views, j.viewsOf(node)...), make([]holding, len(j.readers[node].notices))
 	}
 	// Longest first, so that most views are the start of a line that is already known.
 	slices.SortStableFunc(views, func(a, b view) int { return cmp.Compare(b.length(), a.length()) })
 	for _, v := range views {
-		if line := j.lineOf(v); v.final {
-			j.readers[v.node].line, j.readers[v.node].length = line, min(v.length(), uint64(len(line.updates)))
+		r, line := &j.readers[v.node], j.lineOf(v)
+		if length := min(v.length(), uint64(len(line.updates))); v.notices < len(r.notices) {
+			r.earlier[v.notices] = holding{line, length}
+		} else {
+			r.line, r.length = line, length
 		}
 	}
 }
@@ -111,7 +122,7 @@ func (j *judge) viewsOf(node int) (views []view) {
 		return dropped
 	}
 	j.readers[node].replay(func(notice record.Notice) {
-		views = append(views, view{node: node, stretches: slices.Clone(now.stretches)})
+		views = append(views, view{node: node, stretches: slices.Clone(now.stretches), notices: len(views)})
 		if notice.Kind == record.Reopened {
 			moveTo(notice.After)
 			return
@@ -138,7 +149,7 @@ func (j *judge) viewsOf(node int) (views []view) {
 			extend(next)
 		}
 	})
-	now.final = true
+	now.notices = len(views)
 	return append(views, now)
 }
 

@@ -37,6 +37,7 @@ type Result struct {
 	Findings []Finding `json:"findings"`
 	Whole    Whole     `json:"whole_run"`
 	Returns  []Return  `json:"returns"`
+	Spells   []Settled `json:"spells"` // each stretch of judged time
 	Boxes    *Boxes    `json:"boxes,omitempty"`
 
 	Timeline Timeline `json:"-"`
@@ -58,7 +59,8 @@ type Promises struct {
 	Delay     *bool `json:"delay"`
 }
 
-// Settled is the judged time. Its cut, bound, rate and share are those of its worst window.
+// Settled is a stretch of judged time. Its cut, bound, rate and share are those of its worst window.
+// A result's own is the one with the lowest share, with the longest delay and backlog of any.
 type Settled struct {
 	FromS    float64 `json:"from_s"`
 	CutPPS   float64 `json:"cut_pps"`

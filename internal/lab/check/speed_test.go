@@ -168,7 +168,7 @@ func TestPoorLinksLowerTheCutAndNotTheBound(t *testing.T) {
 	st := newStory(t, "nodes: 4\nradio: {max_links: 2}\nlinks: [[0,1,40],[1,2,40],[2,3,40],[0,2,200],[0,3,200],[1,3,200]]\n"+flatOut, 38)
 	st.holds = st.holds[:3]
 	result := st.judge()
-	expect(t, result, "", "")
+	expect(t, result, "rate", "better links give 240")
 	near(t, "cut", result.Settled.CutPPS, 40, 0)
 	near(t, "bound", result.Settled.BoundPPS, 240, 0)
 	near(t, "share of the bound", result.Settled.BoundShare, 38.0/240, 0.001)

@@ -64,7 +64,7 @@ func TestPoorLinksDoNotFlatterTheShare(t *testing.T) {
 	// A ring of 200 packets/s links is in reach, and one of 40 is held.
 	const site = "nodes: 5\nradio: {max_links: 2}\nlinks: [[0,1,40],[1,2,40],[2,3,40],[3,4,40],[4,0,40]," +
 		"[0,2,200],[2,4,200],[4,1,200],[1,3,200],[3,0,200]]\nduration: 100s\n"
-	for load, broken := range map[string]string{"300": "rate", "max": "", "80": ""} {
+	for load, broken := range map[string]string{"300": "rate", "max": "rate", "80": ""} {
 		st := newStory(t, site+"load: [{at: 0s, pps: "+load+"}]\n", 80)
 		st.holds = st.holds[:5]
 		result := st.judge()

@@ -17,7 +17,7 @@ const (
 // them was busy, and each stops once that is older than news takes to cross them all.
 type ending struct {
 	*box
-	after           time.Duration // the load and the events are over
+	after           time.Duration // the load, the events and their moves and churn are over
 	quiet           time.Duration
 	island          []int // by node, in the world as the scenario leaves it; -1 if not running
 	post            int
@@ -32,7 +32,8 @@ func newEnding(b *box) *ending {
 		e.after = max(e.after, event.At)
 	}
 	w := world.New(s)
-	w.Advance(min(max(e.after, w.Settled()), e.after+leastDrain))
+	e.after = max(e.after, w.Settled())
+	w.Advance(e.after)
 	e.post = w.Post()
 	for node := range e.island {
 		e.island[node] = -1

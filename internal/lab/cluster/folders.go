@@ -36,6 +36,9 @@ func openFolders(config Config, meta record.Meta) (*folders, error) {
 	if err != nil {
 		return nil, err
 	}
+	if within(config.Out, f.path) {
+		return nil, fmt.Errorf("the nodes' disks go in %s, which is removed after the run, so the records cannot: give another --out or --data", f.path)
+	}
 	if f.lock, err = vfs.OpenFolder(f.path); err != nil {
 		return nil, err
 	}
@@ -43,6 +46,21 @@ func openFolders(config Config, meta record.Meta) (*folders, error) {
 		return nil, errors.Join(err, f.lock.Close())
 	}
 	return f, nil
+}
+
+// within reports whether a folder that exists is another, or lies beneath it, by whatever names.
+func within(folder, top string) bool {
+	topInfo, err := os.Stat(top)
+	for last := fs.FileInfo(nil); err == nil; folder += string(filepath.Separator) + ".." { // Join would undo links
+		info, statErr := os.Stat(folder)
+		if statErr != nil || os.SameFile(info, last) {
+			break
+		}
+		if last = info; os.SameFile(info, topInfo) {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *folders) enrol(s *scenario.Scenario, owns []int) (err error) {

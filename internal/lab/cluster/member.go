@@ -19,8 +19,12 @@ import (
 	"tidecast/internal/lab/world"
 )
 
-// corruptBits is how many bits a corrupt event flips on each disk.
-const corruptBits = 3
+const (
+	// corruptBits is how many bits a corrupt event flips on each disk.
+	corruptBits = 3
+	// promoteWait is how long `tidecast promote` watches its node. It then says that the promotion stands.
+	promoteWait = time.Minute
+)
 
 // member is one node across its lives. Its own goroutine applies its events in order, so a slow
 // restart holds up no other node.
@@ -35,9 +39,13 @@ type member struct {
 	life   atomic.Pointer[life] // nil while down
 	rejoin bool                 // the run began before this life of the box
 	wiped  bool
+	// promoting is from the operator's word until the node's term begins.
+	promoting atomic.Bool
+	fullness  record.Fullness
 
-	cursor tidecast.Cursor // the reader's, which outlives the node
-	reader *record.Reader
+	cursor    tidecast.Cursor // the reader's, which outlives the node
+	reader    *record.Reader
+	toldOfGap bool
 }
 
 func newMember(b *box, node int) *member {
@@ -177,6 +185,7 @@ func (m *member) changeDisk(step step) error {
 
 // promote does what an operator would: give a spare the post's key and start it again, then say the word.
 func (m *member) promote(ctx context.Context, step step) error {
+	m.promoting.Store(true)
 	if step.Spare != nil {
 		m.kill()
 		if _, err := enrol.MakeSpare(m.folders.authority, string(m.disk)); err != nil {
@@ -189,16 +198,26 @@ func (m *member) promote(ctx context.Context, step step) error {
 			}
 			m.freeze(m.state == world.Paused)
 		}
-	}
-	if current := m.life.Load(); current != nil {
-		m.tasks.Go(func() {
-			// A refusal is the post's to make, and a paused one answers when it wakes.
-			if err := current.client.Promote(current.ctx); err != nil && current.ctx.Err() == nil {
-				m.Watcher.Note(m.now(), fmt.Sprintf("promote: %v", err))
-			}
-		})
+	} else if current := m.life.Load(); current != nil {
+		m.giveWord(current)
 	}
 	return nil
+}
+
+// giveWord promotes one life of the node. An operator would do so again if it died before its term began.
+func (m *member) giveWord(l *life) {
+	l.users.Go(func() {
+		// A refusal is the post's to make, and a paused one answers when it wakes.
+		if err := l.client.Promote(l.ctx); err != nil && l.ctx.Err() == nil {
+			m.Watcher.Note(m.now(), fmt.Sprintf("promote: %v", err))
+		}
+		for stands := m.now() + promoteWait; m.sleepUntil(l.ctx, m.now()+record.SampleEvery); {
+			if status, err := l.client.Status(l.ctx); err == nil && (status.Accepting || m.now() > stands) {
+				m.promoting.Store(false)
+				return
+			}
+		}
+	})
 }
 
 func (m *member) start(ctx context.Context) error {
@@ -230,6 +249,9 @@ func (m *member) start(ctx context.Context) error {
 	m.life.Store(started)
 	if m.publisher != nil {
 		m.publisher.wake()
+		if post, _ := m.publisher.current(); post == m.node && m.promoting.Load() {
+			m.giveWord(started)
+		}
 	}
 	return nil
 }
@@ -260,14 +282,18 @@ func (m *member) read(l *life) {
 			}
 			return nil
 		})
-		branch, stranded := errors.AsType[*tidecast.BranchError](err)
-		if !stranded {
-			if l.ctx.Err() == nil {
-				m.fail(m.node, fmt.Errorf("its reader: %w", err))
+		if branch, stranded := errors.AsType[*tidecast.BranchError](err); stranded {
+			m.cursor = branch.Resume
+			m.reader.Notice(m.now(), record.Branched, m.cursor.Seq)
+		} else if _, hole := errors.AsType[*tidecast.HoleError](err); hole {
+			if !m.toldOfGap {
+				m.recorder.Fault(record.Fault{At: m.now(), Node: m.node, Kind: record.ToldOfGap, Note: err.Error()})
 			}
+			m.toldOfGap = true
+			m.sleepUntil(l.ctx, m.now()+retryEvery) // it wants every update, so it waits for a holder to come in reach
+		} else if l.ctx.Err() == nil {
+			m.fail(m.node, fmt.Errorf("its reader: %w", err))
 			return
 		}
-		m.cursor = branch.Resume
-		m.reader.Notice(m.now(), record.Branched, m.cursor.Seq)
 	}
 }

@@ -48,6 +48,7 @@ func (b *box) monitor(ctx context.Context, ending *ending) error {
 		}
 		beat := meter.measure(b)
 		b.recorder.Beat(beat)
+		b.watchDisks()
 		status, over := ending.look()
 		status.Overloaded, status.Unheard = beat.Overloaded, meter.unheard
 		b.Watcher.Status(status)
@@ -57,6 +58,20 @@ func (b *box) monitor(ctx context.Context, ending *ending) error {
 		select {
 		case saves <- struct{}{}:
 		default:
+		}
+	}
+}
+
+// watchDisks tells the checker of the disks that have filled.
+func (b *box) watchDisks() {
+	capacity := b.Scenario.Disk.CapacityBytes()
+	if capacity == 0 {
+		return
+	}
+	for _, m := range b.members {
+		used, _ := m.disk.Used() // a folder that is being emptied holds nothing
+		if kind, changed := m.fullness.Look(used, capacity); changed {
+			b.recorder.Fault(record.Fault{At: b.now(), Node: m.node, Kind: kind})
 		}
 	}
 }

@@ -22,6 +22,10 @@ const (
 	retryEvery = 500 * time.Millisecond
 	// updatesToAPacket is about the most that a packet holds of a real feed.
 	updatesToAPacket = 40
+	// savedAtOnce is the most updates that share one sync of the records.
+	savedAtOnce = 256
+	// silenceLimit is how long a post may say nothing to an offer before that counts as having no answer.
+	silenceLimit = 30 * time.Second
 )
 
 // publisher offers the scenario's load to whichever process is the post, through the client API.
@@ -33,7 +37,9 @@ type publisher struct {
 	changed chan struct{} // the post, or its process, may be another
 
 	mu       sync.Mutex
-	open     []scenario.Update // taken from the pile and not yet accepted
+	open     []scenario.Update // recorded and not yet accepted
+	ended    uint64            // the highest counter of which an attempt has been recorded
+	heardAt  time.Duration     // when a post last answered
 	progress medium.Progress
 	finished atomic.Bool
 }
@@ -67,6 +73,7 @@ func (p *publisher) current() (int, *life) {
 
 func (p *publisher) run(ctx context.Context) {
 	defer p.finished.Store(true)
+	defer p.closeUnsent()
 	if p.rejoin {
 		p.resume(ctx)
 	}
@@ -91,31 +98,57 @@ func (p *publisher) run(ctx context.Context) {
 	}
 }
 
-// resume goes on after the last update that an earlier life of the box knew to be accepted. A box
-// that has lost its records asks the other boxes, and records again what it must have sent.
+// closeUnsent gives an end to the updates that were recorded and then found no room in the window.
+func (p *publisher) closeUnsent() {
+	node, _ := p.current()
+	for _, update := range p.open {
+		if now := p.now(); update.Counter > p.ended {
+			p.recorder.Answer(record.Answer{Update: update.Counter, Post: node, Sent: now, At: now, Verdict: record.Unanswered})
+		}
+	}
+}
+
+// resume offers again, with the same bytes, all that an earlier life of the box recorded and did not know to be
+// accepted. A box that has lost its records asks the other boxes, and records again what it must have sent.
 func (p *publisher) resume(ctx context.Context) {
 	accepted := p.past.accepted
 	if !p.past.found && p.sleepUntil(ctx, p.now()+time.Second) {
 		accepted = p.air.Share(medium.Progress{}).Published
 	}
-	for counter := uint64(1); counter <= accepted; counter++ {
+	var unrecorded, open []scenario.Update
+	for counter := uint64(1); ; counter++ {
 		at, known := p.past.offered[counter]
 		if !known {
 			at = min(p.now(), p.Scenario.Duration-1)
 		}
-		if update, due := p.pile.Take(at); due && !known {
-			p.body(update)
+		if !known && counter > accepted {
+			break
+		}
+		if update, due := p.pile.Take(at); due && counter > accepted {
+			open = append(open, update)
+		} else if due && !known {
+			unrecorded = append(unrecorded, update)
+		}
+		if len(unrecorded) == savedAtOnce {
+			p.save(unrecorded)
+			unrecorded = nil
 		}
 	}
+	p.save(slices.Concat(unrecorded, open))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.progress.Published = accepted
+	p.progress.Published, p.open = accepted, open
 }
 
-// body records an update, and returns its bytes.
-func (p *publisher) body(update scenario.Update) []byte {
-	p.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Cost, Hash: record.Hash(update.Body)})
-	return update.Body
+// save comes before any of the updates is sent, so that nothing can be delivered which died unrecorded with this box.
+func (p *publisher) save(updates []scenario.Update) {
+	rows := make([]record.Update, len(updates))
+	for i, update := range updates {
+		rows[i] = record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Cost, Hash: record.Hash(update.Body)}
+	}
+	if err := p.recorder.SaveUpdates(p.Out, rows); err != nil {
+		p.fail(int(p.post.Load()), fmt.Errorf("its publisher's records: %w", err))
+	}
 }
 
 // offerTo publishes until the load ends, that process is no longer the post, or it refuses for good.
@@ -159,44 +192,56 @@ func window(s *scenario.Scenario) int {
 	return int(6 * fastest)
 }
 
-func (p *publisher) feed(ctx context.Context, again []scenario.Update, bodies chan<- []byte) {
+func (p *publisher) feed(ctx context.Context, updates []scenario.Update, bodies chan<- []byte) {
 	defer close(bodies)
 	for {
-		var update scenario.Update
-		if len(again) > 0 {
-			update, again = again[0], again[1:]
-		} else {
-			if !p.sleepUntil(ctx, min(p.pile.Next(p.now()), p.Scenario.Duration)) || p.now() >= p.Scenario.Duration {
+		for _, update := range updates {
+			select {
+			case bodies <- update.Body:
+			case <-ctx.Done():
 				return
 			}
-			var due bool
-			if update, due = p.pile.Take(p.now()); !due {
-				continue
-			}
-			p.mu.Lock()
-			p.open = append(p.open, update)
-			p.mu.Unlock()
 		}
-		select {
-		case bodies <- p.body(update):
-		case <-ctx.Done():
+		if !p.sleepUntil(ctx, min(p.pile.Next(p.now()), p.Scenario.Duration)) || p.now() >= p.Scenario.Duration {
 			return
 		}
+		updates = p.takeDue()
 	}
+}
+
+// takeDue moves updates from the pile to the records and to those that are open.
+func (p *publisher) takeDue() (updates []scenario.Update) {
+	for bytes := 0; len(updates) < savedAtOnce && bytes < savedAtOnce*1024; {
+		update, due := p.pile.Take(p.now())
+		if !due {
+			break
+		}
+		updates, bytes = append(updates, update), bytes+len(update.Body)
+	}
+	p.save(updates)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.open = append(p.open, updates...)
+	return updates
 }
 
 func (p *publisher) answered(node int, attempt client.Attempt) {
 	answer := record.Answer{Update: attempt.Counter, Post: node, Sent: attempt.Sent.Sub(p.zero), At: p.now(), Verdict: record.Unknown}
-	switch attempt.Verdict {
-	case tidecast.Refused:
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case attempt.Verdict == tidecast.Refused:
 		answer.Verdict = record.Refused
-	case tidecast.Accepted:
+	case attempt.Verdict == tidecast.Accepted:
 		answer.Verdict, answer.Taken = record.Acknowledged, answer.Sent+attempt.Waited
 		answer.Term, answer.Seq = record.Term(attempt.Cursor.Term), attempt.Cursor.Seq
-		p.mu.Lock()
 		p.open = p.open[1:]
 		p.progress.Published, p.progress.Highest = attempt.Counter, max(p.progress.Highest, answer.Seq)
-		p.mu.Unlock()
+	case answer.At-max(answer.Sent, p.heardAt) > silenceLimit:
+		answer.Verdict = record.Unanswered // it was the client that gave up
+	}
+	if p.ended = max(p.ended, attempt.Counter); answer.Verdict != record.Unanswered {
+		p.heardAt = answer.At
 	}
 	p.recorder.Answer(answer)
 }

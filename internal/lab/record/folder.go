@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,14 +25,8 @@ const (
 
 // Write replaces any records in dir with what one Take returned. A run begins with it.
 func (r *Run) Write(dir string) error {
-	stale := []string{metaFile, "result.json", "report.html"}
-	for _, table := range r.tables() {
-		stale = append(stale, table.name())
-	}
-	for _, name := range stale {
-		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := removeRecords(dir); err != nil {
+		return err
 	}
 	return r.AppendTo(dir)
 }
@@ -66,13 +61,9 @@ func (m Meta) SameRun(other Meta) bool {
 
 // ReadMeta says whose records are in dir. The error is fs.ErrNotExist if there are none.
 func ReadMeta(dir string) (Meta, error) {
-	var meta Meta
-	text, err := bounded.ReadFile(filepath.Join(dir, metaFile), maxMeta)
+	meta, err := readMetaFile(dir)
 	if err != nil {
-		return meta, fmt.Errorf("%s holds no run's records: %w", dir, err)
-	}
-	if err := json.Unmarshal(text, &meta); err != nil {
-		return meta, fmt.Errorf("%s: %w", filepath.Join(dir, metaFile), err)
+		return meta, err
 	}
 	if meta.Version != Version {
 		return meta, fmt.Errorf("%s holds records of format %d, and this program reads %d", dir, meta.Version, Version)
@@ -81,12 +72,23 @@ func ReadMeta(dir string) (Meta, error) {
 	return meta, err
 }
 
+func readMetaFile(dir string) (meta Meta, _ error) {
+	text, err := bounded.ReadFile(filepath.Join(dir, metaFile), maxMeta)
+	if err != nil {
+		return meta, fmt.Errorf("%s holds no run's records: %w", dir, err)
+	}
+	if err := json.Unmarshal(text, &meta); err != nil {
+		return meta, fmt.Errorf("%s: %w", filepath.Join(dir, metaFile), err)
+	}
+	return meta, nil
+}
+
 func writeMeta(dir string, meta Meta) error {
 	text, err := json.Marshal(meta)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := cmp.Or(CheckFolder(dir), os.MkdirAll(dir, 0o755)); err != nil {
 		return err
 	}
 	if err := writeSynced(filepath.Join(dir, scenarioFile), meta.Scenario); err != nil {

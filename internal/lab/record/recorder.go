@@ -58,6 +58,17 @@ func (r *Recorder) Update(update Update) {
 	}
 }
 
+// SaveUpdates is Update for a box that may die: it syncs them to the records in dir at once. A run that uses it
+// never uses Update, so that the table has one writer.
+func (r *Recorder) SaveUpdates(dir string, updates []Update) error {
+	r.mu.Lock()
+	for _, update := range updates {
+		r.open[update.ID] = update.Offered
+	}
+	r.mu.Unlock()
+	return updatesTable(&updates).appendTo(dir)
+}
+
 // Answer records how an offer ended.
 func (r *Recorder) Answer(answer Answer) {
 	r.mu.Lock()

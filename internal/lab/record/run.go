@@ -81,7 +81,7 @@ const (
 	Unknown      Verdict = "unknown"
 	Acknowledged Verdict = "accepted"
 	Refused      Verdict = "refused"
-	// Unanswered offers were still open when the run ended.
+	// Unanswered offers were still open when the run ended, or were given up on a post that said nothing.
 	Unanswered Verdict = "unanswered"
 )
 

@@ -39,9 +39,7 @@ func (t tableOf[T]) sort() {
 func (r *Run) tables() []table {
 	order := map[bool]int{true: 1}
 	return []table{
-		tableOf[Update]{"updates.csv", "update,offered_s,bytes,hash", &r.Updates,
-			func(u *Update) []any { return []any{&u.ID, &u.Offered, &u.Bytes, &u.Hash} },
-			func(a, b Update) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Offered, b.Offered)) }},
+		updatesTable(&r.Updates),
 		tableOf[Answer]{"answers.csv", "update,post,sent_s,answered_s,verdict,term,nonce,seq,taken_s", &r.Answers,
 			func(a *Answer) []any {
 				return []any{&a.Update, &a.Post, &a.Sent, &a.At, (*string)(&a.Verdict), &a.Term.Count, &a.Term.Nonce, &a.Seq, &a.Taken}
@@ -91,4 +89,10 @@ func (r *Run) tables() []table {
 			},
 			func(a, b Beat) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Box-b.Box) }},
 	}
+}
+
+func updatesTable(rows *[]Update) table {
+	return tableOf[Update]{"updates.csv", "update,offered_s,bytes,hash", rows,
+		func(u *Update) []any { return []any{&u.ID, &u.Offered, &u.Bytes, &u.Hash} },
+		func(a, b Update) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Offered, b.Offered)) }}
 }

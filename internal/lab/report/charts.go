@@ -13,16 +13,16 @@ const mostPoints = 1500
 
 // charts is the run's series, one value for each of Time. Where seconds are merged, the worst is kept.
 type charts struct {
-	Time     []float64 `json:"time"`
-	Cut      []float64 `json:"cut"`
-	Bound    []float64 `json:"bound"`
-	Offered  []float64 `json:"offered"` // negative when flat out
-	Accepted []float64 `json:"accepted"`
-	Worst    []float64 `json:"worst"`
-	WorstLag []float64 `json:"worstLag"`
-	MeanLag  []float64 `json:"meanLag"`
-	Judged   []float64 `json:"judged"` // from and to, if any
-	Events   []event   `json:"events"`
+	Time     []float64    `json:"time"`
+	Cut      []float64    `json:"cut"`
+	Bound    []float64    `json:"bound"`
+	Offered  []float64    `json:"offered"` // negative when flat out
+	Accepted []float64    `json:"accepted"`
+	Worst    []float64    `json:"worst"`
+	WorstLag []float64    `json:"worstLag"`
+	MeanLag  []float64    `json:"meanLag"`
+	Judged   [][2]float64 `json:"judged"` // from and to
+	Events   []event      `json:"events"`
 }
 
 type event struct {
@@ -53,8 +53,8 @@ func chartsOf(result *check.Result) charts {
 		add(&c.WorstLag, mean.WorstLagS)
 		add(&c.MeanLag, mean.MeanLagS)
 	}
-	if s := result.Settled; s != nil {
-		c.Judged = []float64{s.FromS, s.ToS}
+	for _, s := range result.Spells {
+		c.Judged = append(c.Judged, [2]float64{s.FromS, s.ToS})
 	}
 	for _, e := range result.Timeline.Scenario.Events {
 		text := string(e.Do)

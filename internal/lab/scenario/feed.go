@@ -111,3 +111,13 @@ func (f *Feed) Update(seed, i uint64) []byte {
 	}
 	return f.lines[i%uint64(len(f.lines))]
 }
+
+// FeedFiles lists the paths of the files that the load reads.
+func (s *Scenario) FeedFiles() (paths []string) {
+	for _, load := range s.Load {
+		if feed := load.Feed; feed != nil && !feed.generated() {
+			paths = append(paths, filepath.Join(feed.folder, feed.Name))
+		}
+	}
+	return paths
+}

@@ -28,7 +28,7 @@ func (s *Sim) drained() bool {
 		return false
 	}
 	still := s.now - s.drain.lastProgress
-	if s.now >= end+drainGrace && still >= drainPatience {
+	if still >= drainPatience && s.now >= max(end, s.world.Settled())+drainGrace {
 		return true
 	}
 	mayBranch := slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Do == scenario.Promote || e.Disk == scenario.DiskOld })

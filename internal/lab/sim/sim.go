@@ -226,6 +226,7 @@ func (s *Sim) intervene() {
 	}
 	if s.now == s.nextSample {
 		s.sample()
+		s.watchDisks()
 		s.nextSample += record.SampleEvery
 	}
 	s.share()

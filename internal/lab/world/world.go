@@ -153,23 +153,3 @@ func (s State) After(event scenario.Kind) State {
 	}
 	return s
 }
-
-// Settled is when the scenario's last link change, move, churn or fault ends, or 0 if it has none.
-func (w *World) Settled() time.Duration {
-	var last time.Duration
-	arrivals := map[int]time.Duration{} // a later move replaces a node's journey
-	for _, event := range w.scenario.Events {
-		if event.Do != scenario.Snapshot {
-			last = max(last, event.At+event.For)
-		}
-		if event.Do == scenario.Move {
-			for _, node := range event.Nodes {
-				arrivals[node] = arrival(event)
-			}
-		}
-	}
-	for _, at := range arrivals {
-		last = max(last, at)
-	}
-	return last
-}

@@ -12,6 +12,12 @@ func (n Node) Limit(log vfs.FS, bytes int64) vfs.FS {
 	return &limited{FS: log, node: n, capacity: bytes}
 }
 
+// Used is the bytes that count towards the limit.
+func (n Node) Used() (int64, error) {
+	_, used, err := n.files()
+	return used, err
+}
+
 type limited struct {
 	vfs.FS
 	node     Node
@@ -31,7 +37,7 @@ func (l *limited) Open(name string, create bool) (vfs.File, error) {
 
 // Space implements vfs.Sized.
 func (l *limited) Space() (free, size int64) {
-	_, used, err := l.node.files()
+	used, err := l.node.Used()
 	if err != nil {
 		return 0, 0
 	}
@@ -46,7 +52,7 @@ func (l *limited) makeRoom(file vfs.File, end int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.free < end-size {
-		_, used, err := l.node.files()
+		used, err := l.node.Used()
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ function drawCharts(charts, shownSecond, onPick) {
     pen.rect(left, top, width, height);
     pen.clip();
     pen.fillStyle = "#1a9c8a14";
-    if (charts.judged) pen.fillRect(x(charts.judged[0]), top, x(charts.judged[1]) - x(charts.judged[0]), height);
+    for (const [from, to] of charts.judged ?? []) pen.fillRect(x(from), top, x(to) - x(from), height);
     charts.events.forEach(event => rule(event.at, "#7d8796", [2, 4]));
     rule(shownSecond(), "#000", []);
     pen.restore();
