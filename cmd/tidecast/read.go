@@ -25,8 +25,8 @@ func newReadCommand() *cobra.Command {
 		Short: "Print the updates on a USB stick, with their times; no node or key is needed",
 		Long: `Print each update of an export, or of a node's folder, on a line. The columns, separated by tabs, are its
 number, its time in UTC by the post's clock, whether it is urgent or recovered, and its text.
-Damage is found and reported. To check the post's signatures too, import the export into a tablet's
-folder, and read that.`,
+It exits 1 if an accepted update is or may be missing. To check the post's signatures too,
+import the export into a tablet's folder, and read that.`,
 		Example: "  tidecast read /media/usb/stream\n  tidecast read --json /media/usb/stream > incident.ndjson",
 		Args:    arguments(1, 1),
 	}
@@ -34,27 +34,22 @@ folder, and read that.`,
 	count := cmd.Flags().Uint64("count", 0, "stop after this `many` updates; 0 is all")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, as subscribe does")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		out, last, printed := bufio.NewWriter(cmd.OutOrStdout()), max(*from, 1)-1, uint64(0)
-		stranded, err := stick.Read(cmd.Context(), args[0], last, func(stored ledger.Update) error {
-			u := tidecast.Update{
-				Cursor: tidecast.Cursor(stored.Cursor), Body: stored.Body, Recovered: stored.Recovered,
-				Origin: tidecast.Cursor(stored.Origin), Urgent: stored.Urgent, Time: stored.Time,
-			}
-			if u.Cursor.Seq > last+1 {
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		withheld, err := stick.Read(cmd.Context(), args[0], stick.Reading{
+			After: max(*from, 1) - 1, Count: *count,
+			Update: func(stored ledger.Update) error {
+				return printStored(out, tidecast.Update{
+					Cursor: tidecast.Cursor(stored.Cursor), Body: stored.Body, Recovered: stored.Recovered,
+					Origin: tidecast.Cursor(stored.Origin), Urgent: stored.Urgent, Time: stored.Time,
+				}, *asJSON)
+			},
+			Gap: func(first, last uint64) {
 				_ = out.Flush() // the next write reports it
-				notice(cmd, "updates %d to %d are not in %s", last+1, u.Cursor.Seq-1, args[0])
-			}
-			last, printed = u.Cursor.Seq, printed+1
-			if err := printStored(out, u, *asJSON); err != nil || printed != *count {
-				return err
-			}
-			return errCounted
+				notice(cmd, "updates %d to %d are not in %s", first, last, args[0])
+			},
 		})
-		if errors.Is(err, errCounted) {
-			err = nil
-		}
-		if err = errors.Join(out.Flush(), err); stranded > 0 {
-			notice(cmd, "%d packets of a stranded branch are not shown. Import them into a node, and the post publishes what the stream lacks of them", stranded)
+		if err = errors.Join(out.Flush(), err); withheld > 0 {
+			notice(cmd, "%d packets that were published under a revoked key are withheld, and not shown", withheld)
 		}
 		return err
 	}

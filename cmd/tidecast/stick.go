@@ -19,7 +19,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export FOLDER DESTINATION",
 		Short: "Copy a node's stream to a USB stick",
 		Long: `Copy the accepted stream from a node's folder into a new folder, or add it to an earlier export.
-The node may be running. The export holds no keys, but its updates are not encrypted.`,
+The node may be running. The export holds no keys, but its updates are not encrypted.
+It exits 1, after copying what it can, if the export is known to lack accepted updates.`,
 		Example: "  tidecast export site/post /media/usb/stream",
 		Args:    arguments(2, 2),
 		RunE:    runExport,
@@ -43,20 +44,24 @@ The node fetches the rest from the mesh once it starts.`,
 
 func runExport(cmd *cobra.Command, args []string) error {
 	result, err := stick.Export(cmd.Context(), args[0], args[1], copyProgress())
-	if err != nil {
+	if err != nil && !errors.Is(err, stick.ErrIncomplete) {
 		return err
 	}
 	summary := fmt.Sprintf("%s holds %d packets, %d of them new.", args[1], result.Packets, result.Written)
-	if result.SameDisk {
-		summary += " It is on the same disk as this node or its system, so it is no backup. If you meant a stick, mount it and export again.\n"
-	} else {
+	const noBackup = ", so it is no backup. If you meant a stick, mount it and export again.\n"
+	switch result.Place {
+	case stick.SameDisk:
+		summary += " It is on the same disk as this node or its system" + noBackup
+	case stick.Memory:
+		summary += " It is only in this computer's memory" + noBackup
+	case stick.OwnDisk:
 		summary += " The stick can be removed.\n"
 	}
-	if result.Lacking > 0 {
-		summary += fmt.Sprintf("It lacks %d that this node has shed, has lost or has yet to store.\n", result.Lacking)
+	if result.Unmarked > 0 {
+		summary += fmt.Sprintf("This node had not heard whether the last %d were accepted. To read those, export a node that is up to date to it too.\n", result.Unmarked)
 	}
-	_, err = fmt.Fprint(cmd.OutOrStdout(), summary)
-	return err
+	_, printErr := fmt.Fprint(cmd.OutOrStdout(), summary)
+	return errors.Join(err, printErr)
 }
 
 func runImport(cmd *cobra.Command, args []string, quota int64) error {
@@ -69,6 +74,9 @@ func runImport(cmd *cobra.Command, args []string, quota int64) error {
 		summary += fmt.Sprintf("It keeps %d packets of a stranded branch. Once it runs, the post publishes what the stream lacks of them.\n", result.Stranded)
 	}
 	_, printErr := fmt.Fprint(cmd.OutOrStdout(), summary)
+	if result.Shed > 0 {
+		notice(cmd, "%s has no room for %d older packets, and does not keep them. To fill a hole in the site's history, import into the post or a spare", args[0], result.Shed)
+	}
 	return errors.Join(err, printErr)
 }
 

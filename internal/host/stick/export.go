@@ -2,50 +2,47 @@ package stick
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"strings"
-	"time"
 
-	"golang.org/x/sys/unix"
-
-	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
+
+// ErrIncomplete means that an export copied all that it could, and is not known to have every accepted update.
+var ErrIncomplete = errors.New("the export is not the whole record")
 
 // Exported is what an export holds.
 type Exported struct {
 	Packets uint64
 	// Written counts those that were not there already, and Lacking the accepted ones that neither the
-	// export nor the node had.
-	Written, Lacking uint64
-	// SameDisk says that the folder is on the node's disk or the system's, and so on no stick.
-	SameDisk bool
+	// export nor the node had. Unmarked follow the last mark, and may have been accepted.
+	Written, Lacking, Unmarked uint64
+	// Place is what the folder is on.
+	Place Place
 }
 
-// Export adds to the folder to the accepted stream that a node holds, and its stranded branches. The node
-// may be running.
+// Export adds to the folder to the stream that a node holds, and its stranded branches. The node may be running.
 func Export(ctx context.Context, nodeFolder, to string, progress Progress) (result Exported, err error) {
 	identity, err := enrol.Load(nodeFolder)
 	if err != nil {
 		return result, err
 	}
 	nothing := fmt.Errorf("%s has no accepted updates to export", nodeFolder)
-	source, err := openSource(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))})
+	source, err := openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))}, awaitSave)
 	if errors.Is(err, fs.ErrNotExist) {
 		return result, nothing
 	} else if err != nil {
 		return result, fmt.Errorf("%s: %w", nodeFolder, err)
 	}
-	defer func() { err = errors.Join(err, source.Close(0)) }()
-	if source.Status(0).Marked == 0 {
+	defer func() { err = errors.Join(err, source.Close()) }()
+	if source.view.Survey() == (ledger.Survey{}) && errors.Join(source.damage(), source.owed()) == nil {
 		return result, nothing
 	}
 	if err := checkTarget(to); err != nil {
@@ -55,39 +52,12 @@ func Export(ctx context.Context, nodeFolder, to string, progress Progress) (resu
 	if err != nil {
 		return result, err
 	}
-	result, err = addTo(ctx, identity, source, folder, progress)
-	if err = errors.Join(err, folder.Close()); err != nil {
+	result, err = source.ExportTo(ctx, ledger.Config{Identity: identity, FS: folder}, progress)
+	if err = errors.Join(err, folder.Close()); err != nil && !errors.Is(err, ErrIncomplete) {
 		return result, fmt.Errorf("exporting to %s: %w", to, err)
 	}
-	// A stick that is not mounted leaves an ordinary folder, on the system's disk.
-	result.SameDisk = onOneDisk(to, nodeFolder) || onOneDisk(to, "/")
-	return result, nil
-}
-
-// openSource waits for a running node to save the mark of what its log held at the start, which it does
-// some time after it has said that those updates are accepted.
-func openSource(config ledger.Config) (*ledger.Ledger, error) {
-	const tries, pause = 6, 500 * time.Millisecond
-	held := uint64(math.MaxUint64)
-	for try := 0; ; try++ {
-		source, err := openLedger(config, readOnly{})
-		if err != nil {
-			return nil, err
-		}
-		status := source.Status(0)
-		if held = min(held, status.Held); status.Marked >= held || try == tries {
-			return source, nil
-		}
-		if err := source.Close(0); err != nil {
-			return nil, err
-		}
-		time.Sleep(pause)
-	}
-}
-
-func onOneDisk(a, b string) bool {
-	var statA, statB unix.Stat_t
-	return unix.Stat(a, &statA) == nil && unix.Stat(b, &statB) == nil && statA.Dev == statB.Dev
+	result.Place = placeOf(to, nodeFolder)
+	return result, err
 }
 
 // checkTarget refuses a folder with anything but an export in it: it might be a node's own log.
@@ -104,41 +74,74 @@ func checkTarget(path string) error {
 	return err
 }
 
-func addTo(ctx context.Context, identity *site.Identity, source *ledger.Ledger, folder vfs.FS, progress Progress) (result Exported, err error) {
+// checkSite writes nothing. Opening a log to write would give it this site's header, if it has lost its own.
+func checkSite(target ledger.Config) error {
+	earlier, err := OpenExport(target, target.FS)
+	if errors.Is(err, errNoExport) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return earlier.Close()
+}
+
+// ExportTo adds a node's log to the export in the target's folder.
+func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Progress) (result Exported, err error) {
+	if err := checkSite(target); err != nil {
+		return result, err
+	}
 	var stick receiver
-	value, earlier, err := openManifest(folder, &stick.disk)
+	value, m, err := openManifest(target.FS, &stick.disk)
 	if err != nil && !errors.Is(err, store.ErrDamaged) {
 		return result, err
 	}
-	save := func(m manifest) error {
-		m.Version = manifestVersion
-		data, err := json.Marshal(m)
-		if err != nil {
-			return err
-		}
-		return stick.disk.await(func(done store.Done) { value.Set(data, done) })
+	// The manifest comes before the log, so that an interrupted export is known for what it is.
+	m.Site, m.Finished = target.Identity.Site, false
+	if err := m.save(value, &stick.disk); err != nil {
+		return result, err
 	}
-	// A new export's manifest comes before its log, so that an interrupted one is known for what it is.
-	// An earlier one's changes only once its log has shown that it is of this site.
-	if earlier.Version == 0 {
-		if err := save(manifest{}); err != nil {
-			return result, err
-		}
-	}
-	if stick.Ledger, err = openStick(ledger.Config{Identity: identity}, folder, &stick.disk); err != nil {
+	if stick.Ledger, err = openStick(target, target.FS, &stick.disk); err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, stick.Close(0)) }()
-	if err := stick.adopt(slices.Concat(earlier.Proofs, source.Proofs())); err != nil {
+	proofs := slices.Concat(m.Proofs, stick.View().Proofs(), s.proofs())
+	if err := stick.adopt(proofs); err != nil {
 		return result, err
 	}
-	if err := save(manifest{Proofs: stick.Proofs()}); err != nil {
+	m.Proofs = append(stick.View().Facts(), ledger.BestMarks(proofs)...)
+	if err := m.save(value, &stick.disk); err != nil {
 		return result, err
 	}
-	if err := stick.copy(ctx, source, progress); err != nil {
+	if err := stick.copy(ctx, s.view, proofs, progress); err != nil {
 		return result, err
 	}
-	marked, stranded := stick.Holding()
-	result = Exported{Packets: marked + stranded, Written: stick.added, Lacking: stick.Status(0).Marked - marked}
-	return result, save(manifest{Proofs: stick.Proofs(), Finished: true, Packets: result.Packets})
+	view := stick.View()
+	view.Reread(s.view)
+	survey := view.Survey()
+	m.Finished, m.Packets, m.Branches = true, survey.Held, stretch.Join(append(m.Branches, view.Branches()...))
+	if owed, known := s.view.Owed(); known && s.view.Term() == view.Term() {
+		m.Owed = owed
+	}
+	if err := m.save(value, &stick.disk); err != nil {
+		return result, err
+	}
+	result = Exported{Packets: survey.Held, Written: stick.added, Lacking: view.Lacks(s.view), Unmarked: survey.Unmarked}
+	return result, s.shortfall(&Source{view: view, manifest: m}, result.Lacking, stick.refused)
+}
+
+// shortfall says why the stick that the source has been added to is not known to have every accepted update.
+func (s *Source) shortfall(stick *Source, lacking, refused uint64) error {
+	faults := []error{stick.damage(), stick.owed()}
+	if err := s.damage(); err != nil {
+		faults = append(faults, fmt.Errorf("the node's %w", err))
+	}
+	if lacking > 0 {
+		faults = append(faults, fmt.Errorf("it lacks %d accepted packets that this node has shed, has lost or has yet to store: export another node to it", lacking))
+	} else if refused > 0 {
+		faults = append(faults, fmt.Errorf("it lacks %d of this node's packets, whose signatures are lost or wrong: export another node to it", refused))
+	}
+	if err := errors.Join(faults...); err != nil {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	}
+	return nil
 }

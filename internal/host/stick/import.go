@@ -15,8 +15,8 @@ var ErrPartial = errors.New("the node will fetch the rest from the mesh")
 
 // Imported is what an import did.
 type Imported struct {
-	// Added counts the packets that were new to the node.
-	Added uint64
+	// Added counts the packets that were new to the node, and Shed the old ones that it has no room for.
+	Added, Shed uint64
 	// Delivered is the last update that the node can now give its readers.
 	Delivered uint64
 	// Stranded counts the packets of stranded branches that the node now keeps, for the post to publish again.
@@ -29,57 +29,49 @@ func Import(ctx context.Context, nodeFolder, from string, quota int64, progress 
 	if err != nil {
 		return result, err
 	}
-	m, source, err := openExport(ledger.Config{Identity: identity}, vfs.ReadFolder(from))
+	source, err := OpenExport(ledger.Config{Identity: identity}, vfs.ReadFolder(from))
 	if err != nil {
 		return result, fmt.Errorf("cannot import %s: %w", from, err)
 	}
-	defer func() { err = errors.Join(err, source.Close(0)) }()
+	defer func() { err = errors.Join(err, source.Close()) }()
 	folder, err := vfs.OpenFolder(logFolder(nodeFolder))
 	if err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
+	result, err = source.ImportTo(ctx, ledger.Config{Identity: identity, FS: folder, Quota: quota}, progress)
+	if err != nil && !errors.Is(err, ErrPartial) {
+		err = fmt.Errorf("importing into %s: %w", nodeFolder, err)
+	}
+	return result, err
+}
+
+// ImportTo adds an export to the log of a node that is not running.
+func (s *Source) ImportTo(ctx context.Context, target ledger.Config, progress Progress) (result Imported, err error) {
 	var node receiver
-	if node.Ledger, err = openLedger(ledger.Config{Identity: identity, FS: folder, Quota: quota}, &node.disk); err != nil {
-		return result, fmt.Errorf("%s: %w", nodeFolder, err)
+	if node.Ledger, err = openLedger(target, &node.disk); err != nil {
+		return result, err
 	}
 	defer func() { err = errors.Join(err, node.Close(0)) }()
-
-	if err = node.adopt(m.Proofs); err == nil {
-		err = node.copy(ctx, source, progress)
-	}
-	if err == nil && node.held == 0 && node.Status(0).Marked == 0 {
-		err = errors.New("the export has no mark that this site's post signed")
+	if err = node.adopt(s.proofs()); err == nil {
+		err = node.copy(ctx, s.view, s.proofs(), progress)
 	}
 	if err != nil {
-		return result, fmt.Errorf("importing into %s: %w", nodeFolder, err)
+		return result, err
 	}
-	_, stranded := node.Holding()
-	return Imported{node.added, node.Delivered(), stranded}, m.shortfall(node.held)
-}
-
-func openExport(config ledger.Config, folder vfs.FS) (m manifest, stick *ledger.Ledger, err error) {
-	if _, m, err = openManifest(folder, readOnly{}); err != nil {
-		return m, nil, err
-	}
-	if m.Version == 0 {
-		return m, nil, errors.New(`it is not a folder that "tidecast export" made`)
-	}
-	if stick, err = openStick(config, folder, readOnly{}); err != nil {
-		return m, nil, err
-	}
-	for _, proof := range m.Proofs {
-		stick.Adopt(0, proof)
-	}
-	return m, stick, nil
-}
-
-func (m manifest) shortfall(held uint64) error {
+	view := node.View()
+	survey := view.Survey()
+	faults := []error{s.damage()}
 	switch {
-	case !m.Finished:
-		return fmt.Errorf("the export was interrupted; %w", ErrPartial)
-	case held < m.Packets:
-		return fmt.Errorf("%d of the export's %d packets are damaged or altered; %w", m.Packets-held, m.Packets, ErrPartial)
+	case node.refused > 0:
+		faults = append(faults, fmt.Errorf("%d of the export's %d packets are altered, or signed with a damaged one", node.refused, s.view.Survey().Held))
+	case view.Accepted == 0 && s.view.End > 0:
+		faults = append(faults, errors.New("the export has no mark that this site's post signed"))
+	case s.view.Survey().Lacking > 0 && survey.Lacking > survey.Shed:
+		faults = append(faults, fmt.Errorf("the export lacks %d accepted packets", s.view.Survey().Lacking))
 	}
-	return nil
+	if err = errors.Join(faults...); err != nil {
+		err = fmt.Errorf("%w; %w", err, ErrPartial)
+	}
+	return Imported{Added: node.added, Shed: survey.Shed, Delivered: node.Delivered(), Stranded: survey.Branched}, err
 }

@@ -15,47 +15,111 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// Read hands over, in order, the accepted updates after number seq that an export or a node's folder holds.
-// It changes nothing there. stranded counts the packets of stranded branches, which it leaves out.
-func Read(ctx context.Context, path string, seq uint64, each func(ledger.Update) error) (stranded uint64, err error) {
-	m, source, err := openForReading(path)
+// Reading is what to read, and who hears of it.
+type Reading struct {
+	// After is the update before the first that is wanted. Count is how many are, or 0 for all.
+	After, Count uint64
+	Update       func(ledger.Update) error
+	// Gap hears of the missing updates that come before the next.
+	Gap func(first, last uint64)
+}
+
+// Read hands over, in order, the accepted updates that an export or a node's folder holds. It changes nothing there, and fails
+// if any that was wanted is or may be missing. withheld counts the packets of void terms, which it leaves out.
+func Read(ctx context.Context, path string, r Reading) (withheld uint64, err error) {
+	source, err := openForReading(path)
 	if err != nil {
 		return 0, fmt.Errorf("cannot read %s: %w", path, err)
 	}
-	defer func() { err = errors.Join(err, source.Close(0)) }()
-	for update := range source.Stored(seq) {
-		if err := errors.Join(each(update), context.Cause(ctx)); err != nil {
-			return 0, err
-		}
-	}
-	marked, stranded := source.Holding()
-	switch {
-	case !m.Finished:
-		err = errors.New("the export was interrupted, so its end is missing")
-	case marked+stranded < m.Packets:
-		err = fmt.Errorf("%d of the export's %d packets are damaged or missing", m.Packets-marked-stranded, m.Packets)
-	}
-	return stranded, err
+	return source.view.Survey().Withheld, errors.Join(source.Read(ctx, r), source.Close())
 }
 
-func openForReading(path string) (manifest, *ledger.Ledger, error) {
-	if _, err := os.Stat(filepath.Join(path, enrol.IdentityFile)); err == nil {
-		identity, err := enrol.Load(path)
-		if err != nil {
-			return manifest{}, nil, err
+// Read is the function Read, for a source that is open.
+func (s *Source) Read(ctx context.Context, r Reading) error {
+	last, given, missing := r.After, uint64(0), uint64(0)
+	passTo := func(seq uint64) {
+		if seq > last {
+			r.Gap(last+1, seq)
+			missing += seq - last
 		}
-		source, err := openSource(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(path))})
-		return manifest{Finished: true}, source, err
 	}
-	// An export holds no keys, so only its checksums can be checked here. Import checks its signatures.
-	folder, anyKey := vfs.ReadFolder(path), make(ed25519.PublicKey, ed25519.PublicKeySize)
-	name, siteErr := store.SiteOf(folder)
-	m, source, err := openExport(ledger.Config{
-		Identity: &site.Identity{Member: site.Member{ID: site.Nobody}, Site: name, SiteKey: anyKey, SharedKey: anyKey},
-		Verify:   func(ed25519.PublicKey, []byte, []byte) bool { return true },
-	}, folder)
-	if err == nil && siteErr != nil {
-		err = errors.Join(fmt.Errorf("%w; import it into a tablet's folder, and read that", siteErr), source.Close(0))
+	enough := false
+	for update := range s.view.Stored(r.After) {
+		passTo(update.Cursor.Seq - 1)
+		if err := errors.Join(r.Update(update), context.Cause(ctx)); err != nil {
+			return err
+		}
+		if last, given = update.Cursor.Seq, given+1; given == r.Count {
+			enough = true
+			break
+		}
 	}
-	return m, source, err
+	var faults []error
+	if !enough {
+		if end, known := s.view.Last(); known {
+			passTo(end)
+		} else {
+			faults = append(faults, fmt.Errorf("the end is missing: accepted updates follow number %d", last))
+		}
+		faults = append(faults, s.unread(), s.owed())
+	}
+	if missing > 0 {
+		faults = append(faults, fmt.Errorf("%d accepted updates are missing", missing))
+	}
+	if !enough || missing > 0 {
+		faults = append(faults, s.damage())
+	}
+	return errors.Join(faults...)
+}
+
+// unread says that the source has updates which may have been accepted, and are not in its stream.
+func (s *Source) unread() error {
+	var faults []error
+	if count := s.view.Survey().Unmarked; count > 0 {
+		faults = append(faults, fmt.Errorf("%d more packets are not shown, since nothing here says whether they were accepted: "+
+			"export this and a node that is up to date to one stick, and read that", count))
+	}
+	if count := s.view.Stranded(); count > 0 {
+		faults = append(faults, fmt.Errorf("%d updates of a stranded branch are not shown: import them into a node, and the post publishes them", count))
+	}
+	return errors.Join(faults...)
+}
+
+func openForReading(path string) (*Source, error) {
+	if _, err := os.Stat(filepath.Join(path, enrol.IdentityFile)); err != nil {
+		return OpenKeyless(vfs.ReadFolder(path), 0)
+	}
+	identity, err := enrol.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(path))}, awaitSave)
+}
+
+// OpenKeyless opens an export with none of its site's keys, so only its checksums are checked. Import checks its signatures.
+// capacity is that of ledger.Config.
+func OpenKeyless(folder vfs.FS, capacity int) (*Source, error) {
+	name, err := store.SiteOf(folder)
+	if _, m, _ := openManifest(folder, readOnly{}); err != nil && m.Site != [16]byte{} {
+		name = m.Site
+	} else if err != nil && (m.Version > 0 || hasSegments(folder)) {
+		return nil, fmt.Errorf("%w; import it into a tablet's folder, and read that", err)
+	}
+	anyKey := make(ed25519.PublicKey, ed25519.PublicKeySize)
+	open := func(sharedKey ed25519.PublicKey) (*Source, error) {
+		return OpenExport(ledger.Config{
+			Identity: &site.Identity{Member: site.Member{ID: site.Nobody}, Site: name, SiteKey: anyKey, SharedKey: sharedKey},
+			Verify:   func(ed25519.PublicKey, []byte, []byte) bool { return true }, Capacity: capacity,
+		}, folder)
+	}
+	s, err := open(anyKey)
+	// Terms under the first release's shared key do not name it. Its revocation does, and makes some of them void.
+	var shared ed25519.PublicKey
+	if err != nil || !s.ledger.Keys().AnyRevocation(func(r site.Revocation) bool { shared = r.Key; return r.ID == site.Nobody }) {
+		return s, err
+	}
+	if err := s.Close(); err != nil {
+		return nil, err
+	}
+	return open(shared)
 }

@@ -3,15 +3,16 @@
 // An export is a folder with a ledger's files in it, and a manifest of the post's signed terms and mark.
 // So its files suit FAT32, and exports and imports are one operation, which only ever adds: the receiving
 // ledger checks each block as it would a neighbour's, and keeps aside what is of a stranded branch.
+//
+// Nothing here succeeds while it knows of an accepted update that is missing. source.go has what counts as that.
 package stick
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -20,20 +21,6 @@ import (
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
 )
-
-const (
-	manifestName    = "export"
-	manifestVersion = 1
-)
-
-// manifest is what an export holds beside its packets.
-type manifest struct {
-	Version int
-	Proofs  [][]byte
-	// Finished says that all the Packets were written and synced.
-	Finished bool
-	Packets  uint64
-}
 
 // Progress hears, block by block, how many packets of all have been dealt with.
 type Progress func(done, all uint64)
@@ -81,23 +68,6 @@ func openLedger(config ledger.Config, disk ledger.Disk) (*ledger.Ledger, error) 
 	return ledger.Open(0, config, nil)
 }
 
-// Carry adds all that one ledger's folder holds to another's, which must not be in use.
-func Carry(ctx context.Context, from, to ledger.Config) (err error) {
-	source, err := openLedger(from, readOnly{})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, source.Close(0)) }()
-	var r receiver
-	if r.Ledger, err = openLedger(to, &r.disk); err != nil {
-		return err
-	}
-	if err = r.adopt(source.Proofs()); err == nil {
-		err = r.copy(ctx, source, func(_, _ uint64) {})
-	}
-	return errors.Join(err, r.Close(0))
-}
-
 // untrimmed hides how full a disk is, so that a ledger never deletes history to make room on it.
 type untrimmed struct{ vfs.FS }
 
@@ -111,54 +81,45 @@ func openStick(config ledger.Config, folder vfs.FS, disk ledger.Disk) (*ledger.L
 	return stick, err
 }
 
+// ErrOtherSite means that an export and a node belong to different sites.
+var ErrOtherSite = errors.New("it holds an export from another site")
+
 // receiver is the ledger that a copy adds to.
 type receiver struct {
 	*ledger.Ledger
-	disk        jobs
-	held, added uint64 // of the packets offered
+	disk jobs
+	// Of the packets that were offered, refused had no signature that vouches for them, and added were new.
+	refused, added uint64
 }
 
 // adopt takes terms and marks, and puts aside whatever they strand.
 func (r *receiver) adopt(proofs [][]byte) (err error) {
-	for _, proof := range proofs {
-		r.Adopt(0, proof)
+	r.Adopt(0, proofs...)
+	for more := true; more && err == nil; more, err = r.Shelve(0) {
 		r.disk.finish()
 	}
-	for more := true; more && err == nil; r.disk.finish() {
-		more, err = r.Shelve(0)
-	}
+	r.disk.finish()
 	return err
 }
 
-// copy adds all that it can verify of a source, and saves that even if it is interrupted.
-func (r *receiver) copy(ctx context.Context, source *ledger.Ledger, progress Progress) (err error) {
-	marked, stranded := source.Holding()
-	done := uint64(0)
+// copy adds all that it can verify of a source, and saves that even if it is interrupted. proofs have been adopted.
+func (r *receiver) copy(ctx context.Context, source ledger.View, proofs [][]byte, progress Progress) (err error) {
+	if err := r.disk.await(func(done store.Done) { r.Expect(source, done) }); err != nil {
+		return err
+	}
+	done, all := uint64(0), source.Survey().Held
 	for block := range source.Blocks {
 		held, added, seedErr := r.Seed(0, block)
-		r.held, r.added = r.held+uint64(held), r.added+uint64(added)
+		offered := len(slices.DeleteFunc(block.Packets, func(raw []byte) bool { return raw == nil }))
+		r.refused, r.added = r.refused+uint64(offered-held), r.added+uint64(added)
 		r.disk.finish()
 		_, diskErr := r.Shelve(0)
 		if err = cmp.Or(seedErr, diskErr, context.Cause(ctx)); err != nil {
 			break
 		}
-		done = min(done+packet.BlockSize, marked+stranded)
-		progress(done, marked+stranded)
+		done = min(done+packet.BlockSize, all)
+		progress(done, all)
 	}
+	r.Adopt(0, ledger.BestMarks(proofs)...) // a void term's counts only now that the packets are here
 	return cmp.Or(err, r.disk.await(func(done store.Done) { r.Flush(0, done) }))
-}
-
-// ErrOtherSite means that an export and a node belong to different sites.
-var ErrOtherSite = errors.New("it holds an export from another site")
-
-// openManifest returns a manifest of version 0 where there is none.
-func openManifest(folder vfs.FS, disk store.Runner) (value *store.Value, m manifest, err error) {
-	value, data, err := store.OpenValue(folder, disk, manifestName)
-	if err == nil && data != nil {
-		err = json.Unmarshal(data, &m)
-	}
-	if m.Version > manifestVersion {
-		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
-	}
-	return value, m, err
 }

@@ -23,13 +23,19 @@ func quiet(_, _ uint64) {}
 
 func (s *testSite) export(name, to string) Exported {
 	s.t.Helper()
-	result, err := Export(s.t.Context(), s.Folder(name), to, quiet)
+	result, err := s.tryExport(name, to)
 	must(s.t, err)
-	if !result.SameDisk {
+	return result
+}
+
+func (s *testSite) tryExport(name, to string) (Exported, error) {
+	s.t.Helper()
+	result, err := Export(s.t.Context(), s.Folder(name), to, quiet)
+	if err == nil && result.Place != SameDisk {
 		s.t.Error("a folder beside the node's was taken for a stick")
 	}
-	result.SameDisk = false
-	return result
+	result.Place = OwnDisk
+	return result, err
 }
 
 func (s *testSite) seed(name, from string) (Imported, error) {
@@ -87,7 +93,7 @@ func TestAStickSeedsATabletAndIsBroughtUpToDate(t *testing.T) {
 	s.expect("late", 0, 0, 400)
 }
 
-func TestUpdatesThatAreNotAcceptedStayOffTheStick(t *testing.T) {
+func TestUpdatesThatAreNotAcceptedAreNotReadFromAStick(t *testing.T) {
 	longtest.Only(t)
 	s, stick := exported(t)
 	post := s.nodes[0]
@@ -97,9 +103,15 @@ func TestUpdatesThatAreNotAcceptedStayOffTheStick(t *testing.T) {
 	if held := post.Status(s.now).Synced; held != 301 {
 		t.Fatalf("the post has synced %d packets", held)
 	}
-	if got := s.export("post", stick); got != (Exported{Packets: 300}) {
+	if got := s.export("post", stick); got != (Exported{Packets: 301, Written: 1, Unmarked: 1}) {
 		t.Fatalf("the export gave %+v", got)
 	}
+	if count, err := s.read(stick); count != 300 || err == nil {
+		t.Errorf("the stick gives %d updates, and %v", count, err)
+	}
+	_, err := s.seed("late", stick)
+	must(t, err)
+	s.expect("late", 0, 0, 300)
 }
 
 func TestADamagedStickGivesWhatIsGoodAndCanBeMended(t *testing.T) {
@@ -139,12 +151,13 @@ func TestAnAlteredUpdateIsNotImported(t *testing.T) {
 	s.expect("late", 0, 0, 300)
 }
 
-func TestAnAlteredMarkImportsNothing(t *testing.T) {
+func TestAnAlteredMarkDeliversNothing(t *testing.T) {
 	s, stick := exported(t)
 	s.alter(stick, func(_ *store.Log, m *manifest) {
 		mark := m.Proofs[len(m.Proofs)-1]
 		mark[len(mark)-1]++
 	})
+	must(t, os.Remove(filepath.Join(stick, "ledger.state"))) // it has the mark too
 	_, err := s.seed("late", stick)
 	wantError(t, err, "no mark that this site's post signed")
 	s.expect("late", 0, 0, 0)
@@ -187,7 +200,7 @@ func TestRefusals(t *testing.T) {
 	s, stick := exported(t)
 	stranger, foreign := exported(t)
 	export := func(name, to string) error {
-		_, err := Export(t.Context(), s.Folder(name), to, quiet)
+		_, err := s.tryExport(name, to)
 		return err
 	}
 	seed := func(name, from string) error {
@@ -218,8 +231,9 @@ func TestAQuotaTrimsTabletsButNeverThePost(t *testing.T) {
 	s.expect("one", 1, segment, last)
 
 	s.export("post", stick)
-	_, err := Import(t.Context(), s.Folder("late"), stick, 1, quiet)
-	must(t, err)
+	if got, err := Import(t.Context(), s.Folder("late"), stick, 1, quiet); err != nil || got.Shed != segment {
+		t.Errorf("the import into a small tablet gave %+v, %v", got, err)
+	}
 	for _, name := range []string{"one", "late"} {
 		n := s.open(name, 1)
 		got, err := n.Read(ledger.Cursor{Seq: segment - 1}, 1, nil)
@@ -228,8 +242,8 @@ func TestAQuotaTrimsTabletsButNeverThePost(t *testing.T) {
 		}
 		n.close()
 	}
-	if got := s.export("one", t.TempDir()); got != (Exported{Packets: last - segment, Written: last - segment, Lacking: segment}) {
-		t.Errorf("the export of a trimmed tablet gave %+v", got)
+	if got, err := s.tryExport("one", t.TempDir()); !errors.Is(err, ErrIncomplete) || got != (Exported{Packets: last - segment, Written: last - segment, Lacking: segment}) {
+		t.Errorf("the export of a trimmed tablet gave %+v, %v", got, err)
 	}
 	if got := s.export("one", stick); got != (Exported{Packets: last}) {
 		t.Errorf("a trimmed tablet left the post's export as %+v", got)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,11 +44,26 @@ func (h *host) ledgerConfig() ledger.Config {
 	return config
 }
 
-// Export adds a node's stream to a stick.
+// Export adds a node's stream to a stick, as far as the node has it.
 func (s *Sim) Export(node int, to *vfs.Sim) error {
-	from := s.hosts[node].ledgerConfig()
-	from.FS = s.Disk(node).Snapshot()
-	return s.carry(from, to, 0)
+	if err := s.exportDisk(node, s.Disk(node).Snapshot(), to); !errors.Is(err, stick.ErrIncomplete) {
+		return err
+	}
+	return nil
+}
+
+// offlineConfig is for a tool that has a node's keys, and some other disk.
+func (s *Sim) offlineConfig(node int, disk vfs.FS) ledger.Config {
+	return ledger.Config{Identity: s.hosts[node].identity, FS: disk, Verify: s.verify, Capacity: s.capacity}
+}
+
+func (s *Sim) exportDisk(node int, disk, to vfs.FS) error {
+	source, err := stick.OpenNode(s.offlineConfig(node, disk))
+	if err != nil {
+		return err
+	}
+	_, err = source.ExportTo(context.Background(), s.offlineConfig(node, to), func(_, _ uint64) {})
+	return cmp.Or(source.Close(), err)
 }
 
 // Import adds a stick to the disk of a node that is down.
@@ -56,15 +72,12 @@ func (s *Sim) Import(node int, from *vfs.Sim) error {
 	if h.node != nil {
 		return fmt.Errorf("node %d is running", node)
 	}
-	config := h.ledgerConfig()
-	config.FS = from
-	return s.carry(config, h.disk.files, config.Quota)
-}
-
-func (s *Sim) carry(from ledger.Config, to vfs.FS, quota int64) error {
-	target := from
-	from.Quota, target.FS, target.Quota = 0, to, quota
-	return stick.Carry(context.Background(), from, target)
+	source, err := stick.OpenExport(s.offlineConfig(node, nil), from)
+	if err != nil {
+		return err
+	}
+	_, err = source.ImportTo(context.Background(), h.ledgerConfig(), func(_, _ uint64) {})
+	return errors.Join(err, source.Close())
 }
 
 // Stored returns packet n of a log as a power cut would leave it, or nil.

@@ -118,7 +118,7 @@ func BenchmarkStream(b *testing.B) {
 		atPost += time.Since(start)
 
 		start = time.Now()
-		for _, proof := range post.Proofs() {
+		for _, proof := range post.View().Proofs() {
 			tablet.Adopt(tablet.now, proof)
 		}
 		seq := tablet.Delivered()

@@ -71,11 +71,11 @@ func TestASavedCursorWorksAnywhereInWhatAnImportLeftOut(t *testing.T) {
 	m.partition(4)
 	m.start(4)
 	post, tablet := m.nodes[0].ledger, m.nodes[4].ledger
-	for _, proof := range post.Proofs() {
+	for _, proof := range post.View().Proofs() {
 		tablet.Adopt(m.now, proof)
 		m.run(time.Second)
 	}
-	for block := range post.Blocks {
+	for block := range post.View().Blocks {
 		_, _, err := tablet.Seed(m.now, block)
 		must(t, err)
 		m.run(hop)

@@ -25,7 +25,7 @@ func TestAMarkThatOvertakesTheOpeningOfALosingTermCounts(t *testing.T) {
 	m.run(10 * time.Second)
 	m.crash(0, 5)
 
-	l, proofs := m.nodes[4].ledger, m.nodes[1].ledger.Proofs()
+	l, proofs := m.nodes[4].ledger, m.nodes[1].ledger.View().Proofs()
 	if lost := m.nodes[1].ledger.mark.Term; l.Delivered() != 10 || !l.term.Term.After(lost) || l.facts.terms.Find(lost) != nil {
 		t.Fatalf("node 4 should be in a later term than the mark, and know of neither\n%s", m)
 	}

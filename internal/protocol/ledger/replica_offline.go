@@ -3,107 +3,59 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
 // These calls carry the stream between disks with no link. What they take in is checked as a
 // neighbour's word would be.
 
-// Proofs returns the signed statements that another node needs to trust these packets: the facts, and
-// last the mark.
-func (l *replica) Proofs() [][]byte {
-	return append(slices.Clone(l.facts.all), slices.Clone(l.state.Mark))
-}
-
-// Adopt takes one of another node's Proofs, and ignores a false one. Let the disk finish between calls.
-func (l *replica) Adopt(now time.Duration, proof []byte) {
-	switch {
-	case len(proof) > control.MaxMessage:
-	case message.KindOf(proof) == message.KindMark:
-		l.heardMark(now, &neighbour{}, proof)
-	default:
-		l.learn(now, nil, proof)
-	}
-}
-
-// Block is what a node has of one block of a term's history.
-type Block struct {
-	Term    TermID
-	Start   uint64
-	Packets [][]byte // nil where one is missing
-}
-
-// Blocks yields the node's marked history, and then the branches that it keeps.
-func (l *replica) Blocks(yield func(Block) bool) {
-	each := func(set stretch.Set, read func(TermID, uint64) []byte) bool {
-		for _, s := range set.Blocks() {
-			for start := s.From; start < s.To; start += packet.BlockSize {
-				b := Block{s.Branch, start, make([][]byte, packet.BlockSize)}
-				for n := start; n < min(start+packet.BlockSize, s.To); n++ {
-					b.Packets[n-start] = read(s.Branch, n)
-				}
-				if !yield(b) {
-					return false
-				}
-			}
-		}
-		return true
-	}
-	_ = each(l.markedRuns(), func(_ TermID, n uint64) []byte { return l.log.Read(n, nil) }) && each(l.shelf.Held(), l.shelf.Read)
-}
-
-// Stored yields the marked updates after number seq that the log holds whole. It passes over any gap.
-func (l *replica) Stored(seq uint64) iter.Seq[Update] {
-	read := func(n uint64) []byte { return l.log.Read(n, nil) }
-	return func(yield func(Update) bool) {
-		for _, run := range l.markedRuns() {
-			for n := run.From; n < run.To; n++ {
-				p, err := packet.Parse(read(n))
-				if err != nil || p.Through() <= seq {
-					continue
-				}
-				for number, end := range p.Ends() {
-					record, _, whole := l.reading.Bodies.Update(read, n, p, end)
-					if whole && number > seq && !yield(l.update(p, number, record)) {
-						return
-					}
-				}
-			}
+// Adopt takes another node's Proofs, and ignores a false one. It acts only on what all the facts add up to,
+// or it could enter a void term on the way, and strand its own history.
+func (l *replica) Adopt(now time.Duration, proofs ...[]byte) {
+	var facts, marks [][]byte
+	for _, proof := range proofs {
+		switch {
+		case len(proof) > control.MaxMessage:
+		case message.KindOf(proof) == message.KindMark:
+			marks = append(marks, proof)
+		default:
+			facts = append(facts, proof)
 		}
 	}
+	l.learnAll(now, nil, facts)
+	for _, mark := range marks {
+		l.heardMark(now, &neighbour{}, mark)
+	}
 }
 
-func (l *replica) markedRuns() stretch.Set {
-	return stretch.Of(l.term.ID(), l.log.Runs, l.mark.packets)
-}
-
-// Holding counts the packets that Blocks has: those of the history, and those of branches.
-func (l *replica) Holding() (marked, stranded uint64) {
-	return l.markedRuns().Count(), l.shelf.Held().Count()
+// Expect comes before the Blocks of a view. If they go further than this post's log ever did, the log is an old
+// copy, which they would hide. done hears when that is saved.
+func (l *replica) Expect(source View, done store.Done) {
+	l.election.Outgrown(l.reachIn(l.term, source.term, source.End))
+	l.saveState(done)
 }
 
 // Seed takes one of another node's Blocks, into the log as far as it is this node's history, and otherwise
-// as a branch. It only ever adds and mends. It returns how many of those packets are now held or not
-// wanted, and how many of them are new.
+// as a branch. It needs no mark, since the only one may be lost, or count only once the packets are here. It only ever
+// adds and mends. It returns how many of those packets are now held or not wanted, and how many of them are new.
 func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) {
 	end := b.Start + uint64(len(b.Packets))
 	for end > b.Start && b.Packets[end-1-b.Start] == nil {
 		end--
 	}
 	shared := l.reachIn(l.term, b.Term, end)
-	if marked := min(shared, l.mark.packets); b.Start < marked {
-		held, added = l.seedLog(now, l.log, l.term.ID(), b.Start, b.Packets[:marked-b.Start])
+	if b.Start < shared {
+		held, added = l.seedLog(now, l.log, l.term.ID(), b.Start, b.Packets[:shared-b.Start])
 		l.deliver(now)
-		if uint64(held) == marked-b.Start {
-			l.history.plan.Stick.Add(store.Span{From: b.Start, To: marked})
+		if uint64(held) == shared-b.Start {
+			l.history.plan.Stick.Add(store.Span{From: b.Start, To: shared})
 		}
 		if b.Start%l.log.SegmentPackets() == 0 {
 			l.shed(now)
@@ -121,19 +73,18 @@ func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) 
 
 // seedLog reads what is there before it writes, since that is how damage comes to light.
 func (l *replica) seedLog(now time.Duration, log *store.Log, term TermID, start uint64, offered [][]byte) (held, added int) {
-	var own, merged [][]byte
-	for i, raw := range offered {
-		if own = append(own, log.Read(start+uint64(i), nil)); raw == nil {
-			raw = own[i]
-		}
-		if raw != nil && len(merged) == i && len(raw) <= l.capacity+packet.MaxOverhead {
-			merged = append(merged, raw)
+	var own, merged fetch.Block
+	for i := range own {
+		own[i] = log.Read(start+uint64(i), nil)
+		if merged[i] = own[i]; i < len(offered) && offered[i] != nil && len(offered[i]) <= l.capacity+packet.MaxOverhead {
+			merged[i] = offered[i]
 		}
 	}
 	unwanted := start < log.Trimmed() && !l.history.backlog.Keeps(start)
-	if !unwanted && !slices.EqualFunc(merged, own[:len(merged)], bytes.Equal) {
-		for i, raw := range l.verified(term, start, merged) {
-			if n := start + uint64(i); !bytes.Equal(raw, own[i]) {
+	if !unwanted && !slices.EqualFunc(merged[:], own[:], bytes.Equal) {
+		good, _ := merged.VerifyBatches(start, func(uint64) []byte { return nil }, func(first uint64, packets [][]byte) [][]byte { return l.verified(term, first, packets) })
+		for i, raw := range good {
+			if n := start + uint64(i); raw != nil && !bytes.Equal(raw, own[i]) {
 				if own[i] != nil {
 					log.Withdraw(now, n, n+1) // its checksum was right, and the post's signature is on another
 				}
@@ -168,4 +119,17 @@ func (l *replica) Flush(now time.Duration, done store.Done) {
 	}
 	l.saveFacts()
 	l.saveState(done)
+}
+
+func (l *replica) learnAll(now time.Duration, from *neighbour, facts [][]byte) {
+	known := len(l.facts.all)
+	for _, raw := range facts {
+		if l.addFact(raw) {
+			l.tellOthers(from, uint64(len(l.facts.all)-1), raw, control.Now)
+		}
+	}
+	if len(l.facts.all) > known {
+		l.expectFacts(now)
+		l.above.learned(now)
+	}
 }

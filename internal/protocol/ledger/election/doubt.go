@@ -66,3 +66,15 @@ func (e *Election) doubt(why string) {
 		e.node.Save(nil)
 	}
 }
+
+// Outgrown notes that another disk has that many packets of the node's history.
+func (e *Election) Outgrown(packets uint64) {
+	if e.record.Opening != nil && packets > max(e.log.Extent(), e.record.HighWater) {
+		e.doubt(doubtOld)
+	}
+}
+
+// OpenedHere reports that the node's term is its own, and that it trusts its record of it.
+func (e *Election) OpenedHere() bool {
+	return e.record.Opening != nil && e.ownTerm() == e.node.Term().ID() && e.record.Doubt != doubtOld
+}

@@ -35,6 +35,8 @@ type Record struct {
 	Doubt      string    `json:",omitempty"`
 	Promoted   bool      `json:",omitempty"`
 	Neighbours []site.ID `json:",omitempty"`
+	// Owed is a stretch.Set of the stranded packets that it has heard of as the post, and has yet to publish again.
+	Owed []byte `json:",omitempty"`
 }
 
 // Node is the replica that an election is about, and its links.

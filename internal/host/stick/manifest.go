@@ -1,0 +1,49 @@
+package stick
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	manifestName    = "export"
+	manifestVersion = 2
+)
+
+// manifest is what an export holds beside its packets. Version 1 had only the first four fields.
+type manifest struct {
+	Version int
+	Proofs  [][]byte
+	// Finished says that all the Packets were written and synced.
+	Finished bool
+	Packets  uint64
+
+	Site [16]byte
+	// Branches is all that was ever put on the stick's shelf. Owed is what the post had yet to publish again.
+	Branches, Owed stretch.Set
+}
+
+// openManifest returns a manifest of version 0 where there is none.
+func openManifest(folder vfs.FS, disk store.Runner) (value *store.Value, m manifest, err error) {
+	value, data, err := store.OpenValue(folder, disk, manifestName)
+	if err == nil && data != nil {
+		err = json.Unmarshal(data, &m)
+	}
+	if m.Version > manifestVersion {
+		err = fmt.Errorf("%w: upgrade tidecast", store.ErrNewerFormat)
+	}
+	return value, m, err
+}
+
+func (m manifest) save(value *store.Value, disk *jobs) error {
+	m.Version = manifestVersion
+	data, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return disk.await(func(done store.Done) { value.Set(data, done) })
+}

@@ -1,0 +1,175 @@
+package stick
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
+	"tidecast/internal/protocol/ledger"
+)
+
+// read counts the updates that a stick or a node's folder gives, and checks each.
+func (s *testSite) read(path string) (count uint64, err error) {
+	var source *Source
+	if identity, loadErr := enrol.Load(path); loadErr == nil {
+		source, err = OpenNode(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(path))})
+	} else {
+		source, err = openForReading(path)
+	}
+	if err != nil {
+		return 0, err
+	}
+	err = source.Read(s.t.Context(), Reading{Gap: func(_, _ uint64) {}, Update: func(u ledger.Update) error {
+		if count++; !bytes.Equal(u.Body, body(u.Cursor.Seq)) {
+			s.t.Errorf("%s has the wrong update %d", path, u.Cursor.Seq)
+		}
+		return nil
+	}})
+	return count, errors.Join(err, source.Close())
+}
+
+// exportStopped is an export that does not wait for the node to save more.
+func (s *testSite) exportStopped(node, to string) (Exported, error) {
+	identity, err := enrol.Load(node)
+	must(s.t, err)
+	source, err := OpenNode(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(node))})
+	must(s.t, err)
+	folder, err := vfs.OpenFolder(to)
+	must(s.t, err)
+	defer func() { must(s.t, errors.Join(source.Close(), folder.Close())) }()
+	return source.ExportTo(s.t.Context(), ledger.Config{Identity: identity, FS: folder}, quiet)
+}
+
+func copyOf(t *testing.T, folder string) string {
+	twin := filepath.Join(t.TempDir(), "copy")
+	must(t, os.CopyFS(twin, os.DirFS(folder)))
+	return twin
+}
+
+const firstSegment = "000000000000.seg"
+
+func TestAStickWithAnyOneStateFileEmptyGivesEveryUpdateAndSaysSo(t *testing.T) {
+	s, whole := exported(t)
+	for _, name := range []string{"export.state", "log.state", "facts.state", "ledger.state"} {
+		stick := copyOf(t, whole)
+		must(t, os.Truncate(filepath.Join(stick, name), 0))
+		count, err := s.read(stick)
+		if wantError(t, err, name); count != 300 {
+			t.Errorf("with %s empty, the stick gives %d updates", name, count)
+		}
+		must(t, os.RemoveAll(logFolder(s.Folder("late"))))
+		if got, err := s.seed("late", stick); !errors.Is(err, ErrPartial) || got.Delivered != 300 {
+			t.Errorf("with %s empty, the import gave %+v, %v", name, got, err)
+		}
+		s.export("post", stick)
+		if count, err = s.read(stick); count != 300 || err != nil {
+			t.Errorf("with %s mended, the stick gives %d updates, and %v", name, count, err)
+		}
+	}
+}
+
+func TestAFolderThatHasLostItsMarkIsNotTakenForEmpty(t *testing.T) {
+	s, stick := exported(t)
+	s.stop()
+	must(t, os.Truncate(filepath.Join(logFolder(s.Folder("one")), "ledger.state"), 0))
+	_, err := s.read(s.Folder("one"))
+	wantError(t, err, "300 more packets")
+	// Its packets are of use to anybody who has the mark.
+	must(t, os.Remove(filepath.Join(stick, firstSegment)))
+	if got, err := s.exportStopped(s.Folder("one"), stick); !errors.Is(err, ErrIncomplete) || got.Written != 300 {
+		t.Errorf("the export gave %+v, %v", got, err)
+	}
+	if count, err := s.read(stick); count != 300 || err != nil {
+		t.Errorf("the stick gives %d updates, and %v", count, err)
+	}
+}
+
+func TestAMissingEndFailsEveryCommand(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	s.publish(300)
+	s.stop()
+	must(t, os.Truncate(filepath.Join(logFolder(s.Folder("post")), firstSegment), 128*1156))
+	if got, err := s.exportStopped(s.Folder("post"), stick); !errors.Is(err, ErrIncomplete) || got.Lacking != 172 {
+		t.Errorf("the export gave %+v, %v", got, err)
+	}
+	for _, path := range []string{s.Folder("post"), stick} {
+		_, err := s.read(path)
+		wantError(t, err, "accepted updates follow number 128")
+	}
+	_, err := s.seed("late", stick)
+	wantError(t, err, "lacks 172 accepted packets")
+}
+
+func TestAnExportSparesAnotherSitesStickThatHasLostItsHeader(t *testing.T) {
+	s, stick := exported(t)
+	stranger, _ := exported(t)
+	for _, name := range []string{"log.state", "export.state"} {
+		must(t, os.Truncate(filepath.Join(stick, name), 0))
+		_, err := stranger.tryExport("post", stick)
+		wantError(t, err, "another site")
+	}
+	if got, _ := s.seed("late", stick); got.Delivered != 300 {
+		t.Errorf("the import gave %+v", got)
+	}
+}
+
+func TestAStickDoesNotHideThatAPostIsOld(t *testing.T) {
+	s, stick := exported(t)
+	backup := copyOf(t, logFolder(s.Folder("post")))
+	s.publish(100)
+	s.export("post", stick)
+	s.stop()
+	must(t, os.RemoveAll(logFolder(s.Folder("post"))))
+	must(t, os.Rename(backup, logFolder(s.Folder("post"))))
+	_, err := s.seed("post", stick)
+	must(t, err)
+	s.start()
+	for range 1000 {
+		s.step()
+	}
+	if status := s.nodes[0].Status(s.now); status.State != ledger.StateNeedsPromote || status.Held != 400 {
+		t.Fatalf("with two tablets silent, the post is %+v", status)
+	}
+}
+
+// A tablet in a busy stream has saved its mark and its packets at different times, whenever one looks.
+func TestAnExportOfABusyNodeIsWhole(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	s.publish(10)
+	next := uint64(10)
+	busy := func() {
+		for range 5 {
+			next++
+			s.nodes[0].Offer(s.now, ledger.Offer{Counter: next, Body: body(next), Done: func(time.Duration, ledger.Outcome) {}})
+			s.step()
+		}
+	}
+	for _, node := range []int{0, 1} {
+		busy()
+		accepted := s.nodes[0].Status(s.now).Accepted
+		source, err := openRunning(ledger.Config{Identity: s.members[node], FS: vfs.ReadFolder(logFolder(s.Folder(s.members[node].Name)))}, busy)
+		must(t, err)
+		folder, err := vfs.OpenFolder(stick)
+		must(t, err)
+		_, err = source.ExportTo(t.Context(), ledger.Config{Identity: s.members[node], FS: folder}, quiet)
+		must(t, errors.Join(err, source.Close(), folder.Close()))
+		if count, err := s.read(stick); count < accepted || err != nil {
+			t.Errorf("of %d updates, node %d's export gives %d, and %v", accepted, node, count, err)
+		}
+	}
+}
+
+func TestAFolderInMemoryIsNoStick(t *testing.T) {
+	mounts, _ := os.ReadFile("/proc/mounts")
+	if !bytes.Contains(mounts, []byte(" /dev/shm tmpfs ")) || onOneDisk("/dev/shm", "/") {
+		t.Skip("needs /dev/shm to be a file system in memory")
+	}
+	if place := placeOf("/dev/shm", "/"); place != Memory {
+		t.Errorf("/dev/shm is taken for place %d", place)
+	}
+}

@@ -1,0 +1,142 @@
+package stick
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
+)
+
+// Source is a node's log or an export, open for reading. It changes nothing there.
+type Source struct {
+	ledger *ledger.Ledger
+	view   ledger.View
+	// manifest is an export's. For a node it has only Owed.
+	manifest manifest
+	// faults are why it may hold or know less than it did.
+	faults []error
+}
+
+// Close lets go of the files.
+func (s *Source) Close() error { return s.ledger.Close(0) }
+
+// OpenNode opens the log of a node that is not running.
+func OpenNode(config ledger.Config) (*Source, error) {
+	config.FS = vfs.ReadOnly(config.FS)
+	node, err := openLedger(config, readOnly{})
+	if err != nil {
+		return nil, err
+	}
+	s := &Source{ledger: node, view: node.View(), faults: damagedFiles(config.FS, "log", "facts", "ledger")}
+	s.manifest.Owed, _ = s.view.Owed()
+	return s, nil
+}
+
+// damagedFiles names the state files that cannot be read. A running node would get what they said from the mesh.
+func damagedFiles(folder vfs.FS, names ...string) (faults []error) {
+	for _, name := range names {
+		if _, _, err := store.OpenValue(folder, readOnly{}, name); err != nil {
+			faults = append(faults, err)
+		}
+	}
+	return faults
+}
+
+// A running node saves its packets and its mark apart, each up to 2 s after it has them.
+const saveTries, savePause = 6, 500 * time.Millisecond
+
+// openRunning opens a node's log once it has saved a mark for all that it held at first, and then the packets of that mark.
+// It leaves out what has come since. If either does not come, the node has stopped or is behind, and all is as it stands.
+func openRunning(config ledger.Config, pause func()) (*Source, error) {
+	var first, marked ledger.View
+	for try, isMarked := 0, false; ; try++ {
+		s, err := OpenNode(config)
+		if err != nil {
+			return nil, err
+		}
+		if first.Term() != s.view.Term() || first.End == 0 {
+			first, isMarked = s.view, false
+		}
+		if !isMarked && s.view.Accepted >= first.End {
+			marked, isMarked, try = s.view, true, 0
+		}
+		if isMarked {
+			s.view = s.view.AsOf(marked)
+		}
+		if isMarked && s.view.HasEnd() || try == saveTries {
+			return s, nil
+		}
+		if err := s.Close(); err != nil {
+			return nil, err
+		}
+		pause()
+	}
+}
+
+func awaitSave() { time.Sleep(savePause) }
+
+var errNoExport = errors.New(`it is not a folder that "tidecast export" made`)
+
+// OpenExport opens whatever is left of an export. Its manifest and its ledger's own files each have the terms and the mark.
+func OpenExport(config ledger.Config, folder vfs.FS) (*Source, error) {
+	folder = vfs.ReadOnly(folder)
+	_, m, err := openManifest(folder, readOnly{})
+	faults := damagedFiles(folder, manifestName, "log", "facts", "ledger")
+	switch {
+	case errors.Is(err, store.ErrDamaged):
+	case err != nil:
+		return nil, err
+	case m.Version == 0 && !hasSegments(folder):
+		return nil, errNoExport
+	case m.Version == 0:
+		faults = append(faults, fmt.Errorf("%s.state is missing", manifestName))
+	case !m.Finished:
+		faults = append(faults, errors.New("the export was interrupted, so its end may be missing"))
+	}
+	if m.Site != [16]byte{} && m.Site != config.Identity.Site {
+		return nil, ErrOtherSite
+	}
+	stick, err := openStick(config, folder, readOnly{})
+	if err != nil {
+		return nil, err
+	}
+	stick.Adopt(0, m.Proofs...)
+	s := &Source{ledger: stick, view: stick.View(), manifest: m, faults: faults}
+	// Packets and facts prove their own site, for when the files that name it are lost.
+	if _, err := store.SiteOf(folder); err != nil && m.Site == [16]byte{} && (len(m.Proofs) > 0 || hasSegments(folder)) && s.view.Term().IsZero() {
+		return nil, errors.Join(ErrOtherSite, s.Close())
+	}
+	return s, nil
+}
+
+func hasSegments(folder vfs.FS) bool {
+	names, err := folder.List()
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") }))
+}
+
+func (s *Source) proofs() [][]byte { return slices.Concat(s.manifest.Proofs, s.view.Proofs()) }
+
+// damage says how the source is worse than it was written. Call it after reading, which is what finds bad packets.
+func (s *Source) damage() error {
+	faults, m := slices.Clone(s.faults), s.manifest
+	held := s.view.Survey().Held
+	if lost := max(max(m.Packets, held)-held, s.view.Outside(m.Branches.Minus(s.view.Branches())).Count()); lost > 0 {
+		faults = append(faults, fmt.Errorf("%d of the export's packets are damaged or missing", lost))
+	}
+	return errors.Join(faults...)
+}
+
+// owed says that the post knew of stranded updates that are neither in the stream nor on the shelf.
+func (s *Source) owed() error {
+	if count := s.view.Outside(s.manifest.Owed.Minus(s.view.Branches())).Count(); count > 0 {
+		return fmt.Errorf("the post had yet to publish again up to %d packets of a stranded branch: keep its tablets in reach "+
+			"until the post's status has no Stranded line, and export the post again", count)
+	}
+	return nil
+}

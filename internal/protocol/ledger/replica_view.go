@@ -1,0 +1,281 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"iter"
+	"slices"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// View is a disk as a tool sees it, with no mesh to make up for what it lacks. So it tells what is missing
+// as well as what is there. It is good until its ledger next changes.
+type View struct {
+	l    *replica
+	mark []byte
+	// term is the node's, or without the facts that of its last packet.
+	term TermID
+	// Accepted is how many packets the mark covers. End is as far as a later mark may have reached.
+	Accepted, End uint64
+}
+
+// View looks at the disk as it is now.
+func (l *replica) View() View {
+	v := View{l: l, mark: l.state.Mark, term: l.term.ID(), End: l.log.Extent()}
+	if l.term == nil {
+		v.term, _ = l.lastTerm()
+		return v
+	}
+	if l.election.OpenedHere() { // nobody has seen the rest
+		v.End = min(v.End, l.state.HighWater)
+	}
+	// A node shortens a void term's mark to what it holds, which would hide a lost end.
+	v.Accepted = l.reachIn(l.term, l.mark.Term, l.mark.Packets)
+	v.End = max(v.End, v.Accepted, l.term.First)
+	return v
+}
+
+// HasEnd reports that the last accepted packet is here.
+func (v View) HasEnd() bool { return v.Accepted == 0 || len(v.accepted(v.Accepted-1)) > 0 }
+
+// Term is the history that is viewed.
+func (v View) Term() TermID { return v.term }
+
+// AsOf leaves out all that follows the mark of an earlier view, which is of the same term.
+func (v View) AsOf(earlier View) View {
+	v.mark, v.Accepted, v.End = earlier.mark, earlier.Accepted, earlier.Accepted
+	return v
+}
+
+// Facts returns the signed statements that say which history this is.
+func (v View) Facts() [][]byte { return slices.Clone(v.l.facts.all) }
+
+// Proofs returns what another node needs to trust these packets: the facts, and last the mark.
+func (v View) Proofs() [][]byte { return append(v.Facts(), slices.Clone(v.mark)) }
+
+// BestMarks picks out of some proofs the furthest mark of each term. One that has lost may stand again.
+func BestMarks(proofs [][]byte) (best [][]byte) {
+	var marks []message.Mark
+	for _, proof := range proofs {
+		mark, _, ok := message.Decode[message.Mark](proof)
+		switch at := slices.IndexFunc(marks, func(m message.Mark) bool { return m.Term == mark.Term }); {
+		case !ok:
+		case at < 0:
+			marks, best = append(marks, mark), append(best, proof)
+		case mark.Packets > marks[at].Packets:
+			marks[at], best[at] = mark, proof
+		}
+	}
+	return best
+}
+
+// History lists the packets of the history that the disk is taken to hold. Reading may show that it has fewer.
+// Those of a branch that has become the history again count, wherever they lie.
+func (v View) History() stretch.Set {
+	all := stretch.Of(v.term, v.l.log.Runs, v.End)
+	for _, run := range v.l.shelf.Held() {
+		all = all.With(stretch.Stretch{Branch: v.term, From: run.From, To: min(v.End, v.shared(run))})
+	}
+	return all
+}
+
+func (v View) shared(run stretch.Stretch) uint64 { return v.l.reachIn(v.l.term, run.Branch, run.To) }
+
+// packet returns packet n of the history, or nil.
+func (v View) packet(n uint64) []byte {
+	raw := v.l.log.Read(n, nil)
+	if raw != nil {
+		return raw
+	}
+	for _, run := range v.l.shelf.Held() {
+		if raw == nil && run.From <= n && n < v.shared(run) {
+			raw = v.l.shelf.Read(run.Branch, n)
+		}
+	}
+	return raw
+}
+
+// Outside returns the packets of a set that are not of the history.
+func (v View) Outside(set stretch.Set) (outside stretch.Set) {
+	for _, run := range set {
+		run.From = max(run.From, v.shared(run))
+		outside = outside.With(run)
+	}
+	return outside
+}
+
+// Branches lists the packets on the shelf.
+func (v View) Branches() stretch.Set { return v.l.shelf.Held() }
+
+// Block is what a node has of one block of a term's history.
+type Block struct {
+	Term    TermID
+	Start   uint64
+	Packets [][]byte // nil where one is missing
+}
+
+// Blocks yields the history, and then the branches.
+func (v View) Blocks(yield func(Block) bool) {
+	each := func(set stretch.Set, read func(TermID, uint64) []byte) bool {
+		for _, s := range set.Blocks() {
+			for start := s.From; start < s.To; start += packet.BlockSize {
+				b := Block{s.Branch, start, make([][]byte, packet.BlockSize)}
+				for n := start; n < min(start+packet.BlockSize, s.To); n++ {
+					b.Packets[n-start] = read(s.Branch, n)
+				}
+				if !yield(b) {
+					return false
+				}
+			}
+		}
+		return true
+	}
+	_ = each(v.History(), func(_ TermID, n uint64) []byte { return v.packet(n) }) && each(v.Branches(), v.l.shelf.Read)
+}
+
+// Reread brings to light any damage in the packets that another view does not have.
+func (v View) Reread(besides View) {
+	var known stretch.Set
+	for _, run := range besides.History() {
+		known = known.With(stretch.Stretch{Branch: v.term, From: run.From, To: v.shared(run)})
+	}
+	for _, run := range v.History().Minus(known) {
+		for n := run.From; n < run.To; n++ {
+			v.packet(n)
+		}
+	}
+}
+
+// ending is an update, at the packet in which it ends.
+type ending struct {
+	in     packet.Packet
+	seq    uint64
+	name   updateName
+	record packet.Record
+	whole  bool
+}
+
+type updateName struct {
+	publisher packet.Publisher
+	counter   uint64
+}
+
+// endings yields the updates after number seq that end in some packets of one history.
+func (v View) endings(set stretch.Set, read packet.Source, seq uint64) iter.Seq[ending] {
+	return func(yield func(ending) bool) {
+		for _, run := range set {
+			for n := run.From; n < run.To; n++ {
+				p, err := packet.Parse(read(n))
+				if err != nil || p.Through() <= seq {
+					continue
+				}
+				for number, end := range p.Ends() {
+					record, _, whole := v.l.reading.Bodies.Update(read, n, p, end)
+					if number > seq && !yield(ending{p, number, updateName{end.Publisher, end.Counter}, record, whole}) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (v View) accepted(from uint64) stretch.Set {
+	return v.History().Within(stretch.Set{{Branch: v.term, From: from, To: v.Accepted}})
+}
+
+// Stored yields the accepted updates after number seq that the disk holds whole. It passes over any gap.
+func (v View) Stored(seq uint64) iter.Seq[Update] {
+	return func(yield func(Update) bool) {
+		for e := range v.endings(v.accepted(0), v.packet, seq) {
+			if e.whole && !yield(v.l.update(e.in, e.seq, e.record)) {
+				return
+			}
+		}
+	}
+}
+
+// Last is the number of the last accepted update, if the packet that says so is here.
+func (v View) Last() (seq uint64, known bool) {
+	if v.Accepted == 0 {
+		return 0, true
+	}
+	p, err := packet.Parse(v.packet(v.Accepted - 1))
+	return p.Through(), err == nil
+}
+
+// Survey is how a disk stands to the whole record, as far as it can tell. It counts packets.
+type Survey struct {
+	// Held is all that it has, of the history and of branches.
+	Held uint64
+	// Lacking are accepted and not here. Of those, Shed were given up for want of room.
+	Lacking, Shed uint64
+	// Unmarked follow the mark. They may have been accepted.
+	Unmarked uint64
+	// Branched are of branches that a post is to publish again, and Withheld of void terms.
+	Branched, Withheld uint64
+}
+
+// Survey reads nothing, so it knows only of the damage that has come to light.
+func (v View) Survey() Survey {
+	accepted, branched := v.accepted(0), v.Outside(v.l.shelf.Standing()).Count()
+	shed := stretch.Set{}.With(stretch.Stretch{Branch: v.term, To: min(v.l.log.Trimmed(), v.Accepted)})
+	return Survey{
+		Held:    stretch.Of(v.term, v.l.log.Runs, v.End).Count() + v.Branches().Count(),
+		Lacking: v.Accepted - accepted.Count(), Shed: shed.Minus(accepted).Count(), Unmarked: v.End - v.Accepted,
+		Branched: branched, Withheld: max(v.Outside(v.Branches()).Count(), branched) - branched,
+	}
+}
+
+// Lacks counts the packets that are not here, and that this view or another knows to be accepted.
+func (v View) Lacks(other View) uint64 {
+	v.Accepted = max(v.Accepted, v.l.reachIn(v.l.term, other.term, other.Accepted))
+	return v.Accepted - v.accepted(0).Count()
+}
+
+// Stranded counts the updates of branches that Stored does not have. It leaves out those that are withheld.
+func (v View) Stranded() (updates uint64) {
+	// The sum of an update that cannot be read whole is zero, and its name must do.
+	sought, fork := map[updateName][][sha256.Size]byte{}, v.Accepted
+	for _, run := range v.Outside(v.l.shelf.Standing()) {
+		fork = min(fork, v.shared(run))
+		read := func(n uint64) []byte {
+			if raw := v.l.shelf.Packet(run.Branch, n); raw != nil || n >= v.shared(run) {
+				return raw
+			}
+			return v.packet(n)
+		}
+		for e := range v.endings(stretch.Set{run}, read, 0) {
+			if sum := e.sum(); !slices.Contains(sought[e.name], sum) {
+				sought[e.name] = append(sought[e.name], sum)
+			}
+		}
+	}
+	for e := range v.endings(v.accepted(fork), v.packet, 0) {
+		if sums, found := sought[e.name]; found && e.whole {
+			sought[e.name] = slices.DeleteFunc(sums, func(sum [sha256.Size]byte) bool { return sum == e.sum() || sum == [sha256.Size]byte{} })
+		}
+	}
+	for _, sums := range sought {
+		updates += uint64(len(sums))
+	}
+	return updates
+}
+
+func (e ending) sum() (sum [sha256.Size]byte) {
+	if e.whole {
+		sum = sha256.Sum256(e.record.Body)
+	}
+	return sum
+}
+
+// Owed lists the packets of branches that this post has heard of, and has yet to publish again. Only the
+// post of the term knows.
+func (v View) Owed() (owed stretch.Set, known bool) {
+	if !v.l.election.OpenedHere() {
+		return nil, false
+	}
+	return stretch.Decode(v.l.state.Owed), true
+}
