@@ -59,6 +59,7 @@ const (
 	Noise            FaultKind = "noise"   // one frame in five is damaged, replayed or replaced
 	ReuseKey         FaultKind = "reuse_key"
 	ReuseKeyNextPost FaultKind = "reuse_key_at_next_post"
+	RetryOld         FaultKind = "retry_old"
 	Rot              FaultKind = "rot" // on every disk but the node's, or on that too once it has filled the stick
 	Export           FaultKind = "export"
 	Import           FaultKind = "import"
@@ -142,6 +143,8 @@ func (s *staging) stage(f Fault) error {
 		s.tampers = append(s.tampers, sim.Noise(s.Scenario, 0.2, f.At, cmp.Or(f.Until, scenario.Never)))
 	case ReuseKey, ReuseKeyNextPost:
 		once(func(run *sim.Sim) { run.ReuseKey(f.Do == ReuseKeyNextPost) })
+	case RetryOld:
+		once((*sim.Sim).RetryOld)
 	case Rot:
 		once(func(run *sim.Sim) { s.rot(run, f, stick) })
 	case Export:

@@ -22,6 +22,7 @@ type sender struct {
 	pipeline  *publish.Pipeline // nil between connections
 	pausedTo  time.Duration
 	open      openUpdates
+	old       []ledger.Offer // see RetryOld
 	// reuseDue says that the next new update starts reusedKey afresh, once all before it are accepted.
 	reuseDue, awaitsMove bool
 }
@@ -30,6 +31,7 @@ type sender struct {
 type openUpdates struct {
 	first       uint64 // the window's count for the first of them
 	ids, hashes []uint64
+	bodies      [][]byte
 	// bases has the window's count when each key began. The post gets that count less the last base.
 	bases []uint64
 }
@@ -73,6 +75,7 @@ func (s *sender) rekey(key ledger.PublisherID) {
 func (s *sender) add(id uint64, body []byte, hash uint64, size int) {
 	s.window.AddAs(body, size)
 	s.open.ids, s.open.hashes = append(s.open.ids, id), append(s.open.hashes, hash)
+	s.open.bodies = append(s.open.bodies, body)
 }
 
 func (s *sender) hasUnsent() bool { return s.window.Open() < s.window.Len() }
@@ -97,6 +100,8 @@ func (s *sender) answered(outcome ledger.Outcome) {
 		s.record(attempt, record.Answer{
 			Verdict: record.Acknowledged, Term: record.Term(outcome.Cursor.Term), Seq: outcome.Cursor.Seq, Taken: attempt.Sent + outcome.Waited,
 		})
+		s.noteAccepted(attempt.Counter-o.bases[len(o.bases)-1], o.bodies[0])
+		o.bodies[0], o.bodies = nil, o.bodies[1:]
 		p.lastAccepted, o.first, o.ids, o.hashes = outcome.Cursor, o.first+1, o.ids[1:], o.hashes[1:]
 		return
 	}
