@@ -35,7 +35,7 @@ type Config struct {
 	// MinRate, on the post, lets tablets that cannot take this many packets a second fall behind.
 	MinRate float64
 	// NoCompression, on the post, sends and stores updates as they are. Compression carries several times as many
-	// real updates, so turn it off only where their lengths must not depend on each other: see docs/operating/security.md.
+	// real updates, so turn it off only where one publisher's lengths must not depend on each other: see docs/operating/security.md.
 	NoCompression bool
 	// Quota is the most bytes of log that a tablet keeps; older history is shed. With zero,
 	// and in any case, it sheds to leave part of its disk free.

@@ -38,7 +38,8 @@ func TestAPostWithANewHoleWaitsForTheTabletThatMayFillIt(t *testing.T) {
 	s := newStory(t, twoCamps)
 	s.publishAt(0, 200)
 	s.run(3 * time.Second)
-	s.crash(5)
+	s.crash(0, 5)
+	must(t, s.nodes[0].disk.Remove("index.state"))
 	s.rot(100, 0, 1, 2, 3, 4)
 	s.awaitState(0, StateNeedsPromote)
 	if awaited := s.status(0).Awaited; len(awaited) != 1 || awaited[0].ID != 5 {
@@ -49,6 +50,26 @@ func TestAPostWithANewHoleWaitsForTheTabletThatMayFillIt(t *testing.T) {
 	s.crash(0)
 	s.start(0) // the hole is an old one now
 	s.awaitState(0, StateAccepting)
+	s.start(5)
+	s.await("the hole to be filled", time.Minute, func() bool { return !s.nodes[0].ledger.KeysWait() })
+	s.end()
+}
+
+func TestAPostWhoseIndexCoversANewHoleGoesOnAndRepeatsNothing(t *testing.T) {
+	s := newStory(t, twoCamps)
+	s.publishAt(0, 100)
+	s.insist(0, keyNumber(77), 1, "order")
+	s.publishAt(0, 100)
+	s.run(3 * time.Second)
+	s.crash(5)
+	s.rot(100, 0, 1, 2, 3, 4)
+	s.awaitState(0, StateAccepting)
+	if o := s.send(0, keyNumber(77), 1, "order"); o.Verdict != Unknown || !o.Untaken {
+		t.Errorf("the retry gets %+v", o)
+	}
+	if o := s.insist(0, keyNumber(78), 1, "new"); o.Verdict != Accepted {
+		t.Errorf("a new key gets %+v", o)
+	}
 	s.end()
 }
 

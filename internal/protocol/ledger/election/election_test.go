@@ -40,6 +40,7 @@ func (h host) Term() *lineage.Term                 { return h.m.Term() }
 func (h host) LogTerm() packet.Term                { return packet.Term{} }
 func (h host) Marked() uint64                      { return 0 }
 func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m.Log.End()}} }
+func (h host) Unindexed(uint64, uint64) bool       { return false }
 func (h host) Index(time.Duration, uint64) bool    { return true }
 func (h host) Promised() packet.Term               { return h.m.promised }
 func (h host) FactsSaved() bool                    { return true }

@@ -38,9 +38,10 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 		first = 0
 	}
 	short := first < longest || slices.ContainsFunc(slices.Collect(maps.Values(p.answers)), e.offersMore)
-	// A publisher may be retrying an update that lies in a new hole, and a silent tablet may hold it.
+	indexed := !short && e.node.Index(now, first)
+	// A silent tablet may hold a new hole whose keys the post does not know, and until then it could take no unknown key.
 	own, _, _ := message.Decode[message.Opening](e.record.Opening)
-	unsure := len(silent) > 0 && e.log.Missing(own.First) < first && !e.record.Promoted
+	unsure := indexed && len(silent) > 0 && !e.record.Promoted && e.node.Unindexed(own.First, first)
 	stuck := now-p.refilledAt >= refillPatience
 	if unsure || short && (!stuck || !e.record.Promoted) {
 		p.For = "its log to be refilled"
@@ -51,7 +52,7 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 		return
 	}
 	p.For = "its log to be read"
-	if e.node.Index(now, first) && e.log.Revision() == revision { // reading may have shown damage
+	if (indexed || short && e.node.Index(now, first)) && e.log.Revision() == revision { // reading may have shown damage
 		e.startOpening(now, first)
 	} else {
 		p.reviewAt = now + time.Millisecond

@@ -71,6 +71,11 @@ func (x *Indexer) Lacking() bool {
 	})
 }
 
+// Unread reports that the index has never read some packet from one up to another.
+func (x *Indexer) Unread(from, to uint64) bool {
+	return x.covered.Gaps.Within(store.Span{From: from, To: to}) > 0
+}
+
 // Blind reports that it is Lacking, and has read all that is held, so that it knows of every hole.
 func (x *Indexer) Blind() bool {
 	from, to := x.nextUnread()
