@@ -19,6 +19,11 @@ type disk struct {
 	files          *vfs.Sim
 	fault          vfs.Fault // a test's, or nil
 	full, readOnly bool
+	// readFault fails reads, and openFault the opening of files. Either may be nil.
+	readFault, openFault func() error
+
+	struck    map[copyOf]strike
+	resumedAt time.Duration // when the node last ended a pause, in which a proof may have grown old
 
 	jobs   []job
 	due    time.Duration // when the first job next needs attention
@@ -42,6 +47,7 @@ func (d *disk) replace() {
 	d.files = vfs.NewSim(scenario.Draw(s.Seed, scenario.ForFaults, uint64(d.host.number), d.host.lives, 0))
 	d.files.SetCapacity(s.Disk.CapacityBytes())
 	d.files.SetFault(d.observe)
+	d.files.SetOpenFault(func(string) error { return callFault(d.openFault) })
 	d.opsLeft = -1
 }
 
@@ -51,6 +57,9 @@ func (d *disk) observe(op vfs.Op, name string) error {
 	}
 	if d.opsLeft > 0 && op != vfs.OpRead {
 		d.opsLeft--
+	}
+	if op == vfs.OpRead && d.readFault != nil {
+		return d.readFault()
 	}
 	if d.readOnly && op != vfs.OpRead {
 		return syscall.EROFS
@@ -62,6 +71,20 @@ func (d *disk) observe(op vfs.Op, name string) error {
 		return d.fault(op, name)
 	}
 	return nil
+}
+
+func callFault(fault func() error) error {
+	if fault == nil {
+		return nil
+	}
+	return fault()
+}
+
+// suspendFaults lets the simulator see what a disk holds that will not show it to its node.
+func (d *disk) suspendFaults() (resume func()) {
+	read, open := d.readFault, d.openFault
+	d.readFault, d.openFault = nil, nil
+	return func() { d.readFault, d.openFault = read, open }
 }
 
 // setUnwritable tells the checker, since such a disk can neither lead nor bear witness.

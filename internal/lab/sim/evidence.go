@@ -81,10 +81,7 @@ func (w *witness) inspect(h *host) {
 		from = max(from, h.node.Ledger().Floor()) // a tablet bears witness beyond a gap
 	}
 	if w.log == nil {
-		var err error
-		if w.log, err = store.OpenReader(h.disk.files.SyncedAsWritten()); err != nil {
-			return // a disk without a readable log is evidence of nothing
-		}
+		w.log = h.logIn(h.disk.files.SyncedAsWritten())
 	}
 	// A term has one history, so if the last packet is as it was, then so are those before it.
 	if w.next <= from || from < w.began || len(w.last) == 0 || !bytes.Equal(w.read(h, w.next-1), w.last) {

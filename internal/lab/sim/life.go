@@ -44,9 +44,9 @@ func (h *host) suffer(event scenario.Event) {
 		h.crash()
 		switch event.Disk {
 		case scenario.DiskEmpty:
-			h.loseDisk(h.disk.replace)
+			h.damage(h.disk.replace)
 		case scenario.DiskOld:
-			h.loseDisk(func() { h.disk.files.Restore(h.snapshot) })
+			h.damage(func() { h.disk.files.Restore(h.snapshot) })
 		}
 		h.start()
 	case scenario.Snapshot:
@@ -100,7 +100,7 @@ func (h *host) start() {
 	radio := &antenna{h.end, h}
 	h.end.Start(radio)
 	node, err := core.New(h.clock(), core.Config{
-		Ledger:     h.ledgerConfig(),
+		Ledger:     h.watchErasures(h.ledgerConfig()),
 		Radio:      radio,
 		MaxLinks:   s.scenario.Radio.MaxLinks,
 		Random:     random,
@@ -174,7 +174,7 @@ func (h *host) resume() {
 	if !h.paused {
 		return
 	}
-	h.paused = false
+	h.paused, h.disk.resumedAt = false, h.now
 	h.end.Pause(false)
 	h.markChanged()
 	// A real process may notice either first: its timers, or what waits in its socket.

@@ -28,16 +28,24 @@ type copyOf struct {
 	n    uint64
 }
 
+// logIn reads a log, whatever has become of its header.
+func (h *host) logIn(folder vfs.FS) *store.Reader {
+	s := h.sim
+	log, _ := store.ReaderOf(store.Config{FS: folder, Site: h.identity.Site, MaxPacket: s.maxPacket(), SegmentPackets: s.options.Storage.SegmentPackets}) // nodes run with that shape
+	return log
+}
+
 // copies lists the packets in a node's log and stranded branches. With each is the numbers of the updates that
 // need its block.
 func (h *host) copies() map[copyOf]store.Span {
 	found := map[copyOf]store.Span{}
 	size := h.sim.options.Storage.SegmentPackets
-	names, _ := h.disk.files.List() // a disk that cannot be read has no copies
+	names, _ := h.disk.files.List() // that never fails
+	defer h.disk.suspendFaults()()
 	for _, name := range names {
 		prefix, first, isSegment := segmentOf(name)
-		log, err := store.OpenReader(vfs.Prefixed(h.disk.files, prefix))
-		for start := first; isSegment && err == nil && start < first+size; start += packet.BlockSize {
+		log := h.logIn(vfs.Prefixed(h.disk.files, prefix))
+		for start := first; isSegment && start < first+size; start += packet.BlockSize {
 			var block []copyOf
 			var updates store.Span
 			for n := start; n < start+packet.BlockSize; n++ {
@@ -74,23 +82,22 @@ func (h *host) dropCopies(list map[copyOf]store.Span) {
 	}
 }
 
-// damage notes all that a fault destroys. The node may not know of it, so others may yet shed on its word.
-func (h *host) damage(fault func()) { h.sim.noteTaken(h.destroyed(fault)) }
-
-// loseDisk notes only what no other disk has.
-func (h *host) loseDisk(fault func()) {
+// damage applies a fault to the node's disk, and notes what it took that no other disk has.
+func (h *host) damage(fault func()) {
 	gone := h.destroyed(fault)
+	if h.disk.struck == nil {
+		h.disk.struck = map[copyOf]strike{}
+	}
+	for c, updates := range gone {
+		h.disk.struck[c] = strike{h.sim.now, updates}
+	}
 	for _, other := range h.sim.hosts {
 		if len(gone) > 0 {
 			other.dropCopies(gone)
 		}
 	}
-	h.sim.noteTaken(gone)
-}
-
-func (s *Sim) noteTaken(gone map[copyOf]store.Span) {
 	for _, updates := range gone {
-		s.taken.Add(updates)
+		h.sim.taken.Add(updates)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
 	"tidecast/internal/protocol/store"
@@ -27,11 +28,14 @@ func TestAnUpdateThatIsGoneWithNoFaultOfItsOwnIsNotExcused(t *testing.T) {
 	if erase(10, 0); run.LostAfterWarning(everyone, 11) {
 		t.Error("an update left every disk with no fault, and that was excused")
 	}
-	if err := run.Rot(0, 150); err != nil || !run.LostAfterWarning(everyone, 151) || run.LostAfterWarning(everyone, 11) {
+	if err := run.Rot(0, 150); err != nil || run.LostAfterWarning(everyone, 151) {
+		t.Errorf("damage to one of three copies must excuse nothing: %v", err)
+	}
+	if err := errors.Join(run.Rot(1, 150), run.Rot(2, 150)); err != nil || !run.LostAfterWarning(everyone, 151) || run.LostAfterWarning(everyone, 11) {
 		t.Errorf("damage must excuse only its own block: %v", err)
 	}
 	erase(70, 0, 2)
-	run.hosts[1].loseDisk(run.hosts[1].disk.replace)
+	run.hosts[1].damage(run.hosts[1].disk.replace)
 	if !run.LostAfterWarning(everyone, 71) || run.LostAfterWarning(everyone, 11) || run.LostAfterWarning(everyone, 200) {
 		t.Error("a lost disk must excuse only what it held alone")
 	}

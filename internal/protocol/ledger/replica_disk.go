@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -25,20 +24,28 @@ func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) 
 	return store.Open(now, config)
 }
 
-// signedWithin is how many of a block's first packets are as a post signed them, in whichever history.
-func (l *replica) signedWithin(start uint64, block [][]byte) int {
-	for _, raw := range slices.Backward(block) {
+// signedWithin is the part of a run that is as a post signed it, in whichever history. The run may begin inside a batch.
+func (l *replica) signedWithin(start uint64, run [][]byte) store.Span {
+	var term TermID
+	for _, raw := range run {
 		if p, err := packet.Parse(raw); err == nil && p.Signed && l.facts.terms.Find(p.Term) != nil {
-			return len(l.verified(p.Term, start, block))
+			term = p.Term
 		}
 	}
-	return 0
+	for i := 0; i < len(run) && !term.IsZero(); i++ {
+		if from := start + uint64(i); i == 0 || packet.IsSigned(run[i-1]) {
+			if good := l.verified(term, from, run[i:]); len(good) > 0 {
+				return store.Span{From: from, To: from + uint64(len(good))}
+			}
+		}
+	}
+	return store.Span{}
 }
 
 // inHistory reports whether a packet may be the log's nth. A node that is in no term has yet to sort its log out.
 func (l *replica) inHistory(n uint64, raw []byte) bool {
 	p, err := packet.Parse(raw)
-	return l.term == nil || err == nil && p.Term == l.term.AtPacket(n).ID()
+	return l.term == nil || err != nil || p.Term == l.term.AtPacket(n).ID()
 }
 
 // CheckFiles saves the state and the facts again if their files have been deleted, cut or damaged. It is due before a stop too.

@@ -209,3 +209,50 @@ func TestAWitnessVouchesForNothingUnacceptedThatItHasLost(t *testing.T) {
 		t.Errorf("%d updates are accepted, and only two disks have the 121st", m.status(0).Accepted)
 	}
 }
+
+func TestABranchOutlastsMinutesOfReadErrors(t *testing.T) {
+	s := strandCamp(t, 1000)
+	s.wipe(0, 2)
+	s.restart(1)
+	s.nodes[1].disk.SetFault(func(op vfs.Op, _ string) error { return map[vfs.Op]error{vfs.OpRead: syscall.EIO}[op] })
+	s.partition()
+	s.run(90 * time.Second)
+	s.nodes[1].disk.SetFault(nil)
+	s.end()
+	s.expectEmptyShelves()
+}
+
+func TestAFileThatABackupBringsBackFromABranchIsNotDelivered(t *testing.T) {
+	m, p := shortOfRoom(t, twoCamps, 0)
+	m.makeSpare(5)
+	p.publish(64)
+	m.run(time.Second)
+	m.partition(3, 4, 5)
+	m.offerUntilAnswered(0, 'w')
+	m.run(3 * time.Second)
+	backup := m.nodes[1].disk.Snapshot()
+	m.promote(5)
+	m.offerUntilAnswered(5, 'e')
+	m.partition()
+	p.post = 5
+	p.publish(smallSegment)
+	m.run(10 * time.Second)
+	m.crash(1)
+	old, err := backup.Open("000000000000.seg", false)
+	must(t, err)
+	data := make([]byte, 65*slotBytes)
+	_, readErr := old.ReadAt(data, 0)
+	file, err := m.nodes[1].disk.Open("000000000000.seg", false)
+	must(t, errors.Join(readErr, err, file.Truncate(0)))
+	_, err = file.WriteAt(data, 0)
+	must(t, err)
+	m.start(1)
+	var got []Update
+	m.await("the update after the fork", time.Minute, func() bool {
+		got, _ = m.nodes[1].ledger.Read(Cursor{Seq: 64}, 1, nil)
+		return len(got) > 0
+	})
+	if got[0].Cursor.Term != m.status(5).Term {
+		t.Errorf("it delivers %+v", got[0])
+	}
+}

@@ -23,7 +23,7 @@ type Log struct {
 	scrub  scrub
 	losses
 	space
-	vouch   func(start uint64, block [][]byte) int // see Config
+	vouch   func(start uint64, run [][]byte) Span // see Config
 	belongs func(n uint64, packet []byte) bool
 	proofs  []*proof // the first is being read
 
@@ -98,7 +98,10 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 			return nil
 		}
 		var lost Span
-		if slot, lost = l.files.read(n); slot == nil {
+		if slot, lost = l.files.read(n); slot != nil && !l.belongs(n, content(slot)) {
+			slot, lost = nil, Span{n, n + 1}
+		}
+		if slot == nil {
 			l.lose(lost)
 			l.mendLost(l.lost.Clip(Span{n, n + 1}))
 			slot = l.memory.find(n)

@@ -42,19 +42,20 @@ func (l *Log) lose(s Span) {
 	}
 }
 
-// regain takes back lost packets that have been read whole, as far as they are still of the log's history.
-func (l *Log) regain(s Span) {
-	for l.files.close(); !s.empty(); s.To-- {
-		if slot, _ := l.files.read(s.To - 1); slot == nil {
-			return
-		} else if l.belongs(s.To-1, content(slot)) {
+// foreignEnd returns the packets at the end of a run on the disk that are not of the log's history. Histories part and never
+// join, so if one packet belongs then so do those before it.
+func (l *Log) foreignEnd(run Span) Span {
+	from := run.To
+	for ; from > run.From; from-- {
+		if slot, _ := l.files.read(from - 1); slot == nil || l.belongs(from-1, content(slot)) {
 			break
 		}
-		l.doubtful.Remove(Span{s.To - 1, s.To})
 	}
-	if s.empty() {
-		return
-	}
+	return Span{from, run.To}
+}
+
+// regain takes back lost packets that have been read whole.
+func (l *Log) regain(s Span) {
 	if l.unsurveyed.Within(s) > 0 {
 		l.unproven.Add(l.segment(s.From))
 		l.flushSoon()

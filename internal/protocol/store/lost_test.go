@@ -42,13 +42,13 @@ func (r *rig) prove(n uint64) (held Spans) {
 }
 
 // vouchForSamples stands for a signature at the end of each run.
-func vouchForSamples(start uint64, block [][]byte) int {
+func vouchForSamples(start uint64, block [][]byte) Span {
 	for i, packet := range block {
 		if !bytes.Equal(packet, sample(start+uint64(i), 0)) {
-			return 0
+			return Span{}
 		}
 	}
-	return len(block)
+	return Span{start, start + uint64(len(block))}
 }
 
 func TestWhatCannotBeReadIsNotHeldAndComesBack(t *testing.T) {
@@ -93,6 +93,14 @@ func TestWhatComesBackOfAnotherHistoryIsNotHeld(t *testing.T) {
 	readFaults["open"](r.sim, nil)
 	r.wait(time.Minute)
 	r.expect(0, Span{0, 70})
+}
+
+func TestAFileOfAnotherHistoryIsNeitherReadNorProven(t *testing.T) {
+	r := stored(t, 300)
+	r.config.Belongs = func(n uint64, _ []byte) bool { return n < 70 || n >= 256 }
+	r.reopen()
+	equal(t, "the packets proven", r.prove(0).count(0), 70)
+	r.expect(0, Span{0, 70}, Span{256, 300})
 }
 
 func TestDamageThatWasFoundIsKnownAfterARestart(t *testing.T) {
@@ -168,9 +176,9 @@ func TestATailKeepsALastPacketThatCanBeMended(t *testing.T) {
 	r := stored(t, 100)
 	r.edit(r.name(0), flip(r.offset(99)+slotHeader))
 	signed := false // as until the node has the facts
-	r.config.Vouch = func(start uint64, block [][]byte) int {
+	r.config.Vouch = func(start uint64, block [][]byte) Span {
 		if !signed {
-			return 0
+			return Span{}
 		}
 		return vouchForSamples(start, block)
 	}

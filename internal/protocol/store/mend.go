@@ -46,7 +46,8 @@ func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n
 		return nil
 	}
 	start, mended := n-n%chunkPackets, map[uint64][]byte{}
-	var block [][]byte
+	var block [chunkPackets][]byte
+	var runs, vouched Spans
 	for n := start; n < start+chunkPackets; n++ {
 		packet := unwritten(n)
 		if packet == nil && onDisk(n) {
@@ -57,15 +58,16 @@ func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n
 				packet, mended[n] = content(slot), content(slot)
 			}
 		}
-		if packet == nil {
-			break
+		if block[n-start] = packet; packet != nil {
+			runs.Add(Span{n, n + 1})
 		}
-		block = append(block, packet)
 	}
-	if len(mended) > 0 {
-		end := start + uint64(l.vouch(start, block))
-		maps.DeleteFunc(mended, func(n uint64, _ []byte) bool { return n >= end })
+	for _, run := range runs {
+		if len(mended) > 0 {
+			vouched.Add(l.vouch(run.From, block[run.From-start:run.To-start]))
+		}
 	}
+	maps.DeleteFunc(mended, func(n uint64, _ []byte) bool { return !vouched.has(n) })
 	return mended
 }
 

@@ -27,10 +27,11 @@ type Config struct {
 	MaxPacket int
 	// SegmentPackets is the range of a new log's files: a multiple of 64, or 0 for the default.
 	SegmentPackets uint64
-	// Vouch, unless nil, says how many of a block's first packets a signature covers. The block has 64, and begins at start.
-	// A packet with one flipped bit is mended if it is then among those.
-	Vouch func(start uint64, block [][]byte) int
-	// Belongs, unless nil, says whether a packet that could not be read for a while is of the history that the log now holds.
+	// Vouch, unless nil, says which of some consecutive packets of one block a signature covers. A packet with one flipped
+	// bit is mended if it is then among those.
+	Vouch func(start uint64, run [][]byte) Span
+	// Belongs, unless nil, says whether a packet on the disk is of the history that the log now holds. One that was
+	// unreadable for a while, or that an old backup has brought back, may not be. It is then lost.
 	Belongs func(n uint64, packet []byte) bool
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"tidecast/internal/base/vfs"
@@ -127,4 +128,10 @@ func (r *Reader) Read(n uint64, into []byte) []byte {
 		return nil
 	}
 	return appendContent(into, slot)
+}
+
+// ReaderOf is OpenReader for a log whose shape is known, so that it needs no header.
+func ReaderOf(config Config) (*Reader, error) {
+	y, err := newLayout(config.Site, config.MaxPacket, cmp.Or(config.SegmentPackets, defaultSegmentPackets))
+	return &Reader{openFiles{layout: y, folder: config.FS}}, err
 }

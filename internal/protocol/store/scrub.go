@@ -74,11 +74,21 @@ func (l *Log) examine(window Span, then func(now time.Duration, covered Span, go
 			l.flushSoon()
 		}
 		if !IsShortage(found.err) {
+			l.setForeignApart(&found)
 			l.believe(window, found)
 		}
 		then(now, window, found.good)
 		l.Wake(now)
 	})
+}
+
+// setForeignApart counts whole packets of another history as damage.
+func (l *Log) setForeignApart(found *findings) {
+	l.files.close() // a file may have been replaced since it was opened
+	for _, run := range found.good {
+		found.garbled.Add(l.foreignEnd(run))
+	}
+	found.good = found.good.Without(found.garbled)
 }
 
 // believe takes in what was found in a range. No job has written meanwhile, so whatever still counts as synced should have been.

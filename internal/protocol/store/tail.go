@@ -75,6 +75,18 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 	return t.unsynced[n], nil
 }
 
+// IsBadSpot reports that other parts of packet n's file can be read, so that an error there is not the whole file's or disk's.
+func (t *Tail) IsBadSpot(n uint64) bool {
+	const probes = 256
+	segment := t.log.segment(n)
+	for other := segment.From; other < segment.To; other += max(t.log.segmentPackets/probes, 1) {
+		if slot, err := t.log.files.slotOf(other); err == nil && t.log.valid(slot, other) {
+			return true
+		}
+	}
+	return false
+}
+
 // Release gives the room of the packets from from on back to the disk.
 func (t *Tail) Release(from uint64) {
 	l := t.log

@@ -93,3 +93,13 @@ func TestACopyMustHaveWhatThisNodeMayYetReadOrCouldMend(t *testing.T) {
 		}
 	}
 }
+
+func TestATabletThatKeepsSheddingIsNotStuck(t *testing.T) {
+	c := newCamp(1, 3)
+	c.distance = 3
+	for range 100 {
+		if c.grow(1, 3*tick); c.members[1].stuck {
+			t.Fatalf("at %v it stops storing, with %v", c.now, c.members[1].held)
+		}
+	}
+}

@@ -29,6 +29,8 @@ type shedder struct {
 	// asked is the first round whose answers are recent enough, or 0 while nothing must be shed.
 	asked            uint32
 	calledAt, overAt time.Duration
+	// shedAt is when it last shed anything, or else overAt.
+	shedAt time.Duration
 }
 
 // current returns the plan that follows from the answers.
@@ -97,7 +99,7 @@ func (k *Keeper) surplus(held []uint32, frontier, marked uint32) []uint32 {
 }
 
 // Shed returns up to excess of the held segments, in order, that are on another disk too. It calls the roll to find
-// out, so ask again while waiting is set. stuck says that some must go, and that everybody has had time to answer.
+// out, so ask again while waiting is set. stuck says that some must go, and that none has for as long as everybody needs to answer.
 func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, marked uint32) (shed []uint32, waiting, stuck bool) {
 	var candidates []uint32
 	if excess > 0 {
@@ -126,18 +128,21 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		k.asked = 0
 		return shed, false, false
 	}
+	if len(shed) > 0 {
+		k.shedAt = now
+	}
 	patience := k.answerTime()
 	if len(shed)+proving == excess {
 		patience += proofTime
 	}
-	return shed, true, now >= k.overAt+patience
+	return shed, true, now >= k.shedAt+patience
 }
 
 // call starts a round for a tablet that must shed, and more while it waits. An answer to any of them will do, since a far member's may take long.
 func (k *Keeper) call(now time.Duration) {
 	next := max(k.round+1, 1)
 	if k.asked == 0 {
-		k.asked, k.overAt, k.calledAt = next, now, now
+		k.asked, k.overAt, k.calledAt, k.shedAt = next, now, now, now
 	}
 	if now >= k.roundAt+leastGap && (after(k.asked, k.round) || now >= k.calledAt+askGap+k.turn()) {
 		k.enter(now, next)

@@ -15,7 +15,8 @@ const (
 	stepRest = 10 * time.Millisecond
 	// diskRetry is how long after a failure the next try comes.
 	diskRetry = time.Second
-	// readTries is how often a salvage tries again, in all, for packets that the disk fails to read.
+	// readTries is how often a salvage tries again, in all, for bad spots in a file that can otherwise be read.
+	// For a file or a disk that fails as a whole it waits however long, since the step would erase what it has.
 	readTries = 60
 )
 
@@ -102,7 +103,7 @@ func (m *salvage) copyTo(now time.Duration, log *store.Log, from, to uint64) err
 			continue
 		}
 		raw, err := m.tail.Read(n)
-		if err != nil && m.failures < readTries {
+		if err != nil && (m.failures < readTries || !m.tail.IsBadSpot(n)) {
 			m.failures++
 			return err
 		}

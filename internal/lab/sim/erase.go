@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
+)
+
+// proofInFlight is how long before an erase a fault may have taken the other copy, unknown to any node. That copy was
+// read first, and the word of it had still to cross the mesh.
+const proofInFlight = 3 * time.Second
+
+// watchErasures has the run fail as soon as a node deletes the last readable copy of an accepted packet. It needs small
+// segments, since no other is ever shed, and one worker, since it looks at every disk.
+func (h *host) watchErasures(config ledger.Config) ledger.Config {
+	if config.SegmentPackets = h.sim.options.Storage.SegmentPackets; config.SegmentPackets > 0 && h.sim.options.Workers == 1 {
+		config.FS = watchedDisk{h.disk.files, h}
+	}
+	return config
+}
+
+type watchedDisk struct {
+	*vfs.Sim
+	host *host
+}
+
+func (d watchedDisk) Remove(name string) error {
+	prefix, first, isSegment := segmentOf(name)
+	if !isSegment || prefix != "" || d.host.node == nil {
+		return d.Sim.Remove(name)
+	}
+	h := d.host
+	packets := h.suppliable(first)
+	if err := d.Sim.Remove(name); err != nil {
+		return err
+	}
+	for _, other := range h.sim.hosts {
+		other.dropHeld(packets, first, other == h)
+	}
+	for n := first; n < first+h.sim.options.Storage.SegmentPackets; n++ {
+		p, err := packet.Parse(packets[n])
+		if err != nil {
+			continue
+		}
+		var loss strike
+		for _, other := range h.sim.hosts {
+			if s := other.disk.struck[copyOf{p.Term, n}]; s.at > loss.at {
+				loss = s
+			}
+		}
+		if loss.at == 0 || loss.at+proofInFlight < h.now && h.disk.resumedAt < loss.at {
+			panic(fmt.Errorf("it has deleted the last copy of packet %d", n))
+		}
+		h.sim.taken.Add(loss.updates)
+	}
+	return nil
+}
+
+// strike is when a fault last destroyed a copy of a packet, and the updates that need it.
+type strike struct {
+	at      time.Duration
+	updates store.Span
+}
+
+// suppliable returns the marked packets of the node's whole blocks in a segment.
+func (h *host) suppliable(first uint64) map[uint64][]byte {
+	packets := map[uint64][]byte{}
+	log := h.logIn(h.disk.files.Synced())
+	end := min(first+h.sim.options.Storage.SegmentPackets, h.node.Ledger().Status(h.clock()).Marked)
+	for start := first; start+packet.BlockSize <= end; start += packet.BlockSize {
+		block := make([][]byte, packet.BlockSize)
+		for i := range block {
+			block[i] = log.Read(start+uint64(i), nil)
+		}
+		if !slices.ContainsFunc(block, func(raw []byte) bool { return raw == nil }) {
+			for i, raw := range block {
+				packets[start+uint64(i)] = raw
+			}
+		}
+	}
+	return packets
+}
+
+// dropHeld leaves only the packets of a segment that this node's disk has not synced. Single flipped bits do not count, since they are mended.
+func (h *host) dropHeld(packets map[uint64][]byte, first uint64, branchesOnly bool) {
+	disk := h.disk.files.SyncedAsWritten()
+	names, _ := disk.List() // this view never fails
+	for _, name := range names {
+		if prefix, start, ok := segmentOf(name); ok && start == first && (prefix != "" || !branchesOnly) {
+			log := h.logIn(vfs.Prefixed(disk, prefix))
+			for n, raw := range packets {
+				if bytes.Equal(log.Read(n, nil), raw) {
+					delete(packets, n)
+				}
+			}
+		}
+	}
+}

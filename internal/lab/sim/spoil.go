@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"tidecast/internal/lab/record"
+)
+
+// FailReads has fault decide each read of a node's disk. nil mends it.
+func (s *Sim) FailReads(node int, fault func() error) { s.hosts[node].disk.readFault = fault }
+
+// FailOpens is FailReads for the opening of files.
+func (s *Sim) FailOpens(node int, fault func() error) { s.hosts[node].disk.openFault = fault }
+
+// CutFile leaves one of a node's files that share of its length, or with 0 deletes it. place, from 0 up to 1, picks among
+// the segments, and from 1 up to 2 among the other files. -1 is the newest segment, -2 the one before, and so on.
+func (s *Sim) CutFile(node int, place, share float64) (err error) {
+	h := s.hosts[node]
+	defer h.disk.suspendFaults()()
+	files := h.disk.files
+	names, _ := files.List() // that never fails
+	if names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") != (place < 1) }); len(names) == 0 {
+		return nil
+	}
+	name := names[max(len(names)+int(place), 0)%len(names)]
+	if place >= 0 {
+		name = names[int(place*float64(len(names)))%len(names)]
+	}
+	h.record(record.Rotted, "")
+	h.damage(func() {
+		if share == 0 {
+			err = errors.Join(files.Remove(name), files.SyncDir())
+			return
+		}
+		file, _ := files.Open(name, false) // it was just listed
+		size, _ := file.Size()
+		err = errors.Join(file.Truncate(int64(share*float64(size))), file.Sync(), file.Close())
+	})
+	return err
+}
