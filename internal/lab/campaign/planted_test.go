@@ -31,6 +31,14 @@ var bugs = []struct {
 		"a post that skips its poll", "ledger/election/poll.go",
 		"silent := e.silent(p, e.keys.Roster)", "silent := e.silent(p, nil)", "prefix", 6,
 	},
+	{
+		"a rescue that lacks what came before the fork", "ledger/rescue/fetch.go",
+		"return rs.shelf.node.Log.Read(n, nil)", "return nil", "eventual", 3,
+	},
+	{
+		"a key that the index lacks taken for new", "ledger/repeat/search.go",
+		"s = Untraced", "s = Absent", "prefix", 3,
+	},
 }
 
 func TestPlantedBugs(t *testing.T) {

@@ -45,8 +45,20 @@ func Draw(seed uint64) Trial {
 	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign)), keeper: -1}
 	d.StandIn = !d.oneIn(3)
 	d.drawRadio()
-	d.drawMesh()
+	if d.isTakeover() {
+		d.drawTakeover()
+	} else {
+		d.drawAnyTrouble()
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+	d.retryOldKeys()
+	return d.Trial
+}
 
+// drawAnyTrouble draws the site, the faults and the load, each without regard to the others.
+func (d *drawing) drawAnyTrouble() {
+	s := d.Scenario
+	d.drawMesh()
 	d.faultsEnd = d.between(8*time.Second, 30*time.Second)
 	for range 1 + d.IntN(7) {
 		d.drawFault()
@@ -58,8 +70,6 @@ func Draw(seed uint64) Trial {
 		s.Duration = d.faultsEnd + judgedTail
 	}
 	d.drawLoad()
-	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
-	return d.Trial
 }
 
 func (d *drawing) oneIn(n int) bool { return d.IntN(n) == 0 }
