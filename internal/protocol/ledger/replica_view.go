@@ -28,9 +28,6 @@ func (l *replica) View() View {
 		v.term, _ = l.lastTerm()
 		return v
 	}
-	if l.election.OpenedHere() { // nobody has seen the rest
-		v.End = min(v.End, l.state.HighWater)
-	}
 	// A node shortens a void term's mark to what it holds, which would hide a lost end.
 	v.Accepted = l.reachIn(l.term, l.mark.Term, l.mark.Packets)
 	v.End = max(v.End, v.Accepted, l.term.First)

@@ -14,8 +14,13 @@ const (
 	doubtMissing  = "its log is missing"
 	doubtShort    = "the end of its log is damaged"
 	doubtOld      = "its log is older than the mesh's"
+	doubtRecord   = "some of its files are older than the others"
 	doubtTakeover = "it is taking over from another post"
 )
+
+// mostUnrecorded is far more packets than a post writes between saves of its record. It is less than a segment, so no tablet
+// has shed those that a post drops on the word of a record which is that little out of date.
+const mostUnrecorded = 8192
 
 // Found marks a post's folder as that of a site which has never run. Nothing else tells a first start from one with an emptied disk.
 func Found(folder vfs.FS) error {
@@ -53,6 +58,8 @@ func (e *Election) Start(now time.Duration) {
 		e.record.Doubt = doubtMissing
 	case newest.Term != e.ownBallot():
 		e.record.Doubt = doubtOld
+	case e.log.Extent() > e.record.HighWater+mostUnrecorded:
+		e.record.Doubt = doubtRecord
 	case e.log.End() < e.record.HighWater:
 		e.record.Doubt = doubtShort
 	}
@@ -74,7 +81,7 @@ func (e *Election) Outgrown(packets uint64) {
 	}
 }
 
-// OpenedHere reports that the node's term is its own, and that it trusts its record of it.
+// OpenedHere reports that the node's term is its own.
 func (e *Election) OpenedHere() bool {
-	return e.record.Opening != nil && e.ownTerm() == e.node.Term().ID() && e.record.Doubt != doubtOld
+	return e.record.Opening != nil && e.ownTerm() == e.node.Term().ID()
 }
