@@ -80,7 +80,7 @@ func (f *planFlags) run(cmd *cobra.Command, path string) error {
 		if f.noTrial {
 			return nil
 		}
-		result, err := f.try(cmd, s)
+		result, err := f.try(cmd, p, s)
 		if err != nil {
 			return err
 		}
@@ -135,17 +135,15 @@ func (f *planFlags) save(p *plan.Plan, name string) (*scenario.Scenario, error) 
 		os.WriteFile(filepath.Join(f.out, "scenario.yaml"), s.Encode(), 0o644))
 }
 
-func (f *planFlags) try(cmd *cobra.Command, s *scenario.Scenario) (*check.Result, error) {
-	notice(cmd, "simulating %d nodes for %v", s.Nodes, s.Duration)
-	run, err := sim.New(s, sim.Options{StandIn: true})
-	if err != nil {
-		return nil, err
-	}
-	records, err := run.Finish(cmd.Context())
-	if err != nil {
-		return nil, err
-	}
-	result, err := check.Judge(s, records)
+func (f *planFlags) try(cmd *cobra.Command, p *plan.Plan, s *scenario.Scenario) (*check.Result, error) {
+	notice(cmd, "simulating %d nodes for %v, with seeds 0 to %d", s.Nodes, s.Duration, plan.Seeds(s.Nodes)-1)
+	result, err := p.Try(s, func(trial *scenario.Scenario) (*check.Result, error) {
+		run, err := sim.New(trial, sim.Options{StandIn: true})
+		if err != nil {
+			return nil, err
+		}
+		return run.Judge(cmd.Context())
+	})
 	if err != nil {
 		return nil, err
 	}

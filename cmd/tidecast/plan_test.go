@@ -61,7 +61,7 @@ func TestAPlanIsProposedSavedAndConfirmed(t *testing.T) {
 		t.Fatal(err)
 	}
 	printed := runPlan(t, file, "--rate", "100", "--post", "hall", "--out", out)
-	for _, want := range []string{"post at Hall", "Out of reach: Raft.", "With 1 relay,", "Relay 1: 51.507", "Losing Relay 1 cuts off Raft.", "Confirmed in the simulator"} {
+	for _, want := range []string{"post at Hall", "Out of reach: Raft.", "With 1 relay,", "Relay 1: 51.507", "Losing Relay 1 cuts off Raft, and stops", "Confirmed in the simulator"} {
 		if !strings.Contains(printed, want) {
 			t.Errorf("%q is not in:\n%s", want, printed)
 		}

@@ -31,6 +31,9 @@ func (f *runFlags) readScenario(cmd *cobra.Command, path string) (*scenario.Scen
 	if err != nil {
 		return nil, err
 	}
+	for _, note := range s.Notes {
+		notice(cmd, "%s", note)
+	}
 	if cmd.Flags().Changed("seed") {
 		if err := s.Reseed(f.seed); err != nil {
 			return nil, err

@@ -31,6 +31,15 @@ func (j *judge) findSpells(unrest []world.Unrest) (spells []spell) {
 			unrest = append(unrest, world.Unrest{From: began, To: mishap.at})
 		}
 	}
+	for i, fault := range j.run.Faults {
+		thaws := func(f record.Fault) bool { return f.Kind == record.Thawed && f.Node == fault.Node }
+		if fault.Kind != record.Frozen {
+			continue
+		}
+		if thaw := slices.IndexFunc(j.run.Faults[i:], thaws); thaw >= 0 {
+			unrest = append(unrest, world.Unrest{From: fault.At, To: j.run.Faults[i+thaw].At})
+		}
+	}
 	slices.SortFunc(unrest, func(a, b world.Unrest) int { return cmp.Compare(a.From, b.From) })
 	var settled time.Duration
 	for _, u := range unrest {

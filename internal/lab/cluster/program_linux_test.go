@@ -227,3 +227,30 @@ func TestAFolderOfOtherFilesIsLeftAlone(t *testing.T) {
 		t.Errorf("%v; the box said %s", err, &r.output)
 	}
 }
+
+func TestRecordsAreNotPutAmongTheDisks(t *testing.T) {
+	s := newSite(t, sixNodes+"duration: 1s")
+	for _, out := range []string{"box-0", filepath.Join("box-0", "records")} {
+		if r := s.start(out, "--data", s.dir); r.wait() == nil || !strings.Contains(r.output.String(), "removed after the run") {
+			t.Errorf("with --out %s the box said %s", out, &r.output)
+		}
+	}
+}
+
+func TestAPostThatDiesUnderAFullWindowIsBlamedForNothing(t *testing.T) {
+	longtest.Only(t)
+	s := newSite(t, strings.Replace(sixNodes, "pps: 50", "pps: max", 1)+"duration: 9s\nevents: [{at: 7s, do: crash, nodes: [0]}]")
+	s.finish(s.start("out"))
+}
+
+func TestAPromotionReachesASpareThatWasDown(t *testing.T) {
+	longtest.Only(t)
+	s := newSite(t, sixNodes+`duration: 15s
+events: [{at: 2s, do: crash, nodes: [0, 2]}, {at: 2.1s, do: promote, spare: 2}, {at: 2.2s, do: restart, nodes: [2]}]
+`)
+	s.finish(s.start("out"))
+	run, err := record.Load(s.path("out"))
+	if err != nil || !slices.ContainsFunc(run.Answers, func(a record.Answer) bool { return a.Post == 2 && a.Verdict == record.Acknowledged }) {
+		t.Errorf("the spare accepted nothing: %v", err)
+	}
+}

@@ -16,6 +16,8 @@ type Loss struct {
 	CutOff []int // those that are then out of reach
 	// Cut is the narrowest among the rest, once they have linked anew.
 	Cut float64
+	// Stops says that the post then reaches fewer than the two tablets that it needs to accept anything.
+	Stops bool
 }
 
 // Losses lists the relays and tablets without which the rate is not promised, the worst first.
@@ -33,7 +35,7 @@ func (p *Plan) Losses() []Loss {
 		})
 	}
 	_ = group.Wait() // none fails
-	losses = slices.DeleteFunc(losses, func(l Loss) bool { return l.CutOff == nil && l.Cut >= s.need })
+	losses = slices.DeleteFunc(losses, func(l Loss) bool { return !l.Stops && l.CutOff == nil && l.Cut >= s.need })
 	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Or(len(b.CutOff)-len(a.CutOff), cmp.Compare(a.Cut, b.Cut)) })
 	return losses
 }
@@ -46,6 +48,7 @@ func (s site) without(lost int) Loss {
 			loss.CutOff = append(loss.CutOff, node)
 		}
 	}
+	loss.Stops = len(s.points)-len(loss.CutOff)-1 < 3
 	if rest := s.only(func(node int) bool { return reached[node] }); len(rest.points) > 1 {
 		loss.Cut = rest.mended().Cut
 	}

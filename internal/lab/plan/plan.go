@@ -49,6 +49,10 @@ func Survey(all []places.Place, radio scenario.Radio, load Load) (*Plan, error) 
 	if _, err := p.Scenario(""); err != nil {
 		return nil, err
 	}
+	if each := p.channelShare(len(all)); each < p.Need() {
+		return nil, fmt.Errorf("the radio's shared channel gives each tablet %.0f packets a second, and that rate needs %.0f; relays cannot add to it, so try a lower --rate",
+			math.Floor(each), math.Ceil(p.Need()))
+	}
 	whole := p.site(math.Inf(1))
 	inReach := whole.reached(whole.pairs)
 	var reached []int
@@ -77,6 +81,18 @@ func Survey(all []places.Place, radio scenario.Radio, load Load) (*Plan, error) 
 	return p, nil
 }
 
+// channelShare is the most that any cut can be among so many nodes.
+func (p *Plan) channelShare(nodes int) float64 {
+	if !p.Radio.Shared() {
+		return math.Inf(1)
+	}
+	carried := p.Radio.Channel.PPS * (1 - p.Radio.Loss)
+	if p.Radio.Channel.Uplinks {
+		return carried // all must leave by the post's
+	}
+	return carried / float64(nodes-1) // every tablet needs a frame of its own for each packet
+}
+
 func (p *Plan) site(need float64) site {
 	var points []scenario.Point
 	for _, place := range p.Places {
@@ -95,7 +111,7 @@ func (p *Plan) Propose(cut float64) bool {
 		return false
 	}
 	s, found := p.site(cut * roundingRoom).linkedAfresh().relieved()
-	if !found {
+	if !found || p.channelShare(len(s.points)) < p.Need() {
 		return false
 	}
 	taken := map[string]bool{}

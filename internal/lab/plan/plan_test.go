@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidecast/internal/base/flow"
+	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/scenario/places"
 )
@@ -55,10 +56,11 @@ func TestOneRelayIsProposedWhereOneWillDo(t *testing.T) {
 
 func TestAPlanSaysWhatOneLossWouldDo(t *testing.T) {
 	for want, points := range map[string][]scenario.Point{
-		"Losing Relay 1 cuts off Boat 2, Boat 3.": {{0, 0}, {0, 100}, {1600, 0}, {1600, 100}},
+		"Losing Relay 1 cuts off Boat 2, Boat 3, and stops the whole site": {{0, 0}, {0, 100}, {1600, 0}, {1600, 100}},
 		// One link of 1,480 m is left, at 46 packets a second.
 		"Losing Relay 1 slows the site from 300 to about 39 updates": {{0, 0}, {-100, 0}, {1480, 0}, {1580, 0}},
-		"Losing Boat 1 cuts off Boat 2.":                             {{0, 0}, {0, 10}, {0, 1505}},
+		"Losing Boat 2 stops the whole site":                         {{0, 0}, {0, 10}, {10, 0}},
+		"Losing Boat 1 cuts off Boat 2,":                             {{0, 0}, {0, 10}, {0, 1505}},
 		"keeps that rate if any one":                                 scattered(30, 500),
 	} {
 		rate := 300.0
@@ -108,5 +110,38 @@ func BenchmarkPlanFor800(b *testing.B) {
 				b.ReportMetric(float64(len(p.Losses())), "losses")
 			}
 		})
+	}
+}
+
+func TestNoPlanIsWiderThanASharedChannel(t *testing.T) {
+	all, radio := survey(t, 300, scattered(9, 100)...).Places, scenario.New().Radio
+	radio.Channel = scenario.Channel{PPS: 863, Queue: 100}
+	if _, err := Survey(all, radio, Incompressible(300)); err == nil || !strings.Contains(err.Error(), "shared channel gives each tablet 107") {
+		t.Errorf("at 300 a second: %v", err)
+	}
+	if p, err := Survey(all, radio, Incompressible(80)); err != nil || !p.Enough() {
+		t.Errorf("at 80 a second: %v", err)
+	}
+	// Two tablets would have enough, but the relay that one needs takes a share too.
+	p, err := Survey(survey(t, 300, scenario.Point{}, scenario.Point{0, 10}, scenario.Point{0, 1600}).Places, radio, Incompressible(300))
+	if err != nil || p.Propose(p.Need()) {
+		t.Errorf("with a relay: %v", err)
+	}
+}
+
+func TestOneUnluckySeedLeavesAPlanUnconfirmed(t *testing.T) {
+	p := survey(t, 300, scattered(10, 100)...)
+	s, err := p.Scenario("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for unlucky, confirmed := range map[uint64]bool{0: false, 5: false, 99: true} {
+		result, err := p.Try(s, func(trial *scenario.Scenario) (*check.Result, error) {
+			got := map[bool]float64{true: 240, false: 300}[trial.Seed == unlucky]
+			return &check.Result{Settled: &check.Settled{MeanPPS: got, WorstPPS: got}}, nil
+		})
+		if err != nil || p.ConfirmedBy(result) != confirmed {
+			t.Errorf("with seed %d unlucky: %+v, %v", unlucky, result.Settled, err)
+		}
 	}
 }

@@ -97,7 +97,9 @@ func (p *Plan) Risks() string {
 		if loss.CutOff != nil {
 			harms = append(harms, "cuts off "+p.some(loss.CutOff))
 		}
-		if loss.Cut > 0 && loss.Cut < p.Need() {
+		if loss.Stops {
+			harms = append(harms, "stops the whole site, since the post needs two tablets to accept an update")
+		} else if loss.Cut > 0 && loss.Cut < p.Need() {
 			harms = append(harms, fmt.Sprintf("slows the site from %g to about %.0f updates a second", p.Rate, math.Floor(p.Rate*loss.Cut/p.Need())))
 		}
 		fmt.Fprintf(&text, "  Losing %s %s.\n", p.name(loss.Node), cmp.Or(strings.Join(harms, ", and "), "leaves some tablets with no link"))

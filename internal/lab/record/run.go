@@ -188,6 +188,9 @@ const (
 	// Unwritable disks are full, failing or read-only, until Writable.
 	Unwritable FaultKind = "unwritable"
 	Writable   FaultKind = "writable"
+	// Frozen readers take nothing from their node, until Thawed.
+	Frozen FaultKind = "reader frozen"
+	Thawed FaultKind = "reader thawed"
 	// Usurped says that whoever took the node promoted it, and that the site revokes it.
 	Usurped FaultKind = "usurped"
 	// ToldOfGap says that the node told a reader that the updates which it waits for will not come.

@@ -34,8 +34,9 @@ func (s *Scenario) Encode() []byte {
 		fmt.Fprintf(&out, "  - {at: %v, pps: %s, %s}\n", load.At, pps, updates)
 	}
 	out.WriteString("events:\n")
+	node := s.nodeWriter()
 	for _, event := range s.Events {
-		fmt.Fprintf(&out, "  - %v\n", event)
+		fmt.Fprintf(&out, "  - %s\n", event.text(node))
 	}
 	if s.Names != nil {
 		fmt.Fprintf(&out, "names: %s\n", flowList(s.Names, strconv.Quote))
@@ -43,20 +44,22 @@ func (s *Scenario) Encode() []byte {
 	if s.Positions != nil {
 		fmt.Fprintf(&out, "positions: %s\n", flowList(s.Positions, func(p Point) string { return numbers(p[:]...) }))
 	} else {
-		fmt.Fprintf(&out, "links: %s\n", flowList(s.Links, func(l Link) string { return numbers(float64(l.A), float64(l.B), l.PPS) }))
+		fmt.Fprintf(&out, "links: %s\n", flowList(s.Links, func(l Link) string { return fmt.Sprintf("[%s, %s, %s]", node(l.A), node(l.B), decimal(l.PPS)) }))
 	}
 	return out.Bytes()
 }
 
 // String writes the event as it stands in a file.
-func (e Event) String() string {
+func (e Event) String() string { return e.text(strconv.Itoa) }
+
+func (e Event) text(node func(int) string) string {
 	text := fmt.Sprintf("{at: %v, do: %s", e.At, e.Do)
 	if slices.Contains(eventKeys[e.Do], "nodes") {
-		text += ", nodes: " + flowList(e.Nodes, strconv.Itoa)
+		text += ", nodes: " + flowList(e.Nodes, node)
 	}
 	switch e.Do {
 	case SetLink:
-		text += fmt.Sprintf(", a: %d, b: %d, pps: %v", e.A, e.B, e.PPS)
+		text += fmt.Sprintf(", a: %s, b: %s, pps: %v", node(e.A), node(e.B), e.PPS)
 		if e.Loss != nil {
 			text += fmt.Sprintf(", loss: %v", *e.Loss)
 		}
@@ -68,7 +71,7 @@ func (e Event) String() string {
 		text += fmt.Sprintf(", disk: %s", e.Disk)
 	case Promote:
 		if e.Spare != nil {
-			text += fmt.Sprintf(", spare: %d", *e.Spare)
+			text += ", spare: " + node(*e.Spare)
 		}
 	}
 	return text + "}"

@@ -45,7 +45,7 @@ func (s *Scenario) readPlaces(top value, folder string) {
 	}
 	file, err := places.Read(path, post)
 	if err == nil {
-		err = s.Place(file.Places)
+		s.Notes, err = file.Notes, s.Place(file.Places)
 	}
 	if err != nil {
 		v.fail("places: %v", err)
@@ -72,18 +72,41 @@ func (s *Scenario) readNames(v value) {
 
 // node reads a node's number, or its name. A name that is a number goes in quotes.
 func (s *Scenario) node(v value) int {
-	if s.Names == nil || !v.present() || v.node.ShortTag() != "!!str" {
+	if s.Names == nil || !v.present() {
 		return v.whole(0, 0, s.Nodes-1)
 	}
 	if s.numbers == nil {
-		s.numbers = map[string]int{}
-		for node, name := range s.Names {
-			s.numbers[site.FolderName(name)] = node
-		}
+		s.numbers = s.byName()
 	}
-	node, known := s.numbers[site.FolderName(v.node.Value)]
+	named, known := s.numbers[site.FolderName(v.node.Value)]
+	if v.node.ShortTag() != "!!str" {
+		number := v.whole(0, 0, s.Nodes-1)
+		if known && named != number && s.typed {
+			v.fail("%s may be node %d, which is %q, or the node named %q: give the name, in quotes", v.node.Value, number, s.NameOf(number), s.Names[named])
+		}
+		return number
+	}
 	if !known {
 		v.mustBe("a node's name, or a number from 0 to " + strconv.Itoa(s.Nodes-1))
 	}
-	return node
+	return named
+}
+
+func (s *Scenario) byName() map[string]int {
+	numbers := map[string]int{}
+	for node, name := range s.Names {
+		numbers[site.FolderName(name)] = node
+	}
+	return numbers
+}
+
+// nodeWriter writes a node's number, unless that is a name too.
+func (s *Scenario) nodeWriter() func(node int) string {
+	numbers := s.byName()
+	return func(node int) string {
+		if _, taken := numbers[strconv.Itoa(node)]; taken {
+			return strconv.Quote(s.Names[node])
+		}
+		return strconv.Itoa(node)
+	}
 }

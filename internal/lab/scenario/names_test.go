@@ -20,7 +20,7 @@ func TestAScenarioTakesAFileOfPlacesAndKeepsTheirNames(t *testing.T) {
 		}
 		return Read(filepath.Join(dir, "run.yaml"))
 	}
-	s, err := read(`events: [{at: 1s, do: crash, nodes: [o brien 1, "0"]}, {at: 2s, do: pause, nodes: [0]}]`)
+	s, err := read(`events: [{at: 1s, do: crash, nodes: [o brien 1, "0"]}, {at: 2s, do: pause, nodes: [hall]}]`)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,10 +28,15 @@ func TestAScenarioTakesAFileOfPlacesAndKeepsTheirNames(t *testing.T) {
 		!slices.Equal(s.Events[0].Nodes, []int{1, 2}) || s.Events[1].Nodes[0] != 0 {
 		t.Errorf("%+v", s)
 	}
-	if again, err := Parse(s.Encode()); err != nil || !reflect.DeepEqual(again, s) {
+	if !strings.Contains(strings.Join(s.Notes, " "), `Names are from "name"`) {
+		t.Errorf("the notes are %q", s.Notes)
+	}
+	s.Notes = nil
+	if again, err := parseIn(".", s.Encode()); err != nil || !reflect.DeepEqual(again, s) {
 		t.Errorf("written and read again, it is %+v, %v", again, err)
 	}
 	for more, want := range map[string]string{
+		"events: [{at: 1s, do: crash, nodes: [0]}]": `line 4: 0 may be node 0, which is "Hall", or the node named "0"`,
 		"nodes: 4": "line 4: there are 3 places for 4 nodes",
 		"events: [{at: 1s, do: crash, nodes: [raft]}]": "line 4: each of nodes must be a node's name",
 	} {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
 
@@ -65,6 +67,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "positions", "layout", "places", "post", "names", "load", "events")
 
 	s := New()
+	s.typed = folder != ""
 	s.Name = top.key("name").text(s.Name)
 	s.Seed = top.key("seed").seed()
 	s.Duration = top.required("duration").duration(0)
@@ -81,7 +84,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	s.readSite(top, folder)
 	s.readLoad(top.key("load"), folder)
 	s.readEvents(top.key("events"))
-	s.numbers = nil
+	s.numbers, s.typed = nil, false
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +95,9 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 func syntaxError(err error, text []byte) error {
 	load, ok := errors.AsType[*yaml.LoadError](err)
 	if !ok || load.Mark.Line == 0 {
+		if at := slices.IndexFunc(bytes.Split(text, []byte("\n")), isNoText); at >= 0 {
+			return fmt.Errorf("line %d is not UTF-8 text; save the file as UTF-8", at+1)
+		}
 		return err
 	}
 	message := fmt.Sprintf("line %d: %s", load.Mark.Line, load.Message)
@@ -102,6 +108,10 @@ func syntaxError(err error, text []byte) error {
 		message += fmt.Sprintf(": %+.60q", lines[load.Mark.Line-1])
 	}
 	return errors.New(message)
+}
+
+func isNoText(line []byte) bool {
+	return bytes.ContainsFunc(line, func(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && !unicode.IsSpace(r) })
 }
 
 func (r *Radio) read(v value) {
@@ -155,6 +165,8 @@ func (s *Scenario) readLoad(v value, folder string) {
 		load := Load{At: item.key("at").duration(0)}
 		if len(s.Load) > 0 && load.At < s.Load[len(s.Load)-1].At {
 			item.fail("load entries must be in order of time")
+		} else if len(s.Load) > 0 && !item.key("at").present() {
+			item.fail("each load entry replaces the one before it, so this one needs the key \"at\"")
 		}
 		if pps := item.required("pps"); pps.text("") == "max" {
 			load.Max = true

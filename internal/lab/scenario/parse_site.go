@@ -27,7 +27,7 @@ func (s *Scenario) readSite(top value, folder string) {
 	case given[0].name == "links":
 		s.readLinks(given[0])
 	case given[0].name == "positions":
-		s.readPositions(given[0])
+		s.readPositions(given[0], top.key("names").present())
 	case given[0].name == "places":
 		s.readPlaces(top, folder)
 	default:
@@ -52,13 +52,13 @@ func (s *Scenario) readLinks(v value) {
 	}
 }
 
-func (s *Scenario) readPositions(v value) {
+func (s *Scenario) readPositions(v value, named bool) {
 	for _, item := range v.list("each of positions") {
 		s.Positions = append(s.Positions, item.point())
 	}
 	if len(s.Positions) != s.Nodes {
 		v.fail("there are %d positions for %d nodes", len(s.Positions), s.Nodes)
-	} else if inDegrees(s.Positions, s.Radio.RateByRange[0].Metres) {
+	} else if fromPlaces := named && s.Positions[0] == (Point{}); !fromPlaces && inDegrees(s.Positions, s.Radio.Reach()) {
 		v.fail("these positions look like degrees of latitude and longitude, and would put the whole site within a metre or two: " +
 			"give metres east and north of any point, at about 111,000 m to a degree of latitude, or list them in a file of places")
 	} else if layout.TooDense(s.Positions, s.Radio.Reach()) {
@@ -68,7 +68,7 @@ func (s *Scenario) readPositions(v value) {
 
 // inDegrees reports that points lie on the globe, and that most are within one unit of a place far from 0, 0.
 // Nobody would write metres so, unless the radio's range is on that scale too.
-func inDegrees(points []Point, firstRange float64) bool {
+func inDegrees(points []Point, reach float64) bool {
 	const huddle, offshore = 1, 4
 	var middle Point
 	for axis := range middle {
@@ -88,7 +88,7 @@ func inDegrees(points []Point, firstRange float64) bool {
 			near, spread = near+1, spread || d > 0
 		}
 	}
-	return spread && 2*near > len(points) && apart(middle, Point{}) > offshore && firstRange > 2*huddle
+	return spread && 2*near > len(points) && apart(middle, Point{}) > offshore && reach > 2*huddle
 }
 
 func (s *Scenario) readLayout(v value) {

@@ -110,9 +110,12 @@ func TestJSONFromOtherProgramsIsRead(t *testing.T) {
 func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	event := func(text string) string { return least + "events:\n  - " + text }
 	for text, want := range map[string]string{
-		"":                            `line 1: .*empty`,
-		"```yaml\n" + least:           "line 1: .*```yaml",
-		"- 1":                         `line 1: the scenario must be a mapping`,
+		"":                                   `line 1: .*empty`,
+		"```yaml\n" + least:                  "line 1: .*```yaml",
+		"- 1":                                `line 1: the scenario must be a mapping`,
+		least + "# caf\xe9":                  `line 4 is not UTF-8`,
+		least + "load: [{pps: 5}, {pps: 7}]": `line 4: .*needs the key "at"`,
+		event("&a {at: 1s, do: heal}\n  - {<<: *a, at: 2s}"): `line 6: YAML's merge key <<`,
 		least + "speed: 3":            `line 4: unknown key "speed" in the scenario`,
 		least + "nodes: 3":            `line 4: the key "nodes" appears twice`,
 		least + "---\n" + least:       `line \d: a second scenario`,

@@ -38,7 +38,11 @@ type Scenario struct {
 	Load      []Load  // in order of time
 	Events    []Event // in order of time, then of the file
 
+	// Notes say how a file of places was read.
+	Notes []string
+
 	numbers map[string]int // of Names, while the file is read
+	typed   bool           // while it is read: it is a file, and not the records of a run
 }
 
 // Radio is what every node's radio has in common.

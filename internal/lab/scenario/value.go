@@ -45,6 +45,11 @@ func (v value) child(node *yaml.Node, name string) value {
 	if node.Kind == yaml.AliasNode {
 		node = node.Alias
 	}
+	for i := 0; node.Kind == yaml.MappingNode && i < len(node.Content); i += 2 {
+		if key := node.Content[i]; key.Value == "<<" {
+			value{key, name, v.err}.fail("YAML's merge key << is not read; write out the keys of %s", name)
+		}
+	}
 	return value{node, name, v.err}
 }
 

@@ -72,6 +72,7 @@ func (s *Sim) ReadLatest(node int, reading bool) {
 
 // FreezeReader stops or restarts a node's application, and leaves the node running.
 func (s *Sim) FreezeReader(node int, frozen bool) {
+	s.hosts[node].record(map[bool]record.FaultKind{true: record.Frozen, false: record.Thawed}[frozen], "")
 	s.hosts[node].reader.frozen = frozen
 	s.hosts[node].stir()
 }

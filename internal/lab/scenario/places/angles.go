@@ -19,7 +19,7 @@ var latitude, longitude = axis{"latitude", "N", "S"}, axis{"longitude", "E", "W"
 var angle = regexp.MustCompile(`^([NSEW+-]?) ?(\d*\.?\d+(?:E[+-]\d+)?)(?:[°: ]+(\d+(?:\.\d+)?)(?:[': ]+(\d+(?:\.\d+)?))?)?[°'" ]*([NSEW]?)$`)
 
 var spellings = strings.NewReplacer("−", "-", "–", "-", "º", "°", "˚", "°", "′", "'", "’", "'", "´", "'", "″", `"`, "”", `"`,
-	"NORTH", "N", "SOUTH", "S", "EAST", "E", "WEST", "W")
+	"DEG", "°", "NORTH", "N", "SOUTH", "S", "EAST", "E", "WEST", "W")
 
 // respell undoes the ways in which one angle can be typed. A spreadsheet marks text with an apostrophe.
 func respell(cell string) string {

@@ -152,6 +152,11 @@ func (t *table) sources() (found []source, err error) {
 	if found == nil {
 		return nil, errors.New("no columns hold latitudes and longitudes in degrees; export the positions in WGS 84 (EPSG:4326)")
 	}
+	for _, s := range found {
+		if err := t.doubt(s, meanings); err != nil {
+			return nil, err
+		}
+	}
 	return found, nil
 }
 
@@ -219,13 +224,10 @@ func (t *table) complete(a *angleColumns) error {
 		return nil
 	}
 	for column := range t.header {
-		switch beside := column == last+1 || column == a.at[degrees]-1; {
-		case t.used[column] || !t.all(column, sides[a.axis]):
-		case beside && (t.header[column] == "" || meaningOf(t.header[column], false).part == hemisphere):
+		beside := column == last+1 || column == a.at[degrees]-1
+		if beside && !t.used[column] && t.all(column, sides[a.axis]) && (t.header[column] == "" || meaningOf(t.header[column], false).part == hemisphere) {
 			a.at[hemisphere], t.used[column] = column, true
-			return nil
-		case slices.ContainsFunc(t.filled(column), func(cell string) bool { return respell(cell) == a.negative }):
-			return fmt.Errorf("%s may say which way the %s goes: head it \"%s/%s\" if it does, and otherwise delete it", t.title(column), a.name, a.positive, a.negative)
+			break
 		}
 	}
 	return nil

@@ -2,7 +2,6 @@ package places
 
 import (
 	"archive/zip"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -15,14 +14,20 @@ const kml = `<?xml version="1.0" encoding="UTF-8"?><kml xmlns="http://www.opengi
   -2.6,51.5,0
 </coordinates></Point></Placemark></Document></kml>`
 
-func zipped(t *testing.T, name, text string) string {
+// zipped takes a name and a text for each file.
+func zipped(t *testing.T, files ...string) string {
 	var out strings.Builder
 	archive := zip.NewWriter(&out)
-	file, err := archive.Create(name)
-	if err == nil {
-		_, err = file.Write([]byte(text))
+	for pair := range slices.Chunk(files, 2) {
+		file, err := archive.Create(pair[0])
+		if err == nil {
+			_, err = file.Write([]byte(pair[1]))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
-	if err := errors.Join(err, archive.Close()); err != nil {
+	if err := archive.Close(); err != nil {
 		t.Fatal(err)
 	}
 	return out.String()
@@ -110,6 +115,10 @@ func TestThePostIsFoundByWhatItIsCalled(t *testing.T) {
 		{"Aid post,", "Flood HQ,", "", "Flood HQ"},
 		{"Boat,tablet", "School,Command post", "", "School"},
 		{"Boat,", "Fire station 2,", "fire station", "Fire station 2"},
+		{"Post-Office,", "HQ,", "", "HQ"},
+		{"Boat,Command post", "Command Post (fire station),", "", "say which with --post"},
+		{"Boat,Command post", "HQ,", "", "say which with --post"},
+		{"HQ,Command post", "Boat,Command post", "", "HQ"},
 		{"Post Office,", "Aid post,", "", "so the first was taken"},
 		{"North command post,", "South command post,", "", "say which with --post"},
 	} {

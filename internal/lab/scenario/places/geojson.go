@@ -1,6 +1,7 @@
 package places
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ type object struct {
 	Geometries  []object        `json:"geometries,omitzero"`
 	Coordinates json.RawMessage `json:"coordinates,omitzero"`
 	CRS         struct {
-		Properties struct{ Name string }
+		Properties struct{ Name, Code any }
 	} `json:"crs,omitzero"`
 }
 
@@ -43,7 +44,7 @@ func readGeoJSON(text string, l *list) error {
 		case o.Features == nil:
 			return errors.New("it is not a GeoJSON FeatureCollection")
 		}
-		if err := checkDatum(o.CRS.Properties.Name); err != nil {
+		if err := checkDatum(asText(o.CRS.Properties.Name) + asText(o.CRS.Properties.Code)); err != nil {
 			return err
 		}
 		for _, f := range o.Features {
@@ -102,16 +103,12 @@ func (o *object) points() (all []position, err error) {
 // words gives a feature's name, and the text of all its properties.
 func (o *object) words() (name string, values []string) {
 	properties, _ := o.Properties.(map[string]any)
-	var keys []string
+	var fields []field
 	for _, key := range slices.Sorted(maps.Keys(properties)) {
-		if value := asText(properties[key]); value != "" {
-			keys, values = append(keys, key), append(values, value)
-		}
+		fields = append(fields, field{Key: key, Text: asText(properties[key])})
 	}
-	if named := headed(keys, nameHeadings); named != nil {
-		return values[named[0]], values
-	}
-	return asText(o.ID), values
+	name, values = nameIn(fields)
+	return cmp.Or(name, asText(o.ID)), values
 }
 
 func asText(value any) string {

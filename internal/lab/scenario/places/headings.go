@@ -49,7 +49,9 @@ type meaning struct {
 	lat, lon bool // both are set for a column that holds a whole position
 	lonFirst bool
 	part     part
-	side     string // the hemisphere that the heading itself gives, as in "Longitude (W)"
+	// hints has the S or W that the heading names. It is the side if it surely belongs to the angle, as in "Longitude (W)".
+	hints, side    string
+	southOrSeconds bool // as in "Lat (deg min S)"
 	// A loose heading, such as "Location" or "X", is as often over something else.
 	loose bool
 	// bare is a part with no axis, such as "Min". It belongs to the angle on its left.
@@ -62,6 +64,7 @@ var (
 	symbols   = strings.NewReplacer("°", " deg ", "º", " deg ", "''", " sec ", "′", " min ", "'", " min ", "″", " sec ", `"`, " sec ",
 		"n/s", " lat hem ", "s/n", " lat hem ", "e/w", " lon hem ", "w/e", " lon hem ")
 	signedSide   = regexp.MustCompile(`[( ,][-−]|[-−][) ]`)
+	endsInSide   = regexp.MustCompile(`(?i)[( °_](s|w|south|west)\W*$`)
 	datumHeading = regexp.MustCompile(`^((map|geodetic|horizontal)-?)?(datum|crs|srs|srid|epsg|coordinate-system|projection)$`)
 )
 
@@ -88,7 +91,9 @@ func wordsOf(heading string) (words []string, others bool) {
 	spaced := symbols.Replace(strings.ToLower(camelCase.ReplaceAllString(heading, "$1 $2")))
 	for word := range strings.SplitSeq(site.FolderName(spaced), "-") {
 		pieces := []string{word}
-		if found := joined.FindStringSubmatch(word); found != nil {
+		if word == "xy" || word == "yx" {
+			pieces = strings.Split(word, "")
+		} else if found := joined.FindStringSubmatch(word); found != nil {
 			pieces = found[1:]
 		}
 		for _, piece := range pieces {
@@ -113,11 +118,8 @@ func meaningOf(heading string, afterMinutes bool) (m meaning) {
 		m.lat, m.lon, m.loose = has("y"), has("x"), true
 	}
 	switch {
-	case m.lat && m.lon:
-		m.lonFirst = slices.Index(words, "lon") < slices.Index(words, "lat") || slices.Index(words, "x") < slices.Index(words, "y")
-		return m
-	case !m.lat && !m.lon && has("pair"):
-		return meaning{lat: true, lon: true, loose: true}
+	case m.lat && m.lon || !m.lat && !m.lon && (has("pair") || has("x") && has("y")):
+		m.loose, m.lat, m.lon, m.lonFirst = m.loose || !m.lat, true, true, lonFirst(words)
 	case has("hem") || has("ns") || has("ew"):
 		m.part = hemisphere
 	case has("deg"): // "deg min sec" is a whole angle
@@ -126,11 +128,39 @@ func meaningOf(heading string, afterMinutes bool) (m meaning) {
 	case has("sec") || has("s") && afterMinutes:
 		m.part = seconds
 	}
-	// "Longitude (W)" gives a side. "Longitude (-W)", "Lon (E or W)" and "Lat (D M S)" give none.
-	named := slices.DeleteFunc([]string{"N", "E", "s", "S", "W"}, func(side string) bool { return !has(side) })
-	if len(named) == 1 && m.part == degrees && !others && !has("min") && !signedSide.MatchString(heading) {
-		m.side = strings.ToUpper(named[0])
-	}
 	m.bare = !m.lat && !m.lon && !others && m.part != degrees
+	if m.part != hemisphere && !signedSide.MatchString(heading) {
+		m.readSides(words, others && !endsInSide.MatchString(heading))
+	}
 	return m
+}
+
+// lonFirst goes by the surest words of a heading that name both angles.
+func lonFirst(words []string) bool {
+	for _, names := range [][2]string{{"lon", "lat"}, {"x", "y"}, {"E W", "N S s"}} {
+		first := func(among string) int {
+			return slices.IndexFunc(words, func(word string) bool { return slices.Contains(strings.Fields(among), word) })
+		}
+		if lon, lat := first(names[0]), first(names[1]); lon >= 0 && lat >= 0 {
+			return lon < lat
+		}
+	}
+	return false
+}
+
+// readSides finds a side in "Longitude (W)", only a hint of one in "West bank longitude", and neither in "Lon (E or W)".
+func (m *meaning) readSides(words []string, unsure bool) {
+	has := func(word string) bool { return slices.Contains(words, word) }
+	if at := slices.Index(words, "s"); at >= 0 && !has("sec") && (m.part == seconds || at > 0 && words[at-1] == "min") {
+		m.southOrSeconds, words = m.part != seconds && !has("N"), slices.Delete(slices.Clone(words), at, at+1)
+	}
+	if (has("s") || has("S")) && !has("N") && (m.lat || !m.lon) {
+		m.hints += latitude.negative
+	}
+	if has("W") && !has("E") && (m.lon || !m.lat) {
+		m.hints += longitude.negative
+	}
+	if !unsure && m.lat != m.lon {
+		m.side = m.hints
+	}
 }

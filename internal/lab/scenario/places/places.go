@@ -59,7 +59,7 @@ func Parse(file io.Reader, post string) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	l := list{where: map[string]string{}, calledPost: map[string]bool{}}
+	l := list{where: map[string]string{}, calledPost: map[string]bool{}, given: map[string]string{}, pins: true}
 	if err := l.read(raw); err != nil {
 		return File{}, err
 	}
@@ -68,13 +68,12 @@ func Parse(file io.Reader, post string) (File, error) {
 		return File{}, errors.New("it has only lines, areas or tracks; mark each place with a point or a waypoint")
 	case len(l.places) == 0:
 		return File{}, errors.New("there are no places in it")
-	case len(l.places) > 1 && !slices.ContainsFunc(l.places, func(p Place) bool { return !(position{p.Lat, p.Lon}).whole() }):
-		return File{}, errors.New("every position is in whole degrees, which are 100 km apart; give the decimals, or columns headed " +
-			`"latitude minutes", "latitude seconds" and the same for longitude`)
 	}
-	if l.passedOver != nil {
-		l.notes = append(l.notes, l.passedOverNote())
+	if err := l.checkPrecision(); err != nil {
+		return File{}, err
 	}
+	l.noteAll("Left out, for not being points", l.passedOver)
+	l.noteAll("Renamed, since each place needs a short name of its own", l.renamed)
 	if err := l.putPostFirst(post); err != nil {
 		return File{}, err
 	}
@@ -94,7 +93,10 @@ type list struct {
 	places     []Place
 	where      map[string]string // each one's row or feature, by its folded name
 	calledPost map[string]bool   // by name: another cell or property says that it is the post
+	given      map[string]string // by name: what the file calls it
+	pins       bool              // it is no sheet
 	passedOver []string
+	renamed    []string
 	notes      []string
 }
 
@@ -107,10 +109,11 @@ func (l *list) read(raw []byte) error {
 	case err != nil:
 		return err
 	case strings.HasPrefix(start, "<"):
-		return readXML(raw, l)
+		return readXML(raw, l, func(string) bool { return false })
 	case strings.HasPrefix(start, "{"):
 		return readGeoJSON(text, l)
 	}
+	l.pins = false
 	return sheet.Explain(readCSV(text, l), text)
 }
 
@@ -124,6 +127,8 @@ func (l *list) add(where, name string, words []string, points ...position) error
 		if len(points) > 1 && name != "" {
 			p.Name = fmt.Sprint(name, " ", i+1)
 		}
+		p.Name = l.usableName(p.Name)
+		l.given[p.Name] = name
 		if err := l.check(p); err != nil {
 			return fmt.Errorf("%s: %w", where, err)
 		}
@@ -151,12 +156,14 @@ func (l *list) passOver(name string) {
 	l.passedOver = append(l.passedOver, fmt.Sprintf("%.64q", cmp.Or(name, "(no name)")))
 }
 
-func (l *list) passedOverNote() string {
-	named := strings.Join(l.passedOver[:min(len(l.passedOver), mostNamed)], ", ")
-	if more := len(l.passedOver) - mostNamed; more > 0 {
+func (l *list) noteAll(what string, things []string) {
+	named := strings.Join(things[:min(len(things), mostNamed)], ", ")
+	if more := len(things) - mostNamed; more > 0 {
 		named += fmt.Sprintf(" and %d more", more)
 	}
-	return fmt.Sprintf("Left out, for not being points: %s.", named)
+	if things != nil {
+		l.notes = append(l.notes, fmt.Sprintf("%s: %s.", what, named))
+	}
 }
 
 func (l *list) checkSpread() error {

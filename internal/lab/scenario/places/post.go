@@ -11,8 +11,8 @@ import (
 
 var (
 	plainlyPost = regexp.MustCompile(`^(the-)?(command-?)?post$`)
-	// "Post (fire station)" is the post. "Post Office" and "Aid post" are not.
-	describedPost = regexp.MustCompile(`(?i)command\W?post|^post ?[(\[:,–—-]\D|[(\[]post[)\]]`)
+	// "Post (fire station)" is the post. "Post Office", "Post-Office" and "Aid post" are not.
+	describedPost = regexp.MustCompile(`(?i)command\W?post|^post( ?[(\[:,–—]| -|- )\D|[(\[]post[)\]]`)
 	headquarters  = regexp.MustCompile(`^cp$|(^|-)(hq|headquarters|icp|incident-command)(-|$)|^command$`)
 	standIn       = regexp.MustCompile(`(^|-)(spare|backup|back-up|reserve|alternate|alternative|old|former|relay|near)(-|$)`)
 )
@@ -27,11 +27,20 @@ func (l *list) signsOfPost(wanted string) []func(Place) bool {
 			func(p Place) bool { return strings.Contains("-"+folded(p)+"-", "-"+wanted+"-") },
 		}
 	}
+	given := func(p Place) string { return site.FolderName(l.given[p.Name]) }
+	described := func(p Place) bool {
+		return describedPost.MatchString(l.given[p.Name]) && !standIn.MatchString(given(p))
+	}
+	commands := func(p Place) bool { return headquarters.MatchString(given(p)) && !standIn.MatchString(given(p)) }
+	// Another cell may as well say whom a place reports to, so it is no surer than a name.
+	named := described
+	if !slices.ContainsFunc(l.places, described) {
+		named = commands
+	}
 	return []func(Place) bool{
-		func(p Place) bool { return plainlyPost.MatchString(folded(p)) },
-		func(p Place) bool { return l.calledPost[p.Name] },
-		func(p Place) bool { return describedPost.MatchString(p.Name) && !standIn.MatchString(folded(p)) },
-		func(p Place) bool { return headquarters.MatchString(folded(p)) && !standIn.MatchString(folded(p)) },
+		func(p Place) bool { return plainlyPost.MatchString(given(p)) },
+		func(p Place) bool { return l.calledPost[p.Name] && (described(p) || commands(p)) },
+		func(p Place) bool { return l.calledPost[p.Name] || named(p) },
 	}
 }
 
