@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/overview"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/quorum"
 )
 
 // liveWithin is how lately a node must have heard the post, to vouch for who the post is.
@@ -21,12 +22,18 @@ const liveWithin = 5 * time.Second
 
 // Tenure is what a node knows of a key's time as the post. A revocation is made from it.
 type Tenure struct {
-	// LastTerm is the highest term that a revocation must leave standing, or 0 if the key opened none.
-	LastTerm uint32 `json:"last_term"`
+	// Known has the key's terms that a revocation must leave standing, each with its ancestors.
+	Known []packet.Term `json:"known"`
+	// Rulings has what the key has ruled on withheld updates.
+	Rulings []site.Digest `json:"rulings"`
+	// Settled says that an earlier revocation has done that already.
+	Settled bool `json:"settled"`
 	// Post is the number of the member whose term the node is in, or nil.
 	Post *uint32 `json:"post"`
 	// Live says that the node hears a working post, and so has missed no promotion that the mesh knows of.
 	Live bool `json:"live"`
+	// Informed says that it is Live, or was current before the post fell silent and still has the company of two others.
+	Informed bool `json:"informed"`
 }
 
 // Tenure says which terms a key has opened.
@@ -34,8 +41,10 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 	err = n.look(func(now time.Duration) error {
 		status := n.core.Ledger().Status(now)
 		_, heard := n.core.Stale(now)
-		tenure.LastTerm = n.core.Ledger().Election().LastTerm(key)
+		keys := n.core.Ledger().Keys()
+		tenure.Known, tenure.Rulings, tenure.Settled = keys.KnownTerms(key), keys.KnownRulings(key), keys.Settled(key)
 		tenure.Live = status.State == ledger.StateAccepting || status.Role != ledger.RolePost && heard.Known && heard.Age < liveWithin
+		tenure.Informed = tenure.Live || heard.Known && n.core.Ledger().Informed() && len(n.core.Status(now).Links) >= quorum.Size
 		if !status.Term.IsZero() {
 			tenure.Post = new(uint32(status.Post))
 		}
@@ -61,40 +70,74 @@ func (n *Node) CheckProof(challenge string, proof []byte) bool {
 // updates stay on the disks that have them, and out of the stream, until Node.Republish.
 type Withheld struct {
 	Post string `json:"post"`
-	// Updates counts those that this node keeps. The tablets that followed that post may have more.
+	// Updates counts those that this node keeps, and Known those that any tablet has told of.
 	Updates uint64 `json:"updates_here"`
+	Known   uint64 `json:"updates_known"`
 }
 
 func (n *Node) withheld() (all []Withheld) {
 	for _, w := range n.core.Ledger().Withheld() {
-		all = append(all, Withheld{n.nameOf(w.Holder, nil), w.Updates})
+		if w.Open {
+			all = append(all, Withheld{n.holderOf(w), w.Here, w.Updates})
+		}
 	}
 	return all
 }
 
-func (w Withheld) String() string {
-	return fmt.Sprintf("%s acted as the post under a key that is now retired or revoked. What it accepted is kept out of the stream, "+
-		"on the tablets that followed it (%d updates on this node). If you trust it, run `tidecast republish %q` at the post; if not, add --dismiss.",
-		overview.Isolate(w.Post), w.Updates, w.Post)
+func (n *Node) holderOf(w ledger.Withheld) string {
+	return n.nameOfKey(w.Holder, w.Key, n.core.Status(n.now()).Links)
 }
 
-// Republish has a member's Withheld updates published again, as recovered ones. With dismiss they stay
-// withheld, and are no longer listed. It works at the post or a spare.
+func (w Withheld) String() string {
+	count := "no tablet in reach has any of it"
+	if w.Known > 0 {
+		count = fmt.Sprintf("updates so far: %d", w.Known)
+	}
+	return fmt.Sprintf("%s acted as the post under a key that is now retired or revoked. What it accepted is kept out of the stream, "+
+		"on the tablets that followed it (%s). If you trust it, run `tidecast republish %q` at the post; if not, add --dismiss.",
+		overview.Isolate(w.Post), count, w.Post)
+}
+
+// Republish has a member's Withheld updates published again, as recovered ones: those that are known of now, and none
+// that turn up later. With dismiss they stay withheld, and are no longer listed. It works at the post or a spare.
 func (n *Node) Republish(name string, dismiss bool) error {
 	return n.try(func(now time.Duration) error {
-		isNamed := func(m site.Member) bool { return site.FolderName(m.Name) == site.FolderName(name) }
-		holder := site.Nobody
-		if at := slices.IndexFunc(n.roster, isNamed); at >= 0 {
-			holder = n.roster[at].ID
-		} else if number, err := strconv.ParseUint(strings.TrimPrefix(name, "#"), 10, 32); err == nil {
-			holder = site.ID(number) // a revoked member has left the roster
-		} else if name == site.PostName {
-			holder = site.PostID
-		}
-		err := n.core.Ledger().Election().Rule(now, holder, !dismiss)
-		if others := n.withheld(); errors.Is(err, ledger.ErrNothingWithheld) && others != nil {
-			return fmt.Errorf("%w, but those of %q are; a revoked member is known only by its number", err, others[0].Post)
+		named, err := n.withheldBy(name)
+		for _, w := range named {
+			err = errors.Join(err, n.core.Ledger().Rule(now, w, !dismiss))
 		}
 		return err
 	})
+}
+
+// withheldBy takes the name that a warning shows, a number, or a name as it may be typed, in that order.
+func (n *Node) withheldBy(name string) ([]ledger.Withheld, error) {
+	all := n.core.Ledger().Withheld()
+	hasNumber := func(w ledger.Withheld, prefix string) bool { return name == fmt.Sprint(prefix, w.Holder) }
+	for _, isNamed := range []func(ledger.Withheld) bool{
+		func(w ledger.Withheld) bool { return n.holderOf(w) == name },
+		func(w ledger.Withheld) bool { return hasNumber(w, "#") },
+		func(w ledger.Withheld) bool {
+			return !strings.HasPrefix(name, "#") && site.SameName(n.holderOf(w), name)
+		},
+		func(w ledger.Withheld) bool { return hasNumber(w, "") },
+	} {
+		named := slices.DeleteFunc(slices.Clone(all), func(w ledger.Withheld) bool { return !isNamed(w) })
+		for _, w := range named {
+			if w.Holder != named[0].Holder || n.holderOf(w) != n.holderOf(named[0]) {
+				return nil, fmt.Errorf("that could be %q (#%d) or %q (#%d)", n.holderOf(named[0]), named[0].Holder, n.holderOf(w), w.Holder)
+			}
+		}
+		if len(named) > 0 {
+			return named, nil
+		}
+	}
+	var others []string
+	for _, w := range all {
+		others = append(others, fmt.Sprintf("%q (#%d)", n.holderOf(w), w.Holder))
+	}
+	if others != nil {
+		return nil, fmt.Errorf("%w; you can rule on those of %s", ledger.ErrNothingWithheld, strings.Join(others, ", "))
+	}
+	return nil, ledger.ErrNothingWithheld
 }

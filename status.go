@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"tidecast/internal/base/site"
@@ -166,10 +165,8 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		}
 		status.Version, status.Warnings = n.core.Build(), n.warnings(stream.Links)
 		status.Withheld = n.withheld()
-		revoked := n.core.Ledger().Keys().RevokedNumbers()
-		for _, id := range revoked {
-			status.Revoked = append(status.Revoked, n.nameOf(id, nil))
-		}
+		revoked := n.core.Ledger().Keys().RevokedMembers()
+		status.Revoked = n.revokedNames(revoked)
 		status.HighestMember = uint32(n.highestMember(revoked, stream.Links))
 		if status.Term > 0 {
 			status.Post = n.nameOf(log.Post, stream.Links)
@@ -195,8 +192,9 @@ func (n *Node) statusInMemory() (status Status, err error) {
 	return status, err
 }
 
-func (n *Node) highestMember(seen []site.ID, links []core.LinkStatus) site.ID {
-	for _, m := range n.roster {
+func (n *Node) highestMember(revoked []site.Member, links []core.LinkStatus) site.ID {
+	var seen []site.ID
+	for _, m := range slices.Concat(revoked, n.roster) {
 		seen = append(seen, m.ID)
 	}
 	for _, l := range links {
@@ -257,17 +255,5 @@ func (n *Node) warnings(links []core.LinkStatus) []string {
 }
 
 func (n *Node) nameOf(id site.ID, links []core.LinkStatus) string {
-	if id == n.identity.ID {
-		return n.Name()
-	}
-	if i := slices.IndexFunc(links, func(l core.LinkStatus) bool { return l.Peer.ID == id }); i >= 0 {
-		return links[i].Peer.Name
-	}
-	if i := slices.IndexFunc(n.roster, func(m site.Member) bool { return m.ID == id }); i >= 0 {
-		return n.roster[i].Name
-	}
-	if id == site.PostID {
-		return site.PostName
-	}
-	return "#" + strconv.FormatUint(uint64(id), 10)
+	return n.nameOfKey(id, nil, links)
 }

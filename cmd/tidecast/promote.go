@@ -20,7 +20,7 @@ It needs the node's token or, if that has none, the right to read the node's fol
 		Args: arguments(0, 0),
 	}
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the node to start accepting")
-	folder := cmd.Flags().String("dir", "", "a `folder` with the node's keys, if it has no token and its own cannot be read from here")
+	folder := addKeysFlag(cmd)
 	forget := cmd.Flags().Bool("forget-keys", false, "promote nothing, but have the running post take as new any key that it could only find in the part of its log that it lacks")
 	return asClient(cmd, func(node *client.Client, _ []string) error {
 		if *forget {
@@ -32,6 +32,10 @@ It needs the node's token or, if that has none, the right to read the node's fol
 		}
 		return interruptibly(cmd, func() error { return promote(cmd, node, *folder, *wait) })
 	})
+}
+
+func addKeysFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("dir", "", "a `folder` with the node's keys, if it has no token and its own cannot be read from here")
 }
 
 func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.Duration) error {

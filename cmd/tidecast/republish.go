@@ -13,18 +13,20 @@ func newRepublishCommand() *cobra.Command {
 		Use:   "republish NAME",
 		Short: "Publish again what a post or spare accepted under a key that is now retired or revoked",
 		Long: "Such updates are kept out of the stream, since a thief may have made them, and `tidecast status` names who accepted them.\n" +
-			"Run this at the post. They arrive marked as recovered, once a tablet that has them is in reach.",
+			"Run this at the post or a spare. They arrive marked as recovered, once a tablet that has them is in reach.\n" +
+			"It needs the node's token or, if that has none, the right to read the node's folder.",
 		Example: `  tidecast republish "Shelter 1"`,
 		Args:    arguments(1, 1),
 	}
 	dismiss := cmd.Flags().Bool("dismiss", false, "leave them out of the stream, and end the warning")
+	folder := addKeysFlag(cmd)
 	return asClient(cmd, func(node *client.Client, args []string) error {
-		if err := node.Republish(cmd.Context(), args[0], *dismiss); err != nil {
+		if err := node.Republish(cmd.Context(), args[0], *dismiss, *folder); err != nil {
 			return err
 		}
-		done := "What %s accepted will be published again, as the tablets that have it come into reach.\n"
+		done := "What %s is known to have accepted will be published again, as the tablets that have it come into reach. If more turns up, you are asked again.\n"
 		if *dismiss {
-			done = "What %s accepted stays out of the stream. Run this without --dismiss to change that.\n"
+			done = "What %s accepted stays out of the stream, unless it has been published again already. Run this without --dismiss to change that.\n"
 		}
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), done, args[0])
 		return err

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"tidecast/internal/api/client"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
-	"tidecast/internal/protocol/ledger/election"
 )
 
 // livePatience is how long a node that has only just linked is given to hear the post.
@@ -33,22 +31,11 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		r := &revoker{cmd: cmd, office: *office, authority: authority, node: node, suspect: member.ID, mayBePost: office.MayBePost(member)}
-		if r.mayBePost && authority.SharedKey() != nil {
-			err = r.retireSharedKey() // first, since revoking the node itself ends its links
+		r := &revoker{cmd: cmd, office: *office, authority: authority, node: node}
+		if office.MayBePost(member) {
+			r.patientUntil = time.Now().Add(livePatience)
 		}
-		if err == nil {
-			err = r.revoke(member.ID, member.SignKey)
-		}
-		if err != nil {
-			return fmt.Errorf("%q is off the roster, but the mesh has not been told; run this again with a node in reach: %w", member.Name, err)
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. The node is telling the mesh.\n", member.Name)
-		if r.unsure && r.mayBePost {
-			notice(cmd, "the node hears no working post, so it cannot tell whether %s has become one. "+
-				"Run this again once it does: until then, a promotion of %[1]s among tablets that have not heard would stand", member.Name)
-		}
-		return nil
+		return r.revokeMember(member)
 	})
 }
 
@@ -67,8 +54,12 @@ func siteUpgrade(office *enrol.Office) *cobra.Command {
 			_, err := fmt.Fprintln(cmd.OutOrStdout(), "The post and each spare already have keys of their own.")
 			return err
 		}
-		r := &revoker{cmd: cmd, office: *office, authority: authority, node: node, suspect: site.Nobody, mayBePost: true}
-		if err := r.retireSharedKey(); err != nil || !r.unsure {
+		r := &revoker{cmd: cmd, office: *office, authority: authority, node: node, patientUntil: time.Now().Add(livePatience)}
+		tenure, err := r.tenure(authority.SharedKey())
+		if err == nil {
+			err = r.retireSharedKey(tenure)
+		}
+		if err != nil || !r.unsure {
 			return err
 		}
 		return errors.New("the upgrade is unfinished, since the node hears no working post; run this again once it does")
@@ -81,44 +72,71 @@ type revoker struct {
 	office    enrol.Office
 	authority *site.Authority
 	node      *client.Client
-	suspect   site.ID // the member being revoked
-	mayBePost bool
-	unsure    bool // the node could not say which terms must stand, so all do
+	// patientUntil is how long the node may take to hear the post.
+	patientUntil time.Time
+	unsure       bool // the node could not say which terms must stand
 }
 
-// tenure asks which of a key's terms the mesh follows. A node that is cut off may have missed a
-// promotion, and to void that would undo every update since.
-func (r *revoker) tenure(ctx context.Context, key ed25519.PublicKey) (tidecast.Tenure, error) {
-	for start := time.Now(); ; time.Sleep(livePatience / 50) {
-		tenure, err := r.node.Tenure(ctx, key)
-		if err != nil || tenure.Live || tenure.Post != nil && site.ID(*tenure.Post) == r.suspect {
+func (r *revoker) revokeMember(member site.Member) error {
+	tenure, err := r.tenure(member.SignKey) // first, since retiring the shared key restarts the post's term
+	var known []tidecast.Member
+	if err == nil {
+		known, err = r.node.Members(r.cmd.Context())
+	}
+	// Another copy of the site's folder may have given any member the shared key.
+	if shared := r.authority.SharedKey(); err == nil && shared != nil {
+		var sharedTenure tidecast.Tenure
+		if sharedTenure, err = r.tenure(shared); err == nil && !sharedTenure.Settled {
+			err = r.retireSharedKey(sharedTenure)
+		}
+	}
+	if err == nil {
+		err = r.revoke(member, tenure) // last, since revoking the node itself ends its links
+	}
+	if err != nil {
+		return fmt.Errorf("%q is off the roster, but the mesh has not been told; run this again with a node in reach: %w", member.Name, err)
+	}
+	for _, other := range known {
+		if !other.Revoked && site.SameName(other.Name, member.Name) && !other.Key.Equal(member.SignKey) {
+			return fmt.Errorf("the node knows another %q, which is NOT revoked, since another copy of %s enrolled it; to shut that one out, run this with that copy",
+				other.Name, enrol.AuthorityFile)
+		}
+	}
+	fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s. The node is telling the mesh.\n", member.Name)
+	if r.unsure {
+		notice(r.cmd, "the node hears no working post, so it cannot tell which of %s's terms the site has followed. "+
+			"Run this again once it does: until then, a promotion of %[1]s among tablets that have not heard would stand", member.Name)
+	} else if !tenure.Live && !tenure.Settled && r.office.MayBePost(member) {
+		notice(r.cmd, "the node hears no working post. If %s has been the post without its knowledge, what it accepted then is withheld, "+
+			"and `tidecast status` will say so", member.Name)
+	}
+	return nil
+}
+
+// tenure asks which of a key's terms the mesh follows.
+func (r *revoker) tenure(key ed25519.PublicKey) (tidecast.Tenure, error) {
+	for ; ; time.Sleep(livePatience / 50) {
+		tenure, err := r.node.Tenure(r.cmd.Context(), key)
+		if err != nil || tenure.Informed || time.Now().After(r.patientUntil) {
 			return tenure, err
 		}
-		if r.unsure || !r.mayBePost || time.Since(start) > livePatience {
-			r.unsure, tenure.LastTerm = true, site.AnyTerm
-			return tenure, nil
-		}
 	}
 }
 
-func (r *revoker) revoke(id site.ID, key ed25519.PublicKey) error {
-	tenure, err := r.tenure(r.cmd.Context(), key)
-	if err != nil {
-		return err
-	}
-	if id == site.PostID || id == site.Nobody {
-		tenure.LastTerm = max(tenure.LastTerm, election.FirstTenure)
-	}
-	return r.node.Revoke(r.cmd.Context(), r.authority.Sign(site.Revocation{ID: id, Key: key, LastTerm: tenure.LastTerm}))
+// revoke ends every term of a key that the node does not know. But a node that is cut off may have missed the
+// restart of a post, and to end that term would take every update since out of the stream.
+func (r *revoker) revoke(member site.Member, tenure tidecast.Tenure) error {
+	mayHaveLed := len(tenure.Known) > 0 || tenure.Post == nil || member.ID == site.PostID || member.ID == site.Nobody
+	unsure := mayHaveLed && !tenure.Informed
+	r.unsure = r.unsure || unsure && !tenure.Settled
+	// To say it again could only end more terms, for want of facts that the first node had.
+	revocation := site.Revocation{ID: member.ID, Name: member.Name, Key: member.SignKey, Known: tenure.Known, Rulings: tenure.Rulings, Unsure: unsure || tenure.Settled}
+	return r.node.Revoke(r.cmd.Context(), r.authority.Sign(revocation))
 }
 
 // retireSharedKey appoints the members that are known to hold it, and then revokes it. Their
 // appointments reach them through the mesh, so no file has to be carried.
-func (r *revoker) retireSharedKey() error {
-	tenure, err := r.tenure(r.cmd.Context(), r.authority.SharedKey())
-	if err != nil {
-		return err
-	}
+func (r *revoker) retireSharedKey(tenure tidecast.Tenure) error {
 	spares := r.office.Posts(r.authority)
 	posts := slices.DeleteFunc(r.authority.Roster(), func(m site.Member) bool {
 		acting := tenure.Post != nil && site.ID(*tenure.Post) == m.ID
@@ -134,10 +152,10 @@ func (r *revoker) retireSharedKey() error {
 		}
 		names = append(names, post.Name)
 	}
-	if err := r.revoke(site.Nobody, r.authority.SharedKey()); err != nil {
+	if err := r.revoke(site.Member{ID: site.Nobody, SignKey: r.authority.SharedKey()}, tenure); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "The shared post key is retired. These now sign with keys of their own: %s.\n"+
+	_, err := fmt.Fprintf(r.cmd.OutOrStdout(), "The shared post key is retired. These now sign with keys of their own: %s.\n"+
 		"Any other spare needs `tidecast site spare` again. If one took over out of reach, `tidecast status` will say so once it is heard of.\n", strings.Join(names, ", "))
 	return err
 }

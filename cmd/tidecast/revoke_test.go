@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -145,7 +146,7 @@ func TestARevokedSparesPromotionDoesNotComeBackWithItsTablets(t *testing.T) {
 	}
 }
 
-func TestANodeThatHearsNoPostVoidsNoTerm(t *testing.T) {
+func TestAPromotionThatTheRevokingNodeMissedIsWithheldUntilItIsRepublished(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	mesh, spare := startWithSpare(t, 5)
@@ -160,14 +161,70 @@ func TestANodeThatHearsNoPostVoidsNoTerm(t *testing.T) {
 	}
 	mesh.StartNode(1)
 	out, err := program(t, "site", "revoke", "tablet-4", "--dir", string(mesh.Office), "--node", stale.HTTP).CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "Run this again") {
+	if err != nil || !strings.Contains(string(out), "is withheld") {
 		t.Errorf("%v: %s", err, out)
 	}
 	for _, i := range []int{0, 2, 3} {
 		mesh.StartNode(i)
 	}
+	post := mesh.Nodes[0]
+	post.Await("word of what is withheld", func(s tidecast.Status) bool { return len(s.Withheld) == 1 && s.Withheld[0].Known == 1 })
+	noError(t, post.Promote())
+	if status := post.Await("its term", accepting); status.Delivered != 0 {
+		t.Error("it was published unasked")
+	}
+	response, err := http.Post("http://"+post.HTTP+"/v1/republish?post=tablet-4", "", nil) //nolint:noctx // it is answered at once
+	if noError(t, err, response.Body.Close()); response.StatusCode != http.StatusForbidden {
+		t.Errorf("a ruling with no proof got %s", response.Status)
+	}
+	noError(t, program(t, "republish", "Tablet 4", "--node", post.HTTP).Run())
 	if updates, err := stale.Read(ctx, tidecast.Cursor{}); err != nil || string(updates[0].Body) != "accepted" {
 		t.Errorf("got %+v, %v", updates, err)
+	}
+}
+
+func TestANodeThatHearsNobodyEndsNoTermOfAFormerPost(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh, _ := startWithSpare(t, 5)
+	post, stale, ctx := mesh.Nodes[0], mesh.Nodes[1], meshtest.Context(t)
+	stale.Await("the first term", func(s tidecast.Status) bool { return s.Term > 0 })
+	stale.Stop()
+	post.Stop()
+	noError(t, os.RemoveAll(filepath.Join(post.Config.Dir, "log")))
+	mesh.StartNode(0)
+	noError(t, post.Promote())
+	post.Await("its term", accepting)
+	_, err := post.Publish(ctx, "", []byte("accepted"))
+	noError(t, err)
+	for _, node := range mesh.Nodes {
+		node.Stop()
+	}
+	mesh.StartNode(1)
+	out, err := program(t, "site", "revoke", "post", "--dir", string(mesh.Office), "--node", stale.HTTP).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "Run this again") {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for _, i := range []int{2, 3, 4} {
+		mesh.StartNode(i)
+	}
+	if updates, err := stale.Read(ctx, tidecast.Cursor{}); err != nil || string(updates[0].Body) != "accepted" {
+		t.Errorf("got %+v, %v", updates, err)
+	}
+}
+
+func TestRevokingFailsIfTheNodeKnowsAnotherKeyByThatName(t *testing.T) {
+	t.Parallel()
+	mesh, second := meshtest.Start(t, 3), t.TempDir()
+	post := mesh.Nodes[0]
+	copyKeys(t, string(mesh.Office), second, enrol.AuthorityFile)
+	nobody, _ := fakeNode(t)
+	mustRunSite(t, string(mesh.Office), "add", "Boat", "--node", post.HTTP)
+	mustRunSite(t, second, "add", "Boat", "--node", nobody)
+	_, err := runSite(t, second, "revoke", "Boat", "--node", post.HTTP)
+	refusedWith(t, err, "NOT revoked")
+	if status, _ := post.Status(); slices.Contains(status.Revoked, "Boat") {
+		t.Errorf("the post lists %q as revoked", status.Revoked)
 	}
 }
 
@@ -187,6 +244,9 @@ func TestRevokingFromAnOldCopyOfTheSiteCutsOffOnlyItsOwnTablet(t *testing.T) {
 	mustRunSite(t, old, "revoke", "Raft", "--node", post.HTTP)
 	if _, err := post.Publish(meshtest.Context(t), "", []byte("which needs Boat as a witness")); err != nil {
 		t.Error(err)
+	}
+	if status, _ := post.Status(); !slices.Equal(status.Revoked, []string{"Raft"}) {
+		t.Errorf("the post lists %q as revoked", status.Revoked)
 	}
 }
 
@@ -225,6 +285,17 @@ func TestRevokingASpareOfAnOlderSiteEndsTheSharedKey(t *testing.T) {
 	mesh := releasedSite(t)
 	mustRunSite(t, string(mesh.Office), "revoke", "tablet-3", "--node", mesh.Nodes[1].HTTP)
 	stolenKeyFails(t, mesh, mesh.Nodes[3].Config.Dir)
+}
+
+// Another copy of the site's folder may have made it a spare.
+func TestRevokingAnyTabletOfAnOlderSiteEndsTheSharedKey(t *testing.T) {
+	t.Parallel()
+	mesh, loot := releasedSite(t), t.TempDir()
+	copyKeys(t, mesh.Nodes[3].Config.Dir, loot, enrol.PostFile, enrol.RosterFile)
+	if out := mustRunSite(t, string(mesh.Office), "revoke", "tablet-4", "--node", mesh.Nodes[0].HTTP); !strings.Contains(out, "is retired") {
+		t.Fatalf("it said %s", out)
+	}
+	stolenKeyFails(t, mesh, loot)
 }
 
 func TestAnOlderSiteIsUpgradedWithNoFileCarried(t *testing.T) {

@@ -42,7 +42,7 @@ func fakeNode(t *testing.T) (string, <-chan []byte) {
 		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
 			bodies <- body
 		}
-		_, _ = io.WriteString(w, "{}")
+		_, _ = io.WriteString(w, "null")
 	}))
 	t.Cleanup(node.Close)
 	return node.Listener.Addr().String(), bodies

@@ -53,7 +53,7 @@ func (c *Client) prove(ctx context.Context, challenge apiwire.Challenge, path, f
 	if challenge.Text != "" {
 		identity, err := enrol.Load(cmp.Or(folder, challenge.Folder))
 		if err != nil {
-			return fmt.Errorf("a node with no token is promoted only by a user who can read its folder; use sudo, or name a copy with --dir: %w", err)
+			return fmt.Errorf("a node with no token takes this only from a user who can read its folder; use sudo, or name a copy with --dir: %w", err)
 		}
 		prover.proof = identity.Proof(challenge.Text)
 	}
@@ -62,7 +62,7 @@ func (c *Client) prove(ctx context.Context, challenge apiwire.Challenge, path, f
 
 // Tenure asks which terms a key has opened.
 func (c *Client) Tenure(ctx context.Context, key ed25519.PublicKey) (tenure tidecast.Tenure, err error) {
-	err = c.ask(ctx, http.MethodGet, fmt.Sprintf("/v1/tenure/%x", key), nil, &tenure)
+	err = c.ask(ctx, http.MethodGet, fmt.Sprintf("/v1/terms/%x", key), nil, &tenure)
 	return tenure, err
 }
 
@@ -71,8 +71,13 @@ func (c *Client) Appoint(ctx context.Context, signed []byte) error {
 	return c.ask(ctx, http.MethodPost, "/v1/appoint", signed, new(tidecast.Status))
 }
 
-// Republish is tidecast.Node.Republish.
-func (c *Client) Republish(ctx context.Context, name string, dismiss bool) error {
-	path := fmt.Sprintf("/v1/republish?post=%s&dismiss=%t", url.QueryEscape(name), dismiss)
-	return c.ask(ctx, http.MethodPost, path, nil, new(tidecast.Status))
+// Members asks whom the node knows of.
+func (c *Client) Members(ctx context.Context) (members []tidecast.Member, err error) {
+	err = c.ask(ctx, http.MethodGet, "/v1/members", nil, &members)
+	return members, err
+}
+
+// Republish is tidecast.Node.Republish. It needs what PromoteWithKeys does.
+func (c *Client) Republish(ctx context.Context, name string, dismiss bool, folder string) error {
+	return c.command(ctx, fmt.Sprintf("/v1/republish?post=%s&dismiss=%t", url.QueryEscape(name), dismiss), folder)
 }

@@ -14,9 +14,9 @@ import (
 	"tidecast/internal/api/apiwire"
 )
 
-var errNoProof = errors.New("promoting needs the node's token, or proof that the caller can read the node's folder, which `tidecast promote` gives")
+var errNoProof = errors.New("this needs the node's token, or proof that the caller can read the node's folder, which `tidecast promote` and `tidecast republish` give")
 
-// challenge is the text that the next proof must answer. Each is good for one promotion.
+// challenge is the text that the next proof must answer. Each is good for one command.
 type challenge struct {
 	mu   sync.Mutex
 	text string
@@ -50,14 +50,22 @@ func (s *Server) setChallenge() (apiwire.Challenge, error) {
 	return apiwire.Challenge{Text: s.challenge.current(), Folder: folder}, err
 }
 
+// proven reports whether a request is the operator's, and otherwise refuses it.
+func (s *Server) proven(w http.ResponseWriter, r *http.Request) bool {
+	proof, _ := hex.DecodeString(r.Header.Get(apiwire.ProofHeader))
+	if s.token == "" && !s.challenge.spend(func(text string) bool { return s.node.CheckProof(text, proof) }) {
+		fail(w, http.StatusForbidden, errNoProof)
+		return false
+	}
+	return true
+}
+
 func (s *Server) promote(w http.ResponseWriter, r *http.Request) {
 	if err := checkQuery(r, []string{"forget_keys"}); err != nil { // or a mistyped one would promote
 		refuse(w, err)
 		return
 	}
-	proof, _ := hex.DecodeString(r.Header.Get(apiwire.ProofHeader))
-	if s.token == "" && !s.challenge.spend(func(text string) bool { return s.node.CheckProof(text, proof) }) {
-		fail(w, http.StatusForbidden, errNoProof)
+	if !s.proven(w, r) {
 		return
 	}
 	command := s.node.Promote
@@ -80,8 +88,10 @@ func (s *Server) tenure(w http.ResponseWriter, r *http.Request) {
 	viewOf(func() (tidecast.Tenure, error) { return s.node.Tenure(key) })(w, r)
 }
 
-// republish needs no more proof than publishing does.
 func (s *Server) republish(w http.ResponseWriter, r *http.Request) {
+	if !s.proven(w, r) {
+		return
+	}
 	dismiss, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("dismiss"), "false"))
 	if err != nil {
 		fail(w, http.StatusBadRequest, errors.New("dismiss is true or false"))

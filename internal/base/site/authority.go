@@ -147,7 +147,7 @@ func (a *Authority) Find(name string) (Member, error) {
 // leaves any term that it may have opened. It may be repeated.
 func (a *Authority) Revoke(id ID) []byte {
 	a.revoked[id] = true
-	return a.Sign(Revocation{ID: id, Key: a.members[id].SignKey, LastTerm: AnyTerm})
+	return a.Sign(Revocation{ID: id, Name: a.members[id].Name, Key: a.members[id].SignKey, Unsure: true})
 }
 
 // Revoked reports whether a member has been revoked.

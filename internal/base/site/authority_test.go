@@ -48,7 +48,7 @@ func TestOnlyTheSitesOwnStatementsPass(t *testing.T) {
 	tablet, stranger := members[1], ok(Generate(seeded(3), three))[1]
 	revocation := authority.Revoke(2)
 
-	if r := ok(tablet.CheckRevocation(revocation, nil)); r.ID != 2 || !r.Key.Equal(members[2].SignKey) || len(revocation) != RevocationSize {
+	if r := ok(tablet.CheckRevocation(revocation, nil)); r.ID != 2 || !r.Key.Equal(members[2].SignKey) || r.Name != members[2].Name {
 		t.Errorf("revoked %v in %d bytes", r, len(revocation))
 	}
 	if roster := ok(tablet.CheckRoster(authority.SignedRoster(), nil)); !reflect.DeepEqual(roster, members[0].Roster[:2]) {

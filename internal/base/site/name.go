@@ -37,6 +37,21 @@ func FolderName(name string) string {
 	return strings.Join(words, "-")
 }
 
+// NameKey is equal for names whose folders a disk that ignores case would take for one. Lower case alone keeps
+// some letters apart, such as the two forms of sigma.
+func NameKey(name string) string {
+	return strings.Map(func(r rune) rune {
+		least := r
+		for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
+			least = min(least, other)
+		}
+		return least
+	}, FolderName(name))
+}
+
+// SameName reports that no site could enrol both.
+func SameName(a, b string) bool { return NameKey(a) == NameKey(b) }
+
 // CheckName says why a member cannot have a name.
 func CheckName(name string) error {
 	switch {

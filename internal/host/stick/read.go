@@ -114,10 +114,10 @@ func OpenKeyless(folder vfs.FS, capacity int) (*Source, error) {
 	}
 	s, err := open(anyKey)
 	// Terms under the first release's shared key do not name it. Its revocation does, and makes some of them void.
-	var shared ed25519.PublicKey
-	if err != nil || !s.ledger.Keys().AnyRevocation(func(r site.Revocation) bool { shared = r.Key; return r.ID == site.Nobody }) {
+	if err != nil || s.ledger.Keys().RetiredKey() == nil {
 		return s, err
 	}
+	shared := s.ledger.Keys().RetiredKey()
 	if err := s.Close(); err != nil {
 		return nil, err
 	}

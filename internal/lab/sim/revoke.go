@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"tidecast/internal/base/site"
 	"tidecast/internal/lab/record"
 )
 
@@ -14,7 +13,7 @@ func (s *Sim) Revoke(member, at int) {
 	}
 	defer h.catch()
 	log := h.node.Ledger()
-	statement := s.hosts[0].identity.Post.Authority().Sign(site.Revocation{ID: revoked.ID, Key: revoked.SignKey, LastTerm: log.Election().LastTerm(revoked.SignKey)})
+	statement := s.hosts[0].identity.Post.Authority().Sign(log.Keys().Revocation(revoked.Member))
 	if err := log.Revoke(h.clock(), statement); err != nil {
 		h.fail(err)
 	}

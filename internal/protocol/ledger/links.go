@@ -15,6 +15,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	n := &neighbour{port: port, id: peer.ID, key: peer.SignKey}
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
 	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.sum}, nil), control.Now)
+	l.tellSightings(n)
 	l.spreadMark(control.Now)
 	l.greetHistory(now, n)
 	if roll := l.history.plan.Greeting(); roll != nil {
@@ -56,6 +57,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardMark(now, from, raw)
 	case message.KindHello:
 		l.heardHello(from, raw)
+	case message.KindSighting:
+		l.heardSighting(from, raw)
 	case message.KindDuty:
 		if l.witness.HeardDuty(port, raw) {
 			l.assignDuties(now)

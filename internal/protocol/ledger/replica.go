@@ -39,9 +39,10 @@ type replica struct {
 	// shelf holds the verified packets of every other history.
 	shelf *rescue.Shelf
 
-	state stateFile
-	facts facts
-	keys  *authority.Keys
+	state     stateFile
+	facts     facts
+	keys      *authority.Keys
+	sightings sightings
 
 	neighbours []*neighbour
 	byPort     [control.MaxPorts]*neighbour

@@ -17,8 +17,8 @@ import (
 // revokeAt does what `tidecast site revoke` does at a node that hears the post.
 func (m *mesh) revokeAt(at, id int) {
 	authority, _ := testSite(m.t, len(m.nodes))
-	l, key := m.nodes[at].ledger, m.nodes[id].identity.SignKey
-	must(m.t, l.Revoke(m.now, authority.Sign(site.Revocation{ID: site.ID(id), Key: key, LastTerm: l.election.LastTerm(key)})))
+	l := m.nodes[at].ledger
+	must(m.t, l.Revoke(m.now, authority.Sign(l.keys.Revocation(m.nodes[id].identity.Member))))
 	m.nodes[at].step()
 }
 
@@ -102,9 +102,13 @@ func TestRevokingThePostKeepsItsHistoryAndEndsItsTerm(t *testing.T) {
 	m, p := campsWithSpare(t)
 	m.partition(3, 4, 5)
 	m.crash(0)
-	m.start(0) // a term that the revoking node has not heard of
+	m.start(0)
 	p.publish(20)
-	m.revokeAt(4, 0)
+	m.partition(4, 5)
+	m.run(time.Second)
+	m.partition(0, 1, 2)
+	p.publish(20) // the revoking node knows of this term, but not of these updates
+	m.revokeAt(3, 0)
 	m.partition()
 	m.await("the post to stand down", time.Minute, func() bool { return !m.nodes[0].ledger.Leads() })
 	if err := m.nodes[0].ledger.Promote(m.now); !errors.Is(err, election.ErrRevoked) {
@@ -256,7 +260,7 @@ func TestTheSharedKeyIsRetiredUnderLoad(t *testing.T) {
 	p.total += 200
 	m.run(50 * time.Millisecond)
 	at := m.nodes[1].ledger
-	must(t, at.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, LastTerm: at.election.LastTerm(shared)})))
+	must(t, at.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, Known: at.keys.KnownTerms(shared)})))
 	m.run(time.Second)
 	for _, id := range []int{0, 2} {
 		must(t, at.Appoint(m.now, authority.Appoint(m.nodes[id].identity.Member)))

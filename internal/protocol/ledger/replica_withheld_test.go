@@ -24,16 +24,33 @@ func (m *mesh) acceptApart() *publisher {
 	return p
 }
 
-func (m *mesh) expectWithheld(id int, want ...Withheld) {
+// kept is a member whose updates await a ruling, and how many of them a node has.
+type kept struct {
+	holder site.ID
+	here   uint64
+}
+
+func (m *mesh) expectWithheld(id int, want ...kept) {
 	m.t.Helper()
-	if got := m.nodes[id].ledger.Withheld(); !slices.Equal(got, want) {
+	var got []kept
+	for _, w := range m.nodes[id].ledger.Withheld() {
+		if w.Open {
+			got = append(got, kept{w.Holder, w.Here})
+		}
+	}
+	if !slices.Equal(got, want) {
 		m.t.Fatalf("node %d lists %v as withheld, not %v\n%s", id, got, want, m)
 	}
 }
 
 func (m *mesh) rule(at int, holder site.ID, publish bool) error {
 	defer m.nodes[at].step()
-	return m.nodes[at].ledger.election.Rule(m.now, holder, publish)
+	for _, w := range m.nodes[at].ledger.Withheld() {
+		if w.Holder == holder {
+			return m.nodes[at].ledger.Rule(m.now, w, publish)
+		}
+	}
+	return ErrNothingWithheld
 }
 
 func TestWithheldUpdatesOfARevokedSpareAreShownAndPublishedOnTheOperatorsWord(t *testing.T) {
@@ -46,8 +63,8 @@ func TestWithheldUpdatesOfARevokedSpareAreShownAndPublishedOnTheOperatorsWord(t 
 	m.powerLoss(3, 4)
 	m.start(3, 4)
 	m.settle(west)
-	m.expectWithheld(0, Withheld{5, 0})
-	m.expectWithheld(4, Withheld{5, 100})
+	m.expectWithheld(0, kept{5, 0})
+	m.expectWithheld(4, kept{5, 100})
 	if m.rule(4, 5, true) == nil || !errors.Is(m.rule(0, 3, true), ErrNothingWithheld) {
 		t.Error("a tablet has ruled, or the post has ruled on nothing")
 	}
@@ -66,14 +83,14 @@ func TestWithheldUpdatesStaySoOnTheWordOfTheRevoked(t *testing.T) {
 	m, west := campsWithSpare(t)
 	m.acceptApart()
 	thief := m.nodes[5]
-	ruling := thief.ledger.notary.Sign(thief.identity.SignSecret, message.Ruling{Term: m.status(5).Term, Publish: true}, thief.identity.Post.Appointment)
+	ruling := thief.ledger.notary.Sign(thief.identity.SignSecret, message.Blanket{Term: m.status(5).Term, Publish: true}, thief.identity.Post.Appointment)
 	m.nodes[4].ledger.Adopt(m.now, ruling)
 	m.revokeAt(0, 5)
 	m.crash(5)
 	m.partition()
 	m.run(time.Minute)
 	m.settle(west)
-	m.expectWithheld(4, Withheld{5, 100})
+	m.expectWithheld(4, kept{5, 100})
 }
 
 func TestWithheldUpdatesUnderTheSharedKeyReturnUnaskedWithTheirSpare(t *testing.T) {
@@ -85,11 +102,11 @@ func TestWithheldUpdatesUnderTheSharedKeyReturnUnaskedWithTheirSpare(t *testing.
 	east := m.acceptApart()
 	post := m.nodes[0].ledger
 	must(t, post.Appoint(m.now, authority.Appoint(m.nodes[0].identity.Member)))
-	must(t, post.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, LastTerm: post.election.LastTerm(shared)})))
+	must(t, post.Revoke(m.now, authority.Sign(site.Revocation{ID: site.Nobody, Key: shared, Known: post.keys.KnownTerms(shared)})))
 	west.publish(20)
 	m.partition()
 	m.run(10 * time.Second)
-	m.expectWithheld(0, Withheld{5, 0}) // anybody could have signed them
+	m.expectWithheld(0, kept{5, 0}) // anybody could have signed them
 
 	m.powerLoss(5)
 	m.start(5)

@@ -10,8 +10,8 @@ import (
 	"tidecast/internal/protocol/ledger/reading"
 )
 
-// Why the operator's word may come to nothing.
-var ErrNoPostKey, ErrNothingWithheld = election.ErrNoPostKey, election.ErrNothingWithheld
+// ErrNoPostKey means that a node cannot be promoted.
+var ErrNoPostKey = election.ErrNoPostKey
 
 // Leads reports whether this node is the post of the term that it is in.
 func (l *Ledger) Leads() bool { return l.post != nil }
@@ -40,17 +40,17 @@ func (l *Ledger) Election() *election.Election { return l.election }
 // in the log's own packets, so a crash at any point, or the loss of the facts, only makes it start again.
 func (l *Ledger) align(now time.Duration) {
 	newest := l.facts.terms.Newest()
-	if newest == l.term || newest == nil {
+	if newest == l.term && (newest != nil || !l.keys.Void(host{l}.LogTerm())) {
 		return
 	}
-	if l.election.Opening().After(newest.Term) {
+	if l.election.Opening().After(newest.ID()) {
 		return // the post has chosen its history, and a term that turns up now is stranded by it
 	}
 	logTerm, held := l.term.ID(), true
 	if l.term == nil {
 		logTerm, held = l.lastTerm()
 	}
-	if logTerm.After(newest.Term) && !l.keys.Void(logTerm) {
+	if logTerm.After(newest.ID()) && !l.keys.Void(logTerm) {
 		return // the log is ahead of the facts, which neighbours will bring
 	}
 	keep := uint64(0)
@@ -66,14 +66,15 @@ func (l *Ledger) align(now time.Duration) {
 	l.enter(now, newest)
 }
 
-// enter makes term the node's history. The log holds nothing of any other.
+// enter makes term the node's history, or nil if every term is void. The log holds nothing of any other.
 func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.term = term
 	l.intake.reset()
 	l.reading = reading.New(l.history.backlog)
-	l.history.backlog.Enter(term.Term)
+	l.history.backlog.Enter(term.ID())
 	l.witness.Entered()
 	l.shelf.Enter(now, term)
+	l.sightShelf()
 	l.rejudgeMarks(now)
 	l.assignDuties(now)
 	l.election.Entered(now)
@@ -87,6 +88,7 @@ func (l *Ledger) learned(now time.Duration) {
 	l.saveFacts()
 	l.election.Learned(now)
 	l.align(now)
+	l.sightShelf()
 	l.shelf.Claims.Review()
 	l.takeEarlyMarks(now)
 	l.election.TakeEarlyCalls(now)

@@ -75,7 +75,8 @@ func revokedOutOfReach(s *site) {
 	})
 }
 
-// revokedOldPost revokes a post that is lost. What it had accepted must still come back.
+// revokedOldPost revokes a post that is lost. What it had accepted in the term that the site knew must still come back.
+// What it accepted after a restart may be a thief's, so that must come back on the operator's word, and no sooner.
 func revokedOldPost(s *site) {
 	s.fork()
 	s.publish(post, series("west", 100)...)
@@ -84,6 +85,13 @@ func revokedOldPost(s *site) {
 	s.publish(spare, "east")
 	s.revoke(post, spare)
 	s.heal()
+	s.await(patience, func() string {
+		return unless(s.status(spare).Delivered >= len(s.accepted)-1, "the known term's updates have not come back")
+	})
+	name := s.awaitWithheld(1, 1)
+	s.sleep(5 * time.Second)
+	expect(s.status(spare).Delivered == len(s.accepted)-1, "a revoked post's later term was published unasked")
+	s.run("republish", name, s.at(spare))
 	s.whole(s.all()[1:]...)
 	s.try("", "promote", s.at(post), "--wait", "8s")
 	s.barred(post, "it is revoked")

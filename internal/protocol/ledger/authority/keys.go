@@ -5,8 +5,7 @@ package authority
 import (
 	"bytes"
 	"crypto/ed25519"
-	"maps"
-	"slices"
+	"crypto/sha256"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
@@ -16,12 +15,12 @@ import (
 
 // Keys is what one node's facts add up to.
 type Keys struct {
-	// Ballot is the newest that is not void, and Promise the fact that holds it.
+	// Ballot is the newest that has not Ended, and Promise the fact that holds it.
 	Ballot  message.Ballot
 	Promise []byte
 	// Appointment is this node's own, or nil.
 	Appointment []byte
-	// Changed is set by a revocation or that appointment, for the node to clear once it has acted.
+	// Changed is set by a revocation, a term that turns void, or that appointment, for the node to clear once it has acted.
 	Changed bool
 	// Roster has the numbers that SetRoster was given, in order.
 	Roster []site.ID
@@ -32,8 +31,11 @@ type Keys struct {
 	members map[site.ID]site.Member
 	bids    []bid
 	terms   map[packet.Term]ed25519.PublicKey
-	// revoked has, for each revoked key, the revocation that leaves it the fewest terms.
-	revoked map[string]site.Revocation
+	opened  map[packet.Term]bool // by the key that terms has
+	// revoked has each key's revocations. standings and void are what review has made of them.
+	revoked   map[string][]site.Revocation
+	standings map[packet.Term]standing
+	void      map[packet.Term]bool
 	// revokedNumbers is what version 1 revoked.
 	revokedNumbers map[site.ID]bool
 	rulings        []ruling
@@ -51,13 +53,14 @@ type bid struct {
 func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 	k := &Keys{
 		me: me, notary: notary, tree: tree,
-		terms: map[packet.Term]ed25519.PublicKey{}, revoked: map[string]site.Revocation{}, revokedNumbers: map[site.ID]bool{},
+		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{},
+		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{},
 	}
 	if me.IsPost() {
 		k.Appointment = me.Post.Appointment
 	}
 	k.SetRoster(me.Roster)
-	tree.Void, tree.Withheld = k.Void, k.withheld
+	tree.Void, tree.Admitted = k.Void, k.admitted
 	return k
 }
 
@@ -69,10 +72,11 @@ func (k *Keys) Apply(raw []byte) bool {
 	if opening, appointment, ok := message.Decode[message.Opening](raw); ok && opening.Term.After(opening.Parent) {
 		return k.addBid(bid{Ballot: message.Ballot{Term: opening.Term, Holder: opening.Holder}, opening: &opening, raw: raw}, appointment)
 	}
-	if heard, appointment, ok := message.Decode[message.Ruling](raw); ok {
+	if heard, appointment, ok := decodeRuling(raw); ok {
 		appointed, ok := k.readAppointment(appointment)
 		if ok = ok && k.notary.Check(appointed.Key, raw); ok {
-			k.rulings = append(k.rulings, ruling{heard, site.Member{ID: appointed.ID, SignKey: appointed.Key}})
+			sum := sha256.Sum256(raw)
+			k.rulings = append(k.rulings, ruling{heard, site.Member{ID: appointed.ID, SignKey: appointed.Key}, site.Digest(sum[:])})
 		}
 		return ok
 	}
@@ -113,52 +117,31 @@ func (k *Keys) addBid(b bid, appointment []byte) bool {
 	}
 	b.raw = bytes.Clone(b.raw)
 	k.bids = append(k.bids, b)
-	k.weigh(b)
+	k.award(b)
+	if k.promise(b); len(k.standings) > 0 || k.IsRevoked(b.key) {
+		k.review()
+	}
 	return true
 }
 
-// weigh gives a term to its bid's key. Only a thief bids for a term that is another's, so the first
-// bid keeps it unless its key is revoked.
-func (k *Keys) weigh(b bid) {
-	if held := k.terms[b.Term]; held != nil && !held.Equal(b.key) && (!k.IsRevoked(held) || k.IsRevoked(b.key)) {
-		return
+// award gives a term to its bid's key. Only a thief bids for a term that is another's, or opens one twice,
+// so the first keeps it unless its key is revoked.
+func (k *Keys) award(b bid) {
+	if held := k.terms[b.Term]; held == nil || k.IsRevoked(held) && !k.IsRevoked(b.key) {
+		k.terms[b.Term] = b.key
+		delete(k.opened, b.Term)
 	}
-	k.terms[b.Term] = b.key
-	if b.Term.After(k.Ballot.Term) && !k.Void(b.Term) {
-		k.Ballot, k.Promise = b.Ballot, b.raw
-	}
-	if b.opening != nil {
+	if b.opening != nil && !k.opened[b.Term] && k.terms[b.Term].Equal(b.key) {
+		k.opened[b.Term] = true
 		k.tree.Add(*b.opening)
 	}
 }
 
-// IsRevoked reports whether the site has ended a key.
-func (k *Keys) IsRevoked(key ed25519.PublicKey) bool {
-	_, revoked := k.revoked[string(key)]
-	return revoked
-}
-
-func (k *Keys) addRevocation(r site.Revocation) {
-	k.Changed = true
-	if r.Key == nil {
-		k.revokedNumbers[r.ID] = true
-		return
+// promise keeps the newest ballot. One whose term only builds on a void one still counts: its holder was rightly promoted, and bids again.
+func (k *Keys) promise(b bid) {
+	if b.Term.After(k.Ballot.Term) && k.terms[b.Term].Equal(b.key) && !k.Ended(b.Term) {
+		k.Ballot, k.Promise = b.Ballot, b.raw
 	}
-	if known, again := k.revoked[string(r.Key)]; again && known.LastTerm <= r.LastTerm {
-		return
-	}
-	k.revoked[string(r.Key)] = r
-	k.Ballot, k.Promise = message.Ballot{}, nil
-	for _, b := range k.bids {
-		k.weigh(b)
-	}
-	k.tree.Review()
-}
-
-// Void reports that a revocation has undone a term: nobody promises it or follows it.
-func (k *Keys) Void(term packet.Term) bool {
-	r, revoked := k.revoked[string(k.PostKey(term))]
-	return revoked && term.Count > r.LastTerm
 }
 
 // PostKey checks the packets, marks and calls of a term. It is nil for an unknown term.
@@ -210,38 +193,3 @@ func (k *Keys) IsHolder(ballot message.Ballot, id site.ID, key ed25519.PublicKey
 
 // NewestIsOwn is also true at the first post while there is no ballot at all.
 func (k *Keys) NewestIsOwn() bool { return k.IsHolder(k.Ballot, k.me.ID, k.me.SignKey) }
-
-// Shuns reports whether a member is revoked.
-func (k *Keys) Shuns(member *site.Member) bool {
-	return k.IsRevoked(member.SignKey) || k.revokedNumbers[member.ID]
-}
-
-// AnyRevocation reports whether match holds for some revocation.
-func (k *Keys) AnyRevocation(match func(site.Revocation) bool) bool {
-	for _, r := range k.revoked {
-		if match(r) {
-			return true
-		}
-	}
-	return false
-}
-
-// RevokedNumbers lists the numbers of revoked members, in order.
-func (k *Keys) RevokedNumbers() []site.ID {
-	ids := slices.Collect(maps.Keys(k.revokedNumbers))
-	for _, r := range k.revoked {
-		ids = append(ids, r.ID)
-	}
-	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id site.ID) bool { return id == site.Nobody })
-}
-
-// NewestOpened is the count of the newest term that a key has opened and that stands, or 0.
-func (k *Keys) NewestOpened(key ed25519.PublicKey) (count uint32) {
-	for _, b := range k.bids {
-		if b.opening != nil && b.key.Equal(key) && !k.Void(b.Term) {
-			count = max(count, b.Term.Count)
-		}
-	}
-	return count
-}

@@ -32,11 +32,11 @@ func TestTheSameFactsGiveTheSameAuthorityInAnyOrder(t *testing.T) {
 		sign(2, message.Opening{Term: stolen, Parent: first, Holder: 2, First: 5}),
 		message.Encode(message.Revocation{}, office.Sign(site.Revocation{ID: 1, Key: members[1].SignKey})),
 		message.Encode(message.Revocation{}, office.Sign(site.Revocation{ID: 2, Key: members[2].SignKey})),
-		sign(0, message.Ruling{Term: good, Publish: true}),
-		sign(0, message.Ruling{Term: good}),
-		sign(2, message.Ruling{Term: stolen, Publish: true}),
+		sign(0, message.Blanket{Term: good, Publish: true}),
+		sign(0, message.Blanket{Term: good}),
+		sign(2, message.Blanket{Term: stolen, Publish: true}),
 	}
-	unappointed := notary.Sign(members[3].SignSecret, message.Ruling{Term: stolen, Publish: true}, office.Appoint(members[0].Member))
+	unappointed := notary.Sign(members[3].SignSecret, message.Blanket{Term: stolen, Publish: true}, office.Appoint(members[0].Member))
 	for range 50 {
 		var tree lineage.Tree
 		keys, order := New(members[3], notary, &tree), rand.New(random).Perm(len(facts))
@@ -45,10 +45,10 @@ func TestTheSameFactsGiveTheSameAuthorityInAnyOrder(t *testing.T) {
 				t.Fatalf("in the order %v, fact %d was refused, or a false one taken", order, i)
 			}
 		}
-		if tree.Newest().ID() != first || keys.Ballot.Term != first || len(keys.VoidTerms(tree.Newest())) != 2 {
+		if tree.Newest().ID() != first || keys.Ballot.Term != first || len(keys.Suspects()) != 2 {
 			t.Fatalf("in the order %v, it follows %v and has promised %v", order, tree.Newest().ID(), keys.Ballot.Term)
 		}
-		if tree.Withheld(first) || tree.Withheld(good) || !tree.Withheld(stolen) {
+		if tree.Withholds(first, 5) || tree.Withholds(good, 5) || !tree.Withholds(stolen, 5) {
 			t.Fatalf("in the order %v, the wrong updates are withheld", order)
 		}
 	}

@@ -47,5 +47,10 @@ func (k *Keys) Revoked(id site.ID) bool {
 	if member, listed := k.members[id]; listed {
 		return k.Shuns(&member)
 	}
-	return k.revokedNumbers[id] || k.AnyRevocation(func(r site.Revocation) bool { return r.ID == id })
+	for _, revocations := range k.revoked {
+		if revocations[0].ID == id {
+			return true
+		}
+	}
+	return k.revokedNumbers[id]
 }

@@ -1,38 +1,96 @@
 package authority
 
 import (
+	"cmp"
+	"crypto/ed25519"
+	"math"
+	"slices"
+
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 )
 
+var everything = lineage.Shared{Packets: math.MaxUint64, Updates: math.MaxUint64}
+
+// ruling is a Ruling, or a Blanket as a Ruling with no serial and no limit.
 type ruling struct {
 	message.Ruling
-	by site.Member
+	by     site.Member
+	digest site.Digest
 }
 
-// RulingOn reports whether anybody in good standing has ruled on a term or a descendant, and whether to publish.
-func (k *Keys) RulingOn(id packet.Term) (ruled, publish bool) {
+func decodeRuling(raw []byte) (r message.Ruling, appointment []byte, ok bool) {
+	if blanket, appointment, ok := message.Decode[message.Blanket](raw); ok {
+		if r.Term = blanket.Term; blanket.Publish {
+			r.Publish, r.Packets, r.Updates = true, everything.Packets, everything.Updates
+		}
+		return r, appointment, true
+	}
+	r, appointment, ok = message.Decode[message.Ruling](raw)
+	return r, appointment, ok && r.Serial > 0
+}
+
+// RulingOn returns the ruling that counts for a term.
+func (k *Keys) RulingOn(id packet.Term) (latest message.Ruling, ruled bool) {
+	r, ruled := k.latestRuling(id)
+	return r.Ruling, ruled
+}
+
+func (k *Keys) latestRuling(id packet.Term) (latest ruling, ruled bool) {
 	for _, r := range k.rulings {
-		if !k.Shuns(&r.by) && k.tree.Find(r.Term).IsOrFollows(id) {
-			ruled, publish = true, publish || r.Publish
+		if k.covers(r.Ruling, id) && k.stands(r) && (!ruled || overrules(r.Ruling, latest.Ruling)) {
+			latest, ruled = r, true
 		}
 	}
-	return ruled, publish
+	return latest, ruled
 }
 
-func (k *Keys) withheld(term packet.Term) bool {
-	_, publish := k.RulingOn(term)
-	return k.Void(term) && !publish
+// stands is true of a ruling by a member in good standing, and of one that was known when its signer was revoked.
+func (k *Keys) stands(r ruling) bool {
+	omits := func(revocation site.Revocation) bool { return !slices.Contains(revocation.Rulings, r.digest) }
+	return !k.revokedNumbers[r.by.ID] && !slices.ContainsFunc(inForce(k.revoked[string(r.by.SignKey)]), omits)
 }
 
-// VoidTerms lists the void terms that a history does not build on.
-func (k *Keys) VoidTerms(history *lineage.Term) (terms []*lineage.Term) {
-	for _, b := range k.bids {
-		if term := k.tree.Find(b.Term); b.opening != nil && term != nil && k.Void(b.Term) && !history.IsOrFollows(b.Term) {
-			terms = append(terms, term)
+// KnownRulings is the Revocation.Rulings that leaves in force what a key has ruled so far, the newest terms' first.
+func (k *Keys) KnownRulings(key ed25519.PublicKey) (known []site.Digest) {
+	for _, term := range slices.Backward(k.Suspects()) {
+		if r, _ := k.latestRuling(term.Term); r.by.SignKey.Equal(key) && !slices.Contains(known, r.digest) {
+			known = append(known, r.digest)
 		}
 	}
-	return terms
+	return known[:min(len(known), site.MaxKnownRulings)]
+}
+
+// covers lets a Blanket reach back to the same member's earlier terms, and never to another's.
+func (k *Keys) covers(r message.Ruling, id packet.Term) bool {
+	if r.Term == id || r.Serial > 0 {
+		return r.Term == id
+	}
+	term, key := k.tree.Find(r.Term), k.PostKey(id)
+	return term.IsOrFollows(id) && k.tree.Find(id).Holder == term.Holder && (key.Equal(k.PostKey(r.Term)) || key.Equal(k.me.SharedKey))
+}
+
+// overrules settles two rulings that were made apart for the one that publishes less, since that can be
+// undone. Among Blankets the one to publish was always the later.
+func overrules(a, b message.Ruling) bool {
+	switch {
+	case a.Serial != b.Serial:
+		return a.Serial > b.Serial
+	case a.Publish != b.Publish:
+		return a.Publish == (a.Serial == 0)
+	}
+	return cmp.Or(cmp.Compare(a.Packets, b.Packets), cmp.Compare(a.Updates, b.Updates)) < 0
+}
+
+// admitted is a lineage.Tree's Admitted.
+func (k *Keys) admitted(id packet.Term) (limit lineage.Shared, suspect bool) {
+	if k.standings[id] == sound {
+		return everything, false
+	}
+	if r, _ := k.RulingOn(id); r.Publish {
+		limit = lineage.Shared{Packets: r.Packets, Updates: r.Updates}
+	}
+	return limit, true
 }

@@ -1,13 +1,11 @@
 package election
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"io"
 	"math"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/site"
 )
 
 // A post's restarts count up by one, within a tenure. A promotion goes to the next tenure, which puts
@@ -21,7 +19,7 @@ const (
 	// emptyTenures is how many in a row promotions may use up without opening a term.
 	emptyTenures = 16
 
-	// FirstTenure is the least LastTerm for a key of the first post, which needed no promotion.
+	// FirstTenure is the highest count that the first post reaches without a promotion.
 	FirstTenure = tenureLength
 
 	lastCount = math.MaxUint32 - 1
@@ -34,15 +32,6 @@ func tenureEnd(count uint32) uint32 {
 		length = shortTenureLength
 	}
 	return uint32(min((uint64(max(count, 1))+length-1)/length*length, lastCount-1))
-}
-
-// LastTerm is the Revocation.LastTerm that leaves a key the terms which this node knows it to have
-// opened, with any restarts since, and no later promotion.
-func (e *Election) LastTerm(key ed25519.PublicKey) uint32 {
-	if count := e.keys.NewestOpened(key); count > 0 {
-		return tenureEnd(count)
-	}
-	return 0
 }
 
 // newestOpened is the count of the newest term that has had a post, as far as this node knows.
@@ -79,5 +68,5 @@ func (e *Election) nextBallot(promotion bool) ([]byte, packet.Term) {
 
 // sharesTenure reports whether a revoked key could still outbid a term with that count.
 func (e *Election) sharesTenure(count uint32) bool {
-	return e.keys.AnyRevocation(func(r site.Revocation) bool { return r.LastTerm == tenureEnd(count) })
+	return e.keys.LeftUpTo(tenureEnd(count))
 }

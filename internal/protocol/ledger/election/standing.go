@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
-	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -46,29 +45,27 @@ func (e *Election) mayLead() error {
 
 // reviewStanding acts on what revocations and appointments mean for this node's own part.
 func (e *Election) reviewStanding(now time.Duration) {
+	e.forgetAnothersRecord()
 	bidding := e.poll != nil || e.won != nil
 	if err := e.mayLead(); bidding && err != nil && (errors.Is(err, ErrRevoked) || e.keys.Ballot.Term.After(e.ownBallot())) {
 		e.Resign(now)
 	}
 	// A ballot of its own may have been on its way to the disk when the revocation came.
-	if !e.keys.Changed && !e.keys.Void(e.ownBallot()) {
+	if !e.keys.Changed && !e.keys.Ended(e.ownBallot()) {
 		return
 	}
 	e.keys.Changed = false
-	if e.keys.Void(e.call.Term) {
+	if e.keys.Ended(e.call.Term) {
 		e.call = call{} // it would stand in the way of the true post's
 	}
-	if e.keys.Void(e.ownTerm()) {
-		e.record.Voided, e.record.Opening = e.ownTerm(), nil
-		e.node.Save(nil)
-	}
+	e.leaveVoidTerm(now)
 	// It knows that the term was its own, and the site still trusts it, so nobody need be asked.
-	if own := e.record.Voided; !own.IsZero() && e.mayLead() == nil && e.keys.Appointment != nil {
+	if own := e.record.Voided; e.held(own) && e.mayLead() == nil && e.keys.Appointment != nil {
 		e.record.Voided = packet.Term{}
-		defer e.rule(now, own, true)
+		defer e.node.Learn(now, e.keys.Sign(message.Blanket{Term: own, Publish: true}, e.keys.Appointment))
 	}
-	if e.keys.Void(e.ownBallot()) {
-		e.record.Ballot = nil
+	if e.keys.Ended(e.ownBallot()) {
+		e.record.Ballot, e.record.Promoted = nil, e.record.Promoted && !e.keys.Shuns(&e.me.Member)
 		e.Resign(now)
 	}
 	switch idle := e.poll == nil && e.won == nil; {
@@ -77,33 +74,39 @@ func (e *Election) reviewStanding(now time.Duration) {
 		_ = e.Promote(now) // again, now under its own key; mayLead has no objection
 	case idle:
 		e.Start(now) // if the ballot that fenced it is void, or its appointment has only now come
-	case !e.keys.Ballot.Term.After(e.ownBallot()) && e.sharesTenure(e.ownBallot().Count):
+	case !e.keys.Ballot.Term.After(e.ownBallot()) && (e.keys.IsRevoked(e.keys.PostKey(e.ownBallot())) || e.sharesTenure(e.ownBallot().Count)):
 		e.becomeCandidate(now, false)
 	}
 }
 
-var (
-	// ErrNothingWithheld means that there is nothing to rule on.
-	ErrNothingWithheld = errors.New("no updates of that member are withheld")
-	errCannotRule      = errors.New("only the post or a spare can rule on withheld updates")
-)
-
-// Rule is the operator's word on a member's void terms: to publish their updates again, or only to stop
-// showing them. The first can follow the second.
-func (e *Election) Rule(now time.Duration, holder site.ID, publish bool) error {
-	if e.mayLead() != nil || e.keys.Appointment == nil {
-		return errCannotRule
+// forgetAnothersRecord is for a device that has been given another member's keys, and has kept its log.
+func (e *Election) forgetAnothersRecord() {
+	ballot, _, bid := message.Decode[message.Ballot](e.record.Ballot)
+	if bid && e.poll == nil && e.won == nil && !e.keys.IsHolder(ballot, e.me.ID, e.me.SignKey) {
+		*e.record = Record{}
+		e.node.Save(nil)
 	}
-	err := ErrNothingWithheld
-	for _, term := range e.keys.VoidTerms(e.node.Term()) {
-		if term.Holder == holder {
-			e.rule(now, term.Term, publish)
-			err = nil
-		}
-	}
-	return err
 }
 
-func (e *Election) rule(now time.Duration, term packet.Term, publish bool) {
-	e.node.Learn(now, e.keys.Sign(message.Ruling{Term: term, Publish: publish}, e.keys.Appointment))
+// held reports that this very member opened a term.
+func (e *Election) held(id packet.Term) bool {
+	term := e.terms.Find(id)
+	return term != nil && e.keys.IsHolder(message.Ballot{Term: id, Holder: term.Holder}, e.me.ID, e.me.SignKey)
+}
+
+// leaveVoidTerm forgets the node's latest term if that is void. If only the history that it took over was
+// at fault, the promotion still holds, and the node is to open another term before that history.
+func (e *Election) leaveVoidTerm(now time.Duration) {
+	own := e.ownTerm()
+	if !e.keys.Void(own) {
+		return
+	}
+	e.record.Voided, e.record.Opening = own, nil
+	if !e.keys.Ended(own) && e.mayLead() == nil && e.keys.NewestIsOwn() {
+		e.record.Doubt, e.record.Promoted = doubtTakeover, true
+		e.becomeCandidate(now, false)
+	} else if e.won != nil {
+		e.Resign(now)
+	}
+	e.node.Save(nil)
 }

@@ -23,8 +23,8 @@ type Tree struct {
 	newest  *Term
 	// Void, if set, tells which terms may be ancestors but never the Newest. Call Review when it changes.
 	Void func(packet.Term) bool
-	// Withheld tells which void terms' updates are not to be published again.
-	Withheld func(packet.Term) bool
+	// Admitted, if set, answers for Limit.
+	Admitted func(packet.Term) (limit Shared, suspect bool)
 }
 
 // Add takes an opening that the post signed, in any order.
@@ -89,6 +89,13 @@ func (t *Term) AtPacket(n uint64) *Term {
 		t = t.parent
 	}
 	return t
+}
+
+// Line yields t and then its ancestors, or nothing for nil.
+func (t *Term) Line(yield func(*Term) bool) {
+	for t != nil && yield(t) {
+		t = t.parent
+	}
 }
 
 // IsOrFollows reports whether id is t or one of its ancestors.

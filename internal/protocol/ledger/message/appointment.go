@@ -11,14 +11,36 @@ type Appointment struct{}
 
 func (Appointment) Kind() Kind { return KindAppointment }
 
-// KindRuling is a fact too.
-const KindRuling Kind = 65
+// KindBlanket and KindRuling are facts too. KindSighting is not.
+const (
+	KindBlanket Kind = iota + 65
+	KindRuling
+	KindSighting
+)
 
-// Ruling says whether the updates of a void term are to be published again. Its tail is the appointment
-// of the post or spare that signs it, and it counts until that one is revoked.
+// Ruling says whether the updates of a revoked key's term are to be published again, and up to which packet
+// and number. Its tail is the appointment of the post or spare that signs it, and it counts until a higher Serial
+// replaces it, or a revocation of its signer leaves it out.
 type Ruling struct {
+	Term             packet.Term
+	Serial           uint32
+	Publish          bool
+	Packets, Updates uint64
+}
+
+// Blanket is a Ruling on all of a term, and on the same member's terms before it. A spare signs one for
+// terms of its own. Earlier releases had no other kind.
+type Blanket struct {
 	Term    packet.Term
 	Publish bool
 }
 
-func (Ruling) Kind() Kind { return KindRuling }
+// Sighting says that some node keeps a revoked key's term up to that packet and number. It floods.
+type Sighting struct {
+	Term             packet.Term
+	Packets, Updates uint64
+}
+
+func (Ruling) Kind() Kind   { return KindRuling }
+func (Blanket) Kind() Kind  { return KindBlanket }
+func (Sighting) Kind() Kind { return KindSighting }

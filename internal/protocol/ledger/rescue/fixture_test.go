@@ -132,7 +132,7 @@ func newPost(t *testing.T) *node {
 }
 
 func (n *node) open() {
-	terms := &lineage.Tree{Withheld: func(packet.Term) bool { return false }}
+	terms := &lineage.Tree{}
 	terms.Add(message.Opening{Term: oldTerm})
 	terms.Add(message.Opening{Term: newTerm})
 	openLog := func(now time.Duration, folder vfs.FS) (*store.Log, error) {

@@ -52,8 +52,11 @@ func (s *Shelf) shared(branch packet.Term, packets uint64) uint64 {
 
 // rescuable keeps the stretches that are outside the node's history, and can be verified. It reuses all.
 func (s *Shelf) rescuable(all stretch.Set) stretch.Set {
+	for i, run := range all {
+		all[i] = s.admitted(run)
+	}
 	return slices.DeleteFunc(all, func(run stretch.Stretch) bool {
-		return s.term == nil || s.node.Terms.Find(run.Branch) == nil || s.node.Terms.Withheld(run.Branch) || s.shared(run.Branch, run.To) == run.To
+		return s.term == nil || s.node.Terms.Find(run.Branch) == nil || !run.Valid() || s.shared(run.Branch, run.To) == run.To
 	})
 }
 

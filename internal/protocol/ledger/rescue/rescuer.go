@@ -184,6 +184,9 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 	first, _ := packet.Parse(source(from))
 	rs.forgetBefore(branch, from-min(from, first.Back))
 	for n := max(from, rs.shelf.shared(branch, rs.block.To)); n < rs.block.To; n++ {
+		if rs.shelf.node.Terms.Withholds(branch, n) {
+			continue
+		}
 		p, err := packet.Parse(source(n))
 		if err != nil { // the post's own disk has just failed to give it
 			rs.postpone(stretch.Stretch{Branch: branch, From: n, To: n + 1})

@@ -131,7 +131,7 @@ func Open(now time.Duration, node Node) (*Shelf, error) {
 // Enter follows the node into a new term, once Strand has cut its log back.
 func (s *Shelf) Enter(now time.Duration, term *lineage.Term) {
 	s.term = term
-	s.Claims.Enter(term.Term)
+	s.Claims.Enter(term.ID())
 	s.sweeper, s.loan = sweeper{}, loan{} // they were reading another history
 	s.tendBy(now)
 }

@@ -1,0 +1,103 @@
+package site
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"tidecast/internal/base/packet"
+)
+
+const (
+	// MaxKnownTerms and MaxKnownRulings are how many of each a revocation can name.
+	MaxKnownTerms, MaxKnownRulings = 32, 64
+	// MaxRevocation is the length of the longest revocation.
+	MaxRevocation = AppointmentSize + headSize + MaxName + MaxKnownRulings*digestSize + MaxKnownTerms*termSize
+
+	// The head has Unsure, and the lengths of Name and Rulings. It makes a revocation longer than any earlier release's.
+	headSize             = 1 + 2 + 2
+	digestSize           = 8
+	termSize             = 4 + 8
+	numberRevocationSize = 1 + 4 + ed25519.SignatureSize
+	countRevocationSize  = AppointmentSize + 4
+
+	// Nobody is the ID in the revocation of a SharedKey.
+	Nobody ID = math.MaxUint32
+)
+
+// Digest names a signed message.
+type Digest [digestSize]byte
+
+// Revocation ends a key for good. Revocations are independent of each other, and may spread in any order.
+type Revocation struct {
+	// ID and Name are for showing, since two members can have been given one number or name.
+	ID   ID
+	Name string            // empty from earlier releases
+	Key  ed25519.PublicKey // nil from version 1, which gave only the ID
+
+	// Known has the terms under Key that stand, each with its ancestors. No clock can tell what a post
+	// signed before its revocation, and the history that it made must stay whole.
+	Known []packet.Term
+	// Rulings has the digests of the rulings under Key that go on counting.
+	Rulings []Digest
+	// Unsure says that the site may be following a term under Key that the revoking node had not heard of.
+	Unsure bool
+
+	// LastCount is set in place of those by earlier releases, which left every term up to that count standing.
+	LastCount *uint32
+}
+
+// Sign returns a revocation as CheckRevocation reads it.
+func (a *Authority) Sign(r Revocation) []byte {
+	var unsure byte
+	if r.Unsure {
+		unsure = 1
+	}
+	body := binary.BigEndian.AppendUint16(append(appendNamed(r.ID, r.Key), unsure), uint16(len(r.Name)))
+	body = append(binary.BigEndian.AppendUint16(body, uint16(len(r.Rulings))), r.Name...)
+	for _, digest := range r.Rulings {
+		body = append(body, digest[:]...)
+	}
+	for _, term := range r.Known {
+		body = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(body, term.Count), term.Nonce)
+	}
+	return revocationKind.sign(a.siteSecret, body)
+}
+
+// CheckRevocation returns what this site has revoked.
+func (i *Identity) CheckRevocation(statement []byte, verify Verifier) (r Revocation, err error) {
+	switch len(statement) {
+	case numberRevocationSize:
+		if body, err := numberRevocationKind.open(i.SiteKey, verify, statement); err == nil {
+			return Revocation{ID: ID(binary.BigEndian.Uint32(body))}, nil
+		}
+	case countRevocationSize:
+		if body, err := countRevocationKind.open(i.SiteKey, verify, statement); err == nil {
+			r.ID, r.Key, body = cutNamed(body)
+			r.LastCount = new(binary.BigEndian.Uint32(body))
+			return r, nil
+		}
+	}
+	body, err := revocationKind.open(i.SiteKey, verify, statement)
+	if err != nil {
+		return r, err
+	}
+	if len(statement) < AppointmentSize+headSize || len(statement) > MaxRevocation {
+		return r, errMalformed
+	}
+	r.ID, r.Key, body = cutNamed(body)
+	nameEnd := headSize + int(binary.BigEndian.Uint16(body[1:]))
+	rulingsEnd := nameEnd + int(binary.BigEndian.Uint16(body[3:]))*digestSize
+	if len(body) < rulingsEnd || (len(body)-rulingsEnd)%termSize != 0 {
+		return Revocation{}, errMalformed
+	}
+	r.Unsure, r.Name = body[0] != 0, string(body[headSize:nameEnd])
+	for digest := range slices.Chunk(body[nameEnd:rulingsEnd], digestSize) {
+		r.Rulings = append(r.Rulings, Digest(digest))
+	}
+	for terms := body[rulingsEnd:]; len(terms) > 0; terms = terms[termSize:] {
+		r.Known = append(r.Known, packet.Term{Count: binary.BigEndian.Uint32(terms), Nonce: binary.BigEndian.Uint64(terms[4:])})
+	}
+	return r, nil
+}

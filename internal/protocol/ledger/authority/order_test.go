@@ -1,0 +1,174 @@
+package authority
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// annals is a drawn history of terms, revocations and rulings, with what they ought to add up to.
+type annals struct {
+	office  *site.Authority
+	members []*site.Identity
+	notary  message.Notary
+	facts   [][]byte
+
+	terms    []message.Opening
+	ended    map[packet.Term]bool
+	admitted map[packet.Term]uint64
+}
+
+// ruler is never revoked.
+const ruler = 3
+
+func newAnnals(t *testing.T) *annals {
+	random := rand.NewChaCha8([32]byte{})
+	office, err := site.NewAuthority(random)
+	if err != nil {
+		t.Fatal(err)
+	}
+	members, err := office.Enrol(random, []string{"post", "a", "b", "ruler", "tablet"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Other tests check signatures. Here that would take all the time.
+	believe := func(ed25519.PublicKey, []byte, []byte) bool { return true }
+	return &annals{office: office, members: members, notary: message.NewNotary(members[0].Site, believe)}
+}
+
+func (a *annals) sign(id site.ID, fields message.Fields) {
+	a.facts = append(a.facts, a.notary.Sign(a.members[id].SignSecret, fields, a.office.Appoint(a.members[id].Member)))
+}
+
+func (a *annals) keys(facts [][]byte) *Keys {
+	keys := New(a.members[4], a.notary, new(lineage.Tree))
+	for _, fact := range facts {
+		keys.Apply(fact)
+	}
+	return keys
+}
+
+// line is a term's opening and its ancestors'.
+func (a *annals) line(id packet.Term) []message.Opening {
+	for _, o := range a.terms {
+		if o.Term == id {
+			return append(a.line(o.Parent), o)
+		}
+	}
+	return nil
+}
+
+func (a *annals) draw(random *rand.Rand) {
+	a.facts, a.terms, a.ended, a.admitted = nil, nil, map[packet.Term]bool{}, map[packet.Term]uint64{}
+	for i := range 2 + random.IntN(7) {
+		o := message.Opening{Term: packet.Term{Count: uint32(1 + i/2), Nonce: uint64(1 + i)}, Holder: site.ID(random.IntN(4)), First: uint64(10 * i)}
+		if i > 0 {
+			o.Parent = a.terms[random.IntN(i)].Term
+		}
+		a.terms = append(a.terms, o)
+		a.sign(o.Holder, message.Ballot{Term: o.Term, Holder: o.Holder})
+		a.sign(o.Holder, o)
+	}
+	for range random.IntN(4) {
+		// The revoking node knows one history.
+		id, seen := site.ID(random.IntN(ruler)), a.line(a.terms[random.IntN(len(a.terms))].Term)
+		r := site.Revocation{ID: id, Key: a.members[id].SignKey}
+		for _, o := range a.terms {
+			if known := slices.Contains(seen, o); o.Holder == id && known {
+				r.Known = []packet.Term{o.Term}
+			} else if o.Holder == id {
+				a.ended[o.Term] = true
+			}
+		}
+		a.facts = append(a.facts, message.Encode(message.Revocation{}, a.office.Sign(r)))
+	}
+	for serial := range random.Uint32N(5) {
+		o := a.terms[random.IntN(len(a.terms))]
+		r := message.Ruling{Term: o.Term, Serial: serial + 1, Publish: random.IntN(2) == 0}
+		if r.Publish {
+			r.Packets = o.First + random.Uint64N(10)
+		}
+		a.admitted[o.Term] = r.Packets
+		a.sign(ruler, r)
+	}
+}
+
+func (a *annals) check(keys *Keys) error {
+	var newest, promised packet.Term
+	for _, o := range a.terms {
+		line := a.line(o.Term)
+		if !a.ended[o.Term] {
+			promised = o.Term
+		}
+		void := slices.ContainsFunc(line, func(o message.Opening) bool { return a.ended[o.Term] })
+		if !void {
+			newest = o.Term
+		}
+		if keys.Void(o.Term) != void {
+			return fmt.Errorf("term %v is void: %t", o.Term, !void)
+		}
+		for _, maker := range line {
+			for n := maker.First; n < maker.First+10; n++ {
+				if want := a.ended[maker.Term] && n >= a.admitted[maker.Term]; keys.Terms().Withholds(o.Term, n) != want {
+					return fmt.Errorf("packet %d of term %v is withheld: %t", n, o.Term, !want)
+				}
+			}
+		}
+	}
+	if keys.Terms().Newest().ID() != newest || keys.Ballot.Term != promised {
+		return fmt.Errorf("it follows %v and has promised %v, not %v and %v", keys.Terms().Newest().ID(), keys.Ballot.Term, newest, promised)
+	}
+	return nil
+}
+
+func TestDrawnFactsInAnyOrderGiveWhatAModelDoes(t *testing.T) {
+	a := newAnnals(t)
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		a.draw(random)
+		for range 10 {
+			random.Shuffle(len(a.facts), func(i, j int) { a.facts[i], a.facts[j] = a.facts[j], a.facts[i] })
+			if err := a.check(a.keys(a.facts)); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}
+
+// A node must not leave its history just because a revocation has overtaken the opening that it names.
+func TestATermIsNotVoidWhileItMayBeTheAncestorOfOneThatStands(t *testing.T) {
+	a, first, second := newAnnals(t), packet.Term{Count: 1, Nonce: 1}, packet.Term{Count: 2, Nonce: 1}
+	a.sign(0, message.Opening{Term: first})
+	a.facts = append(a.facts, message.Encode(message.Revocation{}, a.office.Sign(site.Revocation{Key: a.members[0].SignKey, Known: []packet.Term{second}})))
+	if keys := a.keys(a.facts); keys.Void(first) || !keys.Terms().Withholds(first, 0) {
+		t.Error("it is to be followed meanwhile, but not published again")
+	}
+}
+
+// Sites have lived on terms that build on one which an earlier release made void.
+func TestAnEarlierReleasesRevocationEndsNoDescendant(t *testing.T) {
+	a := newAnnals(t)
+	first, stolen, next := packet.Term{Count: 1, Nonce: 1}, packet.Term{Count: 2, Nonce: 1}, packet.Term{Count: 3, Nonce: 1}
+	a.sign(0, message.Opening{Term: first})
+	a.sign(1, message.Opening{Term: stolen, Parent: first, Holder: 1, First: 5})
+	a.sign(2, message.Opening{Term: next, Parent: stolen, Holder: 2, First: 9})
+	seed := a.office.Record().SiteSeed
+	old := binary.BigEndian.AppendUint32(append([]byte{1, 0, 0, 0, 1}, a.members[1].SignKey...), 0)
+	old = append(old, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), append([]byte("tidecast key revocation\x00"), old...))...)
+	a.facts = append(a.facts, message.Encode(message.Revocation{}, old))
+
+	again := site.Revocation{ID: 1, Key: a.members[1].SignKey, Known: a.keys(a.facts).KnownTerms(a.members[1].SignKey)}
+	for _, facts := range [][][]byte{a.facts, append(slices.Clone(a.facts), message.Encode(message.Revocation{}, a.office.Sign(again)))} {
+		if keys := a.keys(facts); !keys.Void(stolen) || keys.Terms().Newest().ID() != next {
+			t.Errorf("with %d facts it follows %v", len(facts), keys.Terms().Newest().ID())
+		}
+	}
+}
