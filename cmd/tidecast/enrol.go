@@ -1,11 +1,9 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -58,20 +56,20 @@ func (e *enrolment) listed(typed []string) ([]string, error) {
 
 // pick returns the names to enrol beside members, and those members that a roster lists again.
 func (e *enrolment) pick(listed []string, members []site.Member) (names []string, again []site.Member) {
-	byFolder := map[string]site.Member{}
+	byKey := map[string]site.Member{}
 	for _, member := range members {
-		byFolder[site.FolderName(member.Name)] = member
+		byKey[site.NameKey(member.Name)] = member
 	}
 	for _, name := range listed {
 		// "Crew A+" is not "Crew A-". It is kept, for the site to refuse as a clash.
-		if member := byFolder[site.FolderName(name)]; e.roster != "" && strings.EqualFold(member.Name, name) {
+		if member := byKey[site.NameKey(name)]; e.roster != "" && strings.EqualFold(member.Name, name) {
 			again = append(again, member)
 		} else {
 			names = append(names, name)
 		}
 	}
 	for n := 1; len(names) < e.count; n++ {
-		if name := fmt.Sprint("tablet-", n); byFolder[name].Name == "" {
+		if name := fmt.Sprint("tablet-", n); byKey[site.NameKey(name)].Name == "" {
 			names = append(names, name)
 		}
 	}
@@ -91,7 +89,7 @@ func siteInit(office *enrol.Office) *cobra.Command {
 			return err
 		}
 		names, _ := tablets.pick(listed, nil)
-		if _, err := office.Init(append([]string{site.PostName}, names...)); err != nil {
+		if _, err := office.InitUntil(cmd.Context(), append([]string{site.PostName}, names...)); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Made a site in %s. Tablets: %d.\n"+
@@ -118,13 +116,15 @@ func siteAdd(office *enrol.Office) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkUpToDate(cmd.Context(), *office, post); err != nil {
+		used, err := checkUpToDate(cmd.Context(), *office, post)
+		if err != nil {
 			return err
 		}
 		var authority *site.Authority
 		var again []site.Member
-		added, err := office.Add(func(a *site.Authority) (names []string) {
+		added, err := office.Add(cmd.Context(), func(a *site.Authority) (names []string) {
 			authority = a
+			a.SkipTo(used)
 			names, again = tablets.pick(listed, a.Members())
 			return names
 		})
@@ -149,36 +149,7 @@ func siteAdd(office *enrol.Office) *cobra.Command {
 		}
 		fmt.Fprintf(out, "If the post or a spare runs from another folder, copy %s there from %s.\n"+
 			"Replace any backup of %s: an older one would give the same numbers out again.\n",
-			enrol.RosterFile, office.Folder(site.PostName), enrol.AuthorityFile)
+			enrol.RosterFile, *office, enrol.AuthorityFile)
 		return nil
 	})
-}
-
-// checkUpToDate refuses an old copy of the site's folder, which would give a number to a second tablet.
-// Only a running node of the site can show that, and the post best.
-func checkUpToDate(ctx context.Context, office enrol.Office, node *client.Client) error {
-	status, err := node.Status(ctx)
-	if errors.Is(err, client.ErrUnreachable) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("asking the node which numbers are taken: %w", err)
-	}
-	overview, _ := node.Overview(ctx)
-	authority, err := office.Authority() // read last, so that an add beside this one is in it
-	if err != nil || status.Site != fmt.Sprintf("%x", authority.Site()) {
-		return err
-	}
-	members := authority.Members()
-	if overview != nil {
-		for _, tablet := range overview.Tablets {
-			known := slices.ContainsFunc(members, func(m site.Member) bool { return m.Name == tablet.Name })
-			if !known && !strings.HasPrefix(tablet.Name, "#") { // the post has only a number for those
-				return fmt.Errorf("%s is an old copy: it lacks %q, which the post has; use the folder that enrolled it", office, tablet.Name)
-			}
-		}
-	}
-	if int(status.HighestMember) >= len(members) {
-		return fmt.Errorf("%s is an old copy: it lacks member number %d, which %s has seen; use the folder that enrolled it", office, status.HighestMember, status.Name)
-	}
-	return nil
 }

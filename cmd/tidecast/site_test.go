@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -186,5 +187,45 @@ func TestSiteAddDoesNotSkipItsCheckForWantOfAToken(t *testing.T) {
 	mesh.StartNode(0)
 	if _, err := runSite(t, string(mesh.Office), "add", "Boat 31", "--node", mesh.Nodes[0].HTTP); err == nil || !strings.Contains(err.Error(), "token") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestSiteAddGoesOnOnceAStrayCopysTabletsAreRevoked(t *testing.T) {
+	t.Parallel()
+	mesh, stray := meshtest.Start(t, 3), t.TempDir()
+	newest, post := string(mesh.Office), mesh.Nodes[0].HTTP
+	copyKeys(t, newest, stray, enrol.AuthorityFile)
+	nobody, _ := fakeNode(t)
+	mustRunSite(t, newest, "add", "Boat A", "--node", post)
+	mustRunSite(t, stray, "add", "Boat B", "Boat C", "--node", nobody)
+	mustRunSite(t, stray, "revoke", "Boat B", "--node", post)
+	mustRunSite(t, stray, "revoke", "Boat C", "--node", post)
+	mustRunSite(t, newest, "add", "Boat B", "Boat C", "--node", post)
+	if list := mustRunSite(t, newest, "list"); !strings.Contains(list, "boat-a\tenrolled\n5\tBoat B") {
+		t.Errorf("the list is\n%s", list)
+	}
+	_, err := runSite(t, stray, "add", "Boat D", "--node", post)
+	refusedWith(t, err, "old copy")
+}
+
+func TestSiteRevokeDoesNotTakeANumberForAName(t *testing.T) {
+	dir := t.TempDir()
+	mustRunSite(t, dir, "init", "Shelter", "1")
+	nobody, _ := fakeNode(t)
+	_, err := runSite(t, dir, "revoke", "#1", "--node", nobody)
+	refusedWith(t, err, "looks like a number")
+}
+
+func TestARevokedTabletKeepsItsRowAtThePost(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.Start(t, 4)
+	post := mesh.Nodes[0]
+	mesh.Nodes[3].Stop()
+	mustRunSite(t, string(mesh.Office), "revoke", "tablet-3", "--node", post.HTTP)
+	post.Stop()
+	mesh.StartNode(0)
+	post.Await("its name", func(s tidecast.Status) bool { return s.Accepting && slices.Equal(s.Revoked, []string{"tablet-3"}) })
+	if overview, err := post.Overview(); err != nil || len(overview.Tablets) != 3 || overview.Counts["revoked"] != 1 {
+		t.Errorf("got %+v, %v", overview, err)
 	}
 }

@@ -123,7 +123,7 @@ func TestKeysOfFormatOneStartASiteAndEnrolMore(t *testing.T) {
 	t.Parallel()
 	dir := unpack(t, "format1.zip")
 	office := enrol.Office(filepath.Join(dir, "new"))
-	_, err := office.Add(func(*site.Authority) []string { return []string{"late", "never started"} })
+	_, err := office.Add(t.Context(), func(*site.Authority) []string { return []string{"late", "never started"} })
 	must(t, err)
 	mesh := meshtest.Open(t, office)
 	for i := range 3 {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // MaxMembers is the most members that a site can ever enrol.
@@ -18,7 +19,7 @@ type Authority struct {
 	siteSecret ed25519.PrivateKey
 	meshSecret [32]byte
 	sharedKey  ed25519.PublicKey
-	members    []Member // indexed by ID, the revoked included
+	members    []Member // indexed by ID, the revoked included; a number that was skipped has no name
 	revoked    map[ID]bool
 }
 
@@ -91,13 +92,13 @@ func (a *Authority) checkNewNames(names []string) error {
 	}
 	taken := make(map[string]string, len(a.members)+len(names))
 	for _, member := range a.members {
-		taken[FolderName(member.Name)] = member.Name
+		taken[NameKey(member.Name)] = member.Name
 	}
 	for _, name := range names {
 		if err := CheckName(name); err != nil {
 			return err
 		}
-		folder := FolderName(name)
+		folder := NameKey(name)
 		if other, clash := taken[folder]; clash {
 			return fmt.Errorf("the name %q is taken: the site has a member %q", name, other)
 		}
@@ -134,10 +135,16 @@ func (a *Authority) Site() [16]byte { return NameOf(public(a.siteSecret)) }
 
 // Find returns the member, revoked or not, that has this name or this folder.
 func (a *Authority) Find(name string) (Member, error) {
-	folder := FolderName(name)
-	for _, member := range a.members {
-		if FolderName(member.Name) == folder {
-			return member, nil
+	members := a.Members()
+	for _, simplify := range []func(string) string{FolderName, NameKey} { // an earlier release let two share a NameKey
+		wanted := simplify(name)
+		for _, member := range members {
+			// A status gives "#3" for member number 3, who is not the one named "3".
+			if simplify(member.Name) == wanted && strings.HasPrefix(CleanName(name), "#") && !strings.HasPrefix(member.Name, "#") {
+				return Member{}, fmt.Errorf("%q looks like a number; give the member's name, which `tidecast site list` shows", name)
+			} else if simplify(member.Name) == wanted {
+				return member, nil
+			}
 		}
 	}
 	return Member{}, fmt.Errorf("the site has no member named %q", name)
@@ -157,7 +164,19 @@ func (a *Authority) Revoked(id ID) bool { return a.revoked[id] }
 func (a *Authority) SharedKey() ed25519.PublicKey { return a.sharedKey }
 
 // Members lists everyone ever enrolled, by ID.
-func (a *Authority) Members() []Member { return slices.Clone(a.members) }
+func (a *Authority) Members() []Member {
+	return slices.DeleteFunc(slices.Clone(a.members), func(m Member) bool { return m.Name == "" })
+}
+
+// Numbers is how many IDs have been given out or skipped.
+func (a *Authority) Numbers() int { return len(a.members) }
+
+// SkipTo passes over the IDs before next, which another copy of the authority has given out.
+func (a *Authority) SkipTo(next int) {
+	for id := len(a.members); id < min(next, MaxMembers); id++ {
+		a.members, a.revoked[ID(id)] = append(a.members, Member{ID: ID(id), SignKey: make([]byte, ed25519.PublicKeySize)}), true
+	}
+}
 
 // Roster lists the members that are not revoked.
 func (a *Authority) Roster() []Member {

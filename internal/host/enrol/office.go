@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -9,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
@@ -21,8 +20,6 @@ const (
 	AuthorityFile = "site.key"
 
 	lockFile = ".lock"
-	// parallelWrites lets the disk join many folders' syncs into one.
-	parallelWrites = 32
 )
 
 type authorityContent struct {
@@ -43,6 +40,11 @@ func (o Office) Folder(name string) string { return filepath.Join(string(o), sit
 
 // Init makes a new site in a folder that is empty or absent. The first name is the post's.
 func (o Office) Init(names []string) ([]*site.Identity, error) {
+	return o.InitUntil(context.Background(), names)
+}
+
+// InitUntil is Init, but makes nothing if ctx ends first.
+func (o Office) InitUntil(ctx context.Context, names []string) ([]*site.Identity, error) {
 	if len(names) == 0 {
 		return nil, errors.New("a site needs a post")
 	}
@@ -65,10 +67,10 @@ func (o Office) Init(names []string) ([]*site.Identity, error) {
 		if err := o.checkEmpty(); err != nil {
 			return err
 		}
-		if err := o.save(authority, identities); err != nil {
+		if err := o.enrol(ctx, authority, identities); err != nil {
 			return fmt.Errorf("the site is unfinished; delete %s and start again: %w", o, err)
 		}
-		return markNewSite(o.Folder(names[0]))
+		return nil
 	})
 }
 
@@ -81,15 +83,15 @@ func (o Office) checkEmpty() error {
 		return fmt.Errorf("%s already holds a site; `tidecast site add` enrols more tablets", o)
 	}
 	for _, entry := range entries {
-		if entry.Name() != lockFile {
+		if entry.Name() != lockFile && entry.Name() != stagingFolder {
 			return fmt.Errorf("%s is not empty; a site needs a folder of its own", o)
 		}
 	}
 	return nil
 }
 
-// Add enrols more tablets. Given the authority, pick returns their names.
-func (o Office) Add(pick func(*site.Authority) []string) (identities []*site.Identity, err error) {
+// Add enrols more tablets, or none if ctx ends first. Given the authority, pick returns their names.
+func (o Office) Add(ctx context.Context, pick func(*site.Authority) []string) (identities []*site.Identity, err error) {
 	err = o.change(func(authority *site.Authority) error {
 		names := pick(authority)
 		if identities, err = authority.Enrol(rand.Reader, names); err != nil {
@@ -100,7 +102,7 @@ func (o Office) Add(pick func(*site.Authority) []string) (identities []*site.Ide
 				return fmt.Errorf("%s already exists", o.Folder(name))
 			}
 		}
-		return o.save(authority, identities)
+		return o.enrol(ctx, authority, identities)
 	})
 	return identities, err
 }
@@ -116,7 +118,7 @@ func (o Office) Revoke(name string) (member site.Member, authority *site.Authori
 		}
 		authority = a
 		a.Revoke(member.ID)
-		return o.save(a, nil)
+		return o.save(a)
 	})
 	return member, authority, err
 }
@@ -191,11 +193,14 @@ func (o Office) locked(work func() error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(work(), lock.Close())
+	if err = o.settleStaged(); err == nil {
+		err = work()
+	}
+	return errors.Join(err, lock.Close())
 }
 
-// save records the authority before any new folder, so that a crash cannot leave keys it does not know of.
-func (o Office) save(a *site.Authority, enrolled []*site.Identity) error {
+// save records the authority, and then renews every copy of the roster here, since any of them may be carried to a post.
+func (o Office) save(a *site.Authority) error {
 	r := a.Record()
 	err := writeKeyFile(string(o), AuthorityFile, authorityContent{
 		SiteSecret: r.SiteSeed, MeshSecret: r.MeshSecret, SharedKey: optionalKey(r.SharedKey), Members: r.Members, Revoked: r.Revoked,
@@ -203,16 +208,14 @@ func (o Office) save(a *site.Authority, enrolled []*site.Identity) error {
 	if err != nil {
 		return err
 	}
-	var writes errgroup.Group
-	writes.SetLimit(parallelWrites)
 	roster := a.SignedRoster()
-	for _, post := range o.Posts(a) {
-		writes.Go(func() error { return SaveRoster(o.Folder(post.Name), roster) })
+	err = SaveRoster(string(o), roster)
+	for _, member := range a.Members() {
+		if o.has(member, PostFile) {
+			err = errors.Join(err, SaveRoster(o.Folder(member.Name), roster))
+		}
 	}
-	for _, identity := range enrolled {
-		writes.Go(func() error { return WriteFolder(a, o.Folder(identity.Name), identity) })
-	}
-	return errors.Join(writes.Wait(), vfs.SyncDirectory(string(o)))
+	return err
 }
 
 // Posts lists the members, not revoked, whose folders here hold a post.key.

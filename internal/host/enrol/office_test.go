@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"io/fs"
@@ -41,7 +42,7 @@ func newOffice(t *testing.T) (Office, []*site.Identity) {
 }
 
 func add(office Office, names ...string) ([]*site.Identity, error) {
-	return office.Add(func(*site.Authority) []string { return names })
+	return office.Add(context.Background(), func(*site.Authority) []string { return names })
 }
 
 func wantError(t *testing.T, err error, want string) {

@@ -54,10 +54,10 @@ func namesBelow(s *sheet.Sheet, column int) ([]string, error) {
 		if err := checkTabletName(name); err != nil {
 			return nil, fmt.Errorf("row %d: %w", s.Row, err)
 		}
-		if earlier, clash := rows[site.FolderName(name)]; clash {
+		if earlier, clash := rows[site.NameKey(name)]; clash {
 			return nil, fmt.Errorf("row %d: %q repeats row %d (names must differ in more than case and punctuation)", s.Row, name, earlier)
 		}
-		rows[site.FolderName(name)] = s.Row
+		rows[site.NameKey(name)] = s.Row
 		names = append(names, name)
 	}
 }

@@ -130,6 +130,11 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 			s.Polled[member.ID] = Awaited
 		}
 	}
+	for _, member := range log.Keys().RevokedMembers() { // a newer roster has left them out
+		if member.Name != "" && len(log.Keys().Members(member.ID)) == 0 && !s.Revoked[member.ID] {
+			s.Roster, s.Revoked[member.ID] = append(slices.Clip(s.Roster), member), true
+		}
+	}
 	for _, member := range roster {
 		s.Revoked[member.ID] = log.Keys().Revoked(member.ID)
 	}
