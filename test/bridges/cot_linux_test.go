@@ -101,8 +101,11 @@ func TestWhatIsReadInAnOutageOutlastsRestarts(t *testing.T) {
 	for _, uid := range []string{fmt.Sprint("marker-", connections+1), "the-next"} {
 		write(t, sender, event(uid, "a-f-G", time.Hour, ""))
 		eventually(t, "the event on disk", func() bool {
-			saved, _ := os.ReadFile(filepath.Join(r.state, "cot-in-starting-1.db"))
-			return strings.Contains(string(saved), uid)
+			spools, _ := filepath.Glob(filepath.Join(r.state, "*.spool"))
+			return slices.ContainsFunc(spools, func(path string) bool {
+				saved, _ := os.ReadFile(path)
+				return strings.Contains(string(saved), uid)
+			})
 		})
 	}
 	bridge.stop(syscall.SIGKILL)
@@ -188,21 +191,25 @@ func TestEveryDatagramArrivesOrIsCounted(t *testing.T) {
 	expectMarkersOnce(t, stream, datagrams-lost)
 }
 
-func TestAFullBridgeAnswersPingsTakesEmergenciesAndCountsTheRest(t *testing.T) {
+func TestABacklogLargerThanMemoryWaitsOnDiskAndAnEmergencyPassesIt(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
 	r := startRow(t)
 	stream := r.follow()
-	bridge, address := r.cotIn()
+	_, address := r.cotIn()
 	back, sender := r.without(1), dial(t, "tcp", address)
-	for n := range 2400 {
-		write(t, sender, event(fmt.Sprint("drawing-", n), "u-d-f", time.Hour, strings.Repeat(" ", 60_000)))
+	const drawings = 2400
+	for n := range drawings {
+		write(t, sender, event(fmt.Sprint("marker-", n), "u-d-f", time.Hour, strings.Repeat(" ", 60_000)))
 	}
 	write(t, sender, event("boat-7-9-1-1", "b-a-o-tbl", 10*time.Second, `<emergency type="911 Alert"/>`))
 	awaitPong(t, sender)
-	bridge.await(`lost event "drawing-\d+".*\(1\d\d so far`)
 	back()
-	eventually(t, "the emergency", func() bool { return strings.Contains(stream.String(), "911 Alert") })
+	r.await(3, "every event", func(s tidecast.Status) bool { return s.Delivered > drawings })
+	expectMarkersOnce(t, stream, drawings)
+	if before, _, came := strings.Cut(stream.String(), "911 Alert"); !came || strings.Count(before, "\n") > drawings/2 {
+		t.Errorf("the emergency came behind %d of %d", strings.Count(before, "\n"), drawings)
+	}
 }
 
 func TestEmergenciesAndChatPassAndNewerPositionsReplaceOlder(t *testing.T) {

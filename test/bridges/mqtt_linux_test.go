@@ -55,6 +55,11 @@ func (s mqttSite) expectOnce(topic string, sent int) {
 	}
 }
 
+// takings counts the connections to an ordinary session.
+func (b *broker) takings() int {
+	return len(regexp.MustCompile(` as tidecast[[:xdigit:]]+ `).FindAllString(b.printed.String(), -1))
+}
+
 func (s mqttSite) awaitWaiting() {
 	s.await(0, "the post to hear of the wait", func(s tidecast.Status) bool { return s.PostWait >= 1 })
 }
@@ -148,7 +153,7 @@ func TestASecondBridgeStandsByUntilTheFirstHasGone(t *testing.T) {
 	here.stop(syscall.SIGTERM)
 	first.stop(syscall.SIGTERM)
 	s.expectOnce("gauges/4", 301)
-	if connections := strings.Count(s.broker.printed.String(), " as tidecast"); connections != 2 {
+	if connections := s.broker.takings(); connections != 2 {
 		t.Errorf("the session was taken %d times", connections)
 	}
 }
@@ -174,7 +179,7 @@ func TestASparesBridgeTakesOverWhenItIsPromoted(t *testing.T) {
 	s.nodes[0].signal(syscall.SIGCONT)
 	first.await("not the post; standing by")
 	s.expectOnce("gauges/4", 101)
-	if connections := strings.Count(broker.printed.String(), " as tidecast"); connections != 2 {
+	if connections := broker.takings(); connections != 2 {
 		t.Errorf("the session was taken %d times", connections)
 	}
 }

@@ -5,6 +5,7 @@ package bridge
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"tidecast"
@@ -24,6 +25,10 @@ type Bridge struct {
 	Notice func(text string)
 
 	notices notices
+	disk    disk // StateDir
+	// converting is held while a spool of the third release is converted. othersOldSpools are not this bridge's.
+	converting      sync.Mutex
+	othersOldSpools sync.Map
 }
 
 // status waits for the node to answer.

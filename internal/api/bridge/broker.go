@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -31,6 +33,11 @@ const (
 
 // refusal is a broker's answer that no retry can change.
 type refusal struct{ error }
+
+// rejection is any answer to a connection but yes.
+type rejection struct{ error }
+
+func (r rejection) Unwrap() error { return r.error }
 
 // brokerAddress is where a broker listens.
 type brokerAddress struct {
@@ -58,6 +65,10 @@ type brokerLink struct {
 	net.Conn
 	input *bufio.Reader
 	*packets.Connack
+
+	writing     sync.Mutex
+	pings       int64        // that have been sent
+	pingAnswers atomic.Int64 // that have been read
 }
 
 type readerFunc func([]byte) (int, error)
@@ -124,23 +135,39 @@ func (l *brokerLink) greet(secure bool, hello *packets.Connect) error {
 	case packets.ConnackSuccess:
 		return nil
 	case packets.ConnackBadUsernameOrPassword, packets.ConnackNotAuthorized:
-		return refusal{errors.New("the broker refused this user and password")}
+		return rejection{refusal{errors.New("the broker refused this user and password")}}
 	case packets.ConnackUnsupportedProtocolVersion:
 		return errOlderBroker
 	}
-	return errors.New(l.Reason())
+	return rejection{errors.New(l.Reason())}
 }
 
 var errOlderBroker = errors.New("it does not speak MQTT 5")
 
-func (l *brokerLink) read() (packets.Packet, error) {
-	packet, err := packets.ReadPacket(l.input)
+// read returns an *arrival for a message, and otherwise the library's packet.
+func (l *brokerLink) read() (any, error) {
+	packet, err := l.readPacket()
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, fmt.Errorf("it was silent for %v", brokerSilence)
-	} else if errors.Is(err, io.EOF) {
+	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, errors.New("it hung up, as it does when it stops, or when another client uses this --session")
-	} else if err != nil {
+	}
+	return packet, err
+}
+
+func (l *brokerLink) readPacket() (any, error) {
+	first, err := l.input.Peek(1)
+	if err != nil {
 		return nil, err
+	} else if first[0]>>4 == packets.PUBLISH {
+		return readArrival(l.input)
+	}
+	packet, err := packets.ReadPacket(l.input)
+	if err != nil {
+		return nil, err
+	}
+	if packet.Type == packets.PINGRESP {
+		l.pingAnswers.Add(1)
 	}
 	return packet.Content, nil
 }
@@ -158,13 +185,37 @@ func (l *brokerLink) write(list ...io.WriterTo) error {
 	return err
 }
 
+// ping sends packets and then a ping, and returns the ping's number.
+func (l *brokerLink) ping(before ...io.WriterTo) (int64, error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.pings++
+	return l.pings, l.write(append(before, &packets.Pingreq{})...)
+}
+
+// roundTrip sends packets, and reports whether the broker has then shown that it has read them.
+func (l *brokerLink) roundTrip(ctx context.Context, list ...io.WriterTo) bool {
+	number, err := l.ping(list...)
+	if err != nil {
+		_ = l.Close() // so that its reader tells of it
+		return false
+	}
+	for gap := saveGap / 32; l.pingAnswers.Load() < number; gap = min(2*gap, saveGap) {
+		if !pause(ctx, gap) {
+			return false
+		}
+	}
+	return true
+}
+
 // keepPinging goes on whatever the reader is doing, and awaits no answer: any byte shows that the broker is there.
 func (l *brokerLink) keepPinging(ctx context.Context) {
 	gap := pingGap
 	if asked := l.Properties.ServerKeepAlive; asked != nil && *asked > 0 {
 		gap = min(gap, time.Duration(*asked)*time.Second/2)
 	}
-	for pause(ctx, gap) && l.write(&packets.Pingreq{}) == nil {
+	for err := error(nil); err == nil && pause(ctx, gap); {
+		_, err = l.ping()
 	}
 }
 

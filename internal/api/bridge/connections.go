@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,17 +22,36 @@ const (
 	lastCall = 100 * time.Millisecond
 )
 
+// caller is a connection that is being handled.
+type caller struct {
+	*net.TCPConn
+	host   netip.Addr
+	hungUp bool // so its handler will end
+	done   chan struct{}
+}
+
+func (c *caller) isDone() bool { return isClosed(c.done) }
+
+func (c *caller) hasHungUp() bool {
+	c.hungUp = c.hungUp || peerHasHungUp(c.TCPConn)
+	return c.hungUp
+}
+
 // serve handles connections until ctx ends, and then waits for the handlers. It closes the listener.
+// What a host sent over a connection that it had closed is handled before its next connection.
 func (b *Bridge) serve(ctx context.Context, listener *net.TCPListener, handle func(*net.TCPConn)) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	defer func() { _ = listener.Close() }()
 	// A connection that the system has answered looks taken to its sender, who may have written and gone.
-	w := b.windDown(ctx, listener.SetDeadline, lastCall)
+	w := b.windDown(ctx, listener.SetDeadline, lastCall, func() int { return unacceptedConnections(listener) })
 	defer w.end()
-	for open := make(chan struct{}, maxConnections); ; {
-		w.extend()
-		connection, err := listener.AcceptTCP()
+	for open := []*caller(nil); ; {
+		c := &caller{done: make(chan struct{})}
+		_, err := w.read(func() (_ int, err error) {
+			c.TCPConn, err = listener.AcceptTCP()
+			return 0, err
+		})
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		} else if err != nil {
@@ -38,16 +59,31 @@ func (b *Bridge) serve(ctx context.Context, listener *net.TCPListener, handle fu
 			time.Sleep(lastCall)
 			continue
 		}
-		select {
-		case open <- struct{}{}:
-			handlers.Go(func() {
-				handle(connection)
-				_ = connection.Close()
-				<-open
-			})
-		case <-time.After(retryGap): // in a burst, a place is free sooner
-			b.count(1, "refused a connection from %v: the limit is %d at once", connection.RemoteAddr(), maxConnections)
-			_, _ = connection.SetLinger(0), connection.Close()
+		if open = awaitPlace(open); len(open) >= maxConnections {
+			b.count(1, "refused a connection from %v: the limit is %d at once", c.RemoteAddr(), maxConnections)
+			_, _ = c.SetLinger(0), c.Close()
+			continue
+		}
+		c.host = c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+		earlier := slices.DeleteFunc(slices.Clone(open), func(other *caller) bool { return other.host != c.host || !other.hasHungUp() })
+		open = append(open, c)
+		handlers.Go(func() {
+			for _, other := range earlier {
+				<-other.done
+			}
+			handle(c.TCPConn)
+			_ = c.Close()
+			close(c.done)
+		})
+	}
+}
+
+// awaitPlace returns the connections that are still open. If those are too many it waits a little, or for as long as one is sure to end.
+func awaitPlace(open []*caller) []*caller {
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		open = slices.DeleteFunc(open, (*caller).isDone)
+		if len(open) < maxConnections || time.Since(began) > retryGap && !slices.ContainsFunc(open, (*caller).hasHungUp) {
+			return slices.DeleteFunc(open, (*caller).isDone)
 		}
 	}
 }

@@ -1,128 +1,172 @@
 package bridge
 
 import (
-	"io"
 	"slices"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/eclipse/paho.golang/packets"
 )
 
 // delivery is how a broker names a message until it is acknowledged.
 type delivery struct {
-	Urgent   bool   `json:"urgent,omitzero"` // which session
+	Session  string `json:"session"`
 	PacketID uint16 `json:"packet_id"`
 	Hash     uint64 `json:"hash"`
+	QoS      byte   `json:"qos"`
+	// Lone says that its neighbours in the session's order may not have been saved, as by the third release.
+	Lone bool `json:"lone,omitzero"`
 }
 
-// deliveries is a session's unacknowledged messages. It knows one that the broker sends again, as it does after
-// any break. A packet id is free for another message once it is acknowledged, so it is forgotten before that:
-// a crash in between repeats a reading, where the other order could take a new reading for an old one.
+// deliveries is a session's messages that the broker may send again, as it does after any break.
+//
+// A packet id and a payload do not tell a repeat from an equal reading, since an id is free once it is acknowledged.
+// The order does: a broker sends all that it still has, in the first order, before anything new. So every delivery
+// is remembered, even one that is left out, until the broker has shown that it has read the acknowledgement.
 type deliveries struct {
-	urgent bool
+	session string
+	outbox  *outbox
 
 	mu sync.Mutex
-	// earlier came over a connection that has ended, and may come again.
-	earlier map[delivery]*message
-	// owed came over this one, in this order, in which MQTT wants them acknowledged.
-	owed []owed
+	// owed came over this connection, in this order, in which MQTT wants them acknowledged.
+	owed []*message
+	// earlier came over one that has ended, and follow owed if they come again.
+	earlier []*message
+	lone    map[delivery]*message
+	// resumed says that this connection has shown which of earlier, if any, is the first that the broker still has.
+	resumed bool
+	// reusesIDs says that the broker has been seen to go back to a packet id that was free, where most count on.
+	reusesIDs bool
+	lastID    uint16 // of this connection's latest new message
+	mostOwed  int    // on this connection
 }
 
-type owed struct {
-	delivery
-	qos     byte
-	message *message // nil if it is left out
-}
-
-func (d *deliveries) restore(saved []*message, urgent bool) {
-	d.urgent, d.earlier = urgent, map[delivery]*message{}
+func newDeliveries(session string, o *outbox, saved []*message) *deliveries {
+	d := &deliveries{session: session, outbox: o, lone: map[delivery]*message{}}
 	for _, m := range saved {
-		if m.Delivery != (delivery{}) && m.Delivery.Urgent == urgent {
-			d.earlier[m.Delivery] = m
+		if m.isAtBroker() && m.Delivery.Session == session {
+			d.earlier = append(d.earlier, m)
 		}
 	}
+	return d
 }
 
-func (d *deliveries) reconnected(o *outbox, sessionKept bool) {
+func (d *deliveries) reconnected(sessionKept bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, owed := range d.owed {
-		if owed.message != nil {
-			d.earlier[owed.delivery] = owed.message
+	d.earlier = slices.DeleteFunc(append(d.owed, d.earlier...), func(m *message) bool {
+		if m.Delivery.Lone {
+			d.lone[m.Delivery] = m
 		}
-	}
-	if d.owed = nil; !sessionKept {
-		d.disownEarlier(o)
+		return m.Delivery.Lone
+	})
+	if d.owed, d.resumed, d.lastID, d.mostOwed = nil, false, 0, 0; !sessionKept {
+		d.disownRest()
 	}
 }
 
-func (d *deliveries) disownEarlier(o *outbox) {
-	for _, m := range d.earlier {
-		o.disown(m)
+func (d *deliveries) disownRest() {
+	d.outbox.disown(d.earlier...)
+	for _, m := range d.lone {
+		d.outbox.disown(m)
 	}
-	clear(d.earlier)
+	clear(d.lone)
+	d.earlier, d.resumed = nil, true
 }
 
-// take adds m to the outbox, unless it is nil or has come before.
-func (d *deliveries) take(o *outbox, p *packets.Publish, m *message) {
-	if p.QoS == 0 {
-		if m != nil {
-			o.add(m)
-		}
-		return
-	}
+// noMoreRepeats notes that the broker has sent all that it had.
+func (d *deliveries) noMoreRepeats() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !p.Duplicate { // a broker sends all repeats before anything new
-		d.disownEarlier(o)
+	d.disownRest()
+}
+
+func (d *deliveries) hasResumed() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.resumed || len(d.earlier) == 0
+}
+
+// take adds a message to the outbox, unless it has come before. judge gives one that is marked as accepted if it is left out.
+func (d *deliveries) take(a *arrival, judge func() *message) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	name := delivery{Session: d.session, PacketID: a.packetID, Hash: a.hash, QoS: a.qos}
+	var m *message
+	if a.again {
+		m = d.recall(name)
+	} else {
+		d.reusesIDs = d.reusesIDs || a.packetID <= d.lastID && d.lastID < mqttWindow/2
+		d.lastID = a.packetID
+		d.disownRest()
 	}
-	name := delivery{d.urgent, p.PacketID, xxhash.Sum64String(p.Topic) ^ xxhash.Sum64(p.Payload)<<1}
-	if known := d.earlier[name]; known != nil {
-		m = known
-		delete(d.earlier, name)
-	} else if m != nil {
+	if m == nil {
+		m = judge()
 		m.Delivery = name
-		o.add(m)
+		d.outbox.add(m)
 	}
-	d.owed = append(d.owed, owed{name, p.QoS, m})
+	d.owed = append(d.owed, m)
+	d.mostOwed = max(d.mostOwed, len(d.owed))
 }
 
-// acknowledge answers the broker up to the first message that the mesh has not accepted.
-func (d *deliveries) acknowledge(o *outbox, link *brokerLink) error {
-	var answers []io.WriterTo
+// recall returns nil for a message that is not the next of those that came before.
+func (d *deliveries) recall(name delivery) *message {
+	lone := delivery{Session: name.Session, PacketID: name.PacketID, Hash: name.Hash, QoS: 1, Lone: true}
+	if m := d.lone[lone]; m != nil {
+		delete(d.lone, lone)
+		return m
+	}
+	first := 0
+	if !d.resumed {
+		first = slices.IndexFunc(d.earlier, func(m *message) bool { return m.Delivery == name })
+	}
+	var m *message
+	if d.resumed = true; first >= 0 && first < len(d.earlier) && d.earlier[first].Delivery == name {
+		d.outbox.disown(d.earlier[:first]...)
+		m, d.earlier = d.earlier[first], d.earlier[first+1:]
+	} else {
+		d.outbox.disown(d.earlier...)
+		d.earlier = nil
+	}
+	return m
+}
+
+// due returns the next run of deliveries to acknowledge. Call acknowledged once the broker has read that, and only then ask again.
+func (d *deliveries) due() []delivery {
 	d.mu.Lock()
-	for ; len(d.owed) > 0 && (d.owed[0].message == nil || o.isAccepted(d.owed[0].message)); d.owed = d.owed[1:] {
-		first := d.owed[0]
-		if first.message != nil {
-			o.disown(first.message)
-		}
-		if first.qos == 1 {
-			answers = append(answers, &packets.Puback{PacketID: first.PacketID, Properties: new(packets.Properties)})
-		} else { // queued for a session that another client had subscribed at QoS 2
-			answers = append(answers, &packets.Pubrec{PacketID: first.PacketID, Properties: new(packets.Properties)})
-		}
+	run := d.owed[:d.outbox.acceptedRun(d.owed)]
+	// An unacknowledged message that follows the run shows where repeats end and new messages begin. So the last goes alone,
+	// and is forgotten first if the broker's next message could have its id. That can repeat it, where the other order could lose one.
+	if len(run) == len(d.owed) && len(run) > 1 {
+		run = run[:len(run)-1]
+	} else if len(run) == len(d.owed) && len(run) == 1 && (d.reusesIDs || run[0].Delivery.PacketID == 1) {
+		d.outbox.disown(run[0])
+	}
+	names := make([]delivery, len(run))
+	for i, m := range run {
+		names[i] = m.Delivery
 	}
 	d.mu.Unlock()
-	if len(answers) == 0 {
-		return nil
+	if len(names) > 0 {
+		_ = d.outbox.save() // it tells of a failure itself, and the mesh has the messages
 	}
-	_ = o.save() // it says so itself, and the mesh has the messages
-	return link.write(answers...)
+	return names
 }
 
-// dropDeliveries leaves to the broker the messages that it keeps too. Another bridge has had the session,
-// and has published them unless they come again. The other offers lose their places in the broken series.
-func (s *spool) dropDeliveries() error {
-	changes := map[uint64]*message{}
-	s.found = slices.DeleteFunc(s.found, func(m *message) bool {
-		if m.Offer, changes[m.id] = (offer{}), m; m.Delivery != (delivery{}) {
-			changes[m.id] = nil
-		}
-		return changes[m.id] == nil
-	})
-	if len(changes) == 0 {
-		return nil
-	}
-	return s.save(changes)
+func (d *deliveries) acknowledged(count int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.outbox.disown(d.owed[:count]...)
+	d.owed = d.owed[count:]
+}
+
+// hasSlack reports that the broker is well within what it has shown that it will leave unacknowledged. If it
+// sends nothing more, it has nothing more.
+func (d *deliveries) hasSlack() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.owed) == 0 || len(d.owed) < d.mostOwed/2
+}
+
+func (d *deliveries) isIdle() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.owed) == 0
 }

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"unicode/utf8"
+
+	"tidecast"
 )
 
-// envelope is a message as an update. Its payload can be had back byte for byte.
+// envelope is a message as an update. Its payload can be had back byte for byte. One that would be too long
+// as JSON follows a line of JSON as it is.
 func envelope(topic string, payload []byte) []byte {
 	var body bytes.Buffer
 	encoder := json.NewEncoder(&body)
@@ -17,6 +20,7 @@ func envelope(topic string, payload []byte) []byte {
 		body.Truncate(body.Len() - len("\n"))
 	}
 	add(`{"topic":`, topic)
+	afterTopic := body.Len()
 	switch {
 	case !utf8.Valid(payload):
 		add(`,"base64":`, payload)
@@ -25,6 +29,11 @@ func envelope(topic string, payload []byte) []byte {
 		body.Write(payload)
 	default:
 		add(`,"text":`, string(payload))
+	}
+	if body.Len() >= tidecast.MaxUpdate {
+		body.Truncate(afterTopic)
+		add(`,"bytes":`, len(payload))
+		return append(append(body.Bytes(), "}\n"...), payload...)
 	}
 	return append(body.Bytes(), '}')
 }

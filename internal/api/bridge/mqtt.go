@@ -3,24 +3,26 @@ package bridge
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/base/vfs"
 )
 
 const (
 	maxTopics = 100
-	// maxPastTopics bounds the filters of earlier runs that are remembered, to be unsubscribed from.
-	maxPastTopics = 10 * maxTopics
 	// maxMQTTText is what the protocol allows a topic, a name or a password.
 	maxMQTTText  = 1<<16 - 1
 	urgentSuffix = "-urgent"
+	// looseGroup names the spools of messages that no broker keeps.
+	looseGroup = "mqtt-qos0"
+	// handOverTime outlasts the stop of a bridge, and the lease of one that was killed.
+	handOverTime = 2*stopTime + apiwire.LeaseTime
 )
 
 // MQTT names a broker, and what to take from it.
@@ -39,6 +41,8 @@ type standby struct{ error }
 var (
 	errNotThePost = standby{errors.New("this node is not the post")}
 	errLeased     = standby{errors.New("another bridge is using this session")}
+	// errNewTurn has a bridge find out afresh whether the session is its own, and what has become of its messages.
+	errNewTurn = errors.New("the turn is over")
 )
 
 // FromMQTT publishes a broker's messages until ctx ends, and acknowledges each once the mesh has accepted it.
@@ -49,22 +53,14 @@ func (b *Bridge) FromMQTT(ctx context.Context, m MQTT) error {
 	if err = cmp.Or(err, m.check()); err != nil {
 		return err
 	}
-	m.Topics, m.UrgentTopics = sortedSet(m.Topics), sortedSet(m.UrgentTopics)
-	for r := (&mqttRun{Bridge: b, MQTT: m, address: address}); ctx.Err() == nil; pause(ctx, surveyGap) {
-		err := r.takeTurn(ctx)
-		if reason, ok := errors.AsType[standby](err); ok {
-			if !errors.Is(reason.error, errSpoolInUse) {
-				r.stoodBy = true
-			}
-			if r.told != reason.Error() {
-				r.told = reason.Error()
-				b.Notice(r.told + "; standing by to take over")
-			}
-		} else if err != nil {
-			return err
-		}
+	if err := b.openFolder(); err != nil {
+		return err
 	}
-	return nil
+	r := &mqttRun{Bridge: b, MQTT: m, address: address, topics: topics{sortedSet(m.Topics), sortedSet(m.UrgentTopics)}, loose: b.newOutbox(looseGroup)}
+	return r.loose.runBeside(ctx, func(s survey) bool {
+		r.convertOld(s)
+		return r.begun.Load()
+	}, r.takeTurns)
 }
 
 func sortedSet(list []string) []string { return slices.Compact(slices.Sorted(slices.Values(list))) }
@@ -85,13 +81,20 @@ func (m MQTT) check() error {
 	return nil
 }
 
-func (m MQTT) defaultSession(site string) string {
-	topics := m.Topics
-	if len(topics) == 0 {
-		topics = m.UrgentTopics
+func defaultSession(site string, t topics) string {
+	filters := t.Ordinary
+	if len(filters) == 0 {
+		filters = t.Urgent
 	}
-	hash := sha256.Sum256(fmt.Appendf(nil, "%v %q", site, topics))
+	hash := sha256.Sum256(fmt.Appendf(nil, "%v %q", site, filters))
 	return fmt.Sprintf("tidecast%x", hash[:7])
+}
+
+func sessionName(session string, urgent bool) string {
+	if urgent {
+		return session + urgentSuffix
+	}
+	return session
 }
 
 // mqttRun is an MQTT bridge from its start to its stop.
@@ -99,102 +102,78 @@ type mqttRun struct {
 	*Bridge
 	MQTT
 	address brokerAddress
-	notes   mqttNotes
-	lease   string
-	stoodBy bool   // another bridge may have had the session since this one last did
-	told    string // why it is standing by
-	// accepting is whether the post was, when last asked.
-	accepting atomic.Bool
+	topics  topics
+	// loose has the messages at QoS 0. Only this bridge has them, so it sends them even while it stands by.
+	loose *outbox
+	// begun says that any saved messages which should go before those have been found.
+	begun atomic.Bool
+
+	holder string // for a lease, if the notes cannot be saved
+	told   string // why it is standing by
+	// sawHolder says that another bridge had the lease when a post last answered.
+	sawHolder bool
+	// sharedUntil is how long to take a namesake at another address for a bridge on the same broker.
+	sharedUntil time.Time
 }
 
-// mqttNotes is what the spool keeps of a session beside its messages.
-type mqttNotes struct {
-	// Holder names this bridge to the post, so that it has its lease back at once after a restart.
-	Holder string `json:"holder"`
-	// Filters may still be in the session. MQTT has no way to ask which are.
-	Filters []string `json:"filters"`
+func (r *mqttRun) place(site string) string { return fmt.Sprintf("%v %v", site, r.address) }
+
+func (r *mqttRun) session(site string) string {
+	return cmp.Or(r.Session, defaultSession(site, r.topics))
+}
+
+func (r *mqttRun) convertOld(s survey) {
+	r.convertOldReadings(s.site, r.place(s.site), r.session(s.site))
+}
+
+func (r *mqttRun) takeTurns(ctx context.Context) error {
+	for ; ctx.Err() == nil; pause(ctx, surveyGap) {
+		err := r.takeTurn(ctx)
+		r.begun.Store(true)
+		if reason, ok := errors.AsType[standby](err); ok {
+			if r.sawHolder = r.sawHolder || reason == errLeased; r.told != reason.Error() {
+				r.told = reason.Error()
+				r.Notice(r.told + "; standing by to take over")
+			}
+		} else if err != nil && !errors.Is(err, errNewTurn) {
+			return err
+		}
+	}
+	return nil
 }
 
 // takeTurn runs the bridge for as long as the session is its own.
 func (r *mqttRun) takeTurn(ctx context.Context) error {
 	s, err := r.surveyUntil(ctx, func(s survey) bool { return s.site != "" })
 	if err != nil {
-		return err
-	} else if s.post == nil {
-		return errNotThePost
+		return errNewTurn // the loose outbox's survey ends the run with it
 	}
-	r.Session = cmp.Or(r.Session, r.defaultSession(s.site))
-	// Two brokers may each have a session of one name.
-	hash := sha256.Sum256(fmt.Appendf(nil, "%v %v %q", s.site, r.address, r.Session))
-	r.lease = fmt.Sprintf("mqtt-%x", hash[:8])
-	spool, err := r.openSpool(r.lease)
-	if errors.Is(err, errSpoolInUse) {
-		return standby{fmt.Errorf("session %s: %w", r.Session, errSpoolInUse)}
+	r.convertOld(s)
+	notes, err := r.holdNotes(r.place(s.site), r.session(s.site))
+	if errors.Is(err, vfs.ErrInUse) {
+		return standby{fmt.Errorf("session %s: another bridge on this machine is using it", r.session(s.site))}
 	} else if err != nil {
 		return err
 	}
-	if err := r.prepare(ctx, s, spool); err != nil {
-		return errors.Join(err, spool.db.Close())
-	}
-	r.stoodBy, r.told = false, ""
-	return r.bridge(ctx, s.site, spool)
-}
+	defer func() { _ = notes.lock.Close() }()
+	// One that stands by keeps notes too, to know this session if it takes over with other topics.
+	notes.Named, notes.Holder = r.Session != "", cmp.Or(notes.Holder, r.holder)
+	notes.remember(r.topics)
+	r.holder, _ = notes.Holder, r.saveNotes(notes) // it tells of a failure itself
 
-// prepare takes the lease, and brings the spool up to date.
-func (r *mqttRun) prepare(ctx context.Context, s survey, spool *spool) error {
-	if r.notes.Holder == "" {
-		if err := spool.revise("mqtt", &r.notes, func() {
-			r.notes.Holder = cmp.Or(r.notes.Holder, rand.Text())
-			now := slices.Concat(r.Topics, r.UrgentTopics, withoutOverlap(r.Topics), withoutOverlap(r.UrgentTopics))
-			all := append(slices.DeleteFunc(r.notes.Filters, func(past string) bool { return slices.Contains(now, past) }), sortedSet(now)...)
-			r.notes.Filters = all[max(len(all)-maxPastTopics, 0):]
-		}); err != nil {
-			r.say("cannot write %s: %v", spool.path, err)
-		}
-	}
 	// A post that has just started has forgotten the lease, and its holder has yet to renew it.
-	if r.told == errLeased.Error() && s.status.Uptime < apiwire.LeaseTime.Seconds() {
-		return errLeased
-	}
-	if err := r.renew(ctx, s); err != nil || !r.stoodBy {
-		return err
-	}
-	return spool.dropDeliveries()
-}
-
-func (r *mqttRun) renew(ctx context.Context, s survey) error {
-	if r.accepting.Store(s.status.Accepting); s.elsewhere {
+	switch {
+	case s.post == nil:
 		return errNotThePost
-	} else if s.post == nil {
-		return nil
-	}
-	if held, err := s.post.Lease(ctx, r.lease, r.notes.Holder); err == nil && !held {
+	case r.sawHolder && s.status.Uptime < apiwire.LeaseTime.Seconds():
 		return errLeased
 	}
-	return nil
-}
-
-// bridge runs the sessions and the outbox until ctx ends, or one of them fails.
-func (r *mqttRun) bridge(ctx context.Context, site string, spool *spool) error {
-	sessions := r.newSessions(spool.found)
-	o := r.newOutbox(spool)
-	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	var workers sync.WaitGroup
-	workers.Go(func() { o.keepSaving(running) })
-	workers.Go(func() { fail(o.publish(running, site, func(s survey) error { return r.renew(running, s) })) })
-	for _, s := range sessions {
-		s.outbox, s.stopping = o, ctx
-		workers.Go(func() { fail(s.run(running)) })
-	}
-	select {
-	case <-ctx.Done():
-		o.drain(running)
-	case <-running.Done():
-	}
-	fail(nil)
-	workers.Wait()
-	if err := o.close(); errors.Is(context.Cause(running), context.Canceled) {
+	t := &turn{mqttRun: r, notes: notes, site: s.site}
+	if err := t.claim(ctx, s); err != nil {
 		return err
 	}
-	return context.Cause(running)
+	r.sawHolder, r.told = false, ""
+	t.holdFormer(ctx, s)
+	defer t.releaseFormer()
+	return t.run(ctx, s)
 }

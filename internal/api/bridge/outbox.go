@@ -1,261 +1,150 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	"maps"
-	"os"
-	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// outboxRoom is the weight that may wait. Urgent messages have as much again.
+	// outboxRoom is the memory that waiting messages may take. Urgent ones have as much again.
 	outboxRoom = 128 << 20
-	// saveGap gathers the changes for one write of the spool. A bridge that is killed loses what it read in the last.
-	saveGap = 10 * time.Millisecond
+	// indexCost is the memory of a message whose body is only in its spool.
+	indexCost = 256
 	// stopTime is how long a bridge that is told to stop waits for the mesh to accept what it has taken.
 	stopTime = 5 * time.Second
 )
 
-// outbox holds what a bridge has taken until the mesh accepts it. A message's place in its publisher's
-// series is saved before the post sees it, so that the next run repeats it under the same name.
+// outbox holds what a bridge has taken until the mesh accepts it. Each message has one record in one spool, and
+// once offered keeps its publisher and counter. Those are saved before the post sees them, and new offers go under
+// a name that no earlier run has used. So whatever a run fails to save, no later one takes a new message for an old.
 type outbox struct {
 	*Bridge
-	work chan struct{}
+	// groups name the spools that it takes up. It writes new ones in the first.
+	groups []string
+	// spillFrom is the memory from which saved bodies are left to the disk.
+	spillFrom int
+	work      chan struct{}
 
-	saving sync.Mutex // is taken before mu
-	spool  *spool
-	// former has messages that are moving to spool. It stays locked until they are saved or sent, or they would be sent from both.
-	former *spool
+	saving   sync.Mutex // is taken before mu, and guards the spools' files
+	failures map[string]int
+	foreign  map[string]bool // spools that are not for this bridge
 
-	mu      sync.Mutex
-	queue   *queue
-	series  [laneCount]series
-	lastID  uint64
-	held    int // messages that the mesh has not accepted
-	weight  int // of those
-	unsaved map[uint64]*message
+	mu       *sync.Mutex // is shared with any partner
+	partner  *outbox     // has other messages of the same subjects
+	queue    *queue
+	spools   []*spool
+	current  *spool // takes the new messages
+	serial   int    // the highest of any spool's
+	facts    spoolFacts
+	series   [laneCount]offer // the last that this run has numbered
+	feeds    [laneCount]*feed
+	lastTurn uint64
+	held     int // messages that the mesh has not accepted
+	memory   int // of those
 }
 
-// series is how far a lane has come.
-type series struct {
-	last     offer
-	released int         // of the lane's offers, how many may be sent
-	bodies   chan []byte // to the present stream, if there is one
-}
-
-func (b *Bridge) newOutbox(s *spool) *outbox {
-	o := &outbox{Bridge: b, work: make(chan struct{}, 1)}
-	o.load(s)
-	return o
-}
-
-// load starts from what a spool holds.
-func (o *outbox) load(s *spool) {
-	o.spool, o.held, o.weight, o.unsaved = s, 0, 0, map[uint64]*message{}
+func (b *Bridge) newOutbox(groups ...string) *outbox {
+	o := &outbox{
+		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: outboxRoom / 4, work: make(chan struct{}, 1),
+		failures: map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
+	}
 	o.queue = newQueue(func(old *message) {
 		o.finish(old)
 		o.count(1, "the mesh is behind: replaced a waiting position with the unit's newer one")
 	})
-	now := time.Now()
-	// Offers come first, in their own order, which is not that of arrival.
-	slices.SortStableFunc(s.found, func(a, b *message) int { return cmp.Compare(a.Offer.Counter-1, b.Offer.Counter-1) })
-	for _, m := range s.found {
-		if o.lastID = max(o.lastID, m.id); m.Arrived.After(now) { // the clock was put back
-			m.Arrived = now
-		}
-		if !m.Accepted {
-			o.hold(now, m)
-		}
-		if !m.Accepted && m.Offer != (offer{}) {
-			o.series[m.Offer.Lane].last = m.Offer
-		}
-	}
-	if s.found = nil; o.held > 0 {
-		o.Notice(fmt.Sprintf("found %d waiting from the last run, in %s", o.held, s.path))
-	}
+	o.listSpools()
+	return o
 }
 
-// moveTo puts the messages, none of which has been offered, behind those of another spool, and removes the first.
-func (o *outbox) moveTo(s *spool) error {
-	o.saving.Lock()
-	defer o.saving.Unlock()
-	o.mu.Lock()
-	var waiting []*message
-	for _, subject := range o.queue.subjects {
-		waiting = append(waiting, subject.waiting...)
+// keepOrderWith has a subject's messages go in the order of their arrival, whichever of two outboxes they are in, until
+// part is called. Nothing else may yet be using the receiver.
+func (o *outbox) keepOrderWith(other *outbox) (part func()) {
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	o.mu, o.partner, other.partner = other.mu, other, o
+	return func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.partner, other.partner = nil, nil
+		wake(other.work)
 	}
-	slices.SortFunc(waiting, func(a, b *message) int { return cmp.Compare(a.id, b.id) })
-	o.former = o.spool
-	o.load(s)
-	for _, m := range waiting {
-		m.stored = false
-		o.insert(m)
-	}
-	o.mu.Unlock()
-	return o.write()
 }
 
 func (o *outbox) hasRoom(urgent bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.weight < outboxRoom || urgent && o.weight < 2*outboxRoom
+	return o.memory < outboxRoom || urgent && o.memory < 2*outboxRoom
 }
 
-// add takes a message, which only the outbox may then touch. It does not wait.
+// add takes a message, which only the outbox may then touch. It does not wait. One that comes marked as accepted is only remembered.
 func (o *outbox) add(m *message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	m.Arrived = time.Now()
-	o.insert(m)
-}
-
-func (o *outbox) insert(m *message) {
-	o.lastID++
-	m.id = o.lastID
-	if m.Delivery == (delivery{}) {
-		o.unsaved[m.id] = m
+	if o.current == nil || o.current.weight >= spoolSize {
+		o.serial++
+		o.current = newSpool(o.groups[0], o.serial)
+		o.spools = append(o.spools, o.current)
 	}
-	o.hold(time.Now(), m)
+	s := o.current
+	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
+	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
+	if o.touch(m); !m.Accepted {
+		o.hold(m)
+		o.queue.add(m.Arrived, m)
+	}
 }
 
-func (o *outbox) hold(now time.Time, m *message) {
-	o.held, o.weight = o.held+1, o.weight+m.weight()
-	o.queue.add(now, m)
+func (o *outbox) hold(m *message) { o.held, o.memory = o.held+1, o.memory+indexCost+len(m.Body) }
+
+func (o *outbox) setBody(m *message, body []byte) {
+	o.memory += len(body) - len(m.Body)
+	m.Body = body
+}
+
+// touch has a message's progress saved.
+func (o *outbox) touch(m *message) {
+	if !m.changed {
+		m.changed, m.spool.changed = true, append(m.spool.changed, m)
+	}
 	wake(o.work)
 }
 
 // finish notes that a message needs no more sending.
 func (o *outbox) finish(m *message) {
-	o.held, o.weight = o.held-1, o.weight-m.weight()
-	m.Accepted, m.Body, o.unsaved[m.id] = true, nil, m
-	wake(o.work)
+	o.setBody(m, nil)
+	o.held, o.memory, m.Accepted = o.held-1, o.memory-indexCost, true
+	if o.advance(m); o.partner != nil && len(o.partner.queue.parked) > 0 {
+		wake(o.partner.work)
+	}
 }
 
-func (o *outbox) isAccepted(m *message) bool {
+// disown notes that the broker will not deliver these messages again.
+func (o *outbox) disown(list ...*message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return m.Accepted
-}
-
-// disown notes that the broker will not deliver a message again.
-func (o *outbox) disown(m *message) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	m.Delivery, o.unsaved[m.id] = delivery{}, m
-	wake(o.work)
-}
-
-// fillLanes gives the next messages their places.
-func (o *outbox) fillLanes() {
-	for kind := range laneKind(laneCount) {
-		s := &o.series[kind]
-		for s.bodies != nil {
-			m := o.queue.next(time.Now(), kind)
-			if m == nil {
-				break
-			}
-			o.number(kind, m)
+	for _, m := range list {
+		if m.isAtBroker() {
+			m.Disowned = true
+			o.advance(m)
 		}
 	}
 }
 
-func (o *outbox) number(kind laneKind, m *message) {
-	s := &o.series[kind]
-	s.last.Counter++
-	m.Offer, o.unsaved[m.id] = s.last, m
+func (o *outbox) advance(m *message) {
+	if o.touch(m); m.settled() {
+		m.spool.unsettled--
+	}
 }
 
-// restartSeries has a lane's offers go under a new name.
-func (o *outbox) restartSeries(kind laneKind) {
-	o.series[kind] = series{last: offer{Lane: kind, Publisher: rand.Text()}}
-	for _, m := range o.queue.lanes[kind].offered {
-		o.number(kind, m)
-	}
-	wake(o.work)
-}
-
-// save writes what has changed, and then lets the new offers go. They go even if the disk fails, since
-// the mesh is then the only safe place for them.
-func (o *outbox) save() error {
-	o.saving.Lock()
-	defer o.saving.Unlock()
-	o.mu.Lock()
-	o.fillLanes()
-	var numbered [laneCount]offer
-	for kind, s := range o.series {
-		numbered[kind] = s.last
-	}
-	o.mu.Unlock()
-
-	err := o.write()
-
+// acceptedRun counts the messages at the start of a list that need no more sending.
+func (o *outbox) acceptedRun(list []*message) (count int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for kind := range o.series {
-		s := &o.series[kind]
-		for offered := o.queue.lanes[kind].offered; s.last == numbered[kind] && s.released < len(offered); s.released++ {
-			if s.bodies != nil {
-				s.bodies <- offered[s.released].Body
-			}
-		}
+	for count < len(list) && list[count].Accepted {
+		count++
 	}
-	return err
-}
-
-func (o *outbox) write() error {
-	o.mu.Lock()
-	changed, copies := o.unsaved, map[uint64]*message{}
-	o.unsaved = map[uint64]*message{}
-	for id, m := range changed {
-		switch {
-		case !m.settled():
-			copies[id] = new(*m)
-		case m.stored:
-			copies[id] = nil
-		default: // it came and went unsaved, as all do while the disk is full
-			delete(changed, id)
-		}
-	}
-	o.mu.Unlock()
-	var err error
-	if len(copies) > 0 {
-		err = o.spool.save(copies)
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if err != nil {
-		o.say("cannot write %s (%v): what waits here is lost if this bridge stops", o.spool.path, err)
-		maps.Copy(o.unsaved, changed)
-		return err
-	}
-	for id, m := range changed {
-		m.stored = copies[id] != nil
-	}
-	if former := o.former; former != nil {
-		o.former = nil
-		return errors.Join(os.Remove(former.path), former.db.Close())
-	}
-	return nil
-}
-
-// keepSaving runs until ctx ends.
-func (o *outbox) keepSaving(ctx context.Context) {
-	for gap := saveGap; pause(ctx, gap); {
-		select {
-		case <-ctx.Done():
-		case <-o.work:
-			if gap = saveGap; o.save() != nil {
-				gap = retryGap
-				wake(o.work)
-			}
-		}
-	}
+	return count
 }
 
 // drain waits up to stopTime for the mesh to accept everything.
@@ -268,18 +157,4 @@ func (o *outbox) unaccepted() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.held
-}
-
-// close is for when nothing else uses the outbox.
-func (o *outbox) close() error {
-	err := o.write()
-	if err != nil {
-		err = fmt.Errorf("stopped with %d that the mesh has not accepted, and could not save them: %w", o.held, err)
-	} else if o.held > 0 {
-		o.Notice(fmt.Sprintf("stopped with %d that the mesh has not accepted; they go when this bridge next publishes (%s)", o.held, o.spool.path))
-	}
-	if o.former != nil {
-		err = errors.Join(err, o.former.db.Close())
-	}
-	return errors.Join(err, o.spool.db.Close())
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/ipv4"
 	"golang.org/x/sync/semaphore"
 
 	"tidecast/internal/api/cot"
@@ -41,6 +42,9 @@ func Listen(address string, networks []string) (*Port, error) {
 		p.group = resolved
 		if p.datagrams, err = bindGroup(resolved); err != nil {
 			return nil, err
+		}
+		if err := ipv4.NewPacketConn(p.datagrams).SetControlMessage(ipv4.FlagInterface, true); err != nil {
+			return nil, errors.Join(err, p.datagrams.Close())
 		}
 	} else {
 		if p.streams, err = net.ListenTCP("tcp", (*net.TCPAddr)(resolved)); err != nil {
@@ -124,15 +128,24 @@ func (b *Bridge) readDatagrams(ctx context.Context, p *Port, take func(cot.Event
 		}
 	})
 	stopWatching := inBackground(context.WithoutCancel(ctx), func(ctx context.Context) { b.watchPort(ctx, p) })
-	w := b.windDown(ctx, p.datagrams.SetReadDeadline, lastCall)
+	w := b.windDown(ctx, p.datagrams.SetReadDeadline, lastCall, func() int { return unreadDatagramBytes(p.datagrams) })
 	defer w.end()
-	for buffer := make([]byte, 1<<16); ; {
-		w.extend()
-		size, from, err := p.datagrams.ReadFromUDP(buffer)
+	var copies groupCopies
+	for buffer, arrival := make([]byte, 1<<16), ipv4.NewControlMessage(ipv4.FlagInterface); ; {
+		var from *net.UDPAddr
+		var told int // of arrival
+		size, err := w.read(func() (size int, err error) {
+			size, told, _, from, err = p.datagrams.ReadMsgUDP(buffer, arrival)
+			return size, err
+		})
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		} else if err != nil {
 			b.say("reading a datagram: %v", err)
+			continue
+		}
+		var way ipv4.ControlMessage
+		if p.group != nil && way.Parse(arrival[:told]) == nil && !copies.isFirst(time.Now(), buffer[:size], way.IfIndex) {
 			continue
 		}
 		_ = room.Acquire(context.Background(), int64(size+bookkeeping)) // it fails only with its context

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -54,17 +55,53 @@ func enlargeBuffer(socket *net.UDPConn, size int) {
 }
 
 // droppedDatagrams counts those for which the socket's buffer had no room.
-func droppedDatagrams(socket *net.UDPConn) uint32 {
-	var counters [unix.SK_MEMINFO_VARS]uint32
+func droppedDatagrams(socket *net.UDPConn) uint32 { return memoryOf(socket)[unix.SK_MEMINFO_DROPS] }
+
+// unreadDatagramBytes also counts the system's own bytes for each.
+func unreadDatagramBytes(socket *net.UDPConn) int {
+	if unreadBytes(socket) == 0 { // the count below may lag
+		return 0
+	}
+	return int(memoryOf(socket)[unix.SK_MEMINFO_RMEM_ALLOC])
+}
+
+func memoryOf(socket *net.UDPConn) (counters [unix.SK_MEMINFO_VARS]uint32) {
 	size := uint32(unsafe.Sizeof(counters))
 	_ = control(socket, func(fd int) error { // a kernel from before 2017 cannot tell
 		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&size)), 0)
 		return errno
 	})
-	return counters[unix.SK_MEMINFO_DROPS]
+	return counters
 }
 
-func control(socket *net.UDPConn, call func(fd int) error) error {
+func unreadBytes(socket syscall.Conn) (count int) {
+	_ = control(socket, func(fd int) (err error) { // a socket that cannot tell has nothing to give
+		count, err = unix.IoctlGetInt(fd, unix.SIOCINQ)
+		return err
+	})
+	return count
+}
+
+// unacceptedConnections is what a listener reports in place of its unacknowledged segments.
+func unacceptedConnections(listener *net.TCPListener) int { return int(tcpInfo(listener).Unacked) }
+
+func peerHasHungUp(connection *net.TCPConn) bool {
+	state := tcpInfo(connection).State
+	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_LAST_ACK || state == unix.BPF_TCP_CLOSE
+}
+
+func tcpInfo(socket syscall.Conn) (info unix.TCPInfo) {
+	_ = control(socket, func(fd int) error { // a socket that is closed has nothing to tell
+		told, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			info = *told
+		}
+		return err
+	})
+	return info
+}
+
+func control(socket syscall.Conn, call func(fd int) error) error {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err

@@ -16,3 +16,11 @@ func joinGroup(*net.UDPConn, net.IP, int) error { return errNoMulticast }
 func enlargeBuffer(socket *net.UDPConn, size int) { _ = socket.SetReadBuffer(size / 4) }
 
 func droppedDatagrams(*net.UDPConn) uint32 { return 0 }
+
+func unreadDatagramBytes(*net.UDPConn) int { return 0 }
+
+func unreadBytes(*net.TCPConn) int { return 0 }
+
+func unacceptedConnections(*net.TCPListener) int { return 0 }
+
+func peerHasHungUp(*net.TCPConn) bool { return false }

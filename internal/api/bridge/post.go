@@ -83,24 +83,51 @@ func (b *Bridge) surveyUntil(ctx context.Context, wanted func(survey) bool) (sur
 	}
 }
 
-// publish sends the outbox's messages to whichever node is the post, until ctx ends or check fails.
-func (o *outbox) publish(ctx context.Context, site string, check func(survey) error) error {
+// publish sends the outbox's messages to whichever node is the post, while allowed says so. It returns when ctx ends or that fails.
+func (o *outbox) publish(ctx context.Context, allowed func(survey) (bool, error)) error {
 	var post *client.Client
-	stop := func() {}
-	defer func() { stop() }()
+	var stop func()
+	halt := func() {
+		if stop != nil {
+			stop()
+			stop = nil
+		}
+	}
+	defer halt()
 	var refusal error
 	_, err := o.surveyUntil(ctx, func(s survey) bool {
-		if s.site != "" && s.site != site {
-			refusal = errors.New("the node now belongs to another site; start the bridge again")
-		} else if refusal = check(s); refusal == nil && s.post != nil && s.post != post {
-			if stop(); post != nil {
-				o.Notice(fmt.Sprintf("%s is now the post, and this bridge has turned to it", s.status.Name))
-			}
+		if refusal = o.learn(s); refusal != nil {
+			return true
+		}
+		var may bool
+		if may, refusal = allowed(s); !may || refusal != nil {
+			halt()
+			return refusal != nil
+		}
+		if s.post != nil && s.post != post && post != nil {
+			halt()
+			o.Notice(fmt.Sprintf("%s is now the post, and this bridge has turned to it", s.status.Name))
+		}
+		if s.post != nil && stop == nil {
 			post, stop = s.post, inBackground(ctx, func(ctx context.Context) { o.sendLanes(ctx, s.post) })
 		}
-		return refusal != nil
+		return false
 	})
 	return cmp.Or(refusal, err)
+}
+
+// learn notes the site and the latest post.
+func (o *outbox) learn(s survey) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := o.facts
+	if o.facts.Site = cmp.Or(o.facts.Site, s.site); s.site != "" && s.site != o.facts.Site {
+		return errors.New("the node now belongs to another site; start the bridge again")
+	}
+	if o.facts.merge(spoolFacts{Term: s.status.Term, Post: s.status.Name}); o.facts != before {
+		wake(o.work)
+	}
+	return nil
 }
 
 // inBackground runs work until stop is called, which waits for it.

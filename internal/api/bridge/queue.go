@@ -1,7 +1,9 @@
 package bridge
 
 import (
+	"cmp"
 	"container/heap"
+	"slices"
 	"time"
 )
 
@@ -15,43 +17,7 @@ const (
 	leastWindow, mostWindow = 16 << 10, 8 << 20
 	// postWaitTarget is how long a message may wait at the post before the window counts as too large.
 	postWaitTarget = 500 * time.Millisecond
-	// bookkeeping is roughly what a message costs beside its body.
-	bookkeeping = 128
-	// mostOffered is how many messages the largest window holds.
-	mostOffered = mostWindow/bookkeeping + 1
 )
-
-// message is an update on its way through a bridge. Its exported fields are what the spool keeps.
-type message struct {
-	// Subject is a topic or a uid. The messages of one subject keep their order.
-	Subject string    `json:"subject"`
-	Body    []byte    `json:"body"`
-	Arrived time.Time `json:"arrived"`
-	Urgent  bool      `json:"urgent,omitzero"`
-	// Position is the time of a position, which a later one of its subject may replace.
-	Position time.Time `json:"position,omitzero"`
-	// Delivery is set while a broker keeps the message too.
-	Delivery delivery `json:"delivery,omitzero"`
-
-	// Offer is set once it has a place in a publisher's series, under which the post takes it only once.
-	Offer    offer `json:"offer,omitzero"`
-	Accepted bool  `json:"accepted,omitzero"`
-
-	id uint64 // in the order of arrival
-	// stored is set while the spool has it.
-	stored bool
-}
-
-type offer struct {
-	Lane      laneKind `json:"lane"`
-	Publisher string   `json:"publisher"`
-	Counter   uint64   `json:"counter"`
-}
-
-// settled reports that nothing more need be known of it.
-func (m *message) settled() bool { return m.Accepted && m.Delivery == (delivery{}) }
-
-func (m *message) weight() int { return len(m.Body) + bookkeeping }
 
 // laneKind sorts messages among publishers. The post keeps each publisher's order, so messages that
 // must not wait for each other need different ones.
@@ -80,12 +46,28 @@ type lane struct {
 	line           line
 	offered        []*message
 	weight, window int
+	// peak is the most weight that it has had since peakSince.
+	peak      int
+	peakSince time.Time
+}
+
+// shrinkToUse keeps a window no larger than it has lately been filled. One that was earned on other links, or with
+// other messages, would otherwise let a burst through to the post, where nothing can pass it.
+func (l *lane) shrinkToUse(now time.Time) {
+	if passed := now.Sub(l.peakSince); passed >= keepingUp {
+		if passed >= 2*keepingUp {
+			l.peak = l.weight
+		}
+		l.window, l.peak, l.peakSince = min(l.window, max(2*l.peak, leastWindow)), l.weight, now
+	}
 }
 
 // queue decides which message is offered next. It does no I/O.
 type queue struct {
 	subjects map[string]*subject
 	lanes    [laneCount]lane
+	now      time.Time  // as last told
+	parked   []*subject // are in no line until unpark
 	// replaced hears of each position that gives way to a newer one.
 	replaced func(*message)
 }
@@ -105,7 +87,7 @@ func (q *queue) add(now time.Time, m *message) {
 		s = &subject{index: -1}
 		q.subjects[m.Subject] = s
 	}
-	if m.Offer != (offer{}) {
+	if q.now = now; m.isOffered() {
 		s.lane = m.Offer.Lane
 		q.offer(s, m)
 		return
@@ -115,6 +97,33 @@ func (q *queue) add(now time.Time, m *message) {
 	}
 	q.replacePositions(now, s)
 	q.enrol(s)
+}
+
+// merge puts messages of earlier runs in their places among those that wait. It drops any that need no more sending.
+func (q *queue) merge(now time.Time, found []*message) {
+	var offered, waiting []*message
+	for kind := range q.lanes {
+		l := &q.lanes[kind]
+		offered, l.offered, l.line, l.weight = append(offered, l.offered...), nil, nil, 0
+	}
+	for _, s := range q.subjects {
+		waiting = append(waiting, s.waiting...)
+	}
+	clear(q.subjects)
+	q.parked = nil
+	for _, m := range slices.SortedFunc(slices.Values(found), func(a, b *message) int { return cmp.Compare(a.Offer.Turn, b.Offer.Turn) }) {
+		if m.isOffered() {
+			offered = append(offered, m)
+		} else {
+			waiting = append(waiting, m)
+		}
+	}
+	slices.SortFunc(waiting, byArrival)
+	for _, m := range append(offered, waiting...) {
+		if !m.Accepted {
+			q.add(now, m)
+		}
+	}
 }
 
 // replacePositions drops the positions that have had to wait, and that a newer one follows.
@@ -139,7 +148,7 @@ func (q *queue) enrol(s *subject) {
 	if s.urgent > 0 {
 		kind = urgentLane
 	}
-	if len(s.waiting[0].Body) >= largeMessage || s.offered > 0 && s.lane == kind|largeLane {
+	if s.waiting[0].size >= largeMessage || s.offered > 0 && s.lane == kind|largeLane {
 		kind |= largeLane
 	}
 	if s.index >= 0 && kind != s.lane {
@@ -149,33 +158,80 @@ func (q *queue) enrol(s *subject) {
 		return
 	}
 	// While the mesh keeps up this is the order of arrival. Behind that, it is turn and turn about.
-	if s.lane, s.turn = kind, s.waiting[0].Arrived; s.served.Add(-keepingUp).After(s.turn) {
+	if s.lane, s.turn = kind, s.waiting[0].Arrived; s.turn.After(q.now) { // the clock was put back
+		s.turn = q.now
+	}
+	if s.served.Add(-keepingUp).After(s.turn) {
 		s.turn = s.served.Add(-keepingUp)
 	}
 	heap.Push(&q.lanes[kind].line, s)
 }
 
-// next returns the message to offer on a lane, or nil if it has none or its window is full.
-func (q *queue) next(now time.Time, kind laneKind) *message {
+// peek returns the message to offer next on a lane, or nil if it has none or its window is full.
+func (q *queue) peek(now time.Time, kind laneKind) *message {
 	l := &q.lanes[kind]
-	if len(l.line) == 0 || l.weight >= l.window {
+	if l.shrinkToUse(now); len(l.line) == 0 || l.weight >= l.window {
 		return nil
 	}
-	s := heap.Pop(&l.line).(*subject)
-	q.replacePositions(now, s)
-	m := s.waiting[0]
-	if s.waiting[0], s.waiting, s.served = nil, s.waiting[1:], now; m.Urgent {
+	q.replacePositions(now, l.line[0])
+	return l.line[0].waiting[0]
+}
+
+// next offers the message that peek gives, and returns it.
+func (q *queue) next(now time.Time, kind laneKind) *message {
+	m := q.peek(now, kind)
+	if m != nil {
+		s := q.pop(now, kind)
+		q.offer(s, m)
+		q.review(s, m.Subject)
+	}
+	return m
+}
+
+// discard drops the message that peek has given.
+func (q *queue) discard(now time.Time, kind laneKind, m *message) {
+	q.review(q.pop(now, kind), m.Subject)
+}
+
+// park takes the subject of the message that peek has given out of its line.
+func (q *queue) park(kind laneKind) {
+	q.parked = append(q.parked, heap.Pop(&q.lanes[kind].line).(*subject))
+}
+
+func (q *queue) unpark() {
+	for _, s := range q.parked {
+		q.enrol(s)
+	}
+	q.parked = nil
+}
+
+// hasBefore reports that one of this queue's messages must be accepted before one of another's is offered.
+func (q *queue) hasBefore(m *message) bool {
+	s := q.subjects[m.Subject]
+	return s != nil && (s.offered > 0 || s.waiting[0].Arrived.Before(m.Arrived))
+}
+
+func (q *queue) pop(now time.Time, kind laneKind) *subject {
+	s := heap.Pop(&q.lanes[kind].line).(*subject)
+	if s.waiting[0].Urgent {
 		s.urgent--
 	}
-	q.offer(s, m)
+	s.waiting[0], s.waiting, s.served, q.now = nil, s.waiting[1:], now, now
+	return s
+}
+
+// review is for a subject that a message has left.
+func (q *queue) review(s *subject, name string) {
+	if s.offered == 0 && len(s.waiting) == 0 {
+		delete(q.subjects, name)
+	}
 	q.enrol(s)
-	return m
 }
 
 func (q *queue) offer(s *subject, m *message) {
 	l := &q.lanes[s.lane]
 	l.offered, l.weight = append(l.offered, m), l.weight+m.weight()
-	s.offered++
+	s.offered, l.peak = s.offered+1, max(l.peak, l.weight)
 }
 
 // accept returns a lane's first offer. The window grows only while it is what holds messages back.
@@ -189,10 +245,8 @@ func (q *queue) accept(kind laneKind, waitedAtPost time.Duration) *message {
 		l.window = max(l.window-m.weight()/2, leastWindow)
 	}
 	s := q.subjects[m.Subject]
-	if s.offered--; s.offered == 0 && len(s.waiting) == 0 {
-		delete(q.subjects, m.Subject)
-	}
-	q.enrol(s)
+	s.offered--
+	q.review(s, m.Subject)
 	return m
 }
 
@@ -218,7 +272,7 @@ func (l line) Len() int { return len(l) }
 
 func (l line) Less(i, j int) bool {
 	if l[i].turn.Equal(l[j].turn) {
-		return l[i].waiting[0].id < l[j].waiting[0].id
+		return l[i].waiting[0].ID < l[j].waiting[0].ID
 	}
 	return l[i].turn.Before(l[j].turn)
 }

@@ -25,7 +25,7 @@ func newBench() *bench {
 
 func (b *bench) put(m message) *message {
 	b.lastID, b.now = b.lastID+1, b.now.Add(time.Microsecond)
-	m.id, m.Arrived = b.lastID, b.now
+	m.ID, m.Arrived, m.size = b.lastID, b.now, len(m.Body)
 	b.add(b.now, &m)
 	return &m
 }
@@ -67,7 +67,7 @@ func TestEachSubjectKeepsItsOrderAndOnlyAnOutdatedPositionIsLeftOut(t *testing.T
 				if !slices.Contains(b.replaced, m) {
 					want = append(want, m)
 				} else if m.Position.IsZero() || all[i+1].Position.Before(m.Position) {
-					t.Fatalf("message %d was replaced, but not by a newer position", m.id)
+					t.Fatalf("message %d was replaced, but not by a newer position", m.ID)
 				}
 			}
 			if !slices.Equal(accepted[subject], want) || len(b.subjects) > 0 {
@@ -83,7 +83,7 @@ func TestWhileTheMeshKeepsUpNothingIsPassedOrReplaced(t *testing.T) {
 		b.put(message{Subject: fmt.Sprint(n * n % 7), Body: make([]byte, 500), Position: b.now})
 	}
 	for id := uint64(1); id <= 1000; id++ {
-		if b.fill(0); b.accept(0, 0).id != id {
+		if b.fill(0); b.accept(0, 0).ID != id {
 			t.Fatalf("message %d lost its place", id)
 		}
 	}
@@ -111,5 +111,27 @@ func TestNoSmallMessageWaitsForAPhotoOrABusyTopic(t *testing.T) {
 	}
 	if waited := b.now.Sub(began); waited > 2*keepingUp || b.longestWait(b.now) < time.Minute {
 		t.Errorf("the quiet topic waited %v, and the oldest message %v", waited, b.longestWait(b.now))
+	}
+}
+
+func TestAWindowThatIsNoLongerFilledShrinks(t *testing.T) {
+	b := newBench()
+	for range 5000 {
+		b.put(message{Subject: "backlog", Body: make([]byte, 200)})
+	}
+	for b.fill(0); len(b.lanes[0].offered) > 0; b.fill(0) {
+		b.accept(0, 0)
+	}
+	for range 3 {
+		b.now = b.now.Add(keepingUp)
+		b.put(message{Subject: "quiet"})
+		b.fill(0)
+		b.accept(0, 0)
+	}
+	for range 1000 {
+		b.put(message{Subject: "sonar", Body: make([]byte, 2000)})
+	}
+	if offered := len(b.fill(0)); offered > leastWindow/2000 {
+		t.Errorf("%d frames went to the post at once", offered)
 	}
 }

@@ -2,209 +2,253 @@ package bridge
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"tidecast"
 )
 
-const (
-	// retainedOnlyIfNew keeps a reconnection from publishing retained messages again.
-	retainedOnlyIfNew = 1
-	// longestRetryGap is reached while connections keep ending soon, as when another client has the same id.
-	longestRetryGap = 8 * time.Second
-)
-
 // session is one client id at the broker, over one connection after another.
 type session struct {
-	*mqttRun
-	outbox   *outbox
-	stopping context.Context
-	urgent   bool
-	// after is closed once the session may connect, and subscribed once it has first subscribed.
-	after, subscribed chan struct{}
-	once              sync.Once
-	deliveries        deliveries
+	*deliveries
+	notes          *heldNotes
+	urgent, former bool
 }
 
-// newSessions has the urgent one subscribe first, since the other then leaves urgent topics to it.
-func (r *mqttRun) newSessions(saved []*message) []*session {
-	now := make(chan struct{})
-	close(now)
-	sessions := []*session{{mqttRun: r, after: now}}
-	if len(r.UrgentTopics) > 0 {
-		urgent := &session{mqttRun: r, urgent: true, after: now, subscribed: make(chan struct{})}
-		sessions[0].after, sessions = urgent.subscribed, append(sessions, urgent)
-	}
-	for _, s := range sessions {
-		s.deliveries.restore(saved, s.urgent)
-	}
-	return sessions
+// connection is a session's present link.
+type connection struct {
+	*session
+	*brokerLink
+	turn *turn
+	plan *plan
+	// after are the connections whose messages go before this one's.
+	after []*connection
+	// inForce is closed once the broker has the present topics and no others, and quiet once it has then had nothing more to send.
+	inForce, quiet chan struct{}
+	caughtUp       atomic.Bool
+	arrivals       atomic.Int64 // above QoS 0
+	answers        chan packets.Packet
+	strays         map[int]bool // the identifiers of subscriptions that it has tried to end
 }
 
-func (s *session) name() string {
-	if s.urgent {
-		return s.Session + urgentSuffix
+// useBroker connects all the sessions, and serves them until one connection breaks or ctx ends. They begin together,
+// since an ordinary subscription must not yield to an urgent one that the broker has lost.
+func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
+	t.noting.Lock()
+	past := t.notes.Past
+	for _, notes := range t.former {
+		past = slices.Concat(past, notes.Past)
 	}
-	return s.Session
+	p, inForce := newPlan(t.topics, t.notes.CaughtUp, past), make(chan struct{})
+	t.noting.Unlock()
+	var all []*connection
+	for _, s := range t.sessions {
+		link, err := t.address.connect(ctx, s.session, t.User, t.Password)
+		if errors.As(err, new(rejection)) && (s.former || s.urgent && len(t.topics.Urgent) == 0) {
+			s.noMoreRepeats()
+			continue // it is opened only in case something waits in it
+		} else if err != nil {
+			return false, err
+		}
+		defer func() { _ = link.Close() }()
+		s.reconnected(link.SessionPresent)
+		all = append(all, &connection{
+			session: s, brokerLink: link, turn: t, plan: p, inForce: inForce, quiet: make(chan struct{}),
+			answers: make(chan packets.Packet, maxTopics+1), strays: map[int]bool{},
+		})
+	}
+	t.cutOff.Store(false)
+	running, fail := context.WithCancelCause(ctx)
+	var workers sync.WaitGroup
+	for _, c := range all {
+		c.after = slices.DeleteFunc(slices.Clone(all), func(other *connection) bool {
+			return c.former || !other.former || !other.SessionPresent || c.urgent && !other.urgent
+		})
+		workers.Go(func() { c.serve(running, fail) })
+	}
+	if err := t.subscribe(running, all); err != nil {
+		fail(err)
+	}
+	workers.Wait()
+	fail(nil)
+	return true, context.Cause(running)
 }
 
-// run returns when ctx ends, or the broker refuses for good.
-func (s *session) run(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-	case <-s.after:
-	}
-	for gap := retryGap; ctx.Err() == nil; pause(ctx, gap) {
-		began := time.Now()
-		link, err := s.address.connect(ctx, s.name(), s.User, s.Password)
-		if err == nil {
-			err = s.use(ctx, link)
-		}
-		if errors.As(err, new(refusal)) {
-			return err
-		} else if ctx.Err() != nil {
-			break
-		}
-		s.say("the broker at %s: %v; retrying", s.Broker, err)
-		if gap = min(2*gap, longestRetryGap); link == nil || time.Since(began) > 2*longestRetryGap {
-			gap = retryGap
-		}
-		// A post that is cut off may have been replaced, and this must not snatch the session back from its successor's bridge.
-		for link != nil && !s.accepting.Load() && pause(ctx, retryGap) {
-		}
-	}
-	return nil
+// serve reads the connection until it breaks or ctx ends.
+func (c *connection) serve(ctx context.Context, fail func(error)) {
+	defer inBackground(ctx, c.keepPinging)()
+	defer inBackground(ctx, c.awaitCatchingUp)()
+	whole, markBroken := context.WithCancel(context.Background())
+	defer inBackground(ctx, func(ctx context.Context) { c.keepAcknowledging(ctx, whole) })()
+	defer markBroken()
+	fail(c.readAll(ctx))
 }
 
-// use reads one connection until it breaks or ctx ends.
-func (s *session) use(ctx context.Context, link *brokerLink) error {
-	defer func() { _ = link.Close() }()
-	defer inBackground(ctx, link.keepPinging)()
-	s.deliveries.reconnected(s.outbox, link.SessionPresent)
-	if err := s.subscribe(link); err != nil {
-		return err
+// keepAcknowledging closes the connection when ctx ends. whole ends when that breaks.
+func (c *connection) keepAcknowledging(ctx, whole context.Context) {
+	patient, giveUp := context.WithCancel(whole)
+	defer giveUp()
+	defer context.AfterFunc(ctx, func() {
+		pause(whole, 2*lingerTime)
+		giveUp()
+		_ = c.Close()
+	})()
+	defer func() { _ = c.Close() }()
+	for more, running := false, true; patient.Err() == nil && (running || more); {
+		running = pause(ctx, saveGap)
+		more = c.acknowledge(patient)
 	}
-	broken, markBroken := context.WithCancel(context.Background())
-	defer inBackground(ctx, func(ctx context.Context) {
-		// After the link breaks, what the mesh accepts must stay known, for when it is delivered again.
-		for running := true; running; {
-			if running = pause(ctx, saveGap); broken.Err() != nil || s.deliveries.acknowledge(s.outbox, link) != nil {
-				_ = link.Close()
-				return
+	// Closing with input unread would reset the connection.
+	_ = c.write(&packets.Disconnect{Properties: new(packets.Properties)})
+	pause(patient, lingerTime)
+}
+
+// acknowledge reports whether it has done so for any.
+func (c *connection) acknowledge(ctx context.Context) bool {
+	var answers []io.WriterTo
+	for _, name := range c.due() {
+		if name.QoS == 1 {
+			answers = append(answers, &packets.Puback{PacketID: name.PacketID, Properties: new(packets.Properties)})
+		} else { // queued for a session that another client had subscribed at QoS 2
+			answers = append(answers, &packets.Pubrec{PacketID: name.PacketID, Properties: new(packets.Properties)})
+		}
+	}
+	if len(answers) == 0 {
+		return false
+	}
+	if !c.roundTrip(ctx, answers...) {
+		<-ctx.Done() // they must not be sent twice, since their ids may now be those of others
+		return false
+	}
+	c.acknowledged(len(answers))
+	return true
+}
+
+// readAll keeps a connection's first messages until it is subscribed, since they may then have to wait for another's.
+func (c *connection) readAll(ctx context.Context) error {
+	var early []*arrival
+	defer func() {
+		for _, a := range early {
+			if a.qos == 0 {
+				c.take(ctx, a)
 			}
 		}
-		// Closing with input unread would reset the connection, and could lose the last acknowledgements.
-		_ = link.write(&packets.Disconnect{Properties: new(packets.Properties)})
-		pause(broken, lingerTime)
-		_ = link.Close()
-	})()
-	defer markBroken()
-	return s.read(ctx, link)
-}
-
-// tag marks this run's subscriptions. A message without it was queued when other topics were urgent.
-func (s *session) tag() int {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q", s.UrgentTopics))
-	return int(binary.BigEndian.Uint32(hash[:])>>4 | 1)
-}
-
-func (s *session) filters() []string {
-	if s.urgent {
-		return withoutOverlap(s.UrgentTopics)
-	}
-	return withoutOverlap(s.Topics)
-}
-
-func (s *session) subscribe(link *brokerLink) error {
-	filters := s.filters()
-	subscribe := &packets.Subscribe{PacketID: 1, Properties: new(packets.Properties)}
-	if link.hasSubscriptionIDs() {
-		subscribe.Properties.SubscriptionIdentifier = new(s.tag())
-	}
-	for _, filter := range filters {
-		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1, RetainHandling: retainedOnlyIfNew})
-	}
-	var requests []io.WriterTo
-	if len(filters) > 0 {
-		requests = append(requests, subscribe)
-	}
-	past := slices.DeleteFunc(slices.Clone(s.notes.Filters), func(filter string) bool { return slices.Contains(filters, filter) })
-	if link.SessionPresent && len(past) > 0 {
-		requests = append(requests, &packets.Unsubscribe{PacketID: 2, Topics: past, Properties: new(packets.Properties)})
-	}
-	return link.write(requests...)
-}
-
-func (s *session) read(ctx context.Context, link *brokerLink) error {
-	for tag, subscribed := s.tag(), false; ; {
-		for !s.outbox.hasRoom(s.urgent) && pause(ctx, saveGap) {
-			s.say("%d MiB are waiting for the mesh: leaving the rest with the broker", outboxRoom>>20)
+	}()
+	for {
+		for !c.outbox.hasRoom(c.urgent) && pause(ctx, saveGap) {
+			c.turn.say("%d MiB are waiting for the mesh: leaving the rest with the broker", outboxRoom>>20)
 		}
-		packet, err := link.read()
+		packet, err := c.read()
+		if err != nil {
+			return err
+		}
 		switch packet := packet.(type) {
-		case *packets.Publish:
-			id := packet.Properties.SubscriptionIdentifier
-			s.take(packet, id != nil && *id == tag || subscribed && !link.hasSubscriptionIDs())
+		case *arrival:
+			if early = append(early, packet); packet.qos > 0 {
+				c.arrivals.Add(1)
+			}
 		case *packets.Suback:
-			subscribed, err = true, s.confirm(link, packet)
+			c.answer(packet)
+		case *packets.Unsuback:
+			if packet.PacketID != strayPacket {
+				c.answer(packet)
+			}
 		case *packets.Pubrel:
-			err = link.write(&packets.Pubcomp{PacketID: packet.PacketID, Properties: new(packets.Properties)})
+			err = c.write(&packets.Pubcomp{PacketID: packet.PacketID, Properties: new(packets.Properties)})
 		case *packets.Disconnect:
 			err = errors.New(packet.Reason())
 		}
 		if err != nil {
 			return err
 		}
-	}
-}
-
-func (s *session) confirm(link *brokerLink, answer *packets.Suback) error {
-	filters := s.filters()
-	if i := slices.IndexFunc(answer.Reasons, func(granted byte) bool { return granted != 1 }); i >= 0 && i < len(filters) {
-		return refusal{fmt.Errorf("the broker will not give %q at QoS 1: %s", filters[i], answer.Reason(i))}
-	}
-	what := "subscribed"
-	if s.urgent {
-		s.once.Do(func() { close(s.subscribed) })
-		if what = "subscribed to the urgent topics"; len(s.Topics) > 0 && link.SessionPresent {
-			return nil // the other session's notice follows
+		if len(early) > 0 && c.awaitEarlierSessions(ctx, len(early)) {
+			for _, a := range early {
+				c.take(ctx, a)
+			}
+			early = nil
 		}
 	}
-	if link.SessionPresent {
-		s.Notice(what + ", and resumed session " + s.name())
-	} else {
-		s.Notice(what + " in a new session, " + s.name() + ": the broker has kept no earlier messages for it")
-	}
-	return nil
 }
 
-// take hands a message to the outbox, if it is wanted. Tagged says that the urgent session was subscribed when it was sent.
-func (s *session) take(p *packets.Publish, tagged bool) {
-	if p.QoS > 0 && s.stopping.Err() != nil {
-		return // the broker keeps it for the next run
+// mostEarly bounds the messages that wait in memory for a connection to be subscribed.
+const mostEarly = 100
+
+// awaitEarlierSessions reports false if the connection must be read further first.
+func (c *connection) awaitEarlierSessions(ctx context.Context, waiting int) bool {
+	if len(c.after) > 0 && !isClosed(c.inForce) {
+		return waiting >= mostEarly
 	}
-	if p.QoS == 0 {
-		s.say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", p.Topic)
+	for _, other := range c.after {
+		select {
+		case <-ctx.Done():
+		case <-other.quiet:
+		}
 	}
-	m := &message{Subject: p.Topic, Body: envelope(p.Topic, p.Payload), Urgent: matchesAny(s.UrgentTopics, p.Topic)}
-	switch {
-	case tagged && m.Urgent != s.urgent:
-		m = nil // it comes over the other session, or is unwanted and only shares a filter with what is wanted
-	case !m.Urgent && !matchesAny(s.Topics, p.Topic):
-		s.count(1, "left out a message on %.100q, which is not among this bridge's topics", p.Topic)
-		m = nil
-	case len(m.Body) > tidecast.MaxUpdate:
-		s.count(1, "left out a message of %d bytes on %.100q: with its topic, an update is at most %d", len(p.Payload), p.Topic, tidecast.MaxUpdate)
-		m = nil
+	return true
+}
+
+func (c *connection) answer(packet packets.Packet) {
+	select {
+	case c.answers <- packet:
+	default: // nothing was asked
 	}
-	s.deliveries.take(s.outbox, p, m)
+}
+
+// take hands a message to an outbox, if it is wanted.
+func (c *connection) take(ctx context.Context, a *arrival) {
+	t, from := c.turn, source{c.urgent, c.hasSubscriptionIDs(), c.caughtUp.Load(), c.former}
+	wanted := matchesAny(t.topics.all(), a.topic)
+	if wanted && !c.former && c.plan.isStray(a, from) && isClosed(c.inForce) {
+		c.endStrays(a)
+	}
+	if a.qos == 0 {
+		t.takeLoose(ctx, t.judge(c.plan, a, from))
+		return
+	}
+	// A post that has yet to accept may have been replaced, by one whose bridge has more topics.
+	for !wanted && !c.plan.knows(a, from) && !t.hasAccepted.Load() && t.stopping.Err() == nil && pause(ctx, retryGap) {
+	}
+	if t.stopping.Err() == nil && ctx.Err() == nil { // or else the broker keeps it, and all that follow
+		c.deliveries.take(a, func() *message { return t.judge(c.plan, a, from) })
+	}
+}
+
+// judge makes an update of a message, or one that is marked as accepted if it is left out.
+func (r *mqttRun) judge(p *plan, a *arrival, from source) *message {
+	leftOut := &message{progress: progress{Accepted: true}}
+	if !p.owns(a, from) {
+		return leftOut
+	} else if !matchesAny(r.topics.all(), a.topic) {
+		if from.withIDs || !matchesAny(r.topics.filters(), a.topic) {
+			r.count(1, "left out a message on %.100q, which is not among this bridge's topics", a.topic)
+		}
+		return leftOut
+	}
+	body := envelope(a.topic, a.payload)
+	if a.payload == nil || len(body) > tidecast.MaxUpdate {
+		r.count(1, "left out a message of %d bytes on %.100q: with its topic, an update is at most %d", a.size, a.topic, tidecast.MaxUpdate)
+		return leftOut
+	}
+	return &message{Subject: a.topic, Body: body, Urgent: matchesAny(r.topics.Urgent, a.topic)}
+}
+
+func (r *mqttRun) takeLoose(ctx context.Context, m *message) {
+	if !m.Accepted {
+		r.say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", m.Subject)
+		r.loose.addWhenThereIsRoom(ctx, m)
+	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
 }

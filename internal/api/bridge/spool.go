@@ -1,124 +1,193 @@
 package bridge
 
 import (
-	"encoding/binary"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
-	"runtime/debug"
-	"slices"
+	"io"
+	"io/fs"
+	"strings"
 	"time"
 
-	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
+	"tidecast"
+	"tidecast/internal/base/vfs"
 )
 
-// lockPatience outlasts the lock of a bridge that was killed, which the system frees a little after the process has gone.
-const lockPatience = time.Second
-
-var (
-	messagesBucket, notesBucket = []byte("messages"), []byte("notes")
-
-	errSpoolInUse = errors.New("another bridge on this machine is using it")
+const (
+	spoolFormat   = 2
+	spoolSuffix   = ".spool"
+	damagedSuffix = ".damaged"
+	// spoolSize is the weight of messages after which a new spool is begun.
+	spoolSize = 8 << 20
+	// progressRoom is about what a message's later records take.
+	progressRoom = 512
+	createTries  = 100
 )
 
-// spool is the file in which a bridge keeps its messages across a restart. One process has it at a time.
+// The first byte of a record says what its JSON is. A message's is followed by a newline and its body.
+const (
+	writeRecord    = 'w' // begins each write, and lists the stretches that were torn before it
+	factsRecord    = 'f'
+	messageRecord  = 'm'
+	progressRecord = 'p'
+)
+
+// spool is a file of messages. A message is written once, to one spool, and never moves. What then happens to it is
+// added to the same file, which is removed when all its messages are settled. One process has it at a time.
 type spool struct {
-	db    *bbolt.DB
-	path  string
-	found []*message // when it was opened, in the order of their arrival
+	name string
+	lock io.Closer
+	file vfs.File // nil until the first write
+	size int64    // as of the last write that succeeded
+	// listed says that the file's name is durable, and torn that a write which failed may have left bytes past size.
+	listed, torn bool
+	tornBefore   []stretch
+	// damaged has the file kept for a person to look at.
+	damaged bool
+
+	// These belong to the outbox's lock.
+	facts     spoolFacts // as last saved
+	changed   []*message
+	unsettled int
+	lastID    uint64
+	weight    int
 }
 
-// openSpool sets a damaged file aside, since nobody may be there to do so.
-func (b *Bridge) openSpool(name string) (*spool, error) {
-	s := &spool{path: filepath.Join(b.StateDir, name+".db")}
-	err := os.MkdirAll(b.StateDir, 0o700)
-	if err == nil {
-		var damaged bool
-		if damaged, err = s.open(); damaged && os.Rename(s.path, s.path+".damaged") == nil {
-			b.Notice(fmt.Sprintf("%s is damaged (%v), and what waited in it is lost; it is kept as %[1]s.damaged", s.path, err))
-			_, err = s.open()
-		}
+// spoolFacts is what an outbox knows of all its messages.
+type spoolFacts struct {
+	Format int    `json:"format"`
+	Site   string `json:"site,omitzero"` // empty until a node has answered
+	// Term and Post are those of the latest post that offers have gone to.
+	Term uint32 `json:"term,omitzero"`
+	Post string `json:"post,omitzero"`
+	// Seen is a place in the stream. Of the updates after it, this outbox knows none to be its own.
+	Seen tidecast.Cursor `json:"seen,omitzero"`
+}
+
+func (f *spoolFacts) merge(other spoolFacts) {
+	if other.Term > f.Term {
+		f.Term, f.Post = other.Term, other.Post
 	}
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		return nil, fmt.Errorf("%s: %w", s.path, errSpoolInUse)
-	} else if err != nil {
-		return nil, fmt.Errorf("the bridge needs a folder that it can write to; name one with --state: %w", err)
+	if other.Seen.Compare(f.Seen) > 0 {
+		f.Seen = other.Seen
 	}
-	return s, nil
 }
 
-func (s *spool) open() (damaged bool, err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil { // which is how the library reports a bad page
-			damaged, err = true, fmt.Errorf("%v", cause)
-		}
-	}()
-	if s.db, err = bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockPatience}); err != nil {
-		return errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum), err
+// spoolName sorts a group's spools from the oldest to the newest.
+func spoolName(group string, serial int, unique string) string {
+	return fmt.Sprintf("%s-%010d-%s%s", group, serial, unique, spoolSuffix)
+}
+
+func newSpool(group string, serial int) *spool {
+	return &spool{name: spoolName(group, serial, rand.Text()[:10])}
+}
+
+// serialOf reports false for a file that is not one of the group's spools.
+func serialOf(name, group string) (serial int, ok bool) {
+	rest, ok := strings.CutPrefix(name, group+"-")
+	_, err := fmt.Sscanf(rest, "%10d-", &serial)
+	return serial, ok && err == nil && strings.HasSuffix(name, spoolSuffix)
+}
+
+func (s *spool) appendEntry(out []byte, kind byte, value any, body []byte) []byte {
+	content, _ := json.Marshal(value) // these types always encode
+	content = append([]byte{kind}, content...)
+	if body != nil {
+		content = append(append(content, '\n'), body...)
 	}
-	s.found = nil
-	err = s.db.View(func(tx *bbolt.Tx) error {
-		if tx.Bucket(messagesBucket) == nil {
-			return nil
-		}
-		return tx.Bucket(messagesBucket).ForEach(func(key, value []byte) error {
-			m := &message{id: binary.BigEndian.Uint64(key), stored: true}
-			s.found = append(s.found, m)
-			return json.Unmarshal(value, m)
-		})
-	})
-	if err != nil {
-		return true, errors.Join(err, s.db.Close())
+	return appendRecord(out, s.name, content)
+}
+
+// beginWrite returns the first record of a write. Alone, it shows that the last was whole.
+func (s *spool) beginWrite() []byte { return s.appendEntry(nil, writeRecord, s.tornBefore, nil) }
+
+// append adds records durably. After an error the next call first takes back whatever this one wrote.
+func (s *spool) append(d disk, data []byte) (err error) {
+	if s.file == nil {
+		err = s.create(d)
+	} else if s.torn {
+		err = s.file.Truncate(s.size)
 	}
-	return false, nil
-}
-
-// save writes messages by their ids, and removes those that are nil, all or none.
-func (s *spool) save(changes map[uint64]*message) error {
-	return s.db.Update(func(tx *bbolt.Tx) error {
-		bucket, err := tx.CreateBucketIfNotExists(messagesBucket)
-		if err != nil {
-			return err
-		}
-		bucket.FillPercent = 1                                 // ids only rise
-		for _, id := range slices.Sorted(maps.Keys(changes)) { // the library is slow with keys out of order
-			if key := binary.BigEndian.AppendUint64(nil, id); changes[id] == nil {
-				err = bucket.Delete(key)
-			} else {
-				err = putJSON(bucket, key, changes[id])
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// revise reads a note into value, if there is one, calls change, and saves value.
-func (s *spool) revise(name string, value any, change func()) error {
-	return s.db.Update(func(tx *bbolt.Tx) error {
-		bucket, err := tx.CreateBucketIfNotExists(notesBucket)
-		if err != nil {
-			return err
-		}
-		if saved := bucket.Get([]byte(name)); saved != nil {
-			err = json.Unmarshal(saved, value)
-		}
-		change()
-		return errors.Join(err, putJSON(bucket, []byte(name), value))
-	})
-}
-
-func putJSON(bucket *bbolt.Bucket, key []byte, value any) error {
-	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return bucket.Put(key, encoded)
+	s.torn = true
+	if _, err = s.file.WriteAt(data, s.size); err == nil {
+		err = s.file.Sync()
+	}
+	if err == nil && !s.listed {
+		err = d.SyncDir()
+	}
+	if err == nil {
+		s.size, s.listed, s.torn = s.size+int64(len(data)), true, false
+	}
+	return err
+}
+
+// open locks the file first, since whoever had the lock may have removed it.
+func (s *spool) open(d disk) (err error) {
+	if s.lock, err = d.Lock(s.name); err != nil {
+		return err
+	}
+	file, err := d.Open(s.name, false)
+	if err != nil {
+		_ = s.lock.Close() // nothing was written
+		return err
+	}
+	s.file = file
+	return nil
+}
+
+// create tries again if another bridge takes the empty file for a leftover, and removes it.
+func (s *spool) create(d disk) (err error) {
+	for range createTries {
+		var file vfs.File
+		if file, err = d.Open(s.name, true); err != nil {
+			return err
+		}
+		_ = file.Close() // nothing was written
+		if err = s.open(d); !errors.Is(err, vfs.ErrInUse) && !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		time.Sleep(saveGap)
+	}
+	return err
+}
+
+var errDamaged = errors.New("its record is damaged")
+
+// bodyOf reads a message's body back.
+func (s *spool) bodyOf(m *message) ([]byte, error) {
+	data := make([]byte, m.place.size)
+	if _, err := s.file.ReadAt(data, int64(m.place.offset)); err != nil {
+		return nil, err
+	}
+	content, _ := firstRecord(s.name, data)
+	if content == nil {
+		return nil, errDamaged
+	}
+	return content[len(content)-m.size:], nil
+}
+
+// remove is for a spool whose messages are all settled.
+func (s *spool) remove(d disk) (err error) {
+	if s.file == nil {
+		return nil
+	}
+	if s.damaged {
+		err = d.Rename(s.name, s.name+damagedSuffix)
+	} else {
+		err = d.Remove(s.name)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.SyncDir()
+}
+
+func (s *spool) close() {
+	if s.file != nil {
+		_, _ = s.file.Close(), s.lock.Close() // all that counts as written has been synced
+	}
 }

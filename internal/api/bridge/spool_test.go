@@ -3,118 +3,289 @@ package bridge
 import (
 	"bytes"
 	"context"
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/testkit/meshtest"
 )
 
-func TestADamagedSpoolIsSetAsideAndAnUnusableFolderIsNamed(t *testing.T) {
-	var told string
-	b := &Bridge{StateDir: t.TempDir(), Notice: func(text string) { told = text }}
-	path := filepath.Join(b.StateDir, "s.db")
-	if err := os.WriteFile(path, bytes.Repeat([]byte("rot"), 20_000), 0o600); err != nil {
+// shed is a simulated folder and a model post, for one bridge after another.
+type shed struct {
+	t    *testing.T
+	disk *simDisk
+	post *modelPost
+	told string
+}
+
+func newShed(t *testing.T) *shed { return &shed{t: t, disk: newSimDisk(1), post: newModelPost(t)} }
+
+func (s *shed) start() *modelSender {
+	o := (&Bridge{disk: s.disk, Notice: func(text string) { s.told += text + "\n" }}).newOutbox(cotGroup)
+	o.adopt()
+	return &modelSender{outbox: o, post: s.post}
+}
+
+func (s *shed) stop(o *modelSender) {
+	if err := o.close(); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *shed) expect(want ...string) {
+	s.t.Helper()
+	if !slices.Equal(s.post.log, want) {
+		s.t.Fatalf("the post took %.200q, not %.200q; the bridge said: %s", s.post.log, want, s.told)
+	}
+}
+
+func (s *shed) edit(change func(data []byte)) {
+	names, _ := s.disk.List()
+	file, _ := s.disk.Open(names[0], false)
+	data, _ := readAll(file)
+	change(data)
+	_, _ = file.WriteAt(data, 0)
+}
+
+func (o *outbox) addAll(bodies ...string) {
+	for _, body := range bodies {
+		o.add(&message{Body: []byte(body)})
+	}
+}
+
+func failing(op vfs.Op) vfs.Fault {
+	return func(seen vfs.Op, _ string) error {
+		if seen == op {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+func TestAnyFlippedBitInASpoolIsMended(t *testing.T) {
+	s := newShed(t)
+	first := s.start()
+	first.addAll("lat 51.25", "second")
+	first.offer(0)
+	_ = first.save()
+	first.offer(0) // the post has it, and the bridge never hears so
+	s.stop(first)
+	saved, size := s.disk.Snapshot(), 1
+	for bit := 0; bit < 8*size; bit += 11 {
+		s.disk.Restore(saved)
+		s.edit(func(data []byte) { data[bit/8], size = data[bit/8]^1<<(bit%8), len(data) })
+		o := s.start()
+		o.sendAll()
+		s.expect("lat 51.25", "second")
+		if s.stop(o); strings.Contains(s.told, "damaged") {
+			t.Fatalf("bit %d: %s", bit, s.told)
+		}
+	}
+}
+
+func TestWorseDamageCostsOnlyTheMessagesThatItHits(t *testing.T) {
+	s := newShed(t)
+	first := s.start()
+	first.addAll("first", "hit twice", "third")
+	s.stop(first)
+	s.edit(func(data []byte) { copy(data[bytes.Index(data, []byte("hit twice")):], "rot") })
+	o := s.start()
+	o.sendAll()
+	s.stop(o)
+	s.expect("first", "third")
+	if names, _ := s.disk.List(); !strings.Contains(s.told, "damaged") || len(names) != 1 || !strings.HasSuffix(names[0], damagedSuffix) {
+		t.Errorf("it left %v, and said: %s", names, s.told)
+	}
+}
+
+func TestASpoolThatCannotBeReadForAWhileIsNotTakenForEmpty(t *testing.T) {
+	s := newShed(t)
+	first := s.start()
+	first.addAll("saved")
+	s.stop(first)
+	s.disk.SetFault(failing(vfs.OpRead))
+	o := s.start()
+	o.sendAll()
+	s.disk.SetFault(nil)
+	o.adopt()
+	o.sendAll()
+	s.expect("saved")
+}
+
+func TestASpoolIsTakenUpOnceItsBridgeHasGoneAndGoesFirst(t *testing.T) {
+	s := newShed(t)
+	old := s.start()
+	old.addAll("older")
+	_ = old.save()
+	o := s.start()
+	if o.addAll("newer"); o.unaccepted() != 1 {
+		t.Fatal("a running bridge's spool was taken")
+	}
+	s.stop(old)
+	o.adopt()
+	o.sendAll()
+	s.expect("older", "newer")
+}
+
+func TestAnotherSitesSpoolIsLeftAlone(t *testing.T) {
+	s := newShed(t)
+	old := s.start()
+	old.addAll("theirs")
+	_, _ = old.save(), old.learn(survey{site: "another"})
+	s.stop(old)
+	s.start().sendAll()
+	s.expect()
+}
+
+func TestABridgeOnAFullDiskSendsWhatIsSavedAndWhatIsNew(t *testing.T) {
+	s := newShed(t)
+	old := s.start()
+	old.addAll("saved")
+	s.stop(old)
+	s.disk.SetCapacity(s.disk.Used())
+	o := s.start()
+	o.addAll(strings.Repeat("new", 5000))
+	o.sendAll()
+	if !strings.Contains(s.told, "cannot write") || len(o.current.changed) > 0 {
+		t.Errorf("%d are remembered, and it said: %s", len(o.current.changed), s.told)
+	}
+	s.stop(o)
+	s.disk.SetCapacity(0)
+	s.start().sendAll()
+	s.expect("saved", strings.Repeat("new", 5000))
+}
+
+func TestAfterAFailingDiskEqualMessagesAreNeitherLostNorRepeated(t *testing.T) {
+	for _, op := range []vfs.Op{vfs.OpWrite, vfs.OpSync} {
+		s := newShed(t)
+		o := s.start()
+		o.addAll("tip")
+		o.offer(0)
+		_ = o.save()
+		s.disk.SetFault(failing(op))
+		o.addAll("tip", "tip")
+		o.sendAll()
+		if op == vfs.OpSync {
+			s.disk.SetFault(nil)
+			_ = o.save()
+		}
+		s.disk.SetFault(nil)
+		clear(s.disk.locked) // it is killed
+		o = s.start()
+		o.addAll("tip", "tip")
+		o.sendAll()
+		s.expect("tip", "tip", "tip", "tip", "tip")
+	}
+}
+
+func TestABacklogIsLeftToTheDiskWhileThatHasRoom(t *testing.T) {
+	s := newShed(t)
+	o := s.start()
+	o.spillFrom = 0
+	var sent []string
+	for n := range 20 {
+		sent = append(sent, fmt.Sprintf("%60000d", n))
+	}
+	o.addAll(sent[:10]...)
+	if _ = o.save(); o.memory > 10*indexCost {
+		t.Errorf("%d bytes are in memory", o.memory)
+	}
+	s.disk.SetCapacity(s.disk.Used() * 5 / 2)
+	o.addAll(sent[10:]...)
+	if _ = o.save(); o.memory < 10*60000 {
+		t.Error("it would fill the disk")
+	}
+	o.sendAll()
+	s.expect(sent...)
+}
+
+func TestATopicKeepsItsOrderAcrossTwoOutboxes(t *testing.T) {
+	s := newShed(t)
+	both := []*modelSender{s.start(), s.start()}
+	both[0].keepOrderWith(both[1].outbox)
+	for i, body := range []string{"first", "second", "third"} {
+		m := &message{Body: []byte(body)}
+		both[i%2].add(m)
+		m.Arrived = time.Unix(int64(i), 0)
+	}
+	for turn := range 4 {
+		both[1-turn%2].sendAll()
+	}
+	s.expect("first", "second", "third")
+}
+
+func TestAMessageKeepsItsTimeOfArrival(t *testing.T) {
+	s, m := newShed(t), &message{Body: []byte("event")}
+	old := s.start()
+	old.add(m)
+	m.Arrived = m.Arrived.Add(time.Hour) // as if the clock is then put back
+	s.stop(old)
+	if found := s.start().queue.peek(time.Now(), 0); !found.Arrived.Equal(m.Arrived) {
+		t.Errorf("it came at %v, not %v", m.Arrived, found.Arrived)
+	}
+}
+
+func TestAReplacedPostsRefusalRenamesNothing(t *testing.T) {
+	s := newShed(t)
+	old := s.start()
+	old.addAll("in doubt")
+	old.offer(0)
+	_, _ = old.save(), old.learn(survey{status: tidecast.Status{Name: "spare", Term: 7}})
+	s.stop(old)
+	o := s.start()
+	m := o.queue.lanes[0].offered[0]
+	first := m.Offer
+	if o.renameRefused(0, tidecast.Status{Name: "post", Term: 1}); m.Offer != first {
+		t.Error("an offer that the spare may have was renamed")
+	}
+	if o.renameRefused(0, tidecast.Status{Name: "post", Term: 1, Revoked: []string{"spare"}}); m.Offer == first {
+		t.Error("it waits for a spare that is revoked")
+	}
+}
+
+func TestWhatThePostTookInAHoleHoldsNothingUp(t *testing.T) {
+	s := newShed(t)
+	o := s.start()
+	o.addAll("in the hole", "next")
+	stream := o.openStream(0)
+	_ = o.save()
+	stream.PassOver(1)
+	o.hangUp(0)
+	if next := o.openStream(0); next.Publisher.Sent != 1 || string(<-next.Bodies) != "next" || !strings.Contains(s.told, "passed over") {
+		t.Errorf("it goes on after %d, and said: %s", next.Publisher.Sent, s.told)
+	}
+}
+
+func TestAnUnusableFolderIsNamed(t *testing.T) {
+	b := &Bridge{StateDir: filepath.Join(t.TempDir(), "file")}
+	if err := os.WriteFile(b.StateDir, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	s, err := b.openSpool("s")
-	if err != nil || !strings.Contains(told, "s.db.damaged") || s.db.Close() != nil {
-		t.Errorf("%v; it said %q", err, told)
-	}
-	b.StateDir = path
-	if _, err := b.openSpool("s"); err == nil || !strings.Contains(err.Error(), "--state") {
+	if err := b.openFolder(); err == nil || !strings.Contains(err.Error(), "--state") {
 		t.Error(err)
 	}
 }
 
-// The spool is a copy from before the post took another update under the same name.
 func TestAnOfferThatThePostRefusesForItsNameGoesUnderANewOne(t *testing.T) {
 	mesh := meshtest.Start(t, 3)
-	b := &Bridge{Node: client.New(mesh.Nodes[0].HTTP, ""), StateDir: t.TempDir(), Notice: func(string) {}}
 	for i, body := range []string{"first", "second"} {
-		s, err := b.openSpool("s")
-		if err != nil {
-			t.Fatal(err)
-		}
-		s.found = []*message{{id: 1, Body: []byte(body), Offer: offer{Publisher: "reused", Counter: 1}}}
-		o := b.newOutbox(s)
+		o := newShed(t).start()
+		o.series[0] = offer{Publisher: "reused"}
+		o.addAll(body)
+		o.openStream(0)
+		_ = o.save()
 		stopSaving := inBackground(t.Context(), o.keepSaving)
-		stopSending := inBackground(t.Context(), func(ctx context.Context) { o.sendLanes(ctx, b.Node) })
+		stopSending := inBackground(t.Context(), func(ctx context.Context) { o.sendLanes(ctx, client.New(mesh.Nodes[0].HTTP, "")) })
 		awaitUpdate(mesh.Nodes[2], i+1)
 		stopSending()
 		stopSaving()
-		if err := o.close(); err != nil {
-			t.Fatal(err)
-		}
 	}
-}
-
-func mustOpenSpool(t *testing.T, b *Bridge, name string, saved ...*message) *spool {
-	s, err := b.openSpool(name)
-	for i, m := range saved {
-		err = errors.Join(err, s.save(map[uint64]*message{uint64(i + 1): m}))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return s
-}
-
-// acceptAll plays a post that takes whatever is waiting.
-func acceptAll(o *outbox) {
-	for m := o.queue.next(time.Now(), 0); m != nil; m = o.queue.next(time.Now(), 0) {
-		o.finish(o.queue.accept(0, 0))
-	}
-}
-
-func TestWhileTheSpoolCannotBeWrittenWhatIsAcceptedIsForgotten(t *testing.T) {
-	b := &Bridge{StateDir: t.TempDir(), Notice: func(string) {}}
-	o := b.newOutbox(mustOpenSpool(t, b, "s"))
-	_ = o.spool.db.Close() // so that each write fails
-	for range 100 {
-		o.add(&message{Body: []byte("reading")})
-		if o.write() == nil {
-			t.Fatal("a closed spool was written")
-		}
-		acceptAll(o)
-	}
-	if err := o.write(); err != nil || len(o.unsaved) > 0 {
-		t.Errorf("%d messages are remembered; %v", len(o.unsaved), err)
-	}
-}
-
-func TestEventsThatCannotBeMovedToTheSitesSpoolAreNotSentFromBoth(t *testing.T) {
-	b := &Bridge{StateDir: t.TempDir(), Notice: func(string) {}}
-	first, full := mustOpenSpool(t, b, "first"), mustOpenSpool(t, b, "full")
-	_ = full.db.Close() // so that each write fails
-	o := b.newOutbox(first)
-	o.add(&message{Body: []byte("event")})
-	if o.write() != nil || o.moveTo(full) == nil {
-		t.Fatal("the first write should pass, and the second fail")
-	}
-	if _, err := b.openSpool("first"); !errors.Is(err, errSpoolInUse) {
-		t.Errorf("the only saved copy is not held back: %v", err)
-	}
-	acceptAll(o)
-	err := o.write()
-	if _, left := os.Stat(first.path); err != nil || left == nil {
-		t.Errorf("the event is still saved after it was sent; %v", err)
-	}
-}
-
-// Another bridge had begun to send this starting spool when it was stopped.
-func TestOffersInAStartingSpoolAreSent(t *testing.T) {
-	mesh := meshtest.Start(t, 3)
-	b := &Bridge{Node: client.New(mesh.Nodes[0].HTTP, ""), StateDir: t.TempDir(), Notice: func(string) {}}
-	s := mustOpenSpool(t, b, startingSpool+"-1", &message{Body: []byte("offered"), Offer: offer{Publisher: "begun", Counter: 1}}, &message{Body: []byte("waiting")})
-	port, err := Listen("127.0.0.1:0", nil)
-	if err = errors.Join(err, s.db.Close()); err != nil {
-		t.Fatal(err)
-	}
-	defer inBackground(t.Context(), func(ctx context.Context) { _ = b.FromCoT(ctx, []*Port{port}) })()
-	awaitUpdate(mesh.Nodes[2], 2)
 }

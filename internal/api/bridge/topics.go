@@ -17,15 +17,51 @@ func isFilter(filter string) bool {
 	return filter != ""
 }
 
-// matchesAny reports whether a topic is one that the filters ask for.
+// unshared is the part of a filter that says which topics match.
+func unshared(filter string) string {
+	if shared, ok := strings.CutPrefix(filter, sharedPrefix); ok {
+		_, filter, _ = strings.Cut(shared, "/")
+	}
+	return filter
+}
+
+// matchesAny reports whether a topic is one that the filters ask for. Given a filter, it reports whether they overlap.
 func matchesAny(filters []string, topic string) bool {
 	return slices.ContainsFunc(filters, func(filter string) bool {
-		if shared, ok := strings.CutPrefix(filter, sharedPrefix); ok {
-			_, filter, _ = strings.Cut(shared, "/")
-		}
-		_, overlap := cover(filter, topic)
+		_, overlap := cover(unshared(filter), unshared(topic))
 		return overlap
 	})
+}
+
+// coveredByAny reports whether one of the filters asks for all that the other does.
+func coveredByAny(filters []string, narrow string) bool {
+	return slices.ContainsFunc(filters, func(filter string) bool {
+		both, overlap := cover(filter, narrow)
+		return overlap && both == filter
+	})
+}
+
+// mostWildLevels bounds filtersMatching, whose answer doubles with each level.
+const mostWildLevels = 8
+
+// filtersMatching lists the filters that ask for a topic, with wildcards in its first levels.
+func filtersMatching(topic string) (filters []string) {
+	levels, starts := strings.Split(topic, "/"), []string{""}
+	for i, level := range levels {
+		var longer []string
+		for _, start := range starts {
+			if filters, longer = append(filters, start+"#"), append(longer, start+level+"/"); i < mostWildLevels {
+				longer = append(longer, start+"+/")
+			}
+		}
+		if starts = longer; i == 2*mostWildLevels {
+			return filters
+		}
+	}
+	for _, start := range starts {
+		filters = append(filters, start+"#", strings.TrimSuffix(start, "/"))
+	}
+	return slices.DeleteFunc(filters, func(filter string) bool { return filter == "" || len(filter) > maxMQTTText })
 }
 
 // cover reports whether some topic matches both filters, and if so gives the narrowest filter that covers both.
@@ -49,8 +85,8 @@ func cover(a, b string) (both string, overlap bool) {
 	return strings.Join(as, "/"), true
 }
 
-// withoutOverlap covers filters with others of which no two match one topic. A broker may send a
-// message once for each filter that it matches, and nothing tells such copies from equal readings.
+// withoutOverlap covers filters with others of which no two match one topic. A broker may send a message once for each
+// filter that it matches, and without subscription identifiers nothing tells such copies from equal readings.
 func withoutOverlap(filters []string) (apart []string) {
 	for _, filter := range filters {
 		for i := 0; i < len(apart); i++ {

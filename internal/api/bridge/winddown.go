@@ -2,6 +2,8 @@ package bridge
 
 import (
 	"context"
+	"errors"
+	"os"
 	"sync"
 	"time"
 )
@@ -16,14 +18,18 @@ type windDown struct {
 	setDeadline func(time.Time) error
 	quiet       time.Duration
 	forget      func() bool
+	// holds says how much the system has taken in, in the unit that reads count. What it has at the end is still read.
+	holds func() int
+	owed  int
 
 	mu      sync.Mutex
 	last    time.Time // for any read; zero until the stop
 	cutting bool
+	over    bool // only what is owed is read
 }
 
-func (b *Bridge) windDown(stop context.Context, setDeadline func(time.Time) error, quiet time.Duration) *windDown {
-	w := &windDown{Bridge: b, setDeadline: setDeadline, quiet: quiet}
+func (b *Bridge) windDown(stop context.Context, setDeadline func(time.Time) error, quiet time.Duration, holds func() int) *windDown {
+	w := &windDown{Bridge: b, setDeadline: setDeadline, quiet: quiet, holds: holds}
 	w.forget = context.AfterFunc(stop, func() {
 		w.mu.Lock()
 		w.last = time.Now().Add(windDownTime)
@@ -33,11 +39,30 @@ func (b *Bridge) windDown(stop context.Context, setDeadline func(time.Time) erro
 	return w
 }
 
-// extend comes before each read.
+// read makes one read, which returns how much it took. After the last it fails with os.ErrDeadlineExceeded.
+func (w *windDown) read(once func() (int, error)) (int, error) {
+	if !w.over {
+		w.extend()
+		if taken, err := once(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return taken, err
+		}
+		w.mu.Lock()
+		w.over, w.owed = true, w.holds()
+		w.mu.Unlock()
+	}
+	if w.owed <= 0 || w.holds() == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	_ = w.setDeadline(time.Now().Add(hangUpTime)) // the read fails too
+	taken, err := once()
+	w.owed -= max(taken, 1)
+	return taken, err
+}
+
 func (w *windDown) extend() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if now := time.Now(); !w.last.IsZero() {
+	if now := time.Now(); !w.last.IsZero() && !w.over {
 		deadline := now.Add(w.quiet)
 		if w.cutting = now.After(w.last); w.cutting {
 			deadline = w.last

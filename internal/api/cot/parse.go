@@ -21,7 +21,9 @@ const (
 	// padding is what senders put between events.
 	padding = " \t\r\n\x00\ufeff"
 	// unknown is CoT's value for a height or an error that was not measured.
-	unknown    = "9999999"
+	unknown = "9999999"
+	// reference matches an & and, if it begins one, the rest of a reference to a character.
+	reference  = `&(#\d+;|#x[[:xdigit:]]+;|(amp|lt|gt|quot|apos);)?`
 	timeLayout = "2006-01-02T15:04:05.000Z"
 )
 
@@ -37,7 +39,8 @@ var (
 	// prologue is what may come before a document's first element.
 	prologue  = regexp.MustCompile(`^(?s:[\s\x00\x{feff}]|<\?.*?\?>|<!--.*?-->|<!DOCTYPE[^<>]*>)*`)
 	attribute = regexp.MustCompile(`\s[\w:.-]+=("[^"]*"|'[^']*')`)
-	markup    = regexp.MustCompile(`<|&(#\d+;|#x[[:xdigit:]]+;|(amp|lt|gt|quot|apos);)?`)
+	markup    = regexp.MustCompile(`<|` + reference)
+	ampersand = regexp.MustCompile(`(?s)<!\[CDATA\[.*?\]\]>|` + reference)
 	zuluTime  = regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z$`)
 )
 
@@ -54,7 +57,7 @@ func Parse(text []byte) (Event, error) {
 	}
 	event, err := decode(text)
 	if errors.As(err, new(*xml.SyntaxError)) {
-		event, err = decode(attribute.ReplaceAllFunc(text, escapeBare))
+		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(text, escapeBare)))
 	}
 	switch {
 	case err != nil:
@@ -68,8 +71,14 @@ func Parse(text []byte) (Event, error) {
 }
 
 // escapeBare mends a callsign such as "S&R <1>", which node-cot writes as it is and no XML parser reads.
-func escapeBare(text []byte) []byte {
-	return markup.ReplaceAllFunc(text, func(found []byte) []byte {
+func escapeBare(text []byte) []byte { return escapeLone(markup, text) }
+
+// escapeAmpersands mends such a name in an element's text, where an alert and a chat message have it.
+func escapeAmpersands(text []byte) []byte { return escapeLone(ampersand, text) }
+
+// escapeLone escapes each match that is a single character.
+func escapeLone(pattern *regexp.Regexp, text []byte) []byte {
+	return pattern.ReplaceAllFunc(text, func(found []byte) []byte {
 		if len(found) > 1 {
 			return found
 		}

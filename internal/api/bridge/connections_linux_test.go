@@ -1,0 +1,68 @@
+package bridge
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func listenAndCall(t *testing.T, texts ...string) *net.TCPListener {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	for _, text := range texts {
+		connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.WriteString(connection, text)
+		_ = connection.CloseWrite()
+		for tcpInfo(connection).Unacked > 0 { // until the other end has it all
+			time.Sleep(time.Millisecond)
+		}
+		_ = connection.Close()
+	}
+	return listener
+}
+
+func TestWhatAHostSendsOverOneConnectionAfterAnotherKeepsItsOrder(t *testing.T) {
+	const letters = "abcdefghijklmnopqrstuvwxyz"
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	var mu sync.Mutex
+	var got string
+	(&Bridge{Notice: func(string) {}}).serve(stopped, listenAndCall(t, strings.Split(letters, "")...), func(c *net.TCPConn) {
+		text, _ := io.ReadAll(c)
+		if string(text) == "a" {
+			time.Sleep(lastCall) // to let the others pass, if they can
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		got += string(text)
+	})
+	if got != letters {
+		t.Errorf("they came as %s", got)
+	}
+}
+
+func TestWhatHasComeIsReadHoweverLongAfterAStop(t *testing.T) {
+	connection, err := listenAndCall(t, "all of this").AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	w := (&Bridge{}).windDown(t.Context(), connection.SetReadDeadline, lingerTime, func() int { return unreadBytes(connection) })
+	w.last = time.Now().Add(-time.Minute)
+	got, _ := io.ReadAll(readerFunc(func(into []byte) (int, error) {
+		return w.read(func() (int, error) { return connection.Read(into[:1]) })
+	}))
+	if string(got) != "all of this" {
+		t.Errorf("it read %q", got)
+	}
+}

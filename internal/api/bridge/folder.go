@@ -1,0 +1,75 @@
+package bridge
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"tidecast/internal/base/vfs"
+)
+
+const (
+	// diskReserve is the free space that a backlog leaves to others, since the post's node may share the disk.
+	diskReserve = 512 << 20
+	// readTries is how often a read must fail before its bytes count as lost.
+	readTries  = 10
+	sectorSize = 4096
+)
+
+// disk is a folder that bridges share. They lock the files that they use.
+type disk interface {
+	vfs.FS
+	vfs.Sized
+	Lock(name string) (io.Closer, error)
+}
+
+func (b *Bridge) openFolder() (err error) {
+	if b.disk, err = vfs.ShareFolder(b.StateDir); err != nil {
+		return fmt.Errorf("the bridge needs a folder that it can write to; name one with --state: %w", err)
+	}
+	return nil
+}
+
+func (b *Bridge) pathOf(name string) string { return filepath.Join(b.StateDir, name) }
+
+func (b *Bridge) diskHasRoom() bool {
+	free, size := b.disk.Space()
+	return free >= min(diskReserve, size/4)
+}
+
+// readAll returns a file's bytes. With an error it still returns all that could be read, and zeros for the rest.
+func readAll(file vfs.File) ([]byte, error) {
+	size, err := file.Size()
+	data := make([]byte, size)
+	if err != nil || size == 0 {
+		return data, err
+	}
+	if _, err = file.ReadAt(data, 0); err == nil {
+		return data, nil
+	}
+	err = nil
+	for at := 0; at < len(data); at += sectorSize {
+		if _, failed := file.ReadAt(data[at:min(at+sectorSize, len(data))], int64(at)); failed != nil {
+			err = failed
+		}
+	}
+	return data, err
+}
+
+// replaceFile leaves a file either as it was, or durably with all of data.
+func (b *Bridge) replaceFile(name string, data []byte) error {
+	draft := name + ".new"
+	file, err := b.disk.Open(draft, true)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	if err = errors.Join(err, file.Truncate(int64(len(data))), file.Sync(), file.Close()); err == nil {
+		err = b.disk.Rename(draft, name)
+	}
+	if err != nil {
+		return err
+	}
+	return b.disk.SyncDir()
+}

@@ -1,0 +1,126 @@
+package bridge
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/base/vfs"
+)
+
+const (
+	// trialTime is how long a bridge that has lost its connection takes to come back, with room to spare.
+	trialTime = 3 * time.Second
+	// trialGap is how long the verdict of a trial stands, since the broker may only have stopped just then.
+	trialGap = 5 * time.Minute
+)
+
+// namesakeLease is named after the session alone, and held by the broker's address. It shows a bridge that another may
+// have the same broker by another address.
+func (t *turn) namesakeLease() string {
+	hash := sha256.Sum256([]byte(t.notes.Session))
+	return fmt.Sprintf("mqtt-name-%x", hash[:8])
+}
+
+// claim takes the lease, at the start of a turn.
+func (t *turn) claim(ctx context.Context, s survey) error {
+	if renewed, err := t.renew(ctx, s); err != nil {
+		return err
+	} else if !renewed {
+		return errNewTurn
+	}
+	if t.hasNamesake.Load() && (time.Now().Before(t.sharedUntil) || t.isSharedWithNamesake(ctx, s)) {
+		return errLeased
+	}
+	return nil
+}
+
+// renew reports whether the session's messages may be sent. A call that the post does not answer proves nothing.
+func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
+	accepting := false // as far as a holder of the lease may act on it
+	defer func() { t.accepting.Store(accepting) }()
+	if s.elsewhere {
+		return false, errNotThePost
+	}
+	lapsed := !t.renewed.IsZero() && time.Since(t.renewed) >= apiwire.LeaseTime
+	if s.post == nil {
+		return !lapsed, nil
+	}
+	asked := time.Now()
+	switch held, err := s.post.Lease(ctx, t.notes.lease(), t.notes.Holder); {
+	case err != nil:
+		return !lapsed && !t.renewed.IsZero(), nil
+	case !held:
+		return false, errLeased
+	case lapsed && t.cutOff.Load(): // so another bridge may have had the session
+		return false, errNewTurn
+	}
+	if t.renewed, accepting = asked, s.status.Accepting; accepting {
+		t.hasAccepted.Store(true)
+	}
+	held, err = s.post.Lease(ctx, t.namesakeLease(), t.notes.lease())
+	t.hasNamesake.Store(err == nil && !held)
+	for _, former := range t.former {
+		_, _ = s.post.Lease(ctx, former.lease(), former.Holder) // it keeps a spare that still has those topics standing by
+	}
+	return true, nil
+}
+
+// isSharedWithNamesake finds out whether the other bridge has the same broker, which no address can tell. This one takes the
+// session and leaves its messages alone. If it is the other's too, that one takes it back.
+func (t *turn) isSharedWithNamesake(ctx context.Context, s survey) bool {
+	if !s.status.Accepting { // the other would not come back
+		return true
+	}
+	link, err := t.address.connect(ctx, t.notes.Session, t.User, t.Password)
+	if err != nil {
+		return false // the turn tells of it
+	}
+	trial, cancel := context.WithTimeout(ctx, trialTime)
+	defer cancel()
+	context.AfterFunc(trial, func() { _ = link.Close() })
+	p := newPlan(t.topics, nil, t.notes.Past)
+	for link.SessionPresent && err == nil {
+		var packet any
+		packet, err = link.read()
+		if a, ok := packet.(*arrival); ok && err == nil && a.qos == 0 {
+			t.takeLoose(ctx, t.judge(p, a, source{withIDs: link.hasSubscriptionIDs()}))
+		}
+	}
+	if err == nil || trial.Err() != nil {
+		return false
+	}
+	t.sharedUntil = time.Now().Add(trialGap)
+	return true
+}
+
+// holdFormer takes the sessions that this bridge had under other topics. One that stays in use is another bridge's.
+func (t *turn) holdFormer(ctx context.Context, s survey) {
+	deadline := time.Now().Add(handOverTime)
+	for _, session := range t.formerSessions(&t.notes.sessionNotes, t.topics) {
+		for {
+			notes, err := t.holdNotes(t.notes.Place, session)
+			if err == nil {
+				if held, _ := s.post.Lease(ctx, notes.lease(), notes.Holder); held { // no answer is a no
+					t.former = append(t.former, notes)
+					break
+				}
+				_ = notes.lock.Close()
+			}
+			if err != nil && !errors.Is(err, vfs.ErrInUse) || time.Now().After(deadline) || !pause(ctx, surveyGap) {
+				t.say("another bridge is using session %s, whose topics overlap this one's: both publish what they have in common", session)
+				break
+			}
+			_, _ = t.renew(ctx, s) // the turn's next call has the same answer
+		}
+	}
+}
+
+func (t *turn) releaseFormer() {
+	for _, notes := range t.former {
+		_ = notes.lock.Close()
+	}
+}

@@ -1,0 +1,71 @@
+package bridge
+
+import (
+	"cmp"
+	"time"
+)
+
+// bookkeeping is roughly what a message costs beside its body.
+const bookkeeping = 128
+
+// message is an update on its way through a bridge. Its exported fields are what its spool keeps.
+type message struct {
+	progress
+	// Subject is a topic or a uid. The messages of one subject keep their order.
+	Subject string `json:"subject"`
+	// Body is nil once it is accepted, and while only the spool has it.
+	Body []byte `json:"-"`
+	// Arrived is when the bridge read it, by this machine's clock. It never changes.
+	Arrived time.Time `json:"arrived"`
+	Urgent  bool      `json:"urgent,omitzero"`
+	// Position is the time of a position, which a later one of its subject may replace.
+	Position time.Time `json:"position,omitzero"`
+	// Delivery is how a broker that keeps the message too has named it.
+	Delivery delivery `json:"delivery,omitzero"`
+
+	spool   *spool
+	place   extent // of its record, once that is saved
+	size    int    // of its body
+	changed bool   // since it was last saved
+	// released says that its offer may be sent, and tried that a post may have had it.
+	released, tried bool
+}
+
+// progress is the part of a message that changes.
+type progress struct {
+	ID uint64 `json:"id"` // its number in its spool, in the order of arrival
+	// Offer is set once it has a place in a publisher's series, under which the post takes it only once.
+	Offer    offer `json:"offer,omitzero"`
+	Accepted bool  `json:"accepted,omitzero"` // or for another reason needs no more sending
+	// Disowned says that the broker will not deliver it again.
+	Disowned bool `json:"disowned,omitzero"`
+}
+
+type offer struct {
+	Lane      laneKind `json:"lane"`
+	Publisher string   `json:"publisher"`
+	Counter   uint64   `json:"counter"`
+	// Turn orders the offers of all publishers.
+	Turn uint64 `json:"turn"`
+	// At is when the message was first offered, by this machine's clock.
+	At time.Time `json:"at,omitzero"`
+}
+
+func (o offer) follows(last offer) bool {
+	return o.Publisher == last.Publisher && o.Counter == last.Counter+1
+}
+
+func (m *message) isOffered() bool { return m.Offer.Counter > 0 }
+
+func (m *message) isSaved() bool { return m.place != extent{} }
+
+func (m *message) isAtBroker() bool { return m.Delivery != delivery{} && !m.Disowned }
+
+// settled reports that nothing more need be known of it.
+func (m *message) settled() bool { return m.Accepted && !m.isAtBroker() }
+
+func (m *message) weight() int { return m.size + bookkeeping }
+
+func byArrival(a, b *message) int {
+	return cmp.Or(cmp.Compare(a.spool.name, b.spool.name), cmp.Compare(a.ID, b.ID))
+}

@@ -1,0 +1,118 @@
+package bridge
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"tidecast"
+)
+
+func TestAPayloadThatIsTooLongForJSONFollowsALineOfIt(t *testing.T) {
+	photo := bytes.Repeat([]byte{0xff}, tidecast.MaxUpdate-100)
+	if got := envelope("camera", photo); string(got) != `{"topic":"camera","bytes":1048476}`+"\n"+string(photo) {
+		t.Errorf("it became %.60q", got)
+	}
+}
+
+type zeros struct{}
+
+func (zeros) Read(into []byte) (int, error) { clear(into); return len(into), nil }
+
+func TestAVideoIsPassedOverWithoutBeingHeld(t *testing.T) {
+	const size = 1<<27 - 4
+	var next bytes.Buffer
+	properties := &packets.Properties{SubscriptionIdentifier: new(300), ContentType: "text", MessageExpiry: new(uint32(9)), User: []packets.User{{Key: "a", Value: "b"}}}
+	_, _ = (&packets.Publish{Topic: "gauge", QoS: 1, PacketID: 7, Duplicate: true, Payload: []byte("3.2"), Properties: properties}).WriteTo(&next)
+	input := bufio.NewReader(io.MultiReader(strings.NewReader("\x30\x80\x80\x80\x40\x00\x01v\x00"), io.LimitReader(zeros{}, size), &next))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	video, err := readArrival(input)
+	if runtime.ReadMemStats(&after); err != nil || video.size != size || after.TotalAlloc-before.TotalAlloc > size/2 {
+		t.Fatalf("%d bytes took %d of memory; %v", video.size, after.TotalAlloc-before.TotalAlloc, err)
+	}
+	if a, err := readArrival(input); err != nil || a.topic != "gauge" || string(a.payload) != "3.2" || a.packetID != 7 || !a.again || !slices.Equal(a.ids, []int{300}) {
+		t.Errorf("then came %+v; %v", a, err)
+	}
+}
+
+func TestEveryIdentifierOfAMessageIsRead(t *testing.T) {
+	a, err := readArrival(bufio.NewReader(strings.NewReader("\x30\x08\x00\x01t\x04\x0b\x02\x0b\x04")))
+	if err != nil || !slices.Equal(a.ids, []int{2, 4}) || a.payload == nil {
+		t.Errorf("%+v; %v", a, err)
+	}
+}
+
+// redeliver gives a session messages that the broker says it has sent before, and counts those that are taken for new.
+func redeliver(d *deliveries, firstID uint16, hashes ...uint64) (fresh int) {
+	d.reconnected(true)
+	for i, hash := range hashes {
+		d.take(&arrival{qos: 1, again: true, packetID: firstID + uint16(i), hash: hash}, func() *message {
+			fresh++
+			return &message{Body: []byte("reading")}
+		})
+	}
+	return fresh
+}
+
+func TestABrokerThatHasGoneBackToItsLastSaveLosesNoEqualReading(t *testing.T) {
+	const photo, door, tip = 1, 2, 3
+	d := newDeliveries("s", newShed(t).start().outbox, nil)
+	redeliver(d, 1, photo, tip, tip)
+	if fresh := redeliver(d, 1, door, tip, tip); fresh != 3 {
+		t.Errorf("%d of 3 new readings were taken", fresh)
+	}
+}
+
+func TestABacklogWhoseIDsComeRoundAgainIsKnownWhenItIsSentAgain(t *testing.T) {
+	d, tips := newDeliveries("s", newShed(t).start().outbox, nil), make([]uint64, mqttWindow+10)
+	if first, second := redeliver(d, 1, tips...), redeliver(d, 1, tips...); first != len(tips) || second != 0 {
+		t.Errorf("%d were taken, and then %d more", first, second)
+	}
+}
+
+func TestOverlappingTopicsAreAskedForAsTheyAre(t *testing.T) {
+	got := topics{Ordinary: []string{"+/alarm", "gauges/#"}}.subscriptions(false, true)
+	if len(got) != 2 || got[0].Filter != "+/alarm" || got[1].Filter != "gauges/#" {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestACopyForAnotherBridgesSubscriptionCountsOnlyUntilThisOnesAreInForce(t *testing.T) {
+	p := newPlan(topics{Ordinary: []string{"gauges/#"}}, nil, nil)
+	stray := &arrival{topic: "gauges/4", ids: []int{subscription{Filter: "gauges/4"}.id()}}
+	if !p.owns(stray, source{withIDs: true}) || p.owns(stray, source{withIDs: true, caughtUp: true}) {
+		t.Error("it was judged wrongly")
+	}
+	if got := strings.Join(sortedSet(filtersMatching("a/b")), " "); got != "# +/# +/+ +/+/# +/b +/b/# a/# a/+ a/+/# a/b a/b/#" {
+		t.Errorf("its filter is looked for among %s", got)
+	}
+}
+
+func TestWithoutIdentifiersAnOrderThatWaitedGoesOnceUnlessTheTopicsHaveChanged(t *testing.T) {
+	order := &arrival{topic: "site/orders/1"}
+	if p := newPlan(oldTopics, &oldTopics, nil); p.owns(order, source{}) || !p.owns(order, source{urgent: true}) {
+		t.Error("it does not go once")
+	}
+	if !newPlan(oldTopics, &topics{Ordinary: oldTopics.Ordinary}, nil).owns(order, source{}) {
+		t.Error("one that waited from before it was urgent is lost")
+	}
+}
+
+func TestADatagramThatComesOverTwoInterfacesCountsOnce(t *testing.T) {
+	var g groupCopies
+	var got []bool
+	for i, network := range []int{1, 2, 2, 1, 1} {
+		got = append(got, g.isFirst(time.Unix(int64(i), 0), []byte("event"), network))
+	}
+	if !slices.Equal(got, []bool{true, false, true, false, true}) {
+		t.Errorf("of three sendings, these were taken: %v", got)
+	}
+}

@@ -1,0 +1,128 @@
+package bridge
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+)
+
+const (
+	notesSuffix, lockSuffix = ".notes", ".lock"
+	// maxPastTopics bounds the filters of earlier runs that are remembered.
+	maxPastTopics = 10 * maxTopics
+)
+
+// sessionNotes is what a bridge remembers of a pair of sessions. MQTT has no way to ask a broker for any of it.
+type sessionNotes struct {
+	// Place names the site and the broker.
+	Place   string `json:"place"`
+	Session string `json:"session"`
+	Named   bool   `json:"named,omitzero"` // by --session, not after its topics
+	// Holder names this bridge to the post, so that it has its lease back at once after a restart.
+	Holder string `json:"holder"`
+	// Filters may still be in the sessions, and Past gives the meaning of identifiers that may still be on messages.
+	Filters []string       `json:"filters"`
+	Past    []subscription `json:"past"`
+	// Subscribed is the topics that were last wholly in force, and CaughtUp those under which all that waits was taken.
+	Subscribed *topics `json:"subscribed,omitzero"`
+	CaughtUp   *topics `json:"caught_up,omitzero"`
+}
+
+// lease also names the sessions' files. Two brokers may each have a session of one name.
+func (n *sessionNotes) lease() string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q", n.Place, n.Session))
+	return fmt.Sprintf("mqtt-%x", hash[:8])
+}
+
+// remember comes before any subscription to these topics.
+func (n *sessionNotes) remember(t topics) {
+	if n.Holder == "" {
+		n.Holder = rand.Text()
+	}
+	n.Filters = keepLatest(n.Filters, sortedSet(t.filters()), func(a, b string) bool { return a == b })
+	now := slices.Concat(t.subscriptions(true, true), t.subscriptions(false, true))
+	n.Past = keepLatest(n.Past, now, func(a, b subscription) bool { return a.Filter == b.Filter && slices.Equal(a.Yields, b.Yields) })
+}
+
+func keepLatest[T any](past, now []T, same func(T, T) bool) []T {
+	all := append(slices.DeleteFunc(slices.Clone(past), func(old T) bool {
+		return slices.ContainsFunc(now, func(other T) bool { return same(old, other) })
+	}), now...)
+	return all[max(len(all)-maxPastTopics, 0):]
+}
+
+// heldNotes are notes whose lock this bridge has, so that no other on the machine uses their sessions.
+type heldNotes struct {
+	sessionNotes
+	lock  io.Closer
+	saved string
+}
+
+// readNotes returns empty notes where there are none, or they are damaged.
+func (b *Bridge) readNotes(name string) (notes sessionNotes, saved string, err error) {
+	file, err := b.disk.Open(name, false)
+	if errors.Is(err, fs.ErrNotExist) {
+		return notes, "", nil
+	} else if err != nil {
+		return notes, "", err
+	}
+	defer func() { _ = file.Close() }()
+	data, err := readAll(file)
+	content, _ := firstRecord(name, data)
+	if err == nil && json.Unmarshal(content, &notes) != nil {
+		err = errDamaged
+	}
+	return notes, string(content), err
+}
+
+// holdNotes fails with vfs.ErrInUse if another bridge has them.
+func (b *Bridge) holdNotes(place, session string) (_ *heldNotes, err error) {
+	h := &heldNotes{sessionNotes: sessionNotes{Place: place, Session: session}}
+	name := h.lease()
+	if h.lock, err = b.disk.Lock(name + lockSuffix); err != nil {
+		return nil, err
+	}
+	if h.sessionNotes, h.saved, err = b.readNotes(name + notesSuffix); err != nil {
+		b.say("cannot read %s (%v): if the topics have changed, some readings that wait may come twice", b.pathOf(name+notesSuffix), err)
+	}
+	h.Place, h.Session = place, session
+	return h, nil
+}
+
+func (b *Bridge) saveNotes(h *heldNotes) error {
+	name := h.lease() + notesSuffix
+	content, _ := json.Marshal(h.sessionNotes) // these types always encode
+	if string(content) == h.saved {
+		return nil
+	}
+	err := b.replaceFile(name, appendRecord(nil, name, content))
+	if err != nil {
+		b.say("cannot write %s: %v", b.pathOf(name), err)
+	} else {
+		h.saved = string(content)
+	}
+	return err
+}
+
+// formerSessions names the sessions that this bridge had under other topics: those of its folder, site and broker
+// that are named after topics which overlap its own. One with no topic in common is another bridge's.
+func (b *Bridge) formerSessions(own *sessionNotes, t topics) (sessions []string) {
+	names, _ := b.disk.List() // the outbox tells of a failure
+	for _, name := range names {
+		if !strings.HasSuffix(name, notesSuffix) {
+			continue
+		}
+		notes, _, err := b.readNotes(name)
+		overlaps := slices.ContainsFunc(notes.Past, func(s subscription) bool { return matchesAny(t.all(), s.Filter) })
+		if err == nil && notes.Place == own.Place && notes.Session != own.Session && !notes.Named && overlaps {
+			sessions = append(sessions, notes.Session)
+		}
+	}
+	return sessions
+}

@@ -1,0 +1,198 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/vfs"
+)
+
+// saveGap gathers the changes for one write. A bridge that is killed loses what it read in the last.
+const saveGap = 10 * time.Millisecond
+
+// keepSaving runs until ctx ends.
+func (o *outbox) keepSaving(ctx context.Context) {
+	for gap := saveGap; pause(ctx, gap); {
+		select {
+		case <-ctx.Done():
+		case <-o.work:
+			if gap = saveGap; o.save() != nil {
+				gap = retryGap
+				wake(o.work)
+			}
+		}
+	}
+}
+
+// save writes what has changed, and then lets the new offers go. They go even if the disk fails, since
+// the mesh is then the only safe place for them.
+func (o *outbox) save() error {
+	o.saving.Lock()
+	defer o.saving.Unlock()
+	o.mu.Lock()
+	readErr := o.fillLanes()
+	var numbered []*message
+	for _, l := range o.queue.lanes {
+		for _, m := range l.offered {
+			if !m.released {
+				numbered = append(numbered, m)
+			}
+		}
+	}
+	o.mu.Unlock()
+
+	err := o.write()
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range numbered {
+		m.released = true
+	}
+	for kind := range laneKind(laneCount) {
+		o.feedLane(kind)
+	}
+	return cmp.Or(err, readErr)
+}
+
+// write brings each spool's file up to date, and removes those that are done with.
+func (o *outbox) write() (err error) {
+	o.mu.Lock()
+	var live, done []*spool
+	for _, s := range o.spools {
+		if s.unsettled == 0 && s != o.current {
+			done = append(done, s)
+		} else {
+			live = append(live, s)
+		}
+	}
+	o.mu.Unlock()
+	for _, s := range live {
+		// With no room for new messages there may still be room to note which of the old have gone.
+		if failed := o.writeSpool(s, err == nil); failed != nil && err == nil {
+			err, _ = failed, o.writeSpool(s, false)
+		}
+	}
+	for _, s := range done {
+		if failed := s.remove(o.disk); failed != nil {
+			err, _ = cmp.Or(err, failed), o.writeSpool(s, false)
+			continue
+		}
+		s.close()
+		o.mu.Lock()
+		o.spools = slices.DeleteFunc(o.spools, func(other *spool) bool { return other == s })
+		o.mu.Unlock()
+	}
+	if err != nil {
+		o.say("cannot write to %s (%v): what waits here is lost if this bridge stops", o.StateDir, err)
+	}
+	return err
+}
+
+// writeSpool adds to a spool's file the progress of the messages that it has, and if asked the messages that it lacks.
+func (o *outbox) writeSpool(s *spool, withNew bool) error {
+	o.mu.Lock()
+	var written, left []*message
+	var copies []message
+	slices.SortFunc(s.changed, byArrival) // so that a write which is cut short leaves no offer ahead of its turn
+	for _, m := range s.changed {
+		switch {
+		case !m.isSaved() && m.settled(): // it came and went unsaved, as all do while the disk is full
+		case !m.isSaved() && !withNew:
+			left = append(left, m)
+		default:
+			m.changed, written, copies = false, append(written, m), append(copies, *m)
+		}
+	}
+	facts, due := o.facts, len(written) > 0 || s.torn || s.size > 0 && o.factsAreDue(s)
+	s.changed = left
+	o.mu.Unlock()
+	if !due {
+		return nil
+	}
+
+	out := s.beginWrite()
+	if facts != s.facts {
+		out = s.appendEntry(out, factsRecord, facts, nil)
+	}
+	for i := range copies {
+		if m, start := &copies[i], len(out); m.isSaved() {
+			out = s.appendEntry(out, progressRecord, m.progress, nil)
+		} else {
+			out = s.appendEntry(out, messageRecord, m, m.Body)
+			m.place = extent{int(s.size) + start, len(out) - start}
+		}
+	}
+	err := s.append(o.disk, out)
+	spill := err == nil && o.diskHasRoom()
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err != nil {
+		for _, m := range written {
+			o.touch(m)
+		}
+		return err
+	}
+	s.facts = facts
+	for i, m := range written {
+		if m.place = copies[i].place; spill && o.memory > o.spillFrom && !m.isOffered() {
+			o.setBody(m, nil)
+		}
+	}
+	return nil
+}
+
+// factsAreDue reports that a spool's facts must be saved though none of its messages has changed. The place in the stream
+// moves all the time, and the spool that last saved it is enough, until that is removed.
+func (o *outbox) factsAreDue(s *spool) bool {
+	if s.unsettled == 0 || s.facts == o.facts {
+		return false
+	}
+	return s.facts.Site != o.facts.Site || s.facts.Term != o.facts.Term ||
+		slices.ContainsFunc(o.spools, func(other *spool) bool { return other.unsettled == 0 && other != o.current })
+}
+
+// close is for when nothing else uses the outbox.
+func (o *outbox) close() error {
+	o.mu.Lock()
+	o.current = nil
+	o.mu.Unlock()
+	err := o.write()
+	for _, s := range o.spools {
+		if s.file != nil {
+			_ = s.append(o.disk, s.beginWrite())                           // it matters only if the file is then damaged
+			vfs.Reserve(s.file, s.size, int64(s.unsettled+1)*progressRoom) // the next run may find the disk full
+		}
+		s.close()
+	}
+	if err != nil {
+		return fmt.Errorf("stopped with %d that the mesh has not accepted, and could not save them: %w", o.held, err)
+	} else if o.held > 0 {
+		o.Notice(fmt.Sprintf("stopped with %d that the mesh has not accepted; they go when this bridge next publishes (%s)", o.held, o.StateDir))
+	}
+	return nil
+}
+
+// fetchBody reports false if the message's body is lost. With an error it may yet be read.
+func (o *outbox) fetchBody(m *message) (ok bool, err error) {
+	if m.Body != nil {
+		return true, nil
+	}
+	s := m.spool
+	body, err := s.bodyOf(m)
+	if err == nil {
+		delete(o.failures, s.name)
+		o.setBody(m, body)
+		return true, nil
+	}
+	if o.failures[s.name]++; o.failures[s.name] < readTries && !errors.Is(err, errDamaged) {
+		return false, err
+	}
+	s.damaged = true
+	o.count(1, "lost a message about %.100q, since it cannot be read from %s: %v", m.Subject, o.pathOf(s.name), err)
+	return false, nil
+}

@@ -1,0 +1,137 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidecast"
+)
+
+// longestRetryGap is reached while connections keep ending soon, as when another client has the same id.
+const longestRetryGap = 8 * time.Second
+
+// turn is a time in which a bridge has the lease of its sessions.
+type turn struct {
+	*mqttRun
+	site     string
+	notes    *heldNotes
+	former   []*heldNotes // of sessions that it empties
+	outbox   *outbox
+	sessions []*session // the urgent one, the ordinary one, and then the same for each of former
+	stopping context.Context
+
+	renewed time.Time
+	// accepting is whether the post was, when last asked, and hasAccepted whether it has been in this turn.
+	accepting, hasAccepted atomic.Bool
+	hasNamesake            atomic.Bool
+	cutOff                 atomic.Bool // from the broker, since it last had a connection
+	noting                 sync.Mutex  // guards the notes once the sessions run
+}
+
+// open takes up what earlier turns have left, and returns those of its messages that the mesh may not have.
+func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
+	all := append([]*heldNotes{t.notes}, t.former...)
+	var groups []string
+	for _, notes := range all {
+		groups = append(groups, notes.lease())
+	}
+	t.outbox = t.newOutbox(groups...)
+	t.outbox.spillFrom = 4 * outboxRoom // never, since the broker can keep the rest
+	_ = t.outbox.learn(s)               // it has no other site yet
+	var saved []*message
+	for tries, whole := 0, false; !whole && tries <= readTries && (tries == 0 || pause(ctx, retryGap)); tries++ {
+		var more []*message
+		more, whole = t.outbox.adopt()
+		saved = append(saved, more...)
+	}
+	slices.SortFunc(saved, byArrival)
+	for _, notes := range all {
+		for _, urgent := range []bool{true, false} {
+			d := newDeliveries(sessionName(notes.Session, urgent), t.outbox, saved)
+			t.sessions = append(t.sessions, &session{deliveries: d, notes: notes, urgent: urgent, former: notes != t.notes})
+		}
+	}
+	for _, m := range saved {
+		if !slices.ContainsFunc(t.sessions, func(s *session) bool { return s.session == m.Delivery.Session }) {
+			t.outbox.disown(m)
+		}
+	}
+	unaccepted = slices.DeleteFunc(saved, func(m *message) bool { return m.Accepted || m.Delivery.Lone || m.Delivery == (delivery{}) })
+	if len(unaccepted) == 0 {
+		t.outbox.facts.Seen = tidecast.Cursor{Seq: s.status.Delivered}
+	}
+	return unaccepted
+}
+
+// run keeps the sessions and the outbox going until ctx ends, or one of them fails.
+func (t *turn) run(ctx context.Context, s survey) error {
+	t.stopping = ctx
+	review := t.newReview(t.open(ctx, s))
+	o := t.outbox
+	if t.loose.learn(s) == nil {
+		t.loose.adopt()
+	}
+	defer o.keepOrderWith(t.loose)()
+	t.begun.Store(true)
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	workers.Go(func() { o.keepSaving(running) })
+	workers.Go(func() { fail(t.keepConnected(running)) })
+	workers.Go(func() {
+		defer review.stop()
+		fail(o.publish(running, func(s survey) (bool, error) {
+			held, err := t.renew(running, s)
+			return held && review.isDone(running, s), err
+		}))
+	})
+	select {
+	case <-ctx.Done():
+		o.drain(running)
+	case <-running.Done():
+	}
+	fail(nil)
+	workers.Wait()
+	if err := o.close(); errors.Is(context.Cause(running), context.Canceled) {
+		return err
+	}
+	return context.Cause(running)
+}
+
+// keepConnected returns when ctx ends, or the broker refuses for good.
+func (t *turn) keepConnected(ctx context.Context) error {
+	for gap := retryGap; ctx.Err() == nil; pause(ctx, gap) {
+		began := time.Now()
+		linked, err := t.useBroker(ctx)
+		if errors.As(err, new(refusal)) {
+			return err
+		} else if ctx.Err() != nil {
+			break
+		}
+		t.say("the broker at %s: %v; retrying", t.Broker, err)
+		if gap = min(2*gap, longestRetryGap); !linked || time.Since(began) > 2*longestRetryGap {
+			gap = retryGap
+		}
+		if !linked {
+			continue
+		}
+		if t.cutOff.Store(true); t.hasNamesake.Load() {
+			return errNewTurn
+		}
+		// A post that is cut off may have been replaced, and this must not snatch the session back from its successor's bridge.
+		for !t.accepting.Load() && pause(ctx, retryGap) {
+		}
+	}
+	return nil
+}
+
+// revise changes the notes of the present sessions, and saves them.
+func (t *turn) revise(change func(*sessionNotes)) {
+	t.noting.Lock()
+	defer t.noting.Unlock()
+	change(&t.notes.sessionNotes)
+	_ = t.saveNotes(t.notes) // it tells of a failure itself
+}
