@@ -44,7 +44,7 @@ func (s *spool) parse(data []byte) (found []*message, unreadable int) {
 			_ = json.Unmarshal(head, &s.facts) // a later format is known by its number, whatever else it has
 		case json.Unmarshal(head, m) != nil || m.Offer.Lane >= laneCount:
 			unreadable += place.size
-		case content[0] == messageRecord && !(torn && m.isAtBroker()):
+		case content[0] == messageRecord && (!torn || !m.isAtBroker()):
 			if found, byID[m.ID] = append(found, m), m; torn {
 				m.Offer = offer{}
 			}
