@@ -1,0 +1,111 @@
+package manual
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var bugsFlag = flag.String("bugs", "", "check: hold journal/bugs to its index, its tests and the known issues; index: write the index first")
+
+const bugIndex = "journal/bugs/README.md"
+
+var (
+	bugHead  = regexp.MustCompile(`^# (.+)\n+- State: (fixed|open|no fix possible)\b.*\n- Kind: (\w+).*\n- Case: (.+)\n- Found by: .+\n- Test: (.+)\n`)
+	testName = regexp.MustCompile(`\bTest[A-Z]\w+|test/open/[\w/-]+\.py`)
+	testFunc = regexp.MustCompile(`(?m)^func (Test\w+)`)
+	// kinds are in order of harm.
+	kinds = []string{"loss", "security", "wrong", "crash", "hang", "promise"}
+)
+
+type bug struct{ file, title, state, kind, tests string }
+
+func readBugs(t *testing.T, top fs.FS) (bugs []bug) {
+	names, _ := fs.Glob(top, "journal/bugs/*.md") // the pattern is sound
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == bugIndex }) {
+		text, err := fs.ReadFile(top, name)
+		head := bugHead.FindStringSubmatch(string(text))
+		if head == nil || !slices.Contains(kinds, head[3]) {
+			t.Errorf("%s does not start with its title, state, kind, case, finder and test: %v", name, err)
+			continue
+		}
+		bugs = append(bugs, bug{path.Base(name), head[1], head[2], head[3], head[5]})
+	}
+	return bugs
+}
+
+func indexOfBugs(bugs []bug) string {
+	var text strings.Builder
+	text.WriteString("# Bugs\n\nEach entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.\n" +
+		"`go test ./test/manual -run Bugs -bugs index` writes this page.\n")
+	for _, state := range []string{"open", "no fix possible", "fixed"} {
+		some := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return b.state != state })
+		slices.SortStableFunc(some, func(a, b bug) int { return cmp.Compare(slices.Index(kinds, a.kind), slices.Index(kinds, b.kind)) })
+		fmt.Fprintf(&text, "\n## %s%s: %d\n\n| Kind | Bug |\n| --- | --- |\n", strings.ToUpper(state[:1]), state[1:], len(some))
+		for _, b := range some {
+			fmt.Fprintf(&text, "| %s | [%s](%s) |\n", b.kind, strings.ReplaceAll(b.title, "|", `\|`), b.file)
+		}
+	}
+	return text.String()
+}
+
+// testsIn lists the names of the Go tests, and the paths of the scripts.
+func testsIn(t *testing.T, top fs.FS) map[string]bool {
+	found := map[string]bool{}
+	err := fs.WalkDir(top, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && slices.Contains([]string{".git", "node_modules"}, entry.Name()) && entry.IsDir() {
+			return fs.SkipDir
+		}
+		if found[name] = true; err != nil || !strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		text, err := fs.ReadFile(top, name)
+		for _, match := range testFunc.FindAllSubmatch(text, -1) {
+			found[string(match[1])] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return found
+}
+
+func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
+	if *bugsFlag == "" {
+		t.Skip("pass -bugs check")
+	}
+	top := os.DirFS("../..")
+	bugs, exists := readBugs(t, top), testsIn(t, top)
+	if *bugsFlag == "index" {
+		if err := os.WriteFile("../../"+bugIndex, []byte(indexOfBugs(bugs)), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if index, err := fs.ReadFile(top, bugIndex); string(index) != indexOfBugs(bugs) {
+		t.Errorf("%s is out of date, so run this test with -bugs index: %v", bugIndex, err)
+	}
+	readme, _ := fs.ReadFile(top, "README.md") // without it, every open bug is reported
+	_, known, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	for _, b := range bugs {
+		tests := testName.FindAllString(b.tests, -1)
+		for _, test := range tests {
+			if !exists[test] {
+				t.Errorf("%s names %s, which does not exist", b.file, test)
+			}
+		}
+		named := func(test string) bool { return strings.Contains(known, strings.TrimSuffix(path.Base(test), ".py")) }
+		if len(tests) == 0 {
+			t.Errorf("%s names no test", b.file)
+		} else if b.state != "fixed" && !slices.ContainsFunc(tests, named) {
+			t.Errorf("%s is not fixed, and the README's known issues name none of its tests", b.file)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""Runs the scripts that show the bugs which are still open. The README's known issues describe each.
+
+Every one is expected to fail, so none of their results changes the exit status. They need root, since each makes
+network, mount and process namespaces of its own. Name some to run only those: test/open/run.py mesh/slow-wifi-jams-the-site
+"""
+import argparse
+import concurrent.futures
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+
+HERE = pathlib.Path(__file__).resolve().parent
+MEANINGS = {0: "did not show", 1: "shows, as expected"}
+
+
+def name(case):
+    return f"{case.parent.name}/{case.stem}"
+
+
+def run(case, program, deadline):
+    if time.monotonic() >= deadline:
+        return "not run, for lack of time"
+    script = subprocess.Popen([sys.executable, "-B", case, program], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT, text=True, errors="replace", start_new_session=True)
+    try:
+        said, _ = script.communicate(timeout=deadline - time.monotonic())
+    except subprocess.TimeoutExpired:
+        os.killpg(script.pid, signal.SIGKILL)  # its namespaces end with it
+        script.wait()
+        return "ran out of time"
+    last = (said.strip().splitlines() or [""])[-1]
+    return f"{MEANINGS.get(script.returncode, 'could not be staged')}: {last.partition(': ')[2][:300]}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cases", nargs="*")
+    parser.add_argument("--seconds", type=int, default=600, help="the time for all of them together")
+    args = parser.parse_args()
+    every = {name(case): case for case in sorted(HERE.glob("*/*-*.py"))}
+    if unknown := set(args.cases) - every.keys():
+        sys.exit("no such case: " + ", ".join(sorted(unknown)))
+    with tempfile.TemporaryDirectory() as folder, concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
+        program = f"{folder}/tidecast"
+        for built, source in ((program, "./cmd/tidecast"), (program + "-map", "./examples/map")):
+            subprocess.run(["go", "build", "-o", built, source], cwd=HERE.parent.parent, check=True)
+        deadline, chosen = time.monotonic() + args.seconds, args.cases or list(every)
+        for case, result in zip(chosen, pool.map(lambda case: run(every[case], program, deadline), chosen)):
+            print(case, result, flush=True)
+
+
+if __name__ == "__main__":
+    main()
