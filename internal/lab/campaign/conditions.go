@@ -156,7 +156,9 @@ func (s *staging) stage(f Fault) error {
 	case Revoke:
 		once(func(run *sim.Sim) { run.Revoke(f.Node, run.Post()) })
 	default:
-		return fmt.Errorf("the fault at %v is of the unknown kind %q", f.At, f.Do)
+		set, err := stageUnreadable(f)
+		lasting(set)
+		return err
 	}
 	return nil
 }

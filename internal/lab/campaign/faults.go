@@ -208,7 +208,9 @@ func (d *drawing) mend() {
 		d.do(d.faultsEnd, scenario.Promote)
 	}
 	if len(d.damaged) < mostDamaged && d.oneIn(5) {
-		d.do(d.faultsEnd, d.death(), d.victim())
+		death, node := d.death(), d.victim()
+		d.do(d.faultsEnd, death, node)
+		d.damaged = append(d.damaged, node)
 	}
 }
 

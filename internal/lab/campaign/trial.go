@@ -64,12 +64,14 @@ func (d *drawing) drawAnyTrouble() {
 		d.drawFault()
 	}
 	d.drawDisaster()
+	troubleEnd := d.faultsEnd
 	d.mend()
 	s.Duration = d.faultsEnd + d.between(time.Second, 8*time.Second)
 	if d.oneIn(judgedOneIn) {
 		s.Duration = d.faultsEnd + judgedTail
 	}
 	d.drawLoad()
+	d.drawUnreadable(troubleEnd)
 }
 
 func (d *drawing) oneIn(n int) bool { return d.IntN(n) == 0 }
