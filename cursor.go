@@ -18,7 +18,8 @@ import (
 type Cursor ledger.Cursor
 
 // Latest is after whatever the site has accepted so far. A reader from there gets only new updates,
-// with no gap. A node with a backlog goes live for it at once, and fills in its history behind.
+// with no gap. A node with a backlog goes live for it at once, and fills in its history behind. One that
+// hears no working post places the reader when it does.
 var Latest = Cursor{Seq: math.MaxUint64}
 
 const latestText = "latest"

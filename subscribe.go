@@ -41,7 +41,7 @@ func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, er
 
 // Read returns one or more of the updates that follow after. It waits while there are none, also
 // where the cursor is beyond this node's log or in history that is still being fetched. Its errors are
-// ctx's, ErrClosed, ErrOtherSite, *BranchError and *HoleError.
+// ctx's, ErrClosed, ErrOtherSite, *BranchError, *UnknownTermError and *HoleError.
 func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
 	return n.NewReader(after).Read(ctx)
 }
@@ -49,8 +49,8 @@ func (n *Node) Read(ctx context.Context, after Cursor) ([]Update, error) {
 // Peek is Read without the wait: it returns no updates where there are none yet.
 func (n *Node) Peek(after Cursor) ([]Update, error) { return n.NewReader(after).Peek() }
 
-// Newest is the cursor of the last update that can be read here. A reader from Latest can save it
-// beforehand, and go on from it if it is stopped before its first update. Its only error is ErrClosed.
+// Newest is the cursor of the last update that can be read here. On a node that is behind, that is not
+// where Latest is: see Reader.Place. Its only error is ErrClosed.
 func (n *Node) Newest() (newest Cursor, err error) {
 	err = n.look(func(time.Duration) error {
 		newest = Cursor(n.core.Ledger().Newest())
@@ -69,17 +69,35 @@ type Reader struct {
 // NewReader returns a reader of the updates that follow after. Latest means as of its first call.
 func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: after} }
 
+// Cursor is where the reader stands. It is Latest until the node has placed the reader.
+func (r *Reader) Cursor() Cursor { return r.after }
+
+// Place waits until a reader from Latest has a cursor, which takes a node that hears a working post. Save it, and
+// go on from it if you are stopped before the first update. Its errors are ctx's, ErrClosed and *HoleError.
+func (r *Reader) Place(ctx context.Context) (Cursor, error) {
+	_, err := r.await(ctx, 0, func() bool { return r.after != Latest })
+	return r.after, err
+}
+
 // Read is Node.Read from the reader's place.
 func (r *Reader) Read(ctx context.Context) ([]Update, error) {
-	for n := r.node; ctx.Err() == nil; {
+	return r.await(ctx, readBatch, func() bool { return false })
+}
+
+// await reads until it has updates, an error or enough.
+func (r *Reader) await(ctx context.Context, limit int, enough func() bool) ([]Update, error) {
+	for n := r.node; !enough(); {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 		var changed <-chan struct{}
 		var filled <-chan time.Time
-		updates, err := r.read(func() {
-			if changed = n.changed.next(); n.seen.delivered > r.after.Seq || n.seen.behind || r.after == Latest {
+		updates, err := r.read(limit, func(outruns bool) {
+			if changed = n.changed.next(); n.seen.delivered > r.after.Seq || n.seen.behind || r.after == Latest || outruns {
 				filled = time.After(gapPoll)
 			}
 		})
-		if len(updates) > 0 || err != nil {
+		if len(updates) > 0 || err != nil || enough() {
 			return updates, err
 		}
 		select {
@@ -90,30 +108,42 @@ func (r *Reader) Read(ctx context.Context) ([]Update, error) {
 			return nil, ErrClosed
 		}
 	}
-	return nil, ctx.Err()
+	return nil, nil
 }
 
 // Peek is Read without the wait.
-func (r *Reader) Peek() ([]Update, error) { return r.read(func() {}) }
+func (r *Reader) Peek() ([]Update, error) { return r.read(readBatch, func(bool) {}) }
+
+// look runs on the loop. It places the reader if it can, and returns what follows.
+func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
+	log, touch := r.node.core.Ledger(), r.node.core.Touch(now)
+	if r.after == Latest {
+		place, placed, err := log.Start(now, &r.latest, touch)
+		if !placed {
+			return nil, err
+		}
+		r.after = Cursor(place)
+	}
+	found, err := log.Read(ledger.Cursor(r.after), limit, nil)
+	if err == nil && log.Outruns(ledger.Cursor(r.after)) {
+		err = log.AwaitTerm(now, ledger.Cursor(r.after), touch)
+	}
+	return found, err
+}
 
 // read calls none, on the loop, if it has nothing to return.
-func (r *Reader) read(none func()) ([]Update, error) {
+func (r *Reader) read(limit int, none func(outruns bool)) ([]Update, error) {
 	var found []ledger.Update
 	var rest time.Duration
 	n := r.node
 	err := n.lookAsReader(func(now time.Duration) (err error) {
-		log, after, started := n.core.Ledger(), ledger.Cursor(r.after), true
-		if r.after == Latest {
-			after, started = log.Start(now, &r.latest)
-		}
-		if started {
-			found, err = log.Read(after, readBatch, nil)
-		}
+		found, err = r.look(now, limit)
+		log, after := n.core.Ledger(), ledger.Cursor(r.after)
 		if log.Deadline() <= now {
 			n.step(now) // there is history to fetch for it
 		}
 		if len(found) == 0 {
-			none()
+			none(log.Outruns(after))
 			return err
 		}
 		for _, u := range found {

@@ -43,12 +43,27 @@ var ErrOtherSite = ledger.ErrOtherSite
 // them come again, marked Recovered.
 type BranchError struct {
 	// Resume is the last update that both histories share. Read on from it. To find what to undo, compare
-	// Seq alone: a node that has no next update yet, or whose disk has failed, puts its newest term here.
+	// Seq alone: its term is the node's newest, so that no node gives you the branch again.
 	Resume Cursor
+	// Void says that the branch's post had a revoked or retired key. What it accepted may never come again,
+	// so keep nothing that you read after Resume.
+	Void bool
 }
 
 func (e *BranchError) Error() string {
 	return fmt.Sprintf("the cursor is on a stranded branch, which left the stream after update %d", e.Resume.Seq)
+}
+
+// UnknownTermError says that a cursor is from a later post than the one that this node follows, and that no node
+// in reach has heard of that post. The same cursor works once one has. To give that post up for lost, discard
+// all that you have read, and read on from Resume.
+type UnknownTermError struct {
+	// Resume is before the first update, since the node cannot tell what the two histories share.
+	Resume Cursor
+}
+
+func (e *UnknownTermError) Error() string {
+	return "the cursor is from a later post, which this part of the site has not heard of"
 }
 
 // TrimmedError said that the node had removed the updates asked for, to make room.
@@ -76,7 +91,10 @@ func (e *HoleError) Error() string {
 
 func publicError(err error) error {
 	if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok {
-		return &BranchError{Cursor(stranded.Resume)}
+		return &BranchError{Cursor(stranded.Resume), stranded.Void}
+	}
+	if unknown, ok := errors.AsType[*ledger.UnknownTermError](err); ok {
+		return &UnknownTermError{Cursor(unknown.Resume)}
 	}
 	if gap, ok := errors.AsType[*ledger.GapError](err); ok {
 		return &HoleError{gap.Resume.Seq + 1, Cursor(gap.Resume)}

@@ -9,8 +9,14 @@ import (
 	"tidecast"
 )
 
-// ResumeHeader gives a reader of the latest updates a cursor from which to go on, until it has had one.
-const ResumeHeader = "Tidecast-Resume"
+const (
+	// ResumeHeader gives a reader of the latest updates a cursor from which to go on, until it has had one.
+	// It is "latest" where the node cannot place the reader yet.
+	ResumeHeader = "Tidecast-Resume"
+	// PlaceHeader, in a request for a binary format, asks for that cursor as a record once there is one.
+	// It is no parameter, since a node of an earlier release would refuse that.
+	PlaceHeader = "Tidecast-Place"
+)
 
 // Later formats of deliveries. Each has additions that a reader of the one before would misread.
 const (
@@ -30,6 +36,8 @@ const (
 	originFlag     = 2
 	urgentFlag     = 4
 	timeFlag       = 8
+	// placeFlag marks a record that ends with its place, and holds no update.
+	placeFlag = 64
 	// Heartbeat is a byte by itself between deliveries.
 	Heartbeat = 128
 )
@@ -65,6 +73,11 @@ func AppendDelivery3(out []byte, u tidecast.Update) []byte {
 		out = binary.BigEndian.AppendUint64(out, uint64(u.Time.UnixMilli()))
 	}
 	return AppendFrame(out, u.Body)
+}
+
+// AppendPlaced appends the record that tells a reader of the latest where it stands.
+func AppendPlaced(out []byte, place tidecast.Cursor) []byte {
+	return appendPlace(append(append(out, placeFlag), place.Site[:]...), place)
 }
 
 func appendPlace(out []byte, c tidecast.Cursor) []byte {
@@ -106,6 +119,9 @@ func parseHeader(header []byte) tidecast.Update {
 
 // DeliveryReader reads deliveries of any framed format in batches.
 type DeliveryReader struct {
+	// Placed, if set, hears of a record that AppendPlaced made. An error ends Next.
+	Placed func(tidecast.Cursor) error
+
 	source  *bufio.Reader
 	updates []tidecast.Update
 	bodies  []byte
@@ -132,8 +148,14 @@ func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		u := parseHeader(header)
+		u, isPlace := parseHeader(header), header[0] == placeFlag
 		_, _ = d.source.Discard(len(header)) // they are buffered
+		if isPlace {
+			if err := d.placed(u.Cursor); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		start := len(d.bodies)
 		if d.bodies, err = readFrame(d.source, d.bodies); err != nil {
 			return nil, err
@@ -144,9 +166,16 @@ func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 	return d.updates, nil
 }
 
+func (d *DeliveryReader) placed(place tidecast.Cursor) error {
+	if d.Placed == nil {
+		return nil
+	}
+	return d.Placed(place)
+}
+
 func (d *DeliveryReader) wholeBuffered() bool {
 	buffered, _ := d.source.Peek(d.source.Buffered())
-	if len(buffered) == 0 || buffered[0] == Heartbeat {
+	if len(buffered) == 0 || buffered[0] == Heartbeat || buffered[0] == placeFlag {
 		return false
 	}
 	frame := buffered[min(headerSize(buffered[0]), len(buffered)):]

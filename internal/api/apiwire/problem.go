@@ -12,6 +12,7 @@ const (
 	Hole           = "hole"
 	OtherSite      = "other_site"
 	TooManyReaders = "too_many_readers"
+	UnknownTerm    = "unknown_term"
 )
 
 // ErrTooManyReaders says that a node serves as many readers as it can.
@@ -23,13 +24,16 @@ type Problem struct {
 	Kind   string           `json:"kind,omitzero"`
 	Resume *tidecast.Cursor `json:"resume,omitzero"`
 	First  uint64           `json:"first,omitzero"`
+	Void   bool             `json:"void,omitzero"`
 }
 
 // NewProblem prepares an error for the wire.
 func NewProblem(err error) Problem {
 	problem := Problem{Reason: err.Error()}
 	if branch, ok := errors.AsType[*tidecast.BranchError](err); ok {
-		problem.Kind, problem.Resume = Branch, &branch.Resume
+		problem.Kind, problem.Resume, problem.Void = Branch, &branch.Resume, branch.Void
+	} else if unknown, ok := errors.AsType[*tidecast.UnknownTermError](err); ok {
+		problem.Kind, problem.Resume = UnknownTerm, &unknown.Resume
 	} else if hole, ok := errors.AsType[*tidecast.HoleError](err); ok {
 		problem.Kind, problem.First, problem.Resume = Hole, hole.First, &hole.Resume
 	} else if errors.Is(err, tidecast.ErrOtherSite) {
@@ -47,7 +51,9 @@ func (p Problem) Native() error {
 		return tidecast.ErrOtherSite
 	case p.Resume == nil:
 	case p.Kind == Branch:
-		return &tidecast.BranchError{Resume: *p.Resume}
+		return &tidecast.BranchError{Resume: *p.Resume, Void: p.Void}
+	case p.Kind == UnknownTerm:
+		return &tidecast.UnknownTermError{Resume: *p.Resume}
 	case p.Kind == Hole:
 		return &tidecast.HoleError{First: p.First, Resume: *p.Resume}
 	}

@@ -43,6 +43,8 @@ type Client struct {
 	// Placed, if set, hears where a Subscribe from tidecast.Latest stands, before it delivers anything. A
 	// subscriber that starts from there later misses nothing. An error ends the Subscribe.
 	Placed func(tidecast.Cursor) error
+	// StopAtUnknownTerm has Subscribe return a *tidecast.UnknownTermError. Otherwise it tells Trouble, and waits on.
+	StopAtUnknownTerm bool
 
 	address, token string
 	proof          []byte // for a promotion
@@ -65,6 +67,7 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(apiwire.PlaceHeader, "record")
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -84,7 +87,7 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Reason == "" {
 		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address, response.Status)
 	}
-	if response.StatusCode == http.StatusServiceUnavailable {
+	if response.StatusCode == http.StatusServiceUnavailable && problem.Kind != apiwire.UnknownTerm {
 		return nil, c.unreachable(ctx, problem.Native())
 	}
 	return nil, problem.Native()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"tidecast"
@@ -16,28 +17,26 @@ import (
 func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
 	for {
 		var callerErr error
-		placed := func(place tidecast.Cursor) bool {
+		placed := func(place tidecast.Cursor) error {
+			if place == after {
+				return nil
+			}
 			if after = place; c.Placed != nil {
 				callerErr = c.Placed(place)
 			}
-			return callerErr == nil
+			return callerErr
 		}
-		latest := after == tidecast.Latest
 		err := c.follow(ctx, after, placed, func(updates []tidecast.Update) bool {
-			before := updates[0].Cursor
-			if before.Seq--; latest && !placed(before) { // the node may have passed over a backlog
-				return false
-			}
-			latest, after = false, updates[len(updates)-1].Cursor
-			callerErr = deliver(updates)
+			after, callerErr = updates[len(updates)-1].Cursor, deliver(updates)
 			return callerErr == nil
 		})
+		_, unknown := errors.AsType[*tidecast.UnknownTermError](err)
 		switch {
 		case callerErr != nil:
 			return callerErr
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case !errors.Is(err, ErrUnreachable):
+		case !errors.Is(err, ErrUnreachable) && (!unknown || c.StopAtUnknownTerm):
 			return err
 		}
 		c.trouble(err)
@@ -50,20 +49,21 @@ func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver f
 
 // follow reads one connection. A node that can serve a cursor no further just hangs up, and gives
 // its reason in answer to the next request.
-func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(tidecast.Cursor) bool, deliver func([]tidecast.Update) bool) error {
+func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(tidecast.Cursor) error, deliver func([]tidecast.Update) bool) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
-	answer, err := c.request(ctx, http.MethodGet, "/v1/updates?format=framed3&after="+after.String(), nil)
+	answer, err := c.request(ctx, http.MethodGet, "/v1/updates?format=framed3&"+startAt(after), nil)
 	if frozen.Stop(); err != nil {
 		return err
 	}
 	defer func() { _ = answer.Body.Close() }()
-	if place, err := tidecast.ParseCursor(answer.Header.Get(apiwire.ResumeHeader)); err == nil && !placed(place) {
+	if place, err := tidecast.ParseCursor(answer.Header.Get(apiwire.ResumeHeader)); err == nil && placed(place) != nil {
 		return nil
 	}
 	c.trouble(nil)
-	for deliveries := apiwire.NewDeliveryReader(answer.Body); ; {
+	deliveries := apiwire.NewDeliveryReader(answer.Body)
+	for deliveries.Placed = placed; ; {
 		updates, err := deliveries.Next()
 		if err != nil {
 			return c.unreachable(ctx, err)
@@ -72,6 +72,14 @@ func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(
 			return nil
 		}
 	}
+}
+
+// startAt asks for a bare number as a start, and not as a place that was read to, which a branch may have made ambiguous.
+func startAt(after tidecast.Cursor) string {
+	if after != tidecast.Latest && after == (tidecast.Cursor{Seq: after.Seq}) {
+		return "from=" + strconv.FormatUint(after.Seq+1, 10)
+	}
+	return "after=" + after.String()
 }
 
 func (c *Client) trouble(err error) {

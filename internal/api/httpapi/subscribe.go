@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,8 +15,12 @@ import (
 	"tidecast/internal/api/apiwire"
 )
 
-// heartbeat is the longest silence on a stream, well within what proxies wait for.
-const heartbeat = 10 * time.Second
+const (
+	// heartbeat is the longest silence on a stream, well within what proxies wait for.
+	heartbeat = 10 * time.Second
+	// placeWait is how long the headers wait for the place of a reader of the latest.
+	placeWait = 2 * time.Second
+)
 
 // encoding is one format of the stream of updates.
 type encoding struct {
@@ -52,17 +57,16 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.door.readerLeft()
-	var batch []byte
-	if after == tidecast.Latest {
-		// A reader that asked for the latest again after a break would miss what came meanwhile.
-		newest, _ := s.node.Newest() // a closed node fails below
-		if w.Header().Set(apiwire.ResumeHeader, newest.String()); format == "" {
-			batch = fmt.Appendf(nil, "id: %s\n\n", newest)
-		}
-	}
 	reader := s.node.NewReader(after)
-	updates, err := reader.Peek()
-	if err != nil {
+	var updates []tidecast.Update
+	if after == tidecast.Latest {
+		err = placeBriefly(r.Context(), reader)
+		w.Header().Set(apiwire.ResumeHeader, reader.Cursor().String())
+	} else {
+		updates, err = reader.Peek()
+	}
+	// A browser gives up at any refusal, and this one may end by itself. So it gets only the event.
+	if _, unknown := errors.AsType[*tidecast.UnknownTermError](err); err != nil && (!unknown || format != "") {
 		fail(w, readErrorCode(err), err)
 		return
 	}
@@ -74,6 +78,15 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	}
 
 	out := openStream(w, r, encoding.heartbeat)
+	var batch []byte
+	if after == tidecast.Latest && out.send(nil) {
+		// A reader that asked for the latest again after a break would miss what came meanwhile.
+		if after, err = reader.Place(r.Context()); format == "" {
+			batch = fmt.Appendf(nil, "id: %s\n\n", after)
+		} else if r.Header.Get(apiwire.PlaceHeader) != "" {
+			batch = apiwire.AppendPlaced(nil, after)
+		}
+	}
 	for ; err == nil; updates, err = reader.Read(r.Context()) {
 		updates = updates[:min(uint64(len(updates)), left)]
 		left -= uint64(len(updates))
@@ -95,6 +108,16 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	out.cut()
+}
+
+// placeBriefly lets a node that has only just started, or changed its post, give a cursor with its headers.
+func placeBriefly(ctx context.Context, reader *tidecast.Reader) error {
+	ctx, cancel := context.WithTimeout(ctx, placeWait)
+	defer cancel()
+	if _, err := reader.Place(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 func startingCursor(r *http.Request) (tidecast.Cursor, error) {

@@ -122,7 +122,7 @@ func latestReader(t *testing.T, site, away string, leastHistory uint64) {
 		runUntil(t, run, at)
 		node, now := run.Node(3)
 		if !started {
-			cursor, started = node.Ledger().Start(now, &place)
+			cursor, started, _ = node.Ledger().Start(now, &place, node.Touch(now))
 			liveAt = at - back
 			continue
 		}

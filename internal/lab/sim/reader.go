@@ -23,7 +23,7 @@ type reader struct {
 	record *record.Reader
 	cursor ledger.Cursor
 	frozen bool
-	// latest is set until a reader that wants only what is new has its first update.
+	// latest is set until a reader that wants only what is new has its place.
 	latest *ledger.Latest
 	// It reads again when one of these has changed, or at retryAt.
 	delivered, epoch uint64
@@ -59,10 +59,11 @@ func (h *host) readFor(r *reader) bool {
 	// Damage that is being repaired holds a reader up with no change in either.
 	r.retryAt = h.now + record.SampleEvery
 	if r.latest != nil {
-		var started bool
-		if r.cursor, started = log.Start(h.clock(), r.latest); !started {
+		place, placed, _ := log.Start(h.clock(), r.latest, h.node.Touch(h.clock())) // in a hole, it waits for a holder
+		if !placed {
 			return true
 		}
+		r.cursor, r.latest = place, nil
 	}
 	for {
 		updates, err := log.Read(r.cursor, readBatch, h.worker.scratch.updates[:0])
@@ -74,7 +75,7 @@ func (h *host) readFor(r *reader) bool {
 			u := &updates[i]
 			recovery := record.Recovery{Recovered: u.Recovered, OriginTerm: record.Term(u.Origin.Term), OriginSeq: u.Origin.Seq}
 			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), recovery)
-			r.cursor, r.latest = u.Cursor, nil
+			r.cursor = u.Cursor
 		}
 		if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {
 			r.cursor, r.stranded, r.strandedBy = stranded.Resume, r.cursor.Term, log.Status(h.clock()).Term

@@ -85,6 +85,7 @@ type Node struct {
 	now             time.Duration // of the latest input
 	epoch, revision uint64        // the ledger's, as the policy last knew them
 	fetched         uint64        // of the ledger's Backlog, as the gauge knows it
+	epochAt         time.Duration // when the epoch began here
 	reviewedAt      time.Duration
 	restUntil       [partyCount]time.Duration
 	counters        Counters

@@ -61,6 +61,7 @@ func (n *Node) followLedger() {
 	sameHistory := epoch == n.epoch
 	n.epoch, n.revision = epoch, revision
 	if !sameHistory {
+		n.epochAt = n.now
 		for _, p := range n.ports {
 			if p != nil {
 				n.setTrading(p, false)
@@ -136,6 +137,7 @@ func (n *Node) review(leads bool) {
 	n.gauge.Update(n.now, self)
 	if leads {
 		n.pacer.Update(n.now, &n.gauge.Pulse, admit.Post{Goodput: total, Members: len(n.ledger.Keys().Roster)})
+		n.gauge.Pulse.Confirmed, n.gauge.Pulse.Young = n.ledger.Confirmed(n.now), n.now-n.epochAt < youngTerm
 	}
 	if leads && n.waited != nil {
 		n.gauge.Pulse.PostWait = n.waited(n.now).Seconds()

@@ -31,7 +31,7 @@ func TestEveryAcceptanceFollowsThreeSyncs(t *testing.T) {
 	}
 }
 
-func TestLoneUpdateIsQuickAndAnIdleMeshIsSilent(t *testing.T) {
+func TestLoneUpdateIsQuickAndAnIdleMeshOnlyBeats(t *testing.T) {
 	for _, pairs := range [][][2]int{twoCamps, chain} {
 		m := running(t, pairs)
 		m.run(10 * time.Second)
@@ -46,7 +46,15 @@ func TestLoneUpdateIsQuickAndAnIdleMeshIsSilent(t *testing.T) {
 		m.run(time.Second)
 		told := maps.Clone(m.told)
 		m.run(time.Minute)
-		if !maps.Equal(told, m.told) || m.nodes[4].ledger.Deadline() < m.now+time.Second {
+		// Each second brings two witnesses the post's beat, and the post their echoes, of which one may take two hops.
+		beats := m.told[message.KindDuty] - told[message.KindDuty]
+		echoes := m.told[message.KindReceipt] + m.told[message.KindRelayed] - told[message.KindReceipt] - told[message.KindRelayed]
+		for _, kind := range []message.Kind{message.KindDuty, message.KindReceipt, message.KindRelayed} {
+			if m.told[kind] > 0 {
+				told[kind] = m.told[kind]
+			}
+		}
+		if beats > 2*60 || echoes > 3*60 || !maps.Equal(told, m.told) || m.nodes[4].ledger.Deadline() < m.now+time.Second {
 			t.Errorf("messages went from %v to %v while idle", told, m.told)
 		}
 	}

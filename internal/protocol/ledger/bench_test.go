@@ -78,7 +78,9 @@ func (s *solo) open(id int) {
 
 func (s *solo) confirm() {
 	for port := range control.Port(2) {
-		s.Heard(s.now, port+1, message.Encode(message.Receipt{Term: s.term.Term, Held: s.post.press.Released, Marked: s.post.press.Released}, nil))
+		released := s.post.press.Released
+		beat, _ := s.post.tally.Beat(s.now)
+		s.Heard(s.now, port+1, message.Encode(message.Receipt{Term: s.term.Term, Held: released, Marked: released, Echo: beat.Count}, nil))
 	}
 	s.advance(roundPatience)
 }

@@ -17,7 +17,7 @@ func FuzzHeard(f *testing.F) {
 		message.Ballot{Term: term}, message.Opening{Term: term}, message.Revocation{}, message.Claim{Serial: 1, Round: message.Round{Term: term}},
 		message.Settlement{Round: message.Round{Term: term, Count: 1}}, message.Hello{}, message.Mark{Term: term, Packets: 99},
 		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
-		message.Relayed{Nonce: term.Nonce, Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
+		message.Relayed{Nonce: uint32(term.Nonce), Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
 		message.Answer{Poll: term, Voter: 1},
 		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Pressing: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
 		message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},

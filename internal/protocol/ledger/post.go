@@ -95,7 +95,7 @@ func (p *post) obstacle(now time.Duration) string {
 	switch err := p.l.diskTrouble(); {
 	case err != nil:
 		return "the post's disk is full or failing: " + err.Error()
-	case p.tally.Witnesses() < quorum.Size:
+	case p.tally.Witnesses(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date"
 	case p.tally.StalledFor(now) > stallRefusal:
 		return "fewer than two other nodes are confirming updates"
@@ -124,6 +124,7 @@ func (p *post) review(now time.Duration) {
 		l.indexer.Waive(now)
 	}
 	p.tally.ForgetRevoked()
+	p.beat(now)
 	p.blocked = p.obstacle(now) != ""
 	p.press.Flush(now)
 	if p.tally.AdjustReach(now, len(l.neighbours), l.diskTrouble() == nil) {
@@ -138,7 +139,7 @@ func (p *post) review(now time.Duration) {
 }
 
 func (p *post) heardReceipt(now time.Duration, from quorum.Peer, raw []byte) {
-	if p.tally.Heard(from, raw, p.press.Released) {
+	if p.tally.Heard(now, from, raw, p.press.Released) {
 		if p.Count(now); p.blocked {
 			p.ReviewBy(now)
 		}

@@ -93,7 +93,7 @@ func TestAWipedTabletWithALiveReaderVouchesOnlyOnceItHasTheRest(t *testing.T) {
 	m.start(2)
 	var place Latest
 	m.await("acceptance", 5*time.Minute, func() bool {
-		m.nodes[2].ledger.Start(m.now, &place)
+		m.nodes[2].place(&place)
 		return len(p.accepted) > 20_000
 	})
 	if held := m.nodes[2].ledger.Count(0); held < 20_000 {

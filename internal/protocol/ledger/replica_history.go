@@ -16,7 +16,7 @@ type history struct {
 	backlog *backlog.Backlog
 	fetcher *fetch.Fetcher
 	shedding
-	leaps
+	unknown  unknownTerms
 	revision uint64 // the log's, when its room was last thought of
 }
 
@@ -91,7 +91,6 @@ func (l *replica) wakeHistory(now time.Duration) {
 
 func (l *replica) greetHistory(now time.Duration, n *neighbour) {
 	h := &l.history
-	h.joinedAt = now
 	h.backlog.Joined(n.port)
 	h.fetcher.Joined(n.port)
 }

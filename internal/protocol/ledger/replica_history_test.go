@@ -18,7 +18,7 @@ func TestAReaderThatIsCutOffAfterAJumpWaits(t *testing.T) {
 	m.start(4)
 	p.total += 100
 	tablet, place := m.nodes[4], new(Latest)
-	m.await("a start", 5*time.Second, func() bool { _, ok := tablet.ledger.Start(m.now, place); return ok })
+	m.await("a start", 5*time.Second, func() bool { _, ok := tablet.place(place); return ok })
 	m.partition(4)
 	tablet.reader.paused, m.unheard = false, nil // it fails at any error
 	if m.run(time.Minute); !m.status(4).Wait.OutOfReach || m.status(4).Wait.First != tablet.reader.cursor.Seq+1 {
@@ -39,7 +39,8 @@ func TestAReaderGetsWhatIsFetchedThoughNothingHasComeSinceAJump(t *testing.T) {
 	m.crash(4)
 	p.publish(3000)
 	m.nodes[3].ledger.Adopt(m.now, m.nodes[0].ledger.state.Mark)
-	m.nodes[3].ledger.Start(m.now, new(Latest))
+	_, _, err := m.nodes[3].ledger.Start(m.now, new(Latest), Touch{Live: true})
+	must(t, err)
 	m.start(4)
 	if gaps := p.readRange(4, 0, 126); len(gaps) > 0 {
 		t.Fatal(gaps)
@@ -117,7 +118,7 @@ func TestAReadOnlyTabletThatJumpsOnAnIdleStreamServesItsReadersToTheEnd(t *testi
 		m.partition()
 		tablet, place := m.nodes[4].ledger, new(Latest)
 		m.await("a jump", 5*time.Second, func() bool {
-			tablet.Start(m.now, place)
+			m.nodes[4].place(place)
 			return tablet.Missing(0) == p.total
 		})
 		p.expectGaps(4, after)

@@ -39,7 +39,7 @@ func TestRandomHolesAllMend(t *testing.T) {
 					start(id)
 					m.run(50 * time.Millisecond)
 					if m.random.IntN(2) == 0 {
-						n.ledger.Start(m.now, new(Latest))
+						n.place(new(Latest))
 					}
 				case m.random.IntN(4) == 0:
 					m.powerLoss(id)

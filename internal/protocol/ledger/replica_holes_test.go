@@ -261,7 +261,7 @@ func TestALatestReaderIsLiveWhileHistoryFillsInBehind(t *testing.T) {
 	var place Latest
 	var cursor Cursor
 	started := func() (ok bool) {
-		cursor, ok = m.nodes[4].ledger.Start(m.now, &place)
+		cursor, ok = m.nodes[4].place(&place)
 		return ok
 	}
 	if m.run(5 * time.Second); started() {
@@ -270,7 +270,7 @@ func TestALatestReaderIsLiveWhileHistoryFillsInBehind(t *testing.T) {
 	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
 	m.partition()
 	m.after(time.Second, func() { p.total += 500 })
-	m.await("a start", 3*time.Second, started)
+	m.await("a start", 3*time.Second, func() bool { return started() && m.status(4).Delivered > cursor.Seq })
 	if cursor.Seq != 8100 {
 		t.Fatalf("it starts after %d", cursor.Seq)
 	}
@@ -293,13 +293,13 @@ func TestALatestReaderOnACurrentNodeMissesNothingNew(t *testing.T) {
 		p.publish(before)
 		m.run(5 * time.Second)
 		var place Latest
-		if _, ok := m.nodes[1].ledger.Start(m.now, &place); ok {
-			t.Fatal("it starts with nothing new")
-		}
 		last := p.total
+		if cursor, ok := m.nodes[1].place(&place); !ok || cursor.Seq != last {
+			t.Fatalf("it is placed after %d, not %d", cursor.Seq, last)
+		}
 		p.publish(500)
 		m.run(time.Second)
-		if cursor, ok := m.nodes[1].ledger.Start(m.now, &place); !ok || cursor.Seq != last {
+		if cursor, ok := m.nodes[1].place(&place); !ok || cursor.Seq != last {
 			t.Errorf("it starts after %d, not %d", cursor.Seq, last)
 		}
 	}
@@ -425,7 +425,7 @@ func TestAStarvedReadersGapGoesBeforeTheStreamUnlessAnotherReaderIsLive(t *testi
 	var place Latest
 	var live Cursor
 	m.await("a start", 5*time.Second, func() (ok bool) {
-		live, ok = tablet.ledger.Start(m.now, &place)
+		live, ok = tablet.place(&place)
 		return ok
 	})
 	tablet.reader.paused = false

@@ -1,23 +1,32 @@
 package ledger
 
 import (
+	"math"
 	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/backlog"
 )
 
-// latestPatience is how long a reader of the latest waits for a short backlog, and a new link for its mark.
+// latestPatience is how long a reader of the latest waits for a short backlog.
 const latestPatience = 3 * time.Second
 
-// Latest is the place of a reader that wants only what is new, until its first update. The zero value
-// is ready. A tablet that was away does not know what is new until it is back, so the place moves on
-// whenever the node finds that it was behind.
+// Touch is what a node has lately heard from the post of its term.
+type Touch struct {
+	// Live says that it hears that post now, and that two witnesses stand by the post.
+	Live bool
+	// Old counts the packets that the post had made before the node last came into touch with it.
+	Old uint64
+}
+
+// Latest is the place of a reader that wants only what is new, until that place has a cursor. The zero value is ready.
+// A node that is out of touch does not know what is new, so the place is fixed when it is back. It never moves after that.
 type Latest struct {
-	placed  bool
-	packets uint64 // the mark that it waits beyond
-	returns uint64
-	since   time.Duration
+	asked, fixed bool
+	// The reader wants the updates that end after so many packets of that term's history.
+	term    TermID
+	packets uint64
+	fixedAt time.Duration
 }
 
 // Newest is the cursor of the last update that Read can return.
@@ -28,40 +37,59 @@ func (l *replica) Newest() Cursor {
 	return l.cursorAt(l.Delivered())
 }
 
-// Start returns the cursor to read on from, once an update follows it. If the node is far behind, it
-// goes to the live stream now, and leaves its backlog to be filled in.
-func (l *replica) Start(now time.Duration, place *Latest) (Cursor, bool) {
-	h := &l.history
+// Start returns the cursor of a place, once there is one. If the node is far behind, it goes to that place
+// now, and leaves its backlog to be filled in. Its only error is *GapError.
+func (l *replica) Start(now time.Duration, place *Latest, touch Touch) (cursor Cursor, placed bool, err error) {
 	if l.deliver(now); l.term == nil {
-		return Cursor{}, false
+		return Cursor{}, false, nil
 	}
-	h.backlog.Live(0)
-	if !place.placed || place.returns != h.returns || place.packets > l.mark.packets {
-		*place = Latest{true, l.mark.packets, h.returns, now}
+	b := l.history.backlog
+	if b.Live(0); !l.fix(now, place, touch) {
+		return Cursor{}, false, nil
 	}
-	if frontier := l.frontier(); frontier+packet.BlockSize < place.packets && (frontier+backlog.ShortGap < place.packets || now >= place.since+latestPatience) {
-		place.packets, place.since = l.mark.packets, now
-		h.backlog.Live(place.packets)
+	target := min(place.packets, l.mark.packets)
+	if frontier := l.frontier(); frontier+packet.BlockSize < target && (frontier+backlog.ShortGap < target || now >= place.fixedAt+latestPatience) {
+		b.Live(target)
 	}
-	first, ok := l.log.NextHeld(place.packets)
-	if !ok || first >= l.reading.Packets {
-		return Cursor{}, false
-	}
-	seq, ok := l.reading.ResumeAt(first, 0)
-	return l.cursorAt(seq), ok && seq < l.reading.Updates
+	return l.cursorAfter(place.packets)
 }
 
-type leaps struct {
-	returns  uint64        // how often the node has found itself behind on hearing a mark
-	joinedAt time.Duration // of the newest link
+// fix reports whether the place is fixed in the node's present history.
+func (l *replica) fix(now time.Duration, place *Latest, touch Touch) bool {
+	if !place.asked {
+		*place = Latest{asked: true, term: l.term.Term, packets: l.mark.packets}
+	}
+	shared := l.reachIn(l.term, place.term, place.packets)
+	place.fixed = place.fixed && shared == place.packets // a place on a stranded branch is no place
+	place.term, place.packets = l.term.Term, shared
+	if !place.fixed && touch.Live {
+		place.fixed, place.fixedAt, place.packets = true, now, max(place.packets, l.term.First, touch.Old)
+	}
+	return place.fixed
 }
 
-// noteLeap counts a mark that shows the node to have been out of touch: one that is well ahead on a
-// new link, or further on than one mark follows another.
-func (l *replica) noteLeap(now time.Duration, packets uint64) {
-	h := &l.history
-	if leap := packets - l.mark.packets; leap > packet.BlockSize && now < h.joinedAt+latestPatience || leap > 2*backlog.ShortGap {
-		h.returns++
-		h.fetcher.Retry()
+// cursorAfter is the cursor of the last update that ends in the first so many packets.
+func (l *replica) cursorAfter(packets uint64) (cursor Cursor, known bool, err error) {
+	r := l.reading
+	switch {
+	case packets == l.term.First:
+		return l.cursorAt(l.term.Before), true, nil
+	case packets == r.Packets:
+		return l.cursorAt(r.Updates), true, nil
+	case packets > r.Packets:
+		return Cursor{}, false, nil
 	}
+	if p, err := packet.Parse(r.Packet(packets)); err == nil {
+		return l.cursorAt(p.Before), true, nil
+	}
+	// The live run has jumped over the place. Waits go by update numbers, and this one has none yet.
+	unnumbered := math.MaxUint64 - packets
+	if !l.history.backlog.Await(unnumbered, backlog.Gap{From: packets, To: packets + 1, Before: unnumbered, Resume: unnumbered}) {
+		return Cursor{}, false, nil
+	}
+	next, _ := l.log.NextHeld(packets)
+	if resume, held := r.ResumeAt(next, 0); held {
+		return Cursor{}, false, &GapError{l.cursorAt(resume)}
+	}
+	return Cursor{}, false, nil
 }

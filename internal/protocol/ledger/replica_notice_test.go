@@ -76,19 +76,28 @@ func TestReaderThatWasToldOfABranchIsNotGivenItAgainByAnOldDisk(t *testing.T) {
 	}
 }
 
-// Programs find what to undo by comparing it with the cursors that they hold.
-func TestANoticeNamesTheLastSharedUpdateByItsOwnCursorWhereTheStreamGoesOn(t *testing.T) {
+// A reader that has saved the notice's cursor may go on at any node, even at one that is still on the branch.
+func TestANoticeNamesTheLastSharedUpdateUnderTheNewestTerm(t *testing.T) {
 	m, _, _ := splitSite(t)
 	m.run(time.Second)
-	n := m.nodes[1]
+	n, onBranch := m.nodes[1], m.nodes[2]
 	n.reader.paused = true
-	m.partition()
-	m.await("a notice", time.Second, func() bool {
+	m.partition(2)
+	var notice *StrandedError
+	m.await("a notice", time.Second, func() (told bool) {
 		_, err := n.ledger.Read(n.reader.cursor, 1, nil)
-		notice, told := errors.AsType[*StrandedError](err)
-		if told && notice.Resume != n.reader.got[notice.Resume.Seq-1].Cursor {
-			t.Fatalf("resume at %v", notice.Resume)
-		}
+		notice, told = errors.AsType[*StrandedError](err)
 		return told
 	})
+	if want := (Cursor{Site: n.identity.Site, Term: n.ledger.term.Term, Seq: n.ledger.term.Before}); notice.Resume != want || notice.Void {
+		t.Fatalf("the notice is %+v, and the stream left the branch at %v", notice, want)
+	}
+	m.run(time.Minute)
+	_, err := n.ledger.Read(n.reader.cursor, 1, nil)
+	if notice, _ = errors.AsType[*StrandedError](err); onBranch.ledger.Delivered() <= notice.Resume.Seq {
+		t.Fatalf("node 2 has no branch\n%s", m)
+	}
+	if got, err := onBranch.ledger.Read(notice.Resume, 1, nil); len(got) > 0 || err != nil {
+		t.Fatalf("a node on the branch answers %v, %v", got, err)
+	}
 }

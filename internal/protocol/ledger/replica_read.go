@@ -16,8 +16,11 @@ var ErrOtherSite = errors.New("the cursor is from another site")
 // StrandedError means that a cursor is on a branch which the stream has left.
 type StrandedError struct {
 	// Resume is the last update that the branch and the stream share. What the branch accepted after
-	// that comes again, under new numbers.
+	// that comes again, under new numbers. It names the node's newest term, so that no node which is
+	// still on the branch, or has gone back to it with an old disk, hands the branch out again.
 	Resume Cursor
+	// Void says that the branch's post had lost its key, so its own updates need not come again.
+	Void bool
 }
 
 func (e *StrandedError) Error() string {
@@ -57,7 +60,7 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 	if after.Site != l.me.Site && after.Site != [16]byte{} {
 		return into, ErrOtherSite
 	}
-	if l.term == nil || after.Term.After(l.term.Term) && !l.keys.Void(after.Term) {
+	if l.term == nil || l.Outruns(after) {
 		return into, nil
 	}
 	if after.Term != l.term.Term && !after.Term.IsZero() {
@@ -66,7 +69,7 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
-			return into, l.notice(l.cursorAt(shared))
+			return into, &StrandedError{Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}, l.keys.Void(after.Term)}
 		}
 	}
 	r, seq := l.reading, after.Seq
@@ -84,19 +87,6 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 		l.noteEnd(seq)
 	}
 	return into, nil
-}
-
-// notice sends a stranded reader back, or is nil while that had better wait. A node can forget a term, as with an old
-// disk, so the reader's cursor must name the new one. The next update does that, and leaves resume a plain
-// update's cursor, which programs compare with those that they hold. If none comes, resume must do it.
-func (l *replica) notice(resume Cursor) error {
-	if next, _ := l.Read(resume, 1, nil); len(next) == 0 || l.term.Term.After(l.facts.savedTerm) {
-		if !l.Informed() {
-			return nil
-		}
-		resume.Term = l.term.Term
-	}
-	return &StrandedError{resume}
 }
 
 // noteEnd takes note of a reader that has all there is. It wants the live stream, unless it stands before a jump.
@@ -129,4 +119,9 @@ func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Upda
 // the node has shed is no gap, since it once had it or is not meant to.
 func (l *replica) DeliveredPackets() (packets uint64, whole bool) {
 	return l.reading.Packets, l.log.Missing(l.log.Trimmed()) >= l.reading.Packets
+}
+
+// DeliversEarlierTerms reports that readers can go as far as the start of the node's term.
+func (l *replica) DeliversEarlierTerms() bool {
+	return l.term != nil && l.reading.Packets >= l.term.First
 }

@@ -19,7 +19,7 @@ func TestOneWitnessByTwoWaysCountsOnce(t *testing.T) {
 	// The stall makes the post ask further, so node 1's receipts can also come through node 2.
 	m.after(3*time.Second, func() {
 		l := m.nodes[1].ledger
-		relayed := message.Relayed{Nonce: l.Epoch(), Witness: 1, Held: 1}
+		relayed := message.Relayed{Nonce: uint32(l.Epoch()), Witness: 1, Held: 1}
 		m.nodes[0].ledger.Heard(m.now, 2, append(l.notary.Sign(l.me.SignSecret, relayed, nil), 1))
 		relayed.Witness = 2
 		m.nodes[0].ledger.Heard(m.now, 1, append(l.notary.Sign(l.me.SignSecret, relayed, nil), 1))

@@ -91,7 +91,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	}
 	if p := l.post; p != nil {
 		s.Role, s.State, s.Reason = RolePost, StateAccepting, p.obstacle(now)
-		s.Accepted, s.Witnesses, s.Waiting = p.tally.Confirmed.Updates, p.tally.Witnesses(), l.desk.Len()
+		s.Accepted, s.Witnesses, s.Waiting = p.tally.Confirmed.Updates, p.tally.Witnesses(now), l.desk.Len()
 		s.Unanswered = l.keys.Members(p.PassedOver...)
 		if s.Reason != "" {
 			s.State = StateRefusing

@@ -4,22 +4,40 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/quorum"
 )
 
 // assignDuties follows any change in the links, the term, the node's role or a neighbour's duty.
 func (l *Ledger) assignDuties(now time.Duration) {
 	var reach uint8
+	var beat message.Beat
 	if l.post != nil {
 		reach = l.post.tally.Reach(len(l.neighbours))
+		beat, _ = l.post.tally.Beat(now)
 		l.post.ReviewBy(now + reviewGap)
 	}
-	if l.witness.Assign(reach) {
+	if l.witness.Assign(reach, beat) {
 		l.expireUnsigned(now)
 		l.planCheck(now)
-		l.witness.Vouch(now)
 	}
+	l.witness.Vouch(now)
 }
+
+// beat asks the witnesses whether they are still there.
+func (p *post) beat(now time.Duration) {
+	beat, next := p.tally.Beat(now)
+	p.l.witness.Assign(p.tally.Reach(len(p.l.neighbours)), beat)
+	p.ReviewBy(next)
+}
+
+// Confirmed reports that this node is the post, and that two witnesses have lately taken it for that.
+// A post that has none may have been replaced without knowing it.
+func (l *Ledger) Confirmed(now time.Duration) bool {
+	return l.post != nil && l.post.tally.Witnesses(now) >= quorum.Size
+}
+
+func (h host) CanWrite() bool { return h.l.diskTrouble() == nil }
 
 // Vouchable requires that the node is on duty in the newest term that it has heard of, would still
 // know that term after a crash, and has caught up. Going to the live stream for a reader is not

@@ -18,6 +18,13 @@ const (
 	pulseCeiling
 )
 
+// The patience leaves the top of its byte for two more flags.
+const (
+	pulseConfirmed = 0x80 >> iota
+	pulseYoung
+	patienceBits = pulseYoung - 1
+)
+
 // Pulse.Changed travels as its age in units of changeUnit, with its head. From oldestChange on, it arrives as 0.
 const changeUnit, oldestChange = 32, 127
 
@@ -32,6 +39,9 @@ type Pulse struct {
 	PostWait    float64 // seconds that the oldest offer known to the post has waited
 	HoldingBack bool
 	Lenient     bool // a tablet that falls behind may stop steering the post, and catch up later
+	// Confirmed says that two witnesses had lately answered the post at that Stamp. Without them it
+	// cannot know that it is still the post. Young says that its term had only just begun.
+	Confirmed, Young bool
 
 	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
 	// They spread in every direction.
@@ -84,7 +94,8 @@ const (
 func (p *Pulse) Append(b []byte) []byte {
 	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
 	changed, ceiling := changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
-	b = append(b, byte(p.Patience/patienceUnit), flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
+	b = append(b, min(byte(p.Patience/patienceUnit), patienceBits)|flagIf(p.Confirmed, pulseConfirmed)|flagIf(p.Young, pulseYoung))
+	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
 		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(p.PostWait >= waitUnit, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
 	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
@@ -112,7 +123,8 @@ func (p *Pulse) read(r *Reader) {
 	*p = Pulse{
 		HoldingBack: flags&pulseHoldingBack != 0, CatchingUp: flags&pulseCatchingUp != 0,
 		HasWorst: flags&pulseWorst != 0, Lenient: flags&pulseLenient != 0,
-		Stamp: r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience)*patienceUnit, 2), Depth: r.Uvarint(),
+		Confirmed: patience&pulseConfirmed != 0, Young: patience&pulseYoung != 0,
+		Stamp: r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience&patienceBits)*patienceUnit, 2), Depth: r.Uvarint(),
 	}
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
 	if flags&pulseMinRate != 0 {

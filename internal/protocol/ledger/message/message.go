@@ -65,6 +65,13 @@ type Duty struct {
 	Term   packet.Term
 	Serial uint32
 	Reach  uint8
+	Beat   Beat
+}
+
+// Beat asks the nodes on duty to show that they are still there. It and their echoes wait for frames that are going anyway, unless it is Hurried.
+type Beat struct {
+	Count   uint32 // rises each second
+	Hurried bool
 }
 
 // Receipt says that the sender has synced the first Held packets of a term's history, and a mark for
@@ -72,12 +79,14 @@ type Duty struct {
 type Receipt struct {
 	Term         packet.Term
 	Held, Marked uint64
+	Echo         uint32 // the Count of the newest Beat that it has heard while its disk worked
 }
 
 // Relayed is a receipt that its witness signs, squeezed to fit beside a packet. One more byte,
 // after the signature, counts its hops.
 type Relayed struct {
-	Nonce    uint64 // of the term
+	Nonce    uint32 // the low half of the term's
+	Echo     uint32
 	Witness  site.ID
 	Held     uint64
 	Unmarked uint32 // how far the mark trails Held

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
@@ -34,7 +35,9 @@ type Peer struct {
 type receipt struct {
 	witness      site.ID
 	held, marked uint64
-	hops         uint8 // to the post, or at a relay to the next node on
+	echo         uint32        // the newest beat that it has answered with a disk that works
+	liveUntil    time.Duration // at the post, when that answer lapses
+	hops         uint8         // to the post, or at a relay to the next node on
 	via          control.Port
 	signed       []byte // if it was relayed
 }
@@ -44,7 +47,8 @@ func parseRelayed(via control.Port, raw []byte, nonce uint64) (receipt, bool) {
 	signed, hops := raw[:len(raw)-1], raw[len(raw)-1]
 	heard, _, ok := message.Decode[message.Relayed](signed)
 	marked := heard.Held - min(heard.Held, uint64(heard.Unmarked))
-	return receipt{heard.Witness, heard.Held, marked, hops, via, signed}, ok && hops <= maxReach && heard.Nonce == nonce
+	r := receipt{witness: heard.Witness, held: heard.Held, marked: marked, echo: heard.Echo, hops: hops, via: via, signed: signed}
+	return r, ok && hops <= maxReach && heard.Nonce == uint32(nonce)
 }
 
 // receipts has at most one receipt for each witness.
@@ -63,7 +67,7 @@ func (rs receipts) isNews(r receipt) bool {
 		return true
 	}
 	old := rs[at]
-	return r.held > old.held || r.marked > old.marked || r.held == old.held && r.marked == old.marked && r.hops < old.hops
+	return r.held > old.held || r.marked > old.marked || r.echo > old.echo || r.held == old.held && r.marked == old.marked && r.hops < old.hops
 }
 
 func (rs *receipts) add(r receipt) {
@@ -91,9 +95,9 @@ func (rs receipts) agreed(measure func(receipt) uint64) (uint64, bool) {
 	return second, len(rs) >= Size
 }
 
-// adds reports whether r raises what the best two witnesses have vouched for.
+// adds reports whether r raises what the best two witnesses have vouched for, or answers a beat that they have not.
 func (rs receipts) adds(r receipt) bool {
-	var asHeld, asMarked int
+	var asHeld, asMarked, asRecent int
 	for _, other := range rs {
 		if other.witness != r.witness && other.held >= r.held {
 			asHeld++
@@ -101,6 +105,9 @@ func (rs receipts) adds(r receipt) bool {
 		if other.witness != r.witness && other.marked >= r.marked {
 			asMarked++
 		}
+		if other.witness != r.witness && other.echo >= r.echo {
+			asRecent++
+		}
 	}
-	return min(asHeld, asMarked) < Size
+	return min(asHeld, asMarked, asRecent) < Size
 }

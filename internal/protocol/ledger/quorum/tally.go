@@ -51,6 +51,7 @@ type Tally struct {
 	keys     *authority.Keys
 	marked   func() uint64
 	receipts receipts
+	clock    clock
 	head     Position
 	// ends are the signed packets beyond Confirmed. Marks fall only there, where tablets can verify.
 	ends    []batchEnd
@@ -91,16 +92,17 @@ func (t *Tally) Signed(now time.Duration, end Position, awaited bool) {
 func (t *Tally) Settled() bool { return t.Confirmed == t.head }
 
 // Heard reports whether a receipt, direct or relayed, is true and news. Nobody can hold more than was sent.
-func (t *Tally) Heard(from Peer, raw []byte, sent uint64) bool {
+func (t *Tally) Heard(now time.Duration, from Peer, raw []byte, sent uint64) bool {
 	r, ok := parseRelayed(from.Port, raw, t.term.Term.Nonce)
 	if heard, _, direct := message.Decode[message.Receipt](raw); direct {
-		r = receipt{witness: from.ID, held: heard.Held, marked: min(heard.Held, heard.Marked), hops: 1, via: from.Port}
+		r = receipt{witness: from.ID, held: heard.Held, marked: min(heard.Held, heard.Marked), echo: heard.Echo, hops: 1, via: from.Port}
 		ok = heard.Term == t.term.Term && from.Key.Equal(t.keys.TabletKey(from.ID))
 	}
 	if !ok || r.held > sent || !t.receipts.isNews(r) || r.signed != nil && !t.keys.SignedByTablet(r.witness, r.signed) {
 		return false
 	}
 	r.signed = nil
+	t.renew(now, &r)
 	t.receipts.add(r)
 	return true
 }
@@ -115,10 +117,10 @@ func (t *Tally) ForgetRevoked() {
 	t.receipts.forget(func(r receipt) bool { return t.keys.TabletKey(r.witness) == nil })
 }
 
-// Witnesses counts the nodes that could vouch for a new update.
-func (t *Tally) Witnesses() (count int) {
+// Witnesses counts the nodes that could vouch for a new update, and have lately said so.
+func (t *Tally) Witnesses(now time.Duration) (count int) {
 	for _, r := range t.receipts {
-		if r.held+Slack >= t.marked() {
+		if now < r.liveUntil && r.held+Slack >= t.marked() {
 			count++
 		}
 	}
@@ -183,7 +185,7 @@ func (t *Tally) StalledFor(now time.Duration) time.Duration {
 func (t *Tally) TooFarAhead(now time.Duration) bool {
 	late, most := t.lag(now)-t.trip, uint64(mostOverdue)
 	// Before a first trip is known, standing still may only be a long loop.
-	if t.trip > 0 && t.StalledFor(now) > reachStall || t.Witnesses() < Size {
+	if t.trip > 0 && t.StalledFor(now) > reachStall || t.Witnesses(now) < Size {
 		most = mostUnaccepted
 	}
 	return late > maxLag || late > reachStall && t.head.Packets-t.Confirmed.Packets > most
@@ -203,7 +205,7 @@ func (t *Tally) Reach(neighbours int) uint8 {
 // Receipts are not to blame for being late while the post's own disk fails.
 func (t *Tally) AdjustReach(now time.Duration, neighbours int, diskWorks bool) bool {
 	since, reach := now-t.reachAt, t.Reach(neighbours)
-	short := t.Witnesses() < Size
+	short := t.Witnesses(now) < Size
 	late := t.lag(now) > reachStall && diskWorks
 	stalled := late && (reach < slowReach || t.StalledFor(now) > reachStall)
 	switch {
@@ -213,7 +215,7 @@ func (t *Tally) AdjustReach(now time.Duration, neighbours int, diskWorks bool) b
 		t.reach = reach%maxReach + 1 // starting over makes every witness say again what it holds
 	case !short && !late && since >= reachReview:
 		nearness, _ := t.receipts.agreed(func(r receipt) uint64 {
-			if r.held < t.marked() {
+			if r.held < t.marked() || now >= r.liveUntil {
 				return 0
 			}
 			return math.MaxUint8 - uint64(r.hops)

@@ -21,6 +21,7 @@ func newCount(t *testing.T) *count {
 	c := &count{nodes: ledgertest.Site(t, 5)}
 	ledgertest.OpenTerm(c.nodes)
 	c.Tally = NewTally(0, c.nodes[0].Term(), c.nodes[0].Keys, func() uint64 { return c.mark })
+	c.Beat(0)
 	for end := uint64(10); end <= 30; end += 10 {
 		c.Numbered(0, Position{end, 2 * end})
 		c.Signed(0, Position{end, 2 * end}, false)
@@ -34,11 +35,11 @@ func peerOf(n *ledgertest.Node) Peer {
 }
 
 func (c *count) direct(id int, held, marked uint64) bool {
-	return c.Heard(peerOf(c.nodes[id]), message.Encode(message.Receipt{Term: c.term.Term, Held: held, Marked: marked}, nil), 30)
+	return c.Heard(0, peerOf(c.nodes[id]), message.Encode(message.Receipt{Term: c.term.Term, Held: held, Marked: marked, Echo: 1}, nil), 30)
 }
 
 func relayed(signer *ledgertest.Node, witness site.ID, held uint64, hops uint8) []byte {
-	return append(signer.Keys.Sign(message.Relayed{Nonce: signer.Term().Term.Nonce, Witness: witness, Held: held}, nil), hops)
+	return append(signer.Keys.Sign(message.Relayed{Nonce: uint32(signer.Term().Term.Nonce), Echo: 1, Witness: witness, Held: held}, nil), hops)
 }
 
 func TestAMarkNeedsTwoWitnessesAndFallsOnASignedEnd(t *testing.T) {
@@ -79,16 +80,16 @@ func TestOnlyATrueReceiptCounts(t *testing.T) {
 	for why, counts := range map[string]bool{
 		"for more than was sent": c.direct(1, 31, 0),
 		"from the post itself":   c.direct(0, 30, 0),
-		"of another term":        c.Heard(via, message.Encode(message.Receipt{Held: 30}, nil), 30),
-		"under another's number": c.Heard(stranger, message.Encode(message.Receipt{Term: c.term.Term, Held: 30}, nil), 30),
-		"signed by its relay":    c.Heard(via, relayed(c.nodes[1], 3, 30, 2), 30),
-		"from beyond any reach":  c.Heard(via, relayed(c.nodes[3], 3, 30, maxReach+1), 30),
+		"of another term":        c.Heard(0, via, message.Encode(message.Receipt{Held: 30}, nil), 30),
+		"under another's number": c.Heard(0, stranger, message.Encode(message.Receipt{Term: c.term.Term, Held: 30}, nil), 30),
+		"signed by its relay":    c.Heard(0, via, relayed(c.nodes[1], 3, 30, 2), 30),
+		"from beyond any reach":  c.Heard(0, via, relayed(c.nodes[3], 3, 30, maxReach+1), 30),
 	} {
 		if counts {
 			t.Errorf("a receipt %s counts", why)
 		}
 	}
-	if !c.Heard(via, relayed(c.nodes[3], 3, 30, 2), 30) || c.Witnesses() != 1 {
+	if !c.Heard(0, via, relayed(c.nodes[3], 3, 30, 2), 30) || c.Witnesses(0) != 1 {
 		t.Error("a relayed receipt does not count")
 	}
 }
@@ -107,7 +108,7 @@ func TestTheCircleWidensWhileWitnessesAreShortAndNarrowsAgain(t *testing.T) {
 	if c.Reach(2) != 3 {
 		t.Fatalf("with one witness it asks as far as %d", c.Reach(2))
 	}
-	c.Heard(peerOf(c.nodes[1]), relayed(c.nodes[3], 3, 30, 2), 30)
+	c.Heard(0, peerOf(c.nodes[1]), relayed(c.nodes[3], 3, 30, 2), 30)
 	c.Confirm(now, 30)
 	if c.AdjustReach(now+reachReview, 2, true); c.Reach(2) != 2 {
 		t.Fatalf("with a second witness two hops away it asks as far as %d", c.Reach(2))

@@ -20,6 +20,8 @@ type Replica interface {
 	Marked() uint64
 	// Vouchable is how many packets are synced, if the node is on duty and fit to say so.
 	Vouchable(now time.Duration) (synced uint64, fit bool)
+	// CanWrite reports that the disk is not known to be full or failing.
+	CanWrite() bool
 	// CheckFirst plans a check of signatures and reports true, unless one is going on.
 	CheckFirst(now time.Duration) bool
 	// Save makes the mark durable.
@@ -91,15 +93,15 @@ func (w *Witness) HeardDuty(port control.Port, raw []byte) bool {
 	return false
 }
 
-// Assign hands on the post's own reach, or if that is 0 takes the highest duty on offer and hands on the rest. A duty
+// Assign hands on the post's own reach and beat, or if that is 0 takes the highest duty on offer and hands on the rest. A duty
 // cut off from the post counts itself down to nothing. It reports whether the node has a new duty, to Vouch under.
-func (w *Witness) Assign(own uint8) bool {
+func (w *Witness) Assign(own uint8, beat message.Beat) bool {
 	term, onward := w.replica.Term().ID(), own
 	var duty uint8
 	var upstream *link
 	for _, l := range w.links {
 		if reach := min(l.asks.Reach, maxReach); own == 0 && l.asks.Term == term && reach > duty {
-			duty, onward, upstream = reach, reach-1, l
+			duty, onward, upstream, beat = reach, reach-1, l, l.asks.Beat
 		}
 	}
 	for _, l := range w.links {
@@ -107,10 +109,14 @@ func (w *Witness) Assign(own uint8) bool {
 		if l == upstream {
 			reach = 0
 		}
-		if reach != l.asked.Reach || reach > 0 && l.asked.Term != term {
-			l.asked = message.Duty{Term: term, Serial: l.asked.Serial + 1, Reach: reach}
-			w.replica.Tell(l.Port, 0, message.Encode(l.asked, nil), control.Now)
+		urgency := control.Now
+		if reach == l.asked.Reach && (reach == 0 || l.asked.Term == term) {
+			if urgency = urgencyOf(beat); reach == 0 || beat.Count <= l.asked.Beat.Count {
+				continue
+			}
 		}
+		l.asked = message.Duty{Term: term, Serial: l.asked.Serial + 1, Reach: reach, Beat: beat}
+		w.replica.Tell(l.Port, 0, message.Encode(l.asked, nil), urgency)
 	}
 	if duty == w.duty && upstream == w.upstream {
 		return false
@@ -172,7 +178,11 @@ func (w *Witness) Vouch(now time.Duration) {
 		return
 	}
 	term := w.replica.Term()
-	w.sendReceipt(term, message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked)})
+	r := message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked), Echo: w.sent.Echo}
+	if w.replica.CanWrite() {
+		r.Echo = w.upstream.asks.Beat.Count
+	}
+	w.sendReceipt(term, r)
 	if w.resting || w.Busy {
 		return
 	}
@@ -201,11 +211,12 @@ func (w *Witness) Vouch(now time.Duration) {
 }
 
 func (w *Witness) sendReceipt(term *lineage.Term, r message.Receipt) {
-	if r.Term == w.sent.Term && r.Held <= w.sent.Held && r.Marked <= w.sent.Marked {
-		return
-	}
 	urgency := control.Soon
-	if w.sent.Held == w.sent.Marked || r.Held == r.Marked { // the first or the last word on some update
+	if r.Term == w.sent.Term && r.Held <= w.sent.Held && r.Marked <= w.sent.Marked {
+		if urgency = urgencyOf(w.upstream.asks.Beat); r.Echo <= w.sent.Echo {
+			return
+		}
+	} else if w.sent.Held == w.sent.Marked || r.Held == r.Marked { // the first or the last word on some update
 		urgency = control.Now
 	}
 	w.sent = r
@@ -215,7 +226,7 @@ func (w *Witness) sendReceipt(term *lineage.Term, r message.Receipt) {
 		return
 	}
 	unmarked := min(r.Held-r.Marked, math.MaxUint32)
-	relayed := message.Relayed{Nonce: r.Term.Nonce, Witness: me, Held: r.Marked + unmarked, Unmarked: uint32(unmarked)}
+	relayed := message.Relayed{Nonce: uint32(r.Term.Nonce), Witness: me, Echo: r.Echo, Held: r.Marked + unmarked, Unmarked: uint32(unmarked)}
 	w.replica.Tell(to.Port, uint64(me), append(w.keys.Sign(relayed, nil), 1), urgency)
 }
 

@@ -37,6 +37,7 @@ func (w *tablet) Marked() uint64                         { return w.mark }
 func (w *tablet) Vouchable(time.Duration) (uint64, bool) { return w.Log.Unsynced(0), w.OnDuty() }
 func (w *tablet) CheckFirst(time.Duration) bool          { return false }
 func (w *tablet) Save(done store.Done)                   { w.Run(func() error { return nil }, done) }
+func (w *tablet) CanWrite() bool                         { return w.Log.Err() == nil }
 func (w *tablet) RetryLater(time.Duration)               {}
 
 func (w *tablet) Tell(port control.Port, _ uint64, raw []byte, _ control.Urgency) {
@@ -45,7 +46,7 @@ func (w *tablet) Tell(port control.Port, _ uint64, raw []byte, _ control.Urgency
 
 func (w *tablet) asked(by control.Port, serial uint32, reach uint8) {
 	w.HeardDuty(by, message.Encode(message.Duty{Term: w.Term().Term, Serial: serial, Reach: reach}, nil))
-	w.Assign(0)
+	w.Assign(0, message.Beat{})
 }
 
 // all decodes what a port has been told of one kind.
@@ -78,7 +79,7 @@ func TestADutyIsHandedOnOneShorterAndEndsWithItsLink(t *testing.T) {
 	}
 	w.Left(0)
 	w.Left(2)
-	if w.Assign(0); w.OnDuty() || last[message.Duty](w, 3).Reach != 0 || w.Check() != nil {
+	if w.Assign(0, message.Beat{}); w.OnDuty() || last[message.Duty](w, 3).Reach != 0 || w.Check() != nil {
 		t.Fatal("the duty has outlived those who gave it")
 	}
 }
@@ -131,8 +132,8 @@ func TestAWitnessBehindTheOnlyNeighbourStaysInTheSmallestCircle(t *testing.T) {
 	w, c := newTablet(t), newCount(t)
 	w.asked(0, 1, c.Reach(1))
 	w.Relay(3, relayed(w.nodes[3], 3, 30, 1))
-	c.Heard(peerOf(w.Node), w.told[0][len(w.told[0])-1], 30)
-	if c.Reach(1); c.Witnesses() != 1 {
+	c.Heard(0, peerOf(w.Node), w.told[0][len(w.told[0])-1], 30)
+	if c.Reach(1); c.Witnesses(0) != 1 {
 		t.Fatal("it is forgotten")
 	}
 }

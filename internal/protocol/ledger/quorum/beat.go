@@ -1,0 +1,56 @@
+package quorum
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// A receipt stays true, but says nothing of whether its witness is still there. So the post's duty carries a beat,
+// which each witness that can write echoes, even while nothing is published.
+const (
+	beatGap = time.Second
+	// echoLife is how long an echo counts. It runs from the echo's arrival, since a loop of slow links may take longer.
+	echoLife = 5 * time.Second
+)
+
+// clock is the post's count of the seconds in its term, as far as it was awake for them.
+type clock struct {
+	count uint32
+	at    time.Duration
+	// first is the first since the post was last frozen. Echoes of earlier ones may have lain in a socket for any time.
+	first uint32
+}
+
+// Beat returns the beat that the post's duty is to carry now, and when the next is due.
+func (t *Tally) Beat(now time.Duration) (beat message.Beat, next time.Duration) {
+	b := &t.clock
+	if second := now.Truncate(beatGap); b.count == 0 || second > b.at { // idle links beat on the second too
+		if b.count++; b.count == 1 || now > b.at+echoLife {
+			b.first = b.count
+		}
+		b.at = second
+	}
+	return message.Beat{Count: b.count, Hurried: t.Witnesses(now+echoLife/2) < Size}, b.at + beatGap
+}
+
+func urgencyOf(beat message.Beat) control.Urgency {
+	if beat.Hurried {
+		return control.Soon
+	}
+	return control.Idle
+}
+
+// renew dates a receipt that is about to replace its witness's last.
+func (t *Tally) renew(now time.Duration, r *receipt) {
+	var old receipt
+	if at := t.receipts.of(r.witness); at >= 0 {
+		old = t.receipts[at]
+	}
+	if b := t.clock; r.echo > old.echo && r.echo >= b.first && r.echo <= b.count && now <= b.at+echoLife {
+		r.liveUntil = now + echoLife
+	} else {
+		r.echo, r.liveUntil = old.echo, old.liveUntil
+	}
+}
