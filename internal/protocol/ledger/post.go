@@ -179,6 +179,9 @@ func (p *post) Load() rescue.Load {
 }
 
 func (p *post) Recover(now time.Duration, record packet.Record, share float64) rescue.Fate {
+	if !p.l.mayRecover(now, record.Origin) {
+		return rescue.Taken // a ruling has the rescuer start afresh
+	}
 	return p.l.desk.Recover(now, record, share)
 }
 

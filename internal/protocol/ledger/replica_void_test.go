@@ -216,3 +216,42 @@ func TestASpareOnAThiefsDiskDoesNotVouchForTheThiefsTerm(t *testing.T) {
 		}
 	}
 }
+
+// Nobody in the east has heard of the revocation, so the crew's post there recovers the thief's branch.
+func TestAThiefsUpdatesStayOutThoughAnHonestPostHasRecoveredThem(t *testing.T) {
+	for _, winner := range []int{6, 1} {
+		m := running(t, twoCliques)
+		for _, id := range []int{1, 6, 7} {
+			m.makeSpare(id)
+		}
+		west := m.publisher('a')
+		west.publish(20)
+		m.settle(west)
+		m.partition(4, 5, 6, 7)
+		m.revokeAt(0, 7)
+		m.crash(3, 6)
+		thief := m.leadApart(7, 'x', 70)
+		m.crash(4, 5, 7)
+		m.start(6)
+		for range 2 { // its ballots reach nobody, and leave it ahead of the thief
+			m.promote(6)
+			m.run(time.Second)
+		}
+		m.wipe(4, 5)
+		m.nodes[4].reader, m.nodes[5].reader = reader{}, reader{}
+		m.start(3, 4, 5)
+		crew := m.leadApart(6, 'c', 30)
+		m.start(7)
+		m.await("the thief's updates in the east", time.Minute, func() bool { return m.status(4).Delivered == 120 })
+		m.crash(7)
+		for i := 0; winner == 1 && i < 5; i++ {
+			m.promote(1 - i%2)
+			m.awaitState(1-i%2, StateAccepting)
+			m.run(time.Second)
+		}
+		m.partition()
+		m.settleWithout(west, crew)
+		must(t, m.rule(1, 7, true))
+		m.settle(west, crew, thief)
+	}
+}

@@ -83,6 +83,18 @@ func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
 	return nil
 }
 
+// mayRecover judges an update by the term that first accepted it, whichever has carried it since.
+func (l *replica) mayRecover(now time.Duration, origin packet.Origin) bool {
+	if limit, _ := l.facts.terms.Limit(origin.Term); origin.Seq > limit.Updates {
+		l.sight(nil, message.Sighting{Term: origin.Term, Updates: origin.Seq}) // this may be the only copy left
+		return false
+	}
+	if fact := l.keys.SignAdoption(l.term.Term, origin.Term); fact != nil {
+		l.learn(now, nil, fact)
+	}
+	return true
+}
+
 // shelved is how far the node's own shelf has a term's own packets.
 func (l *replica) shelved(term *lineage.Term) message.Sighting {
 	own := message.Sighting{Term: term.Term}

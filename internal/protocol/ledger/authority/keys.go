@@ -39,6 +39,7 @@ type Keys struct {
 	// revokedNumbers is what version 1 revoked.
 	revokedNumbers map[site.ID]bool
 	rulings        []ruling
+	adoptions      map[packet.Term][]adoption
 }
 
 // bid is a ballot or an opening, and the key that signed it.
@@ -54,7 +55,7 @@ func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 	k := &Keys{
 		me: me, notary: notary, tree: tree,
 		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{},
-		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{},
+		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{}, adoptions: map[packet.Term][]adoption{},
 	}
 	if me.IsPost() {
 		k.Appointment = me.Post.Appointment
@@ -77,8 +78,12 @@ func (k *Keys) Apply(raw []byte) bool {
 		if ok = ok && k.notary.Check(appointed.Key, raw); ok {
 			sum := sha256.Sum256(raw)
 			k.rulings = append(k.rulings, ruling{heard, site.Member{ID: appointed.ID, SignKey: appointed.Key}, site.Digest(sum[:])})
+			k.tree.Revision++
 		}
 		return ok
+	}
+	if heard, appointment, ok := message.Decode[message.Adoption](raw); ok {
+		return k.addAdoption(heard, appointment, raw)
 	}
 	if _, statement, ok := message.Decode[message.Appointment](raw); ok {
 		_, ok = k.readAppointment(statement)
@@ -103,16 +108,18 @@ func (k *Keys) readAppointment(statement []byte) (site.Appointment, bool) {
 	return appointed, err == nil
 }
 
-func (k *Keys) addBid(b bid, appointment []byte) bool {
-	b.key = k.me.SharedKey
-	if len(appointment) > 0 {
-		appointed, ok := k.readAppointment(appointment)
-		if !ok || appointed.ID != b.Holder {
-			return false
-		}
-		b.key = appointed.Key
+// signer checks a fact that a post has signed under its appointment, or if it gives none with the shared key,
+// which says nothing of the number.
+func (k *Keys) signer(appointment, raw []byte) (by site.Appointment, ok bool) {
+	if by, ok = (site.Appointment{Key: k.me.SharedKey}), true; len(appointment) > 0 {
+		by, ok = k.readAppointment(appointment)
 	}
-	if !k.notary.Check(b.key, b.raw) {
+	return by, ok && k.notary.Check(by.Key, raw)
+}
+
+func (k *Keys) addBid(b bid, appointment []byte) bool {
+	by, ok := k.signer(appointment, b.raw)
+	if b.key = by.Key; !ok || len(appointment) > 0 && by.ID != b.Holder {
 		return false
 	}
 	b.raw = bytes.Clone(b.raw)

@@ -22,6 +22,7 @@ type annals struct {
 	facts   [][]byte
 
 	terms    []message.Opening
+	sources  map[packet.Term]packet.Term
 	ended    map[packet.Term]bool
 	admitted map[packet.Term]uint64
 }
@@ -68,6 +69,7 @@ func (a *annals) line(id packet.Term) []message.Opening {
 
 func (a *annals) draw(random *rand.Rand) {
 	a.facts, a.terms, a.ended, a.admitted = nil, nil, map[packet.Term]bool{}, map[packet.Term]uint64{}
+	a.sources = map[packet.Term]packet.Term{}
 	for i := range 2 + random.IntN(7) {
 		o := message.Opening{Term: packet.Term{Count: uint32(1 + i/2), Nonce: uint64(1 + i)}, Holder: site.ID(random.IntN(4)), First: uint64(10 * i)}
 		if i > 0 {
@@ -76,6 +78,11 @@ func (a *annals) draw(random *rand.Rand) {
 		a.terms = append(a.terms, o)
 		a.sign(o.Holder, message.Ballot{Term: o.Term, Holder: o.Holder})
 		a.sign(o.Holder, o)
+		if i > 0 && random.IntN(3) == 0 {
+			a.sources[o.Term] = a.terms[random.IntN(i)].Term
+			a.sign(o.Holder, message.Adoption{Term: o.Term, Source: a.sources[o.Term]})
+			a.sign((o.Holder+1)%4, message.Adoption{Term: o.Term, Source: a.terms[0].Term}) // not its to say
+		}
 	}
 	for range random.IntN(4) {
 		// The revoking node knows one history.
@@ -108,7 +115,7 @@ func (a *annals) check(keys *Keys) error {
 		if !a.ended[o.Term] {
 			promised = o.Term
 		}
-		void := slices.ContainsFunc(line, func(o message.Opening) bool { return a.ended[o.Term] })
+		void := slices.ContainsFunc(line, func(o message.Opening) bool { return a.ended[o.Term] || a.ended[a.sources[o.Term]] })
 		if !void {
 			newest = o.Term
 		}

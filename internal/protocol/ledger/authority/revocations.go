@@ -21,7 +21,7 @@ const (
 	doubted
 	// A term that an earlier release ended is void, but its descendants are not: sites have lived on those.
 	endedAlone
-	// An ended term is void, and so is every term that builds on it.
+	// An ended term is void, and so is every term that builds on it or has recovered from it.
 	ended
 )
 
@@ -36,7 +36,7 @@ func (k *Keys) Shuns(member *site.Member) bool {
 // Ended reports that a term's own key has lost it: nobody promises it.
 func (k *Keys) Ended(term packet.Term) bool { return k.standings[term] >= endedAlone }
 
-// Void reports that a term has ended, or builds on one that has: nobody follows it.
+// Void reports that a term has ended, or has taken updates from one that has: nobody follows it.
 func (k *Keys) Void(term packet.Term) bool { return k.void[term] }
 
 func (k *Keys) addRevocation(r site.Revocation) {
@@ -49,6 +49,7 @@ func (k *Keys) addRevocation(r site.Revocation) {
 	for _, b := range k.bids {
 		k.award(b)
 	}
+	k.tree.Revision++
 	k.review()
 }
 
@@ -58,7 +59,8 @@ func (k *Keys) review() {
 	k.standings, k.void = map[packet.Term]standing{}, map[packet.Term]bool{}
 	k.Ballot, k.Promise = message.Ballot{}, nil
 	judges, tainted := map[string][]judge{}, map[packet.Term]bool{}
-	for _, id := range slices.SortedFunc(maps.Keys(k.terms), packet.Term.Compare) { // so parents come first
+	terms := slices.SortedFunc(maps.Keys(k.terms), packet.Term.Compare) // so parents come first
+	for _, id := range terms {
 		key := string(k.terms[id])
 		if judges[key] == nil {
 			judges[key] = k.judgesOf(k.revoked[key])
@@ -66,8 +68,12 @@ func (k *Keys) review() {
 		for _, j := range judges[key] {
 			k.standings[id] = max(k.standings[id], j.standingOf(id))
 		}
+	}
+	hasEnded := func(id packet.Term) bool { return k.standings[id] == ended }
+	for _, id := range terms {
 		term := k.tree.Find(id)
-		if tainted[id] = k.standings[id] == ended || term != nil && tainted[term.Parent]; tainted[id] || k.Ended(id) {
+		tainted[id] = hasEnded(id) || slices.ContainsFunc(k.sources(id), hasEnded) || term != nil && tainted[term.Parent]
+		if tainted[id] || k.Ended(id) {
 			k.void[id] = true
 		}
 	}
@@ -133,7 +139,7 @@ func (k *Keys) Revocation(m site.Member) site.Revocation {
 }
 
 // KnownTerms is the Revocation.Known that leaves a key the terms which this node knows it to have
-// opened and has no doubt of, and no other. Those in the node's own history come first.
+// opened and has no doubt of, and no other. Those that its history rests on come first.
 func (k *Keys) KnownTerms(key ed25519.PublicKey) (known []packet.Term) {
 	covered := map[packet.Term]bool{}
 	name := func(id packet.Term) {
@@ -147,6 +153,11 @@ func (k *Keys) KnownTerms(key ed25519.PublicKey) (known []packet.Term) {
 	}
 	for term := range k.tree.Newest().Line {
 		name(term.Term)
+	}
+	for term := range k.tree.Newest().Line {
+		for _, source := range k.sources(term.Term) {
+			name(source)
+		}
 	}
 	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(k.opened), packet.Term.Compare)) {
 		if k.standings[id] == sound {

@@ -25,6 +25,8 @@ type Tree struct {
 	Void func(packet.Term) bool
 	// Admitted, if set, answers for Limit.
 	Admitted func(packet.Term) (limit Shared, suspect bool)
+	// Revision rises whenever that may admit more.
+	Revision uint64
 }
 
 // Add takes an opening that the post signed, in any order.

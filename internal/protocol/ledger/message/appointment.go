@@ -11,11 +11,12 @@ type Appointment struct{}
 
 func (Appointment) Kind() Kind { return KindAppointment }
 
-// KindBlanket and KindRuling are facts too. KindSighting is not.
+// All of these but KindSighting are facts too.
 const (
 	KindBlanket Kind = iota + 65
 	KindRuling
 	KindSighting
+	KindAdoption
 )
 
 // Ruling says whether the updates of a revoked key's term are to be published again, and up to which packet
@@ -41,6 +42,11 @@ type Sighting struct {
 	Packets, Updates uint64
 }
 
+// Adoption says that a term has recovered updates which Source first accepted, and so falls if Source does. It has a
+// Ballot's tail and signature.
+type Adoption struct{ Term, Source packet.Term }
+
+func (Adoption) Kind() Kind { return KindAdoption }
 func (Ruling) Kind() Kind   { return KindRuling }
 func (Blanket) Kind() Kind  { return KindBlanket }
 func (Sighting) Kind() Kind { return KindSighting }

@@ -96,14 +96,14 @@ type Rescuer struct {
 	// listed is what the latest settlement named.
 	listed  stretch.Set
 	roundAt time.Duration
-	// revision is the log's, as of all that is done. damage is for the next settlement.
+	// revision is the shelf's grounds, as of all that is done. damage is for the next settlement.
 	revision uint64
 	damage   uint32
 }
 
 // NewRescuer returns a rescuer with nothing to do yet.
 func NewRescuer(shelf *Shelf, post Post, fetcher Fetcher) *Rescuer {
-	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.node.Log.Revision()}
+	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.grounds()}
 }
 
 // Review does what can be done just now, and returns when to look again. Call it also after the shelf has
@@ -135,10 +135,10 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	return rs.retryAt
 }
 
-// doubtDone forgets what is done once the log has lost packets, which may have been the new copies. It waits for
-// the work in hand, or a failing disk could keep a long rescue at its start.
+// doubtDone forgets what is done once the log has lost packets, which may have been the new copies, or a ruling
+// may have admitted more. It waits for the work in hand, or a failing disk could keep a long rescue at its start.
 func (rs *Rescuer) doubtDone() {
-	revision := rs.shelf.node.Log.Revision()
+	revision := rs.shelf.grounds()
 	if revision == rs.revision || len(rs.ready) > 0 || len(rs.claimed().Minus(rs.done).Minus(rs.postponed).Minus(rs.offered)) > 0 {
 		return
 	}

@@ -13,18 +13,14 @@ import (
 func (s *Shelf) Standing() stretch.Set {
 	var all []stretch.Stretch
 	for _, run := range s.Held() {
-		tip, listed := s.node.Terms.Find(run.Branch), false
-		if tip == nil {
-			all = append(all, run)
-		}
-		for term := range tip.Line {
-			// A ruling may come after the whole run is settled, so what it admits is claimed under its own name too.
-			limit, suspect := s.node.Terms.Limit(term.Term)
-			part := stretch.Stretch{Branch: term.Term, From: run.From, To: min(run.To, limit.Packets)}
-			if part.Valid() && (suspect && part.To > term.First || !suspect && !listed) {
-				all, listed = append(all, part), true
+		for term := range s.node.Terms.Find(run.Branch).Line {
+			if limit, suspect := s.node.Terms.Limit(term.Term); !suspect || min(run.To, limit.Packets) > term.First {
+				break
 			}
-			run.To = min(run.To, term.First)
+			run.Branch, run.To = term.Parent, min(run.To, term.First)
+		}
+		if run = s.admitted(run); run.Valid() {
+			all = append(all, run)
 		}
 	}
 	return stretch.Join(all)
@@ -51,3 +47,6 @@ func (s *Shelf) Packet(branch packet.Term, n uint64) []byte {
 	}
 	return nil
 }
+
+// grounds changes when what has been settled may need publishing after all.
+func (s *Shelf) grounds() uint64 { return s.node.Log.Revision() + s.node.Terms.Revision }
