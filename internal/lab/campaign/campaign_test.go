@@ -52,7 +52,7 @@ func TestTrialsSurviveTheirFilesAndCoverEveryFault(t *testing.T) {
 			faults[fault.Do] = true
 		}
 	}
-	if len(events) != 13 || len(faults) != 21 {
+	if len(events) != 13 || len(faults) != 22 {
 		t.Errorf("only these occur: %v, %v", events, faults)
 	}
 }

@@ -64,6 +64,7 @@ const (
 	Export           FaultKind = "export"
 	Import           FaultKind = "import"
 	Usurp            FaultKind = "usurp"
+	Mislead          FaultKind = "mislead"
 	Revoke           FaultKind = "revoke"
 )
 
@@ -153,6 +154,8 @@ func (s *staging) stage(f Fault) error {
 		once(func(run *sim.Sim) { _ = run.Import(f.Node, stick) }) // its disk may be failing
 	case Usurp:
 		once(func(run *sim.Sim) { run.Usurp(f.Node) })
+	case Mislead:
+		once(func(run *sim.Sim) { run.Mislead(f.Node) })
 	case Revoke:
 		once(func(run *sim.Sim) { run.Revoke(f.Node, run.Post()) })
 	default:

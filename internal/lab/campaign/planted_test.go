@@ -39,6 +39,18 @@ var bugs = []struct {
 		"a key that the index lacks taken for new", "ledger/repeat/search.go",
 		"s = Untraced", "s = Absent", "prefix", 3,
 	},
+	{
+		"a term that stands on a void one", "ledger/authority/revocations.go",
+		" || term != nil && tainted[term.Parent]", " || term != nil && false", "prefix", 3,
+	},
+	{
+		"a term that keeps what it recovered from a thief", "ledger/authority/revocations.go",
+		"slices.ContainsFunc(k.sources(id), hasEnded)", "false", "prefix", 3,
+	},
+	{
+		"a rescue that takes a thief's updates from an honest term", "ledger/replica_withheld.go",
+		"origin.Seq > limit.Updates", "limit.Updates > 0 && false", "prefix", 3,
+	},
 }
 
 func TestPlantedBugs(t *testing.T) {

@@ -45,9 +45,12 @@ func Draw(seed uint64) Trial {
 	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign)), keeper: -1}
 	d.StandIn = !d.oneIn(3)
 	d.drawRadio()
-	if d.isTakeover() {
+	switch {
+	case d.isTakeover():
 		d.drawTakeover()
-	} else {
+	case d.isTheft():
+		d.drawTheft()
+	default:
 		d.drawAnyTrouble()
 	}
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })

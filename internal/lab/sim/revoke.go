@@ -1,8 +1,16 @@
 package sim
 
 import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
 	"tidecast/internal/lab/record"
+	"tidecast/internal/protocol/ledger"
 )
+
+// falseOrders is how many updates a thief publishes at a time.
+const falseOrders = 10
 
 // Revoke has the site's office revoke a member, and gives that to a node which is running. As at a real
 // site, the office knows of the member's terms what that node does.
@@ -35,6 +43,22 @@ func (s *Sim) Usurp(node int) {
 	if h.start(); h.running() {
 		_ = h.node.Ledger().Promote(h.clock()) // it refuses if it has heard that it is revoked
 	}
+}
+
+// Mislead has a usurper publish updates of its own, which are no part of the load.
+func (s *Sim) Mislead(node int) {
+	h := s.hosts[node]
+	if !h.running() {
+		return
+	}
+	defer h.catch()
+	thief := ledger.PublisherID{5}
+	binary.BigEndian.PutUint64(thief[1:], uint64(h.now))
+	for counter := range uint64(falseOrders) {
+		body := fmt.Appendf(nil, "false %d", counter)
+		h.node.Ledger().Offer(h.clock(), ledger.Offer{Publisher: thief, Counter: counter + 1, Body: body, New: true, Done: func(time.Duration, ledger.Outcome) {}})
+	}
+	h.stir()
 }
 
 // Post is the node that the publisher offers to.
