@@ -39,7 +39,7 @@ type Status struct {
 	HighestMember uint32 `json:"highest_member"`
 	// Revoked names the members that it knows to be revoked, or gives their numbers as "#number".
 	Revoked []string `json:"revoked,omitzero"`
-	// Unanswered names the tablets that a recovering post has not heard from, or that a promotion passed over.
+	// Unanswered names the tablets that a recovering post has not heard from, or that a promotion passed over and are not back.
 	Unanswered []string `json:"unanswered,omitzero"`
 	// Awaited names those of them that a recovering post is waiting for.
 	Awaited []string `json:"awaited,omitzero"`
@@ -172,7 +172,9 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			status.Post = n.nameOf(log.Post, stream.Links)
 		}
 		for _, member := range log.Unanswered {
-			status.Unanswered = append(status.Unanswered, member.Name)
+			if !n.core.Watch().HeardSince(member.ID, n.core.Ledger().Election().OpenedAt()) {
+				status.Unanswered = append(status.Unanswered, member.Name)
+			}
 		}
 		for _, member := range log.Awaited {
 			status.Awaited = append(status.Awaited, member.Name)

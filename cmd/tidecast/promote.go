@@ -47,10 +47,11 @@ func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.D
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and is accepting updates.\n", status.Name)
 		return err
 	}
-	if status.State == "refusing" {
-		notice(cmd, "%s is already the post, so a promotion changes nothing; waiting for it to accept", status.Name)
-	} else if err := node.PromoteWithKeys(cmd.Context(), folder); err != nil {
+	if err := node.PromoteWithKeys(cmd.Context(), folder); err != nil {
 		return fmt.Errorf("%s: %w", status.Name, err)
+	}
+	if status.State == "refusing" {
+		notice(cmd, "%s is already the post, and takes over again from any that was promoted out of its reach; waiting for it to accept", status.Name)
 	} else {
 		notice(cmd, "%s is promoted, and is asking the mesh for the newest updates", status.Name)
 	}
@@ -68,7 +69,9 @@ func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.D
 	} else if status.Accepting {
 		fmt.Fprintln(out, "Every tablet has answered.")
 	}
-	if !status.Accepting {
+	if status.State == "fenced" {
+		return fmt.Errorf("after %v %s is fenced, and takes over by itself only if its promotion turns out to be the later: %s", wait, status.Name, status.Reason)
+	} else if !status.Accepting {
 		return fmt.Errorf("after %v %s is still not accepting, but needs no second promotion: %s", wait, status.Name, status.Reason)
 	}
 	_, err = fmt.Fprintf(out, "%s is the post in term %d, and goes on after update %d.\n", status.Name, status.Term, status.Delivered)

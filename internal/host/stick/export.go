@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
@@ -35,8 +36,8 @@ func Export(ctx context.Context, nodeFolder, to string, progress Progress) (resu
 		return result, err
 	}
 	nothing := fmt.Errorf("%s has no accepted updates to export", nodeFolder)
-	source, err := openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))}, awaitSave)
-	if errors.Is(err, fs.ErrNotExist) {
+	source, err := openFolder(nodeFolder, identity)
+	if _, statErr := os.Stat(logFolder(nodeFolder)); errors.Is(statErr, fs.ErrNotExist) && err != nil {
 		return result, nothing
 	} else if err != nil {
 		return result, fmt.Errorf("%s: %w", nodeFolder, err)
@@ -120,8 +121,9 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	survey := view.Survey()
 	m.Finished, m.Packets, m.Branches = true, survey.Held, stretch.Join(append(m.Branches, view.Branches()...))
 	if owed, known := s.view.Owed(); known && s.view.Term() == view.Term() {
-		m.Owed = owed
+		m.Owed, m.Short = owed, 0
 	}
+	m.Short = max(m.Short, s.manifest.Short)
 	if err := m.save(value, &stick.disk); err != nil {
 		return result, err
 	}

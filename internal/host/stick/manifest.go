@@ -25,6 +25,8 @@ type manifest struct {
 	Site [16]byte
 	// Branches is all that was ever put on the stick's shelf. Owed is what the post had yet to publish again.
 	Branches, Owed stretch.Set
+	// Short is the fewest packets that can be the whole record, after an export from a node that could not save what it had.
+	Short uint64
 }
 
 // openManifest returns a manifest of version 0 where there is none.

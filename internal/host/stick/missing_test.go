@@ -173,3 +173,21 @@ func TestAFolderInMemoryIsNoStick(t *testing.T) {
 		t.Errorf("/dev/shm is taken for place %d", place)
 	}
 }
+
+func TestAStickKeepsThatItsNodeCouldNotSaveAllThatItHad(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	s.publish(10)
+	source, err := OpenNode(ledger.Config{Identity: s.members[1], FS: vfs.ReadFolder(logFolder(s.Folder("one")))})
+	must(t, err)
+	source.manifest.Short = source.view.End + 1 // only root can mount a read-only disk
+	folder, err := vfs.OpenFolder(stick)
+	must(t, err)
+	_, err = source.ExportTo(t.Context(), ledger.Config{Identity: s.members[1], FS: folder}, quiet)
+	wantError(t, err, "read-only")
+	must(t, errors.Join(source.Close(), folder.Close()))
+	_, err = s.read(stick)
+	wantError(t, err, "read-only")
+	s.export("post", stick)
+	_, err = s.read(stick)
+	must(t, err)
+}

@@ -93,7 +93,7 @@ func openForReading(path string) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(path))}, awaitSave)
+	return openFolder(path, identity)
 }
 
 // OpenKeyless opens an export with none of its site's keys, so only its checksums are checked. Import checks its signatures.

@@ -84,7 +84,8 @@ func (s *testSite) open(name string, quota int64) *testNode {
 	n := &testNode{site: s}
 	n.folder, err = vfs.OpenFolder(logFolder(s.Folder(name)))
 	must(s.t, err)
-	n.Ledger, err = ledger.Open(s.now, ledger.Config{Identity: identity, FS: n.folder, Disk: s, Random: rand.Reader, Quota: quota, NoCompression: true}, n)
+	undated := struct{ vfs.FS }{n.folder} // so that a copy of a folder stands for an image of its disk
+	n.Ledger, err = ledger.Open(s.now, ledger.Config{Identity: identity, FS: undated, Disk: s, Random: rand.Reader, Quota: quota, NoCompression: true}, n)
 	must(s.t, err)
 	return n
 }

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/store"
@@ -17,7 +20,7 @@ import (
 type Source struct {
 	ledger *ledger.Ledger
 	view   ledger.View
-	// manifest is an export's. For a node it has only Owed.
+	// manifest is an export's. For a node it has only Owed and Short.
 	manifest manifest
 	// faults are why it may hold or know less than it did.
 	faults []error
@@ -79,7 +82,27 @@ func openRunning(config ledger.Config, pause func()) (*Source, error) {
 	}
 }
 
-func awaitSave() { time.Sleep(savePause) }
+// openFolder opens the log in a node's folder. The node may be running.
+func openFolder(nodeFolder string, identity *site.Identity) (*Source, error) {
+	path := logFolder(nodeFolder)
+	s, err := openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(path)}, func() { time.Sleep(savePause) })
+	if err == nil && runsReadOnly(path) {
+		s.manifest.Short = s.view.End + 1
+	}
+	return s, err
+}
+
+// runsReadOnly reports a node that runs from memory, and cannot even save that its log is behind.
+func runsReadOnly(path string) bool {
+	if !errors.Is(unix.Access(path, unix.W_OK), unix.EROFS) {
+		return false
+	}
+	folder, err := vfs.OpenFolder(path)
+	if err == nil {
+		_ = folder.Close() // it only held the lock
+	}
+	return errors.Is(err, vfs.ErrInUse)
+}
 
 var errNoExport = errors.New(`it is not a folder that "tidecast export" made`)
 
@@ -132,8 +155,11 @@ func (s *Source) damage() error {
 	return errors.Join(faults...)
 }
 
-// owed says that the post knew of stranded updates that are neither in the stream nor on the shelf.
+// owed says that a node knew of updates that its disk did not have, and that have not come since.
 func (s *Source) owed() error {
+	if s.view.Accepted < s.manifest.Short {
+		return errors.New("the node was running on a read-only disk, which lacks all that has come since: export another node to the stick")
+	}
 	if count := s.view.Outside(s.manifest.Owed.Minus(s.view.Branches())).Count(); count > 0 {
 		return fmt.Errorf("the post had yet to publish again up to %d packets of a stranded branch: keep its tablets in reach "+
 			"until the post's status has no Stranded line, and export the post again", count)

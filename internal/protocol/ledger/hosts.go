@@ -70,6 +70,13 @@ func (h host) AwaitsBranch(now time.Duration) bool {
 	return h.l.term.Term.Count > election.FirstTenure && (!h.l.election.HeardAll(now) || h.l.post.rescuer.Stranded() > 0)
 }
 
+func (h host) TimeOfDay() time.Time {
+	if h.l.wallClock == nil {
+		return time.Time{}
+	}
+	return h.l.wallClock()
+}
+
 func (h host) LogTerm() TermID {
 	term, _ := h.l.lastTerm()
 	return term

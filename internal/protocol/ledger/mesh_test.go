@@ -47,9 +47,10 @@ type mesh struct {
 	// unheard picks out messages that never arrive.
 	unheard func(to int, kind message.Kind) bool
 	// rewrite may change a message as it is sent.
-	rewrite  func(to int, raw []byte) []byte
-	capacity int
-	quota    int64
+	rewrite   func(to int, raw []byte) []byte
+	capacity  int
+	quota     int64
+	wallClock func() time.Time // or nil
 }
 
 type node struct {
@@ -213,6 +214,7 @@ func (m *mesh) start(ids ...int) {
 		n.links, n.wakeAt = map[control.Port]*link{}, control.Never
 		l, err := Open(m.now, Config{
 			Identity: n.identity, FS: n.disk, Disk: n, Random: rand.NewChaCha8(seed), Verify: n.verify, Capacity: m.capacity, Quota: m.quota,
+			WallClock: m.wallClock,
 		}, n)
 		must(m.t, err)
 		n.ledger = l

@@ -44,6 +44,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	l.index().Lead(p.press)
 	l.desk.Lead(l.term, l.indexer)
 	p.rescuer, l.post = rescue.NewRescuer(l.shelf, p, l.history.fetcher), p
+	l.deliver(now) // a post's readers pass any hole that its term was opened over
 	l.assignDuties(now)
 }
 

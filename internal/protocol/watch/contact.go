@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tidecast/internal/base/site"
 )
 
 // Contact is a tablet's newest report, and when it arrived.
@@ -48,4 +50,10 @@ func (c *Contact) update(now time.Duration, report Report) {
 // Contacts lists by number what this node has heard while it was the post, its own report included.
 func (w *Watch) Contacts() []Contact {
 	return slices.SortedFunc(maps.Values(w.heard), func(a, b Contact) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// HeardSince reports whether a member has made a report since that time which has come here.
+func (w *Watch) HeardSince(id site.ID, since time.Duration) bool {
+	contact, heard := w.heard[id]
+	return heard && contact.Made >= since
 }

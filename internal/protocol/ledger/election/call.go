@@ -34,8 +34,8 @@ func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, w
 	if e.call.Term == term {
 		fields.Round += e.call.Round
 	}
-	if e.promotedAt != nil {
-		fields.Promoted = now - *e.promotedAt
+	if e.promotion != nil {
+		fields.Promoted = now - e.promotion.at
 	}
 	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, wanted), heardAt: now}
 	e.node.Flood(control.MaxPorts, e.call.raw)
@@ -48,6 +48,13 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 		e.early[from] = bytes.Clone(raw)
 		return
 	}
+	if ok && fields.Term == e.outbidBy && e.keys.SignedByPost(fields.Term, raw) {
+		e.outbid, e.outbidBy = e.outbid+1, packet.Term{}
+	}
+	if ok && fields.Promoted > 0 && e.keys.Ballot.Term.After(fields.Term) {
+		e.heardAppeal(now, from, fields, raw)
+		return
+	}
 	newer := fields.Term.After(e.call.Term) || fields.Term == e.call.Term && fields.Round > e.call.Round
 	if !ok || !newer || fields.Term != e.keys.Ballot.Term || !e.keys.SignedByPost(fields.Term, raw) {
 		return
@@ -55,7 +62,7 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 	e.call = call{Call: fields, wanted: new(big.Int).SetBytes(wanted), raw: bytes.Clone(raw), heardAt: now, upstream: from}
 	e.node.Flood(from, raw)
 	e.Answer(now)
-	e.contest(now, fields.Promoted)
+	e.contest(now, fields)
 }
 
 // TakeEarlyCalls hears again the calls that came before their ballots.

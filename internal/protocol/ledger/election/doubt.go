@@ -14,6 +14,7 @@ const (
 	doubtMissing  = "its log is missing"
 	doubtShort    = "the end of its log is damaged"
 	doubtOld      = "its log is older than the mesh's"
+	doubtCopy     = "its folder is a copy, and may be old"
 	doubtRecord   = "some of its files are older than the others"
 	doubtTakeover = "it is taking over from another post"
 )
@@ -23,8 +24,11 @@ const (
 const mostUnrecorded = 8192
 
 // Found marks a post's folder as that of a site which has never run. Nothing else tells a first start from one with an emptied disk.
-func Found(folder vfs.FS) error {
-	file, err := folder.Open(site.NewSiteFile, true)
+func Found(folder vfs.FS) error { return create(folder, site.NewSiteFile) }
+
+// create durably makes an empty file.
+func create(folder vfs.FS, name string) error {
+	file, err := folder.Open(name, true)
 	if err != nil {
 		return err
 	}
@@ -49,10 +53,12 @@ func (e *Election) endNewSite() error {
 // Start starts a poll if, as far as its disk knows, this node is the post.
 func (e *Election) Start(now time.Duration) {
 	newest := e.keys.Ballot
-	if e.mayLead() != nil || !e.keys.NewestIsOwn() {
+	if e.recallPromotion(now); e.mayLead() != nil || !e.keys.NewestIsOwn() {
 		return
 	}
-	switch {
+	switch restored := e.isRestored(); {
+	case restored && e.record.Opening != nil && (e.record.Doubt == "" || e.record.Doubt == doubtShort):
+		e.record.Doubt = doubtCopy
 	case e.record.Doubt != "":
 	case e.record.Opening == nil && (e.log.End() > 0 || !e.isNewSite()):
 		e.record.Doubt = doubtMissing

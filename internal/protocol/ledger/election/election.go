@@ -35,6 +35,9 @@ type Record struct {
 	Doubt      string    `json:",omitempty"`
 	Promoted   bool      `json:",omitempty"`
 	Neighbours []site.ID `json:",omitempty"`
+	// Promotion lasts until a later one is heard of.
+	Promotion *Promotion `json:",omitempty"`
+	Anchor    Anchor     `json:",omitzero"`
 	// Owed is a stretch.Set of the stranded packets that it has heard of as the post, and has yet to publish again.
 	Owed []byte `json:",omitempty"`
 }
@@ -59,6 +62,9 @@ type Node interface {
 	Learn(now time.Duration, fact []byte)
 	FactsSaved() bool
 	Align(now time.Duration)
+
+	// TimeOfDay is by a clock that may be wrong, or zero.
+	TimeOfDay() time.Time
 
 	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
@@ -85,15 +91,23 @@ type Election struct {
 	poll *poll // set while the node is a candidate
 	won  *poll // set while it leads the term that this opened
 	// call is the latest of a candidate or post, this node or another. early has those that overtook their ballots.
-	call       call
-	early      [control.MaxPorts][]byte
-	outbid     int            // see twinBids
-	promotedAt *time.Duration // the operator's latest word in this life, or nil
+	call  call
+	early [control.MaxPorts][]byte
+	// outbid counts the ballots of a running copy of this node, and outbidBy is the last that may be one. See twinBids.
+	outbid   int
+	outbidBy packet.Term
+
+	promotion *promotion // or nil
+	appeals   map[packet.Term]appeal
+	anchoring anchoring
 }
 
 // New is a follower until Start.
 func New(node Node, keys *authority.Keys, record *Record, log *store.Log, folder vfs.FS, disk store.Runner, random io.Reader) *Election {
-	return &Election{node: node, me: keys.Me(), keys: keys, terms: keys.Terms(), record: record, log: log, folder: folder, disk: disk, random: random}
+	return &Election{
+		node: node, me: keys.Me(), keys: keys, terms: keys.Terms(), record: record, log: log, folder: folder, disk: disk, random: random,
+		appeals: map[packet.Term]appeal{},
+	}
 }
 
 // Polling reports that the node is a candidate.
@@ -121,7 +135,8 @@ func (e *Election) reach(term packet.Term, packets uint64) uint64 {
 }
 
 // twinBids is how often one poll may be outbid in this post's own name before it takes that for the
-// work of a running copy of itself, and gives way. A promoted post holds out twice as long.
+// work of a running copy of itself, and gives way. A promoted post holds out twice as long. Only a ballot
+// that is followed by its call counts. The mesh also keeps those of all earlier lives, and hands them over in any order.
 const twinBids = 8
 
 func (e *Election) ownBallot() packet.Term {
@@ -138,13 +153,11 @@ func (e *Election) ownTerm() packet.Term {
 func (e *Election) chooseRole(now time.Duration) {
 	newest := e.keys.Ballot
 	switch {
-	case e.mayLead() != nil:
-	case !newest.Term.After(e.ownBallot()):
-		e.announcePromotion(now) // the news may be of a rival's ballot
+	case e.mayLead() != nil || !newest.Term.After(e.ownBallot()):
 	case e.keys.NewestIsOwn() && (e.outbid < twinBids || e.record.Promoted && e.outbid < 2*twinBids):
 		// It is from a life that this disk does not remember.
 		if e.poll != nil && e.poll.balloted {
-			e.outbid++
+			e.outbidBy = newest.Term
 		}
 		e.doubt(doubtOld)
 		e.becomeCandidate(now, e.record.Promoted)

@@ -24,6 +24,7 @@ type member struct {
 	site     []*ledgertest.Node
 	record   Record
 	promised packet.Term
+	marked   uint64
 	opened   *Opened
 	told     map[control.Port][][]byte // what is flooded counts as told to MaxPorts
 }
@@ -38,7 +39,8 @@ type host struct{ m *member }
 
 func (h host) Term() *lineage.Term                 { return h.m.Term() }
 func (h host) LogTerm() packet.Term                { return packet.Term{} }
-func (h host) Marked() uint64                      { return 0 }
+func (h host) TimeOfDay() time.Time                { return time.Time{} }
+func (h host) Marked() uint64                      { return h.m.marked }
 func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m.Log.End()}} }
 func (h host) Unindexed(uint64, uint64) bool       { return false }
 func (h host) Index(time.Duration, uint64) bool    { return true }

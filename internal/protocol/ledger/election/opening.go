@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
@@ -101,10 +102,17 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 	if p.opening.promoted {
 		opened.PassedOver = e.silent(p, e.keys.Roster)
 	}
-	e.poll, e.won, e.outbid = nil, p, 0
-	p.damaged, p.reviewAt, p.callAt = e.log.Stats().Damaged, now, now
+	e.poll, e.won, e.outbid, e.anchoring.set = nil, p, 0, false
+	p.damaged, p.reviewAt, p.callAt, p.openedAt = e.log.Stats().Damaged, now, now, now
 	e.node.Lead(now, opened)
-	e.announcePromotion(now)
+}
+
+// OpenedAt is when this post opened its term, or control.Never at any other node.
+func (e *Election) OpenedAt() time.Duration {
+	if e.won == nil {
+		return control.Never
+	}
+	return e.won.openedAt
 }
 
 // Opening is the term of a candidate that has chosen its history, which must then not grow. Otherwise it is zero.

@@ -46,7 +46,7 @@ type poll struct {
 	callGap time.Duration
 	callAt  time.Duration
 
-	startedAt, answeredAt, refilledAt, reviewAt time.Duration
+	startedAt, answeredAt, refilledAt, reviewAt, openedAt time.Duration
 }
 
 // Wait is what holds a poll up, for the operator.
@@ -120,15 +120,28 @@ func (e *Election) silent(p *poll, among []site.ID) (ids []site.ID) {
 
 // Deadline is when Wake is next due, or control.Never.
 func (e *Election) Deadline() time.Duration {
-	if e.poll == nil {
-		return control.Never
+	switch {
+	case e.poll != nil:
+		return e.poll.reviewAt
+	case e.anchorIsDue():
+		return min(e.promotionDeadline(), e.anchoring.dueAt)
 	}
-	return e.poll.reviewAt
+	return e.promotionDeadline()
 }
 
-// Wake takes the poll's next step.
+// Wake does what is due.
 func (e *Election) Wake(now time.Duration) {
-	p := e.poll
+	switch {
+	case e.poll != nil:
+		e.stepPoll(now, e.poll)
+	case e.promotionDeadline() <= now:
+		e.tendPromotion(now)
+	case e.anchorIsDue():
+		e.moveAnchor(now)
+	}
+}
+
+func (e *Election) stepPoll(now time.Duration, p *poll) {
 	p.reviewAt = control.Never
 	switch {
 	case p.saving:
@@ -138,6 +151,11 @@ func (e *Election) Wake(now time.Duration) {
 		return
 	case p.opening != nil:
 		e.continueOpening(now, p)
+		return
+	case e.node.Term().ID().Count >= p.term.Count && p.term.Count < lastCount:
+		// It bid before it knew of that term, and is the newer only by its nonce. Readers go by the count.
+		e.doubt(doubtOld)
+		e.becomeCandidate(now, e.record.Promoted)
 		return
 	}
 	p.reviewAt = now + reviewGap

@@ -3,40 +3,150 @@ package election
 import (
 	"errors"
 	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/message"
 )
+
+// Of two promotions the later stands, since the operator has moved the publishers there. Terms cannot say which that is. So
+// a promoted node that is outbid keeps calling under its own ballot, until the winner has told it the age of its promotion.
+// Then it either takes over or forgets its own. Each end measures its own age on its own clock, and the answer's trip only
+// makes the rival's look later, so they cannot both insist.
 
 // ErrNoPostKey means that a node cannot be promoted.
 var ErrNoPostKey = errors.New("this node does not have the post's key")
 
-// promotionTries is how often a promoted node outbids a ballot that it had not heard of.
-const promotionTries = 3
+const (
+	// promotionTries is how often a promoted node outbids a ballot that it had not heard of.
+	promotionTries = 3
+	// ageGap is how often a post saves its promotion's age.
+	ageGap = time.Minute
+)
 
-// Promote has the node take over without waiting for every tablet. It does nothing at a post that is already in its term.
+// Promotion is the operator's latest word. It was Age old when the node's time of day was Clock, which is
+// trusted only to say how long the node has been down.
+type Promotion struct {
+	Age   time.Duration
+	Clock time.Time `json:",omitzero"`
+}
+
+// promotion is that word in this life.
+type promotion struct {
+	at time.Duration
+	// recalled says that it is from an earlier life.
+	recalled       bool
+	savedAt, askAt time.Duration
+	askGap         time.Duration
+}
+
+// appeal is the latest call that was heard from a node which is outbid.
+type appeal struct {
+	round   uint32
+	heardAt time.Duration
+}
+
+// Promote has the node take over without waiting for every tablet. A post that is in its term goes on, but
+// takes over from any earlier promotion that it has yet to hear of.
 func (e *Election) Promote(now time.Duration) error {
 	if err := e.mayLead(); err != nil {
 		return err
 	}
-	if e.won == nil {
-		e.promotedAt = &now
+	e.promotion = &promotion{at: now}
+	if e.saveAge(now); e.won == nil {
 		e.takeOver(now)
 	}
 	return nil
 }
 
-// contest answers the call of a rival that has outbid this node. Of two promotions the later stands,
-// since the operator has moved the publishers there. Each end measures its own on its own clock, and the
-// call's trip only makes the rival's look later, so they cannot both insist.
-func (e *Election) contest(now, rivalPromoted time.Duration) {
-	if e.promotedAt != nil && rivalPromoted > now-*e.promotedAt && e.poll == nil && e.won == nil && e.mayLead() == nil {
-		e.takeOver(now)
+func (e *Election) saveAge(now time.Duration) {
+	e.promotion.savedAt = now
+	e.record.Promotion = &Promotion{now - e.promotion.at, e.node.TimeOfDay()}
+	if e.won != nil { // a candidate saves it with its ballot
+		e.node.Save(nil)
 	}
 }
 
-// announcePromotion lets any rival that this post has fenced contest that.
-func (e *Election) announcePromotion(now time.Duration) {
-	if e.won != nil && e.promotedAt != nil {
-		e.sendCall(now, e.won.term, 0, nil)
+// recallPromotion drops a word whose age the clock cannot tell. It could pass for the later, and depose a working post.
+func (e *Election) recallPromotion(now time.Duration) {
+	const longest = 100 * 365 * 24 * time.Hour // so that no sum wraps
+	saved := e.record.Promotion
+	if saved == nil || e.promotion != nil {
+		return
+	}
+	e.record.Promotion = nil
+	if down := e.node.TimeOfDay().Sub(saved.Clock); !saved.Clock.IsZero() && down >= 0 && down < longest-saved.Age {
+		e.promotion = &promotion{at: now - saved.Age - down, recalled: true}
+		e.saveAge(now)
+	}
+}
+
+func (e *Election) forgetPromotion() {
+	if e.promotion != nil {
+		e.promotion, e.record.Promotion = nil, nil
+		e.node.Save(nil)
+	}
+}
+
+// contests reports that this node was promoted, has been outbid, and has yet to hear which promotion is the later.
+func (e *Election) contests() bool {
+	return e.promotion != nil && e.poll == nil && e.won == nil && e.mayLead() == nil
+}
+
+// promotionDeadline is when tendPromotion is next due.
+func (e *Election) promotionDeadline() time.Duration {
+	switch {
+	case e.promotion != nil && e.won != nil:
+		return e.promotion.savedAt + ageGap
+	case e.contests() && e.record.Ballot != nil && !e.keys.NewestIsOwn():
+		return e.promotion.askAt
+	}
+	return control.Never
+}
+
+func (e *Election) tendPromotion(now time.Duration) {
+	if e.won != nil {
+		e.saveAge(now)
+		return
+	}
+	p, term := e.promotion, e.ownBallot()
+	p.askGap = min(max(2*p.askGap, leastCallGap), mostCallGap)
+	p.askAt = now + p.askGap
+	e.node.Learn(now, e.record.Ballot) // nobody could check the call without it
+	fields := message.Call{Term: term, Round: e.appeals[term].round + 1, Promoted: max(now-p.at, 1)}
+	e.appeals[term] = appeal{fields.Round, now}
+	e.node.Flood(control.MaxPorts, e.keys.SignAsPost(term, fields, nil))
+}
+
+// heardAppeal passes on the call of a promoted node that is outbid. The post answers it with a call of its own,
+// which wants nobody, and has that node's nonce for its Start.
+func (e *Election) heardAppeal(now time.Duration, from control.Port, fields message.Call, raw []byte) {
+	last, heard := e.appeals[fields.Term]
+	// Its rounds start afresh when it restarts.
+	if heard && fields.Round <= last.round && now-last.heardAt < callLife || e.keys.Void(fields.Term) || !e.keys.SignedByPost(fields.Term, raw) {
+		return
+	}
+	e.appeals[fields.Term] = appeal{fields.Round, now}
+	if e.won == nil {
+		e.node.Flood(from, raw)
+	} else if e.call.Term != e.won.term || now-e.call.heardAt >= leastCallGap {
+		e.sendCall(now, e.won.term, fields.Term.Nonce, nil)
 		e.won.callAt = now // it has replaced any call for answers
+	}
+}
+
+// contest answers the call of a rival that has outbid this node.
+func (e *Election) contest(now time.Duration, rival message.Call) {
+	if !e.contests() {
+		return
+	}
+	// A clock may have jumped over a restart, so a recalled word yields to any proof: a rival that goes on from this
+	// node's term has known of it. And a copy of this node recalls the very same word.
+	overtaken := e.promotion.recalled && (e.keys.NewestIsOwn() || e.record.Opening != nil && e.terms.Find(rival.Term).IsOrFollows(e.ownTerm()))
+	switch {
+	case rival.Promoted > now-e.promotion.at && !overtaken:
+		e.takeOver(now)
+	case overtaken || rival.Start == e.ownBallot().Nonce: // any other call may have waited long for a link
+		e.forgetPromotion()
 	}
 }
 

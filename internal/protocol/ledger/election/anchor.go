@@ -1,0 +1,115 @@
+package election
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidecast/internal/base/vfs"
+)
+
+// A backup has the very bytes of a post that stopped at that moment, so its files' content cannot show it to be old. The post
+// therefore keeps an empty file, its anchor, which it renames as the stream grows. A backup that replaces the folder
+// brings an anchor with another time of birth. One that is copied over the folder leaves an anchor with a later name.
+
+const (
+	anchorName = "anchor-%d"
+	// anchorGap is how far the anchor may trail the stream.
+	anchorGap = time.Second
+)
+
+// Anchor is what the record knows of that file. It is saved before the file takes the name.
+type Anchor struct {
+	Serial uint64
+	Born   int64
+}
+
+// anchoring is the anchor's upkeep during a term.
+type anchoring struct {
+	set    bool   // at least once
+	marked uint64 // when it last was
+	busy   bool
+	dueAt  time.Duration
+}
+
+func anchorFile(serial uint64) string { return fmt.Sprintf(anchorName, serial) }
+
+func anchorsIn(folder vfs.FS) (serials []uint64, err error) {
+	names, err := folder.List()
+	for _, name := range names {
+		var serial uint64
+		if _, scanErr := fmt.Sscanf(name, anchorName, &serial); scanErr == nil && name == anchorFile(serial) {
+			serials = append(serials, serial)
+		}
+	}
+	return serials, err
+}
+
+// isRestored reports that the folder is not as this post left it. From then on it takes the folder as it is.
+func (e *Election) isRestored() bool {
+	disk, dated := e.folder.(vfs.Dated)
+	if !dated {
+		return false
+	}
+	own := e.record.Anchor
+	serials, _ := anchorsIn(e.folder) // the log has just been listed
+	found, newest := own.Born == 0, own.Serial
+	for _, serial := range serials {
+		born := disk.Born(anchorFile(serial))
+		found, newest = found || born == own.Born || born == 0, max(newest, serial)
+	}
+	if found && newest == own.Serial {
+		return false
+	}
+	e.record.Anchor = Anchor{Serial: newest}
+	return true
+}
+
+func (e *Election) anchorIsDue() bool {
+	_, dated := e.folder.(vfs.Dated)
+	a := &e.anchoring
+	return dated && e.won != nil && !a.busy && (!a.set || a.marked != e.node.Marked())
+}
+
+// moveAnchor gives the anchor its next name. A disk that fails only leaves it behind.
+func (e *Election) moveAnchor(now time.Duration) {
+	a, own := &e.anchoring, &e.record.Anchor
+	own.Serial++
+	*a = anchoring{marked: e.node.Marked(), busy: true, dueAt: now + anchorGap}
+	serial, born := own.Serial, own.Born
+	e.node.Save(func(_ time.Duration, err error) {
+		if a.busy = err == nil; !a.busy {
+			return
+		}
+		e.disk.Run(func() (err error) {
+			born, err = setAnchor(e.folder, serial)
+			return err
+		}, func(_ time.Duration, err error) {
+			if a.busy, a.set = false, err == nil; a.set && born != own.Born {
+				own.Born = born
+				e.node.Save(nil)
+			}
+		})
+	})
+}
+
+// setAnchor leaves the folder with one anchor, and returns when that was born.
+func setAnchor(folder vfs.FS, serial uint64) (born int64, err error) {
+	name := anchorFile(serial)
+	serials, err := anchorsIn(folder)
+	if err == nil && len(serials) == 0 {
+		err = create(folder, name)
+	}
+	for _, old := range serials {
+		if old != serial {
+			err = errors.Join(err, folder.Rename(anchorFile(old), name))
+		}
+	}
+	if len(serials) > 1 {
+		err = errors.Join(err, folder.SyncDir())
+	}
+	if disk, dated := folder.(vfs.Dated); dated {
+		born = disk.Born(name)
+	}
+	return born, err
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+// threeCamps has node 0 by itself, a spare in each of two triangles, and node 7 in reach of both.
+var threeCamps = [][2]int{{0, 1}, {0, 4}, {1, 2}, {1, 3}, {2, 3}, {3, 6}, {4, 5}, {4, 6}, {5, 6}, {2, 7}, {5, 7}}
+
+// promotedApart has node 1 promoted twice, so that its term is the higher, and later node 4.
+func promotedApart(t *testing.T) *mesh {
+	m := running(t, threeCamps)
+	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+	m.makeSpare(1)
+	m.makeSpare(4)
+	m.publisher('a').publish(10)
+	m.crash(0)
+	m.partition(1, 2, 3)
+	m.promote(1)
+	m.promote(1)
+	m.awaitState(1, StateAccepting)
+	m.run(10 * time.Second)
+	m.promote(4)
+	m.awaitState(4, StateAccepting)
+	return m
+}
+
+func (m *mesh) expectPostAfterHeal(post, fenced int) {
+	m.t.Helper()
+	m.partition()
+	m.run(30 * time.Second)
+	m.expectState(post, StateAccepting)
+	m.expectState(fenced, StateFenced)
+}
+
+func TestTheLaterPromotionStandsAfterATabletHasCrossed(t *testing.T) {
+	m := promotedApart(t)
+	m.partition(1, 2, 3, 7)
+	m.run(time.Minute)
+	m.expectPostAfterHeal(4, 1)
+}
+
+func TestTheLaterPromotionStandsAfterARestart(t *testing.T) {
+	for _, restarted := range [][]int{{4}, {1}, {1, 4}} {
+		m := promotedApart(t)
+		m.powerLoss(restarted...)
+		m.run(time.Minute)
+		m.start(restarted...)
+		m.run(time.Minute)
+		m.expectPostAfterHeal(4, 1)
+		// That is settled, and the loser has stopped asking.
+		m.powerLoss(1)
+		m.start(1)
+		if m.expectPostAfterHeal(4, 1); m.nodes[1].ledger.state.Promotion != nil {
+			t.Error("the fenced spare keeps its promotion")
+		}
+	}
+}
+
+func TestAPromotionAtAPostThatIsOutOfReachStands(t *testing.T) {
+	m := running(t, twoCamps)
+	m.makeSpare(5)
+	m.partition(0)
+	m.promote(5)
+	m.run(time.Minute)
+	m.promote(0)
+	m.expectPostAfterHeal(0, 5)
+}
+
+func TestAPostsOwnOldBallotsAreNoRival(t *testing.T) {
+	m := running(t, triangle)
+	for range 60 {
+		m.crash(0)
+		m.start(0)
+		m.awaitState(0, StateAccepting)
+	}
+	facts := m.nodes[1].ledger.View().Facts()
+	m.wipe(0)
+	m.partition(0)
+	m.start(0)
+	for _, fact := range facts { // the oldest first, as over a slow link
+		m.nodes[0].ledger.Adopt(m.now, fact)
+		m.nodes[0].step()
+		m.run(50 * time.Millisecond)
+	}
+	m.partition()
+	m.awaitState(0, StateAccepting)
+}
+
+func TestARebuiltPostOpensAHigherTerm(t *testing.T) {
+	for seed := range uint64(8) { // either may draw the higher nonce
+		m := newMesh(t, seed, triangle)
+		m.startAll()
+		m.publisher('a').publish(1)
+		m.wipe(0)
+		m.start(0)
+		if m.awaitState(0, StateAccepting); m.status(0).Term.Count != 2 {
+			t.Errorf("seed %d: it opened term %v", seed, m.status(0).Term)
+		}
+	}
+}
+
+func TestAPostThatOpensOverAHoleDeliversPastItAtOnce(t *testing.T) {
+	s := newStory(t, [][2]int{{0, 1}, {0, 2}, {1, 3}, {2, 3}}, 3)
+	s.crash(3)
+	s.publishAt(0, 310)
+	s.run(3 * time.Second)
+	s.crash(0, 1, 2)
+	for n := range uint64(128) {
+		s.rot(64+n, 1, 2)
+	}
+	s.start(1, 2, 3)
+	s.promote(3)
+	for !s.nodes[3].ledger.Leads() && s.now < time.Hour {
+		s.run(s.events[0].at - s.now)
+	}
+	if delivered := s.status(3).Delivered; delivered != 310 {
+		t.Errorf("it goes on after update %d", delivered)
+	}
+}
