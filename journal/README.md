@@ -89,6 +89,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Locks without flock](locks-without-flock.md) | Fall back on a socket's name as the lock. | A node runs on Android's shared storage, and on a read-only card |
 | [The ledger's jobs](ledger-jobs.md) | Give each of the post's jobs a package, with a small interface to its node. | Each is tested alone, at the cost of 472 lines |
 | [A post's first start](a-posts-first-start.md) | End a site's newness after its first opening, and let a new post hear late answers. | Two campaign seeds are cured |
+| [Shedding on proof](shedding-on-proof.md) | What must a tablet know before it deletes a segment? | That the post has just read it, or that three disks claim it. It doubles the bytes of the roll. |
 
 ## Keys
 

@@ -53,7 +53,11 @@ type Ledger struct {
 	post    *post           // nil unless the node leads its term
 
 	// caughtUp says that the node has had all that it is meant to keep, since it started or last fell behind.
-	caughtUp      bool
+	caughtUp bool
+	// termAtStart is the newest that the disk knew of at startedAt.
+	termAtStart TermID
+	startedAt   time.Duration
+
 	noCompression bool
 	wallClock     func() time.Time
 }
@@ -83,6 +87,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	l.election = election.New(host{l}, l.keys, &l.state.Record, l.log, l.folder, l.disk, config.Random)
 	l.witness = quorum.NewWitness(host{l}, l.keys, l.log)
 	l.desk = offers.NewDesk(host{l}, l.me.Site, l.capacity)
+	l.termAtStart, l.startedAt = l.facts.terms.Newest().ID(), now
 	l.restoreMark()
 	l.election.Start(now)
 	l.expectFacts(now)
@@ -149,6 +154,9 @@ func (l *Ledger) chores(now time.Duration) {
 		l.saveState(nil)
 	}
 	l.saveFacts()
+	if l.term == nil {
+		l.align(now)
+	}
 	l.takeEarlyMarks(now)
 	l.expireUnsigned(now)
 	l.noteQuiet(now)

@@ -9,8 +9,12 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// filesGap is how often the state files are read back. That also shows an idle node that its disk has died.
-const filesGap = 10 * time.Second
+const (
+	// filesGap is how often the state files are read back. That also shows an idle node that its disk has died.
+	filesGap = 10 * time.Second
+	// unreadPatience is how long after a start a node waits to read which history its log is of. It then sets the log aside as a branch.
+	unreadPatience = 15 * time.Second
+)
 
 // openLog opens the node's own log, or a branch's.
 func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {

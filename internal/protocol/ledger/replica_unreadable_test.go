@@ -109,7 +109,9 @@ func TestPacketsOfTheNewestTermAreNotStrandedForBeingUnreadableAtAStart(t *testi
 	m.crash(0, 1, 2)
 	m.nodes[1].failOpens("1024.seg")
 	m.start(1)
-	m.run(3 * time.Second)
+	if m.run(3 * time.Second); m.nodes[1].ledger.shelf.Held().Count() > 0 {
+		t.Error("it has taken them for a branch")
+	}
 	m.nodes[1].failOpens("")
 	if m.run(10 * time.Second); m.nodes[1].ledger.Count(0) != p.total || m.status(1).Stranded > 0 {
 		t.Errorf("it holds %d of %d packets\n%s", m.nodes[1].ledger.Count(0), p.total, m)
@@ -254,5 +256,20 @@ func TestAFileThatABackupBringsBackFromABranchIsNotDelivered(t *testing.T) {
 	})
 	if got[0].Cursor.Term != m.status(5).Term {
 		t.Errorf("it delivers %+v", got[0])
+	}
+}
+
+func TestABranchOutlastsADiskThatGivesNothingFromTheStart(t *testing.T) {
+	for _, span := range []time.Duration{5 * time.Second, 2 * unreadPatience} {
+		s := strandCamp(t, 1000)
+		s.wipe(0, 2)
+		s.crash(1)
+		s.nodes[1].failOpens(".")
+		s.start(1)
+		s.partition()
+		s.run(span)
+		s.nodes[1].failOpens("")
+		s.end()
+		s.expectEmptyShelves()
 	}
 }

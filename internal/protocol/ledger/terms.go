@@ -59,8 +59,13 @@ func (l *Ledger) align(now time.Duration) {
 	} else if held {
 		keep = l.searchFork(newest)
 	}
-	// After a start, packets that cannot be read yet are most likely of the newest term. Each is judged when it is read.
-	if l.term != nil || keep < l.log.End() || l.log.Doubtful().End() <= keep {
+	switch unread := l.term == nil && keep >= l.log.End() && l.log.Doubtful().End() > keep; {
+	case unread && newest.ID() == l.termAtStart:
+		// The node was in this term before it stopped. Each of those packets is still judged when it is read.
+	case unread && now < l.startedAt+unreadPatience:
+		l.choresBy(now + diskRetry)
+		return
+	default:
 		l.shelf.Strand(now, logTerm, keep)
 	}
 	l.enter(now, newest)

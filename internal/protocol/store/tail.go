@@ -67,8 +67,10 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 	if slot != nil && l.valid(slot, n) {
 		return appendContent(nil, slot), nil
 	}
-	l.damaged++
-	maps.Copy(t.unsynced, l.mendBlock(n, func(n uint64) []byte { return t.unsynced[n] }, t.held.has))
+	if !isBlank(slot) {
+		l.damaged++
+		maps.Copy(t.unsynced, l.mendBlock(n, func(n uint64) []byte { return t.unsynced[n] }, t.held.has))
+	}
 	if t.unsynced[n] == nil {
 		t.held.Remove(Span{n, n + 1})
 	}

@@ -369,3 +369,14 @@ func TestEachOfManyLossesIsSearchedForInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestNoOtherNodeCanSayThatThePostLacksPackets(t *testing.T) {
+	m := line(t, 3)
+	m.cut(0, 1)
+	m.nodes[1].post = true
+	m.nodes[2].want(stream, 0, 64, false)
+	m.run(time.Minute)
+	if absence, _, _ := m.nodes[2].Absent(stream, 0); absence != OutOfReach {
+		t.Errorf("the packets have absence %d", absence)
+	}
+}

@@ -69,6 +69,9 @@ type Node interface {
 	Read(term packet.Term, n uint64, into []byte) []byte
 	// Leads reports whether the node is the post of that term.
 	Leads(term packet.Term) bool
+	// SignAsPost is for a term that the node leads, and SignedByPost checks such a signature.
+	SignAsPost(term packet.Term, fields message.Fields) []byte
+	SignedByPost(term packet.Term, raw []byte) bool
 	// Wants yields what to fetch, the most urgent first, and those in the background last.
 	Wants(yield func(Want) bool)
 	// Keeps reports whether the node can use a block that it is passing on for another.
@@ -154,8 +157,8 @@ func (f *Fetcher) Heard(now time.Duration, port control.Port, raw []byte) {
 		f.heardOrder(now, port, heard)
 	} else if withdrawal, _, ok := message.Decode[message.Withdrawal](raw); ok {
 		f.heardWithdrawal(port, withdrawal)
-	} else if trail, _, ok := message.Decode[message.Trail](raw); ok {
-		f.heardTrail(now, port, trail)
+	} else if trail, lack, ok := message.Decode[message.Trail](raw); ok {
+		f.heardTrail(now, port, trail, lack)
 	} else if refusal, _, ok := message.Decode[message.Refusal](raw); ok {
 		f.cancel(func(o *order) bool { return o.via == port && o.block == place{refusal.Term, refusal.Start} })
 		f.Review()

@@ -65,14 +65,14 @@ func (f *Fetcher) Retry() {
 }
 
 func (s *search) lossEnd() uint64 {
-	return packet.BlockStart(min(s.best.first, None-packet.BlockSize) + packet.BlockSize - 1)
+	return packet.BlockStart(min(s.best.first, s.next, None-packet.BlockSize) + packet.BlockSize - 1)
 }
 
 // addLoss takes in a search that found nobody.
 func (f *Fetcher) addLoss(now time.Duration, s *search) {
 	f.losses = append(f.losses, &loss{
 		Stretch: stretch.Stretch{Branch: s.at.term, From: s.below, To: s.lossEnd()},
-		absence: Unfound, post: s.post, foundAt: now, checkedAt: now, wantedAt: now,
+		absence: Unfound, post: s.lack != nil, foundAt: now, checkedAt: now, wantedAt: now,
 	})
 	f.Review() // what follows it is next
 }
@@ -87,8 +87,8 @@ func (f *Fetcher) recheck(now time.Duration, s *search) {
 			f.losses = nil // whoever has come back may have the others too
 			return
 		}
-		if s.post != l.post {
-			l.absence, l.post, l.foundAt = min(l.absence, OutOfReach), s.post, now
+		if post := s.lack != nil; post != l.post {
+			l.absence, l.post, l.foundAt = min(l.absence, OutOfReach), post, now
 		} else if now >= l.foundAt+confirmAfter {
 			if l.absence = OutOfReach; l.post {
 				l.absence = Lost

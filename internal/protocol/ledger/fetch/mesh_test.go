@@ -208,6 +208,13 @@ func (n *node) Read(term packet.Term, number uint64, into []byte) []byte {
 
 func (n *node) Leads(term packet.Term) bool { return n.post && term == stream }
 
+// SignAsPost stands for a signature with one byte that only the post can set.
+func (n *node) SignAsPost(_ packet.Term, fields message.Fields) []byte {
+	return message.Encode(fields, []byte{map[bool]byte{true: 1}[n == n.mesh.nodes[0]]})
+}
+
+func (n *node) SignedByPost(_ packet.Term, raw []byte) bool { return raw[len(raw)-1] == 1 }
+
 func (n *node) Wants(yield func(Want) bool) {
 	for _, w := range n.wants {
 		var lacked []stretch.Stretch

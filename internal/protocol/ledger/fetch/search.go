@@ -71,9 +71,11 @@ type search struct {
 	best    lead
 	via     control.Port           // who told best
 	leads   [control.MaxPorts]lead // as each neighbour told it
-	// below is the end of the nearest held stretch before the packet, and post says that the post has taken part.
+	// below is the end of the nearest held stretch before the packet.
 	below uint64
-	post  bool
+	// lack is the post's signed message.Lack, if it has taken part. No packet is called lost that this does not name, from below up to next.
+	lack []byte
+	next uint64
 	// outdated says that nodes may have come in reach since it began.
 	outdated bool
 
@@ -134,10 +136,12 @@ func (f *Fetcher) originate(now time.Duration, at place) *search {
 // join takes part in a round, in place of any earlier one.
 func (f *Fetcher) join(now time.Duration, at place, round uint64, parent control.Port) *search {
 	s := &search{
-		at: at, round: round, origin: parent == nobody, parent: parent, via: nobody, post: f.node.Leads(at.term),
+		at: at, round: round, origin: parent == nobody, parent: parent, via: nobody, next: None,
 		since: now, usedAt: now, patience: searchPatience,
 	}
-	s.best, s.below = f.ownLead(at)
+	if s.best, s.below = f.ownLead(at); f.node.Leads(at.term) {
+		s.lack = f.node.SignAsPost(at.term, message.Lack{Term: at.term, From: at.n, Round: round, Below: s.below, Next: s.best.first})
+	}
 	for port := range s.leads {
 		s.leads[port] = noLead
 	}
@@ -170,7 +174,7 @@ func (f *Fetcher) ownLead(at place) (own lead, below uint64) {
 	return noLead, below
 }
 
-func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Trail) {
+func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Trail, lack []byte) {
 	at := place{t.Term, t.From}
 	s, news := f.findSearch(at), false
 	// A node that gets the packet during a round stays in it, as an origin often does.
@@ -193,7 +197,8 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 			return
 		}
 	}
-	s.below, s.post, s.usedAt = max(s.below, min(t.Below, at.n)), s.post || t.Post, now
+	s.below, s.usedAt = max(s.below, min(t.Below, at.n)), now
+	f.heardLack(s, lack)
 	if t.Stage != looking && s.awaited>>port&1 != 0 {
 		s.awaited &^= 1 << port
 		news = news || s.awaited == 0
@@ -213,6 +218,14 @@ func (f *Fetcher) heardTrail(now time.Duration, port control.Port, t message.Tra
 		f.finish(now, s)
 	} else if news {
 		f.spread(now, s)
+	}
+}
+
+// heardLack takes the post's word for a round. Any member can keep news from a search, but none can say that the post lacks what it has.
+func (f *Fetcher) heardLack(s *search, raw []byte) {
+	lack, _, ok := message.Decode[message.Lack](raw)
+	if ok && s.lack == nil && (place{lack.Term, lack.From}) == s.at && lack.Round == s.round && lack.Next > lack.From && f.node.SignedByPost(lack.Term, raw) {
+		s.lack, s.below, s.next = slices.Clone(raw), max(s.below, lack.Below), lack.Next
 	}
 }
 
@@ -253,10 +266,10 @@ func (f *Fetcher) spread(now time.Duration, s *search) {
 func (f *Fetcher) tellTrail(port control.Port, s *search, stage uint8, l lead) {
 	link := f.outbox.Link(port)
 	f.tell(port, s.at, message.Encode(message.Trail{
-		Term: s.at.term, From: s.at.n, Round: s.round, Stage: stage, Below: s.below, Post: s.post,
+		Term: s.at.term, From: s.at.n, Round: s.round, Stage: stage, Below: s.below,
 		Start: l.start, End: l.end, Cost: uint32(min(float64(l.cost)+linkCost(link), math.MaxUint32)),
 		Trip: uint16(min(int64(l.trip)+link.RoundTrip.Milliseconds(), math.MaxUint16)), Path: l.path*pathHash + uint16(f.id),
-	}, nil), control.Soon)
+	}, s.lack), control.Soon)
 }
 
 // linkCost grows with the time that one more block would take to leave by a link. Being its square, it

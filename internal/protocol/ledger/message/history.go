@@ -2,7 +2,7 @@ package message
 
 import "tidecast/internal/base/packet"
 
-// The kinds that carry old history and stranded branches. None is signed: whoever takes a Parcel checks its block.
+// The kinds that carry old history and stranded branches. Only a Lack is signed: whoever takes a Parcel checks its block.
 const (
 	KindFloor Kind = iota + 32
 	KindTrail
@@ -10,6 +10,7 @@ const (
 	KindParcel
 	KindRefusal
 	KindWithdrawal
+	KindLack
 )
 
 // Floor says that the sender's scheduler can supply the packets from Packet up to Frontier, and none
@@ -31,10 +32,18 @@ type Trail struct {
 	Cost        uint32
 	// Trip is the way's round trip in milliseconds, and Path a hash of the nodes on it.
 	Trip, Path uint16
-	// Below is the end of the nearest stretch before From, and Post says that Term's post has taken part.
+	// Below is the end of the nearest stretch before From.
 	Below uint64
-	Post  bool
 }
+
+// Lack is the signed word of Term's post, in one round of the search at From, that it has no packet from Below up to
+// Next. It travels as the tail of that round's Trails.
+type Lack struct {
+	Term                     packet.Term
+	From, Round, Below, Next uint64
+}
+
+func (Lack) Kind() Kind { return KindLack }
 
 // Order asks for the packets of the block at Start whose bits are set, by the trail of the search at From.
 // It is passed on only at less than its Cost, so it cannot circle among nodes that are in different rounds.

@@ -1,7 +1,9 @@
 package rescue
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -85,31 +87,51 @@ func (s *Shelf) moveTail(now time.Duration) {
 		m.tail.Release(from)
 		s.tendBy(now)
 	}
-	log, err := s.Branch(now, m.term)
-	if err == nil {
-		err = m.copyTo(now, log, from, end)
-	}
-	if err != nil {
-		moved(now, err)
-		return
+	logs, err := s.copyTail(now, m, from, end)
+	waiting := len(logs) + 1
+	synced := func(now time.Duration, syncErr error) {
+		if err, waiting = cmp.Or(err, syncErr), waiting-1; waiting == 0 {
+			moved(now, err)
+		}
 	}
 	m.syncing = true
-	log.Sync(now, moved)
+	for _, log := range logs {
+		log.Sync(now, synced)
+	}
+	synced(now, nil)
 }
 
-func (m *salvage) copyTo(now time.Duration, log *store.Log, from, to uint64) error {
-	for n := from; n < to; n++ {
-		if log.Read(n, nil) != nil {
-			continue
-		}
-		raw, err := m.tail.Read(n)
-		if err != nil && (m.failures < readTries || !m.tail.IsBadSpot(n)) {
-			m.failures++
-			return err
-		}
-		if raw != nil {
+// copyTail puts some of a tail's packets on the shelf, and returns the branches that have them.
+func (s *Shelf) copyTail(now time.Duration, m *salvage, from, to uint64) (logs []*store.Log, err error) {
+	for end := to; end > from; end-- {
+		n, log := end-1, s.find(m.term)
+		if log == nil || log.Read(n, nil) == nil {
+			raw, err := m.tail.Read(n)
+			if err != nil && (m.failures < readTries || !m.tail.IsBadSpot(n)) {
+				m.failures++
+				return logs, err
+			} else if raw == nil {
+				continue
+			}
+			m.term = s.branchOf(m.term, n, raw)
+			if log, err = s.Branch(now, m.term); err != nil {
+				return logs, err
+			}
 			log.Put(now, n, raw)
 		}
+		if !slices.Contains(logs, log) {
+			logs = append(logs, log)
+		}
 	}
-	return nil
+	return logs, nil
+}
+
+// branchOf is guess if packet n is in that term's history, and otherwise the packet's own term. A log that could not be
+// read when it was stranded is of no known term.
+func (s *Shelf) branchOf(guess packet.Term, n uint64, raw []byte) packet.Term {
+	p, err := packet.Parse(raw)
+	if history := s.node.Terms.Find(guess); err == nil && (p.Term.After(guess) || history != nil && history.AtPacket(n).ID() != p.Term) {
+		return p.Term
+	}
+	return guess
 }
