@@ -25,6 +25,8 @@ func remarksOf(t *testing.T, events ...[]byte) (all []string) {
 		}
 		if event.Remarks == "" && event.Disconnects != "" {
 			event.Remarks = "greys " + event.Disconnects
+		} else if event.Remarks == "" && event.Deletes != "" {
+			event.Remarks = "deletes " + event.Deletes
 		}
 		all = append(all, event.Remarks)
 	}
@@ -49,8 +51,7 @@ func TestAnEarlierEventNeverReplacesALater(t *testing.T) {
 		{Cursor: place(2, 10), Recovered: true, Body: []byte(eventText("tent", "pitched", time.Hour))},
 		{Cursor: place(2, 11), Recovered: true, Origin: place(1, 11), Body: []byte(eventText("boat", "only word", time.Hour))},
 	} {
-		event, _ := eventIn(u)
-		p.add(event, u.Place(), true)
+		p.add(wordIn(u), !u.Recovered)
 	}
 	if got := remarksOf(t, p.take(live)...); !slices.Equal(got, []string{"closed", "expired", "tent gone", "greys raft", "only word"}) {
 		t.Errorf("a connected client got %q", got)
@@ -73,7 +74,7 @@ func (s *story) send(uid, kind, remarks, detail string, life time.Duration) {
 		s.t.Fatal(err)
 	}
 	s.seq++
-	s.add(event, place(1, s.seq), true)
+	s.add(wordIn(tidecast.Update{Cursor: place(1, s.seq), Body: event.XML}), true)
 }
 
 func (s *story) expect(w *watcher, want ...string) {
@@ -130,9 +131,9 @@ func TestAFullPictureSaysSoAndLetsNothingOutdatedBackIn(t *testing.T) {
 	forgotten, later := 0, time.Now().Add(time.Hour)
 	p := newPicture(func() { forgotten++ })
 	for n := range maxUIDs + 1 {
-		p.add(cot.Event{UID: fmt.Sprint(n), Stale: later, XML: []byte("x")}, place(1, uint64(10+n)), true)
+		p.add(&word{Event: cot.Event{UID: fmt.Sprint(n), Stale: later, XML: []byte("x")}, rank: rank{place: place(1, uint64(10+n))}}, true)
 	}
-	p.add(cot.Event{UID: "0", Stale: later, XML: []byte("outdated")}, place(1, 1), false)
+	p.add(&word{Event: cot.Event{UID: "0", Stale: later, XML: []byte("outdated")}, rank: rank{place: place(1, 1)}}, false)
 	if _, back := p.things["0"]; back || len(p.things) != maxUIDs*3/4 || p.bytes != len(p.things) || forgotten != maxUIDs/4+1 {
 		t.Errorf("%d entries of %d bytes, %d forgotten, and the outdated one is back: %v", len(p.things), p.bytes, forgotten, back)
 	}

@@ -28,7 +28,7 @@ func (b *Bridge) ToCoT(ctx context.Context, listener *net.TCPListener) error {
 	return group.Wait()
 }
 
-func (b *Bridge) serveClient(ctx context.Context, connection net.Conn, p *picture) {
+func (b *Bridge) serveClient(ctx context.Context, connection *net.TCPConn, p *picture) {
 	ctx, hangUp := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	c := takClient{Bridge: b, picture: p, watcher: p.watch(hangUp)}
@@ -39,12 +39,36 @@ func (b *Bridge) serveClient(ctx context.Context, connection net.Conn, p *pictur
 		defer hangUp()
 		b.readStream(connection, connection.RemoteAddr(), c.hear, func(cot.Event) { p.tell(c.watcher, cot.Pong(time.Now())) })
 	})
-	for ctx.Err() == nil {
+	c.feed(ctx, connection, hangUpTime)
+	hangUp()
+}
+
+// feed sends a client its events, until ctx ends or it has read nothing for too long.
+func (c *takClient) feed(ctx context.Context, connection *net.TCPConn, patience time.Duration) {
+	looks := time.NewTicker(retryGap)
+	defer looks.Stop()
+	for taken, ready := (uptake{}), c.watcher.ready; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
-		case <-c.watcher.ready:
-			if send(connection, p.take(c.watcher)...) != nil {
-				hangUp()
+		case <-looks.C:
+			switch stalled := taken.stalledFor(time.Now(), unreadByPeer(connection)); {
+			case stalled >= patience:
+				c.count(1, "dropped the TAK client at %v, which has read nothing for %v", connection.RemoteAddr(), patience)
+				_ = connection.SetLinger(0) // or the system would still send what it holds
+				return
+			case stalled >= stallTime:
+				ready = nil
+			default:
+				ready = c.watcher.ready
+			}
+		case <-ready:
+			events := c.picture.take(c.watcher)
+			if send(connection, events...) != nil {
+				_ = connection.SetLinger(0)
+				return
+			}
+			for _, event := range events {
+				taken.sent += len(cot.Declaration) + len(event)
 			}
 		}
 	}

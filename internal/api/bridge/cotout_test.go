@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/base/site"
@@ -76,7 +77,7 @@ func awaitUpdate(node *meshtest.Node, seq int) {
 func TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew(t *testing.T) {
 	mesh := meshtest.Start(t, 3)
 	history := []string{eventText("shelter", "the very first", time.Hour), eventText("raft", "outlived", time.Hour)}
-	for n := range 3 * historyStep {
+	for n := range 3 * backfill.StepUpdates {
 		history = append(history, eventText("boat", fmt.Sprint(n), time.Hour))
 	}
 	history = append(history, "no event", eventText("raft", "expired", -time.Hour))
@@ -84,7 +85,7 @@ func TestAClientGetsTheLatestOfALongHistoryAndThenWhatIsNew(t *testing.T) {
 	awaitUpdate(mesh.Nodes[2], len(history))
 
 	expect := connect(t, mesh.Nodes[2])
-	expect(fmt.Sprint(3*historyStep-1), "the very first", "greys raft")
+	expect(fmt.Sprint(3*backfill.StepUpdates-1), "the very first", "greys raft")
 	publish(t, mesh, eventText("boat", "new", time.Hour))
 	expect("new")
 }

@@ -3,7 +3,6 @@ package bridge
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,70 +10,70 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
-	"tidecast/internal/api/cot"
-	"tidecast/internal/base/mailbox"
+	"tidecast/internal/api/backfill"
 )
 
 const (
-	// historyStep is how many updates of history are read at a time, from the newest back.
-	historyStep = 1024
-	// stepTime keeps a step that a node cannot fetch, being cut off, from holding up those that it has.
-	stepTime = 5 * time.Second
-	// holeRetry is how often the node is asked again for history that it lacked.
-	holeRetry = 15 * time.Second
-	// liveWithin is how stale a node may be for what it delivers to count as live.
-	liveWithin = 5 * time.Second
-	// skipAfter is how stale it must be before a backlog is left for later. A short one is sooner read in order.
+	lookGap = time.Second
+	// skipAfter is how stale a node must be before a backlog is left for later. A short one is sooner read in order.
 	skipAfter = 15 * time.Second
+	// recoveryLooks is for how many looks a current node must have no branch to recover before one counts as gone for good.
+	recoveryLooks = 5
+	// A node tells of a branch within checkTime.
+	checkTime = 8 * time.Second
 )
 
-var errEnough = errors.New("read far enough")
+var (
+	errEnough    = errors.New("read far enough")
+	errReadAgain = errors.New("the picture has lost what it had from a branch")
+)
 
 // follower reads a node's stream into a picture: what is new first, and the rest from the newest back.
 type follower struct {
 	*Bridge
 	picture *picture
 	readers *errgroup.Group
-	behind  atomic.Bool
-	unread  *mailbox.Box[span]
+	present present
+	history history
 }
 
-// span is the updates after a cursor, and up to a number.
-type span struct {
-	after   tidecast.Cursor
-	through uint64
-}
-
-// follow runs until ctx ends.
+// follow runs until ctx ends, or the node turns out to be another site's.
 func (b *Bridge) follow(ctx context.Context, p *picture) error {
+	b.Node.StopAtUnknownTerm = true
 	b.Node.Trouble = func(err error) {
 		if err != nil {
 			b.say("%v; retrying", err)
 		}
 	}
-	for ; ; pause(ctx, retryGap) {
+	for shared := (tidecast.Cursor{}); ; pause(ctx, retryGap) {
 		status, err := b.status(ctx)
 		if err != nil {
 			return err
 		}
-		readers, ctx := errgroup.WithContext(ctx)
-		f := follower{Bridge: b, picture: p, readers: readers, unread: mailbox.New[span]()}
-		f.behind.Store(isStale(status, liveWithin))
-		f.unread.Put(span{through: status.Delivered})
-		readers.Go(func() error { return f.readHistory(ctx) })
-		readers.Go(func() error { return f.stayLive(ctx, status.Delivered) })
-		// A stranded branch's events were real, and their places lose to the new term's, so they may stay.
-		if err := readers.Wait(); !errors.As(err, new(*tidecast.BranchError)) {
+		readers, reading := errgroup.WithContext(ctx)
+		f := &follower{Bridge: b, picture: p, readers: readers}
+		f.present.start(time.Now(), status)
+		f.history.follower = f
+		f.history.add(backfill.Span{Through: status.Delivered})
+		f.check(reading, shared)
+		readers.Go(func() error { return f.history.run(reading) })
+		readers.Go(func() error { return f.stayLive(reading, status.Delivered) })
+		err = readers.Wait()
+		if branch, ok := errors.AsType[*tidecast.BranchError](err); ok {
+			// An honest branch's events were real and will come again, so clients keep them meanwhile.
+			if shared = branch.Resume; branch.Void {
+				b.say("the updates after %d were from a post whose key is revoked; withdrawing their events", shared.Seq)
+			}
+			if p.strand(shared.Seq); branch.Void {
+				p.dropStranded()
+			}
+		} else if errors.As(err, new(*tidecast.UnknownTermError)) {
+			shared = tidecast.Cursor{}
+			p.strand(0)
+		} else if !errors.Is(err, errReadAgain) {
 			return err
 		}
 	}
-}
-
-func isStale(s tidecast.Status, limit time.Duration) bool {
-	if s.LiveStale != nil {
-		return *s.LiveStale > limit.Seconds()
-	}
-	return s.NeverCurrent || s.Stale > limit.Seconds()
 }
 
 // onward is a reader that goes forward until another overtakes it.
@@ -87,57 +86,68 @@ type onward struct {
 // clients do not sit through a backlog. Until that has its first update, the one before goes on in order.
 func (f *follower) stayLive(ctx context.Context, delivered uint64) error {
 	// Reading the last update again gives a whole cursor, which notices a branch while nothing is new.
-	newest := f.readOnward(ctx, tidecast.Cursor{Seq: max(delivered, 1) - 1}, delivered, nil)
-	newest = f.readOnward(ctx, tidecast.Latest, 0, newest)
-	for pause(ctx, time.Second) {
+	newest := f.readOnward(ctx, tidecast.Cursor{Seq: max(delivered, 1) - 1}, nil)
+	newest = f.readOnward(ctx, tidecast.Latest, newest)
+	for recovered := 0; pause(ctx, lookGap); {
 		status, err := f.Node.Status(ctx)
-		f.behind.Store(err != nil || isStale(status, liveWithin))
-		if (err != nil || isStale(status, skipAfter)) && newest.began.Load() {
-			newest = f.readOnward(ctx, tidecast.Latest, 0, newest)
+		if err != nil {
+			status = tidecast.Status{}
+		}
+		if f.present.note(time.Now(), status); isStale(status, skipAfter) && newest.began.Load() {
+			newest = f.readOnward(ctx, tidecast.Latest, newest)
+		}
+		if recovered++; isStale(status, liveWithin) || status.Stranded > 0 || !f.history.Unread().IsEmpty() && len(status.Withheld) == 0 {
+			recovered = 0
+		}
+		if recovered == recoveryLooks && f.picture.dropStranded() {
+			return errReadAgain
 		}
 	}
 	return ctx.Err()
 }
 
-// readOnward takes no update up to old for live. At its first, it leaves what lies before that to the history.
-func (f *follower) readOnward(ctx context.Context, after tidecast.Cursor, old uint64, before *onward) *onward {
+// readOnward, at its first update, leaves what lies between that and the reader before to the history.
+func (f *follower) readOnward(ctx context.Context, after tidecast.Cursor, before *onward) *onward {
 	reading, cancel := context.WithCancel(ctx)
 	last := make(chan tidecast.Cursor, 1)
 	o := &onward{stop: func() tidecast.Cursor { cancel(); return <-last }}
 	f.readers.Go(func() error {
 		defer func() { last <- after }()
-		err := f.read(reading, after, func(u tidecast.Update) bool {
+		return f.read(reading, after, func(u tidecast.Update) bool {
 			if before != nil {
-				f.handOver(before.stop(), u.Cursor)
+				left := before.stop()
+				if f.history.add(backfill.Span{After: left.Seq, Through: u.Cursor.Seq}); left.Term != u.Cursor.Term {
+					f.check(ctx, left)
+				}
 				before = nil
 			}
 			o.began.Store(true)
-			if event, ok := eventIn(u); ok {
-				f.picture.add(event, u.Place(), u.Cursor.Seq > old && !u.Recovered && !f.behind.Load())
+			if w := wordIn(u); w != nil {
+				f.picture.add(w, f.present.has(time.Now(), u, w.Event))
 			}
 			after = u.Cursor
 			return true
-		}, func(lacking span) { f.unread.Put(lacking) })
-		if reading.Err() != nil {
-			return nil
-		}
-		return err
+		}, f.history.add)
 	})
 	return o
 }
 
-// handOver has the updates read that lie between one reader's last and the next one's first. That
-// is read again, so that a last one on a branch is noticed even where nothing lies between.
-func (f *follower) handOver(last, first tidecast.Cursor) {
-	if last.Seq < first.Seq {
-		f.unread.Put(span{last, first.Seq})
-	} else if last.Term != first.Term {
-		f.readers.Go(func() error { return new(tidecast.BranchError) })
-	}
+// check has a branch noticed at a cursor from which nothing reads on.
+func (f *follower) check(ctx context.Context, cursor tidecast.Cursor) {
+	f.readers.Go(func() (err error) {
+		for sound := cursor.Term.IsZero(); !sound && err == nil && ctx.Err() == nil; {
+			turn, cancel := context.WithTimeout(ctx, checkTime)
+			err = f.read(turn, cursor, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
+			if cancel(); !sound && err == nil {
+				pause(ctx, 2*lookGap) // a reader that waited without a break would be given the links
+			}
+		}
+		return err
+	})
 }
 
-// read goes on until take returns false. It passes over what the node lacks, and reports what may yet come.
-func (f *follower) read(ctx context.Context, after tidecast.Cursor, take func(tidecast.Update) bool, hole func(span)) error {
+// read goes on until take returns false or ctx ends. It passes over a hole, which take gets as an empty update at its end.
+func (f *follower) read(ctx context.Context, after tidecast.Cursor, take func(tidecast.Update) bool, hole func(backfill.Span)) error {
 	for {
 		err := f.Node.Subscribe(ctx, after, func(updates []tidecast.Update) error {
 			for _, u := range updates {
@@ -148,84 +158,21 @@ func (f *follower) read(ctx context.Context, after tidecast.Cursor, take func(ti
 			return nil
 		})
 		switch problem := apiwire.NewProblem(err); {
-		case errors.Is(err, errEnough):
-			return nil
-		case problem.Kind != apiwire.Hole:
+		case problem.Kind == apiwire.Branch, problem.Kind == apiwire.UnknownTerm, problem.Kind == apiwire.OtherSite:
 			return err
-		default:
+		case errors.Is(err, errEnough), ctx.Err() != nil:
+			return nil
+		case problem.Kind == apiwire.Hole:
 			f.say("%v; events from the updates between are missing", err)
 			if after != tidecast.Latest {
-				hole(span{after, problem.Resume.Seq})
+				hole(backfill.Span{After: after.Seq, Through: problem.Resume.Seq})
 			}
 			if after = *problem.Resume; !take(tidecast.Update{Cursor: after}) {
 				return nil
 			}
+		default:
+			f.say("%v; retrying", err)
+			pause(ctx, retryGap)
 		}
 	}
-}
-
-// readHistory goes from the newest back, so that clients get each uid's latest event first, and no other.
-func (f *follower) readHistory(ctx context.Context) error {
-	var spans, lacking []span
-	retry := time.NewTicker(holeRetry)
-	defer retry.Stop()
-	for {
-		if len(spans) == 0 {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-retry.C:
-				slices.Reverse(lacking)
-				spans, lacking = lacking, nil
-			case <-f.unread.Ready():
-			}
-		}
-		if spans = append(spans, f.unread.Take(nil)...); len(spans) == 0 {
-			continue
-		}
-		step := spans[len(spans)-1]
-		if spans = spans[:len(spans)-1]; step.through > step.after.Seq+historyStep {
-			spans = append(spans, span{step.after, step.through - historyStep})
-			step.after = tidecast.Cursor{Seq: step.through - historyStep}
-		}
-		if complete, err := f.readStep(ctx, step); err != nil {
-			return err
-		} else if !complete {
-			lacking = append(lacking, step)
-		}
-	}
-}
-
-func (f *follower) readStep(ctx context.Context, step span) (complete bool, err error) {
-	if step.through == 0 {
-		return true, nil
-	}
-	turn, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for pause(turn, stepTime) && !f.behind.Load() {
-		}
-		cancel()
-	}()
-	var found []word
-	complete = true
-	err = f.read(turn, step.after, func(u tidecast.Update) bool {
-		if event, ok := eventIn(u); ok {
-			found = append(found, word{event, u.Place()})
-		}
-		return u.Cursor.Seq < step.through
-	}, func(span) { complete = false })
-	for _, w := range slices.Backward(found) {
-		f.picture.add(w.Event, w.place, false)
-	}
-	if turn.Err() != nil {
-		return false, ctx.Err()
-	}
-	return complete, err
-}
-
-// eventIn returns the event that an update is, if it is one.
-func eventIn(u tidecast.Update) (cot.Event, bool) {
-	event, err := cot.Parse(u.Body)
-	return event, err == nil && !event.IsControl()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/xml"
+	"fmt"
 	"time"
 )
 
@@ -44,9 +45,27 @@ func Chat(now time.Time, text string) []byte {
 // Withdrawal tells a client that what it holds under an event's uid has expired. A unit is greyed out,
 // and anything else is removed, as ATAK itself does when their time is up.
 func Withdrawal(now time.Time, expired Event) []byte {
+	return deletion(now, expired, !expired.IsPosition())
+}
+
+// Retraction undoes, as far as a client allows, an event that has turned out to be no part of the stream.
+// It is nil for one that leaves nothing to undo.
+func Retraction(now time.Time, e Event) []byte {
+	switch {
+	case e.Subject() != e.UID || e.IsCancel() || e.IsReceipt():
+		return nil
+	case e.IsChat():
+		return Chat(now, fmt.Sprintf("WITHDRAWN: the command post does not confirm the message \"%.500s\"", e.Remarks))
+	case e.IsAlarm():
+		return compose(e.UID, cancelType, now, time.Minute, func(out *bytes.Buffer) { newTag("emergency", "cancel", "true").write(out, "/>") })
+	}
+	return deletion(now, e, true)
+}
+
+func deletion(now time.Time, e Event, forced bool) []byte {
 	return compose(rand.Text(), deleteType, now, time.Minute, func(out *bytes.Buffer) {
-		newTag("link", "uid", expired.UID, "relation", "none", "type", expired.Type).write(out, "/>")
-		if !expired.IsPosition() {
+		newTag("link", "uid", e.UID, "relation", "none", "type", e.Type).write(out, "/>")
+		if forced {
 			out.WriteString("<__forcedelete/>")
 		}
 	})

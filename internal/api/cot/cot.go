@@ -29,6 +29,7 @@ type Event struct {
 	XML               []byte // from <event to </event>, in a form that ATAK takes
 	UID, Type         string
 	Time, Stale       time.Time
+	Arrived           time.Time // by the stamp of the bridge that read it, or zero
 	Lat, Lon          float64
 	Callsign, Remarks string
 	// Deletes is the uid that this event removes from the map. Disconnects is one that it only greys out.
@@ -39,6 +40,7 @@ type Event struct {
 	Archived bool
 
 	emergency, cancel, chat, device bool
+	timeless                        bool // its Time is made up
 }
 
 // Subject is the uid of the thing that the event is about.

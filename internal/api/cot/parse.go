@@ -27,6 +27,9 @@ const (
 	timeLayout = "2006-01-02T15:04:05.000Z"
 )
 
+// ATAK reads a time into 32 bits of seconds.
+var firstTime, lastTime = time.Unix(0, 0).UTC(), time.Date(2106, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // Errors of input that is no event.
 var (
 	ErrTooLong = fmt.Errorf("an event is longer than the limit of %d bytes", MaxEvent)
@@ -50,11 +53,14 @@ func Parse(text []byte) (Event, error) {
 	if text = bytes.Trim(text, padding); !bytes.HasPrefix(text, []byte("<")) {
 		return Event{}, ErrNotXML
 	}
-	if text = text[len(prologue.Find(text)):]; len(text) > MaxEvent {
+	opening := prologue.Find(text)
+	text, arrived := cutStamp(text[len(opening):])
+	if len(text) > MaxEvent {
 		return Event{}, ErrTooLong
 	} else if !bytes.HasPrefix(text, []byte("<event")) {
 		return Event{}, errNotOne
 	}
+	text = joinSurrogates(asDeclared(opening, text))
 	event, err := decode(text)
 	if errors.As(err, new(*xml.SyntaxError)) {
 		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(text, escapeBare)))
@@ -67,6 +73,7 @@ func Parse(text []byte) (Event, error) {
 	case !event.IsControl() && bytes.Index(event.XML, []byte(end)) != len(event.XML)-len(end):
 		return Event{}, errNotOne // a client cuts its stream at the first end tag, even inside a comment
 	}
+	event.Arrived = arrived
 	return event, nil
 }
 
@@ -213,7 +220,8 @@ func (r *reading) startEvent(t *tag) {
 	if r.Stale, ok = mendTime(t, "stale", time.Time{}); !ok {
 		r.stale = t.get("stale")
 	}
-	r.Time, _ = mendTime(t, "time", slices.MinFunc([]time.Time{time.Now(), r.Stale}, time.Time.Compare))
+	r.Time, ok = mendTime(t, "time", slices.MinFunc([]time.Time{time.Now(), r.Stale}, time.Time.Compare))
+	r.timeless = !ok
 	mendTime(t, "start", r.Time)
 	if strings.TrimSpace(t.get("how")) == "" {
 		t.set("how", "h-g-i-g-o") // CoT's "garbage in, garbage out": of unknown origin
@@ -238,15 +246,20 @@ func mendNumber(t *tag, name string) (float64, bool) {
 	return number, err == nil && !math.IsNaN(number) && !math.IsInf(number, 0)
 }
 
-// mendTime has a time written in UTC with a Z. One with no zone is in UTC, as all of CoT's are.
+// mendTime has a time written in UTC with a Z, and within ATAK's range. One with no zone is in UTC, as all of CoT's are.
 // It reports whether there was a time, and otherwise uses the fallback, if that is not zero.
 func mendTime(t *tag, name string, fallback time.Time) (time.Time, bool) {
 	text := strings.Replace(strings.ToUpper(strings.TrimSpace(t.get(name))), " ", "T", 1)
 	for _, zone := range []string{"Z07:00", "Z0700", "Z07", ""} {
 		if at, err := time.Parse("2006-01-02T15:04:05"+zone, text); err == nil {
-			if !zuluTime.MatchString(t.get(name)) {
-				t.set(name, formatTime(at))
+			if at.Before(firstTime) {
+				at = firstTime
+			} else if at.After(lastTime) {
+				at = lastTime
+			} else if zuluTime.MatchString(t.get(name)) {
+				return at, true
 			}
+			t.set(name, formatTime(at))
 			return at, true
 		}
 	}

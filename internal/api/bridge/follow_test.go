@@ -1,0 +1,131 @@
+package bridge
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/meshtest"
+)
+
+// scriptedNode serves a stream that a test may replace.
+type scriptedNode struct {
+	sync.Mutex
+	stream []tidecast.Update
+	// busy is how many more readers it turns away. A cursor of a term above that of the last update is on a void branch.
+	busy   int
+	shared uint64
+}
+
+func (n *scriptedNode) start(t *testing.T) *meshtest.Node {
+	server := httptest.NewServer(n)
+	t.Cleanup(server.Close)
+	return &meshtest.Node{HTTP: server.Listener.Addr().String()}
+}
+
+// keep leaves so many updates, and adds those of a term.
+func (n *scriptedNode) keep(shared uint64, term uint32, texts ...string) {
+	n.Lock()
+	defer n.Unlock()
+	n.shared, n.stream = shared, n.stream[:shared:shared]
+	for _, text := range texts {
+		n.stream = append(n.stream, tidecast.Update{Cursor: place(term, uint64(len(n.stream)+1)), Body: []byte(text)})
+	}
+}
+
+func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n.Lock()
+	stream, shared, busy := n.stream, n.shared, n.busy
+	if r.URL.Path != "/v1/status" {
+		n.busy--
+	}
+	n.Unlock()
+	last := stream[len(stream)-1].Cursor
+	after, _ := tidecast.ParseCursor(r.FormValue("after"))
+	if from, err := strconv.ParseUint(r.FormValue("from"), 10, 64); err == nil {
+		after.Seq = from - 1
+	}
+	refuse := func(code int, err error) {
+		w.WriteHeader(code)
+		_ = json.NewEncoder(w).Encode(apiwire.NewProblem(err))
+	}
+	switch {
+	case r.URL.Path == "/v1/status":
+		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.1}`, last.Seq)
+	case busy > 0:
+		refuse(http.StatusTooManyRequests, apiwire.ErrTooManyReaders)
+	case after.Term.After(last.Term):
+		refuse(http.StatusConflict, &tidecast.BranchError{Resume: place(last.Term.Count, shared), Void: true})
+	default:
+		for _, u := range stream[min(after.Seq, last.Seq):] {
+			_, _ = w.Write(apiwire.AppendDelivery3(nil, u))
+		}
+	}
+}
+
+func TestARevokedPostsEventsAreTakenBack(t *testing.T) {
+	n := &scriptedNode{}
+	n.keep(0, 1, eventText("boat", "true", time.Hour), eventText("raft", "true raft", time.Hour))
+	n.keep(2, 1_000_000, eventText("raft", "false raft", time.Hour), eventText("boat", "false", time.Hour))
+	node := n.start(t)
+	expect := connect(t, node)
+	expect("false", "false raft")
+	n.keep(4, 1_000_000, eventText("hazard", "false hazard", time.Hour))
+	expect("false hazard")
+	n.keep(2, 1, eventText("boat", "moved", time.Hour))
+	expect("deletes boat", "deletes raft", "deletes hazard", "moved", "true raft")
+}
+
+func TestABusyNodeIsAskedAgain(t *testing.T) {
+	n := &scriptedNode{busy: 6}
+	n.keep(0, 1, eventText("shelter", "shelter", time.Hour))
+	connect(t, n.start(t))("shelter")
+}
+
+func TestOnlyWhatComesStraightFromItsSenderIsLive(t *testing.T) {
+	var p present
+	now := time.Now()
+	look := func(after time.Duration, delivered uint64, stale float64) {
+		now = now.Add(after)
+		p.note(now, tidecast.Status{Delivered: delivered, LiveStale: &stale})
+	}
+	expect := func(what string, seq uint64, waited time.Duration, want bool) {
+		t.Helper()
+		e := cot.Event{Time: time.Unix(0, 0), Stale: time.Unix(5, 0), Arrived: now.Add(-waited)}
+		if p.has(now, tidecast.Update{Cursor: place(1, seq), Time: now}, e) != want {
+			t.Errorf("%s: live is not %v", what, want)
+		}
+	}
+	p.start(now, tidecast.Status{Delivered: 10, LiveStale: new(0.1)})
+	expect("history", 10, 0, false)
+	expect("a new event", 11, 0, true)
+	expect("one that waited for less than its life", 11, 4*time.Second, true)
+	expect("one that was kept through an outage", 11, 20*time.Second, false)
+	look(lookGap, 11, 30)
+	expect("while the node is behind", 12, 0, false)
+	look(lookGap, 1500, 0.1)
+	look(lookGap, 2000, 0.1)
+	expect("the backlog of a node that has jumped ahead", 2000, 0, false)
+	expect("what follows that", 2001, 0, true)
+	now = now.Add(time.Minute)
+	expect("what piled up while the bridge was frozen", 2002, 0, false)
+	look(0, 3000, 0.1)
+	expect("the rest of that", 2003, 0, false)
+}
+
+func TestAClientThatReadsSlowlyHasNotStalled(t *testing.T) {
+	now, u := time.Now(), uptake{sent: 100}
+	for i, c := range []struct{ sent, unread, stalled int }{{100, 100, 0}, {200, 200, 1}, {300, 299, 0}, {300, 299, 1}, {300, 299, 2}, {300, 0, 0}, {300, 0, 0}} {
+		if u.sent = c.sent; u.stalledFor(now.Add(time.Duration(i)), c.unread) != time.Duration(c.stalled) {
+			t.Errorf("look %d is wrong", i)
+		}
+	}
+}

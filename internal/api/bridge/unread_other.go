@@ -1,0 +1,7 @@
+//go:build !linux
+
+package bridge
+
+import "net"
+
+func unreadByPeer(*net.TCPConn) int { return 0 }

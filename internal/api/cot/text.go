@@ -1,0 +1,72 @@
+package cot
+
+import (
+	"bytes"
+	"regexp"
+	"strconv"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/ianaindex"
+)
+
+var (
+	declaredEncoding = regexp.MustCompile(`<\?xml[^>]*\sencoding\s*=\s*["']([^"']+)`)
+	// references matches a run of characters that are written as numbers.
+	references = regexp.MustCompile(`(?s)<!\[CDATA\[.*?\]\]>|(&#(\d+|x[[:xdigit:]]+);)+`)
+)
+
+// ToUTF8 takes each byte that is not UTF-8 for a letter of Windows-1252, which has all of Latin-1's.
+func ToUTF8(text []byte) []byte {
+	if utf8.Valid(text) {
+		return text
+	}
+	out := make([]byte, 0, len(text))
+	for len(text) > 0 {
+		letter, size := utf8.DecodeRune(text)
+		if size == 1 {
+			letter = charmap.Windows1252.DecodeByte(text[0])
+		}
+		out, text = utf8.AppendRune(out, letter), text[size:]
+	}
+	return out
+}
+
+// asDeclared converts an event by the encoding in its prologue. What reads as UTF-8 is that, whatever a sender's template says.
+func asDeclared(prologue, text []byte) []byte {
+	if found := declaredEncoding.FindSubmatch(prologue); found != nil && !utf8.Valid(text) {
+		known, _ := ianaindex.IANA.Encoding(string(found[1])) // any other is guessed at
+		if name, _ := ianaindex.IANA.Name(known); known != nil && name != "UTF-8" && name != "US-ASCII" {
+			if converted, err := known.NewDecoder().Bytes(text); err == nil {
+				return converted
+			}
+		}
+	}
+	return ToUTF8(text)
+}
+
+// joinSurrogates mends an emoji that is written as its two halves in UTF-16. Go's parser takes those, and ATAK's does not.
+func joinSurrogates(text []byte) []byte {
+	if !bytes.Contains(text, []byte("&#")) {
+		return text
+	}
+	return references.ReplaceAllFunc(text, func(run []byte) (out []byte) {
+		if run[0] != '&' {
+			return run
+		}
+		var halves []uint16
+		for reference := range bytes.SplitAfterSeq(run, []byte(";")) {
+			digits, base := bytes.Trim(reference, "&#;"), 10
+			if hex, ok := bytes.CutPrefix(digits, []byte("x")); ok {
+				digits, base = hex, 16
+			}
+			if number, err := strconv.ParseUint(string(digits), base, 16); err == nil && utf16.IsSurrogate(rune(number)) {
+				halves = append(halves, uint16(number))
+			} else { // the run ends with an empty one
+				out, halves = append(append(out, string(utf16.Decode(halves))...), reference...), nil
+			}
+		}
+		return out
+	})
+}

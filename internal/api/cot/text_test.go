@@ -1,0 +1,33 @@
+package cot
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAnEventInAnotherEncodingIsConverted(t *testing.T) {
+	for _, c := range []struct{ encoding, name, want string }{
+		{"ISO-8859-1", "Rh\xf4ne 2", "Rhône 2"}, {"ISO-8859-2", "\xa3\xf3d\xbc", "Łódź"}, {"ISO-8859-1", "Rhône", "Rhône"},
+		{"UTF-8", "Łódź caf\xe9 \x80", "Łódź café €"}, {"no such", "caf\xe9", "café"}, {"UTF-7", "caf\xe9", "café"},
+	} {
+		text := `<?xml version="1.0" encoding="` + c.encoding + `"?>` + strings.Replace(sample, "Łódź", c.name, 1)
+		sound, errs := collect(Read(strings.NewReader(text)))
+		if len(sound) != 1 || string(sound[0].XML) != strings.Replace(sample, "Łódź", c.want, 1) {
+			t.Errorf("%+q gave %+v, %v", c, sound, errs)
+		}
+	}
+}
+
+func TestWhatGoReadsAndATAKDoesNotIsMended(t *testing.T) {
+	for _, c := range [][3]string{
+		{"2030-01-31T09:00:00.5Z", "9999-12-31T23:59:59Z", "2106-01-01T00:00:00.000Z"},
+		{"2030-01-31T09:00:00.5Z", "0001-01-01T00:00:00Z", "1970-01-01T00:00:00.000Z"},
+		{`start="2030`, `start="0001`, `start="1970-01-01T00:00:00.000Z"`},
+		{"Łódź", "&#65;&#55357;&#xDE00;&#66;&#55357;", `"&#65;😀&#66;` + "\ufffd"},
+		{"<detail>", "<detail><remarks>&#55357;&#56832;<![CDATA[&#55357;]]></remarks>", "😀<![CDATA[&#55357;]]>"},
+	} {
+		if e, err := Parse([]byte(strings.Replace(sample, c[0], c[1], 1))); err != nil || !strings.Contains(string(e.XML), c[2]) {
+			t.Errorf("%q became %s, %v", c[1], e.XML, err)
+		}
+	}
+}
