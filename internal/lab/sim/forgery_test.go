@@ -147,6 +147,38 @@ func TestHonestLinksGetTheStreamPastAForgerThatNeverStops(t *testing.T) {
 	}
 }
 
+// Node 6 has no link to the forger, so it meets a forgery only if node 4 or 5 passes one on.
+func TestAForgerWhoseBanHasEndedSpoilsNothingBeyondThoseWhoCaughtIt(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	judged := 0
+	for seed := range 8 {
+		text := fmt.Sprintf("seed: %d, ", seed) + fmt.Sprintf(forgeable, 80, "")
+		run := start(t, text, Options{StandIn: true, Workers: 1, Tamper: forging(forgeries["every payload"], scenario.Never, forger)})
+		forgedBy := func(at float64) uint64 {
+			runUntil(t, run, at)
+			beyond, now := run.Node(6)
+			return beyond.Ledger().Status(now).Forged
+		}
+		before, accusers := forgedBy(18), 0
+		post, _ := run.Node(0)
+		for _, c := range post.Watch().Contacts() {
+			if slices.Contains(c.Remarks, watch.Remark{Kind: watch.Forger, About: forger}) && (c.ID == 4 || c.ID == 5) {
+				accusers++
+			}
+		}
+		if accusers < 2 {
+			continue
+		}
+		if judged++; forgedBy(35) > before {
+			t.Errorf("with seed %d more blocks failed there", seed)
+		}
+	}
+	if judged == 0 {
+		t.Error("the forger was never caught by both")
+	}
+}
+
 // lying changes the pulses that a node sends for a second.
 func lying(liar int, lie func(*wire.Pulse)) Tamper {
 	return func(m *air.Message) bool {

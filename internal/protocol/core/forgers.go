@@ -23,6 +23,14 @@ func (n *Node) convict(port control.Port) {
 	}
 }
 
+// putOnProbation is for a new link. If it is to a forger whose ban has ended, a policy that mixes is wary for as long again.
+func (n *Node) putOnProbation(p *port) {
+	b, banned := n.bans[p.session.Peer().ID]
+	if policy, mixes := n.policy.(interface{ BeWary(now, until time.Duration) }); banned && mixes && n.now < b.until+b.length {
+		policy.BeWary(n.now, b.until+b.length)
+	}
+}
+
 // shuns reports that a member is revoked, or banned for now.
 func (n *Node) shuns(peer *site.Member) bool {
 	b, banned := n.bans[peer.ID]

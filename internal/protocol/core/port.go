@@ -120,6 +120,7 @@ func (n *Node) setTrading(p *port, trading bool) {
 	}
 	if p.trading = trading; trading {
 		n.policy.Joined(n.now, p.number)
+		n.putOnProbation(p)
 		return
 	}
 	n.policy.Left(n.now, p.number)
