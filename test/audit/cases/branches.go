@@ -239,6 +239,17 @@ func (s *site) keep(i int) (copied string) {
 	return copied
 }
 
+// image is keep, as cloning the whole disk would do it. The empty files by which a post knows its folder keep their times of birth.
+func (s *site) image(i int) (copied string) {
+	copied = s.keep(i)
+	for _, anchor := range must(filepath.Glob(filepath.Join(s.log(i), "anchor-*"))) {
+		twin := filepath.Join(copied, "log", filepath.Base(anchor))
+		check(os.Remove(twin))
+		check(os.Link(anchor, twin))
+	}
+	return copied
+}
+
 // rolledBackPost has the post restored from a backup while every newer copy is away.
 func rolledBackPost(s *site) {
 	s.open(4)
@@ -262,7 +273,7 @@ func twoCopiesOfThePost(s *site) {
 	s.open(4)
 	s.stop(post)
 	twin := s.place("site", "post")
-	s.nodes[twin].folder = s.keep(post)
+	s.nodes[twin].folder = s.image(post)
 	s.split(west, []int{twin, 3, 4})
 	s.start(post, twin)
 	s.publish(post, series("west", 100)...)
