@@ -118,6 +118,7 @@ func (n *Node) open(config Config) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)
 	}
+	n.core.Ledger().TellRoster(n.now())
 	n.intake = publish.Intake{Post: n.core.Ledger(), OnAccept: n.tally.Accepted}
 	return nil
 }

@@ -96,6 +96,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | Entry | Decision | Gain |
 | --- | --- | --- |
 | [Keys of their own](keys-of-their-own.md) | Each post and spare signs with its own key. | Revoking one ends its power |
+| [Judging by the term that made it](judging-each-term.md) | A revocation names its terms, and no term that is followed holds an ended one's updates. | Six ways in for a thief are closed |
 | [Withheld updates](withheld-updates.md) | Keep what a revoked post accepted, and let a trusted one rule on it. | An honest spare's updates are no longer dropped in silence |
 
 ## Battery

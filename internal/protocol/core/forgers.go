@@ -23,10 +23,15 @@ func (n *Node) convict(port control.Port) {
 	}
 }
 
+// waryPolicy is one that mixes packets, and so must guard against a forger's.
+type waryPolicy interface {
+	BeWary(now, until time.Duration)
+}
+
 // putOnProbation is for a new link. If it is to a forger whose ban has ended, a policy that mixes is wary for as long again.
 func (n *Node) putOnProbation(p *port) {
 	b, banned := n.bans[p.session.Peer().ID]
-	if policy, mixes := n.policy.(interface{ BeWary(now, until time.Duration) }); banned && mixes && n.now < b.until+b.length {
+	if policy, mixes := n.policy.(waryPolicy); banned && mixes && n.now < b.until+b.length {
 		policy.BeWary(n.now, b.until+b.length)
 	}
 }

@@ -33,5 +33,13 @@ func (l *replica) Appoint(now time.Duration, statement []byte) error {
 // start takes the Identity's.
 func (l *replica) SetRoster(now time.Duration, members []site.Member) {
 	l.keys.SetRoster(members)
+	l.TellRoster(now)
 	l.above.learned(now)
+}
+
+// TellRoster tells the mesh how many members this node knows of, if no post or spare has told of as many.
+func (l *replica) TellRoster(now time.Duration) {
+	if fact := l.keys.SignMuster(); fact != nil {
+		l.learn(now, nil, fact)
+	}
 }

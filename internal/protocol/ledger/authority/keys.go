@@ -22,13 +22,14 @@ type Keys struct {
 	Appointment []byte
 	// Changed is set by a revocation, a term that turns void, or that appointment, for the node to clear once it has acted.
 	Changed bool
-	// Roster has the numbers that SetRoster was given, in order.
+	// Roster has the numbers that SetRoster was given and any higher ones that are known to be in use, in order.
 	Roster []site.ID
 
 	me      *site.Identity
 	notary  message.Notary
 	tree    *lineage.Tree
 	members map[site.ID]site.Member
+	musters []muster
 	bids    []bid
 	terms   map[packet.Term]ed25519.PublicKey
 	opened  map[packet.Term]bool // by the key that terms has
@@ -84,6 +85,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, appointment, ok := message.Decode[message.Adoption](raw); ok {
 		return k.addAdoption(heard, appointment, raw)
+	}
+	if heard, appointment, ok := message.Decode[message.Muster](raw); ok {
+		return k.addMuster(heard, appointment, raw)
 	}
 	if _, statement, ok := message.Decode[message.Appointment](raw); ok {
 		_, ok = k.readAppointment(statement)

@@ -41,6 +41,7 @@ func (k *Keys) Void(term packet.Term) bool { return k.void[term] }
 
 func (k *Keys) addRevocation(r site.Revocation) {
 	k.Changed = true
+	defer k.listNumbers()
 	if r.Key == nil {
 		k.revokedNumbers[r.ID] = true
 		return

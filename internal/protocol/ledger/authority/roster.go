@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // SetRoster names the members whom a post knows. Only they count as witnesses, since only they would be
@@ -15,7 +16,59 @@ func (k *Keys) SetRoster(members []site.Member) {
 	for _, m := range members {
 		k.members[m.ID] = m
 	}
-	k.Roster = slices.Sorted(maps.Keys(k.members))
+	k.listNumbers()
+}
+
+type muster struct {
+	highest site.ID
+	by      site.Member
+}
+
+func (k *Keys) addMuster(heard message.Muster, appointment, raw []byte) bool {
+	by, ok := k.signer(appointment, raw)
+	if ok = ok && len(appointment) > 0 && heard.Highest < site.MaxMembers; ok {
+		k.musters = append(k.musters, muster{heard.Highest, site.Member{ID: by.ID, SignKey: by.Key}})
+		k.listNumbers()
+	}
+	return ok
+}
+
+// mustered is the highest number on the roster of anybody in good standing.
+func (k *Keys) mustered() (highest site.ID) {
+	for _, m := range k.musters {
+		if !k.Shuns(&m.by) {
+			highest = max(highest, m.highest)
+		}
+	}
+	return highest
+}
+
+func (k *Keys) listNumbers() {
+	if k.Roster = slices.Sorted(maps.Keys(k.members)); len(k.Roster) == 0 {
+		return
+	}
+	for id, last := k.Roster[len(k.Roster)-1]+1, k.mustered(); id <= last; id++ {
+		if !k.Revoked(id) {
+			k.Roster = append(k.Roster, id)
+		}
+	}
+}
+
+// Unlisted counts the members that were enrolled after this node's roster was made. It cannot check what they sign.
+func (k *Keys) Unlisted() int { return len(k.Roster) - len(k.members) }
+
+// SignMuster returns a fact about this node's roster, or nil if that would be no news.
+func (k *Keys) SignMuster() []byte {
+	if k.Appointment == nil || len(k.Roster) == 0 || k.Shuns(&k.me.Member) || k.Roster[len(k.Roster)-1] <= k.mustered() {
+		return nil
+	}
+	return k.Sign(message.Muster{Highest: k.Roster[len(k.Roster)-1]}, k.Appointment)
+}
+
+// MayHold reports that a number on the Roster is another member's, who is in good standing and may hold accepted updates.
+func (k *Keys) MayHold(id site.ID) bool {
+	_, unlisted := slices.BinarySearch(k.Roster[len(k.members):], id)
+	return k.TabletKey(id) != nil || unlisted && id != k.me.ID
 }
 
 // Members returns those of ids that are on the roster.

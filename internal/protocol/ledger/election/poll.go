@@ -111,7 +111,7 @@ func (e *Election) Refilled(now time.Duration) {
 // silent lists the tablets that have not answered.
 func (e *Election) silent(p *poll, among []site.ID) (ids []site.ID) {
 	for _, id := range among {
-		if _, heard := p.answers[id]; !heard && e.keys.TabletKey(id) != nil {
+		if _, heard := p.answers[id]; !heard && e.keys.MayHold(id) {
 			ids = append(ids, id)
 		}
 	}

@@ -1,6 +1,9 @@
 package message
 
-import "tidecast/internal/base/packet"
+import (
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+)
 
 // KindAppointment is a fact, like the first kinds.
 const KindAppointment Kind = 64
@@ -17,6 +20,7 @@ const (
 	KindRuling
 	KindSighting
 	KindAdoption
+	KindMuster
 )
 
 // Ruling says whether the updates of a revoked key's term are to be published again, and up to which packet
@@ -46,6 +50,11 @@ type Sighting struct {
 // Ballot's tail and signature.
 type Adoption struct{ Term, Source packet.Term }
 
+// Muster is the highest number on the roster of a post or spare, so that one with an older roster knows that it lacks
+// somebody. Its tail is its signer's appointment, and it counts until that one is revoked.
+type Muster struct{ Highest site.ID }
+
+func (Muster) Kind() Kind   { return KindMuster }
 func (Adoption) Kind() Kind { return KindAdoption }
 func (Ruling) Kind() Kind   { return KindRuling }
 func (Blanket) Kind() Kind  { return KindBlanket }

@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+// The post is rebuilt from keys that were copied before tablets 3 and 4 were enrolled. Only those have the last updates.
+func TestAPostWithAnOldRosterDoesNotTakeItsAnswersForEverybodys(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}, {0, 4}, {3, 4}})
+	post, p := m.nodes[0], m.publisher('a')
+	roster := post.identity.Roster
+	post.ledger.TellRoster(m.now)
+	p.publish(10)
+	m.settle(p)
+	m.partition(1, 2)
+	p.publish(10)
+	m.wipe(0)
+	m.partition(3, 4)
+	post.identity.Roster = roster[:3]
+	m.start(0)
+	m.run(time.Minute)
+	if m.status(0).State != StateNeedsPromote || post.ledger.keys.Unlisted() != 2 {
+		t.Fatalf("it does not wait for the late tablets\n%s", m)
+	}
+	post.ledger.SetRoster(m.now, roster)
+	m.partition()
+	p.publish(5)
+	if recovered := m.settle(p); recovered != 0 {
+		t.Errorf("%d updates changed their numbers", recovered)
+	}
+}
