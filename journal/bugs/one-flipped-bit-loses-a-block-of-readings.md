@@ -13,4 +13,4 @@
 
 **Not done.** A packet that is damaged worse on every disk still takes what depends on it, as the manual says. Having the post sign what is left was not tried.
 
-**Cost.** Tests that make a hole must now flip two bits.
+**Cost.** Tests that make a hole must now flip two bits. So do the audit and, seven times in eight, the `corrupt` event.

@@ -11,4 +11,4 @@
 
 **Fix.** A packet is held, absent or lost. Every error but a shortage of open files or memory makes it lost. One job, `examine`, serves the scrub, the retries and proofs, so they cannot disagree. A tablet also needs proof before it sheds.
 
-**Why no test had seen it.** The simulated disk could not fail to open a file, and the campaign never failed a read. It now draws both. With the retries taken out, 1 of seeds 0 to 699 fails. That trial is kept.
+**Why no test had seen it.** The simulated disk could not fail to open a file, and the campaign never failed a read. It now draws both. With the retries taken out, 1 of seeds 0 to 699 failed. Luck in timing moves such seeds, so the trial `post-fails-to-read-its-only-copy` stages it.

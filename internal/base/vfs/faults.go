@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"syscall"
 )
 
@@ -131,8 +132,11 @@ func (s *Sim) Restore(snapshot *Sim) {
 	s.restart(files)
 }
 
-// Corrupt flips that many bits, each at a random place in the stored pages.
-func (s *Sim) Corrupt(bits int) {
+// DrawDamage picks the bits of a byte to flip. Seven times in eight it is two, since a node mends one by itself.
+func DrawDamage(random *rand.Rand) byte { return byte(uint(3) << random.IntN(8) >> 1) }
+
+// Corrupt damages that many bytes, each at a random place in the stored pages.
+func (s *Sim) Corrupt(places int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	type extent struct {
@@ -148,8 +152,8 @@ func (s *Sim) Corrupt(bits int) {
 			}
 		}
 	}
-	for ; bits > 0 && len(stored) > 0; bits-- {
+	for ; places > 0 && len(stored) > 0; places-- {
 		hit := stored[s.random.IntN(len(stored))]
-		hit.file.flip(bit{hit.offset + s.random.Int64N(hit.length), 1 << s.random.IntN(8)})
+		hit.file.flip(bit{hit.offset + s.random.Int64N(hit.length), DrawDamage(s.random)})
 	}
 }

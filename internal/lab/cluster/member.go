@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// corruptBits is how many bits a corrupt event flips on each disk.
+	// corruptBits is at how many places a corrupt event flips bits on each disk.
 	corruptBits = 3
 	// promoteWait is how long `tidecast promote` watches its node. It then says that the promotion stands.
 	promoteWait = time.Minute

@@ -87,9 +87,9 @@ func (h *host) suppliable(first uint64) map[uint64][]byte {
 	return packets
 }
 
-// dropHeld leaves only the packets of a segment that this node's disk has not synced. Single flipped bits do not count, since they are mended.
+// dropHeld leaves only the packets of a segment that this node's disk has not synced.
 func (h *host) dropHeld(packets map[uint64][]byte, first uint64, branchesOnly bool) {
-	disk := h.disk.files.SyncedAsWritten()
+	disk := h.disk.files.Synced()
 	names, _ := disk.List() // this view never fails
 	for _, name := range names {
 		if prefix, start, ok := segmentOf(name); ok && start == first && (prefix != "" || !branchesOnly) {

@@ -72,6 +72,8 @@ func (l *replica) fix(now time.Duration, place *Latest, touch Touch) bool {
 func (l *replica) cursorAfter(packets uint64) (cursor Cursor, known bool, err error) {
 	r := l.reading
 	switch {
+	case packets > l.mark.packets:
+		return Cursor{}, false, nil // a term may open on packets that only the post has, and the post may yet lose them
 	case packets == l.term.First:
 		return l.cursorAt(l.term.Before), true, nil
 	case packets == r.Packets:

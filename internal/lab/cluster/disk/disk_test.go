@@ -121,12 +121,12 @@ func TestSnapshotsAndFlippedBits(t *testing.T) {
 	flipped := 0
 	for _, text := range contents(t, n) {
 		for _, b := range []byte(text) {
-			flipped += bits.OnesCount8(b)
+			flipped += min(bits.OnesCount8(b), 1)
 		}
 	}
 	must(t, n.Restore(), n.CutPower(rand.New(rand.NewPCG(1, 1))))
 	if got := contents(t, n); flipped != 3 || !maps.Equal(got, map[string]string{"a": zeros}) {
-		t.Errorf("%d bits were flipped, and the old disk has %d files", flipped, len(got))
+		t.Errorf("%d bytes were damaged, and the old disk has %d files", flipped, len(got))
 	}
 	must(t, n.Empty())
 	if got := contents(t, n); len(got) > 0 {

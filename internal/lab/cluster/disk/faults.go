@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"tidecast/internal/base/vfs"
 )
 
 func (n Node) snapshot() string { return filepath.Join(string(n), "snapshot") }
@@ -34,15 +36,15 @@ func (n Node) Restore() error {
 	return os.CopyFS(n.Log(), os.DirFS(n.snapshot()))
 }
 
-// Corrupt flips bits, each at a random place in the log of a node that is not running.
-func (n Node) Corrupt(random *rand.Rand, bits int) error {
+// Corrupt damages bytes, each at a random place in the log of a node that is not running.
+func (n Node) Corrupt(random *rand.Rand, places int) error {
 	files, total, err := n.files()
-	for ; err == nil && total > 0 && bits > 0; bits-- {
+	for ; err == nil && total > 0 && places > 0; places-- {
 		offset, i := random.Int64N(total), 0
 		for ; offset >= files[i].Size(); i++ {
 			offset -= files[i].Size()
 		}
-		err = flip(filepath.Join(n.Log(), files[i].Name()), offset, 1<<random.IntN(8))
+		err = flip(filepath.Join(n.Log(), files[i].Name()), offset, vfs.DrawDamage(random))
 	}
 	return err
 }
