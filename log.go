@@ -65,7 +65,9 @@ func logStatus(ctx context.Context, log *changes.Log, s Status) {
 		}
 	}
 	note("role", event(slog.LevelInfo, "role", slog.String("role", s.Role), slog.String("name", s.Name), slog.String("version", s.Version)))
-	noteIf(s.Term > 0, "term", event(slog.LevelInfo, "term", slog.Uint64("term", uint64(s.Term)), slog.String("post", s.Post)))
+	term := event(slog.LevelInfo, "term", slog.Uint64("term", uint64(s.Term)))
+	term.Details = []slog.Attr{slog.String("post", s.Post)} // the name may come later than the term
+	noteIf(s.Term > 0, "term", term)
 	state := event(slog.LevelInfo, "state", slog.String("state", s.State))
 	if !s.Accepting && (s.Role == string(ledger.RolePost) || s.State == string(ledger.StateFenced)) {
 		state.Level, state.Attrs = slog.LevelWarn, append(state.Attrs, slog.String("reason", s.Reason))
@@ -94,7 +96,7 @@ func logStatus(ctx context.Context, log *changes.Log, s Status) {
 // logSite takes nil at a node that is not the post.
 func logSite(ctx context.Context, log *changes.Log, site *Overview, s Status) {
 	if site == nil {
-		return
+		site = new(Overview) // what it warned of as the post has ended
 	}
 	unsaid := slices.DeleteFunc(site.Warnings, func(w string) bool { return slices.Contains(s.Warnings, w) })
 	log.Note(ctx, time.Now(), "site warnings", each(unsaid, "warning", "warning ended", "text")...)
@@ -105,7 +107,7 @@ func logSite(ctx context.Context, log *changes.Log, site *Overview, s Status) {
 				names = append(names, strings.Join(append([]string{tablet.Name}, tablet.Trouble...), ": "))
 			}
 		}
-		if state == overview.Unheard && s.Uptime < firstReports.Seconds() {
+		if state == overview.Unheard && len(names) > 0 && s.Uptime < firstReports.Seconds() {
 			continue
 		}
 		slices.Sort(names)

@@ -89,7 +89,8 @@ type Status struct {
 	Counters Counters     `json:"counters"`
 }
 
-// Wait is the updates from First to Last, which the node is fetching for a reader.
+// Wait is the updates from First to Last, which the node is fetching for a reader. Where the node
+// holds none after them, Last is a lower limit.
 type Wait struct {
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
@@ -143,7 +144,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			Name: n.Name(), Site: hex.EncodeToString(n.identity.Site[:]), Uptime: now.Seconds(),
 			Role: string(log.Role), State: string(log.State), Accepting: log.State == ledger.StateAccepting, Reason: log.Reason,
 			Term: log.Term.Count, Delivered: log.Delivered, Packets: stream.Prefix, PacketsMade: stream.Head,
-			Pace: stream.Pace, HoldingBack: stream.HoldingBack, WorstLag: stream.WorstLag.Seconds(),
+			Pace: stream.Pace, HoldingBack: stream.HoldingBack,
 			Stranded: log.Stranded, LogBytes: log.Bytes, DiskTrouble: log.DiskTrouble, RadioTrouble: air.Trouble,
 			Links: make([]LinkStatus, len(stream.Links)),
 			Counters: Counters{
@@ -158,7 +159,9 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		whole, live := n.core.Stale(now)
 		status.Stale, status.NeverCurrent, status.HistoryMissing = whole.Age.Seconds(), !whole.Known, log.Lacking
 		if log.Wait.First > 0 {
-			status.WaitingFor = new(Wait(log.Wait))
+			if status.WaitingFor = new(Wait(log.Wait)); log.Wait.First > log.Delivered {
+				status.WaitingFor.OutOfReach = !stream.Outdone && !n.core.Touch(now).Live
+			}
 		}
 		if live.Known {
 			status.LiveStale = new(live.Age.Seconds())
@@ -169,7 +172,9 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		status.Revoked = n.revokedNames(revoked)
 		status.HighestMember = uint32(n.highestMember(revoked, stream.Links))
 		if status.Term > 0 {
-			status.Post = n.nameOf(log.Post, stream.Links)
+			if status.Post = n.nameOf(log.Post, stream.Links); status.Post == bareName(log.Post) {
+				status.Post = cmp.Or(n.core.Watch().PostName(log.Post), status.Post)
+			}
 		}
 		for _, member := range log.Unanswered {
 			if !n.core.Watch().HeardSince(member.ID, n.core.Ledger().Election().OpenedAt()) {
@@ -179,7 +184,11 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		for _, member := range log.Awaited {
 			status.Awaited = append(status.Awaited, member.Name)
 		}
-		if stream.WorstLag > 0 {
+		// The pulse leaves out the tablets that are catching up, since the post does not wait for them.
+		if id, lag := n.core.Watch().Slowest(now, len(n.roster)); lag > stream.WorstLag {
+			stream.Slowest, stream.WorstLag = id, lag
+		}
+		if status.WorstLag = stream.WorstLag.Seconds(); stream.WorstLag > 0 {
 			status.Slowest = n.nameOf(stream.Slowest, stream.Links)
 		}
 		for i, l := range stream.Links {
@@ -213,9 +222,14 @@ func (n *Node) ownWarnings() (warnings []string) {
 	add := func(format string, args ...any) {
 		warnings = append(warnings, overview.Isolate(n.Name())+fmt.Sprintf(format, args...))
 	}
-	if n.core.Ledger().Election().Rivalled() {
+	if rivalled := n.core.Ledger().Election().Rivalled(); rivalled && n.core.Touch(n.now()).Live && !n.core.Ledger().Leads() {
+		add(" is running on another device too, and that one is accepting updates. Stop this one.")
+	} else if rivalled {
 		add(" has been started on a second device, and the two have stopped each other. " +
 			"Stop the copy, and then run `tidecast promote` on the one that is to be the post.")
+	}
+	if !n.identity.IsPost() && n.core.Ledger().Keys().Shuns(&n.identity.Member) {
+		add(" has been revoked, and gets no more updates. To use this device again, enrol it anew.")
 	}
 	if n.core.Ledger().Election().LeadsUnderSharedKey() {
 		add(" signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")

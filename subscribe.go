@@ -64,10 +64,17 @@ type Reader struct {
 	node   *Node
 	after  Cursor
 	latest ledger.Latest
+	number uint64 // see ResumeReader
 }
 
 // NewReader returns a reader of the updates that follow after. Latest means as of its first call.
 func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: after} }
+
+// ResumeReader is NewReader for a program that kept only the number of its last update. Unlike a Cursor with only
+// Seq set, it gets a *BranchError where a stranded branch has used that number too.
+func (n *Node) ResumeReader(number uint64) *Reader {
+	return &Reader{node: n, after: Cursor{Seq: number}, number: number}
+}
 
 // Cursor is where the reader stands. It is Latest until the node has placed the reader.
 func (r *Reader) Cursor() Cursor { return r.after }
@@ -124,7 +131,7 @@ func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
 		}
 		r.after = Cursor(place)
 	}
-	found, err := log.Read(ledger.Cursor(r.after), limit, nil)
+	found, err := log.ReadPastNumber(r.number, ledger.Cursor(r.after), limit)
 	if err == nil && log.Outruns(ledger.Cursor(r.after)) {
 		err = log.AwaitTerm(now, ledger.Cursor(r.after), touch)
 	}

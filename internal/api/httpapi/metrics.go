@@ -40,6 +40,26 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	add("delivered_updates", "The number of the last update that can be read here.", float64(s.Delivered))
 	add("stale_seconds", "Time since this node last knew that it had all that the post had accepted.", s.Stale)
+	add("never_current", "1 until this node has been up to date since it started.", oneIf(s.NeverCurrent))
+	if s.LiveStale != nil {
+		add("live_stale_seconds", "Like stale_seconds, but ignoring old history that is still being fetched.", *s.LiveStale)
+	}
+	if wait := s.WaitingFor; wait != nil {
+		add("waiting_for_first_update", "The first of the older updates that a reader here waits for.", float64(wait.First))
+		add("waiting_for_last_update", "The last of them.", float64(wait.Last))
+		add("waiting_for_out_of_reach", "1 while no node in reach has the first of them.", oneIf(wait.OutOfReach))
+		add("waiting_for_holds_up_live", "1 while readers of the newest updates wait for them too.", oneIf(wait.HoldsUpLive))
+	}
+	var withheld uint64
+	for _, w := range s.Withheld {
+		withheld += w.Updates
+	}
+	add("withheld_updates", "Updates here that were accepted under a key which is now retired or revoked.", float64(withheld))
+	add("unanswered_tablets", "Tablets that a starting or promoted post has not heard from.", float64(len(s.Unanswered)))
+	add("awaited_tablets", "Those of them that it waits for.", float64(len(s.Awaited)))
+	add("revoked_members", "Members that this node knows to be revoked.", float64(len(s.Revoked)))
+	add("highest_member", "The highest member's number that this node has seen.", float64(s.HighestMember))
+	add("uptime_seconds", "Time since this node started.", s.Uptime)
 	add("history_missing_packets", "Packets behind the live stream that this node has yet to get.", float64(s.HistoryMissing))
 	add("held_packets", "Packets held in order.", float64(s.Packets))
 	add("made_packets", "Packets made by the post, as last heard.", float64(s.PacketsMade))

@@ -58,6 +58,9 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	}
 	defer s.door.readerLeft()
 	reader := s.node.NewReader(after)
+	if after != tidecast.Latest && after == (tidecast.Cursor{Seq: after.Seq}) && savedCursor(r) != "" {
+		reader = s.node.ResumeReader(after.Seq)
+	}
 	var updates []tidecast.Update
 	if after == tidecast.Latest {
 		err = placeBriefly(r.Context(), reader)
@@ -120,12 +123,17 @@ func placeBriefly(ctx context.Context, reader *tidecast.Reader) error {
 	return nil
 }
 
+// savedCursor is where the reader says that it has read to, or empty.
+func savedCursor(r *http.Request) string {
+	return cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("after"))
+}
+
 func startingCursor(r *http.Request) (tidecast.Cursor, error) {
 	query := r.URL.Query()
 	if query.Has("after") && query.Has("from") {
 		return tidecast.Cursor{}, errors.New("give from or after, not both")
 	}
-	if text := cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("after")); text != "" {
+	if text := savedCursor(r); text != "" {
 		return tidecast.ParseCursor(text)
 	}
 	if query.Get("from") == tidecast.Latest.String() {

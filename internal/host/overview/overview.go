@@ -76,7 +76,7 @@ type Tablet struct {
 	Version string `json:"version,omitzero"`
 	// Contact is the age of its last report, and nil where there is none.
 	Contact *float64 `json:"contact_s"`
-	// Lag is the seconds of stream that its Behind packets make up, and nil where it is silent.
+	// Lag is how out of date it was for lack of its Behind packets, and nil where it is silent.
 	Lag    *float64 `json:"lag_s"`
 	Behind uint64   `json:"behind_packets"`
 	Intake float64  `json:"intake_pps"`
@@ -129,6 +129,8 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 		for _, member := range status.Awaited {
 			s.Polled[member.ID] = Awaited
 		}
+	} else {
+		s.Contacts = slices.DeleteFunc(s.Contacts, func(c watch.Contact) bool { return c.Arrived < node.Watch().LeadingSince() })
 	}
 	for _, member := range log.Keys().RevokedMembers() { // a newer roster has left them out
 		if member.Name != "" && len(log.Keys().Members(member.ID)) == 0 && !s.Revoked[member.ID] {

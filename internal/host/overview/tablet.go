@@ -20,15 +20,16 @@ func (d *drawing) patience(c watch.Contact) time.Duration {
 	return watch.Patience(c.Period, len(d.Roster))
 }
 
+// lag is the tablet's own figure. One that is too small to be reported is worked out from the pace.
 func (d *drawing) lag(c watch.Contact) float64 {
-	return float64(c.Behind) / max(d.Stream.Pace, c.Intake, 1)
+	return max(c.Lag.Seconds(), min(float64(c.Behind)/max(d.Stream.Pace, c.Intake, 1), watch.LeastLag.Seconds()))
 }
 
 func (d *drawing) isBehind(c watch.Contact) bool {
 	return c.Flags&watch.CatchingUp != 0 || d.lag(c) >= behindLag
 }
 
-func (d *drawing) isSilent(c watch.Contact) bool { return d.Now-c.Arrived > d.patience(c) }
+func (d *drawing) isSilent(c watch.Contact) bool { return c.Silent(d.Now, len(d.Roster)) }
 
 func (d *drawing) tablet(c watch.Contact) Tablet {
 	has := func(flag watch.Flags) bool { return c.Flags&flag != 0 }

@@ -17,9 +17,12 @@ const (
 type Tally struct {
 	seconds [historySeconds + 1]Second // a ring, with the second in progress
 	newest  int64
-	// highest has each publisher's last counter, so that a retry is not counted again.
-	highest map[packet.Publisher]uint64
+	// publishers keeps a retry from being counted again.
+	publishers map[packet.Publisher]counted
 }
+
+// counted is a publisher's last counters that were offered and accepted.
+type counted struct{ offered, accepted uint64 }
 
 func (t *Tally) at(now time.Duration) *Second {
 	second := int64(now / time.Second)
@@ -32,17 +35,34 @@ func (t *Tally) at(now time.Duration) *Second {
 
 // Offered counts a publisher's updates after one counter and up to another.
 func (t *Tally) Offered(now time.Duration, publisher packet.Publisher, after, last uint64) {
-	if t.highest == nil || len(t.highest) >= mostPublishers {
-		t.highest = map[packet.Publisher]uint64{}
+	if t.publishers == nil || len(t.publishers) >= mostPublishers {
+		t.publishers = map[packet.Publisher]counted{}
 	}
-	if after = max(after, t.highest[publisher]); last > after {
-		t.highest[publisher] = last
+	c := t.publishers[publisher]
+	if after = max(after, c.offered); last > after {
+		t.publishers[publisher] = counted{last, c.accepted}
 		t.at(now).Offered += int(last - after)
 	}
 }
 
-// Accepted counts one update.
-func (t *Tally) Accepted(now time.Duration) { t.at(now).Accepted++ }
+// Accepted counts one update. A repeat of one from before the tally began has been taken for new, and is taken back.
+func (t *Tally) Accepted(now time.Duration, publisher packet.Publisher, counter uint64, repeat bool) {
+	c, known := t.publishers[publisher]
+	first := known && counter > c.accepted
+	if first {
+		t.publishers[publisher] = counted{c.offered, counter}
+	}
+	if second := t.at(now); !repeat {
+		second.Accepted++
+		return
+	}
+	for at := t.newest; first && at >= max(t.newest-historySeconds, 0); at-- {
+		if second := &t.seconds[at%int64(len(t.seconds))]; second.Offered > 0 {
+			second.Offered--
+			return
+		}
+	}
+}
 
 // History returns the last whole seconds, oldest first.
 func (t *Tally) History(now time.Duration) []Second {

@@ -13,7 +13,7 @@ func TestARetryIsOfferedOnceAndOldSecondsAreForgotten(t *testing.T) {
 	tally.Offered(0, packet.Publisher{1}, 0, 10)
 	tally.Offered(time.Second, packet.Publisher{1}, 4, 12)
 	tally.Offered(time.Second, packet.Publisher{2}, 0, 1)
-	tally.Accepted(time.Second)
+	tally.Accepted(time.Second, packet.Publisher{1}, 1, false)
 	if got := tally.History(2500 * time.Millisecond); !slices.Equal(got, []Second{{10, 0}, {3, 1}}) {
 		t.Errorf("the history is %v", got)
 	}

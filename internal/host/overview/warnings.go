@@ -73,6 +73,9 @@ func (d *drawing) warnings() (warnings []string) {
 	for _, id := range slices.Sorted(maps.Keys(d.findings)) {
 		for _, f := range d.findings[id] {
 			trouble, cure := f.words()
+			if f.Kind == watch.Twin && id == d.Post && d.Refusal == "" {
+				cure = "This one is accepting updates, so stop the other."
+			}
 			ending := trouble + ". " + cure
 			if names[ending] == nil {
 				endings = append(endings, ending)
@@ -81,17 +84,35 @@ func (d *drawing) warnings() (warnings []string) {
 		}
 	}
 	for _, ending := range endings[:min(len(endings), mostWarnings)] {
-		verb := " is "
-		if len(names[ending]) > 1 {
-			verb = " are each "
-		}
-		warnings = append(warnings, listed(names[ending])+verb+ending)
+		warnings = append(warnings, sentence(names[ending], ending))
 	}
+	warnings = append(warnings, d.otherVersions()...)
 	if d.Scarce > 0 {
 		warnings = append(warnings, fmt.Sprintf("Some old history, about %s packets, is on fewer than three disks. "+
 			"Export it to a stick, or add a spare or tablets with more room.", humanize.Comma(int64(d.Scarce))))
 	}
 	return warnings
+}
+
+// otherVersions names the tablets that an upgrade has yet to reach, or has reached before the post.
+func (d *drawing) otherVersions() (warnings []string) {
+	names, own := map[string][]string{}, d.Build[:min(len(d.Build), watch.LongestBuild)]
+	for _, c := range d.live {
+		if c.Build != "" && own != "" && c.Build != own {
+			names[c.Build] = append(names[c.Build], d.name(c.ID))
+		}
+	}
+	for _, build := range slices.Sorted(maps.Keys(names)) {
+		warnings = append(warnings, sentence(names[build], fmt.Sprintf("running version %s, and this post runs %s. Install the same version on both.", build, own)))
+	}
+	return warnings[:min(len(warnings), mostWarnings)]
+}
+
+func sentence(names []string, ending string) string {
+	if len(names) > 1 {
+		return listed(names) + " are each " + ending
+	}
+	return listed(names) + " is " + ending
 }
 
 func listed(names []string) string {

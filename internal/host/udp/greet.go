@@ -34,6 +34,7 @@ type peer struct {
 	link         *link // or nil
 	bare         bool  // it knows only bare frames
 	beacon       []byte
+	proof        proof
 	round, dials uint32        // the highest heard
 	heard        time.Duration // its last new greeting or dial, or probe or echo on the link
 }

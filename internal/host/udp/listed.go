@@ -3,6 +3,7 @@ package udp
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -50,7 +51,10 @@ func (l *listing) isFixed() bool {
 // lookUp finds all the host's addresses, since any of them may be the one that works.
 func (l *listing) lookUp(ctx context.Context) ([]netip.AddrPort, error) {
 	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", l.host)
-	if err != nil {
+	if failed, ok := errors.AsType[*net.DNSError](err); ok && !failed.IsNotFound {
+		// The resolver's words have a new port each time, which would make one trouble look like many.
+		return nil, fmt.Errorf("peer %s: lookup failed: no name server has answered", l.host)
+	} else if err != nil {
 		return nil, fmt.Errorf("peer %s: %w", l.host, err)
 	}
 	_, givenZone, _ := strings.Cut(l.host, "%")

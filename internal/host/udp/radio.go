@@ -86,6 +86,7 @@ func (r *Radio) hear(now time.Duration, a *Arrival, node radio.Listener) {
 	case kindAccept:
 		r.hearAccept(now, back, m, node)
 	case kindDrop:
+		r.hearProof(m)
 		r.hearDrop(now, a.From, m, node)
 	case kindProbe:
 		r.hearProbe(now, back, m)

@@ -21,6 +21,10 @@ const (
 	lateRise = 1500 * time.Millisecond
 	// headPrecision spaces the remembered heads by their age, so that days of backlog take a few hundred.
 	headPrecision = 32
+	// settleTime covers liveRises stamps of an idle mesh, and the mark for the last.
+	settleTime = 2 * time.Second
+	// Links wake a node twice a second. After frozenAfter without that, it takes thawTime to empty its socket.
+	frozenAfter, thawTime = 2 * time.Second, time.Second
 	// youngTerm is how long all that a post has made counts as new, for a node that only then hears its first stamp.
 	youngTerm = 2 * time.Second
 	// stampLeap is how much faster than the node's clock the stamps must go, to show that the first of them was old.
@@ -32,6 +36,8 @@ const (
 type freshness struct {
 	currentAt   time.Duration // the node's start, which stands in for moments that are not known
 	whole, live moment        // see Stale
+
+	steppedAt, thawedAt time.Duration
 
 	epoch, stamp uint64
 	roseAt       time.Duration
@@ -108,6 +114,12 @@ func (f *freshness) settle(deliverable uint64, whole bool) {
 	}
 }
 
+// knowsHead reports that the node hears the post, and has had time to find out whether it is current.
+func (f *freshness) knowsHead(now time.Duration) bool {
+	s := &f.spell
+	return s.stamp > 0 && now-s.heardAt <= riseGap && (f.live.known && f.live.at >= s.began || now-s.began >= settleTime)
+}
+
 func (f *freshness) worthNoting(now time.Duration) bool {
 	return len(f.owed) == 0 || now-f.owed[len(f.owed)-1].at >= (now-f.owed[0].at)/headPrecision
 }
@@ -115,7 +127,10 @@ func (f *freshness) worthNoting(now time.Duration) bool {
 // followFreshness belongs in every Step.
 func (n *Node) followFreshness() {
 	f := &n.freshness
-	if n.leads() {
+	if n.now > f.steppedAt+frozenAfter {
+		f.thawedAt = n.now + thawTime
+	}
+	if f.steppedAt = n.now; n.leads() {
 		f.whole, f.live = n.moments(n.now)
 		return
 	}

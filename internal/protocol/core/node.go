@@ -118,7 +118,10 @@ func New(now time.Duration, config Config) (*Node, error) {
 		frame:   make([]byte, 0, radio.MaxFrame),
 		now:     now, reviewedAt: now,
 	}
-	n.freshness.currentAt = now
+	if prover, ok := config.Radio.(peers.Prover); ok {
+		n.lookout.Prove = prover.Prove
+	}
+	n.freshness.currentAt, n.freshness.steppedAt = now, now
 	n.shortBy = packet.Capacity - cmp.Or(config.Ledger.Capacity, packet.Capacity)
 	n.cushion.Sleep(now, control.Never)
 	config.Ledger.Random = config.Random

@@ -21,7 +21,9 @@ type Status struct {
 	Ceiling    float64
 	Straggler  site.ID
 	CatchingUp bool // this node is far behind
-	Links      []LinkStatus
+	// Outdone says that a neighbour holds more of the stream in order.
+	Outdone bool
+	Links   []LinkStatus
 }
 
 // LinkStatus is one authenticated link.
@@ -45,6 +47,7 @@ func (n *Node) Status(now time.Duration) Status {
 	}
 	for _, p := range n.ports {
 		if p != nil && p.joined {
+			status.Outdone = status.Outdone || p.trading && n.view.Links[p.number].Prefix > pulse.Prefix
 			measured := host{n}.Link(p.number)
 			status.Links = append(status.Links, LinkStatus{
 				Peer: *p.session.Peer(), Addr: p.addr, SendRate: measured.SendRate, RoundTrip: p.sent.RoundTrip(),

@@ -30,6 +30,12 @@ type watched struct {
 func (w watched) Leads() bool   { return w.leads() }
 func (w watched) Pace() float64 { return w.gauge.Pulse.Pace }
 
+func (w watched) Post() site.ID { return w.ledger.Status(w.now).Post }
+
+func (w watched) Thawing(now time.Duration) bool {
+	return now > w.freshness.steppedAt+frozenAfter || now < w.freshness.thawedAt
+}
+
 func (w watched) NewLife() (life uint16) {
 	_ = binary.Read(w.sealing.Random, binary.BigEndian, &life) // the node's source never fails
 	return life
@@ -58,7 +64,10 @@ func (w watched) Uphill(port control.Port) float64 {
 	return w.view.Links[port].Goodput
 }
 
-func (w watched) Condition() watch.Report {
+func (w watched) Condition() (watch.Report, bool) {
+	if !w.leads() && !w.freshness.knowsHead(w.now) {
+		return watch.Report{}, false
+	}
 	pulse, log := &w.gauge.Pulse, w.ledger.Status(w.now)
 	report := watch.Report{ID: w.id, Build: w.Build(), Behind: pulse.Head - min(pulse.Prefix, pulse.Head) + log.Lacking, Intake: pulse.Intake}
 	set := func(flag watch.Flags, when bool) {
@@ -66,7 +75,10 @@ func (w watched) Condition() watch.Report {
 			report.Flags |= flag
 		}
 	}
-	set(watch.CatchingUp, pulse.CatchingUp)
+	if stale, _ := w.Stale(w.now); report.Behind > 0 {
+		report.Lag = stale.Age
+		set(watch.CatchingUp, pulse.CatchingUp && (!stale.Known || stale.Age >= watch.LeastLag))
+	}
 	set(watch.DiskFailing, log.DiskTrouble != "")
 	set(watch.Damaged, log.Damaged > 0)
 	set(watch.Forgeries, log.Forged > 0)
@@ -82,5 +94,5 @@ func (w watched) Condition() watch.Report {
 			report.Links = append(report.Links, watch.Link{Peer: link.Peer.ID, Rate: link.SendRate})
 		}
 	}
-	return report
+	return report, true
 }

@@ -16,8 +16,10 @@ type history struct {
 	backlog *backlog.Backlog
 	fetcher *fetch.Fetcher
 	shedding
-	unknown  unknownTerms
-	revision uint64 // the log's, when its room was last thought of
+	unknown unknownTerms
+	// delivered is the last update that readers could have, under the term that the node was in.
+	delivered Cursor
+	revision  uint64 // the log's, when its room was last thought of
 }
 
 func (l *replica) openHistory(now time.Duration, quota int64) {

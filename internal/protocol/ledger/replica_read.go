@@ -44,6 +44,7 @@ func (e *GapError) Error() string {
 func (l *replica) deliver(now time.Duration) {
 	l.followHistory(now)
 	l.reading.Extend(min(l.frontier(), l.mark.packets))
+	l.history.delivered = Cursor{Term: l.term.ID(), Seq: l.reading.Updates}
 }
 
 // Delivered is the number of the last update that Read can return.
@@ -69,7 +70,7 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
-			return into, &StrandedError{Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}, l.keys.Void(after.Term)}
+			return into, l.sendBack(shared, l.keys.Void(after.Term))
 		}
 	}
 	r, seq := l.reading, after.Seq
@@ -87,6 +88,10 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 		l.noteEnd(seq)
 	}
 	return into, nil
+}
+
+func (l *replica) sendBack(shared uint64, void bool) error {
+	return &StrandedError{Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}, void}
 }
 
 // noteEnd takes note of a reader that has all there is. It wants the live stream, unless it stands before a jump.

@@ -17,8 +17,9 @@ const stateVersion = 1
 type state struct {
 	Version int
 	// Promise is the fact with the newest ballot heard of. Older terms get no receipts.
-	Promise []byte `json:",omitempty"`
-	Mark    []byte `json:",omitempty"`
+	Promise []byte   `json:",omitempty"`
+	Mark    []byte   `json:",omitempty"`
+	Reused  []reused `json:",omitempty"`
 	election.Record
 }
 

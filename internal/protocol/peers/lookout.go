@@ -22,27 +22,41 @@ type Stranger struct {
 	Name, Build, Policy string
 }
 
+// Prover is a radio on which a stranger could repeat greetings.
+type Prover interface {
+	// Prove is for Lookout.Prove. The answer to a first call is false, while the radio finds out.
+	Prove(peer radio.Addr) bool
+}
+
 // Lookout notices the members in reach that an operator must see to.
 type Lookout struct {
+	// Prove, if set, reports whether a peer has shown that it is there now. Anybody can repeat a beacon.
+	Prove func(peer radio.Addr) bool
+
 	self      site.ID
 	key       beaconKey
-	seen      map[site.ID]int // beacons in the last scan
 	strangers map[site.ID]Stranger
-	doubled   map[site.ID]time.Duration // since when
-	scanned   time.Duration
+	// doubles are the peers that share their number with another or with this node, and since when each has.
+	doubles map[double]time.Duration
+	scanned time.Duration
+	// Reused for every scan.
+	seen    map[site.ID]int
+	members []double
+}
+
+type double struct {
+	id   site.ID
+	peer radio.Addr
 }
 
 // NewLookout returns a lookout that has seen nobody.
 func NewLookout(identity *site.Identity) *Lookout {
-	return &Lookout{
-		self: identity.ID, key: newBeaconKey(identity),
-		seen: map[site.ID]int{}, strangers: map[site.ID]Stranger{}, doubled: map[site.ID]time.Duration{},
-	}
+	return &Lookout{self: identity.ID, key: newBeaconKey(identity), seen: map[site.ID]int{}, strangers: map[site.ID]Stranger{}}
 }
 
 // Scan takes the list of who is in reach.
 func (l *Lookout) Scan(now time.Duration, inReach []radio.Sighting) {
-	l.scanned = now
+	l.scanned, l.members = now, l.members[:0]
 	clear(l.seen)
 	maps.DeleteFunc(l.strangers, func(_ site.ID, s Stranger) bool { return s.Wire != beaconVersion })
 	l.seen[l.self]++
@@ -52,18 +66,27 @@ func (l *Lookout) Scan(now time.Duration, inReach []radio.Sighting) {
 			continue
 		}
 		id := site.ID(binary.LittleEndian.Uint32(b[2:]))
-		if l.seen[id]++; b[0] != beaconVersion {
+		l.members = append(l.members, double{id, sighting.Peer})
+		if l.seen[id]++; b[0] != beaconVersion && l.isThere(sighting.Peer) {
 			l.strangers[id] = Stranger{ID: id, Wire: int(b[0])}
 		}
 	}
 	maps.DeleteFunc(l.strangers, func(id site.ID, _ Stranger) bool { return l.seen[id] == 0 })
-	maps.DeleteFunc(l.doubled, func(id site.ID, _ time.Duration) bool { return l.seen[id] < 2 })
-	for id, count := range l.seen {
-		if _, noted := l.doubled[id]; count > 1 && !noted {
-			l.doubled[id] = now
+	earlier := l.doubles
+	l.doubles = map[double]time.Duration{}
+	for _, member := range l.members {
+		if l.seen[member.id] < 2 || !l.isThere(member.peer) {
+			continue
 		}
+		since, noted := earlier[member]
+		if !noted {
+			since = now
+		}
+		l.doubles[member] = since
 	}
 }
+
+func (l *Lookout) isThere(peer radio.Addr) bool { return l.Prove == nil || l.Prove(peer) }
 
 // Met notes a stranger that a handshake has shown up. It is listed while it stays in reach.
 func (l *Lookout) Met(stranger Stranger) { l.strangers[stranger.ID] = stranger }
@@ -79,9 +102,14 @@ func (l *Lookout) Strangers() []Stranger {
 // Twins lists the numbers that two running nodes go by: one folder was copied to both, or an old copy
 // of the site's folder enrolled one of them.
 func (l *Lookout) Twins() (ids []site.ID) {
-	for id, since := range l.doubled {
-		if l.scanned-since >= twinPatience {
-			ids = append(ids, id)
+	// A node that keeps restarting is always listed twice, but never as the same two peers for long.
+	lasting := map[site.ID]int{l.self: 1}
+	for d, since := range l.doubles {
+		if l.scanned-since < twinPatience {
+			continue
+		}
+		if lasting[d.id]++; lasting[d.id] == 2 {
+			ids = append(ids, d.id)
 		}
 	}
 	slices.Sort(ids)

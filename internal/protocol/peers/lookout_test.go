@@ -53,8 +53,9 @@ func TestTwinsAreNamedButNotARestart(t *testing.T) {
 			ids = append(ids, 5)
 		}
 		var inReach []radio.Sighting
-		for _, id := range ids {
+		for i, id := range ids {
 			inReach = append(inReach, shownBy(l, beaconVersion, id))
+			inReach[i].Peer = radio.Addr(i)
 		}
 		l.Scan(now, inReach)
 	}

@@ -28,8 +28,8 @@ type Post interface {
 // Intake is all the pipelines into one ledger. It belongs to the node's loop.
 type Intake struct {
 	Post Post
-	// OnAccept, if set, hears of each update that is accepted, but not of its repeats.
-	OnAccept func(now time.Duration)
+	// OnAccept, if set, hears of each update that is accepted, and of each repeat of it.
+	OnAccept func(now time.Duration, publisher ledger.PublisherID, counter uint64, repeat bool)
 
 	paused   []*Pipeline
 	setbacks map[ledger.PublisherID]setback

@@ -43,6 +43,7 @@ type Pipeline struct {
 
 type sending struct {
 	body        []byte
+	counter     uint64
 	first, sent time.Duration
 	outcome     ledger.Outcome
 	answered    bool
@@ -75,7 +76,7 @@ func (p *Pipeline) Send(now time.Duration, bodies [][]byte) {
 	}
 	batch := make([]sending, len(bodies))
 	for i, body := range bodies {
-		batch[i] = sending{body: body, first: now, sent: now}
+		batch[i] = sending{body: body, counter: p.settled + uint64(len(p.queue)) + 1, first: now, sent: now}
 		if len(p.earlier) > 0 {
 			batch[i].first, p.earlier = p.earlier[0], p.earlier[1:]
 		}
@@ -136,8 +137,8 @@ func (p *Pipeline) answer(now time.Duration, s *sending, outcome ledger.Outcome)
 	s.outcome, s.answered = outcome, true
 	if outcome.Verdict != ledger.Accepted {
 		p.halted = true
-	} else if count := p.intake.OnAccept; count != nil && !outcome.Repeat {
-		count(now)
+	} else if count := p.intake.OnAccept; count != nil {
+		count(now, p.publisher, s.counter, outcome.Repeat)
 	}
 	for !p.ended && len(p.queue) > 0 && p.queue[0].answered {
 		first := p.queue[0]

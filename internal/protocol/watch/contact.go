@@ -16,35 +16,66 @@ type Contact struct {
 	// TwinAt is when reports last showed that its folder runs in two places at once, or 0.
 	TwinAt time.Duration
 
-	// lives are the last two that were heard of, the newer first.
-	lives [2]life
+	// lives are those that have lately been heard of.
+	lives []life
 }
+
+// mostLives is more than a node can go through by restarting, while they are remembered.
+const mostLives = 16
 
 // life is one run of a node, from the making of its first report to that of its last.
 type life struct {
 	id          uint16
 	first, last time.Duration
-	heard       bool
+}
+
+func (l life) overlap(other life) time.Duration {
+	return min(l.last, other.last) - max(l.first, other.first)
 }
 
 // update takes in a report of this tablet.
 func (c *Contact) update(now time.Duration, report Report) {
-	if !c.lives[0].heard || report.Made >= c.Made {
+	if len(c.lives) == 0 || report.Made >= c.Made {
 		if report.Life == c.Life {
 			report.Build = cmp.Or(report.Build, c.Build)
 		}
 		c.Report, c.Arrived = report, now
 	}
-	at := slices.IndexFunc(c.lives[:], func(l life) bool { return l.heard && l.id == report.Life })
+	period := max(report.Period, leastPeriod)
+	c.lives = slices.DeleteFunc(c.lives, func(l life) bool { return report.Made-l.last > 2*Patience(period, 0) })
+	at := slices.IndexFunc(c.lives, func(l life) bool { return l.id == report.Life })
 	if at < 0 {
-		at, c.lives = 0, [2]life{{id: report.Life, first: report.Made, heard: true}, c.lives[0]}
+		if len(c.lives) < mostLives {
+			c.lives = append(c.lives, life{report.Life, report.Made, report.Made})
+		}
+		return
 	}
 	// After a restart the old life's last reports may come late, but not for long. Twins overlap ever more.
-	overlap := func() time.Duration { return min(c.lives[0].last, c.lives[1].last) - c.lives[0].first }
-	before := overlap()
-	if c.lives[at].last = report.Made; overlap() > max(before, 2*max(report.Period, leastPeriod)) {
-		c.TwinAt = now
+	before := c.lives[at]
+	c.lives[at].last = report.Made
+	for i, other := range c.lives {
+		if i != at && c.lives[at].overlap(other) > max(before.overlap(other), 2*period) {
+			c.TwinAt = now
+		}
 	}
+}
+
+// Silent reports that a tablet's reports have stopped, on a site of that many members.
+func (c *Contact) Silent(now time.Duration, members int) bool {
+	return now-c.Arrived > Patience(c.Period, members)
+}
+
+// LeadingSince is a time just before this node last became the post. What it heard before that is of another term.
+func (w *Watch) LeadingSince() time.Duration { return w.followedAt }
+
+// Slowest is the tablet that reports the largest lag to the post.
+func (w *Watch) Slowest(now time.Duration, members int) (id site.ID, lag time.Duration) {
+	for _, c := range w.heard {
+		if (c.Lag > lag || c.Lag == lag && c.ID < id) && c.Arrived >= w.followedAt && c.ID != w.id && !c.Silent(now, members) {
+			id, lag = c.ID, c.Lag
+		}
+	}
+	return id, lag
 }
 
 // Contacts lists by number what this node has heard while it was the post, its own report included.

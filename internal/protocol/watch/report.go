@@ -26,19 +26,25 @@ const (
 	// The flags from here on cost a second byte, so they are for what is rare.
 	remarking // on the wire, Remarks follow
 	versioned // on the wire, Build follows
+	lagging   // on the wire, Lag follows
 )
 
 // LongestBuild holds the version that Go gives an untagged commit.
 const LongestBuild = 40
 
+// LeastLag spares the reports of a current tablet two bytes.
+const LeastLag = 2 * time.Second
+
 // Report is what one node says of itself.
 type Report struct {
-	ID      site.ID
-	Life    uint16        // drawn at each start, to tell two nodes that run from one folder
-	Made    time.Duration // on the clock of the node that holds the report
-	Period  time.Duration // until its next
-	Flags   Flags
-	Behind  uint64  // packets that it has heard of and cannot deliver yet
+	ID     site.ID
+	Life   uint16        // drawn at each start, to tell two nodes that run from one folder
+	Made   time.Duration // on the clock of the node that holds the report
+	Period time.Duration // until its next
+	Flags  Flags
+	Behind uint64 // packets that it has heard of and cannot deliver yet
+	// Lag is the age of the newest stream that it knows itself to have all of. It travels only from LeastLag on.
+	Lag     time.Duration
 	Intake  float64 // packets a second that it is gaining
 	Free    int64   // bytes of disk
 	Links   []Link
@@ -68,7 +74,7 @@ func unpackRate(code byte) float64 { return math.Exp2(float64(code)/rateSteps) -
 // append adds the report to a message, which is any number of these:
 //
 //	id | life | age | period | flags | behind | intake | free | n | n × (peer | rate)
-//	| [n | n × (about | kind | wire)] | [n | build]
+//	| [n | n × (about | kind | wire)] | [n | build] | [lag]
 //
 // Life is two bytes, rates, kinds, wires and counts are one, and the rest are varints.
 func (r *Report) append(b []byte, now time.Duration) []byte {
@@ -78,6 +84,9 @@ func (r *Report) append(b []byte, now time.Duration) []byte {
 	}
 	if r.Build != "" {
 		flags |= versioned
+	}
+	if r.Lag >= LeastLag {
+		flags |= lagging
 	}
 	b = binary.LittleEndian.AppendUint16(binary.AppendUvarint(b, uint64(r.ID)), r.Life)
 	b = binary.AppendUvarint(b, uint64((now-r.Made+ageUnit/2)/ageUnit))
@@ -97,6 +106,9 @@ func (r *Report) append(b []byte, now time.Duration) []byte {
 	if flags&versioned != 0 {
 		build := r.Build[:min(len(r.Build), LongestBuild)]
 		b = append(append(b, byte(len(build))), build...)
+	}
+	if flags&lagging != 0 {
+		b = binary.AppendUvarint(b, uint64(r.Lag/ageUnit))
 	}
 	return b
 }
@@ -128,8 +140,13 @@ func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
 		unprintable := func(b byte) bool { return b < ' ' || b > '~' }
 		r.Build = string(slices.DeleteFunc(bytes.Clone(in.Bytes(int(min(in.Byte(), LongestBuild)))), unprintable))
 	}
-	r.Flags &^= remarking | versioned
+	if r.Flags&lagging != 0 {
+		r.Lag = time.Duration(min(in.Uvarint(), math.MaxUint32)) * ageUnit
+	}
+	r.Flags &^= remarking | versioned | lagging
 	return r, in.OK()
 }
 
 func readID(in *wire.Reader) site.ID { return site.ID(min(in.Uvarint(), site.MaxMembers)) }
+
+func appendID(b []byte, id site.ID) []byte { return binary.AppendUvarint(b, uint64(id)) }

@@ -34,18 +34,26 @@ const (
 	buildEvery = 16
 	// mostQueued bounds a relay's memory, whatever its neighbours send.
 	mostQueued = 1 << 14
+	// unsureGap is how soon a tablet tries again, when it cannot tell yet how far behind it is.
+	unsureGap = time.Second
 )
 
-// A message is its kind, and then a period or any number of reports.
+// A message is its kind, and then a period, the post's number and name, or any number of reports.
 const (
 	reportsMessage = iota
 	periodMessage
+	postMessage
 )
 
 // Host is the node as its Watch sees it.
 type Host interface {
-	// Condition is the node's own report, less what the Watch itself keeps.
-	Condition() Report
+	// Condition is the node's own report, less what the Watch itself keeps. There is none while the node does not
+	// know where the post has got to.
+	Condition() (report Report, known bool)
+	// Thawing reports that the node has just been frozen, so that what it reads may have lain in its socket for long.
+	Thawing(now time.Duration) bool
+	// Post is the holder of the node's term.
+	Post() site.ID
 	// NewLife draws a number at random.
 	NewLife() uint16
 	// Remarks lists what the node sees amiss in others at present.
@@ -68,11 +76,12 @@ type source struct {
 
 // Watch is one node's part in carrying reports. It is a control.Party.
 type Watch struct {
+	id     site.ID
 	host   Host
 	outbox control.Outbox
 	ports  []port
 
-	queued map[source]Report
+	queued map[source]waiting
 	order  []source // of queued, first to leave first
 	heard  map[site.ID]Contact
 	sizes  []logSize
@@ -84,16 +93,27 @@ type Watch struct {
 	period time.Duration
 	passed map[site.ID]time.Duration // when each tablet last reported through this node
 
+	post named
+	// followedAt is when the node was last seen not to be the post.
+	followedAt time.Duration
+
 	reviewAt, reportAt, sendAt, sentAt time.Duration
 	key                                uint64
 	rider                              []byte
 }
 
+// waiting is a report at a relay.
+type waiting struct {
+	Report
+	since time.Duration
+}
+
 type port struct {
 	joined bool
-	peer   site.ID
-	sent   uint64
-	credit float64 // bytes
+	// said is whom the peer names as the post, and toldPost whom it was told of.
+	peer, said, toldPost named
+	sent                 uint64
+	credit               float64 // bytes
 	// The periods that the peer has asked for, in its message askedIn, and that it was last told.
 	asked, told time.Duration
 	askedIn     uint64
@@ -105,14 +125,14 @@ func New(now time.Duration, id site.ID, ports int, host Host, outbox control.Out
 	first := now + leastPeriod*time.Duration(id*40503%65536)/65536
 	return &Watch{
 		host: host, outbox: outbox, ports: make([]port, ports), reviewAt: first, reportAt: first, sendAt: now, sentAt: now,
-		queued: map[source]Report{}, heard: map[site.ID]Contact{}, life: host.NewLife(),
+		id: id, queued: map[source]waiting{}, heard: map[site.ID]Contact{}, life: host.NewLife(),
 		period: leastPeriod, passed: map[site.ID]time.Duration{},
 	}
 }
 
 // Joined implements control.Party.
 func (w *Watch) Joined(_ time.Duration, at control.Port, peer site.Member) {
-	w.ports[at] = port{joined: true, peer: peer.ID, told: leastPeriod}
+	w.ports[at] = port{joined: true, peer: named{peer.ID, peer.Name}, told: leastPeriod}
 }
 
 // Left implements control.Party. Reports that were on the link are lost, and newer ones follow.
@@ -122,10 +142,14 @@ func (w *Watch) Left(_ time.Duration, at control.Port) { w.ports[at] = port{} }
 func (w *Watch) Heard(now time.Duration, at control.Port, message []byte) {
 	in := wire.NewReader(message)
 	kind := in.Byte()
-	if kind == periodMessage {
+	switch kind {
+	case periodMessage:
 		w.ports[at].heardPeriod(&in)
+	case postMessage:
+		w.ports[at].heardPost(&in)
+		w.spreadPost()
 	}
-	for kind == reportsMessage && in.Len() > 0 {
+	for kind == reportsMessage && !w.host.Thawing(now) && in.Len() > 0 {
 		report, ok := readReport(&in, now)
 		if !ok {
 			return
@@ -150,7 +174,7 @@ func (w *Watch) take(now time.Duration, report Report) {
 		return
 	}
 	report.Build = cmp.Or(report.Build, last.Build)
-	if w.queued[from] = report; !known {
+	if w.queued[from] = (waiting{report, now}); !known {
 		w.order = append(w.order, from)
 	}
 }
@@ -166,18 +190,7 @@ func (w *Watch) Deadline() time.Duration {
 // Wake implements control.Party.
 func (w *Watch) Wake(now time.Duration) {
 	if now >= w.reviewAt {
-		w.reviewAt = now + leastPeriod
-		w.noteGrowth(now)
-		remarks := w.remarks()
-		if w.reviewPeriod(now); now >= w.reportAt {
-			own := w.host.Condition()
-			own.Made, own.Period, w.reportAt = now, w.period, now+w.period
-			own.Life, own.Remarks = w.life, remarks
-			if w.reports++; w.reports%buildEvery != 1 {
-				own.Build = ""
-			}
-			w.take(now, own)
-		}
+		w.review(now)
 	}
 	if now < w.sendAt || len(w.order) == 0 {
 		return
@@ -189,7 +202,10 @@ func (w *Watch) Wake(now time.Duration) {
 	elapsed := now - w.sentAt
 	w.sentAt, w.sendAt = now, now+gap
 	for w.host.Leads() && len(w.order) > 0 { // it has just become the post
-		w.take(now, w.pop())
+		current := w.isCurrent(now, w.queued[w.order[0]])
+		if report := w.pop(); current {
+			w.take(now, report)
+		}
 	}
 	for at := range control.Port(len(w.ports)) {
 		p, budget := &w.ports[at], w.budget(at)
@@ -202,6 +218,29 @@ func (w *Watch) Wake(now time.Duration) {
 			}
 		}
 	}
+}
+
+func (w *Watch) review(now time.Duration) {
+	if w.reviewAt = now + leastPeriod; !w.host.Leads() {
+		w.followedAt = now
+	}
+	w.noteGrowth(now)
+	w.spreadPost()
+	remarks := w.remarks()
+	if w.reviewPeriod(now); now < w.reportAt {
+		return
+	}
+	own, known := w.host.Condition()
+	if !known {
+		w.reviewAt = now + unsureGap
+		return
+	}
+	own.Made, own.Period, w.reportAt = now, w.period, now+w.period
+	own.Life, own.Remarks = w.life, remarks
+	if w.reports++; w.reports%buildEvery != 1 {
+		own.Build = ""
+	}
+	w.take(now, own)
 }
 
 // budget is the bytes of reports a second that a port may send.
@@ -222,7 +261,7 @@ func (w *Watch) tell(at control.Port, key uint64, message []byte) {
 // fillRider takes the reports that fit in a rider, or one that is longer because it has many links.
 func (w *Watch) fillRider(now time.Duration) {
 	for w.rider = append(w.rider[:0], reportsMessage); len(w.order) > 0; w.pop() {
-		if report := w.queued[w.order[0]]; now-report.Made < oldest {
+		if report := w.queued[w.order[0]]; w.isCurrent(now, report) {
 			longer := report.append(w.rider, now)
 			if len(longer) > riderSize && len(w.rider) > 1 {
 				return
@@ -232,8 +271,13 @@ func (w *Watch) fillRider(now time.Duration) {
 	}
 }
 
+// isCurrent is false of a report that a living tablet would have replaced by now, as when the post has been away.
+func (w *Watch) isCurrent(now time.Duration, report waiting) bool {
+	return now-report.Made < oldest && now-report.since <= Patience(max(report.Period, w.period), len(w.passed))
+}
+
 func (w *Watch) pop() Report {
-	report := w.queued[w.order[0]]
+	report := w.queued[w.order[0]].Report
 	delete(w.queued, w.order[0])
 	w.order = w.order[1:]
 	return report
@@ -242,7 +286,7 @@ func (w *Watch) pop() Report {
 // Sent counts the bytes of reports given to the link with a peer since it was joined.
 func (w *Watch) Sent(peer site.ID) (bytes uint64) {
 	for _, p := range w.ports {
-		if p.peer == peer {
+		if p.peer.id == peer {
 			bytes += p.sent
 		}
 	}

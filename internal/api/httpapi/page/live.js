@@ -58,16 +58,20 @@ function set(element, key, value) {
   if (element[key] !== value) element[key] = value;
 }
 
+const outOfDate = status => status.never_current ? "It has not been up to date since it started. "
+  : status.stale_s >= freshSeconds ? `It was last up to date ${span(status.stale_s)} ago. ` : "";
+
 function ownVerdict(status) {
   if (status.state === "fenced") {
-    return ["stopped", `Not accepting: ${status.reason}.` + (status.post && status.post !== status.name ? ` Point publishers at ${isolate(status.post)}, which has the site's page.` : "")];
+    return ["stopped", (`Not accepting: ${status.reason}. ${outOfDate(status)}` +
+      (status.post && status.post !== status.name ? `Point publishers at ${isolate(status.post)}, which has the site's page.` : "")).trim()];
   }
   if (!status.post) return ["slow", "This node is not the post, and has yet to hear of one."];
   const stale = status.stale_s >= freshSeconds;
   const delayed = !stale && status.post_wait_s > freshSeconds;
   return [stale || delayed || status.never_current || status.warnings || status.disk_trouble ? "slow" : "",
     `This node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}. ` +
-    (status.never_current ? "It has not been up to date since it started. " : stale ? `It was last up to date ${span(status.stale_s)} ago. ` : "") +
+    outOfDate(status) +
     (delayed ? `New updates wait at least ${span(status.post_wait_s)} before the post sends them. ` : "") +
     (status.post === status.name ? "" : `The site's page is on ${isolate(status.post)}.`)];
 }
@@ -177,7 +181,7 @@ function drawTablets() {
   const rows = site.tablets.filter(wanted).sort(orders[choice.sort]);
   if (sought) rows.sort((a, b) => (plain(b.name) === sought) - (plain(a.name) === sought));
   fill($("rows"), rows.slice(0, choice.rows), newRow, drawRow);
-  $("shown").textContent = `${whole(Math.min(rows.length, choice.rows))} of ${count(rows.length, "tablet")}`;
+  $("shown").textContent = `${whole(Math.min(rows.length, choice.rows))} of ${count(rows.length || site.tablets.length, "tablet")}`;
   $("more").hidden = rows.length <= choice.rows;
 }
 

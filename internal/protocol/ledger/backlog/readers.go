@@ -185,8 +185,9 @@ type Wait struct {
 // Waiting is what the reader that is furthest back is waiting for in a gap.
 func (b *Backlog) Waiting() Wait {
 	w := b.stalled
-	if w == nil || w.gap.Resume <= w.seq {
+	if w == nil || w.gap.Resume <= w.seq && w.gap.From < w.gap.To {
 		return Wait{}
 	}
-	return Wait{w.seq + 1, w.gap.Resume, w != b.hindmost, b.overriding && b.Frontier()+packet.BlockSize < b.last.mark}
+	// Beyond all that the node holds, it knows of packets and not of how many updates they have.
+	return Wait{w.seq + 1, max(w.gap.Resume, w.seq+1), w != b.hindmost, b.overriding && b.Frontier()+packet.BlockSize < b.last.mark}
 }
