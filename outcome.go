@@ -40,6 +40,8 @@ type Outcome struct {
 	// Unreadable, if above 0, counts the publisher's updates from this one on whose places were taken
 	// before, in a part of the log that no node in reach has. The post cannot compare them, and takes none.
 	Unreadable uint64
+	// Last, if above 0, is the number of the different update that has this place, and is the last of its publisher.
+	Last uint64
 }
 
 // Publisher is one sender's place in its own ordered series of updates. The post accepts each

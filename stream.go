@@ -30,6 +30,9 @@ type Stream struct {
 	// PassOver, if set, has the stream go on past Outcome.Unreadable updates, and hears of each. Otherwise
 	// it waits for them to be mended.
 	PassOver func(counter uint64)
+	// Rename, if set, hears of a refusal that has an Outcome.Last. Unless it returns "", this update and the rest
+	// go on as the series of that name, from its start.
+	Rename func(counter uint64, body []byte, last uint64) string
 	// Flush, if set, is called after each run of reports.
 	Flush func()
 }
@@ -85,7 +88,7 @@ func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if r.passOver(setback.Unreadable) {
+		if r.passOver(setback.Unreadable) || r.rename(setback.Last) {
 			continue
 		}
 		wait := setback.RetryAfter
@@ -252,4 +255,15 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	case <-time.After(duration):
 		return true
 	}
+}
+
+func (r *streamRun) rename(last uint64) bool {
+	if r.Rename == nil || last == 0 {
+		return false
+	}
+	name := r.Rename(r.window.Settled+1, r.window.First(), last)
+	if name != "" {
+		r.Publisher.Name, r.Publisher.New, r.window.Settled = name, false, 0
+	}
+	return name != ""
 }

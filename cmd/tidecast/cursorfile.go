@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 
 	"tidecast"
@@ -15,80 +17,180 @@ import (
 
 const (
 	// cursorFileSize pads the file to one length within a sector, so that one write replaces it whole.
-	cursorFileSize = 192
-	// markFormat is a second line, where the output is a file. It names its cursor, so that it is void
+	cursorFileSize = 512
+	// markFormat is a line after the cursor, where the output is a file. It names its cursor, so that it is void
 	// once somebody has edited that.
-	markFormat = "update %d ends at byte %d of file %d, sum %x"
+	markFormat = "update %d ends at byte %d, sum %x"
+	// printingFormat is a last line, from just before a write until just after it.
+	printingFormat = "after update %d, printing bytes %d to %d, up to %s"
 )
 
-// cursorFile is where `subscribe` keeps its place, in the stream and in its output.
+// inodeInMark is in the files of the third release. FAT gives a file another at each mount.
+var inodeInMark = regexp.MustCompile(` of file \d+`)
+
+// cursorFile is where `subscribe` keeps its place, in the stream and in its output. It says what is about to be printed
+// before any of it is, so a later run knows all that this one may have printed.
 type cursorFile struct {
-	file   *os.File
-	lock   io.Closer
-	output *output
-	fresh  bool // it has never held a cursor
+	file      *os.File
+	lock      io.Closer
+	output    *output
+	leftovers *leftovers // nil where the output cannot be mended
+	fresh     bool       // it has never held a cursor
+
+	cursor tidecast.Cursor
+	mark   *outputMark
+	// printing is the last update of a write that may or may not have happened, or zero.
+	printing      tidecast.Cursor
+	printingBytes byteRange
 }
 
-// openCursorFile locks the file and mends the output. It sets after to what the file holds, unless it is new.
-func openCursorFile(path string, after *tidecast.Cursor, out *output) (*cursorFile, error) {
+// openCursorFile locks the file, and has it follow each write to out. It sets after to what the file holds, unless it is new.
+func openCursorFile(path string, after *tidecast.Cursor, out *output, warn func(error)) (*cursorFile, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	c := &cursorFile{file: file, output: out}
-	mark, err := c.load(after)
-	if err != nil {
+	c := &cursorFile{file: file, output: out, cursor: *after}
+	if err := c.load(); err != nil {
 		c.close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err = out.resume(mark); err == nil && !c.fresh {
-		err = c.save(*after) // the output may be another file now
+	if out.file != nil {
+		if c.leftovers, err = findLeftovers(out.file, c.mark, c.printingBytes); c.leftovers == nil {
+			warn(err)
+			_, err = out.file.Seek(0, io.SeekEnd)
+		}
+	}
+	if err == nil && !c.fresh {
+		// A file that grew as it was rewritten could be left cut short. The output may be another file now.
+		err = errors.Join(file.Truncate(cursorFileSize), file.Sync(), c.save(c.cursor))
 	}
 	if err != nil {
 		c.close()
 		return nil, err
 	}
+	*after, out.around = c.cursor, c.print
 	return c, nil
 }
 
-func (c *cursorFile) load(after *tidecast.Cursor) (mark outputMark, _ error) {
+func (c *cursorFile) load() error {
 	lock, err := vfs.Lock(c.file.Name())
 	if errors.Is(err, vfs.ErrInUse) {
-		return mark, errors.New("another subscriber is using it")
+		return errors.New("another subscriber is using it")
 	} else if err != nil {
-		return mark, fmt.Errorf("locking it: %w", err)
+		return fmt.Errorf("locking it: %w", err)
 	}
 	c.lock = lock
 	saved, err := io.ReadAll(io.LimitReader(c.file, 4096))
 	text := trimSaved(bytes.Trim(saved, "\x00")) // a power cut can leave a new file full of zeros
 	if c.fresh = text == ""; c.fresh || err != nil {
-		return mark, err
+		return err
 	}
-	cursor, rest, _ := strings.Cut(text, "\n")
-	if *after, err = tidecast.ParseCursor(strings.TrimSpace(cursor)); err != nil || rest == "" {
-		return mark, err
+	lines := strings.Split(inodeInMark.ReplaceAllString(text, ""), "\n")
+	if c.cursor, err = tidecast.ParseCursor(strings.TrimSpace(lines[0])); err != nil {
+		return err
 	}
+	for _, line := range lines[1:] {
+		if err := c.readLine(strings.TrimSpace(line)); err != nil {
+			return fmt.Errorf("%.40q follows the cursor, which should be alone", line)
+		}
+	}
+	return nil
+}
+
+func (c *cursorFile) readLine(line string) error {
 	var seq uint64
-	if _, err := fmt.Sscanf(rest, markFormat, &seq, &mark.size, &mark.inode, &mark.sum); err != nil {
-		return mark, fmt.Errorf("%.40q follows the cursor, which should be alone", rest)
+	var mark outputMark
+	if _, err := fmt.Sscanf(line, markFormat, &seq, &mark.size, &mark.sum); err == nil {
+		if seq == c.cursor.Seq {
+			c.mark = &mark
+		}
+		return nil
 	}
-	if seq != after.Seq {
-		mark = outputMark{}
+	var last string
+	var announced byteRange
+	_, err := fmt.Sscanf(line, printingFormat, &seq, &announced.from, &announced.to, &last)
+	if err == nil && seq == c.cursor.Seq {
+		c.printingBytes = announced
+		c.printing, err = tidecast.ParseCursor(last)
 	}
-	return mark, nil
+	return err
+}
+
+// print announces a write, makes it unless an earlier run did, and saves the place that follows it.
+func (c *cursorFile) print(text []byte, last tidecast.Cursor) (err error) {
+	if text, err = c.leftovers.unprinted(text); err != nil {
+		return err
+	}
+	if len(text) > 0 && last.Seq > 0 {
+		err = c.announce(last, len(text))
+	}
+	if err == nil && len(text) > 0 {
+		err = c.output.write(text)
+	}
+	if err != nil || last.Seq == 0 {
+		return err
+	}
+	if last.Seq >= c.printing.Seq {
+		c.printing = tidecast.Cursor{}
+	}
+	return c.save(last)
+}
+
+func (c *cursorFile) announce(last tidecast.Cursor, length int) error {
+	if c.fresh { // so that even the first lines can be mended
+		if err := c.save(c.cursor); err != nil {
+			return err
+		}
+	}
+	c.printing, c.printingBytes = last, byteRange{}
+	if c.leftovers == nil {
+		return c.write()
+	}
+	end, err := c.leftovers.mark()
+	if c.printingBytes = (byteRange{end.size, end.size + int64(length)}); err != nil {
+		return err
+	}
+	return errors.Join(c.write(), c.file.Sync())
+}
+
+// firstStray finds an update that differs from one which an earlier run may have printed under its number, or gives -1.
+func (c *cursorFile) firstStray(updates []tidecast.Update) int {
+	if c == nil {
+		return -1
+	}
+	return slices.IndexFunc(updates, func(u tidecast.Update) bool {
+		return u.Cursor.Seq <= c.printing.Seq && u.Cursor.Term != c.printing.Term
+	})
+}
+
+// adoptPrinted takes for its place the end of an earlier run's last write, unless the output shows that no more of it was made.
+func (c *cursorFile) adoptPrinted() (adopted bool, err error) {
+	printed := c.printing
+	if c.printing = (tidecast.Cursor{}); c.leftovers != nil && !c.leftovers.remain() {
+		return false, nil
+	}
+	if c.leftovers != nil {
+		err = c.leftovers.abandon()
+	}
+	return true, errors.Join(err, c.save(printed))
 }
 
 // save syncs the output first, so that a power cut never skips an update.
 func (c *cursorFile) save(cursor tidecast.Cursor) error {
-	mark, err := c.output.sync()
-	if err != nil {
-		return err
+	if c.mark = nil; c.output.file != nil {
+		if err := c.output.file.Sync(); err != nil {
+			return err
+		}
 	}
-	text := cursor.String()
-	if mark != (outputMark{}) {
-		text += "\n" + fmt.Sprintf(markFormat, cursor.Seq, mark.size, mark.inode, mark.sum)
+	if c.leftovers != nil {
+		mark, err := c.leftovers.mark()
+		if c.mark = &mark; err != nil {
+			return err
+		}
 	}
-	if _, err := c.file.WriteAt(fmt.Appendf(nil, "%-*s\n", cursorFileSize-1, text), 0); err != nil || !c.fresh {
+	c.cursor = cursor
+	if err := c.write(); err != nil || !c.fresh {
 		return err
 	}
 	// An old place only repeats updates. With none, --from latest would skip some.
@@ -96,10 +198,25 @@ func (c *cursorFile) save(cursor tidecast.Cursor) error {
 	return errors.Join(c.file.Sync(), vfs.SyncDirectory(filepath.Dir(c.file.Name())))
 }
 
+func (c *cursorFile) write() error {
+	text := c.cursor.String()
+	if c.mark != nil {
+		text += "\n" + fmt.Sprintf(markFormat, c.cursor.Seq, c.mark.size, c.mark.sum)
+	}
+	if c.printing.Seq > 0 {
+		text += "\n" + fmt.Sprintf(printingFormat, c.cursor.Seq, c.printingBytes.from, c.printingBytes.to, c.printing)
+	}
+	_, err := c.file.WriteAt(fmt.Appendf(nil, "%-*s\n", cursorFileSize-1, text), 0)
+	return err
+}
+
 // close cannot lose more than the newest place, which only repeats updates.
 func (c *cursorFile) close() {
 	_, _ = c.file.Sync(), c.file.Close()
 	if c.lock != nil {
 		_ = c.lock.Close()
+	}
+	if c.leftovers != nil {
+		_ = c.leftovers.back.Close() // it was only read
 	}
 }

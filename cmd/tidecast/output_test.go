@@ -46,6 +46,12 @@ func rewrite(t *testing.T, path, content string) {
 	}
 }
 
+// whilePrinting is a cursor file as it is during a write, given how it is before and after.
+func whilePrinting(before string, from, to int, after string) string {
+	place, _ := tidecast.ParseCursor(strings.Fields(before)[0])
+	return strings.TrimSpace(before) + "\n" + fmt.Sprintf(printingFormat, place.Seq, from, to, strings.Fields(after)[0])
+}
+
 func TestARerunMendsWhateverAKillOrAPowerCutLeftInItsFile(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
@@ -56,8 +62,10 @@ func TestARerunMendsWhateverAKillOrAPowerCutLeftInItsFile(t *testing.T) {
 		first, saved := contentOf(t, out), contentOf(t, cursor)
 		appendTo(t, out, post, format, "--cursor", cursor, "--count=3")
 		whole := contentOf(t, out)
+		saved = whilePrinting(saved, len(first), len(whole), contentOf(t, cursor))
 		for cut := len(first); cut <= len(whole); cut += 1 + len(whole)/40 {
 			for _, junk := range []string{"", "\x00\x00\x00ur\n"} {
+				junk = junk[:min(len(junk), len(whole)-cut)] // no file is left longer than was written
 				rewrite(t, out, whole[:cut]+junk)
 				rewrite(t, cursor, saved)
 				if appendTo(t, out, post, format, "--cursor", cursor, "--count=3"); contentOf(t, out) != whole {

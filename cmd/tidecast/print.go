@@ -24,7 +24,7 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 		for _, u := range updates {
 			switch {
 			case asJSON:
-				out.add(jsonLine(apiwire.NewUpdate(u)))
+				out.addUpdate(jsonLine(apiwire.NewUpdate(u)), u.Cursor)
 				continue
 			case u.Recovered:
 				if err := out.flush(); err != nil {
@@ -41,7 +41,7 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 				line = append(line, u.Body...)
 			}
 			line = append(line, '\n')
-			out.add(line)
+			out.addUpdate(line, u.Cursor)
 		}
 		return out.flush()
 	}

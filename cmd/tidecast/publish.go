@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -25,6 +26,7 @@ import (
 
 type publishOptions struct {
 	files    []string
+	follow   string
 	base64   bool
 	urgent   bool
 	key      string
@@ -39,11 +41,12 @@ func newPublishCommand() *cobra.Command {
 		Long: `Publish each argument, each --file, or else each line of standard input, as one update.
 A number is printed once its update is on three disks. Whatever is refused or unanswered is
 offered again in order, and is never published twice.`,
-		Example: "  tidecast publish 'bridge 4 is out'\n  tidecast publish --file flood.geojson\n  tail -F gauges.log | tidecast publish",
+		Example: "  tidecast publish 'bridge 4 is out'\n  tidecast publish --file flood.geojson\n  tidecast publish --follow gauges.log --key gauges --patience 0",
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.files, "file", nil, "publish this whole `file` as one update (- is standard input); repeat for more")
-	flags.BoolVar(&options.base64, "base64", false, "the lines of standard input are base64")
+	flags.StringVar(&options.follow, "follow", "", "publish each line of this log `file` and of its older files, and then each line that is added")
+	flags.BoolVar(&options.base64, "base64", false, "the lines are base64")
 	flags.BoolVar(&options.urgent, "urgent", false, "go ahead of the updates that are waiting, and show as urgent: for orders and alarms")
 	flags.StringVar(&options.key, "key", "", "`name` this input, so that running the command again publishes nothing twice")
 	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never")
@@ -65,6 +68,7 @@ offered again in order, and is never published twice.`,
 type publishing struct {
 	publishOptions
 	name     string // the key, given or drawn
+	series   string // the name in use, once that is not the key
 	accepted atomic.Uint64
 	doubt    atomic.Bool // whether any attempt has ended as Unknown
 }
@@ -75,7 +79,7 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 		return err
 	}
 	if !cmd.Flags().Changed("patience") { // a wrong address should not cost a minute that nobody asked for
-		if _, err := node.Status(cmd.Context()); err != nil {
+		if _, err := node.Status(cmd.Context()); err != nil && !errors.Is(err, client.ErrBusy) {
 			return err
 		}
 	}
@@ -109,6 +113,9 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 			passed, unconfirmed = passed+1, true
 			out.add([]byte("0\n"))
 		},
+		Rename: func(counter uint64, line []byte, last uint64) string {
+			return p.afterCutLine(cmd, node, counter, line, last)
+		},
 		Flush: func() {
 			if printErr = cmp.Or(printErr, out.flush()); printErr != nil {
 				out = newOutput(io.Discard) // later numbers would stand beside the wrong lines
@@ -127,7 +134,32 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 	if err = printErr; err != nil && inputErr() == nil {
 		return fmt.Errorf("every update is published, but not every number was printed: %w", err)
 	}
+	if errors.Is(inputErr(), errUnfinished) && p.key != "" {
+		notice(cmd, "%v", inputErr())
+		return nil
+	}
 	return inputErr()
+}
+
+// afterCutLine gives the name under which the input goes on, if an earlier run's input ended part way through this line.
+// Every later run comes to the same name.
+func (p *publishing) afterCutLine(cmd *cobra.Command, node *client.Client, counter uint64, line []byte, last uint64) string {
+	if len(cmd.Flags().Args())+len(p.files) > 0 {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+	defer cancel()
+	wasCut := false
+	_ = node.Subscribe(ctx, tidecast.Cursor{Seq: last - 1}, func(updates []tidecast.Update) error { // if it fails, the refusal stands
+		wasCut = bytes.HasPrefix(line, updates[0].Body)
+		return errCounted
+	})
+	if !wasCut {
+		return ""
+	}
+	notice(cmd, "update %d is only the start of a line that was then unfinished; the whole line follows it", last)
+	p.series = fmt.Sprint(cmp.Or(p.series, p.name), "\x00", counter)
+	return p.series
 }
 
 // explain adds to an error what was published, and how to go on without publishing it twice.
@@ -156,10 +188,10 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 		return nil, errors.New("an argument, which is an update, is empty")
 	case slices.Contains(args, "-"):
 		return nil, errors.New("to read standard input, give no arguments for its lines or --file - for all of it")
-	case o.base64:
-		return apiwire.ReadBodies(cmd.InOrStdin(), apiwire.Base64), nil
+	case len(args)+len(o.files) > 0 && o.follow != "":
+		return nil, errors.New("give --follow alone, with no other updates")
 	case len(args)+len(o.files) == 0:
-		return apiwire.ReadBodies(cmd.InOrStdin(), apiwire.Lines), nil
+		return o.lines(cmd), nil
 	}
 	var bodies [][]byte
 	for _, arg := range args {
@@ -179,6 +211,24 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 			}
 		}
 	}, nil
+}
+
+func (o *publishOptions) lines(cmd *cobra.Command) iter.Seq2[[]byte, error] {
+	format := apiwire.Lines
+	if o.base64 {
+		format = apiwire.Base64
+	}
+	if o.follow == "" {
+		return apiwire.ReadBodies(&wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin()}, format)
+	}
+	if _, err := os.Stat(o.follow); err != nil {
+		notice(cmd, "%v; waiting for it", err)
+	}
+	return func(yield func([]byte, error) bool) {
+		log := &follower{ctx: cmd.Context(), path: o.follow}
+		defer log.close()
+		apiwire.ReadBodies(log, format)(yield)
+	}
 }
 
 func readUpdateFile(source io.Reader, path string) ([]byte, error) {

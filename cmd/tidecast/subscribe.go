@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -68,24 +69,37 @@ comes late, and a line on standard error says so.`,
 	})
 }
 
-var errCounted = errors.New("enough updates")
+var (
+	errCounted = errors.New("enough updates")
+	errMoved   = errors.New("the place has moved")
+)
 
-func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
-	out, after := newOutput(cmd.OutOrStdout()), tidecast.Cursor(o.from)
-	defer out.close()
-	save := func(tidecast.Cursor) error { return nil }
-	saved := func() bool { return false }
+// subscription is one run of the command.
+type subscription struct {
+	*subscribeOptions
+	cmd     *cobra.Command
+	out     *output
+	show    func([]tidecast.Update) error
+	place   *cursorFile // or nil
+	after   tidecast.Cursor
+	printed uint64
+}
+
+func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err error) {
+	s := subscription{subscribeOptions: o, cmd: cmd, out: newOutput(cmd.OutOrStdout()), after: tidecast.Cursor(o.from)}
+	s.show = printer(cmd, s.out, o.json)
 	if o.cursorPath != "" {
-		file, err := openCursorFile(o.cursorPath, &after, out)
-		if err != nil {
+		warn := func(err error) {
+			notice(cmd, "the output cannot be read, so after a kill some lines may repeat: %v", err)
+		}
+		if s.place, err = openCursorFile(o.cursorPath, &s.after, s.out, warn); err != nil {
 			return err
 		}
-		defer file.close()
-		save, saved = file.save, func() bool { return !file.fresh }
+		defer s.place.close()
+		node.Placed = s.place.save
 	}
-	node.Placed = save
 	lost := false
-	node.Trouble = func(err error) {
+	node.StopAtUnknownTerm, node.Trouble = o.crossBranch, func(err error) {
 		if err != nil && !lost {
 			notice(cmd, "%v; retrying", err)
 		} else if err == nil && lost {
@@ -93,48 +107,61 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) error {
 		}
 		lost = err != nil
 	}
-
-	var printed uint64
-	show := printer(cmd, out, o.json)
-	deliver := func(updates []tidecast.Update) error {
-		if o.count > 0 {
-			updates = updates[:min(uint64(len(updates)), o.count-printed)]
-		}
-		if !saved() { // so that even the first lines can be mended
-			if err := save(after); err != nil {
+	for {
+		switch err := node.Subscribe(cmd.Context(), s.after, s.deliver); {
+		case errors.Is(err, errCounted) || errors.Is(err, cmd.Context().Err()):
+			return nil
+		case !errors.Is(err, errMoved):
+			if err := s.goPast(err); err != nil {
 				return err
 			}
 		}
-		if err := show(updates); err != nil {
-			return err
-		}
-		if err := save(updates[len(updates)-1].Cursor); err != nil {
-			return err
-		}
-		if printed += uint64(len(updates)); printed == o.count {
-			return errCounted
-		}
-		return nil
 	}
-	for {
-		err := node.Subscribe(cmd.Context(), after, deliver)
-		if errors.Is(err, errCounted) || errors.Is(err, cmd.Context().Err()) {
-			return nil
-		}
-		problem := apiwire.NewProblem(err)
-		switch {
-		case problem.Resume == nil:
+}
+
+func (s *subscription) deliver(updates []tidecast.Update) error {
+	if s.count > 0 {
+		updates = updates[:min(uint64(len(updates)), s.count-s.printed)]
+	}
+	if stray := s.place.firstStray(updates); stray > 0 {
+		if err := s.deliver(updates[:stray]); err != nil {
 			return err
-		case problem.Kind == apiwire.Branch && !o.crossBranch:
-			return fmt.Errorf("%w; discard what you read after it, and run again with --cross-branch", err)
-		case problem.Kind != apiwire.Branch && !o.skipGaps && saved():
-			return fmt.Errorf("%w; to go on from there, run again with --skip-gaps", err)
-		case problem.Kind != apiwire.Branch && !o.skipGaps:
-			return fmt.Errorf("%w; to go on from there, run again with --from %d or --skip-gaps", err, problem.First)
 		}
-		notice(cmd, "%v; going on from there", err)
-		if after = *problem.Resume; o.json {
-			out.add(jsonLine(problem)) // printed with the next batch
+		return s.deliver(updates[stray:])
+	} else if stray == 0 {
+		// An earlier run may have printed a branch, and died before it saved that place. From there the node will say so.
+		if adopted, err := s.place.adoptPrinted(); adopted {
+			s.out.discard()
+			s.after = s.place.cursor
+			return cmp.Or(err, errMoved)
 		}
 	}
+	if err := s.show(updates); err != nil {
+		return err
+	}
+	if s.printed += uint64(len(updates)); s.printed == s.count {
+		return errCounted
+	}
+	return nil
+}
+
+// goPast moves beyond a branch or a hole if it may, and otherwise says how it could.
+func (s *subscription) goPast(err error) error {
+	problem := apiwire.NewProblem(err)
+	branch := problem.Kind == apiwire.Branch || problem.Kind == apiwire.UnknownTerm
+	switch {
+	case problem.Resume == nil:
+		return err
+	case branch && !s.crossBranch:
+		return fmt.Errorf("%w; discard what you read after it, and run again with --cross-branch", err)
+	case !branch && !s.skipGaps && s.place != nil && !s.place.fresh:
+		return fmt.Errorf("%w; to go on from there, run again with --skip-gaps", err)
+	case !branch && !s.skipGaps:
+		return fmt.Errorf("%w; to go on from there, run again with --from %d or --skip-gaps", err, problem.First)
+	}
+	notice(s.cmd, "%v; going on from there", err)
+	if s.after = *problem.Resume; s.json {
+		s.out.add(jsonLine(problem)) // printed with the next batch
+	}
+	return nil
 }

@@ -23,13 +23,14 @@ type Outcome struct {
 	Untaken    bool             `json:"untaken,omitzero"`
 	Repeat     bool             `json:"repeat,omitzero"`
 	Unreadable uint64           `json:"unreadable,omitzero"`
+	Last       uint64           `json:"last,omitzero"`
 }
 
 // NewOutcome prepares an outcome for the wire.
 func NewOutcome(o tidecast.Outcome) Outcome {
 	return Outcome{
 		o.Verdict, o.Cursor.Seq, o.Cursor, o.Waited.Round(time.Microsecond).Seconds(), o.Reason, o.RetryAfter.Seconds(),
-		o.Untaken, o.Repeat, o.Unreadable,
+		o.Untaken, o.Repeat, o.Unreadable, o.Last,
 	}
 }
 
@@ -38,7 +39,7 @@ func (o Outcome) Native() tidecast.Outcome {
 	duration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	return tidecast.Outcome{
 		Verdict: o.Verdict, Cursor: o.Cursor, Waited: duration(o.Waited), Reason: o.Reason, RetryAfter: duration(o.RetryAfter),
-		Untaken: o.Untaken, Repeat: o.Repeat, Unreadable: o.Unreadable,
+		Untaken: o.Untaken, Repeat: o.Repeat, Unreadable: o.Unreadable, Last: o.Last,
 	}
 }
 

@@ -107,7 +107,7 @@ func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
 			}
 			return
 		}
-		if number == 1 && (bytes.HasPrefix(line, []byte{0xff, 0xfe}) || bytes.HasPrefix(line, []byte{0xfe, 0xff})) {
+		if number == 1 && isUTF16(line, buffered) {
 			fail(errors.New("the text is UTF-16: save it as UTF-8"))
 			return
 		}
@@ -130,6 +130,24 @@ func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
 			return
 		}
 	}
+}
+
+// isUTF16 judges by the first line. Part of a file has no byte-order mark, but it has a zero beside each line end.
+func isUTF16(line []byte, rest *bufio.Reader) bool {
+	if bytes.HasPrefix(line, []byte{0xff, 0xfe}) || bytes.HasPrefix(line, []byte{0xfe, 0xff}) {
+		return true
+	}
+	next, _ := rest.Peek(min(rest.Buffered(), 3))                             // they are buffered
+	if len(next) > 0 && next[0] == 0 && !bytes.Equal(next, []byte{0, 0, 0}) { // a run of zeros is what a power cut leaves
+		return true
+	}
+	var zeros [2]int
+	for at, b := range line {
+		if b == 0 {
+			zeros[at%2]++
+		}
+	}
+	return len(line) >= 4 && min(zeros[0], zeros[1]) == 0 && max(zeros[0], zeros[1]) >= len(line)/2
 }
 
 // AppendFrame appends one update in the Framed format.

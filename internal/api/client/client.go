@@ -32,6 +32,9 @@ var ErrUnreachable = errors.New("no answer from a node")
 // errNoConnection is the ErrUnreachable of a request that was never sent.
 var errNoConnection = fmt.Errorf("%w", ErrUnreachable)
 
+// ErrBusy is the ErrUnreachable of a node that is there, and has no room for this request.
+var ErrBusy = fmt.Errorf("%w", ErrUnreachable)
+
 var errSilent = errors.New("it was silent")
 
 func silentFor(wait time.Duration) error { return fmt.Errorf("%w for %v", errSilent, wait) }
@@ -85,10 +88,13 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	defer func() { _ = response.Body.Close() }()
 	var problem apiwire.Problem
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Reason == "" {
+		if code := response.StatusCode; code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout {
+			return nil, c.unreachable(ctx, fmt.Errorf("a proxy answered %q", response.Status))
+		}
 		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address, response.Status)
 	}
 	if response.StatusCode == http.StatusServiceUnavailable && problem.Kind != apiwire.UnknownTerm {
-		return nil, c.unreachable(ctx, problem.Native())
+		return nil, fmt.Errorf("%w at %s (%w)", ErrBusy, c.address, problem.Native())
 	}
 	return nil, problem.Native()
 }

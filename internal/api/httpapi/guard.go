@@ -32,15 +32,16 @@ func guard(token string, next http.Handler) http.Handler {
 		w.Header().Set("X-Frame-Options", "DENY")
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		w.Header().Set("Cache-Control", "no-store")
+		turnAway := func(code int, reason string) { answerUnread(w, r, func() { fail(w, code, errors.New(reason)) }) }
 		switch {
 		case token == "" && !namesLoopback(r.Host):
 			// A page that has pointed its own name at 127.0.0.1 counts as the same origin, but still sends that name.
-			fail(w, http.StatusForbidden, errors.New("without a token the host must be localhost or a loopback address"))
+			turnAway(http.StatusForbidden, "without a token the host must be localhost or a loopback address")
 		case origins.Check(r) != nil:
-			fail(w, http.StatusForbidden, errors.New("requests from another origin's web page are refused"))
+			turnAway(http.StatusForbidden, "requests from another origin's web page are refused")
 		case token != "" && subtle.ConstantTimeCompare([]byte(presented(r)), []byte(token)) != 1:
 			w.Header().Set("WWW-Authenticate", `Basic realm="tidecast"`)
-			fail(w, http.StatusUnauthorized, errors.New("the token is missing or wrong"))
+			turnAway(http.StatusUnauthorized, "the token is missing or wrong")
 		default:
 			next.ServeHTTP(w, r)
 		}

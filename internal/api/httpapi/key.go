@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -12,6 +13,8 @@ import (
 // keylessPatience is how long the node goes on trying for a request that has no key. It ends well
 // before a proxy's usual minute, whose 504 would invite the retry that this is to spare.
 const keylessPatience = 30 * time.Second
+
+var errKeylessTime = errors.New("the node has tried for as long as it does for a request with no key")
 
 var unescape = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
 

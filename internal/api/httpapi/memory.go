@@ -15,10 +15,8 @@ const (
 	maxUploads = 1024
 	// ownBytes is each request's alone, so that a large or stalled one cannot stop a small one.
 	ownBytes = 64 << 10
-	// sharedBytes serves whatever is beyond that. Only streams may use its last streamBytes.
-	sharedBytes, streamBytes = 128 << 20, 32 << 20
-	// urgentBytes is for urgent requests, which have a budget of their own.
-	urgentBytes = 32 << 20
+	// Beyond that, streams, urgent requests and all others each have a budget, so that no kind can shut out another.
+	bodyBytes, streamBytes, urgentBytes = 96 << 20, 48 << 20, 32 << 20
 	// perUpdate is what an update costs beside its body: its books in the pipeline and the ledger, and its answer.
 	perUpdate = 640
 
@@ -35,14 +33,15 @@ var (
 )
 
 // The budgets are the process's, as memory is.
-var uploads, urgentUploads = &budget{size: sharedBytes, free: sharedBytes}, &budget{size: urgentBytes, free: urgentBytes}
+var uploads, streams, urgentUploads = newBudget(bodyBytes), newBudget(streamBytes), newBudget(urgentBytes)
 
-// joinBudget keeps urgent requests apart, so that no number of others can shut them out.
-func joinBudget(r *http.Request, spare int64, patience time.Duration) (*share, error) {
+func newBudget(size int64) *budget { return &budget{size: size, free: size} }
+
+func joinBudget(r *http.Request, routine *budget, patience time.Duration) (*share, error) {
 	if isUrgent(r) {
-		return urgentUploads.join(0, patience)
+		return urgentUploads.join(patience)
 	}
-	return uploads.join(spare, patience)
+	return routine.join(patience)
 }
 
 type budget struct {
@@ -58,18 +57,19 @@ type budget struct {
 type share struct {
 	*budget
 	used     int64
-	spare    int64 // what it must leave free
 	patience time.Duration
+	// yields is for a stream, which would take back all that it frees. Beyond one update it leaves as much free as it holds.
+	yields bool
 }
 
-func (b *budget) join(spare int64, patience time.Duration) (*share, error) {
+func (b *budget) join(patience time.Duration) (*share, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.requests >= maxUploads {
 		return nil, fmt.Errorf("%w with its limit of %d requests at once", errBusy, maxUploads)
 	}
 	b.requests++
-	return &share{budget: b, spare: spare, patience: patience}, nil
+	return &share{budget: b, patience: patience}, nil
 }
 
 func (s *share) leave() {
@@ -106,7 +106,11 @@ func (s *share) take(ctx context.Context, bytes int64) error {
 func (s *share) try(bytes int64) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if more := borrowed(s.used+bytes) - borrowed(s.used); more == 0 || s.free-more >= s.spare {
+	var spare int64
+	if s.yields && s.used+bytes > longestInHand {
+		spare = s.used + bytes
+	}
+	if more := borrowed(s.used+bytes) - borrowed(s.used); more == 0 || s.free-more >= spare {
 		s.resize(s.used + bytes)
 		return nil
 	}
@@ -133,7 +137,7 @@ func shareOf(r *http.Request) *share { return r.Context().Value(shareKey{}).(*sh
 // withinBudget sets memory aside for a request's body before any of it is read, and gives up on one that stalls.
 func withinBudget(next http.Handler, limit int64) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		memory, err := joinBudget(r, streamBytes, memoryPatience)
+		memory, err := joinBudget(r, uploads, memoryPatience)
 		if err == nil {
 			defer memory.leave()
 			if r.ContentLength >= 0 {

@@ -17,7 +17,7 @@ func TestAStreamWaitsForMemoryAndGivesAllOfItBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const free, size = 1 << 20, 10_000
 		b := &budget{free: free}
-		memory, _ := b.join(0, streamPatience)
+		memory, _ := b.join(streamPatience)
 		input := strings.NewReader(strings.Repeat(strings.Repeat("x", size)+"\n", 500))
 		m := &meter{ctx: t.Context(), memory: memory, body: input, sizes: mailbox.New[int]()}
 		read, open := 0, make(chan struct{}, 500)
@@ -47,7 +47,7 @@ func TestAStreamWaitsForMemoryAndGivesAllOfItBack(t *testing.T) {
 func TestRequestsPastTheLimitAreRefused(t *testing.T) {
 	var b budget
 	for i := range maxUploads + 1 {
-		if _, err := b.join(0, 0); errors.Is(err, errBusy) != (i == maxUploads) {
+		if _, err := b.join(0); errors.Is(err, errBusy) != (i == maxUploads) {
 			t.Fatalf("request %d: %v", i, err)
 		}
 	}
@@ -56,7 +56,7 @@ func TestRequestsPastTheLimitAreRefused(t *testing.T) {
 // It is not parallel, since it fills the process's own budget.
 func TestAnUrgentRequestPassesAFullBudget(t *testing.T) {
 	for {
-		hog, err := uploads.join(0, 0)
+		hog, err := uploads.join(0)
 		if err != nil {
 			break
 		}
@@ -68,5 +68,41 @@ func TestAnUrgentRequestPassesAFullBudget(t *testing.T) {
 		if strictly(func(http.ResponseWriter, *http.Request) {}, 1<<20, "urgent")(answer, request); answer.Code != want {
 			t.Errorf("%q got %d: %s", query, answer.Code, answer.Body)
 		}
+	}
+}
+
+func TestNoNumberOfGreedyStreamsShutsOutAPhoto(t *testing.T) {
+	for _, greedy := range []int{1, 3, 16} {
+		b := newBudget(streamBytes)
+		var all []*share
+		for range greedy + 1 {
+			s, _ := b.join(0)
+			s.yields, all = true, append(all, s)
+		}
+		// Each takes back all that it can, as its updates are accepted.
+		for range 20_000 {
+			for _, s := range all[1:] {
+				s.give(min(s.used, 4000))
+				_, _ = s.try(4000), s.try(4000)
+			}
+		}
+		if all[0].try(1<<20) != nil {
+			t.Errorf("beside %d streams, %d bytes are free", greedy, b.free)
+		}
+	}
+}
+
+// deafClient takes no answer, as a connection whose buffers are full.
+type deafClient struct {
+	*httptest.ResponseRecorder
+	deadline time.Time
+}
+
+func (c *deafClient) SetWriteDeadline(at time.Time) error { c.deadline = at; return nil }
+
+func TestNoAnswerToAStreamIsWrittenWithoutADeadline(t *testing.T) {
+	client := &deafClient{ResponseRecorder: httptest.NewRecorder()}
+	if writeInTime(client, []byte("a")); client.deadline.IsZero() || time.Until(client.deadline) > stallPatience || client.Body.String() != "a" {
+		t.Errorf("it wrote %q by %v", client.Body, client.deadline)
 	}
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -78,7 +79,7 @@ func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 // publish makes one attempt for a client that can safely make another. For one without a key, it makes the others too.
 func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte) (code int, _ []tidecast.Outcome) {
 	key, drawn := idempotencyKey(w, r)
-	giveUpAt, last := time.Now().Add(keylessPatience), len(bodies)-1
+	last := len(bodies) - 1
 	attempt := s.node.PublishMany
 	if isUrgent(r) {
 		attempt = s.node.PublishManyUrgent
@@ -87,14 +88,16 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte
 		outcomes, _ := attempt(r.Context(), key, bodies)
 		return codeFor(w, outcomes[last]), outcomes
 	}
-	outcomes, _ := s.node.PublishNew(r.Context(), key, bodies, isUrgent(r))
+	ctx, cancel := context.WithTimeoutCause(r.Context(), s.keylessPatience, errKeylessTime)
+	defer cancel()
+	outcomes, _ := s.node.PublishNew(ctx, key, bodies, isUrgent(r))
 	taken := mayHaveTaken(outcomes[0])
-	for taken && outcomes[last].RetryAfter > 0 && time.Now().Before(giveUpAt) && r.Context().Err() == nil {
+	for taken && outcomes[last].RetryAfter > 0 && ctx.Err() == nil {
 		select {
 		case <-time.After(outcomes[last].RetryAfter):
-		case <-r.Context().Done():
+		case <-ctx.Done():
 		}
-		again, _ := attempt(r.Context(), key, bodies)
+		again, _ := attempt(ctx, key, bodies)
 		for i, o := range again {
 			if outcomes[i].Verdict == tidecast.Unknown && o.Verdict == tidecast.Refused {
 				o.Verdict = tidecast.Unknown // a refusal cannot take back an earlier attempt
@@ -105,6 +108,7 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte
 		}
 	}
 	for i, o := range outcomes {
+		o.Repeat = false // the earlier attempts were the node's own
 		code, outcomes[i] = withoutKey(0, o, taken)
 	}
 	return cmp.Or(code, codeFor(w, outcomes[last])), outcomes

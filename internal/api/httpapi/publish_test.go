@@ -61,10 +61,8 @@ func (f stallingFolder) SyncDir() error {
 	return f.FS.SyncDir()
 }
 
-// It takes the 10 s for which a post waits on its witnesses.
-func TestARequestWithoutAKeyIsNeverInvitedToRetryWhatIsTaken(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
+// stalledPost can accept nothing until stall is unlocked.
+func stalledPost(t *testing.T) (*meshtest.Node, *sync.RWMutex) {
 	m := meshtest.New(t, 3)
 	var stall sync.RWMutex
 	m.Nodes[1].Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { return stallingFolder{folder, &stall} }
@@ -74,8 +72,20 @@ func TestARequestWithoutAKeyIsNeverInvitedToRetryWhatIsTaken(t *testing.T) {
 	post := m.Nodes[0]
 	post.Await("its term", func(s tidecast.Status) bool { return s.Accepting })
 	stall.Lock()
+	return post, &stall
+}
+
+// It takes the 10 s for which a post waits on its witnesses.
+func TestARequestWithoutAKeyIsNeverInvitedToRetryWhatIsTaken(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	post, stall := stalledPost(t)
 	var held, answered sync.WaitGroup
-	held.Go(func() { expect(t, post, "POST /v1/updates", "one", 200, `"accepted"`) })
+	held.Go(func() {
+		if _, text := expect(t, post, "POST /v1/updates", "one", 200, `"accepted"`); strings.Contains(text, "repeat") {
+			t.Errorf("a request that was sent once got %s", text)
+		}
+	})
 	held.Go(func() { expect(t, post, "POST /v1/updates/batch", "two\nthree", 200, `"accepted"`) })
 	answered.Go(func() { expect(t, post, "POST /v1/updates", "four", 504, `"unknown"`, "Idempotency-Key", "k") })
 	answer, text := expect(t, post, "POST /v1/updates/stream", "five", 424, `"unknown"`)
@@ -104,7 +114,7 @@ func stall(t *testing.T, node *meshtest.Node, path string, length int) (code int
 		return 0, connection
 	}
 	if answer.StatusCode != http.StatusContinue {
-		if text, _ := io.ReadAll(answer.Body); answer.Header.Get("Retry-After") == "" || !strings.Contains(string(text), "128 MiB") {
+		if text, _ := io.ReadAll(answer.Body); answer.Header.Get("Retry-After") == "" || !strings.Contains(string(text), "96 MiB") {
 			t.Errorf("%s %s", answer.Status, text)
 		}
 	}

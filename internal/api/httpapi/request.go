@@ -29,7 +29,7 @@ func strictly(next http.HandlerFunc, limit int64, parameters ...string) http.Han
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		if err := cmp.Or(checkQuery(r, parameters), checkBody(r, limit)); err != nil {
-			refuse(w, err)
+			refuseUnread(w, r, err)
 			return
 		}
 		limited.ServeHTTP(w, r)
@@ -42,9 +42,14 @@ func checkQuery(r *http.Request, parameters []string) error {
 	if err != nil {
 		return fmt.Errorf("%w: percent-encode the query's values", err)
 	}
-	for name := range query {
-		if !slices.Contains(parameters, name) {
+	for name, values := range query {
+		switch {
+		case !slices.Contains(parameters, name):
 			return fmt.Errorf("%.40q is no parameter of this request, which takes %s", name, cmp.Or(strings.Join(parameters, ", "), "none"))
+		case len(values) > 1:
+			return fmt.Errorf("%s is given %d times", name, len(values))
+		case values[0] == "":
+			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
 		}
 	}
 	for _, flag := range []string{"urgent", "new", "forget_keys"} {
@@ -112,18 +117,27 @@ func refuse(w http.ResponseWriter, err error) {
 
 // refuseUnread is refuse for a client that may well send all of its body before it looks for an answer.
 func refuseUnread(w http.ResponseWriter, r *http.Request, err error) {
+	answerUnread(w, r, func() { refuse(w, err) })
+}
+
+// answerUnread answers at once, where net/http would first wait for more of the body.
+func answerUnread(w http.ResponseWriter, r *http.Request, answer func()) {
 	_ = http.NewResponseController(w).EnableFullDuplex() // failing that, the answer follows the reading
 	w.Header().Set("Connection", "close")
-	refuse(w, err)
+	answer()
 	linger(w, r, func() {})
 }
 
-// linger reads on for a moment, once others have stopped. Closing on a client that is still sending
-// would reset the connection, and lose it the last answer. Errors mean that it has gone.
+// linger reads on for a moment, once others have stopped, and to the end of a body of known length that keeps coming.
+// Closing on a client that is still sending would reset the connection, and lose it the last answer. Errors mean that it has gone.
 func linger(w http.ResponseWriter, r *http.Request, awaitOthers func()) {
-	connection := http.NewResponseController(w)
+	connection, began := http.NewResponseController(w), time.Now()
 	_ = connection.Flush()
-	_ = connection.SetReadDeadline(time.Now().Add(lingerTime))
+	_ = connection.SetReadDeadline(began.Add(lingerTime))
 	awaitOthers()
-	_, _ = io.Copy(io.Discard, r.Body)
+	for err := error(nil); err == nil; {
+		if _, err = io.CopyN(io.Discard, r.Body, ownBytes); r.ContentLength > 0 && time.Since(began) < stallPatience {
+			_ = connection.SetReadDeadline(time.Now().Add(lingerTime))
+		}
+	}
 }

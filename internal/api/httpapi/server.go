@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"tidecast"
@@ -21,7 +22,13 @@ import (
 // DefaultAddress is where a node serves, and where clients look for it.
 const DefaultAddress = "127.0.0.1:7380"
 
-const maxRoster = 16 << 20
+const (
+	maxRoster = 16 << 20
+	// lastAnswers is how long a server that is stopping gives its clients to take them.
+	lastAnswers = 2 * time.Second
+)
+
+var errStopping = errors.New("the node is stopping")
 
 // Server is a node's HTTP API.
 type Server struct {
@@ -31,6 +38,8 @@ type Server struct {
 	door      *door
 	token     string
 	challenge challenge
+
+	keylessPatience time.Duration
 }
 
 // Listen binds the address. Anywhere but on loopback it needs a token.
@@ -49,18 +58,18 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, door: newDoor(), token: token}
+	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, door: newDoor(), token: token, keylessPatience: keylessPatience}
 	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate, "urgent"))
 	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format", "urgent"))
 	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64, "format", "publisher", "sent", "urgent", "new"))
 	s.routes.Handle("POST /v1/waiting", strictly(s.reportWait, 0, "waited_s"))
 	s.routes.Handle("GET /v1/updates", strictly(s.subscribe, 0, "format", "from", "after", "count"))
-	s.routes.Handle("GET /v1/status", viewOf(node.Status))
-	s.routes.Handle("GET /v1/overview", viewOf(node.Overview))
+	s.routes.Handle("GET /v1/status", strictly(viewOf(node.Status), 0))
+	s.routes.Handle("GET /v1/overview", strictly(viewOf(node.Overview), 0))
 	s.routes.HandleFunc("POST /v1/promote", s.promote)
-	s.routes.Handle("GET /v1/challenge", viewOf(s.setChallenge))
-	s.routes.HandleFunc("GET /v1/terms/{key}", s.tenure)
-	s.routes.Handle("GET /v1/members", viewOf(node.Members))
+	s.routes.Handle("GET /v1/challenge", strictly(viewOf(s.setChallenge), 0))
+	s.routes.Handle("GET /v1/terms/{key}", strictly(s.tenure, 0))
+	s.routes.Handle("GET /v1/members", strictly(viewOf(node.Members), 0))
 	s.routes.Handle("POST /v1/appoint", strictly(s.signed(node.Appoint), site.AppointmentSize))
 	s.routes.Handle("POST /v1/revoke", strictly(s.signed(node.Revoke), site.MaxRevocation))
 	s.routes.Handle("POST /v1/republish", strictly(s.republish, 0, "post", "dismiss"))
@@ -74,20 +83,31 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 // Addr is the host:port that was bound.
 func (s *Server) Addr() string { return s.listener.Addr().String() }
 
-// Serve answers requests until ctx ends. Then it cuts every connection, which clients take as "unknown".
+// Serve answers requests until ctx ends. It then answers those that are publishing, since a proxy would turn a cut
+// connection into an invitation to send them again.
 func (s *Server) Serve(ctx context.Context) error {
+	requests, endRequests := context.WithCancelCause(context.Background())
+	defer endRequests(nil)
 	server := &http.Server{
 		Handler:           guard(s.token, s.door.keepRoomForUrgent(s.routes)),
+		BaseContext:       func(net.Listener) context.Context { return requests },
 		ConnState:         s.door.track,
 		ConnContext:       withConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(s.listener) }()
+	select {
+	case err := <-failed:
 		return err
+	case <-ctx.Done():
 	}
+	endRequests(errStopping)
+	grace, cancel := context.WithTimeout(context.Background(), lastAnswers)
+	defer cancel()
+	_, _, _ = server.Shutdown(grace), server.Close(), <-failed // whoever is left is cut off
 	return nil
 }
 
@@ -120,8 +140,11 @@ func (s *Server) signed(apply func([]byte) error) http.HandlerFunc {
 
 func reply(w http.ResponseWriter, code int, answer any) {
 	w.Header().Set("Content-Type", "application/json")
+	text, _ := json.Marshal(answer) // every answer encodes
+	// With its length, an answer is whole even while the node reads on.
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
 	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(answer) // fails only if the client has gone
+	_, _ = w.Write(append(text, '\n')) // fails only if the client has gone
 }
 
 func fail(w http.ResponseWriter, code int, err error) { reply(w, code, apiwire.NewProblem(err)) }

@@ -24,15 +24,16 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		err = errors.New("sent needs the publisher that sent them")
 	}
 	if err = cmp.Or(err, connection.EnableFullDuplex()); err != nil {
-		refuse(w, err)
+		refuseUnread(w, r, err)
 		return
 	}
-	memory, err := joinBudget(r, 0, streamPatience)
+	memory, err := joinBudget(r, streams, streamPatience)
 	if err != nil {
 		refuseUnread(w, r, err)
 		return
 	}
 	defer memory.leave()
+	memory.yields = true
 	keyless := from.Name == ""
 	if keyless {
 		from.Name, from.New = idempotencyKey(w, r)
@@ -50,7 +51,6 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		})
 	}()
 
-	// Writes fail only if the client has gone, which ends ctx.
 	var answers []byte
 	started := false
 	err = s.node.PublishStream(ctx, tidecast.Stream{
@@ -63,8 +63,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		},
 		Flush: func() {
 			if len(answers) > 0 {
-				_, _ = w.Write(answers)
-				_ = connection.Flush()
+				writeInTime(w, answers)
 				answers, started = answers[:0], true
 			}
 		},
@@ -78,6 +77,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	} else if readErr() != nil {
 		code, last = refusal(readErr())
 	} else {
+		writeInTime(w, nil) // for a new deadline
 		return
 	}
 	if !started {
@@ -86,7 +86,15 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 		}
 		w.WriteHeader(cmp.Or(code, codeFor(w, last)))
 	}
-	_, _ = w.Write(apiwire.NewOutcome(last).AppendLine(nil))
+	writeInTime(w, apiwire.NewOutcome(last).AppendLine(nil))
+}
+
+// writeInTime fails only if the client has gone or has stopped reading. That ends the request, and frees its memory.
+func writeInTime(w http.ResponseWriter, text []byte) {
+	connection := http.NewResponseController(w)
+	_ = connection.SetWriteDeadline(time.Now().Add(stallPatience))
+	_, _ = w.Write(text)
+	_ = connection.Flush()
 }
 
 // meter charges a stream for each update from its first byte until it is accepted.

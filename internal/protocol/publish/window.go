@@ -45,6 +45,9 @@ type Window struct {
 // Len counts the updates that are not yet accepted.
 func (w *Window) Len() int { return len(w.bodies) }
 
+// First is the oldest of them.
+func (w *Window) First() []byte { return w.bodies[0] }
+
 // Open counts those that are sent and unanswered.
 func (w *Window) Open() int { return len(w.sent) }
 

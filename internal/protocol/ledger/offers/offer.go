@@ -56,6 +56,8 @@ type Outcome struct {
 	Untaken bool
 	// Unreadable counts the counters, from this one on, that were taken where no node in reach can read them.
 	Unreadable uint64
+	// Last is the number of the other update that has this counter, if its publisher has none after it.
+	Last uint64
 
 	declined bool // it would be Refused, but that a stranded branch may hold an earlier offer
 }

@@ -107,7 +107,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 		d.repaid(now, t)
 		d.awaitAcceptance(now, t)
 	case s == repeat.Different:
-		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, fmt.Sprint("number ", t.seq))})
+		t.done(now, d.refuseDifferent(now, t))
 	case rival:
 		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, "which is waiting")})
 	case s == repeat.Unreadable:
@@ -191,4 +191,13 @@ func (d *Desk) awaitsRetry(now time.Duration) bool {
 	}
 	d.retriesForgottenAt = now + retryPatience
 	return now < d.retriesUntil
+}
+
+func (d *Desk) refuseDifferent(now time.Duration, t *ticket) Outcome {
+	outcome, next := Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, fmt.Sprint("number ", t.seq))}, t.Record
+	next.Counter++
+	if _, s := d.history.FindUpdate(now, next); s != repeat.Present && s != repeat.Different {
+		outcome.Last = t.seq
+	}
+	return outcome
 }
