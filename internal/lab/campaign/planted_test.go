@@ -37,7 +37,7 @@ var bugs = []struct {
 	},
 	{
 		"a key that the index lacks taken for new", "ledger/repeat/search.go",
-		"s = Untraced", "s = Absent", "prefix", 3,
+		"if before != Present {", "if before > Unindexed {", "prefix", 3,
 	},
 	{
 		"a term that stands on a void one", "ledger/authority/revocations.go",

@@ -21,6 +21,8 @@ type Settlement struct {
 	Packets uint64
 	// Damage counts the times that the post has found its log damaged. Each takes back the settlements before it.
 	Damage uint32
+	// Stuck says that the post can make nothing of whatever else is claimed. Its updates may be in the history all the same.
+	Stuck bool
 }
 
 func (Claim) Kind() Kind      { return KindClaim }

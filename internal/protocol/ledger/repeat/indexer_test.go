@@ -81,8 +81,9 @@ func TestOnlyThePublishersCountersBeforeTheEndOfAHoleAreInIt(t *testing.T) {
 			t.Fatalf("update %d is in the hole: %v", counter, inHole)
 		}
 	}
-	stranded := reading(1)
-	stranded.Recovered, stranded.Origin.Term = true, term
+	branch, stranded := packet.Term{Count: 2, Nonce: 2}, reading(1)
+	x.terms.Add(message.Opening{Term: branch, Parent: term, First: logPackets, Before: logPackets})
+	stranded.Recovered, stranded.Origin = true, packet.Origin{Term: branch, Seq: logPackets + 1}
 	if _, s := x.FindUpdate(0, stranded); s != Absent {
 		t.Error("a hole before the fork counts against a stranded update")
 	}
@@ -100,5 +101,21 @@ func TestOnlyAnUpdateThatFollowsOneBeyondEveryHoleIsSurelyNew(t *testing.T) {
 			t.Fatalf("a new key stands at %d, and a known one's next update at %d", s, next)
 		}
 		x.Waive(0)
+	}
+}
+
+func TestAStrandedUpdateIsUntracedWhileAnUnreadHoleMayHoldIt(t *testing.T) {
+	for name, origin := range map[string]packet.Origin{
+		"first accepted in this history":   {Term: term, Seq: 5},
+		"of a branch from before the hole": {Term: packet.Term{Count: 1, Nonce: 0}, Seq: 5},
+	} {
+		x, _ := spareWith(t, 2*packet.BlockSize)
+		x.ReadUpTo(0, logPackets)
+		for _, when := range []string{"at first", "once keys are forgotten"} {
+			if _, s := x.FindUpdate(0, packet.Record{Publisher: packet.Publisher{'s'}, Counter: 1, Recovered: true, Origin: origin}); s != Untraced {
+				t.Errorf("an update %s stands at %d %s", name, s, when)
+			}
+			x.Forget(0)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/store"
 )
 
@@ -30,8 +31,7 @@ const (
 
 // FindUpdate looks for an update in the log, and returns the number of the one that it has found.
 func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s Standing) {
-	// A stranded update can have come again only since its branch parted from this history.
-	since := x.terms.Reach(x.term, r.Origin.Term, x.node.Log.End())
+	since := x.firstPlaceFor(r)
 	// It is marked as late, too, so it may come after its publisher's later ones.
 	mayBeLate := r.Recovered && x.covered.Gaps.End() <= since
 	seq, s = x.search(now, r.Publisher, r.Counter, mayBeLate, func(n uint64, p packet.Packet, end packet.Piece) Standing {
@@ -48,7 +48,11 @@ func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s 
 		}
 		return Different
 	})
-	if unread := x.covered.Gaps.End(); s < Untraced && unread > max(since, x.covered.Waived) {
+	switch unread := x.covered.Gaps.End(); {
+	case s >= Untraced || unread <= since:
+	case r.Recovered:
+		s = Untraced // it keeps no order, and nobody has chosen to risk a duplicate of it
+	case unread > x.covered.Waived:
 		// It would follow its publisher's last update, unless that one has come again out of its place.
 		_, before := x.search(now, r.Publisher, r.Counter-1, true, func(n uint64, _ packet.Packet, end packet.Piece) Standing {
 			if n < unread || end.Recovered {
@@ -61,6 +65,15 @@ func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s 
 		}
 	}
 	return seq, s
+}
+
+// firstPlaceFor is the first packet in which an update could end. A stranded one can have come again only since its
+// branch parted from this history, unless it was first accepted in this very history and another term recovered it.
+func (x *Indexer) firstPlaceFor(r packet.Record) uint64 {
+	if shared := lineage.Share(x.terms.Find(r.Origin.Term), x.term); r.Origin.Seq > shared.Updates {
+		return shared.Packets
+	}
+	return 0
 }
 
 // Lacking reports that the log lacks packets which the index has never read, so that updates are Untraced.

@@ -70,11 +70,13 @@ func (rs *Rescuer) Take(now time.Duration, branch packet.Term, start uint64, blo
 	return verdict
 }
 
-// forgetBefore lets go of the fetched blocks that lead up to packet n and are done.
+// forgetBefore lets go of the fetched blocks that no update needs which ends from packet n on, so long as all is done
+// from there to n. An update may end in what is not, and its start may be settled, so that nobody would claim it again.
 func (rs *Rescuer) forgetBefore(branch packet.Term, n uint64) {
-	for end := packet.BlockStart(n); end > 0; end -= packet.BlockSize {
+	p, _ := packet.Parse(rs.source(branch)(n))
+	for end := packet.BlockStart(n - min(n, p.Back)); end > 0; end -= packet.BlockSize {
 		block := restOfBlock(branch, end-packet.BlockSize)
-		if !rs.fetched.Covers(block) || !rs.done.Covers(block) {
+		if !rs.fetched.Covers(block) || rs.done.Reach(branch, block.From) < n {
 			return
 		}
 		delete(rs.blocks, place{branch, block.From})

@@ -72,7 +72,7 @@ func (s *Shelf) Unsettled() int {
 	for i, run := range own {
 		own[i].To = s.signedEnd(run)
 	}
-	return branches(s.rescuable(slices.DeleteFunc(own, s.Claims.Settled.Covers)))
+	return branches(s.rescuable(own.Minus(s.Claims.Settled).Minus(s.found)))
 }
 
 // signedEnd leaves out the end of a run that no signature follows, as after a torn write. No post can publish

@@ -93,9 +93,9 @@ type Rescuer struct {
 	// The updates of offered are in the first head packets of the log, and are settled once those are accepted.
 	offered stretch.Set
 	head    uint64
-	// listed is what the latest settlement named.
-	listed  stretch.Set
-	roundAt time.Duration
+	// listed is what the latest settlement named, and listedStuck what it was stuck on.
+	listed, listedStuck stretch.Set
+	roundAt             time.Duration
 	// revision is the shelf's grounds, as of all that is done. damage is for the next settlement.
 	revision uint64
 	damage   uint32
@@ -128,7 +128,7 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	if load := rs.post.Load(); !busy && !coming && load.Recovered == 0 {
 		rs.noteOffered(load.Head)
 	}
-	if rs.settle(now, lacking); busy || rs.Stranded() > 0 || len(rs.unlisted()) > 0 || rs.takesBack() {
+	if rs.settle(now, lacking); busy || rs.Stranded() > 0 || rs.hasNews() {
 		return now + reviewGap
 	}
 	rs.startedAt = control.Never
@@ -181,8 +181,7 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 		return
 	}
 	rs.done = rs.done.With(rs.block)
-	first, _ := packet.Parse(source(from))
-	rs.forgetBefore(branch, from-min(from, first.Back))
+	rs.forgetBefore(branch, from)
 	for n := max(from, rs.shelf.shared(branch, rs.block.To)); n < rs.block.To; n++ {
 		if rs.shelf.node.Terms.Withholds(branch, n) {
 			continue
@@ -260,7 +259,18 @@ func (rs *Rescuer) toList() stretch.Set {
 	return stretch.Decode(slices.DeleteFunc(slices.Clone(rs.offered), unclaimed).Encode(claims.Room))
 }
 
-func (rs *Rescuer) unlisted() stretch.Set { return rs.toList().Minus(rs.listed) }
+// stuck lists what is claimed and cannot be settled, once the post has done all that it can.
+func (rs *Rescuer) stuck() stretch.Set {
+	if rs.Stranded() > 0 {
+		return nil
+	}
+	return rs.claimed().Minus(rs.offered)
+}
+
+// hasNews reports that holders need another settlement.
+func (rs *Rescuer) hasNews() bool {
+	return len(rs.toList().Minus(rs.listed)) > 0 || len(rs.stuck().Minus(rs.listedStuck)) > 0 || rs.takesBack()
+}
 
 // settle starts a round when there is news for holders, or when one of them has gone or has found damage.
 func (rs *Rescuer) settle(now time.Duration, lacking stretch.Set) {
@@ -268,11 +278,14 @@ func (rs *Rescuer) settle(now time.Duration, lacking stretch.Set) {
 		absence, _, _ := rs.fetcher.Absent(run.Branch, run.From)
 		return absence != 0
 	})
-	if now < rs.roundAt || rs.post.Load().Confirmed < rs.head || !gone && len(rs.unlisted()) == 0 && !rs.takesBack() {
+	if now < rs.roundAt || rs.post.Load().Confirmed < rs.head || !gone && !rs.hasNews() {
 		return
 	}
 	next := message.Settlement{Round: rs.shelf.Claims.Latest.Round, Packets: rs.head, Damage: rs.damage}
 	next.Count++
+	if rs.listedStuck = rs.stuck(); len(rs.listedStuck) > 0 {
+		next.Stuck, next.Packets = true, rs.post.Load().Confirmed
+	}
 	rs.listed, rs.roundAt = rs.toList(), now+roundGap
 	rs.shelf.settle(now, rs.post.Sign(next, rs.listed.Encode(claims.Room)))
 	if gone {

@@ -251,3 +251,29 @@ func TestAPostThatFindsDamageTakesBackItsSettlements(t *testing.T) {
 		t.Errorf("the stream has %v, and %v is settled", post.counters(), post.Claims.Settled)
 	}
 }
+
+// A report lies in packets 62 and 193. A photo begins in 192 and ends in 270, so the block after the report's end needs nothing before 192.
+func reportBeforePhoto() *history {
+	report, photo := update(1<<15, 2), update(1<<14, 2)
+	report.Publisher, photo.Publisher = packet.Publisher{2}, packet.Publisher{3}
+	turns := []packet.Record{report}
+	for counter := range uint64(205) {
+		if turns = append(turns, update(63+counter, 1)); counter == 128 {
+			turns = append(turns, photo, report)
+		}
+	}
+	return inTurns(append(turns, photo)...)
+}
+
+func TestTheSettledStartOfAnUpdateIsKeptWhileItsEndWaits(t *testing.T) {
+	branch, post := reportBeforePhoto(), newPost(t)
+	post.supply(branch, part(0, 128))
+	post.run(time.Minute)
+	post.fate = func(record packet.Record) Fate { return map[uint64]Fate{1 << 15: InHole}[record.Counter] }
+	post.supply(branch, part(128, 271))
+	post.run(time.Minute)
+	post.fate = nil
+	if post.run(time.Minute); !slices.Contains(post.counters(), 1<<15) {
+		t.Errorf("the report is not among the %d updates of the stream", len(post.counters()))
+	}
+}

@@ -32,6 +32,7 @@ type Shelf struct {
 
 	bodies   packet.Reader
 	branches []*branch
+	found    stretch.Set // see noteFound
 	retired  retired
 	loan     loan
 	revision uint64        // the log's, when the shelf last woke
@@ -132,7 +133,7 @@ func Open(now time.Duration, node Node) (*Shelf, error) {
 func (s *Shelf) Enter(now time.Duration, term *lineage.Term) {
 	s.term = term
 	s.Claims.Enter(term.ID())
-	s.sweeper, s.loan = sweeper{}, loan{} // they were reading another history
+	s.sweeper, s.loan, s.found = sweeper{}, loan{}, nil // they were reading another history
 	s.tendBy(now)
 }
 
@@ -143,7 +144,10 @@ func (s *Shelf) Heard(now time.Duration, port control.Port, raw []byte) {
 }
 
 func (s *Shelf) settle(now time.Duration, raw []byte) {
-	if s.Claims.Settle(raw) {
+	if damage := s.Claims.Latest.Damage; s.Claims.Settle(raw) {
+		if s.Claims.Latest.Damage != damage {
+			s.found = nil
+		}
 		s.sweepAgain(now)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -206,5 +207,21 @@ func TestOnlySignedPacketsGoBackFromTheShelfToTheLog(t *testing.T) {
 	n.Enter(n.now, n.node.Terms.Find(again))
 	if n.run(time.Second); n.log.Has(70) || n.log.Missing(0) < packet.BlockSize {
 		t.Errorf("the log is whole up to %d", n.log.Missing(0))
+	}
+}
+
+// The post of a later term cannot verify the damaged block, and so never settles it.
+func TestABlockKeptOnlyForADamagedPacketIsNotCounted(t *testing.T) {
+	branch := branchOf(100, 1)
+	n := newHolder(t, branch)
+	n.accept(branch.updates...)
+	n.run(3 * time.Second)
+	n.must(store.Flip(n.branches[0].folder, 70))
+	n.open()
+	n.Enter(n.now, n.node.Terms.Find(newTerm))
+	n.settle(n.now, n.Sign(message.Settlement{Round: message.Round{Term: newTerm, Count: 1}, Packets: 100, Stuck: true}, nil))
+	n.run(10 * time.Second)
+	if n.expectHeld(part(64, 70), part(71, 100)); n.Unsettled() != 0 {
+		t.Error("updates that are all in the stream are counted as still to come")
 	}
 }

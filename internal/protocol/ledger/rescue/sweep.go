@@ -20,7 +20,7 @@ const (
 // sweeper takes from the shelf the blocks that no update needs, but those that it has read in the node's own
 // accepted history. A settlement only says when and where to look.
 type sweeper struct {
-	// todo is the settled packets that are still to be looked at.
+	// todo is the packets that are still to be looked at.
 	todo stretch.Set
 	// lot is whole blocks of one branch, and sought is what they hold and the first packets of the history have yet to show.
 	lot     stretch.Stretch
@@ -52,7 +52,9 @@ func (p soughtPiece) isIn(body []byte) bool {
 }
 
 func (s *Shelf) sweepAgain(now time.Duration) {
-	s.sweeper.todo = s.Claims.Settled
+	if s.sweeper.todo = s.Claims.Settled; s.Claims.Latest.Stuck {
+		s.sweeper.todo = s.Held()
+	}
 	s.tendBy(now)
 }
 
@@ -84,13 +86,14 @@ func (s *Shelf) sweep(now time.Duration) {
 			return
 		}
 		if over {
+			s.noteFound()
 			w.proven, w.sought = s.proven(log, fork), nil
 		}
 	}
 	s.tendBy(now + stepRest)
 }
 
-// startLot reports whether the shelf holds any settled packet that has yet to be looked at.
+// startLot reports whether the shelf holds any packet that has yet to be looked at.
 func (s *Shelf) startLot() bool {
 	w := &s.sweeper
 	if w.todo = w.todo.Within(s.Held()); len(w.todo) == 0 {
@@ -144,7 +147,7 @@ func (s *Shelf) readLot(log *store.Log, fork uint64) (complete bool) {
 			for _, piece := range p.Pieces() {
 				body, _, ok := s.bodies.Piece(stranded, n, p, piece)
 				update := name{piece.Publisher, piece.Counter}
-				sought := soughtPiece{n, n, bytes.Clone(body), !piece.Continued && !piece.Unfinished}
+				sought := soughtPiece{n, n, bytes.Clone(body), ok && !piece.Continued && !piece.Unfinished}
 				if piece.Continued {
 					sought.from -= min(n, p.Back)
 				}
@@ -202,6 +205,20 @@ func (s *Shelf) strikeOff(n uint64) {
 			}
 		}
 	}
+}
+
+// noteFound keeps track of the packets in which the sweep has found every update. Some of them stay for the sake of their neighbours.
+func (s *Shelf) noteFound() {
+	w := &s.sweeper
+	var unfound []stretch.Stretch
+	for update, pieces := range w.sought {
+		for _, piece := range pieces {
+			if update != (name{}) {
+				unfound = append(unfound, stretch.Stretch{Branch: w.lot.Branch, From: piece.packet, To: piece.packet + 1})
+			}
+		}
+	}
+	s.found = s.found.With(w.lot).Minus(stretch.Join(unfound))
 }
 
 // proven lists the blocks of the lot that no update needs which is still sought.
