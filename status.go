@@ -238,6 +238,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 		add(" lacks old history, and takes no update under a key that it does not know. " +
 			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")
 	}
+	if log := n.core.Ledger(); log.Keys().Unlisted() > 0 && (log.Leads() || log.Election().Polling()) {
+		add(" has an old list of members, which lacks %d of them. Copy site/roster.key into its folder, and restart it.", log.Keys().Unlisted())
+	}
 	if err := n.core.Ledger().Election().Disqualified(); err != nil {
 		add(" cannot be promoted: %v.", err)
 	}

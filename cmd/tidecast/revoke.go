@@ -21,8 +21,10 @@ const livePatience = 5 * time.Second
 
 func siteRevoke(office *enrol.Office) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "revoke NAME",
-		Short:   "Shut a tablet, a spare or a post out for good, through any running node",
+		Use:   "revoke NAME",
+		Short: "Shut a tablet, a spare or a post out for good",
+		Long: "Any running node can spread the word. But what that node knows decides which of a post's or spare's updates stay in\n" +
+			"the stream, so run this at the post that you trust.",
 		Example: `  tidecast site revoke "Boat 5"`,
 		Args:    arguments(1, 1),
 	}

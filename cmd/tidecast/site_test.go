@@ -229,3 +229,20 @@ func TestARevokedTabletKeepsItsRowAtThePost(t *testing.T) {
 		t.Errorf("got %+v, %v", overview, err)
 	}
 }
+
+func TestAPostWithAnOldRosterWarnsOfIt(t *testing.T) {
+	t.Parallel()
+	mesh, backup := meshtest.Start(t, 3), t.TempDir()
+	post := mesh.Nodes[0]
+	copyKeys(t, post.Config.Dir, backup, enrol.RosterFile)
+	mustRunSite(t, string(mesh.Office), "add", "Boat", "--node", post.HTTP)
+	outcome, err := post.Publish(meshtest.Context(t), "", []byte("which the news goes ahead of"))
+	noError(t, err)
+	mesh.Nodes[1].Await("the update", func(s tidecast.Status) bool { return s.Delivered >= outcome.Cursor.Seq })
+	post.Stop()
+	copyKeys(t, backup, post.Config.Dir, enrol.RosterFile)
+	mesh.StartNode(0)
+	post.Await("a warning", func(s tidecast.Status) bool {
+		return strings.Contains(strings.Join(s.Warnings, ""), "old list of members")
+	})
+}
