@@ -2,121 +2,191 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 )
 
 const (
-	mostAlerts   = 200
-	longestAlert = 4000 // letters
+	mostAlerts = 200
+	// mostBoardBytes is room to remember some 50,000 alerts that are out of the panel, which history may bring again.
+	mostBoardBytes = 12 << 20
+	alertBytes     = 200
+)
 
-	notText  = "It is a photo, or some other file that the map cannot show."
-	takenOff = " has been taken off the map."
+// Why an alert from a branch that the stream has left is not to be trusted.
+const (
+	unconfirmed = "unconfirmed" // it is to come again
+	withdrawn   = "withdrawn"   // its post's key is revoked
 )
 
 // alert is an urgent update, which the page shows until somebody dismisses it.
 type alert struct {
 	// Key is the same for an alarm and its repeats, and for an update and its recovered copy.
-	Key       string    `json:"key"`
-	Text      string    `json:"text"`
-	Seq       uint64    `json:"seq"`
-	Place     place     `json:"place"`
+	Key  string `json:"key"`
+	Text string `json:"text,omitzero"`
+	mark
 	Time      time.Time `json:"time,omitzero"`
 	Feature   string    `json:"feature,omitzero"` // the key of the first that it draws
+	Astray    string    `json:"astray,omitzero"`
 	Dismissed bool      `json:"dismissed,omitzero"`
-	// Seen is the Place that it had when it was dismissed.
-	Seen place `json:"seen,omitzero"`
+	// Dropped says that the panel had no room for it.
+	Dropped bool   `json:"dropped,omitzero"`
+	Alarm   *alarm `json:"alarm,omitzero"`
 }
 
-func newAlert(u update, c content, feature string) alert {
-	words := c.words
-	if words == "" {
-		words = cmp.Or(describe(c.features), strings.TrimSpace(u.Text), notText)
+func (a alert) stands() bool { return !a.Dismissed && !a.Dropped }
+
+func (a alert) size() int { return alertBytes + len(a.Key) + len(a.Text) }
+
+// board has every alert that the map has read. Like the features, they do not depend on the order of reading.
+type board struct {
+	alerts   map[string]alert
+	standing map[string]bool
+	dropped  int
+	bytes    int
+	// cursor is that of the last update that it has an alert from.
+	cursor  string
+	version boardVersion
+	// changed has the keys that are still to be saved. It is nil if all must be.
+	changed map[string]bool
+
+	mostStanding int
+}
+
+// boardVersion lets a saved map tell whether the saved alerts are those that go with it.
+type boardVersion struct {
+	Rewinds uint64 `json:"rewinds"`
+	Changes uint64 `json:"changes"`
+}
+
+func newBoard() board {
+	return board{alerts: map[string]alert{}, standing: map[string]bool{}, mostStanding: mostAlerts}
+}
+
+// panel is the alerts that stand, the newest first, and those of a branch last.
+func (b *board) panel() []alert {
+	panel := make([]alert, 0, len(b.standing))
+	for key := range b.standing {
+		panel = append(panel, b.alerts[key])
 	}
-	a := alert{Key: fmt.Sprint(u.place()), Text: fmt.Sprintf("%.*s", longestAlert, words), Seq: u.Seq, Place: u.place(), Time: u.Time, Feature: feature}
-	if len(a.Text) < len(words) {
-		a.Text += "… (cut short)"
+	slices.SortFunc(panel, func(a, b alert) int {
+		return cmp.Or(cmp.Compare(a.Astray, b.Astray), b.Place.compare(a.Place), cmp.Compare(a.Key, b.Key))
+	})
+	return panel
+}
+
+// raise takes an urgent update that is no alarm.
+func (b *board) raise(fresh alert) {
+	fresh.Key = fmt.Sprint(fresh.Place)
+	if old, known := b.alerts[fresh.Key]; known {
+		if old.Seq == fresh.Seq && old.Astray == "" {
+			return
+		}
+		fresh.Dismissed = old.Dismissed && old.Astray != withdrawn
 	}
-	if c.alarm != "" {
-		a.Key = "alarm " + c.alarm
+	b.show(fresh)
+}
+
+func (b *board) reach(cursor string) {
+	if seqOf(cursor) > seqOf(b.cursor) {
+		b.cursor = cursor
+	}
+}
+
+// show makes room by dropping the last of the panel, which the page then owns up to.
+func (b *board) show(a alert) {
+	if b.put(a); len(b.standing) > b.mostStanding {
+		last := b.panel()[b.mostStanding]
+		last.Dropped = true
+		b.put(last)
+	}
+	if b.bytes > mostBoardBytes {
+		b.forgetOldest()
+	}
+}
+
+func (b *board) put(a alert) {
+	if !a.stands() && a.Alarm == nil {
+		a.Text, a.Feature = "", ""
+	}
+	b.forget(a.Key)
+	b.alerts[a.Key], b.bytes = a, b.bytes+a.size()
+	if a.stands() {
+		b.standing[a.Key] = true
+	} else if !a.Dismissed {
+		b.dropped++
+	}
+	if b.version.Changes++; b.changed != nil {
+		b.changed[a.Key] = true
+	}
+}
+
+// forget is saved only if all the board is.
+func (b *board) forget(key string) {
+	if old, known := b.alerts[key]; known {
+		delete(b.alerts, key)
+		delete(b.standing, key)
+		if b.bytes -= old.size(); old.Dropped && !old.Dismissed {
+			b.dropped--
+		}
+	}
+}
+
+// forgetOldest errs towards showing an old alert again.
+func (b *board) forgetOldest() {
+	for _, a := range slices.SortedFunc(maps.Values(b.alerts), func(a, b alert) int { return cmp.Compare(a.Seq, b.Seq) }) {
+		if b.bytes > mostBoardBytes*3/4 && !a.stands() {
+			b.forget(a.Key)
+		}
+	}
+	b.changed = nil
+}
+
+// dismiss leaves up an alert whose text has changed since the user saw it. The count of dropped ones goes with the last.
+func (b *board) dismiss(seen map[string]string) {
+	for key, text := range seen {
+		if a := b.alerts[key]; b.standing[key] && a.Text == text {
+			b.put(a.dismissed())
+		}
+	}
+	if len(b.standing) > 0 || b.dropped == 0 {
+		return
+	}
+	for _, a := range slices.Collect(maps.Values(b.alerts)) {
+		if !a.Dismissed {
+			b.put(a.dismissed())
+		}
+	}
+}
+
+func (a alert) dismissed() alert {
+	if a.Dismissed, a.Dropped = true, false; a.Alarm != nil {
+		a.Alarm = a.Alarm.seen(a)
 	}
 	return a
 }
 
-// raise keeps the alerts newest first. It makes a new list, since a page or the file may be reading the old.
-func (a *atlas) raise(fresh alert) {
-	alerts := slices.Clone(a.state.Alerts)
-	if at := slices.IndexFunc(alerts, func(old alert) bool { return old.Key == fresh.Key }); at >= 0 {
-		old := alerts[at]
-		// History comes newest first. If an alarm turns out to have been cancelled since it was dismissed, this is a new one.
-		dismissed := old.Dismissed && (old.Text == fresh.Text || fresh.Place.before(old.Seen))
-		if fresh.Place.before(old.Place) {
-			fresh = old
+// strand marks what the stream has left after a cursor. All of the stream must then be read again.
+func (b *board) strand(shared string, void bool) {
+	seq, present := seqOf(shared), placeOf(shared)
+	b.cursor, b.changed = shared, nil
+	b.version.Rewinds++
+	for _, a := range slices.Collect(maps.Values(b.alerts)) {
+		// The cursor names the stream's own term, of which the map may have read some before it noticed the branch.
+		why := unconfirmed
+		if void && [2]uint64(a.Place[:2]) != [2]uint64(present[:2]) {
+			why = withdrawn
 		}
-		fresh.Dismissed, fresh.Seen = dismissed, old.Seen
-		alerts = slices.Delete(alerts, at, at+1)
-	}
-	at, _ := slices.BinarySearchFunc(alerts, fresh.Place, func(old alert, p place) int { return slices.Compare(p[:], old.Place[:]) })
-	if alerts = slices.Insert(alerts, at, fresh); len(alerts) > mostAlerts {
-		alerts = a.dropOne(alerts)
-	}
-	a.state.Alerts, a.alertsRevision = alerts, a.revision
-}
-
-// dropOne drops the oldest that has been dismissed, or else the oldest, which the page then owns up to.
-func (a *atlas) dropOne(alerts []alert) []alert {
-	for at, old := range slices.Backward(alerts) {
-		if old.Dismissed {
-			return slices.Delete(alerts, at, at+1)
+		switch {
+		case a.Dropped: // there may be room for it now
+			b.forget(a.Key)
+		case a.Alarm != nil:
+			b.strandAlarm(a, seq, why)
+		case a.Seq > seq && a.stands():
+			a.Astray = max(a.Astray, why)
+			b.put(a)
 		}
 	}
-	a.state.AlertsDropped++
-	return alerts[:len(alerts)-1]
-}
-
-// dismiss takes the texts that the user saw, by key, so that one which has changed since stays up.
-func (a *atlas) dismiss(seen map[string]string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.revision++
-	alerts := slices.Clone(a.state.Alerts)
-	for i, shown := range alerts {
-		if !shown.Dismissed && seen[shown.Key] == shown.Text {
-			alerts[i].Dismissed, alerts[i].Seen = true, shown.Place
-		}
-	}
-	if !slices.ContainsFunc(alerts, func(a alert) bool { return !a.Dismissed }) {
-		a.state.AlertsDropped = 0
-	}
-	a.state.Alerts, a.alertsRevision = alerts, a.revision
-}
-
-// describe puts features in words, a line each.
-func describe(features []json.RawMessage) string {
-	var lines []string
-	for _, raw := range features {
-		var f, properties object
-		_, _ = json.Unmarshal(raw, &f), json.Unmarshal(f["properties"], &properties) // what is missing is left out
-		parts := []string{asText(cmp.Or(string(properties["name"]), string(f["id"]), "A feature"))}
-		for _, key := range slices.Sorted(maps.Keys(properties)) {
-			if key != "name" && key != "color" {
-				parts = append(parts, key+": "+asText(string(properties[key])))
-			}
-		}
-		if string(f["geometry"]) == "null" && len(properties) == 0 {
-			parts[0] += takenOff
-		}
-		lines = append(lines, strings.Join(parts, "; "))
-	}
-	return strings.Join(lines, "\n")
-}
-
-// asText takes the quotes off a JSON string, and leaves anything else as it is.
-func asText(value string) string {
-	_ = json.Unmarshal([]byte(value), &value)
-	return value
 }

@@ -35,11 +35,45 @@ func TestAnUrgentUpdateIsPutInWords(t *testing.T) {
 		`{"topic":"siren","text":"Dam open"}`: "siren: Dam open",
 		`{"type":"Feature","properties":{"name":"Evacuate","color":"red","by":"14:00"},"geometry":null}`: "Evacuate; by: 14:00",
 		withGeometry("call", "null"): "call" + takenOff,
+		`{"type":"Feature","id":1,"properties":{"name":"Call","need":"a boat"},"geometry":null}`:                  "Call" + takenOff + " need: a boat",
+		`{"topic":"Dam","message":"Evacuate"}`:                                                                    `{"topic":"Dam","message":"Evacuate"}`,
+		`{"topic":"Dam","text":"Evacuate","by":"noon"}`:                                                           `{"topic":"Dam","text":"Evacuate","by":"noon"}`,
+		`{"topic":"siren","base64":"Y2Fm6Q=="}`:                                                                   "siren: café",
+		`{"topic":"camera","base64":"/9j/4AAQ"}`:                                                                  "camera: " + notText,
+		"{\"topic\":\"siren\",\"bytes\":2}\nGo":                                                                   "siren: Go",
 		event("c", "b-t-f", nowhere, `<__chat senderCallsign="HQ" chatroom="Boat 7"/><remarks>Come in</remarks>`): "HQ to Boat 7: Come in",
 	} {
 		if got := standing(addUrgent(newAtlas(), text)); !slices.Equal(got, []string{want}) {
 			t.Errorf("%q is shown as %q", text, got)
 		}
+	}
+}
+
+func TestTextThatIsNotUTF8IsStillRead(t *testing.T) {
+	a := newAtlas()
+	for i, raw := range []string{"Leave the caf\xe9", strings.ReplaceAll(unit("cafe", "Café", 5, 51), "é", "\xe9"), "\xff\xd8\xff\xe0\x00\x10JFIF"} {
+		a.apply(update{Seq: uint64(i + 1), Cursor: cursorAt(uint64(i+1), 1), Bytes: []byte(raw), Urgent: true})
+	}
+	if got := standing(a); !slices.Equal(got, []string{notText, "Café", "Leave the café"}) || a.drawn != 1 {
+		t.Errorf("the panel has %q, and %d are drawn", got, a.drawn)
+	}
+}
+
+func TestABranchBringsBackNoDismissedOrderAndEachThatItCrowdedOut(t *testing.T) {
+	a := newAtlas()
+	a.board.mostStanding = 2
+	var shared []update
+	for seq := range uint64(8) {
+		u := update{Seq: seq + 1, Cursor: cursorAt(seq+1, 1+seq/6), Text: fmt.Sprint(seq + 1), Urgent: true}
+		if a.apply(u); seq < 5 {
+			dismissAll(a)
+		}
+		shared = append(shared, u)
+	}
+	a.rewind(cursorAt(6, 1), true)
+	catchUp(a, shared[:6])
+	if panel := a.board.panel(); !slices.Equal(standing(a), []string{"6", "8"}) || panel[0].Astray != "" || panel[1].Astray != withdrawn {
+		t.Errorf("the panel is %+v", panel)
 	}
 }
 
@@ -89,8 +123,8 @@ func TestTheNewestAlertsAreKeptAndTheRestCounted(t *testing.T) {
 	for i := range mostAlerts + 5 {
 		addUrgent(a, fmt.Sprint(i))
 	}
-	if got := standing(a); len(got) != mostAlerts || got[0] != fmt.Sprint(mostAlerts+4) || a.state.AlertsDropped != 5 {
-		t.Errorf("%d stand, from %s, and %d were dropped", len(got), got[0], a.state.AlertsDropped)
+	if got := standing(a); len(got) != mostAlerts || got[0] != fmt.Sprint(mostAlerts+4) || a.board.dropped != 5 {
+		t.Errorf("%d stand, from %s, and %d were dropped", len(got), got[0], a.board.dropped)
 	}
 }
 
@@ -102,16 +136,16 @@ func TestAnOrderPublishedAtThePostIsAnAlertOnATablet(t *testing.T) {
 		t.Fatal(err)
 	}
 	followUntil(t, mesh.Nodes[2].HTTP, a, func(s state) bool { return s.Seq == 2 })
-	if got := a.state.Alerts; len(got) != 1 || got[0].Text != "Leave now" || got[0].Time.IsZero() {
+	if got := a.board.panel(); len(got) != 1 || got[0].Text != "Leave now" || got[0].Time.IsZero() {
 		t.Errorf("the alerts are %+v", got)
 	}
 }
 
 func TestAnotherWebPageCannotDismissAnAlert(t *testing.T) {
 	a := addUrgent(newAtlas(), "Go")
-	request := httptest.NewRequest(http.MethodPost, "http://localhost/dismiss", strings.NewReader(fmt.Sprintf(`{%q:"Go"}`, a.state.Alerts[0].Key)))
+	request := httptest.NewRequest(http.MethodPost, "http://localhost/dismiss", strings.NewReader(fmt.Sprintf(`{%q:"Go"}`, a.board.panel()[0].Key)))
 	request.Header.Set("Sec-Fetch-Site", "cross-site")
-	if routes(a, &health{}).ServeHTTP(httptest.NewRecorder(), request); standing(a) == nil {
+	if routes(a, &health{}, func() {}).ServeHTTP(httptest.NewRecorder(), request); standing(a) == nil {
 		t.Error("it was dismissed")
 	}
 }

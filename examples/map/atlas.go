@@ -8,14 +8,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
-)
-
-const (
-	mostFeatures = 50_000
-	mostBytes    = 64 << 20
-	// entryBytes is what an entry takes beside its key and feature.
-	entryBytes = 100
 )
 
 // atlas is the map: for each id, the feature that was accepted last. That does not depend on the order
@@ -23,12 +17,13 @@ const (
 type atlas struct {
 	mu    sync.Mutex
 	state state
-	drawn int // features that are not removals
-	bytes int
-	// revision counts changes. edition changes when features are forgotten, which no revision can tell.
-	edition  string
-	revision uint64
-	// alertsRevision is that of the last change to the alerts.
+	board board
+	room
+	// revision counts changes. Those up to forgottenAt cannot be told one by one, since features have been forgotten.
+	revision, forgottenAt uint64
+	// edition tells these revisions from another run's, or those before a branch.
+	edition string
+	// alertsRevision is that of the last change to the board.
 	alertsRevision uint64
 }
 
@@ -43,28 +38,24 @@ type state struct {
 	LastBad string `json:"last_bad,omitzero"` // why the last could not
 	LeftOut uint64 `json:"left_out,omitzero"` // features that there was no room for
 
-	// Alerts is left out of changes that have not touched it.
-	Alerts        []alert `json:"alerts,omitzero"`
-	AlertsDropped uint64  `json:"alerts_dropped,omitzero"` // that there was no room for, and nobody had dismissed
-
 	Features map[string]entry `json:"features"`
 }
 
 // entry is a feature, and the update that last changed it. A removal is kept too, or an older update
 // that came later would bring its feature back.
 type entry struct {
-	Seq       uint64          `json:"seq"`
-	Place     place           `json:"place"`
-	Recovered bool            `json:"recovered,omitzero"`
-	Removed   bool            `json:"removed,omitzero"`
-	Feature   json.RawMessage `json:"feature"`
-	Doubt     *doubt          `json:"doubt,omitzero"`
+	mark
+	Recovered bool `json:"recovered,omitzero"`
+	Removed   bool `json:"removed,omitzero"`
+	// Feature is nil if there was no room for it, or only a doubt is known.
+	Feature json.RawMessage `json:"feature,omitzero"`
+	Doubt   *doubt          `json:"doubt,omitzero"`
 
 	revision uint64
 }
 
 func newAtlas() *atlas {
-	return &atlas{edition: rand.Text(), state: state{Features: map[string]entry{}}}
+	return &atlas{edition: rand.Text(), state: state{Features: map[string]entry{}}, board: newBoard(), room: newRoom()}
 }
 
 // position is the last update of the live stream that the map has.
@@ -84,24 +75,44 @@ func (a *atlas) apply(u update) {
 
 func (a *atlas) merge(u update) {
 	a.revision++
-	c, drawn := contentOf(u.Text)
-	var first string
+	text := u.text()
+	c, drawn := contentOf(text)
+	m := mark{Seq: u.Seq, Place: u.place()}
+	if c.event != nil {
+		m.Timing = c.event.Timing(u.Time, u.Recovered)
+	}
+	// The end of an alarm may have been read before anything showed that its id was an alarm's.
+	if e := a.state.Features[textKey(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
+		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + takenOff}, 0)
+	}
+	before, first := a.board.version, ""
 	for i, raw := range c.features {
-		key := a.add(raw, fmt.Sprintf("update %d.%d", u.Seq, i), entry{Seq: u.Seq, Place: u.place(), Recovered: u.Recovered})
-		first = cmp.Or(first, key)
+		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, Recovered: u.Recovered})
+		if id, named := strings.CutPrefix(f.key, textKey("")); named && f.removes && id != c.alarm && a.board.knows(id) {
+			a.board.hear(id, alert{mark: m, Text: id + takenOff, Time: u.Time}, 0)
+		}
+		first = cmp.Or(first, f.key)
 	}
 	if c.doubted != "" {
-		a.addDoubt(textKey(c.doubted), doubt{c.why, u.Seq, u.place()})
+		a.addDoubt(textKey(c.doubted), doubt{c.why, m})
 	}
-	if u.Urgent || c.alarm != "" {
-		a.raise(newAlert(u, c, first))
-	} else if !drawn {
+	switch {
+	case c.alarm != "":
+		a.board.hear(c.alarm, alert{mark: m, Text: wordsOf(text, c), Time: u.Time, Feature: first}, c.event.Stale.Sub(c.event.Time))
+	case u.Urgent:
+		a.board.raise(alert{mark: m, Text: wordsOf(text, c), Time: u.Time, Feature: first})
+	case !drawn:
 		a.state.Skipped++
 	}
+	if a.board.version != before {
+		a.board.reach(u.Cursor)
+		a.alertsRevision = a.revision
+	}
+	a.forgetRemovals()
 }
 
-// add puts a feature on the map under its id, or under key if it has none. It returns the one that it used.
-func (a *atlas) add(raw json.RawMessage, key string, e entry) string {
+// add puts a feature on the map under its id, or under key if it has none. It returns it with the key that it used.
+func (a *atlas) add(raw json.RawMessage, key string, e entry) feature {
 	f, err := parseFeature(raw)
 	if err == nil && f.unfixed && f.key == "" {
 		err = errors.New("it is at 0, 0, as from a device with no GPS fix")
@@ -109,34 +120,26 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) string {
 	if err != nil {
 		a.state.Bad++
 		a.state.LastBad = fmt.Sprintf("in update %d: %v", e.Seq, err)
-		return ""
+		return feature{}
 	}
 	key, e.Feature, e.Removed = cmp.Or(f.key, key), f.json, f.removes
 	old, known := a.state.Features[key]
-	switch {
+	isDrawn := known && !old.Removed
+	switch e.Doubt = old.Doubt.outlasting(e.mark); {
 	case f.unfixed:
-		a.addDoubt(key, doubt{noFix, e.Seq, e.Place})
-	case known && e.Place.before(old.Place) || f.removes && f.key == "":
-	case a.hasRoom(f, known && !old.Removed):
-		e.Doubt = old.Doubt.outlasting(e.Place)
+		a.addDoubt(key, doubt{noFix, e.mark})
+	case known && e.before(old.mark) || f.removes && f.key == "":
+	case a.hasRoom(f, isDrawn):
 		a.put(key, e)
 	default:
-		a.state.LeftOut++
+		// An earlier one must not be drawn in its place once there is room.
+		if a.state.LeftOut++; f.key != "" && !isDrawn {
+			e.Feature, e.Removed = nil, true
+			a.put(key, e)
+		}
 	}
-	return key
-}
-
-// hasRoom turns away features without an id first, since a feed of them never stops growing, and
-// changes to those on the map last.
-func (a *atlas) hasRoom(f feature, replaces bool) bool {
-	bytes := a.bytes + len(f.json)
-	switch {
-	case replaces:
-		return f.removes || bytes <= 2*mostBytes
-	case f.key == "":
-		return a.drawn < mostFeatures/2 && bytes <= mostBytes/2
-	}
-	return (f.removes || a.drawn < mostFeatures) && bytes <= mostBytes
+	f.key = key
+	return f
 }
 
 func (a *atlas) put(key string, e entry) {
@@ -153,19 +156,12 @@ func (a *atlas) forget(key string) {
 	}
 }
 
-func (a *atlas) count(key string, e entry, sign int) {
-	if a.bytes += sign * (len(key) + len(e.Feature) + entryBytes); !e.Removed {
-		a.drawn += sign
-	}
-}
-
 // rewind leaves a stranded branch for the last update that it shares with the stream. What the branch
 // had replaced is not kept, so the shared history is read again.
-func (a *atlas) rewind(shared string) {
+func (a *atlas) rewind(shared string, void bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.state = state{Features: a.state.Features, Alerts: a.state.Alerts, AlertsDropped: a.state.AlertsDropped}
-	a.skipTo(shared, false)
+	a.readAgain(shared)
 	for key, e := range a.state.Features {
 		if e.Seq > a.state.Seq {
 			a.forget(key)
@@ -174,7 +170,23 @@ func (a *atlas) rewind(shared string) {
 			a.put(key, e)
 		}
 	}
+	a.board.strand(shared, void)
 	a.edition = rand.Text()
+}
+
+// readAgain makes a gap of all the stream up to a cursor.
+func (a *atlas) readAgain(cursor string) {
+	a.state = state{Features: a.state.Features}
+	a.skipTo(cursor, false)
+}
+
+// dismiss takes the texts that the user saw, by key.
+func (a *atlas) dismiss(seen map[string]string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.board.dismiss(seen)
+	a.revision++
+	a.alertsRevision = a.revision
 }
 
 // changes is what a page or the file lacks.
@@ -182,21 +194,29 @@ type changes struct {
 	state
 	Edition  string `json:"edition"`
 	Revision uint64 `json:"revision"`
+	// Whole says that these are all the features, and not only those that have changed.
+	Whole bool `json:"whole,omitzero"`
+	// Alerts is those that stand. It is left out of changes that have not touched them.
+	Alerts        []alert `json:"alerts,omitzero"`
+	AlertsDropped int     `json:"alerts_dropped,omitzero"` // that there was no room for, and nobody had dismissed
+
+	board boardVersion
 }
 
 // changes returns the features that changed after a revision, or all of them for another edition.
 func (a *atlas) changes(edition string, after uint64) changes {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c := changes{a.state, a.edition, a.revision}
-	c.Gaps = slices.Clone(c.Gaps)
-	if edition != a.edition {
+	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.dropped, board: a.board.version}
+	c.Gaps, c.Whole = slices.Clone(c.Gaps), edition != a.edition || after < a.forgottenAt
+	if c.Whole || a.alertsRevision > after {
+		c.Alerts = a.board.panel()
+	}
+	if c.Whole {
 		c.Features = maps.Clone(c.Features)
 		return c
 	}
-	if c.Features = map[string]entry{}; a.alertsRevision <= after {
-		c.Alerts = nil
-	}
+	c.Features = map[string]entry{}
 	for key, e := range a.state.Features {
 		if e.revision > after {
 			c.Features[key] = e

@@ -99,3 +99,46 @@ func TestAFeedWithoutIDsLeavesRoomForFeaturesWithThem(t *testing.T) {
 		t.Errorf("%d features are drawn, and %d left out", a.drawn, a.state.LeftOut)
 	}
 }
+
+func TestFeaturesWithIDsLeaveRoomForThoseWithout(t *testing.T) {
+	a := newAtlas()
+	a.mostDrawn = 4
+	if add(a, unit("a", "", 5, 51), unit("b", "", 5, 51), point("HELP")); a.drawn != 3 {
+		t.Errorf("%d features are drawn", a.drawn)
+	}
+}
+
+func TestWhatHasComeAndGoneKeepsNothingOut(t *testing.T) {
+	a := newAtlas()
+	a.mostRemovedBytes = 1000
+	before := add(a, unit("0", "", 5, 51)).changes("", 0)
+	for i := range 100 {
+		add(a, withGeometry(fmt.Sprint(i), "null"))
+	}
+	if a.bytes > 1000 || !a.changes(before.Edition, before.Revision).Whole || len(a.gaps()) > 0 {
+		t.Errorf("an empty map takes %d bytes, has the gaps %v, or leaves a page with a feature", a.bytes, a.gaps())
+	}
+}
+
+func TestAnEarlierUpdateDoesNotStandInForOneThatWasLeftOut(t *testing.T) {
+	a := newAtlas()
+	a.mostDrawn = 1
+	add(a, "", unit("a", "", 5, 51), unit("boat", "now", 5, 51), withGeometry("a", "null"))
+	if a.merge(update{Seq: 1, Cursor: cursorAt(1, 1), Text: unit("boat", "then", 5, 51)}); a.drawn != 0 {
+		t.Errorf("the boat is drawn as %s", shown(a, "boat"))
+	}
+}
+
+func TestNoPointOfAGeometryIsDrawnAt00(t *testing.T) {
+	const last, zero = `{"coordinates":[[5,51]],"type":"MultiPoint"}`, `{"type":"Point","coordinates":[0,0]}`
+	for geometry, want := range map[string]string{
+		`{"type":"MultiPoint","coordinates":[[0,0]]}`:                            last,
+		`{"type":"MultiPoint","coordinates":[[0,0],[6,0]]}`:                      `{"coordinates":[[6,0]],"type":"MultiPoint"}`,
+		`{"type":"GeometryCollection","geometries":[` + zero + `]}`:              last,
+		`{"type":"GeometryCollection","geometries":[` + zero + `,` + last + `]}`: `{"geometries":[` + last + `],"type":"GeometryCollection"}`,
+	} {
+		if a := add(newAtlas(), withGeometry("boat", last), withGeometry("boat", geometry)); shown(a, "boat") != withGeometry("boat", want) {
+			t.Errorf("%s is drawn as %s", geometry, shown(a, "boat"))
+		}
+	}
+}

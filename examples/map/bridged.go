@@ -1,8 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"strings"
+
+	"tidecast/internal/api/cot"
 )
 
 // content is what an update has for the map.
@@ -14,6 +18,16 @@ type content struct {
 	words string
 	// alarm is the id of an emergency that the update raises, repeats or cancels.
 	alarm string
+	// event is the update, if it is Cursor on Target.
+	event *cot.Event
+}
+
+// legible is the text in bytes that are not UTF-8, as older programs write accents. It is empty for a photo or the like.
+func legible(raw []byte) string {
+	if bytes.ContainsFunc(raw, func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\f\r", r) }) {
+		return ""
+	}
+	return string(cot.ToUTF8(raw))
 }
 
 // contentOf reads GeoJSON, a Cursor on Target event, or a message from the MQTT bridge.
@@ -24,26 +38,50 @@ func contentOf(text string) (c content, drawn bool) {
 	if c, ok := eventContent(text); ok {
 		return c, c.features != nil || c.doubted != ""
 	}
-	var message, reading object
-	var topic, payload string
-	if nesting([]byte(text)) > deepest || json.Unmarshal([]byte(text), &message) != nil || json.Unmarshal(message["topic"], &topic) != nil {
+	topic, payload, ok := openEnvelope(text)
+	if !ok {
 		return c, false
 	}
-	if features, ok := members(string(message["json"])); ok {
+	if features, ok := members(payload); ok {
 		return content{features: features}, true
 	}
-	_ = json.Unmarshal(message["text"], &payload) // it has either that or json
-	c.words = topic + ": " + cmp.Or(payload, string(message["json"]), notText)
-	_ = json.Unmarshal(message["json"], &reading) // anything but an object has no position
+	c.words = topic + ": " + cmp.Or(payload, notText)
+	var reading object
+	if nesting([]byte(payload)) < deepest {
+		_ = json.Unmarshal([]byte(payload), &reading) // anything but an object has no position
+	}
 	lat, lon := reading.first("lat", "latitude"), reading.first("lon", "lng", "longitude")
 	if lat == nil || lon == nil {
 		return c, false
 	}
 	if reading["name"] == nil {
-		reading["name"] = message["topic"]
+		reading["name"], _ = json.Marshal(topic) // text always encodes
 	}
 	c.features = newFeature(topic, reading, geometryOf("Point", []any{lon, lat}))
 	return c, true
+}
+
+// openEnvelope returns the text of a message from the MQTT bridge. Other objects with a topic are not taken for one.
+func openEnvelope(text string) (topic, payload string, ok bool) {
+	var message object
+	decoder := json.NewDecoder(strings.NewReader(text))
+	if decoder.Decode(&message) != nil || json.Unmarshal(message["topic"], &topic) != nil {
+		return "", "", false
+	}
+	delete(message, "ahead") // a mark that one bridge leaves for another
+	var raw []byte
+	switch rest := text[decoder.InputOffset():]; {
+	case message["json"] != nil:
+		return topic, string(message["json"]), true
+	case len(message) != 2:
+	case message["bytes"] != nil:
+		return topic, strings.TrimPrefix(rest, "\n"), true
+	case json.Unmarshal(message["text"], &payload) == nil:
+		return topic, payload, true
+	case json.Unmarshal(message["base64"], &raw) == nil:
+		return topic, legible(raw), true
+	}
+	return "", "", false
 }
 
 func (o object) first(keys ...string) json.RawMessage {

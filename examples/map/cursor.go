@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"tidecast/internal/api/cot"
 )
 
 // place orders updates by when they were first accepted: by term, the term's nonce, and number.
@@ -22,7 +25,19 @@ func placeOf(cursor string) (p place) {
 	return p
 }
 
-func (p place) before(other place) bool { return slices.Compare(p[:], other[:]) < 0 }
+func (p place) compare(other place) int { return slices.Compare(p[:], other[:]) }
+
+// mark says which update something on the map is from.
+type mark struct {
+	Seq   uint64 `json:"seq"`
+	Place place  `json:"place"`
+	// Timing is that of an event from ATAK, which may have waited on its way into the stream.
+	Timing cot.Timing `json:"timing,omitzero"`
+}
+
+func (m mark) before(other mark) bool {
+	return m.Timing.Compare(other.Timing, m.Place.compare(other.Place)) < 0
+}
 
 func seqOf(cursor string) uint64 { return placeOf(cursor)[2] }
 
@@ -31,6 +46,7 @@ type update struct {
 	Seq    uint64    `json:"seq"`
 	Cursor string    `json:"cursor"`
 	Text   string    `json:"text"`
+	Bytes  []byte    `json:"base64,omitzero"` // in place of Text, if that is not UTF-8
 	Urgent bool      `json:"urgent"`
 	Time   time.Time `json:"time,omitzero"`
 	// A recovered update comes late, from a stranded branch. Origin is the cursor that it had there.
@@ -39,8 +55,10 @@ type update struct {
 }
 
 func (u update) place() place {
-	if u.Recovered {
-		return placeOf(u.Origin)
+	if u.Recovered { // one with no origin is before all that have a term
+		return placeOf(cmp.Or(u.Origin, strconv.FormatUint(u.Seq, 10)))
 	}
 	return placeOf(u.Cursor)
 }
+
+func (u update) text() string { return u.Text + legible(u.Bytes) }

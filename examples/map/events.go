@@ -40,6 +40,7 @@ func eventContent(text string) (c content, isEvent bool) {
 	if err != nil {
 		return c, false
 	}
+	c.event = &e
 	var d detail
 	_ = xml.Unmarshal(e.XML, &d) // Parse has read the same bytes
 	name, remarks := cmp.Or(e.Callsign, e.UID), strings.TrimSpace(e.Remarks)

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,151 +9,149 @@ import (
 	"io/fs"
 	"log"
 	"os"
+	"sync"
+	"syscall"
 	"time"
+
+	"tidecast/internal/base/vfs"
 )
 
 const (
 	// Saves are saveGap apart, or as much more as keeps them to saveRate bytes a second. A late save loses
 	// nothing, since the node still has the updates.
-	saveGap  = 2 * time.Second
-	saveRate = 50_000
-	// slackBytes of replaced features may pile up in the file, beyond the map's own size, before it is written anew.
-	slackBytes  = 1 << 20
+	saveGap     = 2 * time.Second
+	saveRate    = 50_000
 	largestFile = 8 * mostBytes
-	// fileFormat is 0 in the files of the first release, which hold one record with no places.
-	fileFormat = 2
+	// fileFormat 2 had no checksums, and kept the alerts. The first release's files say 0, and hold one record with no places.
+	fileFormat = 3
+)
+
+var (
+	errNotAMap = errors.New("it is not a saved map")
+	errNewer   = errors.New("a newer version of this program saved it")
+	errDamaged = errors.New("a record is damaged")
 )
 
 // record is a line of the file: the first has the whole map, and each later one what changed since.
 type record struct {
 	state
-	Format int `json:"format"`
+	// Board is that of the alerts, which were saved first.
+	Board  boardVersion `json:"board"`
+	Format int          `json:"format"`
 }
 
-// stateFile keeps an atlas on disk.
+// stateFile keeps an atlas on disk: its features in one journal, and its alerts in another.
 type stateFile struct {
-	name  string
+	journal
 	atlas *atlas
-	bytes int
-	// edition and revision are what the file holds. With no edition it cannot be added to.
+	// edition and revision are what the file holds.
 	edition  string
 	revision uint64
+
+	mu     sync.Mutex // for what follows
+	alerts journal
+	// lock is nil while another program has the files. This one then shows its map, and saves nothing.
+	lock io.Closer
 }
 
 func openState(name string) (*stateFile, error) {
-	f := &stateFile{name: name, atlas: newAtlas()}
-	if err := f.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	f := &stateFile{journal: journal{name: name}, alerts: journal{name: name + alertsSuffix}, atlas: newAtlas()}
+	f.lock, _ = vfs.Lock(name + ".lock") // the first save tries again, and tells why it cannot
+	last, err := f.load()
+	if errors.Is(err, errDamaged) {
+		log.Printf("%s cannot be read (%v): keeping it as %[1]s.damaged, and drawing the map again", name, err)
+		if err = nil; f.lock != nil && os.Rename(name, name+".damaged") == nil {
+			_ = writeSynced(name, os.O_CREATE, nil) // a save tells of any trouble with the disk
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) { // whoever removed it wants a new map, with no old alerts
+		return f, nil
+	} else if err != nil {
+		f.close()
 		return nil, fmt.Errorf("%s: %w; remove it to draw the map from the start", name, err)
+	}
+	if last.Format == fileFormat || f.atlas.state.Seq == 0 {
+		f.loadAlerts(last.Board)
 	}
 	return f, nil
 }
 
-func (f *stateFile) load() error {
-	info, err := os.Stat(f.name)
-	if err != nil {
-		return err
+func (f *stateFile) close() {
+	if f.lock != nil {
+		_ = f.lock.Close() // the system drops it in any case
+		f.lock = nil
 	}
-	// Saving would overwrite a file that was named by mistake.
-	notAMap := errors.New("it is not a saved map")
-	if !info.Mode().IsRegular() || info.Size() > largestFile {
-		return notAMap
+}
+
+// load returns the last record that it could read.
+func (f *stateFile) load() (last record, err error) {
+	if info, err := os.Stat(f.name); err != nil {
+		return last, err
+	} else if !info.Mode().IsRegular() || info.Size() > largestFile {
+		return last, errNotAMap
 	}
-	file, err := os.Open(f.name)
-	if err != nil {
-		return err
+	data, err := os.ReadFile(f.name)
+	if errors.Is(err, syscall.EIO) {
+		return last, fmt.Errorf("%w: %w", errDamaged, err)
+	} else if err != nil {
+		return last, err
 	}
-	defer func() { _ = file.Close() }()
-	const opening = `{"cursor":`
-	in := bufio.NewReader(file)
-	start, _ := in.Peek(len(opening))
-	ours, records := string(start) == opening, json.NewDecoder(in)
-	for count, current := 0, false; ; count++ {
-		var r record
-		switch err := records.Decode(&r); {
-		case r.Format > fileFormat:
-			return errors.New("a newer version of this program saved it")
-		case err == nil && r.Features != nil:
+	for line := range bytes.Lines(data) {
+		r, err := parseRecord(line)
+		switch {
+		case err == nil:
 			f.atlas.restore(r)
-			current = r.Format == fileFormat
-		case errors.Is(err, io.EOF) && current:
-			f.edition, f.revision, f.bytes = f.atlas.edition, f.atlas.revision, int(info.Size())
-			return nil
-		case count > 0 || info.Size() == 0:
-			return nil // a crash cut the last save short, and the node has its updates
-		case ours:
-			log.Printf("%s cannot be read (%v): keeping it as %[1]s.damaged, and drawing the map again", f.name, err)
-			return os.Rename(f.name, f.name+".damaged")
-		default:
-			return notAMap
+			last, f.bytes = r.record, f.bytes+len(line)
+			continue
+		case errors.Is(err, errNewer), f.bytes == 0 && f.looksLikeAMap(data):
+			return last, err
+		case f.bytes == 0: // saving would overwrite a file that was named by mistake
+			return last, errNotAMap
+		case !isCutShort(line):
+			log.Printf("%s: %v; reading the stream again from update %d", f.name, err, last.Seq+1)
 		}
+		return last, nil // the node has the updates of the rest
 	}
+	f.edition, f.revision, f.sound = f.atlas.edition, f.atlas.revision, last.Format == fileFormat && f.lock != nil
+	return last, nil
 }
 
-func (a *atlas) restore(r record) {
-	saved := r.Features
-	r.Features = a.state.Features
-	if r.Alerts == nil {
-		r.Alerts = a.state.Alerts
+func parseRecord(line []byte) (r savedRecord, err error) {
+	summed, right := checkSum(line)
+	switch err := json.Unmarshal(line, &r); {
+	case summed && !right:
+	case r.Format > fileFormat:
+		return r, errNewer
+	case err == nil && r.Features != nil && (right || r.Format < fileFormat):
+		return r, nil
 	}
-	a.state = r.state
-	for key, e := range saved {
-		if r.Format != fileFormat {
-			f, err := parseFeature(e.Feature)
-			if err != nil {
-				a.state.Bad++
-				continue
-			}
-			// It is taken for as new as it can be, so that no recovered update replaces it wrongly.
-			key, e.Feature, e.Removed, e.Place = cmp.Or(f.key, key), f.json, f.removes, placeOf(r.Cursor)
-			e.Place[2] = e.Seq
-		}
-		e.Removed = e.Removed || wasDrawnWrongly(e)
-		a.put(key, e)
-	}
+	return r, errDamaged
 }
 
-// wasDrawnWrongly finds what earlier releases saved as features: points at 0, 0 and the ends of alarms.
-func wasDrawnWrongly(e entry) bool {
-	return bytes.Contains(e.Feature, []byte(`{"coordinates":[0,0],"type":"Point"}`)) || bytes.Contains(e.Feature, []byte(`"type":"b-a-o-can"`))
+// looksLikeAMap also knows one that has lost its first sector, or all of them.
+func (f *stateFile) looksLikeAMap(data []byte) bool {
+	_, noAlerts := os.Stat(f.alerts.name)
+	return noAlerts == nil || bytes.HasPrefix(data, []byte(`{"cursor":`)) || bytes.HasPrefix(data, make([]byte, 32)) ||
+		bytes.Contains(data, []byte(`,"format":3`+sumOpening)) || bytes.Contains(data, []byte(`},"format":2}`))
 }
 
 // save adds the changes to the file, or replaces it whole. It returns how long to wait for the next.
 func (f *stateFile) save() (wait time.Duration, err error) {
 	edition := f.edition
-	if f.bytes > 2*f.atlas.size()+slackBytes {
+	if !f.canGrow(f.atlas.size()) {
 		edition = ""
 	}
 	c := f.atlas.changes(edition, f.revision)
-	if c.Revision == f.revision {
-		return saveGap, nil
-	}
-	var line bytes.Buffer
-	if err := encode(&line, record{c.state, fileFormat}); err != nil {
+	// The cursor must never be saved beyond an alert that is not.
+	if err := f.saveAlerts(); err != nil || f.sound && c.Revision == f.revision {
 		return saveGap, err
 	}
-	if c.Edition == edition {
-		err = writeSynced(f.name, os.O_APPEND, line.Bytes())
-	} else if f.bytes, err = 0, writeSynced(f.name+".new", os.O_CREATE|os.O_TRUNC, line.Bytes()); err == nil {
-		err = os.Rename(f.name+".new", f.name)
+	line, err := appendLine(nil, record{c.state, c.board, fileFormat})
+	if err == nil {
+		err = f.write(line, c.Whole)
 	}
-	if f.edition = ""; err == nil {
-		f.edition, f.revision, f.bytes = c.Edition, c.Revision, f.bytes+line.Len()
+	if err == nil {
+		f.edition, f.revision = c.Edition, c.Revision
 	}
-	return max(saveGap, time.Duration(line.Len())*time.Second/saveRate), err
-}
-
-func writeSynced(name string, flags int, data []byte) error {
-	file, err := os.OpenFile(name, os.O_WRONLY|flags, 0o666)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// encode leaves < and > as they are, or a feature full of them would take six times its size.
-func encode(out io.Writer, value any) error {
-	encoder := json.NewEncoder(out)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	return max(saveGap, time.Duration(len(line))*time.Second/saveRate), err
 }

@@ -17,6 +17,7 @@ func open(t testing.TB, name string) *stateFile {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(f.close)
 	return f
 }
 

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"log"
-	"slices"
 	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidecast/internal/api/backfill"
 )
 
 const (
@@ -18,13 +19,9 @@ const (
 	longBacklog = 1000
 	// leapPatience is how long the map then shows nothing new, rather than what happened long ago.
 	leapPatience = 10 * time.Second
-	// historyStep is how many updates of history are read at a time, from the newest backwards.
-	historyStep = 1000
-	retryGap    = 250 * time.Millisecond
-	// gapPatience is how long it waits for an update while the node has later ones.
+	retryGap     = 250 * time.Millisecond
+	// gapPatience is how long it may take to reach an update that its node has.
 	gapPatience = 2 * time.Second
-	// The node is asked again each goneRetry for history that it lacked, and has goneTurn to bring it.
-	goneRetry, goneTurn = time.Minute, 5 * time.Second
 )
 
 var errOtherSite = errors.New("it is another site's map: remove it, or give another --state")
@@ -45,9 +42,9 @@ func (f follower) follow(ctx context.Context) error {
 		switch r, refused := errors.AsType[*refusal](readers.Wait()); {
 		case !refused:
 			return nil
-		case r.Kind == "branch":
+		case r.Kind == "branch", r.Kind == "unknown_term":
 			log.Printf("%s; reading the stream again", r.Reason)
-			f.atlas.rewind(r.Resume)
+			f.atlas.rewind(r.Resume, r.Void)
 			pause(ctx, retryGap)
 		case r.Kind == "other_site":
 			return errOtherSite
@@ -78,7 +75,7 @@ func (f follower) readLive(ctx context.Context) error {
 				hangUp()
 			}()
 			first := true
-			eachUpdate(events, func(u update) bool {
+			err := eachUpdate(events, func(u update) bool {
 				if first && f.willLeap(connection, seq) {
 					pause(connection, leapPatience)
 				}
@@ -90,7 +87,10 @@ func (f follower) readLive(ctx context.Context) error {
 			})
 			hangUp()
 			_, seq := f.atlas.position()
-			if last := <-latest; last > seq+1 {
+			last := <-latest
+			if r, refused := errors.AsType[*refusal](err); refused && !r.isGap() {
+				return r
+			} else if last > seq+1 {
 				f.atlas.skip(strconv.FormatUint(last-1, 10), false)
 			} else {
 				pause(ctx, retryGap)
@@ -109,7 +109,7 @@ func (f follower) willLeap(ctx context.Context, seq uint64) bool {
 
 // isFarAhead reports that reading from an update to the node's last would be slow.
 func (s nodeStatus) isFarAhead(seq uint64) bool {
-	return s.Delivered > seq+longHistory || s.HistoryMissing > 0 && s.Delivered > seq+historyStep
+	return s.Delivered > seq+longHistory || s.HistoryMissing > 0 && s.Delivered > seq+backfill.StepUpdates
 }
 
 func (s nodeStatus) isFarBehind() bool { return s.PacketsMade > s.Packets+longBacklog }
@@ -117,11 +117,11 @@ func (s nodeStatus) isFarBehind() bool { return s.PacketsMade > s.Packets+longBa
 // awaitLeap returns the node's last update once the map should go straight to it: it is a long history
 // away, or beyond a gap that the node is still filling. It returns 0 when ctx ends.
 func (f follower) awaitLeap(ctx context.Context) uint64 {
-	for last, waitingSince := uint64(0), time.Now(); ; {
+	for due, waitingSince := uint64(0), time.Now(); ; {
 		status := f.health.node()
 		_, seq := f.atlas.position()
-		if seq != last || status.Delivered <= seq+1 {
-			last, waitingSince = seq, time.Now()
+		if seq >= due || status.Delivered <= seq+1 {
+			due, waitingSince = status.Delivered, time.Now()
 		}
 		if status.isFarAhead(seq) || time.Since(waitingSince) > gapPatience {
 			return status.Delivered
@@ -140,67 +140,6 @@ func (f follower) askForLatest(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, statusGap)
 	defer cancel()
 	if events, err := f.node.subscribe(ctx, "latest"); err == nil {
-		eachUpdate(events, func(update) bool { return false })
+		_ = eachUpdate(events, func(update) bool { return false }) // the live reader hears of any refusal
 	}
-}
-
-// readGaps reads history from its newest end, which has where units are now and which calls are closed.
-func (f follower) readGaps(ctx context.Context) error {
-	for askedAt := (time.Time{}); ctx.Err() == nil; {
-		if step, found := f.atlas.nextStep(); found {
-			if err := f.readStep(ctx, step); err != nil {
-				return err
-			}
-		} else if pause(ctx, retryGap) && time.Since(askedAt) >= goneRetry {
-			askedAt = time.Now()
-			if err := f.askAgain(ctx); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// readStep waits for as long as the node takes to fetch the step, unless a newer gap opens.
-func (f follower) readStep(ctx context.Context, step gap) error {
-	reading, stop := context.WithCancel(ctx)
-	defer stop()
-	go func() {
-		newer := func(g gap) bool { return !g.Gone && g.Through > step.Through }
-		for pause(reading, retryGap) && !slices.ContainsFunc(f.atlas.gaps(), newer) {
-		}
-		stop()
-	}()
-	err := f.readGap(reading, step)
-	if slices.Contains(f.atlas.gaps(), step) { // the node is not answering
-		pause(ctx, retryGap)
-	}
-	return err
-}
-
-func (f follower) askAgain(ctx context.Context) error {
-	for _, g := range slices.Backward(f.atlas.gaps()) {
-		if !g.Gone {
-			continue
-		}
-		turn, cancel := context.WithTimeout(ctx, goneTurn)
-		err := f.readGap(turn, g)
-		if cancel(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (f follower) readGap(ctx context.Context, g gap) error {
-	events, err := f.node.subscribe(ctx, g.After)
-	switch r, refused := errors.AsType[*refusal](err); {
-	case refused && r.isGap():
-		f.atlas.giveUp(g.Through, r.Resume)
-	case refused:
-		return r
-	case err == nil:
-		eachUpdate(events, func(u update) bool { return f.atlas.fill(g.Through, u) })
-	}
-	return nil
 }

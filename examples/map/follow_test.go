@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/api/backfill"
 	"tidecast/internal/testkit/browsertest"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -26,6 +27,10 @@ type fakeNode struct {
 	texts      []string
 	postWait   float64
 	heldUp     bool
+	token      string
+	busy       int // how many more readers it turns away
+	// slowly has it take this long over each update.
+	slowly time.Duration
 	// The node is still fetching the updates up to fetching, and lacks those after lacksAfter up to lacksThrough.
 	fetching, lacksAfter, lacksThrough uint64
 }
@@ -46,20 +51,31 @@ func (n *fakeNode) change(edit func()) {
 
 func (n *fakeNode) publish(texts ...string) { n.change(func() { n.texts = append(n.texts, texts...) }) }
 
+func (n *fakeNode) turnsAway() (busy bool) {
+	n.change(func() { n.busy, busy = n.busy-1, n.busy > 0 })
+	return busy
+}
+
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var now fakeNode
 	look := func() {
 		n.change(func() {
 			now.texts, now.fetching, now.lacksAfter, now.lacksThrough = n.texts, n.fetching, n.lacksAfter, n.lacksThrough
-			now.postWait, now.heldUp = n.postWait, n.heldUp
+			now.postWait, now.heldUp, now.token, now.slowly = n.postWait, n.heldUp, n.token, n.slowly
 		})
 	}
 	lacks := func(after uint64) bool { return after >= now.lacksAfter && after < now.lacksThrough }
-	after := seqOf(r.FormValue("after"))
+	after := max(seqOf(r.FormValue("after"))+1, seqOf(r.FormValue("from"))) - 1
 	switch look(); {
+	case strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ") != now.token:
+		w.WriteHeader(http.StatusUnauthorized)
+		return
 	case r.URL.Path == "/v1/status":
 		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.3,"post_wait_s":%v,"waiting_for":{"holds_up_live":%t}}`,
 			len(now.texts), now.postWait, now.heldUp)
+		return
+	case n.turnsAway():
+		w.WriteHeader(http.StatusTooManyRequests)
 		return
 	case lacks(after):
 		w.WriteHeader(http.StatusGone)
@@ -70,7 +86,9 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		for ; after >= now.fetching && after < uint64(len(now.texts)) && !lacks(after); after++ {
 			text, urgent := strings.CutPrefix(now.texts[after], urgently)
 			data, _ := json.Marshal(update{Seq: after + 1, Cursor: cursorAt(after+1, 1), Text: text, Urgent: urgent, Time: time.Unix(1.9e9, 0)})
-			fmt.Fprintf(w, "data: %s\n\n", data)
+			if fmt.Fprintf(w, "data: %s\n\n", data); now.slowly > 0 && (http.NewResponseController(w).Flush() != nil || !pause(r.Context(), now.slowly)) {
+				return
+			}
 		}
 		if http.NewResponseController(w).Flush() != nil || !pause(r.Context(), 10*time.Millisecond) {
 			return
@@ -114,7 +132,7 @@ func TestALateMapShowsTheNewestPictureFirst(t *testing.T) {
 	oldest := uint64(units*rounds + 2)
 	followUntil(t, node.address, a, func(s state) bool {
 		for key, e := range s.Features {
-			if e.Seq+historyStep < oldest || key == "id call" && !e.Removed {
+			if e.Seq+backfill.StepUpdates < oldest || key == "id call" && !e.Removed {
 				t.Errorf("%s was shown as of update %d", key, e.Seq)
 				return true
 			}
@@ -186,13 +204,45 @@ func TestAShortGapThatIsSlowToFillHoldsUpNothing(t *testing.T) {
 	}
 }
 
+func TestAGapThatFillsSteadilyHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	node, a := newFakeNode(t), newAtlas()
+	node.change(func() { node.texts, node.slowly = make([]string, 900), 400*time.Millisecond })
+	followUntil(t, node.address, a, func(s state) bool { return s.Seq == 900 })
+}
+
+func TestTheMapGivesItsTokenAndOutlastsABusyNode(t *testing.T) {
+	t.Parallel()
+	fake, a := newFakeNode(t), newAtlas()
+	fake.change(func() { fake.texts, fake.token, fake.busy = []string{point("a")}, "sixteen-letters-", 2 })
+	if err := (follower{node{address: fake.address}, a, &health{}}).follow(t.Context()); err == nil || !strings.Contains(err.Error(), "--token-file") {
+		t.Errorf("with no token: %v", err)
+	}
+	token, err := readToken(holding(t, "\ufeffsixteen-letters-\r\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	followAs(t, node{fake.address, token}, a, func(s state) bool { return s.Seq == 1 })
+}
+
+func TestWhatAHoleMayChangeIsFaded(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	node.publish(unit("call", "Call", 5, 51), "", unit("boat", "Boat", 5.01, 51))
+	node.change(func() { node.lacksAfter, node.lacksThrough = 1, 2 })
+	tab := showMap(t, node.address)
+	tab.Await("Boat", "features and urgent updates may be missing", "this node lacks: 1.")
+	tab.Until(`[...document.querySelectorAll(".label.unsure")].map(label => label.innerText).join() === "Call"`)
+}
+
 func TestAHoleIsPassedOverAndTakenIfItIsMended(t *testing.T) {
 	t.Parallel()
 	node, a := newFakeNode(t), newAtlas()
 	node.publish(unit("shelter", "Shelter", 5, 51), unit("boat", "then", 5, 51), unit("boat", "now", 5, 51))
 	node.change(func() { node.lacksThrough = 2 })
 	followUntil(t, node.address, a, func(s state) bool { return s.Seq == 3 })
-	if gaps := a.gaps(); len(gaps) != 1 || gaps[0] != (gap{"0", 2, true}) || a.drawn != 1 {
+	if gaps := a.gaps(); len(gaps) != 1 || gaps[0] != (gap{After: "0", Through: 2, Gone: true}) || a.drawn != 1 {
 		t.Fatalf("the map is %+v", a.state)
 	}
 	node.change(func() { node.lacksThrough = 0 })
@@ -204,6 +254,11 @@ func TestAHoleIsPassedOverAndTakenIfItIsMended(t *testing.T) {
 
 func followUntil(t *testing.T, address string, a *atlas, done func(state) bool) {
 	t.Helper()
+	followAs(t, node{address: address}, a, done)
+}
+
+func followAs(t *testing.T, source node, a *atlas, done func(state) bool) {
+	t.Helper()
 	ctx, cancel := context.WithCancel(meshtest.Context(t))
 	go func() {
 		for !done(a.changes("", 0).state) && pause(ctx, 5*time.Millisecond) {
@@ -211,8 +266,8 @@ func followUntil(t *testing.T, address string, a *atlas, done func(state) bool) 
 		cancel()
 	}()
 	h := &health{}
-	go h.watch(ctx, node(address), a)
-	if err := (follower{node(address), a, h}).follow(ctx); err != nil || !done(a.state) {
+	go h.watch(ctx, source, a)
+	if err := (follower{source, a, h}).follow(ctx); err != nil || !done(a.state) {
 		t.Fatalf("the map is %+v: %v", a.state, err)
 	}
 }

@@ -12,6 +12,8 @@ type gap struct {
 	Through uint64 `json:"through"`
 	// Gone says that the node did not have it when last asked.
 	Gone bool `json:"gone,omitzero"`
+	// InOrder says that it must be read from its oldest update, since the map has forgotten removals in it.
+	InOrder bool `json:"in_order,omitzero"`
 }
 
 // skip moves the live stream on to a cursor, and leaves a gap behind.
@@ -24,7 +26,7 @@ func (a *atlas) skip(cursor string, gone bool) {
 func (a *atlas) skipTo(cursor string, gone bool) {
 	s, seq := &a.state, seqOf(cursor)
 	if seq > s.Seq {
-		s.Gaps = append(s.Gaps, gap{cmp.Or(s.Cursor, "0"), seq, gone})
+		s.Gaps = append(s.Gaps, gap{After: cmp.Or(s.Cursor, "0"), Through: seq, Gone: gone})
 	}
 	s.Cursor, s.Seq = cursor, seq
 	a.revision++
@@ -36,55 +38,79 @@ func (a *atlas) gaps() []gap {
 	return slices.Clone(a.state.Gaps)
 }
 
-// nextStep returns the newest updates that are still to be read, at most historyStep, as a gap of their own.
-func (a *atlas) nextStep() (step gap, found bool) {
+// cursorAfter is the gap's own cursor if a gap starts after that update, so that a branch there is noticed.
+func (a *atlas) cursorAfter(seq uint64) string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for at, g := range slices.Backward(a.state.Gaps) {
-		if g.Gone {
-			continue
-		}
-		if g.Through > seqOf(g.After)+historyStep {
-			a.state.Gaps[at].Through -= historyStep
-			g.After = strconv.FormatUint(g.Through-historyStep, 10)
-			a.state.Gaps = slices.Insert(a.state.Gaps, at+1, g)
-		}
-		return g, true
+	if at := a.gapWith(seq + 1); at >= 0 && seqOf(a.state.Gaps[at].After) == seq {
+		return a.state.Gaps[at].After
 	}
-	return gap{}, false
+	return strconv.FormatUint(seq, 10)
 }
 
-func (a *atlas) gapEnding(through uint64) int {
-	return slices.IndexFunc(a.state.Gaps, func(g gap) bool { return g.Through == through })
+func (a *atlas) gapWith(seq uint64) int {
+	return slices.IndexFunc(a.state.Gaps, func(g gap) bool { return g.Through >= seq && seqOf(g.After) < seq })
 }
 
-// fill adds the next update of a gap, and reports whether more of the gap is left.
-func (a *atlas) fill(through uint64, u update) bool {
+// split puts middle in place of a gap's updates from first up to a cursor.
+func (a *atlas) split(at int, first uint64, cursor string, middle ...gap) {
+	before, after := a.state.Gaps[at], a.state.Gaps[at]
+	before.Through, after.After, after.Gone = first-1, cursor, false
+	parts := slices.DeleteFunc(slices.Concat([]gap{before}, middle, []gap{after}), func(g gap) bool { return seqOf(g.After) >= g.Through })
+	a.state.Gaps = slices.Replace(a.state.Gaps, at, at+1, parts...)
+}
+
+// fill adds an update of the history. It reports false if that is not the map's next to read.
+func (a *atlas) fill(u update) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	at := a.gapEnding(through)
-	a.state.Gaps[at] = gap{After: u.Cursor, Through: through}
-	if a.merge(u); u.Seq >= through {
-		a.state.Gaps = slices.Delete(a.state.Gaps, at, at+1)
+	at := a.gapWith(u.Seq)
+	if at < 0 || a.state.Gaps[at].InOrder && seqOf(a.state.Gaps[at].After) != u.Seq-1 {
+		return false
 	}
-	return u.Seq < through
+	a.split(at, u.Seq, u.Cursor)
+	a.merge(u)
+	return true
 }
 
-// giveUp notes that the node lacks the start of a gap, up to a cursor.
-func (a *atlas) giveUp(through uint64, resume string) {
+// giveUp notes that the node lacks the updates after a number, and up to a cursor.
+func (a *atlas) giveUp(after uint64, resume string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	at := a.gapEnding(through)
-	g := &a.state.Gaps[at]
-	g.Gone = true
-	if seq := seqOf(resume); seq > seqOf(g.After) && seq < through {
-		g.Through = seq
-		a.state.Gaps = slices.Insert(a.state.Gaps, at+1, gap{After: resume, Through: through})
+	at := a.gapWith(after + 1)
+	if at < 0 {
+		return
 	}
+	lost := a.state.Gaps[at]
+	if seqOf(lost.After) < after {
+		lost.After = strconv.FormatUint(after, 10)
+	}
+	if lost.Gone = true; seqOf(resume) > after {
+		lost.Through = min(lost.Through, seqOf(resume))
+	} else {
+		resume = strconv.FormatUint(lost.Through, 10)
+	}
+	a.split(at, after+1, resume, lost)
 	// A long loss is found a step at a time, and is kept as one gap.
-	if gaps := a.state.Gaps; at+1 < len(gaps) && gaps[at+1].Gone && seqOf(gaps[at+1].After) == gaps[at].Through {
-		gaps[at+1].After = gaps[at].After
-		a.state.Gaps = slices.Delete(gaps, at, at+1)
+	for at := len(a.state.Gaps) - 1; at > 0; at-- {
+		if older, g := &a.state.Gaps[at-1], a.state.Gaps[at]; older.Gone && g.Gone && seqOf(g.After) == older.Through {
+			older.Through = g.Through
+			a.state.Gaps = slices.Delete(a.state.Gaps, at, at+1)
+		}
 	}
 	a.revision++
+}
+
+// readInOrder has the updates up to a number read again from the first that is unread, if there is one before it.
+func (a *atlas) readInOrder(through uint64) {
+	gaps := a.state.Gaps
+	first := slices.IndexFunc(gaps, func(g gap) bool { return !g.Gone && seqOf(g.After) < through })
+	if first < 0 {
+		return
+	}
+	end := first
+	for end < len(gaps) && seqOf(gaps[end].After) < through {
+		end++
+	}
+	a.state.Gaps = slices.Replace(gaps, first, end, gap{After: gaps[first].After, Through: max(through, gaps[end-1].Through), InOrder: true})
 }

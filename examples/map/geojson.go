@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -29,7 +30,7 @@ func (o object) kind() (kind string) {
 type feature struct {
 	key     string // empty where it has no id
 	removes bool   // its geometry is null
-	unfixed bool   // it is a point at 0, 0, which devices send when they do not know where they are
+	unfixed bool   // it has only points at 0, 0, which devices send when they do not know where they are
 	json    json.RawMessage
 }
 
@@ -78,7 +79,10 @@ func parseFeature(raw json.RawMessage) (f feature, err error) {
 		if err := checkGeometry(geometry); err != nil {
 			return f, err
 		}
-		f.unfixed = isUnfixed(geometry)
+		fixed, changed := withoutUnfixed(geometry)
+		if f.unfixed = fixed == nil; changed && !f.unfixed {
+			o["geometry"], _ = json.Marshal(fixed) // it was read from JSON
+		}
 	}
 	if f.key, err = keyOf(o["id"]); err != nil {
 		return f, err
@@ -120,11 +124,35 @@ func keyOf(id json.RawMessage) (string, error) {
 
 func textKey(id string) string { return "id " + id }
 
-// isUnfixed takes a geometry that has been checked.
-func isUnfixed(value any) bool {
-	geometry, _ := value.(map[string]any)
-	position, _ := geometry["coordinates"].([]any)
-	return geometry["type"] == "Point" && position[0] == 0.0 && position[1] == 0.0
+// withoutUnfixed takes the points at 0, 0 out of a geometry that has been checked. It returns nil if nothing is left.
+func withoutUnfixed(value any) (fixed any, changed bool) {
+	geometry := value.(map[string]any)
+	isZero := func(position any) bool { return position.([]any)[0] == 0.0 && position.([]any)[1] == 0.0 }
+	var left []any
+	switch geometry["type"] {
+	case "Point":
+		if changed = isZero(geometry["coordinates"]); !changed {
+			return geometry, false
+		}
+	case "MultiPoint":
+		points := geometry["coordinates"].([]any)
+		left = slices.DeleteFunc(points, isZero)
+		geometry["coordinates"], changed = left, len(left) < len(points)
+	case "GeometryCollection":
+		for _, part := range geometry["geometries"].([]any) {
+			part, partChanged := withoutUnfixed(part)
+			if changed = changed || partChanged; part != nil {
+				left = append(left, part)
+			}
+		}
+		geometry["geometries"] = left
+	default:
+		return geometry, false
+	}
+	if len(left) == 0 {
+		return nil, true
+	}
+	return geometry, changed
 }
 
 // shapes has, for each level of lists around a geometry's positions, the fewest items that it may hold.

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -21,7 +23,8 @@ type health struct {
 	// the map has read up to update owed.
 	currentAt, owedAt time.Time
 	owed              uint64
-	unsaved           string
+	// unsaved has the last error in saving each file.
+	unsaved map[string]error
 }
 
 // condition is what the page says of the map's health.
@@ -66,11 +69,14 @@ func (h *health) node() nodeStatus {
 	return h.status
 }
 
-func (h *health) saved(err error) {
+func (h *health) saved(name string, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.unsaved = ""; err != nil {
-		h.unsaved = err.Error()
+	if h.unsaved == nil {
+		h.unsaved = map[string]error{}
+	}
+	if h.unsaved[name] = err; err == nil {
+		delete(h.unsaved, name)
 	}
 }
 
@@ -79,9 +85,13 @@ func (h *health) condition(seq uint64) condition {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.settle(seq)
-	c := condition{Connected: h.answering, PostWait: h.status.PostWait, HeldUp: h.status.WaitingFor.HoldsUpLive, Unsaved: h.unsaved}
+	c := condition{Connected: h.answering, PostWait: h.status.PostWait, HeldUp: h.status.WaitingFor.HoldsUpLive}
+	for _, name := range slices.Sorted(maps.Keys(h.unsaved)) {
+		c.Unsaved = h.unsaved[name].Error()
+	}
 	if !h.currentAt.IsZero() {
-		c.Stale = new(time.Since(h.currentAt).Seconds())
+		// The steady clock stops while a tablet sleeps, and the wall clock may be put back.
+		c.Stale = new(max(time.Since(h.currentAt), time.Since(h.currentAt.Round(0))).Seconds())
 	}
 	return c
 }

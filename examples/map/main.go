@@ -13,6 +13,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
 	"log"
 	"net"
@@ -30,6 +31,8 @@ import (
 	"tidecast/internal/api/names"
 )
 
+const longestToken = 4096
+
 //go:embed page
 var page embed.FS
 
@@ -37,29 +40,56 @@ func main() {
 	address := flag.String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), "127.0.0.1:7380"), "the node's HTTP `host:port`")
 	file := flag.String("state", "map.json", "the `file` that keeps the map and its cursor")
 	port := flag.Int("port", 7390, "the loopback `port` of the page")
+	tokenFile := flag.String("token-file", "", "read the node's token from this `file`, or set $TIDECAST_TOKEN")
 	flag.Parse()
+	token, err := readToken(*tokenFile)
+	if err != nil {
+		log.Fatal(err)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(*port))
 	if err == nil {
 		log.Printf("the map is at http://%s/", listener.Addr())
-		err = run(ctx, *address, *file, listener)
+		err = run(ctx, node{*address, token}, *file, listener)
 	}
 	if stop(); err != nil {
 		log.Fatal(err)
 	}
 }
 
+func readToken(name string) (string, error) {
+	token := os.Getenv("TIDECAST_TOKEN")
+	if name != "" {
+		file, err := os.Open(name)
+		if err != nil {
+			return "", err
+		}
+		saved, err := io.ReadAll(io.LimitReader(file, longestToken+1))
+		if err = errors.Join(err, file.Close()); err != nil {
+			return "", err
+		}
+		token = string(saved)
+	}
+	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	if name != "" && token == "" || len(token) > longestToken || strings.ContainsFunc(token, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return "", fmt.Errorf("the token must be one line of 1 to %d ASCII characters; if it is in a file, save that as UTF-8", longestToken)
+	}
+	return token, nil
+}
+
 // run follows the node and serves the page until ctx ends.
-func run(ctx context.Context, address, name string, listener net.Listener) error {
-	if _, _, bad := net.SplitHostPort(address); bad != nil || strings.Contains(address, "/") {
-		return errors.Join(fmt.Errorf("--node %q is not a host:port", address), listener.Close())
+func run(ctx context.Context, source node, name string, listener net.Listener) error {
+	if _, _, bad := net.SplitHostPort(source.address); bad != nil || strings.Contains(source.address, "/") {
+		return errors.Join(fmt.Errorf("--node %q is not a host:port", source.address), listener.Close())
 	}
 	file, err := openState(name)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	f := follower{node(address), file.atlas, &health{}}
-	server := &http.Server{Handler: routes(f.atlas, f.health), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+	defer file.close()
+	f := follower{source, file.atlas, &health{}}
+	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()) }
+	server := &http.Server{Handler: routes(f.atlas, f.health, saveAlerts), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		f.health.watch(ctx, f.node, f.atlas)
@@ -67,13 +97,19 @@ func run(ctx context.Context, address, name string, listener net.Listener) error
 	})
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error {
+		for pause(ctx, alertsGap) {
+			saveAlerts()
+		}
+		return nil
+	})
+	group.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
 	})
 	// A disk that is full is no reason to stop showing the map.
-	for wait := saveGap; pause(ctx, wait); f.health.saved(err) {
+	for wait := time.Duration(0); pause(ctx, wait); f.health.saved(name, err) {
 		wait, err = file.save()
 	}
 	if err = group.Wait(); errors.Is(err, errOtherSite) {
@@ -83,7 +119,7 @@ func run(ctx context.Context, address, name string, listener net.Listener) error
 	return errors.Join(err, unsaved)
 }
 
-func routes(atlas *atlas, health *health) http.Handler {
+func routes(atlas *atlas, health *health, saveAlerts func()) http.Handler {
 	files, _ := fs.Sub(page, "page") // the name is valid
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
@@ -104,6 +140,7 @@ func routes(atlas *atlas, health *health) http.Handler {
 			return
 		}
 		atlas.dismiss(seen)
+		saveAlerts()
 	})
 	guarded := http.NewCrossOriginProtection().Handler(mux) // or any web page could dismiss an order
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -114,6 +151,7 @@ func routes(atlas *atlas, health *health) http.Handler {
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store") // or Back could show an old picture as live
 		guarded.ServeHTTP(w, r)
 	})
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // start runs the program on an address until stop is called.
-func start(t *testing.T, node, file, address string) (bound string, stop func()) {
+func start(t *testing.T, source, file, address string) (bound string, stop func()) {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -29,7 +29,7 @@ func start(t *testing.T, node, file, address string) (bound string, stop func())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- run(ctx, node, file, listener) }()
+	go func() { ended <- run(ctx, node{address: source}, file, listener) }()
 	stop = sync.OnceFunc(func() {
 		if cancel(); <-ended != nil {
 			t.Error("the program failed")
@@ -82,20 +82,20 @@ func TestThePageFollowsTheStreamThroughRestarts(t *testing.T) {
 
 func TestSlipsEndTheProgramWithTheCause(t *testing.T) {
 	t.Parallel()
-	node := meshtest.Start(t, 3).Nodes[0].HTTP
+	source := meshtest.Start(t, 3).Nodes[0].HTTP
 	for _, c := range []struct{ node, saved, want string }{
 		{"localhost", `{"features":{}}`, "not a host:port"},
-		{"http://" + node, `{"features":{}}`, "not a host:port"},
-		{node, `{"name":"my settings"}`, "not a saved map"},
-		{node, `{"features":{},"format":3}`, "a newer version"},
-		{node, `{"features":{},"cursor":"1@` + strings.Repeat("ab", 16) + `.1.1"}`, "another site's map"},
+		{"http://" + source, `{"features":{}}`, "not a host:port"},
+		{source, `{"name":"my settings"}`, "not a saved map"},
+		{source, `{"features":{},"format":4}`, "a newer version"},
+		{source, `{"features":{},"cursor":"1@` + strings.Repeat("ab", 16) + `.1.1"}`, "another site's map"},
 	} {
 		file := filepath.Join(t.TempDir(), "map.json")
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err := errors.Join(err, os.WriteFile(file, []byte(c.saved), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if err := run(meshtest.Context(t), c.node, file, listener); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := run(meshtest.Context(t), node{address: c.node}, file, listener); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%+v gave %v", c, err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 )
 
 const (
@@ -17,8 +18,11 @@ const (
 	longestAnswer = 1 << 20
 )
 
-// node is the host:port of a node's HTTP API.
-type node string
+// node is a node's HTTP API.
+type node struct {
+	address string // host:port
+	token   string
+}
 
 // refusal is the node's answer to a request that it cannot serve as it stands.
 type refusal struct {
@@ -26,6 +30,7 @@ type refusal struct {
 	Kind   string `json:"kind"`
 	Reason string `json:"reason"`
 	Resume string `json:"resume"` // the cursor to go on from
+	Void   bool   `json:"void"`   // the branch's post had a revoked key
 }
 
 func (r *refusal) Error() string { return fmt.Sprintf("the node answered %s: %s", r.status, r.Reason) }
@@ -35,9 +40,12 @@ func (r *refusal) isGap() bool { return r.Kind == "hole" }
 
 // get returns the body of an answer. Any error but a *refusal may pass by itself.
 func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+string(n)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.address+path, nil)
 	if err != nil {
 		return nil, &refusal{status: "nothing", Reason: err.Error()}
+	}
+	if n.token != "" {
+		request.Header.Set("Authorization", "Bearer "+n.token)
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -47,31 +55,45 @@ func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
 		return response.Body, nil
 	}
 	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode >= http.StatusInternalServerError {
+	if code := response.StatusCode; code >= http.StatusInternalServerError || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
 		return nil, fmt.Errorf("the node answered %s", response.Status)
 	}
 	r := &refusal{status: response.Status}
 	_ = json.NewDecoder(io.LimitReader(response.Body, longestAnswer)).Decode(r) // without one, the status says enough
+	if response.StatusCode == http.StatusUnauthorized {
+		r.Reason = "give its token in $TIDECAST_TOKEN, or with --token-file"
+	}
 	return nil, r
 }
 
+// subscribe asks for a bare number as a start, since the node takes a cursor for a place that was read to.
 func (n node) subscribe(ctx context.Context, after string) (io.ReadCloser, error) {
+	if seq, err := strconv.ParseUint(after, 10, 64); err == nil {
+		return n.get(ctx, "/v1/updates?from="+strconv.FormatUint(seq+1, 10))
+	}
 	return n.get(ctx, "/v1/updates?after="+url.QueryEscape(after))
 }
 
-// eachUpdate reads events until take returns false, or they end.
-func eachUpdate(events io.ReadCloser, take func(update) bool) {
+// eachUpdate reads events until take returns false, or they end. It returns the *refusal that ends them, if any.
+func eachUpdate(events io.ReadCloser, take func(update) bool) error {
 	defer func() { _ = events.Close() }()
 	lines := bufio.NewScanner(events)
 	for lines.Buffer(nil, longestEvent); lines.Scan(); {
 		if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); found {
-			var u update
-			// Anything else is a line cut short, or a notice, which the next request gets as its answer.
-			if json.Unmarshal(data, &u) != nil || u.Cursor == "" || !take(u) {
-				return
+			var event struct {
+				update
+				refusal
+			}
+			switch err := json.Unmarshal(data, &event); {
+			case err == nil && event.Kind != "":
+				event.status = event.Kind
+				return &event.refusal
+			case err != nil || event.Cursor == "" || !take(event.update): // the line may be cut short
+				return nil
 			}
 		}
 	}
+	return nil
 }
 
 // nodeStatus is the part of a node's status that the map uses.
@@ -82,7 +104,9 @@ type nodeStatus struct {
 	HistoryMissing uint64  `json:"history_missing"`
 	PostWait       float64 `json:"post_wait_s"`
 	WaitingFor     struct {
-		HoldsUpLive bool `json:"holds_up_live"`
+		First       uint64 `json:"first"`
+		Last        uint64 `json:"last"`
+		HoldsUpLive bool   `json:"holds_up_live"`
 	} `json:"waiting_for"`
 	// Stale leaves out history that is still to come, which the map tells of by its gaps.
 	Stale *float64 `json:"live_stale_s"`

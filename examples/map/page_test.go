@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -138,6 +139,32 @@ func TestAStrayDoesNotShrinkTheSite(t *testing.T) {
 	withModules(tab)
 	tab.Until("page.map.getZoom() > 13")
 	tab.Picture("map-stray")
+}
+
+func TestASiteOnBothSidesOf180DegreesIsFramed(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	node.publish(unit("a", "West", 179.995, -16.8), unit("b", "East", -179.995, -16.8),
+		withGeometry("road", `{"type":"LineString","coordinates":[[179.995,-16.8],[-179.995,-16.8]]}`))
+	tab := showMap(t, node.address)
+	tab.Await("Features: 3.", "West", "East")
+	withModules(tab)
+	tab.Until("page.map.getZoom() > 13 && [...page.features.values()].every(f => page.map.getBounds().contains(f.bounds))")
+	tab.Picture("map-180")
+}
+
+func TestAnOrderOfARevokedPostIsShownAsWithdrawn(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	a := addUrgent(newAtlas(), "Cross at the east bridge")
+	a.rewind("0", true)
+	a.apply(update{Seq: 1, Cursor: cursorAt(1, 0), Text: "Keep off the east bridge", Urgent: true})
+	server := httptest.NewServer(routes(a, &health{}, func() {}))
+	t.Cleanup(server.Close)
+	tab := browsertest.Open(t, server.URL)
+	tab.Until(`/^Keep off[^]*WITHDRAWN[^]*Cross at/.test(document.querySelector("#alert-list").innerText)`)
+	tab.Picture("map-withdrawn")
 }
 
 func TestAFeatureHasItsOwnColourOrTheDefault(t *testing.T) {

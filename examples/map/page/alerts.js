@@ -6,6 +6,10 @@ import {fill, make, write} from "./lists.js";
 const [panel, list, summary, all] = ["alerts", "alert-list", "alert-count", "dismiss-all"].map(id => document.getElementById(id));
 // A new alert may appear under a finger that was aimed at another, so it cannot be dismissed at once.
 const lookMs = 1000;
+const warnings = {
+  unconfirmed: "NOT CONFIRMED: this has yet to be found among the present post's updates.",
+  withdrawn: "WITHDRAWN: this was sent under a key that is revoked. Do not act on it.",
+};
 let standing = [];
 
 // If the program is not answering they stay up, and the bar says why.
@@ -15,7 +19,7 @@ all.onclick = () => dismiss(standing.filter((_, i) => !list.children[i].lastChil
 function newItem() {
   const item = make("li"), words = make("div"), away = make("button", {textContent: "Dismiss", className: "dismiss", disabled: true});
   setTimeout(() => away.disabled = false, lookMs);
-  words.append(make("p", {dir: "auto"}), make("small"));
+  words.append(make("strong"), make("p", {dir: "auto"}), make("small"));
   item.append(words, make("button", {textContent: "Show", className: "show"}), away);
   return item;
 }
@@ -23,9 +27,11 @@ function newItem() {
 function drawItem(item, alert) {
   const [words, show, away] = item.children;
   const when = alert.time ? `, sent ${new Date(alert.time).toLocaleString([], {dateStyle: "medium", timeStyle: "medium"})}` : "";
-  write(words.firstChild, alert.text);
+  write(words.firstChild, warnings[alert.astray] ?? "");
+  write(words.children[1], alert.text);
+  item.className = alert.astray ?? "";
   write(words.lastChild, `Update ${alert.seq}${when}`);
-  show.hidden = !features.has(alert.feature);
+  show.hidden = !!alert.astray || !features.has(alert.feature);
   show.onclick = () => goTo(alert.feature);
   away.onclick = () => dismiss([alert]);
 }
@@ -33,7 +39,7 @@ function drawItem(item, alert) {
 // refreshAlerts is given the alerts only when they have changed.
 export function refreshAlerts(alerts, dropped) {
   const newest = standing[0]?.seq;
-  standing = alerts?.filter(alert => !alert.dismissed) ?? standing;
+  standing = alerts ?? standing;
   fill(list, standing, newItem, drawItem);
   if (standing[0]?.seq > newest) list.scrollTop = 0;
   write(summary, (standing.length === 1 ? "Urgent" : `${standing.length} urgent, the newest first`) + (dropped ? `. ${dropped} older ones did not fit` : ""));

@@ -37,7 +37,7 @@ export function refreshDetails() {
   write(title, isolate(titleOf(feature)));
   write(lines, text.length > longestText ? `${text.slice(0, longestText)}…` : text);
   write(note, `From update ${entry.seq}.` + (entry.recovered ? " It was recovered, so it is older than its number says." : "") +
-    (entry.doubt ? " This is its last known place." : feature.unsure ? " Later updates are still to be read, so it may have changed." : ""));
+    (entry.doubt ? " This is its last known place." : feature.unsure ? " The map lacks some later updates, so it may have changed." : ""));
   popup.setLatLng(isUnit(feature) ? feature.anchor : spot);
 }
 

@@ -31,7 +31,9 @@ function colourOf(wanted) {
 const parts = geometry => geometry.type === "GeometryCollection" ? geometry.geometries.flatMap(parts)
   : geometry.type === "MultiPoint" ? geometry.coordinates.map(coordinates => ({type: "Point", coordinates})) : [geometry];
 const rankOf = layer => layer instanceof L.Polygon ? 2 : layer instanceof L.Polyline ? 1 : 0;
-const toPlace = ([longitude, latitude]) => L.latLng(latitude, longitude);
+// On a site beside 180 degrees, the west is drawn east of that line.
+let dateLine = false;
+const toPlace = ([longitude, latitude]) => L.latLng(latitude, dateLine && longitude < 0 ? longitude + 360 : longitude);
 
 function layerOf(geometry, color) {
   const layer = geometry.type === "Point"
@@ -59,7 +61,18 @@ export function draw(key, entry) {
   features.set(key, {key, entry, name, layers, bounds, anchor, rank: rankOf(layers[0])});
 }
 
-// fadeUpTo fades the features that an update which is still unread, up to that one, may have changed.
+// reframe draws everything again if the site has turned out to lie beside 180 degrees, or not to.
+export function reframe() {
+  const all = [...features.values()], isNear = longitude => Math.abs(Math.abs(longitude) - 180) < 20;
+  const near = all.filter(({bounds}) => isNear(bounds.getWest()) && isNear(bounds.getEast())).length;
+  if (all.length === 0 || dateLine === (2 * near >= all.length)) return;
+  dateLine = !dateLine;
+  for (const {key, entry} of all) draw(key, entry);
+  const {lat, lng} = map.getCenter().wrap();
+  map.panTo(toPlace([lng, lat]), {animate: false});
+}
+
+// fadeUpTo fades the features that an update which is unread or lost, up to that one, may have changed.
 export function fadeUpTo(seq) {
   for (const feature of features.values()) {
     const unsure = feature.entry.seq < seq, strength = unsure ? 0.35 : 1;

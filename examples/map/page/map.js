@@ -1,7 +1,7 @@
 // Keeps the page up with the program, and says how far it can be trusted.
 import {refreshAlerts} from "./alerts.js";
 import {refreshDetails} from "./details.js";
-import {draw, erase, fadeUpTo, features, nameOf} from "./features.js";
+import {draw, erase, fadeUpTo, features, nameOf, reframe} from "./features.js";
 import {placeLabels} from "./labels.js";
 import {isolate} from "./names.js";
 import {refreshSearch} from "./search.js";
@@ -11,12 +11,16 @@ const refreshMs = 500, freshSeconds = 5, silentMs = 3000;
 const [status, notice] = ["status", "notice"].map(id => document.getElementById(id));
 let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, explained = false, drawingMs = 0;
 
+// The steady clock stops while a tablet sleeps, and the wall clock may be put back.
+const clocks = () => [Date.now(), performance.now()];
+const silenceMs = () => answeredAt === null ? Infinity : Math.max(...clocks().map((now, i) => now - answeredAt[i]));
+
 const whole = n => Math.round(n).toLocaleString("en");
 const span = s => s < 90 ? `${whole(s)} s` : s < 5400 ? `${whole(s / 60)} min` : `${whole(s / 3600)} h`;
 
 function freshness(silent) {
   if (answeredAt === null) return [true, "The map's program is not answering."];
-  const stale = last.stale_s === null ? null : last.stale_s + (silent ? (Date.now() - answeredAt) / 1000 : 0);
+  const stale = last.stale_s === null ? null : last.stale_s + (silent ? silenceMs() / 1000 : 0);
   const age = stale === null ? "Not known to be up to date." : `Out of date: last up to date ${span(stale)} ago.`;
   if (silent) return [true, `The map's program is not answering. ${age}`];
   if (!last.connected) return [true, `The node is not answering. ${age}`];
@@ -29,8 +33,9 @@ function notices() {
   const missing = gone => (last.gaps ?? []).filter(gap => !!gap.gone === gone).reduce((sum, gap) => sum + gap.through - parseInt(gap.after), 0);
   const unread = missing(false), gone = missing(true);
   return [
-    unread + gone > 0 && "This picture is partial: features may be missing or out of date." +
-      (unread ? ` Earlier updates still to read: ${whole(unread)}. They may change what is faded.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : ""),
+    unread + gone > 0 && "This picture is partial: features and urgent updates may be missing or out of date." +
+      (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +
+      " They may change what is faded.",
     last.held_up && "Another program on this tablet is reading old updates, and the radio cannot bring new ones too. Stop it to get them now.",
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
     strays.length > 0 && `Far from the rest: ${strays.slice(0, 3).map(f => isolate(nameOf(f).slice(0, 40))).join(", ")}` +
@@ -49,18 +54,19 @@ function say(silent) {
   notice.hidden = !noticed;
 }
 
-const newestUnread = ({gaps}) => gaps?.findLast(gap => !gap.gone)?.through ?? 0;
+const newestUnread = ({gaps}) => gaps?.at(-1)?.through ?? 0;
 
 async function refresh() {
   const answer = await fetch(`changes?edition=${last.edition}&after=${last.revision}`, {signal: AbortSignal.timeout(60_000)});
-  const {features: entries, ...changes} = await answer.json(), changed = Object.entries(entries), anew = changes.edition !== last.edition;
+  const {features: entries, ...changes} = await answer.json(), changed = Object.entries(entries), anew = !!changes.whole;
   const began = performance.now();
   if (anew) [...features.keys()].forEach(erase);
   for (const [key, entry] of changed) draw(key, entry);
   const untouched = !anew && changed.length === 0 && newestUnread(changes) === newestUnread(last);
-  [last, answeredAt] = [changes, Date.now()];
-  refreshAlerts(changes.alerts ?? (anew ? [] : null), changes.alerts_dropped);
+  [last, answeredAt] = [changes, clocks()];
+  refreshAlerts(changes.alerts, changes.alerts_dropped);
   if (untouched) return;
+  reframe();
   fadeUpTo(newestUnread(changes));
   follow(anew);
   placeLabels();
@@ -72,7 +78,7 @@ async function refresh() {
 status.onclick = () => explained = !explained;
 
 // A frozen program leaves a request open, so silence is noticed apart from the requests.
-setInterval(() => Date.now() - answeredAt > silentMs && say(true), 1000);
+setInterval(() => silenceMs() > silentMs && say(true), 1000);
 (async () => {
   for (;;) {
     await refresh().then(() => say(false), () => say(true));

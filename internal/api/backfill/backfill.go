@@ -20,6 +20,8 @@ const (
 	// A node says where a reader waits after a second, and stops counting that wait a second after the reader has gone.
 	reportTicks, restTicks = 4, 6
 	tick                   = 250 * time.Millisecond
+	// Rest is how long a reader keeps away after a turn that has left it waiting.
+	Rest = restTicks * tick
 	// After so many turns that bring nothing, all is looked over again, since the node may have gained another part.
 	idleTurns = 3
 )

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidecast/internal/api/backfill"
+)
+
+// The node is asked again each goneRetry for history that it lacked. A gap that is read from its start has turns of gapTurn.
+const goneRetry, gapTurn = time.Minute, 5 * time.Second
+
+// readGaps reads history from its newest end, which has where units are now and which calls are closed.
+func (f follower) readGaps(ctx context.Context) (err error) {
+	for reader, askedAt := backfill.New(f), (time.Time{}); err == nil && ctx.Err() == nil; {
+		if err = reader.Step(ctx); err == nil && time.Since(askedAt) >= goneRetry {
+			askedAt = time.Now()
+			err = f.takeTurns(ctx, func(g gap) bool { return g.Gone })
+		}
+		if err == nil {
+			err = f.takeTurns(ctx, func(g gap) bool { return g.InOrder && !g.Gone })
+		}
+	}
+	return err
+}
+
+// takeTurns reads each of some gaps from its start, for a while.
+func (f follower) takeTurns(ctx context.Context, chosen func(gap) bool) error {
+	for _, g := range slices.Backward(f.atlas.gaps()) {
+		if !chosen(g) {
+			continue
+		}
+		turn, cancel := context.WithTimeout(ctx, gapTurn)
+		err := f.Read(turn, g.span())
+		if turn.Err() != nil {
+			pause(ctx, backfill.Rest)
+		}
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g gap) span() backfill.Span { return backfill.Span{After: seqOf(g.After), Through: g.Through} }
+
+// Unread is the gaps that may be read in any order.
+func (f follower) Unread() (unread backfill.Set) {
+	for _, g := range f.atlas.gaps() {
+		if !g.Gone && !g.InOrder {
+			unread = unread.With(g.span())
+		}
+	}
+	return unread
+}
+
+// Awaited is what the node last said that a reader is waiting for.
+func (f follower) Awaited() backfill.Span {
+	waiting := f.health.node().WaitingFor
+	return backfill.Span{After: max(waiting.First, 1) - 1, Through: waiting.Last}
+}
+
+// Read reads some history. Its only error is a *refusal.
+func (f follower) Read(ctx context.Context, step backfill.Span) error {
+	events, err := f.node.subscribe(ctx, f.atlas.cursorAfter(step.After))
+	if err == nil {
+		err = eachUpdate(events, func(u update) bool {
+			step.After = u.Seq
+			return f.atlas.fill(u) && u.Seq < step.Through
+		})
+	}
+	if r, refused := errors.AsType[*refusal](err); refused && r.isGap() {
+		f.atlas.giveUp(step.After, r.Resume)
+	} else if refused {
+		return r
+	}
+	return nil
+}
