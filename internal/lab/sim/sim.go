@@ -44,6 +44,8 @@ type Options struct {
 	Actions []Action
 	Tamper  Tamper
 	Storage Storage
+	// CheckSticks exports and reads every disk at the end, and fails a node whose record comes out wrong.
+	CheckSticks bool
 }
 
 // Action is something done to a run from outside its scenario.
@@ -179,6 +181,9 @@ func (s *Sim) Finish(ctx context.Context) (*record.Run, error) {
 		if err := cmp.Or(ctx.Err(), s.world.Err()); err != nil {
 			return nil, err
 		}
+	}
+	if s.options.CheckSticks && s.err == nil {
+		s.checkSticks()
 	}
 	s.publisher.hangUp(record.Unanswered)
 	s.recorder.Beat(record.Beat{At: s.now, Final: true})
