@@ -30,7 +30,7 @@ contents:
   - src: packaging/tidecast-map.default
     dst: /etc/default/tidecast-map
     type: config|noreplace
-    file_info: {mode: 0644}
+    file_info: {mode: 0600}
   - src: packaging/tidecast-mqtt.default
     dst: /etc/default/tidecast-mqtt
     type: config|noreplace

@@ -168,7 +168,7 @@ func TestWhatWouldHarmAClientIsRefused(t *testing.T) {
 		"<detail>", "<detail><!-- </event> -->", "not one",
 		"</event>", "</event>" + sample, "not one",
 		"</detail>", "", "syntax error",
-		"Łódź", "\x01", "illegal character",
+		"Łódź", "\uffff", "illegal character",
 		"Łódź", strings.Repeat("x", MaxEvent), "limit",
 		"boat-7", strings.Repeat("x", MaxUID+1), "uid",
 		`stale="2030-01-31T`, `stale="`, "stale",

@@ -65,6 +65,9 @@ func Parse(text []byte) (Event, error) {
 	if errors.As(err, new(*xml.SyntaxError)) {
 		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(text, escapeBare)))
 	}
+	if errors.As(err, new(*xml.SyntaxError)) {
+		event, err = decode(escapeAmpersands(attribute.ReplaceAllFunc(mendWords(text), escapeBare)))
+	}
 	switch {
 	case err != nil:
 		return Event{}, fmt.Errorf("%.400s", err.Error())

@@ -3,6 +3,7 @@ package cot
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -15,6 +16,9 @@ var (
 	declaredEncoding = regexp.MustCompile(`<\?xml[^>]*\sencoding\s*=\s*["']([^"']+)`)
 	// references matches a run of characters that are written as numbers.
 	references = regexp.MustCompile(`(?s)<!\[CDATA\[.*?\]\]>|(&#(\d+|x[[:xdigit:]]+);)+`)
+	// words matches the elements that hold what a person has typed.
+	words   = regexp.MustCompile(`(?s)(<(?:remarks|emergency)(?:\s[^<>]*[^<>/])?>)(.*?)(</(?:remarks|emergency)\s*>)`)
+	control = regexp.MustCompile(`[\x01-\x08\x0b\x0c\x0e-\x1f]`)
 )
 
 // ToUTF8 takes each byte that is not UTF-8 for a letter of Windows-1252, which has all of Latin-1's.
@@ -68,5 +72,16 @@ func joinSurrogates(text []byte) []byte {
 			}
 		}
 		return out
+	})
+}
+
+// mendWords saves a message or an alarm whose sender has written a < or a control character as it was typed.
+func mendWords(text []byte) []byte {
+	return words.ReplaceAllFunc(control.ReplaceAll(text, []byte(" ")), func(element []byte) []byte {
+		parts := words.FindSubmatch(element)
+		if bytes.Contains(parts[2], []byte("<![CDATA[")) || startTag.Match(parts[2]) { // the start of another event, after one cut short
+			return element
+		}
+		return slices.Concat(parts[1], escapeBare(parts[2]), parts[3])
 	})
 }

@@ -31,3 +31,17 @@ func TestWhatGoReadsAndATAKDoesNotIsMended(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAPersonTypedCostsNoMessageOrAlarm(t *testing.T) {
+	text := strings.Replace(sample, "<detail>", "<detail><emergency type='911'>S&R <1></emergency><remarks/><remarks>depth <2\x07m &amp; rising</remarks>", 1)
+	if e, err := Parse([]byte(text)); err != nil || !e.IsEmergency() || e.Remarks != "depth <2 m & rising" {
+		t.Errorf("%+v, %v", e, err)
+	}
+}
+
+func TestAMessageThatIsCutShortSwallowsNoOtherEvent(t *testing.T) {
+	chat := strings.Replace(sample, "<detail>", "<detail><remarks>Come in</remarks>", 1)
+	if sound, errs := collect(Read(strings.NewReader(chat[:strings.Index(chat, " in")] + chat))); len(sound) != 1 || string(sound[0].XML) != chat || len(errs) != 1 {
+		t.Errorf("%+v, %v", sound, errs)
+	}
+}
