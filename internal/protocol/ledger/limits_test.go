@@ -6,7 +6,7 @@ import "time"
 const (
 	roundPatience, fillPatience               = 132 * time.Millisecond, 250 * time.Millisecond
 	maxWait, promotedQuiet, neighbourPatience = 3 * time.Second, 3 * time.Second, 30 * time.Second
-	turnPackets, mostBegun                    = 4, 8
+	turnPackets                               = 4
 	tenureLength, emptyTenures                = 1_000_000, 16
 )
 

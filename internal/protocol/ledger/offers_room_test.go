@@ -138,11 +138,11 @@ func TestSmallUpdatesPassALargeOneThatIsBeingSent(t *testing.T) {
 	}
 }
 
-func TestMorePublishersOfLargeUpdatesThanMayBeBegunAllGetTheirTurn(t *testing.T) {
+func TestManyPublishersOfLargeUpdatesAllGetTheirTurn(t *testing.T) {
 	longtest.Only(t)
 	m := crowded(t)
 	var publishers []*publisher
-	for name := range byte(mostBegun + 4) {
+	for name := range byte(12) {
 		publishers = append(publishers, m.flood('a'+name, 10*testCapacity))
 	}
 	m.run(time.Minute)

@@ -21,8 +21,6 @@ const (
 	// turnPackets is the most that a publisher sends in its turn, since each change of publisher costs a
 	// name in the packet. An update that is longer than a turn is large.
 	turnPackets = 4
-	// mostBegun bounds the large updates under way at each priority. With more, all of them would end late.
-	mostBegun = 8
 	// longestSpread is how many packets a large update may be spread over, whatever competes with it. A reader needs
 	// them all at once, and one whose tablet cannot store them has room for twice as many in memory.
 	longestSpread = 8192
@@ -47,6 +45,7 @@ type waitingRoom struct {
 	round        [2]float64 // the present one, by priority
 	recovered    int        // of waiting
 	rescueShare  float64    // of the pace, which they get
+	begunBytes   int64      // the most that any queue had begun, before its latest
 }
 
 func newWaitingRoom(capacity int, pace float64) waitingRoom {
@@ -79,6 +78,7 @@ type queue struct {
 	priority      int
 	reached       float64 // the round that its bytes have come to
 	shrink        float64 // how many of its bytes have lately gone into one of a packet's
+	begunBytes    int64   // of large updates, counted from the room's own when it joined
 	serial, place int     // its age, and its index in the heap
 }
 
@@ -145,7 +145,7 @@ func (w *waitingRoom) findWaiting(r packet.Record) *ticket {
 func (w *waitingRoom) enqueue(t *ticket, packetHolds int) {
 	if t.queue = w.byOwner[t.owner()]; t.queue == nil {
 		// It joins the next round, or newcomers could keep this one from ever ending.
-		t.queue = &queue{reached: w.round[0] + 1, shrink: float64(packetHolds) / float64(w.capacity), serial: w.opened}
+		t.queue = &queue{reached: w.round[0] + 1, shrink: float64(packetHolds) / float64(w.capacity), serial: w.opened, begunBytes: w.begunBytes}
 		w.byOwner[t.owner()], w.opened = t.queue, w.opened+1
 		heap.Push(&w.queues, t.queue)
 	}
@@ -196,19 +196,21 @@ func (w *waitingRoom) weight(bytes int) int { return max(bytes, 1+w.capacity/32)
 
 // next is the ticket whose bytes go next, into packet n, or nil if none waits.
 func (w *waitingRoom) next(n uint64) *ticket {
-	small := func(t *ticket) bool { return len(t.Body)-t.packed <= turnPackets*w.capacity }
 	late := func(t *ticket) bool { return uint64(t.packed)*longestSpread < uint64(len(t.Body))*(n-t.firstPacket) }
-	if at := slices.IndexFunc(w.begun, func(t *ticket) bool { return small(t) || late(t) }); at >= 0 {
+	if at := slices.IndexFunc(w.begun, func(t *ticket) bool { return w.isSmall(t) || late(t) }); at >= 0 {
 		return w.begun[at]
 	}
+	var first map[pool]*ticket
 	for len(w.queues) > 0 {
-		q, rivals := w.queues[0], 0
-		for _, t := range w.begun {
-			if t.queue.priority == q.priority {
-				rivals++
-			}
+		q := w.queues[0]
+		t := q.tickets[0]
+		if t.packed > 0 || w.isSmall(t) {
+			return t
 		}
-		if t := q.tickets[0]; t.packed > 0 || small(t) || rivals < mostBegun {
+		if first == nil {
+			first = w.firstInLine()
+		}
+		if w.mayBegin(t, first[w.poolOf(t)]) {
 			return t
 		}
 		q.reached++ // it misses its turn
@@ -220,6 +222,9 @@ func (w *waitingRoom) next(n uint64) *ticket {
 // took charges t's queue for that many more bytes, which now use so much of a packet.
 func (w *waitingRoom) took(t *ticket, bytes int, used float64) {
 	q := t.queue
+	if t.packed == 0 && bytes > 0 && !w.isSmall(t) {
+		w.begin(t)
+	}
 	gone := w.weight(len(t.Body)-t.packed) - w.weight(len(t.Body)-t.packed-bytes)
 	t.packed, q.bytes, w.waitingBytes = t.packed+bytes, q.bytes-gone, w.waitingBytes-gone
 	if w.begun = without(w.begun, t); t.packed > 0 && t.packed < len(t.Body) {

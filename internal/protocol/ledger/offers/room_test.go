@@ -1,36 +1,91 @@
 package offers
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"tidecast/internal/base/packet"
 )
 
-func TestLargeUpdatesEndInTimeAndStillLetOrdersThrough(t *testing.T) {
-	const capacity = 1000
-	w := newWaitingRoom(capacity, 100)
-	for name := range byte(mostBegun) {
-		w.enqueue(&ticket{Record: packet.Record{Publisher: packet.Publisher{name}, Counter: 1, Body: make([]byte, 900*capacity)}}, capacity)
+const roomCapacity = 16
+
+// sender always has an update of so many packets waiting, and the next behind it.
+type sender struct {
+	packets int
+	urgent  bool
+	sent    int    // packets
+	counter uint64 // of its last update
+}
+
+// pack fills packet n, and fails if its update is spread too far.
+func pack(t *testing.T, w *waitingRoom, n uint64) *ticket {
+	next := w.next(n)
+	if next.packed == 0 {
+		next.firstPacket = n
 	}
-	var lastOrder uint64
-	for n, ended := uint64(0), 0; ended < mostBegun; n++ {
-		if n >= 100 && w.byOwner[owner{publisher: packet.Publisher{'U'}}] == nil {
-			w.enqueue(&ticket{Record: packet.Record{Publisher: packet.Publisher{'U'}, Counter: n, Urgent: true, Body: make([]byte, capacity)}}, capacity)
+	if w.took(next, roomCapacity, roomCapacity); next.packed == len(next.Body) {
+		w.unqueue(next)
+	}
+	if n-next.firstPacket > longestSpread+8 {
+		t.Fatalf("at packet %d, an update began at %d", n, next.firstPacket)
+	}
+	return next
+}
+
+func (s *sender) topUp(w *waitingRoom, name int) {
+	publisher := packet.Publisher{byte(name)}
+	for q := w.byOwner[owner{publisher: publisher}]; q == nil || len(q.tickets) < 2; q = w.byOwner[owner{publisher: publisher}] {
+		s.counter++
+		w.enqueue(&ticket{Record: packet.Record{Publisher: publisher, Counter: s.counter, Urgent: s.urgent, Body: make([]byte, s.packets*roomCapacity)}}, roomCapacity)
+	}
+}
+
+func TestLargeUpdatesEndInTimeAndStillLetOrdersThrough(t *testing.T) {
+	for seed := range uint64(12) {
+		random, w := rand.New(rand.NewPCG(seed, 0)), newWaitingRoom(roomCapacity, 100)
+		senders := make([]sender, 8+random.IntN(20))
+		for i := range senders {
+			if senders[i].packets = 1024; i >= 8 {
+				senders[i] = sender{packets: []int{5, 100, 400, 1024}[random.IntN(4)]}
+			}
 		}
-		next := w.next(n)
-		if next.packed == 0 {
-			next.firstPacket = n
+		orders, orderedAt := packet.Publisher{255}, uint64(0)
+		for n := range uint64(20_000) {
+			for i := range senders {
+				// The last one or two turn urgent once the others have begun.
+				senders[i].urgent = n > 300 && i >= len(senders)-int(seed%3)
+				senders[i].topUp(&w, i)
+			}
+			if n >= 300 && w.byOwner[owner{publisher: orders}] == nil {
+				w.enqueue(&ticket{Record: packet.Record{Publisher: orders, Counter: n, Urgent: true, Body: make([]byte, roomCapacity)}}, roomCapacity)
+				orderedAt = n
+			}
+			if pack(t, &w, n); n >= 300 && n-orderedAt > 80 {
+				t.Fatalf("seed %d: an order has waited from packet %d to %d", seed, orderedAt, n)
+			}
 		}
-		if w.took(next, capacity, capacity); next.packed == len(next.Body) {
-			w.unqueue(next)
+	}
+}
+
+func TestPublishersOfAnySizesGetEqualBytes(t *testing.T) {
+	for _, sizes := range [][]int{
+		{400, 400, 400, 400, 400, 400, 400, 400, 8},
+		{1024, 1024, 1024, 1024, 1024, 1024, 200, 400},
+		{100, 100, 100, 100, 100, 100, 100, 100, 100, 6, 1024, 1},
+	} {
+		const each = 8000
+		w, senders := newWaitingRoom(roomCapacity, 100), make([]sender, len(sizes))
+		for n := range uint64(each * len(sizes)) {
+			for i := range senders {
+				senders[i].packets = sizes[i]
+				senders[i].topUp(&w, i)
+			}
+			senders[pack(t, &w, n).Publisher[0]].sent++
 		}
-		if next.Urgent || n < 100 {
-			lastOrder = n
-		} else if next.queue == nil {
-			ended++
-		}
-		if n-next.firstPacket > longestSpread+mostBegun || n-lastOrder > 10*mostBegun {
-			t.Fatalf("at packet %d, an update began at %d, and the last order went at %d", n, next.firstPacket, lastOrder)
+		for _, s := range senders {
+			if s.sent < each*3/4 {
+				t.Errorf("among %v, updates of %d packets got %d of the %d that are due", sizes, s.packets, s.sent, each)
+			}
 		}
 	}
 }
