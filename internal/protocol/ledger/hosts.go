@@ -62,8 +62,14 @@ func (h host) RetryLater(now time.Duration)         { h.l.choresBy(now + diskRet
 func (h host) NotLeading() Outcome                  { return h.l.notLeading() }
 func (h host) Obstacle(now time.Duration) string    { return h.l.post.obstacle(now) }
 func (h host) Holds() int                           { return h.l.post.press.Holds() }
-func (h host) HolesAreFinal(now time.Duration) bool { return h.l.election.HeardAll(now) }
 func (h host) Mending() bool                        { return h.l.history.backlog.Refilling(0) }
+
+func (h host) Shelved() bool { return len(h.l.shelf.Held()) > 0 }
+
+// HolesAreFinal waits for the searches to fail, where the answers leave any doubt.
+func (h host) HolesAreFinal(now time.Duration) bool {
+	return h.l.election.HeardAll(now) && (h.l.election.HeardInFull() || !h.Mending())
+}
 
 // AwaitsBranch is never true before a promotion, since a post that resumes by itself has all that it ever sent.
 func (h host) AwaitsBranch(now time.Duration) bool {

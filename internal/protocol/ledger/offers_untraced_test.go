@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // blindPost returns a site whose emptied post was promoted without node 3, the only one to hold the oldest updates.
@@ -160,4 +162,23 @@ func TestARetryIsNotRefusedWhileABranchMayHoldIt(t *testing.T) {
 	if verdict := verdictOfBusyPost(false); verdict != Refused {
 		t.Errorf("with every tablet in reach, a retry gets verdict %d", verdict)
 	}
+}
+
+// Tablet 3 answers as it would with the missing packets on its shelf.
+func TestKeysAreNotForgottenWhileAHoleThatNoAnswerListsIsBeingFetched(t *testing.T) {
+	m, _ := blindPost(t)
+	m.rewrite = func(_ int, raw []byte) []byte {
+		if answer, _, ok := message.Decode[message.Answer](raw); ok && answer.Voter == 3 {
+			return m.nodes[3].ledger.keys.Sign(answer, nil)
+		}
+		return raw
+	}
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.start(3)
+	tablet := m.nodes[3].ledger
+	branch, err := tablet.shelf.Branch(m.now, TermID{Count: 1, Nonce: 1})
+	must(t, err)
+	branch.Put(m.now, 0, tablet.Packet(0, nil))
+	m.run(20 * time.Second)
+	m.expectUntaken(1, 1, "order")
 }

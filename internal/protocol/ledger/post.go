@@ -121,7 +121,7 @@ func (p *post) review(now time.Duration) {
 		l.election.Reopen(now, l.mark.packets) // a term cannot have another packet in the place of that one
 		return
 	}
-	if l.indexer.Blind() && l.election.HeardAll(now) {
+	if l.indexer.Blind() && (host{l}).HolesAreFinal(now) {
 		l.indexer.Waive(now)
 	}
 	p.tally.ForgetRevoked()

@@ -142,3 +142,36 @@ func TestAHolderWithNoRoomForBothCopiesFetchesTheNewOnesAsProof(t *testing.T) {
 	s.await("every update", time.Minute, func() bool { return s.lacking(5) == 0 })
 	s.await("the new copies in the place of the old", time.Minute, func() bool { return !holder.hasBranch() && holder.ledger.log.Unsynced(0) >= 3000 })
 }
+
+// The holder's shelf starts at the fork's block, as after an import or with the first stranded packet damaged.
+func TestAnUpdateAcrossTheForkTakesItsStartFromThePostsLog(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	s.offerAside(6*packet.BlockSize, false)
+	s.await("half of it", time.Second, func() bool { return s.status(5).Held > 3*packet.BlockSize })
+	s.partition(0, 1, 2)
+	s.await("its acceptance", time.Minute, func() bool { return len(s.owed) == 1 })
+	s.run(3 * time.Second)
+	s.wipe(0, 2)
+	s.takeOver(5)
+	fork := s.nodes[5].ledger.term.First
+	s.crash(5)
+	s.partition()
+	s.run(3 * time.Second)
+	for log := range s.nodes[1].ledger.shelf.Logs {
+		log.Withdraw(s.now, 0, packet.BlockStart(fork))
+	}
+	s.takeOver(5)
+	s.await("the update", time.Minute, func() bool { return s.lacking(5) == 0 })
+}
+
+// Only a post gives numbers, and the old one cannot tell a rival that is dead from one that is out of reach.
+func TestABranchWaitsForAPostAndThenComesBack(t *testing.T) {
+	s := strandCamp(t, 10)
+	s.crash(5)
+	s.partition()
+	if s.run(2 * time.Minute); s.lacking(4) != 10 || s.status(0).State != StateFenced || s.status(0).Stranded != 1 {
+		t.Fatalf("with no post\n%s", s.mesh)
+	}
+	s.promote(0)
+	s.await("every update", time.Minute, func() bool { return s.lacking(4) == 0 })
+}

@@ -115,6 +115,7 @@ func (e *Election) Answer(now time.Duration) {
 	sound, end := e.soundRuns()
 	// Damage may have shortened the log, but the mark still tells how much was accepted.
 	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
+	answer.More = len(sound)*stretch.Size > answerRoom || e.node.Shelved()
 	if e.node.Term() == nil {
 		answer.Term = e.node.LogTerm()
 	}

@@ -50,6 +50,8 @@ type Node interface {
 	Marked() uint64
 	// Verifiable is the runs of the log that another node could take.
 	Verifiable() store.Spans
+	// Shelved reports that the node keeps packets outside its log.
+	Shelved() bool
 	// Index takes a step towards knowing every update in the first packets, and reports whether it does.
 	Index(now time.Duration, packets uint64) bool
 	// Unindexed reports that the index has never read some packet from one up to another.

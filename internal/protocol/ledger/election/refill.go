@@ -84,3 +84,8 @@ func (e *Election) HeardAll(now time.Duration) bool {
 	}
 	return p.heardAll && len(e.log.Doubtful()) == 0 // the post's own disk may yet give what it has failed to read
 }
+
+// HeardInFull reports that no tablet holds more than its answer lists.
+func (e *Election) HeardInFull() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(e.won.answers)), func(v vote) bool { return v.More })
+}

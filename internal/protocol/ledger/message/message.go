@@ -110,6 +110,8 @@ type Answer struct {
 	Poll, Term packet.Term
 	Voter      site.ID
 	Packets    uint64
+	// More says that it holds others too: in runs that the list has no room for, or on its shelf.
+	More bool
 }
 
 // Fields is the fixed part of a message.
