@@ -23,11 +23,19 @@ func (b *Bridge) FromCoT(ctx context.Context, ports []*Port) error {
 		return err
 	}
 	o := b.newOutbox(cotGroup)
-	return o.runBeside(ctx, o.prepareEvents, func(ctx context.Context) error {
+	groups := o.watchGroups(ports)
+	prepare := func(ctx context.Context, s survey) bool {
+		o.convertOldEvents(s.site)
+		if s.elsewhere {
+			o.say("this node is not the post. Keeping %d events until it is, or until this bridge is started with --node or --spare naming the post", o.unaccepted())
+		}
+		return groups.look(ctx, s)
+	}
+	return o.runBeside(ctx, prepare, func(ctx context.Context) error {
 		var readers sync.WaitGroup
 		for _, port := range ports {
 			b.Notice("taking events " + port.String())
-			readers.Go(func() { b.readDatagrams(ctx, port, o.addDatagram) })
+			readers.Go(func() { b.readDatagrams(ctx, port, func(e cot.Event) { o.addDatagram(port, e) }) })
 			if port.streams != nil {
 				take := func(e cot.Event) { o.addWhenThereIsRoom(ctx, messageOf(e)) }
 				readers.Go(func() { b.serve(ctx, port.streams, func(c *net.TCPConn) { b.serveSender(ctx, c, take) }) })
@@ -38,18 +46,10 @@ func (b *Bridge) FromCoT(ctx context.Context, ports []*Port) error {
 	})
 }
 
-func (o *outbox) prepareEvents(s survey) bool {
-	o.convertOldEvents(s.site)
-	if s.elsewhere {
-		o.say("this node is not the post. Keeping %d events until it is, or until this bridge is started with --node or --spare naming the post", o.unaccepted())
-	}
-	return true
-}
-
 func messageOf(e cot.Event) *message {
 	m := &message{Subject: e.Subject(), Body: e.XML, Urgent: e.IsEmergency() || e.IsChat()}
 	if e.IsPosition() && len(e.To) == 0 {
-		m.Position = e.Time
+		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
 	}
 	return m
 }
@@ -57,8 +57,12 @@ func messageOf(e cot.Event) *message {
 const noRoom = "the mesh is behind, and the bridge has no room for more in memory or on its disk"
 
 // addDatagram cannot make its sender wait.
-func (o *outbox) addDatagram(e cot.Event) {
-	if m := messageOf(e); o.hasRoom(m.Urgent) {
+func (o *outbox) addDatagram(port *Port, e cot.Event) {
+	m := messageOf(e)
+	if port.group != nil {
+		m.Group, m.Key = port.group.String(), keyOf(e)
+	}
+	if o.hasRoom(m.Urgent) {
 		o.add(m)
 	} else {
 		o.count(1, "lost event %q: "+noRoom, e.UID)

@@ -34,8 +34,12 @@ type deliveries struct {
 	resumed bool
 	// reusesIDs says that the broker has been seen to go back to a packet id that was free, where most count on.
 	reusesIDs bool
-	lastID    uint16 // of this connection's latest new message
-	mostOwed  int    // on this connection
+	lastID    uint16   // of this connection's latest new message
+	mostOwed  int      // on this connection
+	last      delivery // on this connection
+	// inheriting says that this connection began with repeats of which nothing is known here. inherited are those that are withheld.
+	inheriting bool
+	inherited  []*message
 }
 
 func newDeliveries(session string, o *outbox, saved []*message) *deliveries {
@@ -57,6 +61,7 @@ func (d *deliveries) reconnected(sessionKept bool) {
 		}
 		return m.Delivery.Lone
 	})
+	d.last, d.inheriting = delivery{}, false
 	if d.owed, d.resumed, d.lastID, d.mostOwed = nil, false, 0, 0; !sessionKept {
 		d.disownRest()
 	}
@@ -92,18 +97,38 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 	var m *message
 	if a.again {
 		m = d.recall(name)
+		d.inheriting = m == nil && (d.inheriting || d.last == delivery{})
 	} else {
 		d.reusesIDs = d.reusesIDs || a.packetID <= d.lastID && d.lastID < mqttWindow/2
-		d.lastID = a.packetID
+		d.lastID, d.inheriting = a.packetID, false
 		d.disownRest()
 	}
 	if m == nil {
 		m = judge()
-		m.Delivery = name
+		if m.Delivery = name; !m.Accepted && !d.reusesIDs && canBeMarked(m.Body) {
+			m.Link = linkOf(d.last, name)
+		}
+		if m.withheld = d.inheriting && !m.Accepted; m.withheld {
+			d.inherited = append(d.inherited, m)
+		}
 		d.outbox.add(m)
 	}
-	d.owed = append(d.owed, m)
+	d.owed, d.last = append(d.owed, m), name
 	d.mostOwed = max(d.mostOwed, len(d.owed))
+}
+
+// inheritance counts the messages that another bridge may have published.
+func (d *deliveries) inheritance() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.inherited)
+}
+
+func (d *deliveries) takeInheritance() (inherited []*message) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	inherited, d.inherited, d.inheriting = d.inherited, nil, false
+	return inherited
 }
 
 // recall returns nil for a message that is not the next of those that came before.

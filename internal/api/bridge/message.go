@@ -20,8 +20,16 @@ type message struct {
 	Urgent  bool      `json:"urgent,omitzero"`
 	// Position is the time of a position, which a later one of its subject may replace.
 	Position time.Time `json:"position,omitzero"`
+	// NoFix marks a position that only says that the unit does not know where it is.
+	NoFix bool `json:"no_fix,omitzero"`
+	// Group is the multicast group in which it was heard, when the stream had After updates. Key tells it in the stream.
+	Group string `json:"group,omitzero"`
+	After uint64 `json:"after,omitzero"`
+	Key   uint64 `json:"key,omitzero"`
 	// Delivery is how a broker that keeps the message too has named it.
 	Delivery delivery `json:"delivery,omitzero"`
+	// Link is the mark that it gets if it passes an earlier delivery. It is zero if it can have none.
+	Link uint64 `json:"link,omitzero"`
 
 	spool   *spool
 	place   extent // of its record, once that is saved
@@ -29,6 +37,7 @@ type message struct {
 	changed bool   // since it was last saved
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
+	withheld        bool // from being offered, while it is found out whether another bridge has published it
 }
 
 // progress is the part of a message that changes.
@@ -49,10 +58,22 @@ type offer struct {
 	Turn uint64 `json:"turn"`
 	// At is when the message was first offered, by this machine's clock.
 	At time.Time `json:"at,omitzero"`
+	// After is how many updates the stream then had, at least.
+	After uint64 `json:"after,omitzero"`
+	// Ahead says that it has passed an earlier delivery.
+	Ahead bool `json:"ahead,omitzero"`
 }
 
 func (o offer) follows(last offer) bool {
 	return o.Publisher == last.Publisher && o.Counter == last.Counter+1
+}
+
+// update is what the post is given. It follows from what is saved, so that it is the same each time.
+func (m *message) update() []byte {
+	if m.Offer.Ahead {
+		return withMark(m.Body, m.Link)
+	}
+	return m.Body
 }
 
 func (m *message) isOffered() bool { return m.Offer.Counter > 0 }

@@ -57,7 +57,7 @@ func (b *Bridge) FromMQTT(ctx context.Context, m MQTT) error {
 		return err
 	}
 	r := &mqttRun{Bridge: b, MQTT: m, address: address, topics: topics{sortedSet(m.Topics), sortedSet(m.UrgentTopics)}, loose: b.newOutbox(looseGroup)}
-	return r.loose.runBeside(ctx, func(s survey) bool {
+	return r.loose.runBeside(ctx, func(_ context.Context, s survey) bool {
 		r.convertOld(s)
 		return r.begun.Load()
 	}, r.takeTurns)

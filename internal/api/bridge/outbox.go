@@ -24,6 +24,8 @@ type outbox struct {
 	groups []string
 	// spillFrom is the memory from which saved bodies are left to the disk.
 	spillFrom int
+	// withholds says which of the messages that it takes or finds must wait for somebody's word.
+	withholds func(*message) bool
 	work      chan struct{}
 
 	saving   sync.Mutex // is taken before mu, and guards the spools' files
@@ -40,14 +42,19 @@ type outbox struct {
 	series   [laneCount]offer // the last that this run has numbered
 	feeds    [laneCount]*feed
 	lastTurn uint64
-	held     int // messages that the mesh has not accepted
-	memory   int // of those
+	// delivered is how many updates the stream had when a node last told.
+	delivered uint64
+	// unoffered has a broker's messages in the order of their arrival, from the first that is waiting.
+	unoffered []*message
+	held      int // messages that the mesh has not accepted
+	memory    int // of those
 }
 
 func (b *Bridge) newOutbox(groups ...string) *outbox {
 	o := &outbox{
 		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: outboxRoom / 4, work: make(chan struct{}, 1),
-		failures: map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
+		withholds: func(m *message) bool { return m.withheld },
+		failures:  map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
 	}
 	o.queue = newQueue(func(old *message) {
 		o.finish(old)
@@ -88,6 +95,9 @@ func (o *outbox) add(m *message) {
 	}
 	s := o.current
 	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
+	if m.Group != "" {
+		m.After = o.delivered
+	}
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.touch(m); !m.Accepted {
 		o.hold(m)
@@ -95,7 +105,12 @@ func (o *outbox) add(m *message) {
 	}
 }
 
-func (o *outbox) hold(m *message) { o.held, o.memory = o.held+1, o.memory+indexCost+len(m.Body) }
+func (o *outbox) hold(m *message) {
+	o.held, o.memory, m.withheld = o.held+1, o.memory+indexCost+len(m.Body), o.withholds(m)
+	if m.Link != 0 {
+		o.unoffered = append(o.unoffered, m)
+	}
+}
 
 func (o *outbox) setBody(m *message, body []byte) {
 	o.memory += len(body) - len(m.Body)
@@ -116,6 +131,18 @@ func (o *outbox) finish(m *message) {
 	o.held, o.memory, m.Accepted = o.held-1, o.memory-indexCost, true
 	if o.advance(m); o.partner != nil && len(o.partner.queue.parked) > 0 {
 		wake(o.partner.work)
+	}
+}
+
+// drop is finish for messages that another bridge has published. No stream may have them.
+func (o *outbox) drop(list []*message) {
+	for _, m := range list {
+		if !m.Accepted {
+			o.finish(m)
+		}
+	}
+	if len(list) > 0 {
+		o.queue.merge(time.Now(), nil)
 	}
 }
 

@@ -129,7 +129,7 @@ func (o *outbox) takeUp(spools []*spool, found []*message) {
 // runBeside saves and publishes what source adds, until that returns. It is for messages that nobody else keeps, and
 // that so need no lease. It also sends what other runs have left, and calls prepare before each look for those.
 // It sends nothing while that returns false.
-func (o *outbox) runBeside(ctx context.Context, prepare func(survey) bool, source func(context.Context) error) error {
+func (o *outbox) runBeside(ctx context.Context, prepare func(context.Context, survey) bool, source func(context.Context) error) error {
 	taking, stopTaking := context.WithCancel(ctx)
 	defer stopTaking()
 	sending, sendingEnded := context.WithCancel(context.WithoutCancel(ctx))
@@ -142,7 +142,7 @@ func (o *outbox) runBeside(ctx context.Context, prepare func(survey) bool, sourc
 			if s.site == "" {
 				return true, nil
 			}
-			ready := prepare(s)
+			ready := prepare(ctx, s)
 			o.adopt()
 			return ready, nil
 		})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -29,6 +30,9 @@ type Port struct {
 	datagrams *net.UDPConn
 	group     *net.UDPAddr
 	networks  []string // the interfaces on which to join the group, or none for all
+
+	mu          sync.Mutex
+	memberships map[int]io.Closer // by interface
 }
 
 // Listen opens a host:port. A group is joined on the named network interfaces, or else on all.
@@ -55,12 +59,15 @@ func Listen(address string, networks []string) (*Port, error) {
 		}
 	}
 	enlargeBuffer(p.datagrams, datagramRoom)
-	p.join()
+	_, _ = p.join() // watchPort tells how it has gone
 	return p, nil
 }
 
 // Close may follow a bridge's own closing of the port.
 func (p *Port) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leave()
 	if _ = p.datagrams.Close(); p.streams != nil {
 		_ = p.streams.Close()
 	}
@@ -73,19 +80,49 @@ func (p *Port) String() string {
 	return fmt.Sprintf("over TCP and UDP at %v", p.streams.Addr())
 }
 
-// join returns the interfaces on which the port is in its group. They come and go, so it is called again and again.
-func (p *Port) join() (joined []string) {
+// join returns the interfaces on which the port is in its group, and why any other has failed. They come and go, so
+// it is called again and again. Each membership has a socket of its own, since one socket may have only 20.
+func (p *Port) join() (joined []string, failure error) {
 	if p.group == nil {
-		return nil
+		return nil, nil
 	}
-	networks, _ := net.Interfaces() // the caller tells of joining none
+	networks, err := net.Interfaces()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	memberships := map[int]io.Closer{}
 	for _, network := range networks {
-		wanted := slices.Contains(p.networks, network.Name) || len(p.networks) == 0 && network.Flags&(net.FlagMulticast|net.FlagLoopback) != 0
-		if wanted && network.Flags&net.FlagUp != 0 && joinGroup(p.datagrams, p.group.IP, network.Index) == nil {
-			joined = append(joined, network.Name)
+		if network.Flags&net.FlagUp == 0 || !slices.Contains(p.networks, network.Name) && (len(p.networks) > 0 || network.Flags&(net.FlagMulticast|net.FlagLoopback) == 0) {
+			continue
 		}
+		membership := p.memberships[network.Index]
+		if delete(p.memberships, network.Index); membership == nil {
+			if membership, err = joinGroup(p.group.IP, network.Index); err != nil {
+				failure = fmt.Errorf("%s: %w", network.Name, err)
+				continue
+			}
+		}
+		memberships[network.Index], joined = membership, append(joined, network.Name)
 	}
-	return joined
+	p.leave()
+	p.memberships = memberships
+	return joined, failure
+}
+
+func (p *Port) leave() {
+	for _, membership := range p.memberships {
+		_ = membership.Close() // nothing was written
+	}
+	p.memberships = nil
+}
+
+// listensOn is false for an interface that --interface leaves out, on which another program has joined the group.
+func (p *Port) listensOn(network int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.networks) == 0 || p.memberships[network] != nil
 }
 
 // watchPort keeps a port in its group, and tells of datagrams that the system dropped, until ctx ends.
@@ -99,7 +136,11 @@ func (b *Bridge) watchPort(ctx context.Context, p *Port) {
 		if !running {
 			return
 		}
-		if now := cmp.Or(strings.Join(p.join(), ", "), "no network, so nothing will come; check --interface"); p.group != nil && now != networks {
+		joined, err := p.join()
+		if err != nil {
+			b.say("cannot join %v: %v", p.group.IP, err)
+		}
+		if now := cmp.Or(strings.Join(joined, ", "), "no network, so nothing will come; check --interface"); p.group != nil && now != networks {
 			networks = now
 			b.Notice(fmt.Sprintf("joined %v on %s", p.group.IP, now))
 		}
@@ -145,7 +186,7 @@ func (b *Bridge) readDatagrams(ctx context.Context, p *Port, take func(cot.Event
 			continue
 		}
 		var way ipv4.ControlMessage
-		if p.group != nil && way.Parse(arrival[:told]) == nil && !copies.isFirst(time.Now(), buffer[:size], way.IfIndex) {
+		if p.group != nil && way.Parse(arrival[:told]) == nil && (!p.listensOn(way.IfIndex) || !copies.isFirst(time.Now(), buffer[:size], way.IfIndex)) {
 			continue
 		}
 		_ = room.Acquire(context.Background(), int64(size+bookkeeping)) // it fails only with its context

@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"syscall"
@@ -23,8 +24,7 @@ func bindGroup(group *net.UDPAddr) (*net.UDPConn, error) {
 	file := os.NewFile(uintptr(fd), group.String())
 	defer func() { _ = file.Close() }() // the connection has a copy
 	if err := cmp.Or(
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),     // a TAK client on this machine has the port too
-		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MULTICAST_ALL, 0), // and may have joined on other interfaces
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), // a TAK client on this machine has the port too
 		unix.Bind(fd, &unix.SockaddrInet4{Port: group.Port, Addr: [4]byte(group.IP.To4())}),
 	); err != nil {
 		return nil, err
@@ -36,15 +36,17 @@ func bindGroup(group *net.UDPAddr) (*net.UDPConn, error) {
 	return socket.(*net.UDPConn), nil
 }
 
-// joinGroup succeeds where the socket is a member already.
-func joinGroup(socket *net.UDPConn, group net.IP, network int) error {
-	err := control(socket, func(fd int) error {
-		return unix.SetsockoptIPMreqn(fd, unix.IPPROTO_IP, unix.IP_ADD_MEMBERSHIP, &unix.IPMreqn{Multiaddr: [4]byte(group.To4()), Ifindex: int32(network)})
-	})
-	if errors.Is(err, unix.EADDRINUSE) {
-		return nil
+// joinGroup has the machine take a group's datagrams on one interface, until the membership is closed.
+func joinGroup(group net.IP, network int) (membership io.Closer, err error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	socket := os.NewFile(uintptr(fd), group.String())
+	if err := unix.SetsockoptIPMreqn(fd, unix.IPPROTO_IP, unix.IP_ADD_MEMBERSHIP, &unix.IPMreqn{Multiaddr: [4]byte(group.To4()), Ifindex: int32(network)}); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
 }
 
 // enlargeBuffer gets as much of size as the system allows this user.

@@ -4,6 +4,7 @@ package bridge
 
 import (
 	"errors"
+	"io"
 	"net"
 )
 
@@ -11,7 +12,7 @@ var errNoMulticast = errors.New("a multicast group can be joined only on Linux")
 
 func bindGroup(*net.UDPAddr) (*net.UDPConn, error) { return nil, errNoMulticast }
 
-func joinGroup(*net.UDPConn, net.IP, int) error { return errNoMulticast }
+func joinGroup(net.IP, int) (io.Closer, error) { return nil, errNoMulticast }
 
 func enlargeBuffer(socket *net.UDPConn, size int) { _ = socket.SetReadBuffer(size / 4) }
 

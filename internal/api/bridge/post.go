@@ -25,6 +25,9 @@ type survey struct {
 	// post is the node that is the post, if one is, and status is its own.
 	post   *client.Client
 	status tidecast.Status
+	// reader is the post or else any node that answered, and delivered its count of updates.
+	reader    *client.Client
+	delivered uint64
 	// elsewhere says that all answered, and none is the post.
 	elsewhere bool
 }
@@ -54,6 +57,9 @@ func (b *Bridge) survey(ctx context.Context) (s survey, err error) {
 		}
 		if s.site = status.Site; status.Role == "post" && (s.post == nil || outranks(status, s.status)) {
 			s.post, s.status = nodes[i], status
+		}
+		if s.post == nil || s.post == nodes[i] {
+			s.reader, s.delivered = nodes[i], status.Delivered
 		}
 	}
 	if s.elsewhere = s.post == nil && cmp.Or(errs...) == nil; s.site == "" && !errors.Is(context.Cause(ctx), context.Canceled) {
@@ -123,6 +129,9 @@ func (o *outbox) learn(s survey) error {
 	before := o.facts
 	if o.facts.Site = cmp.Or(o.facts.Site, s.site); s.site != "" && s.site != o.facts.Site {
 		return errors.New("the node now belongs to another site; start the bridge again")
+	}
+	if s.reader != nil {
+		o.delivered = s.delivered
 	}
 	if o.facts.merge(spoolFacts{Term: s.status.Term, Post: s.status.Name}); o.facts != before {
 		wake(o.work)

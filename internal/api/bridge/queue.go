@@ -130,7 +130,7 @@ func (q *queue) merge(now time.Time, found []*message) {
 func (q *queue) replacePositions(now time.Time, s *subject) {
 	for len(s.waiting) > 1 {
 		old, next := s.waiting[0], s.waiting[1]
-		if old.Position.IsZero() || next.Position.Before(old.Position) || now.Sub(old.Arrived) < keepingUp {
+		if old.Position.IsZero() || next.Position.Before(old.Position) || next.NoFix && !old.NoFix || now.Sub(old.Arrived) < keepingUp {
 			return
 		}
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
@@ -252,17 +252,21 @@ func (q *queue) accept(kind laneKind, waitedAtPost time.Duration) *message {
 
 // longestWait is that of the oldest message which the mesh has not accepted.
 func (q *queue) longestWait(now time.Time) (longest time.Duration) {
-	for _, s := range q.subjects {
-		if len(s.waiting) > 0 {
-			longest = max(longest, now.Sub(s.waiting[0].Arrived))
-		}
-	}
-	for _, l := range q.lanes {
-		for _, m := range l.offered {
-			longest = max(longest, now.Sub(m.Arrived))
-		}
+	for _, m := range q.all() {
+		longest = max(longest, now.Sub(m.Arrived))
 	}
 	return longest
+}
+
+// all lists the messages that the mesh has not accepted.
+func (q *queue) all() (list []*message) {
+	for _, s := range q.subjects {
+		list = append(list, s.waiting...)
+	}
+	for _, l := range q.lanes {
+		list = append(list, l.offered...)
+	}
+	return list
 }
 
 // line is a heap of subjects, by turn.

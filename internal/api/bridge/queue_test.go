@@ -135,3 +135,14 @@ func TestAWindowThatIsNoLongerFilledShrinks(t *testing.T) {
 		t.Errorf("%d frames went to the post at once", offered)
 	}
 }
+
+func TestAReportOfNoFixDoesNotReplaceTheLastKnownPlace(t *testing.T) {
+	b := newBench()
+	for _, noFix := range []bool{true, false, false, true} {
+		b.put(message{Subject: "boat", Position: b.now, NoFix: noFix})
+		b.now = b.now.Add(keepingUp)
+	}
+	if sent := b.fill(0); len(sent) != 2 || sent[0].ID != 3 {
+		t.Errorf("%d were sent, from number %d", len(sent), sent[0].ID)
+	}
+}

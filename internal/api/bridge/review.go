@@ -2,22 +2,16 @@ package bridge
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"tidecast"
-	"tidecast/internal/api/client"
 )
 
-const (
-	// mostReviewed bounds the updates that a review reads. Another bridge publishes what waited before much else.
-	mostReviewed = 1 << 20
-	// reviewPatience is how long a review waits for the post's next update.
-	reviewPatience = 10 * time.Second
-)
+// mostReviewed bounds the updates that a review reads. Another bridge publishes what waited before much else.
+const mostReviewed = 1 << 20
 
 // review keeps a turn from publishing the saved readings that another bridge has published meanwhile. A broker
 // no longer has those, but nor has it the ones that it lost in a power cut. The stream tells which is which.
@@ -59,7 +53,7 @@ func (r *review) run(ctx context.Context, s survey) {
 	}
 	var found []*message
 	readBack(ctx, s.post, r.after, min(s.status.Delivered, r.after.Seq+mostReviewed), func(u tidecast.Update) bool {
-		if hash := xxhash.Sum64(u.Body); len(wanted[hash]) > 0 {
+		if hash := xxhash.Sum64(withoutMark(u.Body)); len(wanted[hash]) > 0 {
 			found, wanted[hash] = append(found, wanted[hash][0]), wanted[hash][1:]
 		}
 		return len(found) < len(r.saved)
@@ -79,38 +73,5 @@ func (r *review) run(ctx context.Context, s survey) {
 func (o *outbox) dropDisowned(list []*message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, m := range list {
-		if m.Disowned && !m.Accepted {
-			o.finish(m)
-		}
-	}
-	o.queue.merge(time.Now(), nil)
-}
-
-// readBack gives see the updates after a place and up to a number, while it returns true. It passes over what the post cannot give.
-func readBack(ctx context.Context, post *client.Client, after tidecast.Cursor, last uint64, see func(tidecast.Update) bool) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	stuck := time.AfterFunc(reviewPatience, stop)
-	defer stuck.Stop()
-	// A place on a stranded branch may lie beyond the last update.
-	for ctx.Err() == nil && (after.Seq < last || after.Seq > last && after.Term.Count > 0) {
-		err := post.Subscribe(ctx, after, func(updates []tidecast.Update) error {
-			for _, u := range updates {
-				if after = u.Cursor; !see(u) || after.Seq >= last {
-					stop()
-					return ctx.Err()
-				}
-			}
-			stuck.Reset(reviewPatience)
-			return nil
-		})
-		if branch, ok := errors.AsType[*tidecast.BranchError](err); ok {
-			after = branch.Resume
-		} else if hole, ok := errors.AsType[*tidecast.HoleError](err); ok {
-			after = hole.Resume
-		} else {
-			pause(ctx, retryGap)
-		}
-	}
+	o.drop(slices.DeleteFunc(list, func(m *message) bool { return !m.Disowned }))
 }

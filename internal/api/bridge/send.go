@@ -1,8 +1,10 @@
 package bridge
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +21,8 @@ type feed struct {
 	bodies chan []byte // nil once it is closed
 	last   offer
 	given  int // of the lane's offers
+	// turnedAway says that the post took nothing of the last attempt, and could not say whether it had before.
+	turnedAway bool
 }
 
 // sendLanes publishes to one node until ctx ends.
@@ -36,25 +40,57 @@ func (o *outbox) sendLanes(ctx context.Context, post *client.Client) {
 
 // sendLane outlasts every refusal, since the messages have nowhere else to go.
 func (o *outbox) sendLane(ctx context.Context, post *client.Client, kind laneKind) {
-	for acceptingIn := uint32(0); ; {
-		err := post.Publish(ctx, o.openStream(kind))
-		if o.closeStream(kind); ctx.Err() != nil {
-			return
-		} else if err == nil {
+	for ctx.Err() == nil {
+		sending, reopen := context.WithCancel(ctx)
+		stream := o.openStream(kind)
+		stopWatching := inBackground(ctx, func(ctx context.Context) { o.clearDoubt(ctx, post, kind, reopen) })
+		err := post.Publish(sending, stream)
+		stopWatching()
+		o.closeStream(kind)
+		if err != nil && sending.Err() == nil {
+			o.say("%v; keeping what waits", err)
+			if status, failed := post.Status(ctx); failed == nil && seriesRefusal.MatchString(err.Error()) {
+				o.renameRefused(kind, status)
+			}
+			pause(ctx, surveyGap)
+		}
+		reopen()
+	}
+}
+
+// seriesRefusal matches a post's objections to a series itself, as when its log or a spool lacks a part.
+var seriesRefusal = regexp.MustCompile(`already used for a different update|has no update \d+ of this publisher`)
+
+// clearDoubt helps a lane past a post that lacks old history, and so cannot tell whether it has had the first offer. That can
+// only be among the updates since it was made. If it is not, the lane's offers go as new ones.
+func (o *outbox) clearDoubt(ctx context.Context, post *client.Client, kind laneKind, reopen func()) {
+	for cleared := (*message)(nil); pause(ctx, surveyTime); {
+		o.mu.Lock()
+		f, offered := o.feeds[kind], o.queue.lanes[kind].offered
+		if !f.turnedAway || len(offered) == 0 || offered[0] == cleared {
+			o.mu.Unlock()
 			continue
 		}
-		o.say("%v; keeping what waits", err)
-		// A post that accepts, both before and after a refusal, objects to the series itself: its log or the spool lacks a part.
+		first, update, after := offered[0], offered[0].update(), tidecast.Cursor{Seq: offered[0].Offer.After}
+		o.mu.Unlock()
 		status, err := post.Status(ctx)
-		if err != nil || !status.Accepting {
-			acceptingIn = 0
-		} else if acceptingIn != status.Term {
-			acceptingIn = status.Term
-		} else {
-			acceptingIn = 0
-			o.renameRefused(kind, status)
+		if err != nil || !status.Accepting || status.HistoryMissing == 0 {
+			continue
 		}
-		pause(ctx, surveyGap)
+		found := false
+		_, whole := readBack(ctx, post, after, status.Delivered, func(u tidecast.Update) bool {
+			found = bytes.Equal(u.Body, update)
+			return !found
+		})
+		if found {
+			cleared = first
+		} else if whole {
+			o.mu.Lock()
+			first.tried = false
+			o.mu.Unlock()
+			reopen()
+			return
+		}
 	}
 }
 
@@ -101,7 +137,7 @@ func (o *outbox) fillLanes() (failure error) {
 			m := o.queue.peek(now, kind)
 			if m == nil {
 				break
-			} else if o.partner != nil && o.partner.queue.hasBefore(m) {
+			} else if m.withheld || o.partner != nil && o.partner.queue.hasBefore(m) {
 				o.queue.park(kind)
 				continue
 			}
@@ -116,12 +152,24 @@ func (o *outbox) fillLanes() (failure error) {
 			o.queue.next(now, kind)
 			last := o.lastOffer(kind)
 			o.lastTurn++
-			m.Offer = offer{kind, last.Publisher, last.Counter + 1, o.lastTurn, now}
+			m.Offer = offer{Lane: kind, Publisher: last.Publisher, Counter: last.Counter + 1, Turn: o.lastTurn, At: now, After: o.delivered}
+			m.Offer.Ahead = m.Link != 0 && o.passes(m)
 			o.series[kind] = m.Offer
 			o.touch(m)
 		}
 	}
 	return failure
+}
+
+// passes reports that a message which is being offered leaves an earlier one of its session waiting, or on a slower lane.
+func (o *outbox) passes(m *message) bool {
+	for len(o.unoffered) > 0 && (o.unoffered[0].isOffered() || o.unoffered[0].Accepted) {
+		o.unoffered[0], o.unoffered = nil, o.unoffered[1:]
+	}
+	isPassed := func(list []*message) bool {
+		return len(list) > 0 && list[0].Delivery.Session == m.Delivery.Session && byArrival(list[0], m) < 0
+	}
+	return isPassed(o.unoffered) || m.Offer.Lane&largeLane == 0 && isPassed(o.queue.lanes[m.Offer.Lane|largeLane].offered)
 }
 
 func (o *outbox) feedLane(kind laneKind) {
@@ -136,7 +184,7 @@ func (o *outbox) feedLane(kind laneKind) {
 			f.bodies = nil
 			return
 		}
-		f.bodies <- m.Body
+		f.bodies <- m.update()
 		f.last, m.tried = m.Offer, true
 	}
 }
@@ -179,7 +227,7 @@ func (o *outbox) closeStream(kind laneKind) {
 func (o *outbox) report(kind laneKind, a tidecast.Attempt) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if a.Verdict == tidecast.Accepted {
+	if o.feeds[kind].turnedAway = a.Untaken; a.Verdict == tidecast.Accepted {
 		o.feeds[kind].given--
 		m := o.queue.accept(kind, a.Waited)
 		if o.finish(m); m.Delivery != (delivery{}) {

@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,9 +12,7 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/client"
 	"tidecast/internal/base/vfs"
-	"tidecast/internal/testkit/meshtest"
 )
 
 // shed is a simulated folder and a model post, for one bridge after another.
@@ -271,21 +268,5 @@ func TestAnUnusableFolderIsNamed(t *testing.T) {
 	}
 	if err := b.openFolder(); err == nil || !strings.Contains(err.Error(), "--state") {
 		t.Error(err)
-	}
-}
-
-func TestAnOfferThatThePostRefusesForItsNameGoesUnderANewOne(t *testing.T) {
-	mesh := meshtest.Start(t, 3)
-	for i, body := range []string{"first", "second"} {
-		o := newShed(t).start()
-		o.series[0] = offer{Publisher: "reused"}
-		o.addAll(body)
-		o.openStream(0)
-		_ = o.save()
-		stopSaving := inBackground(t.Context(), o.keepSaving)
-		stopSending := inBackground(t.Context(), func(ctx context.Context) { o.sendLanes(ctx, client.New(mesh.Nodes[0].HTTP, "")) })
-		awaitUpdate(mesh.Nodes[2], i+1)
-		stopSending()
-		stopSaving()
 	}
 }

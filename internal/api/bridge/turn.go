@@ -80,6 +80,7 @@ func (t *turn) run(ctx context.Context, s survey) error {
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
 	workers.Go(func() { o.keepSaving(running) })
+	workers.Go(func() { t.keepTakingOver(running) })
 	workers.Go(func() { fail(t.keepConnected(running)) })
 	workers.Go(func() {
 		defer review.stop()

@@ -1,0 +1,129 @@
+package bridge
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tidecast"
+	"tidecast/internal/api/client"
+	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/meshtest"
+)
+
+// bodiesAt returns a node's first updates.
+func bodiesAt(t *testing.T, node *meshtest.Node, count uint64) (bodies []string) {
+	_, whole := readBack(t.Context(), client.New(node.HTTP, ""), tidecast.Cursor{}, count, func(u tidecast.Update) bool {
+		bodies = append(bodies, string(u.Body))
+		return true
+	})
+	if !whole {
+		t.Fatal("the stream could not be read")
+	}
+	return bodies
+}
+
+func TestASuccessorPublishesNoReadingThatHadPassedAPhoto(t *testing.T) {
+	deliver := func(s *shed, again bool, payloads ...string) (*modelSender, *deliveries) {
+		o := s.start()
+		d := newDeliveries("s", o.outbox, nil)
+		for i, payload := range payloads {
+			topic := payload[:3]
+			d.take(&arrival{qos: 1, again: again, packetID: uint16(i + 1), hash: xxhash.Sum64String(payload)}, func() *message {
+				return &message{Subject: topic, Body: envelope(topic, []byte(payload))}
+			})
+		}
+		return o, d
+	}
+	photo, lost := strings.Repeat("x", largeMessage), newShed(t)
+	first, _ := deliver(lost, false, photo, "tip", "tip")
+	first.offer(0)
+	_ = first.save()
+	for first.offer(0) {
+	}
+	spare := newShed(t)
+	second, d := deliver(spare, true, photo, "tip", "tip", "tip")
+	second.sendAll()
+	second.dropUpTo(d.takeInheritance(), map[string]uint64{`{"topic":"tip"`: xxhash.Sum64String(lost.post.log[1])})
+	second.sendAll()
+	if len(spare.post.log) != 2 || string(withoutMark([]byte(spare.post.log[0]))) != `{"topic":"tip","text":"tip"}` {
+		t.Errorf("after %q came %.60q", lost.post.log, spare.post.log)
+	}
+}
+
+func TestAReadingThatPassesNothingHasNoMark(t *testing.T) {
+	s := newShed(t)
+	o := s.start()
+	for _, topic := range []string{"a", "b", "a"} {
+		o.add(&message{Subject: topic, Body: envelope(topic, nil), Link: 1})
+	}
+	o.sendAll()
+	s.expect(`{"topic":"a","text":""}`, `{"topic":"b","text":""}`, `{"topic":"a","text":""}`)
+}
+
+func TestAGroupsEventThatAnotherBridgeHasPublishedIsDroppedAndNoOther(t *testing.T) {
+	mesh := meshtest.Start(t, 3)
+	post, port := client.New(mesh.Nodes[0].HTTP, ""), &Port{group: &net.UDPAddr{IP: net.IPv4(239, 2, 3, 1), Port: 6969}}
+	s := newShed(t)
+	o := s.start()
+	o.Node = post
+	w, ctx := o.watchGroups([]*Port{port}), t.Context()
+	look := func(before func(*survey)) bool {
+		found, err := o.survey(ctx)
+		if before(&found); err != nil || o.learn(found) != nil {
+			t.Fatal(err)
+		}
+		return w.look(ctx, found)
+	}
+	hear := func(uid string) []byte {
+		e, _ := cot.Parse([]byte(eventText(uid, uid, time.Hour)))
+		o.addDatagram(port, e)
+		return e.XML
+	}
+	for !w.leased[port.group.String()] {
+		look(func(*survey) {})
+	}
+	offered := hear("offered as the post failed")
+	o.offer(0)
+	_ = o.save()
+	if o.hangUp(0); look(func(s *survey) { s.post, s.status = nil, tidecast.Status{} }) {
+		t.Error("it may send an offer that another bridge may have published")
+	}
+	both, own := hear("heard by both"), hear("heard only here")
+	bodies := make(chan []byte, 2)
+	bodies <- offered
+	bodies <- both
+	if close(bodies); post.Publish(ctx, tidecast.Stream{Bodies: bodies}) != nil {
+		t.Fatal("the other bridge could not publish")
+	}
+	awaitUpdate(mesh.Nodes[0], 2)
+	for slices.ContainsFunc(o.queue.all(), func(m *message) bool { return m.withheld }) {
+		look(func(*survey) {})
+	}
+	o.sendAll()
+	s.expect(string(own))
+}
+
+func TestOnlyThePostsObjectionToASeriesRenamesIt(t *testing.T) {
+	mesh := meshtest.Start(t, 3)
+	for i, series := range []offer{{Publisher: "reused"}, {Publisher: "reused"}, {Publisher: "begun elsewhere", Counter: 7}} {
+		o := newShed(t).start()
+		o.series[0] = series
+		o.addAll(strings.Repeat("x", i+1))
+		o.openStream(0)
+		_ = o.save()
+		stopSaving := inBackground(t.Context(), o.keepSaving)
+		stopSending := inBackground(t.Context(), func(ctx context.Context) { o.sendLanes(ctx, client.New(mesh.Nodes[0].HTTP, "")) })
+		awaitUpdate(mesh.Nodes[0], i+1)
+		stopSending()
+		stopSaving()
+	}
+	if got := bodiesAt(t, mesh.Nodes[0], 3); !slices.Equal(got, []string{"x", "xx", "xxx"}) || seriesRefusal.MatchString(`refused: unknown parameter "new"`) {
+		t.Errorf("the stream has %q", got)
+	}
+}

@@ -1,0 +1,108 @@
+package bridge
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tidecast"
+)
+
+// A broker wants its messages acknowledged in order, so one that has passed another may stay unacknowledged for long. If the
+// post is then lost, its successor's bridge is sent that message again, and its payload cannot show that it is no new reading.
+// So its update has a mark, which is a hash of its delivery and the one before.
+
+const (
+	// takeOverTime bounds each of the waits for the broker's repeats and for the stream.
+	takeOverTime = 5 * time.Second
+	// othersPerRepeat and leastLookedAt size the end of the stream that is searched for marks.
+	othersPerRepeat, leastLookedAt = 4, 1024
+	markFormat                     = `,"ahead":"%016x"}`
+	markSize                       = len(`,"ahead":""`) + 16
+)
+
+var (
+	topicField  = regexp.MustCompile(`^\{"topic":"(?:[^"\\]|\\.)*"`)
+	rawEnvelope = regexp.MustCompile(`^,"bytes":`)
+	markField   = regexp.MustCompile(`^,"ahead":"[0-9a-f]{16}"\}$`)
+)
+
+func linkOf(before, name delivery) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%v %v %v %v %q", before.PacketID, before.Hash, name.PacketID, name.Hash, name.Session))
+}
+
+func withMark(envelope []byte, link uint64) []byte {
+	end := len(envelope) - 1
+	return fmt.Appendf(envelope[:end:end], markFormat, link)
+}
+
+func withoutMark(update []byte) []byte {
+	if end := len(update) - 1 - markSize; end > 0 && markField.Match(update[end:]) {
+		return append(update[:end:end], '}')
+	}
+	return update
+}
+
+// canBeMarked is false for an envelope that is not all JSON, or has no room.
+func canBeMarked(envelope []byte) bool {
+	return len(envelope)+markSize <= tidecast.MaxUpdate && !rawEnvelope.Match(envelope[len(topicField.Find(envelope)):])
+}
+
+// keepTakingOver deals with the messages that another bridge had been sent, whenever a session has some.
+func (t *turn) keepTakingOver(ctx context.Context) {
+	for pause(ctx, saveGap) {
+		for _, s := range t.sessions {
+			if s.inheritance() > 0 {
+				t.takeOver(ctx, s.deliveries)
+			}
+		}
+	}
+}
+
+func (t *turn) takeOver(ctx context.Context, d *deliveries) {
+	for count, began := 0, time.Now(); count != d.inheritance() && time.Since(began) < takeOverTime; pause(ctx, lastCall) {
+		count = d.inheritance()
+	}
+	s, err := t.surveyUntil(ctx, func(s survey) bool { return s.status.Accepting })
+	if err != nil {
+		return
+	}
+	inherited := d.takeInheritance()
+	reading, cancel := context.WithTimeout(ctx, takeOverTime)
+	defer cancel()
+	latest, from := map[string]uint64{}, s.delivered-min(s.delivered, uint64(othersPerRepeat*len(inherited)+leastLookedAt))
+	_, whole := readBack(reading, s.post, tidecast.Cursor{Seq: from}, s.delivered, func(u tidecast.Update) bool {
+		if topic := topicField.Find(u.Body); topic != nil && !u.Recovered {
+			latest[string(topic)] = xxhash.Sum64(u.Body)
+		}
+		return true
+	})
+	if !whole {
+		clear(latest)
+	}
+	t.outbox.dropUpTo(inherited, latest)
+}
+
+// dropUpTo lets withheld messages go. It drops each that is its topic's latest update, by its mark, and those of the topic before it.
+func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var published []*message
+	before := map[string][]*message{}
+	for _, m := range inherited {
+		if m.withheld = false; m.Accepted {
+			continue
+		}
+		before[m.Subject] = append(before[m.Subject], m)
+		topic := string(topicField.Find(m.Body))
+		if hash, ok := latest[topic]; ok && m.Link != 0 && hash == xxhash.Sum64(withMark(m.Body, m.Link)) {
+			published = append(published, before[m.Subject]...)
+			delete(latest, topic)
+		}
+	}
+	o.drop(published)
+	wake(o.work)
+}
