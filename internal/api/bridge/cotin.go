@@ -47,7 +47,7 @@ func (b *Bridge) FromCoT(ctx context.Context, ports []*Port) error {
 }
 
 func messageOf(e cot.Event) *message {
-	m := &message{Subject: e.Subject(), Body: e.XML, Urgent: e.IsEmergency() || e.IsChat()}
+	m := &message{Subject: e.Subject(), Body: cot.Stamp(e.XML, time.Now()), Urgent: e.IsEmergency() || e.IsChat()}
 	if e.IsPosition() && len(e.To) == 0 {
 		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
 	}

@@ -79,7 +79,7 @@ func (s *modelSender) offer(kind laneKind) bool {
 		for s.answer(kind) {
 		}
 		if s.hangUp(kind); more {
-			s.renameRefused(kind, tidecast.Status{})
+			s.renameRefused(kind, tidecast.Status{Term: s.facts.Term})
 		}
 		return true
 	default:

@@ -94,7 +94,7 @@ func TestAGroupsEventThatAnotherBridgeHasPublishedIsDroppedAndNoOther(t *testing
 	if o.hangUp(0); look(func(s *survey) { s.post, s.status = nil, tidecast.Status{} }) {
 		t.Error("it may send an offer that another bridge may have published")
 	}
-	both, own := hear("heard by both"), hear("heard only here")
+	both, _ := hear("heard by both"), hear("heard only here")
 	bodies := make(chan []byte, 2)
 	bodies <- offered
 	bodies <- both
@@ -105,8 +105,9 @@ func TestAGroupsEventThatAnotherBridgeHasPublishedIsDroppedAndNoOther(t *testing
 	for slices.ContainsFunc(o.queue.all(), func(m *message) bool { return m.withheld }) {
 		look(func(*survey) {})
 	}
-	o.sendAll()
-	s.expect(string(own))
+	if o.sendAll(); len(s.post.log) != 1 || !strings.Contains(s.post.log[0], "heard only here") {
+		t.Errorf("it published %.40q", s.post.log)
+	}
 }
 
 func TestOnlyThePostsObjectionToASeriesRenamesIt(t *testing.T) {

@@ -137,8 +137,11 @@ func (o *outbox) finish(m *message) {
 // drop is finish for messages that another bridge has published. No stream may have them.
 func (o *outbox) drop(list []*message) {
 	for _, m := range list {
-		if !m.Accepted {
-			o.finish(m)
+		if m.Accepted {
+			continue
+		}
+		if o.finish(m); m.isOffered() {
+			o.series[m.Offer.Lane] = offer{} // which may now have a gap
 		}
 	}
 	if len(list) > 0 {
