@@ -118,8 +118,10 @@ func TestThePictureIsTheSameInAnyOrderOfReading(t *testing.T) {
 		}
 		connected, away, onScreen := p.watch(nil), screen{}, screen{}
 		shared := r.stream(nil, 1, 25)
-		r.readAll(p, r.stream(shared, 5, 10))
+		branch := r.stream(shared, 5, 20)
+		r.readAll(p, branch[:len(branch)-10])
 		away.read(t, p.take(p.watch(nil)))
+		r.readAll(p, branch)
 		p.strand(uint64(len(shared)))
 		p.dropStranded()
 		stream := r.stream(shared, 3, 5)

@@ -52,8 +52,10 @@ func Withdrawal(now time.Time, expired Event) []byte {
 // It is nil for one that leaves nothing to undo.
 func Retraction(now time.Time, e Event) []byte {
 	switch {
-	case e.Subject() != e.UID || e.IsCancel() || e.IsReceipt():
+	case e.Disconnects != "" || e.IsReceipt():
 		return nil
+	case e.Deletes != "" || e.IsCancel(): // a client that missed it may have what its branch had put there before
+		return e.XML
 	case e.IsChat():
 		return Chat(now, fmt.Sprintf("WITHDRAWN: the command post does not confirm the message \"%.500s\"", e.Remarks))
 	case e.IsAlarm():
