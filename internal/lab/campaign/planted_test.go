@@ -51,6 +51,10 @@ var bugs = []struct {
 		"a rescue that takes a thief's updates from an honest term", "ledger/replica_withheld.go",
 		"origin.Seq > limit.Updates", "limit.Updates > 0 && false", "prefix", 3,
 	},
+	{
+		"a read that is silent about a missing end", "../host/stick/read.go",
+		"if !enough {\n\t\tif end", "if false {\n\t\tif end", "the record", 1,
+	},
 }
 
 func TestPlantedBugs(t *testing.T) {

@@ -38,7 +38,7 @@ func (s *Sim) checkSticks() {
 			err = c.onlyAdds(readers)
 		}
 		if err != nil {
-			h.fail(fmt.Errorf("at the end, %w", err))
+			h.fail(fmt.Errorf("at the end the record is broken: %w", err))
 		}
 	}
 }

@@ -1,0 +1,82 @@
+package stick
+
+import (
+	"errors"
+	"testing"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
+)
+
+// laterTerm is a term that nobody in a testSite has opened.
+var laterTerm = packet.Term{Count: 1_000_001, Nonce: 1}
+
+// opening is the post's word that laterTerm goes on after so many packets of the site's history.
+func (s *testSite) opening(packets uint64, appointment []byte) []byte {
+	parent := s.nodes[0].Status(s.now).Term
+	return s.sign(message.Opening{Term: laterTerm, Parent: parent, First: packets, Before: packets}, appointment)
+}
+
+func (s *testSite) sign(fields message.Fields, tail []byte) []byte {
+	return message.NewNotary(s.members[0].Site, nil).Sign(s.members[0].SignSecret, fields, tail)
+}
+
+func (s *testSite) revocation(r site.Revocation) []byte {
+	authority, err := s.Authority()
+	must(s.t, err)
+	return message.Encode(message.Revocation{}, authority.Sign(r))
+}
+
+// tell gives a stopped node some proofs, one at a time.
+func (s *testSite) tell(name string, proofs ...[]byte) {
+	n := s.open(name, 0)
+	for _, proof := range proofs {
+		n.Adopt(s.now, proof)
+		for more := true; more; s.disk.finish() {
+			more, _ = n.Shelve(s.now)
+		}
+	}
+	must(s.t, s.disk.await(func(done store.Done) { n.Flush(s.now, done) }))
+	n.close()
+}
+
+func TestANodeThatHoldsOnlyABranchIsExported(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	s.publish(200)
+	opening := s.opening(0, s.members[0].Post.Appointment)
+	s.stop()
+	s.tell("one", opening)
+	if got := s.export("one", stick); got.Packets != 200 {
+		t.Errorf("the export gave %+v", got)
+	}
+	_, err := s.read(stick)
+	wantError(t, err, "200 updates of a stranded branch")
+}
+
+func TestANodeWhoseOnlyMarkIsVoidIsExportedWhole(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	s.publish(200)
+	post := s.members[0]
+	opening, mark := s.opening(200, post.Post.Appointment), s.sign(message.Mark{Term: laterTerm, Packets: 210}, nil)
+	revocation := s.revocation(site.Revocation{ID: post.ID, Key: post.SignKey, Known: []ledger.TermID{s.nodes[0].Status(s.now).Term}})
+	s.stop()
+	s.tell("one", opening, mark, revocation)
+	_, exportErr := s.exportStopped(s.Folder("one"), stick)
+	if count, err := s.read(stick); count != 200 || errors.Join(exportErr, err) != nil {
+		t.Errorf("the export gave %v, and the stick %d updates and %v", exportErr, count, err)
+	}
+}
+
+// An opening with no appointment is under the first release's shared key, which a stick does not name.
+func TestAStickIsReadPastAVoidTermOfTheSharedKey(t *testing.T) {
+	s, stick := exported(t)
+	s.alter(stick, func(_ *store.Log, m *manifest) {
+		m.Proofs = append(m.Proofs, s.opening(100, nil), s.revocation(site.Revocation{ID: site.Nobody, Key: s.members[1].SignKey}))
+	})
+	if count, err := s.read(stick); count != 300 || err != nil {
+		t.Errorf("the stick gives %d updates, and %v", count, err)
+	}
+}
