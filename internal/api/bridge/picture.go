@@ -69,9 +69,9 @@ func (p *picture) add(added *word, live bool) {
 		t = &thing{uid: added.Subject()}
 		p.things[t.uid] = t
 	}
-	size, wasShown := t.size(), now.Before(t.lastStale)
-	if added.UID == t.uid && added.Stale.After(t.lastStale) {
-		t.lastStale = added.Stale
+	size, wasShown := t.size(), now.Before(t.shownUntil)
+	if added.UID == t.uid && !added.IsCancel() && added.until().After(t.shownUntil) {
+		t.shownUntil = added.until()
 	}
 	t.keep(added)
 	for w := range p.watchers {

@@ -42,15 +42,21 @@ func wordIn(u tidecast.Update) *word {
 	return &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, seq: u.Cursor.Seq}
 }
 
-// stands reports whether every client should have the event. A removal stands for good: a client
-// keeps its markers across a restart, and nothing tells which removals it has missed.
-func (w *word) stands(now time.Time) bool {
-	if w.Deletes != "" || w.IsCancel() || w.Archived || now.Before(w.Stale) {
-		return true
+var endOfTime = time.Unix(1<<40, 0)
+
+// until is when clients no longer need the event. A removal stands for good: a client keeps its markers
+// across a restart, and nothing tells which removals it has missed.
+func (w *word) until() time.Time {
+	switch {
+	case w.Deletes != "" || w.IsCancel() || w.Archived:
+		return endOfTime
+	case w.IsAlarm() || w.IsChat(): // a sender whose clock is behind must be heard too
+		return time.UnixMilli(max(w.Stale.UnixMilli(), w.timing.Arrived)).Add(messageLife)
 	}
-	// A sender whose clock is behind must be heard too.
-	return (w.IsAlarm() || w.IsChat()) && (now.Before(w.Stale.Add(messageLife)) || now.Before(time.UnixMilli(w.timing.Arrived).Add(messageLife)))
+	return w.Stale
 }
+
+func (w *word) stands(now time.Time) bool { return now.Before(w.until()) }
 
 // thing is one uid. It outlives its events, so that an older one with a later stale time does not come back.
 type thing struct {
@@ -59,8 +65,8 @@ type thing struct {
 	words []*word
 	// retraction undoes an event that has left the stream, on a client that gets nothing in its place.
 	retraction *cot.Event
-	// lastStale is the latest stale time of any of its events. Until then a client may be showing one as live.
-	lastStale time.Time
+	// shownUntil is how long a client may be showing one of its events as live.
+	shownUntil time.Time
 }
 
 // latestFor returns the last event that a client may see, and the notice that greys it out, if that is later.

@@ -73,7 +73,7 @@ func (w *watcher) show(now time.Time, t *thing) {
 		}
 	case t.retractionFor(w.names) != nil:
 		w.put(t.retraction.XML)
-	case latest != nil && now.Before(t.lastStale):
+	case latest != nil && now.Before(t.shownUntil):
 		w.put(cot.Withdrawal(now, latest.Event))
 	}
 }
