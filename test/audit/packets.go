@@ -15,6 +15,7 @@ const (
 	signatureSize      = 64
 
 	timedVersion, withShare, withSection                = 4, 1, 2
+	apartVersion, hasGap                                = 8, 32
 	signed, hasBack, unfinished                         = 1, 2, 4
 	recoveredRecord, compressedRecord, publisherIsNamed = 1, 8, 16
 )
@@ -42,7 +43,7 @@ func endsIn(slot []byte) (ends []history.Cursor) {
 		return nil
 	}
 	size := int(binary.LittleEndian.Uint16(slot[slotHead-2:])) - 1
-	if size < 2 || slotHead+size > len(slot) || slot[slotHead]>>4&^(withShare|withSection) != timedVersion {
+	if size < 2 || slotHead+size > len(slot) || slot[slotHead]>>4 < timedVersion || slot[slotHead]>>4 > apartVersion|withShare {
 		return nil
 	}
 	packet := slot[slotHead:][:size]
@@ -61,7 +62,7 @@ func endsIn(slot []byte) (ends []history.Cursor) {
 		in.fixed(1)
 		in = fields{bytes.NewBuffer(in.Next(in.number()))}
 	}
-	count := countPieces(in)
+	count := countPieces(in, version)
 	if flags&unfinished != 0 {
 		count--
 	}
@@ -71,7 +72,7 @@ func endsIn(slot []byte) (ends []history.Cursor) {
 	return ends
 }
 
-func countPieces(records fields) (count int) {
+func countPieces(records fields, version byte) (count int) {
 	const longestRun = 63
 	for flags := uint64(0); records.Len() > 0; {
 		head := records.number()
@@ -84,9 +85,15 @@ func countPieces(records fields) (count int) {
 			if records.number(); flags&recoveredRecord != 0 {
 				_, _, _ = records.term(), records.number(), records.fixed(6)
 			}
+			if flags&hasGap != 0 {
+				records.number()
+			}
 		}
 		if flags&compressedRecord != 0 {
-			count += min(head>>1, longestRun)
+			if count += min(head>>1, longestRun); version >= apartVersion {
+				records.fixed(1)
+				records.Next(records.number())
+			}
 		} else {
 			records.Next(head >> 1)
 			count++
