@@ -191,3 +191,18 @@ func TestAStickKeepsThatItsNodeCouldNotSaveAllThatItHad(t *testing.T) {
 	_, err = s.read(stick)
 	must(t, err)
 }
+
+func TestAFlippedBitCostsAnExportNothing(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	s.publish(200)
+	s.stop()
+	segment := filepath.Join(logFolder(s.Folder("one")), firstSegment)
+	data, err := os.ReadFile(segment)
+	must(t, err)
+	data[70*1156+500] ^= 16
+	must(t, os.WriteFile(segment, data, 0o600))
+	s.export("one", stick)
+	if count, err := s.read(stick); count != 200 || err != nil {
+		t.Errorf("the stick gives %d updates, and %v", count, err)
+	}
+}
