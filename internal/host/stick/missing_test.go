@@ -126,15 +126,7 @@ func TestAStickDoesNotHideThatAPostIsOld(t *testing.T) {
 	s.stop()
 	must(t, os.RemoveAll(logFolder(s.Folder("post"))))
 	must(t, os.Rename(backup, logFolder(s.Folder("post"))))
-	_, err := s.seed("post", stick)
-	must(t, err)
-	s.start()
-	for range 1000 {
-		s.step()
-	}
-	if status := s.nodes[0].Status(s.now); status.State != ledger.StateNeedsPromote || status.Held != 400 {
-		t.Fatalf("with two tablets silent, the post is %+v", status)
-	}
+	s.expectDoubtAfterImport(stick, 400)
 }
 
 // A tablet in a busy stream has saved its mark and its packets at different times, whenever one looks.

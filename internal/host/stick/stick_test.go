@@ -185,14 +185,19 @@ func TestAPostSeededFromAStickStillDoubtsItsLog(t *testing.T) {
 	s, stick := exported(t)
 	s.stop()
 	must(t, os.RemoveAll(logFolder(s.Folder("post"))))
+	s.expectDoubtAfterImport(stick, 300)
+}
+
+// expectDoubtAfterImport fills the stopped post from a stick, and starts it.
+func (s *testSite) expectDoubtAfterImport(stick string, held uint64) {
 	_, err := s.seed("post", stick)
-	must(t, err)
+	must(s.t, err)
 	s.start()
 	for range 1000 {
 		s.step()
 	}
-	if status := s.nodes[0].Status(s.now); status.State != ledger.StateNeedsPromote || status.Held != 300 {
-		t.Fatalf("with two tablets silent, the post is %+v", status)
+	if status := s.nodes[0].Status(s.now); status.State != ledger.StateNeedsPromote || status.Held != held {
+		s.t.Fatalf("with two tablets silent, the post is %+v", status)
 	}
 }
 

@@ -128,11 +128,16 @@ func (l *replica) rereadFacts() {
 	})
 }
 
-// learn takes a fact from a neighbour, or from this node if from is nil, and passes it on if it is new.
-func (l *replica) learn(now time.Duration, from *neighbour, raw []byte) {
-	if l.addFact(raw) {
+// learn takes facts from a neighbour, or from this node if from is nil, and passes on those that are new.
+func (l *replica) learn(now time.Duration, from *neighbour, facts ...[]byte) {
+	known := len(l.facts.all)
+	for _, raw := range facts {
+		if l.addFact(raw) {
+			l.tellOthers(from, uint64(len(l.facts.all)-1), raw, control.Now)
+		}
+	}
+	if len(l.facts.all) > known {
 		l.expectFacts(now)
-		l.tellOthers(from, uint64(len(l.facts.all)-1), raw, control.Now)
 		l.above.learned(now)
 	}
 }

@@ -29,7 +29,7 @@ func (l *replica) Adopt(now time.Duration, proofs ...[]byte) {
 			facts = append(facts, proof)
 		}
 	}
-	l.learnAll(now, nil, facts)
+	l.learn(now, nil, facts...)
 	for _, mark := range marks {
 		l.heardMark(now, &neighbour{}, mark)
 	}
@@ -119,17 +119,4 @@ func (l *replica) Flush(now time.Duration, done store.Done) {
 	}
 	l.saveFacts()
 	l.saveState(done)
-}
-
-func (l *replica) learnAll(now time.Duration, from *neighbour, facts [][]byte) {
-	known := len(l.facts.all)
-	for _, raw := range facts {
-		if l.addFact(raw) {
-			l.tellOthers(from, uint64(len(l.facts.all)-1), raw, control.Now)
-		}
-	}
-	if len(l.facts.all) > known {
-		l.expectFacts(now)
-		l.above.learned(now)
-	}
 }

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// Survey is how a disk stands to the whole record, as far as it can tell. It counts packets.
+type Survey struct {
+	// Held is all that it has, of the history and of branches.
+	Held uint64
+	// Lacking are accepted and not here. Of those, Shed were given up for want of room.
+	Lacking, Shed uint64
+	// Unmarked follow the mark. They may have been accepted.
+	Unmarked uint64
+	// Branched are of branches that a post is to publish again, and Withheld of void terms.
+	Branched, Withheld uint64
+}
+
+// Survey reads nothing, so it knows only of the damage that has come to light.
+func (v View) Survey() Survey {
+	accepted, branched := v.accepted(0), v.Outside(v.l.shelf.Standing()).Count()
+	shed := stretch.Set{}.With(stretch.Stretch{Branch: v.term, To: min(v.l.log.Trimmed(), v.Accepted)})
+	return Survey{
+		Held:    stretch.Of(v.term, v.l.log.Runs, v.End).Count() + v.Branches().Count(),
+		Lacking: v.Accepted - accepted.Count(), Shed: shed.Minus(accepted).Count(), Unmarked: v.End - v.Accepted,
+		Branched: branched, Withheld: max(v.Outside(v.Branches()).Count(), branched) - branched,
+	}
+}
+
+// Lacks counts the packets that are not here, and that this view or another knows to be accepted.
+func (v View) Lacks(other View) uint64 {
+	v.Accepted = max(v.Accepted, v.l.reachIn(v.l.term, other.term, other.Accepted))
+	return v.Accepted - v.accepted(0).Count()
+}
+
+// Stranded counts the updates of branches that Stored does not have. It leaves out those that are withheld.
+func (v View) Stranded() (updates uint64) {
+	// The sum of an update that cannot be read whole is zero, and its name must do.
+	sought, fork := map[updateName][][sha256.Size]byte{}, v.Accepted
+	for _, run := range v.Outside(v.l.shelf.Standing()) {
+		fork = min(fork, v.shared(run))
+		read := func(n uint64) []byte {
+			if raw := v.l.shelf.Packet(run.Branch, n); raw != nil || n >= v.shared(run) {
+				return raw
+			}
+			return v.packet(n)
+		}
+		for e := range v.endings(stretch.Set{run}, read, 0) {
+			if sum := e.sum(); !slices.Contains(sought[e.name], sum) {
+				sought[e.name] = append(sought[e.name], sum)
+			}
+		}
+	}
+	for e := range v.endings(v.accepted(fork), v.packet, 0) {
+		if sums, found := sought[e.name]; found && e.whole {
+			sought[e.name] = slices.DeleteFunc(sums, func(sum [sha256.Size]byte) bool { return sum == e.sum() || sum == [sha256.Size]byte{} })
+		}
+	}
+	for _, sums := range sought {
+		updates += uint64(len(sums))
+	}
+	return updates
+}
+
+func (e ending) sum() (sum [sha256.Size]byte) {
+	if e.whole {
+		sum = sha256.Sum256(e.record.Body)
+	}
+	return sum
+}
+
+// Owed lists the packets of branches that this post has heard of, and has yet to publish again. Only the
+// post of the term knows.
+func (v View) Owed() (owed stretch.Set, known bool) {
+	if !v.l.election.OpenedHere() {
+		return nil, false
+	}
+	return stretch.Decode(v.l.state.Owed), true
+}
