@@ -11,4 +11,4 @@
 
 **Fix.** That part is gone. Only a fault that takes the last copy excuses anything, and the simulator checks each erase.
 
-**Still open.** Where the quotas left room for one copy and a fault destroyed it, no system could deliver those updates. The readers then wait at the hole, so that trial's rate and delay are still not judged. It would take readers that skip the hole, and a checker that knows what they may skip. None of seeds 0 to 699 is set aside.
+**Still open.** Where the quotas left room for one copy and a fault destroyed it, no system could deliver those updates. The readers then wait at the hole, so that trial's rate and delay are still not judged. It would take readers that skip the hole, and a checker that knows what they may skip. One of seeds 0 to 1,999 was set aside.

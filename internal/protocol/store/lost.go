@@ -84,7 +84,7 @@ func (l *Log) startReread(began time.Duration) {
 		return
 	}
 	regained := l.regained
-	l.examine(window, func(now time.Duration, covered Span, _ Spans) {
+	l.examine(window, false, func(now time.Duration, covered Span, _ Spans) {
 		if l.reread = (scrub{now, covered.To}); l.regained == regained {
 			l.reread.at += min(max(scrubShare*(now-began), rereadGap), errorRest)
 		}

@@ -200,6 +200,42 @@ func TestAProofIsOfWhatTheDiskHasNow(t *testing.T) {
 	equal(t, "the packets that count as held", r.Count(0), 400-testSegment-1)
 }
 
+// cachedDisk reads from a good copy until it is told to drop that.
+type cachedDisk struct {
+	*vfs.Sim
+	cache **vfs.Sim
+}
+
+type cachedFile struct {
+	vfs.File
+	disk cachedDisk
+	name string
+}
+
+func (d cachedDisk) Open(name string, create bool) (vfs.File, error) {
+	file, err := d.Sim.Open(name, create)
+	return cachedFile{file, d, name}, err
+}
+
+func (f cachedFile) Uncache(_, _ int64) { *f.disk.cache = f.disk.Sim }
+
+func (f cachedFile) ReadAt(into []byte, offset int64) (int, error) {
+	file, err := (*f.disk.cache).Open(f.name, false)
+	if err != nil {
+		return 0, err
+	}
+	return file.ReadAt(into, offset)
+}
+
+func TestAProofIsNotReadFromTheCache(t *testing.T) {
+	r := stored(t, 300)
+	cache := r.sim.Snapshot()
+	r.edit(r.name(0), flip(r.offset(40)))
+	r.config.FS = cachedDisk{r.sim, &cache}
+	r.reopen()
+	equal(t, "the packets proven", r.prove(0).count(0), testSegment-1)
+}
+
 func TestASegmentThatTheDiskWillNotDeleteIsHeldAgainAndStays(t *testing.T) {
 	r := stored(t, 400)
 	failOnly(r.sim, vfs.OpEntry, syscall.EROFS)

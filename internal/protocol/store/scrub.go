@@ -38,7 +38,7 @@ func (l *Log) startScrub(began time.Duration) {
 		l.scrub = scrub{at: began + scrubRest}
 		return
 	}
-	l.examine(window, func(now time.Duration, covered Span, _ Spans) {
+	l.examine(window, false, func(now time.Duration, covered Span, _ Spans) {
 		l.scrub = scrub{began + min(max(scrubShare*(now-began), scrubInterval), scrubRest), covered.To}
 	})
 }
@@ -51,7 +51,7 @@ func (l *Log) windowOf(set Spans, from uint64) Span {
 
 // examine reads a range within one segment from the disk, and makes what the log believes agree with that. then hears
 // how far the findings reach, which is over the whole segment if its file cannot be opened, and what was read whole.
-func (l *Log) examine(window Span, then func(now time.Duration, covered Span, good Spans)) {
+func (l *Log) examine(window Span, uncache bool, then func(now time.Duration, covered Span, good Spans)) {
 	l.busy, l.wrote = true, false
 	expected := l.synced.Clip(window).With(l.lost.Clip(window))
 	var found findings
@@ -59,7 +59,7 @@ func (l *Log) examine(window Span, then func(now time.Duration, covered Span, go
 	var needsHeader bool
 	l.disk.Run(func() (err error) {
 		needsHeader = l.writer.checkHeader()
-		found, err = l.writer.examine(window, expected, &sizes)
+		found, err = l.writer.examine(window, uncache, expected, &sizes)
 		return err
 	}, func(now time.Duration, err error) {
 		if err != nil {

@@ -114,9 +114,12 @@ func (w *writer) trimAll(b *batch) (err error) {
 }
 
 // examine reads a range within one segment. If any of the packets expected is damaged, it takes the seal off, so that a restart knows.
-func (w *writer) examine(window Span, expected Spans, sizes *fileSizes) (found findings, err error) {
+func (w *writer) examine(window Span, uncache bool, expected Spans, sizes *fileSizes) (found findings, err error) {
 	segment := w.segment(window.From)
 	err = withFile(w.folder, w.name(window.From), false, func(file vfs.File) error {
+		if uncache { // a segment is mostly shed soon after it was written, when the cache would hide a bad write
+			vfs.Uncache(file, 0, w.sealedSize())
+		}
 		if found = w.inspect(file, window); len(expected.Intersect(found.garbled.With(found.blank))) > 0 {
 			_, _ = w.unseal(file) // the next look at those packets tries again
 		}
