@@ -1,6 +1,7 @@
 package bridges
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -95,6 +96,7 @@ func TestSavedReadingsThatAnotherBridgeHasPublishedAreNotSentAgain(t *testing.T)
 	second := s.subscribe("--topic", "#", "--state", t.TempDir())
 	s.expectOnce("gauges/4", 50)
 	second.stop(syscall.SIGTERM)
+	s.without(0)() // so that the post forgets the lease, and the first bridge never stands by
 	first.again()
 	s.expectOnce("gauges/4", 51)
 }
@@ -132,4 +134,26 @@ func TestABridgeWhosePostCannotAcceptDropsNoOtherBridgesTopic(t *testing.T) {
 	back()
 	newer.again()
 	s.expectOnce("pumps/1", 50)
+}
+
+func TestWhatWasSavedGoesOnceAfterAChangeOfBroker(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	for _, same := range []bool{true, false} {
+		t.Run(fmt.Sprint("it is the same by another address: ", same), func(t *testing.T) {
+			t.Parallel()
+			s := startMQTTSite(t)
+			bridge := s.subscribe("--topic", "#")
+			back := s.without(1)
+			s.broker.send("gauges/4", 1, 100)
+			s.broker.send("unkept", 1, 1, "-q", "0")
+			bridge.await("is sent at QoS 0") // so it has read the others
+			bridge.stop(syscall.SIGTERM)
+			if back(); !same {
+				s.broker = startBroker(t)
+			}
+			s.subscribe("--topic", "#", "--broker", newLink(t, s.broker.address, 100e6).address)
+			s.expectOnce("gauges/4", 100)
+		})
+	}
 }

@@ -26,6 +26,7 @@ type Bridge struct {
 
 	notices notices
 	disk    disk // StateDir
+	stopBy  time.Time
 	// converting is held while a spool of the third release is converted. othersOldSpools are not this bridge's.
 	converting      sync.Mutex
 	othersOldSpools sync.Map

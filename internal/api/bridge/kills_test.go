@@ -89,9 +89,17 @@ func (r *trial) expectNoSpools() {
 }
 
 // atEachStep plays a story whole, and then killed at each of its steps in turn.
-func atEachStep(t *testing.T, seeds int, play func(*trial)) {
+func atEachStep(t *testing.T, play func(*trial)) {
+	t.Run("some steps", func(t *testing.T) { atSteps(t, 3, 11, play) })
+	t.Run("every step", func(t *testing.T) {
+		longtest.Only(t)
+		atSteps(t, 6, 1, play)
+	})
+}
+
+func atSteps(t *testing.T, seeds, stride int, play func(*trial)) {
 	for seed := range uint64(seeds) {
-		for killAt, steps := 0, 1; killAt <= steps; killAt++ {
+		for killAt, steps := 0, 1; killAt <= steps; killAt += stride {
 			func() {
 				r := newTrial(t, seed, killAt)
 				defer func() {
@@ -108,7 +116,7 @@ func atEachStep(t *testing.T, seeds int, play func(*trial)) {
 }
 
 func TestEachSavedEventGoesOnceAndInOrderWhereverTheBridgeIsKilled(t *testing.T) {
-	atEachStep(t, longtest.Seeds(9), func(r *trial) {
+	atEachStep(t, func(r *trial) {
 		var sent int
 		var owed []string
 		for range 4 {
@@ -287,7 +295,7 @@ func (r *mqttTrial) finish() {
 
 func TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange(t *testing.T) {
 	exact := 0
-	atEachStep(t, longtest.Seeds(9), func(base *trial) {
+	atEachStep(t, func(base *trial) {
 		r, draw := &mqttTrial{trial: base, sent: map[string]int{}}, base.random.IntN
 		r.broker = modelBroker{lowestFree: r.seed%3 == 1, oneCopy: draw(2) == 0, window: []int{2, 100}[draw(2)]}
 		r.broker.sessions = [2]modelSession{{ids: map[string]int{}, lastID: 1}, {ids: map[string]int{}, lastID: 1}}
@@ -321,11 +329,11 @@ func TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange(t
 		repeats := 0
 		for reading, lost := range surplus {
 			if repeats -= lost; lost > 0 {
-				t.Fatalf("%d of %d readings of %s were lost", lost, r.sent[reading], reading)
+				r.t.Fatalf("%d of %d readings of %s were lost", lost, r.sent[reading], reading)
 			}
 		}
 		if repeats > r.leeway {
-			t.Fatalf("%d readings came twice, where MQTT explains %d", repeats, r.leeway)
+			r.t.Fatalf("%d readings came twice, where MQTT explains %d", repeats, r.leeway)
 		} else if r.leeway == 0 {
 			exact++
 		}

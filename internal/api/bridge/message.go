@@ -88,5 +88,5 @@ func (m *message) settled() bool { return m.Accepted && !m.isAtBroker() }
 func (m *message) weight() int { return m.size + bookkeeping }
 
 func byArrival(a, b *message) int {
-	return cmp.Or(cmp.Compare(a.spool.name, b.spool.name), cmp.Compare(a.ID, b.ID))
+	return cmp.Or(byAge(a.spool, b.spool), cmp.Compare(a.ID, b.ID))
 }

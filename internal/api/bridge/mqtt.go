@@ -156,6 +156,9 @@ func (r *mqttRun) takeTurn(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = notes.lock.Close() }()
+	if notes.saved == "" {
+		r.inherit(&notes.sessionNotes, s.site)
+	}
 	// One that stands by keeps notes too, to know this session if it takes over with other topics.
 	notes.Named, notes.Holder = r.Session != "", cmp.Or(notes.Holder, r.holder)
 	notes.remember(r.topics)

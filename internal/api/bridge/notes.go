@@ -29,6 +29,8 @@ type sessionNotes struct {
 	// Filters may still be in the sessions, and Past gives the meaning of identifiers that may still be on messages.
 	Filters []string       `json:"filters"`
 	Past    []subscription `json:"past"`
+	// Inherited names the spools that this bridge wrote under another --broker, until they are gone.
+	Inherited []string `json:"inherited,omitzero"`
 	// Subscribed is the topics that were last wholly in force, and CaughtUp those under which all that waits was taken.
 	Subscribed *topics `json:"subscribed,omitzero"`
 	CaughtUp   *topics `json:"caught_up,omitzero"`
@@ -113,16 +115,38 @@ func (b *Bridge) saveNotes(h *heldNotes) error {
 // formerSessions names the sessions that this bridge had under other topics: those of its folder, site and broker
 // that are named after topics which overlap its own. One with no topic in common is another bridge's.
 func (b *Bridge) formerSessions(own *sessionNotes, t topics) (sessions []string) {
-	names, _ := b.disk.List() // the outbox tells of a failure
-	for _, name := range names {
-		if !strings.HasSuffix(name, notesSuffix) {
-			continue
-		}
-		notes, _, err := b.readNotes(name)
+	for _, notes := range b.allNotes() {
 		overlaps := slices.ContainsFunc(notes.Past, func(s subscription) bool { return matchesAny(t.all(), s.Filter) })
-		if err == nil && notes.Place == own.Place && notes.Session != own.Session && !notes.Named && overlaps {
+		if notes.Place == own.Place && notes.Session != own.Session && !notes.Named && overlaps {
 			sessions = append(sessions, notes.Session)
 		}
 	}
 	return sessions
+}
+
+// inherit is for a bridge's first run with a --broker. It takes on what a stopped bridge knew and had saved of the same
+// session at another address. That may be the same broker, or one that has been lost with what waited in it.
+func (b *Bridge) inherit(own *sessionNotes, site string) {
+	for _, notes := range b.allNotes() {
+		if notes.Session != own.Session || notes.Place == own.Place || !strings.HasPrefix(notes.Place, site) {
+			continue
+		}
+		if lock, err := b.disk.Lock(notes.lease() + lockSuffix); err == nil {
+			_ = lock.Close()
+			own.Inherited = slices.Concat(own.Inherited, notes.Inherited, []string{notes.lease()})
+			own.Filters, own.Past = append(own.Filters, notes.Filters...), append(own.Past, notes.Past...)
+		}
+	}
+}
+
+func (b *Bridge) allNotes() (all []sessionNotes) {
+	names, _ := b.disk.List() // the outbox tells of a failure
+	for _, name := range names {
+		if !strings.HasSuffix(name, notesSuffix) {
+			continue
+		} else if notes, _, err := b.readNotes(name); err == nil {
+			all = append(all, notes)
+		}
+	}
+	return all
 }

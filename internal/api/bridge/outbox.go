@@ -177,9 +177,12 @@ func (o *outbox) acceptedRun(list []*message) (count int) {
 	return count
 }
 
-// drain waits up to stopTime for the mesh to accept everything.
+// drain waits for the mesh to accept everything. A bridge's outboxes share one stopTime.
 func (o *outbox) drain(ctx context.Context) {
-	for deadline := time.Now().Add(stopTime); o.unaccepted() > 0 && time.Now().Before(deadline) && pause(ctx, saveGap); {
+	if o.stopBy.IsZero() {
+		o.stopBy = time.Now().Add(stopTime)
+	}
+	for o.unaccepted() > 0 && time.Now().Before(o.stopBy) && pause(ctx, saveGap) {
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // listSpools returns the spools of the outbox's groups that it does not have, the oldest first.
-func (o *outbox) listSpools() (names []string) {
+func (o *outbox) listSpools() (found []*spool) {
 	all, err := o.disk.List()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		o.say("cannot read %s: %v", o.StateDir, err)
@@ -28,11 +28,12 @@ func (o *outbox) listSpools() (names []string) {
 	for _, name := range all {
 		for _, group := range o.groups {
 			if serial, ok := serialOf(name, group); ok && !known[name] && !isBeingConverted(name, all) {
-				o.serial, names = max(o.serial, serial), append(names, name)
+				o.serial, known[name], found = max(o.serial, serial), true, append(found, &spool{name: name, serial: serial})
 			}
 		}
 	}
-	return names
+	slices.SortFunc(found, byAge)
+	return found
 }
 
 func (o *outbox) hasSpoolsOf(group string) bool {
@@ -49,15 +50,14 @@ func (o *outbox) adopt() (found []*message, all bool) {
 	all = true
 	var taken []*spool
 	var memory int
-	for _, name := range o.listSpools() {
-		if o.foreign[name] {
+	for _, s := range o.listSpools() {
+		if o.foreign[s.name] {
 			continue
 		}
-		s := &spool{name: name}
 		messages, err := o.readSpool(s)
-		if err != nil || o.foreign[name] {
+		if err != nil || o.foreign[s.name] {
 			if s.close(); err != nil && !errors.Is(err, vfs.ErrInUse) && !errors.Is(err, fs.ErrNotExist) {
-				o.say("cannot read %s (%v); retrying", o.pathOf(name), err)
+				o.say("cannot read %s (%v); retrying", o.pathOf(s.name), err)
 			}
 			all = all && (err == nil || errors.Is(err, fs.ErrNotExist))
 			continue
@@ -109,7 +109,7 @@ func (o *outbox) takeUp(spools []*spool, found []*message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.spools = append(o.spools, spools...)
-	slices.SortFunc(o.spools, func(a, b *spool) int { return strings.Compare(a.name, b.name) })
+	slices.SortFunc(o.spools, byAge)
 	for _, s := range spools {
 		o.facts.merge(s.facts)
 	}

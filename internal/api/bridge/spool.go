@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -36,10 +37,11 @@ const (
 // spool is a file of messages. A message is written once, to one spool, and never moves. What then happens to it is
 // added to the same file, which is removed when all its messages are settled. One process has it at a time.
 type spool struct {
-	name string
-	lock io.Closer
-	file vfs.File // nil until the first write
-	size int64    // as of the last write that succeeded
+	name   string
+	serial int // rises with each spool of an outbox, whatever its group
+	lock   io.Closer
+	file   vfs.File // nil until the first write
+	size   int64    // as of the last write that succeeded
 	// listed says that the file's name is durable, and torn that a write which failed may have left bytes past size.
 	listed, torn bool
 	tornBefore   []stretch
@@ -74,13 +76,16 @@ func (f *spoolFacts) merge(other spoolFacts) {
 	}
 }
 
-// spoolName sorts a group's spools from the oldest to the newest.
 func spoolName(group string, serial int, unique string) string {
 	return fmt.Sprintf("%s-%010d-%s%s", group, serial, unique, spoolSuffix)
 }
 
 func newSpool(group string, serial int) *spool {
-	return &spool{name: spoolName(group, serial, rand.Text()[:10])}
+	return &spool{name: spoolName(group, serial, rand.Text()[:10]), serial: serial}
+}
+
+func byAge(a, b *spool) int {
+	return cmp.Or(cmp.Compare(a.serial, b.serial), cmp.Compare(a.name, b.name))
 }
 
 // serialOf reports false for a file that is not one of the group's spools.

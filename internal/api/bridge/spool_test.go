@@ -132,6 +132,19 @@ func TestASpoolIsTakenUpOnceItsBridgeHasGoneAndGoesFirst(t *testing.T) {
 	s.expect("older", "newer")
 }
 
+func TestSpoolsOfAFormerSessionGoFirstWhateverItsName(t *testing.T) {
+	s := newShed(t)
+	old := s.start()
+	old.groups = []string{"z"}
+	old.addAll("older")
+	s.stop(old)
+	o := &modelSender{outbox: old.newOutbox("a", "z"), post: s.post}
+	o.addAll("newer")
+	o.adopt()
+	o.sendAll()
+	s.expect("older", "newer")
+}
+
 func TestAnotherSitesSpoolIsLeftAlone(t *testing.T) {
 	s := newShed(t)
 	old := s.start()

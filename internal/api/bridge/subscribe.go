@@ -82,6 +82,9 @@ func isCaughtUp(all []*connection) bool {
 func (t *turn) announce(all []*connection) {
 	var resumed, former []string
 	for _, c := range all {
+		if life := c.Properties.SessionExpiryInterval; life != nil && float64(*life) < sessionLife.Seconds() {
+			t.say("the broker keeps readings for only %v after this bridge has gone; raise its limit on a session's life", time.Duration(*life)*time.Second)
+		}
 		if c.SessionPresent && !c.urgent && c.former {
 			former = append(former, c.deliveries.session)
 		} else if c.SessionPresent && !c.urgent {

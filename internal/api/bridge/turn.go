@@ -39,7 +39,7 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 	for _, notes := range all {
 		groups = append(groups, notes.lease())
 	}
-	t.outbox = t.newOutbox(groups...)
+	t.outbox = t.newOutbox(append(groups, t.notes.Inherited...)...)
 	t.outbox.spillFrom = 4 * outboxRoom // never, since the broker can keep the rest
 	_ = t.outbox.learn(s)               // it has no other site yet
 	var saved []*message
@@ -49,6 +49,9 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 		saved = append(saved, more...)
 	}
 	slices.SortFunc(saved, byArrival)
+	t.revise(func(n *sessionNotes) {
+		n.Inherited = slices.DeleteFunc(n.Inherited, func(group string) bool { return !t.outbox.hasSpoolsOf(group) })
+	})
 	for _, notes := range all {
 		for _, urgent := range []bool{true, false} {
 			d := newDeliveries(sessionName(notes.Session, urgent), t.outbox, saved)
