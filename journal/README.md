@@ -121,6 +121,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A spool for the bridges](a-spool-for-the-bridges.md) | Save on disk whatever only the bridge knows. | A stop or an outage loses and repeats nothing |
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
+| [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |
 
 ## Planning and watching
 
