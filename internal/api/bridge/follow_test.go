@@ -13,6 +13,7 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -23,6 +24,8 @@ type scriptedNode struct {
 	// busy is how many more readers it turns away. A cursor of a term above that of the last update is on a void branch.
 	busy   int
 	shared uint64
+	// honest says that the branch is not known to be void.
+	honest bool
 }
 
 func (n *scriptedNode) start(t *testing.T) *meshtest.Node {
@@ -63,12 +66,26 @@ func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case busy > 0:
 		refuse(http.StatusTooManyRequests, apiwire.ErrTooManyReaders)
 	case after.Term.After(last.Term):
-		refuse(http.StatusConflict, &tidecast.BranchError{Resume: place(last.Term.Count, shared), Void: true})
+		refuse(http.StatusConflict, &tidecast.BranchError{Resume: place(last.Term.Count, shared), Void: !n.honest})
 	default:
 		for _, u := range stream[min(after.Seq, last.Seq):] {
 			_, _ = w.Write(apiwire.AppendDelivery3(nil, u))
 		}
 	}
+}
+
+// Its post is revoked only after the node has left it.
+func TestABranchThatIsNeverRecoveredIsTakenBack(t *testing.T) {
+	longtest.Only(t)
+	n := &scriptedNode{honest: true}
+	n.keep(0, 1, eventText("boat", "true", time.Hour))
+	n.keep(1, 1_000_000, eventText("boat", "false", time.Hour))
+	expect := connect(t, n.start(t))
+	expect("false")
+	n.keep(2, 1_000_000, eventText("hazard", "false hazard", time.Hour))
+	expect("false hazard")
+	n.keep(1, 1)
+	expect("deletes boat", "deletes hazard", "true")
 }
 
 func TestARevokedPostsEventsAreTakenBack(t *testing.T) {
