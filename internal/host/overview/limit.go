@@ -83,9 +83,6 @@ func (d drawing) narrowest(without map[string]bool) *Narrows {
 
 // limits reports whether a cut of that rate holds back the post, or leaves the tablets beyond it behind.
 func (d *drawing) limits(beyond []int, rate float64) (limiting bool) {
-	if d.Stream.Pace < nearly*rate {
-		return false
-	}
 	for _, place := range beyond {
 		c := d.live[place]
 		if c.Made < d.Now-d.patience(c) {
@@ -94,9 +91,28 @@ func (d *drawing) limits(beyond []int, rate float64) (limiting bool) {
 		if nearly*c.Intake > rate {
 			return false // more gets through than the links are said to carry
 		}
-		limiting = limiting || d.Stream.HoldingBack || d.isBehind(c)
+		limiting = limiting || d.fills(c, rate) || d.Stream.Pace >= nearly*rate && (d.Stream.HoldingBack || d.isBehind(c))
 	}
 	return limiting
+}
+
+// fills reports that a tablet's backlog takes all that a cut carries. The post may then be making far less.
+func (d *drawing) fills(c watch.Contact, rate float64) bool {
+	return d.isBehind(c) && c.Intake >= nearly*rate
+}
+
+// straggler is the tablet beyond a cut that fills it with the longest backlog, or empty.
+func (d *drawing) straggler(narrows *Narrows) (name string) {
+	if narrows == nil || !narrows.Limiting {
+		return ""
+	}
+	var most uint64
+	for _, c := range d.live {
+		if c.Flags&watch.CatchingUp != 0 && c.Behind > most && d.fills(c, narrows.Rate) && slices.Contains(narrows.Beyond, d.name(c.ID)) {
+			name, most = d.name(c.ID), c.Behind
+		}
+	}
+	return name
 }
 
 // joinUnreported adds the tablets that others are linked to but that have no fresh report. They count
@@ -158,10 +174,17 @@ func (d *drawing) binding(narrows *Narrows) *Narrows {
 
 func (d *drawing) why(narrows *Narrows) string {
 	s := &d.Stream
-	if d.Refusal != "" || !s.HoldingBack {
+	if d.Refusal != "" || !s.HoldingBack && !s.HeldLately {
 		return d.Refusal
 	}
 	narrows = d.binding(narrows)
+	// The pace swings while a tablet catches up, so this goes by the tablet's own reports.
+	if name := d.straggler(narrows); name != "" {
+		return fmt.Sprintf("%s is catching up; %s", Isolate(name), narrows)
+	}
+	if !s.HoldingBack {
+		return ""
+	}
 	switch asked := max(s.Ceiling, s.MinRate); {
 	case s.Ceiling > 0 && s.Pace >= 0.9*asked && (s.Ceiling >= s.MinRate || nearly*s.Pace <= asked):
 		why := fmt.Sprintf("%s is catching up, and holds the stream to %.0f packets/s", Isolate(d.name(s.Straggler)), asked)

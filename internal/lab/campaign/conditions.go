@@ -79,7 +79,7 @@ type staging struct {
 // Options returns the options for one run of the trial.
 func (t Trial) Options() (sim.Options, error) {
 	s := staging{Trial: t, sticks: map[int]*vfs.Sim{}, options: sim.Options{
-		Workers: 1, StandIn: t.StandIn, UrgentEvery: t.UrgentEvery, CheckSticks: true,
+		Workers: 1, Scrutiny: true, StandIn: t.StandIn, UrgentEvery: t.UrgentEvery, CheckSticks: true,
 		Storage: sim.Storage{SegmentPackets: t.SegmentPackets, Quotas: t.Quotas},
 	}}
 	for _, f := range t.Faults {

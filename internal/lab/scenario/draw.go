@@ -21,6 +21,7 @@ const (
 	ForCampaign
 	ForScans
 	ForClocks
+	ForReaders
 )
 
 // Draw returns 64 random bits that depend only on its arguments, and not on any earlier draw.

@@ -25,6 +25,9 @@ func (s *Sim) sample() {
 			h.reader.record.Sample(s.now)
 		}
 	}
+	if s.options.Scrutiny {
+		s.scrutiny.sample(s)
+	}
 	if s.now == 0 || s.now%time.Second != 0 {
 		return
 	}

@@ -43,7 +43,9 @@ type Options struct {
 	// Actions are done at their times, after the scenario's events.
 	Actions []Action
 	Tamper  Tamper
-	Storage Storage
+	// Scrutiny checks each node's status every second, and adds readers that roam among the nodes. It is for small sites.
+	Scrutiny bool
+	Storage  Storage
 	// CheckSticks exports and reads every disk at the end, and fails a node whose record comes out wrong.
 	CheckSticks bool
 }
@@ -74,6 +76,7 @@ type Sim struct {
 	crew      *crew
 	publisher *publisher
 	evidence  evidence
+	scrutiny  scrutiny
 
 	now        time.Duration
 	nextSample time.Duration

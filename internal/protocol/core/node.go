@@ -87,6 +87,7 @@ type Node struct {
 	fetched         uint64        // of the ledger's Backlog, as the gauge knows it
 	epochAt         time.Duration // when the epoch began here
 	reviewedAt      time.Duration
+	heldUntil       time.Duration // the post counts as having held back lately
 	restUntil       [partyCount]time.Duration
 	counters        Counters
 	freshness       freshness

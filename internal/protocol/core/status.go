@@ -7,11 +7,15 @@ import (
 	"tidecast/internal/base/site"
 )
 
+// heldLately bridges the moments in which a post that holds back has nothing waiting, as its publishers pause.
+const heldLately = 3 * time.Second
+
 // Status is what a node knows of the stream and its links.
 type Status struct {
 	Prefix, Head uint64  // packets held in order, and made by the post as last heard
 	Pace         float64 // packets a second that the post is making
 	HoldingBack  bool    // the post is offered more than it takes
+	HeldLately   bool    // this node is the post, and has held back in the last few seconds
 	MinRate      float64 // tablets slower than this may fall behind
 	PostWait     float64 // seconds that its oldest offer has waited
 	// WorstLag is the largest lag heard of, and Slowest the tablet that has it.
@@ -43,7 +47,7 @@ func (n *Node) Status(now time.Duration) Status {
 	status := Status{
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
-		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait, MinRate: pulse.MinRate,
+		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
 	}
 	for _, p := range n.ports {
 		if p != nil && p.joined {

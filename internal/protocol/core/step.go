@@ -137,6 +137,9 @@ func (n *Node) review(leads bool) {
 	n.gauge.Update(n.now, self)
 	if leads {
 		n.pacer.Update(n.now, &n.gauge.Pulse, admit.Post{Goodput: total, Members: len(n.ledger.Keys().Roster)})
+		if n.gauge.Pulse.HoldingBack {
+			n.heldUntil = n.now + heldLately
+		}
 		n.gauge.Pulse.Confirmed, n.gauge.Pulse.Young = n.ledger.Confirmed(n.now), n.now-n.epochAt < youngTerm
 	}
 	if leads && n.waited != nil {

@@ -30,6 +30,8 @@ type watched struct {
 func (w watched) Leads() bool   { return w.leads() }
 func (w watched) Pace() float64 { return w.gauge.Pulse.Pace }
 
+func (w watched) Head() uint64 { return w.gauge.Pulse.Head }
+
 func (w watched) Post() site.ID { return w.ledger.Status(w.now).Post }
 
 func (w watched) Thawing(now time.Duration) bool {

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,8 +13,8 @@ import (
 const (
 	// returnTime is how long after its Retry-After a publisher is still expected back.
 	returnTime = 3 * time.Second
-	// maxSetbacks bounds Intake.setbacks.
-	maxSetbacks = 64
+	// Intake.setbacks has at most so many publishers, and so many updates of theirs. Past that, the oldest stay.
+	maxSetbacks, maxSetBackUpdates = 1 << 13, 1 << 22
 	// reportLife is how many seconds a publisher's report of its own wait counts. Publishers repeat it each second.
 	reportLife = 3
 )
@@ -33,7 +34,11 @@ type Intake struct {
 
 	paused   []*Pipeline
 	setbacks map[ledger.PublisherID]setback
-	reports  [reportLife]waitReport // the longest of each recent second
+	setBack  int // updates in setbacks
+	sweptAt  time.Duration
+	// delayed are the pipelines whose offers in the ledger may be older than it knows.
+	delayed map[*Pipeline]bool
+	reports [reportLife]waitReport // the longest of each recent second
 }
 
 // setback is what a publisher was told to offer again.
@@ -51,13 +56,40 @@ func (in *Intake) Open(now time.Duration, publisher ledger.PublisherID, sent uin
 	if s, ok := in.setbacks[publisher]; ok && s.settled == sent && now < s.until {
 		p.earlier = s.first
 	}
-	delete(in.setbacks, publisher)
+	in.forget(publisher)
 	return p
 }
 
+func (in *Intake) forget(publisher ledger.PublisherID) {
+	in.setBack -= len(in.setbacks[publisher].first)
+	delete(in.setbacks, publisher)
+}
+
+// trim forgets the publishers that have not come back, and then the youngest while there are too many.
+func (in *Intake) trim(now time.Duration) {
+	full := func() bool { return len(in.setbacks) > maxSetbacks || in.setBack > maxSetBackUpdates }
+	if !full() && now < in.sweptAt+returnTime {
+		return
+	}
+	in.sweptAt = now
+	for publisher, s := range in.setbacks {
+		if now >= s.until {
+			in.forget(publisher)
+		}
+	}
+	if !full() {
+		return
+	}
+	byAge := slices.SortedFunc(maps.Keys(in.setbacks), func(a, b ledger.PublisherID) int {
+		return cmp.Or(cmp.Compare(in.setbacks[a].first[0], in.setbacks[b].first[0]), slices.Compare(a[:], b[:]))
+	})
+	for keep := len(byAge); keep > maxSetbacks*7/8 || full(); keep-- { // with room to spare, so that this is seldom done
+		in.forget(byAge[keep-1])
+	}
+}
+
 func (in *Intake) remember(now time.Duration, p *Pipeline, retryAfter time.Duration) {
-	maps.DeleteFunc(in.setbacks, func(_ ledger.PublisherID, s setback) bool { return now >= s.until })
-	if retryAfter == 0 || len(in.setbacks) >= maxSetbacks {
+	if retryAfter == 0 {
 		return
 	}
 	s := setback{settled: p.settled, full: p.weight >= WindowBytes, until: now + retryAfter + returnTime}
@@ -68,7 +100,16 @@ func (in *Intake) remember(now time.Duration, p *Pipeline, retryAfter time.Durat
 	if in.setbacks == nil {
 		in.setbacks = map[ledger.PublisherID]setback{}
 	}
-	in.setbacks[p.publisher] = s
+	in.forget(p.publisher)
+	in.setbacks[p.publisher], in.setBack = s, in.setBack+len(s.first)
+	in.trim(now)
+}
+
+func (in *Intake) noteDelayed(p *Pipeline) {
+	if in.delayed == nil {
+		in.delayed = map[*Pipeline]bool{}
+	}
+	in.delayed[p] = true
 }
 
 // Resume feeds the pipelines that are due.
@@ -119,6 +160,13 @@ func (b *Backlog) add(updates int, waited time.Duration, more bool) {
 func (in *Intake) Backlog(now time.Duration) (b Backlog) {
 	count, since := in.Post.Waiting()
 	b.add(count, now-since, false)
+	for p := range in.delayed {
+		if first, waits := p.firstSentOfThoseOfferedSince(since); waits && count > 0 {
+			b.Oldest = max(b.Oldest, now-first)
+		} else {
+			delete(in.delayed, p)
+		}
+	}
 	for _, p := range in.paused {
 		if !p.halted {
 			// Answers on their way to the publisher leave a full window a little short here.

@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tidecast/internal/protocol/ledger"
@@ -45,6 +47,7 @@ type sending struct {
 	body        []byte
 	counter     uint64
 	first, sent time.Duration
+	offeredAt   time.Duration
 	outcome     ledger.Outcome
 	answered    bool
 	rewinds     int // so that the answer to an offer from before the last is ignored
@@ -100,7 +103,7 @@ func (p *Pipeline) offer(now time.Duration) {
 	s := p.queue[p.offered]
 	p.offered++
 	counter, rewinds := p.settled+uint64(p.offered), s.rewinds
-	p.offering = s
+	p.offering, s.offeredAt = s, now
 	p.intake.Post.Offer(now, ledger.Offer{
 		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Streamed: now < p.streamsUntil,
 		Done: func(at time.Duration, o ledger.Outcome) {
@@ -118,7 +121,19 @@ func (p *Pipeline) offer(now time.Duration) {
 			}
 		},
 	})
-	p.offering = nil
+	if p.offering = nil; s.first < now && !s.answered && s.rewinds == rewinds {
+		p.intake.noteDelayed(p)
+	}
+}
+
+// firstSentOfThoseOfferedSince is when the oldest update was first sent, of those that may still be in the ledger's waiting room.
+func (p *Pipeline) firstSentOfThoseOfferedSince(since time.Duration) (first time.Duration, waits bool) {
+	offered := p.queue[:p.offered]
+	at, _ := slices.BinarySearchFunc(offered, since, func(s *sending, since time.Duration) int { return cmp.Compare(s.offeredAt, since) })
+	if at == len(offered) || offered[at].answered {
+		return 0, false
+	}
+	return offered[at].first, true
 }
 
 // rewind has the updates from that place in the queue offered again later.

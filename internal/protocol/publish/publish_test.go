@@ -12,11 +12,14 @@ import (
 type post struct {
 	room  int
 	taken []ledger.Offer
+	// waiting and since are what it says of its waiting room.
+	waiting int
+	since   time.Duration
 	// objection, if set, is the answer at once to an offer.
 	objection func(ledger.Offer) *ledger.Outcome
 }
 
-func (p *post) Waiting() (int, time.Duration) { return 0, 0 }
+func (p *post) Waiting() (int, time.Duration) { return p.waiting, p.since }
 
 func (p *post) Offer(now time.Duration, o ledger.Offer) {
 	switch {
@@ -121,5 +124,29 @@ func TestAPausedPipelineGoesOnOnceAllThatItOfferedIsAccepted(t *testing.T) {
 	post.accept(time.Millisecond)
 	if in.Resume(time.Millisecond); len(post.taken) != 1 {
 		t.Errorf("the post is idle until %v", in.Deadline())
+	}
+}
+
+func TestTheOldestWaitIsKeptAmongManyPublishersAndInTheWaitingRoom(t *testing.T) {
+	for _, publishers := range []int{300, 2 * maxSetbacks} {
+		post := &post{room: publishers}
+		in := &Intake{Post: post}
+		send := func(now time.Duration, i int) {
+			in.Open(now, ledger.PublisherID{byte(i), byte(i >> 8)}, 0, func(ledger.Outcome) {}).Send(now, make([][]byte, 1))
+		}
+		for i := range publishers {
+			send(time.Duration(i), i)
+		}
+		for _, o := range slices.Backward(post.taken) {
+			o.Done(3*time.Second, ledger.Outcome{Verdict: ledger.Refused, RetryAfter: time.Second})
+		}
+		if b := in.Backlog(4 * time.Second); b.Oldest != 4*time.Second || len(in.setbacks) > maxSetbacks {
+			t.Errorf("of %d publishers it keeps %d, with %+v", publishers, len(in.setbacks), b)
+		}
+		post.room, post.waiting, post.since = 1, 1, 4*time.Second
+		send(4*time.Second, 0)
+		if b := in.Backlog(10 * time.Second); b.Oldest != 10*time.Second {
+			t.Errorf("with a retry in the waiting room, the backlog is %+v", b)
+		}
 	}
 }

@@ -52,6 +52,8 @@ type Host interface {
 	Condition() (report Report, known bool)
 	// Thawing reports that the node has just been frozen, so that what it reads may have lain in its socket for long.
 	Thawing(now time.Duration) bool
+	// Head is how many packets the post has made.
+	Head() uint64
 	// Post is the holder of the node's term.
 	Post() site.ID
 	// NewLife draws a number at random.
@@ -85,6 +87,7 @@ type Watch struct {
 	order  []source // of queued, first to leave first
 	heard  map[site.ID]Contact
 	sizes  []logSize
+	heads  []head
 
 	life        uint16
 	accusations []Remark
@@ -160,6 +163,9 @@ func (w *Watch) Heard(now time.Duration, at control.Port, message []byte) {
 
 func (w *Watch) take(now time.Duration, report Report) {
 	if w.host.Leads() {
+		if report.Flags&CatchingUp != 0 {
+			report.Lag = max(report.Lag, w.leastLag(report))
+		}
 		contact := w.heard[report.ID]
 		contact.update(now, report)
 		w.heard[report.ID] = contact
@@ -225,6 +231,7 @@ func (w *Watch) review(now time.Duration) {
 		w.followedAt = now
 	}
 	w.noteGrowth(now)
+	w.noteHead(now)
 	w.spreadPost()
 	remarks := w.remarks()
 	if w.reviewPeriod(now); now < w.reportAt {

@@ -32,6 +32,7 @@ func newStation(t *testing.T, id site.ID, rate float64, next *station) *station 
 
 func (s *station) Condition() (Report, bool)   { return Report{ID: 1, Build: "1.2\x1b"}, true }
 func (s *station) Thawing(time.Duration) bool  { return false }
+func (s *station) Head() uint64                { return 0 }
 func (s *station) Post() site.ID               { return site.PostID }
 func (s *station) Uphill(control.Port) float64 { return s.rate }
 func (s *station) Leads() bool                 { return s.next == nil }

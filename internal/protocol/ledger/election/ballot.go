@@ -62,6 +62,10 @@ func (e *Election) nextBallot(promotion bool) ([]byte, packet.Term) {
 	if _, err := io.ReadFull(e.random, nonce[:]); err != nil {
 		panic(err) // a term with no nonce could be mistaken for another
 	}
+	// Two promotions made apart get one count. Their nonces then order their updates' places, so those begin with the time.
+	if at := e.node.TimeOfDay(); !at.IsZero() {
+		binary.BigEndian.PutUint32(nonce[:], uint32(min(max(at.Unix(), 0), math.MaxUint32)))
+	}
 	term := packet.Term{Count: min(count, lastCount-1) + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
 	return e.keys.SignBallot(term), term
 }

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/quorum"
+)
+
+// hearsay is how long after something has ceased to be so a node may still say it: 5 s for a post's witnesses to
+// lapse, and time for word to cross a small mesh. These checks look once a second.
+const hearsay = 8 * time.Second
+
+// truth holds what each node says of the present against what the simulator knows.
+type truth struct {
+	// servedAt is when each node was last in reach of a post that had two other nodes in reach.
+	servedAt []time.Duration
+	// accepted has the publisher's last answer at each second.
+	accepted []ledger.Cursor
+	// terms has each node's, and enteredAt since when, in its present life.
+	terms     []ledger.TermID
+	lives     []uint64
+	enteredAt []time.Duration
+}
+
+// check fails a node whose status is false. It is due each second.
+func (t *truth) check(s *Sim) {
+	if count := len(s.hosts); t.terms == nil {
+		t.servedAt, t.enteredAt = make([]time.Duration, count), make([]time.Duration, count)
+		t.terms, t.lives = make([]ledger.TermID, count), make([]uint64, count)
+	}
+	t.accepted = append(t.accepted, s.publisher.lastAccepted)
+	for _, h := range s.hosts {
+		if !h.running() || !h.node.Ledger().Leads() {
+			continue
+		}
+		if island := s.islandOf(h.number); len(island) > quorum.Size {
+			for _, node := range island {
+				t.servedAt[node] = s.now
+			}
+		}
+	}
+	for _, h := range s.hosts {
+		if !h.running() {
+			continue
+		}
+		if err := t.judge(s.now, h); err != nil {
+			h.fail(fmt.Errorf("its status is false: %w", err))
+		}
+	}
+}
+
+// islandOf lists the running nodes that the air could join to one.
+func (s *Sim) islandOf(node int) []int {
+	island := []int{node}
+	for i := 0; i < len(island); i++ {
+		for other, h := range s.hosts {
+			if h.running() && s.world.Pair(island[i], other).PPS > 0 && !slices.Contains(island, other) {
+				island = append(island, other)
+			}
+		}
+	}
+	return island
+}
+
+func (t *truth) judge(now time.Duration, h *host) error {
+	status, n := h.node.Ledger().Status(h.clock()), h.number
+	if status.Term != t.terms[n] || h.lives != t.lives[n] {
+		t.terms[n], t.lives[n], t.enteredAt[n] = status.Term, h.lives, now
+	}
+	whole, live := h.node.Stale(h.clock())
+	currentAt := now - live.Age
+	switch served := t.servedAt[n]; {
+	case status.State == ledger.StateAccepting && now > served+hearsay:
+		return fmt.Errorf("it says that it accepts, and has not had two nodes in reach since %v", served)
+	case live.Known && currentAt > served+hearsay:
+		return fmt.Errorf("it says that it was current at %v, and has not been in reach of a working post since %v", currentAt, served)
+	case whole.Known && whole.Age == 0 && status.Role == ledger.RolePost && status.Lacking > 0:
+		return fmt.Errorf("it says that it has everything, and lacks %d packets", status.Lacking)
+	}
+	if due := currentAt - hearsay; live.Known && due > t.enteredAt[n] {
+		if last := t.accepted[due/time.Second]; last.Term == status.Term && last.Seq > status.Delivered {
+			return fmt.Errorf("it says that it was current at %v, and lacks update %d, which was accepted by %v", currentAt, last.Seq, due)
+		}
+	}
+	return nil
+}
