@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -109,8 +110,8 @@ func (r *reader) request(ctx context.Context, node int) {
 		return // the node is down
 	}
 	if resume := response.Header.Get("Tidecast-Resume"); r.late != nil && r.cursor == "" && resume != "" {
-		r.cursor = resume
-		r.m.with(func(*history.Record) { r.late.Answered = r.m.now() })
+		r.place(resume)
+		r.m.with(func(*history.Record) { r.late.Answered = cmp.Or(r.late.Answered, r.m.now()) })
 	}
 	prefix := "data: "
 	if response.StatusCode != http.StatusOK {
@@ -120,12 +121,32 @@ func (r *reader) request(ctx context.Context, node int) {
 	_ = response.Body.Close() // it has been read to its end
 }
 
+// place takes the cursor that a reader from the latest is given, unless the node has none for it yet.
+func (r *reader) place(cursor string) {
+	if cursor != "latest" {
+		r.cursor = cursor
+	}
+}
+
+func isEarlierTerm(cursor, than string) bool {
+	order := func(cursor string) (count, nonce uint64) {
+		_, _ = fmt.Sscanf(parseCursor(cursor).Term, "%d.%x", &count, &nonce) // a bare number has no term
+		return count, nonce
+	}
+	count, nonce := order(cursor)
+	laterCount, laterNonce := order(than)
+	return cmp.Or(cmp.Compare(count, laterCount), cmp.Compare(nonce, laterNonce)) < 0
+}
+
 // consume takes each whole line that has the prefix. A line that a crash cut short is not a delivery.
 func (r *reader) consume(from io.Reader, prefix string) {
 	for lines := bufio.NewReaderSize(from, 1<<16); ; {
 		line, err := lines.ReadBytes('\n')
 		if err != nil {
 			return
+		}
+		if id, isID := bytes.CutPrefix(line, []byte("id: ")); isID && r.late != nil && r.cursor == "" {
+			r.place(string(bytes.TrimSpace(id)))
 		}
 		data, ok := bytes.CutPrefix(line, []byte(prefix))
 		if !ok {
@@ -136,6 +157,7 @@ func (r *reader) consume(from io.Reader, prefix string) {
 		case got.Kind == "branch":
 			r.cursor = got.Resume
 			r.m.read(r.reading, history.Event{Cursor: parseCursor(got.Resume), Notice: true, Node: r.node}, nil)
+		case got.Kind == "unknown_term" && isEarlierTerm(got.Resume, r.cursor): // it keeps its cursor, and waits on
 		case err != nil || got.Cursor == "":
 			r.m.surprise("%s got %.200s", r.reading.Name, data)
 		default:

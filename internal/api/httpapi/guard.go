@@ -41,6 +41,11 @@ func guard(token string, next http.Handler) http.Handler {
 			turnAway(http.StatusForbidden, "requests from another origin's web page are refused")
 		case token != "" && subtle.ConstantTimeCompare([]byte(presented(r)), []byte(token)) != 1:
 			w.Header().Set("WWW-Authenticate", `Basic realm="tidecast"`)
+			if r.URL.Path == "/" && r.Method == http.MethodGet { // a person reads this one
+				const hint = "The token is missing or wrong. Reload the page, and give the token as the password, with any user name."
+				answerUnread(w, r, func() { http.Error(w, hint, http.StatusUnauthorized) })
+				return
+			}
 			turnAway(http.StatusUnauthorized, "the token is missing or wrong")
 		default:
 			next.ServeHTTP(w, r)

@@ -3,10 +3,12 @@ package httpapi_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,7 +72,7 @@ func crowd() overview.Overview {
 	s.Roster[41].Name, s.Roster[42].Name, s.Roster[43].Name, s.Roster[48].Name = "Boat 2", "Boat 21", "O’Brien", "Łódź"
 	s.Roster[2].Name, s.Roster[8].Name = "قارب", "סירה"
 	s.Contacts[50].Free = 1e9
-	s.Contacts[720].Behind = 90000
+	s.Contacts[720].Behind, s.Contacts[720].Lag = 90000, 13*time.Minute
 	s.Roster = append(s.Roster, site.Member{ID: tablets + 1, Name: "Late"})
 	o := s.Draw()
 	history := make([]overview.Second, 300)
@@ -190,6 +192,8 @@ func TestNoFilterHidesWhatASearchShouldFind(t *testing.T) {
 		tab.Type("#search", "lodz")
 		tab.Await("1 of 1 tablet", "Łódź\tCurrent")
 	}
+	tab.Type("#search", "nobody")
+	tab.Await("0 of 801 tablets")
 	tab.Do(chromedp.Click("#beyond"))
 	tab.Await("Beyond the narrowest place 200", "100 of 200 tablets")
 	tab.Picture("beyond")
@@ -203,4 +207,39 @@ func TestAWrongTokenIsNotShownAsAnOutage(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	showing(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }).Await("running, but the token is wrong")
+}
+
+func TestAReplacedPostsPageSaysWhenItIsOutOfDate(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	if _, err := mesh.Office.Spare("tablet-1"); err != nil {
+		t.Fatal(err)
+	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	tab := browsertest.Open(t, "http://"+mesh.Nodes[0].HTTP)
+	tab.Await("Current 3")
+	if err := mesh.Nodes[1].Promote(); err != nil {
+		t.Fatal(err)
+	}
+	tab.Await("tablet-1 has taken over. Point publishers at tablet-1")
+	mesh.Nodes[1].Stop()
+	tab.Await("It was last up to date")
+}
+
+func TestAWrongTokenForThePageGetsAHint(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 3)
+	mesh.Nodes[0].Token = "a-token-of-some-length"
+	mesh.StartNode(0)
+	answer, err := http.Get("http://" + mesh.Nodes[0].HTTP)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusUnauthorized || !strings.Contains(string(text), "give the token as the password") {
+		t.Errorf("%s: %s", answer.Status, text)
+	}
 }

@@ -122,6 +122,37 @@ func TestThePostKnowsItsOwnBuildAsTabletsReportTheirs(t *testing.T) {
 	}
 }
 
+func TestTabletsOfAnotherVersionAreNamed(t *testing.T) {
+	s := twoRings(30)
+	s.Build, s.Contacts[5].Build, s.Contacts[28].Build, s.Contacts[29].Build = "1.0.0", "1.0.0", "0.9.0", "0.9.0"
+	if o := s.Draw(); len(o.Warnings) != 1 || !strings.HasPrefix(o.Warnings[0], "Boat 28, Boat 29 are each running version 0.9.0") {
+		t.Errorf("the warnings are %q", o.Warnings)
+	}
+}
+
+func TestAPostThatAcceptsSaysToStopItsCopy(t *testing.T) {
+	s := twoRings(10)
+	s.Contacts[3].Remarks = []watch.Remark{{Kind: watch.Twin, About: s.Post}}
+	if o := s.Draw(); len(o.Warnings) != 1 || !strings.HasSuffix(o.Warnings[0], "This one is accepting updates, so stop the other.") {
+		t.Errorf("the warnings are %q", o.Warnings)
+	}
+}
+
+func TestTheReasonStaysWhileThePaceSwingsBehindATabletThatFillsItsLink(t *testing.T) {
+	s := twoRings(10)
+	s.Roster = append(s.Roster, site.Member{ID: 10, Name: "Late"})
+	s.Contacts = append(s.Contacts, watch.Contact{Report: watch.Report{
+		ID: 10, Flags: watch.CatchingUp, Behind: 2000, Lag: 30 * time.Second, Intake: 39, Links: []watch.Link{{Peer: 3, Rate: 40}},
+	}})
+	s.Contacts[3].Links = append(s.Contacts[3].Links, watch.Link{Peer: 10, Rate: 40})
+	for i, pace := range []float64{2, 6, 36, 100} {
+		s.Stream.Pace, s.Stream.HoldingBack, s.Stream.HeldLately = pace, i%2 == 0, true
+		if o := s.Draw(); o.Why != "Late is catching up; the links to Late carry only 40 packets/s" || !o.Narrowest.Limiting {
+			t.Errorf("at a pace of %v the reason is %q", pace, o.Why)
+		}
+	}
+}
+
 func BenchmarkDraw(b *testing.B) {
 	for _, members := range []int{800, 10000} {
 		b.Run(fmt.Sprint(members), func(b *testing.B) {

@@ -21,3 +21,20 @@ func TestARetryIsOfferedOnceAndOldSecondsAreForgotten(t *testing.T) {
 		t.Errorf("three days on, the history is %v", got)
 	}
 }
+
+func TestARepeatFromBeforeTheStartIsNotOffered(t *testing.T) {
+	var tally Tally
+	for _, publisher := range []packet.Publisher{{1}, {1}} {
+		tally.Offered(0, publisher, 0, 600)
+		for counter := range uint64(600) {
+			tally.Accepted(time.Second, publisher, counter+1, true)
+		}
+	}
+	for _, repeat := range []bool{false, true} {
+		tally.Offered(time.Second, packet.Publisher{2}, 0, 1)
+		tally.Accepted(time.Second, packet.Publisher{2}, 1, repeat)
+	}
+	if got := tally.History(2 * time.Second); !slices.Equal(got, []Second{{0, 0}, {1, 1}}) {
+		t.Errorf("the history is %v", got)
+	}
+}

@@ -51,11 +51,8 @@ func (l *listing) isFixed() bool {
 // lookUp finds all the host's addresses, since any of them may be the one that works.
 func (l *listing) lookUp(ctx context.Context) ([]netip.AddrPort, error) {
 	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", l.host)
-	if failed, ok := errors.AsType[*net.DNSError](err); ok && !failed.IsNotFound {
-		// The resolver's words have a new port each time, which would make one trouble look like many.
-		return nil, fmt.Errorf("peer %s: lookup failed: no name server has answered", l.host)
-	} else if err != nil {
-		return nil, fmt.Errorf("peer %s: %w", l.host, err)
+	if err != nil {
+		return nil, l.failed(err)
 	}
 	_, givenZone, _ := strings.Cut(l.host, "%")
 	var addresses []netip.AddrPort
@@ -72,6 +69,14 @@ func (l *listing) lookUp(ctx context.Context) ([]netip.AddrPort, error) {
 	}
 	slices.SortFunc(addresses, netip.AddrPort.Compare)
 	return addresses, nil
+}
+
+// failed leaves out a resolver's own words. They have a new port each time, which would make one trouble look like many.
+func (l *listing) failed(lookup error) error {
+	if failed, ok := errors.AsType[*net.DNSError](lookup); ok && !failed.IsNotFound {
+		return fmt.Errorf("peer %s: lookup failed: no name server has given an answer", l.host)
+	}
+	return fmt.Errorf("peer %s: %w", l.host, lookup)
 }
 
 // Resolve looks up one address of a peer, given as host or host:port.

@@ -72,3 +72,16 @@ func TestAReaderIsToldOfATermThatDoesNotComeOnlyWhereAnotherPostWorks(t *testing
 		t.Errorf("the notice is %+v", notice)
 	}
 }
+
+func TestAReaderAtTheEndOfACutOffTabletsLogIsSaidToWait(t *testing.T) {
+	m := running(t, chain)
+	p := m.publisher(1)
+	p.publish(10)
+	m.settle(p)
+	m.partition(4)
+	p.publish(3000)
+	m.nodes[4].ledger.Adopt(m.now, m.nodes[0].ledger.state.Mark)
+	if m.run(5 * time.Second); m.status(4).Wait.First != 11 {
+		t.Errorf("its status does not say what the reader waits for\n%s", m)
+	}
+}

@@ -63,3 +63,21 @@ func TestTwinsAreNamedButNotARestart(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestNeitherARunOfRestartsNorARepeatedBeaconAccusesAMember(t *testing.T) {
+	const replayed, replayedOldBuild = 1000, 1001
+	l := lookoutAt(t, 1)
+	l.Prove = func(peer radio.Addr) bool { return peer < replayed }
+	from := func(peer int, wire byte, id site.ID) radio.Sighting {
+		return radio.Sighting{Peer: radio.Addr(peer), Beacon: shownBy(l, wire, id).Beacon}
+	}
+	for second := range 60 {
+		l.Scan(time.Duration(second)*time.Second, []radio.Sighting{
+			from(100+second/2, beaconVersion, 4), from(101+second/2, beaconVersion, 4),
+			from(5, beaconVersion, 5), from(replayed, beaconVersion, 5), from(replayedOldBuild, 1, 6),
+		})
+		if l.Twins() != nil || l.Strangers() != nil {
+			t.Fatalf("after %d s it names the twins %v and the strangers %v", second, l.Twins(), l.Strangers())
+		}
+	}
+}

@@ -72,3 +72,29 @@ func TestGrowthIsThatOfTheLastHour(t *testing.T) {
 		t.Errorf("the log grew by %+v, in %d sizes", got, len(post.sizes))
 	}
 }
+
+func TestAnyNumberOfCopiesThatReportInTurnAreTwins(t *testing.T) {
+	for _, copies := range []uint16{3, 2 * mostLives} {
+		post := newStation(t, 0, 0, nil)
+		for ; post.now < 30*time.Second; post.runUntil(post.now + leastPeriod) {
+			for life := range copies {
+				post.hear(5, life)
+			}
+		}
+		if post.heard[5].TwinAt < 25*time.Second {
+			t.Errorf("%d copies were last seen at %v", copies, post.heard[5].TwinAt)
+		}
+	}
+}
+
+func TestARelayDropsTheReportsOfTabletsThatStoppedWhileThePostWasAway(t *testing.T) {
+	post := newStation(t, 0, 0, nil)
+	relay := newStation(t, 1, 0, post)
+	relay.hear(5, 1)
+	relay.runUntil(16 * time.Second)
+	relay.hear(6, 1)
+	relay.rate = 400
+	if relay.runUntil(20 * time.Second); post.heard[5].Arrived > 0 || post.heard[6].Arrived == 0 {
+		t.Errorf("the post has %+v", post.Contacts())
+	}
+}
