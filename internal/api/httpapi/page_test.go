@@ -238,7 +238,7 @@ func TestAWrongTokenForThePageGetsAHint(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer answer.Body.Close()
+	defer func() { _ = answer.Body.Close() }()
 	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusUnauthorized || !strings.Contains(string(text), "give the token as the password") {
 		t.Errorf("%s: %s", answer.Status, text)
 	}

@@ -65,7 +65,7 @@ func TestACursorFromATermThatNeverComesIsToldAndNotServed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer answer.Body.Close()
+	defer func() { _ = answer.Body.Close() }()
 	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusOK || !strings.Contains(string(text), "event: "+apiwire.UnknownTerm) {
 		t.Errorf("a browser gets %s: %s", answer.Status, text)
 	}

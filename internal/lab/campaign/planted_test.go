@@ -55,6 +55,22 @@ var bugs = []struct {
 		"a read that is silent about a missing end", "../host/stick/read.go",
 		"if !enough {\n\t\tif end", "if false {\n\t\tif end", "the record", 1,
 	},
+	{
+		"a post that takes itself for confirmed", "ledger/witness.go",
+		"l.post.tally.Witnesses(now) >= quorum.Size", "now+quorum.Size > 0", "its status", 1,
+	},
+	{
+		"receipts that never lapse", "ledger/quorum/beat.go",
+		"r.liveUntil = now + echoLife", "r.liveUntil = control.Never", "its status", 3,
+	},
+	{
+		"a notice that names the old term", "ledger/replica_read.go",
+		"Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}", "l.cursorAt(shared)", "had stranded", 3,
+	},
+	{
+		"a reader of the latest that is placed out of touch", "ledger/replica_latest.go",
+		"!place.fixed && touch.Live", "!place.fixed", "asked for the latest", 3,
+	},
 }
 
 func TestPlantedBugs(t *testing.T) {
@@ -68,7 +84,11 @@ func TestPlantedBugs(t *testing.T) {
 			output, err := exec.CommandContext(t.Context(), "go", "run", overlay, "tidecast/cmd/tidecast",
 				"sim", "--campaign", "--seeds", fmt.Sprint(seeds)).CombinedOutput()
 
-			caught := regexp.MustCompile(`(?m)^seed \d+: .*`+bug.breaks+` is broken.*\n  replay: tidecast sim`).FindAllString(string(output), -1)
+			says := bug.breaks + ` is broken.*\n  replay: tidecast sim`
+			if strings.Contains(bug.breaks, " ") { // no promise's name, but the words with which the simulator fails a node
+				says = bug.breaks
+			}
+			caught := regexp.MustCompile(`(?m)^seed \d+: .*`+says).FindAllString(string(output), -1)
 			if err == nil || len(caught) == 0 {
 				t.Fatalf("no seed broke %s: %v\n%s", bug.breaks, err, output)
 			}

@@ -10,7 +10,7 @@ import (
 )
 
 // hearsay is how long after something has ceased to be so a node may still say it: 5 s for a post's witnesses to
-// lapse, and time for word to cross a small mesh. These checks look once a second.
+// lapse, and time for word to cross a small mesh.
 const hearsay = 8 * time.Second
 
 // truth holds what each node says of the present against what the simulator knows.
@@ -25,13 +25,12 @@ type truth struct {
 	enteredAt []time.Duration
 }
 
-// check fails a node whose status is false. It is due each second.
-func (t *truth) check(s *Sim) {
+// observe is due at each sample, since a post may be in reach for under a second, and be heard.
+func (t *truth) observe(s *Sim) {
 	if count := len(s.hosts); t.terms == nil {
 		t.servedAt, t.enteredAt = make([]time.Duration, count), make([]time.Duration, count)
 		t.terms, t.lives = make([]ledger.TermID, count), make([]uint64, count)
 	}
-	t.accepted = append(t.accepted, s.publisher.lastAccepted)
 	for _, h := range s.hosts {
 		if !h.running() || !h.node.Ledger().Leads() {
 			continue
@@ -42,6 +41,11 @@ func (t *truth) check(s *Sim) {
 			}
 		}
 	}
+}
+
+// check fails a node whose status is false. It is due each second.
+func (t *truth) check(s *Sim) {
+	t.accepted = append(t.accepted, s.publisher.lastAccepted)
 	for _, h := range s.hosts {
 		if !h.running() {
 			continue
