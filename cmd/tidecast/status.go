@@ -91,7 +91,7 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 		row(true, "WARNING\t%s", warning)
 	}
 	row(len(s.Links) == 0 && len(s.Warnings) > 0, "Links\tnone")
-	row(len(s.Links) == 0 && len(s.Warnings) == 0, "Links\tnone: no other node of this site is in reach")
+	row(len(s.Links) == 0 && len(s.Warnings) == 0, "Links\tnone: no other node of this site is in reach, or none has a link to spare")
 	row(len(s.Links) > 0, "\nLink to\tCan send\tUseful in\tRound trip\tSilent for\tDatagram\tPath\tVersion")
 	for _, l := range s.Links {
 		row(true, "%s\t%.0f/s\t%.0f/s\t%.1f ms\t%.1f s\t%d B\t%s\t%s",

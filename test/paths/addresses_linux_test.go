@@ -24,6 +24,7 @@ func TestDiscoveryWhateverTheAddresses(t *testing.T) {
 		"point to point":     {post: "10.0.0.1 peer 10.9.9.9", tablet: "10.9.9.9 peer 10.0.0.1"},
 		"masks that differ":  {post: "10.0.0.1/16", tablet: "10.0.0.2/24"},
 		"unrelated subnets":  {post: "10.0.0.1/24", tablet: "192.168.7.2/24"},
+		"and a gateway each": {post: "10.0.0.1/24", tablet: "192.168.7.2/24", both: "ip route add default via 10.9.9.9 dev lan onlink"},
 		"link-local on many": {post: "169.254.0.1/16", tablet: "169.254.0.2/16", both: "ip link add idle type bridge; ip link set idle up; ip route prepend 169.254.0.0/16 dev idle"},
 		"IPv6 alone":         {both: ipv6On},
 		"IPv4 on one only":   {post: "10.0.0.1/24", both: ipv6On},
@@ -198,4 +199,47 @@ func TestCardsThatCannotBeListedAndNoDefaultRoute(t *testing.T) {
 		s.post.start()
 		s.stream(100)
 	})
+}
+
+func TestNodesThatListenOnTheirSecondAddressesFindEachOther(t *testing.T) {
+	s := newSite(t)
+	s.plainCable("lan", 1)
+	s.tablet.sh("ip address add 10.0.1.50/24 dev lan")
+	s.post.start()
+	s.tablet.filter("lan", "ip daddr 10.0.1.2")
+	s.post.filter("lan", "ip saddr 10.0.1.50 udp dport 7378") // so the tablet must be the one to dial
+	s.tablet.start("--listen", "10.0.1.50:7379")
+	s.stream(100)
+}
+
+func TestANodeStartsBeforeItHasItsAddress(t *testing.T) {
+	longtest.Only(t)
+	s := newSite(t)
+	s.plainCable("lan", 1)
+	s.post.start()
+	s.tablet.start("--listen", "10.0.1.50:7379")
+	s.tablet.awaitTrouble("no network card is up")
+	s.tablet.sh("ip address add 10.0.1.50/24 dev lan")
+	s.stream(100)
+}
+
+// twoWaysOut gives the tablet a default route by each of two routers, of which it prefers the first.
+func (s *site) twoWaysOut() {
+	hub := s.newHost("hub")
+	cable(s.post, hub, "outer", "10.0.0.1/24", "10.0.0.254/24")
+	s.post.sh("ip route add 10.8.0.0/16 via 10.0.0.254")
+	hub.sh("echo 1 >/proc/sys/net/ipv4/ip_forward")
+	for i, card := range []string{"first", "second"} {
+		cable(hub, s.tablet, card, fmt.Sprintf("10.8.%d.1/24", i), fmt.Sprintf("10.8.%d.2/24", i))
+		s.tablet.sh("ip route add default via 10.8.%d.1 metric %d", i, 100+i)
+	}
+	hub.sh("nft 'add table watch; add chain watch in { type filter hook prerouting priority 0; }; add rule watch in iif first ip saddr 10.8.1.2 drop'")
+}
+
+func TestANodeKeepsToTheCardThatItListensOn(t *testing.T) {
+	s := newSite(t)
+	s.twoWaysOut()
+	s.post.start()
+	s.tablet.start("--listen", "10.8.1.2:7379", "--peer", "10.0.0.1")
+	s.stream(100)
 }

@@ -42,16 +42,17 @@ type lan struct {
 	broadcasts []broadcast
 	own        []netip.Addr
 	names      map[int]string // of the cards
-	hidden     error          // why the cards cannot be listed
+	home       home
+	hidden     error // why the cards cannot be listed
 }
 
 // surveyLAN finds the networks of a socket bound to local.
 func surveyLAN(local netip.Addr) lan {
 	cards, err := listCards()
 	if err != nil {
-		return lan{broadcasts: []broadcast{{Route: Route{To: everyIPv4}}}, hidden: err}
+		return lan{broadcasts: []broadcast{{Route: Route{To: everyIPv4}}}, home: homeAmong(nil, local), hidden: err}
 	}
-	found := lan{names: map[int]string{}}
+	found := lan{names: map[int]string{}, home: homeAmong(cards, local)}
 	for _, c := range cards {
 		found.names[c.index] = c.name
 		for _, own := range c.addresses {

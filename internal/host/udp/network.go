@@ -22,6 +22,8 @@ const (
 	greetingRest = 20 * time.Millisecond
 	// lookupsAtOnce bounds the sockets that a name server out of reach can tie up.
 	lookupsAtOnce = 32
+	// shutOutTime is far longer than a peer with a link to spare takes to give it.
+	shutOutTime = 15 * time.Second
 	// namesShown is how many names that do not resolve are reported one by one.
 	namesShown = 3
 )
@@ -48,6 +50,7 @@ type driver struct {
 
 	unsentSeen   uint64
 	refusedUntil time.Duration // a refusal to send counts as trouble until then
+	shutOutSince time.Duration // it has since heard peers, and had no link
 }
 
 // Attach is a radio.Attach.
@@ -75,11 +78,13 @@ func (n Network) Attach(loop radio.Loop, slots int) (radio.Driver, error) {
 
 	var ctx context.Context
 	ctx, d.stop = context.WithCancel(context.Background())
+	first := d.survey()
+	d.lan, d.home = first, first.home
 	d.workers.Go(func() { d.feed(loop, 0, d.hear) })
 	if n.Discovery {
-		first := surveyLAN(d.Addr().Addr())
-		d.lan = first
 		d.workers.Go(func() { d.discovery.feed(loop, greetingRest, d.hearBroadcast) })
+	}
+	if n.Discovery || d.home.address.IsValid() && !d.home.address.IsLoopback() {
 		d.workers.Go(func() { d.followLAN(ctx, first) })
 	}
 	turns := make(chan struct{}, lookupsAtOnce)
@@ -105,11 +110,22 @@ func (d *driver) listen(n Network) (err error) {
 	return d.discovery.followRoutes()
 }
 
+func (d *driver) survey() lan {
+	found := surveyLAN(d.Addr().Addr())
+	if d.discovery == nil {
+		found.broadcasts = nil
+	}
+	return found
+}
+
 func (d *driver) followLAN(ctx context.Context, last lan) {
 	for sleep(ctx, surveyTime) {
-		if found := surveyLAN(d.Addr().Addr()); !reflect.DeepEqual(found, last) {
+		if found := d.survey(); !reflect.DeepEqual(found, last) {
 			last = found
-			d.loop(func(time.Duration, radio.Listener) { d.setLAN(found) })
+			d.loop(func(time.Duration, radio.Listener) {
+				d.setLAN(found)
+				d.home = found.home
+			})
 		}
 	}
 }
@@ -160,6 +176,9 @@ func (d *driver) Wake(now time.Duration, node radio.Listener) {
 		d.relist()
 	}
 	d.Radio.Wake(now, node)
+	if len(d.sightings) == 0 || slices.ContainsFunc(d.links, func(l *link) bool { return l.state == open }) {
+		d.shutOutSince = now
+	}
 }
 
 // Report implements radio.Reporter.
@@ -189,6 +208,9 @@ func (d *driver) trouble(now time.Duration) (all []string) {
 	// Some address or card is nearly always out of reach, which matters only to a node with no link.
 	if now < d.refusedUntil && (len(d.links) == 0 || errors.Is(d.lastRefusal, syscall.ENOBUFS)) {
 		all = append(all, "cannot "+d.lastRefusal.Error())
+	}
+	if len(d.sightings) > 0 && now-d.shutOutSince > shutOutTime {
+		all = append(all, "other nodes answer, but none has taken a link, as when all theirs are in use: name more nodes with --peer, or raise their --max-links")
 	}
 	if d.discovery == nil || len(d.sightings) > 0 {
 		return all

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"tidecast/internal/base/radio"
 )
 
 func TestPeersThatNoLookupCouldMendAreRefused(t *testing.T) {
@@ -17,5 +20,12 @@ func TestPeersThatNoLookupCouldMendAreRefused(t *testing.T) {
 		if _, err := (Network{Listen: "127.0.0.1:0", Peers: peers}).Attach(nil, 1); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
 		}
+	}
+}
+
+func TestANodeThatIsAnsweredAndGetsNoLinkSaysSo(t *testing.T) {
+	d := &driver{Radio: &Radio{sightings: make([]radio.Sighting, 1)}, Socket: new(Socket)}
+	if early, late := d.trouble(time.Second), d.trouble(time.Minute); early != nil || len(late) != 1 || !strings.Contains(late[0], "none has taken a link") {
+		t.Errorf("it says %q, and then %q", early, late)
 	}
 }

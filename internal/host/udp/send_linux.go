@@ -4,6 +4,7 @@ package udp
 
 import (
 	"net"
+	"net/netip"
 	"syscall"
 	"unsafe"
 
@@ -24,6 +25,15 @@ type departure struct {
 	route   Route
 	car     int // the size of its first datagram
 	options int // the length of its options, without the train's
+}
+
+// flags sends straight to a peer that was found on a card's own wire. Naming the card is not enough, since any
+// gateway on that card would be taken.
+func (d *departure) flags() uintptr {
+	if d.route.Card != 0 && d.route.To.Addr().Is4() {
+		return unix.MSG_DONTROUTE
+	}
+	return 0
 }
 
 // batches is the part of a Socket that only Linux has.
@@ -65,7 +75,7 @@ func (s *Socket) SendOn(route Route, datagram []byte) {
 	if s.joinTrain(route, len(datagram)) {
 		return
 	}
-	options := s.out.options[s.queued].putRoute(route)
+	options := s.out.options[s.queued].putRoute(s.home.steer(route))
 	s.out.point(s.queued, copied)
 	s.out.headers[s.queued].SetControllen(options)
 	writeName(&s.out.names[s.queued], route.To, s.ipv6)
@@ -99,7 +109,14 @@ func (s *Socket) Flush() {
 
 func (s *Socket) send(fd uintptr) {
 	for next := 0; next < s.queued; {
-		sent, errno := s.out.call(unix.SYS_SENDMMSG, fd, next, s.queued)
+		flags, end := s.departures[next].flags(), next+1
+		for end < s.queued && s.departures[end].flags() == flags {
+			end++
+		}
+		sent, errno := s.out.call(unix.SYS_SENDMMSG, fd, flags, next, end)
+		if errno != 0 && s.dropLostSource(next, errno) {
+			continue
+		}
 		if errno != 0 {
 			sent = 1
 			if d := &s.departures[next]; int(s.out.vectors[next].Len) > d.car {
@@ -112,6 +129,19 @@ func (s *Socket) send(fd uintptr) {
 	}
 }
 
+// dropLostSource lets the system choose where a refused message leaves from, in case this host no longer has that address.
+func (s *Socket) dropLostSource(i int, refusal syscall.Errno) (dropped bool) {
+	d := &s.departures[i]
+	if refusal != unix.ENETUNREACH && refusal != unix.EINVAL || d.route.Card != 0 || !d.route.Source.IsValid() || s.home.address.IsValid() {
+		return false
+	}
+	d.route.Source, d.options = netip.Addr{}, 0
+	if s.out.headers[i].SetControllen(0); int(s.out.vectors[i].Len) > d.car {
+		s.out.headers[i].SetControllen(putOption(&s.out.options[i], 0, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(d.car)))
+	}
+	return true
+}
+
 // sendCars sends a refused train's datagrams singly. If the first passes where the train was out of
 // the question, the fault lay with the route's card.
 func (s *Socket) sendCars(fd uintptr, i int, refusal syscall.Errno) {
@@ -119,7 +149,7 @@ func (s *Socket) sendCars(fd uintptr, i int, refusal syscall.Errno) {
 	s.out.headers[i].SetControllen(d.options)
 	for start := 0; start < len(train); start += d.car {
 		s.out.point(i, train[start:min(start+d.car, len(train))])
-		if _, errno := s.out.call(unix.SYS_SENDMMSG, fd, i, i+1); errno != 0 {
+		if _, errno := s.out.call(unix.SYS_SENDMMSG, fd, d.flags(), i, i+1); errno != 0 {
 			s.refused(d.route, errno)
 		} else if start == 0 && refusal != unix.EAGAIN && refusal != unix.ENOBUFS {
 			if len(s.trainless) == trainlessRoutes {

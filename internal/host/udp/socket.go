@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -37,15 +38,17 @@ type Arrival struct {
 type Socket struct {
 	conn *net.UDPConn
 	batches
+	home home
 
 	sendBuffer  int    // bytes, as granted
 	unsent      uint64 // datagrams that the system refused
 	lastRefusal error
 }
 
-// Listen opens a socket at a host:port.
+// Listen opens a socket at a host:port. Where it can, it takes an address that the machine has yet to be given.
 func Listen(address string) (*Socket, error) {
-	conn, err := rebind.Patiently(func() (net.PacketConn, error) { return net.ListenPacket("udp", address) })
+	config := net.ListenConfig{Control: allowAbsentAddress}
+	conn, err := rebind.Patiently(func() (net.PacketConn, error) { return config.ListenPacket(context.Background(), "udp", address) })
 	if err != nil {
 		return nil, err
 	}

@@ -50,8 +50,8 @@ func (b *batch) point(i int, data []byte) {
 	b.headers[i].Namelen = unix.SizeofSockaddrInet6
 }
 
-func (b *batch) call(trap, fd uintptr, from, to int) (int, syscall.Errno) {
-	count, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
+func (b *batch) call(trap, fd, flags uintptr, from, to int) (int, syscall.Errno) {
+	count, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT|flags, 0, 0)
 	return int(count), errno
 }
 
@@ -63,7 +63,7 @@ func (s *Socket) Serve(handle func([]Arrival)) {
 		in.headers[i].SetControllen(optionsSize)
 	}
 	drain := func(fd uintptr) (more bool) {
-		count, errno := in.call(unix.SYS_RECVMMSG, fd, 0, batchSize)
+		count, errno := in.call(unix.SYS_RECVMMSG, fd, 0, 0, batchSize)
 		if errno != 0 {
 			return errno != unix.EAGAIN
 		}
