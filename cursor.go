@@ -24,7 +24,7 @@ var Latest = Cursor{Seq: math.MaxUint64}
 
 const latestText = "latest"
 
-// Compare orders cursors of one site from the oldest to the newest: by term, and then by number.
+// Compare orders cursors of one site from the oldest to the newest: by term, whose nonce orders two with one count, and then by number.
 func (c Cursor) Compare(other Cursor) int {
 	return cmp.Or(c.Term.Compare(other.Term), cmp.Compare(c.Seq, other.Seq))
 }

@@ -46,7 +46,8 @@ type Status struct {
 
 	// Delivered is the number of the last update that can be read here.
 	Delivered uint64 `json:"delivered"`
-	// Stale is the time since this node last knew that it had all that the post had accepted. With
+	// Stale is the time since this node last knew that it had all that the post had accepted. It grows
+	// everywhere while the post lacks two witnesses, and so cannot know that it is still the post. With
 	// NeverCurrent it has not known that since it started, so Stale is its uptime, and only a lower limit.
 	Stale        float64 `json:"stale_s"`
 	NeverCurrent bool    `json:"never_current,omitzero"`

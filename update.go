@@ -21,7 +21,7 @@ type Update struct {
 	Origin Cursor
 	// Urgent says that it was published as an order or an alarm.
 	Urgent bool
-	// Time is when the post took the update in, by the post's own clock. It is zero for an update that
+	// Time is when the post had taken all of the update in and sent it, by the post's own clock. It is zero for an update that
 	// was stored before updates had times. Order comes from Place, never from Time.
 	Time time.Time
 }
