@@ -84,6 +84,8 @@ func (a brokerAddress) connect(ctx context.Context, session, user, password stri
 	l := &brokerLink{Conn: connection}
 	l.input = bufio.NewReader(readerFunc(func(into []byte) (int, error) {
 		_ = l.SetReadDeadline(time.Now().Add(brokerSilence)) // the read fails too
+		// A broker may hold back an answer until TCP has acknowledged its last bytes, and a change of topics must be quick.
+		acknowledgeAtOnce(connection.(*net.TCPConn))
 		return l.Read(into)
 	}))
 	if a.secure {

@@ -92,6 +92,10 @@ func peerHasHungUp(connection *net.TCPConn) bool {
 	return state == unix.BPF_TCP_CLOSE_WAIT || state == unix.BPF_TCP_LAST_ACK || state == unix.BPF_TCP_CLOSE
 }
 
+func acknowledgeAtOnce(connection *net.TCPConn) {
+	_ = control(connection, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) }) // it only saves time
+}
+
 func tcpInfo(socket syscall.Conn) (info unix.TCPInfo) {
 	_ = control(socket, func(fd int) error { // a socket that is closed has nothing to tell
 		told, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)

@@ -25,3 +25,5 @@ func unreadBytes(*net.TCPConn) int { return 0 }
 func unacceptedConnections(*net.TCPListener) int { return 0 }
 
 func peerHasHungUp(*net.TCPConn) bool { return false }
+
+func acknowledgeAtOnce(*net.TCPConn) {}
