@@ -118,7 +118,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A map in any order](a-map-in-any-order.md) | Each feature remembers when its update was first accepted. | A late tablet's map is live in 2 s; 54 KB saved a second, from 2,631 |
 | [A map that says what it knows](a-map-that-says-what-it-knows.md) | Read history from its newest end. | 800 units are in their right places after 12 s, from 78 |
 | [Bridges](bridges.md) | The bridges keep no file. Mostly **replaced** by [a spool](a-spool-for-the-bridges.md) and [what ATAK needs](what-atak-needs.md). | The broker is the queue, so no confirmed reading is lost |
-| [A spool for the bridges](a-spool-for-the-bridges.md) | Save on disk whatever only the bridge knows. | A stop or an outage loses and repeats nothing |
+| [A spool for the bridges](a-spool-for-the-bridges.md) | Save on disk whatever only the bridge knows. Partly **replaced** by the next. | A stop or an outage loses and repeats nothing |
+| [One record for each message](one-record-for-each-message.md) | A message never changes its file or its name, and the stream says what another bridge has published. | 30 kills repeat 0 of 61,050 readings, from hundreds |
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
 | [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |

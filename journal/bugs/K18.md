@@ -1,0 +1,14 @@
+# MQTT readings came twice after a kill, a takeover or a narrowed filter
+- State: fixed
+- Kind: wrong
+- Case: `K18`
+- Found by: review
+- Test: `TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange` in `internal/api/bridge`
+
+**How it showed.** The manual listed these as limits.
+
+**Cause.** See [kills](killed-bridge-repeats-readings.md), [takeovers](takeover-repeats-readings.md) and [filters](old-subscription-doubles-every-reading.md).
+
+**Fix.** Those three are mended. [One record for each message](../one-record-for-each-message.md) shows why each repeat that the manual still lists cannot be told from a new reading.
+
+**Cost.** None measured.
