@@ -73,7 +73,12 @@ func TestEveryLateTabletAndEveryAbsentOneCanBeFoundOnTheMap(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := run.Judge(t.Context())
+	records, err := run.Finish(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	records.Faults = nil // so the checker takes the frozen readers for late tablets
+	result, err := check.Judge(s, records)
 	dir := t.TempDir()
 	if err == nil {
 		err = Save(dir, result)
