@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/failed-sync-repeats-events-later`
 - Found by: an independent tester (a model)
-- Test: `TestAfterAFailingDiskEqualMessagesAreNeitherLostNorRepeated` in `internal/api/bridge`
+- Test: `TestWhatAFailedSaveDidWriteIsNotSentAgain` in `internal/api/bridge`
 
 **How it showed.** 41 of 100 markers were published again.
 

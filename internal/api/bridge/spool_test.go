@@ -183,10 +183,6 @@ func TestAfterAFailingDiskEqualMessagesAreNeitherLostNorRepeated(t *testing.T) {
 		s.disk.SetFault(failing(op))
 		o.addAll("tip", "tip")
 		o.sendAll()
-		if op == vfs.OpSync {
-			s.disk.SetFault(nil)
-			_ = o.save()
-		}
 		s.disk.SetFault(nil)
 		clear(s.disk.locked) // it is killed
 		o = s.start()
@@ -194,6 +190,23 @@ func TestAfterAFailingDiskEqualMessagesAreNeitherLostNorRepeated(t *testing.T) {
 		o.sendAll()
 		s.expect("tip", "tip", "tip", "tip", "tip")
 	}
+}
+
+func TestWhatAFailedSaveDidWriteIsNotSentAgain(t *testing.T) {
+	s := newShed(t)
+	o := s.start()
+	o.addAll("marker")
+	s.disk.SetFault(vfs.FailNth(vfs.OpSync, 2, syscall.EIO)) // the folder's, after the file's
+	if o.save() == nil {
+		t.Fatal("the save did not fail")
+	}
+	s.disk.SetFault(failing(vfs.OpWrite))
+	o.sendAll()
+	s.disk.SetFault(nil)
+	_ = o.save()
+	clear(s.disk.locked) // it is killed
+	s.start().sendAll()
+	s.expect("marker")
 }
 
 func TestABacklogIsLeftToTheDiskWhileThatHasRoom(t *testing.T) {
