@@ -8,7 +8,7 @@ import (
 	"tidecast/internal/base/radio"
 )
 
-// QueueLength is how many frames one direction of a link holds, the one on the air included.
+// QueueLength is how many frames one direction of a link holds, the one on the air included, unless the scenario says.
 const QueueLength = 32
 
 // queue is one direction of a link. A frame's times are fixed when it is sent, so it costs one message.
@@ -20,7 +20,7 @@ type queue struct {
 	queued          int // frames ever
 	counted         int // of those, by takeCarried
 	busy            time.Duration
-	leaves          [QueueLength]time.Duration // when each of the last frames is off the air
+	leaves          []time.Duration // when each of the last frames is off the air
 }
 
 // airTime rounds up, so that a link never beats its rate.
@@ -71,17 +71,19 @@ func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
 	if s == nil || !s.carries() || len(frame) > radio.MaxFrame {
 		return
 	}
-	place := &s.leaves[uint(s.queued)%QueueLength]
+	place := &s.leaves[uint(s.queued)%uint(len(s.leaves))]
 	if *place > now {
 		return
 	}
 	s.busy = max(s.busy, now) + charged(s.airTime, e.rules.radio.ByteShare, len(frame))
-	*place = s.busy
+	if *place = s.busy; e.rules.radio.Burst > 0 { // a shaper lets it go early, by what it has saved up
+		*place = max(s.busy-time.Duration(e.rules.radio.Burst*float64(s.airTime)), now+e.rules.hop-e.rules.radio.Latency)
+	}
 	s.queued++
 
 	bits := e.random.Uint64()
 	lost, jitter := s.loses(bits>>32), time.Duration(float64(e.rules.radio.Jitter)*float64(uint32(bits))/(1<<32))
-	m := Message{At: s.busy + e.rules.radio.Latency, From: e.node, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame}
+	m := Message{At: *place + e.rules.radio.Latency, From: e.node, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame}
 	if channel := e.rules.channel; channel != nil && (e.node != 0 || !e.rules.radio.Channel.Uplinks) {
 		channel.offer(offer{m, jitter, lost})
 	} else if m.At += jitter; !lost {

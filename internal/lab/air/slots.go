@@ -1,6 +1,7 @@
 package air
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -206,6 +207,9 @@ func (e *End) accept(s *slot, asked ask) {
 func (e *End) agree(s *slot, theirs uint64, up time.Duration) {
 	pair := e.pair(s.peer)
 	s.state, s.theirs, s.up = connecting, theirs, max(s.up, up)
+	if s.leaves == nil {
+		s.leaves = make([]time.Duration, cmp.Or(e.rules.radio.Queue, QueueLength))
+	}
 	s.tune(pair.PPS, pair.Loss, e.rules.radio.LossBurst)
 	e.remind(connect, s.mine, max(s.up, e.medium.Now()))
 }

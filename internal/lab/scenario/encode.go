@@ -16,6 +16,12 @@ func (s *Scenario) Encode() []byte {
 	fmt.Fprintf(&out, "radio: {max_links: %d, latency: %v, jitter: %v, loss: %v, byte_share: %v, connect_time: %v, rate_by_range: %s,\n",
 		r.MaxLinks, r.Latency, r.Jitter, r.Loss, r.ByteShare, r.ConnectTime,
 		flowList(r.RateByRange, func(p RangeRate) string { return numbers(p.Metres, p.PPS) }))
+	if r.Queue > 0 {
+		fmt.Fprintf(&out, "  queue: %d,\n", r.Queue)
+	}
+	if r.Burst > 0 {
+		fmt.Fprintf(&out, "  burst: %s,\n", decimal(r.Burst))
+	}
 	if r.Shared() {
 		fmt.Fprintf(&out, "  channel: {pps: %s, queue: %d, uplinks: %v},\n", decimal(r.Channel.PPS), r.Channel.Queue, r.Channel.Uplinks)
 	}

@@ -116,7 +116,7 @@ func isNoText(line []byte) bool {
 
 func (r *Radio) read(v value) {
 	v.allow("max_links", "latency", "jitter", "loss", "loss_burst", "signal", "signal_noise", "scan_loss", "clock_drift",
-		"byte_share", "connect_time", "rate_by_range", "channel")
+		"byte_share", "queue", "burst", "connect_time", "rate_by_range", "channel")
 	r.MaxLinks = v.key("max_links").whole(r.MaxLinks, 1, control.MaxPorts)
 	r.Latency = v.key("latency").duration(r.Latency)
 	r.Jitter = v.key("jitter").duration(r.Jitter)
@@ -127,6 +127,8 @@ func (r *Radio) read(v value) {
 	r.ScanLoss = v.key("scan_loss").number(r.ScanLoss, 0, 1)
 	r.ClockDrift = v.key("clock_drift").number(r.ClockDrift, 0, MaxDrift)
 	r.ByteShare = v.key("byte_share").number(r.ByteShare, 0, 1)
+	r.Queue = v.key("queue").whole(r.Queue, 1, MaxQueue)
+	r.Burst = v.key("burst").number(r.Burst, 0, MaxQueue)
 	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
 	if channel := v.key("channel"); channel.present() {
 		channel.allow("pps", "queue", "uplinks")

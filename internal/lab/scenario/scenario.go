@@ -57,6 +57,8 @@ type Radio struct {
 	ScanLoss    float64 // share of sightings that a scan misses
 	ClockDrift  float64 // the most that a node's clock gains or loses, in parts per million
 	ByteShare   float64 // of a full frame's air time, the share that a shorter frame pays by the byte
+	Queue       int     // frames that each direction of a link holds, or 0 for a radio's usual number
+	Burst       float64 // frames of air time that an idle link saves up, as a shaper does, or 0 for a radio
 	ConnectTime time.Duration
 	RateByRange []RangeRate // in order of distance
 	Channel     Channel
