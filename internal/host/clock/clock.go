@@ -6,27 +6,36 @@ package clock
 import (
 	"sync/atomic"
 	"time"
+	_ "unsafe" // for nanotime
 )
+
+// nanotime is the runtime's monotonic clock. A time.Time will not do: it drops its monotonic reading
+// while the time of day is past the year 2157.
+//
+//go:linkname nanotime runtime.nanotime
+func nanotime() int64
 
 // leastSleep is more than the wall clock is slewed by between two looks.
 const leastSleep = 100 * time.Millisecond
 
 // Clock never goes back, whatever is done to the time of day. It is safe for concurrent use.
 type Clock struct {
-	started time.Time
+	started int64 // by nanotime
+	wall    func() time.Time
 	asleep  func() time.Duration // in all, since the device started
 	before  time.Duration        // asleep, at started
-	// skew is how far the wall clock had run ahead when slept was last worked out.
+	// skew is how far the wall clock was ahead when slept was last worked out.
 	skew, slept atomic.Int64
 }
 
 // Start returns a clock at zero.
-func Start() *Clock { return &Clock{started: time.Now(), asleep: asleep, before: asleep()} }
+func Start() *Clock {
+	return &Clock{started: nanotime(), wall: time.Now, asleep: asleep, before: asleep()}
+}
 
 // Now is the time since Start.
 func (c *Clock) Now() time.Duration {
-	now := time.Now()
-	return c.at(now.Sub(c.started), now.Round(0).Sub(c.started))
+	return c.at(time.Duration(nanotime()-c.started), time.Duration(c.wall().UnixNano()))
 }
 
 // at asks the kernel only when the wall clock has jumped, since that costs two system calls.

@@ -20,3 +20,15 @@ func TestSleepCountsAndSettingTheTimeOfDayDoesNot(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTimeOfDayMovesTheClock(t *testing.T) {
+	c, before := Start(), time.Duration(0)
+	for _, year := range []int{2165, 2027, 9999, 1800, 1970} {
+		c.wall = func() time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
+		now := c.Now()
+		if now < before || now > 365*24*time.Hour {
+			t.Errorf("in the year %d the time went from %v to %v", year, before, now)
+		}
+		before = now
+	}
+}
