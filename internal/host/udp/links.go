@@ -14,6 +14,33 @@ const (
 	answerTime = dialTries * redialTime
 )
 
+// lastDial times the answer to the last dial by a path, even one that was given up. So a distant peer is given
+// longer the next time, and a deaf one is not.
+type lastDial struct {
+	link uint32
+	at   time.Duration // of its first try
+	took time.Duration // until the first answer to the last dial that had one
+	open bool          // no answer has come
+}
+
+func (d *lastDial) answered(now time.Duration, link uint32) {
+	if d.open && d.link == link {
+		d.took, d.open = now-d.at, false
+	}
+}
+
+// redial sends a dial's next try. Together they span two round trips.
+func (r *Radio) redial(now time.Duration, l *link) {
+	gap := redialTime
+	for _, p := range l.to.paths {
+		if gap = max(gap, 2*p.dialled.took/dialTries); l.tries == 0 {
+			p.dialled = lastDial{link: l.id, at: now, took: p.dialled.took, open: true}
+		}
+	}
+	l.tries, l.due = l.tries+1, now+gap
+	r.tell(l, l.dial)
+}
+
 type state uint8
 
 const (
@@ -171,8 +198,7 @@ func (r *Radio) tendLinks(now time.Duration, node radio.Listener) {
 		case l.state == accepted:
 			r.open(now, l, node)
 		case l.state == dialling && l.tries < dialTries:
-			l.tries, l.due = l.tries+1, now+redialTime
-			r.tell(l, l.dial)
+			r.redial(now, l)
 		default:
 			r.end(now, l, node)
 		}
@@ -219,6 +245,11 @@ func (r *Radio) hearDial(now time.Duration, back Route, m message, node radio.Li
 }
 
 func (r *Radio) hearAccept(now time.Duration, back Route, m message, node radio.Listener) {
+	if p := r.peers[m.from]; p != nil {
+		if by := p.knownPath(back); by != nil {
+			by.dialled.answered(now, m.link)
+		}
+	}
 	l := r.linkTo(m.from)
 	if l == nil || l.id != m.link || l.state != dialling {
 		return

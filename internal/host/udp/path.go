@@ -36,15 +36,21 @@ type path struct {
 	// every volley, so the recent worst is kept.
 	airInUse, usedAt time.Duration
 
-	volley volley
+	volley  volley
+	dialled lastDial
+}
+
+func (p *peer) knownPath(route Route) *path {
+	if i := slices.IndexFunc(p.paths, func(known *path) bool { return known.To == route.To && known.Card == route.Card }); i >= 0 {
+		return p.paths[i]
+	}
+	return nil
 }
 
 // pathBy finds or makes the peer's path by a route. If there is no room, the idle path that has been silent
 // longest gives way.
 func (p *peer) pathBy(now time.Duration, route Route) *path {
-	i := slices.IndexFunc(p.paths, func(known *path) bool { return known.To == route.To && known.Card == route.Card })
-	if i >= 0 {
-		known := p.paths[i]
+	if known := p.knownPath(route); known != nil {
 		if known.heard = now; route.Source.IsValid() {
 			known.Source = route.Source
 		}

@@ -25,6 +25,7 @@ type network struct {
 	loss     float64
 	limit    int               // the longest datagram, if not 0
 	admit    func(flight) bool // if set, it may drop a datagram too
+	latency  time.Duration
 	jitter   time.Duration
 	stations []*station
 	flights  []flight
@@ -80,7 +81,7 @@ func (n *network) run(duration time.Duration) {
 
 func (s *station) SendOn(route Route, datagram []byte) {
 	n := s.net
-	f := flight{s.address, route.To, bytes.Clone(datagram), n.now + time.Duration(n.random.Int64N(int64(n.jitter)+1))}
+	f := flight{s.address, route.To, bytes.Clone(datagram), n.now + n.latency + time.Duration(n.random.Int64N(int64(n.jitter)+1))}
 	if n.sent = append(n.sent, f); n.random.Float64() >= n.loss && (n.limit == 0 || len(datagram) <= n.limit) && (n.admit == nil || n.admit(f)) {
 		n.flights = append(n.flights, f)
 	}
@@ -179,6 +180,21 @@ func TestEveryFailedDialEndsInUnlinked(t *testing.T) {
 				t.Errorf("slots are still held: %v, %v", a.links, b.links)
 			}
 		})
+	}
+}
+
+func TestADistantPeerIsLinkedAtTheSecondDial(t *testing.T) {
+	for _, oneWay := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond} {
+		n := newNetwork(1)
+		n.latency = oneWay
+		a, b := n.start(1, "site", 4, 2), n.start(2, "site", 4)
+		for range 2 {
+			n.run(5 * time.Second)
+			a.Dial(b.self)
+		}
+		if n.run(5 * time.Second); !a.linked[b.self] || !b.linked[a.self] {
+			t.Errorf("%v apart, they heard %q and %q", oneWay, a.heard, b.heard)
+		}
 	}
 }
 

@@ -11,19 +11,20 @@ import (
 	"tidecast/internal/protocol/seal"
 )
 
-// handshakeTimeout is how long a link may stay unauthenticated.
+// handshakeTimeout is how long a new link may take over each of its two round trips: to agree on keys, and to use them.
 const handshakeTimeout = 3 * time.Second
 
 // port is one held link.
 type port struct {
-	number   control.Port
-	addr     radio.Addr
-	session  *seal.Session
-	linkedAt time.Duration
-	heardAt  time.Duration // of the last authentic frame
-	joined   bool          // the peer is authenticated, and the parties know of it
-	trading  bool          // both ends mean the same history, and the policy knows of the port
-	greet    bool          // a frame should leave at once, to show that this end is ready or in a new epoch
+	number  control.Port
+	addr    radio.Addr
+	session *seal.Session
+	stepAt  time.Duration // when it was linked, and then when it was keyed
+	keyed   bool
+	heardAt time.Duration // of the last authentic frame
+	joined  bool          // the peer is authenticated, and the parties know of it
+	trading bool          // both ends mean the same history, and the policy knows of the port
+	greet   bool          // a frame should leave at once, to show that this end is ready or in a new epoch
 
 	got    link.Arrivals
 	sent   link.Departures
@@ -77,7 +78,7 @@ func (n *Node) Linked(now time.Duration, peer radio.Addr) {
 	for i, p := range n.ports {
 		if p == nil {
 			n.ports[i] = &port{
-				number: control.Port(i), addr: peer, session: seal.New(now, &n.sealing), linkedAt: now,
+				number: control.Port(i), addr: peer, session: seal.New(now, &n.sealing), stepAt: now,
 				greet: true, sent: link.NewDepartures(now, &n.warning), soonAt: now - soonGap,
 			}
 			n.handshake(n.ports[i])

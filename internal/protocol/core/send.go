@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/seal"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -19,8 +20,6 @@ const (
 	spareEvery = 100
 	// rideFrames is the gap in data, in frames, after which no more is expected soon.
 	rideFrames = 3
-	// greetGap is how often an end says it is ready until it hears the same.
-	greetGap = 60 * time.Millisecond
 )
 
 // By urgency, how long a message waits before it takes a frame from data: one that is too long to
@@ -60,18 +59,22 @@ func (n *Node) serve(p *port) time.Duration {
 
 // serveNew sends empty frames until the peer shows that it can open them.
 func (n *Node) serveNew(p *port) time.Duration {
-	if n.now-p.linkedAt >= handshakeTimeout {
+	if !p.keyed && p.session.Peer() != nil {
+		p.keyed, p.stepAt = true, n.now
+	}
+	if n.now-p.stepAt >= handshakeTimeout {
 		n.reject(p)
 		return control.Never
 	}
-	due := min(p.linkedAt+handshakeTimeout, p.session.Deadline())
-	if p.session.Peer() == nil {
+	due := min(p.stepAt+handshakeTimeout, p.session.Deadline())
+	if !p.keyed {
 		return due
 	}
-	if p.greet || n.now-p.sent.LastSent() >= greetGap {
+	greetAt := func() time.Duration { return seal.RetryAt(p.stepAt, p.sent.LastSent()) }
+	if p.greet || n.now >= greetAt() {
 		n.send(p, nil, 0)
 	}
-	return min(due, p.sent.LastSent()+greetGap)
+	return min(due, greetAt())
 }
 
 func (n *Node) messagesOverdue(p *port) bool {

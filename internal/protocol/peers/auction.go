@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"maps"
 	"time"
 
 	"tidecast/internal/base/radio"
@@ -19,8 +20,11 @@ const (
 	jitter = 0.2
 
 	// restTime follows a swap, so that lags and maps show its effect before the next.
-	restTime    = 3 * time.Second
-	maxLetDowns = 6
+	restTime = 3 * time.Second
+	// Let-downs in a row double the node's own rest up to ownDoublings times, and that from the member to blame up to memberDoublings.
+	ownDoublings, memberDoublings = 2, 6
+	// After hopelessDials failures in a row, a dial is no reason to put off a bid.
+	hopelessDials = 3
 	// tollKept is the share of the toll that is left after each scan.
 	tollKept = 0.998
 )
@@ -36,29 +40,49 @@ type auction struct {
 
 	// toll is the worth of the links lately given up, and is added to the price. It ends a tug of war
 	// over this node's slots. A link that is lost or changes rate clears it, since the site has changed.
-	toll       float64
-	stirredAt  time.Duration // when a link last ended, or was measured anew
-	restTo     time.Duration
-	letDowns   int
-	turnedAway int // scans in a row
+	toll        float64
+	stirredAt   time.Duration // when a link last ended, or was measured anew
+	restTo      time.Duration
+	letDowns    int
+	failedDials int // since a link last joined
+	culprits    map[site.ID]culprit
+	turnedAway  int // scans in a row
 }
 
 func (a *auction) awaits(id site.ID) bool { return nameOf(id) == a.want || nameOf(id) == a.wanted }
 
 func (a *auction) withdraw() { a.bid, a.want, a.wanted = 0, nameless, nameless }
 
-// letDown follows a link given up for a peer that never joined. Each in a row doubles the rest, which
-// bounds what someone who repeats a member's beacon can do.
-func (a *auction) letDown(now time.Duration) {
-	a.restTo = now + restTime<<a.letDowns
-	a.letDowns = min(a.letDowns+1, maxLetDowns)
+// culprit is a member, by its beacon, for which links were given up in vain.
+type culprit struct {
+	letDowns int
+	restTo   time.Duration
 }
+
+// letDown follows a link given up for a peer that never joined, such as a revoked one, or someone who repeats a
+// member's beacon. The long rest is from that member alone, so that it keeps nobody else out.
+func (a *auction) letDown(now time.Duration, by site.ID) {
+	a.restTo = now + restTime<<a.letDowns
+	a.letDowns = min(a.letDowns+1, ownDoublings)
+	maps.DeleteFunc(a.culprits, func(_ site.ID, old culprit) bool { return now-old.restTo > memory })
+	before := a.culprits[by].letDowns
+	a.culprits[by] = culprit{min(before+1, memberDoublings), now + restTime<<before}
+}
+
+// restsFrom reports that no link is given up for a member just now.
+func (a *auction) restsFrom(now time.Duration, id site.ID) bool {
+	blamed, known := a.culprits[id]
+	return known && now < blamed.restTo
+}
+
+// hopeful reports that a dial is likely to bring a link.
+func (a *auction) hopeful() bool { return a.failedDials < hopelessDials }
 
 // choose makes one move: it answers a bid, or fills a slot, or bids.
 func (c *Chooser) choose(now time.Duration) {
 	c.auction.toll *= tollKept
 	c.noteIslands()
-	if c.answerBid(now) || c.fill(now) || now < c.auction.restTo {
+	if c.answerBid(now) || c.fill(now) && c.auction.hopeful() || now < c.auction.restTo {
 		c.auction.withdraw()
 		return
 	}
@@ -76,7 +100,7 @@ func (c *Chooser) answerBid(now time.Duration) bool {
 	top := c.price(now) + hysteresis
 	for i := range c.crowd.peers {
 		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) && p.bid > top &&
-			c.slotOf(p.addr) == nil && p.missed == 0 && !c.crowd.distrusts(now, p.addr) {
+			c.slotOf(p.addr) == nil && p.missed == 0 && !c.crowd.distrusts(now, p.addr) && !c.auction.restsFrom(now, p.id) {
 			best, top = p, p.bid
 		}
 	}
@@ -132,15 +156,22 @@ func (c *Chooser) placeBid(now time.Duration) {
 		}
 		if nameOf(p.id) == a.want {
 			c.crowd.skip(now, p.addr) // it has not called
+			if a.bid > tabletWeight/2 {
+				c.crowd.about(now, p.addr).unanswered++
+			}
 		}
 		gain := c.gain(now, p, supply)
-		if gain-p.price <= floor || !c.available(now, p) {
+		if gain-p.price <= floor || !c.available(now, p) || a.restsFrom(now, p.id) {
 			continue
 		}
 		choices++
 		// Chance acts on the rate alone, or it would decide between the peers on another island.
 		chance := jitter * c.config.Random.Float64()
-		rank := func() float64 { return gain - p.price - chance*min(gain, p.rate) }
+		odds := 1.0
+		if gain >= tabletWeight {
+			odds = c.crowd.odds(p.addr)
+		}
+		rank := func() float64 { return odds * (gain - p.price - chance*min(gain, p.rate)) }
 		if best != nil && rank() <= bestRank {
 			continue // which spares most peers a max-flow
 		}

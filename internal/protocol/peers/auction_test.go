@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -138,10 +139,14 @@ type impostor struct {
 func (i impostor) SetBeacon([]byte) { i.Radio.SetBeacon(i.beacon) }
 
 // tempt fills a clique's slots, and then brings in a stranger who shows the highest bid for node 1.
-func tempt(t *testing.T, keys *site.Identity) *mesh {
+func tempt(t *testing.T, keys *site.Identity, lateComers ...float64) *mesh {
 	p := &plan{}
 	p.clique(5)
 	p.nodes++
+	for _, at := range lateComers {
+		p.event(at, fmt.Sprintf("link, a: 1, b: %d, pps: 400", p.nodes))
+		p.nodes++
+	}
 	p.event(10, "link, a: 1, b: 5, pps: 400")
 	m := p.start(t, 1)
 	m.expectHeld(9, 10)
@@ -164,6 +169,39 @@ func TestRepeatedBeaconCostsOnlyASpareLinkAndRarely(t *testing.T) {
 	// Each try drops a link, holds the stranger's, drops that and restores the first: eight link ends.
 	if m.runTo(1200); m.changes-changes > 8*5 {
 		t.Errorf("%d link ends changed in ten minutes, want five tries at most", m.changes-changes)
+	}
+}
+
+func TestAPeerThatNeverJoinsKeepsNobodyElseOut(t *testing.T) {
+	for at := 100.0; at < 400; at += 70 {
+		m := tempt(t, &site.Identity{}, at)
+		if m.runTo(at + 20); !m.holds(1, 6) {
+			t.Errorf("a tablet that came at %g s has no link 20 s later", at)
+		}
+	}
+}
+
+func TestDeafPeersDoNotKeepACrewOut(t *testing.T) {
+	for _, deaf := range []int{6, 30} {
+		p := &plan{load: "0"}
+		p.clique(5)
+		p.clique(2)
+		p.nodes += deaf
+		for crew := 5; crew < 7; crew++ {
+			for other := range 5 {
+				p.event(20, fmt.Sprintf("link, a: %d, b: %d, pps: 400", other, crew))
+			}
+			for other := 7; other < p.nodes; other++ {
+				p.link(crew, other, 400)
+			}
+		}
+		m := p.start(t, 1)
+		for _, n := range m.nodes[7:] {
+			n.deaf = true
+		}
+		if m.runTo(35); m.nodes[6].chooser.island.root != m.nodes[0].chooser.island.root {
+			t.Errorf("beside %d deaf peers the crew has not joined the site in 15 s", deaf)
+		}
 	}
 }
 

@@ -45,7 +45,7 @@ func New(now time.Duration, config Config, outbox control.Outbox) *Chooser {
 		crowd:     crowd{history: map[radio.Addr]*history{}},
 		island:    newIsland(now, config.Identity.ID, config.Random.Uint32()),
 		branch:    branch{place: place{parent: nobody, size: 1}},
-		auction:   auction{stirredAt: now},
+		auction:   auction{stirredAt: now, culprits: map[site.ID]culprit{}},
 		nextProbe: control.Never,
 		aloneAt:   now,
 		tendedAt:  now,
@@ -117,6 +117,8 @@ func (c *Chooser) Unlinked(now time.Duration, peer radio.Addr) {
 	}
 	if s.state == opening {
 		c.crowd.skip(now, peer)
+		c.crowd.about(now, peer).unanswered++
+		c.auction.failedDials++
 	}
 	// A peer that lets a silent link go is about to dial again. One that lets a live link go is not.
 	c.vacate(now, s, s.missed && s.silence > inFlight || s.silence > idleSilence)
@@ -142,7 +144,9 @@ func (c *Chooser) Joined(now time.Duration, port control.Port, peer site.Member)
 		c.auction.letDowns = 0
 	}
 	s.join(now, port, peer.ID)
-	c.crowd.about(now, s.addr).strikes = 0
+	past := c.crowd.about(now, s.addr)
+	past.strikes, past.unanswered, c.auction.failedDials = 0, 0, 0
+	delete(c.auction.culprits, peer.ID)
 	c.view.stale = true
 	c.climb(now)
 	c.tellBeat(s, control.Soon)

@@ -43,6 +43,7 @@ type history struct {
 	rate       float64 // as last measured, or 0
 	signal     float64 // when it was measured
 	strikes    int     // failed handshakes in a row
+	unanswered int     // dials, and bids to join its island, since it last joined
 	skipTo     time.Duration
 	distrustTo time.Duration
 	touched    time.Duration
@@ -132,6 +133,15 @@ func (c *crowd) remember(now time.Duration, addr radio.Addr, rate float64) {
 
 // skip passes over a peer for a moment, so that another gets a turn.
 func (c *crowd) skip(now time.Duration, addr radio.Addr) { c.about(now, addr).skipTo = now + skipTime }
+
+// odds discounts a peer that keeps failing to answer. It may not hear this node, and must not always be tried
+// first. It is still tried when there is no other.
+func (c *crowd) odds(addr radio.Addr) float64 {
+	if h := c.history[addr]; h != nil && h.unanswered > 1 {
+		return 1 / float64(h.unanswered*h.unanswered)
+	}
+	return 1
+}
 
 // strike refuses all dealings with a peer for a while.
 func (c *crowd) strike(now time.Duration, addr radio.Addr) {

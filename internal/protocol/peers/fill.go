@@ -16,7 +16,7 @@ func seat(rate float64) float64 { return hasteWeight*rate - hysteresis }
 func (c *Chooser) affordsSeat(now time.Duration, caller *peer) bool {
 	c.survey(now)
 	c.appraise(now)
-	return c.price(now) < seat(caller.rate) && c.cheapest().state != opening
+	return !c.auction.restsFrom(now, caller.id) && c.price(now) < seat(caller.rate) && c.cheapest().state != opening
 }
 
 // fill gives a free slot to a peer that has one too, and is both fast and far away over held links.
@@ -48,7 +48,7 @@ func (c *Chooser) bestToFill(now time.Duration) (best *peer) {
 		if !p.open && (!hungry || p.price >= seat(p.rate)) {
 			continue
 		}
-		score, far := p.rate, !c.view.shows(p.id)
+		score, far := p.rate*c.crowd.odds(p.addr), !c.view.shows(p.id)
 		if far {
 			score *= spread
 		}

@@ -152,6 +152,7 @@ type node struct {
 	sessions       []*session   // by port
 	carried        map[int]bool // the air has a link to that peer
 	stranger       bool         // its handshakes fail
+	deaf           bool         // it is heard, and hears no beacon or dial
 	mute           bool         // its frames are lost
 	supply         float64
 	intake, before float64
@@ -264,9 +265,18 @@ func (n *node) endSession(peer radio.Addr) {
 	}
 }
 
-func (n *node) Scan(now time.Duration, inReach []radio.Sighting) { n.chooser.Scan(now, inReach) }
+func (n *node) Scan(now time.Duration, inReach []radio.Sighting) {
+	if n.deaf {
+		inReach = nil
+	}
+	n.chooser.Scan(now, inReach)
+}
 
-func (n *node) Asked(now time.Duration, peer radio.Addr) { n.chooser.Asked(now, peer) }
+func (n *node) Asked(now time.Duration, peer radio.Addr) {
+	if !n.deaf {
+		n.chooser.Asked(now, peer)
+	}
+}
 
 func (n *node) Linked(now time.Duration, peer radio.Addr) {
 	port := slices.Index(n.sessions, nil)

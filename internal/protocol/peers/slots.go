@@ -100,7 +100,7 @@ func (c *Chooser) take(now time.Duration, addr radio.Addr) *slot {
 // it is kept: under churn most pairs are back within seconds, and a rare one is hard to win again.
 func (c *Chooser) vacate(now time.Duration, s *slot, mayReturn bool) {
 	if c.auction.stirredAt = now; s.displaced {
-		c.auction.letDown(now)
+		c.auction.letDown(now, s.id)
 	}
 	if mayReturn {
 		c.hurryTo, c.auction.toll = now+hurryTime, 0

@@ -79,7 +79,7 @@ func (c *Chooser) worth(now time.Duration, s *slot) float64 {
 func (c *Chooser) gain(now time.Duration, p *peer, supply float64) float64 {
 	b, rate := &c.backlog, p.rate
 	if p.root < c.island.root && p.rootAlive && !c.view.shows(p.id) {
-		if c.holds(opening) {
+		if c.holds(opening) && c.auction.hopeful() {
 			return 0 // a link that is on its way may lead there
 		}
 		return tabletWeight*float64(max(c.island.size, len(c.view.nodes))) + rate

@@ -8,14 +8,17 @@ import (
 )
 
 const (
-	// resend is just over a round trip on the slowest link. It does not back off: nothing else uses
-	// the link yet, and the caller gives up on one that stays silent.
+	// resend is just over a round trip on the slowest radio.
 	resend = 70 * time.Millisecond
 	// maxHeard bounds the different hellos that are remembered, and so the answers that can be owed.
 	maxHeard = 32
 	// echoSize is how much of a hello its answer repeats, so that answers to others cost nothing to drop.
 	echoSize = 8
 )
+
+// RetryAt is when to repeat a frame that was first and last sent at those times. The first few tries are quick,
+// since loss is the likely cause. Then the gaps grow, or the tries would add to a queue that is holding them up.
+func RetryAt(first, last time.Duration) time.Duration { return last + max(resend, (last-first)/3) }
 
 // handshake decides what to send and when. Each end starts a Noise exchange of its own:
 //
@@ -27,6 +30,7 @@ const (
 type handshake struct {
 	exchange
 
+	began    time.Duration
 	helloDue time.Duration // math.MaxInt64 once settled
 
 	heard   []*response // once settled, the peer's live hello alone
@@ -36,7 +40,7 @@ type handshake struct {
 }
 
 func newHandshake(now time.Duration, config *Config) *handshake {
-	return &handshake{exchange: newExchange(config), helloDue: now}
+	return &handshake{exchange: newExchange(config), began: now, helloDue: now}
 }
 
 func (h *handshake) deadline() time.Duration {
@@ -48,7 +52,7 @@ func (h *handshake) deadline() time.Duration {
 
 func (h *handshake) next(now time.Duration) []byte {
 	if now >= h.helloDue {
-		h.helloDue = now + resend
+		h.helloDue = RetryAt(h.began, now)
 		return slices.Concat([]byte{helloFrame}, h.hello)
 	}
 	if len(h.owed) == 0 {
