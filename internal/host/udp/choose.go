@@ -36,6 +36,9 @@ func (r *Radio) tendPaths(now time.Duration, l *link) {
 	if l.comparing {
 		l.judge(now)
 	}
+	if now < l.path.restUntil {
+		return
+	}
 	if doubtful {
 		r.probe(now, l, l.path, l.path.size)
 	}

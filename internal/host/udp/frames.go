@@ -18,14 +18,20 @@ const (
 
 // Send implements radio.Radio.
 func (r *Radio) Send(name radio.Addr, frame []byte) {
-	switch l := r.linkTo(name); {
+	l := r.linkTo(name)
+	switch {
 	case l == nil || l.state != open:
+		return
 	case l.to.bare:
 		r.socket.SendOn(l.path.Route, r.codec.end(r.codec.begin(kindBareFrame, l.id), frame))
 	case frameHeader+len(frame) <= l.path.size:
 		r.transmit(l, r.header(l, kindFrame), frame)
 	default:
 		r.sendPieces(l, frame)
+	}
+	// Frames that leave as one train pass a shaper together, and a thin line is then measured as a cable.
+	if !l.watch.busy() {
+		r.socket.Flush()
 	}
 }
 

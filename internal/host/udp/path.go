@@ -28,6 +28,9 @@ type path struct {
 	size, ceiling int
 	resizeAt      time.Duration // when the size is next in question
 	misses        int           // volleys in a row that were lost at a size that used to pass
+	// Volleys that bring no echo in time may be in a long queue. Each in a row doubles the rest from padded ones.
+	unanswered int
+	restUntil  time.Duration
 
 	timed    bool
 	air      time.Duration // between full datagrams sent together

@@ -9,6 +9,8 @@ const (
 	missesToShrink = 2
 	// resizeTime is how long a size is believed while no frame calls it in question.
 	resizeTime = 30 * time.Second
+	// mostDoublings bounds the rest after unanswered volleys.
+	mostDoublings = 5
 )
 
 // volley is the probes under way on a path. The echo of the bare one says that the rest have had their chance,
@@ -91,6 +93,9 @@ func (r *Radio) hearEcho(now time.Duration, m message) {
 		if p.heard, l.to.heard, p.size = now, now, max(p.size, size); size > p.ceiling {
 			p.ceiling = fullSize
 		}
+		if size == fullSize { // however late
+			p.resizeAt = now + resizeTime
+		}
 		if !p.up {
 			p.up = true
 			l.consider(now, p)
@@ -114,8 +119,14 @@ func (r *Radio) hearEcho(now time.Duration, m message) {
 func (r *Radio) endVolley(now time.Duration, l *link, p *path, bareEchoed bool) {
 	v := p.volley
 	p.volley.flying = false
+	unanswered := !bareEchoed && !v.controlled && v.echoes == 0
+	if !unanswered {
+		p.unanswered = 0
+	} else if v.size > bareProbe {
+		p.restUntil, p.unanswered = now+roundTime<<p.unanswered-roundTime, min(p.unanswered+1, mostDoublings)
+	}
 	switch {
-	case !bareEchoed && !v.controlled && v.echoes == 0:
+	case unanswered:
 		p.up = false
 		return
 	case v.size == bareProbe:

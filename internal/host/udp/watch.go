@@ -11,6 +11,8 @@ const (
 	deafTime = linklayer.IdleHeartbeat * 3 / 2
 	// doubtsToProbe is how many datagrams in a row go unreported before loss stops explaining it.
 	doubtsToProbe = 3
+	// busyRound is more datagrams than a radio's link sends in a round.
+	busyRound = 1000
 )
 
 // watch tells from a link's own frames whether its path still works, so that a sound path costs no probes.
@@ -25,12 +27,14 @@ type watch struct {
 
 // tally is one round of a watch.
 type tally struct {
-	longest  [doubtsToProbe]int // that were sent, in falling order
-	reported int
+	longest   [doubtsToProbe]int // that were sent, in falling order
+	reported  int
+	datagrams int // that were sent
 }
 
 func (w *watch) sent(size int) {
 	w.bytes += size
+	w.this.datagrams++
 	for i, held := range w.this.longest {
 		w.this.longest[i], size = max(held, size), min(held, size)
 	}
@@ -48,6 +52,8 @@ func (w *watch) report() uint16 {
 
 // reported is the longest datagram that has lately reached the peer.
 func (w *watch) reported() int { return max(w.last.reported, w.this.reported) }
+
+func (w *watch) busy() bool { return max(w.this.datagrams, w.last.datagrams) > busyRound }
 
 func (w *watch) deaf(now time.Duration) bool { return now-w.heardAt > deafTime }
 

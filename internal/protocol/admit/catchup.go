@@ -30,6 +30,9 @@ const (
 	// currentLag is the seconds of stream within which a tablet is current, and stuckLag those past
 	// which one that is too slow to wait for is left behind.
 	currentLag, stuckLag = 1.3, 3.0
+	// A tablet is swamped once it has lacked over swampedLag seconds of its own intake for stuckLag. That is more
+	// than the window ever lends, and too much for the post to wait out.
+	swampedLag = 35.0
 	// levelWithin is the seconds of intake, beyond a block, within which two prefixes are level.
 	levelWithin = 0.25
 	// The post is slowed as late as leaves it keptShare of the tablet's intake, and over about braking seconds.
@@ -50,6 +53,7 @@ const (
 	// leastGain packets a second, since it must shrink in any 20 s and a prefix moves in blocks. More would
 	// take the others under their promised rate where some of the tablet's frames are wasted.
 	linking, leastShare, leastGain = 8.0, 0.07, 1.5
+	slowShare, slowGain            = 0.085, 3.5
 	// That begins only after lookAhead, since a passing boat is gone by then. A short backlog behind a post that
 	// is overloaded anyway does not wait: all that the post gained would have to be paid back.
 	lookAhead = 45.0
@@ -58,11 +62,13 @@ const (
 // catchUp decides when a tablet's lag should not steer the post: it is back from away, or is allowed to
 // fall behind. It then asks for a ceiling on the pace instead.
 type catchUp struct {
-	active bool
-	away   bool // the stream has just leapt ahead of this tablet
-	fell   bool // its prefix has just fallen
+	active   bool
+	away     bool // the stream has just leapt ahead of this tablet
+	resident bool // it was swamped while the post waited for it, so it is no passing boat
+	fell     bool // its prefix has just fallen
 
 	settled float64 // seconds since it last lacked anything
+	swamped float64 // seconds for which it has lacked over swampedLag
 	awake   float64 // seconds since this node started, or was last frozen
 
 	returned uint64 // the stamp at which it was last back in touch
@@ -113,11 +119,18 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 		noteChange(own, min(attachTime, time.Duration(c.awake*float64(time.Second))))
 		c.returned = own.Stamp
 	}
+	if c.swamped += dt; float64(lag)-packet.BlockSize <= swampedLag*max(own.Intake, leastPace) {
+		c.swamped = 0
+	}
 	switch {
 	case self.Yielding && self.Awaited > 0 && !c.away:
 		c.active = true
+	case c.swamped > stuckLag: // whatever the post's pace, which may still be that of a burst
+		if !c.active {
+			c.active, c.measured, c.resident = true, 0, true
+		}
 	case behind <= currentLag, leader != nil && !leader.CatchingUp && own.Intake >= own.MinRate:
-		c.active = false
+		c.active, c.resident = false, false
 	case c.away, !c.active && (behind > stuckLag && own.Intake < slowest || behind > stuckLag/2 && own.Lenient && SecondsBetween(c.returned, own.Stamp) < linking):
 		c.active, c.measured = true, 0
 	}
@@ -174,8 +187,8 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 // and with left seconds in which the post may be slowed.
 func (c *catchUp) ceiling(owed, calm, left float64, overloaded bool) float64 {
 	share := math.Inf(1)
-	if c.measured > linking && (max(c.measured, calm) > lookAhead || c.short && overloaded) {
-		share = max(1-leastShare-leastGain/c.reach, c.least/c.reach)
+	if c.resident || c.measured > linking && (max(c.measured, calm) > lookAhead || c.short && overloaded) {
+		share = max(c.reach-spareFor(c.reach), c.least) / c.reach
 	}
 	if (left > 0 || left > -overtime && owed < braking) && c.short && owed < left+giveUp {
 		spare := (1-keptShare)*(aim-calm) - owed
@@ -188,6 +201,12 @@ func (c *catchUp) ceiling(owed, calm, left float64, overloaded bool) float64 {
 		return 0
 	}
 	return c.reach * max(share, keptShare/2)
+}
+
+// spareFor is the packets a second that a backlog gets of an intake. On the slowest links the others' promise leaves
+// room for little more than a block in 20 s.
+func spareFor(intake float64) float64 {
+	return min(leastShare*intake+leastGain, max(slowShare*intake, slowGain))
 }
 
 // measure averages the intake from the first packet after a return, since a running average would start from 0.

@@ -50,7 +50,7 @@ func (n *Node) serve(p *port) time.Duration {
 		if tag != 0 {
 			p.dataAt = n.now
 		}
-		if due := max(n.frameDue(p), n.rideUntil(p)); tag == 0 && !p.dataOwed && due > n.now {
+		if due := max(n.frameDue(p), n.rideUntil(p), p.sent.BareAt()); tag == 0 && !p.dataOwed && due > n.now {
 			return min(due, p.sent.ResumeAt(n.now), p.session.Deadline())
 		}
 		n.send(p, data, tag)

@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	tick = float64(wire.Tick) / float64(time.Second)
 	// The jitter's deviation starts at firstJitter, and is averaged over jitterMemory arrivals.
 	minJitter, firstJitter, jitterMemory = 0.2e-3, 5e-3, 100
 	// Surprises beyond alarmSlack deviations add up, and at alarmLevel the link is taken to have changed.
@@ -16,9 +17,9 @@ const (
 
 // delay is how long a timed frame took to arrive, plus the difference of the two clocks.
 func (m *meter) delay(frame *departure) float64 {
-	const tick = float64(wire.Tick) / float64(time.Second)
-	expected := int64(frame.at/wire.Tick) + int64(m.mean[base]/tick)
-	return float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - frame.at.Seconds()
+	gained := m.skew.gainedBy(frame.at)
+	expected := int64(frame.at/wire.Tick) + int64((m.mean[base]+gained)/tick)
+	return float64(expected+int64(wire.TicksBetween(uint32(expected), frame.arrival)))*tick - frame.at.Seconds() - gained
 }
 
 // arrived takes in when the last frame arrived. It left gap after the one before, and was expected to wait so long.

@@ -46,6 +46,7 @@ type departure struct {
 	planned time.Duration // how long the meter expected it to spend in the radio
 	bytes   int
 	settled bool
+	alone   bool // no frame with data or padding was on its way before it
 
 	// As the latest ack has it.
 	described, missing, wasted, timed bool
@@ -131,7 +132,7 @@ func (d *Departures) Troubled(now time.Duration) bool {
 
 // Stalled reports that no data may go: acks have stopped, so that it would probably be lost, or it waits for ResumeAt.
 func (d *Departures) Stalled(now time.Duration) bool {
-	return d.allowance.spent(now) || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && len(d.log) >= mostQueued ||
+	return d.allowance.spent(now) || d.flightFull() || d.awaited > 0 && (len(d.log) >= maxUnsettled || !d.measured && len(d.log) >= mostQueued ||
 		now-d.overdueAt() > d.rtt+patience+duration(d.loss.share()*lossPatience.Seconds()+float64(d.loss.fade)*d.air))
 }
 
@@ -151,6 +152,8 @@ func (d *Departures) ProbeDue() time.Duration {
 func (d *Departures) Want(now time.Duration, cargo wire.Want) wire.Want {
 	switch {
 	case d.train == 1 || d.train == 0 && (d.highest == 0 || now >= d.overdueAt()):
+		return wire.WantNow
+	case cargo != wire.WantNothing && d.Next()-d.highest == uint64(d.mostInFlight()/2):
 		return wire.WantNow
 	case (d.vague || d.unchecked()) && cargo != wire.WantNothing && d.freeAt > now && !d.sharing.isShared:
 		return max(cargo, wire.WantSoon)
@@ -176,7 +179,10 @@ func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Ca
 	if d.sharing.isShared {
 		d.allowance.charge(now, float64(bytes)/d.dataBytes)
 	}
-	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, planned: d.freeAt - now, bytes: bytes}
+	frame := departure{Cargo: cargo, at: now, ackBy: control.Never, planned: d.freeAt - now, bytes: bytes, alone: d.flight.lastFull <= d.highest}
+	if cargo.Tag != 0 || d.train > 0 {
+		d.flight.lastFull = d.Next()
+	}
 	if want != wire.WantNothing {
 		frame.ackBy = now + ackWait[want]
 	}
@@ -220,12 +226,16 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 		frame := &frames[i]
 		if i < closed {
 			d.pass(frame)
+			d.flight.carry(now, frame, float64(frame.bytes)/d.dataBytes)
 		}
 		if !frame.settled && (i < closed || !frame.missing) {
 			if frame.settled = true; frame.Cargo != (Cargo{}) {
 				settle(d.first+uint64(i), frame.Cargo, frame.fate())
 			}
 		}
+	}
+	if last := &frames[len(frames)-1]; last.timed {
+		d.compareClocks(now-time.Duration(surelyHeld*float64(ack.Held)), last)
 	}
 	d.log = d.log[:copy(d.log, d.log[closed:])]
 	d.first += uint64(closed)

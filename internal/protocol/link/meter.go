@@ -31,6 +31,8 @@ type meter struct {
 	loss      lossMeter
 	sharing   sharing
 	allowance allowance
+	skew      skew
+	flight    flight
 	sentAt    time.Duration // of the last frame in the filter
 	longTrip  float64       // about the longest round trip of late, which bounds both waits and jitter
 	jitter    float64       // the variance of an arrival about its mean
@@ -110,6 +112,9 @@ func (m *meter) pass(frame *departure) {
 		m.loss.discard()
 	} else if frame.described && !full && m.timed > 0 { // a link's first frames may beat the handshake to the peer
 		m.loss.note(frame.missing)
+	}
+	if frame.timed {
+		m.flight.arrived(frame, m.delay(frame), m.timed == 0)
 	}
 	if frame.described && (m.timed > 0 || frame.timed) {
 		m.share(frame)

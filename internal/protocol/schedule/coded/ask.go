@@ -7,6 +7,9 @@ import (
 	"tidecast/internal/protocol/schedule/mix"
 )
 
+// farFaster is a ratio of rates beyond that of any two radios.
+const farFaster = 16
+
 // byPort is a count for each port.
 type byPort [control.MaxPorts]uint8
 
@@ -48,18 +51,19 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 		w := n.peer.foremost()
 		top = max(top, w.base+w.reported)
 	}
-	end, trip := min(top, win.base+s.width(win)), s.roundTrip()
+	end := min(top, win.base+s.width(win))
 	flowedAt := win.flowedAt
 	for index := win.base; index < end; index++ {
 		entry, leads, behind := win.entry(index), byPort{}, false
-		// Links serve blocks in order. While a longer path is still bringing an older one, a large gap is yet to have its turn.
-		coming := (now-flowedAt).Seconds() < flowTrips*trip && mix.Size-entry.rank > smallGap && !s.View.CatchingUp
-		flowedAt = max(flowedAt, entry.flowedAt)
 		for _, n := range s.neighbours {
 			if theirs := n.peer.rank(index); theirs > entry.rank {
 				leads[n.port], behind = theirs-entry.rank, true
 			}
 		}
+		trip := s.roundTrip(leads)
+		// Links serve blocks in order. While a longer path is still bringing an older one, a large gap is yet to have its turn.
+		coming := (now-flowedAt).Seconds() < flowTrips*trip && mix.Size-entry.rank > smallGap && !s.View.CatchingUp
+		flowedAt = max(flowedAt, entry.flowedAt)
 		switch {
 		case !behind || !entry.behind:
 			entry.behind, entry.movedAt = behind, now
@@ -74,10 +78,19 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 	}
 }
 
-// roundTrip is the seconds from a request to its first symbol, on the slowest link.
-func (s *Scheduler) roundTrip() (seconds float64) {
+// roundTrip is the seconds from a request to its first symbol, on the slowest link that is worth waiting for: its
+// neighbour leads, and no other that does is far faster.
+func (s *Scheduler) roundTrip(leads byPort) (seconds float64) {
+	var fastest float64
 	for _, n := range s.neighbours {
-		seconds = max(seconds, n.link.RoundTrip.Seconds()+1/n.link.GoodputIn)
+		if leads[n.port] > 0 {
+			fastest = max(fastest, n.link.GoodputIn)
+		}
+	}
+	for _, n := range s.neighbours {
+		if leads[n.port] > 0 && n.link.GoodputIn*farFaster >= fastest {
+			seconds = max(seconds, n.link.RoundTrip.Seconds()+1/n.link.GoodputIn)
+		}
 	}
 	return seconds
 }

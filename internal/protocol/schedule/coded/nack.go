@@ -25,16 +25,17 @@ func (s *Scheduler) watchHoles(now time.Duration) {
 		k.packet, k.since = win.next, now
 		return
 	}
-	if (now - k.since).Seconds() < s.roundTrip() {
-		return
-	}
 	var best *neighbour
+	var holders byPort
 	for _, n := range s.neighbours {
-		if n.link.Prefix > win.next && (best == nil || n.link.GoodputIn-n.link.UsefulIn > best.link.GoodputIn-best.link.UsefulIn) {
+		if n.link.Prefix <= win.next {
+			continue
+		}
+		if holders[n.port] = 1; best == nil || n.link.GoodputIn-n.link.UsefulIn > best.link.GoodputIn-best.link.UsefulIn {
 			best = n
 		}
 	}
-	if best != nil {
+	if best != nil && (now-k.since).Seconds() >= s.roundTrip(holders) {
 		k.to, k.index, k.holes, k.since = best, win.base, b.Holes()&(1<<(best.link.Prefix-win.base*mix.Size)-1), now
 		best.told.urgent = true
 	}

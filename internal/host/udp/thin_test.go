@@ -1,0 +1,44 @@
+package udp
+
+import (
+	"testing"
+	"time"
+)
+
+type flushCounter struct {
+	router
+	flushes int
+}
+
+func (c *flushCounter) Flush() { c.flushes++ }
+
+func TestOnlyABusyLinksFramesLeaveAsTrains(t *testing.T) {
+	_, a, b := linkedPair(t)
+	socket := &flushCounter{router: a.socket}
+	a.socket = socket
+	for range 3 * busyRound {
+		a.say(b.self, "frame")
+	}
+	if socket.flushes != busyRound {
+		t.Errorf("%d frames left singly, want the first %d", socket.flushes, busyRound)
+	}
+}
+
+func TestProbesBackOffBehindALongQueue(t *testing.T) {
+	n, a, b := linkedPair(t)
+	n.latency, n.sent = 3*time.Second, nil
+	for range 300 {
+		b.say(a.self, "alive")
+		a.say(b.self, "alive")
+		n.run(100 * time.Millisecond)
+	}
+	padded := 0
+	for _, f := range n.sent {
+		if f.from == a.address && len(f.data) == fullSize {
+			padded++
+		}
+	}
+	if padded == 0 || padded > 6*volleyProbes {
+		t.Errorf("%d full probes were sent in 30 s", padded)
+	}
+}
