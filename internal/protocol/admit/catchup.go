@@ -117,9 +117,9 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	if c.away {
 		// Scans miss some faults, such as a quick restart, a link that works one way or a damaged disk.
 		noteChange(own, min(attachTime, time.Duration(c.awake*float64(time.Second))))
-		c.returned = own.Stamp
+		c.returned, c.resident = own.Stamp, false
 	}
-	if c.swamped += dt; float64(lag)-packet.BlockSize <= swampedLag*max(own.Intake, leastPace) {
+	if c.swamped += dt; float64(lag)-packet.BlockSize <= swampedLag*max(own.Intake, assume.SlowestLink) || c.away {
 		c.swamped = 0
 	}
 	switch {
