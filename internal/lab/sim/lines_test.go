@@ -61,3 +61,19 @@ func TestDriftingClocksCostNoRate(t *testing.T) {
 		})
 	}
 }
+
+func TestAReaderThatHasStoppedGivesTheLinkBackAtOnce(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, spur+`duration: 9h, load: [{pps: 300}], events: [{at: 20s, do: crash, nodes: [3]}, {at: 140s, do: restart, nodes: [3]}]`, quick)
+	runUntil(t, run, 140)
+	run.ReadLatest(3, true)
+	runUntil(t, run, 229)
+	run.FreezeReader(3, true)
+	run.ReadLatest(3, false)
+	run.ReadLatest(3, true)
+	runUntil(t, run, 234)
+	if read := run.hosts[3].latestReader.cursor.Seq; read+5*300 < run.Accepted() {
+		t.Errorf("5 s later a live reader has %d of %d", read, run.Accepted())
+	}
+}

@@ -125,6 +125,7 @@ func (b *Backlog) priority(w *wait) fetch.Priority {
 	switch {
 	case w == b.hindmost && w.packet < b.passed && b.isLittle(w.lacking, time.Second):
 		return fetch.Urgent
+	case !w.seen && b.last.at > w.seenAt+waitSpan: // it has stopped asking, so the live stream must not wait for it
 	// A neighbour that holds the gap looks like no dependant, but may still get the stream only from here.
 	case b.pressing && !slices.ContainsFunc(b.neighbours, func(other neighbour) bool { return b.outbox.Link(other.port).Starved }):
 		return fetch.Pressing
