@@ -1,0 +1,12 @@
+# Slow, lossy links behind a shaper were taken for a shared channel
+- State: fixed
+- Kind: promise
+- Case: `mesh/slow-lossy-links-halve-the-site`
+- Found by: an independent tester (a model)
+- Test: `TestOnlyABusyLinksFramesLeaveAsTrains` in `internal/host/udp`
+
+Four links of 40 packets/s with 10% loss held the site at 15 to 20 of 36.
+
+Spacing the frames without data on a shared link gave 29. The trace then showed the links called shared within their first 2 s, while their meters read 240 to 610 frames a second:
+batches had passed the shaper whole, [as on thin lines](spare-slow-line-stalls-the-site.md), so the waits that followed looked like other people's frames. With frames sent singly the site gets 33 to 34.
+The rules that detect sharing are unchanged. A link that is wrongly called shared can still stay so for long, since each restart of its meter renews that.
