@@ -94,7 +94,7 @@ func (l *Ledger) learned(now time.Duration) {
 	l.election.Learned(now)
 	l.align(now)
 	l.sightShelf()
-	l.shelf.Claims.Review()
+	l.shelf.Learned(now)
 	l.takeEarlyMarks(now)
 	l.election.TakeEarlyCalls(now)
 	l.reviewPostBy(now)

@@ -114,10 +114,23 @@ func (s *Shelf) retiredBytes() (bytes int64) {
 	return bytes
 }
 
-// recall shelves again each copy whose proof is no part of the node's history.
+// isUndone reports that some of a proof has left the node's history, and is withheld. One that is merely stranded
+// is recovered in its turn, with the cursors under which it accepted any retries.
+func (s *Shelf) isUndone(by proof) bool {
+	end, shared := by.packets, s.shared(by.in, by.packets)
+	for term := range s.node.Terms.Find(by.in).Line {
+		if end > max(shared, term.First) && s.node.Terms.Withholds(by.in, end-1) {
+			return true
+		}
+		end = min(end, term.First)
+	}
+	return false
+}
+
+// recall shelves again each copy whose proof is undone.
 func (s *Shelf) recall(now time.Duration) {
 	for _, p := range s.retired.copies {
-		if s.term != nil && !p.recalled && !s.retired.saving && s.node.Terms.Find(p.in) != nil && s.shared(p.in, p.packets) < p.packets {
+		if s.term != nil && !p.recalled && !s.retired.saving && s.isUndone(p.proof) {
 			p.recalled = true
 			s.salvages = append(s.salvages, &salvage{term: p.term, tail: p.log.Detach(now, 0, 0)})
 			s.Claims.Review()

@@ -137,6 +137,12 @@ func (s *Shelf) Enter(now time.Duration, term *lineage.Term) {
 	s.tendBy(now)
 }
 
+// Learned follows a new fact, which may withhold packets or admit them.
+func (s *Shelf) Learned(now time.Duration) {
+	s.recall(now)
+	s.Claims.Review()
+}
+
 // Heard takes a neighbour's claim or settlement.
 func (s *Shelf) Heard(now time.Duration, port control.Port, raw []byte) {
 	s.Claims.Heard(port, raw)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
@@ -147,12 +148,23 @@ func sweptHolder(t *testing.T) *node {
 
 func TestAProvenBranchIsClaimedAgainIfItsProofIsUndone(t *testing.T) {
 	later := packet.Term{Count: 3, Nonce: 33}
-	for first, want := range map[uint64]stretch.Set{100: nil, 99: {part(0, 100)}} {
+	for _, c := range []struct {
+		first, admitted uint64
+		want            stretch.Set
+	}{{100, 0, nil}, {99, 100, nil}, {99, 99, stretch.Set{part(0, 100)}}, {0, 0, stretch.Set{part(0, 100)}}} {
+		first, want := c.first, c.want
 		for cutAt := time.Duration(0); cutAt < 12*tick; cutAt += tick {
 			n := sweptHolder(t)
 			enter := func() {
 				n.node.Terms.Add(message.Opening{Term: later, Parent: newTerm, First: first})
 				n.Enter(n.now, n.node.Terms.Find(later))
+				n.node.Terms.Admitted = func(term packet.Term) (lineage.Shared, bool) {
+					if term == newTerm {
+						return lineage.Shared{Packets: c.admitted}, true
+					}
+					return lineage.Shared{Packets: stretch.Limit}, false
+				}
+				n.Learned(n.now)
 			}
 			enter()
 			n.run(cutAt)
