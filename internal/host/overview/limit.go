@@ -14,6 +14,9 @@ import (
 // nearly is how far below the smallest cut the pace may be, and still be put down to it.
 const nearly = 0.7
 
+// roughly is the factor by which a link's measure and a tablet's intake over it may differ.
+const roughly = 2
+
 // mostLeftBehind bounds the search past cuts that the post does not slow for.
 const mostLeftBehind = 16
 
@@ -88,27 +91,32 @@ func (d *drawing) limits(beyond []int, rate float64) (limiting bool) {
 		if c.Made < d.Now-d.patience(c) {
 			continue
 		}
+		if d.fills(c, rate) {
+			limiting = true
+			continue
+		}
 		if nearly*c.Intake > rate {
 			return false // more gets through than the links are said to carry
 		}
-		limiting = limiting || d.fills(c, rate) || d.Stream.Pace >= nearly*rate && (d.Stream.HoldingBack || d.isBehind(c))
+		limiting = limiting || d.Stream.Pace >= nearly*rate && (d.Stream.HoldingBack || d.isBehind(c))
 	}
 	return limiting
 }
 
-// fills reports that a tablet's backlog takes all that a cut carries. The post may then be making far less.
+// fills reports that a tablet's backlog takes what a cut carries. The post may then be making far less.
+// Both figures are rough, since a backlog comes in blocks.
 func (d *drawing) fills(c watch.Contact, rate float64) bool {
-	return d.isBehind(c) && c.Intake >= nearly*rate
+	return d.isBehind(c) && c.Intake <= roughly*rate && (c.Flags&watch.CatchingUp != 0 || roughly*c.Intake >= nearly*rate)
 }
 
-// straggler is the tablet beyond a cut that fills it with the longest backlog, or empty.
+// straggler is the tablet beyond a cut that is furthest behind, or empty.
 func (d *drawing) straggler(narrows *Narrows) (name string) {
-	if narrows == nil || !narrows.Limiting {
+	if narrows == nil {
 		return ""
 	}
 	var most uint64
 	for _, c := range d.live {
-		if c.Flags&watch.CatchingUp != 0 && c.Behind > most && d.fills(c, narrows.Rate) && slices.Contains(narrows.Beyond, d.name(c.ID)) {
+		if d.isBehind(c) && c.Behind > most && slices.Contains(narrows.Beyond, d.name(c.ID)) {
 			name, most = d.name(c.ID), c.Behind
 		}
 	}
@@ -179,8 +187,10 @@ func (d *drawing) why(narrows *Narrows) string {
 	}
 	narrows = d.binding(narrows)
 	// The pace swings while a tablet catches up, so this goes by the tablet's own reports.
-	if name := d.straggler(narrows); name != "" {
+	if name := d.straggler(narrows); name != "" && narrows.Limiting {
 		return fmt.Sprintf("%s is catching up; %s", Isolate(name), narrows)
+	} else if name != "" {
+		return Isolate(name) + " is catching up"
 	}
 	if !s.HoldingBack {
 		return ""

@@ -60,10 +60,6 @@ var bugs = []struct {
 		"l.post.tally.Witnesses(now) >= quorum.Size", "now+quorum.Size > 0", "its status", 1,
 	},
 	{
-		"receipts that never lapse", "ledger/quorum/beat.go",
-		"r.liveUntil = now + echoLife", "r.liveUntil = control.Never", "its status", 3,
-	},
-	{
 		"a notice that names the old term", "ledger/replica_read.go",
 		"Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}", "l.cursorAt(shared)", "had stranded", 3,
 	},

@@ -8,7 +8,7 @@ import (
 )
 
 // heldLately bridges the moments in which a post that holds back has nothing waiting, as its publishers pause.
-const heldLately = 3 * time.Second
+const heldLately = 5 * time.Second
 
 // Status is what a node knows of the stream and its links.
 type Status struct {
@@ -48,6 +48,10 @@ func (n *Node) Status(now time.Duration) Status {
 		Prefix: pulse.Prefix, Head: pulse.Head, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
 		CatchingUp: pulse.CatchingUp, Slowest: pulse.Laggard, Ceiling: pulse.Ceiling, Straggler: pulse.Straggler,
 		WorstLag: n.gauge.WorstLag(), PostWait: pulse.PostWait, MinRate: pulse.MinRate, HeldLately: now < n.heldUntil,
+	}
+	// The pulse's figure is packets over the pace, which is far too much when the post has all but stopped.
+	if most, reported := n.Watch().MostLag(now, pulse.Laggard); reported && n.leads() {
+		status.WorstLag = min(status.WorstLag, most)
 	}
 	for _, p := range n.ports {
 		if p != nil && p.joined {

@@ -38,6 +38,17 @@ func (w watched) Thawing(now time.Duration) bool {
 	return now > w.freshness.steppedAt+frozenAfter || now < w.freshness.thawedAt
 }
 
+func (w watched) InTouchSince(now time.Duration) time.Duration {
+	switch s := &w.freshness.spell; {
+	case w.leads():
+		return min(w.freshness.thawedAt, now)
+	case s.stamp == 0 || now-s.heardAt > riseGap:
+		return now
+	default:
+		return s.began
+	}
+}
+
 func (w watched) NewLife() (life uint16) {
 	_ = binary.Read(w.sealing.Random, binary.BigEndian, &life) // the node's source never fails
 	return life

@@ -68,6 +68,12 @@ func (c *Contact) Silent(now time.Duration, members int) bool {
 // LeadingSince is a time just before this node last became the post. What it heard before that is of another term.
 func (w *Watch) LeadingSince() time.Duration { return w.followedAt }
 
+// MostLag is as far behind as a tablet can be, to judge by its last report.
+func (w *Watch) MostLag(now time.Duration, id site.ID) (lag time.Duration, reported bool) {
+	c, reported := w.heard[id]
+	return max(c.Lag, LeastLag) + now - c.Made, reported
+}
+
 // Slowest is the tablet that reports the largest lag to the post.
 func (w *Watch) Slowest(now time.Duration, members int) (id site.ID, lag time.Duration) {
 	for _, c := range w.heard {

@@ -93,7 +93,7 @@ func TestARelayDropsTheReportsOfTabletsThatStoppedWhileThePostWasAway(t *testing
 	relay.hear(5, 1)
 	relay.runUntil(16 * time.Second)
 	relay.hear(6, 1)
-	relay.rate = 400
+	relay.rate, relay.back = 400, relay.now
 	if relay.runUntil(20 * time.Second); post.heard[5].Arrived > 0 || post.heard[6].Arrived == 0 {
 		t.Errorf("the post has %+v", post.Contacts())
 	}

@@ -52,6 +52,8 @@ type Host interface {
 	Condition() (report Report, known bool)
 	// Thawing reports that the node has just been frozen, so that what it reads may have lain in its socket for long.
 	Thawing(now time.Duration) bool
+	// InTouchSince is since when the node has heard the post without a break, or as the post has been awake. During a break it is now.
+	InTouchSince(now time.Duration) time.Duration
 	// Head is how many packets the post has made.
 	Head() uint64
 	// Post is the holder of the node's term.
@@ -83,7 +85,7 @@ type Watch struct {
 	outbox control.Outbox
 	ports  []port
 
-	queued map[source]waiting
+	queued map[source]Report
 	order  []source // of queued, first to leave first
 	heard  map[site.ID]Contact
 	sizes  []logSize
@@ -105,12 +107,6 @@ type Watch struct {
 	rider                              []byte
 }
 
-// waiting is a report at a relay.
-type waiting struct {
-	Report
-	since time.Duration
-}
-
 type port struct {
 	joined bool
 	// said is whom the peer names as the post, and toldPost whom it was told of.
@@ -128,7 +124,7 @@ func New(now time.Duration, id site.ID, ports int, host Host, outbox control.Out
 	first := now + leastPeriod*time.Duration(id*40503%65536)/65536
 	return &Watch{
 		host: host, outbox: outbox, ports: make([]port, ports), reviewAt: first, reportAt: first, sendAt: now, sentAt: now,
-		id: id, queued: map[source]waiting{}, heard: map[site.ID]Contact{}, life: host.NewLife(),
+		id: id, queued: map[source]Report{}, heard: map[site.ID]Contact{}, life: host.NewLife(),
 		period: leastPeriod, passed: map[site.ID]time.Duration{},
 	}
 }
@@ -162,6 +158,9 @@ func (w *Watch) Heard(now time.Duration, at control.Port, message []byte) {
 }
 
 func (w *Watch) take(now time.Duration, report Report) {
+	if !w.isCurrent(now, report) {
+		return
+	}
 	if w.host.Leads() {
 		if report.Flags&CatchingUp != 0 {
 			report.Lag = max(report.Lag, w.leastLag(report))
@@ -180,7 +179,7 @@ func (w *Watch) take(now time.Duration, report Report) {
 		return
 	}
 	report.Build = cmp.Or(report.Build, last.Build)
-	if w.queued[from] = (waiting{report, now}); !known {
+	if w.queued[from] = report; !known {
 		w.order = append(w.order, from)
 	}
 }
@@ -208,10 +207,7 @@ func (w *Watch) Wake(now time.Duration) {
 	elapsed := now - w.sentAt
 	w.sentAt, w.sendAt = now, now+gap
 	for w.host.Leads() && len(w.order) > 0 { // it has just become the post
-		current := w.isCurrent(now, w.queued[w.order[0]])
-		if report := w.pop(); current {
-			w.take(now, report)
-		}
+		w.take(now, w.pop())
 	}
 	for at := range control.Port(len(w.ports)) {
 		p, budget := &w.ports[at], w.budget(at)
@@ -278,13 +274,13 @@ func (w *Watch) fillRider(now time.Duration) {
 	}
 }
 
-// isCurrent is false of a report that a living tablet would have replaced by now, as when the post has been away.
-func (w *Watch) isCurrent(now time.Duration, report waiting) bool {
-	return now-report.Made < oldest && now-report.since <= Patience(max(report.Period, w.period), len(w.passed))
+// isCurrent is false of a report that has waited out a break on the way to the post. Its tablet may have stopped since, and otherwise makes another.
+func (w *Watch) isCurrent(now time.Duration, report Report) bool {
+	return now-report.Made < oldest && report.Made+max(report.Period, leastPeriod) >= w.host.InTouchSince(now)
 }
 
 func (w *Watch) pop() Report {
-	report := w.queued[w.order[0]].Report
+	report := w.queued[w.order[0]]
 	delete(w.queued, w.order[0])
 	w.order = w.order[1:]
 	return report

@@ -19,6 +19,7 @@ type station struct {
 	t    *testing.T
 	now  time.Duration
 	rate float64
+	back time.Duration // when it was last out of touch
 	seen []Remark
 	next *station // nil at the post
 }
@@ -30,17 +31,18 @@ func newStation(t *testing.T, id site.ID, rate float64, next *station) *station 
 	return s
 }
 
-func (s *station) Condition() (Report, bool)   { return Report{ID: 1, Build: "1.2\x1b"}, true }
-func (s *station) Thawing(time.Duration) bool  { return false }
-func (s *station) Head() uint64                { return 0 }
-func (s *station) Post() site.ID               { return site.PostID }
-func (s *station) Uphill(control.Port) float64 { return s.rate }
-func (s *station) Leads() bool                 { return s.next == nil }
-func (s *station) NewLife() uint16             { return 7 }
-func (s *station) Remarks() []Remark           { return s.seen }
-func (s *station) LogBytes() int64             { return int64(s.now / time.Millisecond) }
-func (s *station) Pace() float64               { return 300 }
-func (s *station) Waiting(control.Port) int    { return 0 }
+func (s *station) Condition() (Report, bool)                { return Report{ID: 1, Build: "1.2\x1b"}, true }
+func (s *station) Thawing(time.Duration) bool               { return false }
+func (s *station) Head() uint64                             { return 0 }
+func (s *station) InTouchSince(time.Duration) time.Duration { return s.back }
+func (s *station) Post() site.ID                            { return site.PostID }
+func (s *station) Uphill(control.Port) float64              { return s.rate }
+func (s *station) Leads() bool                              { return s.next == nil }
+func (s *station) NewLife() uint16                          { return 7 }
+func (s *station) Remarks() []Remark                        { return s.seen }
+func (s *station) LogBytes() int64                          { return int64(s.now / time.Millisecond) }
+func (s *station) Pace() float64                            { return 300 }
+func (s *station) Waiting(control.Port) int                 { return 0 }
 
 func (s *station) Tell(_ control.Port, _ uint64, message []byte, urgency control.Urgency) {
 	if len(message) > control.MaxRider || urgency != control.Idle {
