@@ -84,7 +84,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Only copies that exist](only-copies-that-exist.md) | Shed only what another disk has just said that it holds. | Two ways to lose the last copy are closed |
 | [Beside a hole](beside-a-hole.md) | Answer `unknown` for a repeat that cannot be compared, or a key that an unread hole may hold. Mend one bad bit in a branch. | A rerun over a lost segment repeats nothing, from 12,288 updates |
 | [Settling by rounds](settling-by-rounds.md) | Make a settlement the start of a round of claims, and keep a rescue's progress as sets of packets. | One flood in place of two, at the same speed; an update across two holders comes back |
-| [A cursor that remembers](a-cursor-that-remembers.md) | Hold a notice until the reader's cursor can name the new term, and save the post's mark before it answers. | Three kinds of wrong answer are gone |
+| [A cursor that remembers](a-cursor-that-remembers.md) | Save the post's mark before it answers. Its wait before a notice was **replaced** in [what was heard lapses](what-was-heard-lapses.md). | Three kinds of wrong answer are gone |
+| [What was heard lapses](what-was-heard-lapses.md) | Witnesses echo a beat, and status, staleness and the place of a reader of the latest all rest on that. | No node says that it is current beside a replaced post |
 | [Knowing a restored folder](knowing-a-restored-folder.md) | Have the post rename an empty file as the stream grows, and remember when it was made. | A backup of files is doubted however it is put back. An image of the disk is not. |
 | [An export is a log](export-is-a-log.md) | Write a stick with the log's own code, and check it as a neighbour's data. | No second format, and 129 MB a second |
 | [Locks without flock](locks-without-flock.md) | Fall back on a socket's name as the lock. | A node runs on Android's shared storage, and on a read-only card |

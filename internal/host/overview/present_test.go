@@ -95,3 +95,17 @@ func TestAWaitAtThePostEndsWithThePost(t *testing.T) {
 		}
 	}
 }
+
+func TestAPostThatLacksHistoryIsStale(t *testing.T) {
+	m := simulate(t, `{duration: 70s, nodes: 6, links: [[0,1,400], [0,2,400], [1,2,400], [0,3,40], [3,4,400], [3,5,400], [4,5,400]],
+	  load: [{at: 0s, pps: 300}, {at: 15s, pps: 5}], events: [{at: 0s, do: crash, nodes: [3, 4, 5]}, {at: 16s, do: restart, nodes: [3, 4, 5]},
+	  {at: 30s, do: crash, nodes: [0, 1, 2]}, {at: 31s, do: promote, spare: 3}]}`, sim.Options{})
+	for node := 3; node <= 5; node++ {
+		m.ReadLatest(node, true)
+	}
+	stale, known := m.stale(60, 3)
+	spare, now := m.Node(3)
+	if status := spare.Ledger().Status(now); status.State != ledger.StateAccepting || status.Lacking == 0 || known || stale < 20 {
+		t.Errorf("it is %s, lacks %d packets, and is %.1f s stale", status.State, status.Lacking, stale)
+	}
+}

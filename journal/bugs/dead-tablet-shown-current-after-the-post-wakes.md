@@ -1,0 +1,16 @@
+# Old reports made dead tablets current after the post had been paused
+- State: fixed
+- Kind: wrong
+- Case: `record/dead-tablet-shown-current-after-the-post-wakes`
+- Found by: an independent tester (a model)
+- Test: `TestARelayDropsTheReportsOfTabletsThatStoppedWhileThePostWasAway` in `internal/protocol/watch`, `TestAPostThatWakesDoesNotDateOldReportsAsNew` in `internal/host/overview`
+
+**How it showed.** Tablets that had died 16 s before were `current` for 10 s more.
+
+**Cause.** Reports were dated by when they were read. Some had lain in the post's socket, and others in relays' queues.
+
+**Fix.** A node drops what it reads in the second after a freeze, and any report that was made before it last came into touch with the post.
+
+**Wrong turns.** The first fix dropped reports that had waited 10 s at one relay. It passed once and then failed, with a report 13.9 s old. Most likely that had circled among the relays while the post was away, starting its wait again at each.
+
+**Cost.** After a break, a tablet's row is up to 3 s later.
