@@ -66,3 +66,18 @@ func TestWhatHasComeIsReadHoweverLongAfterAStop(t *testing.T) {
 		t.Errorf("it read %q", got)
 	}
 }
+
+func TestAPortThatAKilledBridgeHasYetToFreeIsWaitedFor(t *testing.T) {
+	dying := listenAndCall(t)
+	p, err := retryWhileInUse(func() (*Port, error) {
+		if dying == nil {
+			return new(Port), nil
+		}
+		address := dying.Addr().String()
+		dying = nil
+		return listen(address, nil)
+	})
+	if p == nil {
+		t.Error(err)
+	}
+}
