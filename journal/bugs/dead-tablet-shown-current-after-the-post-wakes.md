@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `record/dead-tablet-shown-current-after-the-post-wakes`
 - Found by: an independent tester (a model)
-- Test: `TestARelayDropsTheReportsOfTabletsThatStoppedWhileThePostWasAway` in `internal/protocol/watch`, `TestAPostThatWakesDoesNotDateOldReportsAsNew` in `internal/host/overview`
+- Test: `TestARelayDropsTheReportsOfTabletsThatStoppedWhileThePostWasAway` in `internal/protocol/watch`, `TestAPostThatWakesDoesNotDateOldReportsAsNew` in `internal/protocol/watch`
 
 **How it showed.** Tablets that had died 16 s before were `current` for 10 s more.
 

@@ -27,7 +27,7 @@ func TestNobodyIsCurrentBesideAPostThatHasNoQuorum(t *testing.T) {
 
 func TestAReturningTabletIsNeverShownCurrentAndItsLagIsTheAgeOfWhatItLacks(t *testing.T) {
 	m := simulate(t, "{duration: 60s, "+tail+`load: [{at: 0s, pps: 0}, {at: 5s, pps: 100}],
-	  events: [{at: 5s, do: crash, nodes: [3]}, {at: 25s, do: restart, nodes: [3]}]}`, sim.Options{})
+	  events: [{at: 5s, do: crash, nodes: [3]}, {at: 24s, do: partition, nodes: [3]}, {at: 25s, do: restart, nodes: [3]}, {at: 28s, do: heal}]}`, sim.Options{})
 	for second := 20; second <= 35; second++ {
 		if state := stateOf(m.at(second, 0), "n3"); state == overview.Current {
 			t.Fatalf("at %d s it is %s", second, state)
@@ -56,16 +56,6 @@ func TestANewTermMakesNoHealthyTabletBehindOrSilent(t *testing.T) {
 	far, _ := m.Node(7)
 	if name := far.Watch().PostName(1); led < 15 || name != "tablet 1" || m.at(65, 1).Counts[overview.Current] != 7 {
 		t.Errorf("it led for %d s, and a far tablet calls it %q", led, name)
-	}
-}
-
-func TestAPostThatWakesDoesNotDateOldReportsAsNew(t *testing.T) {
-	m := simulate(t, `{duration: 60s, nodes: 6, links: [[0,1,400], [0,2,400], [0,3,400], [0,4,400], [1,5,400]], load: [{at: 0s, pps: 0}],
-	  events: [{at: 10s, do: pause, nodes: [0]}, {at: 13s, do: crash, nodes: [3, 4, 5]}, {at: 28s, do: resume, nodes: [0]}]}`, sim.Options{})
-	for second := 29; second < 40; second++ {
-		if o := m.at(second, 0); o.Counts[overview.Current] > 2 {
-			t.Fatalf("at %d s the counts are %v", second, o.Counts)
-		}
 	}
 }
 

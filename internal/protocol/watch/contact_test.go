@@ -98,3 +98,13 @@ func TestARelayDropsTheReportsOfTabletsThatStoppedWhileThePostWasAway(t *testing
 		t.Errorf("the post has %+v", post.Contacts())
 	}
 }
+
+func TestAPostThatWakesDoesNotDateOldReportsAsNew(t *testing.T) {
+	post := newStation(t, 0, 0, nil)
+	post.now, post.thawing = time.Minute, true
+	post.hear(5, 1)
+	post.thawing = false
+	if post.hear(6, 1); len(post.heard) != 1 || post.heard[6].Arrived != time.Minute {
+		t.Errorf("the post has %+v", post.Contacts())
+	}
+}

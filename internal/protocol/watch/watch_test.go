@@ -16,12 +16,13 @@ import (
 // station is a node with one link, whose riders reach the next station at once.
 type station struct {
 	*Watch
-	t    *testing.T
-	now  time.Duration
-	rate float64
-	back time.Duration // when it was last out of touch
-	seen []Remark
-	next *station // nil at the post
+	t       *testing.T
+	now     time.Duration
+	rate    float64
+	thawing bool
+	back    time.Duration // when it was last out of touch
+	seen    []Remark
+	next    *station // nil at the post
 }
 
 func newStation(t *testing.T, id site.ID, rate float64, next *station) *station {
@@ -32,7 +33,7 @@ func newStation(t *testing.T, id site.ID, rate float64, next *station) *station 
 }
 
 func (s *station) Condition() (Report, bool)                { return Report{ID: 1, Build: "1.2\x1b"}, true }
-func (s *station) Thawing(time.Duration) bool               { return false }
+func (s *station) Thawing(time.Duration) bool               { return s.thawing }
 func (s *station) Head() uint64                             { return 0 }
 func (s *station) InTouchSince(time.Duration) time.Duration { return s.back }
 func (s *station) Post() site.ID                            { return site.PostID }
