@@ -109,18 +109,22 @@ func (d *drawing) fills(c watch.Contact, rate float64) bool {
 	return d.isBehind(c) && c.Intake <= roughly*rate && (c.Flags&watch.CatchingUp != 0 || roughly*c.Intake >= nearly*rate)
 }
 
-// straggler is the tablet beyond a cut that is furthest behind, or empty.
-func (d *drawing) straggler(narrows *Narrows) (name string) {
+// straggler is the tablet beyond a cut that is furthest behind, or empty. Where others there are
+// current, the cut may be full of the live stream, so only one that says that it is catching up counts.
+func (d *drawing) straggler(narrows *Narrows) string {
 	if narrows == nil {
 		return ""
 	}
-	var most uint64
-	for _, c := range d.live {
-		if d.isBehind(c) && c.Behind > most && slices.Contains(narrows.Beyond, d.name(c.ID)) {
-			name, most = d.name(c.ID), c.Behind
-		}
+	behind := slices.DeleteFunc(slices.Clone(d.live), func(c watch.Contact) bool {
+		return !d.isBehind(c) || !slices.Contains(narrows.Beyond, d.name(c.ID))
+	})
+	if len(behind) < len(narrows.Beyond) {
+		behind = slices.DeleteFunc(behind, func(c watch.Contact) bool { return c.Flags&watch.CatchingUp == 0 })
 	}
-	return name
+	if len(behind) == 0 {
+		return ""
+	}
+	return d.name(slices.MaxFunc(behind, func(a, b watch.Contact) int { return cmp.Compare(a.Behind, b.Behind) }).ID)
 }
 
 // joinUnreported adds the tablets that others are linked to but that have no fresh report. They count
