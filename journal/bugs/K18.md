@@ -9,6 +9,6 @@
 
 **Cause.** See [kills](killed-bridge-repeats-readings.md), [takeovers](takeover-repeats-readings.md) and [filters](old-subscription-doubles-every-reading.md).
 
-**Fix.** Those three are mended. [One record for each message](../one-record-for-each-message.md) shows why each repeat that the manual still lists cannot be told from a new reading.
+**Fix.** Those three are mended. [One record for each message](../one-record-for-each-message.md) shows why each repeat that the manual still lists cannot be told from a new reading. [One of them](takeover-repeats-readings-in-flight.md) is partly a choice, and stays open.
 
 **Cost.** None measured.

@@ -168,6 +168,8 @@ func TestASparesBridgeTakesOverWhenItIsPromoted(t *testing.T) {
 	second := s.bridge("mqtt", "--broker", broker.address, "--topic", "#", "--state", t.TempDir(), "--node", r.http[2])
 	second.await("standing by")
 	s.expectOnce("gauges/4", 0)
+	// A reading is delivered a moment before it is accepted. Once a later update is, it is no longer on its way.
+	run(t, r.program, "publish", "--node", r.post, "later")
 	back := s.without(1)
 	s.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
 	broker.send("gauges/4", 2, 100)

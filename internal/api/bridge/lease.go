@@ -55,8 +55,10 @@ func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
 		return !lapsed && !t.renewed.IsZero(), nil
 	case !held:
 		return false, errLeased
-	case lapsed && t.cutOff.Load(): // so another bridge may have had the session
+	case lapsed && t.cutOff.Load() && s.status.Accepting: // so another bridge may have had the session
 		return false, errNewTurn
+	case lapsed && t.cutOff.Load(): // and may still have it, at a post that has replaced this one
+		return false, nil
 	}
 	if t.renewed, accepting = asked, s.status.Accepting; accepting {
 		t.hasAccepted.Store(true)
