@@ -30,9 +30,9 @@ const (
 	// currentLag is the seconds of stream within which a tablet is current, and stuckLag those past
 	// which one that is too slow to wait for is left behind.
 	currentLag, stuckLag = 1.3, 3.0
-	// A tablet is swamped once it has lacked over swampedLag seconds of its own intake for stuckLag. That is more
-	// than the window ever lends, and too much for the post to wait out.
-	swampedLag = 35.0
+	// A tablet is swamped once it has lacked over swampedLag seconds of its own intake for stuckLag. Even a post
+	// that stopped could not have it current within the minute.
+	swampedLag = aim
 	// levelWithin is the seconds of intake, beyond a block, within which two prefixes are level.
 	levelWithin = 0.25
 	// The post is slowed as late as leaves it keptShare of the tablet's intake, and over about braking seconds.
