@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K29, K33
 - Found by: the campaign
-- Test: none yet
+- Test: `test/open/links/poor-links-are-kept.py`
 
 Two sites show it. `tidecast sim` on `{seed: 1, duration: 85s, nodes: 14, radio: {signal: false}, layout: {kind: crews}, load: [{pps: max}]}` gets 334 to 381 where links for 715 exist.
 The post and one tablet stand together, far from the rest. With no signal, and everybody hearing everybody, nothing shows that their pair is fast, and it is never tried. An untried peer is expected to be

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: `mesh/slow-wifi-jams-the-site`
 - Found by: an independent tester (a model)
-- Test: `TestProbesBackOffBehindALongQueue` in `internal/host/udp`
+- Test: `test/open/links/slow-channel-is-late.py`, and for the part that is mended `TestProbesBackOffBehindALongQueue` in `internal/host/udp`
 
 The site stood still. Hellos and size probes now back off, and frames without data are spaced by the queue. The slowest tablet gets 4 to 6 a second of 11, and is 13 s behind, where 5 s is due.
 
