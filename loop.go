@@ -79,20 +79,6 @@ func (n *Node) look(input func(now time.Duration) error) error {
 	return input(n.now())
 }
 
-// lookAsReader is look for readers, of whom there may be hundreds. Only one at a time waits for the loop, so
-// that frames do not queue behind them all.
-func (n *Node) lookAsReader(input func(now time.Duration) error) error {
-	n.readers.Lock()
-	defer n.readers.Unlock()
-	if rest := n.readers.restUntil - n.now(); rest > 0 {
-		sleep(n.life, rest)
-	}
-	return n.look(func(now time.Duration) (err error) {
-		n.readers.restUntil = n.restAfter(func() { err = input(now) })
-		return err
-	})
-}
-
 // stepCore returns when the core is next due.
 func (n *Node) stepCore(now time.Duration) (due time.Duration) {
 	if now < n.restUntil || now < n.core.Ledger().Deadline() {
@@ -107,6 +93,7 @@ func (n *Node) step(now time.Duration) {
 	if now >= n.secondAt {
 		n.secondAt = now.Truncate(time.Second) + time.Second
 		n.second.fire()
+		n.readers.noteDelivered(n.core.Ledger().Delivered())
 	}
 	due := now
 	// What one part does can make another due at once. Twice round spares a wake-up for that.

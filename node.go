@@ -47,27 +47,23 @@ type Node struct {
 	workers sync.WaitGroup
 	close   func() error
 
-	readers struct {
-		sync.Mutex // held by the one whose turn it is to read
-		restUntil  time.Duration
-	}
+	readers readerQueues
 
 	// mu is the node's loop: whichever goroutine has an input takes it, and does the work itself.
-	mu           sync.Mutex
-	core         *core.Node // nil once closed
-	radio        radio.Driver
-	roster       []site.Member // empty on a tablet
-	armed        time.Duration // when the alarm will ring
-	restUntil    time.Duration // of the ledger's timers
-	intake       publish.Intake
-	tally        overview.Tally
-	historyReads historyReads
-	load         threads.Load
-	bytesRead    uint64
-	seen         progress
-	changed      signal // fires when seen does
-	second       signal // fires at secondAt
-	secondAt     time.Duration
+	mu        sync.Mutex
+	core      *core.Node // nil once closed
+	radio     radio.Driver
+	roster    []site.Member // empty on a tablet
+	armed     time.Duration // when the alarm will ring
+	restUntil time.Duration // of the ledger's timers
+	intake    publish.Intake
+	tally     overview.Tally
+	load      threads.Load
+	bytesRead uint64
+	seen      progress
+	changed   signal // fires when seen does
+	second    signal // fires at secondAt
+	secondAt  time.Duration
 }
 
 // Start opens the node's folder and joins the mesh. It does not wait for links.

@@ -13,11 +13,6 @@ const (
 	readBatch = 256
 	// gapPoll is how often a reader looks again at a gap in the log, which also tells the node that it still waits.
 	gapPoll = 100 * time.Millisecond
-	// historyCost is how many times its own length a batch of history keeps the next one waiting, where
-	// readers compete. Encoding and sending a batch take about five times as long as reading it.
-	historyCost = 10
-	// longestRead bounds what a batch is charged for, since the process may have been stopped during it.
-	longestRead = 10 * time.Millisecond
 )
 
 // Subscribe yields every update that follows after, in order, and waits for more. The node keeps
@@ -65,6 +60,12 @@ type Reader struct {
 	after  Cursor
 	latest ledger.Latest
 	number uint64 // see ResumeReader
+
+	progress ledger.Progress
+	// idle says that its last turn found nothing to read.
+	idle        bool
+	turnBegan   time.Duration
+	readsBefore uint64 // of the disk, as of then
 }
 
 // NewReader returns a reader of the updates that follow after. Latest means as of its first call.
@@ -99,7 +100,7 @@ func (r *Reader) await(ctx context.Context, limit int, enough func() bool) ([]Up
 		}
 		var changed <-chan struct{}
 		var filled <-chan time.Time
-		updates, err := r.read(limit, func(outruns bool) {
+		updates, err := r.read(ctx, limit, func(outruns bool) {
 			if changed = n.changed.next(); n.seen.delivered > r.after.Seq || n.seen.behind || r.after == Latest || outruns {
 				filled = time.After(gapPoll)
 			}
@@ -119,7 +120,12 @@ func (r *Reader) await(ctx context.Context, limit int, enough func() bool) ([]Up
 }
 
 // Peek is Read without the wait.
-func (r *Reader) Peek() ([]Update, error) { return r.read(readBatch, func(bool) {}) }
+func (r *Reader) Peek() ([]Update, error) { return r.PeekContext(context.Background()) }
+
+// PeekContext is Peek, but gives up its turn at a slow disk if ctx ends. The next call goes on from there.
+func (r *Reader) PeekContext(ctx context.Context) ([]Update, error) {
+	return r.read(ctx, readBatch, func(bool) {})
+}
 
 // look runs on the loop. It places the reader if it can, and returns what follows.
 func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
@@ -131,7 +137,8 @@ func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
 		}
 		r.after = Cursor(place)
 	}
-	found, err := log.ReadPastNumber(r.number, ledger.Cursor(r.after), limit)
+	r.progress.TurnIsOver = r.turnIsOver
+	found, err := log.ReadPastNumber(&r.progress, r.number, ledger.Cursor(r.after), limit)
 	if err == nil && log.Outruns(ledger.Cursor(r.after)) {
 		err = log.AwaitTerm(now, ledger.Cursor(r.after), touch)
 	}
@@ -139,54 +146,37 @@ func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
 }
 
 // read calls none, on the loop, if it has nothing to return.
-func (r *Reader) read(limit int, none func(outruns bool)) ([]Update, error) {
+func (r *Reader) read(ctx context.Context, limit int, none func(outruns bool)) ([]Update, error) {
 	var found []ledger.Update
-	var rest time.Duration
-	n := r.node
-	err := n.lookAsReader(func(now time.Duration) (err error) {
-		found, err = r.look(now, limit)
-		log, after := n.core.Ledger(), ledger.Cursor(r.after)
-		if log.Deadline() <= now {
-			n.step(now) // there is history to fetch for it
+	for n, paused := r.node, true; paused && len(found) == 0; {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
-		if len(found) == 0 {
-			none(log.Outruns(after))
-			return err
+		err := r.takeTurn(ctx, func(now time.Duration) (busy bool, err error) {
+			found, err = r.look(now, limit)
+			log := n.core.Ledger()
+			if log.Deadline() <= now {
+				n.step(now) // there is history to fetch for it
+			}
+			if paused = r.progress.Paused; len(found) == 0 {
+				if !paused {
+					none(log.Outruns(ledger.Cursor(r.after)))
+				}
+				return paused, err
+			}
+			for _, u := range found {
+				n.bytesRead += uint64(len(u.Body))
+			}
+			r.after = Cursor(found[len(found)-1].Cursor)
+			return true, nil
+		})
+		if err != nil || len(found) == 0 && !paused {
+			return nil, publicError(err)
 		}
-		for _, u := range found {
-			n.bytesRead += uint64(len(u.Body))
-		}
-		if last := found[len(found)-1].Cursor.Seq; last < log.Delivered() {
-			rest = n.historyReads.charge(now, n.now(), after.Seq, last)
-		}
-		return nil
-	})
-	if len(found) == 0 {
-		return nil, publicError(err)
 	}
-	time.Sleep(rest)
 	updates := make([]Update, len(found))
 	for i, u := range found {
 		updates[i] = Update{Cursor(u.Cursor), u.Body, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time}
 	}
-	r.after = updates[len(updates)-1].Cursor
 	return updates, nil
-}
-
-// historyReads rations the node's loop among readers that are behind. A lone one cannot crowd out the
-// mesh, which gets the loop after each batch. A hundred would take all the node's time between them.
-type historyReads struct {
-	last   uint64        // the update at which the latest batch ended
-	freeAt time.Duration // when the batches so far are paid for
-}
-
-// charge returns how long a reader must rest for the batch after update from, which ended at update to.
-func (h *historyReads) charge(began, ended time.Duration, from, to uint64) time.Duration {
-	alone := from == h.last && h.freeAt <= ended
-	if h.last = to; alone {
-		return 0
-	}
-	rest := max(h.freeAt-ended, 0)
-	h.freeAt = ended + rest + historyCost*min(ended-began, longestRead)
-	return rest
 }

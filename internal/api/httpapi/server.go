@@ -38,6 +38,7 @@ type Server struct {
 	door      *door
 	token     string
 	challenge challenge
+	owed      owedRefusals
 
 	keylessPatience time.Duration
 }

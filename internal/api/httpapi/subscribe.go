@@ -18,8 +18,8 @@ import (
 const (
 	// heartbeat is the longest silence on a stream, well within what proxies wait for.
 	heartbeat = 10 * time.Second
-	// placeWait is how long the headers wait for the place of a reader of the latest.
-	placeWait = 2 * time.Second
+	// headerWait is how long the headers wait for a reader's place, or for the disk. Clients take a longer silence for a frozen node.
+	headerWait = 2 * time.Second
 )
 
 // encoding is one format of the stream of updates.
@@ -57,16 +57,17 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.door.readerLeft()
-	reader := s.node.NewReader(after)
+	reader, asked := s.node.NewReader(after), start{after: after}
 	if after != tidecast.Latest && after == (tidecast.Cursor{Seq: after.Seq}) && savedCursor(r) != "" {
-		reader = s.node.ResumeReader(after.Seq)
+		reader, asked.resumed = s.node.ResumeReader(after.Seq), true
 	}
 	var updates []tidecast.Update
+	var late <-chan firstRead
 	if after == tidecast.Latest {
 		err = placeBriefly(r.Context(), reader)
 		w.Header().Set(apiwire.ResumeHeader, reader.Cursor().String())
-	} else {
-		updates, err = reader.Peek()
+	} else if err = s.owed.take(asked); err == nil {
+		updates, late, err = peekBriefly(r.Context(), reader)
 	}
 	// A browser gives up at any refusal, and this one may end by itself. So it gets only the event.
 	if _, unknown := errors.AsType[*tidecast.UnknownTermError](err); err != nil && (!unknown || format != "") {
@@ -88,6 +89,13 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 			batch = fmt.Appendf(nil, "id: %s\n\n", after)
 		} else if r.Header.Get(apiwire.PlaceHeader) != "" {
 			batch = apiwire.AppendPlaced(nil, after)
+		}
+	}
+	if late != nil {
+		out.send(nil)
+		first := <-late
+		if updates, err = first.updates, first.err; err != nil && apiwire.NewProblem(err).Kind != "" {
+			s.owed.add(asked, err)
 		}
 	}
 	for ; err == nil; updates, err = reader.Read(r.Context()) {
@@ -115,12 +123,32 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 
 // placeBriefly lets a node that has only just started, or changed its post, give a cursor with its headers.
 func placeBriefly(ctx context.Context, reader *tidecast.Reader) error {
-	ctx, cancel := context.WithTimeout(ctx, placeWait)
+	ctx, cancel := context.WithTimeout(ctx, headerWait)
 	defer cancel()
 	if _, err := reader.Place(ctx); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+type firstRead struct {
+	updates []tidecast.Update
+	err     error
+}
+
+// peekBriefly lets the headers carry a refusal, unless the disk is too slow for that. The read's result then comes late.
+func peekBriefly(ctx context.Context, reader *tidecast.Reader) (updates []tidecast.Update, late <-chan firstRead, err error) {
+	done := make(chan firstRead, 1)
+	go func() {
+		updates, err := reader.PeekContext(ctx)
+		done <- firstRead{updates, err}
+	}()
+	select {
+	case first := <-done:
+		return first.updates, nil, first.err
+	case <-time.After(headerWait):
+		return nil, done, nil
+	}
 }
 
 // savedCursor is where the reader says that it has read to, or empty.

@@ -18,32 +18,71 @@ type located struct {
 	piece  Piece
 }
 
+// Gathering collects the pieces of one update, from its last back to its first, and may stop between any two packets.
+type Gathering struct {
+	pieces []located // the latest first
+	at     uint64    // the earliest packet that it has looked at
+}
+
+// Gather begins on the update that ends with that piece of p, which is packet n.
+func Gather(n uint64, p Packet, end Piece) Gathering { return Gathering{[]located{{n, p, end}}, n} }
+
+// End is the packet in which the update ends, unless the gathering is the zero value.
+func (g *Gathering) End() (p Packet, begun bool) {
+	if len(g.pieces) == 0 {
+		return Packet{}, false
+	}
+	return g.pieces[0].packet, true
+}
+
+// Next is the packet that Step will read, if more are needed.
+func (g *Gathering) Next() (n uint64, more bool) {
+	first := g.pieces[len(g.pieces)-1].piece
+	return g.at - max(first.gap, 1), first.Continued // with no gap given, any packet on the way may have a piece
+}
+
+// Step reads the next packet. If it cannot, lacking is where a hole starts that the update needs filled.
+func (g *Gathering) Step(from Source) (lacking uint64, ok bool) {
+	end := g.pieces[0]
+	at, _ := g.Next()
+	reach := min(end.n, end.packet.Back)
+	if g.at-at > reach-(end.n-g.at) {
+		return end.n, false
+	}
+	earlier, err := Parse(from(at))
+	if err != nil || earlier.Term != end.packet.Term {
+		for end.n-at < reach && from(at-1) == nil {
+			at--
+		}
+		return at, false
+	}
+	g.at = at
+	for _, piece := range earlier.Pieces() {
+		if piece.Unfinished && piece.identity() == end.piece.identity() {
+			g.pieces = append(g.pieces, located{at, earlier, piece})
+		}
+	}
+	return 0, true
+}
+
 // Update returns the update that ends with that piece of p, which is packet n. Its body is the caller's to
 // keep. If it cannot be read, lacking is where a hole starts that it needs filled.
 func (r *Reader) Update(from Source, n uint64, p Packet, end Piece) (update Record, lacking uint64, ok bool) {
-	pieces := []located{{n, p, end}}
-	for at, last := n, end; last.Continued; {
-		step := max(last.gap, 1) // with no gap given, any packet on the way may have a piece
-		if step > min(n, p.Back)-(n-at) {
-			return Record{}, n, false
-		}
-		at -= step
-		earlier, err := Parse(from(at))
-		if err != nil || earlier.Term != p.Term {
-			for n-at < min(n, p.Back) && from(at-1) == nil {
-				at--
-			}
-			return Record{}, at, false
-		}
-		for _, piece := range earlier.Pieces() {
-			if piece.Unfinished && piece.identity() == end.identity() {
-				pieces, last = append(pieces, located{at, earlier, piece}), piece
-			}
+	g := Gather(n, p, end)
+	return r.Finish(from, &g)
+}
+
+// Finish is Update for one that may be partly gathered.
+func (r *Reader) Finish(from Source, g *Gathering) (update Record, lacking uint64, ok bool) {
+	for _, more := g.Next(); more; _, more = g.Next() {
+		if lacking, ok := g.Step(from); !ok {
+			return Record{}, lacking, false
 		}
 	}
+	n, end := g.pieces[0].n, g.pieces[0].piece
 	update = end.Record
 	update.Body = []byte{}
-	for _, l := range slices.Backward(pieces) {
+	for _, l := range slices.Backward(g.pieces) {
 		body, lacking, ok := r.Piece(from, l.n, l.packet, l.piece)
 		if !ok {
 			return Record{}, lacking, false

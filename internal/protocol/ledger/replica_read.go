@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/reading"
 )
 
 // ErrOtherSite means that a cursor belongs to another site's stream.
@@ -58,6 +59,14 @@ func (l *replica) cursorAt(seq uint64) Cursor {
 // Read appends up to limit updates that follow after. It returns none while the node is behind the
 // cursor or fetching what follows it. Its errors are *StrandedError, *GapError and ErrOtherSite.
 func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error) {
+	return l.readOn(new(Progress), after, limit, into)
+}
+
+// Progress lets a reader read in short turns.
+type Progress = reading.Progress
+
+func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Update) ([]Update, error) {
+	progress.Paused = false
 	if after.Site != l.me.Site && after.Site != [16]byte{} {
 		return into, ErrOtherSite
 	}
@@ -75,7 +84,7 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 	}
 	r, seq := l.reading, after.Seq
 	if seq < r.Updates && limit > 0 {
-		place, gap := r.Read(seq, uint64(limit), func(p packet.Packet, number uint64, record packet.Record) {
+		place, gap := r.ReadOn(progress, seq, uint64(limit), func(p packet.Packet, number uint64, record packet.Record) {
 			into = append(into, l.update(p, number, record))
 		})
 		seq = place.Seq

@@ -30,7 +30,7 @@ func (l *replica) noteReused() {
 }
 
 // ReadPastNumber is Read for a reader that began after a bare number, and has got as far as after.
-func (l *replica) ReadPastNumber(number uint64, after Cursor, limit int) ([]Update, error) {
+func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor, limit int) ([]Update, error) {
 	resume := number
 	for _, r := range l.state.Reused {
 		if after.Term.IsZero() && r.Shared < number && number <= r.Through {
@@ -40,7 +40,7 @@ func (l *replica) ReadPastNumber(number uint64, after Cursor, limit int) ([]Upda
 	if resume < number && l.term != nil {
 		return nil, l.sendBack(resume, false)
 	}
-	found, err := l.Read(after, limit, nil)
+	found, err := l.readOn(progress, after, limit, nil)
 	switch at := slices.IndexFunc(found, func(u Update) bool { return u.Recovered && u.Origin.Seq == number && number > 0 }); at {
 	case -1:
 		return found, err

@@ -19,15 +19,15 @@ func TestABareNumberThatABranchUsedTooGetsANotice(t *testing.T) {
 	// Node 1 delivered the branch. Node 4 knows of it only by the updates that came again.
 	for _, id := range []int{1, 4} {
 		l := m.nodes[id].ledger
-		found, err := l.ReadPastNumber(number, Cursor{Seq: number}, 10)
+		found, err := l.ReadPastNumber(new(Progress), number, Cursor{Seq: number}, 10)
 		for id == 4 && len(found) > 0 {
-			found, err = l.ReadPastNumber(number, found[len(found)-1].Cursor, 10)
+			found, err = l.ReadPastNumber(new(Progress), number, found[len(found)-1].Cursor, 10)
 		}
 		if notice, told := errors.AsType[*StrandedError](err); !told || notice.Resume.Seq != l.term.Before {
 			t.Errorf("after %d, node %d answers %d updates and %v", number, id, len(found), err)
 		}
 		for _, sure := range []uint64{l.term.Before, l.Delivered() - 1} {
-			if found, err := l.ReadPastNumber(sure, Cursor{Seq: sure}, 1); len(found) == 0 {
+			if found, err := l.ReadPastNumber(new(Progress), sure, Cursor{Seq: sure}, 1); len(found) == 0 {
 				t.Errorf("after %d, which has one meaning, node %d answers %v", sure, id, err)
 			}
 		}

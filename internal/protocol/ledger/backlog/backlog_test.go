@@ -217,6 +217,29 @@ func TestShedHistoryReachesAReaderAndNotTheLog(t *testing.T) {
 	}
 }
 
+func TestReadersOfShedHistoryAreAllServedAndLeaveTheLiveRunAlone(t *testing.T) {
+	r := newRig(t)
+	r.put(0, 10*segment)
+	for n := range uint64(9) {
+		r.log.Trim(0, n*segment, true)
+	}
+	places, passed := []uint64{0, 3 * segment, 6 * segment}, r.Passed()
+	var readers []func()
+	for _, n := range places {
+		readers = append(readers, r.readerAt(n, 9*segment))
+	}
+	r.run(2*liveGrace, 300, readers...)
+	wants := slices.Collect(r.Wants)
+	for _, n := range places {
+		if !slices.ContainsFunc(wants, func(w fetch.Want) bool { return w.From == n && w.Priority >= fetch.Usual }) {
+			t.Errorf("nothing is fetched for the reader at %d: %v", n, r.priorities())
+		}
+	}
+	if r.run(readerLife+poll, 300); r.Passed() < passed || r.log.Trimmed() != 9*segment || r.Lacking() > 0 || r.Pressing() {
+		t.Errorf("readers that have gone leave the run at %d, and %d packets to fetch", r.Passed(), r.Lacking())
+	}
+}
+
 func TestWhatAWaitingReaderIsCloseToOutlastsItsSegment(t *testing.T) {
 	r := jumped(t, 2*segment)
 	r.put(2*segment, 60*segment)

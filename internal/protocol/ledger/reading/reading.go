@@ -55,19 +55,40 @@ func (s *Stream) Extend(packets uint64) {
 // Read takes up to limit updates that follow seq, which is before the last. It returns where it has got to, and
 // any gap that stops it.
 func (s *Stream) Read(seq, limit uint64, take Take) (Place, *backlog.Gap) {
-	place := Place{seq, s.placeOf(seq)}
-	gap := s.readFrom(&place, seq+min(limit, s.Updates-seq), take)
+	return s.ReadOn(new(Progress), seq, limit, take)
+}
+
+// ReadOn is Read for a reader that takes turns. It may pause with nothing taken.
+func (s *Stream) ReadOn(progress *Progress, seq, limit uint64, take Take) (Place, *backlog.Gap) {
+	if progress.stream != s || progress.place.Seq != seq {
+		*progress = Progress{TurnIsOver: progress.TurnIsOver, stream: s, place: Place{seq, s.placeOf(seq)}}
+	}
+	progress.last, progress.Paused = noPacket, false
+	gap := s.readFrom(progress, seq+min(limit, s.Updates-seq), take)
+	place := progress.place
 	if place.Seq > seq && !slices.Contains(s.bookmarks[:], place) {
 		s.oldest = (s.oldest + 1) % len(s.bookmarks)
 		s.bookmarks[s.oldest] = place
 	}
+	if gap != nil { // what is fetched may show a nearer place
+		*progress = Progress{TurnIsOver: progress.TurnIsOver}
+	}
 	return place, gap
 }
 
-// readFrom takes the updates from place up to last, and moves place past them. It returns any gap that stops it.
-func (s *Stream) readFrom(place *Place, last uint64, take Take) *backlog.Gap {
+// readFrom takes the updates from the reader's place up to last, and moves it past them. It returns any gap that stops it.
+func (s *Stream) readFrom(progress *Progress, last uint64, take Take) *backlog.Gap {
+	place := &progress.place
 	for n, size := place.Packet, 0; place.Seq < last && size < maxReadBytes; n++ {
-		p, err := packet.Parse(s.Packet(n))
+		var err error
+		p, begun := progress.update.End()
+		if !begun {
+			if progress.pausesAt(n) {
+				place.Packet = n
+				return nil
+			}
+			p, err = packet.Parse(s.Packet(n))
+		}
 		if err != nil {
 			next, resume := s.pastGap(n, n, place.Seq)
 			if resume != place.Seq || next >= s.Packets {
@@ -83,7 +104,10 @@ func (s *Stream) readFrom(place *Place, last uint64, take Take) *backlog.Gap {
 			if place.Packet = n; seq > min(last, place.Seq+1) {
 				return nil
 			}
-			record, lacking, ok := s.Bodies.Update(s.Packet, n, p, end)
+			record, lacking, ok := s.assemble(progress, n, p, end)
+			if progress.Paused {
+				return nil
+			}
 			if !ok {
 				next, resume := s.pastGap(lacking, n, place.Seq)
 				return s.gapAt(place.Seq, lacking, next, max(resume, seq))
@@ -94,6 +118,27 @@ func (s *Stream) readFrom(place *Place, last uint64, take Take) *backlog.Gap {
 		place.Packet = n + 1
 	}
 	return nil
+}
+
+// assemble is Bodies.Update, in as many turns as it takes.
+func (s *Stream) assemble(progress *Progress, n uint64, p packet.Packet, end packet.Piece) (record packet.Record, lacking uint64, ok bool) {
+	if !end.Continued {
+		return s.Bodies.Update(s.Packet, n, p, end)
+	}
+	update := &progress.update
+	if _, begun := update.End(); !begun {
+		*update = packet.Gather(n, p, end)
+	}
+	for next, more := update.Next(); more; next, more = update.Next() {
+		if progress.pausesAt(next) {
+			return record, 0, false
+		}
+		if lacking, ok := update.Step(s.Packet); !ok {
+			return record, lacking, false
+		}
+	}
+	defer func() { *update = packet.Gathering{} }()
+	return s.Bodies.Finish(s.Packet, update)
 }
 
 // Packet is the source as a packet.Source.
