@@ -13,5 +13,5 @@ To give a starved reader the links, a tablet took its live run back to that read
 | Two of three readers got nothing | Nothing was fetched for a reader ahead of the run | 96, 112 and 106 a second, with a stream of 80 |
 | A late tablet's reader got 25 a second on a link of 300 | The choice to go back used the rate at which the tablet sends | 301 a second |
 
-[Pressing](../pressing-for-a-gap.md) replaced going back: the run only moves forward, and the fetcher's frames go first instead. That was written before these cases were run against it, and they passed with no further change.
+[Pressing](../pressing-for-a-gap.md) replaced going back: the run only moves forward, and the fetcher's frames go first instead. All three cases pass with it, and needed no further change.
 The rough trial, which remembered where the run had left and returned there, was not needed. The first test above was added afterwards, and fails if only the hindmost reader is fetched for.
