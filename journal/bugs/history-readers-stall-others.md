@@ -9,6 +9,7 @@ Any batch that ended before the newest update counted as history. A live reader 
 
 A reader is now live if it has all that the node had delivered 5 s ago. The others queue among themselves first, and rest there before their turn, so a live reader waits for one of them at most.
 A reader whose last turn found nothing also passes that queue, since the node knows that it waits in a gap only by hearing from it often. The order of the case now comes within 0.1 s.
+On the last build without the fix it took 4.8 s in one run, just inside the limit, so a pass alone proves little.
 
 The hint was that `Peek` should never rest. It still takes its turn, or readers that poll would escape the ration. It never waits for updates.
 

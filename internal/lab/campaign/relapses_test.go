@@ -65,7 +65,6 @@ func (t Trial) keepsPromises(test *testing.T) {
 	}
 }
 
-// This trial misses rate and delay, as docs/design/history.md says under Limits. It may cost only time.
 func TestNeighboursThatKeepASecondOfTheStreamLoseNothing(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -73,11 +72,5 @@ func TestNeighboursThatKeepASecondOfTheStreamLoseNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := trial.judge(t.Context(), "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if kept := result.Promises; !*kept.Eventual || !*kept.Prefix || !*kept.Durable || len(result.Problems) > 0 {
-		t.Error(result.Broken())
-	}
+	trial.keepsPromises(t)
 }
