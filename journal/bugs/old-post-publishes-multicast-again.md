@@ -13,4 +13,4 @@
 
 **Wrong turns.** At first only waiting events were looked for. Those offered in the half second after the post died still came twice.
 
-**Cost.** A second bridge's own events wait three seconds, as do all for five seconds after a restart. An event with no `time` is not recognised, and two posts that both accept in a split each publish theirs.
+**Cost.** A second bridge's own events wait three seconds, as do all for five seconds after a restart. Two posts that both accept in a split each publish theirs.

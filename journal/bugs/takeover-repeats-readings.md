@@ -1,7 +1,7 @@
 # A spare's bridge repeated every reading that had passed a photo
 - State: fixed
 - Kind: wrong
-- Case: `leads/takeover-repeats-readings`
+- Case: `leads/takeover-repeats-readings`, `connectors/takeover-repeats-quiet-gauges`
 - Found by: an independent tester (a model)
 - Test: `TestASuccessorPublishesNoReadingThatHadPassedAPhoto` in `internal/api/bridge`
 
@@ -13,4 +13,4 @@
 
 **Wrong turns.** Matching by payload alone would lose a gauge's equal reading. Marking every update would change what all readers get, and the post's stranded updates would still come twice.
 
-**Cost.** 27 bytes on such an update. Readings that were in flight in order still come twice, as do any whose marks lie further back than four updates for each repeat, plus 1,024.
+**Cost.** 27 bytes on such an update. Readings that were in flight in order still come twice, as do any whose marks lie further back than 256 updates for each repeat, or 65,535 in all. The first search, of four for each, missed quiet gauges behind another publisher's 3,000 updates.

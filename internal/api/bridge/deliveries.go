@@ -183,11 +183,11 @@ func (d *deliveries) acknowledged(count int) {
 }
 
 // hasSlack reports that the broker is well within what it has shown that it will leave unacknowledged. If it
-// sends nothing more, it has nothing more.
-func (d *deliveries) hasSlack() bool {
+// sends nothing more, it has nothing more. That is sure only with nothing unacknowledged, since its limit may be in bytes.
+func (d *deliveries) hasSlack(mustBeSure bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.owed) == 0 || len(d.owed) < d.mostOwed/2
+	return len(d.owed) == 0 || !mustBeSure && len(d.owed) < d.mostOwed/2
 }
 
 func (d *deliveries) isIdle() bool {

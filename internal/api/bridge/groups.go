@@ -1,9 +1,10 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	groupGrace = 3 * time.Second
 	// groupReadTime bounds one look at the stream, since the survey waits for it.
 	groupReadTime = time.Second
+	// lookedAtUnplaced is how many updates are read back for an event that was heard before any node had answered.
+	lookedAtUnplaced = 16 << 10
 )
 
 // groupWatch keeps an event of a multicast group from being published by each bridge that hears it, as a post's and a
@@ -52,8 +55,11 @@ func (o *outbox) watchGroups(ports []*Port) *groupWatch {
 
 // keyOf is the same for each bridge's copy of an event.
 func keyOf(e cot.Event) uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%q %q %v %v %v %v %q", e.UID, e.Type, e.Time.UnixMilli(), e.Stale.UnixMilli(), e.Lat, e.Lon, e.Remarks))
+	return xxhash.Sum64(filledInTimes.ReplaceAll(e.XML, nil))
 }
+
+// filledInTimes matches the attributes that a bridge fills in by its own clock, if they are missing.
+var filledInTimes = regexp.MustCompile(` (time|start)="[^"]*"`)
 
 // look follows each survey. It reports whether the outbox may send, which it may not while an offer is withheld.
 func (w *groupWatch) look(ctx context.Context, s survey) bool {
@@ -81,11 +87,15 @@ func (w *groupWatch) search(ctx context.Context, s survey, withheld []*message) 
 	} else if w.acceptingSince.IsZero() {
 		w.acceptingSince = now
 	}
+	if s.status.Waiting > 0 || s.status.HoldingBack { // the first bridge may have a backlog
+		w.behindAt = now
+	}
 	byKey := map[uint64][]*message{}
 	looked := make(map[*message]bool, len(withheld))
 	for _, m := range withheld {
-		if !w.looked[m] && (len(w.looked) == 0 && len(looked) == 0 || m.After < w.place.Seq) {
-			w.place = tidecast.Cursor{Seq: m.After}
+		after := cmp.Or(m.After, s.delivered-min(s.delivered, lookedAtUnplaced))
+		if !w.looked[m] && (len(w.looked) == 0 && len(looked) == 0 || after < w.place.Seq) {
+			w.place = tidecast.Cursor{Seq: after}
 		}
 		looked[m], byKey[m.Key] = true, append(byKey[m.Key], m)
 	}

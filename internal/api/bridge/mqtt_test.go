@@ -116,3 +116,19 @@ func TestADatagramThatComesOverTwoInterfacesCountsOnce(t *testing.T) {
 		t.Errorf("of three sendings, these were taken: %v", got)
 	}
 }
+
+func TestACopyWhoseIdentifierIsKnownIsNeverDroppedForComingLate(t *testing.T) {
+	before := subscription{Filter: "site/#"}
+	late := &arrival{topic: "site/gauge", ids: []int{before.id()}}
+	if !newPlan(oldTopics, nil, []subscription{before}).owns(late, source{withIDs: true, caughtUp: true}) {
+		t.Error("the end of a backlog was dropped")
+	}
+}
+
+func TestWhatWaitedInAFormerSessionGoesWhateverItsTopic(t *testing.T) {
+	r := &mqttRun{Bridge: newShed(t).start().Bridge, topics: topics{Ordinary: []string{"gauges/#"}}}
+	a := &arrival{topic: "weather/1", payload: []byte("wet"), ids: []int{2}}
+	if r.judge(newPlan(r.topics, nil, nil), a, source{withIDs: true, former: true}).Accepted {
+		t.Error("the other half of a bridge that was split lost its reading")
+	}
+}

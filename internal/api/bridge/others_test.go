@@ -140,3 +140,13 @@ func TestOnlyThePostsObjectionToASeriesRenamesIt(t *testing.T) {
 		t.Errorf("the stream has %q", got)
 	}
 }
+
+func TestAnEventHasOneKeyWhicheverBridgeFillsInItsTime(t *testing.T) {
+	at := func(when string) uint64 {
+		e, _ := cot.Parse([]byte(`<event uid="a" type="a-f-G" stale="2100-01-01T00:00:00Z"` + when + `><point lat="1" lon="2"/></event>`))
+		return keyOf(e)
+	}
+	if at("") != at(` time="2030-01-01T00:00:00.000Z"`) {
+		t.Error("the keys differ")
+	}
+}

@@ -107,7 +107,7 @@ func (p *plan) owns(a *arrival, from source) bool {
 		belongs := func(t *topics) bool { return t == nil || matchesAny(t.Urgent, a.topic) == from.urgent }
 		return from.former || belongs(&p.topics) || !from.caughtUp && belongs(p.before)
 	}
-	if from.caughtUp && !from.former && p.isStray(a, from) {
+	if from.caughtUp && !from.former && !p.knows(a, from) {
 		return false
 	}
 	return len(a.ids) == 0 || slices.ContainsFunc(a.ids, func(id int) bool {

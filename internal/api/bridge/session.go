@@ -223,7 +223,7 @@ func (r *mqttRun) judge(p *plan, a *arrival, from source) *message {
 	leftOut := &message{progress: progress{Accepted: true}}
 	if !p.owns(a, from) {
 		return leftOut
-	} else if !matchesAny(r.topics.all(), a.topic) {
+	} else if mayBeAnothers := from.former && from.withIDs; !mayBeAnothers && !matchesAny(r.topics.all(), a.topic) { // as when a bridge is split in two
 		if from.withIDs || !matchesAny(r.topics.filters(), a.topic) {
 			r.count(1, "left out a message on %.100q, which is not among this bridge's topics", a.topic)
 		}

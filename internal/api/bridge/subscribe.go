@@ -181,14 +181,14 @@ func (c *connection) endStrays(a *arrival) {
 func (c *connection) awaitCatchingUp(ctx context.Context) {
 	for slack, before := false, int64(-1); pause(ctx, quietTime); {
 		hadSlack, inForce := slack, isClosed(c.inForce)
-		slack = inForce && c.hasSlack()
+		slack = inForce && c.hasSlack(c.hasSubscriptionIDs())
 		if !c.roundTrip(ctx) || c.turn.stopping.Err() != nil { // from then on messages are left unread
 			return
 		}
 		if c.arrivals.Load() == 0 && before == 0 {
 			c.noMoreRepeats()
 		}
-		if slack = slack && c.hasSlack(); inForce && (slack || c.arrivals.Load() == before) && !isClosed(c.quiet) {
+		if slack = slack && c.hasSlack(c.hasSubscriptionIDs()); inForce && (slack || c.arrivals.Load() == before) && !isClosed(c.quiet) {
 			close(c.quiet)
 		}
 		if before = c.arrivals.Load(); slack && hadSlack {

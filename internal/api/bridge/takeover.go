@@ -18,10 +18,10 @@ import (
 const (
 	// takeOverTime bounds each of the waits for the broker's repeats and for the stream.
 	takeOverTime = 5 * time.Second
-	// othersPerRepeat and leastLookedAt size the end of the stream that is searched for marks.
-	othersPerRepeat, leastLookedAt = 4, 1024
-	markFormat                     = `,"ahead":"%016x"}`
-	markSize                       = len(`,"ahead":""`) + 16
+	// The end of the stream that is searched for marks has so many updates for each repeat, and leastLookedAt more.
+	fewOthers, manyOthers, leastLookedAt = 4, 256, 1024
+	markFormat                           = `,"ahead":"%016x"}`
+	markSize                             = len(`,"ahead":""`) + 16
 )
 
 var (
@@ -73,15 +73,18 @@ func (t *turn) takeOver(ctx context.Context, d *deliveries) {
 	inherited := d.takeInheritance()
 	reading, cancel := context.WithTimeout(ctx, takeOverTime)
 	defer cancel()
-	latest, from := map[string]uint64{}, s.delivered-min(s.delivered, uint64(othersPerRepeat*len(inherited)+leastLookedAt))
-	_, whole := readBack(reading, s.post, tidecast.Cursor{Seq: from}, s.delivered, func(u tidecast.Update) bool {
-		if topic := topicField.Find(u.Body); topic != nil && !u.Recovered {
-			latest[string(topic)] = xxhash.Sum64(u.Body)
+	var latest map[string]uint64
+	for _, others := range []int{fewOthers, manyOthers} { // the longer search may not end in time
+		found, count := map[string]uint64{}, min(others*len(inherited)+leastLookedAt, mqttWindow)
+		_, whole := readBack(reading, s.post, tidecast.Cursor{Seq: s.delivered - min(s.delivered, uint64(count))}, s.delivered, func(u tidecast.Update) bool {
+			if topic := topicField.Find(u.Body); topic != nil && !u.Recovered {
+				found[string(topic)] = xxhash.Sum64(u.Body)
+			}
+			return true
+		})
+		if whole {
+			latest = found
 		}
-		return true
-	})
-	if !whole {
-		clear(latest)
 	}
 	t.outbox.dropUpTo(inherited, latest)
 }
