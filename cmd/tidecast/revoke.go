@@ -89,6 +89,8 @@ func (r *revoker) revokeMember(member site.Member) error {
 	if shared := r.authority.SharedKey(); err == nil && shared != nil {
 		var sharedTenure tidecast.Tenure
 		if sharedTenure, err = r.tenure(shared); err == nil && !sharedTenure.Settled {
+			// Only the loss of a post or spare is worth undoing a restart of the post that this node has missed.
+			sharedTenure.Informed = sharedTenure.Live || sharedTenure.Informed && r.office.MayBePost(member)
 			err = r.retireSharedKey(sharedTenure)
 		}
 	}

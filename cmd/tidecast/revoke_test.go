@@ -332,3 +332,26 @@ func TestATokenFilePastItsLimitIsRefused(t *testing.T) {
 	_, err := runSite(t, t.TempDir(), "revoke", "boat", "--token-file", path)
 	refusedWith(t, err, "limit of 4096 bytes")
 }
+
+// The crew cannot know that the post has restarted, and a tablet's loss is no reason to risk the post's own term.
+func TestRevokingAPlainTabletOfAnOlderSiteWithNoPostInReachEndsNoTerm(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh := releasedSite(t)
+	crew, term := mesh.Nodes[1], mesh.Nodes[0].Await("its term", accepting).Term
+	hears := func(live bool) func(tidecast.Status) bool {
+		return func(s tidecast.Status) bool {
+			tenure, err := crew.Tenure(nil)
+			return err == nil && s.Term == term && tenure.Informed && tenure.Live == live
+		}
+	}
+	crew.Await("the post", hears(true))
+	mesh.Nodes[0].Stop()
+	crew.Await("its silence", hears(false))
+	out, err := program(t, "site", "revoke", "tablet-4", "--dir", string(mesh.Office), "--node", crew.HTTP).CombinedOutput()
+	authority, authorityErr := mesh.Office.Authority()
+	noError(t, err, authorityErr)
+	if tenure, err := crew.Tenure(authority.SharedKey()); err != nil || tenure.Settled || !strings.Contains(string(out), "Run this again") {
+		t.Errorf("the shared key has %+v, %v, and the command said %s", tenure, err, out)
+	}
+}

@@ -255,3 +255,23 @@ func TestAThiefsUpdatesStayOutThoughAnHonestPostHasRecoveredThem(t *testing.T) {
 		m.settle(west, crew, thief)
 	}
 }
+
+func TestRepublishingWhatAWarningCountsLeavesDismissedUpdatesOut(t *testing.T) {
+	m := running(t, twoCliques)
+	m.makeSpare(7)
+	m.partition(4, 5, 6, 7)
+	m.revokeAt(0, 7)
+	m.leadApart(7, 'x', 10)
+	m.partition(5, 6, 7)
+	m.run(10 * time.Second)
+	must(t, m.rule(0, 7, false))
+	m.crash(7)
+	m.start(7)
+	crew := m.leadApart(7, 'c', 3)
+	m.crash(7)
+	m.partition()
+	m.run(10 * time.Second)
+	m.expectWithheld(5, kept{7, 3})
+	must(t, m.rule(0, 7, true))
+	m.settleWithout(crew)
+}

@@ -38,7 +38,7 @@ type Withheld struct {
 	Open          bool
 	Updates, Here uint64
 
-	terms []*lineage.Term
+	terms, open []*lineage.Term
 }
 
 // Withheld lists all that the operator can rule on.
@@ -58,7 +58,7 @@ func (l *replica) Withheld() (all []Withheld) {
 		w.terms = append(w.terms, term)
 		ruling, ruled := l.keys.RulingOn(term.Term)
 		if passed = max(passed, ruling.Updates); !ruled || ruling.Publish && seen.Updates > passed {
-			w.Open = true
+			w.Open, w.open = true, append(w.open, term)
 			w.Updates += max(seen.Updates, passed) - passed
 			w.Here += max(l.shelved(term).Updates, passed) - passed
 		}
@@ -67,10 +67,14 @@ func (l *replica) Withheld() (all []Withheld) {
 }
 
 // Rule is the operator's word on a member's suspect terms: to publish again what is known of them just now, or
-// to leave them out and stop showing them. Either can follow the other.
+// to leave them out and stop showing them. Either can follow the other. While some await a ruling, only those are
+// published, since they are what the operator has been told of.
 func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
 	if !l.me.IsPost() || l.election.Disqualified() != nil || l.keys.Appointment == nil {
 		return errCannotRule
+	}
+	if publish && on.Open {
+		on.terms = on.open
 	}
 	for _, term := range on.terms {
 		last, _ := l.keys.RulingOn(term.Term)

@@ -179,3 +179,20 @@ func TestAnEarlierReleasesRevocationEndsNoDescendant(t *testing.T) {
 		}
 	}
 }
+
+func TestASureRevocationKeepsADismissalThatAnUnsureOneMissed(t *testing.T) {
+	a, stolen := newAnnals(t), packet.Term{Count: 2, Nonce: 1}
+	revoke := func(r site.Revocation) {
+		a.facts = append(a.facts, message.Encode(message.Revocation{}, a.office.Sign(r)))
+	}
+	a.sign(1, message.Opening{Term: stolen, Holder: 1})
+	revoke(site.Revocation{ID: 1, Key: a.members[1].SignKey})
+	a.sign(ruler, message.Ruling{Term: stolen, Serial: 1, Publish: true, Packets: 10, Updates: 10})
+	a.sign(0, message.Ruling{Term: stolen, Serial: 2})
+	revoke(site.Revocation{Key: a.members[0].SignKey, Unsure: true})
+	a.sign(0, message.Ruling{Term: stolen, Serial: 3, Publish: true, Packets: 20, Updates: 20}) // by its thief
+	revoke(a.keys(a.facts).Revocation(a.members[0].Member))
+	if ruling, _ := a.keys(a.facts).RulingOn(stolen); ruling.Publish {
+		t.Errorf("the ruling is %+v", ruling)
+	}
+}

@@ -34,13 +34,13 @@ func decodeRuling(raw []byte) (r message.Ruling, appointment []byte, ok bool) {
 
 // RulingOn returns the ruling that counts for a term.
 func (k *Keys) RulingOn(id packet.Term) (latest message.Ruling, ruled bool) {
-	r, ruled := k.latestRuling(id)
+	r, ruled := k.latestRuling(id, k.stands)
 	return r.Ruling, ruled
 }
 
-func (k *Keys) latestRuling(id packet.Term) (latest ruling, ruled bool) {
+func (k *Keys) latestRuling(id packet.Term, counts func(ruling) bool) (latest ruling, ruled bool) {
 	for _, r := range k.rulings {
-		if k.covers(r.Ruling, id) && k.stands(r) && (!ruled || overrules(r.Ruling, latest.Ruling)) {
+		if k.covers(r.Ruling, id) && counts(r) && (!ruled || overrules(r.Ruling, latest.Ruling)) {
 			latest, ruled = r, true
 		}
 	}
@@ -55,8 +55,10 @@ func (k *Keys) stands(r ruling) bool {
 
 // KnownRulings is the Revocation.Rulings that leaves in force what a key has ruled so far, the newest terms' first.
 func (k *Keys) KnownRulings(key ed25519.PublicKey) (known []site.Digest) {
+	// An unsure revocation may have missed some. Only dismissals are put back, since the others may be its thief's.
+	counts := func(r ruling) bool { return k.stands(r) || !r.Publish && r.by.SignKey.Equal(key) && !k.Settled(key) }
 	for _, term := range slices.Backward(k.Suspects()) {
-		if r, _ := k.latestRuling(term.Term); r.by.SignKey.Equal(key) && !slices.Contains(known, r.digest) {
+		if r, _ := k.latestRuling(term.Term, counts); r.by.SignKey.Equal(key) && !slices.Contains(known, r.digest) {
 			known = append(known, r.digest)
 		}
 	}
