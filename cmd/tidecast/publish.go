@@ -225,7 +225,7 @@ func (o *publishOptions) lines(cmd *cobra.Command) iter.Seq2[[]byte, error] {
 		notice(cmd, "%v; waiting for it", err)
 	}
 	return func(yield func([]byte, error) bool) {
-		log := &follower{ctx: cmd.Context(), path: o.follow}
+		log := &follower{ctx: cmd.Context(), path: o.follow, warn: func(text string) { notice(cmd, "%s", text) }}
 		defer log.close()
 		apiwire.ReadBodies(log, format)(yield)
 	}
