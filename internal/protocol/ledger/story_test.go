@@ -108,6 +108,28 @@ func (s *story) publishAt(id, count int) bool {
 	return s.within(15*time.Second, func() bool { return open == 0 }) && accepted == count
 }
 
+// publishOneAt publishes as a client does: told that the fate is unknown, it waits as long as it is asked to, and
+// sends the same key again. A refusal fails, and so does no acceptance within the time that publishAt allows.
+func (s *story) publishOneAt(id int) bool {
+	publisher, deadline := PublisherID{byte(s.published), byte(s.published >> 8)}, s.now+15*time.Second
+	s.published++
+	body := fmt.Sprintf("%0*d", testCapacity, s.published)
+	for s.now < deadline {
+		var answer *Outcome
+		s.nodes[id].ledger.Offer(s.now, Offer{Publisher: publisher, Counter: 1, Body: []byte(body), Done: func(_ time.Duration, o Outcome) { answer = &o }})
+		s.nodes[id].step()
+		if !s.within(deadline-s.now, func() bool { return answer != nil }) {
+			return false
+		}
+		if answer.Verdict != Unknown || answer.RetryAfter == 0 {
+			s.owed[body] = true
+			return answer.Verdict == Accepted
+		}
+		s.run(answer.RetryAfter)
+	}
+	return false
+}
+
 // rot flips a bit of packet n in the log of each of those nodes, and restarts them.
 func (s *story) rot(n uint64, ids ...int) {
 	for _, id := range ids {
@@ -185,7 +207,7 @@ func (s *story) end() (post int) {
 	s.await("post", time.Minute, func() bool { return s.accepting(post) || s.status(post).State == StateNeedsPromote })
 	s.promote(post)
 	s.awaitState(post, StateAccepting)
-	if !s.publishAt(post, 1) {
+	if !s.publishOneAt(post) {
 		s.t.Fatalf("the post accepts nothing\n%s", s.mesh)
 	}
 	s.await("end of the rescue", time.Minute, func() bool {
