@@ -106,7 +106,7 @@ func TestEveryUnitOfACrowdCanBeReachedAndTheListsKeepUp(t *testing.T) {
 	}
 	tab := showMap(t, node.address)
 	tab.Touchscreen(390, 800)
-	tab.Await("Features: 130.")
+	tab.Await("Features: 130. Live.") // until then the words above the map change, and move it
 	tab.Tap("#fit")
 	withModules(tab)
 	tab.TapAt(screenPlace("u0"))

@@ -78,7 +78,7 @@ func (d *door) enter(connection net.Conn) bool {
 		if len(d.open) < d.connections {
 			break
 		}
-		if !idleSince.IsZero() && time.Since(idleSince) > idleGrace {
+		if !idleSince.IsZero() && time.Since(idleSince) > idleGrace && !hasUnread(other) {
 			_ = other.Close()
 			delete(d.open, other)
 		}
@@ -88,6 +88,19 @@ func (d *door) enter(connection net.Conn) bool {
 	}
 	d.open[connection] = time.Now()
 	return true
+}
+
+// hasUnread tells a client that is silent from one whose request a stalled node has not looked at.
+func hasUnread(connection net.Conn) bool {
+	unread := 0
+	if socket, ok := connection.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { // fails only once it is closed
+				unread, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+			})
+		}
+	}
+	return unread > 0
 }
 
 func (d *door) turnAway(connection net.Conn) {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"tidecast/internal/testkit/longtest"
 )
@@ -65,5 +66,41 @@ func TestADoorKeepsRoomForUrgentRequests(t *testing.T) {
 	}))
 	if ask("/"); served != d.connections-1 || d.serving.Load() != 0 {
 		t.Errorf("it served %d requests on %d connections, and counts %d as open", served, d.connections, d.serving.Load())
+	}
+}
+
+func TestARequestThatAStalledNodeHasYetToReadKeepsItsPlace(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	connect := func() (client, server net.Conn) {
+		if client, err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()); err != nil {
+			t.Fatal(err)
+		}
+		if server, err = listener.Accept(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _, _ = client.Close(), server.Close() })
+		return client, server
+	}
+	client, waiting := connect()
+	_, newcomer := connect()
+	if _, err = client.Write([]byte("GE")); err != nil {
+		t.Fatal(err)
+	}
+	readByte := func() {
+		if _, err := waiting.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	readByte() // so the other has arrived
+	d := &door{connections: 1, open: map[net.Conn]time.Time{waiting: time.Now().Add(-2 * idleGrace)}}
+	if d.enter(newcomer) {
+		t.Fatal("a connection with an unread request was closed as idle")
+	}
+	if readByte(); !d.enter(newcomer) {
+		t.Error("an idle connection did not make way")
 	}
 }
