@@ -33,3 +33,18 @@ func TestAStandInReplacesWhatARepairHasBroughtBack(t *testing.T) {
 		t.Errorf("the folder has %v, and the file reads %q", names, data)
 	}
 }
+
+func TestAStandInNeverReplacesARepairedSegment(t *testing.T) {
+	path := t.TempDir()
+	for name, text := range map[string]string{"0.seg": "first", "0.seg+": "second", "0.seg++": "third"} {
+		must(t, os.WriteFile(filepath.Join(path, name), []byte(text), 0o600))
+	}
+	folder, err := OpenFolder(path)
+	must(t, err)
+	must(t, folder.Close())
+	for name, want := range map[string]string{"repaired-1-0.seg": "first", "repaired-2-0.seg": "second", "0.seg": "third"} {
+		if data, err := os.ReadFile(filepath.Join(path, name)); string(data) != want {
+			t.Errorf("%s reads %q, %v", name, data, err)
+		}
+	}
+}

@@ -96,6 +96,9 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	if err != nil && !errors.Is(err, store.ErrDamaged) {
 		return result, err
 	}
+	if value.Unread() { // it may have the only copy of the stick's terms and mark
+		return result, fmt.Errorf("%w: try again, or name a new folder", err)
+	}
 	// The manifest comes before the log, so that an interrupted export is known for what it is.
 	m.Site, m.Finished = target.Identity.Site, false
 	if err := m.save(value, &stick.disk); err != nil {

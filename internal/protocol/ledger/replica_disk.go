@@ -58,6 +58,7 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 	l.state.value.Check(l.noteStateSaved)
 	l.facts.value.Check(l.noteFactsSaved)
 	l.rereadFacts()
+	l.rereadState()
 }
 
 // diskTrouble says why the disk is not taking writes, or is nil.

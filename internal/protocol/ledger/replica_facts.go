@@ -113,17 +113,11 @@ func (l *replica) rereadFacts() {
 	if !l.facts.unread {
 		return
 	}
-	var copies [][]byte
-	var complete bool
 	l.facts.unread = false
-	l.disk.Run(func() error {
-		copies, complete = store.Remnants(l.folder, factsName)
-		return nil
-	}, func(now time.Duration, _ error) {
-		if l.facts.unread = !complete; !l.closed {
-			for _, raw := range factsIn(copies) {
-				l.learn(now, nil, raw)
-			}
+	l.readRemnants(factsName, func(now time.Duration, copies [][]byte, complete bool) {
+		l.facts.unread = !complete
+		for _, raw := range factsIn(copies) {
+			l.learn(now, nil, raw)
 		}
 	})
 }

@@ -10,7 +10,10 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-const stateVersion = 1
+const (
+	stateVersion = 1
+	stateName    = "ledger"
+)
 
 // state is what a node must remember beside its log and its facts. It stays small, so that it can be
 // saved on a full disk.
@@ -31,6 +34,7 @@ type stateFile struct {
 	err   error // of the last save
 	// promised is the term of the Promise that is durable.
 	promised TermID
+	remnants remnants
 }
 
 // openValue reads a saved value into a struct whose Version field is at version. It treats a damaged
@@ -62,8 +66,9 @@ func encodeValue(value any) []byte {
 
 func (l *replica) openState() (err error) {
 	s := &l.state
-	s.value, err = l.openValue("ledger", &s.state, &s.Version)
+	s.value, err = l.openValue(stateName, &s.state, &s.Version)
 	s.Version = stateVersion
+	l.noteRemnants(store.Remnants(l.folder, stateName))
 	return err
 }
 

@@ -83,7 +83,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	if l.term != nil {
 		s.Post = l.term.Holder
 	}
-	if err := cmp.Or(l.diskTrouble(), l.log.ReadErr()); err != nil {
+	if err := cmp.Or(l.diskTrouble(), l.log.ReadErr(), l.state.remnants.err); err != nil {
 		s.DiskTrouble = err.Error()
 	}
 	if l.me.IsPost() {

@@ -43,6 +43,9 @@ func OpenValue(folder vfs.FS, disk Runner, name string) (*Value, []byte, error) 
 	return v, data, nil
 }
 
+// Unread reports that the disk failed to read the value's file, which may be sound. Ask before the first Set.
+func (v *Value) Unread() bool { return v.file.unread }
+
 // Remnants returns the newest copy that can be read in a value's file, and in each that was moved aside. They may be
 // out of date, so they suit only a value that grows. complete says that the disk gave no error.
 func Remnants(folder vfs.FS, name string) (copies [][]byte, complete bool) {

@@ -117,6 +117,9 @@ func Open(now time.Duration, node Node) (*Shelf, error) {
 	s := &Shelf{node: node, dueAt: control.Never}
 	s.Claims = claims.New(s.Stranded, node.SignedByPost, node.Outbox)
 	names, err := s.node.FS.List()
+	if err == nil && s.shelveRepaired(now, names) {
+		names, err = s.node.FS.List()
+	}
 	for _, name := range names {
 		var term packet.Term
 		if _, scanErr := fmt.Sscanf(name, branchPrefix, &term.Count, &term.Nonce); scanErr == nil && err == nil {

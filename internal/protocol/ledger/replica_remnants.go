@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"tidecast/internal/protocol/store"
+)
+
+var errStateUnread = errors.New("ledger.state, or a copy of it that was moved aside, cannot be read")
+
+// remnants is what is left in state files that once failed to read. Only their marks are of use, since those prove themselves.
+type remnants struct {
+	marks   [][]byte
+	err     error // a file that may have a later mark still fails
+	reading bool
+}
+
+func (l *replica) noteRemnants(copies [][]byte, complete bool) {
+	r := &l.state.remnants
+	for _, data := range copies {
+		var saved state
+		if json.Unmarshal(data, &saved) == nil && !bytes.Equal(saved.Mark, l.state.Mark) {
+			r.marks = append(r.marks, saved.Mark)
+		}
+	}
+	if r.marks, r.err = BestMarks(r.marks), nil; !complete {
+		r.err = errStateUnread
+	}
+}
+
+// rereadState tries again a file that could not be read at the start, since no neighbour may be in reach to bring its mark.
+func (l *replica) rereadState() {
+	r := &l.state.remnants
+	if r.err == nil || r.reading {
+		return
+	}
+	r.reading = true
+	l.readRemnants(stateName, func(now time.Duration, copies [][]byte, complete bool) {
+		r.reading = false
+		l.noteRemnants(copies, complete)
+		l.takeEarlyMarks(now)
+	})
+}
+
+// readRemnants reads what is left of a value, and tells done unless the ledger has been closed meanwhile.
+func (l *replica) readRemnants(name string, done func(now time.Duration, copies [][]byte, complete bool)) {
+	var copies [][]byte
+	var complete bool
+	l.disk.Run(func() error {
+		copies, complete = store.Remnants(l.folder, name)
+		return nil
+	}, func(now time.Duration, _ error) {
+		if !l.closed {
+			done(now, copies, complete)
+		}
+	})
+}
