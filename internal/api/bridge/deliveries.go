@@ -86,7 +86,8 @@ func (d *deliveries) noMoreRepeats() {
 func (d *deliveries) hasResumed() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.resumed || len(d.earlier) == 0
+	// A broker that is owed an answer may send no more, so the rest of lone are then not waited for.
+	return (d.resumed || len(d.earlier) == 0) && (len(d.lone) == 0 || len(d.owed) > 0)
 }
 
 // take adds a message to the outbox, unless it has come before. judge gives one that is marked as accepted if it is left out.

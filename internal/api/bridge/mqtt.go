@@ -171,7 +171,7 @@ func (r *mqttRun) takeTurn(ctx context.Context) error {
 	case r.sawHolder && s.status.Uptime < apiwire.LeaseTime.Seconds():
 		return errLeased
 	}
-	t := &turn{mqttRun: r, notes: notes, site: s.site}
+	t := &turn{mqttRun: r, notes: notes, site: s.site, stoodBy: r.told != ""}
 	if err := t.claim(ctx, s); err != nil {
 		return err
 	}

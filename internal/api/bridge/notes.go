@@ -26,6 +26,8 @@ type sessionNotes struct {
 	Named   bool   `json:"named,omitzero"` // by --session, not after its topics
 	// Holder names this bridge to the post, so that it has its lease back at once after a restart.
 	Holder string `json:"holder"`
+	// Topics are those of its latest run.
+	Topics []string `json:"topics"`
 	// Filters may still be in the sessions, and Past gives the meaning of identifiers that may still be on messages.
 	Filters []string       `json:"filters"`
 	Past    []subscription `json:"past"`
@@ -47,6 +49,7 @@ func (n *sessionNotes) remember(t topics) {
 	if n.Holder == "" {
 		n.Holder = rand.Text()
 	}
+	n.Topics = t.all()
 	n.Filters = keepLatest(n.Filters, sortedSet(t.filters()), func(a, b string) bool { return a == b })
 	now := slices.Concat(t.subscriptions(true, true), t.subscriptions(false, true))
 	n.Past = keepLatest(n.Past, now, func(a, b subscription) bool { return a.Filter == b.Filter && slices.Equal(a.Yields, b.Yields) })
@@ -113,10 +116,10 @@ func (b *Bridge) saveNotes(h *heldNotes) error {
 }
 
 // formerSessions names the sessions that this bridge had under other topics: those of its folder, site and broker
-// that are named after topics which overlap its own. One with no topic in common is another bridge's.
+// that are named after their topics, and whose latest overlap its own. One with no topic in common is another bridge's.
 func (b *Bridge) formerSessions(own *sessionNotes, t topics) (sessions []string) {
 	for _, notes := range b.allNotes() {
-		overlaps := slices.ContainsFunc(notes.Past, func(s subscription) bool { return matchesAny(t.all(), s.Filter) })
+		overlaps := slices.ContainsFunc(notes.Topics, func(filter string) bool { return matchesAny(t.all(), filter) })
 		if notes.Place == own.Place && notes.Session != own.Session && !notes.Named && overlaps {
 			sessions = append(sessions, notes.Session)
 		}

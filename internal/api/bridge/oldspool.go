@@ -62,7 +62,7 @@ var errOthersSpool = errors.New("it is another bridge's")
 func (b *Bridge) convertOldReadings(site, place, session string) {
 	for _, name := range b.oldSpools("mqtt-") {
 		b.convert(name, func(old *oldSpool) error {
-			notes := &heldNotes{sessionNotes: sessionNotes{Place: place, Session: session, Holder: old.Holder, Filters: old.Filters}}
+			notes := &heldNotes{sessionNotes: sessionNotes{Place: place, Session: session, Holder: old.Holder, Topics: old.Filters, Filters: old.Filters}}
 			for filters := range subsets(sortedSet(old.Filters)) {
 				if named := (sessionNotes{Place: place, Session: defaultSession(site, topics{Ordinary: filters})}); named.lease()+oldSuffix == name {
 					notes.Session = named.Session

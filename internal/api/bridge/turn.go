@@ -23,6 +23,7 @@ type turn struct {
 	outbox   *outbox
 	sessions []*session // the urgent one, the ordinary one, and then the same for each of former
 	stopping context.Context
+	stoodBy  bool // before this turn
 
 	renewed time.Time
 	// accepting is whether the post was, when last asked, and hasAccepted whether it has been in this turn.
@@ -63,7 +64,10 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 			t.outbox.disown(m)
 		}
 	}
-	unaccepted = slices.DeleteFunc(saved, func(m *message) bool { return m.Accepted || m.Delivery.Lone || m.Delivery == (delivery{}) })
+	// The third release noted no place in the stream, so an equal reading of any age could pass for one of its own.
+	unaccepted = slices.DeleteFunc(saved, func(m *message) bool {
+		return m.Accepted || m.Delivery.Lone && !t.stoodBy || m.Delivery == (delivery{})
+	})
 	if len(unaccepted) == 0 {
 		t.outbox.facts.Seen = tidecast.Cursor{Seq: s.status.Delivered}
 	}
