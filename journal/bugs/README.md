@@ -3,49 +3,333 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 0
+## Open: 20
 
 | Kind | Bug |
 | --- | --- |
+| loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
+| loss | [Full tablets delete true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
+| loss | [A restart during read errors overwrites the last copy of a branch](restart-during-read-errors-overwrites-a-branch.md) |
+| security | [A revocation by an earlier release still has its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
+| wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
+| wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
+| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
+| wrong | [A second broker's bridge, at its first run, sends what a stopped one had saved](second-broker-doubles-readings.md) |
+| wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
+| wrong | [A reading that was on its way when the post was lost can come twice](takeover-repeats-readings-in-flight.md) |
+| hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
+| promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
+| promise | [Nodes can settle on links that carry half of what others would](K29.md) |
+| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
+| promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
+| promise | [A post that is restored from an earlier release's backup uses numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
+| promise | [A thief's dismissed updates fill a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
+| promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
+| promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
+| promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 
-## No fix possible: 0
+## No fix possible: 3
 
 | Kind | Bug |
 | --- | --- |
+| loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
+| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
+| security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 
-## Fixed: 32
+## Fixed: 293
 
 | Kind | Bug |
 | --- | --- |
+| loss | [An alert from a unit named "S&R 1" was left out](ampersand-in-name-drops-alert.md) |
+| loss | [The end of a backlog could be taken for copies of newer subscriptions, and dropped](backlog-is-dropped-after-a-change-of-topics.md) |
+| loss | [A bridge emptied and unsubscribed the session of another with no topic in common](bridge-empties-its-neighbours-session.md) |
+| loss | [Readings that a bridge had saved were never sent after `--broker` changed](changed-broker-strands-saved-readings.md) |
 | loss | [A box removed its records with its disks](cluster-deletes-its-own-records.md) |
+| loss | [`cot-in` dropped events past 128 MiB with gigabytes free](cot-in-drops-events-with-room-on-its-disk.md) |
+| loss | [One damaged packet kept back the rest of its stranded block](damaged-packet-keeps-back-its-stranded-block.md) |
+| loss | [A killed post's disk lacked the mark of what it had just accepted](export-of-a-dead-post-drops-accepted-updates.md) |
+| loss | [An export wrote over another site's stick](export-overwrites-another-sites-record.md) |
+| loss | [An export into memory said that the stick could be removed](export-to-memory-says-remove-the-stick.md) |
+| loss | [An export under a void mark was empty](export-under-a-void-mark-leaves-out-the-whole-stream.md) |
+| loss | [After a failing disk, new equal readings were taken for repeats](failed-spool-takes-readings-for-repeats.md) |
+| loss | [The final export passed while a branch was still coming back](final-export-during-a-rescue-passes-every-check.md) |
+| loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
+| loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
+| loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
+| loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
+| loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
+| loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
+| loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
+| loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
+| loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
+| loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
+| loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
+| loss | [A photo that began before the fork was not recovered](photo-across-the-fork-is-lost-on-a-stick.md) |
+| loss | [A photo that two holders had between them never came back](photo-across-two-holders-never-comes-back.md) |
+| loss | [A photo of 800 KB was dropped, though the limit is 1 MiB](photo-under-limit-dropped.md) |
+| loss | [A post with a dead disk claimed segments, and the last copy was shed](post-with-a-dead-disk-lets-the-last-copy-go.md) |
+| loss | [A spool that was still locked at the start was never looked at again](quick-restart-strands-events.md) |
+| loss | [Read errors at a start made a node erase or set aside its log](read-error-at-start-deletes-a-branch.md) |
+| loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
+| loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
+| loss | [The post forgot the start of an update whose end lay in a gap](rescue-forgets-a-settled-start.md) |
+| loss | [A restart forgot damage, and the last good copy was shed](restart-forgets-damage-and-last-copy-is-shed.md) |
+| loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
+| loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
+| loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
 | loss | [A run replaced the scenario and the feed that it was given](run-overwrites-its-own-inputs.md) |
 | loss | [Messages changed and the wire number did not](same-wire-branch-never-comes-back.md) |
+| loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
+| loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
+| loss | [A start destroyed a segment that a repair of the disk had brought back](stand-in-replaces-a-repaired-segment.md) |
+| loss | [A bridge that stood by kept the readings that only it had](standby-keeps-qos0-readings.md) |
+| loss | [Readings that the broker had lost were not saved at a stop](stop-does-not-save-readings.md) |
+| loss | [A busy `cot-in` dropped what its sockets held three seconds after a stop](stop-drops-events-already-received.md) |
+| loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
+| loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
+| loss | [Honest updates were withheld with the thief's term that had recovered them](void-term-swallows-honest-updates.md) |
+| loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
+| security | [One member could make others shed a last copy, or report a false hole](K4.md) |
+| security | [Any program on a spare could republish a thief's updates](any-program-on-a-spare-lets-in-a-thief.md) |
+| security | [A state file that had lost its padding was taken for empty](cut-state-file-forgets-a-revocation.md) |
+| security | [Deleted facts were not saved again](deleted-facts-are-not-saved-again.md) |
+| security | [`--dismiss` after `republish` reported success and did nothing](dismiss-after-republish-says-out-but-publishes.md) |
+| security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
+| security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
+| security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
+| security | [A post that had not heard of a revocation made a thief's updates its own](recovered-thief-stays-in-an-honest-term.md) |
+| security | [The rescue of a crew's branch published the thief's updates beneath it](recovery-lets-in-a-revoked-thief.md) |
+| security | [`republish` also let in what that key accepted afterwards](republish-lets-in-a-later-thief.md) |
+| security | [`republish` let in dismissed updates beside those that its warning counted](republish-lets-in-more-than-its-warning-counts.md) |
+| security | [Republishing one member let in another who was dismissed](republishing-one-spare-lets-in-a-dismissed-thief.md) |
+| security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
+| security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
+| security | [A revoked post's order stayed at the top of the map's panel](revoked-thiefs-order-stays-on-the-map.md) |
+| security | [A spare that was revoked while the post was off could still take over](revoking-while-the-post-is-off-lets-the-thief-take-over.md) |
+| security | [`site revoke` with the wrong key stick reported success](revoking-with-the-second-stick-leaves-the-thief-in.md) |
+| security | [Revoking the post a second time dropped its dismissal](second-revoke-drops-the-posts-rulings.md) |
+| security | [Retiring the shared key left a thief a million terms](shared-key-lets-in-a-revoked-spares-promotion.md) |
+| security | [A spare made with the other key stick was revoked as a plain tablet](spare-from-the-other-key-stick-is-revoked-in-silence.md) |
+| security | [After a state file was cut, every save seemed to work and could not be read](state-file-cut-while-running-never-saves-again.md) |
+| wrong | [MQTT readings came twice after a kill, a takeover or a narrowed filter](K18.md) |
+| wrong | [A branch that became the stream again was copied back unchecked](K9.md) |
+| wrong | [The page's reason and advice flickered during a catch-up](P1.md) |
+| wrong | [With a copy of the post running, both pages gave the wrong cure](P4.md) |
+| wrong | [A replaced post's page never said that it was out of date](P6.md) |
+| wrong | [A revoked tablet's page did not say so](P7.md) |
+| wrong | [Repeats from before a restart were counted as offered](P8.md) |
+| wrong | [A new term made healthy tablets behind or silent](P9.md) |
+| wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
+| wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
+| wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
+| wrong | [A healed split brought back 200 dismissed orders](branch-brings-back-all-dismissed-orders.md) |
+| wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
+| wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |
 | wrong | [A confirmed plan failed with other seeds](confirmed-plan-fails-on-other-days.md) |
+| wrong | [Events that were sent over one connection each changed places](connection-per-event-loses-order.md) |
+| wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
+| wrong | [A slow request with no key outlasted its proxy, and was sent twice](curl-retry-publishes-twice.md) |
+| wrong | [A clean stop cut off a request with no key, which was sent twice](curl-retry-twice-after-a-stop.md) |
+| wrong | [A folder that had lost its mark looked empty](cut-state-file-makes-a-folder-look-empty.md) |
+| wrong | [A post with a damaged log marked updates as recovered, with no branch](damaged-post-recovers-with-no-branch.md) |
 | wrong | [Updates that died unrecorded with the post's box were called forged](dead-posts-box-is-blamed-for-prefix.md) |
+| wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
+| wrong | [An export from a node on a read-only card was short, and did not say so](export-from-a-read-only-card-is-silently-short.md) |
+| wrong | [A second export moved a stick's record into a branch](export-from-a-returned-tablet-strands-the-sticks-record.md) |
+| wrong | [Events whose sync had failed came again after a clean restart](failed-sync-repeats-events-later.md) |
+| wrong | [A call with a 0, 0 point among its properties vanished at a restart](feature-vanishes-on-restart.md) |
 | wrong | [Under the load `max`, poor links lowered the target](flat-out-load-flatters-poor-links.md) |
+| wrong | [One flipped bit in the saved map moved a shelter 69 km](flipped-bit-in-state-moves-feature.md) |
+| wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
+| wrong | [`publish --follow` published old files again from the tenth of a day on](follow-repeats-files-from-the-tenth.md) |
+| wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
 | wrong | [An update that was never sent was said to have no answer](full-window-is-blamed-on-admission.md) |
+| wrong | [A file whose last line was half written was refused for good](growing-file-is-refused-for-good.md) |
+| wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
+| wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
+| wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
+| wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
+| wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
+| wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |
+| wrong | [Deliveries were forgotten before the broker had read their acknowledgements](killed-bridge-repeats-readings.md) |
 | wrong | [Only the first layer of a KMZ was read](kmz-layers-are-dropped-in-silence.md) |
 | wrong | [A photo that arrived at the links' own rate was called late](large-update-is-blamed-for-delay.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
+| wrong | [An older update could have the later place after two promotions made apart](later-promotion-has-the-earlier-place.md) |
+| wrong | [A cut-off tablet gave a short backlog of old orders as new](latest-gives-old-orders-after-a-short-backlog.md) |
+| wrong | [A reader of the latest was told of a branch, though nothing had been stranded](latest-reader-is-placed-on-unmarked-packets.md) |
+| wrong | [A reader of the latest that reconnected before its first update got a backlog](latest-replays-old-updates.md) |
+| wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
+| wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
+| wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
+| wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
+| wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
+| wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
+| wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |
+| wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
+| wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
+| wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
+| wrong | [A clean stop repeated up to 64 KB into a pipe](pipe-repeats-after-sigterm.md) |
 | wrong | [The plan said that a site of two tablets could lose one](plan-forgets-the-three-disks.md) |
 | wrong | [A unit, a datum and a column of hemispheres were ignored](plan-ignores-a-hemisphere-column-and-a-unit.md) |
 | wrong | [The plan ignored a shared channel](plan-ignores-a-shared-channel.md) |
 | wrong | [Positions rounded to one decimal were planned for](plan-trusts-rounded-positions.md) |
+| wrong | [The wait at the post started again at each retry](post-wait-forgets-with-many-publishers.md) |
+| wrong | [Tablets kept the last wait of a post that had stopped](post-wait-outlives-the-post.md) |
+| wrong | [A promoted post that lacked history said that it had everything](post-with-history-missing-says-current.md) |
+| wrong | [`promote` named the wrong last update](promote-names-the-wrong-last-update.md) |
+| wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
+| wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |
+| wrong | [`read` and `export` exited 0 on a record that lacked its end](read-is-silent-about-a-missing-end.md) |
+| wrong | [A tablet that could not write counted as a witness](read-only-tablet-counts-as-a-witness.md) |
+| wrong | [`read` followed a void term of the shared key](read-stops-at-a-void-term-on-an-upgraded-site.md) |
+| wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
+| wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
+| wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
+| wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
+| wrong | [Expired events hid a standing alert from ATAK](restart-hides-standing-alert.md) |
+| wrong | [After a restart, the earlier of two promotions stood](restart-makes-the-earlier-promotion-stand.md) |
+| wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
+| wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
+| wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
+| wrong | [The cursor in a notice led back into the branch at another node](resume-cursor-leads-back-into-the-branch.md) |
+| wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
+| wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
+| wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
+| wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
+| wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
+| wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
+| wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |
+| wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
+| wrong | [`subscribe` repeated lines on a FAT card after a reboot](subscribe-repeats-on-a-stick.md) |
+| wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
+| wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
+| wrong | [A torn batch was counted as a stranded branch for good](torn-batch-is-stranded-for-good.md) |
+| wrong | [A replaced post's refusal renamed offers that the new post had taken](turn-back-to-old-post-doubles-events.md) |
+| wrong | [A datagram that came over two interfaces was published twice](two-interfaces-double-multicast.md) |
+| wrong | [Two maps with one state file lost features for good](two-maps-with-one-file-lose-features.md) |
+| wrong | [Two bridges that named one broker differently took its session from each other](two-names-for-broker-two-bridges.md) |
+| wrong | [`unanswered` named tablets that were back](unanswered-names-tablets-that-are-back.md) |
+| wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
+| wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |
+| wrong | [An order with one Latin-1 accent was shown as a photo](urgent-latin1-shown-as-photo.md) |
+| wrong | [An urgent removal read just like the call that it closed](urgent-removal-reads-as-new-call.md) |
 | wrong | [The simulator stopped as a tablet walked into reach](walker-is-blamed-as-it-comes-back.md) |
 | wrong | [Crashing waypoint 003 crashed 004](waypoint-number-crashes-another-node.md) |
 | wrong | [A W in a heading was dropped, and the site moved 360 km](west-in-a-heading-is-read-as-east.md) |
+| wrong | [The worst lag left out the tablet that was furthest behind](worst-lag-leaves-out-the-slowest.md) |
 | wrong | [A boat that reports to the post was taken for it](wrong-place-is-taken-for-the-post.md) |
+| wrong | [A packet was mended wrongly, and delivered](wrongly-mended-packet-is-delivered.md) |
 | wrong | [Longitude first in one cell was read as latitude](x-y-in-one-column-is-swapped.md) |
 | crash | [A node could not start on the address that it had just closed](K41.md) |
+| crash | [A node with 512 readers made `cot-out` and the map exit](busy-node-makes-cot-out-exit.md) |
+| crash | [A file that could not be opened stopped every start](damaged-inode-stops-the-start.md) |
+| crash | [One message of 250 MB ended the bridge at every start](video-on-a-topic-stops-the-bridge-for-good.md) |
+| crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
+| hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
+| hang | [A time of day past 2157 made the node's own clock leap](clock-in-2165-stops-a-tablet.md) |
+| hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
+| hang | [A tablet with a dead card stopped delivering, and starved its neighbour](dead-card-after-a-restart-stops-delivery.md) |
+| hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
+| hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
+| hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
+| hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
+| hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
+| hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
+| hang | [Eight or nine photos held up every order](nine-photos-hold-up-an-order.md) |
+| hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |
+| hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
+| hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
+| hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
+| hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
+| hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
+| hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
+| hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
+| hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
+| hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
+| hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
+| hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
+| promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
+| promise | [A forger whose ban had ended was trusted at once](K25.md) |
+| promise | [A tablet or reader that needed shed history got under a quarter of its due](K28.md) |
+| promise | [The campaign drew no promotion beside a theft](K39-thefts.md) |
+| promise | [The manual said that a damaged witness goes on giving receipts](K6.md) |
+| promise | [A revoked tablet's row left the page when the post restarted](P10-revoked-row.md) |
+| promise | [An empty search counted no tablets, and a wrong token showed raw JSON](P10.md) |
+| promise | [The map zoomed out to the world for a site across 180 degrees](P11.md) |
+| promise | [The manual gave two meanings each to three fields](X14.md) |
+| promise | [The changelog said that bridges lose and repeat nothing, and the manual listed how they did](X5.md) |
+| promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
+| promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
+| promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
+| promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |
+| promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
+| promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
+| promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
+| promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
+| promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
+| promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
+| promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
+| promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
+| promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
+| promise | [A tablet far from the post never got leave to shed](far-tablet-never-gets-leave-to-shed.md) |
+| promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
+| promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
+| promise | [One flipped bit kept the rest of a block off a stick](flipped-bit-costs-a-block-on-a-stick.md) |
+| promise | [A frozen ATAK stayed connected, and then read minutes of old positions](frozen-atak-is-not-dropped.md) |
+| promise | [A post with no link to spare was said to be out of reach](full-post-is-called-out-of-reach.md) |
+| promise | [A half-full map refused its first feature with no id](half-full-map-refuses-feature-without-id.md) |
+| promise | [Leaving the Wi-Fi for mobile data lost the link](handover-to-mobile-loses-the-link.md) |
+| promise | [A dropped terminal ended `publish` without its key](hang-up-ends-publish-without-its-key.md) |
+| promise | [Twenty readers of history made a live reader 10 s late](history-readers-stall-others.md) |
+| promise | [A hole stayed for minutes with its holder in reach](hole-stays-with-a-holder-in-reach.md) |
+| promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
+| promise | [Every event of a unit with a Latin-1 name was left out](latin1-event-dropped.md) |
+| promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
+| promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
+| promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
+| promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
+| promise | [A chat message with a short life never reached a tablet that was away](missed-chat-never-shown.md) |
+| promise | [A ninth publisher starved beside eight cameras](ninth-publisher-starves.md) |
+| promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
+| promise | [One reader of old photos on a slow card held up orders for 11 s](one-history-reader-stalls-orders.md) |
+| promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
+| promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
+| promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
+| promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
+| promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
+| promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
+| promise | [Removed features filled an empty map](removed-features-fill-empty-map.md) |
+| promise | [`republish "#1"` meant the tablet named "1"](republish-takes-a-number-for-a-name.md) |
+| promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
+| promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
+| promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
+| promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |
+| promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
+| promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
+| promise | [A thin line was measured as a cable, and filled with a minute of frames](spare-slow-line-stalls-the-site.md) |
+| promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |
+| promise | [The post did not warn of tablets on another version with the same wire](status-hides-tablets-not-upgraded.md) |
+| promise | [An import into a small tablet passed over history in silence](stick-on-a-small-tablet-fills-no-hole.md) |
+| promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
+| promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
+| promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
+| promise | [Two Greek names shared one folder on exFAT](two-names-share-a-folder-on-exfat.md) |
+| promise | [A MultiPoint at 0, 0 replaced a unit's last known place](unit-with-no-fix-moves-to-0-0.md) |
+| promise | [One failing lookup was logged as many troubles](unknown-peer-name-uses-up-the-log.md) |
+| promise | [`publish --urgent` gave up at a busy post](urgent-command-refused-when-busy.md) |
+| promise | [The tail of a UTF-16 log was published with its zeros](utf16-is-published-mangled.md) |
+| promise | [A reader that waited at the end of a cut-off tablet's log was not shown](waiting-for-is-absent-on-a-cut-off-tablet.md) |
+| promise | [The warning at the post counted "0 updates" of 10](withheld-warning-names-a-number-and-counts-0.md) |

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `leads/rebuilt-post-starts-again-at-one`, K16
 - Found by: an independent tester (a model)
-- Test: none in Go; the case shows it
+- Test: `test/open/terms/rebuilt-post-starts-again-at-one.py`
 
 The post was lost after 100 updates. Its folder was copied from the key stick again, `log/new-site` and all, and started beside two tablets that had never been used. It accepted a new update as number 1.
 

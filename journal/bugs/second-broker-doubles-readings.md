@@ -3,11 +3,11 @@
 - Kind: wrong
 - Case: `connectors/second-broker-doubles-readings`
 - Found by: an independent tester (a model)
-- Test: `TestWhatWasSavedGoesOnceAfterAChangeOfBroker` in `test/bridges`
+- Test: `test/open/connectors/second-broker-doubles-readings.py`, and `TestWhatWasSavedGoesOnceAfterAChangeOfBroker` in `test/bridges`
 
 **How it showed.** With the same topics and folder, 200 readings came twice once the first bridge was started again.
 
-**Cause.** That start looks just like [a change of broker](changed-broker-strands-saved-readings.md), where leaving the spool would lose readings. The test shows that behaviour, and not the repeat.
+**Cause.** That start looks just like [a change of broker](changed-broker-strands-saved-readings.md), where leaving the spool would lose readings. The Go test shows that behaviour, and the script shows the repeat.
 
 **Fix.** None yet. Asking whether the other address still has the session could tell the two apart. Until then, give each broker's bridge its own `--state`.
 

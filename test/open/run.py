@@ -2,12 +2,14 @@
 """Runs the scripts that show the bugs which are still open. The README's known issues describe each.
 
 Every one is expected to fail, so none of their results changes the exit status. They need root, since each makes
-network, mount and process namespaces of its own. Name some to run only those: test/open/run.py mesh/slow-wifi-jams-the-site
+network, mount and process namespaces of its own. Some need strace, mosquitto, e2fsprogs or FUSE.
+Name some to run only those: test/open/run.py links/slow-channel-is-late
 """
 import argparse
 import concurrent.futures
 import os
 import pathlib
+import re
 import signal
 import subprocess
 import sys
@@ -20,6 +22,16 @@ MEANINGS = {0: "did not show", 1: "shows, as expected"}
 
 def name(case):
     return f"{case.parent.name}/{case.stem}"
+
+
+def build_releases(cases, folder):
+    """Builds the earlier releases that the cases name. Without git's history, those cases cannot be staged."""
+    for commit in sorted({found for case in cases for found in re.findall(r'beside\("([0-9a-f]{7})"\)', case.read_text())}):
+        with tempfile.TemporaryDirectory() as tree:
+            if subprocess.run(f"git archive -o {tree}/tree.tar {commit}", shell=True, cwd=HERE.parent.parent, stderr=subprocess.DEVNULL).returncode:
+                print(f"git does not have {commit}, so the cases that need it cannot be staged", flush=True)
+            elif subprocess.run(f"tar -xf tree.tar && go build -o {folder}/{commit} ./cmd/tidecast", shell=True, cwd=tree).returncode:
+                print(f"{commit} does not build, so the cases that need it cannot be staged", flush=True)
 
 
 def run(case, program, deadline):
@@ -40,7 +52,7 @@ def run(case, program, deadline):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*")
-    parser.add_argument("--seconds", type=int, default=600, help="the time for all of them together")
+    parser.add_argument("--seconds", type=int, default=240, help="the time for all of them together")
     args = parser.parse_args()
     every = {name(case): case for case in sorted(HERE.glob("*/*-*.py"))}
     if unknown := set(args.cases) - every.keys():
@@ -49,7 +61,9 @@ def main():
         program = f"{folder}/tidecast"
         for built, source in ((program, "./cmd/tidecast"), (program + "-map", "./examples/map")):
             subprocess.run(["go", "build", "-o", built, source], cwd=HERE.parent.parent, check=True)
-        deadline, chosen = time.monotonic() + args.seconds, args.cases or list(every)
+        chosen = args.cases or list(every)
+        build_releases([every[case] for case in chosen], folder)
+        deadline = time.monotonic() + args.seconds
         for case, result in zip(chosen, pool.map(lambda case: run(every[case], program, deadline), chosen)):
             print(case, result, flush=True)
 
