@@ -62,6 +62,10 @@ func (c Campaign) try(ctx context.Context, seed uint64) (failure *Failure, excus
 	if err != nil {
 		return nil, false, fmt.Errorf("seed %d: %w", seed, err)
 	}
+	if result.Broken() == nil && isStaged(seed) {
+		failure, excused, err = c.try(ctx, seed+unstaged)
+		return failure, excused || result.Excused, err
+	}
 	if result.Broken() == nil {
 		return nil, result.Excused, nil
 	}

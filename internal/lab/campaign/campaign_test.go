@@ -75,3 +75,13 @@ func TestAMistakeInATrialsFileIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAStagedSeedKeepsItsDrawnTrialToo(t *testing.T) {
+	for _, seed := range []uint64{takeoverOneIn - 1, theftOneIn - 1} {
+		staged, drawn := Draw(seed).Scenario, Draw(seed+unstaged).Scenario
+		drawn.Name = staged.Name
+		if drawn.Seed != seed || bytes.Equal(staged.Encode(), drawn.Encode()) {
+			t.Errorf("seed %d, unstaged, draws:\n%s", seed, drawn.Encode())
+		}
+	}
+}

@@ -19,7 +19,7 @@ var (
 	campLinks = [][2]int{{0, 1}, {0, 2}, {1, 2}, {3, 4}, {3, 5}, {4, 5}, {5, 6}, {0, 6}, {1, 3}, {2, 4}}
 )
 
-func (d *drawing) isTakeover() bool { return d.Scenario.Seed%takeoverOneIn == takeoverOneIn-1 }
+func isTakeover(seed uint64) bool { return seed%takeoverOneIn == takeoverOneIn-1 }
 
 // drawTakeover draws the site, the load and the faults.
 func (d *drawing) drawTakeover() {

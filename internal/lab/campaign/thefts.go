@@ -20,7 +20,7 @@ var (
 	}
 )
 
-func (d *drawing) isTheft() bool { return d.Scenario.Seed%theftOneIn == theftOneIn-1 }
+func isTheft(seed uint64) bool { return seed%theftOneIn == theftOneIn-1 }
 
 // drawTheft revokes a spare in the west while its thief publishes in the east. The crew there then takes over, and
 // builds on the thief's term or recovers it. The west may take the site back before the heal.

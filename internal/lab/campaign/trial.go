@@ -38,20 +38,25 @@ const (
 	judgedOneIn = 6
 )
 
+// unstaged, added to a seed that stages a takeover or a theft, gives the trial that the seed draws without that.
+const unstaged = 1 << 62
+
+func isStaged(seed uint64) bool { return seed&unstaged == 0 && (isTakeover(seed) || isTheft(seed)) }
+
 // Draw makes the trial with that seed.
 func Draw(seed uint64) Trial {
 	s := scenario.New()
-	s.Name, s.Seed = fmt.Sprintf("campaign-%d", seed), seed
+	s.Name, s.Seed = fmt.Sprintf("campaign-%d", seed), seed&^unstaged
 	d := &drawing{Trial: Trial{Scenario: s}, Rand: rand.New(s.Random(scenario.ForCampaign)), keeper: -1}
 	d.StandIn = !d.oneIn(3)
 	d.drawRadio()
 	switch {
-	case d.isTakeover():
-		d.drawTakeover()
-	case d.isTheft():
-		d.drawTheft()
-	default:
+	case !isStaged(seed):
 		d.drawAnyTrouble()
+	case isTakeover(seed):
+		d.drawTakeover()
+	default:
+		d.drawTheft()
 	}
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	d.retryOldKeys()

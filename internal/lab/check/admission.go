@@ -78,7 +78,7 @@ func (j *judge) checkBacklog(found *breaches) float64 {
 		var worstAt time.Duration
 		var have int64
 		for _, s := range append(c.steps, step{at: to}) {
-			if at := min(s.at, to); at > from {
+			if at := min(s.at, to); at > from && !j.readers[node].frozenIn(at, at) {
 				seconds := packets(j.stream.acceptedBy(at)-have) / cuts[(at-j.judgedFrom)/time.Second]
 				if seconds > worst {
 					worst, worstAt = seconds, at

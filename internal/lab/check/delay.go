@@ -30,7 +30,7 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 	}
 	// An update that is still within its time when the spell is disturbed may be late through no fault of the mesh.
 	origins := slices.DeleteFunc(j.takenBetween(j.judgedFrom, j.judgedAt(j.judgedSeconds)), func(o origin) bool {
-		return o.at+j.ownTime(o.update)+delayLimit > j.disturbed
+		return o.at+j.extraTime(o.update)+delayLimit > j.disturbed
 	})
 	var waits []time.Duration
 	for i, o := range origins {
@@ -39,7 +39,7 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 			origins[i].at = o.update.Offered
 			figures.DelayFromOffer += 1 / float64(len(origins))
 		}
-		origins[i].at += j.ownTime(o.update)
+		origins[i].at += j.extraTime(o.update)
 	}
 	// What still lay in the pile at the end was dropped. If it had waited past the limit, it counts.
 	dropped, oldest := 0.0, j.oldestInPile(j.judgedAt(j.judgedSeconds))
@@ -68,13 +68,13 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 	figures.WaitP99S, _ = p99AndMax(waits)
 }
 
-// ownTime is how long an update alone needs at the cut, if that is over the limit. Its delay counts from then.
-func (j *judge) ownTime(u *update) time.Duration {
+// extraTime is for an update that alone needs over the limit at the cut. It raises the limit to what it needs at 85% of the cut.
+func (j *judge) extraTime(u *update) time.Duration {
 	cut := max(j.mesh.at(u.taken).cut.Capacity, j.found)
 	if cut == 0 || packets(u.size()) <= cut*delayLimit.Seconds() {
 		return 0
 	}
-	return time.Duration(packets(u.size()) / cut * float64(time.Second))
+	return time.Duration(packets(u.size())/(leastShare*cut)*float64(time.Second)) - delayLimit
 }
 
 // unpiledSeconds marks the seconds of the judged time whose load is under 85% of the cut with no pile left.
@@ -112,7 +112,7 @@ func (j *judge) takenBetween(from, to time.Duration) (origins []origin) {
 }
 
 // delaysOf measures each reader, counting some dropped updates as undelivered. With excuses, a
-// tablet that is catching up is measured only once it is current.
+// tablet that is catching up is measured only once it is current, and a reader not while it counts as frozen.
 func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, curve], excuses bool) (all []delays) {
 	type timed struct {
 		seq uint64
@@ -139,7 +139,7 @@ func (j *judge) delaysOf(origins []origin, dropped int, curves iter.Seq2[int, cu
 			for len(steps) > 0 && steps[0].seq <= u.seq {
 				steps = steps[1:]
 			}
-			if u.at < excusedUntil {
+			if u.at < excusedUntil || excuses && j.readers[node].frozenIn(u.at, u.at+delayLimit) {
 				continue
 			}
 			if len(steps) == 0 {

@@ -50,6 +50,10 @@ func (j *judge) rate(figures *Settled, found *breaches) {
 		stuck, least := false, math.Inf(1)
 		for i := range windows {
 			w, got := &windows[i], packets(bytes[i+windowSeconds]-bytes[i])
+			if j.readers[node].frozenIn(w.from, w.to) {
+				w.enter(node, got, 0)
+				continue
+			}
 			if w.to > j.readers[node].current {
 				least = min(least, w.enter(node, got, w.due))
 				continue

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/lab/record"
+	"tidecast/internal/lab/world"
 )
 
 // reader is one node's application.
@@ -21,6 +22,7 @@ type reader struct {
 	earlier []holding
 	// current is when it had caught up, if it had a backlog that excused it; otherwise 0.
 	current time.Duration
+	freezes []world.Unrest
 }
 
 // holding is the first updates of a line.

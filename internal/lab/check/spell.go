@@ -31,15 +31,6 @@ func (j *judge) findSpells(unrest []world.Unrest) (spells []spell) {
 			unrest = append(unrest, world.Unrest{From: began, To: mishap.at})
 		}
 	}
-	for i, fault := range j.run.Faults {
-		thaws := func(f record.Fault) bool { return f.Kind == record.Thawed && f.Node == fault.Node }
-		if fault.Kind != record.Frozen {
-			continue
-		}
-		if thaw := slices.IndexFunc(j.run.Faults[i:], thaws); thaw >= 0 {
-			unrest = append(unrest, world.Unrest{From: fault.At, To: j.run.Faults[i+thaw].At})
-		}
-	}
 	slices.SortFunc(unrest, func(a, b world.Unrest) int { return cmp.Compare(a.From, b.From) })
 	var settled time.Duration
 	for _, u := range unrest {
@@ -85,6 +76,7 @@ func (j *judge) during(s spell) *judge {
 	in.spell, in.readers, in.latest = s, slices.Clone(j.readers), nil
 	for node, r := range j.readers {
 		in.readers[node] = r.upTo(s.disturbed)
+		in.readers[node].freezes = j.freezesOf(node)
 	}
 	for _, r := range j.latest {
 		then := &latestReader{r.upTo(s.disturbed), r.node, r.joined}
@@ -92,6 +84,25 @@ func (j *judge) during(s spell) *judge {
 	}
 	in.findJudgedTime()
 	return &in
+}
+
+// freezesOf returns the times for which a node's reader was frozen. They disturb no other node, so they end no spell.
+func (j *judge) freezesOf(node int) (freezes []world.Unrest) {
+	for i, fault := range j.run.Faults {
+		thaws := func(f record.Fault) bool { return f.Kind == record.Thawed && f.Node == node }
+		if fault.Kind != record.Frozen || fault.Node != node {
+			continue
+		}
+		if thaw := slices.IndexFunc(j.run.Faults[i:], thaws); thaw >= 0 {
+			freezes = append(freezes, world.Unrest{From: fault.At, To: j.run.Faults[i+thaw].At})
+		}
+	}
+	return freezes
+}
+
+// frozenIn reports whether the reader was frozen, or still settling after that, at some time between the two.
+func (r reader) frozenIn(from, to time.Duration) bool {
+	return slices.ContainsFunc(r.freezes, func(f world.Unrest) bool { return f.From < to && from < f.To+settleTime })
 }
 
 // upTo is the reader as it was before the first notice that came from that time on.

@@ -65,7 +65,7 @@ func TestOnlyAnUpdateThatNeedsOverFiveSecondsIsAllowedItsOwnTime(t *testing.T) {
 		bytes  string
 		takes  time.Duration
 		broken string
-	}{{"614400", 6100 * ms, ""}, {"614400", 11 * sec, "delay"}, {"460800", 5 * sec, "delay"}} {
+	}{{"614400", 6100 * ms, ""}, {"614400", 7500 * ms, "delay"}, {"614400", 11 * sec, "delay"}, {"460800", 5 * sec, "delay"}} {
 		st := newStory(t, twoBridges+"duration: 150s\nload: [{at: 0s, pps: 0.05, bytes: "+c.bytes+"}]", 1000)
 		for i := range st.answers {
 			st.answers[i].At += c.takes + sec
@@ -93,6 +93,30 @@ func TestNothingIsOwedBeyondAGapThatNobodyInReachCanFill(t *testing.T) {
 				st.syncs[i].Node = 5
 			}
 		}
+		expect(t, st.judge(), c.broken, "")
+	}
+}
+
+func TestAFrozenReaderExcusesOnlyItsNodeAndOnlyUntilItHasSettled(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		node     int
+		from, to time.Duration
+		broken   string
+	}{
+		{5, 85 * sec, 95 * sec, ""},
+		{3, 85 * sec, 95 * sec, "rate delay"},
+		{5, 70 * sec, 82 * sec, "rate delay"},
+		{5, 170 * sec, 182 * sec, "rate delay"},
+	} {
+		st := newStory(t, twoBridges+"duration: 200s\nload: [{at: 0s, pps: 20}]", 1000)
+		st.faults = []record.Fault{{At: 85 * sec, Node: 5, Kind: record.Frozen}, {At: 95 * sec, Node: 5, Kind: record.Thawed}}
+		st.retime(c.node, func(d delivery) time.Duration {
+			if d.at >= c.from {
+				return max(d.at, c.to)
+			}
+			return d.at
+		})
 		expect(t, st.judge(), c.broken, "")
 	}
 }

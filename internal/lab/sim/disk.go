@@ -22,8 +22,9 @@ type disk struct {
 	// readFault fails reads, and openFault the opening of files. Either may be nil.
 	readFault, openFault func() error
 
-	struck    map[copyOf]strike
-	resumedAt time.Duration // when the node last ended a pause, in which a proof may have grown old
+	struck map[copyOf]strike
+	// The node's last pause, in which a proof may have grown old.
+	pausedAt, resumedAt time.Duration
 
 	jobs   []job
 	due    time.Duration // when the first job next needs attention

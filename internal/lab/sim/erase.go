@@ -54,12 +54,18 @@ func (d watchedDisk) Remove(name string) error {
 				loss = s
 			}
 		}
-		if loss.at == 0 || loss.at+proofInFlight < h.now && h.disk.resumedAt < loss.at {
+		if loss.at == 0 || !h.disk.mayTrustProof(loss.at, h.now) {
 			panic(fmt.Errorf("it has deleted the last copy of packet %d", n))
 		}
 		h.sim.taken.Add(loss.updates)
 	}
 	return nil
+}
+
+// mayTrustProof reports whether the node may still act on word of a copy that has been lost: just after the loss, or
+// just after a pause that had begun by then.
+func (d *disk) mayTrustProof(lost, now time.Duration) bool {
+	return now <= lost+proofInFlight || d.pausedAt <= lost+proofInFlight && now <= d.resumedAt+proofInFlight
 }
 
 // strike is when a fault last destroyed a copy of a packet, and the updates that need it.

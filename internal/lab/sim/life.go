@@ -164,7 +164,7 @@ func (h *host) powerOff() {
 
 func (h *host) pause() {
 	if h.running() {
-		h.paused, h.timer = true, scenario.Never
+		h.paused, h.disk.pausedAt, h.timer = true, h.now, scenario.Never
 		h.end.Pause(true)
 		h.markChanged()
 	}
