@@ -1,0 +1,16 @@
+# What the fixes for correctness cost in speed
+
+The third release (da554ec) and 3d45208 were timed in turn, three runs each, on an idle machine with 32 cores. The command was
+`go test -run - -benchtime 1x -bench 'Mesh|Waiters' ./test/speed`. The figures are updates a second, in the order of the runs.
+
+| case | third release | with the fixes |
+| --- | --- | --- |
+| Flat out, 100 bytes | 141,206; 123,394; 131,229 | 165,337; 172,631; 166,706 |
+| Flat out, 1 KB | 21,322; 20,465; 32,609 | 31,310; 28,000; 33,806 |
+| 1 program that waits for each answer | 416; 353; 424 | 388; 373; 394 |
+| 3 such programs | 710; 707; 736 | 631; 673; 653 |
+| 8 | 1,630; 1,413; 1,883 | 1,605; 1,476; 1,523 |
+| 64 | 6,956; cut off by the time limit; 6,210 | 4,281; 5,167; 5,355 |
+
+Three waiting programs lose 8%, and 64 lose about a fifth. The other losses are within the spread. All the fixes were timed together, so these
+figures do not say which one costs that. Each entry in [bugs](bugs/README.md) has its own costs in compression, disk and availability.
