@@ -1,4 +1,4 @@
-"""Runs the audit's `long-branch` story. After the heal the old post is still over 5 s behind when delay is judged, in most runs.
+"""Runs the audit's `long-branch` story. After the heal the old post is still over 5 s behind when delay is judged, in some runs.
 It takes over three minutes, so on a slow machine give run.py more --seconds."""
 from common import *
 
