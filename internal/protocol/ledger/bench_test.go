@@ -66,12 +66,15 @@ func (s *solo) open(id int) {
 	if id != 0 {
 		return
 	}
+	s.advance(0) // the ballot goes out once it is durable
 	for _, tablet := range s.site[1:] {
 		s.Joined(s.now, control.Port(tablet.ID), tablet.Member)
 		s.Heard(s.now, control.Port(tablet.ID), s.notary.Sign(tablet.SignSecret, message.Answer{Poll: s.promise(), Voter: tablet.ID}, nil))
 	}
-	for !s.Leads() {
-		s.advance(time.Millisecond)
+	for began := s.now; !s.Leads(); s.advance(time.Millisecond) {
+		if s.now-began > time.Minute {
+			s.b.Fatal("the post opened no term")
+		}
 	}
 	s.confirm()
 }
