@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os/exec"
@@ -76,19 +77,39 @@ func TestPlantedBugs(t *testing.T) {
 			if *planted == 0 {
 				t.Skip("needs -planted SEEDS")
 			}
-			seeds := *planted * bug.rarity
-			output, err := exec.CommandContext(t.Context(), "go", "run", overlay, "tidecast/cmd/tidecast",
-				"sim", "--campaign", "--seeds", fmt.Sprint(seeds)).CombinedOutput()
-
 			says := bug.breaks + ` is broken.*\n  replay: tidecast sim`
 			if strings.Contains(bug.breaks, " ") { // no promise's name, but the words with which the simulator fails a node
 				says = bug.breaks
 			}
-			caught := regexp.MustCompile(`(?m)^seed \d+: .*`+says).FindAllString(string(output), -1)
-			if err == nil || len(caught) == 0 {
-				t.Fatalf("no seed broke %s: %v\n%s", bug.breaks, err, output)
+			program := filepath.Join(t.TempDir(), "tidecast")
+			if said, err := exec.CommandContext(t.Context(), "go", "build", overlay, "-o", program, "tidecast/cmd/tidecast").CombinedOutput(); err != nil {
+				t.Fatalf("%v\n%s", err, said)
 			}
-			t.Logf("%d of %d seeds broke %s, such as %s", len(caught), seeds, bug.breaks, strings.Split(caught[0], "\n")[0])
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			output := &lookout{wanted: regexp.MustCompile(`(?m)^seed \d+: .*` + says), found: stop}
+			campaign := exec.CommandContext(ctx, program, "sim", "--campaign", "--seeds", fmt.Sprint(*planted*bug.rarity))
+			campaign.Stdout, campaign.Stderr = output, output
+			err := campaign.Run()
+			caught := output.wanted.Find(output.seen)
+			if caught == nil {
+				t.Fatalf("no seed broke %s: %v\n%s", bug.breaks, err, output.seen)
+			}
+			t.Logf("%s", caught)
 		})
 	}
+}
+
+// lookout reads a program's output, and says as soon as it has what is wanted: later seeds would prove no more.
+type lookout struct {
+	wanted *regexp.Regexp
+	found  func()
+	seen   []byte
+}
+
+func (l *lookout) Write(more []byte) (int, error) {
+	if l.seen = append(l.seen, more...); l.wanted.Match(l.seen) {
+		l.found()
+	}
+	return len(more), nil
 }
