@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 21
+## Open: 24
 
 | Kind | Bug |
 | --- | --- |
@@ -13,6 +13,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A revocation by an earlier release still has its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
+| wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A second broker's bridge, at its first run, sends what a stopped one had saved](second-broker-doubles-readings.md) |
@@ -23,19 +24,22 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Nodes can settle on links that carry half of what others would](K29.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
+| promise | [The checker excused more than the promises do](K38.md) |
+| promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [A post that is restored from an earlier release's backup uses numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
 | promise | [A thief's dismissed updates fill a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 
-## No fix possible: 3
+## No fix possible: 4
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
+| wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 
 ## Fixed: 293
 

@@ -69,9 +69,18 @@ func (s *stream) acceptedOfferedBetween(from, to time.Duration) bool {
 	return slices.ContainsFunc(s.accepted, func(u *update) bool { return u.ack.Sent >= from && u.ack.At < to })
 }
 
-// mayFork reports whether two terms may give one number to different updates.
+// mayFork reports whether two terms may give one number to different updates. Two terms of one post need a cause
+// between them, unless there has been a theft: word of that may come at any time, and void the post's own term.
 func (j *judge) mayFork(a, b record.Term) bool {
+	one, other := j.stream.opened[a], j.stream.opened[b]
+	if one != nil && other != nil && one.Post == other.Post && !j.stolenBy(max(one.At, other.At)) {
+		return a != b && j.mesh.causes.by(max(one.At, other.At)+j.slack) > j.mesh.causes.by(min(one.Sent, other.Sent)-j.slack)
+	}
 	return a != b && j.mayHaveBranched(max(j.stream.born[a], j.stream.born[b]))
+}
+
+func (j *judge) stolenBy(at time.Duration) bool {
+	return slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool { return f.Kind == record.Usurped && f.At <= at })
 }
 
 // checkNotice judges what a reader was told when it had that many updates.

@@ -115,3 +115,26 @@ func TestAStrandedHistoryReturnsOnlyWithACauseOfItsOwn(t *testing.T) {
 		expect(t, st.judge(), broken, "")
 	}
 }
+
+func TestOneCauseExcusesOneBranch(t *testing.T) {
+	t.Parallel()
+	const long = "{at: 2500ms, do: restart, nodes: [0], disk: empty}, {at: 2600ms, do: promote}"
+	for events, broken := range map[string]string{
+		long + ", {at: 9500ms, do: restart, nodes: [0]}": "prefix",
+		long + ", " + wipedAndPromoted:                   "",
+	} {
+		// A term has stood between the first cause and the branch.
+		st, between := branched(t, events), record.Term{Count: 2, Nonce: 5}
+		for i := 3; i < 10; i++ {
+			st.answers[i].Term = between
+		}
+		for _, got := range st.got {
+			for i, d := range got {
+				if d.term == firstTerm && d.seq > 3 {
+					got[i].term = between
+				}
+			}
+		}
+		expect(t, st.judge(), broken, "")
+	}
+}

@@ -20,6 +20,8 @@ type stream struct {
 	claims map[uint64][]claim
 	// born is when each term was first seen.
 	born map[record.Term]time.Duration
+	// opened is each term's first acceptance of a first offer, and so names its post. A retry may be answered by another.
+	opened map[record.Term]*record.Answer
 }
 
 type update struct {
@@ -57,6 +59,7 @@ func (u *update) size() int64 {
 func (j *judge) readStream() {
 	s := &j.stream
 	s.byID, s.claims, s.born = map[uint64]*update{}, map[uint64][]claim{}, map[record.Term]time.Duration{}
+	s.opened = map[record.Term]*record.Answer{}
 	for _, row := range j.run.Updates {
 		if s.byID[row.ID] == nil {
 			s.byID[row.ID] = &update{Update: row, index: len(s.updates), delivered: never, third: never}
@@ -77,6 +80,9 @@ func (j *judge) readStream() {
 			continue
 		}
 		s.sight(answer.Term, answer.At)
+		if len(u.answers) == 1 && s.opened[answer.Term] == nil {
+			s.opened[answer.Term] = answer
+		}
 		s.claims[answer.Seq] = append(s.claims[answer.Seq], claim{term: answer.Term, update: u})
 		if u.ack == nil {
 			u.ack = answer

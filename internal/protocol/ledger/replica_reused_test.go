@@ -33,3 +33,17 @@ func TestABareNumberThatABranchUsedTooGetsANotice(t *testing.T) {
 		}
 	}
 }
+
+// No fix is possible, and this pins how far that goes: see journal/bugs/bare-number-does-not-say-what-was-read.md.
+func TestOnlyAWholeCursorTellsTheSidesOfASplitApart(t *testing.T) {
+	m, _, _ := splitSite(t)
+	m.run(5 * time.Second)
+	stranded, l := m.nodes[1].reader.cursor, m.nodes[4].ledger
+	stranded.Seq = l.term.Before + 1
+	if found, err := l.Read(stranded, 1, nil); len(found) > 0 || err == nil {
+		t.Errorf("a cursor from the other side gets %d updates and %v", len(found), err)
+	}
+	if found, err := l.ReadPastNumber(new(Progress), stranded.Seq, Cursor{Seq: stranded.Seq}, 1); len(found) == 0 {
+		t.Errorf("a reader of this side is refused its own number: %v", err)
+	}
+}

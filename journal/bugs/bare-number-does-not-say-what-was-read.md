@@ -1,0 +1,15 @@
+# A bare number from the other side of a split gets no notice until the sides have met
+- State: no fix possible
+- Kind: wrong
+- Case: K20
+- Found by: review
+- Test: `TestOnlyAWholeCursorTellsTheSidesOfASplitApart` in `internal/protocol/ledger`
+
+**How it shows.** A reader has read up to 15 on one side of a split. It moves to a node on the other side, and asks for `after=15`. It gets that side's 16.
+
+**Why no fix is possible.** A reader of the second side sends the very same request, and must be served. Until word of the branch reaches that node, nothing that it holds differs
+between the two runs. [Once word has come](bare-number-skips-an-order-after-a-split.md), both are given the notice.
+
+**What was weighed.** Refusing every bare number above the start of a promoted term would stop programs that follow the manual, at each reconnection and for good.
+
+**Meanwhile.** Save the whole cursor, which names the term.
