@@ -89,6 +89,19 @@ func TestAFolderThatHasLostItsMarkIsNotTakenForEmpty(t *testing.T) {
 	}
 }
 
+func TestAFolderThatHasLostItsMarkAndItsPacketsIsNotTakenForEmpty(t *testing.T) {
+	s := newSite(t)
+	s.publish(300)
+	s.stop()
+	for _, name := range []string{"ledger.state", firstSegment} {
+		must(t, os.Remove(filepath.Join(logFolder(s.Folder("one")), name)))
+	}
+	_, err := s.read(s.Folder("one"))
+	wantError(t, err, "ledger.state is missing")
+	_, err = s.exportStopped(s.Folder("one"), t.TempDir())
+	wantError(t, err, "ledger.state is missing")
+}
+
 func TestAMissingEndFailsEveryCommand(t *testing.T) {
 	s, stick := newSite(t), t.TempDir()
 	s.publish(300)

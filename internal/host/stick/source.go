@@ -37,6 +37,10 @@ func OpenNode(config ledger.Config) (*Source, error) {
 		return nil, err
 	}
 	s := &Source{ledger: node, view: node.View(), faults: damagedFiles(config.FS, "log", "facts", "ledger")}
+	// A node saves this file as it enters a term. It alone says how much there should be, if the packets are gone too.
+	if _, state, err := store.OpenValue(config.FS, readOnly{}, "ledger"); err == nil && state == nil && !s.view.Term().IsZero() {
+		s.faults = append(s.faults, errors.New("ledger.state is missing"))
+	}
 	s.manifest.Owed, _ = s.view.Owed()
 	return s, nil
 }
