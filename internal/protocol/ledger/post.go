@@ -46,6 +46,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	p.rescuer, l.post = rescue.NewRescuer(l.shelf, p, l.history.fetcher), p
 	l.deliver(now) // a post's readers pass any hole that its term was opened over
 	l.assignDuties(now)
+	l.closeRevocations(now, true) // it has just polled the tablets
 }
 
 func (h host) Resign(now time.Duration) {

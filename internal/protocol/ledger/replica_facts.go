@@ -67,6 +67,11 @@ func (l *replica) openFacts() (err error) {
 	l.state.promised = l.promise()
 	l.addFact(l.state.Opening)
 	l.addFact(l.state.Ballot)
+	if l.outbox != nil { // what a post knows before its first link, no thief has added to since it stopped
+		for _, closure := range l.keys.SignClosures(true) {
+			l.addFact(closure)
+		}
+	}
 	return err
 }
 
@@ -133,6 +138,14 @@ func (l *replica) learn(now time.Duration, from *neighbour, facts ...[]byte) {
 	if len(l.facts.all) > known {
 		l.expectFacts(now)
 		l.above.learned(now)
+		l.closeRevocations(now, false)
+	}
+}
+
+// closeRevocations has the post say which terms a revoked key keeps, where the site has not. See SignClosures.
+func (l *replica) closeRevocations(now time.Duration, abreast bool) {
+	if l.above.role() == leader {
+		l.learn(now, nil, l.keys.SignClosures(abreast)...)
 	}
 }
 
@@ -145,6 +158,7 @@ func (l *replica) noteQuiet(now time.Duration) {
 	if l.facts.informed = now >= l.facts.quietAt; !l.facts.informed {
 		l.choresBy(l.facts.quietAt)
 	}
+	l.closeRevocations(now, l.facts.informed)
 }
 
 // Informed reports whether a term that this node has not heard of is unknown to those in its reach
@@ -155,7 +169,7 @@ func (l *replica) heardHello(from *neighbour, raw []byte) {
 	if hello, _, ok := message.Decode[message.Hello](raw); ok && hello.Facts != l.facts.sum {
 		// Revocations go first, so that no void term is followed meanwhile. Then the latest, so that a
 		// post with an old disk outbids them all at once.
-		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment, message.KindAdoption, message.KindMuster}, {message.KindBallot, message.KindOpening, message.KindBlanket, message.KindRuling}} {
+		for _, kinds := range [][]message.Kind{{message.KindRevocation, message.KindAppointment, message.KindAdoption, message.KindMuster, message.KindClosure}, {message.KindBallot, message.KindOpening, message.KindBlanket, message.KindRuling}} {
 			for i, fact := range slices.Backward(l.facts.all) {
 				if slices.Contains(kinds, message.KindOf(fact)) {
 					l.tell(from, uint64(i), fact, control.Now)

@@ -5,7 +5,6 @@ package authority
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
@@ -40,6 +39,7 @@ type Keys struct {
 	// revokedNumbers is what version 1 revoked.
 	revokedNumbers map[site.ID]bool
 	rulings        []ruling
+	closures       map[string][]closure // by the revoked key
 	adoptions      map[packet.Term][]adoption
 }
 
@@ -55,7 +55,7 @@ type bid struct {
 func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 	k := &Keys{
 		me: me, notary: notary, tree: tree,
-		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{},
+		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{}, closures: map[string][]closure{},
 		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{}, adoptions: map[packet.Term][]adoption{},
 	}
 	if me.IsPost() {
@@ -75,13 +75,15 @@ func (k *Keys) Apply(raw []byte) bool {
 		return k.addBid(bid{Ballot: message.Ballot{Term: opening.Term, Holder: opening.Holder}, opening: &opening, raw: raw}, appointment)
 	}
 	if heard, appointment, ok := decodeRuling(raw); ok {
-		appointed, ok := k.readAppointment(appointment)
-		if ok = ok && k.notary.Check(appointed.Key, raw); ok {
-			sum := sha256.Sum256(raw)
-			k.rulings = append(k.rulings, ruling{heard, site.Member{ID: appointed.ID, SignKey: appointed.Key}, site.Digest(sum[:])})
+		by, ok := k.appointee(appointment, raw)
+		if ok {
+			k.rulings = append(k.rulings, ruling{heard, by})
 			k.tree.Revision++
 		}
 		return ok
+	}
+	if heard, tail, ok := message.Decode[message.Closure](raw); ok {
+		return k.addClosure(heard, tail, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Adoption](raw); ok {
 		return k.addAdoption(heard, appointment, raw)

@@ -64,7 +64,7 @@ func (k *Keys) review() {
 	for _, id := range terms {
 		key := string(k.terms[id])
 		if judges[key] == nil {
-			judges[key] = k.judgesOf(k.revoked[key])
+			judges[key] = k.judgesOf(append(inForce(k.revoked[key]), k.closuresOf(key)...))
 		}
 		for _, j := range judges[key] {
 			k.standings[id] = max(k.standings[id], j.standingOf(id))
@@ -107,7 +107,7 @@ func inForce(revocations []site.Revocation) []site.Revocation {
 }
 
 func (k *Keys) judgesOf(revocations []site.Revocation) (judges []judge) {
-	for _, r := range inForce(revocations) {
+	for _, r := range revocations {
 		j := judge{Revocation: r, named: map[packet.Term]bool{}}
 		for _, id := range r.Known {
 			if j.named[id] = true; k.tree.Find(id) == nil && id.After(j.unheard) {

@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"math"
 	"slices"
 
@@ -17,8 +18,20 @@ var everything = lineage.Shared{Packets: math.MaxUint64, Updates: math.MaxUint64
 // ruling is a Ruling, or a Blanket as a Ruling with no serial and no limit.
 type ruling struct {
 	message.Ruling
+	signature
+}
+
+// signature is who has signed a ruling or a closure, and the name by which a revocation of that member can keep it.
+type signature struct {
 	by     site.Member
 	digest site.Digest
+}
+
+// appointee checks a fact that a post or spare has signed under its appointment.
+func (k *Keys) appointee(appointment, raw []byte) (signature, bool) {
+	appointed, ok := k.readAppointment(appointment)
+	sum := sha256.Sum256(raw)
+	return signature{site.Member{ID: appointed.ID, SignKey: appointed.Key}, site.Digest(sum[:])}, ok && k.notary.Check(appointed.Key, raw)
 }
 
 func decodeRuling(raw []byte) (r message.Ruling, appointment []byte, ok bool) {
@@ -34,7 +47,7 @@ func decodeRuling(raw []byte) (r message.Ruling, appointment []byte, ok bool) {
 
 // RulingOn returns the ruling that counts for a term.
 func (k *Keys) RulingOn(id packet.Term) (latest message.Ruling, ruled bool) {
-	r, ruled := k.latestRuling(id, k.stands)
+	r, ruled := k.latestRuling(id, func(r ruling) bool { return k.stands(r.signature) })
 	return r.Ruling, ruled
 }
 
@@ -47,21 +60,24 @@ func (k *Keys) latestRuling(id packet.Term, counts func(ruling) bool) (latest ru
 	return latest, ruled
 }
 
-// stands is true of a ruling by a member in good standing, and of one that was known when its signer was revoked.
-func (k *Keys) stands(r ruling) bool {
+// stands is true of the word of a member in good standing, and of one that was known when its signer was revoked.
+func (k *Keys) stands(r signature) bool {
 	omits := func(revocation site.Revocation) bool { return !slices.Contains(revocation.Rulings, r.digest) }
 	return !k.revokedNumbers[r.by.ID] && !slices.ContainsFunc(inForce(k.revoked[string(r.by.SignKey)]), omits)
 }
 
-// KnownRulings is the Revocation.Rulings that leaves in force what a key has ruled so far, the newest terms' first.
+// KnownRulings is the Revocation.Rulings that leaves in force what a key has ruled and closed so far, the newest terms' first.
 func (k *Keys) KnownRulings(key ed25519.PublicKey) (known []site.Digest) {
 	// An unsure revocation may have missed some. Only dismissals are put back, since the others may be its thief's.
-	counts := func(r ruling) bool { return k.stands(r) || !r.Publish && r.by.SignKey.Equal(key) && !k.Settled(key) }
+	counts := func(r ruling) bool {
+		return k.stands(r.signature) || !r.Publish && r.by.SignKey.Equal(key) && !k.Settled(key)
+	}
 	for _, term := range slices.Backward(k.Suspects()) {
 		if r, _ := k.latestRuling(term.Term, counts); r.by.SignKey.Equal(key) && !slices.Contains(known, r.digest) {
 			known = append(known, r.digest)
 		}
 	}
+	known = append(known, k.knownClosures(key)...) // the post signs afresh any that finds no room
 	return known[:min(len(known), site.MaxKnownRulings)]
 }
 

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"crypto/ed25519"
+
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 )
@@ -21,6 +23,7 @@ const (
 	KindSighting
 	KindAdoption
 	KindMuster
+	KindClosure
 )
 
 // Ruling says whether the updates of a revoked key's term are to be published again, and up to which packet
@@ -54,6 +57,11 @@ type Adoption struct{ Term, Source packet.Term }
 // somebody. Its tail is its signer's appointment, and it counts until that one is revoked.
 type Muster struct{ Highest site.ID }
 
+// Closure names the terms that a revoked Key may keep, where its revocation does not. Its tail is the appointment of
+// the post that signs it, and then those terms, as in a site.Revocation. It counts for as long as a Ruling would.
+type Closure struct{ Key [ed25519.PublicKeySize]byte }
+
+func (Closure) Kind() Kind  { return KindClosure }
 func (Muster) Kind() Kind   { return KindMuster }
 func (Adoption) Kind() Kind { return KindAdoption }
 func (Ruling) Kind() Kind   { return KindRuling }
