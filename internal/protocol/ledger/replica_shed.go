@@ -15,6 +15,8 @@ import (
 const (
 	// A tablet leaves a tenth of its disk free, or mostReserve if that is less.
 	mostReserve = 4_000_000_000
+	// A Spare of one part in so many is not worth a last copy, nor a segment of the quota.
+	trifle = 20
 	// shedGap is how often a growing log is measured against its disk, which others may be filling.
 	shedGap = 2 * time.Second
 )
@@ -33,14 +35,35 @@ func (l *replica) room() uint32 {
 	if l.me.IsPost() {
 		return keep.Unlimited
 	}
+	var spare int64
+	if l.shelf != nil { // it opens after the log
+		spare = l.shelf.Spare()
+	}
+	return uint32(min(max((l.budget(spare)-spare)/l.log.SegmentBytes(), keep.Recent), keep.Unlimited))
+}
+
+// budget is the room for the log and the shelf's Spare together.
+func (l *replica) budget(spare int64) int64 {
 	bytes := int64(math.MaxInt64)
 	if usable, size := l.log.Space(); size > 0 {
-		bytes = usable - min(size/10, mostReserve)
+		bytes = usable + spare - min(size/10, mostReserve)
 	}
-	if quota := l.history.quota; quota > 0 {
-		bytes = min(bytes, quota)
+	if quota := l.history.quota; quota > 0 && !l.me.IsPost() {
+		bytes = min(bytes, quota+min(spare, quota/trifle))
 	}
-	return uint32(min(max(bytes/l.log.SegmentBytes(), keep.Recent), keep.Unlimited))
+	return bytes
+}
+
+// allowance is the most that the shelf's Spare may be. A tablet's log sheds for it, down to half of the budget.
+func (l *replica) allowance(spare int64) int64 {
+	budget, need := l.budget(spare), l.log.Bytes(l.log.End())
+	if l.me.IsPost() {
+		need += l.log.SegmentBytes()
+	} else {
+		need = min(need, max(keep.Recent*l.log.SegmentBytes(), budget/2))
+	}
+	_, size := l.log.Space()
+	return max(budget-need, budget/trifle, min(size/10, mostReserve)/trifle)
 }
 
 // reviewRoom returns room, and wants the trimmed history back if all of it now fits with some to spare.

@@ -14,7 +14,7 @@ func (l *Ledger) openShelf(now time.Duration) (err error) {
 	l.shelf, err = rescue.Open(now, rescue.Node{
 		Log: l.log, Terms: &l.facts.terms, FS: l.folder, Disk: l.disk, Outbox: l.outbox,
 		Verified: l.verified, SignedByPost: l.keys.SignedByPost, OpenLog: l.openLog, Rescuer: l.above.rescuer,
-		Fetcher: l.history.fetcher, HasRoom: l.hasRoom,
+		Fetcher: l.history.fetcher, Crowded: l.isCrowded, Allowance: l.allowance, Dismissed: l.keys.Dismissed,
 		Marked: func() uint64 { return l.mark.packets },
 		Restored: func(now time.Duration) {
 			l.intake.revision++
@@ -24,14 +24,14 @@ func (l *Ledger) openShelf(now time.Duration) (err error) {
 	return err
 }
 
-// hasRoom reports whether so many bytes beside the log would keep no segment from it.
-func (l *Ledger) hasRoom(bytes int64) bool {
+// isCrowded reports that the disk has no room for another segment, or the log is over its quota.
+func (l *Ledger) isCrowded() bool {
 	if disk, ok := l.folder.(vfs.Sized); ok {
 		if free, size := disk.Space(); size > 0 && free < min(size/10, mostReserve)+l.log.SegmentBytes() {
-			return false
+			return true
 		}
 	}
-	return l.history.quota == 0 || l.log.Stats().Bytes+bytes <= l.history.quota
+	return l.history.quota > 0 && l.log.Stats().Bytes > l.history.quota
 }
 
 func (l *Ledger) heardOfBranch(now time.Duration, from *neighbour, raw []byte) {

@@ -42,6 +42,12 @@ func (l *Log) Space() (usable, whole int64) {
 	return l.usable, l.whole
 }
 
+// Allocated is the room that the log's segments take on the disk.
+func (l *Log) Allocated() int64 { return l.used }
+
+// Bytes is the room that so many packets take.
+func (l *Log) Bytes(packets uint64) int64 { return l.bytes(packets) }
+
 func (l *Log) measure() {
 	if disk, ok := l.files.folder.(vfs.Sized); ok && l.measureDue {
 		l.usable, l.whole = disk.Space()

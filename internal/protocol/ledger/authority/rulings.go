@@ -51,6 +51,12 @@ func (k *Keys) RulingOn(id packet.Term) (latest message.Ruling, ruled bool) {
 	return r.Ruling, ruled
 }
 
+// Dismissed reports that a term's updates are withheld, and that the ruling is to leave them out.
+func (k *Keys) Dismissed(id packet.Term) bool {
+	r, ruled := k.RulingOn(id)
+	return ruled && !r.Publish && k.standings[id] != sound
+}
+
 func (k *Keys) latestRuling(id packet.Term, counts func(ruling) bool) (latest ruling, ruled bool) {
 	for _, r := range k.rulings {
 		if k.covers(r.Ruling, id) && counts(r) && (!ruled || overrules(r.Ruling, latest.Ruling)) {

@@ -29,7 +29,7 @@ func (s *Shelf) history(n uint64) []byte {
 }
 
 // isFull reports that the disk has no room for the new copies, perhaps until the old ones have gone.
-func (s *Shelf) isFull() bool { return s.node.Log.Err() != nil && !s.node.HasRoom(0) }
+func (s *Shelf) isFull() bool { return s.node.Log.Err() != nil && s.node.Crowded() }
 
 // borrow reports whether the updates that end in packet n can be read, as far as they ever will be. If not, it has
 // them fetched, with more of the first so many packets.

@@ -3,6 +3,7 @@ package rescue
 import (
 	"bytes"
 	"crypto/ed25519"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -143,12 +144,21 @@ func (n *node) open() {
 	n.must(err)
 	n.Shelf, err = Open(n.now, Node{
 		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, Verified: verified, Fetcher: n,
-		HasRoom:      func(int64) bool { return !n.crowded },
+		Crowded:      func() bool { return n.crowded },
+		Allowance:    n.allowance,
+		Dismissed:    func(packet.Term) bool { return false },
 		Marked:       func() uint64 { return n.marked },
 		SignedByPost: func(_ packet.Term, raw []byte) bool { return bytes.HasSuffix(raw, signature) },
 		Rescuer:      func() *Rescuer { return n.rescuer },
 	})
 	n.must(err)
+}
+
+func (n *node) allowance(int64) int64 {
+	if n.crowded {
+		return 0
+	}
+	return math.MaxInt64
 }
 
 // enter strands whatever the log has of the old term.

@@ -38,9 +38,13 @@ type Node struct {
 	OpenLog func(now time.Duration, folder vfs.FS) (*store.Log, error)
 	// Restored says that the shelf has put packets in the node's log.
 	Restored func(now time.Duration)
-	// HasRoom reports whether the node can spare that many bytes beside its log.
-	HasRoom func(bytes int64) bool
-	Fetcher Fetcher
+	// Crowded reports that the disk or the quota has no room for the log to grow.
+	Crowded func() bool
+	// Allowance is the most that the shelf's Spare may be, given what it is now.
+	Allowance func(spare int64) int64
+	// Dismissed reports that the operator has ruled a withheld term's updates out.
+	Dismissed func(packet.Term) bool
+	Fetcher   Fetcher
 	// Rescuer is the post's, or nil at any other node.
 	Rescuer func() *Rescuer
 }

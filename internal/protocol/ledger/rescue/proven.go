@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,19 +15,19 @@ import (
 const (
 	// retiredPrefix starts the names of a proven copy's files. It has the branch, and then the history that proved it.
 	retiredPrefix = "recovered-%d-%016x-in-%d-%016x-%d-"
-	// roomGap is how often a growing log is measured against the room that proven copies take.
+	// roomGap is how often a growing log is measured against the shelf's Spare.
 	roomGap = time.Second
 )
 
-// retired is the packets whose updates a sweep has found. They are neither claimed nor counted, but they are kept while
-// there is room. The term that published them again may yet turn out to be a thief's, and then only their first
+// retired is the packets whose updates a sweep has found. They are neither claimed nor counted, but they are kept, as
+// room.go says. The term that published them again may yet turn out to be a thief's, and then only their first
 // signatures can tell them from what the thief made up.
 type retired struct {
 	copies []*provenCopy
 	saving bool
-	// The room was last looked at when the log ended at logEnd, and is not looked at again before lookAt.
-	logEnd uint64
-	lookAt time.Duration
+	// The room was last found to be enough at lookedAt, and is not looked at again before lookAt.
+	lookedAt occasion
+	lookAt   time.Duration
 }
 
 // provenCopy is packets of a branch whose updates are all in the first so many of another term's history.
@@ -78,7 +79,8 @@ func (s *Shelf) retire(now time.Duration) {
 	run := w.proven[0]
 	run.To = min(run.To, run.From+step)
 	done := func(now time.Duration, err error) {
-		if s.retired.saving = false; err != nil || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
+		// A disk that takes neither the copy nor the log may need this very room.
+		if s.retired.saving = false; err != nil && !s.isFull() || s.closed || !w.proven.Covers(run) { // the node may be in another term by now
 			s.tendBy(now + diskRetry)
 			return
 		}
@@ -89,12 +91,15 @@ func (s *Shelf) retire(now time.Duration) {
 		s.Claims.Review()
 		s.tendBy(now)
 	}
-	if !s.node.HasRoom(s.retiredBytes() + int64(run.To-run.From)*packet.MaxSize) {
+	if moving := s.node.Log.Bytes(run.To - run.From); s.retiredBytes()+moving > s.node.Allowance(s.Spare()+moving) {
 		done(now, nil)
 		return
 	}
 	p, err := s.provenCopy(now, run.Branch, proof{s.term.Term, w.packets})
-	if err != nil || p.recalled {
+	if err != nil && !errors.Is(err, errRemoving) {
+		done(now, err)
+		return
+	} else if err != nil || p.recalled {
 		s.tendBy(now + diskRetry)
 		return
 	}
@@ -105,13 +110,6 @@ func (s *Shelf) retire(now time.Duration) {
 	}
 	s.retired.saving = true
 	p.log.Sync(now, done)
-}
-
-func (s *Shelf) retiredBytes() (bytes int64) {
-	for _, p := range s.retired.copies {
-		bytes += p.log.Stats().Bytes
-	}
-	return bytes
 }
 
 // isUndone reports that some of a proof has left the node's history, and is withheld. One that is merely stranded
@@ -142,24 +140,25 @@ func (s *Shelf) recall(now time.Duration) {
 func (s *Shelf) retiredDeadline() time.Duration {
 	r, due := &s.retired, control.Never
 	for _, p := range r.copies {
-		if due = min(due, p.log.Deadline()); r.logEnd != s.node.Log.End() {
-			due = min(due, r.lookAt)
-		}
+		due = min(due, p.log.Deadline())
+	}
+	if len(r.copies)+len(s.branches) > 0 && r.lookedAt != s.occasion() {
+		due = min(due, r.lookAt)
 	}
 	return due
 }
 
-// tendRetired removes the copies that are back on the shelf, and the others if the log needs their room.
+// tendRetired removes the copies that are back on the shelf, and looks at the room.
 func (s *Shelf) tendRetired(now time.Duration) {
-	r, crowded := &s.retired, false
+	r := &s.retired
 	s.recall(now)
-	if len(r.copies) > 0 && now >= r.lookAt {
-		r.logEnd, r.lookAt = s.node.Log.End(), now+roomGap
-		crowded = s.term != nil && !s.node.HasRoom(s.retiredBytes())
+	if now >= r.lookAt {
+		r.lookAt = now + roomGap
+		s.giveWay(now)
 	}
 	r.copies = slices.DeleteFunc(r.copies, func(p *provenCopy) bool {
 		p.log.Wake(now)
-		gone := p.recalled && len(s.salvages) == 0 || !p.recalled && crowded && !r.saving
+		gone := p.recalled && len(s.salvages) == 0
 		if gone {
 			s.remove(&p.branch)
 		}

@@ -1,0 +1,81 @@
+package rescue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// Some packets are kept only against a change of mind: proven copies, in case the term that proved them is undone, and
+// dismissed ones, in case the operator publishes them after all. Either may be the last copy, which a shed segment never is.
+// So the log makes room for them, and they go only when they take more than the node's Allowance.
+
+// Spare is the room that proven copies and dismissed packets take.
+func (s *Shelf) Spare() int64 {
+	bytes := s.retiredBytes()
+	for _, b := range s.branches {
+		if s.dismissedFrom(b) < b.log.End() {
+			bytes += b.log.Allocated()
+		}
+	}
+	return bytes
+}
+
+func (s *Shelf) retiredBytes() (bytes int64) {
+	for _, p := range s.retired.copies {
+		bytes += p.log.Allocated()
+	}
+	return bytes
+}
+
+// dismissedFrom is where the dismissed end of a branch begins, less what other packets may need in order to be read.
+func (s *Shelf) dismissedFrom(b *branch) uint64 {
+	from := uint64(stretch.Limit)
+	for term := range s.node.Terms.Find(b.term).Line {
+		buildsOn := func(other *branch) bool {
+			return !s.node.Dismissed(other.term) && s.node.Terms.Find(other.term).IsOrFollows(term.Term)
+		}
+		if !s.node.Dismissed(term.Term) || slices.ContainsFunc(s.branches, buildsOn) {
+			break
+		}
+		from = min(from, term.First)
+	}
+	if shared := s.shared(b.term, stretch.Limit); shared >= from || from == stretch.Limit {
+		return max(shared, from)
+	}
+	return packet.BlockStart(from + packet.BlockSize - 1)
+}
+
+// giveWay frees some room if the log cannot do without it. What the operator has dismissed goes first, and then the largest proven copy.
+func (s *Shelf) giveWay(now time.Duration) {
+	r, spare := &s.retired, s.Spare()
+	if r.lookedAt = s.occasion(); s.term == nil || spare == 0 || spare <= s.node.Allowance(spare) {
+		return
+	}
+	r.lookedAt = occasion{} // until there is room
+	if retired := s.retiredBytes(); spare > retired {
+		for _, b := range s.branches {
+			if from := s.dismissedFrom(b); from < b.log.End() {
+				b.log.Withdraw(now, from, stretch.Limit)
+			}
+		}
+		s.Claims.Review()
+		s.tendBy(now)
+		return
+	}
+	if largest := slices.MaxFunc(r.copies, func(a, b *provenCopy) int { return cmp.Compare(a.log.Allocated(), b.log.Allocated()) }); !largest.recalled && !r.saving && s.removing == 0 {
+		s.remove(&largest.branch)
+		r.copies = slices.DeleteFunc(r.copies, func(p *provenCopy) bool { return p == largest })
+	}
+}
+
+// occasion changes when the room is worth another look.
+type occasion struct {
+	logEnd, rulings uint64
+	looked          bool
+}
+
+func (s *Shelf) occasion() occasion { return occasion{s.node.Log.End(), s.node.Terms.Revision, true} }
