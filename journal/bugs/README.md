@@ -3,14 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 24
+## Open: 21
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
-| loss | [Full tablets delete true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [A restart during read errors overwrites the last copy of a branch](restart-during-read-errors-overwrites-a-branch.md) |
-| security | [A revocation by an earlier release still has its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
@@ -27,21 +25,21 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [A post that is restored from an earlier release's backup uses numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
-| promise | [A thief's dismissed updates fill a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 
-## No fix possible: 4
+## No fix possible: 5
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
+| security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 
-## Fixed: 294
+## Fixed: 298
 
 | Kind | Bug |
 | --- | --- |
@@ -62,6 +60,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
+| loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
@@ -101,6 +100,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Deleted facts were not saved again](deleted-facts-are-not-saved-again.md) |
 | security | [`--dismiss` after `republish` reported success and did nothing](dismiss-after-republish-says-out-but-publishes.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
+| security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
 | security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
 | security | [A post that had not heard of a revocation made a thief's updates its own](recovered-thief-stays-in-an-honest-term.md) |
@@ -117,6 +117,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Retiring the shared key left a thief a million terms](shared-key-lets-in-a-revoked-spares-promotion.md) |
 | security | [A spare made with the other key stick was revoked as a plain tablet](spare-from-the-other-key-stick-is-revoked-in-silence.md) |
 | security | [After a state file was cut, every save seemed to work and could not be read](state-file-cut-while-running-never-saves-again.md) |
+| security | [A former post that was revoked out of touch could take over from a working post](unsure-revocation-lets-a-thief-take-over.md) |
 | wrong | [MQTT readings came twice after a kill, a takeover or a narrowed filter](K18.md) |
 | wrong | [A branch that became the stream again was copied back unchecked](K9.md) |
 | wrong | [The page's reason and advice flickered during a catch-up](P1.md) |
@@ -284,6 +285,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
 | promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
 | promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
+| promise | [A thief's dismissed updates filled a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |

@@ -1,14 +1,14 @@
-# A thief's dismissed updates fill a tablet for good
-- State: open
+# A thief's dismissed updates filled a tablet for good
+- State: fixed
 - Kind: promise
 - Case: `thefts/dismissed-updates-fill-a-tablet-for-good`
 - Found by: an independent tester (a model)
-- Test: `test/open/thefts/dismissed-updates-fill-a-tablet-for-good.py`
+- Test: `TestDismissedUpdatesGiveWayToALogThatNeedsTheRoom` and `TestWithheldUpdatesThatAwaitARulingNeverGiveWay` in `internal/protocol/ledger`
 
-**How it shows.** A thief publishes 55 MB to two tablets with 64 MB disks, and is revoked and dismissed. Both end with 0 bytes free and cease to be witnesses; with them as its only tablets the post refuses for the whole 60 s. No command frees the room. With `--quota 40MB` and 37 MB from a thief, the folders were 62 MB. The third release has it too.
+**How it showed.** A thief published 55 MB to two tablets with 64 MB disks, and was revoked and dismissed. Both ended with 0 bytes free and ceased to be witnesses, so the post refused everything.
 
-**Cause.** ledger/rescue/shelf.go: a packet leaves the shelf only by a sweep, which never finds a withheld one; the quota does not count the shelf.
+**Cause.** A packet left the shelf only by a sweep, which never finds a withheld one. The quota did not count the shelf.
 
-**Left to try.** Let a tablet that needs the room drop dismissed packets, or give the operator a command, and name the cause in the status.
+**Fix.** Dismissed packets share [the rule for proven copies](full-tablets-lose-what-a-thief-recovered.md), and go before those. Packets that await a ruling never go, nor do those that lie beneath another term's.
 
-**Meanwhile.** Bring two other tablets into the post's reach.
+**Cost.** The manual said that dismissing deletes nothing, and also that a small tablet goes on storing. A disk that is full of dismissed packets cannot do both. `republish` after a dismissal now brings back only what roomier nodes have kept.

@@ -1,14 +1,22 @@
-# A revocation by an earlier release still has its old holes
-- State: open
+# A revocation by an earlier release kept its old holes
+- State: fixed
 - Kind: security
 - Case: `thefts/post-revoked-before-the-upgrade-still-publishes`, `thefts/spare-revoked-before-the-upgrade-gets-in-by-a-promotion`
 - Found by: an independent tester (a model)
-- Test: `test/open/thefts/post-revoked-before-the-upgrade-still-publishes.py`, `test/open/thefts/spare-revoked-before-the-upgrade-gets-in-by-a-promotion.py`
+- Test: `TestAPostThatAnEarlierReleaseRevokedGetsNothingInByARestart`, `TestASpareThatAnEarlierReleaseRevokedGetsNothingInByACrewsPromotion` and `TestAPostThatARevokedKeyHadReplacedUndoesNoneOfItsTerms` in `internal/protocol/ledger`
 
-**How it shows.** A post or spare was revoked under the third release. After the upgrade, its thief restarts or promotes it among tablets that have not heard, and all 10 of its orders reach the stream.
+**How it showed.** A post or spare was revoked under the third release. After the upgrade, its thief restarted or promoted it among tablets that had not heard, and all 10 of its orders reached the stream.
 
-**Cause.** Such a revocation leaves a range of counts, and ends no descendant. It keeps that meaning, since sites have lived on terms that it would otherwise undo.
+**Cause.** Such a revocation leaves a range of counts, and ends no descendant. Nodes cannot simply judge it by the new rules, since sites have lived on terms that those would undo.
 
-**So far.** Running `site revoke` again after the upgrade closes both, and is now an upgrade step. That is no fix.
+**Fix.** The post signs a *closure*: the terms of that key which it knows, as a second `site revoke` would list them. Any other is ended, with all that builds on it. A post signs from its own disk, before its first link,
+so a thief's term that waits among the tablets comes too late. A promoted spare signs as it opens its term. A closure falls with its signer unless that one's revocation knew of it, and the post then signs another.
 
-**Left to try.** The first upgraded post could sign the list of that key's terms which it knows, and of the terms that build on them. Any other would then be judged by the new rules. Nodes cannot do so each for itself, since they would disagree.
+| option | verdict |
+| --- | --- |
+| Sign whenever the revocation is heard | Revocations travel ahead of terms. An old post that came back would end the true terms of the spare that had replaced it. So it waits until the facts are quiet, and never signs if the revocation leaves the key a later count than its own. |
+| A term stands if any closure names it | A crew's post that has built on the thief would name the thief's term. A term must stand under all, as with two revocations. |
+
+**What is left.** The first release revoked only a number, while every post and spare shared one secret. Only the site's key can retire that, so `site upgrade` is still needed there, and the status says so.
+
+**Cost.** One fact for each such revocation, of a new kind. If a site went on from a thief's term under an earlier release, and the post that had revoked it is started only now, that term is undone. The site's own updates come back as recovered.

@@ -1,0 +1,11 @@
+# After an unsure revocation, a thief's term stands if no post hears the word first
+- State: no fix possible
+- Kind: security
+- Case: none
+- Found by: review
+- Test: `TestAnUnsureRevocationLeavesATermThatTheSiteFollows` in `internal/protocol/ledger`
+
+Take two runs. In both, a tablet goes out of touch, the post is started again and accepts updates among the others, and it is then revoked through that tablet. In one it was stolen before that start, and in the other after.
+Every disk and message can be the same in both. In the second the updates must stay in the stream, and [it was a bug](revoking-through-a-stale-tablet-undoes-accepted-updates.md) that they did not. So they stay in the first, as the test shows.
+
+A working post that hears of the revocation first does know better, and [now says so](unsure-revocation-lets-a-thief-take-over.md).
