@@ -27,3 +27,11 @@ func (p prefixed) List() (own []string, err error) {
 	}
 	return own, err
 }
+
+// FullName is what a file is called in the folder that has no prefix.
+func FullName(folder FS, name string) string {
+	if p, ok := folder.(prefixed); ok {
+		return FullName(p.FS, p.prefix+name)
+	}
+	return name
+}

@@ -54,15 +54,15 @@ type Ledger struct {
 
 	// caughtUp says that the node has had all that it is meant to keep, since it started or last fell behind.
 	caughtUp bool
-	// termAtStart is the newest that the disk knew of at startedAt.
-	termAtStart TermID
-	startedAt   time.Duration
+	// readBy is when a node that cannot read the end of its log stops waiting for that.
+	readBy   time.Duration
+	aligning bool // see noteAligned
 
 	noCompression bool
 	wallClock     func() time.Time
 }
 
-// Open reads the disk. A post starts its poll.
+// Open reads the disk. A post starts its poll. A tool, which has no links, gives no outbox.
 func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger, error) {
 	l := &Ledger{noCompression: config.NoCompression, wallClock: config.WallClock}
 	l.replica = replica{
@@ -87,7 +87,9 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	l.election = election.New(host{l}, l.keys, &l.state.Record, l.log, l.folder, l.disk, config.Random)
 	l.witness = quorum.NewWitness(host{l}, l.keys, l.log)
 	l.desk = offers.NewDesk(host{l}, l.me.Site, l.capacity)
-	l.termAtStart, l.startedAt = l.facts.terms.Newest().ID(), now
+	if l.readBy = now; outbox != nil { // a tool keeps no time
+		l.readBy += unreadPatience
+	}
 	l.restoreMark()
 	l.election.Start(now)
 	l.expectFacts(now)
@@ -157,6 +159,7 @@ func (l *Ledger) chores(now time.Duration) {
 	if l.term == nil {
 		l.align(now)
 	}
+	l.noteAligned(now)
 	l.takeEarlyMarks(now)
 	l.expireUnsigned(now)
 	l.noteQuiet(now)

@@ -74,14 +74,14 @@ func (l *replica) Epoch() uint64 {
 	return l.term.ID().Nonce
 }
 
-// lastTerm is the term of the last packet that can be read.
-func (l *replica) lastTerm() (term TermID, held bool) {
-	for end := l.log.End(); end > 0; end = min(end-1, l.log.End()) {
+// lastTerm is the term of the last packet that can be read, and end is one more than its number, or 0 if there is none.
+func (l *replica) lastTerm() (term TermID, end uint64) {
+	for end = l.log.End(); end > 0; end = min(end-1, l.log.End()) {
 		if p, ok := l.parsed(end - 1); ok {
-			return p.Term, true
+			return p.Term, end
 		}
 	}
-	return TermID{}, false
+	return TermID{}, 0
 }
 
 // searchFork finds how much of the log is in term's history, where the log's own term is unknown.

@@ -23,6 +23,8 @@ type state struct {
 	Promise []byte   `json:",omitempty"`
 	Mark    []byte   `json:",omitempty"`
 	Reused  []reused `json:",omitempty"`
+	// Aligned, unless it is zero, is a term whose history has every packet in the log's files, readable or not.
+	Aligned TermID `json:",omitzero"`
 	election.Record
 }
 

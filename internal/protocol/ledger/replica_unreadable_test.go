@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -271,5 +272,73 @@ func TestABranchOutlastsADiskThatGivesNothingFromTheStart(t *testing.T) {
 		s.nodes[1].failOpens("")
 		s.end()
 		s.expectEmptyShelves()
+	}
+}
+
+// failReads fails the reads of the node's segments for which fails says so, under whichever name. Those of its branches work.
+func (n *node) failReads(fails func() bool) {
+	n.disk.SetFault(func(op vfs.Op, name string) error {
+		if op == vfs.OpRead && strings.HasSuffix(name, ".seg") && !strings.HasPrefix(name, "stranded-") && fails() {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// lastHolder returns a split site in which node 1 has the only copy of a branch, and has none of it in memory.
+func lastHolder(t *testing.T) *story {
+	s := strandCamp(t, 500)
+	s.publishAt(5, 250)
+	s.publishAt(5, 250)
+	s.wipe(0, 2)
+	s.restart(1)
+	s.run(3 * time.Second)
+	return s
+}
+
+func TestABranchOutlastsARestartDuringReadErrors(t *testing.T) {
+	for _, span := range []time.Duration{10 * time.Second, 2 * time.Minute} {
+		s := lastHolder(t)
+		s.nodes[1].failReads(func() bool { return true })
+		s.partition()
+		s.run(5 * time.Second)
+		s.restart(1)
+		s.run(span)
+		s.restart(1)
+		s.run(5 * time.Second)
+		s.nodes[1].disk.SetFault(nil)
+		s.end()
+		s.expectEmptyShelves()
+	}
+}
+
+func TestNoPatternOfFailedReadsErasesABranch(t *testing.T) {
+	for _, period := range []int{5, 3, 2} {
+		s, reads := lastHolder(t), 0
+		s.nodes[1].failReads(func() bool { return true })
+		s.partition()
+		s.run(65 * time.Second)
+		s.nodes[1].failReads(func() bool { reads++; return reads%period != 0 })
+		s.run(30 * time.Second)
+		s.nodes[1].disk.SetFault(nil)
+		s.run(5 * time.Second) // a batch may lie in two files until then
+		s.end()
+		s.expectEmptyShelves()
+	}
+}
+
+func TestANodeStoresItsNewHistoryBesideABranchThatItCannotRead(t *testing.T) {
+	s := lastHolder(t)
+	holder := s.nodes[1]
+	holder.failReads(func() bool { return true })
+	s.partition()
+	s.await("the new history on its disk", 3*time.Minute, func() bool {
+		return holder.ledger.term.ID() == s.status(5).Term && holder.ledger.log.Unsynced(0) >= s.nodes[5].ledger.log.End()
+	})
+	holder.disk.SetFault(nil)
+	s.end()
+	s.expectEmptyShelves()
+	if names, _ := holder.disk.List(); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "unread-") }) {
+		t.Errorf("it still has %v", names)
 	}
 }

@@ -46,9 +46,10 @@ func (l *Ledger) align(now time.Duration) {
 	if l.election.Opening().After(newest.ID()) {
 		return // the post has chosen its history, and a term that turns up now is stranded by it
 	}
-	logTerm, held := l.term.ID(), true
+	// The log is of logTerm's history as far as known. What follows has failed to read, and may be of any.
+	logTerm, known := l.term.ID(), l.log.Extent()
 	if l.term == nil {
-		logTerm, held = l.lastTerm()
+		logTerm, known = l.lastTerm()
 	}
 	if logTerm.After(newest.ID()) && !l.keys.Void(logTerm) {
 		return // the log is ahead of the facts, which neighbours will bring
@@ -56,24 +57,46 @@ func (l *Ledger) align(now time.Duration) {
 	keep := uint64(0)
 	if from := l.facts.terms.Find(logTerm); from != nil {
 		keep = lineage.Share(from, newest).Packets
-	} else if held {
+	} else if known > 0 {
 		keep = l.searchFork(newest)
 	}
-	switch unread := l.term == nil && keep >= l.log.End() && l.log.Doubtful().End() > keep; {
-	case unread && newest.ID() == l.termAtStart:
-		// The node was in this term before it stopped. Each of those packets is still judged when it is read.
-	case unread && now < l.startedAt+unreadPatience:
+	switch unread := keep >= known && max(l.log.End(), l.log.Doubtful().End()) > known; {
+	case unread && newest != nil && newest.Term == l.state.Aligned:
+		// Each of those packets is still judged when it is read.
+	case unread && now < l.readBy:
 		l.choresBy(now + diskRetry)
 		return
+	case unread:
+		l.shelf.Strand(now, logTerm, known)
 	default:
 		l.shelf.Strand(now, logTerm, keep)
 	}
 	l.enter(now, newest)
 }
 
+// noteAligned records the node's term once the log's files hold nothing of any other. The facts cannot say so, since they
+// are saved before a stranded tail has left.
+func (l *Ledger) noteAligned(now time.Duration) {
+	term := l.term.ID()
+	if l.state.Aligned == term || l.aligning {
+		return
+	}
+	l.aligning = true
+	l.log.Sync(now, func(now time.Duration, err error) {
+		if l.aligning = false; err == nil && l.term.ID() == term {
+			l.state.Aligned, l.state.stale = term, true
+		}
+		l.choresBy(now + lazyMarkSave)
+	})
+}
+
 // enter makes term the node's history, or nil if every term is void. The log holds nothing of any other.
 func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
-	l.term = term
+	if l.term = term; l.state.Aligned != term.ID() {
+		l.state.Aligned, l.state.stale = TermID{}, true
+		l.choresBy(now + lazyMarkSave)
+		l.noteAligned(now)
+	}
 	l.intake.reset()
 	l.reading = reading.New(l.history.backlog)
 	l.history.backlog.Enter(term.ID())

@@ -40,10 +40,10 @@ func (y *layout) mend(slot []byte, n uint64) bool {
 func invert(slot []byte, bit int) { slot[bit/8] ^= 1 << (bit % 8) }
 
 // mendBlock returns the packets of n's block that had one bit flipped, and that a signature vouches for once they are
-// mended. unwritten gives a packet that is not to be read from the disk, and onDisk says which are.
-func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n uint64) bool) map[uint64][]byte {
+// mended. unwritten gives a packet that is not to be read from the disk, and onDisk says which are. unread is why some of those could not be.
+func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n uint64) bool) (mended map[uint64][]byte, unread error) {
 	if l.vouch == nil {
-		return nil
+		return nil, nil
 	}
 	start, mended := n-n%chunkPackets, map[uint64][]byte{}
 	var block [chunkPackets][]byte
@@ -52,9 +52,11 @@ func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n
 		packet := unwritten(n)
 		if packet == nil && onDisk(n) {
 			slot, err := l.files.slotOf(n)
-			if slot = bytes.Clone(slot); err == nil && l.valid(slot, n) {
+			if slot = bytes.Clone(slot); err != nil {
+				unread = err
+			} else if l.valid(slot, n) {
 				packet = content(slot)
-			} else if err == nil && l.mend(slot, n) {
+			} else if l.mend(slot, n) {
 				packet, mended[n] = content(slot), content(slot)
 			}
 		}
@@ -68,7 +70,7 @@ func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n
 		}
 	}
 	maps.DeleteFunc(mended, func(n uint64, _ []byte) bool { return !vouched.has(n) })
-	return mended
+	return mended, unread
 }
 
 // mendLost takes back what can be mended of the lost packets in these ranges, and has it written afresh.
@@ -81,7 +83,7 @@ func (l *Log) mendLost(garbled Spans) {
 	}
 	onDisk := func(n uint64) bool { return l.synced.has(n) || l.lost.has(n) }
 	for s := garbled.next(0); !s.empty(); s = garbled.next(s.From - s.From%chunkPackets + chunkPackets) {
-		mended := l.mendBlock(s.From, inMemory, onDisk)
+		mended, _ := l.mendBlock(s.From, inMemory, onDisk) // what stays lost is tried again
 		for _, n := range slices.Sorted(maps.Keys(mended)) {
 			if l.lose(Span{n, n + 1}); !l.held.has(n) && l.belongs(n, mended[n]) {
 				l.keep(n, mended[n])

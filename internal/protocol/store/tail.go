@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math"
 	"time"
+
+	"tidecast/internal/base/vfs"
 )
 
 // Tail is the end of a log that has been withdrawn, and stays on the disk until its keeper has it
@@ -68,8 +70,11 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 		return appendContent(nil, slot), nil
 	}
 	if !isBlank(slot) {
+		mended, err := l.mendBlock(n, func(n uint64) []byte { return t.unsynced[n] }, t.held.has)
+		if maps.Copy(t.unsynced, mended); mended[n] == nil && err != nil {
+			return nil, err // what it takes to mend it may yet be read
+		}
 		l.damaged++
-		maps.Copy(t.unsynced, l.mendBlock(n, func(n uint64) []byte { return t.unsynced[n] }, t.held.has))
 	}
 	if t.unsynced[n] == nil {
 		t.held.Remove(Span{n, n + 1})
@@ -77,16 +82,27 @@ func (t *Tail) Read(n uint64) ([]byte, error) {
 	return t.unsynced[n], nil
 }
 
-// IsBadSpot reports that other parts of packet n's file can be read, so that an error there is not the whole file's or disk's.
-func (t *Tail) IsBadSpot(n uint64) bool {
-	const probes = 256
-	segment := t.log.segment(n)
-	for other := segment.From; other < segment.To; other += max(t.log.segmentPackets/probes, 1) {
-		if slot, err := t.log.files.slotOf(other); err == nil && t.log.valid(slot, other) {
-			return true
+// SetAside takes packet n out of the tail unread, and erases nothing. Unless the log keeps all of that file, move is to
+// give it another name, away from the loop. The log has then lost its own part of it.
+func (t *Tail) SetAside(n uint64, move func(fullName, name string) error, done Done) {
+	l, segment := t.log, t.log.segment(n)
+	kept := segment.To <= t.keep
+	l.disk.Run(func() error {
+		if kept {
+			return nil
 		}
-	}
-	return false
+		l.writer.dirUnsynced = true
+		return move(vfs.FullName(l.writer.folder, l.name(n)), l.name(n))
+	}, func(now time.Duration, err error) {
+		if kept {
+			t.held.Remove(Span{n, n + 1})
+		} else if err == nil {
+			l.files.close()
+			l.lose(segment)
+			l.resize(fileSizes{segment.From: 0})
+		}
+		done(now, err)
+	})
 }
 
 // Release gives the room of the packets from from on back to the disk.

@@ -1,6 +1,7 @@
 // Package rescue gets the updates of a stranded branch back into the stream, and never lets their last copy go.
 //
 //	salvage.go  a node that enters another history moves its tail out of the log
+//	unread.go   sets aside whatever file of it fails to read
 //	shelf.go    and keeps it as a branch
 //	claims/     its claim reaches the post
 //	fetch.go    the post has the packets fetched, and verifies them

@@ -17,8 +17,7 @@ const (
 	stepRest = 10 * time.Millisecond
 	// diskRetry is how long after a failure the next try comes.
 	diskRetry = time.Second
-	// readTries is how often a salvage tries again, in all, for bad spots in a file that can otherwise be read.
-	// For a file or a disk that fails as a whole it waits however long, since the step would erase what it has.
+	// readTries is how many of a salvage's steps may fail to read, in all, before it sets aside each file that fails.
 	readTries = 60
 )
 
@@ -74,49 +73,65 @@ func (s *Shelf) moveTail(now time.Duration) {
 		s.tendBy(now)
 		return
 	}
-	from := (end - 1) / step * step
-	moved := func(now time.Duration, err error) {
-		if m.syncing = false; s.closed {
-			return
+	var unread store.Span
+	read := func(n uint64) ([]byte, error) {
+		raw, err := m.tail.Read(n)
+		if err != nil && !store.IsShortage(err) {
+			unread, m.failures = store.Span{From: n, To: n + 1}, m.failures+1
 		}
-		if err != nil {
-			m.tail.Stall(err)
-			s.tendBy(now + diskRetry)
-			return
-		}
-		m.tail.Release(from)
-		s.tendBy(now)
-	}
-	logs, err := s.copyTail(now, m, from, end)
-	waiting := len(logs) + 1
-	synced := func(now time.Duration, syncErr error) {
-		if err, waiting = cmp.Or(err, syncErr), waiting-1; waiting == 0 {
-			moved(now, err)
-		}
+		return raw, err
 	}
 	m.syncing = true
+	s.shelve(now, &m.term, read, end, func(now time.Duration, from uint64, err error) {
+		if m.syncing = false; err == nil {
+			m.tail.Release(from)
+			s.tendBy(now)
+			return
+		}
+		if m.tail.Stall(err); unread.To > 0 && m.failures > readTries {
+			s.setAside(m, unread.From)
+		} else {
+			s.tendBy(now + diskRetry)
+		}
+	})
+}
+
+// shelve copies the step of packets that ends at end to the shelf. Unless that is closed meanwhile, done hears where the
+// step began, once the copies are synced. term is a guess, which it corrects.
+func (s *Shelf) shelve(now time.Duration, term *packet.Term, read reader, end uint64, done func(now time.Duration, from uint64, err error)) {
+	from := (end - 1) / step * step
+	logs, err := s.copyBack(now, term, read, from, end)
+	waiting := len(logs) + 1
+	synced := func(now time.Duration, syncErr error) {
+		if err, waiting = cmp.Or(err, syncErr), waiting-1; waiting == 0 && !s.closed {
+			done(now, from, err)
+		}
+	}
 	for _, log := range logs {
 		log.Sync(now, synced)
 	}
 	synced(now, nil)
 }
 
-// copyTail puts some of a tail's packets on the shelf, and returns the branches that have them.
-func (s *Shelf) copyTail(now time.Duration, m *salvage, from, to uint64) (logs []*store.Log, err error) {
+// reader returns packet n, or nil if there is none to copy.
+type reader func(n uint64) ([]byte, error)
+
+// copyBack puts packets on the shelf from the last backwards, and returns the branches that have them.
+func (s *Shelf) copyBack(now time.Duration, term *packet.Term, read reader, from, to uint64) (logs []*store.Log, err error) {
 	for end := to; end > from; end-- {
-		n, log := end-1, s.find(m.term)
-		if log == nil || log.Read(n, nil) == nil {
-			raw, err := m.tail.Read(n)
-			if err != nil && (m.failures < readTries || !m.tail.IsBadSpot(n)) {
-				m.failures++
-				return logs, err
-			} else if raw == nil {
-				continue
-			}
-			m.term = s.branchOf(m.term, n, raw)
-			if log, err = s.Branch(now, m.term); err != nil {
-				return logs, err
-			}
+		n := end - 1
+		raw, err := read(n)
+		if err != nil {
+			return logs, err
+		} else if raw == nil {
+			continue
+		}
+		*term = s.branchOf(*term, n, raw)
+		log, err := s.Branch(now, *term)
+		if err != nil {
+			return logs, err
+		}
+		if log.Read(n, nil) == nil { // reading shows whether an earlier copy is still good
 			log.Put(now, n, raw)
 		}
 		if !slices.Contains(logs, log) {

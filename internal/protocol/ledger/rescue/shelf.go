@@ -34,6 +34,7 @@ type Shelf struct {
 	branches []*branch
 	found    stretch.Set // see noteFound
 	retired  retired
+	unread   unread
 	loan     loan
 	revision uint64        // the log's, when the shelf last woke
 	salvages []*salvage    // oldest first; only the first moves
@@ -60,7 +61,7 @@ func (s *Shelf) Deadline() time.Duration {
 		return 0 // a review follows each waking
 	}
 	due := min(s.dueAt, s.retiredDeadline())
-	for _, b := range s.branches {
+	for b := range s.holdings {
 		due = min(due, b.log.Deadline())
 	}
 	return due
@@ -69,13 +70,27 @@ func (s *Shelf) Deadline() time.Duration {
 // Close lets go of the files.
 func (s *Shelf) Close() (err error) {
 	s.closed = true
-	for _, b := range s.branches {
+	for b := range s.holdings {
 		err = errors.Join(err, b.log.Close())
 	}
 	for _, p := range s.retired.copies {
 		err = errors.Join(err, p.log.Close())
 	}
 	return err
+}
+
+// holdings yields the branches, and then the files that are set aside.
+func (s *Shelf) holdings(yield func(*branch) bool) {
+	for _, b := range s.branches {
+		if !yield(b) {
+			return
+		}
+	}
+	for _, f := range s.unread.files {
+		if !yield(&f.branch) {
+			return
+		}
+	}
 }
 
 func (s *Shelf) find(term packet.Term) *store.Log {
@@ -90,7 +105,7 @@ func (s *Shelf) find(term packet.Term) *store.Log {
 // Held lists every packet on the shelf or on its way there.
 func (s *Shelf) Held() stretch.Set {
 	var all []stretch.Stretch
-	for _, b := range s.branches {
+	for b := range s.holdings {
 		all = append(all, stretch.Of(b.term, b.log.Runs, stretch.Limit)...)
 	}
 	for _, m := range s.salvages {
@@ -101,8 +116,10 @@ func (s *Shelf) Held() stretch.Set {
 
 // Read returns a packet that Held lists, or nil.
 func (s *Shelf) Read(term packet.Term, n uint64) (raw []byte) {
-	if log := s.find(term); log != nil {
-		raw = log.Read(n, nil)
+	for b := range s.holdings {
+		if raw == nil && b.term == term {
+			raw = b.log.Read(n, nil)
+		}
 	}
 	for _, m := range s.salvages {
 		if raw == nil && m.term == term {
@@ -128,6 +145,7 @@ func Open(now time.Duration, node Node) (*Shelf, error) {
 	}
 	if err == nil {
 		s.openRetired(now, names)
+		err = s.openUnread(now, names)
 	}
 	return s, err
 }
@@ -188,7 +206,7 @@ func (s *Shelf) Branch(now time.Duration, term packet.Term) (*store.Log, error) 
 
 // Wake does what is due of the shelf's slow work, a bounded step at a time.
 func (s *Shelf) Wake(now time.Duration) {
-	for _, b := range s.branches {
+	for b := range s.holdings {
 		if b.log.Wake(now); b.log.Reread() {
 			s.Claims.Review()
 			s.sweepAgain(now)
@@ -200,6 +218,7 @@ func (s *Shelf) Wake(now time.Duration) {
 		return
 	}
 	s.dueAt = control.Never
+	s.tendUnread(now)
 	s.restore(now)
 	if len(s.salvages) > 0 {
 		s.moveTail(now)

@@ -30,6 +30,8 @@ type sweeper struct {
 	// Updates mostly come in order, so each search starts where the last one ended, and goes once round the
 	// history since the fork. left is how much of that round remains, or 0 while the lot is being read.
 	next, left uint64
+	// damaged is the log's count as the lot began. If that rises, an update may be missed for a read that failed.
+	damaged uint64
 	// proven is what the last lot has no more need of, and is still on the shelf.
 	proven stretch.Set
 }
@@ -86,6 +88,9 @@ func (s *Shelf) sweep(now time.Duration) {
 			return
 		}
 		if over {
+			if len(w.sought) > 0 && w.damaged != s.node.Log.Stats().Damaged {
+				w.todo = w.todo.With(w.lot)
+			}
 			s.noteFound()
 			w.proven, w.sought = s.proven(log, fork), nil
 		}
@@ -102,6 +107,7 @@ func (s *Shelf) startLot() bool {
 	start := packet.BlockStart(w.todo[0].From)
 	lot := stretch.Stretch{Branch: w.todo[0].Branch, From: start, To: start}
 	*w = sweeper{todo: w.todo, next: w.next, lot: lot, packets: s.Claims.Latest.Packets, sought: map[name][]soughtPiece{}}
+	w.damaged = s.node.Log.Stats().Damaged
 	return true
 }
 
@@ -128,12 +134,17 @@ func (s *Shelf) dropShared(now time.Duration) {
 // release drops a branch's packets, but not while it has one before the fork that the node's own log cannot read.
 func (s *Shelf) release(now time.Duration, log *store.Log, fork uint64, run stretch.Stretch) {
 	for n := max(run.From, s.node.Log.Trimmed()); n < min(fork, run.To); n++ {
-		if log.Has(n) && s.node.Log.Read(n, nil) == nil {
+		if s.mayHave(log, n) && s.node.Log.Read(n, nil) == nil {
 			s.tendBy(now + diskRetry)
 			return
 		}
 	}
 	log.Withdraw(now, run.From, run.To)
+}
+
+// mayHave reports that a branch has packet n, or has only failed to read it.
+func (s *Shelf) mayHave(log *store.Log, n uint64) bool {
+	return log.Has(n) || log.Unreadable(n, n+1) || s.unread.awaits(n)
 }
 
 // readLot adds a step of blocks to the lot, and reports whether it is complete.
@@ -143,7 +154,7 @@ func (s *Shelf) readLot(log *store.Log, fork uint64) (complete bool) {
 	for blocks := 0; blocks < step/packet.BlockSize && !complete; blocks++ {
 		for n := max(w.lot.To, fork); n < w.lot.To+packet.BlockSize; n++ {
 			p, err := packet.Parse(stranded(n))
-			unread := err != nil && (log.Has(n) || log.Unreadable(n, n+1))
+			unread := err != nil && s.mayHave(log, n)
 			for _, piece := range p.Pieces() {
 				body, _, ok := s.bodies.Piece(stranded, n, p, piece)
 				update := name{piece.Publisher, piece.Counter}
@@ -237,7 +248,10 @@ func (s *Shelf) proven(log *store.Log, fork uint64) (proven stretch.Set) {
 			block.From = 0 // those before were kept only for an update across the fork
 		}
 		// An update may pass over a block, and end in a later lot or on another disk. It is unproven while its start is kept.
-		last, _ := packet.Parse(log.Read(block.To-1, nil))
+		last, err := packet.Parse(log.Read(block.To-1, nil))
+		if err != nil && s.mayHave(log, block.To-1) {
+			continue
+		}
 		starts := stretch.Set{}.With(stretch.Stretch{Branch: w.lot.Branch, From: block.To - 1 - min(block.To-1, last.Back), To: block.From})
 		if !slices.ContainsFunc(kept, block.Overlaps) && len(starts.Within(held).Minus(proven)) == 0 {
 			proven = proven.With(block)
