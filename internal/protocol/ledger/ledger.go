@@ -159,7 +159,6 @@ func (l *Ledger) chores(now time.Duration) {
 	if l.term == nil {
 		l.align(now)
 	}
-	l.noteAligned(now)
 	l.takeEarlyMarks(now)
 	l.expireUnsigned(now)
 	l.noteQuiet(now)

@@ -55,6 +55,9 @@ func (l *replica) inHistory(n uint64, raw []byte) bool {
 // CheckFiles saves the state and the facts again if their files have been deleted, cut or damaged. It is due before a stop too.
 func (l *Ledger) CheckFiles(now time.Duration) {
 	l.filesAt = now + filesGap
+	if l.noteAligned(now); l.state.aligned != l.state.Aligned {
+		l.saveState(nil)
+	}
 	l.state.value.Check(l.noteStateSaved)
 	l.facts.value.Check(l.noteFactsSaved)
 	l.rereadFacts()

@@ -36,6 +36,7 @@ type stateFile struct {
 	err   error // of the last save
 	// promised is the term of the Promise that is durable.
 	promised TermID
+	aligned  TermID // as last handed to the disk
 	remnants remnants
 }
 
@@ -69,7 +70,7 @@ func encodeValue(value any) []byte {
 func (l *replica) openState() (err error) {
 	s := &l.state
 	s.value, err = l.openValue(stateName, &s.state, &s.Version)
-	s.Version = stateVersion
+	s.Version, s.aligned = stateVersion, s.Aligned
 	l.noteRemnants(store.Remnants(l.folder, stateName))
 	return err
 }
@@ -80,7 +81,7 @@ func (l *replica) saveState(done store.Done) {
 	if l.closed {
 		return
 	}
-	s.stale, s.Promise = false, l.keys.Promise
+	s.stale, s.Promise, s.aligned = false, l.keys.Promise, s.Aligned
 	promise := l.promise()
 	s.value.Set(encodeValue(&s.state), func(now time.Duration, err error) {
 		if l.closed {

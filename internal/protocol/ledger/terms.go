@@ -75,7 +75,7 @@ func (l *Ledger) align(now time.Duration) {
 }
 
 // noteAligned records the node's term once the log's files hold nothing of any other. The facts cannot say so, since they
-// are saved before a stranded tail has left.
+// are saved before a stranded tail has left. The record goes with the next save, so as to hold up no receipt.
 func (l *Ledger) noteAligned(now time.Duration) {
 	term := l.term.ID()
 	if l.state.Aligned == term || l.aligning {
@@ -84,17 +84,15 @@ func (l *Ledger) noteAligned(now time.Duration) {
 	l.aligning = true
 	l.log.Sync(now, func(now time.Duration, err error) {
 		if l.aligning = false; err == nil && l.term.ID() == term {
-			l.state.Aligned, l.state.stale = term, true
+			l.state.Aligned = term
 		}
-		l.choresBy(now + lazyMarkSave)
 	})
 }
 
 // enter makes term the node's history, or nil if every term is void. The log holds nothing of any other.
 func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	if l.term = term; l.state.Aligned != term.ID() {
-		l.state.Aligned, l.state.stale = TermID{}, true
-		l.choresBy(now + lazyMarkSave)
+		l.state.Aligned = TermID{}
 		l.noteAligned(now)
 	}
 	l.intake.reset()
