@@ -3,12 +3,10 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 21
+## Open: 19
 
 | Kind | Bug |
 | --- | --- |
-| loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
-| loss | [A restart during read errors overwrites the last copy of a branch](restart-during-read-errors-overwrites-a-branch.md) |
 | wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
@@ -39,7 +37,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 
-## Fixed: 298
+## Fixed: 300
 
 | Kind | Bug |
 | --- | --- |
@@ -56,6 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [An export under a void mark was empty](export-under-a-void-mark-leaves-out-the-whole-stream.md) |
 | loss | [After a failing disk, new equal readings were taken for repeats](failed-spool-takes-readings-for-repeats.md) |
 | loss | [The final export passed while a branch was still coming back](final-export-during-a-rescue-passes-every-check.md) |
+| loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
 | loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
@@ -78,6 +77,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [The post forgot the start of an update whose end lay in a gap](rescue-forgets-a-settled-start.md) |
+| loss | [A restart during read errors overwrites the last copy of a branch](restart-during-read-errors-overwrites-a-branch.md) |
 | loss | [A restart forgot damage, and the last good copy was shed](restart-forgets-damage-and-last-copy-is-shed.md) |
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |

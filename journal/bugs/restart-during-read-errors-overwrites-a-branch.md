@@ -1,14 +1,20 @@
 # A restart during read errors overwrites the last copy of a branch
-- State: open
+- State: fixed
 - Kind: loss
 - Case: `disks/restart-during-read-errors-overwrites-a-branch`
 - Found by: an independent tester (a model)
-- Test: `test/open/disks/restart-during-read-errors-overwrites-a-branch.py`
+- Test: `TestABranchOutlastsARestartDuringReadErrors` in `internal/protocol/ledger`
 
 **How it shows.** The last holder of 500 accepted updates had EIO on its segment as the sides met, and was restarted once while that lasted; it wrote the winner's packets over the undamaged file, 0 of 500 came back, and nothing warned. Without the restart all came back. The third release loses them too.
 
 **Cause.** ledger/terms.go `align`, case `unread && newest.ID() == l.termAtStart`. It takes "the facts had this term" for "the log was in this term", but the facts are saved before the salvage ends. `Log.Read` and `setForeignApart` then treat the branch as damage, and refills overwrite it.
 
-**Left to try.** Save the term that the log was last aligned to, once the salvage has ended, and compare with that. Or shelve a whole, foreign packet.
+**Fix.** `ledger.state` names the term whose history has every packet in the log's files. It is cleared as the node enters another term, and set once the
+stranded tail has left and that is synced. At a start, what follows the last readable packet stays in the log only if that is the newest term. Otherwise it goes to the shelf,
+where each packet goes by its own term.
 
-**Meanwhile.** Do not restart a tablet that shows `disk_trouble` then.
+**The same mistake elsewhere.** Unreadable packets before the fork of the last readable one's term were taken for that term's, though they may be of a later one that forked sooner. So were
+packets that could not be read for want of open files. A packet with one flipped bit was dropped if its neighbours, which mend it, failed to read. A sweep let go of a block
+whose last packet had just failed to read. All four now wait.
+
+**Cost.** A node whose log's end cannot be read at its first start under this release, or within 10 s of a new term, delivers 15 s later. Older releases ignore the field.
