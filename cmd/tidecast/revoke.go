@@ -107,6 +107,10 @@ func (r *revoker) revokeMember(member site.Member) error {
 		}
 	}
 	fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s. The node is telling the mesh.\n", member.Name)
+	if !slices.ContainsFunc(known, func(m tidecast.Member) bool { return m.Listed || !m.Revoked && m.Key.Equal(member.SignKey) }) && !tenure.Settled {
+		notice(r.cmd, "this node has no roster, so it cannot tell whether this copy of %s enrolled %s. If there are other copies, run this again at the post",
+			enrol.AuthorityFile, member.Name)
+	}
 	if r.unsure {
 		notice(r.cmd, "the node hears no working post, so it cannot tell which of %s's terms the site has followed. "+
 			"Run this again once it does: until then, a promotion of %[1]s among tablets that have not heard would stand", member.Name)

@@ -3,15 +3,16 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 19
+## Open: 20
 
 | Kind | Bug |
 | --- | --- |
+| security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
+| security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
-| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A second broker's bridge, at its first run, sends what a stopped one had saved](second-broker-doubles-readings.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A reading that was on its way when the post was lost can come twice](takeover-repeats-readings-in-flight.md) |
@@ -22,22 +23,26 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
-| promise | [A post that is restored from an earlier release's backup uses numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
+| promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 
-## No fix possible: 5
+## No fix possible: 9
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
+| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
+| wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
+| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
+| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 
-## Fixed: 300
+## Fixed: 302
 
 | Kind | Bug |
 | --- | --- |
@@ -98,6 +103,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Any program on a spare could republish a thief's updates](any-program-on-a-spare-lets-in-a-thief.md) |
 | security | [A state file that had lost its padding was taken for empty](cut-state-file-forgets-a-revocation.md) |
 | security | [Deleted facts were not saved again](deleted-facts-are-not-saved-again.md) |
+| security | [A tablet whose facts were deleted while it was off linked with revoked members](deleted-facts-forget-a-revocation.md) |
 | security | [`--dismiss` after `republish` reported success and did nothing](dismiss-after-republish-says-out-but-publishes.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
@@ -278,6 +284,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
+| promise | [A post that was restored from an earlier release's backup used numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
 | promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |
 | promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |

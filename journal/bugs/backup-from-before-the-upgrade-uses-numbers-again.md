@@ -1,14 +1,17 @@
-# A post that is restored from an earlier release's backup uses numbers again
-- State: open
+# A post that was restored from an earlier release's backup used numbers again
+- State: fixed
 - Kind: promise
 - Case: `disks/backup-from-before-the-upgrade-uses-numbers-again`
 - Found by: an independent tester (a model)
-- Test: `test/open/disks/backup-from-before-the-upgrade-uses-numbers-again.py`
+- Test: `TestAPostWithNoAnchorKnowsACopyByItsFilesTimes` in `internal/protocol/ledger`
 
-**How it shows.** A post whose folder was replaced by a backup made under the third release, with only tablets in reach that had been away since the upgrade, resumed by itself and gave out number 101 after 200 had been accepted. With a backup from this release it waits for promote. The third release has it too.
+**How it showed.** A post's folder was replaced by a backup made under the third release. With only tablets in reach that had been away since the upgrade, it resumed by itself and gave out number 101 after 200 had been accepted.
 
-**Cause.** election/anchor.go `isRestored` takes a record with no anchor for sound (`own.Born == 0`).
+**Cause.** Such a folder has no anchor, and was taken for one that had just been upgraded.
 
-**Left to try.** It looks just like a first start after the upgrade, so add it to the limits in promises.md and to the upgrade notes, or doubt that first start.
+**Fix.** Doubting every first start would stop any site that is upgraded with a tablet away. But the two do differ. A post writes to its state files long after they were made. A copy writes them as it makes them, or gives
+them the original's earlier times. So a folder with no anchor is a backup if neither file was written 0.1 s or more after its birth. It needs birth times, as the anchor does.
 
-**Meanwhile.** Make a new backup after upgrading.
+**What it broke.** `test/formats` unpacks folders of earlier releases, which are thus copies, and starts them with tablets away. It now gives their state files the times of a folder in use.
+
+**Cost.** A post that is moved to another disk as it is upgraded waits once for every tablet, or for `promote`, as the changelog already said.

@@ -1,5 +1,5 @@
 # A post that is copied again from the key stick can start again at 1
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: `leads/rebuilt-post-starts-again-at-one`, K16
 - Found by: an independent tester (a model)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/base/site"
@@ -26,11 +27,18 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// unpack gives the state files the times of a folder that has been in use. A post would otherwise take its own for a backup.
 func unpack(t *testing.T, fixture string) string {
 	archive, err := zip.OpenReader(filepath.Join("testdata", fixture))
 	must(t, err)
 	dir := t.TempDir()
 	must(t, errors.Join(os.CopyFS(dir, archive), archive.Close()))
+	must(t, filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".state" {
+			return err
+		}
+		return os.Chtimes(path, time.Time{}, time.Now().Add(time.Hour))
+	}))
 	return dir
 }
 

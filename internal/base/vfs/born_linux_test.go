@@ -2,7 +2,32 @@
 
 package vfs
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestAFileSaysHowLongAfterItsBirthItWasWritten(t *testing.T) {
+	dir := t.TempDir()
+	folder, err := OpenFolder(dir)
+	must(t, err)
+	defer func() { must(t, folder.Close()) }()
+	born := folder.Born(LockName)
+	if born == 0 {
+		t.Skip("this file system does not say when a file was made")
+	}
+	for _, want := range []time.Duration{time.Hour, -time.Hour} {
+		must(t, os.Chtimes(filepath.Join(dir, LockName), time.Time{}, time.Unix(0, born).Add(want)))
+		if age, known := folder.WrittenAtAge(LockName); !known || age.Round(time.Minute) != want {
+			t.Errorf("it was written at the age of %v, not %v", age, want)
+		}
+	}
+	if _, known := folder.WrittenAtAge("absent"); known {
+		t.Error("a file that is not there has an age")
+	}
+}
 
 func TestAFileKeepsItsBirthWhenItIsRenamed(t *testing.T) {
 	folder, err := OpenFolder(t.TempDir())

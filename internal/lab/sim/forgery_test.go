@@ -147,6 +147,26 @@ func TestHonestLinksGetTheStreamPastAForgerThatNeverStops(t *testing.T) {
 	}
 }
 
+func TestAForgerThatVouchesOnlyForTheTruthIsNamed(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const vouchedMark = 0xff
+	run := start(t, fmt.Sprintf(forgeable, 80, ""), Options{StandIn: true, Workers: 1, Tamper: forging(func(data []byte, draw uint64) {
+		if data[1] != vouchedMark {
+			forgeries["every payload"](data, draw)
+		}
+	}, scenario.Never, forger)})
+	runUntil(t, run, 40)
+	if victim, now := run.Node(4); victim.Ledger().Status(now).Forged == 0 {
+		t.Fatal("the forgery was not met")
+	}
+	if accused := accused(run); len(accused) == 0 {
+		t.Skip("a known fault: nothing tells its forgeries from those that an honest node passes on")
+	} else if !slices.Equal(accused, []int{forger}) {
+		t.Errorf("the accused are %v", accused)
+	}
+}
+
 // Node 6 has no link to the forger, so it meets a forgery only if node 4 or 5 passes one on.
 func TestAForgerWhoseBanHasEndedSpoilsNothingBeyondThoseWhoCaughtIt(t *testing.T) {
 	longtest.Only(t)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"crypto/ed25519"
 	"fmt"
@@ -58,6 +59,7 @@ type node struct {
 	id       int
 	identity *site.Identity
 	disk     *vfs.Sim
+	folder   vfs.FS  // what the ledger sees of that, if not nil
 	ledger   *Ledger // nil while down
 	crashes  int
 	checks   int // of signatures
@@ -213,7 +215,7 @@ func (m *mesh) start(ids ...int) {
 		}
 		n.links, n.wakeAt = map[control.Port]*link{}, control.Never
 		l, err := Open(m.now, Config{
-			Identity: n.identity, FS: n.disk, Disk: n, Random: rand.NewChaCha8(seed), Verify: n.verify, Capacity: m.capacity, Quota: m.quota,
+			Identity: n.identity, FS: cmp.Or(n.folder, vfs.FS(n.disk)), Disk: n, Random: rand.NewChaCha8(seed), Verify: n.verify, Capacity: m.capacity, Quota: m.quota,
 			WallClock: m.wallClock,
 		}, n)
 		must(m.t, err)

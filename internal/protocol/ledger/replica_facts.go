@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type facts struct {
 	terms lineage.Tree
 
 	value *store.Value
+	copy  factsCopy
 	// saving and saved count how many of all have been handed to the disk, and are durable.
 	saving, saved int
 	savedTerm     TermID // the newest among those saved
@@ -58,6 +60,7 @@ func (l *replica) openFacts() (err error) {
 		l.addFact(raw)
 	}
 	f.saving, f.saved, f.savedTerm = len(f.all), len(f.all), f.terms.Newest().ID()
+	err = errors.Join(err, l.openFactsCopy())
 	copies, complete := store.Remnants(l.folder, factsName)
 	for _, raw := range factsIn(copies) {
 		l.addFact(raw)
@@ -76,6 +79,7 @@ func (l *replica) openFacts() (err error) {
 }
 
 func (l *replica) saveFacts() {
+	defer l.saveFactsCopy()
 	f := &l.facts
 	if f.saving == len(f.all) && f.err == nil || f.saving > f.saved || l.closed {
 		return

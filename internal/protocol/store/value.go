@@ -23,10 +23,13 @@ type Value struct {
 	due, busy bool
 }
 
+// ValueFile is the name of a value's file.
+func ValueFile(name string) string { return name + valueSuffix }
+
 // OpenValue reads the value of that name, which is nil if it was never set. With ErrDamaged it still
 // returns a Value that can be set. A file that may yet be read is then moved aside, and not written over.
 func OpenValue(folder vfs.FS, disk Runner, name string) (*Value, []byte, error) {
-	v := &Value{disk: disk, file: valueFile{folder: folder, name: name + valueSuffix}}
+	v := &Value{disk: disk, file: valueFile{folder: folder, name: ValueFile(name)}}
 	if err := unlessReadOnly(v.file.settle()); err != nil {
 		return nil, nil, err
 	}

@@ -28,6 +28,9 @@ const (
 // IsRevoked reports whether the site has ended a key.
 func (k *Keys) IsRevoked(key ed25519.PublicKey) bool { return k.revoked[string(key)] != nil }
 
+// AnyRevoked reports whether the site has revoked anything.
+func (k *Keys) AnyRevoked() bool { return len(k.revoked)+len(k.revokedNumbers) > 0 }
+
 // Shuns reports whether a member is revoked.
 func (k *Keys) Shuns(member *site.Member) bool {
 	return k.IsRevoked(member.SignKey) || k.revokedNumbers[member.ID]

@@ -53,7 +53,8 @@ func (e *Election) isRestored() bool {
 	}
 	own := e.record.Anchor
 	serials, _ := anchorsIn(e.folder) // the log has just been listed
-	found, newest := own.Born == 0, own.Serial
+	// An earlier release kept no anchor, so its folder has only its files' times to go by.
+	found, newest := own.Born == 0 && (own.Serial > 0 || !e.node.LooksCopied()), own.Serial
 	for _, serial := range serials {
 		born := disk.Born(anchorFile(serial))
 		found, newest = found || born == own.Born || born == 0, max(newest, serial)

@@ -52,6 +52,8 @@ type Node interface {
 	Verifiable() store.Spans
 	// Shelved reports that the node keeps packets outside its log.
 	Shelved() bool
+	// LooksCopied reports that the folder's files have not been written to since they were made.
+	LooksCopied() bool
 	// Index takes a step towards knowing every update in the first packets, and reports whether it does.
 	Index(now time.Duration, packets uint64) bool
 	// Unindexed reports that the index has never read some packet from one up to another.

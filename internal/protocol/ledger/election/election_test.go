@@ -43,6 +43,7 @@ func (h host) TimeOfDay() time.Time                { return time.Time{} }
 func (h host) Marked() uint64                      { return h.m.marked }
 func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m.Log.End()}} }
 func (h host) Unindexed(uint64, uint64) bool       { return false }
+func (h host) LooksCopied() bool                   { return false }
 func (h host) Shelved() bool                       { return false }
 func (h host) Index(time.Duration, uint64) bool    { return true }
 func (h host) Promised() packet.Term               { return h.m.promised }

@@ -1,0 +1,11 @@
+# A post that is restored from a disk image gives out used numbers
+- State: no fix possible
+- Kind: wrong
+- Case: K16
+- Found by: review
+- Test: `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain` in `internal/protocol/ledger`
+
+An image of the whole disk, started among tablets that know nothing newer, has the same bytes and hears the same messages as a post that stopped when the image was made. That one is promised to resume with two tablets, so both do.
+A backup on a file system with no birth times is such an image. [Other backups are noticed](restored-post-uses-numbers-again.md).
+
+Nothing is lost: the two histories meet as a branch, and readers are told.
