@@ -18,12 +18,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reading that was on its way when the post was lost can come twice](takeover-repeats-readings-in-flight.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
-| promise | [Nodes can settle on links that carry half of what others would](K29.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
+| promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
@@ -42,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 
-## Fixed: 302
+## Fixed: 303
 
 | Kind | Bug |
 | --- | --- |
@@ -274,6 +274,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
 | promise | [A forger whose ban had ended was trusted at once](K25.md) |
 | promise | [A tablet or reader that needed shed history got under a quarter of its due](K28.md) |
+| promise | [Nodes can settle on links that carry half of what others would](K29.md) |
 | promise | [The campaign drew no promotion beside a theft](K39-thefts.md) |
 | promise | [The manual said that a damaged witness goes on giving receipts](K6.md) |
 | promise | [A revoked tablet's row left the page when the post restarted](P10-revoked-row.md) |

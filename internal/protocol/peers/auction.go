@@ -82,11 +82,13 @@ func (a *auction) hopeful() bool { return a.failedDials < hopelessDials }
 func (c *Chooser) choose(now time.Duration) {
 	c.auction.toll *= tollKept
 	c.noteIslands()
+	supply := c.view.supply(c.island.root.id(), c.backlog.reserve())
+	c.hopeFor(supply)
 	if c.answerBid(now) || c.fill(now) && c.auction.hopeful() || now < c.auction.restTo {
 		c.auction.withdraw()
 		return
 	}
-	c.placeBid(now)
+	c.placeBid(now, supply)
 }
 
 func (c *Chooser) available(now time.Duration, p *peer) bool {
@@ -97,11 +99,13 @@ func (c *Chooser) available(now time.Duration, p *peer) bool {
 // peer has just gone unanswered, or two that want each other could miss each other for ever.
 func (c *Chooser) answerBid(now time.Duration) bool {
 	var best *peer
-	top := c.price(now) + hysteresis
+	top := float64(hysteresis)
 	for i := range c.crowd.peers {
-		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) && p.bid > top &&
+		if p := &c.crowd.peers[i]; p.want == nameOf(c.config.Identity.ID) &&
 			c.slotOf(p.addr) == nil && p.missed == 0 && !c.crowd.distrusts(now, p.addr) && !c.auction.restsFrom(now, p.id) {
-			best, top = p, p.bid
+			if _, cost := c.offerFor(now, p); p.bid-cost > top {
+				best, top = p, p.bid-cost
+			}
 		}
 	}
 	if best != nil {
@@ -112,15 +116,17 @@ func (c *Chooser) answerBid(now time.Duration) bool {
 }
 
 // affordsCall reports whether the price is still within what this node's bid allowed for.
-func (c *Chooser) affordsCall(now time.Duration) bool {
+func (c *Chooser) affordsCall(now time.Duration, caller *peer) bool {
 	c.survey(now)
 	c.appraise(now)
-	return c.price(now) < c.auction.limit
+	_, cost := c.offerFor(now, caller)
+	return cost < c.auction.limit
 }
 
 // swapFor gives a peer a slot, at the cost of the cheapest link if none is free. The price must be finite.
 func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
-	a, p, given := &c.auction, c.crowd.find(addr), c.cheapest()
+	a, p := &c.auction, c.crowd.find(addr)
+	given, _ := c.offerFor(now, p)
 	if parent := c.handsOver(now, p); parent != nil && a.awaits(p.id) {
 		given = parent
 	}
@@ -139,15 +145,14 @@ func (c *Chooser) swapFor(now time.Duration, addr radio.Addr) *slot {
 }
 
 // placeBid is the max-weight step: it finds the peer whose link would gain most over what both would give up.
-func (c *Chooser) placeBid(now time.Duration) {
+func (c *Chooser) placeBid(now time.Duration, supply float64) {
 	a, price := &c.auction, c.price(now)
-	supply := c.view.supply(c.island.root.id(), c.backlog.reserve())
-	floor := price + hysteresis
+	margin := float64(hysteresis)
 	if now-a.stirredAt > settleTime {
-		floor += settledHysteresis
+		margin += settledHysteresis
 	}
 	var best *peer
-	var bestGain, bestRank float64
+	var bestBid, bestLimit, bestRank float64
 	rivals, choices, shownBid := 0, 0, unpackWeight(packWeight(a.bid))
 	for i := range c.crowd.peers {
 		p := &c.crowd.peers[i]
@@ -161,7 +166,12 @@ func (c *Chooser) placeBid(now time.Duration) {
 			}
 		}
 		gain := c.gain(now, p, supply)
-		if gain-p.price <= floor || !c.available(now, p) || a.restsFrom(now, p.id) {
+		if gain <= margin || !c.available(now, p) || a.restsFrom(now, p.id) {
+			continue
+		}
+		own, theirs := c.costs(now, p, supply)
+		cost := own + theirs
+		if gain-cost <= margin {
 			continue
 		}
 		choices++
@@ -171,12 +181,12 @@ func (c *Chooser) placeBid(now time.Duration) {
 		if gain >= tabletWeight {
 			odds = c.crowd.odds(p.addr)
 		}
-		rank := func() float64 { return odds * (gain - p.price - chance*min(gain, p.rate)) }
+		rank := func() float64 { return odds * (gain - cost + price - chance*min(gain, p.rate)) }
 		if best != nil && rank() <= bestRank {
 			continue // which spares most peers a max-flow
 		}
-		if gain = min(gain, c.mostGain(p)); gain-p.price > floor && (best == nil || rank() > bestRank) {
-			best, bestGain, bestRank = p, gain, rank()
+		if gain = min(gain, c.mostGain(p)); gain-cost > margin && (best == nil || rank() > bestRank) {
+			best, bestBid, bestLimit, bestRank = p, gain-own, gain-theirs, rank()
 		}
 	}
 	shown := a.bid > 0
@@ -184,9 +194,9 @@ func (c *Chooser) placeBid(now time.Duration) {
 	if best == nil {
 		return
 	}
-	a.bid = bestGain - price
+	a.bid = bestBid
 	// With so few to choose from there can be no stampede, and a rare pair must not wait behind a crowd.
 	if shown && rivals < maxRivals || choices <= maxRivals {
-		a.want, a.limit = nameOf(best.id), bestGain-best.price
+		a.want, a.limit = nameOf(best.id), bestLimit
 	}
 }

@@ -40,6 +40,9 @@ func (b *backlog) sample(s Stream) {
 	b.demand = max(b.demand, b.Pace)
 }
 
+// limited reports that the post has run into a cut.
+func (b *backlog) limited() bool { return b.heldBack >= 0.5 }
+
 // wellFed reports that the links bring more than the stream needs, and so are not the cause of a lag.
 // Outrunning a post that has slowed down to let a backlog drain proves nothing.
 func (b *backlog) wellFed() bool {

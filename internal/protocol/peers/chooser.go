@@ -84,7 +84,7 @@ func (c *Chooser) Asked(now time.Duration, peer radio.Addr) {
 			s.enter(now, opening)
 		}
 	case c.crowd.distrusts(now, peer):
-	case caller != nil && c.auction.awaits(caller.id) && c.affordsCall(now):
+	case caller != nil && c.auction.awaits(caller.id) && c.affordsCall(now, caller):
 		s = c.swapFor(now, peer)
 	case c.free() > 0:
 		s = c.take(now, peer)

@@ -48,6 +48,7 @@ type view struct {
 type viewNode struct {
 	record
 	charted bool // its links are known; the others are the view's rim
+	nearby  bool // it is on this node's side of the cut that supply last found
 }
 
 // survey redraws the view if it is stale, and tells the neighbours their part of it.
@@ -91,7 +92,7 @@ func (v *view) draw(own record, maps [][]record) {
 			}
 		}
 	}
-	v.nodes = append(v.nodes[:0], viewNode{own, true})
+	v.nodes = append(v.nodes[:0], viewNode{record: own, charted: true})
 	v.index[own.id] = 0
 	v.edges = v.edges[:0]
 	for from := 0; from < len(v.nodes); from++ {
@@ -156,13 +157,18 @@ func (v *view) bypass(id site.ID, limit float64) float64 {
 	if !ok {
 		return 0
 	}
+	return bypass(v.graph, 0, to, limit)
+}
+
+// bypass is the flow, up to limit, between two nodes of a graph over links other than their own.
+func bypass(graph *flow.Graph, from, to int, limit float64) float64 {
 	direct := 0.0
-	for node, rate := range v.graph.Neighbours(0) {
+	for node, rate := range graph.Neighbours(from) {
 		if node == to {
 			direct += rate
 		}
 	}
-	return v.graph.MaxFlow([]int{to}, 0, math.Ceil(limit)+direct) - direct
+	return graph.MaxFlow([]int{to}, from, math.Ceil(limit)+direct) - direct
 }
 
 // supply is the flow, up to limit, that could reach this node from the root and the rim. If that is
@@ -177,10 +183,14 @@ func (v *view) supply(root site.ID, limit float64) float64 {
 	if len(v.sources) == 0 {
 		return limit
 	}
-	return v.graph.MaxFlow(v.sources, 0, limit)
+	supply := v.graph.MaxFlow(v.sources, 0, limit)
+	for i := range v.nodes { // the graph forgets at its next max-flow
+		v.nodes[i].nearby = v.graph.OnSinkSide(i)
+	}
+	return supply
 }
 
 func (v *view) beyond(id site.ID) bool {
 	i, ok := v.index[id]
-	return !ok || !v.graph.OnSinkSide(i)
+	return !ok || !v.nodes[i].nearby
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// Flow counts in full up to headroom times the demand.
 	headroom = 1.1
+	// While the post holds back, that headroom is worth at least a reserve link at each end, and the hysteresis.
+	headroomWorth = (2*reserveWeight*assume.FastestLink + 2*hysteresis + settledHysteresis) / foresight
 	// Past that it is a reserve against churn, up to reserveTimes the demand or reserveRate if that is
 	// more. It weighs so little that real pressure on the weakest pair outbids it.
 	reserveTimes, reserveRate, reserveWeight = 1.5, 1000, 0.05
@@ -32,15 +34,24 @@ const (
 // reserve is the flow past which more is of next to no use.
 func (b *backlog) reserve() float64 { return max(reserveRate, reserveTimes*b.demand) }
 
+// needWeight is for flow that the stream needs. While a cut limits the stream, the demand is no more than that cut, and
+// only the headroom stands for what more would bring. However slow the stream, that must outbid a reserve.
+func (b *backlog) needWeight() float64 {
+	if !b.limited() {
+		return 1
+	}
+	return max(1, headroomWorth/((headroom-1)*max(b.demand, assume.SlowestLink)))
+}
+
 // value is the weight of a link's rate on top of what other paths carry.
 // A rare pair is valued for the usual stream, until the post runs into a cut and so shows what is needed.
 func (b *backlog) value(rate, others float64, rare bool) float64 {
 	demand := b.demand
-	if rare && b.heldBack < 0.5 {
+	if rare && !b.limited() {
 		demand = max(demand, assume.Stream)
 	}
 	below := func(level float64) float64 { return min(rate, max(0, level-others)) }
-	return (1-reserveWeight)*below(headroom*demand) + (reserveWeight-spareWeight)*below(b.reserve()) + spareWeight*below(2*b.reserve())
+	return (b.needWeight()-reserveWeight)*below(headroom*demand) + (reserveWeight-spareWeight)*below(b.reserve()) + spareWeight*below(2*b.reserve())
 }
 
 // appraise sets each link's worth: the pressure that its loss would cause. The pressure across it now

@@ -1,0 +1,71 @@
+package peers
+
+import (
+	"fmt"
+	"testing"
+
+	"tidecast/internal/base/assume"
+	"tidecast/internal/base/site"
+)
+
+// eachSeed runs a test on a site that is offered all that it can take.
+func (p *plan) eachSeed(t *testing.T, test func(*mesh)) {
+	p.load = "max"
+	for seed := range 4 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { test(p.start(t, seed)) })
+	}
+}
+
+// A tenth more of a slow stream is less than the twentieth that a fast link in reserve counts for.
+func TestAnyCutOutbidsAReserve(t *testing.T) {
+	for _, cut := range []float64{40, 80, 176, 1000} {
+		b := backlog{demand: cut, heldBack: 1}
+		gain, reserve := foresight*b.value(cut/2, cut, false), b.value(assume.FastestLink, 1.5*cut, false)
+		if gain <= 2*reserve+hysteresis+settledHysteresis {
+			t.Errorf("widening a cut of %g by half gains %.0f, and a link in reserve costs %.0f at each end", cut, gain, reserve)
+		}
+	}
+}
+
+// Every link of the post is part of the cut, and so costs its whole rate.
+func TestASlowLinkOfACutGivesWayToAFasterOne(t *testing.T) {
+	p := &plan{nodes: 1}
+	p.clique(7)
+	for tablet := 1; tablet <= 4; tablet++ {
+		p.link(0, tablet, 100)
+	}
+	for tablet := 5; tablet <= 7; tablet++ {
+		p.link(0, tablet, 250)
+		p.event(0, fmt.Sprintf("link, a: 0, b: %d, pps: 0", tablet))
+		p.event(40, fmt.Sprintf("link, a: 0, b: %d, pps: 250", tablet))
+	}
+	p.eachSeed(t, func(m *mesh) {
+		m.expect(70, 850)
+		m.expectCalm(130)
+	})
+}
+
+// The post and one tablet stand together, far from a crew. Both have measured only slow links.
+func TestANearPeerIsTriedWithNoSignal(t *testing.T) {
+	p := &plan{radio: "signal: false"}
+	p.crew(2, 0, 0, 50)
+	p.crew(12, 1300, 0, 100)
+	p.eachSeed(t, func(m *mesh) { m.expect(45, 600) })
+}
+
+func TestTheSidesOfACutOutlastOtherFlows(t *testing.T) {
+	var v view
+	links := func(ends ...heldLink) []heldLink { return ends }
+	v.draw(record{id: 2, links: links(heldLink{1, 10}, heldLink{3, 100})}, [][]record{{
+		{id: 1, links: links(heldLink{0, 100}, heldLink{2, 10})},
+		{id: 0, links: links(heldLink{1, 100})},
+		{id: 3, links: links(heldLink{2, 100})},
+	}})
+	v.supply(0, 1000)
+	v.bypass(3, 1000)
+	for id, want := range map[site.ID]bool{0: true, 1: true, 3: false} {
+		if v.beyond(id) != want {
+			t.Errorf("node %d is beyond the cut: %v, want %v", id, !want, want)
+		}
+	}
+}

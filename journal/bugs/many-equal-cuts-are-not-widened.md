@@ -1,0 +1,11 @@
+# With no signal strength, a site with many equal cuts keeps poor links
+- State: open
+- Kind: promise
+- Case: K33
+- Found by: review
+- Test: `test/open/links/poor-links-are-kept.py`
+
+It is the one site of 62 that [K29's fix](K29.md) leaves short. Sixteen nodes stand apart, with no signal strength, and are offered all that they can take. They get 83% of the 1,002 packets/s that better links give.
+
+Before the last step of that fix, three tablets each had links of 808 to 820, and no other cut was over 924. So nearly every link is needed, and a swap must leave 5% more than the cut between the ends of both links that it gives up.
+Few single swaps do, and the rate of an untried peer is only a guess. The checker's search knows every rate, and takes steps of 0.1%. Smaller steps were not tried, since each swap costs the stream a link for a second.
