@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,50 +9,47 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 )
 
-const followPoll = 50 * time.Millisecond
+const (
+	followPoll = 50 * time.Millisecond
+	// mostLateBytes is how much of an old file's added lines is taken at once. No update is longer.
+	mostLateBytes = 2 << 20
+)
 
-// rotatedEnding is what a log's name gains when a new file takes its place: a number or a date.
-var rotatedEnding = regexp.MustCompile(`^[._-]\d[\d._:T-]*(\.(gz|bz2|xz|zst|zip))?$`)
-
-var digitRun = regexp.MustCompile(`\d+`)
-
-// follower reads a log's older files, oldest first, then the log, and then whatever is added. It looks for the next
-// file only when it has read the last, so it misses none however long it is kept waiting.
+// follower reads a log's older files, oldest first, then the log, and then whatever is added. It gives no byte twice, whatever
+// a file is renamed. It looks for the next file only when it has read the last, so it misses none however long it is kept waiting.
 type follower struct {
-	ctx     context.Context
-	path    string
-	warn    func(string)
-	file    *os.File // nil before the first
-	offset  int64
-	midLine bool // what has been given so far stops short of a line end
+	ctx  context.Context
+	path string
+	warn func(string)
+
+	present *logFile // nil before the first
+	passed  []*logFile
+	due     []byte // to be given before anything else
+	midLine bool   // what has been given of the present file stops short of a line end
+	warned  []string
 }
 
 func (f *follower) Read(into []byte) (int, error) {
 	for len(into) > 0 {
+		if n := copy(into, f.due); n > 0 {
+			f.due = f.due[n:]
+			return n, nil
+		}
 		// Whatever was written before a newer file got its first byte is in this one by now.
 		next, err := f.next()
 		if n, readErr := f.readOn(into); n > 0 || readErr != nil || err != nil {
-			if next != nil {
-				_ = next.Close() // it was not read
-			}
+			next.close()
 			return n, cmp.Or(readErr, err)
 		}
 		if next != nil {
-			f.close()
-			f.file, f.offset = next, 0
-			if f.midLine {
-				f.warn("one of the files of " + f.path + " has no line end after its last line, which may be cut short; it is taken as it is")
-				f.midLine = false
-				return copy(into, "\n"), nil
-			}
-		} else if !pause(f.ctx, followPoll) {
+			f.moveTo(next)
+		} else if err := f.reviewPassed(); err != nil {
+			return 0, err
+		} else if len(f.due) == 0 && !pause(f.ctx, followPoll) {
 			return 0, f.ctx.Err()
 		}
 	}
@@ -59,105 +57,139 @@ func (f *follower) Read(into []byte) (int, error) {
 }
 
 func (f *follower) readOn(into []byte) (int, error) {
-	if f.file == nil {
+	if f.present == nil {
 		return 0, nil
 	}
-	n, err := f.file.ReadAt(into, f.offset)
+	n, err := f.present.ReadAt(into, f.present.offset)
 	if n > 0 {
 		f.midLine = into[n-1] != '\n'
 	}
-	if f.offset += int64(n); err == io.EOF {
+	if f.present.offset += int64(n); errors.Is(err, io.EOF) {
 		err = nil
 	}
 	return n, err
 }
 
+func (f *follower) moveTo(next *logFile) {
+	if f.midLine {
+		f.warn("one of the files of " + f.path + " has no line end after its last line, which may be cut short; it is taken as it is")
+		f.midLine, f.due = false, []byte("\n")
+	}
+	if f.present != nil {
+		f.passed = append(f.passed, f.present)
+	}
+	f.present = next
+}
+
+// reviewPassed takes the whole lines that have been added to old files, and forgets those that have left the log.
+func (f *follower) reviewPassed() error {
+	if f.midLine || len(f.passed) == 0 {
+		return nil
+	}
+	files, err := f.settledFiles()
+	for _, old := range f.passed {
+		info, err := old.Stat()
+		if err != nil {
+			return err
+		}
+		added := make([]byte, min(max(info.Size()-old.offset, 0), mostLateBytes))
+		n, err := old.ReadAt(added, old.offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if f.due = added[:bytes.LastIndexByte(added[:n], '\n')+1]; len(f.due) > 0 {
+			old.offset += int64(len(f.due))
+			f.warnOnce("lines were added to an old file of " + f.path + ", and are published after newer ones" + rerunIsRefused)
+			return nil
+		}
+	}
+	f.passed = slices.DeleteFunc(f.passed, func(old *logFile) bool {
+		gone := files != nil && indexOfFile(files, old.listed) < 0
+		if gone {
+			old.close()
+		}
+		return gone
+	})
+	return err
+}
+
+const rerunIsRefused = "; if you run this again, it will find them in another order, and be refused"
+
+// settledFiles is nil while files are being renamed. A listing can then miss one, and two in a row differ.
+func (f *follower) settledFiles() ([]fs.FileInfo, error) {
+	files, err := logPath(f.path).list()
+	if again, _ := logPath(f.path).list(); err != nil || !slices.EqualFunc(files, again, os.SameFile) {
+		return nil, err
+	}
+	return files, nil
+}
+
 // next opens the file that follows the present one, once that has been read. It is nil if there is none yet.
-func (f *follower) next() (*os.File, error) {
+func (f *follower) next() (*logFile, error) {
 	var present fs.FileInfo
-	if f.file != nil {
+	if f.present != nil {
 		var err error
-		if present, err = f.file.Stat(); err != nil || present.Size() > f.offset {
+		if present, err = f.present.Stat(); err != nil || present.Size() > f.present.offset {
 			return nil, err
-		} else if present.Size() < f.offset {
+		} else if present.Size() < f.present.offset {
 			return nil, fmt.Errorf("%s was cut short: have it renamed when a new one starts, and not emptied", f.path)
 		}
 	}
-	// A listing that is made while files are renamed can miss one. Two in a row then differ.
-	files, err := f.list()
-	if again, _ := f.list(); err != nil || !slices.EqualFunc(files, again, os.SameFile) {
+	files, err := f.settledFiles()
+	if err == nil && present != nil {
+		files, err = f.unreadAfter(present, files)
+	}
+	if err != nil || len(files) == 0 {
 		return nil, err
 	}
-	at := slices.IndexFunc(files, func(file fs.FileInfo) bool { return os.SameFile(file, present) }) + 1
-	for gone := present != nil && at == 0; gone && at < len(files) && f.isPassed(files[at], present); {
+	if present != nil && files[0].ModTime().Before(present.ModTime().Add(-time.Minute)) {
+		f.warnOnce("one of the files of " + f.path + " was written before another that its name follows: they are read in the order of their names")
+	}
+	return logPath(f.path).open(files[0])
+}
+
+// unreadAfter lists the files that are still to be read, once one of them has something in it.
+// A logger goes on writing to the renamed file until it is told of the new one, which is empty till then.
+func (f *follower) unreadAfter(present fs.FileInfo, files []fs.FileInfo) ([]fs.FileInfo, error) {
+	at := indexOfFile(files, present) + 1
+	for gone := at == 0; gone && at < len(files) && (f.hasRead(files[at]) || f.isPassed(files[at], present)); {
 		at++ // the present one has been deleted, or moved elsewhere
 	}
-	// A logger goes on writing to the renamed file until it is told of the new one, which is empty till then.
-	movedOn := slices.ContainsFunc(files[at:], func(file fs.FileInfo) bool { return file.Size() > 0 })
-	if at == len(files) || present != nil && !movedOn {
+	unread := slices.DeleteFunc(slices.Clone(files[at:]), f.hasRead)
+	if len(unread) < len(files[at:]) {
+		f.warnOnce("the names of the old files of " + f.path + " do not sort in the order in which they were written" + rerunIsRefused)
+	}
+	if !slices.ContainsFunc(unread, func(file fs.FileInfo) bool { return file.Size() > 0 }) {
 		return nil, nil
 	}
-	return f.open(files[at])
+	for _, file := range files[:at] {
+		if file.Size() > 0 && file.ModTime().After(present.ModTime()) && !f.hasRead(file) && !logPath(f.path).isCompressed(file) {
+			return nil, fmt.Errorf("%s is newer than the file that was being read, and its name says that it is older: "+
+				"keep copies elsewhere, and have the old files named with dates, or with 1 for the newest", file.Name())
+		}
+	}
+	return unread, nil
+}
+
+func (f *follower) hasRead(file fs.FileInfo) bool {
+	isIt := func(read *logFile) bool { return os.SameFile(read.listed, file) }
+	return isIt(f.present) || slices.ContainsFunc(f.passed, isIt)
 }
 
 // isPassed says whether a file is older than the present one, or is its compressed copy, which keeps its time.
 func (f *follower) isPassed(file, present fs.FileInfo) bool {
-	return file.ModTime().Before(present.ModTime()) || f.isCompressed(file) && file.ModTime().Equal(present.ModTime())
+	return file.ModTime().Before(present.ModTime()) || logPath(f.path).isCompressed(file) && file.ModTime().Equal(present.ModTime())
 }
 
-func (f *follower) isCompressed(file fs.FileInfo) bool {
-	ending := rotatedEnding.FindStringSubmatch(strings.TrimPrefix(file.Name(), filepath.Base(f.path)))
-	return ending != nil && ending[1] != ""
-}
-
-func (f *follower) open(listed fs.FileInfo) (*os.File, error) {
-	path := filepath.Join(filepath.Dir(f.path), listed.Name())
-	if f.isCompressed(listed) {
-		return nil, fmt.Errorf("%s is compressed: unpack it, and have the old files kept as they are", path)
+func (f *follower) warnOnce(text string) {
+	if !slices.Contains(f.warned, text) {
+		f.warned = append(f.warned, text)
+		f.warn(text)
 	}
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil // it was renamed just now
-	} else if err != nil {
-		return nil, err
-	}
-	if opened, err := file.Stat(); err != nil || !os.SameFile(opened, listed) {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// list gives the log's files, oldest first. It goes by their names, since a clock may be wrong and copying loses the times.
-func (f *follower) list() (files []fs.FileInfo, _ error) {
-	entries, err := os.ReadDir(filepath.Dir(f.path))
-	base := filepath.Base(f.path)
-	for _, entry := range entries {
-		if ending, has := strings.CutPrefix(entry.Name(), base); has && (ending == "" || rotatedEnding.MatchString(ending)) {
-			if info, gone := os.Stat(filepath.Join(filepath.Dir(f.path), entry.Name())); gone == nil {
-				files = append(files, info)
-			}
-		}
-	}
-	slices.SortFunc(files, func(a, b fs.FileInfo) int { return older(a.Name()[len(base):], b.Name()[len(base):]) })
-	return files, err
-}
-
-// older orders the endings of names: dates as they rise, then counts as they fall, and then none.
-func older(a, b string) int {
-	const longestCount = len(".9999")
-	if len(a) > longestCount && len(b) > longestCount {
-		return cmp.Or(cmp.Compare(padNumbers(a), padNumbers(b)), cmp.Compare(a, b))
-	}
-	return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a))
-}
-
-// padNumbers makes all numbers equally wide, so that 10 sorts after 9.
-func padNumbers(text string) string {
-	return digitRun.ReplaceAllStringFunc(text, func(digits string) string { return fmt.Sprintf("%020s", digits) })
 }
 
 func (f *follower) close() {
-	if f.file != nil {
-		_ = f.file.Close() // it was only read
+	for _, file := range append(f.passed, f.present) {
+		file.close()
 	}
 }

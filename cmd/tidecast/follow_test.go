@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,14 +16,16 @@ import (
 // followedLog is a log with a follower that stops where it would wait.
 type followedLog struct {
 	*follower
-	t *testing.T
+	t        *testing.T
+	warnings *[]string
 }
 
 func newFollowedLog(t *testing.T) followedLog {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	log := followedLog{&follower{ctx: ctx, path: filepath.Join(t.TempDir(), "gauges.log")}, t}
+	log := followedLog{&follower{ctx: ctx, path: filepath.Join(t.TempDir(), "gauges.log")}, t, new([]string)}
+	log.warn = func(text string) { *log.warnings = append(*log.warnings, text) }
 	t.Cleanup(log.close)
 	return log
 }
@@ -50,9 +53,27 @@ func (l followedLog) rotate(ending string) {
 
 func (l followedLog) gives(want string) {
 	l.t.Helper()
-	if got, err := io.ReadAll(l); string(got) != want || !errors.Is(err, context.Canceled) {
+	if got, err := io.ReadAll(io.LimitReader(l, 1<<16)); string(got) != want || !errors.Is(err, context.Canceled) {
 		l.t.Fatalf("it read %q, and not %q: %v", got, want, err)
 	}
+}
+
+func (l followedLog) warned(phrases ...string) {
+	l.t.Helper()
+	if !slices.EqualFunc(*l.warnings, phrases, strings.Contains) {
+		l.t.Errorf("it said %q, and not %q", *l.warnings, phrases)
+	}
+}
+
+func (l followedLog) written(ending string, hour int64) {
+	l.t.Helper()
+	l.must(os.Chtimes(l.path+ending, time.Time{}, time.Unix(1e9+hour*3600, 0)))
+}
+
+func (l followedLog) rerun() followedLog {
+	again := newFollowedLog(l.t)
+	again.path = l.path
+	return again
 }
 
 func TestFollowingStaysWithARenamedLogUntilANewerFileIsWritten(t *testing.T) {
@@ -93,16 +114,12 @@ func TestFollowingOrdersTheCountsAfterADateAsNumbers(t *testing.T) {
 		log.gives(line)
 		log.rotate(fmt.Sprintf(".2027-01-%02d.%d", 7+n/12, n%12))
 	}
-	rerun := newFollowedLog(t)
-	rerun.path = log.path
-	rerun.gives(all)
+	log.rerun().gives(all)
 }
 
 func TestFollowingEndsAnUnfinishedLineWithItsFile(t *testing.T) {
 	t.Parallel()
 	log := newFollowedLog(t)
-	var warnings []string
-	log.warn = func(text string) { warnings = append(warnings, text) }
 	log.add("", "4,3.1\n4,")
 	log.rotate(".2")
 	log.gives("4,3.1\n4,")
@@ -110,7 +127,102 @@ func TestFollowingEndsAnUnfinishedLineWithItsFile(t *testing.T) {
 	log.rotate(".1")
 	log.add("", "7,9.5\n")
 	log.gives("3.\n7,9.5\n")
-	if len(warnings) != 1 || !strings.Contains(warnings[0], "gauges.log") {
-		t.Errorf("it said %q", warnings)
+	log.warned("gauges.log")
+}
+
+func TestFollowingReadsAFileWithTwoNamesOnce(t *testing.T) {
+	t.Parallel()
+	for _, link := range []func(string, string) error{os.Symlink, os.Link} {
+		log := newFollowedLog(t)
+		for _, day := range []string{".2027-01-07", ".2027-01-08"} {
+			log.add(day, day+"\n")
+			log.must(errors.Join(os.RemoveAll(log.path), link(log.path+day, log.path)))
+			log.gives(day + "\n")
+		}
+		log.rerun().gives(".2027-01-07\n.2027-01-08\n")
+		log.warned()
+	}
+}
+
+func TestFollowingReadsNoFileTwiceWhateverItIsRenamed(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	for n := 1; n < 5; n++ {
+		log.add("", fmt.Sprintln(n))
+		log.gives(fmt.Sprintln(n))
+		log.rotate(fmt.Sprint(".", n))
+	}
+	log.warned("do not sort")
+}
+
+func TestFollowingOrdersDatesThatEndInTheirYear(t *testing.T) {
+	t.Parallel()
+	for _, days := range [][]string{{".31-12-2026", ".30-01-2027", ".01-02-2027"}, {"-12.31.2026", "-01.12.2027", "-02.01.2027"}} {
+		log := newFollowedLog(t)
+		for _, day := range days {
+			log.add(day, day+"\n")
+		}
+		log.gives(strings.Join(days, "\n") + "\n")
+	}
+}
+
+func TestFollowingSaysWhereTimesGainsayNames(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	for n := range int64(2) {
+		log.add(fmt.Sprint(".", n+1), fmt.Sprintln(n+1))
+		log.written(fmt.Sprint(".", n+1), n)
+	}
+	log.gives("2\n1\n")
+	log.warned("was written before")
+}
+
+func TestFollowingPassesOverNoNewerFileInSilence(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	log.add("", "a\n")
+	log.written("", 0)
+	log.gives("a\n")
+	log.add(".20270107", "a\n") // a copy
+	log.gives("")
+	log.must(os.Remove(log.path + ".20270107"))
+	log.rotate(".1")
+	log.add("", "b\n")
+	log.rotate(".2")
+	log.add("", "c\n")
+	if got, err := io.ReadAll(log); len(got) > 0 || err == nil || !strings.Contains(err.Error(), "gauges.log.2") {
+		t.Errorf("it read %q: %v", got, err)
+	}
+}
+
+func TestFollowingGivesLinesThatAreAddedToAnOldFile(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	log.add("", "a1\n")
+	log.rotate(".1")
+	log.add("", "b1\nb")
+	log.gives("a1\nb1\nb")
+	log.add(".1", "a2\na")
+	log.gives("")
+	log.add("", "2\n")
+	log.gives("2\na2\n")
+	log.add(".1", "3\n")
+	log.must(os.Remove(log.path + ".1"))
+	log.add("", "b3\n")
+	log.gives("b3\na3\n")
+	log.warned("added to an old file")
+}
+
+func TestFollowingTakesNoNewFileForOneThatWasDeleted(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	for n := range 20 { // many file systems give the new file the number of the deleted one
+		log.add("", fmt.Sprintln(n))
+		log.gives(fmt.Sprintln(n))
+		log.must(os.RemoveAll(log.path + ".1"))
+		log.rotate(".1")
+	}
+	if len(log.passed) > 2 {
+		t.Errorf("%d old files are still open", len(log.passed))
 	}
 }

@@ -42,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 
-## Fixed: 303
+## Fixed: 305
 
 | Kind | Bug |
 | --- | --- |
@@ -63,6 +63,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
+| loss | [`publish --follow` missed lines that were added to an old file after the new one had some](follow-misses-lines-added-to-an-old-file.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
@@ -159,6 +160,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A folder that had lost its packets and its mark was read as empty, with no error](folder-without-its-mark-reads-as-empty.md) |
 | wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
 | wrong | [`publish --follow` published old files again from the tenth of a day on](follow-repeats-files-from-the-tenth.md) |
+| wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
 | wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
