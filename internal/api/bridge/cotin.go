@@ -22,10 +22,13 @@ func (b *Bridge) FromCoT(ctx context.Context, ports []*Port) error {
 	if err := b.openFolder(); err != nil {
 		return err
 	}
+	b.convertOldEvents("")
+	b.barOldRelease(firstOldEvents)
 	o := b.newOutbox(cotGroup)
 	groups := o.watchGroups(ports)
 	prepare := func(ctx context.Context, s survey) bool {
 		o.convertOldEvents(s.site)
+		o.barOldRelease(firstOldEvents)
 		if s.elsewhere {
 			o.say("this node is not the post. Keeping %d events until it is, or until this bridge is started with --node or --spare naming the post", o.unaccepted())
 		}

@@ -30,6 +30,8 @@ type deliveries struct {
 	// earlier came over one that has ended, and follow owed if they come again.
 	earlier []*message
 	lone    map[delivery]*message
+	// borrowed come again only if this is their broker, by another address.
+	borrowed map[delivery]*message
 	// resumed says that this connection has shown which of earlier, if any, is the first that the broker still has.
 	resumed bool
 	// reusesIDs says that the broker has been seen to go back to a packet id that was free, where most count on.
@@ -43,9 +45,13 @@ type deliveries struct {
 }
 
 func newDeliveries(session string, o *outbox, saved []*message) *deliveries {
-	d := &deliveries{session: session, outbox: o, lone: map[delivery]*message{}}
+	d := &deliveries{session: session, outbox: o, lone: map[delivery]*message{}, borrowed: map[delivery]*message{}}
 	for _, m := range saved {
-		if m.isAtBroker() && m.Delivery.Session == session {
+		if name := m.Delivery; !m.isAtBroker() || name.Session != session {
+			continue
+		} else if name.Lone = false; m.borrowed {
+			d.borrowed[name] = m
+		} else {
 			d.earlier = append(d.earlier, m)
 		}
 	}
@@ -73,6 +79,7 @@ func (d *deliveries) disownRest() {
 		d.outbox.disown(m)
 	}
 	clear(d.lone)
+	clear(d.borrowed)
 	d.earlier, d.resumed = nil, true
 }
 
@@ -87,7 +94,7 @@ func (d *deliveries) hasResumed() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// A broker that is owed an answer may send no more, so the rest of lone are then not waited for.
-	return (d.resumed || len(d.earlier) == 0) && (len(d.lone) == 0 || len(d.owed) > 0)
+	return (d.resumed || len(d.earlier) == 0) && (len(d.lone)+len(d.borrowed) == 0 || len(d.owed) > 0)
 }
 
 // take adds a message to the outbox, unless it has come before. judge gives one that is marked as accepted if it is left out.
@@ -143,8 +150,14 @@ func (d *deliveries) recall(name delivery) *message {
 	if !d.resumed {
 		first = slices.IndexFunc(d.earlier, func(m *message) bool { return m.Delivery == name })
 	}
+	isNext := first >= 0 && first < len(d.earlier) && d.earlier[first].Delivery == name
+	if m := d.borrowed[name]; m != nil && !isNext {
+		delete(d.borrowed, name)
+		d.outbox.own(m)
+		return m
+	}
 	var m *message
-	if d.resumed = true; first >= 0 && first < len(d.earlier) && d.earlier[first].Delivery == name {
+	if d.resumed = true; isNext {
 		d.outbox.disown(d.earlier[:first]...)
 		m, d.earlier = d.earlier[first], d.earlier[first+1:]
 	} else {

@@ -3,12 +3,10 @@ package bridge
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"time"
 
 	"tidecast/internal/api/apiwire"
-	"tidecast/internal/base/vfs"
 )
 
 const (
@@ -32,7 +30,7 @@ func (t *turn) claim(ctx context.Context, s survey) error {
 	} else if !renewed {
 		return errNewTurn
 	}
-	if t.hasNamesake.Load() && (time.Now().Before(t.sharedUntil) || t.isSharedWithNamesake(ctx, s)) {
+	if (t.hasNamesake.Load() || t.successor != nil) && (time.Now().Before(t.sharedUntil) || t.isSharedWithNamesake(ctx, s)) {
 		return errLeased
 	}
 	return nil
@@ -50,6 +48,7 @@ func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
 		return !lapsed, nil
 	}
 	asked := time.Now()
+	t.latest.Store(&s)
 	switch held, err := s.post.Lease(ctx, t.notes.lease(), t.notes.Holder); {
 	case err != nil:
 		return !lapsed && !t.renewed.IsZero(), nil
@@ -65,7 +64,7 @@ func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
 	}
 	held, err = s.post.Lease(ctx, t.namesakeLease(), t.notes.lease())
 	t.hasNamesake.Store(err == nil && !held)
-	for _, former := range t.former {
+	for _, former := range t.heldFormer() {
 		_, _ = s.post.Lease(ctx, former.lease(), former.Holder) // it keeps a spare that still has those topics standing by
 	}
 	return true, nil
@@ -97,32 +96,4 @@ func (t *turn) isSharedWithNamesake(ctx context.Context, s survey) bool {
 	}
 	t.sharedUntil = time.Now().Add(trialGap)
 	return true
-}
-
-// holdFormer takes the sessions that this bridge had under other topics. One that stays in use is another bridge's.
-func (t *turn) holdFormer(ctx context.Context, s survey) {
-	deadline := time.Now().Add(handOverTime)
-	for _, session := range t.formerSessions(&t.notes.sessionNotes, t.topics) {
-		for {
-			notes, err := t.holdNotes(t.notes.Place, session)
-			if err == nil {
-				if held, _ := s.post.Lease(ctx, notes.lease(), notes.Holder); held { // no answer is a no
-					t.former = append(t.former, notes)
-					break
-				}
-				_ = notes.lock.Close()
-			}
-			if err != nil && !errors.Is(err, vfs.ErrInUse) || time.Now().After(deadline) || !pause(ctx, surveyGap) {
-				t.say("another bridge is using session %s, whose topics overlap this one's: both publish what they have in common", session)
-				break
-			}
-			_, _ = t.renew(ctx, s) // the turn's next call has the same answer
-		}
-	}
-}
-
-func (t *turn) releaseFormer() {
-	for _, notes := range t.former {
-		_ = notes.lock.Close()
-	}
 }

@@ -37,6 +37,7 @@ type message struct {
 	changed bool   // since it was last saved
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
+	borrowed        bool // it came by another address, so this broker cannot say that it will not come again
 	withheld        bool // from being offered, while it is found out whether another bridge has published it
 }
 

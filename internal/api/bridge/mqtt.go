@@ -3,10 +3,12 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +23,6 @@ const (
 	urgentSuffix = "-urgent"
 	// looseGroup names the spools of messages that no broker keeps.
 	looseGroup = "mqtt-qos0"
-	// handOverTime outlasts the stop of a bridge, and the lease of one that was killed.
-	handOverTime = 2*stopTime + apiwire.LeaseTime
 )
 
 // MQTT names a broker, and what to take from it.
@@ -114,6 +114,10 @@ type mqttRun struct {
 	sawHolder bool
 	// sharedUntil is how long to take a namesake at another address for a bridge on the same broker.
 	sharedUntil time.Time
+	// successor has the notes of a bridge that has used the session at a later post than this one's.
+	successor *sessionNotes
+	// imported has the broker's notes that have been read, and barred the former sessions that it will not open.
+	imported, barred sync.Map
 }
 
 func (r *mqttRun) place(site string) string { return fmt.Sprintf("%v %v", site, r.address) }
@@ -124,6 +128,7 @@ func (r *mqttRun) session(site string) string {
 
 func (r *mqttRun) convertOld(s survey) {
 	r.convertOldReadings(s.site, r.place(s.site), r.session(s.site))
+	r.barOldRelease((&sessionNotes{Place: r.place(s.site), Session: r.session(s.site)}).lease() + oldSuffix)
 }
 
 func (r *mqttRun) takeTurns(ctx context.Context) error {
@@ -155,7 +160,7 @@ func (r *mqttRun) takeTurn(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	defer func() { _ = notes.lock.Close() }()
+	defer notes.release()
 	if notes.saved == "" {
 		r.inherit(&notes.sessionNotes, s.site)
 	}
@@ -171,12 +176,18 @@ func (r *mqttRun) takeTurn(ctx context.Context) error {
 	case r.sawHolder && s.status.Uptime < apiwire.LeaseTime.Seconds():
 		return errLeased
 	}
-	t := &turn{mqttRun: r, notes: notes, site: s.site, stoodBy: r.told != ""}
+	t := &turn{mqttRun: r, notes: notes, site: s.site, stoodBy: r.told != "", cession: rand.Text()[:10]}
+	if r.successor != nil && !r.successor.succeeds(s.status) {
+		r.successor, r.sharedUntil = nil, time.Time{}
+	}
 	if err := t.claim(ctx, s); err != nil {
 		return err
 	}
 	r.sawHolder, r.told = false, ""
+	t.markRunning(ctx)
+	defer func() { t.unmarkRunning() }()
+	defer t.releaseOthers()
 	t.holdFormer(ctx, s)
-	defer t.releaseFormer()
+	t.borrow(ctx)
 	return t.run(ctx, s)
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -26,13 +27,20 @@ type sessionNotes struct {
 	Named   bool   `json:"named,omitzero"` // by --session, not after its topics
 	// Holder names this bridge to the post, so that it has its lease back at once after a restart.
 	Holder string `json:"holder"`
-	// Topics are those of its latest run.
+	// Topics are those of its latest run, and Asked says which of them were urgent.
 	Topics []string `json:"topics"`
+	Asked  *topics  `json:"asked,omitzero"`
+	// Ceded are the filters that other sessions have taken on since that run. For those in Emptied, nothing waits here.
+	Ceded   []string `json:"ceded,omitzero"`
+	Emptied []string `json:"emptied,omitzero"`
+	// Term and Post are those of the post at which that run published.
+	Term uint32 `json:"term,omitzero"`
+	Post string `json:"post,omitzero"`
 	// Filters may still be in the sessions, and Past gives the meaning of identifiers that may still be on messages.
 	Filters []string       `json:"filters"`
 	Past    []subscription `json:"past"`
-	// Inherited names the spools that this bridge wrote under another --broker, until they are gone.
-	Inherited []string `json:"inherited,omitzero"`
+	// Returned says when this broker was found to have nothing of a borrowed spool.
+	Returned map[string]time.Time `json:"returned,omitzero"`
 	// Subscribed is the topics that were last wholly in force, and CaughtUp those under which all that waits was taken.
 	Subscribed *topics `json:"subscribed,omitzero"`
 	CaughtUp   *topics `json:"caught_up,omitzero"`
@@ -49,10 +57,15 @@ func (n *sessionNotes) remember(t topics) {
 	if n.Holder == "" {
 		n.Holder = rand.Text()
 	}
-	n.Topics = t.all()
-	n.Filters = keepLatest(n.Filters, sortedSet(t.filters()), func(a, b string) bool { return a == b })
-	now := slices.Concat(t.subscriptions(true, true), t.subscriptions(false, true))
-	n.Past = keepLatest(n.Past, now, func(a, b subscription) bool { return a.Filter == b.Filter && slices.Equal(a.Yields, b.Yields) })
+	n.Topics, n.Asked = t.all(), &t
+	n.addPast(sortedSet(t.filters()), slices.Concat(t.subscriptions(true, true), t.subscriptions(false, true)))
+}
+
+func (n *sessionNotes) addPast(filters []string, past []subscription) {
+	n.Filters = keepLatest(n.Filters, filters, func(a, b string) bool { return a == b })
+	n.Past = keepLatest(n.Past, past, func(a, b subscription) bool {
+		return a.Filter == b.Filter && a.Cession == b.Cession && slices.Equal(a.Yields, b.Yields)
+	})
 }
 
 func keepLatest[T any](past, now []T, same func(T, T) bool) []T {
@@ -68,6 +81,8 @@ type heldNotes struct {
 	lock  io.Closer
 	saved string
 }
+
+func (h *heldNotes) release() { _ = h.lock.Close() } // nothing was written to it
 
 // readNotes returns empty notes where there are none, or they are damaged.
 func (b *Bridge) readNotes(name string) (notes sessionNotes, saved string, err error) {
@@ -115,29 +130,11 @@ func (b *Bridge) saveNotes(h *heldNotes) error {
 	return err
 }
 
-// formerSessions names the sessions that this bridge had under other topics: those of its folder, site and broker
-// that are named after their topics, and whose latest overlap its own. One with no topic in common is another bridge's.
-func (b *Bridge) formerSessions(own *sessionNotes, t topics) (sessions []string) {
-	for _, notes := range b.allNotes() {
-		overlaps := slices.ContainsFunc(notes.Topics, func(filter string) bool { return matchesAny(t.all(), filter) })
-		if notes.Place == own.Place && notes.Session != own.Session && !notes.Named && overlaps {
-			sessions = append(sessions, notes.Session)
-		}
-	}
-	return sessions
-}
-
-// inherit is for a bridge's first run with a --broker. It takes on what a stopped bridge knew and had saved of the same
-// session at another address. That may be the same broker, or one that has been lost with what waited in it.
+// inherit is for a bridge's first run with a --broker, which may be another address of one that the folder knows.
 func (b *Bridge) inherit(own *sessionNotes, site string) {
 	for _, notes := range b.allNotes() {
-		if notes.Session != own.Session || notes.Place == own.Place || !strings.HasPrefix(notes.Place, site) {
-			continue
-		}
-		if lock, err := b.disk.Lock(notes.lease() + lockSuffix); err == nil {
-			_ = lock.Close()
-			own.Inherited = slices.Concat(own.Inherited, notes.Inherited, []string{notes.lease()})
-			own.Filters, own.Past = append(own.Filters, notes.Filters...), append(own.Past, notes.Past...)
+		if notes.Session == own.Session && strings.HasPrefix(notes.Place, site) {
+			own.addPast(notes.Filters, notes.Past)
 		}
 	}
 }

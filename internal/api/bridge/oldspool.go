@@ -36,9 +36,9 @@ type oldSpool struct {
 	damage   error
 }
 
-func isBeingConverted(spool string, files []string) bool {
+func (b *Bridge) isBeingConverted(spool string, files []string) bool {
 	return slices.ContainsFunc(files, func(name string) bool {
-		return strings.HasSuffix(name, oldSuffix) && strings.HasSuffix(spool, "-"+name+spoolSuffix)
+		return strings.HasSuffix(name, oldSuffix) && strings.HasSuffix(spool, "-"+name+spoolSuffix) && !b.isBarrier(name)
 	})
 }
 
@@ -46,10 +46,11 @@ func (b *Bridge) oldSpools(prefixes ...string) []string {
 	names, _ := b.disk.List() // the outbox tells of a failure
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, other := b.othersOldSpools.Load(name)
-		return other || !strings.HasSuffix(name, oldSuffix) || !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		return other || !strings.HasSuffix(name, oldSuffix) || !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) || b.isBarrier(name)
 	})
 }
 
+// convertOldEvents takes only those of no site, if none is known.
 func (b *Bridge) convertOldEvents(site string) {
 	for _, name := range b.oldSpools(cotGroup+"-"+site+"-", cotGroup+"-starting-") {
 		b.convert(name, func(old *oldSpool) error { return b.writeConverted(cotGroup, name, site, old.messages) })

@@ -27,7 +27,7 @@ func (o *outbox) listSpools() (found []*spool) {
 	}
 	for _, name := range all {
 		for _, group := range o.groups {
-			if serial, ok := serialOf(name, group); ok && !known[name] && !isBeingConverted(name, all) {
+			if serial, ok := serialOf(name, group); ok && !known[name] && !o.isBeingConverted(name, all) {
 				o.serial, known[name], found = max(o.serial, serial), true, append(found, &spool{name: name, serial: serial})
 			}
 		}

@@ -16,9 +16,13 @@ const saveGap = 10 * time.Millisecond
 
 // keepSaving runs until ctx ends.
 func (o *outbox) keepSaving(ctx context.Context) {
+	looks := time.NewTicker(retryGap)
+	defer looks.Stop()
 	for gap := saveGap; pause(ctx, gap); {
 		select {
 		case <-ctx.Done():
+		case <-looks.C:
+			_ = o.restoreSpools() // it tells of a failure itself
 		case <-o.work:
 			if gap = saveGap; o.save() != nil {
 				gap = retryGap
@@ -161,7 +165,7 @@ func (o *outbox) close() error {
 	o.mu.Lock()
 	o.current = nil
 	o.mu.Unlock()
-	err := o.write()
+	err := cmp.Or(o.restoreSpools(), o.write())
 	for _, s := range o.spools {
 		if s.file != nil {
 			_ = s.append(o.disk, s.beginWrite())                           // it matters only if the file is then damaged

@@ -27,11 +27,13 @@ type subscription struct {
 	Filter string `json:"filter"`
 	// Yields are the filters that overlap this one, and outrank it.
 	Yields []string `json:"yields,omitzero"`
+	// Cession is set on what a bridge leaves in a former session. It gives the copies from then on an identifier of their own.
+	Cession string `json:"cession,omitzero"`
 }
 
 // id is even. The third release's are odd.
 func (s subscription) id() int {
-	return int(xxhash.Sum64String(fmt.Sprintf("%q%q", s.Filter, s.Yields))%(1<<27-1)+1) << 1
+	return int(xxhash.Sum64String(fmt.Sprintf("%q%q%s", s.Filter, s.Yields, s.Cession))%(1<<27-1)+1) << 1
 }
 
 // subscriptions lists those of the urgent or the ordinary session. Made in this order, the urgent session's first, none
@@ -45,8 +47,7 @@ func (t topics) subscriptions(urgent, withIDs bool) (list []subscription) {
 		own = withoutOverlap(own)
 	}
 	for i, filter := range own {
-		apart := func(other string) bool { return !matchesAny([]string{other}, filter) }
-		list = append(list, subscription{filter, slices.DeleteFunc(slices.Concat(above, own[:i]), apart)})
+		list = append(list, subscription{Filter: filter, Yields: overlapping(slices.Concat(above, own[:i]), filter)})
 	}
 	return list
 }
@@ -86,6 +87,8 @@ type source struct {
 	caughtUp bool
 	// former says that the session is not one of the present two.
 	former bool
+	// others are filters that the session has had for another run or bridge. What came for them is published too.
+	others []string
 }
 
 // isStray reports a copy that comes for no subscription of the present topics.
@@ -107,7 +110,7 @@ func (p *plan) owns(a *arrival, from source) bool {
 		belongs := func(t *topics) bool { return t == nil || matchesAny(t.Urgent, a.topic) == from.urgent }
 		return from.former || belongs(&p.topics) || !from.caughtUp && belongs(p.before)
 	}
-	if from.caughtUp && !from.former && !p.knows(a, from) {
+	if from.caughtUp && !from.former && !p.knows(a, from) && matchesAny(p.all(), a.topic) { // so it has a copy of its own
 		return false
 	}
 	return len(a.ids) == 0 || slices.ContainsFunc(a.ids, func(id int) bool {

@@ -73,5 +73,9 @@ func (r *review) run(ctx context.Context, s survey) {
 func (o *outbox) dropDisowned(list []*message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.drop(slices.DeleteFunc(list, func(m *message) bool { return !m.Disowned }))
+	list = slices.DeleteFunc(list, func(m *message) bool { return !m.Disowned && !m.borrowed })
+	for _, m := range list {
+		m.Disowned = m.Disowned || !m.Accepted // if another broker has it, it is then taken anew
+	}
+	o.drop(list)
 }

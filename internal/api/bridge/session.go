@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -34,20 +33,36 @@ type connection struct {
 	arrivals       atomic.Int64 // above QoS 0
 	answers        chan packets.Packet
 	strays         map[int]bool // the identifiers of subscriptions that it has tried to end
+	// known are the session's notes as this connection began, and wanted the subscriptions that it is to have.
+	known  sessionNotes
+	wanted []subscription
+	// passed says that a former session has given all that waited in it. What follows is left with the broker.
+	passed atomic.Bool
+	// hangUp ends this connection alone, and waits for that.
+	hangUp func()
 }
 
 // useBroker connects all the sessions, and serves them until one connection breaks or ctx ends. They begin together,
 // since an ordinary subscription must not yield to an urgent one that the broker has lost.
 func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
+	former := t.heldFormer()
+	if err := t.consultBroker(ctx, former); err != nil {
+		return false, err
+	}
 	t.noting.Lock()
 	past := t.notes.Past
-	for _, notes := range t.former {
-		past = slices.Concat(past, notes.Past)
+	known := map[*heldNotes]sessionNotes{t.notes: t.notes.sessionNotes}
+	for _, notes := range former {
+		past, known[notes] = slices.Concat(past, notes.Past), notes.sessionNotes
 	}
 	p, inForce := newPlan(t.topics, t.notes.CaughtUp, past), make(chan struct{})
 	t.noting.Unlock()
 	var all []*connection
 	for _, s := range t.sessions {
+		notes, held := known[s.notes]
+		if !held {
+			continue
+		}
 		link, err := t.address.connect(ctx, s.session, t.User, t.Password)
 		if errors.As(err, new(rejection)) && (s.former || s.urgent && len(t.topics.Urgent) == 0) {
 			s.noMoreRepeats()
@@ -57,24 +72,38 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 		}
 		defer func() { _ = link.Close() }()
 		s.reconnected(link.SessionPresent)
-		all = append(all, &connection{
+		c := &connection{
 			session: s, brokerLink: link, turn: t, plan: p, inForce: inForce, quiet: make(chan struct{}),
-			answers: make(chan packets.Packet, maxTopics+1), strays: map[int]bool{},
-		})
+			answers: make(chan packets.Packet, maxPastTopics+1), strays: map[int]bool{}, known: notes,
+		}
+		if !s.former {
+			c.wanted = t.topics.subscriptions(s.urgent, link.hasSubscriptionIDs())
+		} else if link.SessionPresent {
+			c.wanted = t.remainder(&notes, s.urgent, link.hasSubscriptionIDs())
+		}
+		all = append(all, c)
 	}
 	t.cutOff.Store(false)
 	running, fail := context.WithCancelCause(ctx)
-	var workers sync.WaitGroup
 	for _, c := range all {
 		c.after = slices.DeleteFunc(slices.Clone(all), func(other *connection) bool {
 			return c.former || !other.former || !other.SessionPresent || c.urgent && !other.urgent
 		})
-		workers.Go(func() { c.serve(running, fail) })
+		c.hangUp = inBackground(running, func(ctx context.Context) {
+			c.serve(ctx, func(err error) {
+				if ctx.Err() == nil {
+					fail(err)
+				}
+			})
+		})
 	}
 	if err := t.subscribe(running, all); err != nil {
 		fail(err)
 	}
-	workers.Wait()
+	<-running.Done()
+	for _, c := range all {
+		c.hangUp()
+	}
 	fail(nil)
 	return true, context.Cause(running)
 }
@@ -149,7 +178,9 @@ func (c *connection) readAll(ctx context.Context) error {
 		}
 		switch packet := packet.(type) {
 		case *arrival:
-			if early = append(early, packet); packet.qos > 0 {
+			if c.isLeftBehind(packet) {
+				break
+			} else if early = append(early, packet); packet.qos > 0 {
 				c.arrivals.Add(1)
 			}
 		case *packets.Suback:
@@ -201,9 +232,9 @@ func (c *connection) answer(packet packets.Packet) {
 
 // take hands a message to an outbox, if it is wanted.
 func (c *connection) take(ctx context.Context, a *arrival) {
-	t, from := c.turn, source{c.urgent, c.hasSubscriptionIDs(), c.caughtUp.Load(), c.former}
+	t, from := c.turn, source{c.urgent, c.hasSubscriptionIDs(), c.caughtUp.Load(), c.former, c.othersTopics()}
 	wanted := matchesAny(t.topics.all(), a.topic)
-	if wanted && !c.former && c.plan.isStray(a, from) && isClosed(c.inForce) {
+	if wanted && !c.former && t.successor == nil && c.plan.isStray(a, from) && isClosed(c.inForce) {
 		c.endStrays(a)
 	}
 	if a.qos == 0 {
@@ -214,8 +245,27 @@ func (c *connection) take(ctx context.Context, a *arrival) {
 	for !wanted && !c.plan.knows(a, from) && !t.hasAccepted.Load() && t.stopping.Err() == nil && pause(ctx, retryGap) {
 	}
 	if t.stopping.Err() == nil && ctx.Err() == nil { // or else the broker keeps it, and all that follow
-		c.deliveries.take(a, func() *message { return t.judge(c.plan, a, from) })
+		c.deliveries.take(a, func() *message {
+			if !from.withIDs && c.former && matchesAny(c.known.Emptied, a.topic) { // another session has it too
+				return &message{progress: progress{Accepted: true}}
+			}
+			return t.judge(c.plan, a, from)
+		})
 	}
+}
+
+// othersTopics are those whose readings may be owed to somebody else. Only --session says that a bridge is the same one
+// with other topics. Without it, a topic that has gone from here may have moved to another bridge.
+func (c *connection) othersTopics() []string {
+	switch {
+	case c.former:
+		return c.known.Topics
+	case c.turn.successor != nil:
+		return c.turn.successor.Topics
+	case !c.known.Named && c.hasSubscriptionIDs() && !c.caughtUp.Load():
+		return c.known.Filters
+	}
+	return nil
 }
 
 // judge makes an update of a message, or one that is marked as accepted if it is left out.
@@ -223,7 +273,7 @@ func (r *mqttRun) judge(p *plan, a *arrival, from source) *message {
 	leftOut := &message{progress: progress{Accepted: true}}
 	if !p.owns(a, from) {
 		return leftOut
-	} else if mayBeAnothers := from.former && from.withIDs; !mayBeAnothers && !matchesAny(r.topics.all(), a.topic) { // as when a bridge is split in two
+	} else if mayBeAnothers := from.former && from.withIDs || matchesAny(from.others, a.topic); !mayBeAnothers && !matchesAny(r.topics.all(), a.topic) { // as when a bridge is split in two
 		if from.withIDs || !matchesAny(r.topics.filters(), a.topic) {
 			r.count(1, "left out a message on %.100q, which is not among this bridge's topics", a.topic)
 		}

@@ -19,12 +19,10 @@ const (
 	quietTime = 250 * time.Millisecond
 	// backlogPatience is how long a change of topics waits for the sessions' backlogs to be read.
 	backlogPatience = 5 * time.Second
-	// emptyTime is how long a former session must stay empty before it is forgotten.
-	emptyTime = 30 * time.Second
 )
 
 // subscribe brings the sessions to the present topics. New subscriptions come before old ones end, so that no
-// message falls between them. It then forgets each former session that is empty.
+// message falls between them. It then lets each former session go, once that is empty.
 func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 	var had []string // filters whose retained messages have been published
 	changing := false
@@ -47,10 +45,9 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 		cancel()
 	}
 	for _, c := range all {
-		if c.caughtUp.Store(!c.SessionPresent); !c.former {
-			if err := c.subscribe(ctx, had); err != nil {
-				return err
-			}
+		c.caughtUp.Store(!c.SessionPresent)
+		if err := c.subscribe(ctx, had); err != nil {
+			return err
 		}
 	}
 	for _, c := range slices.Backward(all) {
@@ -65,13 +62,15 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 	})
 	close(all[0].inForce)
 	t.announce(all)
+	defer inBackground(ctx, func(ctx context.Context) { t.emptyFormer(ctx, all) })()
 	for !isCaughtUp(all) {
 		if !pause(ctx, quietTime) {
 			return nil
 		}
 	}
 	t.revise(func(n *sessionNotes) { n.CaughtUp = &t.topics })
-	t.forgetFormer(ctx, all)
+	t.noteReturned()
+	<-ctx.Done()
 	return nil
 }
 
@@ -101,27 +100,19 @@ func (t *turn) announce(all []*connection) {
 	}
 }
 
-func (c *connection) subscriptions() []subscription {
-	if c.former {
-		return nil
-	}
-	return c.plan.subscriptions(c.urgent, c.hasSubscriptionIDs())
-}
-
 // without takes this session's own filters out of a list.
 func (c *connection) without(filters []string) []string {
-	own := c.subscriptions()
 	return slices.DeleteFunc(slices.Clone(filters), func(filter string) bool {
-		return slices.ContainsFunc(own, func(s subscription) bool { return s.Filter == filter })
+		return slices.ContainsFunc(c.wanted, func(s subscription) bool { return s.Filter == filter })
 	})
 }
 
 func (c *connection) subscribe(ctx context.Context, had []string) error {
-	wanted := c.subscriptions()
+	wanted := c.wanted
 	var requests []io.WriterTo
 	for i, s := range wanted {
 		options := packets.SubOptions{Topic: s.Filter, QoS: 1, RetainHandling: retainedOnlyIfNew}
-		if coveredByAny(had, s.Filter) {
+		if c.former || coveredByAny(had, s.Filter) {
 			options.RetainHandling = neverRetained
 		}
 		request := &packets.Subscribe{PacketID: uint16(firstSubscribePacket + i), Properties: new(packets.Properties), Subscriptions: []packets.SubOptions{options}}
@@ -133,7 +124,7 @@ func (c *connection) subscribe(ctx context.Context, had []string) error {
 		answer, _ := packet.(*packets.Suback)
 		if answer == nil || len(answer.Reasons) != 1 || int(answer.PacketID-firstSubscribePacket) >= len(wanted) {
 			return errMalformed
-		} else if answer.Reasons[0] != 1 {
+		} else if answer.Reasons[0] != 1 && !c.former {
 			return refusal{fmt.Errorf("the broker will not give %q at QoS 1: %s", wanted[answer.PacketID-firstSubscribePacket].Filter, answer.Reason(0))}
 		}
 		return nil
@@ -141,7 +132,7 @@ func (c *connection) subscribe(ctx context.Context, had []string) error {
 }
 
 func (c *connection) unsubscribe(ctx context.Context) error {
-	past := c.without(c.notes.Filters)
+	past := c.without(c.known.Filters)
 	if !c.SessionPresent || len(past) == 0 {
 		return nil
 	}
@@ -196,21 +187,5 @@ func (c *connection) awaitCatchingUp(ctx context.Context) {
 			c.caughtUp.Store(true)
 			return
 		}
-	}
-}
-
-// forgetFormer leaves the sessions themselves to expire, with no subscription.
-func (t *turn) forgetFormer(ctx context.Context, all []*connection) {
-	if len(t.former) == 0 || !pause(ctx, emptyTime) {
-		return
-	}
-	for _, notes := range t.former {
-		isBusy := func(c *connection) bool { return c.notes == notes && !c.isIdle() }
-		for slices.ContainsFunc(all, isBusy) || t.outbox.hasSpoolsOf(notes.lease()) {
-			if !pause(ctx, quietTime) {
-				return
-			}
-		}
-		_ = t.disk.Remove(notes.lease() + notesSuffix) // if it stays, the next turn finds the session empty too
 	}
 }

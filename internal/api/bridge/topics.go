@@ -33,6 +33,10 @@ func matchesAny(filters []string, topic string) bool {
 	})
 }
 
+func overlapping(filters []string, filter string) []string {
+	return slices.DeleteFunc(slices.Clone(filters), func(other string) bool { return !matchesAny([]string{other}, filter) })
+}
+
 // coveredByAny reports whether one of the filters asks for all that the other does.
 func coveredByAny(filters []string, narrow string) bool {
 	return slices.ContainsFunc(filters, func(filter string) bool {

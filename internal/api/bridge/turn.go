@@ -17,30 +17,38 @@ const longestRetryGap = 8 * time.Second
 // turn is a time in which a bridge has the lease of its sessions.
 type turn struct {
 	*mqttRun
-	site     string
-	notes    *heldNotes
-	former   []*heldNotes // of sessions that it empties
-	outbox   *outbox
-	sessions []*session // the urgent one, the ordinary one, and then the same for each of former
-	stopping context.Context
-	stoodBy  bool // before this turn
+	site          string
+	notes         *heldNotes
+	former        []*heldNotes // of sessions that it has yet to empty
+	cession       string       // for what it leaves in those
+	lenders       []*heldNotes // of sessions at other addresses, whose spools it has
+	borrowed      []*message   // from those
+	outbox        *outbox
+	sessions      []*session // the urgent one, the ordinary one, and then the same for each of former
+	stopping      context.Context
+	unmarkRunning func()
+	stoodBy       bool // before this turn
 
 	renewed time.Time
+	latest  atomic.Pointer[survey] // that found a post
 	// accepting is whether the post was, when last asked, and hasAccepted whether it has been in this turn.
 	accepting, hasAccepted atomic.Bool
 	hasNamesake            atomic.Bool
 	cutOff                 atomic.Bool // from the broker, since it last had a connection
-	noting                 sync.Mutex  // guards the notes once the sessions run
+	noting                 sync.Mutex  // guards the notes, former and lenders once the sessions run
 }
 
 // open takes up what earlier turns have left, and returns those of its messages that the mesh may not have.
 func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 	all := append([]*heldNotes{t.notes}, t.former...)
 	var groups []string
-	for _, notes := range all {
+	for _, notes := range slices.Concat(all, t.lenders) {
 		groups = append(groups, notes.lease())
 	}
-	t.outbox = t.newOutbox(append(groups, t.notes.Inherited...)...)
+	t.outbox = t.newOutbox(groups...)
+	for name := range t.notes.Returned {
+		t.outbox.foreign[name] = true
+	}
 	t.outbox.spillFrom = 4 * outboxRoom // never, since the broker can keep the rest
 	_ = t.outbox.learn(s)               // it has no other site yet
 	var saved []*message
@@ -50,17 +58,27 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 		saved = append(saved, more...)
 	}
 	slices.SortFunc(saved, byArrival)
-	t.revise(func(n *sessionNotes) {
-		n.Inherited = slices.DeleteFunc(n.Inherited, func(group string) bool { return !t.outbox.hasSpoolsOf(group) })
-	})
+	var own []*message
+	for _, m := range saved {
+		if m.borrowed = t.isBorrowed(m.spool); m.borrowed {
+			t.borrowed = append(t.borrowed, m)
+		} else {
+			own = append(own, m)
+		}
+	}
 	for _, notes := range all {
 		for _, urgent := range []bool{true, false} {
 			d := newDeliveries(sessionName(notes.Session, urgent), t.outbox, saved)
 			t.sessions = append(t.sessions, &session{deliveries: d, notes: notes, urgent: urgent, former: notes != t.notes})
 		}
 	}
-	for _, m := range saved {
+	for _, m := range own {
 		if !slices.ContainsFunc(t.sessions, func(s *session) bool { return s.session == m.Delivery.Session }) {
+			t.outbox.disown(m)
+		}
+	}
+	for _, m := range t.borrowed {
+		if time.Since(m.Arrived) > sessionLife {
 			t.outbox.disown(m)
 		}
 	}
@@ -89,6 +107,8 @@ func (t *turn) run(ctx context.Context, s survey) error {
 	workers.Go(func() { o.keepSaving(running) })
 	workers.Go(func() { t.keepTakingOver(running) })
 	workers.Go(func() { fail(t.keepConnected(running)) })
+	workers.Go(func() { fail(t.watchFolder(running)) })
+	workers.Go(func() { t.giveBack(running) })
 	workers.Go(func() {
 		defer review.stop()
 		fail(o.publish(running, func(s survey) (bool, error) {
@@ -103,6 +123,7 @@ func (t *turn) run(ctx context.Context, s survey) error {
 	}
 	fail(nil)
 	workers.Wait()
+	t.restoreNotes()
 	if err := o.close(); errors.Is(context.Cause(running), context.Canceled) {
 		return err
 	}
@@ -114,7 +135,7 @@ func (t *turn) keepConnected(ctx context.Context) error {
 	for gap := retryGap; ctx.Err() == nil; pause(ctx, gap) {
 		began := time.Now()
 		linked, err := t.useBroker(ctx)
-		if errors.As(err, new(refusal)) {
+		if errors.As(err, new(refusal)) || errors.Is(err, errNewTurn) {
 			return err
 		} else if ctx.Err() != nil {
 			break
@@ -126,7 +147,7 @@ func (t *turn) keepConnected(ctx context.Context) error {
 		if !linked {
 			continue
 		}
-		if t.cutOff.Store(true); t.hasNamesake.Load() {
+		if t.cutOff.Store(true); t.hasNamesake.Load() || t.successor != nil {
 			return errNewTurn
 		}
 		// A post that is cut off may have been replaced, and this must not snatch the session back from its successor's bridge.
@@ -137,9 +158,11 @@ func (t *turn) keepConnected(ctx context.Context) error {
 }
 
 // revise changes the notes of the present sessions, and saves them.
-func (t *turn) revise(change func(*sessionNotes)) {
+func (t *turn) revise(change func(*sessionNotes)) { t.reviseNotes(t.notes, change) }
+
+func (t *turn) reviseNotes(notes *heldNotes, change func(*sessionNotes)) {
 	t.noting.Lock()
 	defer t.noting.Unlock()
-	change(&t.notes.sessionNotes)
-	_ = t.saveNotes(t.notes) // it tells of a failure itself
+	change(&notes.sessionNotes)
+	_ = t.saveNotes(notes) // it tells of a failure itself
 }

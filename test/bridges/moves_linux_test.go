@@ -1,0 +1,188 @@
+package bridges
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/testkit/longtest"
+	"tidecast/internal/testkit/programtest"
+)
+
+// with starts a bridge, whose flags are one text.
+func (s mqttSite) with(flags string) *process { return s.subscribe(strings.Fields(flags)...) }
+
+// stopWithSaved leaves readings in a bridge's spool, and unconfirmed at its broker.
+func (s mqttSite) stopWithSaved(bridge *process, topic string, first, last int) {
+	back := s.without(1)
+	s.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
+	s.broker.send(topic, first, last)
+	s.broker.send("unkept", 1, 1, "-q", "0")
+	bridge.await("is sent at QoS 0") // so it has read the others
+	bridge.stop(syscall.SIGTERM)
+	back()
+}
+
+func TestATopicThatMovesToAnotherBridgeCostsNoReadingOnAny(t *testing.T) {
+	begin(t)
+	for name, c := range map[string]struct {
+		before, first, second string
+		long                  bool
+	}{
+		"the bridge is split":            {"--topic a/# --topic b/#", "--topic a/#", "--topic b/#", false},
+		"an urgent topic moves":          {"--topic b/# --urgent-topic a/#", "--urgent-topic a/#", "--topic b/#", true},
+		"a part of a wide topic moves":   {"--topic +/1", "--topic a/#", "--topic b/#", true},
+		"the first has another folder":   {"--topic a/# --topic b/#", "--topic a/# --state OTHER", "--topic b/#", true},
+		"the second has another folder":  {"--topic +/1", "--topic a/#", "--topic b/# --state OTHER", true},
+		"the stopped bridge is the same": {"--topic b/# --topic a/2", "--topic a/#", "--topic b/# --topic a/2", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if t.Parallel(); c.long {
+				longtest.Only(t)
+			}
+			s, folders := startMQTTSite(t), strings.NewReplacer("OTHER", t.TempDir())
+			s.with(c.before).stop(syscall.SIGTERM)
+			waited := 0
+			if !strings.Contains(c.before, "a/2") {
+				waited = 10
+				s.broker.send("a/1", 1, waited)
+			}
+			s.broker.send("b/1", 1, 10)
+			first := s.with(folders.Replace(c.first))
+			s.broker.send("b/1", 11, 20)
+			s.expectOnce("a/1", waited)
+			first.await("has been emptied")
+			s.broker.send("b/1", 21, 30)
+			s.expectOnce("a/1", waited+1)
+			if got := s.readings("b/1"); len(got) != 10 {
+				t.Errorf("a bridge without the topic published %v", got)
+			}
+			s.with(folders.Replace(c.second))
+			s.expectOnce("b/1", 30)
+			s.expectOnce("a/1", waited+2)
+		})
+	}
+}
+
+func TestABridgeThatGainsARunningOnesTopicTakesItAtOnceAndOnlyOnce(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	both := s.with("--topic a/# --topic b/#")
+	gainer := s.with("--topic b/#")
+	both.stop(syscall.SIGTERM)
+	s.with("--topic a/#")
+	gainer.await(`(?s)subscribed.*subscribed`)
+	s.broker.send("b/1", 1, 10)
+	s.expectOnce("b/1", 10)
+	gainer.stop(syscall.SIGTERM)
+	gainer.again()
+	s.expectOnce("b/1", 11)
+	s.expectOnce("a/1", 0)
+}
+
+func TestWhatWaitedOnATopicThatASessionHasLostIsPublished(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic gauges/# --urgent-topic orders/#").stop(syscall.SIGTERM)
+	s.broker.send("orders/1", 1, 10)
+	s.with("--topic gauges/#")
+	s.with("--urgent-topic orders/#")
+	s.repeats("orders/1", 10)
+	s.expectOnce("orders/1", 10)
+}
+
+func TestOtherTopicsAndAnotherFolderAtOnceLeaveNothingBehind(t *testing.T) {
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic gauges/#").stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 10)
+	s.with("--topic gauges/# --topic pumps/# --state " + t.TempDir())
+	s.expectOnce("gauges/4", 10)
+}
+
+func TestWhatWasSavedUnderAnotherAddressGoesWhenABridgeGoesBackToAnEarlierOne(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	earlier := s.broker
+	s.with("--topic #").stop(syscall.SIGTERM)
+	s.broker = startBroker(t)
+	s.stopWithSaved(s.with("--topic #"), "gauges/4", 1, 100)
+	s.broker.stop(syscall.SIGKILL)
+	s.broker = earlier
+	s.with("--topic #")
+	s.expectOnce("gauges/4", 100)
+}
+
+func TestWhatASecondBrokersBridgeHasSentForTheFirstsDoesNotComeAgain(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	first := s.with("--topic #")
+	s.stopWithSaved(first, "gauges/4", 1, 100)
+	s.with("--topic # --broker " + startBroker(t).address)
+	s.repeats("gauges/4", 100)
+	first.again()
+	s.expectOnce("gauges/4", 100)
+}
+
+func TestAFolderThatIsDeletedUnderABridgeIsWrittenAgain(t *testing.T) {
+	begin(t)
+	r := startRow(t)
+	stream := r.follow()
+	bridge, address := r.cotIn()
+	back, sender := r.without(1), dial(t, "tcp", address)
+	r.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
+	write(t, sender, marker(1), marker(2))
+	isSaved := func() bool {
+		spools, _ := filepath.Glob(filepath.Join(r.state, "*.spool"))
+		data, _ := os.ReadFile(strings.Join(spools, ""))
+		return strings.Contains(string(data), `uid="marker-2"`)
+	}
+	eventually(t, "a spool", isSaved)
+	if err := os.Rename(r.state, filepath.Join(t.TempDir(), "bin")); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the spool again", isSaved)
+	bridge.stop(syscall.SIGKILL)
+	back()
+	bridge.again()
+	expectMarkersOnce(t, stream, 2)
+}
+
+func TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	broker, r := startBroker(t), &row{t: t, program: programtest.Inside(), site: filepath.Join(t.TempDir(), "site")}
+	run(t, r.program, "site", "init", "--dir", r.site, "--tablets", "5")
+	run(t, r.program, "site", "spare", "--dir", r.site, "tablet-3")
+	var peer []string
+	var middle *process
+	for i, name := range strings.Fields("post tablet-1 tablet-2 tablet-3 tablet-4 tablet-5") {
+		udp, http := newAddress(), newAddress()
+		r.http = append(r.http, http)
+		start(t, r.program, append([]string{"node", filepath.Join(r.site, name), "--listen", udp, "--http", http, "--no-discovery"}, peer...)...)
+		if i == 2 {
+			way := newAddress()
+			middle, udp = start(t, r.program, "throttle", way, udp, "--rate", "1000"), way
+		}
+		peer = []string{"--peer", udp}
+	}
+	r.post, r.far, r.state = r.http[0], r.http[5], t.TempDir()
+	r.await(5, "the far end to hear of the post", func(s tidecast.Status) bool { return !s.NeverCurrent })
+	s := mqttSite{r, broker, r.follow()}
+	old := s.with("--session s --topic gauges/#")
+	middle.stop(syscall.SIGKILL)
+	r.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
+	run(t, r.program, "promote", "--node", r.http[3])
+	s.with("--session s --topic gauges/# --topic pumps/# --node " + r.http[3] + " --state " + t.TempDir())
+	old.await("standing by")
+	s.broker.send("pumps/1", 1, 50)
+	s.expectOnce("pumps/1", 50)
+	s.expectOnce("gauges/4", 0)
+}
