@@ -212,6 +212,39 @@ func TestABacklogLargerThanMemoryWaitsOnDiskAndAnEmergencyPassesIt(t *testing.T)
 	}
 }
 
+func TestAFullBridgeAnswersPingsTakesEmergenciesAndCountsTheRest(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	r := startRow(t)
+	if err := syscall.Mount("tmpfs", r.state, "tmpfs", 0, "size=4m"); err != nil {
+		t.Skip("no small disk can be mounted: ", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(r.state, syscall.MNT_DETACH) })
+	stream := r.follow()
+	bridge, address := r.cotIn()
+	back, sender := r.without(1), dial(t, "tcp", address)
+	r.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
+	const drawings = 2400
+	go func() {
+		for n := range drawings {
+			_, _ = io.WriteString(sender, event(fmt.Sprint("marker-", n), "u-d-f", time.Hour, strings.Repeat(" ", 60_000))) // what is missing fails the test
+		}
+	}()
+	bridge.await("senders must wait")
+	bridge.await("cannot write")
+	write(t, dial(t, "udp", address), event("datagram", "u-d-f", time.Hour, ""))
+	bridge.await(`lost event "datagram"`)
+	other := dial(t, "tcp", address)
+	write(t, other, event("boat-7-9-1-1", "b-a-o-tbl", 10*time.Second, `<emergency type="911 Alert"/>`))
+	awaitPong(t, other)
+	back()
+	r.await(3, "every event", func(s tidecast.Status) bool { return s.Delivered > drawings })
+	expectMarkersOnce(t, stream, drawings)
+	if before, _, came := strings.Cut(stream.String(), "911 Alert"); !came || strings.Count(before, "\n") > drawings/2 {
+		t.Errorf("the emergency came behind %d of %d", strings.Count(before, "\n"), drawings)
+	}
+}
+
 func TestEmergenciesAndChatPassAndNewerPositionsReplaceOlder(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

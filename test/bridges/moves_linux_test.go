@@ -1,9 +1,13 @@
 package bridges
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -185,4 +189,69 @@ func TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy(t *testing.T) {
 	s.broker.send("pumps/1", 1, 50)
 	s.expectOnce("pumps/1", 50)
 	s.expectOnce("gauges/4", 0)
+}
+
+// withoutAcknowledgements is a way to a broker on which, once deaf is set, nothing more that the bridge sends gets through.
+func withoutAcknowledgements(t *testing.T, to string) (address string, deaf *atomic.Bool) {
+	address, deaf = newAddress(), new(atomic.Bool)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				return
+			}
+			go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
+			go func() {
+				defer func() { _ = far.Close() }()
+				for data := make([]byte, 4096); ; {
+					if n, err := near.Read(data); err != nil {
+						return
+					} else if !deaf.Load() {
+						_, _ = far.Write(data[:n])
+					}
+				}
+			}()
+		}
+	}()
+	return address, deaf
+}
+
+func TestASuccessorPublishesNoReadingThatWasOnItsWay(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	for _, earlier := range []int{0, 3} {
+		t.Run(fmt.Sprint(earlier, " equal readings were confirmed before"), func(t *testing.T) {
+			t.Parallel()
+			s := startMQTTSite(t)
+			way, deaf := withoutAcknowledgements(t, s.broker.address)
+			send := func(count, total int) {
+				s.broker.sendLines("level", strings.Repeat("3.2\n", count))
+				eventually(t, "the levels", func() bool { return strings.Count(s.stream.String(), `"3.2"`) >= total })
+			}
+			first := s.with("--topic # --broker " + way)
+			if earlier > 0 {
+				send(earlier, earlier)
+				first.stop(syscall.SIGTERM)
+				first = s.with("--topic # --broker " + way)
+			}
+			deaf.Store(true)
+			send(2, earlier+2)
+			s.nodes[0].signal(syscall.SIGSTOP)
+			s.broker.sendLines("level", "3.2\n") // which no post ever has
+			first.stop(syscall.SIGKILL)
+			s.nodes[0].stop(syscall.SIGKILL)
+			s.nodes[0].again()
+			s.with("--topic # --state " + t.TempDir())
+			s.broker.sendLines("level", "end\n")
+			eventually(t, "the end", func() bool { return strings.Contains(s.stream.String(), `"end"`) })
+			if got := strings.Count(s.stream.String(), `"3.2"`); got != earlier+3 {
+				t.Errorf("%d readings came as %d", earlier+3, got)
+			}
+		})
+	}
 }

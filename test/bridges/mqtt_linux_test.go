@@ -55,9 +55,12 @@ func (s mqttSite) expectOnce(topic string, sent int) {
 	}
 }
 
-// takings counts the connections to an ordinary session.
+// takings counts the connections to an ordinary session, or to its urgent one if that has had more.
 func (b *broker) takings() int {
-	return len(regexp.MustCompile(` as tidecast[[:xdigit:]]+ `).FindAllString(b.printed.String(), -1))
+	count := func(suffix string) int {
+		return len(regexp.MustCompile(` as tidecast[[:xdigit:]]+`+suffix+` `).FindAllString(b.printed.String(), -1))
+	}
+	return max(count(""), count("-urgent"))
 }
 
 func (s mqttSite) awaitWaiting() {
@@ -168,8 +171,6 @@ func TestASparesBridgeTakesOverWhenItIsPromoted(t *testing.T) {
 	second := s.bridge("mqtt", "--broker", broker.address, "--topic", "#", "--state", t.TempDir(), "--node", r.http[2])
 	second.await("standing by")
 	s.expectOnce("gauges/4", 0)
-	// A reading is delivered a moment before it is accepted. Once a later update is, it is no longer on its way.
-	run(t, r.program, "publish", "--node", r.post, "later")
 	back := s.without(1)
 	s.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
 	broker.send("gauges/4", 2, 100)

@@ -3,6 +3,8 @@ package bridge
 import (
 	"slices"
 	"sync"
+
+	"tidecast"
 )
 
 // delivery is how a broker names a message until it is acknowledged.
@@ -42,6 +44,9 @@ type deliveries struct {
 	// inheriting says that this connection began with repeats of which nothing is known here. inherited are those that are withheld.
 	inheriting bool
 	inherited  []*message
+	// found is the bookmark that the broker had before this connection, and inheritedUnder the same if it held for those.
+	found, inheritedUnder bookmark
+	lastAccepted          tidecast.Cursor // of any that has been acknowledged
 }
 
 func newDeliveries(session string, o *outbox, saved []*message) *deliveries {
@@ -106,6 +111,9 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 	if a.again {
 		m = d.recall(name)
 		d.inheriting = m == nil && (d.inheriting || d.last == delivery{})
+		if d.inheriting && d.last == (delivery{}) && len(d.inherited) == 0 && d.found.Next == a.packetID {
+			d.inheritedUnder = d.found
+		}
 	} else {
 		d.reusesIDs = d.reusesIDs || a.packetID <= d.lastID && d.lastID < mqttWindow/2
 		d.lastID, d.inheriting = a.packetID, false
@@ -130,6 +138,19 @@ func (d *deliveries) inheritance() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return len(d.inherited)
+}
+
+func (d *deliveries) setBookmark(b bookmark) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.found = b
+}
+
+func (d *deliveries) takeBookmark() (b bookmark) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b, d.inheritedUnder = d.inheritedUnder, bookmark{}
+	return b
 }
 
 func (d *deliveries) takeInheritance() (inherited []*message) {

@@ -3,6 +3,8 @@ package bridge
 import (
 	"cmp"
 	"time"
+
+	"tidecast"
 )
 
 // bookkeeping is roughly what a message costs beside its body.
@@ -31,13 +33,16 @@ type message struct {
 	// Link is the mark that it gets if it passes an earlier delivery. It is zero if it can have none.
 	Link uint64 `json:"link,omitzero"`
 
-	spool   *spool
-	place   extent // of its record, once that is saved
-	size    int    // of its body
-	changed bool   // since it was last saved
+	spool *spool
+	place extent // of its record, once that is saved
+	size  int    // of its body
+	// acceptedAt is its place in the stream, if this run has heard that.
+	acceptedAt tidecast.Cursor
+	changed    bool // since it was last saved
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
 	borrowed        bool // it came by another address, so this broker cannot say that it will not come again
+	orphan          bool // it waits here, and no session will acknowledge it
 	withheld        bool // from being offered, while it is found out whether another bridge has published it
 }
 

@@ -39,7 +39,13 @@ func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
 	ask, hangUp := t.visitBroker(ctx)
 	defer hangUp()
 	unheld := t.unheldFormer()
-	for _, content := range ask(asking) {
+	kept := ask(asking)
+	for _, s := range t.sessions {
+		var b bookmark
+		_ = json.Unmarshal(kept[bookmarkTopic(t.site, s.session)], &b) // there may be none
+		s.setBookmark(b)
+	}
+	for _, content := range kept {
 		var found sessionNotes
 		if json.Unmarshal(content, &found) != nil || !found.isSound() {
 			continue
@@ -66,7 +72,9 @@ func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
 			n.Term, n.Post = post.Term, post.Name
 		}
 	})
-	ask(t.copiesOf(append([]*heldNotes{t.notes}, former...)...)...)
+	if echoes := ask(t.copiesOf(append([]*heldNotes{t.notes}, former...)...)...); len(echoes) > 0 {
+		t.brokerKeepsNotes.Store(true)
+	}
 	return nil
 }
 
@@ -123,16 +131,17 @@ func (t *turn) copiesOf(list ...*heldNotes) (copies []io.WriterTo) {
 	return copies
 }
 
-// visitBroker makes a connection that leaves no session. ask sends packets, and returns the payloads that come before the broker
+// visitBroker makes a connection that leaves no session. ask sends packets, and returns by topic the payloads that come before the broker
 // has shown that it has read them. After any failure it does nothing: the sessions' own connections tell of those that matter.
-func (t *turn) visitBroker(ctx context.Context) (ask func(...io.WriterTo) [][]byte, hangUp func()) {
+func (t *turn) visitBroker(ctx context.Context) (ask func(...io.WriterTo) map[string][]byte, hangUp func()) {
 	ctx, cancel := context.WithTimeout(ctx, notesTime)
 	link, err := t.address.connectFor(ctx, 0, t.session(t.site)+notesClient, t.User, t.Password)
 	if err != nil {
-		return func(...io.WriterTo) [][]byte { return nil }, cancel
+		return func(...io.WriterTo) map[string][]byte { return nil }, cancel
 	}
 	context.AfterFunc(ctx, func() { _ = link.Close() })
-	ask = func(list ...io.WriterTo) (payloads [][]byte) {
+	ask = func(list ...io.WriterTo) (payloads map[string][]byte) {
+		payloads = map[string][]byte{}
 		// The second ping is for a broker that sends retained messages a moment after it has answered.
 		for range 2 {
 			number, err := link.ping(list...)
@@ -141,7 +150,7 @@ func (t *turn) visitBroker(ctx context.Context) (ask func(...io.WriterTo) [][]by
 				if packet, err = link.read(); err != nil {
 					return payloads
 				} else if a, ok := packet.(*arrival); ok {
-					payloads = append(payloads, a.payload)
+					payloads[a.topic] = a.payload
 				}
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"tidecast"
 )
 
 const (
@@ -48,6 +50,9 @@ type outbox struct {
 	unoffered []*message
 	held      int // messages that the mesh has not accepted
 	memory    int // of those
+	// orphans counts those that no session will acknowledge, and orphansAt is the place of the last that was accepted.
+	orphans   int
+	orphansAt tidecast.Cursor
 }
 
 func (b *Bridge) newOutbox(groups ...string) *outbox {
@@ -110,6 +115,13 @@ func (o *outbox) hold(m *message) {
 	if m.Link != 0 {
 		o.unoffered = append(o.unoffered, m)
 	}
+	o.noteOrphan(m)
+}
+
+func (o *outbox) noteOrphan(m *message) {
+	if !m.orphan && !m.Accepted && (m.Disowned || m.borrowed) {
+		m.orphan, o.orphans = true, o.orphans+1
+	}
 }
 
 func (o *outbox) setBody(m *message, body []byte) {
@@ -129,6 +141,9 @@ func (o *outbox) touch(m *message) {
 func (o *outbox) finish(m *message) {
 	o.setBody(m, nil)
 	o.held, o.memory, m.Accepted = o.held-1, o.memory-indexCost, true
+	if m.orphan {
+		o.orphans--
+	}
 	if o.advance(m); o.partner != nil && len(o.partner.queue.parked) > 0 {
 		wake(o.partner.work)
 	}
@@ -156,6 +171,7 @@ func (o *outbox) disown(list ...*message) {
 	for _, m := range list {
 		if m.isAtBroker() {
 			m.Disowned = true
+			o.noteOrphan(m)
 			o.advance(m)
 		}
 	}

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -45,18 +46,33 @@ func (r *review) isDone(ctx context.Context, s survey) bool {
 	}
 }
 
-func (r *review) run(ctx context.Context, s survey) {
+// findIn returns the saved messages that are among these updates.
+func (r *review) findIn(updates iter.Seq[tidecast.Update]) (found []*message) {
 	wanted := map[uint64][]*message{}
 	for _, m := range r.saved {
 		hash := xxhash.Sum64(m.Body)
 		wanted[hash] = append(wanted[hash], m)
 	}
-	var found []*message
-	readBack(ctx, s.post, r.after, min(s.status.Delivered, r.after.Seq+mostReviewed), func(u tidecast.Update) bool {
-		if hash := xxhash.Sum64(withoutMark(u.Body)); len(wanted[hash]) > 0 {
-			found, wanted[hash] = append(found, wanted[hash][0]), wanted[hash][1:]
+	lastArrival, ownTerm := r.saved[len(r.saved)-1].Arrived, uint32(0)
+	for u := range updates {
+		if !u.Time.After(lastArrival) {
+			ownTerm = u.Cursor.Term.Count
 		}
-		return len(found) < len(r.saved)
+		// The third release noted no place in the stream, so an equal reading of any age could pass for one of its own.
+		// Unless this bridge has stood by for another, only a later post's updates count.
+		isLater := r.stoodBy || u.Time.After(lastArrival) && u.Cursor.Term.Count > ownTerm && !u.Recovered
+		if hash := xxhash.Sum64(withoutMark(u.Body)); len(wanted[hash]) > 0 && (isLater || !wanted[hash][0].Delivery.Lone) {
+			if found, wanted[hash] = append(found, wanted[hash][0]), wanted[hash][1:]; len(found) == len(r.saved) {
+				break
+			}
+		}
+	}
+	return found
+}
+
+func (r *review) run(ctx context.Context, s survey) {
+	found := r.findIn(func(see func(tidecast.Update) bool) {
+		readBack(ctx, s.post, r.after, min(s.status.Delivered, r.after.Seq+mostReviewed), see)
 	})
 	for len(found) > 0 && slices.ContainsFunc(r.sessions, func(s *session) bool { return !s.hasResumed() }) {
 		if !pause(ctx, saveGap) {

@@ -231,6 +231,9 @@ func (o *outbox) report(kind laneKind, a tidecast.Attempt) {
 		o.feeds[kind].given--
 		m := o.queue.accept(kind, a.Waited)
 		if o.finish(m); m.Delivery != (delivery{}) {
+			if m.acceptedAt = a.Cursor; m.orphan {
+				o.orphansAt = laterOf(o.orphansAt, a.Cursor)
+			}
 			o.facts.merge(spoolFacts{Seen: a.Cursor})
 		}
 	} else if o.queue.lanes[kind].window = leastWindow; a.RetryAfter > 0 && a.Reason != context.Canceled.Error() {

@@ -150,7 +150,7 @@ func (c *connection) acknowledge(ctx context.Context) bool {
 	if len(answers) == 0 {
 		return false
 	}
-	if !c.roundTrip(ctx, answers...) {
+	if !c.roundTrip(ctx, append(c.leave(c.bookmarkAfter(len(answers))), answers...)...) {
 		<-ctx.Done() // they must not be sent twice, since their ids may now be those of others
 		return false
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"tidecast"
 )
 
 const (
@@ -45,7 +47,9 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 		cancel()
 	}
 	for _, c := range all {
-		c.caughtUp.Store(!c.SessionPresent)
+		if c.caughtUp.Store(!c.SessionPresent); !c.SessionPresent {
+			_ = c.write(c.leave(bookmark{tidecast.Cursor{Seq: t.latest.Load().delivered}, 1})...) // the next write fails too
+		}
 		if err := c.subscribe(ctx, had); err != nil {
 			return err
 		}

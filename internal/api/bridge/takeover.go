@@ -70,7 +70,18 @@ func (t *turn) takeOver(ctx context.Context, d *deliveries) {
 	if err != nil {
 		return
 	}
-	inherited := d.takeInheritance()
+	mark, inherited := d.takeBookmark(), d.takeInheritance()
+	later := map[uint64]int{}
+	if mark.Next != 0 {
+		reading, cancel := context.WithTimeout(ctx, takeOverTime)
+		readBack(reading, s.post, mark.After, s.delivered, func(u tidecast.Update) bool {
+			if topicField.Match(u.Body) && (!u.Recovered || mark.After.Term.Count > 0 && u.Origin.Compare(mark.After) > 0) {
+				later[xxhash.Sum64(withoutMark(u.Body))]++
+			}
+			return true
+		})
+		cancel()
+	}
 	reading, cancel := context.WithTimeout(ctx, takeOverTime)
 	defer cancel()
 	var latest map[string]uint64
@@ -86,14 +97,14 @@ func (t *turn) takeOver(ctx context.Context, d *deliveries) {
 			latest = found
 		}
 	}
-	t.outbox.dropUpTo(inherited, latest)
+	t.outbox.dropUpTo(inherited, latest, t.outbox.publishedAfter(inherited, later)...)
 }
 
-// dropUpTo lets withheld messages go. It drops each that is its topic's latest update, by its mark, and those of the topic before it.
-func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64) {
+// dropUpTo lets withheld messages go. It drops any that are known to be published, each that is its topic's latest update
+// by its mark, and those of the topic before it.
+func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64, published ...*message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	var published []*message
 	before := map[string][]*message{}
 	for _, m := range inherited {
 		if m.withheld = false; m.Accepted {

@@ -33,6 +33,7 @@ type turn struct {
 	latest  atomic.Pointer[survey] // that found a post
 	// accepting is whether the post was, when last asked, and hasAccepted whether it has been in this turn.
 	accepting, hasAccepted atomic.Bool
+	brokerKeepsNotes       atomic.Bool
 	hasNamesake            atomic.Bool
 	cutOff                 atomic.Bool // from the broker, since it last had a connection
 	noting                 sync.Mutex  // guards the notes, former and lenders once the sessions run
@@ -62,6 +63,7 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 	for _, m := range saved {
 		if m.borrowed = t.isBorrowed(m.spool); m.borrowed {
 			t.borrowed = append(t.borrowed, m)
+			t.outbox.noteOrphan(m)
 		} else {
 			own = append(own, m)
 		}
@@ -82,10 +84,7 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 			t.outbox.disown(m)
 		}
 	}
-	// The third release noted no place in the stream, so an equal reading of any age could pass for one of its own.
-	unaccepted = slices.DeleteFunc(saved, func(m *message) bool {
-		return m.Accepted || m.Delivery.Lone && !t.stoodBy || m.Delivery == (delivery{})
-	})
+	unaccepted = slices.DeleteFunc(saved, func(m *message) bool { return m.Accepted || m.Delivery == (delivery{}) })
 	if len(unaccepted) == 0 {
 		t.outbox.facts.Seen = tidecast.Cursor{Seq: s.status.Delivered}
 	}
