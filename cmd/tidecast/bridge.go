@@ -50,25 +50,25 @@ func asPublishingBridge(cmd *cobra.Command, run func(context.Context, *bridge.Br
 			}
 			b.Spares = append(b.Spares, b.Node.At(address))
 		}
-		if b.StateDir = *state; b.StateDir == "" {
-			if b.StateDir, err = userStateDir(); err != nil {
-				return fmt.Errorf("name a folder with --state: %w", err)
-			}
+		if b.StateDir, err = stateDir(*state); err != nil {
+			return err
 		}
 		return run(ctx, b)
 	})
 }
 
-// userStateDir follows the XDG rules. A service may have no $HOME.
-func userStateDir() (string, error) {
-	if dir := os.Getenv("XDG_STATE_HOME"); dir != "" {
+// stateDir follows the XDG rules if no folder is named. A service may have no $HOME.
+func stateDir(named string) (string, error) {
+	if named != "" {
+		return named, nil
+	} else if dir := os.Getenv("XDG_STATE_HOME"); dir != "" {
 		return filepath.Join(dir, "tidecast"), nil
 	}
 	home := os.Getenv("HOME")
 	if home == "" {
 		self, err := user.Current()
 		if err != nil {
-			return "", err
+			return "", fmt.Errorf("name a folder with --state: %w", err)
 		}
 		home = self.HomeDir
 	}
@@ -129,7 +129,11 @@ event for each uid, and then every new one. The mesh is one way: an alert or a m
 answered with a chat message that says so.`,
 	}
 	port := cmd.Flags().Uint16("port", 8088, "the loopback `port`")
-	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) error {
+	state := cmd.Flags().String("state", "", "note what has been served in this `folder` (default ~/.local/state/tidecast)")
+	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) (err error) {
+		if b.StateDir, err = stateDir(*state); err != nil {
+			notice(cmd, "%v", err) // it serves without one
+		}
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(*port)})
 		if err != nil {
 			return fmt.Errorf("--port: %w", err)

@@ -101,7 +101,7 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 	r, inAddress, outPort := startRow(t), newAddress(), portOf(newAddress())
 	mqtt := r.bridge("mqtt", "--broker", broker.address, "--topic", "gauges/#")
 	cotIn := r.bridge("cot-in", "--listen", inAddress)
-	cotOut := start(t, r.program, "bridge", "cot-out", "--node", r.far, "--port", outPort)
+	cotOut := start(t, r.program, "bridge", "cot-out", "--state", r.state, "--node", r.far, "--port", outPort)
 	mapAddress := start(t, mapProgram, "--node", r.far, "--port", "0", "--state", filepath.Join(t.TempDir(), "map.json")).await(`http://\S+`)
 	tak, stream := start(t, "node", "testdata/tak/client.js", outPort), r.follow()
 	mqtt.await("subscribed")

@@ -313,7 +313,7 @@ func (r *row) takClient(address string) (net.Conn, *output) {
 
 func (r *row) cotOut() (bridge *process, address string) {
 	address = newAddress()
-	bridge = start(r.t, r.program, "bridge", "cot-out", "--node", r.far, "--port", portOf(address))
+	bridge = start(r.t, r.program, "bridge", "cot-out", "--state", r.state, "--node", r.far, "--port", portOf(address))
 	bridge.await("serving")
 	return bridge, address
 }

@@ -255,3 +255,16 @@ func TestASuccessorPublishesNoReadingThatWasOnItsWay(t *testing.T) {
 		})
 	}
 }
+
+func TestABrokerThatNamesClientsAfterTheirUserLosesAndRepeatsNothing(t *testing.T) {
+	begin(t)
+	s, named := startMQTTSite(t), newAddress()
+	s.broker = startBroker(t, "listener "+portOf(named)+" 127.0.0.1", "use_username_as_clientid true")
+	flags := "--topic gauges/# --user post --broker " + named
+	s.with(flags).stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 50)
+	bridge := s.with(flags)
+	if s.expectOnce("gauges/4", 50); strings.Contains(bridge.printed.String(), "retrying") {
+		t.Errorf("its connections ended each other: %s", &bridge.printed)
+	}
+}

@@ -19,7 +19,7 @@ type Bridge struct {
 	Node *client.Client
 	// Spares are other nodes that may become the post. A bridge that publishes turns to whichever is.
 	Spares []*client.Client
-	// StateDir is the folder in which a bridge that publishes keeps what the mesh has yet to accept.
+	// StateDir is the folder in which a bridge that publishes keeps what the mesh has yet to accept, and cot-out what it has served.
 	StateDir string
 	// Notice tells the operator of something.
 	Notice func(text string)

@@ -76,11 +76,6 @@ type readerFunc func([]byte) (int, error)
 func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
 
 func (a brokerAddress) connect(ctx context.Context, session, user, password string) (*brokerLink, error) {
-	return a.connectFor(ctx, sessionLife, session, user, password)
-}
-
-// connectFor asks the broker to keep the session for so long after the connection has ended.
-func (a brokerAddress) connectFor(ctx context.Context, life time.Duration, session, user, password string) (*brokerLink, error) {
 	connection, err := (&net.Dialer{Timeout: brokerSilence}).DialContext(ctx, "tcp", net.JoinHostPort(a.host, a.port))
 	if err != nil {
 		return nil, err
@@ -100,7 +95,7 @@ func (a brokerAddress) connectFor(ctx context.Context, life time.Duration, sessi
 		err = l.greet(a.secure, &packets.Connect{
 			ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: session, KeepAlive: uint16(keepAlive.Seconds()),
 			Username: user, UsernameFlag: user != "", Password: []byte(password), PasswordFlag: password != "",
-			Properties: &packets.Properties{SessionExpiryInterval: new(uint32(life.Seconds())), ReceiveMaximum: new(uint16(mqttWindow))},
+			Properties: &packets.Properties{SessionExpiryInterval: new(uint32(sessionLife.Seconds())), ReceiveMaximum: new(uint16(mqttWindow))},
 		})
 	}
 	if err != nil {

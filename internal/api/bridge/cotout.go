@@ -13,18 +13,26 @@ import (
 )
 
 // ToCoT serves the stream's events as a TAK streaming server, until ctx ends. It closes the listener.
-// It keeps no file: the node's log is its state.
+// The node's log is its state. Its folder, if it has one, only says what it has served.
 func (b *Bridge) ToCoT(ctx context.Context, listener *net.TCPListener) error {
 	defer b.lastNotices()
 	p := newPicture(func() {
 		b.count(1, "over %d uids or %d MiB: forgetting expired events, and then the oldest", maxUIDs, maxPictureBytes>>20)
 	})
+	if b.StateDir != "" {
+		if err := b.openFolder(); err != nil { // which must not keep alerts from a crew
+			b.disk = nil
+			b.Notice(err.Error() + ". Without one, it cannot take back a revoked post's events after a restart")
+		}
+	}
+	served := b.newServed()
+	defer served.close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		b.serve(ctx, listener, func(connection *net.TCPConn) { b.serveClient(ctx, connection, p) })
 		return nil
 	})
-	group.Go(func() error { return b.follow(ctx, p) })
+	group.Go(func() error { return b.follow(ctx, p, served) })
 	return group.Wait()
 }
 

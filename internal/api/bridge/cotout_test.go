@@ -34,13 +34,21 @@ func publish(t *testing.T, mesh *meshtest.Mesh, texts ...string) {
 
 // connect starts a bridge on a node, and returns a check of what its client gets next, in any order.
 func connect(t *testing.T, node *meshtest.Node) (expect func(remarks ...string)) {
+	return connectAt(t, node, anyPort(t), "")
+}
+
+func anyPort(t *testing.T) *net.TCPListener {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return listener
+}
+
+func connectAt(t *testing.T, node *meshtest.Node, listener *net.TCPListener, folder string) (expect func(remarks ...string)) {
 	ctx, served := meshtest.Context(t), make(chan error)
 	go func() {
-		served <- (&Bridge{Node: client.New(node.HTTP, ""), Notice: func(string) {}}).ToCoT(ctx, listener)
+		served <- (&Bridge{Node: client.New(node.HTTP, ""), StateDir: folder, Notice: func(string) {}}).ToCoT(ctx, listener)
 	}()
 	t.Cleanup(func() {
 		if err := <-served; !errors.Is(err, context.Canceled) {

@@ -32,13 +32,14 @@ var (
 type follower struct {
 	*Bridge
 	picture *picture
+	served  *served
 	readers *errgroup.Group
 	present present
 	history history
 }
 
 // follow runs until ctx ends, or the node turns out to be another site's.
-func (b *Bridge) follow(ctx context.Context, p *picture) error {
+func (b *Bridge) follow(ctx context.Context, p *picture, s *served) error {
 	b.Node.StopAtUnknownTerm = true
 	b.Node.Trouble = func(err error) {
 		if err != nil {
@@ -50,12 +51,21 @@ func (b *Bridge) follow(ctx context.Context, p *picture) error {
 		if err != nil {
 			return err
 		}
+		s.load(status.Site)
 		readers, reading := errgroup.WithContext(ctx)
-		f := &follower{Bridge: b, picture: p, readers: readers}
+		f := &follower{Bridge: b, picture: p, served: s, readers: readers}
 		f.present.start(time.Now(), status)
 		f.history.follower = f
 		f.history.add(backfill.Span{Through: status.Delivered})
 		f.check(reading, shared)
+		terms := s.lastOfEachTerm()
+		readers.Go(func() error { return f.recall(reading, terms) })
+		readers.Go(func() error {
+			for pause(reading, retryGap) {
+				s.save()
+			}
+			return nil
+		})
 		readers.Go(func() error { return f.history.run(reading) })
 		readers.Go(func() error { return f.stayLive(reading, status.Delivered) })
 		err = readers.Wait()
@@ -74,6 +84,15 @@ func (b *Bridge) follow(ctx context.Context, p *picture) error {
 			return err
 		}
 	}
+}
+
+// wordIn is for an update that clients may be sent.
+func (f *follower) wordIn(u tidecast.Update) *word {
+	w := wordIn(u)
+	if w != nil {
+		f.served.note(u.Cursor, w.Event)
+	}
+	return w
 }
 
 // onward is a reader that goes forward until another overtakes it.
@@ -122,7 +141,7 @@ func (f *follower) readOnward(ctx context.Context, after tidecast.Cursor, before
 				before = nil
 			}
 			o.began.Store(true)
-			if w := wordIn(u); w != nil {
+			if w := f.wordIn(u); w != nil {
 				f.picture.add(w, f.present.has(time.Now(), u, w.Event))
 			}
 			after = u.Cursor

@@ -64,7 +64,7 @@ func (h *history) Awaited() backfill.Span {
 func (h *history) Read(ctx context.Context, step backfill.Span) error {
 	var found []*word
 	err := h.read(ctx, tidecast.Cursor{Seq: step.After}, func(u tidecast.Update) bool {
-		if w := wordIn(u); w != nil {
+		if w := h.wordIn(u); w != nil {
 			found = append(found, w)
 		}
 		h.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strconv"
 	"sync"
 	"testing"
@@ -99,6 +100,34 @@ func TestARevokedPostsEventsAreTakenBack(t *testing.T) {
 	expect("false hazard")
 	n.keep(2, 1, eventText("boat", "moved", time.Hour))
 	expect("deletes boat", "deletes raft", "deletes hazard", "moved", "true raft")
+}
+
+func TestWhatAnEarlierRunServedOfARevokedPostsIsTakenBack(t *testing.T) {
+	n, folder := &scriptedNode{}, t.TempDir()
+	n.keep(0, 1, eventText("boat", "true", time.Hour))
+	n.keep(1, 1_000_000, eventText("hazard", "false hazard", time.Hour))
+	node := n.start(t)
+	t.Run("while the thief is followed", func(t *testing.T) { connectAt(t, node, anyPort(t), folder)("true", "false hazard") })
+	n.keep(1, 1)
+	for _, run := range []string{"after the revocation", "for a client that was still away"} {
+		t.Run(run, func(t *testing.T) { connectAt(t, node, anyPort(t), folder)("true", "deletes hazard") })
+	}
+}
+
+func TestAnOutlineGivesItsEventsRetraction(t *testing.T) {
+	now, uid := time.Now(), regexp.MustCompile(`"[^"]*[A-Z2-7]{26}[^"]*"`) // which is drawn anew
+	for kind, detail := range map[string]string{
+		"a-f-G": "", "b-a-o-tbl": "", "b-a-o-can": "", "b-t-f": "<remarks>leave</remarks>", "t-x-d-d": `<link uid="boat" relation="none" type="a-f-G"/><__forcedelete/>`,
+	} {
+		e, err := cot.Parse(fmt.Appendf(nil, `<event uid="a" type=%q stale="2100-01-01T00:00:00Z"><point lat="1" lon="2"/><detail>%s</detail></event>`, kind, detail))
+		var read cot.Outline
+		if saved, _ := json.Marshal(e.Outline()); err != nil || json.Unmarshal(saved, &read) != nil {
+			t.Fatal(kind, err)
+		}
+		if got, want := uid.ReplaceAll(cot.Retraction(now, read.Event()), nil), uid.ReplaceAll(cot.Retraction(now, e), nil); string(got) != string(want) {
+			t.Errorf("%s is taken back with %s, not %s", kind, got, want)
+		}
+	}
 }
 
 func TestABusyNodeIsAskedAgain(t *testing.T) {

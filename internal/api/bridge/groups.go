@@ -18,10 +18,14 @@ import (
 const (
 	// groupGrace is how long a group's first bridge is given to publish an event that others may have heard too.
 	groupGrace = 3 * time.Second
+	// cutOffTime outlasts the time for which a post accepts once it has lost its witnesses.
+	cutOffTime = 5 * time.Second
 	// groupReadTime bounds one look at the stream, since the survey waits for it.
 	groupReadTime = time.Second
 	// lookedAtUnplaced is how many updates are read back for an event that was heard before any node had answered.
 	lookedAtUnplaced = 16 << 10
+	// looksBack is how many looks ago a datagram may have come, to another bridge or to this one's socket.
+	looksBack = int(groupGrace / surveyGap)
 )
 
 // groupWatch keeps an event of a multicast group from being published by each bridge that hears it, as a post's and a
@@ -32,8 +36,12 @@ type groupWatch struct {
 	holder string
 	groups []string
 	post   *client.Client
-	// leased belongs to the outbox's lock.
-	leased map[string]bool
+	// These belong to the outbox's lock. lookedAt is when the leases were asked for, and unsure counts the looks
+	// for which datagrams may still be from a time when another bridge acted for this one.
+	leased   map[string]bool
+	lookedAt time.Time
+	unsure   int
+	counts   []uint64 // of the stream's updates, at the latest looks
 
 	halted bool
 	place  tidecast.Cursor
@@ -49,14 +57,21 @@ func (o *outbox) watchGroups(ports []*Port) *groupWatch {
 			w.groups = append(w.groups, port.group.String())
 		}
 	}
-	o.withholds = func(m *message) bool { return m.Group != "" && (m.spool != o.current || !w.leased[m.Group]) }
+	o.withholds = func(m *message) bool {
+		return m.Group != "" && (m.spool != o.current || !w.leased[m.Group] || w.unsure > 0 || hasPassed(w.lookedAt, groupGrace))
+	}
 	return w
 }
 
 // keyOf is the same for each bridge's copy of an event.
 func keyOf(e cot.Event) uint64 {
-	return xxhash.Sum64(filledInTimes.ReplaceAll(e.XML, nil))
+	if e.Timing(time.Time{}, false).Sent == 0 {
+		return timelessKeyOf(e)
+	}
+	return xxhash.Sum64(e.XML)
 }
+
+func timelessKeyOf(e cot.Event) uint64 { return xxhash.Sum64(filledInTimes.ReplaceAll(e.XML, nil)) }
 
 // filledInTimes matches the attributes that a bridge fills in by its own clock, if they are missing.
 var filledInTimes = regexp.MustCompile(` (time|start)="[^"]*"`)
@@ -106,18 +121,68 @@ func (w *groupWatch) search(ctx context.Context, s survey, withheld []*message) 
 	defer cancel()
 	var published []*message
 	w.place, _ = readBack(ctx, s.reader, w.place, s.delivered, func(u tidecast.Update) bool {
-		if e, err := cot.Parse(u.Body); err == nil {
-			published = append(published, byKey[keyOf(e)]...)
+		e, err := cot.Parse(u.Body)
+		if err != nil {
+			return true
+		}
+		// Where the stream gives no bound, an equal event of any age could pass for a copy.
+		isCopy := func(m *message) bool {
+			return (m.Placed || m.After > 0) && u.Cursor.Seq > m.After || cmp.Or(e.Arrived, u.Time).After(m.Arrived.Add(-groupGrace))
+		}
+		for _, key := range []uint64{keyOf(e), timelessKeyOf(e)} {
+			if i := slices.IndexFunc(byKey[key], isCopy); i >= 0 && w.account(u.Cursor) {
+				published, byKey[key] = append(published, byKey[key][i]), slices.Delete(byKey[key], i, i+1)
+			}
 		}
 		return true
 	})
-	w.settle(now, published, s.status.Accepting && w.place.Seq >= s.delivered)
+	w.settle(now, published, s.status, s.status.Accepting && w.place.Seq >= s.delivered)
+}
+
+// hasConfirmed reports that a post no longer sits on what it was offered so long ago. One that is cut off takes in
+// the first bridge's events for some seconds, and says that it accepts.
+func hasConfirmed(post tidecast.Status, age time.Duration) bool {
+	return post.PostWait == 0 || age >= cutOffTime
+}
+
+// account reports false for an update that is this bridge's own, or has already stood for an event that it heard.
+func (w *groupWatch) account(update tidecast.Cursor) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.accounted.add(update)
+}
+
+// recentCursors is a set that keeps at least the latest lookedAtUnplaced.
+type recentCursors struct{ recent, older map[tidecast.Cursor]bool }
+
+func (r *recentCursors) add(c tidecast.Cursor) (isNew bool) {
+	if r.recent[c] || r.older[c] {
+		return false
+	} else if r.recent == nil || len(r.recent) == lookedAtUnplaced {
+		r.older, r.recent = r.recent, map[tidecast.Cursor]bool{}
+	}
+	r.recent[c] = true
+	return true
+}
+
+// noteLook reports whether the last was so long ago that another bridge may have acted for this one since.
+func (w *groupWatch) noteLook(s survey) (lapsed bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if lapsed, w.unsure = !w.lookedAt.IsZero() && hasPassed(w.lookedAt, groupGrace), max(w.unsure-1, 0); lapsed {
+		w.unsure = looksBack
+	}
+	if w.lookedAt = time.Now(); s.reader != nil && (s.post == nil || s.status.Accepting) {
+		w.counts = append(w.counts[max(len(w.counts)-looksBack, 0):], s.delivered)
+		w.heardAfter, w.isPlaced = slices.Min(w.counts), true
+	}
+	return lapsed
 }
 
 // renew asks for the leases, and returns the events that are withheld. Those of a group whose lease has gone are among them.
 func (w *groupWatch) renew(ctx context.Context, s survey) (withheld []*message) {
 	leased := map[string]bool{}
-	if w.post != s.post { // whatever this one says, another bridge may have heard what came while the last was failing
+	if w.noteLook(s) || w.post != s.post { // whatever this one says, another bridge may have heard what came while the last was failing
 		w.setLeases(nil)
 	}
 	w.post = s.post
@@ -142,7 +207,7 @@ func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*message) {
 }
 
 // settle drops the events that another bridge has published. If the stream has been read to its end, it lets go those that none will.
-func (w *groupWatch) settle(now time.Time, published []*message, upToDate bool) {
+func (w *groupWatch) settle(now time.Time, published []*message, post tidecast.Status, upToDate bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, m := range published {
@@ -156,7 +221,7 @@ func (w *groupWatch) settle(now time.Time, published []*message, upToDate bool) 
 		if !m.Urgent {
 			waited = min(waited, now.Sub(w.behindAt))
 		}
-		if upToDate && (w.leased[m.Group] || waited >= groupGrace) {
+		if upToDate && (w.leased[m.Group] || waited >= groupGrace && hasConfirmed(post, now.Sub(m.Arrived).Abs())) {
 			m.withheld = false
 			wake(w.work)
 		}

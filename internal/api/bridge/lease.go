@@ -43,7 +43,7 @@ func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
 	if s.elsewhere {
 		return false, errNotThePost
 	}
-	lapsed := !t.renewed.IsZero() && time.Since(t.renewed) >= apiwire.LeaseTime
+	lapsed := !t.renewed.IsZero() && hasPassed(t.renewed, apiwire.LeaseTime)
 	if s.post == nil {
 		return !lapsed, nil
 	}
@@ -96,4 +96,16 @@ func (t *turn) isSharedWithNamesake(ctx context.Context, s survey) bool {
 	}
 	t.sharedUntil = time.Now().Add(trialGap)
 	return true
+}
+
+func (o *outbox) setLeasedAt(at time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.leasedAt = at
+	wake(o.work)
+}
+
+// hasPassed also asks the wall clock, since the other stops while a machine sleeps.
+func hasPassed(since time.Time, duration time.Duration) bool {
+	return max(time.Since(since), time.Since(since.Round(0))) >= duration
 }

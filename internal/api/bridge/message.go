@@ -24,10 +24,11 @@ type message struct {
 	Position time.Time `json:"position,omitzero"`
 	// NoFix marks a position that only says that the unit does not know where it is.
 	NoFix bool `json:"no_fix,omitzero"`
-	// Group is the multicast group in which it was heard, when the stream had After updates. Key tells it in the stream.
-	Group string `json:"group,omitzero"`
-	After uint64 `json:"after,omitzero"`
-	Key   uint64 `json:"key,omitzero"`
+	// Group is the multicast group in which it was heard. Another bridge's copy lies beyond update After. Key tells it in the stream.
+	Group  string `json:"group,omitzero"`
+	After  uint64 `json:"after,omitzero"`
+	Placed bool   `json:"placed,omitzero"` // After is known, even if it is zero
+	Key    uint64 `json:"key,omitzero"`
 	// Delivery is how a broker that keeps the message too has named it.
 	Delivery delivery `json:"delivery,omitzero"`
 	// Link is the mark that it gets if it passes an earlier delivery. It is zero if it can have none.

@@ -118,6 +118,8 @@ type mqttRun struct {
 	successor *sessionNotes
 	// imported has the broker's notes that have been read, and barred the former sessions that it will not open.
 	imported, barred sync.Map
+	// hasOneSession says that the broker names its clients itself, so that a second connection would end the first.
+	hasOneSession, hasTriedNames atomic.Bool
 }
 
 func (r *mqttRun) place(site string) string { return fmt.Sprintf("%v %v", site, r.address) }

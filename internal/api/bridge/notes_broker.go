@@ -3,7 +3,9 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"io"
 	"regexp"
 	"slices"
@@ -135,9 +137,16 @@ func (t *turn) copiesOf(list ...*heldNotes) (copies []io.WriterTo) {
 // has shown that it has read them. After any failure it does nothing: the sessions' own connections tell of those that matter.
 func (t *turn) visitBroker(ctx context.Context) (ask func(...io.WriterTo) map[string][]byte, hangUp func()) {
 	ctx, cancel := context.WithTimeout(ctx, notesTime)
-	link, err := t.address.connectFor(ctx, 0, t.session(t.site)+notesClient, t.User, t.Password)
+	nothing, name := func(...io.WriterTo) map[string][]byte { return nil }, t.session(t.site)+notesClient
+	if t.hasOneSession.Load() {
+		return nothing, cancel
+	}
+	link, err := t.address.connect(ctx, name, t.User, t.Password)
 	if err != nil {
-		return func(...io.WriterTo) map[string][]byte { return nil }, cancel
+		return nothing, cancel
+	} else if t.namesClientsItself(ctx) {
+		_ = link.Close() // the session must stay
+		return nothing, cancel
 	}
 	context.AfterFunc(ctx, func() { _ = link.Close() })
 	ask = func(list ...io.WriterTo) (payloads map[string][]byte) {
@@ -157,7 +166,31 @@ func (t *turn) visitBroker(ctx context.Context) (ask func(...io.WriterTo) map[st
 		return payloads
 	}
 	return ask, func() {
-		_ = link.write(&packets.Disconnect{Properties: new(packets.Properties)}) // the broker ends it anyway
+		link.endIfNew()
 		cancel()
 	}
+}
+
+// namesClientsItself is for when this bridge has a connection. A broker that then has a session for a name that
+// nobody has used gives all of a user's connections the same one, and need not say so.
+func (t *turn) namesClientsItself(ctx context.Context) bool {
+	if !t.hasTriedNames.Load() {
+		if link, err := t.address.connect(ctx, "tidecast-"+rand.Text()[:10], t.User, t.Password); err == nil {
+			t.hasOneSession.Store(link.SessionPresent)
+			t.hasTriedNames.Store(true)
+			link.endIfNew()
+		} else if !errors.As(err, new(rejection)) {
+			return true // until it is known
+		}
+	}
+	return t.hasOneSession.Load()
+}
+
+// endIfNew closes the connection, and has the broker forget its session unless that was there before.
+func (l *brokerLink) endIfNew() {
+	end := &packets.Disconnect{Properties: new(packets.Properties)}
+	if !l.SessionPresent {
+		end.Properties.SessionExpiryInterval = new(uint32(0))
+	}
+	_, _ = l.write(end), l.Close() // the session expires anyway
 }

@@ -130,11 +130,24 @@ func TestOnlyThePostsObjectionToASeriesRenamesIt(t *testing.T) {
 }
 
 func TestAnEventHasOneKeyWhicheverBridgeFillsInItsTime(t *testing.T) {
-	at := func(when string) uint64 {
-		e, _ := cot.Parse([]byte(`<event uid="a" type="a-f-G" stale="2100-01-01T00:00:00Z"` + when + `><point lat="1" lon="2"/></event>`))
-		return keyOf(e)
+	event := func(when string) cot.Event {
+		e, _ := cot.Parse([]byte(gate(when)))
+		return e
 	}
-	if at("") != at(` time="2030-01-01T00:00:00.000Z"`) {
+	if keyOf(event("")) != timelessKeyOf(event(` time="2030-01-01T00:00:00.000Z"`)) {
 		t.Error("the keys differ")
 	}
+}
+
+func TestNothingIsOfferedUnderALeaseThatHasLapsed(t *testing.T) {
+	s := newShed(t)
+	o := s.start()
+	o.addAll("read on waking")
+	o.offer(0)
+	o.setLeasedAt(time.Now().Add(-time.Minute))
+	o.sendAll()
+	s.expect()
+	o.setLeasedAt(time.Now().Add(time.Hour))
+	o.sendAll()
+	s.expect("read on waking")
 }

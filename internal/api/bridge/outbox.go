@@ -29,6 +29,8 @@ type outbox struct {
 	// withholds says which of the messages that it takes or finds must wait for somebody's word.
 	withholds func(*message) bool
 	work      chan struct{}
+	// leasedAt is when the lease on which its offers depend was last asked for. It is zero if they depend on none.
+	leasedAt time.Time
 
 	saving   sync.Mutex // is taken before mu, and guards the spools' files
 	failures map[string]int
@@ -46,6 +48,11 @@ type outbox struct {
 	lastTurn uint64
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
+	// heardAfter is how many it had before any other bridge can have heard a group's datagram that is read now.
+	// accounted are the updates that can be no copy of such a one.
+	heardAfter uint64
+	isPlaced   bool
+	accounted  recentCursors
 	// unoffered has a broker's messages in the order of their arrival, from the first that is waiting.
 	unoffered []*message
 	held      int // messages that the mesh has not accepted
@@ -101,7 +108,7 @@ func (o *outbox) add(m *message) {
 	s := o.current
 	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
 	if m.Group != "" {
-		m.After = o.delivered
+		m.After, m.Placed = o.heardAfter, o.isPlaced
 	}
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.touch(m); !m.Accepted {

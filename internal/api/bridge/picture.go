@@ -139,6 +139,28 @@ func (p *picture) strand(shared uint64) {
 	}
 }
 
+// takeBack undoes events that are no part of the stream, and that the picture may no longer have.
+func (p *picture) takeBack(events []cot.Event) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, e := range events {
+		t := p.things[e.Subject()]
+		if t == nil {
+			t = &thing{uid: e.Subject()}
+			p.things[t.uid] = t
+		} else if t.retraction != nil && (t.retraction.To == nil || slices.Equal(t.retraction.To, e.To)) {
+			continue
+		}
+		p.bytes -= t.size()
+		t.retract(cot.Retraction(now, e), e.To)
+		p.bytes += t.size()
+		for w := range p.watchers {
+			w.show(now, t)
+		}
+	}
+}
+
 // dropStranded takes back from the clients what the stream has left and not brought again. If there was any,
 // all of the stream must be added again, since what it had replaced is not kept.
 func (p *picture) dropStranded() (dropped bool) {

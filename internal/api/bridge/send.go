@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
 )
 
@@ -131,6 +132,9 @@ func (o *outbox) lastOffer(kind laneKind) offer {
 // fillLanes gives the next messages their places. An error is that of a body which it will try to read again.
 func (o *outbox) fillLanes() (failure error) {
 	now := time.Now()
+	if !o.leasedAt.IsZero() && hasPassed(o.leasedAt, apiwire.LeaseTime) { // as after a pause, in which another bridge may have sent them all
+		return nil
+	}
 	o.queue.unpark()
 	for kind := range laneKind(laneCount) {
 		for o.feeds[kind] != nil {
@@ -230,6 +234,9 @@ func (o *outbox) report(kind laneKind, a tidecast.Attempt) {
 	if o.feeds[kind].turnedAway = a.Untaken; a.Verdict == tidecast.Accepted {
 		o.feeds[kind].given--
 		m := o.queue.accept(kind, a.Waited)
+		if m.Group != "" {
+			o.accounted.add(a.Cursor)
+		}
 		if o.finish(m); m.Delivery != (delivery{}) {
 			if m.acceptedAt = a.Cursor; m.orphan {
 				o.orphansAt = laterOf(o.orphansAt, a.Cursor)

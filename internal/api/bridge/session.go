@@ -42,6 +42,8 @@ type connection struct {
 	hangUp func()
 }
 
+var errOneSession = refusal{errors.New("the broker gives each user one session, and --urgent-topic needs a second: turn off its use_username_as_clientid, or use --topic")}
+
 // useBroker connects all the sessions, and serves them until one connection breaks or ctx ends. They begin together,
 // since an ordinary subscription must not yield to an urgent one that the broker has lost.
 func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
@@ -61,6 +63,11 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 	for _, s := range t.sessions {
 		notes, held := known[s.notes]
 		if !held {
+			continue
+		} else if t.hasOneSession.Load() && len(t.topics.Urgent) > 0 {
+			return false, errOneSession
+		} else if t.hasOneSession.Load() && (s.former || s.urgent) {
+			s.noMoreRepeats()
 			continue
 		}
 		link, err := t.address.connect(ctx, s.session, t.User, t.Password)

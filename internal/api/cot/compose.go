@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/xml"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -71,4 +72,33 @@ func deletion(now time.Time, e Event, forced bool) []byte {
 			out.WriteString("<__forcedelete/>")
 		}
 	})
+}
+
+// Outline is as much of an event as its Retraction needs.
+type Outline struct {
+	UID     string    `json:"uid"`
+	Type    string    `json:"type"`
+	Stale   time.Time `json:"stale"`
+	To      []string  `json:"to,omitzero"`
+	Deletes string    `json:"deletes,omitzero"`
+	Cancel  bool      `json:"cancel,omitzero"`
+	Chat    bool      `json:"chat,omitzero"`
+	Remarks string    `json:"remarks,omitzero"`
+	XML     []byte    `json:"xml,omitzero"`
+}
+
+// Outline shares no memory with a large event.
+func (e Event) Outline() Outline {
+	o := Outline{UID: strings.Clone(e.UID), Type: strings.Clone(e.Type), Stale: e.Stale, To: e.To, Deletes: e.Deletes, Cancel: e.IsCancel(), Chat: e.IsChat()}
+	if o.Deletes != "" || o.Cancel {
+		o.XML = e.XML
+	} else if o.Chat {
+		o.Remarks = fmt.Sprintf("%.500s", e.Remarks)
+	}
+	return o
+}
+
+// Event is good only for a Retraction.
+func (o Outline) Event() Event {
+	return Event{XML: o.XML, UID: o.UID, Type: o.Type, Stale: o.Stale, To: o.To, Deletes: o.Deletes, Remarks: o.Remarks, cancel: o.Cancel, chat: o.Chat}
 }

@@ -1,0 +1,215 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/backfill"
+	"tidecast/internal/api/cot"
+	"tidecast/internal/base/vfs"
+)
+
+const (
+	servedSuffix = ".served"
+	// mostServed bounds the events that are remembered, of which the earliest go first.
+	mostServed = 500_000
+	// recallGap is how often a node is asked whether a branch that it has left has turned out to be a thief's.
+	recallGap = 15 * time.Second
+)
+
+// served remembers enough of each uid's last event in each term to take it back. A client keeps its markers across the bridge's
+// restarts, and a node gives nobody a revoked post's updates again.
+type served struct {
+	*Bridge
+
+	mu      sync.Mutex
+	events  map[servedKey]*servedEvent
+	unsaved map[servedKey]bool
+
+	file    *spool // nil until the site is known, and without a folder
+	lock    io.Closer
+	records int // in the file
+}
+
+type servedKey struct {
+	term    tidecast.Cursor
+	subject string
+}
+
+type servedEvent struct {
+	Cursor tidecast.Cursor `json:"cursor"`
+	cot.Outline
+}
+
+func termOf(c tidecast.Cursor) tidecast.Cursor { return tidecast.Cursor{Term: c.Term} }
+
+func (e *servedEvent) key() servedKey {
+	return servedKey{termOf(e.Cursor), fmt.Sprintf("%q%q", e.Event().Subject(), e.To)}
+}
+
+func (b *Bridge) newServed() *served {
+	return &served{Bridge: b, events: map[servedKey]*servedEvent{}, unsaved: map[servedKey]bool{}}
+}
+
+func (s *served) note(cursor tidecast.Cursor, e cot.Event) {
+	if e.Disconnects == "" && !e.IsReceipt() {
+		s.keep(&servedEvent{cursor, e.Outline()}, true)
+	}
+}
+
+func (s *served) keep(e *servedEvent, unsaved bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := e.key()
+	if held := s.events[key]; held != nil && held.Cursor.Seq >= e.Cursor.Seq {
+		return
+	}
+	if s.events[key] = e; unsaved {
+		s.unsaved[key] = true
+	}
+	if len(s.events) > mostServed {
+		all := slices.SortedFunc(maps.Values(s.events), func(a, b *servedEvent) int { return cmp.Compare(a.Cursor.Seq, b.Cursor.Seq) })
+		for _, old := range all[:mostServed/4] {
+			delete(s.events, old.key())
+			delete(s.unsaved, old.key())
+		}
+	}
+}
+
+// load reads what earlier runs have served. Bridges that share a folder each take the first file that is free.
+func (s *served) load(site string) {
+	if s.disk == nil || s.file != nil {
+		return
+	}
+	err := vfs.ErrInUse
+	for number := 1; errors.Is(err, vfs.ErrInUse); number++ {
+		s.file = &spool{name: fmt.Sprintf("cot-out-%s-%d%s", site, number, servedSuffix)}
+		s.lock, err = s.disk.Lock(s.file.name + lockSuffix)
+	}
+	file, err := s.disk.Open(s.file.name, false)
+	if err == nil {
+		var data []byte
+		data, err = readAll(file)
+		_, s.file.size = file.Close(), int64(len(data))
+		for _, content := range records(s.file.name, data) {
+			if e := new(servedEvent); json.Unmarshal(content, e) == nil {
+				s.keep(e, false)
+			} else {
+				err = errDamaged
+			}
+			s.records++
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.say("cannot read all of %s (%v): if a post is revoked, have crews check their markers", s.pathOf(s.file.name), err)
+	}
+}
+
+// save adds what is new to the file, or writes that afresh if it is mostly out of date, or gone.
+func (s *served) save() {
+	if s.file == nil {
+		return
+	}
+	names, listed := s.listFolder()
+	s.mu.Lock()
+	keys := slices.Collect(maps.Keys(s.unsaved))
+	afresh := s.records > 2*len(s.events)+leastLookedAt || listed && s.records > 0 && !slices.Contains(names, s.file.name)
+	if clear(s.unsaved); afresh {
+		keys = slices.Collect(maps.Keys(s.events))
+	}
+	events := make([]*servedEvent, len(keys))
+	for i, key := range keys {
+		events[i] = s.events[key]
+	}
+	s.mu.Unlock()
+	if len(events) == 0 {
+		return
+	}
+	var out []byte
+	for _, e := range events {
+		content, _ := json.Marshal(e) // these types always encode
+		out = appendRecord(out, s.file.name, content)
+	}
+	var err error
+	if !afresh {
+		err = s.file.append(s.disk, out)
+	} else if err = s.replaceFile(s.file.name, out); err == nil {
+		s.file.close()
+		s.file, s.records = &spool{name: s.file.name, size: int64(len(out))}, 0
+	}
+	if err == nil {
+		s.records += len(events)
+		return
+	}
+	s.say("cannot write %s (%v): after a restart, this bridge could not take back a revoked post's events", s.pathOf(s.file.name), err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range keys {
+		if s.events[key] != nil {
+			s.unsaved[key] = true
+		}
+	}
+}
+
+func (s *served) close() {
+	if s.save(); s.file != nil {
+		s.file.close()
+	}
+	if s.lock != nil {
+		_ = s.lock.Close() // nothing was written to it
+	}
+}
+
+// lastOfEachTerm has the latest term first.
+func (s *served) lastOfEachTerm() []tidecast.Cursor {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := map[tidecast.Cursor]tidecast.Cursor{}
+	for key, e := range s.events {
+		last[key.term] = laterOf(last[key.term], e.Cursor)
+	}
+	return slices.SortedFunc(maps.Values(last), func(a, b tidecast.Cursor) int { return b.Compare(a) })
+}
+
+// after returns a term's events that follow an update, but for chat that is too old to matter.
+func (s *served) after(term tidecast.Cursor, seq uint64) (events []cot.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, e := range s.events {
+		if key.term == term && e.Cursor.Seq > seq && (!e.Chat || time.Since(e.Stale) < messageLife) {
+			events = append(events, e.Event())
+		}
+	}
+	return events
+}
+
+// recall takes back what has been served of those of these terms that are void. It first gives the history a while to
+// be read, so that a client's true markers are put right and not removed.
+func (f *follower) recall(ctx context.Context, open []tidecast.Cursor) error {
+	for began := time.Now(); !f.history.Unread().IsEmpty() && time.Since(began) < recallGap && pause(ctx, retryGap); {
+	}
+	for ; len(open) > 0 && ctx.Err() == nil; pause(ctx, recallGap) {
+		open = slices.DeleteFunc(open, func(last tidecast.Cursor) bool {
+			turn, cancel := context.WithTimeout(ctx, checkTime)
+			defer cancel()
+			sound := false
+			err := f.read(turn, last, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
+			branch, left := errors.AsType[*tidecast.BranchError](err)
+			if left && branch.Void {
+				f.picture.takeBack(f.served.after(termOf(last), branch.Resume.Seq))
+			}
+			return sound || left && branch.Void
+		})
+	}
+	return nil
+}
