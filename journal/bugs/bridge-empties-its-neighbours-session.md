@@ -11,4 +11,4 @@
 
 **Fix.** The notes keep the topics of the session's latest run, and only those count. The topics last subscribed to would not do, since a spare that stands by has subscribed to none.
 
-**Cost.** None measured. When a topic is moved, the bridge that gives it up must still be restarted first: until then, nothing tells its session from a former one.
+**Cost.** None measured. What this left open is [now fixed too](moved-topic-loses-readings.md).

@@ -11,4 +11,4 @@
 
 **Fix.** At its first run with an address, a bridge takes on the spools and notes that a stopped bridge has for the same session. If the broker is the same, their repeats are recognised as usual.
 
-**Cost.** Going back to an address that was used before inherits nothing.
+**Cost.** Going back to an address that was used before inherited nothing, until [the next fix](second-broker-doubles-readings.md).

@@ -13,4 +13,4 @@
 
 **Wrong turns.** One session for each site was the first plan. It would have made a second bridge with other topics stand by for good. The first version took a reading twice in about half of all changes under load, since the broker held back its answers for TCP's delayed acknowledgement; asking for quick ones brought that to 3 in 120.
 
-**Cost.** New readings wait about half a second behind a former session. Other topics together with another folder still need `--session`.
+**Cost.** New readings wait about half a second behind a former session. Other topics together with another folder needed `--session`, until [the broker kept the notes too](new-folder-leaves-readings-behind.md).

@@ -14,4 +14,4 @@ An honest branch's events stay until the node has nothing left to recover, so th
 
 The first version undid only what the thief had put on the map. A stricter model then showed a client that saw a false marker, and was away when the thief deleted it: dropping the delete left the marker there. A dropped removal is now its own undoing.
 
-It costs one more reading of the history. The bridge keeps no file, so it cannot undo what it served before its last start, nor what it has forgotten for room.
+It costs one more reading of the history. What it served before its last start needed [a file](restart-leaves-a-thiefs-events-in-atak.md).

@@ -11,4 +11,4 @@
 
 **Fix.** All that waited in a former session is published.
 
-**Cost.** What waited on a topic that really was removed is published too. Readings on the second bridge's topic that come before it has subscribed, which can take 15 s, are still not kept.
+**Cost.** What waited on a topic that really was removed is published too. What this left open is [now fixed too](moved-topic-loses-readings.md).

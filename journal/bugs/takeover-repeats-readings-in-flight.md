@@ -1,18 +1,19 @@
-# A reading that was on its way when the post was lost can come twice
-- State: open
+# A reading that was on its way when the post was lost came twice
+- State: fixed
 - Kind: wrong
 - Case: `takeover-repeats-readings-in-flight`
 - Found by: an independent tester (a model)
-- Test: `TestASuccessorPublishesNoReadingThatWasOnItsWay` in `internal/api/bridge`
+- Test: `TestASuccessorPublishesNoReadingThatWasOnItsWay`, `TestASparesBridgeTakesOverWhenItIsPromoted` in `test/bridges`
 
 **How it showed.** The control of `leads/mended-post-publishes-old-readings-again` repeated one reading in one try of five. So did the test of a spare's takeover, in 10 runs of 32 on a busy machine.
 
 **Cause.** An update is delivered a moment before it is accepted, and the bridge confirms it to the broker only then. If the post is lost in between, the spare's
 bridge is sent the reading again. The stream has an equal update, but a gauge may send one value twice.
 
-**Why it is open.** [A mark](takeover-repeats-readings.md) on every update would tell most of these apart, at the price of a new field in all that readers get. It could not help where the first
-copy is on the lost post's disk alone, and is recovered later. Dropping by payload alone would turn the repeat into a loss.
+**Fix.** Ahead of each run of confirmations, and on the same connection, a bridge leaves a bookmark at the broker: the place in the stream after which no confirmed reading lies, and the next packet id. If a successor
+is first sent that id, then each equal update after that place is one of its repeats. The bookmark is removed while equal readings may come from a former session, a second broker or a spool alone.
 
-**Wrong turns.** The first guess was that a tablet had delivered the reading before the post had. The post had delivered it too: it is the answer that waits for one more round of receipts.
+**Wrong turns.** [A mark](takeover-repeats-readings.md) on every update would change what all readers get. Dropping by payload alone would turn the repeat into a loss. The takeover test was for a time made to wait out the moment; it no longer does.
 
-**Cost.** None, since nothing changed.
+**Cost.** One small retained message for each run of confirmations. Without a bookmark such a reading still comes twice, as does [one that only the old post's side has](split-repeats-what-both-sides-had.md).
+A reading in flight at a takeover can be taken for published if, since the bookmark, an equal one on its topic came at QoS 0 or through another session.

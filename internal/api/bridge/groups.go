@@ -19,7 +19,7 @@ const (
 	// groupGrace is how long a group's first bridge is given to publish an event that others may have heard too.
 	groupGrace = 3 * time.Second
 	// cutOffTime outlasts the time for which a post accepts once it has lost its witnesses.
-	cutOffTime = 5 * time.Second
+	cutOffTime = 6 * time.Second
 	// groupReadTime bounds one look at the stream, since the survey waits for it.
 	groupReadTime = time.Second
 	// lookedAtUnplaced is how many updates are read back for an event that was heard before any node had answered.
