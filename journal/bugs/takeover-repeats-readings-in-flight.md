@@ -16,4 +16,4 @@ is first sent that id, then each equal update after that place is one of its rep
 **Wrong turns.** [A mark](takeover-repeats-readings.md) on every update would change what all readers get. Dropping by payload alone would turn the repeat into a loss. The takeover test was for a time made to wait out the moment; it no longer does.
 
 **Cost.** One small retained message for each run of confirmations. Without a bookmark such a reading still comes twice, as does [one that only the old post's side has](split-repeats-what-both-sides-had.md).
-A reading in flight at a takeover can be taken for published if, since the bookmark, an equal one on its topic came at QoS 0 or through another session.
+So does one on a topic that also has readings at QoS 0, which the bookmark lists.

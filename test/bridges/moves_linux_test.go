@@ -268,3 +268,39 @@ func TestABrokerThatNamesClientsAfterTheirUserLosesAndRepeatsNothing(t *testing.
 		t.Errorf("its connections ended each other: %s", &bridge.printed)
 	}
 }
+
+func TestAReadingThatNoPostHadIsNotTakenForAnEqualOneAtQoS0(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	first := s.with("--topic #")
+	s.broker.send("level", 1, 1, "-q", "0")
+	s.repeats("level", 1)
+	s.nodes[0].signal(syscall.SIGSTOP)
+	s.broker.send("level", 1, 1)
+	first.stop(syscall.SIGKILL)
+	s.nodes[0].stop(syscall.SIGKILL)
+	s.nodes[0].again()
+	s.with("--topic # --state " + t.TempDir())
+	s.broker.send("level", 2, 2)
+	if equal := s.repeats("level", 2); equal != 1 {
+		t.Errorf("two equal readings came as %d", equal+1)
+	}
+}
+
+func TestABrokerThatForbidsTheNotesStillServesAChangeOfTopics(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, list := startMQTTSite(t), filepath.Join(t.TempDir(), "list")
+	if err := os.WriteFile(list, []byte("topic readwrite gauges/#\ntopic readwrite pumps/#\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s.broker = startBroker(t, "acl_file "+list, "retain_available false")
+	s.with("--topic gauges/#").stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 10)
+	bridge := s.with("--topic gauges/# --topic pumps/#")
+	s.expectOnce("gauges/4", 10)
+	if s.expectOnce("gauges/4", 11); strings.Contains(bridge.printed.String(), "retrying") {
+		t.Errorf("its connection broke: %s", &bridge.printed)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,6 +20,8 @@ type bookmark struct {
 	After tidecast.Cursor `json:"after"`
 	// Next is the packet id that follows those acknowledged. If the broker begins with another, the bookmark is out of date.
 	Next uint16 `json:"next"`
+	// Except are the topics on which equal readings may have come at QoS 0, and so have not been acknowledged.
+	Except []string `json:"except,omitzero"`
 }
 
 func bookmarkTopic(site, session string) string {
@@ -38,9 +41,9 @@ func (d *deliveries) bookmarkAfter(count int) bookmark {
 	case d.lastAccepted == tidecast.Cursor{} || d.reusesIDs:
 		return bookmark{}
 	case count < len(d.owed):
-		return bookmark{d.lastAccepted, d.owed[count].Delivery.PacketID}
+		return bookmark{After: d.lastAccepted, Next: d.owed[count].Delivery.PacketID}
 	}
-	return bookmark{d.lastAccepted, d.owed[count-1].Delivery.PacketID%mqttWindow + 1}
+	return bookmark{After: d.lastAccepted, Next: d.owed[count-1].Delivery.PacketID%mqttWindow + 1}
 }
 
 func laterOf(a, b tidecast.Cursor) tidecast.Cursor {
@@ -57,19 +60,38 @@ func (c *connection) leave(b bookmark) []io.WriterTo {
 	c.outbox.mu.Lock()
 	orphans := c.outbox.orphans
 	b.After = laterOf(b.After, c.outbox.orphansAt)
+	b.Except = slices.Sorted(maps.Keys(t.looseTopics)) // the two outboxes have one lock
 	c.outbox.mu.Unlock()
-	if b.Next != 0 && orphans == 0 && t.hasAccepted.Load() && !t.hasNamesake.Load() && len(t.heldFormer()) == 0 {
+	if b.Next != 0 && len(b.Except) <= maxTopics && orphans == 0 && t.hasAccepted.Load() && !t.hasNamesake.Load() && len(t.heldFormer()) == 0 {
 		packet.Payload, _ = json.Marshal(b) // these types always encode
 	}
 	return []io.WriterTo{packet}
 }
 
+// noteLoose reports a topic that is new to the bookmarks' exceptions. It is called under the loose outbox's lock.
+func (r *mqttRun) noteLoose(topic string) (isNew bool) {
+	if isNew = !r.looseTopics[topic] && len(r.looseTopics) <= maxTopics; isNew {
+		r.looseTopics[topic] = true
+	}
+	return isNew
+}
+
+// expectLoose removes a bookmark that would not hold once a message at QoS 0 on this topic is published.
+func (c *connection) expectLoose(topic string) {
+	c.outbox.mu.Lock()
+	isNew := c.turn.noteLoose(topic)
+	c.outbox.mu.Unlock()
+	if isNew {
+		_ = c.write(c.leave(bookmark{})...) // the next read fails too
+	}
+}
+
 // publishedAfter returns those of the inherited messages that are among a bookmark's later updates, by the hashes of those.
-func (o *outbox) publishedAfter(inherited []*message, later map[uint64]int) (published []*message) {
+func (o *outbox) publishedAfter(inherited []*message, later map[uint64]int, except []string) (published []*message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, m := range inherited {
-		if hash := xxhash.Sum64(m.Body); later[hash] > 0 {
+		if hash := xxhash.Sum64(m.Body); later[hash] > 0 && !slices.Contains(except, m.Subject) {
 			later[hash]--
 			published = append(published, m)
 		}

@@ -57,6 +57,11 @@ func (b *Bridge) FromMQTT(ctx context.Context, m MQTT) error {
 		return err
 	}
 	r := &mqttRun{Bridge: b, MQTT: m, address: address, topics: topics{sortedSet(m.Topics), sortedSet(m.UrgentTopics)}, loose: b.newOutbox(looseGroup)}
+	r.looseTopics = map[string]bool{}
+	r.loose.withholds = func(m *message) bool {
+		r.noteLoose(m.Subject)
+		return m.withheld
+	}
 	return r.loose.runBeside(ctx, func(_ context.Context, s survey) bool {
 		r.convertOld(s)
 		return r.begun.Load()
@@ -104,7 +109,8 @@ type mqttRun struct {
 	address brokerAddress
 	topics  topics
 	// loose has the messages at QoS 0. Only this bridge has them, so it sends them even while it stands by.
-	loose *outbox
+	loose       *outbox
+	looseTopics map[string]bool // that it has had
 	// begun says that any saved messages which should go before those have been found.
 	begun atomic.Bool
 

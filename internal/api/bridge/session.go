@@ -245,6 +245,7 @@ func (c *connection) take(ctx context.Context, a *arrival) {
 		c.endStrays(a)
 	}
 	if a.qos == 0 {
+		c.expectLoose(a.topic)
 		t.takeLoose(ctx, t.judge(c.plan, a, from))
 		return
 	}

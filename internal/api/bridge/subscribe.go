@@ -48,7 +48,7 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 	}
 	for _, c := range all {
 		if c.caughtUp.Store(!c.SessionPresent); !c.SessionPresent {
-			_ = c.write(c.leave(bookmark{tidecast.Cursor{Seq: t.latest.Load().delivered}, 1})...) // the next write fails too
+			_ = c.write(c.leave(bookmark{After: tidecast.Cursor{Seq: t.latest.Load().delivered}, Next: 1})...) // the next write fails too
 		}
 		if err := c.subscribe(ctx, had); err != nil {
 			return err

@@ -97,7 +97,7 @@ func (t *turn) takeOver(ctx context.Context, d *deliveries) {
 			latest = found
 		}
 	}
-	t.outbox.dropUpTo(inherited, latest, t.outbox.publishedAfter(inherited, later)...)
+	t.outbox.dropUpTo(inherited, latest, t.outbox.publishedAfter(inherited, later, mark.Except)...)
 }
 
 // dropUpTo lets withheld messages go. It drops any that are known to be published, each that is its topic's latest update
