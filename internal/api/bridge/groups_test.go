@@ -76,7 +76,9 @@ func TestAnUpdateStandsForOneEventThoughItWasPublishedBeforeThatWasHeard(t *test
 	h.node.keep(1, 1, published(gate(atNine), time.Unix(1e9, 0))) // by a clock that is wrong
 	h.lookOnce()
 	first, second := h.hear(gate(atNine)), h.hear(gate(atNine))
-	h.lookOnce()
+	for h.lookOnce(); h.place.Seq < 2; { // a look may run out of time
+		h.lookOnce()
+	}
 	third := h.hear(gate(atNine))
 	if h.lookOnce(); !first.Accepted || second.Accepted || third.Accepted {
 		t.Errorf("dropped: %v, %v, %v", first.Accepted, second.Accepted, third.Accepted)
