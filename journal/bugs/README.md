@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 20
+## Open: 18
 
 | Kind | Bug |
 | --- | --- |
@@ -13,9 +13,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
-| wrong | [A second broker's bridge, at its first run, sends what a stopped one had saved](second-broker-doubles-readings.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
-| wrong | [A reading that was on its way when the post was lost can come twice](takeover-repeats-readings-in-flight.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
@@ -28,7 +26,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 
-## No fix possible: 9
+## No fix possible: 10
 
 | Kind | Bug |
 | --- | --- |
@@ -41,8 +39,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
+| wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
 
-## Fixed: 305
+## Fixed: 318
 
 | Kind | Bug |
 | --- | --- |
@@ -53,6 +52,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A box removed its records with its disks](cluster-deletes-its-own-records.md) |
 | loss | [`cot-in` dropped events past 128 MiB with gigabytes free](cot-in-drops-events-with-room-on-its-disk.md) |
 | loss | [One damaged packet kept back the rest of its stranded block](damaged-packet-keeps-back-its-stranded-block.md) |
+| loss | [A bridge went on writing to spools that had been deleted](deleted-folder-loses-what-waits.md) |
 | loss | [A killed post's disk lacked the mark of what it had just accepted](export-of-a-dead-post-drops-accepted-updates.md) |
 | loss | [An export wrote over another site's stick](export-overwrites-another-sites-record.md) |
 | loss | [An export into memory said that the stick could be removed](export-to-memory-says-remove-the-stick.md) |
@@ -68,7 +68,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
+| loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
+| loss | [Moving a topic between bridges, or splitting one, lost readings](moved-topic-loses-readings.md) |
+| loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
 | loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
@@ -88,9 +91,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
 | loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
+| loss | [The third release ran beside spools that it could not read](rollback-strands-spools.md) |
 | loss | [A run replaced the scenario and the feed that it was given](run-overwrites-its-own-inputs.md) |
 | loss | [Messages changed and the wire number did not](same-wire-branch-never-comes-back.md) |
+| loss | [What was saved under another `--broker` was left behind, or came twice](second-broker-doubles-readings.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
+| loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
 | loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
 | loss | [A start destroyed a segment that a repair of the disk had brought back](stand-in-replaces-a-repaired-segment.md) |
 | loss | [A bridge that stood by kept the readings that only it had](standby-keeps-qos0-readings.md) |
@@ -115,6 +121,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [`republish` also let in what that key accepted afterwards](republish-lets-in-a-later-thief.md) |
 | security | [`republish` let in dismissed updates beside those that its warning counted](republish-lets-in-more-than-its-warning-counts.md) |
 | security | [Republishing one member let in another who was dismissed](republishing-one-spare-lets-in-a-dismissed-thief.md) |
+| security | [`cot-out` could not take back a thief's events that it had served before its last start](restart-leaves-a-thiefs-events-in-atak.md) |
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
 | security | [A revoked post's order stayed at the top of the map's panel](revoked-thiefs-order-stays-on-the-map.md) |
@@ -138,6 +145,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
 | wrong | [A healed split brought back 200 dismissed orders](branch-brings-back-all-dismissed-orders.md) |
+| wrong | [A broker that names clients after their user made a bridge's connections end each other](broker-that-names-clients-by-user-doubles-readings.md) |
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |
@@ -192,6 +200,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
+| wrong | [A bridge that woke from a pause published what its successor already had](paused-mqtt-bridge-repeats-old-readings.md) |
 | wrong | [A clean stop repeated up to 64 KB into a pipe](pipe-repeats-after-sigterm.md) |
 | wrong | [The plan said that a site of two tablets could lose one](plan-forgets-the-three-disks.md) |
 | wrong | [A unit, a datum and a column of hemispheres were ignored](plan-ignores-a-hemisphere-column-and-a-unit.md) |
@@ -220,6 +229,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
+| wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
@@ -227,6 +237,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
 | wrong | [`subscribe` repeated lines on a FAT card after a reboot](subscribe-repeats-on-a-stick.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
+| wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
 | wrong | [A torn batch was counted as a stranded branch for good](torn-batch-is-stranded-for-good.md) |
 | wrong | [A replaced post's refusal renamed offers that the new post had taken](turn-back-to-old-post-doubles-events.md) |
@@ -235,6 +246,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Two bridges that named one broker differently took its session from each other](two-names-for-broker-two-bridges.md) |
 | wrong | [`unanswered` named tablets that were back](unanswered-names-tablets-that-are-back.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
+| wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |
 | wrong | [An order with one Latin-1 accent was shown as a photo](urgent-latin1-shown-as-photo.md) |
 | wrong | [An urgent removal read just like the call that it closed](urgent-removal-reads-as-new-call.md) |
