@@ -79,6 +79,7 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.workers.Go(n.serveDisk)
+	n.workers.Go(n.serveNotice)
 	n.workers.Go(func() { n.alarm.Serve(n.ring) })
 	return n, nil
 }

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"strings"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/host/notice"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
@@ -30,7 +32,18 @@ type Exported struct {
 }
 
 // Export adds to the folder to the stream that a node holds, and its stranded branches. The node may be running.
-func Export(ctx context.Context, nodeFolder, to string, progress Progress) (result Exported, err error) {
+func Export(ctx context.Context, nodeFolder, to string, progress Progress) (Exported, error) {
+	first, err := exportOnce(ctx, nodeFolder, to, progress)
+	if notice.Read(nodeFolder).Packets == 0 || !errors.Is(err, errUnreadBranch) {
+		return first, err
+	}
+	// The node may have let go of the branch meanwhile, and then it has those updates in its stream.
+	result, err := exportOnce(ctx, nodeFolder, to, progress)
+	result.Written += first.Written
+	return result, err
+}
+
+func exportOnce(ctx context.Context, nodeFolder, to string, progress Progress) (result Exported, err error) {
 	identity, err := enrol.Load(nodeFolder)
 	if err != nil {
 		return result, err
@@ -75,20 +88,31 @@ func checkTarget(path string) error {
 	return err
 }
 
-// checkSite writes nothing. Opening a log to write would give it this site's header, if it has lost its own.
-func checkSite(target ledger.Config) error {
+// ErrWouldHide means that an export has written nothing, since the stick would then have given fewer updates.
+var ErrWouldHide = errors.New("this node knows of a revocation that the post on the stick had not heard of. With it, `read` could no longer show " +
+	"that post's updates, so nothing was written. The stick may show a thief's among them. Name a new folder, or export the post again once it has heard")
+
+// checkStick writes nothing. Opening a log to write would give it this site's header, if it has lost its own.
+func (s *Source) checkStick(target ledger.Config) error {
 	earlier, err := OpenExport(target, target.FS)
 	if errors.Is(err, errNoExport) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return earlier.Close()
+	// An honest term that a revocation undoes comes back only in a later one, and no post runs on a stick.
+	before := earlier.view
+	earlier.ledger.Adopt(0, s.proofs()...)
+	after, term := earlier.ledger.View(), before.Term()
+	if term.After(after.Term()) && !earlier.ledger.Keys().Ended(term) && len(after.Outside(stretch.Set{{Branch: term, To: before.Accepted}})) > 0 {
+		err = ErrWouldHide
+	}
+	return errors.Join(err, earlier.Close())
 }
 
 // ExportTo adds a node's log to the export in the target's folder.
 func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Progress) (result Exported, err error) {
-	if err := checkSite(target); err != nil {
+	if err := s.checkStick(target); err != nil {
 		return result, err
 	}
 	var stick receiver
@@ -126,6 +150,10 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	if owed, known := s.view.Owed(); known && s.view.Term() == view.Term() {
 		m.Owed, m.Short = owed, 0
 	}
+	if m.Unread == nil {
+		m.Unread = map[site.ID]stretch.Set{}
+	}
+	m.Unread[target.Identity.ID] = s.shelved.Minus(stretch.Join(stick.offered))
 	m.Short = max(m.Short, s.manifest.Short)
 	if err := m.save(value, &stick.disk); err != nil {
 		return result, err
@@ -139,6 +167,9 @@ func (s *Source) shortfall(stick *Source, lacking, refused uint64) error {
 	faults := []error{stick.damage(), stick.owed()}
 	if err := s.damage(); err != nil {
 		faults = append(faults, fmt.Errorf("the node's %w", err))
+	}
+	if s.view.UnreadFrom(stick.view.End) {
+		faults = append(faults, errors.New("the end of the node's log cannot be read: export it again, or another node"))
 	}
 	if lacking > 0 {
 		faults = append(faults, fmt.Errorf("it lacks %d accepted packets that this node has shed, has lost or has yet to store: export another node to it", lacking))

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
@@ -11,7 +12,7 @@ import (
 
 const (
 	manifestName    = "export"
-	manifestVersion = 2
+	manifestVersion = 3
 )
 
 // manifest is what an export holds beside its packets. Version 1 had only the first four fields.
@@ -27,6 +28,8 @@ type manifest struct {
 	Branches, Owed stretch.Set
 	// Short is the fewest packets that can be the whole record, after an export from a node that could not save what it had.
 	Short uint64
+	// Unread is the packets of branches that each node had and did not give, at its latest export.
+	Unread map[site.ID]stretch.Set `json:",omitempty"`
 }
 
 // openManifest returns a manifest of version 0 where there is none.

@@ -10,6 +10,7 @@ import (
 
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/host/notice"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -157,7 +158,7 @@ func TestAnExportOfABusyNodeIsWhole(t *testing.T) {
 	for _, node := range []int{0, 1} {
 		busy()
 		accepted := s.nodes[0].Status(s.now).Accepted
-		source, err := openRunning(ledger.Config{Identity: s.members[node], FS: vfs.ReadFolder(logFolder(s.Folder(s.members[node].Name)))}, busy)
+		source, err := openRunning(ledger.Config{Identity: s.members[node], FS: vfs.ReadFolder(logFolder(s.Folder(s.members[node].Name)))}, func() notice.Notice { return notice.Notice{} }, busy)
 		must(t, err)
 		folder, err := vfs.OpenFolder(stick)
 		must(t, err)

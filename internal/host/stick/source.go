@@ -4,15 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/notice"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -24,6 +25,8 @@ type Source struct {
 	manifest manifest
 	// faults are why it may hold or know less than it did.
 	faults []error
+	// shelved is all that a node had of branches when it was first opened, readable or not.
+	shelved stretch.Set
 }
 
 // Close lets go of the files.
@@ -42,6 +45,7 @@ func OpenNode(config ledger.Config) (*Source, error) {
 		s.faults = append(s.faults, errors.New("ledger.state is missing"))
 	}
 	s.manifest.Owed, _ = s.view.Owed()
+	s.shelved = s.view.Shelved()
 	return s, nil
 }
 
@@ -55,28 +59,39 @@ func damagedFiles(folder vfs.FS, names ...string) (faults []error) {
 	return faults
 }
 
-// A running node saves its packets and its mark apart, each up to 2 s after it has them.
-const saveTries, savePause = 6, 500 * time.Millisecond
+// A running node saves its packets and its mark apart, each up to 2 s after it has them. One that says it has
+// delivered more than it has saved gets slowTries, since its disk may only be slow.
+const saveTries, slowTries, savePause = 6, 20, 500 * time.Millisecond
 
-// openRunning opens a node's log once it has saved a mark for all that it held at first, and then the packets of that mark.
-// It leaves out what has come since. If either does not come, the node has stopped or is behind, and all is as it stands.
-func openRunning(config ledger.Config, pause func()) (*Source, error) {
-	var first, marked ledger.View
+// openRunning opens a node's log once it has saved a mark for all that it held or had delivered at first, and then the packets
+// of that mark. It leaves out what has come since. If either does not come, the node has stopped, is behind or cannot
+// save, and all is as it stands. ask returns the node's notice.
+func openRunning(config ledger.Config, ask func() notice.Notice, pause func()) (*Source, error) {
+	var first *Source
+	var marked ledger.View
+	var delivered notice.Notice
 	for try, isMarked := 0, false; ; try++ {
 		s, err := OpenNode(config)
 		if err != nil {
 			return nil, err
 		}
-		if first.Term() != s.view.Term() || first.End == 0 {
-			first, isMarked = s.view, false
+		if first == nil || first.view.Term() != s.view.Term() || first.view.End == 0 {
+			first, isMarked = s, false
 		}
-		if !isMarked && s.view.Accepted >= first.End {
+		if first == s || !isMarked && !delivered.IsOf(s.view.Term().Nonce) { // either may be the first to show a new term
+			delivered = ask()
+		}
+		unsaved := delivered.Packets > 0 && (s.view.Accepted < delivered.Packets || !delivered.IsOf(s.view.Term().Nonce))
+		if !isMarked && !unsaved && s.view.Accepted >= first.view.End {
 			marked, isMarked, try = s.view, true, 0
 		}
 		if isMarked {
 			s.view = s.view.AsOf(marked)
 		}
-		if isMarked && s.view.HasEnd() || try == saveTries {
+		if isMarked && s.view.HasEnd() || try >= saveTries && !unsaved || try >= slowTries {
+			if s.shelved = stretch.Join(slices.Concat(first.shelved, s.shelved)); unsaved {
+				s.manifest.Short = max(delivered.Packets, s.view.Accepted+1)
+			}
 			return s, nil
 		}
 		if err := s.Close(); err != nil {
@@ -88,24 +103,8 @@ func openRunning(config ledger.Config, pause func()) (*Source, error) {
 
 // openFolder opens the log in a node's folder. The node may be running.
 func openFolder(nodeFolder string, identity *site.Identity) (*Source, error) {
-	path := logFolder(nodeFolder)
-	s, err := openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(path)}, func() { time.Sleep(savePause) })
-	if err == nil && runsReadOnly(path) {
-		s.manifest.Short = s.view.End + 1
-	}
-	return s, err
-}
-
-// runsReadOnly reports a node that runs from memory, and cannot even save that its log is behind.
-func runsReadOnly(path string) bool {
-	if !errors.Is(unix.Access(path, unix.W_OK), unix.EROFS) {
-		return false
-	}
-	folder, err := vfs.OpenFolder(path)
-	if err == nil {
-		_ = folder.Close() // it only held the lock
-	}
-	return errors.Is(err, vfs.ErrInUse)
+	return openRunning(ledger.Config{Identity: identity, FS: vfs.ReadFolder(logFolder(nodeFolder))},
+		func() notice.Notice { return notice.Read(nodeFolder) }, func() { time.Sleep(savePause) })
 }
 
 var errNoExport = errors.New(`it is not a folder that "tidecast export" made`)
@@ -159,10 +158,16 @@ func (s *Source) damage() error {
 	return errors.Join(faults...)
 }
 
+var errUnreadBranch = errors.New("a node had a stranded branch that could not be read")
+
 // owed says that a node knew of updates that its disk did not have, and that have not come since.
 func (s *Source) owed() error {
 	if s.view.Accepted < s.manifest.Short {
-		return errors.New("the node was running on a read-only disk, which lacks all that has come since: export another node to the stick")
+		return errors.New("the node had delivered updates that it could not save, as on a read-only or failing disk: export another node to the stick")
+	}
+	unread := slices.Concat(append(slices.Collect(maps.Values(s.manifest.Unread)), s.shelved)...)
+	if count := s.view.Outside(stretch.Join(unread).Minus(s.view.Branches())).Count(); count > 0 {
+		return fmt.Errorf("%w, in up to %d packets: export that node again, or another that holds the branch", errUnreadBranch, count)
 	}
 	if count := s.view.Outside(s.manifest.Owed.Minus(s.view.Branches())).Count(); count > 0 {
 		return fmt.Errorf("the post had yet to publish again up to %d packets of a stranded branch: keep its tablets in reach "+

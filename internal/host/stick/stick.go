@@ -19,6 +19,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -90,6 +91,8 @@ type receiver struct {
 	disk jobs
 	// Of the packets that were offered, refused had no signature that vouches for them, and added were new.
 	refused, added uint64
+	// offered is the packets that the source gave.
+	offered []stretch.Stretch
 }
 
 // adopt takes terms and marks, and puts aside whatever they strand.
@@ -110,6 +113,7 @@ func (r *receiver) copy(ctx context.Context, source ledger.View, proofs [][]byte
 	done, all := uint64(0), source.Survey().Held
 	for block := range source.Blocks {
 		held, added, seedErr := r.Seed(0, block)
+		r.noteOffered(block)
 		offered := len(slices.DeleteFunc(block.Packets, func(raw []byte) bool { return raw == nil }))
 		r.refused, r.added = r.refused+uint64(offered-held), r.added+uint64(added)
 		r.disk.finish()
@@ -122,4 +126,17 @@ func (r *receiver) copy(ctx context.Context, source ledger.View, proofs [][]byte
 	}
 	r.Adopt(0, ledger.BestMarks(proofs)...) // a void term's counts only now that the packets are here
 	return cmp.Or(err, r.disk.await(func(done store.Done) { r.Flush(0, done) }))
+}
+
+func (r *receiver) noteOffered(block ledger.Block) {
+	for i, raw := range block.Packets {
+		n, last := block.Start+uint64(i), len(r.offered)-1
+		switch {
+		case raw == nil:
+		case last >= 0 && r.offered[last].Branch == block.Term && r.offered[last].To == n:
+			r.offered[last].To++
+		default:
+			r.offered = append(r.offered, stretch.Stretch{Branch: block.Term, From: n, To: n + 1})
+		}
+	}
 }

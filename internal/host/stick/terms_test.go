@@ -80,3 +80,19 @@ func TestAStickIsReadPastAVoidTermOfTheSharedKey(t *testing.T) {
 		t.Errorf("the stick gives %d updates, and %v", count, err)
 	}
 }
+
+func TestARevocationThatItsPostNeverHeardTakesNothingFromAStick(t *testing.T) {
+	s, stick := exported(t)
+	post, term := s.members[0], s.nodes[0].Status(s.now).Term
+	// The post has recovered the updates of a term that a tablet knows to be a thief's.
+	adoption := s.sign(message.Adoption{Term: term, Source: laterTerm}, post.Post.Appointment)
+	stolen := s.opening(0, post.Post.Appointment)
+	s.stop()
+	s.tell("late", stolen, adoption, s.revocation(site.Revocation{ID: post.ID, Key: post.SignKey, Known: []ledger.TermID{term}}))
+	if _, err := s.exportStopped(s.Folder("late"), stick); !errors.Is(err, ErrWouldHide) {
+		t.Errorf("the export gave %v", err)
+	}
+	if count, err := s.read(stick); count != 300 || err != nil {
+		t.Errorf("the stick gives %d updates, and %v", count, err)
+	}
+}

@@ -2,6 +2,7 @@ package stick
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -47,5 +48,37 @@ func TestAnExportLeavesAStickAloneWhileItsManifestCannotBeRead(t *testing.T) {
 	}
 	if count, err := s.read(stick); count != 100 || err != nil {
 		t.Errorf("the stick gives %d updates, and %v", count, err)
+	}
+}
+
+// exportThrough is exportStopped, with some of the node's files failing.
+func (s *testSite) exportThrough(member int, to string, failing ...string) error {
+	identity := s.members[member]
+	source, err := OpenNode(ledger.Config{Identity: identity, FS: &failingOnce{vfs.ReadFolder(logFolder(s.Folder(identity.Name))), failing}})
+	must(s.t, err)
+	folder, err := vfs.OpenFolder(to)
+	must(s.t, err)
+	_, err = source.ExportTo(s.t.Context(), ledger.Config{Identity: identity, FS: folder}, quiet)
+	must(s.t, errors.Join(source.Close(), folder.Close()))
+	return err
+}
+
+func TestAStickSaysThatItLacksABranchWhichItsNodeCouldNotRead(t *testing.T) {
+	s, stick := newSite(t), t.TempDir()
+	s.publish(200)
+	opening := s.opening(64, s.members[0].Post.Appointment)
+	s.stop()
+	s.tell("one", opening)
+	files, err := filepath.Glob(filepath.Join(logFolder(s.Folder("one")), "stranded-*.seg"))
+	must(t, err)
+	if err := s.exportThrough(1, stick, filepath.Base(files[0])); !errors.Is(err, errUnreadBranch) || !errors.Is(err, ErrIncomplete) {
+		t.Errorf("the export gave %v", err)
+	}
+	if _, err := s.read(stick); !errors.Is(err, errUnreadBranch) {
+		t.Errorf("reading gave %v", err)
+	}
+	must(t, s.exportThrough(1, stick))
+	if _, err := s.read(stick); errors.Is(err, errUnreadBranch) {
+		t.Errorf("after a whole export, reading gave %v", err)
 	}
 }

@@ -105,6 +105,14 @@ func (v View) Outside(set stretch.Set) (outside stretch.Set) {
 // Branches lists the packets on the shelf.
 func (v View) Branches() stretch.Set { return v.l.shelf.Held() }
 
+// Shelved is Branches, and those that have failed to read.
+func (v View) Shelved() stretch.Set {
+	return stretch.Join(append(v.Branches(), v.l.shelf.Unreadable()...))
+}
+
+// UnreadFrom reports that the disk has failed to read some of the history from packet n on.
+func (v View) UnreadFrom(n uint64) bool { return n < min(v.End, v.l.log.Doubtful().End()) }
+
 // Block is what a node has of one block of a term's history.
 type Block struct {
 	Term    TermID

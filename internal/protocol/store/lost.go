@@ -96,6 +96,12 @@ func (l *Log) Unreadable(from, to uint64) bool {
 	return slices.ContainsFunc(l.lost.Clip(Span{from, to}), func(s Span) bool { return !l.held.Covers(s) })
 }
 
+// UnreadableRuns yields each stretch of those, in order.
+func (l *Log) UnreadableRuns(yield func(from, to uint64) bool) {
+	unreadable := l.lost.Without(l.held)
+	unreadable.each(yield)
+}
+
 // Doubtful lists the packets that are not held, and that the disk may have whole all the same, since it has only failed to read them.
 func (l *Log) Doubtful() Spans { return l.doubtful.Without(l.held) }
 

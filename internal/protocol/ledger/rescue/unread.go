@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 )
 
@@ -115,4 +116,13 @@ func (s *Shelf) shelveStep(now time.Duration, f *unreadFile) {
 // awaits reports that a packet n of some branch has yet to come from a file that is set aside.
 func (u *unread) awaits(n uint64) bool {
 	return u.unopened || slices.ContainsFunc(u.files, func(f *unreadFile) bool { return f.log.Has(n) || f.log.Unreadable(n, n+1) })
+}
+
+// Unreadable lists the packets of branches that have failed to read. Some may never have been written.
+func (s *Shelf) Unreadable() stretch.Set {
+	var all []stretch.Stretch
+	for b := range s.holdings {
+		all = append(all, stretch.Of(b.term, b.log.UnreadableRuns, stretch.Limit)...)
+	}
+	return stretch.Join(all)
 }
