@@ -143,11 +143,17 @@ func (h historyHost) shared(term TermID) uint64 {
 }
 
 func (h historyHost) Held(term TermID) stretch.Set {
+	if h.l.isRemains(term) {
+		return h.l.heldRemains()
+	}
 	held := slices.DeleteFunc(h.l.shelf.Standing(), func(s stretch.Stretch) bool { return s.Branch != term })
 	return stretch.Join(append(held, stretch.Of(term, h.l.log.Runs, h.shared(term))...))
 }
 
 func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
+	if h.l.isRemains(term) {
+		return h.l.readRemains(n, into)
+	}
 	if n < h.shared(term) {
 		if raw := h.l.history.backlog.Packet(n, into); raw != nil {
 			return raw
@@ -181,6 +187,9 @@ func (h historyHost) Keeps(term TermID, start uint64) bool {
 
 func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *fetch.Block) fetch.Verdict {
 	l := h.l
+	if l.isRemains(term) {
+		return l.takeRemains(start, block)
+	}
 	if term != l.term.ID() {
 		if rescuer := l.above.rescuer(); rescuer != nil {
 			return rescuer.Take(now, term, start, block)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,14 +134,14 @@ func TestATabletWithAHoleThatNobodyCanFillIsStillAWitness(t *testing.T) {
 	p.expectGaps(1, 0, "101-101 lost", "2501-2501 lost")
 }
 
-func TestALateTabletLosesOnlyTheBlockOfAHole(t *testing.T) {
+func TestALateTabletLosesOnlyWhatThePostHasLost(t *testing.T) {
 	m, p := shortOfRoom(t, chain, 2, 4)
 	p.publish(3300)
 	m.run(5 * time.Second)
 	m.nodes[0].flip(64)
 	m.quota = 0
 	m.start(4)
-	p.expectGaps(4, 0, "65-128 lost")
+	p.expectGaps(4, 0, "65-65 lost")
 	if s := m.status(4); s.Lacking != packet.BlockSize {
 		t.Errorf("it says that it lacks %d packets", s.Lacking)
 	}
@@ -389,7 +390,7 @@ func TestAHoleAtThePostThatNobodyCanFillCostsOnlyItself(t *testing.T) {
 	m.nodes[0].flip(100)
 	p.publish(100)
 	p.expectGaps(0, 0, "101-101 lost")
-	p.expectGaps(1, 0, "81-128 lost") // from the last signature before the hole
+	p.expectGaps(1, 0, "101-101 lost")
 
 	m.powerLoss(0)
 	m.start(0)
@@ -444,4 +445,54 @@ func TestAStarvedReadersGapGoesBeforeTheStreamUnlessAnotherReaderIsLive(t *testi
 		t.Fatalf("the test has let %d updates of history through", got)
 	}
 	m.await("history", 15*time.Second, func() bool { return tablet.reader.cursor.Seq > live.Seq })
+}
+
+func TestATabletsReaderGetsAllThatThePostHasOfABlockWithHoles(t *testing.T) {
+	for _, holes := range [][]uint64{{100}, {64}, {127, 128}, {70, 71, 90, 140}} {
+		m, p := shortOfRoom(t, chain, 2)
+		p.publishSlowly(3)
+		m.await("shedding", time.Minute, func() bool {
+			return !slices.ContainsFunc(m.nodes[1:], func(n *node) bool { return n.ledger.log.Has(100) })
+		})
+		for _, n := range holes {
+			m.nodes[0].spoil(n, 3)
+		}
+		p.expectGaps(4, 0, p.readRange(0, 0, p.total)...)
+	}
+}
+
+func TestRemainsThatAreNotAsThePostSignedThemAreNotDelivered(t *testing.T) {
+	m, p := shedEverywhere(t)
+	m.nodes[0].flip(100)
+	altered := 0
+	m.rewrite = func(_ int, raw []byte) []byte {
+		parcel, tail, ok := message.Decode[message.Parcel](raw)
+		if !ok || parcel.Term != backlog.RemainsOf(m.status(0).Term) || parcel.Number != 99 || altered == 3 {
+			return raw
+		}
+		altered++
+		return message.Encode(parcel, append(tail[:parcel.Padding:parcel.Padding], m.nodes[0].ledger.Packet(98, nil)...))
+	}
+	if p.expectGaps(1, 0, "101-101 lost"); altered != 3 {
+		t.Errorf("%d were altered", altered)
+	}
+}
+
+// A thief could otherwise put anything in the place of history that the tablets in reach have shed.
+func TestAPostSignsNoRemainsOfWhatAnotherKeyMade(t *testing.T) {
+	m, p := shortOfRoom(t, twoCamps, 2)
+	m.makeSpare(5)
+	p.publishSlowly(3)
+	m.await("shedding", time.Minute, func() bool {
+		return m.nodes[5].ledger.log.Has(100) && !slices.ContainsFunc(m.nodes[1:5], func(n *node) bool { return n.ledger.log.Has(100) })
+	})
+	m.run(3 * time.Second)
+	m.crash(0)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	m.restart(5)
+	m.awaitState(5, StateAccepting)
+	m.nodes[5].flip(64)
+	p.expectGaps(5, 0, "65-65 lost")
+	p.expectGaps(4, 0, "65-128 lost")
 }

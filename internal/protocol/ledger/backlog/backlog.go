@@ -12,6 +12,7 @@
 //	press.go    gives the links to a gap, where they cannot bring the live stream too
 //	gaps.go     lists what is to be fetched, and takes it in
 //	readers.go  follows the readers that wait, and finds their place in a gap
+//	remains.go  asks the post for what is left of a block with a hole
 //	cache.go    holds fetched blocks that the log is not to keep
 package backlog
 

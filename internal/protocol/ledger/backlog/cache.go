@@ -15,10 +15,30 @@ const cacheBlocks = 6 * readAhead
 // cache holds verified packets for readers, where the log has shed them or cannot store them. Its blocks are in order.
 type cache []*cached
 
-// cached is the first packets of a block.
+// cached is the first packets of a block, or its remains, which are nil where one is lost. The last is never nil.
 type cached struct {
-	start   uint64
-	packets [][]byte
+	start     uint64
+	packets   [][]byte
+	isRemains bool
+}
+
+// run is the first stretch of them at or after from, which is before the end.
+func (c *cached) run(from uint64) (first, end uint64) {
+	for first = max(from, c.start); c.packets[first-c.start] == nil; {
+		first++
+	}
+	for end = first; end < c.end() && c.packets[end-c.start] != nil; {
+		end++
+	}
+	return first, end
+}
+
+// remains returns those of the block at start, or nil.
+func (c cache) remains(start uint64) *cached {
+	if at := c.search(start); at < len(c) && c[at].start == start && c[at].isRemains {
+		return c[at]
+	}
+	return nil
 }
 
 func (c *cached) end() uint64 { return c.start + uint64(len(c.packets)) }
@@ -28,13 +48,23 @@ func (c cache) search(n uint64) int {
 	return sort.Search(len(c), func(i int) bool { return c[i].end() > n })
 }
 
-// remember puts a block in the cache, in place of the one that is furthest from any reader.
+// remember puts the first packets of a block in the cache, unless that has them all among the block's remains.
 func (b *Backlog) remember(start uint64, packets [][]byte) {
-	if len(packets) == 0 {
+	if old := b.cache.remains(start); old != nil {
+		if first, end := old.run(start); first == start && end >= start+uint64(len(packets)) {
+			return
+		}
+	}
+	b.keep(&cached{start: start, packets: packets})
+}
+
+// keep puts a block in the cache, in place of the one that is furthest from any reader.
+func (b *Backlog) keep(block *cached) {
+	if len(block.packets) == 0 {
 		return
 	}
-	b.cache = slices.DeleteFunc(b.cache, func(c *cached) bool { return c.start == start })
-	b.cache = slices.Insert(b.cache, b.cache.search(start), &cached{start, packets})
+	b.cache = slices.DeleteFunc(b.cache, func(c *cached) bool { return c.start == block.start })
+	b.cache = slices.Insert(b.cache, b.cache.search(block.start), block)
 	if len(b.cache) > cacheBlocks {
 		furthest := slices.MaxFunc(b.cache, func(x, y *cached) int { return cmp.Compare(b.distance(x.start), b.distance(y.start)) })
 		b.cache = slices.DeleteFunc(b.cache, func(c *cached) bool { return c == furthest })
@@ -75,7 +105,9 @@ func (b *Backlog) Packet(n uint64, into []byte) []byte {
 		return raw
 	}
 	if at := b.cache.search(n); at < len(b.cache) && b.cache[at].start <= n {
-		return append(into, b.cache[at].packets[n%packet.BlockSize]...)
+		if raw := b.cache[at].packets[n%packet.BlockSize]; raw != nil {
+			return append(into, raw...)
+		}
 	}
 	return nil
 }
@@ -84,8 +116,8 @@ func (b *Backlog) Packet(n uint64, into []byte) []byte {
 func (b *Backlog) Run(from uint64) (first, end uint64) {
 	first, end = b.log.Run(from)
 	if at := b.cache.search(from); at < len(b.cache) {
-		if c := b.cache[at]; first == end || max(c.start, from) < first {
-			return max(c.start, from), c.end()
+		if cachedFirst, cachedEnd := b.cache[at].run(from); first == end || cachedFirst < first {
+			return cachedFirst, cachedEnd
 		}
 	}
 	return first, end

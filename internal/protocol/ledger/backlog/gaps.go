@@ -91,6 +91,9 @@ func (b *Backlog) Wants(yield func(fetch.Want) bool) {
 		if b.overriding && w != b.hindmost {
 			continue // a reader of the live stream, once the run has left it behind, would take half of the links
 		}
+		if start, unasked := b.unaskedRemains(w.gap); unasked {
+			want(fetch.Usual, stretch.Stretch{Branch: RemainsOf(b.term), From: start, To: start + packet.BlockSize})
+		}
 		to := min(b.pastAbsent(w.packet, fetch.Unfound), stretch.Limit) + packet.BlockSize
 		if w.guesses == 0 {
 			to += packet.BlockSize * uint64(readAhead/len(b.waits))

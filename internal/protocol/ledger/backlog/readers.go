@@ -95,7 +95,8 @@ func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
 			w.packet = b.guess(w)
 		}
 	}
-	return gap.From < gap.To && b.pastAbsent(gap.From, fetch.Lost) >= gap.To
+	_, unasked := b.unaskedRemains(gap)
+	return b.isLost(gap) && !unasked
 }
 
 // guess is a packet of the gap to look at next. The block that comes for it narrows the gap from one side.

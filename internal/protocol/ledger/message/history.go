@@ -2,7 +2,7 @@ package message
 
 import "tidecast/internal/base/packet"
 
-// The kinds that carry old history and stranded branches. Only a Lack is signed: whoever takes a Parcel checks its block.
+// The kinds that carry old history and stranded branches. Only a Lack and Remains are signed: whoever takes a Parcel checks its block.
 const (
 	KindFloor Kind = iota + 32
 	KindTrail
@@ -11,6 +11,7 @@ const (
 	KindRefusal
 	KindWithdrawal
 	KindLack
+	KindRemains
 )
 
 // Floor says that the sender's scheduler can supply the packets from Packet up to Frontier, and none
@@ -44,6 +45,16 @@ type Lack struct {
 }
 
 func (Lack) Kind() Kind { return KindLack }
+
+// Remains is the signed word of Term's post that it has only those packets of the block at Start whose bits are set.
+// Sum is the SHA-256 of them, each after its length in two bytes. It travels in a Parcel.
+type Remains struct {
+	Term           packet.Term
+	Start, Packets uint64
+	Sum            [32]byte
+}
+
+func (Remains) Kind() Kind { return KindRemains }
 
 // Order asks for the packets of the block at Start whose bits are set, by the trail of the search at From.
 // It is passed on only at less than its Cost, so it cannot circle among nodes that are in different rounds.
