@@ -175,3 +175,16 @@ func TestABranchWaitsForAPostAndThenComesBack(t *testing.T) {
 	s.promote(0)
 	s.await("every update", time.Minute, func() bool { return s.lacking(4) == 0 })
 }
+
+func TestABatchThatIsDamagedOnABranchsOnlyHolderIsKeptAndNotPublished(t *testing.T) {
+	s := strandCamp(t, 300)
+	s.destroy(func() { s.wipe(0, 2); s.rot(10, 1) })
+	s.end()
+	s.run(time.Minute)
+	if lost := uint64(s.published) - s.status(5).Accepted; lost < 2 || lost >= packet.BlockSize {
+		t.Errorf("%d updates are lost", lost)
+	}
+	if held := s.nodes[1].ledger.shelf.Held(); held.Count() == 0 || held[0].From != 0 {
+		t.Errorf("the holder keeps %v", held)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	gatherTime = patience + time.Second
 	// proofTime is how long it goes on storing, beyond that, while a member that claims a copy reads it.
 	proofTime = 20 * time.Second
+	// enoughClaims is how many claims beside the post's do in place of a proof. How often the post reads a segment grows with this, and not with the site.
+	enoughClaims = 8
 )
 
 // shedder is a node's own part of the plan, and its wait for leave to shed.
@@ -183,15 +185,15 @@ func (k *Keeper) claimants(segment uint32, sets ...store.Spans) (post *answer, o
 	return post, others
 }
 
-// isPlentiful reports whether the post and two more members claim a segment. Three disks will not all have lost it unawares, and
+// isPlentiful reports whether the post and enoughClaims more members claim a segment. So many disks will not all have lost it unawares, and
 // so a large site, in which some tablet is always shedding, is spared the reading. A tablet whose own claim others may be
-// counting on counts only those with lower numbers, so the lowest two shed on nothing but proof.
+// counting on counts only those with lower numbers, so the lowest shed on nothing but proof.
 func (k *Keeper) isPlentiful(now time.Duration, segment uint32) bool {
 	post, others := k.claimants(segment, k.own.held, k.self.Present, k.self.Doubtful)
 	if k.said.Round != 0 && now < k.saidAt+refreshGap+2*k.answerTime() {
 		others = slices.DeleteFunc(others, func(a answer) bool { return a.ID > k.own.ID && a.Room != Unlimited })
 	}
-	return post != nil && !after(k.asked, post.Round) && len(others) >= Copies-1
+	return post != nil && !after(k.asked, post.Round) && len(others) >= enoughClaims
 }
 
 // seekProof challenges the members whose proofs would be enough if their claims are true, and reports whether there are any.
