@@ -3,17 +3,14 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 18
+## Open: 14
 
 | Kind | Bug |
 | --- | --- |
+| loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
-| wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
-| wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
-| wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
-| wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
@@ -24,13 +21,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
-| promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 
-## No fix possible: 10
+## No fix possible: 13
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
+| loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
@@ -40,8 +37,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
+| promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 318
+## Fixed: 323
 
 | Kind | Bug |
 | --- | --- |
@@ -159,8 +158,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Updates that died unrecorded with the post's box were called forged](dead-posts-box-is-blamed-for-prefix.md) |
 | wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
+| wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export from a node on a read-only card was short, and did not say so](export-from-a-read-only-card-is-silently-short.md) |
 | wrong | [A second export moved a stick's record into a branch](export-from-a-returned-tablet-strands-the-sticks-record.md) |
+| wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [Events whose sync had failed came again after a clean restart](failed-sync-repeats-events-later.md) |
 | wrong | [A call with a 0, 0 point among its properties vanished at a restart](feature-vanishes-on-restart.md) |
 | wrong | [Under the load `max`, poor links lowered the target](flat-out-load-flatters-poor-links.md) |
@@ -198,6 +199,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
 | wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
+| wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |
 | wrong | [A bridge that woke from a pause published what its successor already had](paused-mqtt-bridge-repeats-old-readings.md) |
@@ -230,6 +232,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
+| wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
@@ -355,6 +358,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet passed over history in silence](stick-on-a-small-tablet-fills-no-hole.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
+| promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
 | promise | [Two Greek names shared one folder on exFAT](two-names-share-a-folder-on-exfat.md) |
 | promise | [A MultiPoint at 0, 0 replaced a unit's last known place](unit-with-no-fix-moves-to-0-0.md) |
