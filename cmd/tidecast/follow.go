@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -25,6 +23,7 @@ type follower struct {
 	ctx  context.Context
 	path string
 	warn func(string)
+	sync func(*os.File) error // see durableInput
 
 	present *logFile // nil before the first
 	passed  []*logFile
@@ -60,13 +59,11 @@ func (f *follower) readOn(into []byte) (int, error) {
 	if f.present == nil {
 		return 0, nil
 	}
-	n, err := f.present.ReadAt(into, f.present.offset)
+	n, err := f.present.readOn(into)
 	if n > 0 {
 		f.midLine = into[n-1] != '\n'
 	}
-	if f.present.offset += int64(n); errors.Is(err, io.EOF) {
-		err = nil
-	}
+	f.present.offset += int64(n)
 	return n, err
 }
 
@@ -78,7 +75,7 @@ func (f *follower) moveTo(next *logFile) {
 	if f.present != nil {
 		f.passed = append(f.passed, f.present)
 	}
-	f.present = next
+	f.present, next.durable.sync = next, f.sync
 }
 
 // reviewPassed takes the whole lines that have been added to old files, and forgets those that have left the log.
@@ -93,8 +90,8 @@ func (f *follower) reviewPassed() error {
 			return err
 		}
 		added := make([]byte, min(max(info.Size()-old.offset, 0), mostLateBytes))
-		n, err := old.ReadAt(added, old.offset)
-		if err != nil && !errors.Is(err, io.EOF) {
+		n, err := old.readOn(added)
+		if err != nil {
 			return err
 		}
 		if f.due = added[:bytes.LastIndexByte(added[:n], '\n')+1]; len(f.due) > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -83,8 +84,21 @@ func sortEndings(endings []string) {
 // logFile is open for as long as it is remembered, so that no new file can be given its number and pass for it.
 type logFile struct {
 	*os.File
-	listed fs.FileInfo
-	offset int64
+	listed  fs.FileInfo
+	offset  int64
+	durable durableInput
+}
+
+// readOn reads from the offset, and leaves that as it is. What it gives outlasts a power cut.
+func (f *logFile) readOn(into []byte) (int, error) {
+	n, err := f.ReadAt(into, f.offset)
+	if err == nil || errors.Is(err, io.EOF) {
+		err = f.durable.secure(f.File)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return n, nil
 }
 
 // open returns nil for a file that was renamed just now.

@@ -18,11 +18,17 @@ type wholeLines struct {
 	ctx     context.Context
 	source  io.Reader
 	midLine bool
+	durable durableInput
 }
 
 func (w *wholeLines) Read(into []byte) (int, error) {
 	n, err := w.source.Read(into)
 	if n > 0 {
+		if file := regularFile(w.source); file != nil {
+			if err := w.durable.secure(file); err != nil {
+				return 0, err
+			}
+		}
 		w.midLine = into[n-1] != '\n' && into[n-1] != '\r'
 	}
 	if err != io.EOF || !w.midLine {

@@ -40,7 +40,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 323
+## Fixed: 324
 
 | Kind | Bug |
 | --- | --- |
@@ -80,6 +80,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A photo that two holders had between them never came back](photo-across-two-holders-never-comes-back.md) |
 | loss | [A photo of 800 KB was dropped, though the limit is 1 MiB](photo-under-limit-dropped.md) |
 | loss | [A post with a dead disk claimed segments, and the last copy was shed](post-with-a-dead-disk-lets-the-last-copy-go.md) |
+| loss | [After a power cut, `publish --follow --key` was refused for good, or dropped new lines](power-cut-stops-follow-for-good.md) |
 | loss | [A spool that was still locked at the start was never looked at again](quick-restart-strands-events.md) |
 | loss | [Read errors at a start made a node erase or set aside its log](read-error-at-start-deletes-a-branch.md) |
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
