@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/programtest"
 )
@@ -302,5 +304,20 @@ func TestABrokerThatForbidsTheNotesStillServesAChangeOfTopics(t *testing.T) {
 	s.expectOnce("gauges/4", 10)
 	if s.expectOnce("gauges/4", 11); strings.Contains(bridge.printed.String(), "retrying") {
 		t.Errorf("its connection broke: %s", &bridge.printed)
+	}
+}
+
+func TestASpareThatStillHasTheEarlierTopicsGoesOnStandingBy(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic a/#").stop(syscall.SIGTERM)
+	s.with("--topic a/# --topic b/#")
+	spare := s.bridge("mqtt", "--broker", s.broker.address, "--topic", "a/#", "--state", t.TempDir())
+	spare.await("standing by")
+	time.Sleep(3 * apiwire.LeaseTime) // in which the earlier session is emptied, and its lease could lapse
+	// Each bridge makes one such connection, as its first turn begins.
+	if s.expectOnce("a/1", 0); strings.Count(s.broker.printed.String(), " as tidecast-") != 2 {
+		t.Errorf("the spare's bridge has had a turn, and said: %s", &spare.printed)
 	}
 }

@@ -22,10 +22,12 @@ import (
 //   - It publishes all that waited there, whatever the topic, and leaves what comes later to whoever wants it.
 
 const (
-	// runningSuffix names a lock that a bridge has on its own session until it is told to stop.
+	// runningSuffix names a lock and a lease that a bridge has on its own session while it runs.
 	runningSuffix = ".running"
 	// leasePatience outlasts the lease of a bridge that has stopped.
 	leasePatience = apiwire.LeaseTime + 4*surveyGap
+	// emptierPatience is for a few bridges of other folders to empty a session in turn.
+	emptierPatience = 6 * leasePatience
 	// emptyTime is how long a former session must have sent nothing before it is let go.
 	emptyTime = 2 * time.Second
 )
@@ -113,15 +115,28 @@ func (t *turn) takeLease(ctx context.Context, s survey, notes *heldNotes) bool {
 	return held
 }
 
+// awaitLease gives up sooner if the session's own bridge is running, since another that only empties it will soon have done.
+func (t *turn) awaitLease(ctx context.Context, s survey, notes *heldNotes) bool {
+	for began, patience := time.Now(), leasePatience; !t.takeLease(ctx, s, notes); {
+		if patience == leasePatience {
+			if stopped, _ := s.post.Lease(ctx, notes.lease()+runningSuffix, "nobody"); stopped { // no answer is a no
+				patience = emptierPatience
+			}
+		}
+		if time.Since(began) > patience || !t.pauseRenewing(ctx) {
+			return false
+		}
+	}
+	return true
+}
+
 // holdFormer takes the former sessions that no running bridge has.
 func (t *turn) holdFormer(ctx context.Context, s survey) {
 	for _, session := range t.unheldFormer() {
 		notes := t.awaitNotes(ctx, t.notes.Place, session)
-		for deadline := time.Now().Add(leasePatience); notes != nil && !t.takeLease(ctx, s, notes); {
-			if time.Now().After(deadline) || !t.pauseRenewing(ctx) {
-				notes.release()
-				notes = nil
-			}
+		if notes != nil && !t.awaitLease(ctx, s, notes) {
+			notes.release()
+			notes = nil
 		}
 		if notes == nil {
 			t.say("another bridge is using session %s, whose topics overlap this one's: both publish what they have in common", session)
@@ -217,6 +232,9 @@ func (t *turn) emptyFormer(ctx context.Context, all []*connection) {
 		}
 		t.noting.Lock()
 		t.former = slices.DeleteFunc(t.former, func(other *heldNotes) bool { return other == notes })
+		if len(left) == 0 && notes.Holder != t.holder {
+			t.replaced = append(t.replaced, notes)
+		}
 		t.noting.Unlock()
 		if notes.release(); len(left) > 0 {
 			t.Notice(fmt.Sprintf("session %s has been emptied. The broker keeps new readings on %q there for seven days, for any bridge that takes them on", notes.Session, left))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidecast/internal/api/apiwire"
@@ -64,7 +65,11 @@ func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
 	}
 	held, err = s.post.Lease(ctx, t.namesakeLease(), t.notes.lease())
 	t.hasNamesake.Store(err == nil && !held)
-	for _, former := range t.heldFormer() {
+	_, _ = s.post.Lease(ctx, t.notes.lease()+runningSuffix, t.notes.Holder) // without it, others only wait longer
+	t.noting.Lock()
+	others := slices.Concat(t.former, t.replaced)
+	t.noting.Unlock()
+	for _, former := range others {
 		_, _ = s.post.Lease(ctx, former.lease(), former.Holder) // it keeps a spare that still has those topics standing by
 	}
 	return true, nil

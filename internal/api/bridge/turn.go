@@ -20,6 +20,7 @@ type turn struct {
 	site          string
 	notes         *heldNotes
 	former        []*heldNotes // of sessions that it has yet to empty
+	replaced      []*heldNotes // of emptied sessions that this folder had, and whose every topic this bridge has
 	cession       string       // for what it leaves in those
 	lenders       []*heldNotes // of sessions at other addresses, whose spools it has
 	borrowed      []*message   // from those
