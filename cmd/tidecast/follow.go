@@ -63,12 +63,12 @@ func (f *follower) readOn(into []byte) (int, error) {
 	if n > 0 {
 		f.midLine = into[n-1] != '\n'
 	}
-	f.present.offset += int64(n)
+	f.present.advance(into[:n])
 	return n, err
 }
 
 func (f *follower) moveTo(next *logFile) {
-	if f.midLine {
+	if f.midLine && next.offset == 0 {
 		f.warn("one of the files of " + f.path + " has no line end after its last line, which may be cut short; it is taken as it is")
 		f.midLine, f.due = false, []byte("\n")
 	}
@@ -89,13 +89,16 @@ func (f *follower) reviewPassed() error {
 		if err != nil {
 			return err
 		}
-		added := make([]byte, min(max(info.Size()-old.offset, 0), mostLateBytes))
+		if info.Size() <= old.offset {
+			continue
+		}
+		added := make([]byte, min(info.Size()-old.offset, mostLateBytes))
 		n, err := old.readOn(added)
 		if err != nil {
 			return err
 		}
 		if f.due = added[:bytes.LastIndexByte(added[:n], '\n')+1]; len(f.due) > 0 {
-			old.offset += int64(len(f.due))
+			old.advance(f.due)
 			f.warnOnce("lines were added to an old file of " + f.path + ", and are published after newer ones" + rerunIsRefused)
 			return nil
 		}
@@ -126,23 +129,26 @@ func (f *follower) next() (*logFile, error) {
 	var present fs.FileInfo
 	if f.present != nil {
 		var err error
-		if present, err = f.present.Stat(); err != nil || present.Size() > f.present.offset {
+		if present, err = f.present.Stat(); err != nil || present.Size() != f.present.offset {
 			return nil, err
-		} else if present.Size() < f.present.offset {
-			return nil, fmt.Errorf("%s was cut short: have it renamed when a new one starts, and not emptied", f.path)
 		}
 	}
 	files, err := f.settledFiles()
+	unread := files
 	if err == nil && present != nil {
-		files, err = f.unreadAfter(present, files)
+		unread, err = f.unreadAfter(present, files)
 	}
-	if err != nil || len(files) == 0 {
+	if err != nil || len(unread) == 0 {
 		return nil, err
 	}
-	if present != nil && files[0].ModTime().Before(present.ModTime().Add(-time.Minute)) {
+	if present != nil && unread[0].ModTime().Before(present.ModTime().Add(-time.Minute)) {
 		f.warnOnce("one of the files of " + f.path + " was written before another that its name follows: they are read in the order of their names")
 	}
-	return logPath(f.path).open(files[0])
+	next, err := logPath(f.path).open(unread[0])
+	if next != nil && present != nil && indexOfFile(files, present) < 0 {
+		err = f.leave(present, files, next)
+	}
+	return next, err
 }
 
 // unreadAfter lists the files that are still to be read, once one of them has something in it.
@@ -156,16 +162,27 @@ func (f *follower) unreadAfter(present fs.FileInfo, files []fs.FileInfo) ([]fs.F
 	if len(unread) < len(files[at:]) {
 		f.warnOnce("the names of the old files of " + f.path + " do not sort in the order in which they were written" + rerunIsRefused)
 	}
+	// After a clock is set back, the log itself has an old time, and may be a link to an old date.
+	if live, err := os.Stat(f.path); err == nil && indexOfFile(files[:at], live) >= 0 && !f.hasRead(live) {
+		unread = append(unread, live)
+	}
 	if !slices.ContainsFunc(unread, func(file fs.FileInfo) bool { return file.Size() > 0 }) {
 		return nil, nil
 	}
 	for _, file := range files[:at] {
-		if file.Size() > 0 && file.ModTime().After(present.ModTime()) && !f.hasRead(file) && !logPath(f.path).isCompressed(file) {
+		if file.Size() == 0 || f.hasRead(file) || logPath(f.path).isCompressed(file) || indexOfFile(unread, file) >= 0 {
+			continue
+		} else if f.isMissed(file, present) {
 			return nil, fmt.Errorf("%s is newer than the file that was being read, and its name says that it is older: "+
 				"keep copies elsewhere, and have the old files named with dates, or with 1 for the newest", file.Name())
 		}
+		f.warnOnce(file.Name() + " is not published: its name and its time put it before lines that are" + rerunIsRefused)
 	}
 	return unread, nil
+}
+
+func (f *follower) isMissed(file, present fs.FileInfo) bool {
+	return file.Size() > 0 && file.ModTime().After(present.ModTime()) && !f.hasRead(file)
 }
 
 func (f *follower) hasRead(file fs.FileInfo) bool {

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,38 +18,65 @@ import (
 
 var (
 	// rotatedEnding is what a log's name gains when a new file takes its place: a number or a date.
-	rotatedEnding = regexp.MustCompile(`^[._-]\d[\d._:T-]*(\.(gz|bz2|xz|zst|zip))?$`)
-	yearLast      = regexp.MustCompile(`^(.)(\d\d?)[._-](\d\d?)[._-](\d{4})`)
-	digitRun      = regexp.MustCompile(`\d+`)
+	rotatedEnding = regexp.MustCompile(`^[._-]\d[\d._:T-]*$`)
+	// innerEnding may stand before the log's extension instead. There `gauge-2.log` is more likely another log than an old file.
+	innerEnding = regexp.MustCompile(`^(\.\d{1,4}|[._-]((19|20)\d\d[._-]?[01]\d|\d\d?[._-]\d\d?[._-](19|20)\d\d)[\d._:T-]*)$`)
+	packing     = regexp.MustCompile(`\.(gz|bz2|xz|zst|zip)$`)
+	yearLast    = regexp.MustCompile(`^(.)(\d\d?)[._-](\d\d?)[._-](\d{4})`)
+	digitRun    = regexp.MustCompile(`\d+`)
 )
 
 // logPath names a log, and so the older files beside it.
 type logPath string
 
-func (p logPath) ending(file fs.FileInfo) string {
-	return strings.TrimPrefix(file.Name(), filepath.Base(string(p)))
+func (p logPath) stem() string {
+	return strings.TrimSuffix(filepath.Base(string(p)), filepath.Ext(string(p)))
+}
+
+func (p logPath) beside(name string) string {
+	folder, _ := filepath.Split(string(p))
+	return folder + name
+}
+
+// ending is the number or date that a name has gained, if it is that of one of the log's files.
+func (p logPath) ending(name string) (ending string, isOurs bool) {
+	base := filepath.Base(string(p))
+	if name == base {
+		return "", true
+	}
+	for _, name := range []string{name, packing.ReplaceAllString(name, "")} {
+		if ending, has := strings.CutPrefix(name, base); has && rotatedEnding.MatchString(ending) {
+			return ending, true
+		}
+		rest, hasStem := strings.CutPrefix(name, p.stem())
+		if ending, has := strings.CutSuffix(rest, filepath.Ext(base)); hasStem && has && innerEnding.MatchString(ending) {
+			return ending, true
+		}
+	}
+	return "", false
 }
 
 func (p logPath) isCompressed(file fs.FileInfo) bool {
-	ending := rotatedEnding.FindStringSubmatch(p.ending(file))
-	return ending != nil && ending[1] != ""
+	return packing.MatchString(file.Name()) && file.Name() != filepath.Base(string(p))
 }
 
 // list gives each of the log's files once, oldest first. It goes by their names, since a clock may be wrong and copying loses the times.
 func (p logPath) list() (files []fs.FileInfo, _ error) {
-	folder, base := filepath.Split(string(p))
-	entries, err := os.ReadDir(cmp.Or(folder, "."))
-	var endings []string
+	entries, err := os.ReadDir(p.beside("."))
+	names := map[string][]string{}
 	for _, entry := range entries {
-		if ending, has := strings.CutPrefix(entry.Name(), base); has && (ending == "" || rotatedEnding.MatchString(ending)) {
-			endings = append(endings, ending)
+		if ending, isOurs := p.ending(entry.Name()); isOurs {
+			names[ending] = append(names[ending], entry.Name())
 		}
 	}
+	endings := slices.Collect(maps.Keys(names))
 	sortEndings(endings)
 	for _, ending := range endings {
-		// The log's own name may be a link to the newest dated file.
-		if info, gone := os.Stat(string(p) + ending); gone == nil && indexOfFile(files, info) < 0 {
-			files = append(files, info)
+		for _, name := range names[ending] {
+			// The log's own name may be a link to the newest dated file.
+			if info, gone := os.Stat(p.beside(name)); gone == nil && indexOfFile(files, info) < 0 {
+				files = append(files, info)
+			}
 		}
 	}
 	return files, err
@@ -86,6 +115,7 @@ type logFile struct {
 	*os.File
 	listed  fs.FileInfo
 	offset  int64
+	tail    []byte // the last bytes before the offset
 	durable durableInput
 }
 
@@ -93,7 +123,7 @@ type logFile struct {
 func (f *logFile) readOn(into []byte) (int, error) {
 	n, err := f.ReadAt(into, f.offset)
 	if err == nil || errors.Is(err, io.EOF) {
-		err = f.durable.secure(f.File)
+		err = cmp.Or(f.checkTail(), f.durable.secure(f.File))
 	}
 	if err != nil {
 		return 0, err
@@ -101,9 +131,27 @@ func (f *logFile) readOn(into []byte) (int, error) {
 	return n, nil
 }
 
+// checkTail finds out a file that was emptied, even if it has since grown past the offset again.
+func (f *logFile) checkTail() error {
+	found := make([]byte, len(f.tail))
+	n, err := f.ReadAt(found, f.offset-int64(len(found)))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	} else if !bytes.Equal(found[:n], f.tail) {
+		return fmt.Errorf("%s was cut short: have it renamed when a new one starts, and not emptied", f.Name())
+	}
+	return nil
+}
+
+func (f *logFile) advance(read []byte) {
+	const tailBytes = 256
+	tail := append(f.tail, read[max(len(read)-tailBytes, 0):]...)
+	f.offset, f.tail = f.offset+int64(len(read)), tail[max(len(tail)-tailBytes, 0):]
+}
+
 // open returns nil for a file that was renamed just now.
 func (p logPath) open(listed fs.FileInfo) (*logFile, error) {
-	path := string(p) + p.ending(listed)
+	path := p.beside(listed.Name())
 	if p.isCompressed(listed) {
 		return nil, fmt.Errorf("%s is compressed: unpack it, and have the old files kept as they are", path)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -225,4 +226,118 @@ func TestFollowingTakesNoNewFileForOneThatWasDeleted(t *testing.T) {
 	if len(log.passed) > 2 {
 		t.Errorf("%d old files are still open", len(log.passed))
 	}
+}
+
+// moveTo starts a new file, and gives the old one any name.
+func (l followedLog) moveTo(name string) {
+	l.t.Helper()
+	path := filepath.Join(filepath.Dir(l.path), name)
+	l.must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Rename(l.path, path)))
+}
+
+func (l followedLog) fails(phrase string) {
+	l.t.Helper()
+	if got, err := io.ReadAll(l); len(got) > 0 || err == nil || !strings.Contains(err.Error(), phrase) {
+		l.t.Errorf("it read %q: %v", got, err)
+	}
+}
+
+func TestFollowingFindsOldFilesThatKeepTheirExtension(t *testing.T) {
+	t.Parallel()
+	for _, endings := range [][]string{
+		{"-2027-01-05", "-2027-01-06"}, {"_20270105", "_20270106"}, {".2", ".1"}, {".31-01-2027", ".01-02-2027"},
+		{"-2027-01-05T09-00-00.000", "-2027-01-05T10-00-00.000"}, {"-2027-01-05-9", "-2027-01-05-10"},
+	} {
+		log := newFollowedLog(t)
+		log.add("", "another log\n")
+		log.moveTo("gauges-2.log")
+		log.add("", "a\n")
+		log.gives("a\n")
+		for _, ending := range endings {
+			log.moveTo("gauges" + ending + ".log")
+			log.add("", ending+"\n")
+		}
+		log.gives(strings.Join(endings, "\n") + "\n")
+		log.rerun().gives("a\n" + strings.Join(endings, "\n") + "\n")
+		log.warned()
+	}
+}
+
+func TestFollowingMissesNoFileOfAnUnknownNameInSilence(t *testing.T) {
+	t.Parallel()
+	names := []string{"gauges-%d.log", "day%d.txt"}
+	if runtime.GOOS == "linux" {
+		names = append(names, "old/gauges.log.%d")
+	}
+	for _, name := range names {
+		log := newFollowedLog(t)
+		for n := range 4 {
+			log.add("", fmt.Sprintln(n))
+			if log.written("", int64(n)); n < 2 {
+				log.gives(fmt.Sprintln(n))
+			} else if n == 3 {
+				log.fails(fmt.Sprintf(name, 2))
+			}
+			log.moveTo(fmt.Sprintf(name, n))
+		}
+		log.warned("are not kept beside it")
+	}
+}
+
+func TestFollowingGoesOnInALongerCopyOfTheLog(t *testing.T) {
+	t.Parallel()
+	log, all := newFollowedLog(t), ""
+	for _, added := range []string{"a\n", "b\nc", "", "d\n"} {
+		all += added
+		log.add(".new", all)
+		log.must(os.Rename(log.path+".new", log.path))
+		log.gives(added)
+	}
+	log.must(os.Remove(log.path))
+	log.add("", "no copy of it\n")
+	log.gives("no copy of it\n")
+	log.warned("was replaced")
+}
+
+func TestFollowingTakesEqualLinesOfANewFileForNew(t *testing.T) {
+	t.Parallel()
+	for _, putAway := range []func(followedLog){
+		func(l followedLog) { l.moveTo("gauges.old") },
+		func(l followedLog) { l.must(errors.Join(os.Link(l.path, l.path+".0"), os.Remove(l.path))) },
+		func(l followedLog) { l.add(".1.gz", "packed"); l.written(".1.gz", 0); l.must(os.Remove(l.path)) },
+	} {
+		log := newFollowedLog(t)
+		log.add("", "tip\n")
+		log.written("", 0)
+		log.gives("tip\n")
+		putAway(log)
+		log.add("", "tip\ntip\n")
+		log.gives("tip\ntip\n")
+	}
+}
+
+func TestFollowingStaysWithTheLogWhenTheClockIsSetBack(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	for _, day := range []string{".2027-01-07", ".2001-09-09"} {
+		log.add(day, day+"\n")
+		log.must(errors.Join(os.RemoveAll(log.path), os.Symlink(log.path+day, log.path)))
+		log.gives(day + "\n")
+	}
+	log = newFollowedLog(t)
+	for _, hour := range []int64{9, 0} {
+		log.must(os.RemoveAll(log.path))
+		log.add("", fmt.Sprintln(hour))
+		log.written("", hour)
+		log.gives(fmt.Sprintln(hour))
+	}
+}
+
+func TestFollowingFindsOutALogThatWasEmptiedAndHasGrownAgain(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	log.add("", "level 1\n")
+	log.gives("level 1\n")
+	rewrite(t, log.path, "level 22\nlevel 3\n")
+	log.fails("cut short")
 }
