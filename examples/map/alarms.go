@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// An alarm is a new one if nothing was heard of its id for quietTime past its life, or past longestLife.
-	quietTime, longestLife = 10 * time.Minute, time.Hour
-	mostSpells             = 16
+	// An alarm is a new one if nothing was heard of its id for quietTime, however long the last word said that it was good for.
+	quietTime  = 10 * time.Minute
+	mostSpells = 16
 
 	alarmKey, astrayKey = "alarm ", "astray alarm "
 )
@@ -29,8 +29,8 @@ type alarm struct {
 
 func (b *board) knows(id string) bool { return b.alerts[alarmKey+id].Alarm != nil }
 
-// hear takes a word on an alarm, and how long that says it is good for.
-func (b *board) hear(id string, word alert, life time.Duration) {
+// hear takes a word on an alarm.
+func (b *board) hear(id string, word alert) {
 	latest := b.alerts[alarmKey+id]
 	record := *cmp.Or(latest.Alarm, new(alarm))
 	other := word
@@ -41,7 +41,7 @@ func (b *board) hear(id string, word alert, life time.Duration) {
 	if other.Text != latest.Text && other.Place != latest.Place && record.Break.before(other.mark) {
 		record.Break = other.mark
 	}
-	record.note(word.mark, life, latest.mark)
+	record.note(word.mark, latest.mark)
 	latest.Key, latest.Alarm = alarmKey+id, &record
 	if latest.Dismissed = record.wasSeen(latest); latest.Dismissed {
 		latest.Dropped = false
@@ -52,8 +52,8 @@ func (b *board) hear(id string, word alert, life time.Duration) {
 	b.show(latest)
 }
 
-func (r *alarm) note(word mark, life time.Duration, latest mark) {
-	length := (min(max(life, 0), longestLife) + quietTime).Milliseconds()
+func (r *alarm) note(word, latest mark) {
+	length := quietTime.Milliseconds()
 	r.Arrived = r.Arrived.with(word.Timing.Arrived, length, latest.Timing.Arrived)
 	r.Sent = r.Sent.with(word.Timing.Sent, length, latest.Timing.Sent)
 }

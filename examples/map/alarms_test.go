@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -87,6 +88,21 @@ func TestNeitherABranchsWordOnAnAlarmNorTheStreamsHidesTheOther(t *testing.T) {
 		branch.Recovered, branch.Origin, branch.Cursor = true, branch.Cursor, cursorAt(2, 10)
 		if a.apply(branch); !slices.Equal(standing(a), c.want[1:]) || a.board.panel()[0].Astray != "" {
 			t.Errorf("once it is recovered the panel is %+v", a.board.panel())
+		}
+	}
+}
+
+func TestSilenceEndsAnAlarmHoweverLongItsLife(t *testing.T) {
+	for silence, want := range map[time.Duration][]string{9 * time.Minute: nil, 11 * time.Minute: {sosRaised}} {
+		a := newAtlas()
+		for i, at := range []time.Time{dawn, dawn.Add(silence)} {
+			dismissAll(a)
+			a.apply(update{Seq: uint64(i + 1), Cursor: cursorAt(uint64(i+1), 1), Time: at, Text: fmt.Sprintf(
+				`<event version="2.0" uid="sos" type="b-a-o-tbl" time=%q start=%[1]q stale=%q><point lat="51" lon="5"/>`+
+					`<detail><emergency type="911 Alert">Boat 7</emergency></detail></event>`, at.Format(time.RFC3339), at.Add(time.Hour).Format(time.RFC3339))})
+		}
+		if got := standing(a); !slices.Equal(got, want) {
+			t.Errorf("after %v the panel has %q", silence, got)
 		}
 	}
 }

@@ -19,6 +19,7 @@ const (
 const (
 	unconfirmed = "unconfirmed" // it is to come again
 	withdrawn   = "withdrawn"   // its post's key is revoked
+	superseded  = "superseded"  // a later post has sent the same words, so it is out of the panel unless it comes again
 )
 
 // alert is an urgent update, which the page shows until somebody dismisses it.
@@ -80,13 +81,24 @@ func (b *board) panel() []alert {
 // raise takes an urgent update that is no alarm.
 func (b *board) raise(fresh alert) {
 	fresh.Key = fmt.Sprint(fresh.Place)
+	b.supersede(fresh)
 	if old, known := b.alerts[fresh.Key]; known {
 		if old.Seq == fresh.Seq && old.Astray == "" {
 			return
 		}
-		fresh.Dismissed = old.Dismissed && old.Astray != withdrawn
+		fresh.Dismissed = old.Dismissed && old.Astray != withdrawn && old.Astray != superseded
 	}
 	b.show(fresh)
+}
+
+// supersede takes down a branch's copy of an order that was sent again. Under the same key, it will never be recovered.
+func (b *board) supersede(fresh alert) {
+	for key := range b.standing {
+		if a := b.alerts[key]; a.Astray == unconfirmed && a.Text == fresh.Text && slices.Compare(a.Place[:2], fresh.Place[:2]) < 0 {
+			a.Astray = superseded
+			b.put(a.dismissed())
+		}
+	}
 }
 
 func (b *board) reach(cursor string) {

@@ -174,3 +174,29 @@ func TestAnUrgentUpdateStaysUpUntilItIsDismissed(t *testing.T) {
 	tab.Tap("#alerts .dismiss:enabled")
 	tab.Until(`document.querySelector("#alerts").hidden`)
 }
+
+func TestAnOrderThatIsSentAgainSettlesItsUnconfirmedCopy(t *testing.T) {
+	order := func(seq, term uint64) update {
+		return update{Seq: seq, Cursor: cursorAt(seq, term), Text: "Go", Urgent: true}
+	}
+	a := newAtlas()
+	shows := func(want ...string) {
+		t.Helper()
+		if panel := a.board.panel(); !slices.EqualFunc(panel, want, func(a alert, why string) bool { return a.Astray == why }) {
+			t.Fatalf("the panel is %+v, and not %q", panel, want)
+		}
+	}
+	a.apply(order(1, 1))
+	dismissAll(a)
+	a.apply(order(2, 1))
+	a.rewind(cursorAt(1, 2), false)
+	a.fill(order(1, 1))
+	shows(unconfirmed)
+	a.apply(order(2, 2))
+	shows("")
+	// It was another order with the same words after all.
+	recovered := order(3, 2)
+	recovered.Recovered, recovered.Origin = true, cursorAt(2, 1)
+	a.apply(recovered)
+	shows("", "")
+}

@@ -80,16 +80,18 @@ func (a *atlas) merge(u update) {
 	m := mark{Seq: u.Seq, Place: u.place()}
 	if c.event != nil {
 		m.Timing = c.event.Timing(u.Time, u.Recovered)
+	} else if c.envelope != nil {
+		m.Timing = c.envelope.timing(u.Time)
 	}
 	// The end of an alarm may have been read before anything showed that its id was an alarm's.
 	if e := a.state.Features[textKey(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
-		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + takenOff}, 0)
+		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + takenOff})
 	}
 	before, first := a.board.version, ""
 	for i, raw := range c.features {
 		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, Recovered: u.Recovered})
 		if id, named := strings.CutPrefix(f.key, textKey("")); named && f.removes && id != c.alarm && a.board.knows(id) {
-			a.board.hear(id, alert{mark: m, Text: id + takenOff, Time: u.Time}, 0)
+			a.board.hear(id, alert{mark: m, Text: id + takenOff, Time: u.Time})
 		}
 		first = cmp.Or(first, f.key)
 	}
@@ -98,7 +100,7 @@ func (a *atlas) merge(u update) {
 	}
 	switch {
 	case c.alarm != "":
-		a.board.hear(c.alarm, alert{mark: m, Text: wordsOf(text, c), Time: u.Time, Feature: first}, c.event.Stale.Sub(c.event.Time))
+		a.board.hear(c.alarm, alert{mark: m, Text: wordsOf(text, c), Time: u.Time, Feature: first})
 	case u.Urgent:
 		a.board.raise(alert{mark: m, Text: wordsOf(text, c), Time: u.Time, Feature: first})
 	case !drawn:

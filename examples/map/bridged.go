@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"strings"
+	"time"
 
 	"tidecast/internal/api/cot"
 )
@@ -20,6 +21,22 @@ type content struct {
 	alarm string
 	// event is the update, if it is Cursor on Target.
 	event *cot.Event
+	// envelope is set if the update is from the MQTT bridge.
+	envelope *envelope
+}
+
+// envelope is what the MQTT bridge says of a message.
+type envelope struct {
+	// arrived is set only on one that waited in its bridge, while later ones may have gone ahead by another.
+	arrived time.Time
+}
+
+// timing lets a reading that waited give way to those that came after it. It has no second clock, so all others keep their places.
+func (e envelope) timing(published time.Time) (t cot.Timing) {
+	if arrived := cmp.Or(e.arrived, published); !arrived.IsZero() {
+		t.Arrived, t.Held = arrived.UnixMilli(), !e.arrived.IsZero()
+	}
+	return t
 }
 
 // legible is the text in bytes that are not UTF-8, as older programs write accents. It is empty for a photo or the like.
@@ -38,12 +55,14 @@ func contentOf(text string) (c content, drawn bool) {
 	if c, ok := eventContent(text); ok {
 		return c, c.features != nil || c.doubted != ""
 	}
-	topic, payload, ok := openEnvelope(text)
+	var stamps envelope
+	topic, payload, ok := openEnvelope(text, &stamps)
 	if !ok {
 		return c, false
 	}
-	if features, ok := members(payload); ok {
-		return content{features: features}, true
+	c.envelope = &stamps
+	if c.features, ok = members(payload); ok {
+		return c, true
 	}
 	c.words = topic + ": " + cmp.Or(payload, notText)
 	var reading object
@@ -62,13 +81,15 @@ func contentOf(text string) (c content, drawn bool) {
 }
 
 // openEnvelope returns the text of a message from the MQTT bridge. Other objects with a topic are not taken for one.
-func openEnvelope(text string) (topic, payload string, ok bool) {
+func openEnvelope(text string, stamps *envelope) (topic, payload string, ok bool) {
 	var message object
 	decoder := json.NewDecoder(strings.NewReader(text))
 	if decoder.Decode(&message) != nil || json.Unmarshal(message["topic"], &topic) != nil {
 		return "", "", false
 	}
-	delete(message, "ahead") // a mark that one bridge leaves for another
+	delete(message, "ahead")                                // a mark that one bridge leaves for another
+	_ = json.Unmarshal(message["arrived"], &stamps.arrived) // most have none
+	delete(message, "arrived")
 	var raw []byte
 	switch rest := text[decoder.InputOffset():]; {
 	case message["json"] != nil:

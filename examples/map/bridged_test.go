@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 )
 
 const (
@@ -75,5 +76,28 @@ func TestWhatAnEarlierReleaseDrewWronglyIsGoneFromItsFile(t *testing.T) {
 		`"id sos":{"feature":{"type":"Feature","id":"sos","properties":{"type":"b-a-o-can"},"geometry":{"coordinates":[5,51],"type":"Point"}}}}}`)).atlas
 	if a.drawn != 1 || a.state.Features["id b"].Removed {
 		t.Errorf("the map is %+v", a.state)
+	}
+}
+
+func TestAReadingThatWaitedInItsBridgeMovesNoBoatBack(t *testing.T) {
+	report := func(seq uint64, published, arrived int) update {
+		stamp := ""
+		if arrived > 0 {
+			stamp = fmt.Sprintf(`,"arrived":%q`, dawn.Add(time.Duration(arrived)*time.Second).Format(time.RFC3339))
+		}
+		return update{Seq: seq, Cursor: cursorAt(seq, 1), Time: dawn.Add(time.Duration(published) * time.Second),
+			Text: fmt.Sprintf(`{"topic":"boat","text":"{\"lat\":51,\"lon\":5}"%s}`, stamp)}
+	}
+	for name, c := range map[string]struct {
+		second update
+		want   uint64
+	}{"older": {report(2, 60, 10), 1}, "newer": {report(2, 60, 30), 2}, "by a slow clock": {report(2, 5, 0), 2}} {
+		for _, order := range [][]update{{report(1, 20, 0), c.second}, {c.second, report(1, 20, 0)}} {
+			a := newAtlas()
+			a.merge(order[0])
+			if a.merge(order[1]); a.state.Features[textKey("boat")].Seq != c.want || a.state.Skipped > 0 {
+				t.Errorf("with one that is %s, the map has %+v", name, a.state)
+			}
+		}
 	}
 }

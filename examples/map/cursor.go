@@ -31,7 +31,7 @@ func (p place) compare(other place) int { return slices.Compare(p[:], other[:]) 
 type mark struct {
 	Seq   uint64 `json:"seq"`
 	Place place  `json:"place"`
-	// Timing is that of an event from ATAK, which may have waited on its way into the stream.
+	// Timing is that of an event from ATAK or a sensor's reading, which may have waited on its way into the stream.
 	Timing cot.Timing `json:"timing,omitzero"`
 }
 

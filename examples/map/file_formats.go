@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-	"time"
 )
 
 // savedRecord is a record of any format.
@@ -62,7 +61,7 @@ func (r savedRecord) board() board {
 			if old.Alarm = new(alarm); !old.Time.IsZero() {
 				old.Timing.Arrived = old.Time.UnixMilli()
 			}
-			if old.Alarm.note(old.mark, time.Minute, old.mark); old.Dismissed {
+			if old.Alarm.note(old.mark, old.mark); old.Dismissed {
 				old.Alarm.Seen, old.Alarm.SeenText = mark{Place: old.Seen, Timing: old.Timing}, old.Text
 			}
 		}

@@ -1,0 +1,15 @@
+# Readings that an old post's bridge had kept moved a boat back on the map
+- State: fixed
+- Kind: wrong
+- Case: `clients/old-posts-readings-move-a-boat-back`
+- Found by: an independent tester (a model)
+- Test: `TestAReadingThatWaitedInItsBridgeMovesNoBoatBack` in `examples/map`
+
+**How it showed.** The post's node died, and its bridge kept a tracker's QoS 0 reports 2 to 10. The spare's bridge published 11 to 20. When the old bridge reached a post, its reports followed as new ones,
+and the map had the boat at report 10.
+
+**Cause.** Nothing in an MQTT envelope said that it had waited, as the stamp on a Cursor on Target event does.
+
+**Fix.** The bridge adds `arrived` to such a reading, and the map lets it give way to one that came later.
+
+**Wrong turns.** Events from a branch are ordered by their times too, but those have a second clock. For readings, one post with a fast clock would freeze a boat, so only a stamped one gives way.
