@@ -235,6 +235,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 	if n.core.Ledger().Election().LeadsUnderSharedKey() {
 		add(" signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
 	}
+	if log := n.core.Ledger(); log.Leads() && log.Unclaimed() > 0 {
+		add(" lacks up to %d packets that an earlier post accepted. Bring that post, or the tablets that were with it, into reach.", log.Unclaimed())
+	}
 	if n.core.Ledger().KeysWait() {
 		add(" lacks old history, and takes no update under a key that it does not know. " +
 			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")

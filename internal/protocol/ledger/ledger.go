@@ -14,6 +14,7 @@
 //	fetch      finds packets and brings them, where the scheduler does not
 //	reading    finds updates by their numbers
 //	rescue     brings back the updates that a new term has stranded
+//	debts      remembers which of those have yet to come back
 //
 // An update passes through these in order:
 //

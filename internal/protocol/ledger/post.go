@@ -133,7 +133,7 @@ func (p *post) review(now time.Duration) {
 		l.assignDuties(now)
 	}
 	p.ReviewBy(p.rescuer.Review(now))
-	p.noteOwed()
+	p.noteDebts(now)
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
 	if p.blocked || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
 		p.ReviewBy(now + reviewGap)

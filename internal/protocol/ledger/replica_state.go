@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/store"
 )
@@ -25,6 +26,7 @@ type state struct {
 	Reused  []reused `json:",omitempty"`
 	// Aligned, unless it is zero, is a term whose history has every packet in the log's files, readable or not.
 	Aligned TermID `json:",omitzero"`
+	debts.Account
 	election.Record
 }
 

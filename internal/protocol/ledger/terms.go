@@ -101,6 +101,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.witness.Entered()
 	l.shelf.Enter(now, term)
 	l.sightShelf()
+	l.enterAccount(now)
 	l.rejudgeMarks(now)
 	l.assignDuties(now)
 	l.election.Entered(now)

@@ -38,8 +38,6 @@ type Record struct {
 	// Promotion lasts until a later one is heard of.
 	Promotion *Promotion `json:",omitempty"`
 	Anchor    Anchor     `json:",omitzero"`
-	// Owed is a stretch.Set of the stranded packets that it has heard of as the post, and has yet to publish again.
-	Owed []byte `json:",omitempty"`
 }
 
 // Node is the replica that an election is about, and its links.

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/ledger/debts"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+// account makes a change to the node's debts, and if that is news saves it and tells the neighbours.
+func (l *replica) account(now time.Duration, change func(*debts.Account)) {
+	before := l.state.Account.Message()
+	change(&l.state.Account)
+	if after := l.state.Account.Message(); !bytes.Equal(before, after) {
+		l.state.stale = true
+		l.choresBy(now)
+		for _, n := range l.neighbours {
+			l.tellAccount(n)
+		}
+	}
+}
+
+func (l *replica) tellAccount(to *neighbour) {
+	if raw := l.state.Account.Message(); raw != nil {
+		l.tell(to, 0, raw, control.Soon)
+	}
+}
+
+func (l *replica) owe(now time.Duration, owed, repaid stretch.Set) {
+	l.account(now, func(a *debts.Account) { a.Add(&l.facts.terms, owed, repaid) })
+}
+
+// heardAccount keeps the message, which counts for more once this node is in its term.
+func (l *replica) heardAccount(now time.Duration, from *neighbour, raw []byte) {
+	from.account = append(from.account[:0], raw...)
+	l.account(now, func(a *debts.Account) { a.Hear(&l.facts.terms, raw) })
+}
+
+// enterAccount is for a new term, while the node still has the mark of the last. What that covers beyond the fork was accepted.
+func (l *replica) enterAccount(now time.Duration) {
+	terms, mark := &l.facts.terms, l.mark.Mark
+	l.account(now, func(a *debts.Account) {
+		a.Enter(terms, l.term)
+		for _, n := range l.neighbours {
+			a.Hear(terms, n.account)
+		}
+		if l.term != nil && terms.Find(mark.Term) != nil {
+			a.Add(terms, stretch.Set{}.With(stretch.Stretch{Branch: mark.Term, From: l.reachIn(l.term, mark.Term, mark.Packets), To: mark.Packets}), nil)
+		}
+	})
+}
+
+// noteDebts counts a claim as owed until the post has done all that it can with it.
+func (p *post) noteDebts(now time.Duration) {
+	switch claims := p.l.shelf.Claims; {
+	case len(claims.Claimed)+len(claims.Settled) == 0:
+	case p.rescuer.Stranded() > 0:
+		p.l.owe(now, debts.Admitted(&p.l.facts.terms, p.l.View().Outside(claims.Claimed)), p.l.View().Outside(claims.Settled))
+	default:
+		p.l.owe(now, nil, p.l.View().Outside(slices.Concat(claims.Settled, claims.Claimed)))
+	}
+}
+
+// Debts lists the stranded packets that the node knows to be owed to the stream, and to have been published again.
+// final says that it is the post of the term, whose word on those is the last.
+func (v View) Debts() (owed, repaid stretch.Set, final bool) {
+	owed, repaid = v.l.state.Account.Sets()
+	return owed, repaid, v.l.election.OpenedHere()
+}
+
+// Unpaid counts those of some owed packets that are not in the history, not withheld, and not among others that are at hand.
+func (v View) Unpaid(owed, atHand stretch.Set) uint64 {
+	terms := &v.l.facts.terms
+	return v.Outside(debts.Admitted(terms, owed).Minus(debts.ByMaker(terms, atHand))).Count()
+}
+
+// Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.
+func (l *Ledger) Unclaimed() uint64 {
+	owed, _ := l.state.Account.Sets()
+	return l.View().Unpaid(owed, l.shelf.Claims.Claimed)
+}
