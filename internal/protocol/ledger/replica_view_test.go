@@ -30,8 +30,7 @@ func TestThePostsDiskSaysWhatABranchStillOwesAfterItsHoldersLeave(t *testing.T) 
 	m.promote(5)
 	m.awaitState(5, StateAccepting)
 	owed := func() uint64 {
-		set, _ := m.nodes[5].ledger.View().Owed()
-		return set.Count()
+		return m.owed(5)
 	}
 	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
 	m.partition()

@@ -45,8 +45,8 @@ type Status struct {
 	Reason string
 	Term   TermID
 	Post   site.ID // who holds that term
-	// Unanswered lists the tablets that a recovering post has not heard from, and during the term
-	// that a promotion opened, those that it went without.
+	// Unanswered lists the tablets that a recovering post has not heard from, and in its term
+	// those that its promotion went without, and that have answered no poll since.
 	Unanswered []site.Member
 	// Awaited lists those of them that hold the post up just now.
 	Awaited []site.Member

@@ -35,6 +35,8 @@ type Record struct {
 	Doubt      string    `json:",omitempty"`
 	Promoted   bool      `json:",omitempty"`
 	Neighbours []site.ID `json:",omitempty"`
+	// PassedOver lists the tablets that a promotion went without, and no poll has heard since. site.Nobody stands for more than mostPassedOver.
+	PassedOver []site.ID `json:",omitempty"`
 	// Promotion lasts until a later one is heard of.
 	Promotion *Promotion `json:",omitempty"`
 	Anchor    Anchor     `json:",omitzero"`

@@ -2,6 +2,7 @@ package election
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -10,27 +11,33 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 )
 
+// mostPassedOver keeps the record small.
+const mostPassedOver = 32
+
 // opening is a term on its way to the post's disk: first the log and the facts that it builds on,
 // then the record itself. Nobody hears of it until then.
 type opening struct {
 	message.Opening
-	digest   *packet.Digest
-	synced   bool // the log
-	promoted bool
+	digest     *packet.Digest
+	synced     bool // the log
+	passedOver []site.ID
 }
 
 // Opened is what a poll hands to the term that it has opened.
 type Opened struct {
 	// Digest stands at the term's first packet.
 	Digest *packet.Digest
-	// PassedOver lists the tablets whose answers a promotion went without.
+	// PassedOver lists the tablets whose answers a promotion went without, in this term or an earlier one of this post.
 	PassedOver []site.ID
 }
 
 // startOpening chooses the first packets of the log as the new term's history.
 func (e *Election) startOpening(now time.Duration, first uint64) {
 	p := e.poll
-	o := &opening{digest: packet.NewDigest(e.me.Site), promoted: e.record.Promoted}
+	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.silent(p, e.record.PassedOver)}
+	if e.record.Promoted || slices.Contains(e.record.PassedOver, site.Nobody) {
+		o.passedOver = e.silent(p, e.keys.Roster)
+	}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first}
 	if first > 0 {
 		last, err := packet.Parse(e.log.Read(first-1, nil))
@@ -84,6 +91,9 @@ func (e *Election) continueOpening(now time.Duration, p *poll) {
 		_, appointment, _ := message.Decode[message.Ballot](s.Ballot)
 		s.Opening = e.keys.SignAsPost(o.Term, o.Opening, appointment)
 		s.HighWater, s.Doubt, s.Promoted, s.Neighbours = o.First, "", false, e.node.Neighbours()
+		if s.PassedOver = o.passedOver; len(s.PassedOver) > mostPassedOver {
+			s.PassedOver = []site.ID{site.Nobody}
+		}
 		e.node.Save(then(func(time.Duration) {
 			// A folder with neither an opening nor this file would be taken for one that has lost its log.
 			e.disk.Run(e.endNewSite, then(func(now time.Duration) { e.finishOpening(now, p) }))
@@ -98,10 +108,7 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap
 		return
 	}
-	opened := Opened{Digest: p.opening.digest}
-	if p.opening.promoted {
-		opened.PassedOver = e.silent(p, e.keys.Roster)
-	}
+	opened := Opened{Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
 	e.poll, e.won, e.outbid, e.anchoring.set = nil, p, 0, false
 	p.damaged, p.reviewAt, p.callAt, p.openedAt = e.log.Stats().Damaged, now, now, now
 	e.node.Lead(now, opened)

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/protocol/ledger/message"
+)
+
+func (m *mesh) owed(id int) uint64 {
+	view := m.nodes[id].ledger.View()
+	owed, _, _ := view.Debts()
+	return view.Unpaid(owed, nil)
+}
+
+func (m *mesh) expectOwed(packets uint64, ids ...int) {
+	m.t.Helper()
+	for _, id := range ids {
+		if got := m.owed(id); got != packets {
+			m.t.Fatalf("node %d is owed %d packets, not %d\n%s", id, got, packets, m)
+		}
+	}
+}
+
+// strandWest has the east hear of the west's branch, and get none of it.
+func strandWest(t *testing.T) (m *mesh, west *publisher, packets uint64) {
+	m, west = campsWithSpare(t)
+	m.partition(3, 4, 5)
+	west.publish(300)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	packets = m.status(0).Marked - m.nodes[5].ledger.term.First
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.partition()
+	m.run(5 * time.Second)
+	return m, west, packets
+}
+
+func TestEveryNodeKnowsWhatABranchOwesAndHearsThatItIsPaid(t *testing.T) {
+	m, west, packets := strandWest(t)
+	m.restart(4)
+	m.expectOwed(packets, 3, 4, 5)
+	m.powerLoss(4)
+	m.unheard = nil
+	m.run(time.Minute)
+	m.restart(5)
+	m.awaitState(5, StateAccepting)
+	m.start(4)
+	west.post = 5
+	m.settle(west)
+	m.run(time.Minute)
+	m.expectOwed(0, 0, 1, 2, 3, 4, 5)
+}
+
+func TestADebtThatAnotherPostHasPaidIsNotOwed(t *testing.T) {
+	m, _, _ := strandWest(t)
+	m.promote(0)
+	m.awaitState(0, StateAccepting)
+	m.unheard = nil
+	m.run(time.Minute)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	m.run(time.Minute)
+	m.expectOwed(0, 0, 1, 2, 3, 4, 5)
+}
+
+func TestWhatAMarkCoversBeyondAPromotionIsOwed(t *testing.T) {
+	m, west := campsWithSpare(t)
+	m.partition(3, 4, 5)
+	west.publish(100)
+	marked, mark := m.status(0).Marked, m.nodes[0].ledger.state.Mark
+	m.nodes[3].ledger.Adopt(m.now, mark) // a mark floods ahead of its packets
+	m.run(time.Second)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	m.run(5 * time.Second)
+	m.restart(5)
+	m.awaitState(5, StateAccepting)
+	packets := marked - m.nodes[5].ledger.term.First
+	if m.expectOwed(packets, 3, 4, 5); packets < 100 || m.nodes[5].ledger.Unclaimed() != packets {
+		t.Errorf("%d of %d packets are said to be out of reach", m.nodes[5].ledger.Unclaimed(), packets)
+	}
+	m.partition()
+	m.run(time.Minute)
+	m.expectOwed(0, 0, 1, 2, 3, 4, 5)
+}
+
+func TestWhatARulingAdmitsIsOwed(t *testing.T) {
+	m, _ := campsWithSpare(t)
+	m.acceptApart()
+	m.crash(5)
+	m.revokeAt(0, 5)
+	m.partition()
+	m.run(time.Minute)
+	m.expectOwed(0, 0, 1, 2, 3, 4)
+	m.crash(3, 4)
+	must(t, m.rule(0, 5, true))
+	if m.run(time.Minute); m.owed(0) == 0 || m.owed(1) == 0 {
+		t.Errorf("the post is owed %d packets, and a tablet %d", m.owed(0), m.owed(1))
+	}
+	m.start(3, 4)
+	m.run(time.Minute)
+	m.expectOwed(0, 0, 1, 2, 3, 4)
+}
+
+func TestAPostRemembersWhomItsPromotionWentWithout(t *testing.T) {
+	m, _ := campsWithSpare(t)
+	m.partition(3, 4, 5)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	passedOver := len(m.status(5).Unanswered)
+	m.restart(5)
+	if m.awaitState(5, StateAccepting); passedOver < 2 || len(m.status(5).Unanswered) != passedOver {
+		t.Errorf("it went without %d, and after a restart lists %v", passedOver, m.status(5).Unanswered)
+	}
+}
