@@ -32,8 +32,8 @@ func (j *judge) findCauses() {
 	for _, fault := range j.run.Faults {
 		if fault.Kind == record.Usurped {
 			// The second is its revocation, which gives the site back to the true post.
-			m.causes.add(fault.At)
-			m.causes.add(fault.At)
+			m.addRivalry(fault.At)
+			m.addRivalry(fault.At)
 		}
 	}
 	post, damaged, promoted := 0, false, never
@@ -50,13 +50,20 @@ func (j *judge) findCauses() {
 			}
 		case event.Spare != nil && *event.Spare != post:
 			post = *event.Spare
-			m.causes.add(event.At)
+			m.addRivalry(event.At)
+		case m.rivalries.by(event.At) > 0:
+			m.addRivalry(event.At)
 		case damaged || m.causes.by(event.At) > 0:
 			m.causes.add(event.At)
 		default:
 			promoted = event.At // it changes nothing at the only post, whose log is whole
 		}
 	}
+}
+
+func (m *mesh) addRivalry(at time.Duration) {
+	m.causes.add(at)
+	m.rivalries.add(at)
 }
 
 // someOutOfReach reports whether a post that started then could have polled the mesh, and missed a copy.
@@ -70,17 +77,13 @@ func (s *stream) acceptedOfferedBetween(from, to time.Duration) bool {
 }
 
 // mayFork reports whether two terms may give one number to different updates. Two terms of one post need a cause
-// between them, unless there has been a theft: word of that may come at any time, and void the post's own term.
+// between them, unless there has been a theft or a second takeover: word of that may come at any time, and undo the post's own term.
 func (j *judge) mayFork(a, b record.Term) bool {
 	one, other := j.stream.opened[a], j.stream.opened[b]
-	if one != nil && other != nil && one.Post == other.Post && !j.stolenBy(max(one.At, other.At)) {
+	if one != nil && other != nil && one.Post == other.Post && j.mesh.rivalries.by(max(one.At, other.At)) < 2 {
 		return a != b && j.mesh.causes.by(max(one.At, other.At)+j.slack) > j.mesh.causes.by(min(one.Sent, other.Sent)-j.slack)
 	}
 	return a != b && j.mayHaveBranched(max(j.stream.born[a], j.stream.born[b]))
-}
-
-func (j *judge) stolenBy(at time.Duration) bool {
-	return slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool { return f.Kind == record.Usurped && f.At <= at })
 }
 
 // checkNotice judges what a reader was told when it had that many updates.

@@ -24,6 +24,8 @@ type mesh struct {
 	inReach []flow.Edge
 	disks   []disk
 	causes  causes
+	// rivalries are the causes that leave the site with more than one post.
+	rivalries causes
 	// postDamaged is the first time at which the post may have lacked some of the stream.
 	postDamaged time.Duration
 }

@@ -42,7 +42,7 @@ type scrutiny struct {
 }
 
 func (c *scrutiny) sample(s *Sim) {
-	if c.truth.observe(s); s.now%time.Second == 0 {
+	if s.now%time.Second == 0 {
 		c.truth.check(s)
 	}
 	for i := range c.roamers {

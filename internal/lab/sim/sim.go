@@ -220,6 +220,9 @@ func (s *Sim) intervene() {
 	for _, h := range s.hosts {
 		h.now = s.now
 	}
+	if s.options.Scrutiny {
+		s.scrutiny.truth.observe(s)
+	}
 	for _, change := range s.world.Advance(s.now) {
 		s.hosts[change.A].end.Changed(change)
 		s.hosts[change.B].end.Changed(change)

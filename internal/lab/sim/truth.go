@@ -25,14 +25,15 @@ type truth struct {
 	enteredAt []time.Duration
 }
 
-// observe is due at each sample, since a post may be in reach for under a second, and be heard.
+// observe is due at each sample and before each change, since a post may be in reach for a moment, and be heard.
 func (t *truth) observe(s *Sim) {
 	if count := len(s.hosts); t.terms == nil {
 		t.servedAt, t.enteredAt = make([]time.Duration, count), make([]time.Duration, count)
 		t.terms, t.lives = make([]ledger.TermID, count), make([]uint64, count)
 	}
 	for _, h := range s.hosts {
-		if !h.running() || !h.node.Ledger().Leads() {
+		led := h.led
+		if h.led = false; !h.running() || !led && !h.node.Ledger().Leads() {
 			continue
 		}
 		if island := s.islandOf(h.number); len(island) > quorum.Size {
