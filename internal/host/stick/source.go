@@ -21,7 +21,7 @@ import (
 type Source struct {
 	ledger *ledger.Ledger
 	view   ledger.View
-	// manifest is an export's. For a node it has only Owed and Short.
+	// manifest is an export's. For a node it has only Owed, Repaid and Short.
 	manifest manifest
 	// faults are why it may hold or know less than it did.
 	faults []error
@@ -44,7 +44,7 @@ func OpenNode(config ledger.Config) (*Source, error) {
 	if _, state, err := store.OpenValue(config.FS, readOnly{}, "ledger"); err == nil && state == nil && !s.view.Term().IsZero() {
 		s.faults = append(s.faults, errors.New("ledger.state is missing"))
 	}
-	s.manifest.Owed, _ = s.view.Owed()
+	s.manifest.Owed, s.manifest.Repaid, _ = s.view.Debts()
 	s.shelved = s.view.Shelved()
 	return s, nil
 }
@@ -169,9 +169,9 @@ func (s *Source) owed() error {
 	if count := s.view.Outside(stretch.Join(unread).Minus(s.view.Branches())).Count(); count > 0 {
 		return fmt.Errorf("%w, in up to %d packets: export that node again, or another that holds the branch", errUnreadBranch, count)
 	}
-	if count := s.view.Outside(s.manifest.Owed.Minus(s.view.Branches())).Count(); count > 0 {
-		return fmt.Errorf("the post had yet to publish again up to %d packets of a stranded branch: keep its tablets in reach "+
-			"until the post's status has no Stranded line, and export the post again", count)
+	if count := s.view.Unpaid(s.manifest.Owed, slices.Concat(s.manifest.Repaid, s.view.Branches())); count > 0 {
+		return fmt.Errorf("the post had yet to publish again up to %d packets of a stranded branch: bring its tablets into reach, "+
+			"wait until the post's status has no Stranded line or warning, and export the post again", count)
 	}
 	return nil
 }

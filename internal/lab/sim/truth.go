@@ -17,6 +17,8 @@ const hearsay = 8 * time.Second
 type truth struct {
 	// servedAt is when each node was last in reach of a post that had two other nodes in reach.
 	servedAt []time.Duration
+	// wordAt is the latest such time of which word could have reached it, carried by nodes that have moved since.
+	wordAt []time.Duration
 	// accepted has the publisher's last answer at each second.
 	accepted []ledger.Cursor
 	// terms has each node's, and enteredAt since when, in its present life.
@@ -28,7 +30,7 @@ type truth struct {
 // observe is due at each sample and before each change, since a post may be in reach for a moment, and be heard.
 func (t *truth) observe(s *Sim) {
 	if count := len(s.hosts); t.terms == nil {
-		t.servedAt, t.enteredAt = make([]time.Duration, count), make([]time.Duration, count)
+		t.servedAt, t.wordAt, t.enteredAt = make([]time.Duration, count), make([]time.Duration, count), make([]time.Duration, count)
 		t.terms, t.lives = make([]ledger.TermID, count), make([]uint64, count)
 	}
 	for _, h := range s.hosts {
@@ -38,7 +40,14 @@ func (t *truth) observe(s *Sim) {
 		}
 		if island := s.islandOf(h.number); len(island) > quorum.Size {
 			for _, node := range island {
-				t.servedAt[node] = s.now
+				t.servedAt[node], t.wordAt[node] = s.now, s.now
+			}
+		}
+	}
+	for _, h := range s.hosts {
+		if h.running() && t.wordAt[h.number] < s.now {
+			for _, node := range s.islandOf(h.number) {
+				t.wordAt[h.number] = max(t.wordAt[h.number], t.wordAt[node])
 			}
 		}
 	}
@@ -80,8 +89,8 @@ func (t *truth) judge(now time.Duration, h *host) error {
 	switch served := t.servedAt[n]; {
 	case status.State == ledger.StateAccepting && now > served+hearsay:
 		return fmt.Errorf("it says that it accepts, and has not had two nodes in reach since %v", served)
-	case live.Known && currentAt > served+hearsay:
-		return fmt.Errorf("it says that it was current at %v, and has not been in reach of a working post since %v", currentAt, served)
+	case live.Known && currentAt > t.wordAt[n]+hearsay:
+		return fmt.Errorf("it says that it was current at %v, and can have had no word of a working post since %v", currentAt, t.wordAt[n])
 	case whole.Known && whole.Age == 0 && status.Role == ledger.RolePost && status.Lacking > 0:
 		return fmt.Errorf("it says that it has everything, and lacks %d packets", status.Lacking)
 	}

@@ -65,8 +65,8 @@ func (p *post) noteDebts(now time.Duration) {
 }
 
 // Debts lists the stranded packets that the node knows to be owed to the stream, and to have been published again.
-// final says that it is the post of the term, whose word on those is the last.
-func (v View) Debts() (owed, repaid stretch.Set, final bool) {
+// isPost says that it opened the term.
+func (v View) Debts() (owed, repaid stretch.Set, isPost bool) {
 	owed, repaid = v.l.state.Account.Sets()
 	return owed, repaid, v.l.election.OpenedHere()
 }

@@ -71,12 +71,3 @@ func (e ending) sum() (sum [sha256.Size]byte) {
 	}
 	return sum
 }
-
-// Owed lists the packets of branches that this post has heard of, and has yet to publish again. Only the
-// post of the term knows.
-func (v View) Owed() (owed stretch.Set, known bool) {
-	if !v.l.election.OpenedHere() {
-		return nil, false
-	}
-	return stretch.Decode(v.l.state.Owed), true
-}
