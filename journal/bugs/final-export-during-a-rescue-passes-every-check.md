@@ -14,4 +14,4 @@ again. A flag for "a rescue is running" would not have done: a claim ends when i
 
 For a branch that is on the stick, `read` looks for each of its updates in the stream. It used to say for good that they were "not shown", even when all had come back.
 
-**Cost.** A save of the state when that list changes. If the holders never return, the post's exports exit 1 for good, which is true. Only the post knows, so a tablet's export cannot say it.
+**Cost.** A save of the state when that list changes. If the holders never return, the post's exports exit 1 for good, which is true. At first only the post knew; [now every node does](promotion-makes-a-short-export-pass.md).

@@ -17,7 +17,13 @@ var ErrNoPostKey = election.ErrNoPostKey
 func (l *Ledger) Leads() bool { return l.post != nil }
 
 // Promote is the operator's word that a post which lost its log may resume, or that a spare is to take over.
-func (l *Ledger) Promote(now time.Duration) error { return l.election.Promote(now) }
+// A post that is cut off ends its term, so that what it accepts next has a later place than any rival's so far.
+func (l *Ledger) Promote(now time.Duration) error {
+	if l.post != nil && !l.Confirmed(now) && l.election.Disqualified() == nil {
+		l.election.Resign(now)
+	}
+	return l.election.Promote(now)
+}
 
 // KeysWait reports that a post answers Unknown for keys that it does not know, since it has never read a hole.
 func (l *Ledger) KeysWait() bool { return l.post != nil && l.indexer.Lacking() }

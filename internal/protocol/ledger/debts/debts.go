@@ -26,7 +26,9 @@ type Account struct {
 }
 
 // Sets returns what is owed and what is repaid.
-func (a Account) Sets() (owed, repaid stretch.Set) { return stretch.Decode(a.Owed), stretch.Decode(a.Repaid) }
+func (a Account) Sets() (owed, repaid stretch.Set) {
+	return stretch.Decode(a.Owed), stretch.Decode(a.Repaid)
+}
 
 // Add takes in more of both. A withheld packet is never repaid, since a ruling may yet admit it.
 func (a *Account) Add(terms *lineage.Tree, owed, repaid stretch.Set) {

@@ -52,22 +52,30 @@ func (e *Election) tenureLimit() uint32 {
 	return limit
 }
 
-// nextBallot signs a ballot newer than any term that this node knows of.
-func (e *Election) nextBallot(promotion bool) ([]byte, packet.Term) {
+// nextTerm is newer than any that this node knows of.
+func (e *Election) nextTerm(promotion bool) packet.Term {
 	count := max(e.newestOpened(), e.keys.Ballot.Term.Count, e.ownBallot().Count)
 	if promotion && count <= e.tenureLimit() || e.sharesTenure(count) {
 		count = max(count, tenureEnd(count))
 	}
+	return e.termAt(min(count, lastCount-1) + 1)
+}
+
+func (e *Election) termAt(count uint32) packet.Term {
 	var nonce [8]byte
 	if _, err := io.ReadFull(e.random, nonce[:]); err != nil {
 		panic(err) // a term with no nonce could be mistaken for another
 	}
 	// Two promotions made apart get one count. Their nonces then order their updates' places, so those begin with the time.
-	if at := e.node.TimeOfDay(); !at.IsZero() {
-		binary.BigEndian.PutUint32(nonce[:], uint32(min(max(at.Unix(), 0), math.MaxUint32)))
+	if !e.node.TimeOfDay().IsZero() {
+		binary.BigEndian.PutUint32(nonce[:], e.clockSecond())
 	}
-	term := packet.Term{Count: min(count, lastCount-1) + 1, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
-	return e.keys.SignBallot(term), term
+	return packet.Term{Count: count, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
+}
+
+// clockSecond is 0 with no clock.
+func (e *Election) clockSecond() uint32 {
+	return uint32(min(max(e.node.TimeOfDay().Unix(), 0), math.MaxUint32))
 }
 
 // sharesTenure reports whether a revoked key could still outbid a term with that count.

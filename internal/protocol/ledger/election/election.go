@@ -102,6 +102,7 @@ type Election struct {
 	outbidBy packet.Term
 
 	promotion *promotion // or nil
+	renewals  int        // of its ballot
 	appeals   map[packet.Term]appeal
 	anchoring anchoring
 }
@@ -193,8 +194,11 @@ func (e *Election) Reopen(now time.Duration, packets uint64) {
 }
 
 func (e *Election) becomeCandidate(now time.Duration, promotion bool) {
-	ballot, term := e.nextBallot(promotion)
-	e.record.Ballot = ballot
+	e.bid(now, e.nextTerm(promotion))
+}
+
+func (e *Election) bid(now time.Duration, term packet.Term) {
+	e.record.Ballot = e.keys.SignBallot(term)
 	next := &poll{
 		term: term, answers: map[site.ID]vote{}, end: e.log.End(), Wait: Wait{For: "its disk"},
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,

@@ -19,6 +19,8 @@ var ErrNoPostKey = errors.New("this node does not have the post's key")
 const (
 	// promotionTries is how often a promoted node outbids a ballot that it had not heard of.
 	promotionTries = 3
+	// mostRenewals bounds the ballots of a word that is repeated, since every node keeps each for good.
+	mostRenewals = 16
 	// ageGap is how often a post saves its promotion's age.
 	ageGap = time.Minute
 )
@@ -157,10 +159,15 @@ func (e *Election) takeOver(now time.Duration) {
 	if e.poll == nil {
 		e.doubt(doubtTakeover)
 	}
-	// Every ballot is kept for good at every node, so a word repeated past the limit makes no more.
-	if e.outbid = 0; e.poll == nil || !e.record.Promoted || e.ownBallot().Count <= e.tenureLimit() {
-		e.record.Promoted = true
+	e.outbid = 0
+	switch own := e.ownBallot(); {
+	case e.poll == nil || !e.record.Promoted || e.keys.Ballot.Term.After(own):
+		e.record.Promoted, e.renewals = true, 0
 		e.becomeCandidate(now, true)
+	case e.poll.opening == nil && e.renewals < mostRenewals && e.clockSecond() > uint32(own.Nonce>>32):
+		// A word that is repeated keeps its count, or it would outrank a later one elsewhere. Only its time is new.
+		e.renewals++
+		e.bid(now, e.termAt(own.Count))
 	}
 	e.poll.tries = promotionTries
 }

@@ -1,0 +1,18 @@
+# A restart on one side of a split outranks a later promotion on the other
+- State: open
+- Kind: wrong
+- Case: none
+- Found by: review
+- Test: `TestARestartDoesNotOutrankALaterPromotion` in `internal/protocol/ledger`
+
+**How it shows.** One spare is promoted and restarts, so its term is 1000002. Another is promoted later, out of reach, with 1000001. The later wins when they meet, but the first one's updates have the later places.
+A second promotion on the first side does the same, and so does a wrong clock.
+
+**Cause.** A place is ordered by its term's count, and the two sides count apart.
+
+**What was weighed.** A count from the time of day would order them, but it has 32 bits, and released sites have used them by the million. Ordering by the nonce's time first would put a post with a reset clock before its own earlier terms.
+With wrong clocks no order can be right, since the sides share nothing else.
+
+**Left to try.** A place that names the time of its promotion, and is ordered by that between terms of which neither follows the other. It changes `Cursor.Compare` and the manual's rule for every program.
+
+**Meanwhile.** Compare the updates' `time`.
