@@ -47,20 +47,25 @@ func (l *replica) enterAccount(now time.Duration) {
 		for _, n := range l.neighbours {
 			a.Hear(terms, n.account)
 		}
-		if l.term != nil && terms.Find(mark.Term) != nil {
+		if l.term != nil && terms.Find(mark.Term) != nil && mark.Term != l.term.Term && l.keys.SignedByPost(mark.Term, l.state.Mark) {
 			a.Add(terms, stretch.Set{}.With(stretch.Stretch{Branch: mark.Term, From: l.reachIn(l.term, mark.Term, mark.Packets), To: mark.Packets}), nil)
 		}
 	})
 }
 
-// noteDebts counts a claim as owed until the post has done all that it can with it.
+// noteDebts repays what the post has published. Anybody can claim anything, so a claim counts only while it stands.
 func (p *post) noteDebts(now time.Duration) {
-	switch claims := p.l.shelf.Claims; {
-	case len(claims.Claimed)+len(claims.Settled) == 0:
-	case p.rescuer.Stranded() > 0:
-		p.l.owe(now, debts.Admitted(&p.l.facts.terms, p.l.View().Outside(claims.Claimed)), p.l.View().Outside(claims.Settled))
-	default:
-		p.l.owe(now, nil, p.l.View().Outside(slices.Concat(claims.Settled, claims.Claimed)))
+	l, claimed, published := p.l, p.l.shelf.Claims.Claimed, p.rescuer.Published()
+	if len(claimed)+len(published)+len(l.state.Claimed) == 0 {
+		return
+	}
+	view := l.View()
+	l.owe(now, nil, view.Outside(published))
+	if p.rescuer.Stranded() == 0 {
+		claimed = nil
+	}
+	if l.state.Account.Claim(view.Outside(claimed).Minus(published)) {
+		l.saveState(nil)
 	}
 }
 
@@ -68,7 +73,7 @@ func (p *post) noteDebts(now time.Duration) {
 // isPost says that it opened the term.
 func (v View) Debts() (owed, repaid stretch.Set, isPost bool) {
 	owed, repaid = v.l.state.Account.Sets()
-	return owed, repaid, v.l.election.OpenedHere()
+	return stretch.Join(append(owed, stretch.Decode(v.l.state.Claimed)...)), repaid, v.l.election.OpenedHere()
 }
 
 // Unpaid counts those of some owed packets that are not in the history, not withheld, and not among others that are at hand.

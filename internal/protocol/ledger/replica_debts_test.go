@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 func (m *mesh) owed(id int) uint64 {
@@ -113,4 +114,18 @@ func TestAPostRemembersWhomItsPromotionWentWithout(t *testing.T) {
 	if m.awaitState(5, StateAccepting); passedOver < 2 || len(m.status(5).Unanswered) != passedOver {
 		t.Errorf("it went without %d, and after a restart lists %v", passedOver, m.status(5).Unanswered)
 	}
+}
+
+func TestAClaimThatNoMarkProvesLeavesNoDebt(t *testing.T) {
+	m, _, packets := strandWest(t)
+	post := m.nodes[5]
+	claims := post.ledger.shelf.Claims
+	claims.Claimed = claims.Claimed.With(stretch.Stretch{Branch: post.ledger.term.Parent, From: 1000, To: 1256})
+	post.ledger.reviewPostBy(m.now)
+	post.step()
+	m.run(100 * time.Millisecond)
+	m.expectOwed(packets+256, 5)
+	m.unheard = nil
+	m.run(2 * time.Minute)
+	m.expectOwed(0, 0, 1, 2, 3, 4, 5)
 }

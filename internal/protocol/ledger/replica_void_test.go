@@ -233,10 +233,12 @@ func TestAThiefsUpdatesStayOutThoughAnHonestPostHasRecoveredThem(t *testing.T) {
 		thief := m.leadApart(7, 'x', 70)
 		m.crash(4, 5, 7)
 		m.start(6)
+		m.promote(6)
 		for range 2 { // its ballots reach nobody, and leave it ahead of the thief
-			m.promote(6)
 			m.run(time.Second)
+			m.restart(6)
 		}
+		m.run(time.Second)
 		m.wipe(4, 5)
 		m.nodes[4].reader, m.nodes[5].reader = reader{}, reader{}
 		m.start(3, 4, 5)

@@ -72,7 +72,8 @@ func TestBranchIsStrandedTwiceOver(t *testing.T) {
 	m.partition(6, 7, 8)
 	m.startAll()
 	m.promote(6)
-	m.promote(6) // puts its term past the other spare's
+	m.run(time.Second)
+	m.restart(6) // puts its term past the other spare's
 	m.awaitState(6, StateAccepting)
 	m.partition()
 	m.awaitState(3, StateFenced)

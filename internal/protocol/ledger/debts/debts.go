@@ -1,6 +1,6 @@
 // Package debts keeps account of the packets that were accepted, are not in the stream, and have yet to be published
-// again. A claim ends when its holder leaves and a mark is replaced in the next term, but a debt stands until a post has
-// settled it. So no export passes for the whole record while any node that it has heard from knows better.
+// again. A mark or a ruling makes a debt, which stands until a post has published
+// those packets. So no export passes for the whole record while any node that it has heard from knows better.
 //
 // Neighbours tell each other their accounts, and add them up. An account only warns: it moves and deletes nothing.
 package debts
@@ -23,6 +23,8 @@ type Account struct {
 	// Repaid is what has been settled in the term RepaidIn and those before it. It tells a node that was away.
 	Repaid   []byte      `json:",omitempty"`
 	RepaidIn packet.Term `json:",omitzero"`
+	// Claimed is what the post of that term has yet to get from holders in reach. Nothing proves it, so it is not told.
+	Claimed []byte `json:",omitempty"`
 }
 
 // Sets returns what is owed and what is repaid.
@@ -42,7 +44,16 @@ func (a *Account) Enter(terms *lineage.Tree, term *lineage.Term) {
 	if _, suspect := terms.Limit(a.RepaidIn); suspect || !term.IsOrFollows(a.RepaidIn) {
 		a.Repaid = nil
 	}
-	a.RepaidIn = term.ID()
+	if a.RepaidIn != term.ID() {
+		a.RepaidIn, a.Claimed = term.ID(), nil
+	}
+}
+
+// Claim replaces Claimed, and reports whether that is a change.
+func (a *Account) Claim(claimed stretch.Set) (changed bool) {
+	was := a.Claimed
+	a.Claimed = claimed.Encode(room)
+	return !slices.Equal(was, a.Claimed)
 }
 
 // Message is the account as it is told, or nil if it is empty.

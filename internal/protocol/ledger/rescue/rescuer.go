@@ -301,3 +301,11 @@ func (rs *Rescuer) Stranded() int {
 	}
 	return branches(open)
 }
+
+// Published lists the stranded packets whose updates are all in the stream, and accepted.
+func (rs *Rescuer) Published() stretch.Set {
+	if rs.post.Load().Confirmed < rs.head {
+		return nil
+	}
+	return rs.offered
+}
