@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
