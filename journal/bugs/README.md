@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 14
+## Open: 15
 
 | Kind | Bug |
 | --- | --- |
@@ -11,6 +11,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
+| wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
@@ -40,7 +41,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 328
+## Fixed: 332
 
 | Kind | Bug |
 | --- | --- |
@@ -57,6 +58,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [An export into memory said that the stick could be removed](export-to-memory-says-remove-the-stick.md) |
 | loss | [An export under a void mark was empty](export-under-a-void-mark-leaves-out-the-whole-stream.md) |
 | loss | [After a failing disk, new equal readings were taken for repeats](failed-spool-takes-readings-for-repeats.md) |
+| loss | [A restart made a post forget whom its promotion had gone without](final-export-after-a-promotion-lacks-accepted-updates.md) |
 | loss | [The final export passed while a branch was still coming back](final-export-during-a-rescue-passes-every-check.md) |
 | loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
 | loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
@@ -82,6 +84,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A photo of 800 KB was dropped, though the limit is 1 MiB](photo-under-limit-dropped.md) |
 | loss | [A post with a dead disk claimed segments, and the last copy was shed](post-with-a-dead-disk-lets-the-last-copy-go.md) |
 | loss | [After a power cut, `publish --follow --key` was refused for good, or dropped new lines](power-cut-stops-follow-for-good.md) |
+| loss | [The final export passed though accepted updates were known to be missing](promotion-makes-a-short-export-pass.md) |
 | loss | [A spool that was still locked at the start was never looked at again](quick-restart-strands-events.md) |
 | loss | [Read errors at a start made a node erase or set aside its log](read-error-at-start-deletes-a-branch.md) |
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
@@ -215,6 +218,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Tablets kept the last wait of a post that had stopped](post-wait-outlives-the-post.md) |
 | wrong | [A promoted post that lacked history said that it had everything](post-with-history-missing-says-current.md) |
 | wrong | [`promote` named the wrong last update](promote-names-the-wrong-last-update.md) |
+| wrong | [A repeated `promote`, or one at a post that was cut off, gave the wrong order of places](promote-run-twice-outranks-a-later-promotion.md) |
 | wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
 | wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |
 | wrong | [`read` and `export` exited 0 on a record that lacked its end](read-is-silent-about-a-missing-end.md) |
@@ -237,6 +241,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
+| wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |

@@ -11,9 +11,9 @@ import (
 
 // account makes a change to the node's debts, and if that is news saves it and tells the neighbours.
 func (l *replica) account(now time.Duration, change func(*debts.Account)) {
-	before := l.state.Account.Message()
+	before := l.state.Message()
 	change(&l.state.Account)
-	if after := l.state.Account.Message(); !bytes.Equal(before, after) {
+	if after := l.state.Message(); !bytes.Equal(before, after) {
 		l.state.stale = true
 		l.choresBy(now)
 		for _, n := range l.neighbours {
@@ -23,7 +23,7 @@ func (l *replica) account(now time.Duration, change func(*debts.Account)) {
 }
 
 func (l *replica) tellAccount(to *neighbour) {
-	if raw := l.state.Account.Message(); raw != nil {
+	if raw := l.state.Message(); raw != nil {
 		l.tell(to, 0, raw, control.Soon)
 	}
 }
@@ -63,7 +63,7 @@ func (p *post) noteDebts(now time.Duration) {
 	if p.rescuer.Stranded() == 0 {
 		claimed = nil
 	}
-	if l.state.Account.Claim(view.Outside(claimed).Minus(published)) {
+	if l.state.Claim(view.Outside(claimed).Minus(published)) {
 		l.saveState(nil)
 	}
 }
@@ -71,7 +71,7 @@ func (p *post) noteDebts(now time.Duration) {
 // Debts lists the stranded packets that the node knows to be owed to the stream, and to have been published again.
 // isPost says that it opened the term.
 func (v View) Debts() (owed, repaid stretch.Set, isPost bool) {
-	owed, repaid = v.l.state.Account.Sets()
+	owed, repaid = v.l.state.Sets()
 	return stretch.Join(append(owed, stretch.Decode(v.l.state.Claimed)...)), repaid, v.l.election.OpenedHere()
 }
 
@@ -83,6 +83,6 @@ func (v View) Unpaid(owed, atHand stretch.Set) uint64 {
 
 // Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.
 func (l *Ledger) Unclaimed() uint64 {
-	owed, _ := l.state.Account.Sets()
+	owed, _ := l.state.Sets()
 	return l.View().Unpaid(owed, l.shelf.Claims.Claimed)
 }

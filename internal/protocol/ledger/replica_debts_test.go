@@ -121,9 +121,7 @@ func TestAClaimThatNoMarkProvesLeavesNoDebt(t *testing.T) {
 	post := m.nodes[5]
 	claims := post.ledger.shelf.Claims
 	claims.Claimed = claims.Claimed.With(stretch.Stretch{Branch: post.ledger.term.Parent, From: 1000, To: 1256})
-	post.ledger.reviewPostBy(m.now)
-	post.step()
-	m.run(100 * time.Millisecond)
+	post.ledger.post.noteDebts(m.now)
 	m.expectOwed(packets+256, 5)
 	m.unheard = nil
 	m.run(2 * time.Minute)
