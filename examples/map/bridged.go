@@ -27,16 +27,14 @@ type content struct {
 
 // envelope is what the MQTT bridge says of a message.
 type envelope struct {
-	// arrived is set only on one that waited in its bridge, while later ones may have gone ahead by another.
+	// arrived is when the bridge read it, if later ones may have gone ahead by another bridge.
 	arrived time.Time
 }
 
 // timing lets a reading that waited give way to those that came after it. It has no second clock, so all others keep their places.
-func (e envelope) timing(published time.Time) (t cot.Timing) {
-	if arrived := cmp.Or(e.arrived, published); !arrived.IsZero() {
-		t.Arrived, t.Held = arrived.UnixMilli(), !e.arrived.IsZero()
-	}
-	return t
+func (e envelope) timing(published time.Time) cot.Timing {
+	t := cot.Event{Arrived: e.arrived}.Timing(published, false)
+	return cot.Timing{Arrived: t.Arrived, Held: t.Held}
 }
 
 // legible is the text in bytes that are not UTF-8, as older programs write accents. It is empty for a photo or the like.

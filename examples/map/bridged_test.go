@@ -91,7 +91,7 @@ func TestAReadingThatWaitedInItsBridgeMovesNoBoatBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		second update
 		want   uint64
-	}{"older": {report(2, 60, 10), 1}, "newer": {report(2, 60, 30), 2}, "by a slow clock": {report(2, 5, 0), 2}} {
+	}{"older": {report(2, 60, 10), 1}, "newer": {report(2, 60, 30), 2}, "unstamped": {report(2, 5, 0), 2}, "by a slow clock": {report(2, 5, 5), 2}} {
 		for _, order := range [][]update{{report(1, 20, 0), c.second}, {c.second, report(1, 20, 0)}} {
 			a := newAtlas()
 			a.merge(order[0])

@@ -10,6 +10,8 @@ and the map had the boat at report 10.
 
 **Cause.** Nothing in an MQTT envelope said that it had waited, as the stamp on a Cursor on Target event does.
 
-**Fix.** The bridge adds `arrived` to such a reading, and the map lets it give way to one that came later.
+**Fix.** The bridge adds `arrived` to a QoS 0 reading, and the map lets one that has waited give way to one that came later.
 
-**Wrong turns.** Events from a branch are ordered by their times too, but those have a second clock. For readings, one post with a fast clock would freeze a boat, so only a stamped one gives way.
+**Wrong turns.** Events from a branch are ordered by their times too, but those have a second clock. For readings, one post with a fast clock would freeze a boat, so only one that waited gives way.
+
+**Cost.** If a bridge's clock is behind its post's, all its readings seem to have waited. After a takeover they then give way to the other bridge's last, for as long as the clock is behind.
