@@ -15,7 +15,7 @@ import (
 // running node of the site can show that, and the post best. It returns how many numbers are known to be used.
 func checkUpToDate(ctx context.Context, office enrol.Office, node *client.Client) (used int, err error) {
 	status, err := node.Status(ctx)
-	if errors.Is(err, client.ErrUnreachable) {
+	if errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrBusy) {
 		return 0, context.Cause(ctx)
 	}
 	var known []tidecast.Member

@@ -41,7 +41,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 332
+## Fixed: 334
 
 | Kind | Bug |
 | --- | --- |
@@ -227,6 +227,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A stranded update was published though an unread hole held it](recovered-update-in-a-hole-is-published-again.md) |
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
+| wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
 | wrong | [An order that was sent again stayed NOT CONFIRMED for good](resent-order-stays-not-confirmed.md) |
@@ -367,6 +368,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The post did not warn of tablets on another version with the same wire](status-hides-tablets-not-upgraded.md) |
 | promise | [An import into a small tablet passed over history in silence](stick-on-a-small-tablet-fills-no-hole.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
+| promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |

@@ -88,12 +88,14 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	defer func() { _ = response.Body.Close() }()
 	var problem apiwire.Problem
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Reason == "" {
-		if code := response.StatusCode; code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout {
+		if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
+			return nil, fmt.Errorf("%w at %s (a proxy answered %q)", ErrBusy, c.address, response.Status)
+		} else if code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout {
 			return nil, c.unreachable(ctx, fmt.Errorf("a proxy answered %q", response.Status))
 		}
 		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address, response.Status)
 	}
-	if response.StatusCode == http.StatusServiceUnavailable && problem.Kind != apiwire.UnknownTerm {
+	if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && problem.Kind != apiwire.UnknownTerm {
 		return nil, fmt.Errorf("%w at %s (%w)", ErrBusy, c.address, problem.Native())
 	}
 	return nil, problem.Native()

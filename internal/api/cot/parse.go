@@ -152,7 +152,7 @@ func (r *reading) take(token xml.Token, text []byte, out *bytes.Buffer) error {
 			out.WriteString("</" + last + ">")
 		}
 	case xml.CharData:
-		if r.path() == "event/detail/remarks" {
+		if strings.Join(r.open[:min(len(r.open), 3)], "/") == "event/detail/remarks" {
 			r.Remarks += string(token)
 		}
 		out.Write(text)

@@ -45,3 +45,11 @@ func TestAMessageThatIsCutShortSwallowsNoOtherEvent(t *testing.T) {
 		t.Errorf("%+v, %v", sound, errs)
 	}
 }
+
+func TestRemarksKeepTheWordsInsideMarkup(t *testing.T) {
+	e, err := Parse([]byte(`<event version="2.0" uid="a" type="b-t-f" stale="2030-01-31T09:00:00Z"><point lat="51" lon="5"/><detail>` +
+		`<remarks>Do <b>not <i>ever</i></b> cross</remarks><note>here</note></detail></event>`))
+	if err != nil || e.Remarks != "Do not ever cross" {
+		t.Errorf("%q, %v", e.Remarks, err)
+	}
+}
