@@ -22,7 +22,7 @@ type Member struct {
 	Revoked bool              `json:"revoked,omitzero"`
 }
 
-// Members lists those that the node knows of: from its roster, a link, a report or a revocation.
+// Members lists those that the node knows of: from its roster, a link, a report, a revocation or a newer roster elsewhere.
 func (n *Node) Members() (members []Member, err error) {
 	err = n.look(func(now time.Duration) error {
 		keys, added := n.core.Ledger().Keys(), map[string]bool{}
@@ -43,6 +43,9 @@ func (n *Node) Members() (members []Member, err error) {
 		}
 		for _, c := range n.core.Watch().Contacts() {
 			add(false, site.Member{ID: c.ID})
+		}
+		for _, id := range keys.Roster {
+			add(false, site.Member{ID: id})
 		}
 		return nil
 	})

@@ -113,6 +113,23 @@ func TestSiteAddRefusesAnOldCopyOfTheSite(t *testing.T) {
 	mustRunSite(t, other, "add", "Raft", "--node", post)
 }
 
+func TestSiteAddRefusesANumberThatTheNodeHasOnlyHeardToBeUsed(t *testing.T) {
+	t.Parallel()
+	mesh, backup := meshtest.New(t, 3), t.TempDir()
+	mustRunSite(t, string(mesh.Office), "spare", "tablet-1")
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	copyKeys(t, string(mesh.Office), backup, enrol.AuthorityFile)
+	mustRunSite(t, string(mesh.Office), "add", "Boat 31", "--node", mesh.Nodes[0].HTTP)
+	mesh.Nodes[1].Await("the post's word", func(tidecast.Status) bool {
+		known, _ := mesh.Nodes[1].Members()
+		return slices.ContainsFunc(known, func(m tidecast.Member) bool { return m.Number == 3 })
+	})
+	_, err := runSite(t, backup, "add", "Boat 32", "--node", mesh.Nodes[1].HTTP)
+	refusedWith(t, err, "old copy: it lacks member number 3")
+}
+
 func TestSiteInitWritesNothingOnABadRequest(t *testing.T) {
 	for args, want := range map[string]string{
 		"init":                     "say which tablets",

@@ -41,6 +41,7 @@ type Keys struct {
 	rulings        []ruling
 	closures       map[string][]closure // by the revoked key
 	adoptions      map[packet.Term][]adoption
+	reliances      map[packet.Term][]reliance
 }
 
 // bid is a ballot or an opening, and the key that signed it.
@@ -57,6 +58,7 @@ func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 		me: me, notary: notary, tree: tree,
 		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{}, closures: map[string][]closure{},
 		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{}, adoptions: map[packet.Term][]adoption{},
+		reliances: map[packet.Term][]reliance{},
 	}
 	if me.IsPost() {
 		k.Appointment = me.Post.Appointment
@@ -87,6 +89,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, appointment, ok := message.Decode[message.Adoption](raw); ok {
 		return k.addAdoption(heard, appointment, raw)
+	}
+	if heard, appointment, ok := message.Decode[message.Reliance](raw); ok {
+		return k.addReliance(heard, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Muster](raw); ok {
 		return k.addMuster(heard, appointment, raw)

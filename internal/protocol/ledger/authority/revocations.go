@@ -39,7 +39,7 @@ func (k *Keys) Shuns(member *site.Member) bool {
 // Ended reports that a term's own key has lost it: nobody promises it.
 func (k *Keys) Ended(term packet.Term) bool { return k.standings[term] >= endedAlone }
 
-// Void reports that a term has ended, or has taken updates from one that has: nobody follows it.
+// Void reports that a term has ended, or has taken updates from one that has with no ruling that stands: nobody follows it.
 func (k *Keys) Void(term packet.Term) bool { return k.void[term] }
 
 func (k *Keys) addRevocation(r site.Revocation) {
@@ -47,6 +47,7 @@ func (k *Keys) addRevocation(r site.Revocation) {
 	defer k.listNumbers()
 	if r.Key == nil {
 		k.revokedNumbers[r.ID] = true
+		k.review() // its rulings fall
 		return
 	}
 	k.revoked[string(r.Key)] = append(k.revoked[string(r.Key)], r)
@@ -76,7 +77,7 @@ func (k *Keys) review() {
 	hasEnded := func(id packet.Term) bool { return k.standings[id] == ended }
 	for _, id := range terms {
 		term := k.tree.Find(id)
-		tainted[id] = hasEnded(id) || slices.ContainsFunc(k.sources(id), hasEnded) || term != nil && tainted[term.Parent]
+		tainted[id] = hasEnded(id) || slices.ContainsFunc(k.sources(id), hasEnded) || k.restsOnFallenRuling(id) || term != nil && tainted[term.Parent]
 		if tainted[id] || k.Ended(id) {
 			k.void[id] = true
 		}

@@ -47,8 +47,12 @@ func decodeRuling(raw []byte) (r message.Ruling, appointment []byte, ok bool) {
 
 // RulingOn returns the ruling that counts for a term.
 func (k *Keys) RulingOn(id packet.Term) (latest message.Ruling, ruled bool) {
-	r, ruled := k.latestRuling(id, func(r ruling) bool { return k.stands(r.signature) })
+	r, ruled := k.standingRuling(id)
 	return r.Ruling, ruled
+}
+
+func (k *Keys) standingRuling(id packet.Term) (latest ruling, ruled bool) {
+	return k.latestRuling(id, func(r ruling) bool { return k.stands(r.signature) })
 }
 
 // Dismissed reports that a term's updates are withheld, and that the ruling is to leave them out.
@@ -80,6 +84,11 @@ func (k *Keys) KnownRulings(key ed25519.PublicKey) (known []site.Digest) {
 	}
 	for _, term := range slices.Backward(k.Suspects()) {
 		if r, _ := k.latestRuling(term.Term, counts); r.by.SignKey.Equal(key) && !slices.Contains(known, r.digest) {
+			known = append(known, r.digest)
+		}
+	}
+	for _, r := range slices.Backward(k.rulings) { // a term may rest on one that has since been overruled
+		if r.Publish && r.by.SignKey.Equal(key) && k.stands(r.signature) && !slices.Contains(known, r.digest) {
 			known = append(known, r.digest)
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	KindAdoption
 	KindMuster
 	KindClosure
+	KindReliance
 )
 
 // Ruling says whether the updates of a revoked key's term are to be published again, and up to which packet
@@ -53,6 +54,15 @@ type Sighting struct {
 // Ballot's tail and signature.
 type Adoption struct{ Term, Source packet.Term }
 
+// Reliance says that a term has recovered withheld updates on another member's ruling, and so falls if that ruling does. It
+// names the signer, so that it can be judged before the ruling is heard of. It has a Ballot's tail and signature.
+type Reliance struct {
+	Term   packet.Term
+	By     site.ID
+	Key    [ed25519.PublicKeySize]byte
+	Ruling site.Digest
+}
+
 // Muster is the highest number on the roster of a post or spare, so that one with an older roster knows that it lacks
 // somebody. Its tail is its signer's appointment, and it counts until that one is revoked.
 type Muster struct{ Highest site.ID }
@@ -62,6 +72,7 @@ type Muster struct{ Highest site.ID }
 type Closure struct{ Key [ed25519.PublicKeySize]byte }
 
 func (Closure) Kind() Kind  { return KindClosure }
+func (Reliance) Kind() Kind { return KindReliance }
 func (Muster) Kind() Kind   { return KindMuster }
 func (Adoption) Kind() Kind { return KindAdoption }
 func (Ruling) Kind() Kind   { return KindRuling }
