@@ -21,13 +21,30 @@ type Survey struct {
 
 // Survey reads nothing, so it knows only of the damage that has come to light.
 func (v View) Survey() Survey {
-	accepted, branched := v.accepted(0), v.Outside(v.l.shelf.Standing()).Count()
+	accepted, branched := v.accepted(0), v.toRecover().Count()
 	shed := stretch.Set{}.With(stretch.Stretch{Branch: v.term, To: min(v.l.log.Trimmed(), v.Accepted)})
 	return Survey{
 		Held:    stretch.Of(v.term, v.l.log.Runs, v.End).Count() + v.Branches().Count(),
 		Lacking: v.Accepted - accepted.Count(), Shed: shed.Minus(accepted).Count(), Unmarked: v.End - v.Accepted,
 		Branched: branched, Withheld: max(v.Outside(v.Branches()).Count(), branched) - branched,
 	}
+}
+
+// toRecover lists the packets of branches that a post would publish again. Each is judged by the term that made it.
+func (v View) toRecover() stretch.Set {
+	terms, standing := &v.l.facts.terms, v.Outside(v.l.shelf.Standing())
+	var withheld []stretch.Stretch
+	for _, run := range standing {
+		end := run.To
+		for term := range terms.Find(run.Branch).Line {
+			limit, _ := terms.Limit(term.Term)
+			if part := (stretch.Stretch{Branch: run.Branch, From: max(term.First, limit.Packets), To: end}); part.Valid() {
+				withheld = append(withheld, part)
+			}
+			end = min(end, term.First)
+		}
+	}
+	return standing.Minus(stretch.Join(withheld))
 }
 
 // Lacks counts the packets that are not here, and that this view or another knows to be accepted.
@@ -40,7 +57,7 @@ func (v View) Lacks(other View) uint64 {
 func (v View) Stranded() (updates uint64) {
 	// The sum of an update that cannot be read whole is zero, and its name must do.
 	sought, fork := map[updateName][][sha256.Size]byte{}, v.Accepted
-	for _, run := range v.Outside(v.l.shelf.Standing()) {
+	for _, run := range v.toRecover() {
 		fork = min(fork, v.shared(run))
 		read := func(n uint64) []byte {
 			if raw := v.l.shelf.Packet(run.Branch, n); raw != nil || n >= v.shared(run) {
@@ -49,6 +66,9 @@ func (v View) Stranded() (updates uint64) {
 			return v.packet(n)
 		}
 		for e := range v.endings(stretch.Set{run}, read, 0) {
+			if limit, _ := v.l.facts.terms.Limit(e.record.Origin.Term); e.record.Recovered && e.record.Origin.Seq > limit.Updates {
+				continue
+			}
 			if sum := e.sum(); !slices.Contains(sought[e.name], sum) {
 				sought[e.name] = append(sought[e.name], sum)
 			}

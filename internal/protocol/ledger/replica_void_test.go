@@ -45,6 +45,16 @@ func (m *mesh) settleWithout(publishers ...*publisher) {
 	m.settle(publishers...)
 }
 
+// expectNoneStranded needs no disk to take withheld updates for ones that a post has yet to publish again.
+func (m *mesh) expectNoneStranded() {
+	m.t.Helper()
+	for id, n := range m.nodes {
+		if n.ledger != nil && n.ledger.View().Stranded() > 0 {
+			m.t.Errorf("node %d counts %d updates as stranded", id, n.ledger.View().Stranded())
+		}
+	}
+}
+
 func TestAPromotionOnTopOfAThiefsTermLetsNothingOfItIn(t *testing.T) {
 	for _, away := range []bool{false, true} {
 		t.Run(fmt.Sprint("the crew's post is off at the heal: ", away), func(t *testing.T) {
@@ -75,6 +85,7 @@ func TestTheRescueOfABranchPassesOverAThiefsPartOfIt(t *testing.T) {
 	m.partition()
 	m.settleWithout(west, crew)
 	m.expectWithheld(4, kept{7, 70})
+	m.expectNoneStranded()
 	must(t, m.rule(1, 7, true))
 	m.settle(west, crew, thief)
 }
@@ -253,6 +264,7 @@ func TestAThiefsUpdatesStayOutThoughAnHonestPostHasRecoveredThem(t *testing.T) {
 		}
 		m.partition()
 		m.settleWithout(west, crew)
+		m.expectNoneStranded()
 		must(t, m.rule(1, 7, true))
 		m.settle(west, crew, thief)
 	}
