@@ -41,7 +41,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 334
+## Fixed: 337
 
 | Kind | Bug |
 | --- | --- |
@@ -128,6 +128,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [`cot-out` could not take back a thief's events that it had served before its last start](restart-leaves-a-thiefs-events-in-atak.md) |
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
+| security | [A revoked spare's ruling let in a dismissed thief](revoked-spares-ruling-lets-in-a-dismissed-thief.md) |
 | security | [A revoked post's order stayed at the top of the map's panel](revoked-thiefs-order-stays-on-the-map.md) |
 | security | [A spare that was revoked while the post was off could still take over](revoking-while-the-post-is-off-lets-the-thief-take-over.md) |
 | security | [`site revoke` with the wrong key stick reported success](revoking-with-the-second-stick-leaves-the-thief-in.md) |
@@ -220,6 +221,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`promote` named the wrong last update](promote-names-the-wrong-last-update.md) |
 | wrong | [A repeated `promote`, or one at a post that was cut off, gave the wrong order of places](promote-run-twice-outranks-a-later-promotion.md) |
 | wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
+| wrong | [`read` failed for good over a thief's withheld updates](read-asks-to-import-a-thiefs-updates.md) |
 | wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |
 | wrong | [`read` and `export` exited 0 on a record that lacked its end](read-is-silent-about-a-missing-end.md) |
 | wrong | [A tablet that could not write counted as a witness](read-only-tablet-counts-as-a-witness.md) |
@@ -243,6 +245,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
+| wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
