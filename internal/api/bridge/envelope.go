@@ -3,6 +3,8 @@ package bridge
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"tidecast"
@@ -36,4 +38,15 @@ func envelope(topic string, payload []byte) []byte {
 		return append(append(body.Bytes(), "}\n"...), payload...)
 	}
 	return append(body.Bytes(), '}')
+}
+
+// withArrival is for a message at QoS 0. No successor is sent that again, so it may follow that one's newer readings into the stream.
+// It is added at once, since an update cannot change after a post may have had it.
+func withArrival(envelope []byte, arrived time.Time) []byte {
+	end := len(envelope) - 1
+	stamped := fmt.Appendf(envelope[:end:end], `,"arrived":%q}`, arrived.UTC().Format("2006-01-02T15:04:05.000Z"))
+	if !canBeMarked(envelope) || len(stamped) > tidecast.MaxUpdate {
+		return envelope
+	}
+	return stamped
 }

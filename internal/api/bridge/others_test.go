@@ -1,7 +1,9 @@
 package bridge
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"net"
 	"slices"
 	"strings"
@@ -150,4 +152,23 @@ func TestNothingIsOfferedUnderALeaseThatHasLapsed(t *testing.T) {
 	o.setLeasedAt(time.Now().Add(time.Hour))
 	o.sendAll()
 	s.expect("read on waking")
+}
+
+func TestAReadingAtQoS0SaysWhenItArrived(t *testing.T) {
+	s := newShed(t)
+	o, photo := s.start(), envelope("camera", bytes.Repeat([]byte{0xff}, tidecast.MaxUpdate-1000))
+	r, before := &mqttRun{Bridge: o.Bridge, loose: o.outbox}, time.Now().Truncate(time.Millisecond)
+	r.takeLoose(t.Context(), &message{Body: envelope("boat", []byte("here"))})
+	r.takeLoose(t.Context(), &message{Body: photo})
+	o.sendAll()
+	var update struct {
+		Text    string
+		Arrived time.Time
+	}
+	if err := json.Unmarshal([]byte(s.post.log[0]), &update); err != nil || update.Text != "here" || update.Arrived.Before(before) {
+		t.Errorf("it became %s; %v", s.post.log[0], err)
+	}
+	if s.post.log[1] != string(photo) {
+		t.Error("an update that is not all JSON was changed")
+	}
 }

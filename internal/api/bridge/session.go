@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -298,6 +299,7 @@ func (r *mqttRun) judge(p *plan, a *arrival, from source) *message {
 func (r *mqttRun) takeLoose(ctx context.Context, m *message) {
 	if !m.Accepted {
 		r.say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", m.Subject)
+		m.Body = withArrival(m.Body, time.Now())
 		r.loose.addWhenThereIsRoom(ctx, m)
 	}
 }
