@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 15
+## Open: 16
 
 | Kind | Bug |
 | --- | --- |
@@ -11,6 +11,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
+| wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
