@@ -38,6 +38,8 @@ type state struct {
 	LastBad string `json:"last_bad,omitzero"` // why the last could not
 	LeftOut uint64 `json:"left_out,omitzero"` // features that there was no room for
 
+	Forgotten forgotten `json:"forgotten,omitzero"`
+
 	Features map[string]entry `json:"features"`
 }
 
@@ -77,12 +79,7 @@ func (a *atlas) merge(u update) {
 	a.revision++
 	text := u.text()
 	c, drawn := contentOf(text)
-	m := mark{Seq: u.Seq, Place: u.place()}
-	if c.event != nil {
-		m.Timing = c.event.Timing(u.Time, u.Recovered)
-	} else if c.envelope != nil {
-		m.Timing = c.envelope.timing(u.Time)
-	}
+	m := markOf(u, c)
 	// The end of an alarm may have been read before anything showed that its id was an alarm's.
 	if e := a.state.Features[textKey(c.alarm)]; c.alarm != "" && !a.board.knows(c.alarm) && e.Removed && e.Feature != nil {
 		a.board.hear(c.alarm, alert{mark: e.mark, Text: c.alarm + takenOff})
@@ -132,7 +129,9 @@ func (a *atlas) add(raw json.RawMessage, key string, e entry) feature {
 		a.addDoubt(key, doubt{noFix, e.mark})
 	case known && e.before(old.mark) || f.removes && f.key == "":
 	case a.hasRoom(f, isDrawn):
-		a.put(key, e)
+		if a.put(key, e); f.key != "" && !f.removes && !isDrawn {
+			a.state.Forgotten.drawn(e.mark)
+		}
 	default:
 		// An earlier one must not be drawn in its place once there is room.
 		if a.state.LeftOut++; f.key != "" && !isDrawn {

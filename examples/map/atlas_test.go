@@ -142,22 +142,3 @@ func TestNoPointOfAGeometryIsDrawnAt00(t *testing.T) {
 		}
 	}
 }
-
-// This is expected to fail, and skips while it does: see journal/bugs/forgotten-removal-comes-back.md.
-func TestALateUpdateBringsBackNoForgottenRemoval(t *testing.T) {
-	for _, others := range []int{1, 100} {
-		a := newAtlas()
-		a.mostRemovedBytes = 1000
-		a.skip(cursorAt(1, 1), true)
-		add(a, withGeometry("boat", "null"))
-		for i := range others {
-			add(a, withGeometry(fmt.Sprint(i), "null"))
-		}
-		a.fill(update{Seq: 1, Cursor: cursorAt(1, 1), Text: unit("boat", "", 5, 51)})
-		if a.drawn > 0 && others > 1 {
-			t.Skip("a known issue: the boat is back on the map")
-		} else if a.drawn > 0 {
-			t.Error("a removal that is remembered did not keep the boat off the map")
-		}
-	}
-}

@@ -35,6 +35,16 @@ type mark struct {
 	Timing cot.Timing `json:"timing,omitzero"`
 }
 
+func markOf(u update, c content) mark {
+	m := mark{Seq: u.Seq, Place: u.place()}
+	if c.event != nil {
+		m.Timing = c.event.Timing(u.Time, u.Recovered)
+	} else if c.envelope != nil {
+		m.Timing = c.envelope.timing(u.Time)
+	}
+	return m
+}
+
 func (m mark) before(other mark) bool {
 	return m.Timing.Compare(other.Timing, m.Place.compare(other.Place)) < 0
 }

@@ -22,6 +22,9 @@ func (f follower) readGaps(ctx context.Context) (err error) {
 		if err == nil {
 			err = f.takeTurns(ctx, func(g gap) bool { return g.InOrder && !g.Gone })
 		}
+		if err == nil {
+			err = f.lookForRemovals(ctx)
+		}
 	}
 	return err
 }

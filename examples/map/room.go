@@ -71,6 +71,7 @@ func (a *atlas) forgetRemovals() {
 	var last uint64
 	for _, r := range removals {
 		if a.removedBytes > a.mostRemovedBytes*3/4 {
+			a.state.Forgotten.add(a.state.Features[r.key].mark)
 			a.forget(r.key)
 			last = r.seq
 		}

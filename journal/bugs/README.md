@@ -10,7 +10,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
-| wrong | [A late update brings back a feature whose removal was forgotten for room](forgotten-removal-comes-back.md) |
+| wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
@@ -42,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 337
+## Fixed: 338
 
 | Kind | Bug |
 | --- | --- |
@@ -199,6 +199,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader of the latest that reconnected before its first update got a backlog](latest-replays-old-updates.md) |
 | wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
+| wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
