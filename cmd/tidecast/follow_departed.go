@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -62,7 +63,7 @@ func (f *follower) resumeInCopy(present fs.FileInfo, files []fs.FileInfo, next *
 		if _, err := f.present.ReadAt(ours[:n], at); err != nil {
 			return err
 		}
-		if _, err := next.ReadAt(theirs[:n], at); err != nil && err != io.EOF {
+		if _, err := next.ReadAt(theirs[:n], at); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		} else if err != nil || !bytes.Equal(ours[:n], theirs[:n]) {
 			return nil
