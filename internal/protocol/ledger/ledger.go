@@ -67,7 +67,7 @@ type Ledger struct {
 func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger, error) {
 	l := &Ledger{noCompression: config.NoCompression, wallClock: config.WallClock}
 	l.replica = replica{
-		me: config.Identity, folder: config.FS, disk: config.Disk, outbox: outbox, above: l,
+		me: config.Identity, folder: config.FS, disk: &watchedDisk{Disk: config.Disk}, outbox: outbox, above: l,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
@@ -108,7 +108,7 @@ func (l *Ledger) Close(now time.Duration) error {
 
 // Deadline is when Wake is next due, or control.Never.
 func (l *Ledger) Deadline() time.Duration {
-	due := min(l.log.Deadline(), l.historyDeadline(), l.intake.checkAt, l.choresAt, l.filesAt)
+	due := min(l.log.Deadline(), l.historyDeadline(), l.intake.checkAt, l.choresAt, l.filesAt, l.disk.deadline())
 	if l.indexer != nil {
 		due = min(due, l.indexer.DueAt)
 	}
@@ -146,6 +146,7 @@ func (l *Ledger) Wake(now time.Duration) {
 	if l.post != nil && l.post.reviewAt <= now {
 		l.post.review(now)
 	}
+	l.disk.look(now)
 }
 
 // chores does the saving that nobody waits for, and tries again whatever the disk failed to do.

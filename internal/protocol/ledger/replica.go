@@ -23,7 +23,7 @@ import (
 type replica struct {
 	me             *site.Identity
 	folder         vfs.FS
-	disk           Disk
+	disk           *watchedDisk
 	notary         message.Notary
 	capacity       int
 	segmentPackets uint64 // see Config

@@ -65,4 +65,6 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 }
 
 // diskTrouble says why the disk is not taking writes, or is nil.
-func (l *replica) diskTrouble() error { return cmp.Or(l.log.Err(), l.state.err, l.facts.err) }
+func (l *replica) diskTrouble() error {
+	return cmp.Or(l.disk.err(), l.log.Err(), l.state.err, l.facts.err)
+}

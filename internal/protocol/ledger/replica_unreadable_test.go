@@ -342,3 +342,19 @@ func TestANodeStoresItsNewHistoryBesideABranchThatItCannotRead(t *testing.T) {
 		t.Errorf("it still has %v", names)
 	}
 }
+
+func TestADiskThatStopsAnsweringIsReportedUntilItAnswers(t *testing.T) {
+	for id := range 2 {
+		m := running(t, triangle)
+		m.publisher('a').publish(10)
+		m.run(5 * time.Second)
+		m.nodes[id].busyTill = m.now + time.Minute
+		m.run(35 * time.Second)
+		if s := m.status(id); s.DiskTrouble == "" || id == 0 && !strings.Contains(s.Reason, "the post's disk") {
+			t.Errorf("%+v", s)
+		}
+		if m.run(30 * time.Second); m.status(id).DiskTrouble != "" || m.offerUntilAnswered(0, 'b').Verdict != Accepted {
+			t.Errorf("%+v", m.status(id))
+		}
+	}
+}

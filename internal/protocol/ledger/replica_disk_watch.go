@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	// hungAfter is how long a disk may have work and finish none, before that is trouble.
+	hungAfter = 10 * time.Second
+	// watchGap is the most that counts between two looks, since the whole process may have been stopped.
+	watchGap = time.Second
+)
+
+var errHung = fmt.Errorf("the disk has not answered for over %v", hungAfter)
+
+// watchedDisk notices a disk that gives no error, because it gives nothing.
+type watchedDisk struct {
+	Disk
+	pending int
+	// waiting says that the last look, at lookedAt, found work, and that none has ended since. silence is how long that has lasted.
+	waiting           bool
+	lookedAt, silence time.Duration
+}
+
+func (d *watchedDisk) Run(work func() error, done store.Done) {
+	d.pending++
+	d.Disk.Run(work, func(now time.Duration, err error) {
+		d.pending, d.waiting, d.silence = d.pending-1, false, 0
+		done(now, err)
+	})
+}
+
+func (d *watchedDisk) look(now time.Duration) {
+	if d.waiting {
+		d.silence += min(now-d.lookedAt, watchGap)
+	}
+	d.waiting, d.lookedAt = d.pending > 0, now
+}
+
+// deadline spares a sound disk's node any wake-up: the first looks come with other work.
+func (d *watchedDisk) deadline() time.Duration {
+	if d.silence < watchGap || d.silence >= hungAfter {
+		return control.Never
+	}
+	return d.lookedAt + watchGap
+}
+
+func (d *watchedDisk) err() error {
+	if d.silence < hungAfter {
+		return nil
+	}
+	return errHung
+}
