@@ -62,6 +62,7 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 	l.facts.value.Check(l.noteFactsSaved)
 	l.rereadFacts()
 	l.rereadState()
+	l.forgetDoubts()
 }
 
 // diskTrouble says why the disk is not taking writes, or is nil.

@@ -358,3 +358,18 @@ func TestADiskThatStopsAnsweringIsReportedUntilItAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderHearsOfAHoleOnlyOnceThePostHasLongFailedToReadIt(t *testing.T) {
+	m, _ := shedEverywhere(t)
+	m.nodes[0].failReads(func() bool { return true })
+	told := func() bool {
+		_, err := m.nodes[1].ledger.Read(Cursor{}, 1, nil)
+		return err != nil
+	}
+	for end := m.now + 50*time.Second; m.now < end; m.run(100 * time.Millisecond) {
+		if told() {
+			t.Fatalf("it is told at %v", m.now)
+		}
+	}
+	m.await("word of the hole", 3*time.Minute, told)
+}

@@ -69,6 +69,8 @@ type Node interface {
 	Read(term packet.Term, n uint64, into []byte) []byte
 	// Leads reports whether the node is the post of that term.
 	Leads(term packet.Term) bool
+	// MayYetRead reports that the node's own disk may soon give some of those packets of its history.
+	MayYetRead(now time.Duration, from, to uint64) bool
 	// SignAsPost is for a term that the node leads, and SignedByPost checks such a signature.
 	SignAsPost(term packet.Term, fields message.Fields) []byte
 	SignedByPost(term packet.Term, raw []byte) bool

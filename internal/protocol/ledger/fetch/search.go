@@ -139,7 +139,7 @@ func (f *Fetcher) join(now time.Duration, at place, round uint64, parent control
 		at: at, round: round, origin: parent == nobody, parent: parent, via: nobody, next: None,
 		since: now, usedAt: now, patience: searchPatience,
 	}
-	if s.best, s.below = f.ownLead(at); f.node.Leads(at.term) {
+	if s.best, s.below = f.ownLead(at); f.node.Leads(at.term) && !f.node.MayYetRead(now, s.below, s.best.first) {
 		s.lack = f.node.SignAsPost(at.term, message.Lack{Term: at.term, From: at.n, Round: round, Below: s.below, Next: s.best.first})
 	}
 	for port := range s.leads {
