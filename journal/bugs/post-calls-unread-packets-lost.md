@@ -11,6 +11,6 @@
 
 **Fix.** For a minute from the first search for such packets, the post signs nothing, so readers wait.
 
-**A first try that failed.** The minute began again with each new read error anywhere. On a disk that kept losing what it had refetched, it never ended.
+**Two tries that failed.** One minute served all packets, and began again with each new error. On a disk that kept losing what it had refetched, it never ended.
 
 **Cost.** A reader waits a minute longer to hear of a sector that never reads again. After longer errors, a tablet can report the hole for up to 10 s after the post has its packets back.

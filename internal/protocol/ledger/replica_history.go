@@ -17,7 +17,7 @@ type history struct {
 	fetcher *fetch.Fetcher
 	shedding
 	unknown unknownTerms
-	doubt   doubt
+	doubts  []*doubt
 	// delivered is the last update that readers could have, under the term that the node was in.
 	delivered Cursor
 	revision  uint64 // the log's, when its room was last thought of

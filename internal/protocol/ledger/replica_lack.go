@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/protocol/ledger/message"
@@ -21,22 +22,29 @@ func (h historyHost) SignedByPost(term TermID, raw []byte) bool {
 // sector would stop them for good.
 const lackPatience = time.Minute
 
-// doubt is the packets of that kind which have been searched for, and when the wait for the latest of them ends.
+// doubt is packets of that kind which a search has been the first to ask for, and when the wait for them ends.
 type doubt struct {
 	packets store.Spans
 	until   time.Duration
 }
 
-func (h historyHost) MayYetRead(now time.Duration, from, to uint64) bool {
-	d, sought := &h.l.history.doubt, h.l.log.Doubtful().Clip(store.Span{From: from, To: to})
-	if len(sought.Without(d.packets)) > 0 {
-		*d = doubt{d.packets.With(sought), now + lackPatience}
+func (h historyHost) MayYetRead(now time.Duration, from, to uint64) (may bool) {
+	doubts, fresh := &h.l.history.doubts, h.l.log.Doubtful().Clip(store.Span{From: from, To: to})
+	for _, d := range *doubts {
+		may = may || now < d.until && len(fresh.Intersect(d.packets)) > 0
+		fresh = fresh.Without(d.packets)
 	}
-	return len(sought) > 0 && now < d.until
+	if len(fresh) > 0 {
+		*doubts = append(*doubts, &doubt{fresh, now + lackPatience})
+	}
+	return may || len(fresh) > 0
 }
 
 // forgetDoubts gives a packet that has been read since a wait of its own, should it fail again.
 func (l *replica) forgetDoubts() {
-	d := &l.history.doubt
-	d.packets = d.packets.Intersect(l.log.Doubtful())
+	doubtful := l.log.Doubtful()
+	l.history.doubts = slices.DeleteFunc(l.history.doubts, func(d *doubt) bool {
+		d.packets = d.packets.Intersect(doubtful)
+		return len(d.packets) == 0
+	})
 }
