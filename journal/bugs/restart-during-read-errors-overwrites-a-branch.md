@@ -17,4 +17,7 @@ where each packet goes by its own term.
 packets that could not be read for want of open files. A packet with one flipped bit was dropped if its neighbours, which mend it, failed to read. A sweep let go of a block
 whose last packet had just failed to read. All four now wait.
 
+**A fault of the first fix.** A node now waited until it had looked at every place in a file that had failed, and it rested between looks that found only blanks. On a slow disk that took all 15 s
+(campaign trial 5310268, which is kept). It no longer rests then.
+
 **Cost.** A node whose log's end cannot be read at its first start under this release, or within 10 s of a new term, delivers 15 s later. Older releases ignore the field.

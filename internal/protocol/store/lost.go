@@ -74,7 +74,7 @@ func (l *Log) rereadAt() time.Duration {
 	return l.reread.at
 }
 
-// startReread looks at the next of the lost packets, and at once at more if those have come back.
+// startReread looks at the next of the lost packets, and at once at more if those have come back, or were never written.
 func (l *Log) startReread(began time.Duration) {
 	window := l.windowOf(l.lost, l.reread.next)
 	if window.empty() {
@@ -83,9 +83,9 @@ func (l *Log) startReread(began time.Duration) {
 		}
 		return
 	}
-	regained := l.regained
+	regained, lost := l.regained, l.lost.count(0)
 	l.examine(window, false, func(now time.Duration, covered Span, _ Spans) {
-		if l.reread = (scrub{now, covered.To}); l.regained == regained {
+		if l.reread = (scrub{now, covered.To}); l.regained == regained && l.lost.count(0) >= lost {
 			l.reread.at += min(max(scrubShare*(now-began), rereadGap), errorRest)
 		}
 	})
