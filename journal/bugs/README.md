@@ -42,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 338
+## Fixed: 340
 
 | Kind | Bug |
 | --- | --- |
@@ -185,6 +185,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
 | wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
+| wrong | [A disk that stopped answering was never reported](hung-disk-is-never-reported.md) |
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
@@ -217,6 +218,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A unit, a datum and a column of hemispheres were ignored](plan-ignores-a-hemisphere-column-and-a-unit.md) |
 | wrong | [The plan ignored a shared channel](plan-ignores-a-shared-channel.md) |
 | wrong | [Positions rounded to one decimal were planned for](plan-trusts-rounded-positions.md) |
+| wrong | [A reader was told of a hole that the post had only failed to read](post-calls-unread-packets-lost.md) |
 | wrong | [The wait at the post started again at each retry](post-wait-forgets-with-many-publishers.md) |
 | wrong | [Tablets kept the last wait of a post that had stopped](post-wait-outlives-the-post.md) |
 | wrong | [A promoted post that lacked history said that it had everything](post-with-history-missing-says-current.md) |
