@@ -46,6 +46,8 @@ type waitingRoom struct {
 	recovered    int        // of waiting
 	rescueShare  float64    // of the pace, which they get
 	begunBytes   int64      // the most that any queue had begun, before its latest
+	// aheadBytes is what has been let ahead in the round aheadIn.
+	aheadIn, aheadBytes float64
 }
 
 func newWaitingRoom(capacity int, pace float64) waitingRoom {
@@ -146,12 +148,34 @@ func (w *waitingRoom) enqueue(t *ticket, packetHolds int) {
 	if t.queue = w.byOwner[t.owner()]; t.queue == nil {
 		// It joins the next round, or newcomers could keep this one from ever ending.
 		t.queue = &queue{reached: w.round[0] + 1, shrink: float64(packetHolds) / float64(w.capacity), serial: w.opened, begunBytes: w.begunBytes}
+		if w.letsAhead(t) {
+			t.queue.reached, t.queue.serial = w.round[0], math.MinInt/2+w.opened
+		}
 		w.byOwner[t.owner()], w.opened = t.queue, w.opened+1
 		heap.Push(&w.queues, t.queue)
 	}
 	t.queue.tickets = append(t.queue.tickets, t)
 	w.byName[t.name()] = append(w.byName[t.name()], t)
 	w.count(t, 1)
+}
+
+// roundBytes takes half the room's time at most, so that nobody's patience ends before its turn.
+func (w *waitingRoom) roundBytes() float64 {
+	return float64(min(turnPackets*len(w.queues), w.room()/2) * w.capacity)
+}
+
+// letsAhead is for a crowd, whose round outlasts the room since a turn finishes an update. A newcomer that wants
+// no more than its share of a round then goes first, until such have had half of a round's bytes.
+func (w *waitingRoom) letsAhead(t *ticket) bool {
+	if w.aheadIn != w.round[0] {
+		w.aheadIn, w.aheadBytes = w.round[0], 0
+	}
+	bytes := float64(w.weight(len(t.Body)))
+	if turnPackets*len(w.queues) <= w.room() || bytes*float64(len(w.queues)) > w.roundBytes() || w.aheadBytes > w.roundBytes()/2 {
+		return false
+	}
+	w.aheadBytes += bytes
+	return true
 }
 
 // unqueue removes the first or the last ticket of a queue.
@@ -233,11 +257,9 @@ func (w *waitingRoom) took(t *ticket, bytes int, used float64) {
 	if q == w.queues[0] {
 		w.round[q.priority] = math.Floor(q.reached)
 	}
-	// A round takes half the room's time at most, so that nobody's patience ends before its turn.
-	roundBytes := float64(min(turnPackets*len(w.queues), w.room()/2) * w.capacity)
 	weight := float64(w.weight(bytes))
 	cost := weight * used / float64(max(bytes, 1))
 	q.shrink += (weight - cost*q.shrink) / float64(shrinkPackets*w.capacity)
-	q.reached += cost / (roundBytes * w.shareFor(t))
+	q.reached += cost / (w.roundBytes() * w.shareFor(t))
 	heap.Fix(&w.queues, q.place)
 }

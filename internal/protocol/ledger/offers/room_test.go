@@ -1,6 +1,7 @@
 package offers
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 
@@ -115,6 +116,61 @@ func TestEveryBegunUpdateEndsUnderConstantOrders(t *testing.T) {
 		}
 		if n > 100+longestSpread+large || n-next.firstPacket > longestSpread+large || n-lastOrder > 10*large {
 			t.Fatalf("at packet %d, an update began at %d, and the last order went at %d", n, next.firstPacket, lastOrder)
+		}
+	}
+}
+
+// crowd has that many publishers send one update at a time, each under a new name, as single requests do.
+type crowd struct {
+	w     waitingRoom
+	names uint64
+	sent  map[int]int // bytes, by the size of their updates
+}
+
+func (c *crowd) offer(bytes int) *ticket {
+	c.names++
+	t := &ticket{Record: packet.Record{Counter: 1, Body: make([]byte, bytes)}}
+	binary.BigEndian.PutUint64(t.Publisher[:], c.names)
+	c.w.enqueue(t, c.w.capacity)
+	return t
+}
+
+// send packs a packet's worth of the next update, whose publisher offers another once it is done.
+func (c *crowd) send(n uint64) *ticket {
+	t := c.w.next(n)
+	bytes := min(len(t.Body)-t.packed, c.w.capacity)
+	c.sent[len(t.Body)] += bytes
+	if c.w.took(t, bytes, float64(bytes)); t.packed == len(t.Body) {
+		c.w.unqueue(t)
+		c.offer(len(t.Body))
+	}
+	return t
+}
+
+func TestATinyUpdateNeedNotWaitForACrowdAndCannotStarveIt(t *testing.T) {
+	for _, gauges := range []int{1, 200} {
+		c := crowd{w: newWaitingRoom(1000, 40), sent: map[int]int{}}
+		for range 60 {
+			c.offer(3000)
+		}
+		for n := range uint64(500) {
+			c.send(n)
+		}
+		gauge, n := c.offer(100), uint64(500)
+		for ; gauge.packed == 0; n++ {
+			c.send(n)
+		}
+		if n-500 > 2*turnPackets {
+			t.Errorf("a reading waited for %d packets", n-500)
+		}
+		for range gauges - 1 {
+			c.offer(100)
+		}
+		for clear(c.sent); n < 10_000; n++ {
+			c.send(n)
+		}
+		if c.sent[3000] < 4*c.sent[100] {
+			t.Errorf("beside %d gauges, the bytes by size are %v", gauges, c.sent)
 		}
 	}
 }
