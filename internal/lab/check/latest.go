@@ -48,6 +48,10 @@ func (j *judge) followLatest(node int, all reader) (open *latestReader) {
 		case record.Left:
 			open = nil
 		default:
+			if len(r.spans)+len(r.notices) == 0 { // it has a place, which no record shows, among what had been offered
+				_, offered := j.offeredBetween(0, notice.At)
+				r.length = uint64(offered)
+			}
 			j.checkNotice(node, notice, r.length)
 			r.notices, r.length = append(r.notices, notice), notice.After
 		}
