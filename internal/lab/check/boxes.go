@@ -27,6 +27,7 @@ const (
 	nodeStarted
 	nodeWiped
 	diskRotted
+	diskShortened
 	diskUnwritable
 	diskWritable
 	boxUnheard
@@ -35,7 +36,8 @@ const (
 
 // diskMishaps are the faults in the records that befall one node's disk.
 var diskMishaps = map[record.FaultKind]mishapKind{
-	record.Wiped: nodeWiped, record.Rotted: diskRotted, record.Unwritable: diskUnwritable, record.Writable: diskWritable,
+	record.Wiped: nodeWiped, record.Rotted: diskRotted, record.Shortened: diskShortened,
+	record.Unwritable: diskUnwritable, record.Writable: diskWritable,
 }
 
 type mishap struct {
@@ -124,7 +126,7 @@ func (j *judge) readFaults() {
 	var failures, silences breaches
 	for _, fault := range j.run.Faults {
 		switch fault.Kind {
-		case record.Wiped, record.Rotted, record.Unwritable, record.Writable:
+		case record.Wiped, record.Rotted, record.Shortened, record.Unwritable, record.Writable:
 			b.mishaps = append(b.mishaps, mishap{at: fault.At, kind: diskMishaps[fault.Kind], node: fault.Node})
 		case record.Usurped, record.ToldOfGap, record.Frozen, record.Thawed: // see findCauses, checkGapNotices and freezesOf
 		case record.Unheard, record.Heard:

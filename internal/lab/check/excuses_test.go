@@ -133,3 +133,25 @@ func TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds(t *testing.T
 		near(t, "the judged time's start", spells[len(spells)-1].FromS, c.judgedFrom, 0.5)
 	}
 }
+
+func TestAPostWithAShortenedLogMayWaitOnlyForATabletThatCannotAnswer(t *testing.T) {
+	t.Parallel()
+	shortened, rotted := record.Fault{At: sec, Kind: record.Shortened}, record.Fault{At: sec, Kind: record.Rotted}
+	mute := record.Fault{At: sec, Kind: record.Unwritable, Node: 5}
+	for _, c := range []struct {
+		faults []record.Fault
+		broken string
+	}{
+		{[]record.Fault{shortened, mute}, ""},
+		{[]record.Fault{shortened}, "rate delay"},
+		{[]record.Fault{rotted, mute}, "rate delay"},
+	} {
+		st := newStory(t, twoBridges+"duration: 100s\nload: [{at: 0s, pps: 20}]\nevents: [{at: 5s, do: restart, nodes: [0], disk: kept}]", 100)
+		st.faults = c.faults
+		for i := range st.answers[90:] {
+			st.answers[90+i].Verdict = record.Refused
+		}
+		st.keepFirst(90)
+		expect(t, st.judge(), c.broken, "")
+	}
+}

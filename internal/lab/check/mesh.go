@@ -75,7 +75,9 @@ type player struct {
 
 	held    map[[2]int]bool
 	stopped []bool // with their box
-	unheard map[[2]int]bool
+	// shortened has the nodes whose logs have lost their ends.
+	shortened map[int]bool
+	unheard   map[[2]int]bool
 	// logLost is when the post last started without a log that it could trust, or -1 after a promotion.
 	logLost time.Duration
 }
@@ -83,7 +85,7 @@ type player struct {
 func (j *judge) playMesh() error {
 	p := &player{
 		judge: j, world: world.New(j.scenario), events: j.scenario.Events, mishaps: j.boxes.mishaps, holds: j.run.Holds,
-		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, logLost: -1,
+		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, shortened: map[int]bool{}, logLost: -1,
 	}
 	m := &j.mesh
 	m.spells = j.findSpells(p.world.Unrest())
@@ -146,7 +148,7 @@ func (p *player) noteEvent(event scenario.Event) {
 			if event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskOld {
 				d.wiped = event.At
 			}
-			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At) {
+			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At || p.shortened[node]) {
 				p.logLost = event.At
 			}
 		}
@@ -173,6 +175,8 @@ func (p *player) noteMishap(m mishap) {
 		if m.node == p.world.Post() {
 			p.mesh.postDamaged = min(p.mesh.postDamaged, m.at)
 		}
+	case diskShortened:
+		p.shortened[m.node] = true
 	case diskUnwritable:
 		if d.unwritable < 0 {
 			d.unwritable = m.at

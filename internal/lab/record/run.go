@@ -185,6 +185,8 @@ const (
 	Heard   FaultKind = "heard"
 	// Rotted disks had a bit of some packet flipped.
 	Rotted FaultKind = "rotted"
+	// Shortened disks lost some of the log's last file, or of the record of how long the log is.
+	Shortened FaultKind = "shortened"
 	// Unwritable disks are full, failing or read-only, until Writable.
 	Unwritable FaultKind = "unwritable"
 	Writable   FaultKind = "writable"

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidecast/internal/lab/record"
+	"tidecast/internal/protocol/store"
 )
 
 // FailReads has fault decide each read of a node's disk. nil mends it.
@@ -29,6 +30,9 @@ func (s *Sim) CutFile(node int, place, share float64) (err error) {
 		name = names[int(place*float64(len(names)))%len(names)]
 	}
 	h.record(record.Rotted, "")
+	if place < 1 && name == names[len(names)-1] || name == store.ValueFile("ledger") {
+		h.record(record.Shortened, "")
+	}
 	h.damage(func() {
 		if share == 0 {
 			err = errors.Join(files.Remove(name), files.SyncDir())
