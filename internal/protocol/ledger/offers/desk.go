@@ -63,6 +63,7 @@ type inTerm struct {
 	history History
 	waitingRoom
 	taken    []*ticket // numbered and not yet accepted, by number
+	skipping []*ticket // see laterWaits
 	accepted uint64
 
 	retriesUntil, retriesForgottenAt time.Duration
@@ -165,7 +166,7 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 		d.turnAway(now, t, d.busy(meshIsFull))
 	default:
 		if t.skips {
-			d.history.AddBroken(t.Publisher, t.Counter)
+			d.skipping = append(d.skipping, t)
 		}
 		d.repaid(now, t)
 		d.enqueue(t, d.node.Holds())
@@ -189,7 +190,9 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 		}
 		d.unqueue(t)
 		t.seq, t.Body = seq, nil
-		d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize)
+		if d.history.Add(t.Publisher, t.Counter, n/packet.BlockSize); t.skips {
+			d.history.AddBroken(t.Publisher, t.Counter)
+		}
 		d.taken = append(d.taken, t)
 	}
 }

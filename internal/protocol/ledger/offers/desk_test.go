@@ -162,3 +162,15 @@ func TestNothingThatAHoleMayHoldIsTakenWhileItCouldBeMended(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierCounterStaysBehindALaterOneOnlyWhileThatWaits(t *testing.T) {
+	o := newOffice(2)
+	o.offer('a', 7, "x")
+	if earlier := o.offer('a', 1, "y"); earlier.Verdict != Unknown || o.Len() != 1 {
+		t.Fatalf("%+v", earlier)
+	}
+	o.Expire(maxWait+1, 0, 0)
+	if o.offer('a', 1, "y"); o.Len() != 1 {
+		t.Fatal("it is held up by an update that was refused")
+	}
+}

@@ -85,6 +85,7 @@ func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket) bool {
 
 var (
 	stillReading = Outcome{Verdict: Unknown, Untaken: true, Reason: "the post is looking through its log", RetryAfter: SlowRetry}
+	overtaken    = Outcome{Verdict: Unknown, Untaken: true, Reason: "a later update of this publisher is waiting", RetryAfter: SlowRetry}
 	untraced     = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
 		"bring every tablet into reach, publish without a key, or run `tidecast promote --forget-keys`"}
 )
@@ -112,12 +113,20 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, "which is waiting")})
 	case s == repeat.Unreadable:
 		d.answerInHole(now, t)
+	case !t.Recovered && d.laterWaits(t):
+		d.turnAway(now, t, overtaken)
 	case s == repeat.Untraced && t.mayRepeat && d.byName[name{t.Publisher, t.Counter - 1}] == nil && !d.node.HolesAreFinal(now):
 		d.turnAway(now, t, untraced)
 	default:
 		return false
 	}
 	return true
+}
+
+// laterWaits reports that t's publisher has gone on without it, by an update that the log does not have yet.
+func (d *Desk) laterWaits(t *ticket) bool {
+	d.skipping = slices.DeleteFunc(d.skipping, func(later *ticket) bool { return later.queue == nil })
+	return slices.ContainsFunc(d.skipping, func(later *ticket) bool { return later.Publisher == t.Publisher && later.Counter > t.Counter })
 }
 
 // answerInHole takes nothing. Once no node in reach can mend the hole, it says how many updates the

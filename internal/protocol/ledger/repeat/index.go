@@ -11,7 +11,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,6 +27,8 @@ const (
 	MaxFresh = 1 << 15
 	// brokenCounter is one that no publisher reaches.
 	brokenCounter = math.MaxUint64
+	// mostBroken is the highest counter that fits in the place of a block.
+	mostBroken = 1<<48 - 1
 	// maxCached bounds Index.cached.
 	maxCached = 256
 )
@@ -78,13 +79,12 @@ func (x *Index) Add(publisher packet.Publisher, counter, block uint64) {
 
 // AddBroken notes that a publisher has reached a counter, though the update before is not known.
 func (x *Index) AddBroken(publisher packet.Publisher, counter uint64) {
-	x.Add(publisher, brokenCounter, min(counter, 1<<48-1)) // in the place of a block
+	x.Add(publisher, brokenCounter, min(counter, mostBroken)) // in the place of a block
 }
 
-// BrokenAt is the highest counter that AddBroken was given, or 0. Its errors are those of Blocks.
-func (x *Index) BrokenAt(publisher packet.Publisher) (uint64, error) {
-	counters, err := x.Blocks(publisher, brokenCounter, nil)
-	return slices.Max(append(counters, 0)), err
+// Breaks lists the counters that AddBroken was given. Its errors are those of Blocks.
+func (x *Index) Breaks(publisher packet.Publisher) ([]uint64, error) {
+	return x.Blocks(publisher, brokenCounter, nil)
 }
 
 // Full reports that it is time to Save.

@@ -119,3 +119,16 @@ func TestAStrandedUpdateIsUntracedWhileAnUnreadHoleMayHoldIt(t *testing.T) {
 		}
 	}
 }
+
+func TestABreakEndsWhenTheUpdateThatMadeItLeavesTheLog(t *testing.T) {
+	const first = 2 * packet.BlockSize
+	x, _ := spareWith(t, first)
+	x.ReadUpTo(0, logPackets)
+	x.node.Log.Withdraw(0, 0, logPackets)
+	next := packet.Term{Count: 2, Nonce: 2}
+	x.terms.Add(message.Opening{Term: next})
+	x.Enter(x.terms.Newest(), x.terms)
+	if _, s := x.FindUpdate(0, reading(1)); s != Absent {
+		t.Fatalf("in an empty history the first update stands at %d", s)
+	}
+}

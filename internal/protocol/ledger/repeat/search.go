@@ -135,21 +135,45 @@ type judge func(n uint64, p packet.Packet, end packet.Piece) Standing
 
 // search takes a counter that its publisher has gone past for Unreadable, unless it may be late.
 func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter uint64, mayBeLate bool, judge judge) (seq uint64, s Standing) {
-	unreleased := x.unreleased()
-	if !x.ReadUpTo(now, unreleased.From) {
+	if !x.ReadUpTo(now, x.unreleased().From) {
 		return 0, Unindexed
 	}
-	var reached uint64
-	blocks, err := x.Blocks(publisher, counter, make([]uint64, 0, 4))
-	if err == nil && !mayBeLate {
-		reached, err = x.BrokenAt(publisher)
+	if seq, s = x.searchBlocks(now, publisher, counter, judge); s < Unreadable && !mayBeLate {
+		if past := x.wentPast(now, publisher, counter); past > s {
+			return 0, past
+		}
 	}
+	return seq, s
+}
+
+// wentPast is Unreadable if the publisher has gone on from a later counter. The index only hints at that, since
+// the update with which it did may have left the log, and those before it must then be taken afresh.
+func (x *Indexer) wentPast(now time.Duration, publisher packet.Publisher, counter uint64) Standing {
+	breaks, err := x.Breaks(publisher)
+	if x.rereadIfLost(now, err); err != nil {
+		return Unindexed
+	}
+	for _, reached := range breaks {
+		switch {
+		case reached <= counter:
+		case reached == mostBroken:
+			return Unreadable
+		default:
+			if _, s := x.searchBlocks(now, publisher, reached, func(uint64, packet.Packet, packet.Piece) Standing { return Unreadable }); s != Absent {
+				return s
+			}
+		}
+	}
+	return Absent
+}
+
+// searchBlocks judges what the log has under a publisher and counter, in the blocks that the index names.
+func (x *Indexer) searchBlocks(now time.Duration, publisher packet.Publisher, counter uint64, judge judge) (seq uint64, s Standing) {
+	blocks, err := x.Blocks(publisher, counter, make([]uint64, 0, 4))
 	if x.rereadIfLost(now, err); err != nil {
 		return 0, Unindexed
 	}
-	if counter < reached {
-		s = Unreadable
-	}
+	unreleased := x.unreleased()
 	for _, block := range blocks {
 		// Retries come in order, so the search goes round the block from where the last one ended.
 		for i := range uint64(packet.BlockSize) {
