@@ -42,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 342
+## Fixed: 346
 
 | Kind | Bug |
 | --- | --- |
@@ -155,6 +155,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
+| wrong | [The checker blamed a post that rightly waited with a shortened log](checker-overlooks-a-shortened-log.md) |
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |
 | wrong | [A confirmed plan failed with other seeds](confirmed-plan-fails-on-other-days.md) |
 | wrong | [Events that were sent over one connection each changed places](connection-per-event-loses-order.md) |
@@ -289,7 +290,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
 | hang | [A tablet with a dead card stopped delivering, and starved its neighbour](dead-card-after-a-restart-stops-delivery.md) |
 | hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
+| hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
+| hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
 | hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
 | hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
@@ -301,6 +304,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
+| hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |

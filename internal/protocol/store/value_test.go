@@ -165,3 +165,21 @@ func TestAValueThatCannotBeReadIsKeptAside(t *testing.T) {
 	equal(t, "what is left", string(bytes.Join(copies, []byte(" "))), "three one two")
 	equal(t, "whether that is all", complete, true)
 }
+
+func TestAValueIsReadFromADiskThatFailsEveryOtherRead(t *testing.T) {
+	r := newRig(t, 1)
+	set, _ := openValue(t, r.sim)
+	must(t, set([]byte("one")))
+	fails := false
+	r.sim.SetFault(func(op vfs.Op, _ string) error {
+		if op != vfs.OpRead {
+			return nil
+		}
+		if fails = !fails; fails {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, got := openValue(t, r.sim)
+	equal(t, "the value", string(got), "one")
+}

@@ -126,16 +126,24 @@ func readCells(file vfs.File, size int64) cellsFound {
 // readCell returns nil for a cell that is not valid.
 func readCell(file vfs.File, offset, size int64) ([]byte, error) {
 	var header [cellHeader]byte
-	_, err := file.ReadAt(header[:], offset)
+	err := readFully(file, header[:], offset)
 	end := cellHeader + int64(binary.LittleEndian.Uint32(header[12:]))
 	if err != nil || end > size {
 		return nil, err
 	}
 	cell := make([]byte, end)
-	if _, err := file.ReadAt(cell, offset); err != nil || binary.LittleEndian.Uint32(cell) != cellSum(int(size), cell[4:]) {
+	if err := readFully(file, cell, offset); err != nil || binary.LittleEndian.Uint32(cell) != cellSum(int(size), cell[4:]) {
 		return nil, err
 	}
 	return cell, nil
+}
+
+// readFully tries each read again by itself. On a disk that fails now and then, a whole file may never read without a fault.
+func readFully(file vfs.File, into []byte, offset int64) error {
+	return persist(func() error {
+		_, err := file.ReadAt(into, offset)
+		return err
+	})
 }
 
 // isIntact reports whether the file still has both copies of what was last saved.

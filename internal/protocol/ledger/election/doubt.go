@@ -1,8 +1,11 @@
 package election
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/site"
@@ -22,6 +25,9 @@ const (
 // mostUnrecorded is far more packets than a post writes between saves of its record. It is less than a segment, so no tablet
 // has shed those that a post drops on the word of a record which is that little out of date.
 const mostUnrecorded = 8192
+
+// mostAhead keeps the record small.
+const mostAhead = 8
 
 // Found marks a post's folder as that of a site which has never run. Nothing else tells a first start from one with an emptied disk.
 func Found(folder vfs.FS) error { return create(folder, site.NewSiteFile) }
@@ -64,12 +70,63 @@ func (e *Election) Start(now time.Duration) {
 		e.record.Doubt = doubtMissing
 	case newest.Term != e.ownBallot():
 		e.record.Doubt = doubtOld
-	case e.log.Extent() > e.record.HighWater+mostUnrecorded:
-		e.record.Doubt = doubtRecord
-	case e.log.End() < e.record.HighWater:
-		e.record.Doubt = doubtShort
+	case e.endIsUnread():
+		e.unread = e.doubtOfLength()
+	default:
+		e.record.Doubt = e.doubtOfLength()
 	}
 	e.becomeCandidate(now, false)
+}
+
+// doubtOfLength compares the log with the record.
+func (e *Election) doubtOfLength() string {
+	switch {
+	case e.log.Extent() > e.record.HighWater+mostUnrecorded:
+		return doubtRecord
+	case e.log.End() < e.record.HighWater:
+		return doubtShort
+	}
+	return ""
+}
+
+func (e *Election) endIsUnread() bool { return e.log.Doubtful().End() > e.log.End() }
+
+// everHeld is the most packets that this disk may have had. Those come back when it is read again, and show nothing about its age.
+func (e *Election) everHeld() uint64 { return max(e.log.Extent(), e.record.HighWater) }
+
+// doubted is why the log may lack accepted updates, or empty. A doubt lasts as long as its grounds: one that is proved
+// until a term opens, a failed read until the disk answers, and a tablet's word until that is revoked.
+func (e *Election) doubted() string {
+	if e.record.Doubt == "" && slices.ContainsFunc(e.record.Ahead, func(id site.ID) bool { return !e.keys.Revoked(id) }) {
+		return doubtOld
+	}
+	return cmp.Or(e.record.Doubt, e.unread)
+}
+
+// reviewDoubts takes in what the disk and the mesh have shown since the poll began.
+func (e *Election) reviewDoubts(p *poll) {
+	if e.unread != "" && !e.endIsUnread() {
+		e.unread, p.end = "", min(p.end, e.everHeld())
+		if why := e.doubtOfLength(); why != "" {
+			e.doubt(why)
+		}
+	}
+	if e.node.Marked() > e.record.HighWater || e.node.Term().ID().After(e.ownTerm()) {
+		e.doubt(doubtOld)
+	}
+	if e.record.Doubt != "" {
+		return
+	}
+	ahead := slices.DeleteFunc(slices.Clone(e.record.Ahead), e.keys.Revoked)
+	for _, voter := range slices.Sorted(maps.Keys(p.answers)) {
+		if v := p.answers[voter]; e.reach(v.Term, v.Packets) > p.end && len(ahead) < mostAhead && !slices.Contains(ahead, voter) {
+			ahead = append(ahead, voter)
+		}
+	}
+	if !slices.Equal(ahead, e.record.Ahead) {
+		e.record.Ahead = ahead
+		e.node.Save(nil)
+	}
 }
 
 // doubt notes, for this life and any that follow before a term opens, that the log may lack accepted updates.
@@ -82,7 +139,7 @@ func (e *Election) doubt(why string) {
 
 // Outgrown notes that another disk has that many packets of the node's history.
 func (e *Election) Outgrown(packets uint64) {
-	if e.record.Opening != nil && packets > max(e.log.Extent(), e.record.HighWater) {
+	if e.record.Opening != nil && packets > e.everHeld() {
 		e.doubt(doubtOld)
 	}
 }

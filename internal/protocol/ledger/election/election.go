@@ -8,8 +8,10 @@
 package election
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"maps"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -35,6 +37,8 @@ type Record struct {
 	Doubt      string    `json:",omitempty"`
 	Promoted   bool      `json:",omitempty"`
 	Neighbours []site.ID `json:",omitempty"`
+	// Ahead lists tablets that have claimed more than the log ever held. That is no proof, so it is a doubt only while one is not revoked.
+	Ahead []site.ID `json:",omitempty"`
 	// PassedOver lists the tablets that a promotion went without, and no poll has heard since. site.Nobody stands for more than mostPassedOver.
 	PassedOver []site.ID `json:",omitempty"`
 	// Promotion lasts until a later one is heard of.
@@ -94,6 +98,8 @@ type Election struct {
 
 	poll *poll // set while the node is a candidate
 	won  *poll // set while it leads the term that this opened
+	// unread is the doubt that the log's length would give, while its end has only failed to read. It is not saved.
+	unread string
 	// call is the latest of a candidate or post, this node or another. early has those that overtook their ballots.
 	call  call
 	early [control.MaxPorts][]byte
@@ -123,6 +129,9 @@ func (e *Election) Fenced() bool { return e.me.IsPost() && (e.me.ID == 0 || e.re
 
 // Learned brings the node's role into line with its facts.
 func (e *Election) Learned(now time.Duration) {
+	if p := cmp.Or(e.poll, e.won); p != nil {
+		maps.DeleteFunc(p.answers, func(voter site.ID, _ vote) bool { return e.keys.Revoked(voter) })
+	}
 	e.reviewStanding(now)
 	e.chooseRole(now)
 }
@@ -200,7 +209,7 @@ func (e *Election) becomeCandidate(now time.Duration, promotion bool) {
 func (e *Election) bid(now time.Duration, term packet.Term) {
 	e.record.Ballot = e.keys.SignBallot(term)
 	next := &poll{
-		term: term, answers: map[site.ID]vote{}, end: e.log.End(), Wait: Wait{For: "its disk"},
+		term: term, answers: map[site.ID]vote{}, end: e.everHeld(), Wait: Wait{For: "its disk"},
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
 	}
 	if e.poll != nil {

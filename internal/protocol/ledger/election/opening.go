@@ -55,7 +55,7 @@ func (e *Election) startOpening(now time.Duration, first uint64) {
 	}
 	// What follows a damaged packet would be stranded, and come back as recovered. But the post saves its mark
 	// before it answers, so where its own record is sound it knows that none of that was accepted.
-	if s := e.record; !s.Promoted && (s.Doubt == "" || s.Doubt == doubtShort) && first < e.log.Extent() {
+	if why := e.doubted(); !e.record.Promoted && (why == "" || why == doubtShort) && first < e.log.Extent() {
 		e.log.Withdraw(now, first, math.MaxUint64)
 	}
 	p.opening, p.For = o, "its disk"
@@ -90,7 +90,8 @@ func (e *Election) continueOpening(now time.Duration, p *poll) {
 		s := e.record
 		_, appointment, _ := message.Decode[message.Ballot](s.Ballot)
 		s.Opening = e.keys.SignAsPost(o.Term, o.Opening, appointment)
-		s.HighWater, s.Doubt, s.Promoted, s.Neighbours = o.First, "", false, e.node.Neighbours()
+		s.HighWater, s.Promoted, s.Neighbours = o.First, false, e.node.Neighbours()
+		s.Doubt, s.Ahead, e.unread = "", nil, ""
 		if s.PassedOver = o.passedOver; len(s.PassedOver) > mostPassedOver {
 			s.PassedOver = []site.ID{site.Nobody}
 		}

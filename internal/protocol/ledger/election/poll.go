@@ -33,7 +33,7 @@ type poll struct {
 	balloted, saving bool
 	tries            int // see promotionTries
 	answers          map[site.ID]vote
-	// end is the length of the log when the poll began. Anything longer shows that it is old.
+	// end is the most that the log had ever held when the poll began. Anything longer shows that it is old.
 	end     uint64
 	opening *opening // set once the history is chosen
 	Wait
@@ -162,9 +162,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	silent := e.silent(p, e.keys.Roster)
 	e.callRoster(now, p, silent)
 	longest, known := e.longestTail()
-	if longest > p.end || e.node.Term().ID().After(e.ownTerm()) {
-		e.doubt(doubtOld)
-	}
+	e.reviewDoubts(p)
 	p.NeedsPromote, p.Awaited = false, nil
 	switch {
 	case len(silent) > 0 && !e.heardEnough(now):
@@ -174,7 +172,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 		p.NeedsPromote = now-p.startedAt >= refillPatience
 		e.askAgain(now, e.log.End())
 	default:
-		if e.record.Doubt == "" && len(silent) > 0 {
+		if e.doubted() == "" && len(silent) > 0 {
 			longest = max(longest, e.record.HighWater)
 		}
 		e.refill(now, longest, silent)
@@ -186,8 +184,8 @@ func (e *Election) heardEnough(now time.Duration) bool {
 	p := e.poll
 	p.Awaited = e.keys.Roster
 	switch {
-	case e.record.Doubt != "" && !e.record.Promoted:
-		p.For, p.NeedsPromote = "every tablet's answer, or for `tidecast promote`, because "+e.record.Doubt, true
+	case e.doubted() != "" && !e.record.Promoted:
+		p.For, p.NeedsPromote = "every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true
 	case len(p.answers) < quorum.Size:
 		p.For = "answers: fewer than two other nodes are in reach"
 	case e.record.Promoted:

@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// failSegments has a node's disk fail to open or read the log's packets, until the returned function is called.
+func (m *mesh) failSegments(id int) (mend func()) {
+	disk := m.nodes[id].disk
+	fail := func(name string) error {
+		if strings.HasSuffix(name, ".seg") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	disk.SetFault(func(op vfs.Op, name string) error {
+		if op != vfs.OpRead {
+			return nil
+		}
+		return fail(name)
+	})
+	return func() { disk.SetFault(nil) }
+}
+
+func TestReadsThatFailAtAPostsStartLeaveNoDoubt(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		m := running(t, twoCamps)
+		p := m.publisher('a')
+		p.publish(100)
+		m.crash(0, 5)
+		mend := m.failSegments(0)
+		m.partition(0)
+		m.start(0)
+		m.run(10 * time.Second)
+		if mend(); restart {
+			m.crash(0)
+			m.start(0)
+		}
+		m.partition()
+		m.awaitState(0, StateAccepting)
+		p.publish(100)
+		m.start(5)
+		m.settle(p)
+	}
+}
+
+func TestAShortLogIsDoubtedOnceItCanBeRead(t *testing.T) {
+	m := running(t, twoCamps)
+	m.publisher('a').publish(200)
+	m.nodes[0].ledger.log.Withdraw(m.now, 190, 200)
+	m.run(time.Second)
+	m.crash(0, 5)
+	mend := m.failSegments(0)
+	m.partition(0)
+	m.start(0)
+	mend()
+	m.run(10 * time.Second)
+	m.partition()
+	m.run(time.Minute)
+	m.expectState(0, StateNeedsPromote)
+}
+
+func TestAPostThatReadsItsOwnTailAgainMakesNoBranchOfIt(t *testing.T) {
+	m := running(t, triangle)
+	p := m.publisher('a')
+	p.publish(10)
+	m.tamper = func(int, int, uint64, []byte) []byte { return nil }
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	p.window, p.total = 1000, 1010
+	m.await("a tail", time.Minute, func() bool { return m.status(0).Synced == 1010 })
+	p.total = 10 // its publisher gives up
+	l, mend := m.nodes[0].ledger, m.failSegments(0)
+	m.await("the failure of every read", time.Minute, func() bool {
+		for n := uint64(10); n < 1010; n++ {
+			l.log.Read(n, nil)
+		}
+		return l.log.End() < 1010
+	})
+	m.await("a new poll", time.Minute, l.election.Polling)
+	mend()
+	m.await("the tail", time.Minute, func() bool { return l.log.End() == 1010 || l.Leads() })
+	if l.state.Doubt != "" {
+		t.Fatalf("it takes its own packets to show that %s", l.state.Doubt)
+	}
+}
+
+func TestAFalseAnswerHoldsUpThePostOnlyUntilItsVoterIsRevoked(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		const liar, off = 3, 5
+		m := running(t, twoCamps)
+		p := m.publisher('a')
+		p.publish(100)
+		m.crash(0, off)
+		keys := m.nodes[liar].ledger.keys
+		m.crash(liar)
+		m.partition(0)
+		m.start(0)
+		m.run(time.Second)
+		post := m.nodes[0].ledger
+		post.election.HeardAnswer(m.now, keys.Sign(message.Answer{Poll: post.keys.Ballot.Term, Voter: liar, Term: post.term.ID(), Packets: 500}, nil))
+		m.partition()
+		if m.run(time.Second); restart { // it may be true, and so outlasts the poll
+			m.crash(0)
+			m.start(0)
+		}
+		m.run(time.Minute)
+		m.expectState(0, StateNeedsPromote)
+		m.revokeAt(0, liar)
+		m.await("the term", 5*time.Second, func() bool { return m.status(0).State == StateAccepting })
+		p.publish(100)
+	}
+}
