@@ -9,6 +9,6 @@
 
 **Cause.** The records show such a reader's place only by its first update.
 
-**Fix.** Until then, a notice may name any number that had been offered. The simulator, which knows the place, still fails a node that skips.
+**Fix.** Until then, a notice may name any number that had been offered.
 
 **Cost.** None to the product.
