@@ -55,7 +55,30 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 
 // Appoint spreads an appointment that the site's key has signed, to a post or spare that has only the shared key.
 func (n *Node) Appoint(signed []byte) error {
-	return n.try(func(now time.Duration) error { return n.core.Ledger().Appoint(now, signed) })
+	return n.decree(func(now time.Duration) error { return n.core.Ledger().Appoint(now, signed) })
+}
+
+// decree is try for the operator's word, which a power cut must not undo once the command has said that it is done.
+func (n *Node) decree(input func(now time.Duration) error) error {
+	const patience, poll = 8 * time.Second, 5 * time.Millisecond
+	if err := n.try(input); err != nil {
+		return err
+	}
+	for began := time.Now(); ; time.Sleep(poll) {
+		var saved bool
+		err := n.look(func(time.Duration) (err error) {
+			saved, err = n.core.Ledger().FactsSaved()
+			return err
+		})
+		if err == nil && !saved && time.Since(began) > patience {
+			err = errors.New("its disk does not answer")
+		}
+		if err != nil {
+			return fmt.Errorf("%s is acting on it and telling its neighbours, but cannot save it, so run this through another node too: %w", n.Name(), err)
+		} else if saved {
+			return nil
+		}
+	}
 }
 
 // Dir is the node's folder, as an absolute path.
@@ -101,7 +124,7 @@ func (w Withheld) String() string {
 // Republish has a member's Withheld updates published again, as recovered ones: those that are known of now, and none
 // that turn up later. With dismiss they stay withheld, and are no longer listed. It works at the post or a spare.
 func (n *Node) Republish(name string, dismiss bool) error {
-	return n.try(func(now time.Duration) error {
+	return n.decree(func(now time.Duration) error {
 		named, err := n.withheldBy(name)
 		for _, w := range named {
 			err = errors.Join(err, n.core.Ledger().Rule(now, w, !dismiss))

@@ -180,7 +180,7 @@ func (n *Node) ForgetKeys() error {
 
 // Revoke spreads a revocation that the site's key has signed, which drops a tablet from the mesh.
 func (n *Node) Revoke(signed []byte) error {
-	return n.try(func(now time.Duration) error { return n.core.Ledger().Revoke(now, signed) })
+	return n.decree(func(now time.Duration) error { return n.core.Ledger().Revoke(now, signed) })
 }
 
 // SetRoster tells a running post of a newer roster that the site's key has signed. It refuses an older one.

@@ -42,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 346
+## Fixed: 347
 
 | Kind | Bug |
 | --- | --- |
@@ -127,6 +127,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [`republish` let in dismissed updates beside those that its warning counted](republish-lets-in-more-than-its-warning-counts.md) |
 | security | [Republishing one member let in another who was dismissed](republishing-one-spare-lets-in-a-dismissed-thief.md) |
 | security | [`cot-out` could not take back a thief's events that it had served before its last start](restart-leaves-a-thiefs-events-in-atak.md) |
+| security | [`site revoke` said that it was done before the node had saved it](revocation-is-confirmed-before-it-is-saved.md) |
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
 | security | [A revoked spare's ruling let in a dismissed thief](revoked-spares-ruling-lets-in-a-dismissed-thief.md) |

@@ -100,6 +100,14 @@ func (l *replica) saveFacts() {
 	})
 }
 
+// FactsSaved reports that all the facts are durable, or else why the last save failed, if it did.
+func (l *replica) FactsSaved() (bool, error) {
+	if l.facts.saved == len(l.facts.all) {
+		return true, nil
+	}
+	return false, l.facts.err
+}
+
 func (l *replica) noteFactsSaved(now time.Duration, err error) {
 	if l.facts.err = err; err != nil {
 		l.choresBy(now + diskRetry)
