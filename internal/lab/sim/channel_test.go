@@ -13,7 +13,7 @@ func onChannel(t *testing.T, nodes int, linkPPS float64, channel, load string) *
 	for i := 1; i < nodes; i++ {
 		positions += fmt.Sprintf(", [%d, 0]", 10*i)
 	}
-	return start(t, fmt.Sprintf(`nodes: %d, duration: 1m, load: [{pps: %s}], positions: [%s], radio: {latency: 300us, jitter: 300us,
+	return start(t, fmt.Sprintf(`nodes: %d, duration: 2m, load: [{pps: %s}], positions: [%s], radio: {latency: 300us, jitter: 300us,
 		byte_share: 0.966, connect_time: 50ms, rate_by_range: [[900, %g]], channel: {%s}}`, nodes, load, positions, linkPPS, channel), Options{StandIn: true})
 }
 
@@ -61,5 +61,27 @@ func TestTabletsLeaveThinUplinksToTheirAcks(t *testing.T) {
 	read := run.leastRead()
 	if runUntil(t, run, 60); run.leastRead()-read < 20*278 {
 		t.Errorf("the slowest tablet read %d updates a second", (run.leastRead()-read)/20)
+	}
+}
+
+// The channel is of 1 Mbit/s, which is 10.75 frames of full size a second for each tablet.
+func TestASlowChannelKeepsRateAndDelay(t *testing.T) {
+	longtest.Only(t)
+	for _, queue := range []int{100, 1000} {
+		t.Run(fmt.Sprint(queue), func(t *testing.T) {
+			t.Parallel()
+			run := onChannel(t, 9, 20_000, fmt.Sprint("pps: 86, queue: ", queue), "300")
+			runUntil(t, run, 60)
+			read := run.leastRead()
+			for second := 60.0; second < 100; second += 4 {
+				accepted := run.Accepted()
+				if runUntil(t, run, second+4); run.leastRead() < accepted {
+					t.Errorf("at %v a tablet is over 4 s behind", run.Now())
+				}
+			}
+			if rate := float64(run.leastRead()-read) / 40; rate < 0.85*10.75 {
+				t.Errorf("the slowest tablet read %.1f updates a second", rate)
+			}
+		})
 	}
 }

@@ -39,6 +39,7 @@ func (n *Node) send(p *port, data []byte, tag uint64) {
 	n.riders, f.Want = p.outbox.Load(n.riders[:0], room-len(frame), number, p.sent.Loss(), idleSince)
 	cargo := link.Cargo{Tag: tag, Told: told, Messages: len(n.riders) > 0}
 	if tag == 0 {
+		p.bareAt = n.now
 		n.riders = wire.Pad(n.riders, min(p.sent.Padding(), mostBody)-len(frame))
 	}
 	f.Want, f.Messages, f.Data, p.greet = p.sent.Want(n.now, max(want, f.Want)), n.riders, data, false

@@ -61,17 +61,18 @@ type host struct{ *Node }
 
 func (h host) Stream() peers.Stream {
 	pulse := &h.gauge.Pulse
-	return peers.Stream{
-		Post: h.leads(), Lag: h.gauge.Behind(),
-		Intake: pulse.Intake, Pace: pulse.Pace, HoldingBack: pulse.HoldingBack,
+	stream := peers.Stream{Post: h.leads(), Intake: pulse.Intake, Pace: pulse.Pace}
+	if !h.view.ChannelFull { // where other links would bring no more, and each swap costs air
+		stream.Lag, stream.HoldingBack = h.gauge.Behind(), pulse.HoldingBack
 	}
+	return stream
 }
 
 func (h host) Link(port control.Port) peers.Link {
-	p, view := h.ports[port], &h.view.Links[port]
+	p := h.ports[port]
 	measured := peers.Link{Addr: p.addr, Silence: h.now - p.heardAt}
-	if p.sent.Measured() {
-		measured.SendRate = view.Goodput
+	if !h.view.ChannelFull { // a part of a channel says nothing of the peer, and another would get the same
+		measured.SendRate = h.sendRate(p)
 	}
 	return measured
 }

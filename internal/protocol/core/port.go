@@ -40,6 +40,7 @@ type port struct {
 
 	soonAt      time.Duration // when a frame last left for a Soon message
 	dataAt      time.Duration // with data
+	bareAt      time.Duration // without
 	pulseAt     time.Duration // and with the pulse
 	pulseStamp  uint64        // the stamp in that
 	pulseOwed   bool          // the last frame left out a pulse that was due
@@ -55,6 +56,14 @@ func (n *Node) portOf(peer radio.Addr) *port {
 		}
 	}
 	return nil
+}
+
+// sendRate is the frames a second that get through on a port, or 0 until that is measured.
+func (n *Node) sendRate(p *port) float64 {
+	if !p.sent.Measured() {
+		return 0
+	}
+	return n.view.Links[p.number].Goodput
 }
 
 // Scan implements radio.Listener.

@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/link"
+	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/seal"
 	"tidecast/internal/protocol/wire"
 )
@@ -50,7 +51,7 @@ func (n *Node) serve(p *port) time.Duration {
 		if tag != 0 {
 			p.dataAt = n.now
 		}
-		if due := max(n.frameDue(p), n.rideUntil(p), p.sent.BareAt()); tag == 0 && !p.dataOwed && due > n.now {
+		if due := max(n.frameDue(p), n.rideUntil(p), p.sent.BareAt(), p.sent.LastSent()+n.bareGap(p)); tag == 0 && !p.dataOwed && due > n.now {
 			return min(due, p.sent.ResumeAt(n.now), p.session.Deadline())
 		}
 		n.send(p, data, tag)
@@ -78,7 +79,7 @@ func (n *Node) serveNew(p *port) time.Duration {
 }
 
 func (n *Node) messagesOverdue(p *port) bool {
-	if p.sent.Stalled(n.now) {
+	if p.sent.Stalled(n.now) || n.now < p.bareAt+n.bareGap(p) {
 		return false
 	}
 	if p.sparePassed >= spareEvery {
@@ -92,6 +93,14 @@ func (n *Node) messagesOverdue(p *port) bool {
 		}
 	}
 	return false
+}
+
+// bareGap spaces frames without data under a slow stream. At their usual pace they would take a third of a slow channel.
+func (n *Node) bareGap(p *port) time.Duration {
+	if !schedule.Trickles(n.view.Pace, false) {
+		return 0
+	}
+	return p.sent.SparingGap()
 }
 
 // rideUntil is how long a link that the stream keeps busy waits for data to ride with. A frame sent into a short

@@ -56,9 +56,8 @@ func (n *Node) Status(now time.Duration) Status {
 	for _, p := range n.ports {
 		if p != nil && p.joined {
 			status.Outdone = status.Outdone || p.trading && n.view.Links[p.number].Prefix > pulse.Prefix
-			measured := host{n}.Link(p.number)
 			status.Links = append(status.Links, LinkStatus{
-				Peer: *p.session.Peer(), Addr: p.addr, SendRate: measured.SendRate, RoundTrip: p.sent.RoundTrip(),
+				Peer: *p.session.Peer(), Addr: p.addr, SendRate: n.sendRate(p), RoundTrip: p.sent.RoundTrip(),
 				Forger: n.bans[p.session.Peer().ID] != ban{}, Silence: now - p.heardAt, UsefulIn: n.view.Links[p.number].UsefulIn,
 			})
 		}

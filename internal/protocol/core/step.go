@@ -97,8 +97,8 @@ func (n *Node) followStream() (due time.Duration) {
 
 // review is the slow part of a step.
 func (n *Node) review(leads bool) {
-	total, inflow, narrowest := 0.0, 0.0, math.Inf(1)
-	measured := true
+	total, inflow, narrowest, quickest := 0.0, 0.0, math.Inf(1), control.Never
+	measured, trading, fed := true, 0, 0
 	for _, p := range n.ports {
 		if p == nil || !p.joined {
 			continue
@@ -108,18 +108,25 @@ func (n *Node) review(leads bool) {
 			continue
 		}
 		view := &n.view.Links[p.number]
-		view.UsefulIn = p.useful.Update(n.now - n.reviewedAt)
+		view.UsefulIn, view.Uphill = p.useful.Update(n.now-n.reviewedAt), p.peerDepth < n.gauge.Pulse.Depth
 		total, narrowest = total+view.Goodput, min(narrowest, view.Goodput)
-		measured = measured && p.sent.Measured()
+		measured, quickest = measured && p.sent.Measured(), min(quickest, view.RoundTrip)
 		var pressure schedule.Pressure
 		if p.trading {
 			pressure = n.policy.Pressure(p.number)
 			n.gauge.Queued(p.number, pressure)
+			trading++
+		}
+		if pressure.Trickle {
+			p.sent.PeerOnFullChannel(n.now)
+			fed++
 		}
 		if inflow += view.UsefulIn; !pressure.DeadEnd {
 			inflow += max(view.GoodputIn-view.UsefulIn, 0)
 		}
 	}
+	// The post may have no idle link to tell by.
+	n.view.ChannelFull = n.warning.Full(n.now) || leads && 2*fed > trading
 	backlog := n.ledger.Backlog()
 	n.gauge.Gained(float64(backlog.Fetched - min(n.fetched, backlog.Fetched)))
 	n.fetched = backlog.Fetched
@@ -136,7 +143,9 @@ func (n *Node) review(leads bool) {
 	}
 	n.gauge.Update(n.now, self)
 	if leads {
-		n.pacer.Update(n.now, &n.gauge.Pulse, admit.Post{Goodput: total, Members: len(n.ledger.Keys().Roster)})
+		n.pacer.Update(n.now, &n.gauge.Pulse, admit.Post{
+			Goodput: total, RoundTrip: quickest.Seconds(), Members: len(n.ledger.Keys().Roster), ChannelFull: n.view.ChannelFull, Feeding: fed > 0,
+		})
 		if n.gauge.Pulse.HoldingBack {
 			n.heldUntil = n.now + heldLately
 		}

@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// After a good round an allowance rises by rise frames a second, or by half if that is less, and by
@@ -11,6 +14,8 @@ const (
 	kept, leastAllowance = 0.85, 2
 	// A queue of over longWait seconds is bad even if it drops nothing, and costs longWaitCost of a round.
 	longWait, longWaitCost = 0.06, 0.05
+	// firstAllowance is for a new link on a channel that is known to be full.
+	firstAllowance = 10
 	// It stays within the link's own rate, or overUse times what it sends. A rate that was measured among others' frames may be far too low.
 	overUse = 1.5
 )
@@ -26,7 +31,8 @@ type allowance struct {
 // adjust moves the rate by a round that took that many seconds, on a radio with that loss.
 func (a *allowance) adjust(r *round, took, loss float64) {
 	// Wasted frames count too, so that the air goes to the links that bring news.
-	useful := min((1-r.lost/r.frames)/(1-loss), 1) * (1 - r.wasted/r.frames)
+	chance := math.Sqrt(r.frames * loss) // a short round often loses that many more than usual
+	useful := min((1-(r.lost-chance)/r.frames)/(1-loss), 1) * (1 - r.wasted/r.frames)
 	if r.least > longWait {
 		useful = min(useful, 1-longWaitCost)
 	}

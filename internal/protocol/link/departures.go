@@ -82,6 +82,11 @@ func (d *Departures) Goodput() float64 {
 	return (1 - d.loss.share()) / d.air
 }
 
+// PeerOnFullChannel has the link count as shared for a while, whatever it has seen itself.
+func (d *Departures) PeerOnFullChannel(now time.Duration) {
+	d.sharing.until = max(d.sharing.until, now+warningTime)
+}
+
 // ResumeAt is when a link that has spent its part of a shared channel may send data again, or else control.Never.
 func (d *Departures) ResumeAt(now time.Duration) time.Duration {
 	if d.allowance.spent(now) {

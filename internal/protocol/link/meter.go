@@ -57,6 +57,9 @@ func newMeter(now time.Duration, warning *Warning) meter {
 	m.mean[airTime] = firstAir
 	m.change()
 	m.sharing, m.allowance.paidAt = newSharing(now, warning), now
+	if warning.Full(now) {
+		m.sharing.isShared, m.allowance.rate = true, firstAllowance
+	}
 	return m
 }
 

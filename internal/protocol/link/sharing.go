@@ -28,11 +28,17 @@ const (
 	sharingMemory = 20 * time.Second
 	// warningTime is how long the links of a node are wary once one of them has found itself shared, or still waits deepWait.
 	warningTime = 10 * time.Second
+	// A channel is full once frames of a link that has no data wait fullWait, on average over idleMemory of them. It stays
+	// so for fullMemory after they last waited half of that.
+	fullWait, idleMemory, fullMemory = 0.03, 8, 2 * sharingMemory
 )
 
 // Warning passes between the links of one node. Links that back off leave the channel to those that have
 // yet to notice, so once one is sure, the others take a hint.
-type Warning struct{ until time.Duration }
+type Warning struct{ until, fullUntil time.Duration }
+
+// Full reports that even the node's idle links have lately had to wait for their channel.
+func (w *Warning) Full(now time.Duration) bool { return now < w.fullUntil }
 
 // round is what became of some frames in a row.
 type round struct {
@@ -61,6 +67,8 @@ type sharing struct {
 	floorAt          time.Duration
 	wait, longest    float64 // above the floor: of the last frame, and the longest of late
 	step             float64 // the median difference between one wait and the next
+	idleWait         float64 // the average, of short frames with none of the link's data before them
+	lastIdle         float64 // the wait of the last of those
 
 	signs    float64
 	isShared bool
@@ -99,7 +107,19 @@ func (s *sharing) arrived(frame *departure, delay float64) (full bool) {
 	if behindOthers {
 		s.behindOthers++
 	}
+	if frame.alone && frame.bytes < typicalBytes/2 {
+		s.idled(frame.at, behindOthers)
+	}
 	return behindOthers || s.isShared && max(s.wait, before) > max(s.longest/2, leastWait)
+}
+
+// idled takes in the wait of a frame that the link's own data cannot have held up. Jitter alone never puts one behind others.
+func (s *sharing) idled(now time.Duration, behindOthers bool) {
+	queued := min(s.wait, deepWait, jitters*math.Abs(s.wait-s.lastIdle)) // a wait that never varies is a longer path
+	s.idleWait, s.lastIdle = s.idleWait+(queued-s.idleWait)/idleMemory, s.wait
+	if s.isShared && (behindOthers && s.idleWait > fullWait || s.idleWait > fullWait/2 && s.warning.Full(now)) {
+		s.warning.fullUntil = now + fullMemory
+	}
 }
 
 // endRound judges a round that ends now, on a radio with that loss, and begins the next.
@@ -125,6 +145,8 @@ func (s *sharing) endRound(now time.Duration, loss float64) {
 	if sure || hint && now < s.warning.until || s.isShared && s.changed {
 		s.until = now + sharingMemory
 	}
-	s.isShared, s.longest = now < s.until, s.longest*math.Exp(-took/sharingMemory.Seconds())
+	// A link that left a full channel would measure it again, with enough padding to jam it.
+	s.isShared = now < s.until || s.warning.Full(now) && (s.isShared || hint)
+	s.longest = s.longest * math.Exp(-took/sharingMemory.Seconds())
 	s.round = round{from: now, least: math.Inf(1)}
 }

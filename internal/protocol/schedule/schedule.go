@@ -38,6 +38,7 @@ type View struct {
 	HoldingBack bool    // the post is offered more than it takes
 	CatchingUp  bool    // this node is far behind
 	Post        bool    // this node makes the packets, so Head is exact
+	ChannelFull bool    // this node's links wait for each other and for others' frames
 	Links       []LinkView
 }
 
@@ -50,6 +51,7 @@ type LinkView struct {
 	Intake     float64 // packets a second that it is gaining from all its links
 	Prefix     uint64  // the first packet that it lacks
 	CatchingUp bool
+	Uphill     bool // it is nearer the post
 }
 
 // Config is what a policy is given.
@@ -70,7 +72,15 @@ type Pressure struct {
 	Shortfall float64
 	// DeadEnd says that the peer has no other way to the post, so the stream cannot come in by this link.
 	DeadEnd bool
+	// Trickle says that the peer is on a full channel, and takes a slow stream by one link.
+	Trickle bool
 }
+
+// A stream becomes a trickle under slowPace, and stays one up to fastPace. They are far apart since each change costs some seconds.
+const slowPace, fastPace = 40, 100
+
+// Trickles reports whether a stream on a full channel is too slow for blocks, given whether it was.
+func Trickles(pace float64, was bool) bool { return pace < slowPace || was && pace < fastPace }
 
 // Unmetered gives a policy with no quotas or mixtures its Pressure and Partial.
 type Unmetered struct{}

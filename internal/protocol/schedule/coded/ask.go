@@ -61,6 +61,9 @@ func (s *Scheduler) ask(now time.Duration, win *window) {
 			}
 		}
 		trip := s.roundTrip(leads)
+		if s.feeder != nil { // it needs no asking, and a pause is most likely the channel's
+			trip = max(trip, feederTrip)
+		}
 		// Links serve blocks in order. While a longer path is still bringing an older one, a large gap is yet to have its turn.
 		coming := (now-flowedAt).Seconds() < flowTrips*trip && mix.Size-entry.rank > smallGap && !s.View.CatchingUp
 		flowedAt = max(flowedAt, entry.flowedAt)

@@ -79,7 +79,7 @@ func (s *Scheduler) pace(n *neighbour) float64 {
 func (s *Scheduler) replan(n *neighbour) {
 	p, pace := &n.plan, s.pace(n)
 	part := min(n.link.Goodput/pace, 2)
-	if n.peer.deadEnd { // no other link can bring the rest, whatever the pace
+	if n.peer.deadEnd || n.peer.fed { // no other link can bring the rest, whatever the pace
 		part = 2
 	}
 	kept := min(supplyMemory/p.gains, 1)
