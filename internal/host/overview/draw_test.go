@@ -153,6 +153,23 @@ func TestTheReasonStaysWhileThePaceSwingsBehindATabletThatFillsItsLink(t *testin
 	}
 }
 
+// A publisher that waits for its answers leaves the post with nothing to hold back, for a moment.
+func TestTheReasonStaysWhileAPublisherPauses(t *testing.T) {
+	s := twoRings(10)
+	s.Roster = append(s.Roster, site.Member{ID: 10, Name: "Far"})
+	s.Contacts = append(s.Contacts, watch.Contact{Report: watch.Report{ID: 10, Intake: 39, Links: []watch.Link{{Peer: 3, Rate: 40}}}})
+	s.Contacts[3].Links = append(s.Contacts[3].Links, watch.Link{Peer: 10, Rate: 40})
+	s.Stream.Pace, s.Stream.HeldLately = 38, true
+	for _, s.Stream.HoldingBack = range []bool{true, false} {
+		if o := s.Draw(); o.Why != "the links to Far carry only 40 packets/s" || !o.Narrowest.Limiting {
+			t.Errorf("holding back %t, the reason is %q", s.Stream.HoldingBack, o.Why)
+		}
+	}
+	if s.Stream.Pace = 5; s.Draw().Why != "" {
+		t.Errorf("once the load has ended, the reason is %q", s.Draw().Why)
+	}
+}
+
 func BenchmarkDraw(b *testing.B) {
 	for _, members := range []int{800, 10000} {
 		b.Run(fmt.Sprint(members), func(b *testing.B) {

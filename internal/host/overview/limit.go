@@ -80,6 +80,8 @@ func (d drawing) narrowest(without map[string]bool) *Narrows {
 		narrows.Links = append(narrows.Links, Link{d.name(near.ID), d.name(far.ID), rate})
 		narrows.Rate += rate
 	}
+	// Edges come in the order of the latest reports, and the first one names the place.
+	slices.SortFunc(narrows.Links, func(a, b Link) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
 	narrows.Limiting = d.limits(cut.Beyond, narrows.Rate)
 	return narrows
 }
@@ -98,7 +100,7 @@ func (d *drawing) limits(beyond []int, rate float64) (limiting bool) {
 		if nearly*c.Intake > rate {
 			return false // more gets through than the links are said to carry
 		}
-		limiting = limiting || d.Stream.Pace >= nearly*rate && (d.Stream.HoldingBack || d.isBehind(c))
+		limiting = limiting || d.Stream.Pace >= nearly*rate && (d.Stream.HoldingBack || d.Stream.HeldLately || d.isBehind(c))
 	}
 	return limiting
 }
@@ -196,9 +198,6 @@ func (d *drawing) why(narrows *Narrows) string {
 	} else if name != "" {
 		return Isolate(name) + " is catching up"
 	}
-	if !s.HoldingBack {
-		return ""
-	}
 	switch asked := max(s.Ceiling, s.MinRate); {
 	case s.Ceiling > 0 && s.Pace >= 0.9*asked && (s.Ceiling >= s.MinRate || nearly*s.Pace <= asked):
 		why := fmt.Sprintf("%s is catching up, and holds the stream to %.0f packets/s", Isolate(d.name(s.Straggler)), asked)
@@ -208,6 +207,8 @@ func (d *drawing) why(narrows *Narrows) string {
 		return why
 	case narrows != nil && narrows.Limiting:
 		return narrows.String()
+	case !s.HoldingBack: // the reasons below say nothing of whether the load goes on
+		return ""
 	case s.WorstLag.Seconds() >= 0.5:
 		return fmt.Sprintf("%s is %.1f s behind", Isolate(d.name(s.Slowest)), s.WorstLag.Seconds())
 	case narrows == nil && s.MinRate > 0:

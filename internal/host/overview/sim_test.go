@@ -239,3 +239,24 @@ func TestCost(t *testing.T) {
 		t.Error("reports take over 2% of a link")
 	}
 }
+
+func TestTheReasonStaysUnderSteadyOverload(t *testing.T) {
+	for name, site := range map[string]string{
+		"two bridges":          crews + "load: [{pps: 300}]",
+		"the post's own links": "nodes: 4, radio: {loss: 0.05, latency: 80ms}, links: [[0,1,40], [0,2,40], [1,2,400], [2,3,400]], load: [{pps: 300}]",
+	} {
+		m := simulate(t, "{duration: 50s, "+site+"}", sim.Options{})
+		reasons := map[string]int{}
+		for at := 30 * time.Second; at < 50*time.Second; at += 100 * time.Millisecond {
+			if err := m.RunUntil(at); err != nil {
+				t.Fatal(err)
+			}
+			node, now := m.Node(0)
+			reason, _, _ := strings.Cut(overview.Gather(now, node, 0, m.roster).Draw().Why, " carry only")
+			reasons[reason]++
+		}
+		if len(reasons) > 1 || reasons[""] > 0 {
+			t.Errorf("%s: the reasons are %v", name, reasons)
+		}
+	}
+}
