@@ -42,7 +42,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 347
+## Fixed: 348
 
 | Kind | Bug |
 | --- | --- |
@@ -163,6 +163,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
 | wrong | [A slow request with no key outlasted its proxy, and was sent twice](curl-retry-publishes-twice.md) |
 | wrong | [A clean stop cut off a request with no key, which was sent twice](curl-retry-twice-after-a-stop.md) |
+| wrong | [A post that had been replaced closed an unsure revocation, and undid its successor's term](cut-off-post-closes-an-unsure-revocation.md) |
 | wrong | [A folder that had lost its mark looked empty](cut-state-file-makes-a-folder-look-empty.md) |
 | wrong | [A post with a damaged log marked updates as recovered, with no branch](damaged-post-recovers-with-no-branch.md) |
 | wrong | [Updates that died unrecorded with the post's box were called forged](dead-posts-box-is-blamed-for-prefix.md) |

@@ -32,6 +32,8 @@ type post struct {
 
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
+
+	wasConfirmed bool // ever, in this term
 }
 
 func (h host) Lead(now time.Duration, opened election.Opened) {
@@ -141,10 +143,18 @@ func (p *post) review(now time.Duration) {
 }
 
 func (p *post) heardReceipt(now time.Duration, from quorum.Peer, raw []byte) {
-	if p.tally.Heard(now, from, raw, p.press.Released) {
-		if p.Count(now); p.blocked {
-			p.ReviewBy(now)
-		}
+	l := p.l
+	confirmed := l.Confirmed(now)
+	if !p.tally.Heard(now, from, raw, p.press.Released) {
+		return
+	}
+	if p.Count(now); p.blocked {
+		p.ReviewBy(now)
+	}
+	if !confirmed && l.Confirmed(now) {
+		justPolled := !p.wasConfirmed
+		p.wasConfirmed = true
+		l.closeRevocations(now, justPolled || l.facts.informed)
 	}
 }
 

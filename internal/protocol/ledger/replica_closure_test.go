@@ -27,6 +27,14 @@ func (m *mesh) revokeAsOfOld(id int, lastCount uint32, heardBy ...int) {
 	m.crash(heardBy...)
 }
 
+// revokeUnsure revokes a member through a node that hears no working post.
+func (m *mesh) revokeUnsure(at, id int) {
+	authority, _ := testSite(m.t, len(m.nodes))
+	revocation := m.nodes[at].ledger.keys.Revocation(m.nodes[id].identity.Member)
+	revocation.Unsure = true
+	must(m.t, m.nodes[at].ledger.Revoke(m.now, authority.Sign(revocation)))
+}
+
 func TestAPostThatAnEarlierReleaseRevokedGetsNothingInByARestart(t *testing.T) {
 	for _, early := range []bool{false, true} {
 		t.Run(fmt.Sprint("its thief's term is there when the post starts: ", early), func(t *testing.T) {
@@ -127,10 +135,7 @@ func TestAFormerPostThatIsRevokedOutOfTouchCannotTakeOver(t *testing.T) {
 	m.partition(4)
 	m.crash(1, 2, 3)
 	m.start(4)
-	authority, _ := testSite(t, len(m.nodes))
-	revocation := m.nodes[4].ledger.keys.Revocation(m.nodes[0].identity.Member)
-	revocation.Unsure = true
-	must(t, m.nodes[4].ledger.Revoke(m.now, authority.Sign(revocation)))
+	m.revokeUnsure(4, 0)
 	m.partition()
 	m.run(time.Second)
 	m.start(1, 2, 3)
@@ -149,4 +154,63 @@ func TestAThiefsClosureFallsWithItsKey(t *testing.T) {
 	must(t, m.nodes[1].ledger.Revoke(m.now, authority.Revoke(0)))
 	m.nodes[1].ledger.Adopt(m.now, closure)
 	m.settleWithout(p)
+}
+
+// cutOffFromItsSuccessor leaves node 7 leading one tablet, unaware that node 0 has taken over, published and been lost.
+func cutOffFromItsSuccessor(t *testing.T) (m *mesh, published []*publisher) {
+	m = running(t, twoCliques)
+	m.makeSpare(7)
+	stale := m.leadApart(7, 'b', 10)
+	m.settle(stale)
+	m.partition(6, 7)
+	honest := m.leadApart(0, 'c', 20)
+	m.run(10 * time.Second)
+	m.crash(0)
+	return m, []*publisher{stale, honest}
+}
+
+func TestAPostThatIsCutOffClosesNoUnsureRevocation(t *testing.T) {
+	for _, how := range []string{"while it runs", "before a restart", "under an earlier release"} {
+		t.Run(how, func(t *testing.T) {
+			m, published := cutOffFromItsSuccessor(t)
+			honest := m.nodes[1].ledger.term.Term
+			if how == "under an earlier release" {
+				m.revokeAsOfOld(0, math.MaxUint32, 7)
+			} else {
+				m.revokeUnsure(6, 0)
+			}
+			if m.run(time.Second); how == "before a restart" {
+				m.crash(7)
+			}
+			m.start(7)
+			m.run(10 * time.Second)
+			m.partition()
+			if m.run(10 * time.Second); m.nodes[1].ledger.keys.Void(honest) {
+				t.Fatal("the term that the site followed is undone")
+			}
+			m.promote(7)
+			if m.settleWithout(published...); m.nodes[1].ledger.keys.Void(honest) {
+				t.Error("the next post has undone it")
+			}
+		})
+	}
+}
+
+func TestAPostClosesAnUnsureRevocationOnceItHasWitnessesAgain(t *testing.T) {
+	m := running(t, twoCliques)
+	m.makeSpare(7)
+	m.crash(0)
+	crew := m.leadApart(7, 'c', 10)
+	m.partition(6, 7)
+	m.run(10 * time.Second)
+	m.revokeUnsure(6, 0)
+	m.run(10 * time.Second)
+	m.partition(4, 5, 6, 7)
+	m.awaitState(7, StateAccepting)
+	m.start(0)
+	m.leadApart(0, 'x', 10)
+	m.crash(0)
+	m.partition()
+	m.settleWithout(crew)
+	m.expectWithheld(1, kept{0, 10})
 }

@@ -61,12 +61,13 @@ func (k *Keys) isOpen(key string) bool {
 
 // SignClosures returns a fact for each open revocation that has no closure, if this node holds the newest ballot. Revocations
 // travel ahead of the terms that they leave standing. So unless the node is abreast of those, it closes only one that lists them.
-func (k *Keys) SignClosures(abreast bool) (facts [][]byte) {
+// An unsure one cannot show a post that it has been replaced, so that waits until witnesses have confirmed this one.
+func (k *Keys) SignClosures(abreast, confirmed bool) (facts [][]byte) {
 	if k.Appointment == nil || k.Promise == nil || !k.NewestIsOwn() || k.Shuns(&k.me.Member) {
 		return nil
 	}
 	mustWait := func(r site.Revocation) bool {
-		return r.LastCount != nil && !abreast || leavesLaterThan(r, k.Ballot.Term)
+		return r.LastCount != nil && !abreast || leavesAll(r) && !confirmed || leavesLaterThan(r, k.Ballot.Term)
 	}
 	for _, key := range slices.Sorted(maps.Keys(k.revoked)) {
 		if k.isOpen(key) && k.closuresOf(key) == nil && !slices.ContainsFunc(k.revoked[key], mustWait) {
@@ -77,11 +78,15 @@ func (k *Keys) SignClosures(abreast bool) (facts [][]byte) {
 	return facts
 }
 
+// leavesAll reports that a revocation is unsure. An earlier release said so with the highest count.
+func leavesAll(r site.Revocation) bool {
+	return r.Unsure || r.LastCount != nil && *r.LastCount == math.MaxUint32
+}
+
 // leavesLaterThan shows a post that the revoked key has replaced it, so that it knows too little to judge.
 func leavesLaterThan(r site.Revocation, own packet.Term) bool {
-	const anyCount = math.MaxUint32 // an earlier release's word for unsure
 	if r.LastCount != nil {
-		return *r.LastCount != anyCount && *r.LastCount >= own.Count
+		return !leavesAll(r) && *r.LastCount >= own.Count
 	}
 	return slices.ContainsFunc(r.Known, func(id packet.Term) bool { return id.After(own) })
 }
