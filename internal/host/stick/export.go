@@ -152,7 +152,8 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	survey := view.Survey()
 	m.Finished, m.Packets, m.Branches = true, survey.Held, stretch.Join(append(m.Branches, view.Branches()...))
 	owed, repaid, isPost := s.view.Debts()
-	if m.Owed = stretch.Join(append(m.Owed, owed...)); s.view.Term() == view.Term() {
+	marked, _, _ := view.Debts() // by the marks of earlier exports
+	if m.Owed = stretch.Join(slices.Concat(m.Owed, owed, marked)); s.view.Term() == view.Term() {
 		m.Owed, m.Repaid = m.Owed.Minus(repaid), stretch.Join(append(m.Repaid, repaid...))
 		if isPost {
 			m.Short = 0

@@ -116,14 +116,63 @@ func TestAPostRemembersWhomItsPromotionWentWithout(t *testing.T) {
 	}
 }
 
-func TestAClaimThatNoMarkProvesLeavesNoDebt(t *testing.T) {
+func TestAClaimThatNoMarkProvesEndsWithARevocation(t *testing.T) {
 	m, _, packets := strandWest(t)
 	post := m.nodes[5]
 	claims := post.ledger.shelf.Claims
 	claims.Claimed = claims.Claimed.With(stretch.Stretch{Branch: post.ledger.term.Parent, From: 1000, To: 1256})
 	post.ledger.post.noteDebts(m.now)
 	m.expectOwed(packets+256, 5)
+	m.crash(1)
+	m.revokeAt(5, 1)
 	m.unheard = nil
 	m.run(2 * time.Minute)
-	m.expectOwed(0, 0, 1, 2, 3, 4, 5)
+	m.expectOwed(0, 0, 2, 3, 4, 5)
+}
+
+func TestAMarkThatComesAfterThePromotionIsOwedToo(t *testing.T) {
+	m, west := campsWithSpare(t)
+	m.partition(3, 4, 5)
+	west.publish(100)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	m.run(time.Second)
+	m.nodes[3].ledger.Adopt(m.now, m.nodes[0].ledger.state.Mark) // as from a stick
+	m.nodes[3].step()
+	m.run(5 * time.Second)
+	m.expectOwed(m.status(0).Marked-m.nodes[5].ledger.term.First, 3, 4, 5)
+}
+
+func TestAClaimOutlastsItsHolderAtThePost(t *testing.T) {
+	m, _, packets := strandWest(t)
+	m.partition(3, 4, 5)
+	for _, n := range m.nodes[3:] { // as for a branch that an earlier release stranded
+		n.ledger.state.Owed = nil
+		for _, peer := range n.ledger.neighbours {
+			peer.account = nil
+		}
+	}
+	m.run(time.Minute)
+	m.restart(5)
+	m.awaitState(5, StateAccepting)
+	if m.expectOwed(packets, 5); m.nodes[5].ledger.Unclaimed() != packets {
+		t.Error("the post does not warn of it")
+	}
+}
+
+func TestAnyNumberOfBranchesAreRepaid(t *testing.T) {
+	m, west := campsWithSpare(t)
+	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+	for split := range 15 {
+		west.post = 5 * (split % 2)
+		next := 5 - west.post
+		m.partition(3, 4, 5)
+		west.publish(uint64(20 - split))
+		m.promote(next)
+		m.awaitState(next, StateAccepting)
+		m.partition()
+		west.post = next
+		m.run(20 * time.Second)
+		m.expectOwed(0, 0, 1, 2, 3, 4, 5)
+	}
 }

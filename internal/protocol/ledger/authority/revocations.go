@@ -29,7 +29,10 @@ const (
 func (k *Keys) IsRevoked(key ed25519.PublicKey) bool { return k.revoked[string(key)] != nil }
 
 // AnyRevoked reports whether the site has revoked anything.
-func (k *Keys) AnyRevoked() bool { return len(k.revoked)+len(k.revokedNumbers) > 0 }
+func (k *Keys) AnyRevoked() bool { return k.Revocations() > 0 }
+
+// Revocations counts the keys and numbers that are revoked.
+func (k *Keys) Revocations() int { return len(k.revoked) + len(k.revokedNumbers) }
 
 // Shuns reports whether a member is revoked.
 func (k *Keys) Shuns(member *site.Member) bool {

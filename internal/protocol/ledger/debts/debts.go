@@ -6,6 +6,7 @@
 package debts
 
 import (
+	"bytes"
 	"slices"
 
 	"tidecast/internal/base/packet"
@@ -14,66 +15,98 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-// room is for each half of an account. It keeps a node's state small, and the account within one message.
-const room = 12 * stretch.Size
+const (
+	// kept bounds each part of an account, far beyond the branches of any site's life.
+	kept = 4096 * stretch.Size
+	// told is the room for each part in a message. The rest follows as those are paid.
+	told = 20 * stretch.Size
+)
 
-// Account is one node's. Owed and Repaid are encoded stretch.Sets, which name each packet by the term that made it.
+// Account is one node's. Its parts are encoded stretch.Sets, which name each packet by the term that made it.
 type Account struct {
 	Owed []byte `json:",omitempty"`
-	// Repaid is what has been settled in the term RepaidIn and those before it. It tells a node that was away.
+	// Repaid is what has been published again in the term RepaidIn and those before it. It tells a node that was away.
 	Repaid   []byte      `json:",omitempty"`
 	RepaidIn packet.Term `json:",omitzero"`
-	// Claimed is what the post of that term has yet to get from holders in reach. Nothing proves it, so it is not told.
-	Claimed []byte `json:",omitempty"`
+	// Claimed is what holders have told this node, as the post, that they have. Nothing proves it, so it is not passed on,
+	// and it counts only while the node knows of as many revocations as ClaimedAmid.
+	Claimed     []byte `json:",omitempty"`
+	ClaimedAmid int    `json:",omitempty"`
 }
 
-// Sets returns what is owed and what is repaid.
-func (a Account) Sets() (owed, repaid stretch.Set) {
-	return stretch.Decode(a.Owed), stretch.Decode(a.Repaid)
+// Sets returns what is owed and what is repaid, at a node that knows of so many revocations.
+func (a Account) Sets(revocations int) (owed, repaid stretch.Set) {
+	if owed, repaid = stretch.Decode(a.Owed), stretch.Decode(a.Repaid); revocations == a.ClaimedAmid {
+		owed = stretch.Join(append(owed, stretch.Decode(a.Claimed).Minus(repaid)...))
+	}
+	return owed, repaid
+}
+
+// Covers reports that adding some packets as owed would change nothing.
+func (a Account) Covers(terms *lineage.Tree, set stretch.Set) bool {
+	return len(ByMaker(terms, set).Minus(stretch.Decode(slices.Concat(a.Owed, a.Repaid)))) == 0
 }
 
 // Add takes in more of both. A withheld packet is never repaid, since a ruling may yet admit it.
 func (a *Account) Add(terms *lineage.Tree, owed, repaid stretch.Set) {
-	wasOwed, wasRepaid := a.Sets()
-	repaid = stretch.Join(append(Admitted(terms, repaid), wasRepaid...))
-	a.Owed, a.Repaid = ByMaker(terms, slices.Concat(wasOwed, owed)).Minus(repaid).Encode(room), repaid.Encode(room)
+	repaid = stretch.Join(append(Admitted(terms, repaid), stretch.Decode(a.Repaid)...))
+	a.Owed, a.Repaid = ByMaker(terms, append(stretch.Decode(a.Owed), owed...)).Minus(repaid).Encode(kept), repaid.Encode(kept)
 }
 
-// Enter forgets the settlements of a term that the new one does not go on from. It may have been a thief's.
+// Claim adds what is claimed just now, or takes that off if the post can do no more with it. A liar's claim outlasts its
+// revocation by a round, so after one the claims last again only once there have been none.
+func (a *Account) Claim(terms *lineage.Tree, claimed stretch.Set, open bool, revocations int) {
+	all := stretch.Decode(a.Claimed)
+	switch claimed = Admitted(terms, claimed); {
+	case revocations != a.ClaimedAmid && len(claimed) > 0:
+		all = nil
+	case revocations != a.ClaimedAmid:
+		all, a.ClaimedAmid = nil, revocations
+	case open:
+		all = stretch.Join(append(all, claimed...))
+	default:
+		all = all.Minus(claimed)
+	}
+	a.Claimed = all.Minus(stretch.Decode(a.Repaid)).Encode(kept)
+}
+
+// Enter forgets what was repaid in a term that the new one does not go on from. It may have been a thief's.
 func (a *Account) Enter(terms *lineage.Tree, term *lineage.Term) {
 	if _, suspect := terms.Limit(a.RepaidIn); suspect || !term.IsOrFollows(a.RepaidIn) {
 		a.Repaid = nil
 	}
-	if a.RepaidIn != term.ID() {
-		a.RepaidIn, a.Claimed = term.ID(), nil
-	}
+	a.RepaidIn = term.ID()
 }
 
-// Claim replaces Claimed, and reports whether that is a change.
-func (a *Account) Claim(claimed stretch.Set) (changed bool) {
-	was := a.Claimed
-	a.Claimed = claimed.Encode(room)
-	return !slices.Equal(was, a.Claimed)
+// Equal reports that nothing differs which is worth saving.
+func (a Account) Equal(b Account) bool {
+	return bytes.Equal(a.Owed, b.Owed) && bytes.Equal(a.Repaid, b.Repaid) && bytes.Equal(a.Claimed, b.Claimed) &&
+		(len(a.Repaid) == 0 || a.RepaidIn == b.RepaidIn)
 }
 
-// Message is the account as it is told, or nil if it is empty.
-func (a Account) Message() []byte {
-	if len(a.Owed)+len(a.Repaid) == 0 {
-		return nil
-	}
-	return message.Encode(message.Account{Term: a.RepaidIn, Owed: uint16(len(a.Owed))}, slices.Concat(a.Owed, a.Repaid))
+// Message tells a neighbour what is owed, and which of the debts in its own last message are repaid. It is empty
+// if there is nothing to say.
+func (a Account) Message(theirs []byte) (raw []byte, empty bool) {
+	_, theirDebts, _ := decode(theirs)
+	owed, repaid := stretch.Decode(a.Owed).Encode(told), stretch.Decode(a.Repaid).Within(theirDebts).Encode(told)
+	return message.Encode(message.Account{Term: a.RepaidIn, Owed: uint16(len(owed))}, slices.Concat(owed, repaid)), len(owed)+len(repaid) == 0
 }
 
-// Hear adds a neighbour's account. Its settlements count only in its own term.
+// Hear adds a neighbour's account. What that has as repaid counts only in its own term.
 func (a *Account) Hear(terms *lineage.Tree, raw []byte) {
+	term, owed, repaid := decode(raw)
+	if term != a.RepaidIn {
+		repaid = nil
+	}
+	a.Add(terms, owed, repaid)
+}
+
+func decode(raw []byte) (term packet.Term, owed, repaid stretch.Set) {
 	heard, tail, ok := message.Decode[message.Account](raw)
 	if !ok || int(heard.Owed) > len(tail) {
-		return
+		return term, nil, nil
 	}
-	if heard.Term != a.RepaidIn {
-		tail = tail[:heard.Owed]
-	}
-	a.Add(terms, stretch.Decode(tail[:heard.Owed]), stretch.Decode(tail[heard.Owed:]))
+	return heard.Term, stretch.Decode(tail[:heard.Owed]), stretch.Decode(tail[heard.Owed:])
 }
 
 // ByMaker names packets by the terms that made them, as far as those are known. A branch's name covers its ancestors' too.
