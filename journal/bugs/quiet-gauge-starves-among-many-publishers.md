@@ -11,6 +11,8 @@
 
 **Fix.** In such a crowd, a newcomer that wants no more than its share of a round goes to the front of the present one. Those may have half a round's bytes between them, so that the round still ends.
 
+**A wrong turn.** At first tiny updates also passed each other, so a crowd of equal ones lost its order. A newcomer must now want at most half of what the others do.
+
 **Options that lost.** Ordering each round by size would refuse the largest publisher every time, where all now take their chances. Finish tags, as in fair queueing, do the same, since a refused request comes back under a new queue.
 
 **Cost.** None outside a crowd.
