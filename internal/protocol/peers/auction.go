@@ -46,7 +46,8 @@ type auction struct {
 	letDowns    int
 	failedDials int // since a link last joined
 	culprits    map[site.ID]culprit
-	turnedAway  int // scans in a row
+	turnedAway  int  // scans in a row
+	squeezing   bool // it asks its branches to find other ways
 }
 
 func (a *auction) awaits(id site.ID) bool { return nameOf(id) == a.want || nameOf(id) == a.wanted }

@@ -15,23 +15,31 @@ const (
 	mostSqueeze = 7
 	// squeezeAfter is how many scans in a row must show the island.
 	squeezeAfter = 5
+	// A squeeze for another branch's sake ends after longestPassedOn scans, since two nodes could keep each other at it.
+	longestPassedOn = 300
 	// squeezeSpread is time enough for a whole branch to show its squeeze.
 	squeezeSpread = 4 * time.Second
 	// reliefWeight outbids every link that can be spared, and none that has dependants.
 	reliefWeight = tabletWeight / 4
 )
 
-// noteIslands counts for how long another island has been in reach while every link here has dependants.
+// noteIslands counts for how long a peer has waited for a slot while every link here has dependants. That is another
+// island, or a squeezed branch that could move here, so that a whole row of tablets may each move up by one.
 func (c *Chooser) noteIslands() {
-	waits := func(p peer) bool { return p.root > c.island.root && p.rootAlive }
-	if c.auction.turnedAway++; !c.isTight() || !slices.ContainsFunc(c.crowd.peers, waits) {
-		c.auction.turnedAway = 0
+	a := &c.auction
+	island := slices.ContainsFunc(c.crowd.peers, func(p peer) bool { return p.root > c.island.root && p.rootAlive })
+	branch := slices.ContainsFunc(c.crowd.peers, func(p peer) bool {
+		return p.squeeze != 0 && p.squeeze != c.branch.squeeze && p.root == c.island.root && c.slotOf(p.addr) == nil
+	})
+	if a.turnedAway++; !c.isTight() || !island && !branch {
+		a.turnedAway = 0
 	}
+	a.squeezing = a.turnedAway >= squeezeAfter && (island || a.turnedAway < longestPassedOn)
 }
 
 // squeezeFor is what a neighbour is to take as its squeeze, if this node is its parent.
 func (c *Chooser) squeezeFor(s *slot) squeeze {
-	if c.auction.turnedAway >= squeezeAfter && s.branch.checksum == mark(c.config.Identity.ID, s.id) {
+	if c.auction.squeezing && s.branch.checksum == mark(c.config.Identity.ID, s.id) {
 		return (c.branch.squeeze+squeeze(s.port))%mostSqueeze + 1
 	}
 	return c.branch.squeeze

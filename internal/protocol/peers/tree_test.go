@@ -87,3 +87,18 @@ func TestAStarvedBranchMovesToAFasterParent(t *testing.T) {
 	p.event(10, "link, a: 0, b: 2, pps: 400")
 	p.start(t, 1).expect(25, 400)
 }
+
+// Every hub of a road is full, with two leaves. One leaf of each also hears the next hub, and only the last hub has room.
+func TestLeavesMoveAlongARoadSoThatALoneTabletGetsASlot(t *testing.T) {
+	const hubs = 7
+	p := &plan{load: "0"}
+	p.road(0, hubs)
+	for hub := 1; hub < hubs; hub++ {
+		p.road(hub, 1)
+		p.event(5, fmt.Sprintf("link, a: %d, b: %d, pps: 100", hub+1, p.road(hub, 1)))
+	}
+	lone := p.nodes
+	p.nodes++
+	p.event(10, fmt.Sprintf("link, a: 1, b: %d, pps: 400", lone))
+	p.eachRadio(t, func(m *mesh) { m.expectServed(70, lone) })
+}
