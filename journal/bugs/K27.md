@@ -1,20 +1,34 @@
-# Long rings of slow, lossy links miss `rate` or `delay`
+# Long loops of lossy links miss `rate` or `delay`
 - State: open
 - Kind: promise
-- Case: K27, K31
+- Case: K27
 - Found by: the campaign
-- Test: `test/open/links/lossy-ring-misses-its-rate.py`
+- Test: `test/open/links/lossy-loops-are-late-or-slow.py`, which runs the sites below, and `test/open/links/lossy-ring-misses-its-rate.py`
 
-No mend was aimed at these sites. The mends to the links moved them by little more than chance does. Each figure is from one run.
+Every link of these sites loses a fifth of its frames. Each figure is from one run. The other sites of this case were cured by ending [searches](search-plans-past-the-cut.md) sooner, and by [discounting fades](fades-are-taken-for-a-shortfall.md).
 
-| site | before | after |
-| --- | --- | --- |
-| Two rings of 40 packets/s with 20% loss, flat out | 84% and 82% of the cut | 84% and 81% |
-| The same at 80% of the cut, p99 | 4.8 and 4.9 s | 4.8 and 5.05 s |
-| One of them with photos and reboots, p99 | 5.5 s | 5.5 s |
-| A ring, chords and three ways, with losses in runs and a rising and falling load | 36%, 77% and 83% | 51%, 79% and 82% |
-| Far bridges with storms, p99 | 6.3 s | 5.9 s |
-| A ladder whose cut falls to 40, p99 | 6.5 s | 5.003 s |
+| site | cut | share | p99 |
+| --- | --- | --- | --- |
+| `ring-lossy-1000-flat-out`, 26 nodes | 64 | **0.84** | 4.44 s |
+| `ring-lossy-1002-flat-out`, 30 nodes | 64 | **0.83** | **5.07 s** |
+| `ring-lossy-1002-at-80` | 64 | 0.97 | **5.05 s** |
+| `ring-lossy-1002-photos-reboots` | 64 | 0.86 | **5.54 s** |
+| `chords-lossy-1001-tide-fades` | 247 | 0.85 | **6.31 s** |
+| `ring-lossy-1000-tide-fades` | 64 | **0.44**, and 0.76 on average | Offers pile up at the post |
 
-On the ring with losses in runs, the pace settles at 29 to 32 for minutes. That is what one side of the ring carries, of a cut of 64. The lag stays at 2 to 3 s, and an untested guess is that the window is never roomy
-enough for the search to plan for the far side. A block takes 2 s at that pace, and the travel time is only 0.5 s, so nothing shows that the promise cannot be kept. Start with `cut.search` and `cut.hold`.
+**Where the travel time leaves no room.** The post's neighbour on a ring of 26 can get 32 packets/s from the post. For 85% of 64 it needs 22.4 more, which must cross 25 links. I simulated only that: 25 queues in a row, with
+the radio's losses and latency, in which a lost frame is known at once and sent again in the next slot, and no frame is spent on anything else.
+
+| losses | packets/s | hops | median | p99 |
+| --- | --- | --- | --- | --- |
+| In runs of 8.4, as on `ring-lossy-1000-tide-fades` | 22.4 | 25 | 6.8 s | 9.4 s |
+| The same | 12 | 25 | 3.5 s | 5.6 s |
+| In runs of 5, as in `lossy-ring-misses-its-rate` | 22.4 | 25 | 4.3 s | 6.2 s |
+| One by one, with half of 85% going each way | 27.2 | 25 | 2.2 s | 2.5 s |
+| The same | 27.2 | 29 | 2.5 s | 2.9 s |
+
+So under a steady full load, the two rings that fade cannot keep both promises by relaying in order. That is no proof for every conceivable schedule, nor for a load that rises and falls.
+On the rings with single losses the way itself takes under 3 s, so nothing shows that they cannot be kept. Word of each loss, the witnesses' receipts and the mark take the other 2 s.
+
+**What was tried.** With two other changes, slowing by up to 32% from a delay of 4 s took the ring at 80% to 4.9 s, and the rings that are flat out to 0.82 and 0.78. It was not kept.
+With the plan fixed at the true cut, eight sites that fade got 0.68 to 0.85 flat out, and five of them were over 5 s late. So a better governor alone will not cure them.

@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 16
+## Open: 19
 
 | Kind | Bug |
 | --- | --- |
@@ -14,15 +14,18 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
-| promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
+| promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
+| promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
+| promise | [When a far cut falls to a twentieth, the tablets beyond it can stay a minute late](fallen-cut-leaves-more-than-a-minute.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
+| promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
 ## No fix possible: 13
 
@@ -42,7 +45,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 349
+## Fixed: 353
 
 | Kind | Bug |
 | --- | --- |
@@ -335,11 +338,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
 | promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
+| promise | [A tablet with a dead card slowed the post past the minute](dead-card-dates-the-change-late.md) |
 | promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
 | promise | [A thief's dismissed updates filled a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
+| promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
 | promise | [A tablet far from the post never got leave to shed](far-tablet-never-gets-leave-to-shed.md) |
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
 | promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
@@ -374,6 +379,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`republish "#1"` meant the tablet named "1"](republish-takes-a-number-for-a-name.md) |
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
+| promise | [A search that overshot left far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
+| promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |

@@ -27,6 +27,8 @@ const (
 	awayAfter = 2 * time.Second
 	// attachTime is the longest that a tablet is taken to have needed to get back in touch.
 	attachTime = 6 * time.Second
+	// startTime is the same after its start, when it may first wait 15 s for a card that it cannot read.
+	startTime = attachTime + 15*time.Second
 	// currentLag is the seconds of stream within which a tablet is current, and stuckLag those past
 	// which one that is too slow to wait for is left behind.
 	currentLag, stuckLag = 1.3, 3.0
@@ -67,6 +69,7 @@ type catchUp struct {
 	resident bool // it was swamped while the post waited for it, so it is no passing boat
 	fell     bool // its prefix has just fallen
 
+	links   int     // over which it hears the stream
 	settled float64 // seconds since it last lacked anything
 	swamped float64 // seconds for which it has lacked over swampedLag
 	awake   float64 // seconds since this node started, or was last frozen
@@ -116,7 +119,11 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 	c.away, c.active, c.fell = c.away || c.fell && c.measured == 0, c.active || c.fell, false
 	if c.away {
 		// Scans miss some faults, such as a quick restart, a link that works one way or a damaged disk.
-		noteChange(own, min(attachTime, time.Duration(c.awake*float64(time.Second))))
+		ago := time.Duration(c.awake * float64(time.Second))
+		if ago > startTime || c.returned > 0 {
+			ago = min(ago, attachTime)
+		}
+		noteChange(own, ago)
 		c.returned, c.resident = own.Stamp, false
 	}
 	if c.swamped += dt; float64(lag)-packet.BlockSize <= swampedLag*max(own.Intake, assume.SlowestLink) || c.away {
@@ -180,7 +187,13 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 		c.least = min(c.best, self.Inflow) / 2
 	}
 	// A return may be dated too early. That is safe to aim by, but not to give up by.
-	return c.ceiling(owed, calm, deadline-SecondsBetween(max(own.Changed, c.returned), own.Stamp), own.HoldingBack), reach
+	ceiling = c.ceiling(owed, calm, deadline-SecondsBetween(max(own.Changed, c.returned), own.Stamp), own.HoldingBack)
+	// New links may take seconds to bring what they can. A backlog that looks long meanwhile must not be made so.
+	hope := float64(c.links) * assume.SlowestLink
+	if c.measured < linking && owed > shortBacklog && c.atChange < promise.ShortBacklog.Seconds()*hope && Lower(hope, ceiling) {
+		ceiling = hope
+	}
+	return ceiling, reach
 }
 
 // ceiling is the pace that a backlog of owed seconds of intake allows, calm seconds after the site's last change

@@ -145,3 +145,30 @@ func TestAGapThatGetsNothingDoesNotBringThePostToAHalt(t *testing.T) {
 		t.Errorf("the pace ended at %.1f", pace)
 	}
 }
+
+func TestATabletThatWaitedForItsCardDatesTheChangeFromItsStart(t *testing.T) {
+	for waited, want := range map[float64]float64{16: 16, 100: attachTime.Seconds()} {
+		var tablet catchUp
+		tablet.ask(waited, 0, 0, &wire.Pulse{})
+		pulse := &wire.Pulse{Stamp: stamps(200), Pace: 40}
+		tablet.away = true
+		tablet.ask(Period.Seconds(), 1000, 0, pulse)
+		if got := SecondsBetween(pulse.Changed, pulse.Stamp); math.Abs(got-want) > 0.2 {
+			t.Errorf("first in touch %g s after its start, it dated the change %.1f s back, want %g", waited, got, want)
+		}
+	}
+}
+
+func TestABacklogIsNotGivenUpWhileNewLinksAreSlow(t *testing.T) {
+	for lag, want := range map[uint64]float64{3000: 80, 30_000: 0} {
+		tablet, ceiling := catchUp{active: true, links: 2}, 0.0
+		pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(100), Pace: 400}
+		for range int(3 / Period.Seconds()) {
+			tablet.gained = 42 * Period.Seconds()
+			ceiling, _ = tablet.update(Period.Seconds(), lag, Own{Inflow: 50}, pulse, nil)
+		}
+		if ceiling != want {
+			t.Errorf("lacking %d on two links that bring 42 a second so far, it asked for a pace of %.0f, want %.0f", lag, ceiling, want)
+		}
+	}
+}

@@ -44,6 +44,7 @@ type neighbour struct {
 	heardAt  time.Duration
 	valid    bool
 	pressure schedule.Pressure // on the link to it
+	excused  float64           // the shortfall that its fades cause at any pace
 	told     wire.Worst
 }
 
@@ -115,6 +116,12 @@ func (g *Gauge) Queued(port control.Port, pressure schedule.Pressure) {
 	g.ports[port].pressure = pressure
 }
 
+// Faded takes in how much a link fades. Symbols that a fade holds up are asked for elsewhere, which looks like a
+// shortfall. A lower pace would only raise the quotas, and so the queues behind each fade.
+func (g *Gauge) Faded(port control.Port, fading float64) {
+	g.ports[port].excused = min(fadeShortfall*fading, mostFadeShortfall)
+}
+
 // Gained counts new data, in packets.
 func (g *Gauge) Gained(packets float64) {
 	g.intake.Add(packets)
@@ -138,6 +145,12 @@ func (g *Gauge) Update(now time.Duration, self Own) {
 	own, elapsed := &g.Pulse, now-g.updatedAt
 	g.updatedAt, own.Intake = now, g.intake.Update(elapsed)
 	lag := g.Lag()
+	g.catchUp.links = 0
+	for i := range g.ports {
+		if g.fresh(now, &g.ports[i]) {
+			g.catchUp.links++
+		}
+	}
 	ceiling, reach := g.catchUp.update(elapsed.Seconds(), lag, self, own, g.leader(now))
 	own.CatchingUp = g.catchUp.active
 	if g.own = (wire.Worst{Held: unbounded}); own.Stamp > 0 {
@@ -193,7 +206,7 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 		}
 		var link, beyond wire.Worst
 		if !n.pulse.CatchingUp && !own.CatchingUp {
-			link.Queue, link.Shortfall = n.pressure.Queue, n.pressure.Shortfall
+			link.Queue, link.Shortfall = n.pressure.Queue, max(n.pressure.Shortfall-n.excused, 0)
 		}
 		if n.pulse.HasWorst && n.pulse.Depth > own.Depth {
 			beyond = n.pulse.Worst

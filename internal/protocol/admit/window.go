@@ -46,8 +46,8 @@ func opening(fill float64) float64 { return min(max(1-(fill-1)/closing, 0), 1) }
 
 // slowing is how much less is admitted than links plan for, so that queues clear.
 func slowing(r reading, flow float64) float64 {
-	delay := r.unread/flow + r.trip/2
-	return min((max(r.queue-quietQueue, 0)+2*max(delay-mostDelay, 0))/queueTime, mostSlowing)
+	late := r.unread/flow - max(mostDelay-r.trip/2, 0) // no slowing shortens the way itself
+	return min((max(r.queue-quietQueue, 0)+2*max(late, 0))/queueTime, mostSlowing)
 }
 
 // throughDip is what may be admitted whatever the cut carries. Just after a change, a load that fitted is likely to fit

@@ -78,6 +78,7 @@ func (n *Node) takeAck(p *port, ack *wire.Ack) {
 	})
 	view := &n.view.Links[p.number]
 	view.Goodput, view.RoundTrip = p.sent.Goodput(), p.sent.RoundTrip()
+	n.gauge.Faded(p.number, p.sent.Fading())
 }
 
 // takeState passes on a pulse and a report, unless newer ones have overtaken them.

@@ -27,6 +27,9 @@ type lossMeter struct {
 
 func (l *lossMeter) share() float64 { return min(l.long, maxLoss) }
 
+// run is how many frames are lost in a row, on average.
+func (l *lossMeter) run() float64 { return (l.lost + 1) / (l.bursts + 1) }
+
 func (l *lossMeter) note(lost bool) {
 	if l.silent++; !lost {
 		l.fade, l.silent = min(max(l.fade, l.silent-1), longestFade), 0
@@ -62,8 +65,7 @@ func (l *lossMeter) count(lost bool) {
 
 	// Losses that come in bursts are fewer independent draws.
 	const deviations = 5
-	burst := (l.lost + 1) / (l.bursts + 1)
-	draws := 2 * recentLoss / max(2*burst*(1-l.long)-1, 1)
+	draws := 2 * recentLoss / max(2*l.run()*(1-l.long)-1, 1)
 	middle := (l.long + l.recent) / 2
 	if apart := math.Abs(l.recent - l.long); apart*apart*draws > deviations*deviations*middle*(1-middle)+0.1 {
 		l.long, l.frames = l.recent, recentLoss/2
@@ -72,3 +74,9 @@ func (l *lossMeter) count(lost bool) {
 
 // Loss is the share of frames that do not get through.
 func (d *Departures) Loss() float64 { return d.loss.share() }
+
+// Fading is the loss, times the frames by which its runs are longer than chance would make them.
+func (d *Departures) Fading() float64 {
+	loss := d.loss.share()
+	return loss * max(d.loss.run()-1/(1-loss), 0)
+}

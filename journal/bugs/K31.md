@@ -1,0 +1,14 @@
+# The first 20 s after a leap from idle miss `rate`
+- State: open
+- Kind: promise
+- Case: K31
+- Found by: review
+- Test: `test/open/links/leap-from-idle-misses-its-rate.py`
+
+Ten far or lossy sites were idle for 62 s, and then offered all that they could take. Six missed `rate`, with 64 to 83% in the worst window, and one of those missed `delay` by 0.05 s. That is as it was before this round's mends to the governor.
+
+A window that opens at the leap starts with nothing on its way. So a tablet that is *d* seconds behind at its end has had (20 − *d*) / 20 of the cut at best, and 85% needs *d* to be under 3 s, not 5. On the ring of the test,
+the post admits the whole cut from its first second, the delay settles at just under 4 s, and the share is 81%. The way itself takes about 2 s, so that does not show that the promise cannot be kept.
+
+Two more causes show in the traces. A post that has never been loaded keeps a small window until its first answers come, and loses about a second. And on a lossy lake the search ended at 170, for a cut of 227, while links were still learning what to
+pass on. The plan then climbed by under 1% in 12 s. I tried no mend.
