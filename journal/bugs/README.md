@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 19
+## Open: 20
 
 | Kind | Bug |
 | --- | --- |
@@ -14,6 +14,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
+| hang | [A post that could not read `ledger.state` at its start waits for every tablet, though its disk recovers](unread-record-keeps-a-post-waiting.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |

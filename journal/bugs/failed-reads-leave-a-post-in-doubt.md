@@ -17,6 +17,6 @@ In 920039 a post could not read its unaccepted tail, and began a new term. Reade
 **Fix.** Each read of a state file is tried again by itself. The length of the log is judged once its end has been read or fetched again. Until then the post waits as before, and saves nothing.
 Only a packet beyond all that the disk may have held, or a mark beyond the record, proves the log old.
 
-**What is left.** If `ledger.state` cannot be read at all at a start, the post has no record, and waits for every tablet even if the disk recovers.
+**What is left.** A `ledger.state` that [cannot be read at all](unread-record-keeps-a-post-waiting.md) at a start.
 
 **Cost.** None.

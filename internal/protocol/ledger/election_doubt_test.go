@@ -10,20 +10,14 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 )
 
-// failSegments has a node's disk fail to open or read the log's packets, until the returned function is called.
-func (m *mesh) failSegments(id int) (mend func()) {
+// failReadsOf has a node's disk fail to read the files whose names end so, until the returned function is called.
+func (m *mesh) failReadsOf(id int, suffix string) (mend func()) {
 	disk := m.nodes[id].disk
-	fail := func(name string) error {
-		if strings.HasSuffix(name, ".seg") {
+	disk.SetFault(func(op vfs.Op, name string) error {
+		if op == vfs.OpRead && strings.HasSuffix(name, suffix) {
 			return syscall.EIO
 		}
 		return nil
-	}
-	disk.SetFault(func(op vfs.Op, name string) error {
-		if op != vfs.OpRead {
-			return nil
-		}
-		return fail(name)
 	})
 	return func() { disk.SetFault(nil) }
 }
@@ -34,7 +28,7 @@ func TestReadsThatFailAtAPostsStartLeaveNoDoubt(t *testing.T) {
 		p := m.publisher('a')
 		p.publish(100)
 		m.crash(0, 5)
-		mend := m.failSegments(0)
+		mend := m.failReadsOf(0, ".seg")
 		m.partition(0)
 		m.start(0)
 		m.run(10 * time.Second)
@@ -50,13 +44,28 @@ func TestReadsThatFailAtAPostsStartLeaveNoDoubt(t *testing.T) {
 	}
 }
 
+// This is expected to fail, and skips while it does: see journal/bugs/unread-record-keeps-a-post-waiting.md.
+func TestAPostResumesOnceItsRecordCanBeReadAgain(t *testing.T) {
+	m := running(t, twoCamps)
+	m.publisher('a').publish(100)
+	m.crash(0, 5)
+	mend := m.failReadsOf(0, "ledger.state")
+	m.start(0)
+	m.run(time.Second)
+	mend()
+	if m.run(time.Minute); m.status(0).State == StateNeedsPromote {
+		t.Skip("a known issue: it takes its log for missing")
+	}
+	m.expectState(0, StateAccepting)
+}
+
 func TestAShortLogIsDoubtedOnceItCanBeRead(t *testing.T) {
 	m := running(t, twoCamps)
 	m.publisher('a').publish(200)
 	m.nodes[0].ledger.log.Withdraw(m.now, 190, 200)
 	m.run(time.Second)
 	m.crash(0, 5)
-	mend := m.failSegments(0)
+	mend := m.failReadsOf(0, ".seg")
 	m.partition(0)
 	m.start(0)
 	mend()
@@ -75,7 +84,7 @@ func TestAPostThatReadsItsOwnTailAgainMakesNoBranchOfIt(t *testing.T) {
 	p.window, p.total = 1000, 1010
 	m.await("a tail", time.Minute, func() bool { return m.status(0).Synced == 1010 })
 	p.total = 10 // its publisher gives up
-	l, mend := m.nodes[0].ledger, m.failSegments(0)
+	l, mend := m.nodes[0].ledger, m.failReadsOf(0, ".seg")
 	m.await("the failure of every read", time.Minute, func() bool {
 		for n := uint64(10); n < 1010; n++ {
 			l.log.Read(n, nil)
