@@ -47,6 +47,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
 ## Fixed: 353
+## Fixed: 349
 
 | Kind | Bug |
 | --- | --- |
@@ -79,6 +80,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
 | loss | [Moving a topic between bridges, or splitting one, lost readings](moved-topic-loses-readings.md) |
+| loss | [A bridge wiped the readings that waited for a stopped neighbour with another user](neighbour-with-another-user-wipes-readings.md) |
 | loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
 | loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
@@ -261,6 +263,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
+| wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
 | wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |

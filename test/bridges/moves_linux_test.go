@@ -1,6 +1,7 @@
 package bridges
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/client"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/programtest"
 )
@@ -319,5 +321,48 @@ func TestASpareThatStillHasTheEarlierTopicsGoesOnStandingBy(t *testing.T) {
 	// Each bridge makes one such connection, as its first turn begins.
 	if s.expectOnce("a/1", 0); strings.Count(s.broker.printed.String(), " as tidecast-") != 2 {
 		t.Errorf("the spare's bridge has had a turn, and said: %s", &spare.printed)
+	}
+}
+
+func TestABridgeLeavesAloneTheSessionOfAnotherUser(t *testing.T) {
+	begin(t)
+	s, list := startMQTTSite(t), filepath.Join(t.TempDir(), "acl")
+	rules := "topic write #\npattern readwrite $tidecast/#\npattern read both/#\npattern read %u/#\n"
+	if err := os.WriteFile(list, []byte(rules), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	s.broker = startBroker(t, "acl_file "+list)
+	fleet := s.with("--user fleet --topic fleet/# --topic both/#")
+	fleet.stop(syscall.SIGTERM)
+	s.broker.send("fleet/1", 1, 10)
+	s.with("--user river --topic river/# --topic both/#")
+	s.with("--user weir --topic weir/# --topic both/# --state " + t.TempDir())
+	fleet.again()
+	s.expectOnce("fleet/1", 10)
+}
+
+func TestAnOrderThatWaitedForAnotherBridgeIsStillUrgent(t *testing.T) {
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic gauges/# --topic boats/# --urgent-topic orders/#").stop(syscall.SIGTERM)
+	s.broker.send("orders/1", 1, 1)
+	s.broker.send("boats/1", 1, 1)
+	s.with("--topic gauges/#")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	came := 0
+	err := client.New(s.post, "").Subscribe(ctx, tidecast.Cursor{}, func(updates []tidecast.Update) error {
+		for _, u := range updates {
+			if u.Urgent != strings.Contains(string(u.Body), "orders/1") {
+				t.Errorf("%.30s: urgent is %v", u.Body, u.Urgent)
+			}
+			if came++; came == 2 {
+				cancel()
+			}
+		}
+		return nil
+	})
+	if came != 2 {
+		t.Errorf("%d updates came: %v", came, err)
 	}
 }

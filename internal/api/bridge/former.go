@@ -41,24 +41,45 @@ func (n *sessionNotes) mayHoldAnyOf(t topics) bool {
 	return slices.ContainsFunc(notEmptied(n.Topics), func(filter string) bool { return matchesAny(asked, filter) })
 }
 
-// formerSessions names the other sessions at this site and broker in which readings on these topics may be waiting.
+// formerSessions gives the other sessions at this site and broker in which readings on these topics may be waiting.
 // Every bridge lists them in one order, so that no two wait for each other.
-func (b *Bridge) formerSessions(own *sessionNotes, t topics) (sessions []string) {
-	for _, notes := range b.allNotes() {
-		if notes.Place == own.Place && notes.Session != own.Session && !notes.Named && notes.mayHoldAnyOf(t) {
+func (b *Bridge) formerSessions(own *sessionNotes, t topics) []sessionNotes {
+	return slices.DeleteFunc(b.allNotes(), func(n sessionNotes) bool {
+		return n.Place != own.Place || n.Session == own.Session || n.Named || !n.mayHoldAnyOf(t)
+	})
+}
+
+func (t *turn) allFormer() []sessionNotes {
+	return t.formerSessions(&sessionNotes{Place: t.place(t.site), Session: t.session(t.site)}, t.topics)
+}
+
+// mayOpen is false for another user's session, unless this bridge has taken on all its topics.
+// A broker deletes from a session what the user who opens it may not read.
+func (t *turn) mayOpen(n *sessionNotes) bool {
+	if n.Login == loginOf(t.User) || n.Login == "" && (t.User == "" || !t.upgraded) {
+		return true
+	}
+	return !slices.ContainsFunc(n.Topics, func(filter string) bool { return !slices.Contains(t.topics.all(), filter) })
+}
+
+func (t *turn) tellOfOtherUsers() {
+	for _, notes := range t.allFormer() {
+		if !t.mayOpen(&notes) {
+			t.say("session %s has topics in common with this bridge, and may be another user's: what waits in it is left for that user's bridge", notes.Session)
+		}
+	}
+}
+
+// unheldFormer leaves out those that the turn has, or cannot have.
+func (t *turn) unheldFormer() (sessions []string) {
+	held := t.heldFormer()
+	for _, notes := range t.allFormer() {
+		_, barred := t.barred.Load(notes.Session)
+		if !barred && t.mayOpen(&notes) && !slices.ContainsFunc(held, func(n *heldNotes) bool { return n.Session == notes.Session }) {
 			sessions = append(sessions, notes.Session)
 		}
 	}
 	return sessions
-}
-
-// unheldFormer leaves out those that the turn has, or cannot have.
-func (t *turn) unheldFormer() []string {
-	held := t.heldFormer()
-	return slices.DeleteFunc(t.formerSessions(&sessionNotes{Place: t.place(t.site), Session: t.session(t.site)}, t.topics), func(session string) bool {
-		_, barred := t.barred.Load(session)
-		return barred || slices.ContainsFunc(held, func(n *heldNotes) bool { return n.Session == session })
-	})
 }
 
 func (t *turn) heldFormer() []*heldNotes {

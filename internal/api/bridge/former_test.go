@@ -16,7 +16,7 @@ import (
 
 func TestASessionWhoseBridgeHasGivenUpATopicIsNotTakenForIt(t *testing.T) {
 	b, orders := newShed(t).start().Bridge, topics{Urgent: []string{"orders/#"}}
-	formerAfter := func(urgent ...string) []string {
+	formerAfter := func(urgent ...string) (sessions []string) {
 		notes, err := b.holdNotes("shed", "gauges")
 		if err != nil {
 			t.Fatal(err)
@@ -26,7 +26,10 @@ func TestASessionWhoseBridgeHasGivenUpATopicIsNotTakenForIt(t *testing.T) {
 		if err := b.saveNotes(notes); err != nil {
 			t.Fatal(err)
 		}
-		return b.formerSessions(&sessionNotes{Place: "shed", Session: "orders"}, orders)
+		for _, former := range b.formerSessions(&sessionNotes{Place: "shed", Session: "orders"}, orders) {
+			sessions = append(sessions, former.Session)
+		}
+		return sessions
 	}
 	if former := formerAfter("orders/#"); !slices.Equal(former, []string{"gauges"}) {
 		t.Errorf("while the orders are among its topics, %q would be emptied", former)
@@ -102,5 +105,24 @@ func TestTheThirdReleaseCannotOpenAFolderThatHasSpools(t *testing.T) {
 	}
 	if bodies, _ := sendGroup(t, r.Bridge, cotGroup, 0); len(bodies) != 5 {
 		t.Errorf("%d of the 5 events of no site came", len(bodies))
+	}
+}
+
+func TestWhichSessionsAUserMayOpen(t *testing.T) {
+	for _, c := range []struct {
+		login, topic   string
+		upgraded, want bool
+	}{
+		{loginOf("river"), "boats/1", true, true},
+		{loginOf("fleet"), "boats/1", false, false},
+		{loginOf(""), "boats/1", false, false},
+		{loginOf("fleet"), "#", false, true},
+		{"", "boats/1", false, true},
+		{"", "boats/1", true, false},
+	} {
+		river := &turn{mqttRun: &mqttRun{MQTT: MQTT{User: "river"}, topics: topics{Ordinary: []string{"#"}}}, upgraded: c.upgraded}
+		if river.mayOpen(&sessionNotes{Login: c.login, Topics: []string{c.topic}}) != c.want {
+			t.Errorf("%+v", c)
+		}
 	}
 }

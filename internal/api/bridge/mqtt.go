@@ -172,6 +172,7 @@ func (r *mqttRun) takeTurn(ctx context.Context) error {
 	if notes.saved == "" {
 		r.inherit(&notes.sessionNotes, s.site)
 	}
+	notes.Upgraded, notes.Login = notes.Upgraded || notes.saved != "" && notes.Login == "", loginOf(r.User)
 	// One that stands by keeps notes too, to know this session if it takes over with other topics.
 	notes.Named, notes.Holder = r.Session != "", cmp.Or(notes.Holder, r.holder)
 	notes.remember(r.topics)
@@ -184,7 +185,7 @@ func (r *mqttRun) takeTurn(ctx context.Context) error {
 	case r.sawHolder && s.status.Uptime < apiwire.LeaseTime.Seconds():
 		return errLeased
 	}
-	t := &turn{mqttRun: r, notes: notes, site: s.site, stoodBy: r.told != "", cession: rand.Text()[:10]}
+	t := &turn{mqttRun: r, notes: notes, site: s.site, stoodBy: r.told != "", upgraded: notes.Upgraded, cession: rand.Text()[:10]}
 	if r.successor != nil && !r.successor.succeeds(s.status) {
 		r.successor, r.sharedUntil = nil, time.Time{}
 	}

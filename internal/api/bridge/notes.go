@@ -27,6 +27,10 @@ type sessionNotes struct {
 	Named   bool   `json:"named,omitzero"` // by --session, not after its topics
 	// Holder names this bridge to the post, so that it has its lease back at once after a restart.
 	Holder string `json:"holder"`
+	// Login tells the user of its latest run from any other. Earlier releases did not note it.
+	Login string `json:"login,omitzero"`
+	// Upgraded says that one of those releases had this session, so that any other which they noted is a neighbour's.
+	Upgraded bool `json:"upgraded,omitzero"`
 	// Topics are those of its latest run, and Asked says which of them were urgent.
 	Topics []string `json:"topics"`
 	Asked  *topics  `json:"asked,omitzero"`
@@ -50,6 +54,11 @@ type sessionNotes struct {
 func (n *sessionNotes) lease() string {
 	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q", n.Place, n.Session))
 	return fmt.Sprintf("mqtt-%x", hash[:8])
+}
+
+func loginOf(user string) string {
+	hash := sha256.Sum256([]byte(user))
+	return fmt.Sprintf("%x", hash[:8])
 }
 
 // remember comes before any subscription to these topics.

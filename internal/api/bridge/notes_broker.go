@@ -63,6 +63,10 @@ func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
 			t.successor, news = &found, true
 		}
 	}
+	t.tellOfOtherUsers()
+	t.noting.Lock()
+	news = news || slices.ContainsFunc(former, func(n *heldNotes) bool { return !t.mayOpen(&n.sessionNotes) })
+	t.noting.Unlock()
 	if news || slices.ContainsFunc(t.unheldFormer(), func(session string) bool { return !slices.Contains(unheld, session) }) {
 		return errNewTurn
 	}
@@ -99,7 +103,7 @@ func (t *turn) importNotes(found sessionNotes, content string, former []*heldNot
 	}
 	merge := func(n *sessionNotes) {
 		n.Topics, n.Asked, n.Subscribed, n.Term, n.Post = found.Topics, found.Asked, found.Subscribed, found.Term, found.Post
-		n.Ceded, n.Emptied = found.Ceded, found.Emptied
+		n.Ceded, n.Emptied, n.Login = found.Ceded, found.Emptied, found.Login
 		n.addPast(found.Filters, found.Past)
 	}
 	if i := slices.IndexFunc(former, func(n *heldNotes) bool { return n.Session == found.Session }); i >= 0 {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -89,8 +88,8 @@ func TestTheThirdReleasesReadingsAreSentThoughTheTopicsHaveChanged(t *testing.T)
 	r.convertOld(survey{site: oldSite})
 	own := &sessionNotes{Place: r.place(oldSite), Session: r.session(oldSite)}
 	old := sessionNotes{Place: own.Place, Session: defaultSession(oldSite, oldTopics)}
-	if former := r.formerSessions(own, r.topics); !slices.Equal(former, []string{old.Session}) {
-		t.Fatalf("it would empty %q", former)
+	if former := r.formerSessions(own, r.topics); len(former) != 1 || former[0].Session != old.Session {
+		t.Fatalf("it would empty %+v", former)
 	}
 	if loose, _ := sendGroup(t, r.Bridge, looseGroup, 0); namesIn(loose, `gust-\d`) != "gust-0 gust-1 gust-2 gust-3 gust-4" {
 		t.Errorf("at QoS 0 came %q", loose)

@@ -293,7 +293,9 @@ func (r *mqttRun) judge(p *plan, a *arrival, from source) *message {
 		r.count(1, "left out a message of %d bytes on %.100q: with its topic, an update is at most %d", a.size, a.topic, tidecast.MaxUpdate)
 		return leftOut
 	}
-	return &message{Subject: a.topic, Body: body, Urgent: matchesAny(r.topics.Urgent, a.topic)}
+	// What may be another bridge's is as urgent as that one would have had it.
+	othersOrder := from.urgent && (from.former || !matchesAny(r.topics.all(), a.topic))
+	return &message{Subject: a.topic, Body: body, Urgent: othersOrder || matchesAny(r.topics.Urgent, a.topic)}
 }
 
 func (r *mqttRun) takeLoose(ctx context.Context, m *message) {

@@ -29,6 +29,7 @@ type turn struct {
 	stopping      context.Context
 	unmarkRunning func()
 	stoodBy       bool // before this turn
+	upgraded      bool // as its notes say
 
 	renewed time.Time
 	latest  atomic.Pointer[survey] // that found a post
