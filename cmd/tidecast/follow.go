@@ -146,7 +146,10 @@ func (f *follower) next() (*logFile, error) {
 	}
 	next, err := logPath(f.path).open(unread[0])
 	if next != nil && present != nil && indexOfFile(files, present) < 0 {
-		err = f.leave(present, files, next)
+		if mayLeave, err := f.leave(present, files, next); !mayLeave || err != nil {
+			next.close()
+			return nil, err
+		}
 	}
 	return next, err
 }

@@ -341,3 +341,33 @@ func TestFollowingFindsOutALogThatWasEmptiedAndHasGrownAgain(t *testing.T) {
 	rewrite(t, log.path, "level 22\nlevel 3\n")
 	log.fails("cut short")
 }
+
+func TestFollowingGoesOnInALogThatIsSavedWithABackup(t *testing.T) {
+	t.Parallel()
+	for _, backup := range []string{".bak", "~", ".orig", ".~1~"} {
+		log := newFollowedLog(t)
+		log.add("", "a\n")
+		log.gives("a\n")
+		log.must(os.Rename(log.path, log.path+backup))
+		log.add("", "a")
+		log.gives("")
+		log.add("", "\nb\n")
+		log.gives("b\n")
+		log.warned("was replaced")
+	}
+}
+
+// This is the open bug in journal/bugs/follow-with-rising-counts-cannot-run-again.md.
+func TestFollowingAgainFindsRisingCountsInTheOrderOfTheFirstRun(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	for hour, ending := range []string{".1", ".2", ""} {
+		log.add(ending, fmt.Sprintln(hour))
+		log.written(ending, int64(hour))
+	}
+	files, err := logPath(log.path).list()
+	if log.must(err); strings.HasSuffix(files[0].Name(), ".2") {
+		t.Skip("known issue: a second run reads the newer file first, and is refused")
+	}
+	log.gives("0\n1\n2\n")
+}
