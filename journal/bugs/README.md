@@ -3,11 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 20
+## Open: 22
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
+| loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
@@ -22,6 +23,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [When a far cut falls to a twentieth, the tablets beyond it can stay a minute late](fallen-cut-leaves-more-than-a-minute.md) |
+| promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
@@ -46,8 +48,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 353
-## Fixed: 349
+## Fixed: 359
 
 | Kind | Bug |
 | --- | --- |
@@ -107,6 +108,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A run replaced the scenario and the feed that it was given](run-overwrites-its-own-inputs.md) |
 | loss | [Messages changed and the wire number did not](same-wire-branch-never-comes-back.md) |
 | loss | [What was saved under another `--broker` was left behind, or came twice](second-broker-doubles-readings.md) |
+| loss | [A second broker's equal readings cancelled those of the first](second-brokers-readings-cancel-the-firsts.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
 | loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
 | loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
@@ -157,6 +159,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
+| wrong | [Readings that a second broker's bridge had borrowed came twice](borrowed-readings-come-twice.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
 | wrong | [A healed split brought back 200 dismissed orders](branch-brings-back-all-dismissed-orders.md) |
 | wrong | [A broker that names clients after their user made a bridge's connections end each other](broker-that-names-clients-by-user-doubles-readings.md) |
@@ -186,6 +189,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [One flipped bit in the saved map moved a shelter 69 km](flipped-bit-in-state-moves-feature.md) |
 | wrong | [A folder that had lost its packets and its mark was read as empty, with no error](folder-without-its-mark-reads-as-empty.md) |
 | wrong | [`publish --follow` joined one file's unfinished line to the next file's first](follow-joins-two-files-lines.md) |
+| wrong | [`publish --follow` repeated a log that was saved with a backup](follow-repeats-a-log-that-is-saved-with-a-backup.md) |
 | wrong | [`publish --follow` published old files again from the tenth of a day on](follow-repeats-files-from-the-tenth.md) |
 | wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
 | wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
@@ -220,6 +224,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Readings that an old post's bridge had kept moved a boat back on the map](old-posts-readings-move-a-boat-back.md) |
 | wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |
 | wrong | [A subscription that another folder's bridge had made doubled every reading](old-subscription-doubles-every-reading.md) |
+| wrong | [A change of topics repeated the saved readings at a broker that names its clients](one-session-broker-repeats-at-a-change-of-topics.md) |
 | wrong | [A stick gives fewer of the post's updates after other nodes export to it](other-exports-hide-a-sticks-updates.md) |
 | wrong | [The map's own reading of old photos froze it, and it blamed another program](own-history-freezes-map.md) |
 | wrong | [After two seconds of read errors, a retry was published again](passing-read-error-publishes-a-retry-twice.md) |

@@ -20,6 +20,8 @@ type bookmark struct {
 	After tidecast.Cursor `json:"after"`
 	// Next is the packet id that follows those acknowledged. If the broker begins with another, the bookmark is out of date.
 	Next uint16 `json:"next"`
+	// By names the folder that left it. There the spools show what was published, and leave no doubt.
+	By uint64 `json:"by"`
 	// Except are the topics on which equal readings may have come at QoS 0, and so have not been acknowledged.
 	Except []string `json:"except,omitzero"`
 }
@@ -27,6 +29,8 @@ type bookmark struct {
 func bookmarkTopic(site, session string) string {
 	return fmt.Sprintf("%s%s/bookmark-%016x", notesTopic, site, xxhash.Sum64String(session))
 }
+
+func (t *turn) signature() uint64 { return xxhash.Sum64String(t.holder) }
 
 // bookmarkAfter is for the run that due has given. It is zero if no place is known to follow that.
 func (d *deliveries) bookmarkAfter(count int) bookmark {
@@ -63,6 +67,7 @@ func (c *connection) leave(b bookmark) []io.WriterTo {
 	b.Except = slices.Sorted(maps.Keys(t.looseTopics)) // the two outboxes have one lock
 	c.outbox.mu.Unlock()
 	if b.Next != 0 && len(b.Except) <= maxTopics && orphans == 0 && t.hasAccepted.Load() && !t.hasNamesake.Load() && len(t.heldFormer()) == 0 {
+		b.By = t.signature()
 		packet.Payload, _ = json.Marshal(b) // these types always encode
 	}
 	return []io.WriterTo{packet}

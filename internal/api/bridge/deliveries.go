@@ -17,6 +17,12 @@ type delivery struct {
 	Lone bool `json:"lone,omitzero"`
 }
 
+// in is the same delivery under another name for its session.
+func (name delivery) in(session string) delivery {
+	name.Session = session
+	return name
+}
+
 // deliveries is a session's messages that the broker may send again, as it does after any break.
 //
 // A packet id and a payload do not tell a repeat from an equal reading, since an id is free once it is acknowledged.
@@ -63,12 +69,24 @@ func newDeliveries(session string, o *outbox, saved []*message) *deliveries {
 	return d
 }
 
+// takeOn is for a former session that the broker does not tell from this one. Neither may have a connection.
+func (d *deliveries) takeOn(former *deliveries) {
+	former.mu.Lock()
+	earlier := former.earlier
+	former.earlier = nil
+	former.mu.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.earlier = append(d.earlier, earlier...)
+	slices.SortStableFunc(d.earlier, byArrival)
+}
+
 func (d *deliveries) reconnected(sessionKept bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.earlier = slices.DeleteFunc(append(d.owed, d.earlier...), func(m *message) bool {
 		if m.Delivery.Lone {
-			d.lone[m.Delivery] = m
+			d.lone[m.Delivery.in(d.session)] = m
 		}
 		return m.Delivery.Lone
 	})
@@ -169,9 +187,9 @@ func (d *deliveries) recall(name delivery) *message {
 	}
 	first := 0
 	if !d.resumed {
-		first = slices.IndexFunc(d.earlier, func(m *message) bool { return m.Delivery == name })
+		first = slices.IndexFunc(d.earlier, func(m *message) bool { return m.Delivery.in(d.session) == name })
 	}
-	isNext := first >= 0 && first < len(d.earlier) && d.earlier[first].Delivery == name
+	isNext := first >= 0 && first < len(d.earlier) && d.earlier[first].Delivery.in(d.session) == name
 	if m := d.borrowed[name]; m != nil && !isNext {
 		delete(d.borrowed, name)
 		d.outbox.own(m)

@@ -89,7 +89,8 @@ func (r *review) run(ctx context.Context, s survey) {
 func (o *outbox) dropDisowned(list []*message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	list = slices.DeleteFunc(list, func(m *message) bool { return !m.Disowned && !m.borrowed })
+	// A borrowed one that was offered may have been found as itself. It goes under its own counter, which the post takes once.
+	list = slices.DeleteFunc(list, func(m *message) bool { return !m.Disowned && (!m.borrowed || m.isOffered()) })
 	for _, m := range list {
 		m.Disowned = m.Disowned || !m.Accepted // if another broker has it, it is then taken anew
 	}

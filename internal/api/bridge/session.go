@@ -62,6 +62,11 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 	t.noting.Unlock()
 	var all []*connection
 	for _, s := range t.sessions {
+		if t.hasOneSession.Load() && s.former && !s.urgent {
+			t.sessions[1].takeOn(s.deliveries)
+		}
+	}
+	for _, s := range t.sessions {
 		notes, held := known[s.notes]
 		if !held {
 			continue

@@ -72,7 +72,7 @@ func (t *turn) takeOver(ctx context.Context, d *deliveries) {
 	}
 	mark, inherited := d.takeBookmark(), d.takeInheritance()
 	later := map[uint64]int{}
-	if mark.Next != 0 {
+	if mark.Next != 0 && mark.By != t.signature() {
 		reading, cancel := context.WithTimeout(ctx, takeOverTime)
 		readBack(reading, s.post, mark.After, s.delivered, func(u tidecast.Update) bool {
 			if topicField.Match(u.Body) && (!u.Recovered || mark.After.Term.Count > 0 && u.Origin.Compare(mark.After) > 0) {
@@ -80,7 +80,9 @@ func (t *turn) takeOver(ctx context.Context, d *deliveries) {
 			}
 			return true
 		})
-		cancel()
+		if cancel(); !t.isOnlyBroker(ctx, s) {
+			clear(later)
+		}
 	}
 	reading, cancel := context.WithTimeout(ctx, takeOverTime)
 	defer cancel()

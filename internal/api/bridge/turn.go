@@ -114,6 +114,9 @@ func (t *turn) run(ctx context.Context, s survey) error {
 		defer review.stop()
 		fail(o.publish(running, func(s survey) (bool, error) {
 			held, err := t.renew(running, s)
+			if held {
+				t.declareBroker(running, s)
+			}
 			o.setLeasedAt(t.renewed)
 			return held && review.isDone(running, s), err
 		}))
