@@ -49,6 +49,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
 ## Fixed: 359
+## Fixed: 349
 
 | Kind | Bug |
 | --- | --- |
@@ -220,6 +221,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
+| wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
 | wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
 | wrong | [Readings that an old post's bridge had kept moved a boat back on the map](old-posts-readings-move-a-boat-back.md) |
 | wrong | [A post with an old roster took its answers for everybody's](old-roster-leaves-out-late-tablets.md) |

@@ -10,6 +10,13 @@ type Dated interface {
 
 // Timed is an FS that can tell whether a file has been written to since it was made.
 type Timed interface {
-	// WrittenAtAge is how long after its birth a file was last written. A copy that keeps the original's times makes that negative.
-	WrittenAtAge(name string) (age time.Duration, known bool)
+	Ages(name string) (ages Ages, known bool)
+}
+
+// Ages says how long after its birth things last happened to a file.
+type Ages struct {
+	// Written can be set by anybody. A copy that keeps the original's times gives it the original's.
+	Written time.Duration
+	// Changed follows any write, and any change to the file's times, owner or names. Nobody can set it.
+	Changed time.Duration
 }

@@ -9,28 +9,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// times is when a file was made and last written. Android is left out, since older versions of it kill a process that makes this call.
-func (f *Folder) times(name string) (born, written time.Time, known bool) {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, filepath.Join(f.path, name), 0, unix.STATX_BTIME|unix.STATX_MTIME, &stat)
-	born, written = time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)), time.Unix(stat.Mtime.Sec, int64(stat.Mtime.Nsec))
-	return born, written, err == nil && stat.Mask&unix.STATX_BTIME != 0
+// times asks for a file's times. Android is left out, since older versions of it kill a process that makes this call.
+func (f *Folder) times(name string) (stat unix.Statx_t, known bool) {
+	err := unix.Statx(unix.AT_FDCWD, filepath.Join(f.path, name), 0, unix.STATX_BTIME|unix.STATX_MTIME|unix.STATX_CTIME, &stat)
+	return stat, err == nil && stat.Mask&unix.STATX_BTIME != 0
 }
+
+func timeOf(stamp unix.StatxTimestamp) time.Time { return time.Unix(stamp.Sec, int64(stamp.Nsec)) }
 
 // Born implements Dated.
 func (f *Folder) Born(name string) int64 {
-	born, _, known := f.times(name)
+	stat, known := f.times(name)
 	if !known {
 		return 0
 	}
-	return born.UnixNano()
+	return timeOf(stat.Btime).UnixNano()
 }
 
-// WrittenAtAge implements Timed.
-func (f *Folder) WrittenAtAge(name string) (time.Duration, bool) {
-	born, written, known := f.times(name)
+// Ages implements Timed.
+func (f *Folder) Ages(name string) (Ages, bool) {
+	stat, known := f.times(name)
 	if !known {
-		return 0, false
+		return Ages{}, false
 	}
-	return written.Sub(born), true
+	born := timeOf(stat.Btime)
+	return Ages{Written: timeOf(stat.Mtime).Sub(born), Changed: timeOf(stat.Ctime).Sub(born)}, true
 }

@@ -20,11 +20,11 @@ func TestAFileSaysHowLongAfterItsBirthItWasWritten(t *testing.T) {
 	}
 	for _, want := range []time.Duration{time.Hour, -time.Hour} {
 		must(t, os.Chtimes(filepath.Join(dir, LockName), time.Time{}, time.Unix(0, born).Add(want)))
-		if age, known := folder.WrittenAtAge(LockName); !known || age.Round(time.Minute) != want {
-			t.Errorf("it was written at the age of %v, not %v", age, want)
+		if ages, known := folder.Ages(LockName); !known || ages.Written.Round(time.Minute) != want || ages.Changed.Abs() > time.Hour/2 {
+			t.Errorf("its ages are %+v, though it has just been given a written age of %v", ages, want)
 		}
 	}
-	if _, known := folder.WrittenAtAge("absent"); known {
+	if _, known := folder.Ages("absent"); known {
 		t.Error("a file that is not there has an age")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/store"
 )
 
 // copyOver puts a backup's files in the place of a disk's, and leaves the others.
@@ -26,14 +27,17 @@ func copyOver(t *testing.T, backup, disk *vfs.Sim) {
 	}
 }
 
-// timedDisk is one whose every file was last written at that age.
+// timedDisk gives its files those ages.
 type timedDisk struct {
 	*vfs.Sim
-	age time.Duration
+	state, facts, lock vfs.Ages
 }
 
-func (timedDisk) Born(string) int64                           { return 1 }
-func (d timedDisk) WrittenAtAge(string) (time.Duration, bool) { return d.age, true }
+func (timedDisk) Born(string) int64 { return 1 }
+
+func (d timedDisk) Ages(name string) (vfs.Ages, bool) {
+	return map[string]vfs.Ages{store.ValueFile(stateName): d.state, store.ValueFile(factsName): d.facts, vfs.LockName: d.lock}[name], true
+}
 
 // restoredAmongStaleTablets has a post accept 20 updates, and then start beside two tablets with a folder from when all had 10.
 func restoredAmongStaleTablets(t *testing.T, folder func(*vfs.Sim) vfs.FS) *mesh {
@@ -53,8 +57,25 @@ func restoredAmongStaleTablets(t *testing.T, folder func(*vfs.Sim) vfs.FS) *mesh
 
 // The mesh's disks have no times of birth, so its post keeps no anchor, like an earlier release's.
 func TestAPostWithNoAnchorKnowsACopyByItsFilesTimes(t *testing.T) {
-	for age, want := range map[time.Duration]State{-time.Hour: StateNeedsPromote, time.Millisecond: StateNeedsPromote, time.Hour: StateAccepting} {
-		restoredAmongStaleTablets(t, func(disk *vfs.Sim) vfs.FS { return timedDisk{disk, age} }).expectState(0, want)
+	used, made := vfs.Ages{Written: time.Hour, Changed: time.Hour}, vfs.Ages{Written: time.Millisecond, Changed: time.Millisecond}
+	madeWithOldTimes, putBack := vfs.Ages{Written: -time.Hour}, vfs.Ages{Written: time.Hour, Changed: 2 * time.Hour}
+	for name, c := range map[string]struct {
+		disk timedDisk
+		want State
+	}{
+		"in use":                 {timedDisk{state: used, facts: used}, StateAccepting},
+		"cp -r to a new folder":  {timedDisk{state: made, facts: made}, StateNeedsPromote},
+		"cp -a to a new folder":  {timedDisk{state: madeWithOldTimes, facts: madeWithOldTimes}, StateNeedsPromote},
+		"cp -r over the folder":  {timedDisk{state: used, facts: used, lock: used}, StateNeedsPromote},
+		"cp -a over the folder":  {timedDisk{state: putBack, facts: putBack}, StateNeedsPromote},
+		"rsync -a of the change": {timedDisk{state: madeWithOldTimes, facts: used}, StateNeedsPromote},
+	} {
+		t.Run(name, func(t *testing.T) {
+			restoredAmongStaleTablets(t, func(disk *vfs.Sim) vfs.FS {
+				c.disk.Sim = disk
+				return c.disk
+			}).expectState(0, c.want)
+		})
 	}
 }
 

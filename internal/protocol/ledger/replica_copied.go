@@ -10,13 +10,17 @@ import (
 // copyTime is longer than a copy takes to write a small file.
 const copyTime = 100 * time.Millisecond
 
-// LooksCopied goes by the state and the facts. A node writes to those files again and again, and a copy only as it makes them.
+// LooksCopied goes by the files' times. A node writes to its state and facts again and again, never to its lock, and sets no times.
 func (h host) LooksCopied() bool {
 	disk, timed := h.l.folder.(vfs.Timed)
 	if !timed {
 		return false
 	}
-	state, known := disk.WrittenAtAge(store.ValueFile(stateName))
-	facts, _ := disk.WrittenAtAge(store.ValueFile(factsName))
-	return known && max(state, facts) < copyTime
+	state, known := disk.Ages(store.ValueFile(stateName))
+	facts, _ := disk.Ages(store.ValueFile(factsName))
+	lock, _ := disk.Ages(vfs.LockName)
+	madeAnew := max(state.Written, facts.Written) < copyTime
+	backdated := state.Changed-state.Written >= copyTime
+	overwritten := lock.Written >= copyTime
+	return known && (madeAnew || backdated || overwritten)
 }

@@ -56,7 +56,7 @@ type Node interface {
 	Verifiable() store.Spans
 	// Shelved reports that the node keeps packets outside its log.
 	Shelved() bool
-	// LooksCopied reports that the folder's files have not been written to since they were made.
+	// LooksCopied reports that the folder's files have the times of a copy.
 	LooksCopied() bool
 	// Index takes a step towards knowing every update in the first packets, and reports whether it does.
 	Index(now time.Duration, packets uint64) bool
