@@ -3,13 +3,14 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 22
+## Open: 23
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
+| security | [A revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
@@ -48,8 +49,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 359
-## Fixed: 349
+## Fixed: 361
 
 | Kind | Bug |
 | --- | --- |
@@ -140,6 +140,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [`site revoke` said that it was done before the node had saved it](revocation-is-confirmed-before-it-is-saved.md) |
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
+| security | [A revoked post's key could undo every term that built on its own](revoked-post-undoes-the-history.md) |
 | security | [A revoked spare's ruling let in a dismissed thief](revoked-spares-ruling-lets-in-a-dismissed-thief.md) |
 | security | [A revoked post's order stayed at the top of the map's panel](revoked-thiefs-order-stays-on-the-map.md) |
 | security | [A spare that was revoked while the post was off could still take over](revoking-while-the-post-is-off-lets-the-thief-take-over.md) |

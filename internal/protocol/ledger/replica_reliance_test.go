@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // dismissedInTheEast has the updates of spare 7's thief dismissed, and held in the east. Nodes 5 and 6 are spares there.
@@ -47,4 +51,70 @@ func TestATermOutlastsTheSpareOnWhoseRulingItRests(t *testing.T) {
 	if m.settleWithout(admitted); m.status(0).Term != term {
 		t.Errorf("the post's term is undone\n%s", m)
 	}
+}
+
+// disownings are what the thief of node 0 can sign with a changed program, to undo a term that node 0 has led.
+func (m *mesh) disownings(term TermID) map[string][][]byte {
+	keys := m.nodes[0].ledger.keys
+	sign := func(fields message.Fields) []byte { return keys.Sign(fields, keys.Appointment) }
+	madeUp := TermID{Count: term.Count, Nonce: term.Nonce - 1}
+	return map[string][][]byte{
+		"adoption": {sign(message.Ballot{Term: madeUp}), sign(message.Adoption{Term: term, Source: madeUp})},
+		"reliance": {sign(message.Reliance{Term: term, Key: [ed25519.PublicKeySize]byte(m.nodes[0].identity.SignKey)})},
+	}
+}
+
+func TestARevokedPostCannotUndoATermThatAnotherHasBuiltOn(t *testing.T) {
+	for _, kind := range []string{"adoption", "reliance"} {
+		t.Run(kind, func(t *testing.T) {
+			m, p := campsWithSpare(t)
+			facts := m.disownings(m.nodes[0].ledger.term.Term)[kind]
+			m.crash(0)
+			crew := m.leadApart(5, 'c', 5)
+			m.revokeAt(5, 0)
+			term := m.status(5).Term
+			m.nodes[1].ledger.learn(m.now, nil, facts...)
+			if m.run(time.Minute); m.settle(p, crew) != 0 || m.status(5).Term != term {
+				t.Errorf("the history is undone\n%s", m)
+			}
+		})
+	}
+}
+
+// Nothing tells this from the word of an honest post that has recovered a thief's updates and then been lost.
+func TestARevokedPostThatUndoesATermWithNoHeirLosesNoUpdate(t *testing.T) {
+	m, p := campsWithSpare(t)
+	term := m.nodes[0].ledger.term.Term
+	facts := m.disownings(term)["reliance"]
+	m.crash(0)
+	m.revokeAt(1, 0)
+	m.nodes[1].ledger.learn(m.now, nil, facts...)
+	if m.run(time.Second); !m.nodes[5].ledger.keys.Void(term) {
+		t.Fatal("the term stands")
+	}
+	crew := m.leadApart(5, 'c', 5)
+	m.run(time.Minute)
+	m.settle(p, crew)
+}
+
+func TestWhatALostPostRecoveredFromAThiefStaysOutOfItsHeirsTerm(t *testing.T) {
+	m := running(t, twoCliques)
+	for _, id := range []int{1, 3, 7} {
+		m.makeSpare(id)
+	}
+	authority, _ := testSite(t, len(m.nodes))
+	m.partition(4, 5, 6, 7)
+	ofThief := authority.Sign(m.nodes[0].ledger.keys.Revocation(m.nodes[7].identity.Member))
+	m.crash(0)
+	m.leadApart(7, 'x', 10)
+	m.crash(7)
+	first := m.leadApart(1, 'b', 10)
+	ofLost := authority.Sign(m.nodes[1].ledger.keys.Revocation(m.nodes[1].identity.Member))
+	m.partition()
+	m.await("the thief's updates to be recovered", time.Minute, func() bool { return m.status(5).Delivered == 20 })
+	m.run(time.Minute) // so that no branch is left for the heir to adopt by itself
+	m.crash(1)
+	second := m.leadApart(3, 'c', 10)
+	must(t, errors.Join(m.nodes[2].ledger.Revoke(m.now, ofLost), m.nodes[2].ledger.Revoke(m.now, ofThief)))
+	m.settleWithout(first, second)
 }

@@ -11,72 +11,145 @@ import (
 
 // A post that has not heard of a revocation may recover a thief's updates into its own term. So a post says whose
 // updates it takes in before it takes any, and its term is void if theirs turns out to be. Where a ruling admits them, it names that instead.
+//
+// A thief can say the same of any term that its key has led. So a post repeats what the terms that it builds on have said, and
+// from then on a revoked key's word counts only where it is repeated.
 
-type adoption struct {
+// ground is what a term falls with: the term whose updates it has recovered, or else the ruling that admitted them.
+type ground struct {
 	source packet.Term
-	key    ed25519.PublicKey
+
+	by     site.ID
+	key    [ed25519.PublicKeySize]byte
+	ruling site.Digest
 }
 
-func (k *Keys) addAdoption(heard message.Adoption, appointment, raw []byte) bool {
+func (g ground) isRuling() bool { return g.key != [ed25519.PublicKeySize]byte{} }
+
+func (g ground) signature() signature {
+	return signature{site.Member{ID: g.by, SignKey: g.key[:]}, g.ruling}
+}
+
+func (g ground) factOf(term packet.Term) message.Fields {
+	if g.isRuling() {
+		return message.Reliance{Term: term, By: g.by, Key: g.key, Ruling: g.ruling}
+	}
+	return message.Adoption{Term: term, Source: g.source}
+}
+
+// declaration is an adoption or a reliance, and the key that signed it.
+type declaration struct {
+	ground
+	signer ed25519.PublicKey
+}
+
+func (k *Keys) addDeclaration(term packet.Term, g ground, appointment, raw []byte) bool {
 	by, ok := k.signer(appointment, raw)
 	if ok {
-		if k.adoptions[heard.Term] = append(k.adoptions[heard.Term], adoption{heard.Source, by.Key}); len(k.standings) > 0 {
+		if k.declarations[term] = append(k.declarations[term], declaration{g, by.Key}); k.AnyRevoked() {
 			k.review()
 		}
 	}
 	return ok
 }
 
-type reliance struct {
-	ruling signature
-	key    ed25519.PublicKey
-}
-
-func (k *Keys) addReliance(heard message.Reliance, appointment, raw []byte) bool {
-	by, ok := k.signer(appointment, raw)
-	if ok {
-		ruling := signature{site.Member{ID: heard.By, SignKey: heard.Key[:]}, heard.Ruling}
-		k.reliances[heard.Term] = append(k.reliances[heard.Term], reliance{ruling, by.Key})
-		k.review()
-	}
-	return ok
-}
-
-// reliesOn reports whether a term's own post has named such a ruling.
-func (k *Keys) reliesOn(id packet.Term, such func(signature) bool) bool {
-	return slices.ContainsFunc(k.reliances[id], func(r reliance) bool { return r.key.Equal(k.terms[id]) && such(r.ruling) })
-}
-
-func (k *Keys) restsOnFallenRuling(id packet.Term) bool {
-	return k.reliesOn(id, func(ruling signature) bool { return !k.stands(ruling) })
-}
-
-// sources lists the terms whose updates a term's own post has said that it recovers.
-func (k *Keys) sources(id packet.Term) (terms []packet.Term) {
-	for _, a := range k.adoptions[id] {
-		if a.key.Equal(k.terms[id]) {
-			terms = append(terms, a.source)
+// grounds lists what a term's own post has declared, and still counts.
+func (k *Keys) grounds(id packet.Term) (all []ground) {
+	for _, d := range k.declarations[id] {
+		if d.signer.Equal(k.terms[id]) && !slices.Contains(k.unrepeated[id], d.ground) {
+			all = append(all, d.ground)
 		}
 	}
-	return terms
+	return all
+}
+
+// findUnrepeated takes every term, the oldest first. It goes backwards, since an heir's own word may be a thief's.
+func (k *Keys) findUnrepeated(terms []packet.Term) {
+	k.unrepeated = map[packet.Term][]ground{}
+	for i, id := range slices.Backward(terms) {
+		if k.declarations[id] == nil || !k.IsRevoked(k.terms[id]) {
+			continue
+		}
+		if heirs := k.heirs(id, terms[i+1:]); heirs != nil {
+			k.unrepeated[id] = slices.DeleteFunc(k.grounds(id), func(g ground) bool { return k.anyRestsOn(heirs, g) })
+		}
+	}
+}
+
+// heirs lists other keys' sound terms that build on a term, in the newest history that does.
+func (k *Keys) heirs(id packet.Term, later []packet.Term) (heirs []packet.Term) {
+	for _, last := range slices.Backward(later) {
+		if k.standings[last] != sound || !k.tree.Find(last).IsOrFollows(id) {
+			continue
+		}
+		for term := range k.tree.Find(last).Line {
+			if term.Term.After(id) && k.standings[term.Term] == sound && !k.terms[term.Term].Equal(k.terms[id]) {
+				heirs = append(heirs, term.Term)
+			}
+		}
+		break
+	}
+	return heirs
+}
+
+func (k *Keys) anyRestsOn(terms []packet.Term, g ground) bool {
+	return slices.ContainsFunc(terms, func(id packet.Term) bool { return slices.Contains(k.grounds(id), g) })
+}
+
+func (k *Keys) hasFallen(g ground) bool {
+	if g.isRuling() {
+		return !k.stands(g.signature())
+	}
+	return k.standings[g.source] == ended
+}
+
+// isKnown is false of a ground that a thief has made up, so as to make it fall later.
+func (k *Keys) isKnown(g ground) bool {
+	if g.isRuling() {
+		return slices.ContainsFunc(k.rulings, func(r ruling) bool { return r.ground() == g })
+	}
+	return k.opened[g.source]
+}
+
+func (r ruling) ground() ground {
+	return ground{by: r.by.ID, key: [ed25519.PublicKeySize]byte(r.by.SignKey), ruling: r.digest}
 }
 
 // SignAdoption returns the fact that must go out before a term of this node's own recovers an update from
 // another. It is nil if that has been said, or if the term's own key has admitted the update, as it could publish any.
 func (k *Keys) SignAdoption(term, source packet.Term) []byte {
-	var fact message.Fields = message.Adoption{Term: term, Source: source}
+	g := ground{source: source}
 	if k.standings[source] != sound {
 		r, ruled := k.standingRuling(source)
-		if !ruled || r.by.SignKey.Equal(k.terms[term]) || k.reliesOn(term, func(named signature) bool { return named.digest == r.digest }) {
+		if !ruled || r.by.SignKey.Equal(k.terms[term]) {
 			return nil
 		}
-		fact = message.Reliance{Term: term, By: r.by.ID, Key: [ed25519.PublicKeySize]byte(r.by.SignKey), Ruling: r.digest}
-	} else if slices.Contains(k.sources(term), source) {
+		g = r.ground()
+	}
+	if slices.Contains(k.grounds(term), g) {
 		return nil
 	}
+	return k.declare(term, g)
+}
+
+// SignInheritance returns the facts that must go out before a term of this node's own is opened on parent.
+func (k *Keys) SignInheritance(term, parent packet.Term) (facts [][]byte) {
+	said := k.grounds(term)
+	for ancestor := range k.tree.Find(parent).Line {
+		for _, g := range k.grounds(ancestor.Term) {
+			if !slices.Contains(said, g) && k.isKnown(g) && !k.terms[ancestor.Term].Equal(k.terms[term]) {
+				facts = append(facts, k.declare(term, g))
+			}
+			said = append(said, g)
+		}
+	}
+	return facts
+}
+
+func (k *Keys) declare(term packet.Term, g ground) []byte {
 	var appointment []byte
 	if k.terms[term].Equal(k.me.SignKey) {
 		appointment = k.Appointment
 	}
-	return k.SignAsPost(term, fact, appointment)
+	return k.SignAsPost(term, g.factOf(term), appointment)
 }

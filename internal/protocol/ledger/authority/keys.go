@@ -40,8 +40,9 @@ type Keys struct {
 	revokedNumbers map[site.ID]bool
 	rulings        []ruling
 	closures       map[string][]closure // by the revoked key
-	adoptions      map[packet.Term][]adoption
-	reliances      map[packet.Term][]reliance
+	declarations   map[packet.Term][]declaration
+	// unrepeated has what review has found that a revoked key alone says of a term.
+	unrepeated map[packet.Term][]ground
 }
 
 // bid is a ballot or an opening, and the key that signed it.
@@ -57,8 +58,7 @@ func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 	k := &Keys{
 		me: me, notary: notary, tree: tree,
 		terms: map[packet.Term]ed25519.PublicKey{}, opened: map[packet.Term]bool{}, closures: map[string][]closure{},
-		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{}, adoptions: map[packet.Term][]adoption{},
-		reliances: map[packet.Term][]reliance{},
+		revoked: map[string][]site.Revocation{}, revokedNumbers: map[site.ID]bool{}, declarations: map[packet.Term][]declaration{},
 	}
 	if me.IsPost() {
 		k.Appointment = me.Post.Appointment
@@ -88,10 +88,10 @@ func (k *Keys) Apply(raw []byte) bool {
 		return k.addClosure(heard, tail, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Adoption](raw); ok {
-		return k.addAdoption(heard, appointment, raw)
+		return k.addDeclaration(heard.Term, ground{source: heard.Source}, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Reliance](raw); ok {
-		return k.addReliance(heard, appointment, raw)
+		return k.addDeclaration(heard.Term, ground{by: heard.By, key: heard.Key, ruling: heard.Ruling}, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Muster](raw); ok {
 		return k.addMuster(heard, appointment, raw)

@@ -78,6 +78,11 @@ func (a *annals) draw(random *rand.Rand) {
 		a.terms = append(a.terms, o)
 		a.sign(o.Holder, message.Ballot{Term: o.Term, Holder: o.Holder})
 		a.sign(o.Holder, o)
+		for _, ancestor := range a.line(o.Parent) {
+			if source, adopted := a.sources[ancestor.Term]; adopted && ancestor.Holder != o.Holder {
+				a.sign(o.Holder, message.Adoption{Term: o.Term, Source: source})
+			}
+		}
 		if i > 0 && random.IntN(3) == 0 {
 			a.sources[o.Term] = a.terms[random.IntN(i)].Term
 			a.sign(o.Holder, message.Adoption{Term: o.Term, Source: a.sources[o.Term]})

@@ -77,10 +77,10 @@ func (k *Keys) review() {
 			k.standings[id] = max(k.standings[id], j.standingOf(id))
 		}
 	}
-	hasEnded := func(id packet.Term) bool { return k.standings[id] == ended }
+	k.findUnrepeated(terms)
 	for _, id := range terms {
 		term := k.tree.Find(id)
-		tainted[id] = hasEnded(id) || slices.ContainsFunc(k.sources(id), hasEnded) || k.restsOnFallenRuling(id) || term != nil && tainted[term.Parent]
+		tainted[id] = k.standings[id] == ended || slices.ContainsFunc(k.grounds(id), k.hasFallen) || term != nil && tainted[term.Parent]
 		if tainted[id] || k.Ended(id) {
 			k.void[id] = true
 		}
@@ -163,8 +163,10 @@ func (k *Keys) KnownTerms(key ed25519.PublicKey) (known []packet.Term) {
 		name(term.Term)
 	}
 	for term := range k.tree.Newest().Line {
-		for _, source := range k.sources(term.Term) {
-			name(source)
+		for _, g := range k.grounds(term.Term) {
+			if !g.isRuling() {
+				name(g.source)
+			}
 		}
 	}
 	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(k.opened), packet.Term.Compare)) {

@@ -59,6 +59,9 @@ func (e *Election) startOpening(now time.Duration, first uint64) {
 		e.log.Withdraw(now, first, math.MaxUint64)
 	}
 	p.opening, p.For = o, "its disk"
+	for _, fact := range e.keys.SignInheritance(o.Term, o.Parent) {
+		e.node.Learn(now, fact)
+	}
 	e.continueOpening(now, p)
 }
 
