@@ -49,7 +49,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
-## Fixed: 361
+## Fixed: 362
 
 | Kind | Bug |
 | --- | --- |
@@ -265,6 +265,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
+| wrong | [The simulator judged the record before a node was due to mend a state file](run-ends-before-a-cut-file-is-mended.md) |
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |

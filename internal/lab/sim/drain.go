@@ -17,6 +17,7 @@ const (
 // drain decides when a run is over.
 type drain struct {
 	lastProgress time.Duration // the last whole second in which anything was accepted or delivered
+	mendedBy     time.Duration // when a running node must have saved again the last state file that was cut
 }
 
 func (s *Sim) drained() bool {
@@ -24,7 +25,7 @@ func (s *Sim) drained() bool {
 	if len(events) > 0 {
 		end = max(end, events[len(events)-1].At)
 	}
-	if s.now <= end || len(s.actions) > 0 {
+	if s.now <= max(end, s.drain.mendedBy) || len(s.actions) > 0 {
 		return false
 	}
 	still := s.now - s.drain.lastProgress

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"tidecast/internal/lab/record"
 	"tidecast/internal/protocol/store"
 )
+
+// mendTime is the 10 s in which a node is promised to read back its state files, and a second to save one.
+const mendTime = 11 * time.Second
 
 // FailReads has fault decide each read of a node's disk. nil mends it.
 func (s *Sim) FailReads(node int, fault func() error) { s.hosts[node].disk.readFault = fault }
@@ -32,6 +36,9 @@ func (s *Sim) CutFile(node int, place, share float64) (err error) {
 	h.record(record.Rotted, "")
 	if place < 1 && name == names[len(names)-1] || name == store.ValueFile("ledger") {
 		h.record(record.Shortened, "")
+	}
+	if strings.HasSuffix(name, store.ValueFile("")) {
+		s.drain.mendedBy = s.now + mendTime
 	}
 	h.damage(func() {
 		if share == 0 {
