@@ -45,8 +45,8 @@ var bugs = []struct {
 		" || term != nil && tainted[term.Parent]", " || term != nil && false", "prefix", 3,
 	},
 	{
-		"a term that keeps what it recovered from a thief", "ledger/authority/revocations.go",
-		"slices.ContainsFunc(k.sources(id), hasEnded)", "false", "prefix", 3,
+		"a term that keeps what it recovered from a thief", "ledger/authority/adoptions.go",
+		"k.standings[g.source] == ended", "false", "prefix", 3,
 	},
 	{
 		"a rescue that takes a thief's updates from an honest term", "ledger/replica_withheld.go",
