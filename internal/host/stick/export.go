@@ -133,12 +133,8 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	}
 	defer func() { err = errors.Join(err, stick.Close(0)) }()
 	proofs := slices.Concat(m.Proofs, stick.View().Proofs(), s.proofs())
-	termBefore := stick.View().Term()
 	if err := stick.adopt(proofs); err != nil {
 		return result, err
-	}
-	if stick.View().Term() != termBefore {
-		m.Repaid = nil // the new term may not go on from the one that settled them
 	}
 	m.Proofs = append(stick.View().Facts(), ledger.BestMarks(proofs)...)
 	if err := m.save(value, &stick.disk); err != nil {
@@ -151,13 +147,8 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	view.Reread(s.view)
 	survey := view.Survey()
 	m.Finished, m.Packets, m.Branches = true, survey.Held, stretch.Join(append(m.Branches, view.Branches()...))
-	owed, repaid, isPost := s.view.Debts()
-	marked, _, _ := view.Debts() // by the marks of earlier exports
-	if m.Owed = stretch.Join(slices.Concat(m.Owed, owed, marked)); s.view.Term() == view.Term() {
-		m.Owed, m.Repaid = m.Owed.Minus(repaid), stretch.Join(append(m.Repaid, repaid...))
-		if isPost {
-			m.Short = 0
-		}
+	if claimed, isPost := s.view.Claims(); isPost && s.view.Term() == view.Term() {
+		m.Owed, m.Short = claimed, 0
 	}
 	if m.Unread == nil {
 		m.Unread = map[site.ID]stretch.Set{}

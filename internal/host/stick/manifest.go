@@ -24,8 +24,8 @@ type manifest struct {
 	Packets  uint64
 
 	Site [16]byte
-	// Branches is all that was ever put on the stick's shelf. Owed and Repaid add up the exported nodes' debts.Accounts.
-	Branches, Owed, Repaid stretch.Set
+	// Branches is all that was ever put on the stick's shelf. Owed is what holders had claimed, and the post had yet to publish again.
+	Branches, Owed stretch.Set
 	// Short is the fewest packets that can be the whole record, after an export from a node that could not save what it had.
 	Short uint64
 	// Unread is the packets of branches that each node had and did not give, at its latest export.

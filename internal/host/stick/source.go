@@ -21,7 +21,7 @@ import (
 type Source struct {
 	ledger *ledger.Ledger
 	view   ledger.View
-	// manifest is an export's. For a node it has only Owed, Repaid and Short.
+	// manifest is an export's. For a node it has only Owed and Short.
 	manifest manifest
 	// faults are why it may hold or know less than it did.
 	faults []error
@@ -44,7 +44,7 @@ func OpenNode(config ledger.Config) (*Source, error) {
 	if _, state, err := store.OpenValue(config.FS, readOnly{}, "ledger"); err == nil && state == nil && !s.view.Term().IsZero() {
 		s.faults = append(s.faults, errors.New("ledger.state is missing"))
 	}
-	s.manifest.Owed, s.manifest.Repaid, _ = s.view.Debts()
+	s.manifest.Owed, _ = s.view.Claims()
 	s.shelved = s.view.Shelved()
 	return s, nil
 }
@@ -166,10 +166,10 @@ func (s *Source) owed() error {
 		return errors.New("the node had delivered updates that it could not save, as on a read-only or failing disk: export another node to the stick")
 	}
 	unread := slices.Concat(append(slices.Collect(maps.Values(s.manifest.Unread)), s.shelved)...)
-	if count := s.view.Outside(stretch.Join(unread).Minus(s.view.Branches())).Count(); count > 0 {
+	if count := s.view.Outstanding(unread, s.view.Branches()); count > 0 {
 		return fmt.Errorf("%w, in up to %d packets: export that node again, or another that holds the branch", errUnreadBranch, count)
 	}
-	if count := s.view.Unpaid(s.manifest.Owed, slices.Concat(s.manifest.Repaid, s.view.Branches())); count > 0 {
+	if count := s.view.Owed(s.manifest.Owed, s.view.Branches()); count > 0 {
 		return fmt.Errorf("the post had yet to publish again up to %d packets of a stranded branch: bring its tablets into reach, "+
 			"wait until the post's status has no Stranded line or warning, and export the post again", count)
 	}

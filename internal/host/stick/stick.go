@@ -115,7 +115,9 @@ func (r *receiver) copy(ctx context.Context, source ledger.View, proofs [][]byte
 		held, added, seedErr := r.Seed(0, block)
 		r.noteOffered(block)
 		offered := len(slices.DeleteFunc(block.Packets, func(raw []byte) bool { return raw == nil }))
-		r.refused, r.added = r.refused+uint64(offered-held), r.added+uint64(added)
+		if r.added += uint64(added); offered > held && !r.View().IsRepaid(stretch.Stretch{Branch: block.Term, From: block.Start, To: r.offered[len(r.offered)-1].To}) {
+			r.refused += uint64(offered - held)
+		}
 		r.disk.finish()
 		_, diskErr := r.Shelve(0)
 		if err = cmp.Or(seedErr, diskErr, context.Cause(ctx)); err != nil {

@@ -16,7 +16,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	l.neighbours, l.byPort[port] = append(l.neighbours, n), n
 	l.tell(n, 0, message.Encode(message.Hello{Facts: l.facts.sum}, nil), control.Now)
 	l.tellSightings(n)
-	l.tellAccount(n)
+	l.tellDebts(n)
 	l.spreadMark(control.Now)
 	l.greetHistory(now, n)
 	if roll := l.history.plan.Greeting(); roll != nil {
@@ -60,8 +60,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardHello(from, raw)
 	case message.KindSighting:
 		l.heardSighting(from, raw)
-	case message.KindAccount:
-		l.heardAccount(now, from, raw)
+	case message.KindDebt:
+		l.heardDebt(now, from, raw)
 	case message.KindDuty:
 		if l.witness.HeardDuty(port, raw) {
 			l.assignDuties(now)

@@ -33,7 +33,8 @@ type post struct {
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
 
-	wasConfirmed bool // ever, in this term
+	wasConfirmed bool   // ever, in this term
+	repaidAt     uint32 // the round of claims
 }
 
 func (h host) Lead(now time.Duration, opened election.Opened) {

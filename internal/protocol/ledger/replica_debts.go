@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -10,90 +11,95 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
-// account makes a change to the node's debts, saves it if it is news, and tells the neighbours.
-func (l *replica) account(now time.Duration, change func(*debts.Account)) {
-	before := l.state.Account
-	if change(&l.state.Account); !l.state.Equal(before) {
+// mostEarlyDebts bounds those that are kept from one neighbour, for terms that the node has yet to hear of.
+const mostEarlyDebts = 64
+
+// outstanding is the part of some packets that is neither in the history nor repaid.
+func (l *replica) outstanding(set stretch.Set) stretch.Set {
+	return View{l: l}.Outside(debts.ByMaker(&l.facts.terms, set).Minus(l.keys.Repaid()))
+}
+
+// oweMark keeps and passes on the mark of a term that the node has left behind, if it covers more that is outstanding.
+// It reports false if the node cannot tell yet.
+func (l *replica) oweMark(now time.Duration, from *neighbour, raw []byte) (judged bool) {
+	m, _, ok := message.Decode[message.Mark](raw)
+	covers := stretch.Stretch{Branch: m.Term, To: m.Packets}
+	switch {
+	case !ok:
+	case l.term == nil || l.facts.terms.Find(m.Term) == nil || m.Term.After(l.term.Term) && !l.keys.Void(m.Term):
+		return false
+	case l.reachIn(l.term, m.Term, m.Packets) == m.Packets || l.state.Marked().Covers(covers):
+	case len(l.outstanding(stretch.Set{covers})) > 0 && l.keys.SignedByPost(m.Term, raw):
+		l.state.Keep(raw)
 		l.state.stale = true
 		l.choresBy(now)
+		l.tellOthers(from, m.Term.Nonce, message.Encode(message.Debt{}, raw), control.Soon)
 	}
+	return true
+}
+
+func (l *replica) heardDebt(now time.Duration, from *neighbour, raw []byte) {
+	if _, mark, ok := message.Decode[message.Debt](raw); ok && !l.oweMark(now, from, mark) && len(from.debts) < mostEarlyDebts {
+		from.debts = append(from.debts, bytes.Clone(mark))
+	}
+}
+
+// reviewDebts is for new facts.
+func (l *replica) reviewDebts(now time.Duration) {
 	for _, n := range l.neighbours {
-		l.tellAccount(n)
+		n.debts = slices.DeleteFunc(n.debts, func(mark []byte) bool { return l.oweMark(now, n, mark) })
 	}
+	l.state.Forget(func(s stretch.Stretch) bool { return len(l.outstanding(stretch.Set{s})) == 0 })
 }
 
-func (l *replica) tellAccount(to *neighbour) {
-	raw, empty := l.state.Message(to.account)
-	if empty && to.toldAccount == nil || bytes.Equal(raw, to.toldAccount) {
-		return
-	}
-	if l.tell(to, 0, raw, control.Soon); empty {
-		raw = nil
-	}
-	to.toldAccount = raw
-}
-
-func (l *replica) owe(now time.Duration, owed, repaid stretch.Set) {
-	l.account(now, func(a *debts.Account) { a.Add(&l.facts.terms, owed, repaid) })
-}
-
-// heardAccount keeps the message, which counts for more once this node is in its term.
-func (l *replica) heardAccount(now time.Duration, from *neighbour, raw []byte) {
-	from.account = append(from.account[:0], raw...)
-	l.account(now, func(a *debts.Account) { a.Hear(&l.facts.terms, raw) })
-}
-
-// enterAccount is for a new term, while the node still has the mark of the last.
-func (l *replica) enterAccount(now time.Duration) {
-	l.account(now, func(a *debts.Account) {
-		a.Enter(&l.facts.terms, l.term)
-		for _, n := range l.neighbours {
-			a.Hear(&l.facts.terms, n.account)
-		}
-	})
-	l.oweMark(now, l.mark.Mark, l.state.Mark)
-}
-
-// oweMark notes what another term's mark covers beyond the fork, since that was accepted.
-func (l *replica) oweMark(now time.Duration, m message.Mark, raw []byte) {
-	beyond := stretch.Stretch{Branch: m.Term, From: l.reachIn(l.term, m.Term, m.Packets), To: m.Packets}
-	if l.term == nil || !beyond.Valid() || l.facts.terms.Find(m.Term) == nil {
-		return
-	}
-	if set := (stretch.Set{beyond}); !l.state.Covers(&l.facts.terms, set) && l.keys.SignedByPost(m.Term, raw) {
-		l.owe(now, set, nil)
+func (l *replica) tellDebts(to *neighbour) {
+	for _, raw := range l.state.Marks {
+		m, _, _ := message.Decode[message.Mark](raw)
+		l.tell(to, m.Term.Nonce, message.Encode(message.Debt{}, raw), control.Soon)
 	}
 }
 
 // noteDebts repays what the post has published, and keeps what is claimed, since its holder may have no mark for it.
 func (p *post) noteDebts(now time.Duration) {
-	l, claimed, published := p.l, p.l.shelf.Claims.Claimed, p.rescuer.Published()
-	if len(claimed)+len(published)+len(l.state.Claimed) == 0 {
-		l.state.ClaimedAmid = l.keys.Revocations()
-		return
+	l, claims, open := p.l, p.l.shelf.Claims, p.rescuer.Stranded() > 0
+	// Every node keeps each repayment for good, so there is one only for each settlement and for the end.
+	if !open || claims.Latest.Count != p.repaidAt {
+		p.repaidAt = claims.Latest.Count
+		// A withheld packet is not repaid, since a ruling may yet admit it.
+		for _, s := range l.outstanding(debts.Admitted(&l.facts.terms, p.rescuer.Published())) {
+			l.learn(now, nil, l.keys.SignRepayment(l.term.Term, s))
+		}
 	}
-	view := l.View()
-	l.account(now, func(a *debts.Account) {
-		a.Add(&l.facts.terms, nil, view.Outside(published))
-		a.Claim(&l.facts.terms, view.Outside(claimed), p.rescuer.Stranded() > 0, l.keys.Revocations())
-	})
+	var repaid stretch.Set
+	if len(l.state.Claimed) > 0 {
+		repaid = l.keys.Repaid()
+	}
+	if l.state.Claim(debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations()) {
+		l.saveState(nil)
+	}
 }
 
-// Debts lists the stranded packets that the node knows to be owed to the stream, and to have been published again.
-// isPost says that it opened the term.
-func (v View) Debts() (owed, repaid stretch.Set, isPost bool) {
-	owed, repaid = v.l.state.Sets(v.l.keys.Revocations())
-	return owed, repaid, v.l.election.OpenedHere()
+// Claims lists the stranded packets that holders have told this node of, as a post. isPost says that it opened the term.
+func (v View) Claims() (claimed stretch.Set, isPost bool) {
+	return v.l.state.Claims(v.l.keys.Revocations()), v.l.election.OpenedHere()
 }
 
-// Unpaid counts those of some owed packets that are not in the history, not withheld, and not among others that are at hand.
-func (v View) Unpaid(owed, atHand stretch.Set) uint64 {
-	terms := &v.l.facts.terms
-	return v.Outside(debts.Admitted(terms, owed).Minus(debts.ByMaker(terms, atHand))).Count()
+// Outstanding counts those of some packets that are not in the history, not repaid, and not among others that are at hand.
+func (v View) Outstanding(set, atHand stretch.Set) uint64 {
+	return v.l.outstanding(set).Minus(debts.ByMaker(&v.l.facts.terms, atHand)).Count()
+}
+
+// IsRepaid reports that some packets are of a branch, and that all of them which are not in the history have been published again.
+func (v View) IsRepaid(s stretch.Stretch) bool {
+	return len(v.Outside(stretch.Set{s})) > 0 && len(v.l.outstanding(stretch.Set{s})) == 0
+}
+
+// Owed is Outstanding, for all that the node knows to be owed and for some claims. It leaves out what is withheld.
+func (v View) Owed(claimed, atHand stretch.Set) uint64 {
+	return v.Outstanding(debts.Admitted(&v.l.facts.terms, slices.Concat(v.l.state.Marked(), v.l.keys.Ruled(), claimed)), atHand)
 }
 
 // Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.
 func (l *Ledger) Unclaimed() uint64 {
-	owed, _ := l.state.Sets(l.keys.Revocations())
-	return l.View().Unpaid(owed, l.shelf.Claims.Claimed)
+	return View{l: &l.replica}.Owed(l.state.Claims(l.keys.Revocations()), l.shelf.Claims.Claimed)
 }

@@ -4,14 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
 func (m *mesh) owed(id int) uint64 {
 	view := m.nodes[id].ledger.View()
-	owed, _, _ := view.Debts()
-	return view.Unpaid(owed, nil)
+	claimed, _ := view.Claims()
+	return view.Owed(claimed, nil)
 }
 
 func (m *mesh) expectOwed(packets uint64, ids ...int) {
@@ -147,10 +148,7 @@ func TestAClaimOutlastsItsHolderAtThePost(t *testing.T) {
 	m, _, packets := strandWest(t)
 	m.partition(3, 4, 5)
 	for _, n := range m.nodes[3:] { // as for a branch that an earlier release stranded
-		n.ledger.state.Owed = nil
-		for _, peer := range n.ledger.neighbours {
-			peer.account = nil
-		}
+		n.ledger.state.Marks = nil
 	}
 	m.run(time.Minute)
 	m.restart(5)
@@ -175,4 +173,13 @@ func TestAnyNumberOfBranchesAreRepaid(t *testing.T) {
 		m.run(20 * time.Second)
 		m.expectOwed(0, 0, 1, 2, 3, 4, 5)
 	}
+}
+
+func TestATabletCanMakeUpNeitherADebtNorARepayment(t *testing.T) {
+	m, _, packets := strandWest(t)
+	liar, branch := m.nodes[3].ledger, m.nodes[5].ledger.term.Parent
+	liar.tellOthers(nil, 0, message.Encode(message.Debt{}, liar.keys.Sign(message.Mark{Term: branch, Packets: 5000}, nil)), control.Now)
+	liar.tellOthers(nil, 0, liar.keys.Sign(message.Repayment{Term: liar.term.Term, Branch: branch, To: 5000}, nil), control.Now)
+	m.run(5 * time.Second)
+	m.expectOwed(packets, 4, 5)
 }

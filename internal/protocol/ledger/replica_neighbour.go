@@ -18,8 +18,8 @@ type neighbour struct {
 	marked uint64
 	// mark is its newest, which may count for more once this node knows more.
 	mark []byte
-	// account is the last that it told of its debts, and toldAccount the last that it was told, unless that was empty.
-	account, toldAccount []byte
+	// debts has the marks of branches that it has told of, and that this node cannot judge yet.
+	debts [][]byte
 }
 
 func (n *neighbour) peer() quorum.Peer { return quorum.Peer{Port: n.port, ID: n.id, Key: n.key} }

@@ -48,8 +48,10 @@ func (v View) AsOf(earlier View) View {
 // Facts returns the signed statements that say which history this is.
 func (v View) Facts() [][]byte { return slices.Clone(v.l.facts.all) }
 
-// Proofs returns what another node needs to trust these packets: the facts, and last the mark.
-func (v View) Proofs() [][]byte { return append(v.Facts(), slices.Clone(v.mark)) }
+// Proofs returns what another node needs to trust these packets: the facts, the marks of branches, and last its own.
+func (v View) Proofs() [][]byte {
+	return slices.Concat(v.l.facts.all, v.l.state.Marks, [][]byte{slices.Clone(v.mark)})
+}
 
 // BestMarks picks out of some proofs the furthest mark of each term. One that has lost may stand again.
 func BestMarks(proofs [][]byte) (best [][]byte) {

@@ -12,7 +12,6 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
-	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // A revoked key's term may be a thief's, or a good spare's that was out of reach when its key ended. So its
@@ -84,7 +83,6 @@ func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
 			next.Packets, next.Updates = max(last.Packets, seen.Packets), max(last.Updates, seen.Updates)
 		}
 		l.learn(now, nil, l.keys.Sign(next, l.keys.Appointment))
-		l.owe(now, stretch.Set{}.With(stretch.Stretch{Branch: term.Term, From: term.First, To: next.Packets}), nil)
 	}
 	return nil
 }

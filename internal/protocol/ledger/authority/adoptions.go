@@ -146,10 +146,13 @@ func (k *Keys) SignInheritance(term, parent packet.Term) (facts [][]byte) {
 	return facts
 }
 
-func (k *Keys) declare(term packet.Term, g ground) []byte {
+func (k *Keys) declare(term packet.Term, g ground) []byte { return k.signFact(term, g.factOf(term)) }
+
+// signFact signs as the post of a term, with what another node needs to check that before it knows the term.
+func (k *Keys) signFact(term packet.Term, fact message.Fields) []byte {
 	var appointment []byte
 	if k.terms[term].Equal(k.me.SignKey) {
 		appointment = k.Appointment
 	}
-	return k.SignAsPost(term, g.factOf(term), appointment)
+	return k.SignAsPost(term, fact, appointment)
 }

@@ -43,6 +43,7 @@ type Keys struct {
 	declarations   map[packet.Term][]declaration
 	// unrepeated has what review has found that a revoked key alone says of a term.
 	unrepeated map[packet.Term][]ground
+	repayments []repayment
 }
 
 // bid is a ballot or an opening, and the key that signed it.
@@ -92,6 +93,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, appointment, ok := message.Decode[message.Reliance](raw); ok {
 		return k.addDeclaration(heard.Term, ground{by: heard.By, key: heard.Key, ruling: heard.Ruling}, appointment, raw)
+	}
+	if heard, appointment, ok := message.Decode[message.Repayment](raw); ok {
+		return k.addRepayment(heard, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Muster](raw); ok {
 		return k.addMuster(heard, appointment, raw)

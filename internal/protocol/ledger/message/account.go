@@ -2,14 +2,21 @@ package message
 
 import "tidecast/internal/base/packet"
 
-// KindAccount is told to neighbours, and is not signed.
-const KindAccount Kind = 96
+const (
+	// KindDebt is told to neighbours.
+	KindDebt Kind = iota + 96
+	// KindRepayment is a fact.
+	KindRepayment
+)
 
-// Account says which stranded packets are still to be published again, in the first Owed bytes of its tail.
-// The rest lists those that have been, as of Term.
-type Account struct {
-	Term packet.Term
-	Owed uint16
+// Debt has no fields. Its tail is the Mark of a stranded branch that has yet to be published again.
+type Debt struct{}
+
+// Repayment says that the post of Term has published again all that is in some packets, which Branch made. It has a Ballot's tail and signature.
+type Repayment struct {
+	Term, Branch packet.Term
+	From, To     uint64
 }
 
-func (Account) Kind() Kind { return KindAccount }
+func (Debt) Kind() Kind      { return KindDebt }
+func (Repayment) Kind() Kind { return KindRepayment }

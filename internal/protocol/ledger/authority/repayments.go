@@ -1,0 +1,48 @@
+package authority
+
+import (
+	"crypto/ed25519"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+type repayment struct {
+	message.Repayment
+	key ed25519.PublicKey
+}
+
+func (k *Keys) addRepayment(heard message.Repayment, appointment, raw []byte) bool {
+	by, ok := k.signer(appointment, raw)
+	if ok {
+		k.repayments = append(k.repayments, repayment{heard, by.Key})
+	}
+	return ok
+}
+
+// Repaid lists the stranded packets that a post has published again. If its term is stranded in turn, that term's mark owes them.
+// A void term's word counts only where the stream goes on from it.
+func (k *Keys) Repaid() (repaid stretch.Set) {
+	for _, r := range k.repayments {
+		if r.key.Equal(k.terms[r.Term]) && (!k.Void(r.Term) || k.tree.Newest().IsOrFollows(r.Term)) {
+			repaid = repaid.With(stretch.Stretch{Branch: r.Branch, From: r.From, To: r.To})
+		}
+	}
+	return repaid
+}
+
+// SignRepayment is for a term of this node's own.
+func (k *Keys) SignRepayment(term packet.Term, s stretch.Stretch) []byte {
+	return k.signFact(term, message.Repayment{Term: term, Branch: s.Branch, From: s.From, To: s.To})
+}
+
+// Ruled lists the withheld packets that the operator has asked to be published.
+func (k *Keys) Ruled() (ruled stretch.Set) {
+	for _, term := range k.Suspects() {
+		if r, _ := k.RulingOn(term.Term); r.Publish && r.Serial > 0 {
+			ruled = ruled.With(stretch.Stretch{Branch: term.Term, From: term.First, To: r.Packets})
+		}
+	}
+	return ruled
+}
