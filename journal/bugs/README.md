@@ -3,18 +3,26 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 23
+## Open: 33
 
 | Kind | Bug |
 | --- | --- |
+| loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
+| loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
+| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
+| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [A revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
+| wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
+| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
+| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
+| wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A post that could not read `ledger.state` at its start waits for every tablet, though its disk recovers](unread-record-keeps-a-post-waiting.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
@@ -29,25 +37,17 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
+| promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
+| promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 13
+## No fix possible: 3
 
 | Kind | Bug |
 | --- | --- |
-| loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
-| loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
-| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
-| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
-| wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
-| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
-| wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
-| promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
-| promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 
 ## Fixed: 362
 

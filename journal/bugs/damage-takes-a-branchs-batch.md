@@ -1,5 +1,5 @@
 # A packet that is damaged on every disk takes its batch from a branch
-- State: no fix possible
+- State: open
 - Kind: loss
 - Case: its test
 - Found by: review
@@ -9,3 +9,5 @@ The updates in a packet that no disk has whole are gone, and so are those that w
 
 In a branch, the rest of that packet's batch is not published either. One signature covers the batch, and cannot be checked without all of it. The new post would have only the holder's word, and a stolen tablet could
 then publish anything by blanking one packet. The holder keeps the block, in case another has the packet. Signing every packet would end this for new packets only, at 64 bytes and a check for each.
+
+**Why it is open.** A second reader did not find it shown that no fix is possible. A hash or signature for each packet would keep the rest of the batch.

@@ -1,5 +1,5 @@
 # A post with an old roster misses members that nobody in reach has heard of
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: none
 - Found by: review
@@ -10,3 +10,5 @@ A post is rebuilt from keys that are older than two tablets. All the others answ
 Its disk, and every message that it hears, are the same as on a site that never enrolled them. There it is promised to resume once every tablet has answered. [Where any tablet in reach has heard](old-roster-leaves-out-late-tablets.md), it waits.
 
 Nothing is lost: the late tablets' updates come back as a branch.
+
+**Why it is open.** A second reader did not find it shown that no fix is possible. Late tablets could become witnesses only once an older one has saved the new roster.

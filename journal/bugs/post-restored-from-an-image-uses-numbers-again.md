@@ -1,5 +1,5 @@
 # A post that is restored from a disk image gives out used numbers
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: K16
 - Found by: review
@@ -9,3 +9,5 @@ An image of the whole disk, started among tablets that know nothing newer, has t
 A backup on a file system with no birth times is such an image. [Other backups are noticed](restored-post-uses-numbers-again.md).
 
 Nothing is lost: the two histories meet as a branch, and readers are told.
+
+**Why it is open.** A second reader did not find it shown that no fix is possible. It is shown for images, and not for file systems with no birth times.

@@ -1,5 +1,5 @@
 # A post that is copied again from the key stick can start again at 1
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: `leads/rebuilt-post-starts-again-at-one`, K16
 - Found by: an independent tester (a model)
@@ -14,3 +14,5 @@ site whose post starts with two of five tablets never accepts: `record/post-with
 numbers, so no rule passes both. A large site is switched on a few tablets at a time, so nearly every one would need `promote` at its first start, which gives the overlap away again. It was not kept.
 
 **Meanwhile.** Rebuild a post without `log`, and it waits. If this does happen, no update is lost: when the two sides meet, one becomes a branch and is published again.
+
+**Why it is open.** A second reader did not find it shown that no fix is possible. A fix exists, and costs every large site a `promote` at its first start.

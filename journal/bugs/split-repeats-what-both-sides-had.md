@@ -1,5 +1,5 @@
 # What both sides of a split have published comes again when it heals
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: `connectors/split-repeats-what-both-sides-had`
 - Found by: review
@@ -11,3 +11,5 @@
 and publishing it repeats it in the first, since an accepted update must be recovered. MQTT's confirmation and the mesh's acceptance cannot be made one step.
 
 **Cost.** None, since nothing changed. The second copy is marked as recovered, with its first place, so it replaces nothing newer.
+
+**Why it is open.** A second reader did not find it shown that no fix is possible. The argument holds for MQTT. CoT events have a uid and a time, by which a rescue could tell them.

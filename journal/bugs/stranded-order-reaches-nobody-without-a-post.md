@@ -1,5 +1,5 @@
 # A stranded update reaches nobody while the site has no post
-- State: no fix possible
+- State: open
 - Kind: loss
 - Case: `leads/stranded-order-reaches-nobody-without-a-post`, K10
 - Found by: an independent tester (a model)
@@ -16,3 +16,5 @@
 | Holders stay on their branch until they hear a live post | The west would go on delivering the order, but the east would still not get it. |
 
 The test pins what does hold: the old post says that it is fenced and has a branch, and one promotion brings everything back.
+
+**Why it is open.** A second reader did not find it shown that no fix is possible. The entry weighs options, and does not show that none could work.

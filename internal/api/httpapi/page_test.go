@@ -29,10 +29,13 @@ func TestThePageShowsARealSiteAndThenThatThePostIsGone(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.Start(t, 4)
 	post := mesh.Nodes[0]
-	post.Stop()
-	mesh.Nodes[3].Stop()
+	for _, node := range mesh.Nodes { // a tablet that ran on could still hand the post a last report of tablet-3
+		node.Stop()
+	}
 	post.Token = "a-token-of-some-length"
-	mesh.StartNode(0)
+	for node := range 3 {
+		mesh.StartNode(node)
+	}
 	tab := browsertest.Open(t, "http://anyone:"+post.Token+"@"+post.HTTP)
 	if err := post.PublishStream(meshtest.Context(t), tidecast.Stream{Bodies: meshtest.Bodies(t.Context(), 1, 100, 100)}); err != nil {
 		t.Fatal(err)
