@@ -53,6 +53,25 @@ func repeatsIn(t *testing.T, what string, numbers []int, last, sources int) int 
 	return len(numbers) - last
 }
 
+// expectEachEventOnceOrReplaced wants each unit's events in order. A position that waits for a second
+// gives way to the next, so exactly as many may be missing as the bridges have said that they replaced.
+func expectEachEventOnceOrReplaced(t *testing.T, numbers []int, bridges ...*process) {
+	t.Helper()
+	latest, replaced := map[int]int{}, 0
+	for _, number := range numbers {
+		if number > count+1 || number <= latest[number%units] {
+			t.Fatalf("event %d came after %d", number, latest[number%units])
+		}
+		latest[number%units] = number
+	}
+	for _, bridge := range bridges {
+		replaced += slices.Max(append(numbersIn(bridge.printed.String(), `replaced a waiting position.*\((\d+) so far`), 0))
+	}
+	if t.Logf("%d positions were replaced", replaced); len(numbers)+replaced != count+1 {
+		t.Errorf("%d of %d events came", len(numbers), count+1)
+	}
+}
+
 // sendEvents is a sender that holds its events while its connection is down.
 func sendEvents(t *testing.T, address string, events []string) {
 	for began, sent := time.Now(), 0; sent < len(events) && time.Since(began) < patience; time.Sleep(gap) {
@@ -101,6 +120,7 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 	r, inAddress, outPort := startRow(t), newAddress(), portOf(newAddress())
 	mqtt := r.bridge("mqtt", "--broker", broker.address, "--topic", "gauges/#")
 	cotIn := r.bridge("cot-in", "--listen", inAddress)
+	firstCotIn := cotIn
 	cotOut := start(t, r.program, "bridge", "cot-out", "--state", r.state, "--node", r.far, "--port", outPort)
 	mapAddress := start(t, mapProgram, "--node", r.far, "--port", "0", "--state", filepath.Join(t.TempDir(), "map.json")).await(`http://\S+`)
 	tak, stream := start(t, "node", "testdata/tak/client.js", outPort), r.follow()
@@ -149,15 +169,15 @@ func TestReadingsAndEventsCrossThreeHopsToTheMapAndATAKClient(t *testing.T) {
 	eventually(t, "the last event", func() bool { return strings.Contains(stream.String(), fmt.Sprintf(">%d x", count+1)) })
 
 	t.Logf("killing the MQTT bridge repeated %d readings", repeatsIn(t, "reading", numbersIn(stream.String(), readingPattern), count, 1))
-	if repeats := repeatsIn(t, "event", numbersIn(stream.String(), `>(\d+) x`), count+1, units); repeats > 0 {
-		t.Errorf("%d events came twice", repeats)
-	}
-	for unit := range units {
-		numbers := numbersIn(tak.printed.String(), fmt.Sprintf(`"boat-%d",.*"number":(\d+)`, unit))
-		if !slices.IsSorted(numbers) || len(numbers) == 0 || numbers[len(numbers)-1] <= count+1-units {
-			t.Errorf("the TAK client saw boat %d go back, or missed its latest: %v", unit, numbers)
+	for latest := count + 2 - units; latest <= count+1; latest++ {
+		eventually(t, "each boat's latest", func() bool { return strings.Contains(stream.String(), fmt.Sprintf(">%d x", latest)) })
+		tak.await(fmt.Sprintf(`"number":%d\}`, latest))
+		if numbers := numbersIn(tak.printed.String(), fmt.Sprintf(`"boat-%d",.*"number":(\d+)`, latest%units)); !slices.IsSorted(numbers) {
+			t.Errorf("the TAK client saw boat %d go back: %v", latest%units, numbers)
 		}
 	}
+	cotIn.stop(syscall.SIGTERM) // so that it gives its totals
+	expectEachEventOnceOrReplaced(t, numbersIn(stream.String(), `>(\d+) x`), firstCotIn, cotIn)
 	eventually(t, "both on the map", func() bool {
 		answer, err := http.Get(mapAddress + "changes")
 		if err != nil {
