@@ -1,11 +1,14 @@
 package bridges
 
 import (
+	"encoding/json"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -88,4 +91,44 @@ func TestAChangeOfTopicsRepeatsNothingAtABrokerWithOneSessionForAUser(t *testing
 	s.stopWithSaved(s.with(flags), "gauges/4", 1, 10)
 	s.with(flags + " --topic boats/#")
 	s.expectOnce("gauges/4", 10)
+}
+
+func TestWhatLayInAPausedBridgesSocketIsNotStampedAsNew(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	bridge := s.with("--topic #")
+	bridge.signal(syscall.SIGSTOP)
+	s.broker.sendLines("boat", "here\n", "-q", "0")
+	time.Sleep(apiwire.LeaseTime) // after which another bridge could have had newer ones
+	woken := time.Now().Truncate(time.Millisecond)
+	bridge.signal(syscall.SIGCONT)
+	s.awaitCount("\n", 1)
+	var reading struct{ Arrived time.Time }
+	if err := json.Unmarshal([]byte(s.stream.String()), &reading); err != nil || reading.Arrived.IsZero() || !reading.Arrived.Before(woken) {
+		t.Errorf("it woke at %v, and published %s; %v", woken, s.stream, err)
+	}
+}
+
+func TestARunThatNeverReachedItsBrokerDoublesNoReading(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic a --topic b --topic c").stop(syscall.SIGTERM)
+	s.broker.stop(syscall.SIGTERM)
+	unused := s.bridge("mqtt", strings.Fields("--topic a --topic b --topic c --topic d --broker "+s.broker.address)...)
+	unused.await("retrying")
+	unused.stop(syscall.SIGTERM)
+	s.broker.process = s.broker.again()
+	s.broker.await(" running")
+	for i, topic := range []string{"a", "b"} {
+		s.with("--topic " + topic).await("has been emptied")
+		eventually(t, "it to keep only its own two connections", func() bool {
+			said := s.broker.printed.String()
+			return strings.Count(said, "New client connected")-strings.Count(said, " disconnected.")-strings.Count(said, "closed its connection") == 2*(i+1)
+		})
+	}
+	s.broker.send("c", 1, 10)
+	s.with("--topic c --topic d")
+	s.expectOnce("c", 10)
 }

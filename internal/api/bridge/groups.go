@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"maps"
 	"regexp"
 	"slices"
 	"time"
@@ -127,10 +128,11 @@ func (w *groupWatch) search(ctx context.Context, s survey, withheld []*message) 
 		}
 		// Where the stream gives no bound, an equal event of any age could pass for a copy.
 		isCopy := func(m *message) bool {
-			return (m.Placed || m.After > 0) && u.Cursor.Seq > m.After || cmp.Or(e.Arrived, u.Time).After(m.Arrived.Add(-groupGrace))
+			inTime := (m.Placed || m.After > 0) && u.Cursor.Seq > m.After || cmp.Or(e.Arrived, u.Time).After(m.Arrived.Add(-groupGrace))
+			return inTime && u.Cursor.Compare(m.Follows) > 0
 		}
 		for _, key := range []uint64{keyOf(e), timelessKeyOf(e)} {
-			if i := slices.IndexFunc(byKey[key], isCopy); i >= 0 && w.account(u.Cursor) {
+			if i := slices.IndexFunc(byKey[key], isCopy); i >= 0 && w.account(byKey[key][i], u.Cursor) {
 				published, byKey[key] = append(published, byKey[key][i]), slices.Delete(byKey[key], i, i+1)
 			}
 		}
@@ -146,10 +148,25 @@ func hasConfirmed(post tidecast.Status, age time.Duration) bool {
 }
 
 // account reports false for an update that is this bridge's own, or has already stood for an event that it heard.
-func (w *groupWatch) account(update tidecast.Cursor) bool {
+func (w *groupWatch) account(m *message, update tidecast.Cursor) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.accounted.add(update)
+	return w.accountFor(m, update)
+}
+
+// accountFor notes that an update stands for an event. Equal ones that follow save that, so that a later run knows it too.
+func (o *outbox) accountFor(m *message, update tidecast.Cursor) (isNew bool) {
+	if !o.accounted.add(update) {
+		return false
+	}
+	o.lastEqual[m.Key] = update
+	for _, later := range o.queue.heldOf(m.Subject) {
+		if later.Key == m.Key && byArrival(m, later) < 0 {
+			later.Follows = update
+			o.touch(later)
+		}
+	}
+	return true
 }
 
 // recentCursors is a set that keeps at least the latest lookedAtUnplaced.
@@ -175,6 +192,7 @@ func (w *groupWatch) noteLook(s survey) (lapsed bool) {
 	if w.lookedAt = time.Now(); s.reader != nil && (s.post == nil || s.status.Accepting) {
 		w.counts = append(w.counts[max(len(w.counts)-looksBack, 0):], s.delivered)
 		w.heardAfter, w.isPlaced = slices.Min(w.counts), true
+		maps.DeleteFunc(w.lastEqual, func(_ uint64, update tidecast.Cursor) bool { return update.Seq < w.heardAfter })
 	}
 	return lapsed
 }
@@ -203,6 +221,7 @@ func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*message) {
 		}
 	}
 	w.leased = leased
+	slices.SortFunc(withheld, byArrival) // an update stands for the first of several equal events
 	return withheld
 }
 

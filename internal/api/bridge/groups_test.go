@@ -19,10 +19,13 @@ type hearer struct {
 	port *Port
 }
 
-func newHearer(t *testing.T, stream ...string) *hearer {
+func newHearer(t *testing.T, stream ...string) *hearer { return newHearerIn(newShed(t), stream...) }
+
+func newHearerIn(s *shed, stream ...string) *hearer {
+	t := s.t
 	h := &hearer{t: t, node: &scriptedNode{}, port: &Port{group: &net.UDPAddr{IP: net.IPv4(239, 2, 3, 1), Port: 6969}}}
 	h.node.keep(0, 1, append([]string{"first"}, stream...)...)
-	h.groupWatch = newShed(t).start().watchGroups([]*Port{h.port})
+	h.groupWatch = s.start().watchGroups([]*Port{h.port})
 	h.Node, h.groups = client.New(h.node.start(t).HTTP, ""), nil
 	return h
 }
@@ -107,4 +110,47 @@ func TestNothingIsLetGoWhileThePostMayBeCutOff(t *testing.T) {
 	if h.settle(now.Add(groupGrace), nil, tidecast.Status{}, true); m.withheld {
 		t.Error("it waits though the post has answered all")
 	}
+}
+
+func TestARestartedBridgeTakesNoEventOfItsOwnForAnothersCopy(t *testing.T) {
+	for _, heardAtOnce := range []bool{false, true} {
+		s := newShed(t)
+		h := newHearerIn(s)
+		h.lookOnce()
+		first, second := h.hear(gate("")), (*message)(nil)
+		if heardAtOnce {
+			second = h.hear(gate(""))
+		}
+		first.withheld = false
+		h.openStream(0)
+		if err := h.save(); err != nil || !first.isOffered() {
+			t.Fatalf("it is not offered: %v", err)
+		}
+		h.report(0, tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted, Cursor: h.node.add(published(gate(""), time.Now()))}})
+		if h.closeStream(0); second == nil {
+			h.hear(gate(""))
+		}
+		if err := h.close(); err != nil {
+			t.Fatal(err)
+		}
+
+		again := newHearerIn(s)
+		again.node.add(published(gate(""), time.Now()))
+		again.lookOnce()
+		clear(again.foreign) // the shed looked before the site was known
+		found, _ := again.adopt()
+		for again.lookOnce(); again.place.Seq < 2 && again.held > 0; { // a look may run out of time
+			again.lookOnce()
+		}
+		if len(found) != 1 || found[0].Accepted {
+			t.Errorf("heard at once: %v; of %d that were saved, %d still wait", heardAtOnce, len(found), again.held)
+		}
+	}
+}
+
+func (n *scriptedNode) add(body string) tidecast.Cursor {
+	n.keep(1, 1, body)
+	n.Lock()
+	defer n.Unlock()
+	return n.stream[1].Cursor
 }

@@ -93,7 +93,7 @@ func (t *turn) isSharedWithNamesake(ctx context.Context, s survey) bool {
 		var packet any
 		packet, err = link.read()
 		if a, ok := packet.(*arrival); ok && err == nil && a.qos == 0 {
-			t.takeLoose(ctx, t.judge(p, a, source{withIDs: link.hasSubscriptionIDs()}))
+			t.takeLoose(ctx, t.judge(p, a, source{withIDs: link.hasSubscriptionIDs()}), time.Now())
 		}
 	}
 	if err == nil || trial.Err() != nil {

@@ -20,6 +20,8 @@ type message struct {
 	// Arrived is when the bridge read it, by this machine's clock. It never changes.
 	Arrived time.Time `json:"arrived"`
 	Urgent  bool      `json:"urgent,omitzero"`
+	// Stamped says that a reading's body tells when it arrived.
+	Stamped bool `json:"stamped,omitzero"`
 	// Position is the time of a position, which a later one of its subject may replace.
 	Position time.Time `json:"position,omitzero"`
 	// NoFix marks a position that only says that the unit does not know where it is.
@@ -55,6 +57,8 @@ type progress struct {
 	Accepted bool  `json:"accepted,omitzero"` // or for another reason needs no more sending
 	// Disowned says that the broker will not deliver it again.
 	Disowned bool `json:"disowned,omitzero"`
+	// Follows is the update of an equal event that was heard before this one. No copy of this one lies at or before it.
+	Follows tidecast.Cursor `json:"follows,omitzero"`
 }
 
 type offer struct {

@@ -158,8 +158,8 @@ func TestAReadingAtQoS0SaysWhenItArrived(t *testing.T) {
 	s := newShed(t)
 	o, photo := s.start(), envelope("camera", bytes.Repeat([]byte{0xff}, tidecast.MaxUpdate-1000))
 	r, before := &mqttRun{Bridge: o.Bridge, loose: o.outbox}, time.Now().Truncate(time.Millisecond)
-	r.takeLoose(t.Context(), &message{Body: envelope("boat", []byte("here"))})
-	r.takeLoose(t.Context(), &message{Body: photo})
+	r.takeLoose(t.Context(), &message{Body: envelope("boat", []byte("here"))}, time.Now())
+	r.takeLoose(t.Context(), &message{Body: photo}, time.Now())
 	o.sendAll()
 	var update struct {
 		Text    string
@@ -170,5 +170,27 @@ func TestAReadingAtQoS0SaysWhenItArrived(t *testing.T) {
 	}
 	if s.post.log[1] != string(photo) {
 		t.Error("an update that is not all JSON was changed")
+	}
+}
+
+func TestAReadingHasNoStampWhileAnEarlierOneWaitsWithoutOne(t *testing.T) {
+	s := newShed(t)
+	kept, loose := s.start(), s.start()
+	kept.keepOrderWith(loose.outbox)
+	r := &mqttRun{Bridge: loose.Bridge, loose: loose.outbox}
+	report := func(topic string) *message { return &message{Subject: topic, Body: envelope(topic, []byte("here"))} }
+	kept.add(report("boat"))
+	r.takeLoose(t.Context(), report("boat"), time.Now())
+	kept.sendAll()
+	r.takeLoose(t.Context(), report("boat"), time.Now())
+	loose.sendAll()
+	for range 2 {
+		r.takeLoose(t.Context(), report("boat"), time.Now())
+	}
+	loose.sendAll()
+	for i, update := range s.post.log {
+		if len(s.post.log) != 5 || bytes.Contains([]byte(update), []byte("arrived")) != (i > 2) {
+			t.Fatalf("the stream has %q", s.post.log)
+		}
 	}
 }

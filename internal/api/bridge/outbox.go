@@ -53,6 +53,8 @@ type outbox struct {
 	heardAfter uint64
 	isPlaced   bool
 	accounted  recentCursors
+	// lastEqual has the latest of those for each key, while that lies beyond heardAfter.
+	lastEqual map[uint64]tidecast.Cursor
 	// unoffered has a broker's messages in the order of their arrival, from the first that is waiting.
 	unoffered []*message
 	held      int // messages that the mesh has not accepted
@@ -66,6 +68,7 @@ func (b *Bridge) newOutbox(groups ...string) *outbox {
 	o := &outbox{
 		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: outboxRoom / 4, work: make(chan struct{}, 1),
 		withholds: func(m *message) bool { return m.withheld },
+		lastEqual: map[uint64]tidecast.Cursor{},
 		failures:  map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
 	}
 	o.queue = newQueue(func(old *message) {
@@ -108,7 +111,7 @@ func (o *outbox) add(m *message) {
 	s := o.current
 	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
 	if m.Group != "" {
-		m.After, m.Placed = o.heardAfter, o.isPlaced
+		m.After, m.Placed, m.Follows = o.heardAfter, o.isPlaced, o.lastEqual[m.Key]
 	}
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.touch(m); !m.Accepted {

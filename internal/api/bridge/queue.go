@@ -36,6 +36,8 @@ type subject struct {
 	offered int // all on one lane
 	lane    laneKind
 	served  time.Time
+	// endsUnstamped is about the last that was added.
+	endsUnstamped bool
 
 	turn  time.Time // its place in the lane's line
 	index int       // in that line, or -1
@@ -87,7 +89,7 @@ func (q *queue) add(now time.Time, m *message) {
 		s = &subject{index: -1}
 		q.subjects[m.Subject] = s
 	}
-	if q.now = now; m.isOffered() {
+	if q.now, s.endsUnstamped = now, !m.Stamped; m.isOffered() {
 		s.lane = m.Offer.Lane
 		q.offer(s, m)
 		return
@@ -256,6 +258,16 @@ func (q *queue) longestWait(now time.Time) (longest time.Duration) {
 		longest = max(longest, now.Sub(m.Arrived))
 	}
 	return longest
+}
+
+// heldOf gives a subject's messages that the mesh has not accepted, in their order.
+func (q *queue) heldOf(name string) []*message {
+	s := q.subjects[name]
+	if s == nil {
+		return nil
+	}
+	offered := slices.DeleteFunc(slices.Clone(q.lanes[s.lane].offered), func(m *message) bool { return m.Subject != name })
+	return append(offered, s.waiting...)
 }
 
 // all lists the messages that the mesh has not accepted.

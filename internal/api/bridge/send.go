@@ -235,7 +235,7 @@ func (o *outbox) report(kind laneKind, a tidecast.Attempt) {
 		o.feeds[kind].given--
 		m := o.queue.accept(kind, a.Waited)
 		if m.Group != "" {
-			o.accounted.add(a.Cursor)
+			o.accountFor(m, a.Cursor)
 		}
 		if o.finish(m); m.Delivery != (delivery{}) {
 			if m.acceptedAt = a.Cursor; m.orphan {

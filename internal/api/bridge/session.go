@@ -24,8 +24,9 @@ type session struct {
 type connection struct {
 	*session
 	*brokerLink
-	turn *turn
-	plan *plan
+	turn  *turn
+	plan  *plan
+	clock arrivalClock
 	// after are the connections whose messages go before this one's.
 	after []*connection
 	// inForce is closed once the broker has the present topics and no others, and quiet once it has then had nothing more to send.
@@ -93,6 +94,8 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 			c.wanted = t.topics.subscriptions(s.urgent, link.hasSubscriptionIDs())
 		} else if link.SessionPresent {
 			c.wanted = t.remainder(&notes, s.urgent, link.hasSubscriptionIDs())
+		} else if !s.urgent { // this connection has made it, and the next bridge must not take it for one that had topics
+			t.reviseNotes(s.notes, func(n *sessionNotes) { n.Ceded = sortedSet(slices.Concat(n.Ceded, n.Topics)) })
 		}
 		all = append(all, c)
 	}
@@ -124,6 +127,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 // serve reads the connection until it breaks or ctx ends.
 func (c *connection) serve(ctx context.Context, fail func(error)) {
 	defer inBackground(ctx, c.keepPinging)()
+	defer c.clock.start(ctx, c.brokerLink)()
 	defer inBackground(ctx, c.awaitCatchingUp)()
 	whole, markBroken := context.WithCancel(context.Background())
 	defer inBackground(ctx, func(ctx context.Context) { c.keepAcknowledging(ctx, whole) })()
@@ -252,7 +256,7 @@ func (c *connection) take(ctx context.Context, a *arrival) {
 	}
 	if a.qos == 0 {
 		c.expectLoose(a.topic)
-		t.takeLoose(ctx, t.judge(c.plan, a, from))
+		t.takeLoose(ctx, t.judge(c.plan, a, from), c.clock.now())
 		return
 	}
 	// A post that has yet to accept may have been replaced, by one whose bridge has more topics.
@@ -303,10 +307,12 @@ func (r *mqttRun) judge(p *plan, a *arrival, from source) *message {
 	return &message{Subject: a.topic, Body: body, Urgent: othersOrder || matchesAny(r.topics.Urgent, a.topic)}
 }
 
-func (r *mqttRun) takeLoose(ctx context.Context, m *message) {
+func (r *mqttRun) takeLoose(ctx context.Context, m *message, arrived time.Time) {
 	if !m.Accepted {
 		r.say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", m.Subject)
-		m.Body = withArrival(m.Body, time.Now())
+		if m.Stamped = !r.loose.followsUnstamped(m.Subject); m.Stamped {
+			m.Body = withArrival(m.Body, arrived)
+		}
 		r.loose.addWhenThereIsRoom(ctx, m)
 	}
 }
