@@ -34,6 +34,9 @@ type Tenure struct {
 	Live bool `json:"live"`
 	// Informed says that it is Live, or was current before the post fell silent and still has the company of two others.
 	Informed bool `json:"informed"`
+	// Checked says that a post has held the key's revocation against its roster, and Namesake that another key has that name there.
+	Checked  bool `json:"checked"`
+	Namesake bool `json:"namesake"`
 }
 
 // Tenure says which terms a key has opened.
@@ -45,6 +48,8 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 		tenure.Known, tenure.Rulings, tenure.Settled = keys.KnownTerms(key), keys.KnownRulings(key), keys.Settled(key)
 		tenure.Live = status.State == ledger.StateAccepting || status.Role != ledger.RolePost && heard.Known && heard.Age < liveWithin
 		tenure.Informed = tenure.Live || heard.Known && n.core.Ledger().Informed() && len(n.core.Status(now).Links) >= quorum.Size
+		others, checked := keys.Namesakes(key)
+		tenure.Checked, tenure.Namesake = checked, len(others) > 0
 		if !status.Term.IsZero() {
 			tenure.Post = new(uint32(status.Post))
 		}

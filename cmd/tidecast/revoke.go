@@ -16,8 +16,12 @@ import (
 	"tidecast/internal/host/enrol"
 )
 
-// livePatience is how long a node that has only just linked is given to hear the post.
-const livePatience = 5 * time.Second
+const (
+	// livePatience is how long a node that has only just linked is given to hear the post.
+	livePatience = 5 * time.Second
+	// answerPatience is how long a post that the node hears is given to answer a revocation.
+	answerPatience = 15 * time.Second
+)
 
 func siteRevoke(office *enrol.Office) *cobra.Command {
 	cmd := &cobra.Command{
@@ -100,15 +104,21 @@ func (r *revoker) revokeMember(member site.Member) error {
 	if err != nil {
 		return fmt.Errorf("%q is off the roster, but the mesh has not been told; run this again with a node in reach: %w", member.Name, err)
 	}
-	for _, other := range known {
-		if !other.Revoked && site.SameName(other.Name, member.Name) && !other.Key.Equal(member.SignKey) {
-			return fmt.Errorf("the node knows another %q, which is NOT revoked, since another copy of %s enrolled it; to shut that one out, run this with that copy",
-				other.Name, enrol.AuthorityFile)
-		}
+	hasRoster, answer := slices.ContainsFunc(known, func(m tidecast.Member) bool { return m.Listed }), tenure
+	if !hasRoster {
+		answer = r.postsAnswer(member.SignKey)
+	}
+	isNamesake := func(other tidecast.Member) bool {
+		return !other.Revoked && site.SameName(other.Name, member.Name) && !other.Key.Equal(member.SignKey)
+	}
+	if answer.Namesake || slices.ContainsFunc(known, isNamesake) {
+		return fmt.Errorf("the node knows another %q, which is NOT revoked, since another copy of %s enrolled it; to shut that one out, run this with that copy",
+			member.Name, enrol.AuthorityFile)
 	}
 	fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s. The node is telling the mesh.\n", member.Name)
-	if !slices.ContainsFunc(known, func(m tidecast.Member) bool { return m.Listed || !m.Revoked && m.Key.Equal(member.SignKey) }) && !tenure.Settled {
-		notice(r.cmd, "this node has no roster, so it cannot tell whether this copy of %s enrolled %s. If there are other copies, run this again at the post",
+	isLinked := slices.ContainsFunc(known, func(m tidecast.Member) bool { return !m.Revoked && m.Key.Equal(member.SignKey) })
+	if !hasRoster && !answer.Checked && !isLinked && !tenure.Settled {
+		notice(r.cmd, "this node has no roster and no answer from the post, so it cannot tell whether this copy of %s enrolled %s. If there are other copies, run this again at the post",
 			enrol.AuthorityFile, member.Name)
 	}
 	if r.unsure {
@@ -119,6 +129,16 @@ func (r *revoker) revokeMember(member site.Member) error {
 			"and `tidecast status` will say so", member.Name)
 	}
 	return nil
+}
+
+// postsAnswer waits for the post to check a revocation, for as long as the node hears one. The revocation stands whatever comes of it.
+func (r *revoker) postsAnswer(key ed25519.PublicKey) tidecast.Tenure {
+	for end := time.Now().Add(answerPatience); ; time.Sleep(livePatience / 250) {
+		tenure, err := r.node.Tenure(r.cmd.Context(), key)
+		if err != nil || tenure.Checked || !tenure.Live || time.Now().After(end) {
+			return tenure
+		}
+	}
 }
 
 // tenure asks which of a key's terms the mesh follows.

@@ -235,11 +235,14 @@ func TestRevokingThroughAPlainTabletFailsIfThePostKnowsAnotherKeyByThatName(t *t
 	nobody, _ := fakeNode(t)
 	mustRunSite(t, string(mesh.Office), "add", "Boat", "--node", mesh.Nodes[0].HTTP)
 	mustRunSite(t, second, "add", "Boat", "--node", nobody)
-	_, err := runSite(t, second, "revoke", "Boat", "--node", mesh.Nodes[1].HTTP)
-	if err == nil {
-		t.Skip("a known fault: a plain tablet has no roster, and does not ask the post")
-	}
+	tablet := mesh.Nodes[1]
+	tablet.Await("the post's pulse", func(tidecast.Status) bool {
+		tenure, _ := tablet.Tenure(nil)
+		return tenure.Live
+	})
+	_, err := runSite(t, second, "revoke", "Boat", "--node", tablet.HTTP)
 	refusedWith(t, err, "NOT revoked")
+	mustRunSite(t, string(mesh.Office), "revoke", "Boat", "--node", tablet.HTTP)
 }
 
 func TestRevokingFromAnOldCopyOfTheSiteCutsOffOnlyItsOwnTablet(t *testing.T) {

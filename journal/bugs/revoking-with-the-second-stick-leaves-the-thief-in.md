@@ -9,4 +9,4 @@ Both sticks had enrolled "tablet-4", each with its own key. The command revoked 
 
 The command now asks the node whom it knows, and fails if another key has that name. The post's status marks such a revocation "not the one on the roster". `site add` compares keys too.
 
-A plain tablet knows only its neighbours, so through one of those the command can still miss it. The manual says to revoke at the post.
+A plain tablet knows only its neighbours, so [it waits for the post's answer](wrong-stick-through-a-plain-tablet.md).

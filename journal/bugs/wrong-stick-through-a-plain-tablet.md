@@ -1,14 +1,15 @@
 # `site revoke` through a plain tablet misses a wrong key stick
-- State: open
+- State: fixed
 - Kind: security
 - Case: none
 - Found by: review
 - Test: `TestRevokingThroughAPlainTabletFailsIfThePostKnowsAnotherKeyByThatName` in `cmd/tidecast`
 
-Two copies of `site.key` have each enrolled a "Boat". [At the post, the command notices](revoking-with-the-second-stick-leaves-the-thief-in.md) that it has revoked the wrong one. A plain tablet has no roster, so there it exits 0.
+Two copies of `site.key` have each enrolled a "Boat". [At the post, the command notices](revoking-with-the-second-stick-leaves-the-thief-in.md) that it has revoked the wrong one. A plain tablet has no roster, so there it exited 0.
 
-**So far.** The command says that it cannot tell, and the post's status marks the revocation as "not the one on the roster". That is no fix.
+**Fix.** The post answers each revocation that it hears of from another node, in a signed fact: the key that its roster has by that name, or none. The command waits for that while its node hears the post, and fails if there is such a key.
+A tablet that hears no post still says that it cannot tell.
 
 **What would not do.** Nodes could shut out every member of that name. But the cure for a doubled number is to revoke a tablet and enrol it again from the other copy, perhaps under the same name.
 
-**Left to try.** The post could answer each revocation through the mesh, and the command could wait for that.
+**Cost.** One more fact for each such revocation, of a new kind. The command takes a round trip to the post longer, and at most 15 s.

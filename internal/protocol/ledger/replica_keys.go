@@ -20,6 +20,16 @@ func (l *replica) Revoke(now time.Duration, statement []byte) error {
 	return nil
 }
 
+// answerRevocation has the post check a new fact against its roster, if that is a revocation which was made elsewhere.
+func (l *replica) answerRevocation(now time.Duration, from *neighbour, fact []byte) {
+	if from == nil || l.above.role() != leader {
+		return
+	}
+	if answer := l.keys.SignNamesake(fact); answer != nil {
+		l.learn(now, nil, answer)
+	}
+}
+
 // Appoint tells the whole mesh of an appointment that the site signed.
 func (l *replica) Appoint(now time.Duration, statement []byte) error {
 	if _, err := l.me.CheckAppointment(statement, l.notary.Verify); err != nil {

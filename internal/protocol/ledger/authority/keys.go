@@ -24,14 +24,15 @@ type Keys struct {
 	// Roster has the numbers that SetRoster was given and any higher ones that are known to be in use, in order.
 	Roster []site.ID
 
-	me      *site.Identity
-	notary  message.Notary
-	tree    *lineage.Tree
-	members map[site.ID]site.Member
-	musters []muster
-	bids    []bid
-	terms   map[packet.Term]ed25519.PublicKey
-	opened  map[packet.Term]bool // by the key that terms has
+	me        *site.Identity
+	notary    message.Notary
+	tree      *lineage.Tree
+	members   map[site.ID]site.Member
+	musters   []muster
+	namesakes []namesake
+	bids      []bid
+	terms     map[packet.Term]ed25519.PublicKey
+	opened    map[packet.Term]bool // by the key that terms has
 	// revoked has each key's revocations. standings and void are what review has made of them.
 	revoked   map[string][]site.Revocation
 	standings map[packet.Term]standing
@@ -96,6 +97,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, appointment, ok := message.Decode[message.Repayment](raw); ok {
 		return k.addRepayment(heard, appointment, raw)
+	}
+	if heard, appointment, ok := message.Decode[message.Namesake](raw); ok {
+		return k.addNamesake(heard, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Muster](raw); ok {
 		return k.addMuster(heard, appointment, raw)
