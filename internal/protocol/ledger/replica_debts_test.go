@@ -183,3 +183,22 @@ func TestATabletCanMakeUpNeitherADebtNorARepayment(t *testing.T) {
 	m.run(5 * time.Second)
 	m.expectOwed(packets, 4, 5)
 }
+
+// The ruling's signer is revoked by a node that missed it, so the term that recovered on its word is undone, and recovered in turn.
+func TestWhatComesBackByWayOfAVoidTermIsRepaid(t *testing.T) {
+	m, _ := dismissedInTheEast(t)
+	m.crash(3)
+	must(t, m.rule(5, 7, true))
+	m.run(time.Minute)
+	m.crash(4, 5, 6)
+	m.partition(3)
+	m.start(3)
+	m.revokeAt(3, 5)
+	m.partition()
+	m.run(time.Minute)
+	must(t, m.rule(0, 7, true))
+	if m.run(time.Minute); m.status(0).Delivered != 10 || m.status(0).Term.Count == 1 {
+		t.Fatalf("the updates did not come back in a new term\n%s", m)
+	}
+	m.expectOwed(0, 0, 1, 2, 3)
+}

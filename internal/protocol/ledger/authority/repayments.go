@@ -2,6 +2,7 @@ package authority
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
@@ -22,11 +23,17 @@ func (k *Keys) addRepayment(heard message.Repayment, appointment, raw []byte) bo
 }
 
 // Repaid lists the stranded packets that a post has published again. If its term is stranded in turn, that term's mark owes them.
-// A void term's word counts only where the stream goes on from it.
+// A void term's word counts only where the stream goes on from it, or has recovered from it.
 func (k *Keys) Repaid() (repaid stretch.Set) {
-	for _, r := range k.repayments {
-		if r.key.Equal(k.terms[r.Term]) && (!k.Void(r.Term) || k.tree.Newest().IsOrFollows(r.Term)) {
-			repaid = repaid.With(stretch.Stretch{Branch: r.Branch, From: r.From, To: r.To})
+	counts := func(term packet.Term) bool {
+		return !k.Void(term) || k.tree.Newest().IsOrFollows(term) || slices.ContainsFunc(repaid, func(s stretch.Stretch) bool { return s.Branch == term })
+	}
+	for grown := true; grown; {
+		grown = false
+		for _, r := range k.repayments {
+			if s := (stretch.Stretch{Branch: r.Branch, From: r.From, To: r.To}); s.Valid() && !repaid.Covers(s) && r.key.Equal(k.terms[r.Term]) && counts(r.Term) {
+				repaid, grown = repaid.With(s), true
+			}
 		}
 	}
 	return repaid
