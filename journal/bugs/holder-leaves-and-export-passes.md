@@ -1,7 +1,7 @@
 # The account of what branches owe missed some debts, and could not pay its thirteenth
 - State: fixed
 - Kind: loss
-- Case: `records/holder-leaves-and-export-passes`, `records/stick-forgets-a-mark-beyond-the-fork`, `records/thirteenth-branch-is-owed-for-good`, `records/revoked-liars-account-outlives-it`, `records/branch-recovered-twice-is-owed-for-good`, `records/second-republish-is-owed-for-good`, `records/upgrade-revives-a-paid-debt`, `records/damaged-branch-fails-exports-for-good`
+- Case: `records/holder-leaves-and-export-passes`, `records/stick-forgets-a-mark-beyond-the-fork`, `records/thirteenth-branch-is-owed-for-good`, `records/revoked-liars-account-outlives-it`, `records/branch-recovered-twice-is-owed-for-good`, `records/second-republish-is-owed-for-good`, `records/damaged-branch-fails-exports-for-good`
 - Found by: an independent tester (a model)
 - Test: `TestAMarkThatComesAfterThePromotionIsOwedToo`, `TestAClaimOutlastsItsHolderAtThePost`, `TestATabletCanMakeUpNeitherADebtNorARepayment`, `TestWhatComesBackByWayOfAVoidTermIsRepaid` and `TestAnyNumberOfBranchesAreRepaid` in `internal/protocol/ledger`
 
