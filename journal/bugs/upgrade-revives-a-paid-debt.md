@@ -6,7 +6,7 @@
 - Test: `test/open/records/upgrade-revives-a-paid-debt.py`
 
 **How it shows.** A tablet on a slow link went off with a mark ahead of its packets. The branch was recovered under the third release. After the upgrade the tablet returns, the post warns, and every export exits 1, though it has all 170 updates.
-It passed once in four runs, which I first took for a fix. How far the tablet's packets had got varies.
+It passed twice in five runs, which I first took for a fix. How far the tablet's packets had got varies.
 
 **Cause.** The mark makes [a debt](promotion-makes-a-short-export-pass.md), and the third release signed no repayment. The other holders have let go, so nobody claims the rest.
 
