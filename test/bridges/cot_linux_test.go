@@ -286,6 +286,7 @@ func TestAGroupIsJoinedAndNoOtherAddressIsOpened(t *testing.T) {
 	bridge.await("joined 239.2.3.1 on ")
 	// A network that comes later is joined too.
 	run(t, "ip", "link", "add", "radio", "type", "veth", "peer", "name", "radio-far")
+	defer run(t, "ip", "link", "delete", "radio")
 	run(t, "ip", "address", "add", "10.9.9.1/24", "dev", "radio")
 	run(t, "ip", "link", "set", "radio", "up")
 	run(t, "ip", "link", "set", "radio-far", "up")
