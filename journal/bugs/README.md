@@ -32,12 +32,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
-| promise | [When a far cut falls to a twentieth, the tablets beyond it can stay a minute late](fallen-cut-leaves-more-than-a-minute.md) |
 | promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
+| promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
@@ -364,6 +364,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
 | promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
+| promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
 | promise | [A tablet far from the post never got leave to shed](far-tablet-never-gets-leave-to-shed.md) |
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
 | promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
@@ -399,7 +400,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshot left far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
-| promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |

@@ -14,7 +14,7 @@ Every block then falls short, and its repairs wait up to 2.5 s behind newer bloc
 | A ladder whose cut falls to 39 | The search ended at 1.03 times a peak of 43. Past 43.5 the cut's one link thins, and blocks are read whole. | 5.00 s | 2.81 s |
 | `levee-800` | With a round trip of 7.6 s the search lasted 49 s, and left 3.5 s queued. | 7.37 s | 4.66 s |
 
-Three more seeds of the first two gave 5.4 to 5.8 s and 4.0 to 6.4 s before, and give 2.8 to 4.3 s and 2.8 to 3.4 s now. The storms are a kept trial, and the ladder is `TestTheCutMayFallAtTheEndOfALongLadder`. [It can still miss another way](fallen-cut-leaves-more-than-a-minute.md).
+Three more seeds of the first two gave 5.4 to 5.8 s and 4.0 to 6.4 s before, and give 2.8 to 4.3 s and 2.8 to 3.4 s now. The storms are a kept trial, and the ladder is `TestTheCutMayFallAtTheEndOfALongLadder`. [It also missed another way](fallen-cut-leaves-too-much.md).
 
 **Fix.** The plan times the share of it that quotas met was within 3% of the cut on all three sites, where the peak was up to 10% high. That now bounds a search's answer. From 30 s after a change, a gross shortfall
 ends the search at once. A shortfall also keeps an empty queue from starting a new one. And the post no longer slows for the travel time itself, which would have cost the levee 5%.

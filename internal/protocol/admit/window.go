@@ -33,12 +33,24 @@ func (w *window) measure(r reading, c *cut) (size, fill float64) {
 	if r.pressed || r.outstanding > w.usual {
 		Smooth(&w.usual, r.outstanding, r.dt, 2*calmTime)
 	}
-	size = min(flow*r.trip+max(least, packet.BlockSize+flow, windowTime*flow), w.usual+max(mostSurge, flow/4))
+	size = min(flow*r.trip+max(least, packet.BlockSize+flow, windowTime*flow), w.usual+surge(flow))
 	if !c.found && lanShare*c.guess > firstGuess && c.peak < firstGuess {
 		// Links that read as fast as a LAN and carry less than radios lose frames until their meters have learnt.
 		size = min(size, packet.BlockSize+flow/2)
 	}
 	return size, max(r.outstanding/size, r.unread/(packet.BlockSize+promisedDelay*flow))
+}
+
+// surge is how many packets more than usual may be on their way.
+func surge(flow float64) float64 { return max(mostSurge, flow/4) }
+
+// afterChange is the share of a rate that may go in just after a change, when the cut may have fallen to the slowest link.
+// A wide window shuts over so many packets that those alone would take that link a quarter of its minute.
+func (w *window) afterChange(r reading, flow float64) float64 {
+	if r.calm > calmTime || r.running < long {
+		return 1
+	}
+	return opening((r.outstanding - w.usual) / surge(flow))
 }
 
 // opening is the share of a rate that a window lets through.

@@ -1,6 +1,6 @@
 # A tablet's new links were slow at first, so it gave up a short backlog for long, and the post raced ahead.
 name: "campaign-930043"
-seed: 930043
+seed: 2
 duration: 1m46.5717s
 nodes: 4
 radio: {max_links: 4, latency: 0s, jitter: 2ms, loss: 0, byte_share: 0, connect_time: 50ms, rate_by_range: [[300, 400], [1500, 40]],

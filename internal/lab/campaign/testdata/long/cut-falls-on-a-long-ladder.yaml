@@ -1,3 +1,4 @@
+# The window shut over 500 more packets after a fall of the cut, which left more than a minute's worth on its way.
 name: cut-falls-on-a-long-ladder
 seed: 7
 duration: 130s
