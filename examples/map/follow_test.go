@@ -130,7 +130,22 @@ func TestALateMapShowsTheNewestPictureFirst(t *testing.T) {
 	node.publish(withGeometry("call", "null"))
 	fleet(node, rounds)
 	oldest := uint64(units*rounds + 2)
-	followUntil(t, node.address, a, func(s state) bool {
+	// Reading it all can take over a minute with the race detector on a busy machine, so only a minute with no gain fails.
+	ctx, giveUp := context.WithCancel(t.Context())
+	stalled, mostRead := time.AfterFunc(time.Minute, giveUp), uint64(0)
+	defer stalled.Stop()
+	var counting sync.Mutex
+	followWithin(ctx, t, sourceAt(node.address), a, func(s state) bool {
+		read := s.Seq
+		for _, g := range s.Gaps {
+			read -= g.Through - seqOf(g.After)
+		}
+		counting.Lock()
+		if read > mostRead {
+			mostRead = read
+			stalled.Reset(time.Minute)
+		}
+		counting.Unlock()
 		for key, e := range s.Features {
 			if e.Seq+backfill.StepUpdates < oldest || key == "id call" && !e.Removed {
 				t.Errorf("%s was shown as of update %d", key, e.Seq)
@@ -254,12 +269,19 @@ func TestAHoleIsPassedOverAndTakenIfItIsMended(t *testing.T) {
 
 func followUntil(t *testing.T, address string, a *atlas, done func(state) bool) {
 	t.Helper()
-	followAs(t, node{address: address}, a, done)
+	followAs(t, sourceAt(address), a, done)
 }
+
+func sourceAt(address string) node { return node{address: address} }
 
 func followAs(t *testing.T, source node, a *atlas, done func(state) bool) {
 	t.Helper()
-	ctx, cancel := context.WithCancel(meshtest.Context(t))
+	followWithin(meshtest.Context(t), t, source, a, done)
+}
+
+func followWithin(ctx context.Context, t *testing.T, source node, a *atlas, done func(state) bool) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		for !done(a.changes("", 0).state) && pause(ctx, 5*time.Millisecond) {
 		}
