@@ -50,7 +50,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 
-## Fixed: 368
+## Fixed: 369
 
 | Kind | Bug |
 | --- | --- |
@@ -331,6 +331,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
+| hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |

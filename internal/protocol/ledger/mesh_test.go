@@ -60,6 +60,7 @@ type node struct {
 	identity *site.Identity
 	disk     *vfs.Sim
 	folder   vfs.FS  // what the ledger sees of that, if not nil
+	inJob    bool    // the disk is at work, and the ledger does not wait for it
 	ledger   *Ledger // nil while down
 	crashes  int
 	checks   int // of signatures

@@ -18,6 +18,17 @@ const (
 
 // openLog opens the node's own log, or a branch's.
 func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
+	return store.Open(now, l.logConfig(folder))
+}
+
+// openFailingLog opens files that have failed to read. A folder that is only being looked at has no later chance, and reads them now.
+func (l *replica) openFailingLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
+	config := l.logConfig(folder)
+	config.Failing = l.outbox != nil
+	return store.Open(now, config)
+}
+
+func (l *replica) logConfig(folder vfs.FS) store.Config {
 	config := store.Config{
 		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead, SegmentPackets: l.segmentPackets,
 		Vouch: l.signedWithin,
@@ -25,7 +36,7 @@ func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) 
 	if folder == l.folder {
 		config.Belongs = l.inHistory
 	}
-	return store.Open(now, config)
+	return config
 }
 
 // signedWithin is the part of a run that is as a post signed it, in whichever history. The run may begin inside a batch.

@@ -343,6 +343,31 @@ func TestANodeStoresItsNewHistoryBesideABranchThatItCannotRead(t *testing.T) {
 	}
 }
 
+// A failing card can take seconds over each read.
+func TestANodeWaitsForNoReadOfAFileThatItHasSetAside(t *testing.T) {
+	s := lastHolder(t)
+	holder, inJob := s.nodes[1], map[bool]int{}
+	holder.disk.SetFault(func(op vfs.Op, name string) error {
+		if op != vfs.OpRead || !strings.HasSuffix(name, ".seg") || strings.HasPrefix(name, "stranded-") {
+			return nil
+		}
+		if strings.HasPrefix(name, "unread-") {
+			inJob[holder.inJob]++
+		}
+		return syscall.EIO
+	})
+	s.partition()
+	s.await("a read of that file", 3*time.Minute, func() bool { return len(inJob) > 0 })
+	s.run(5 * time.Second)
+	s.restart(1)
+	if s.run(5 * time.Second); inJob[false] > 0 {
+		t.Errorf("it has waited for %d reads", inJob[false])
+	}
+	holder.disk.SetFault(nil)
+	s.end()
+	s.expectEmptyShelves()
+}
+
 func TestADiskThatStopsAnsweringIsReportedUntilItAnswers(t *testing.T) {
 	for id := range 2 {
 		m := running(t, triangle)

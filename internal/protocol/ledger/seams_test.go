@@ -82,7 +82,9 @@ func (n *node) Run(work func() error, done func(time.Duration, error)) {
 		if !alive() {
 			return
 		}
+		n.inJob = true
 		err := work()
+		n.inJob = false
 		m.after(time.Millisecond, func() {
 			if alive() {
 				done(m.now, err)

@@ -33,6 +33,9 @@ type Config struct {
 	// Belongs, unless nil, says whether a packet on the disk is of the history that the log now holds. One that was
 	// unreadable for a while, or that an old backup has brought back, may not be. It is then lost.
 	Belongs func(n uint64, packet []byte) bool
+	// Failing says that the files are known to give read errors, which can be slow. Open then reads no packet and trusts
+	// no seal. All start as lost, so that only the Disk's jobs wait for them.
+	Failing bool
 }
 
 // Open reads a folder's log, or starts one. All that it finds is synced. What is damaged or cannot be read is
@@ -51,7 +54,7 @@ func Open(now time.Duration, config Config) (*Log, error) {
 	if l.belongs == nil {
 		l.belongs = func(uint64, []byte) bool { return true }
 	}
-	if err := l.survey(config.FS); err != nil {
+	if err := l.survey(config.FS, config.Failing); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	l.mendLost(l.lost.Without(l.doubtful))
@@ -88,7 +91,7 @@ func openWriter(config Config) (w writer, err error) {
 
 // survey finds what the segments hold. A killed process may have left writes in the page cache, so
 // whatever is read is synced first.
-func (l *Log) survey(folder vfs.FS) error {
+func (l *Log) survey(folder vfs.FS, failing bool) error {
 	segments, err := l.segments(folder)
 	if err != nil || len(segments) == 0 {
 		return err
@@ -97,14 +100,14 @@ func (l *Log) survey(folder vfs.FS) error {
 		return err
 	}
 	for _, segment := range segments {
-		if err := l.surveySegment(folder, segment); err != nil {
+		if err := l.surveySegment(folder, segment, failing); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *Log) surveySegment(folder vfs.FS, segment Span) error {
+func (l *Log) surveySegment(folder vfs.FS, segment Span, failing bool) error {
 	var found findings
 	var sizes fileSizes
 	var syncErr error
@@ -113,13 +116,15 @@ func (l *Log) surveySegment(folder vfs.FS, segment Span) error {
 		if sizes.note(segment, file); err != nil {
 			return err
 		}
-		if size == l.sealedSize() {
+		if size == l.sealedSize() && !failing {
 			found.good = Spans{segment}
 			return nil
 		}
 		syncErr = persist(file.Sync)
 		end := min(segment.From+uint64(size/l.bytes(1)), segment.To)
-		found = l.inspect(file, Span{segment.From, end})
+		if !failing {
+			found = l.inspect(file, Span{segment.From, end})
+		}
 		if found.blank.Add(Span{end, segment.To}); found.good.Covers(segment) && syncErr == nil {
 			_ = l.seal(file) // without it, the next start only reads this file again
 		}

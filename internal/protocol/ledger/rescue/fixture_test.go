@@ -143,7 +143,7 @@ func (n *node) open() {
 	n.log, err = openLog(n.now, n.disk)
 	n.must(err)
 	n.Shelf, err = Open(n.now, Node{
-		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, Verified: verified, Fetcher: n,
+		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, OpenFailingLog: openLog, Verified: verified, Fetcher: n,
 		Crowded:      func() bool { return n.crowded },
 		Allowance:    n.allowance,
 		Dismissed:    func(packet.Term) bool { return false },

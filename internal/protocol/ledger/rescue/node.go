@@ -35,8 +35,8 @@ type Node struct {
 	// Verified returns as much of a block of a term's history, from the start of a batch, as signatures vouch for.
 	Verified     func(term packet.Term, start uint64, block [][]byte) [][]byte
 	SignedByPost func(term packet.Term, raw []byte) bool
-	// OpenLog opens another log like the node's own.
-	OpenLog func(now time.Duration, folder vfs.FS) (*store.Log, error)
+	// OpenLog opens another log like the node's own. OpenFailingLog leaves the reading of it to the disk's jobs.
+	OpenLog, OpenFailingLog func(now time.Duration, folder vfs.FS) (*store.Log, error)
 	// Restored says that the shelf has put packets in the node's log.
 	Restored func(now time.Duration)
 	// Crowded reports that the disk or the quota has no room for the log to grow.

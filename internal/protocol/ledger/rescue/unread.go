@@ -61,7 +61,7 @@ func (s *Shelf) openUnread(now time.Duration, names []string) error {
 			continue
 		}
 		folder := vfs.Prefixed(s.node.FS, prefix)
-		log, err := s.node.OpenLog(now, folder)
+		log, err := s.node.OpenFailingLog(now, folder)
 		if err != nil {
 			return err
 		}
