@@ -1,5 +1,5 @@
 # A program that reads a long missing history can freeze the same tablet's map
-- State: open
+- State: no fix possible
 - Kind: promise
 - Case: K30, X1
 - Found by: review
@@ -8,7 +8,8 @@
 A tablet lacks a long history, its links cannot bring both that and the live stream, and one program reads each. After 48 s the history gets the links, and the live reader stands still until the other has caught up or the stream eases. `holds_up_live` says so.
 
 Three promises meet here. The reader of history is due 85% of the stream's rate, the live reader is due each update within 5 s, and the post is due 85% of the cut. On a tablet whose link is the cut, the first two need 1.85 times the stream,
-so they hold only if the post slows to 54% of the cut. No design keeps all three while both programs read, and today the live reader gives way. Letting it win, or slowing the whole site, would break another promise, so neither was tried.
+so they hold only if the post slows to 54% of the cut. On a link of 300, the stream must be at least 255 a second. The live reader needs all of that, and the other reader 217 older packets, which is 472. Coding cannot help, since the packets are different and all cross that link.
+No design keeps all three while both programs read, and today the live reader gives way. Letting it win, or slowing the whole site, would break another promise, so neither was tried.
 
 What has been mended: the map's [own reading](own-history-freezes-map.md) no longer does this, and a reader that stops asking gives the links back at once. So a slow or stuck reader does no harm, as the manual says. It takes one that keeps asking for
 what the tablet lacks, and the manual now says that in the same place.

@@ -4,6 +4,27 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
 ## Open: 34
+## Open: 15
+
+| Kind | Bug |
+| --- | --- |
+| loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
+| security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
+| security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
+| wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
+| wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
+| wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
+| promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
+| promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
+| promise | [The checker excused more than the promises do](K38.md) |
+| promise | [Four checks had been loosened or were confused](K42.md) |
+| promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
+| promise | [A slow shared channel that also loses frames gives 65 to 80% of its share](lossy-channel-misses-its-rate.md) |
+| promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
+| promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
+| promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
+
+## No fix possible: 14
 
 | Kind | Bug |
 | --- | --- |
@@ -38,6 +59,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
+| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
@@ -51,6 +73,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 
 ## Fixed: 369
+## Fixed: 368
+## Fixed: 350
 
 | Kind | Bug |
 | --- | --- |
@@ -163,6 +187,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A new term made healthy tablets behind or silent](P9.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
+| wrong | [Under steady overload, the live page's banner alternated between two reasons](banner-alternates-under-overload.md) |
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
 | wrong | [Readings that a second broker's bridge had borrowed came twice](borrowed-readings-come-twice.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
@@ -333,6 +358,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
+| hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
@@ -401,6 +427,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshot left far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
+| promise | [A shaped link was left idle on a busy machine, and the site got just under 85%](shaped-link-is-left-idle.md) |
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |
