@@ -3,28 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 34
-## Open: 15
-
-| Kind | Bug |
-| --- | --- |
-| loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
-| security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
-| security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
-| wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
-| wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
-| wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
-| promise | [Long rings of slow, lossy links miss `rate` or `delay`](K27.md) |
-| promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
-| promise | [The checker excused more than the promises do](K38.md) |
-| promise | [Four checks had been loosened or were confused](K42.md) |
-| promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
-| promise | [A slow shared channel that also loses frames gives 65 to 80% of its share](lossy-channel-misses-its-rate.md) |
-| promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
-| promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
-| promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
-
-## No fix possible: 14
+## Open: 33
 
 | Kind | Bug |
 | --- | --- |
@@ -45,36 +24,33 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
 | wrong | [A tablet that returns after the upgrade can make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
-| hang | [Nine nodes on a channel of 1 Mbit/s get half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A post that could not read `ledger.state` at its start waits for every tablet, though its disk recovers](unread-record-keeps-a-post-waiting.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
-| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
+| promise | [A slow shared channel that also loses frames gives 65 to 80% of its share](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
-| promise | [After a link falls from 10,000 to 40, the site gets just under 85% of the new cut](one-slowed-link-stops-a-fast-site.md) |
+| promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
-| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 3
+## No fix possible: 4
 
 | Kind | Bug |
 | --- | --- |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
+| promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 369
-## Fixed: 368
-## Fixed: 350
+## Fixed: 372
 
 | Kind | Bug |
 | --- | --- |

@@ -7,6 +7,8 @@
 
 **How it shows.** Both sides of a split accept for 80 s. The old post needs 60 to 65 s after the heal to catch up, and its last seconds of lag then drain slowly, inside the judged time. Its p99 was 3.9, 6.8 and 6.1 s in three runs on a busy machine, where 5 s is due. Two later runs passed. Nothing is lost.
 
-**Cause.** Not traced. Just before the post began to send a beat each second, three runs gave 5.1, 6.0 and 1.4 s. Just after, they gave 7.3, 8.5 and 7.7 s. So the miss is older than that change, which may add about 2 s.
+**Cause.** The backlog at the heal is 44.7 s of the old post's links, which is just short. Its intake is averaged from the links' slow start, so for about 7 s the backlog looks long.
+The post runs free meanwhile and adds 2,400 packets, which cannot be cleared in time.
 
-**Left to try.** Run it on a quiet machine, on both sides of that change, and trace the post's pace as the backlog ends.
+**Left to do.** Judging the backlog by an intake that allows for one lost second gave a p99 of 1.2 to 1.3 s in three runs, against 1.5 to 7.4 s in six without.
+That change has yet to be run against the campaign and the drawn days, where it may let a passing boat slow the post.
