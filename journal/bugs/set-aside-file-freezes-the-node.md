@@ -15,3 +15,4 @@ The tester found the loop in `restore`, where each failed read had the whole blo
 **Cost.** After a restart, the file's packets are offered only once a job has read them again.
 
 **Not done.** The tester also proposed to bound `restore` by the packets that it tries. A file that reads well and then fails as a whole is still read in the loop until its packets count as lost.
+With slow errors on all its files, a node that was restarted still gave no status 10 s later, in one of two runs. It lost nothing. That is not traced.
