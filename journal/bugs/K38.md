@@ -10,7 +10,20 @@
 **Fix.** Two terms of one post now need a cause between them. The checker learns whose a term is from the first answer to a first offer.
 
 **A wrong turn.** The first version had no exception, and failed seeds 910012 and 910090. In both a promoted spare had recovered a thief's updates, and rightly voided its own term
-when word of the revocation came. The records do not say when that is, so after a theft the old rule stands. Seed 910287 showed the same for a spare that is outbid by an earlier promotion, and takes over again. It also stands between different posts, since a replaced post runs on until it hears.
+when word of the revocation came. The records do not say when that is, so after a theft the old rule stands. It also stands between different posts, since a replaced post runs on until it hears.
+
+**A second wrong turn.** Seed 910287 was given an exception for a second takeover, which any two promotions set off. Its real fault was that a term was dated by its first answer to a first offer,
+4 s after it began. It is now dated by when it was first seen, and the exception is gone (`TestTwoPromotionsDoNotExcuseALaterBranchOfOnePost`).
+
+**Other checks that review found loosened.**
+
+| What passed | Now caught by |
+| --- | --- |
+| A notice that moves a reader of the latest forward | `TestPlantedBugs`, with a notice that skips updates |
+| A large update that is over 5 s later than its own time at the cut | `TestALargeUpdateIsAllowedNoMoreThanItsOwnTimeExtra` |
+| A campaign that exits 0 on a broken seed | `TestPlantedBugs`, which runs each caught seed again |
+| A post that waits at every restart, because its log was once cut | `TestAShortenedLogExcusesNoRestartAfterThePostHasAcceptedAgain` |
+| A backlog that peaks as its reader is frozen | `TestAFreezeDoesNotHideTheBacklogThatCameBeforeIt` |
 
 **Still open.** Those exceptions, and two allowances that `promises.md` does not list. A post that must fetch over 45 s of log gets the time that 85% of its links need, since it cannot tell a retry
 from a new update without the log. A feed's large update is due only once the cut could have carried it, and 2 s more. Each has a test that holds it to that much.

@@ -65,6 +65,10 @@ var bugs = []struct {
 		"Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}", "l.cursorAt(shared)", "had stranded", 3,
 	},
 	{
+		"a notice that skips updates", "ledger/replica_read.go",
+		"Term: l.term.Term, Seq: shared}", "Term: l.term.Term, Seq: shared + 1<<20}", "moved its reader on", 3,
+	},
+	{
 		"a reader of the latest that is placed out of touch", "ledger/replica_latest.go",
 		"!place.fixed && touch.Live", "!place.fixed", "asked for the latest", 3,
 	},
@@ -87,15 +91,20 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
-			output := &lookout{wanted: regexp.MustCompile(`(?m)^seed \d+: .*` + says), found: stop}
+			output := &lookout{wanted: regexp.MustCompile(`(?m)^seed (\d+): .*` + says), found: stop}
 			campaign := exec.CommandContext(ctx, program, "sim", "--campaign", "--seeds", fmt.Sprint(*planted*bug.rarity))
 			campaign.Stdout, campaign.Stderr = output, output
 			err := campaign.Run()
-			caught := output.wanted.Find(output.seen)
+			caught := output.wanted.FindSubmatch(output.seen)
 			if caught == nil {
 				t.Fatalf("no seed broke %s: %v\n%s", bug.breaks, err, output.seen)
 			}
-			t.Logf("%s", caught)
+			t.Logf("%s", caught[0])
+			// That campaign was cut short, so its exit status says nothing.
+			again := exec.CommandContext(t.Context(), program, "sim", "--campaign", "--seed", string(caught[1]), "--seeds", "1")
+			if said, err := again.CombinedOutput(); err == nil || !output.wanted.Match(said) {
+				t.Errorf("a campaign of that seed alone ended with %v\n%s", err, said)
+			}
 		})
 	}
 }

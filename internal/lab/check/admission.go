@@ -64,7 +64,7 @@ func (j *judge) couldAccept() (from time.Duration, found bool) {
 	return 0, false
 }
 
-// checkBacklog looks just before each delivery, where a backlog peaks. It returns the longest, in seconds of the cut.
+// checkBacklog looks just before each delivery and each freeze, where a backlog peaks. It returns the longest, in seconds of the cut.
 func (j *judge) checkBacklog(found *breaches) float64 {
 	cuts := make([]float64, j.judgedSeconds+1)
 	for second := range cuts {
@@ -75,16 +75,25 @@ func (j *judge) checkBacklog(found *breaches) float64 {
 	for node, c := range j.curves(j.mesh.at(j.judgedFrom).tablet) {
 		from := max(j.judgedFrom, j.readers[node].current)
 		var worst float64
-		var worstAt time.Duration
+		var worstAt, last time.Duration
 		var have int64
-		for _, s := range append(c.steps, step{at: to}) {
-			if at := min(s.at, to); at > from && !j.readers[node].frozenIn(at, at) {
+		look := func(at time.Duration) {
+			if at > from && !j.readers[node].frozenIn(at, at) {
 				seconds := packets(j.stream.acceptedBy(at)-have) / cuts[(at-j.judgedFrom)/time.Second]
 				if seconds > worst {
 					worst, worstAt = seconds, at
 				}
 			}
-			if have = c.line.bytes[s.seq]; s.at >= to {
+		}
+		for _, s := range append(c.steps, step{at: to}) {
+			at := min(s.at, to)
+			for _, freeze := range j.readers[node].freezes {
+				if last <= freeze.From && freeze.From < at {
+					look(freeze.From)
+				}
+			}
+			look(at)
+			if last, have = at, c.line.bytes[s.seq]; s.at >= to {
 				break
 			}
 		}

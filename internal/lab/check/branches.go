@@ -32,8 +32,8 @@ func (j *judge) findCauses() {
 	for _, fault := range j.run.Faults {
 		if fault.Kind == record.Usurped {
 			// The second is its revocation, which gives the site back to the true post.
-			m.addRivalry(fault.At)
-			m.addRivalry(fault.At)
+			m.causes.add(fault.At)
+			m.causes.add(fault.At)
 		}
 	}
 	post, damaged, promoted := 0, false, never
@@ -50,20 +50,13 @@ func (j *judge) findCauses() {
 			}
 		case event.Spare != nil && *event.Spare != post:
 			post = *event.Spare
-			m.addRivalry(event.At)
-		case m.rivalries.by(event.At) > 0:
-			m.addRivalry(event.At)
+			m.causes.add(event.At)
 		case damaged || m.causes.by(event.At) > 0:
 			m.causes.add(event.At)
 		default:
 			promoted = event.At // it changes nothing at the only post, whose log is whole
 		}
 	}
-}
-
-func (m *mesh) addRivalry(at time.Duration) {
-	m.causes.add(at)
-	m.rivalries.add(at)
 }
 
 // someOutOfReach reports whether a post that started then could have polled the mesh, and missed a copy.
@@ -77,11 +70,11 @@ func (s *stream) acceptedOfferedBetween(from, to time.Duration) bool {
 }
 
 // mayFork reports whether two terms may give one number to different updates. Two terms of one post need a cause
-// between them, unless there has been a theft or a second takeover: word of that may come at any time, and undo the post's own term.
+// between them, unless there has been a theft: word of that may come at any time, and undo the post's own term.
 func (j *judge) mayFork(a, b record.Term) bool {
 	one, other := j.stream.opened[a], j.stream.opened[b]
-	if one != nil && other != nil && one.Post == other.Post && j.mesh.rivalries.by(max(one.At, other.At)) < 2 {
-		return a != b && j.mesh.causes.by(max(one.At, other.At)+j.slack) > j.mesh.causes.by(min(one.Sent, other.Sent)-j.slack)
+	if one != nil && other != nil && one.Post == other.Post && !j.stolenBy(max(one.At, other.At)) {
+		return a != b && j.mesh.causes.by(max(one.At, other.At)+j.slack) > j.mesh.causes.by(min(one.Sent, other.Sent, j.stream.born[a], j.stream.born[b])-j.slack)
 	}
 	return a != b && j.mayHaveBranched(max(j.stream.born[a], j.stream.born[b]))
 }
@@ -94,4 +87,8 @@ func (j *judge) checkNotice(node int, notice record.Notice, length uint64) {
 	case notice.After > length:
 		j.misread.add("a notice moved %v's reader on from number %d to %d", oneNode(node), length, notice.After)
 	}
+}
+
+func (j *judge) stolenBy(at time.Duration) bool {
+	return slices.ContainsFunc(j.run.Faults, func(f record.Fault) bool { return f.Kind == record.Usurped && f.At <= at })
 }

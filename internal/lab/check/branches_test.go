@@ -123,18 +123,23 @@ func TestOneCauseExcusesOneBranch(t *testing.T) {
 		long + ", {at: 9500ms, do: restart, nodes: [0]}": "prefix",
 		long + ", " + wipedAndPromoted:                   "",
 	} {
-		// A term has stood between the first cause and the branch.
-		st, between := branched(t, events), record.Term{Count: 2, Nonce: 5}
-		for i := 3; i < 10; i++ {
-			st.answers[i].Term = between
-		}
-		for _, got := range st.got {
-			for i, d := range got {
-				if d.term == firstTerm && d.seq > 3 {
-					got[i].term = between
-				}
+		st := branched(t, events)
+		st.standBetween()
+		expect(t, st.judge(), broken, "")
+	}
+}
+
+// standBetween puts a term between the first cause and the branch.
+func (st *story) standBetween() {
+	between := record.Term{Count: 2, Nonce: 5}
+	for i := 3; i < 10; i++ {
+		st.answers[i].Term = between
+	}
+	for _, got := range st.got {
+		for i, d := range got {
+			if d.term == firstTerm && d.seq > 3 {
+				got[i].term = between
 			}
 		}
-		expect(t, st.judge(), broken, "")
 	}
 }

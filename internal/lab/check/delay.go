@@ -68,13 +68,15 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 	figures.WaitP99S, _ = p99AndMax(waits)
 }
 
-// extraTime is for an update that alone needs over the limit at the cut. It raises the limit to what it needs at 85% of the cut.
+// extraTime is for an update that alone needs over the limit at the cut. It raises the limit to what it needs at 85% of the cut,
+// but by no more than it needs at the cut.
 func (j *judge) extraTime(u *update) time.Duration {
 	cut := max(j.mesh.at(u.taken).cut.Capacity, j.found)
 	if cut == 0 || packets(u.size()) <= cut*delayLimit.Seconds() {
 		return 0
 	}
-	return time.Duration(packets(u.size())/(leastShare*cut)*float64(time.Second)) - delayLimit
+	own := packets(u.size()) / cut * float64(time.Second)
+	return min(time.Duration(own/leastShare)-delayLimit, time.Duration(own))
 }
 
 // unpiledSeconds marks the seconds of the judged time whose load is under 85% of the cut with no pile left.

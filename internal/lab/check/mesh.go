@@ -24,8 +24,6 @@ type mesh struct {
 	inReach []flow.Edge
 	disks   []disk
 	causes  causes
-	// rivalries are the causes that leave the site with more than one post.
-	rivalries causes
 	// postDamaged is the first time at which the post may have lacked some of the stream.
 	postDamaged time.Duration
 }
@@ -75,8 +73,8 @@ type player struct {
 
 	held    map[[2]int]bool
 	stopped []bool // with their box
-	// shortened has the nodes whose logs have lost their ends.
-	shortened map[int]bool
+	// shortened has the nodes whose logs have lost their ends, and when each then first started as the post, or never.
+	shortened map[int]time.Duration
 	unheard   map[[2]int]bool
 	// logLost is when the post last started without a log that it could trust, or -1 after a promotion.
 	logLost time.Duration
@@ -85,7 +83,7 @@ type player struct {
 func (j *judge) playMesh() error {
 	p := &player{
 		judge: j, world: world.New(j.scenario), events: j.scenario.Events, mishaps: j.boxes.mishaps, holds: j.run.Holds,
-		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, shortened: map[int]bool{}, logLost: -1,
+		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, shortened: map[int]time.Duration{}, logLost: -1,
 	}
 	m := &j.mesh
 	m.spells = j.findSpells(p.world.Unrest())
@@ -148,8 +146,11 @@ func (p *player) noteEvent(event scenario.Event) {
 			if event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskOld {
 				d.wiped = event.At
 			}
-			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At || p.shortened[node]) {
+			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At || p.lacksItsEnd(node, event.At)) {
 				p.logLost = event.At
+				if started, cut := p.shortened[node]; cut {
+					p.shortened[node] = min(started, event.At)
+				}
 			}
 		}
 	}
@@ -157,6 +158,12 @@ func (p *player) noteEvent(event scenario.Event) {
 	if post := p.mesh.disks[p.world.Post()]; event.Spare != nil || max(post.wiped, post.corrupted) >= 0 {
 		p.mesh.postDamaged = min(p.mesh.postDamaged, event.At)
 	}
+}
+
+// lacksItsEnd reports that a node's log was cut, and that the node has not since started as the post and accepted.
+func (p *player) lacksItsEnd(node int, at time.Duration) bool {
+	started, cut := p.shortened[node]
+	return cut && !slices.ContainsFunc(p.stream.accepted, func(u *update) bool { return u.ack.Post == node && u.ack.Sent >= started && u.ack.At < at })
 }
 
 func (p *player) noteMishap(m mishap) {
@@ -176,7 +183,7 @@ func (p *player) noteMishap(m mishap) {
 			p.mesh.postDamaged = min(p.mesh.postDamaged, m.at)
 		}
 	case diskShortened:
-		p.shortened[m.node] = true
+		p.shortened[m.node] = never
 	case diskUnwritable:
 		if d.unwritable < 0 {
 			d.unwritable = m.at

@@ -78,6 +78,9 @@ func (h *host) readFor(r *reader) bool {
 			r.cursor = u.Cursor
 		}
 		if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {
+			if stranded.Resume.Seq > r.cursor.Seq {
+				panic(fmt.Errorf("a notice moved its reader on from %d to %d", r.cursor.Seq, stranded.Resume.Seq))
+			}
 			r.cursor, r.stranded, r.strandedBy = stranded.Resume, r.cursor.Term, log.Status(h.clock()).Term
 			r.record.Notice(h.now, record.Branched, r.cursor.Seq)
 		} else if _, gap := errors.AsType[*ledger.GapError](err); gap {
