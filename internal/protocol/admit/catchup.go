@@ -45,6 +45,8 @@ const (
 	// The measured intake takes over from the links' rates in warmUp seconds, or once the backlog has grown by
 	// mostGrowth seconds of it. It forgets over intakeMemory.
 	warmUp, mostGrowth, intakeMemory = 6.0, 1.0, 3.0
+	// slowStart is the seconds of intake that new links lose, and that an average from their start lacks.
+	slowStart = 1.0
 	// While warming up, the intake is at most mostOver times its average over recentMemory: a neighbour that was
 	// cut off too may have had a little to give at once.
 	mostOver, recentMemory = 1.2, 0.4
@@ -180,7 +182,9 @@ func (c *catchUp) update(dt float64, lag uint64, self Own, own, leader *wire.Pul
 		reach = c.intake
 	}
 	// Intake is less than max-flow, but no more than its own links can reach it.
-	c.short = c.atChange < shortBacklog*c.reach && (self.Inflow == 0 || c.atChange < 1.02*promise.ShortBacklog.Seconds()*self.Inflow)
+	// A backlog that is taken for long while they get going would be made so, since the post runs free meanwhile.
+	likely := max(min(c.reach*(1+slowStart/max(c.measured, slowStart)), self.Inflow), c.reach)
+	c.short = c.atChange < shortBacklog*likely && (self.Inflow == 0 || c.atChange < 1.02*promise.ShortBacklog.Seconds()*self.Inflow)
 	// A tablet that is current takes in only what the post sends. If its gap cannot use what is freed, as when many share one
 	// narrow way, each ceiling would lower the next.
 	if c.least = 0; !c.active {

@@ -172,3 +172,23 @@ func TestABacklogIsNotGivenUpWhileNewLinksAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// The backlog is just short by the tablet's links, and long by an average that includes their slow start.
+func TestABacklogIsNotMadeLongWhileLinksGetGoing(t *testing.T) {
+	const inflow, offered = 281, 450
+	tablet, lag, head := catchUp{active: true}, 44.7*inflow, 50_000.0
+	for at, dt := 0.0, Period.Seconds(); at < 60; at += dt {
+		pulse := &wire.Pulse{Stamp: stamps(100 + at), Changed: stamps(100), Head: uint64(head), ChangedHead: 50_000, Pace: offered}
+		tablet.gained = min(0.7+at/30, 0.97) * inflow * dt
+		lag -= tablet.gained
+		pace, _ := tablet.update(dt, uint64(lag), Own{Inflow: inflow}, pulse, nil)
+		if !tablet.active {
+			return
+		}
+		if !Lower(pace, offered) {
+			pace = offered
+		}
+		lag, head = lag+pace*dt, head+pace*dt
+	}
+	t.Errorf("after a minute it lacks %.0f packets", lag)
+}
