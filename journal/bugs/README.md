@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 34
+## Open: 35
 
 | Kind | Bug |
 | --- | --- |
@@ -35,6 +35,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A slow shared channel that also loses frames gives 65 to 80% of its share](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
+| promise | [A tablet falls far behind where its neighbours keep under a second of the stream](neighbours-shed-what-a-tablet-still-needs.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
