@@ -50,7 +50,6 @@ type departure struct {
 
 	// As the latest ack has it.
 	described, missing, wasted, timed bool
-	batched                           bool // it was read with the next, so it may have arrived sooner
 	arrival                           uint32
 }
 
@@ -287,10 +286,9 @@ func annotate(frames []departure, ack *wire.Ack) {
 		frame.wasted = flawed && runs[0].Wasted
 		frame.described = back < ack.Span
 		frame.missing = !frame.described || flawed && !frame.wasted
-		frame.batched = false
 		if frame.timed = !frame.missing && back >= ack.Open && len(times) > 0; frame.timed {
 			// Of frames that a stalled peer read together, only the last can have been on time.
-			frame.arrival, frame.timed, frame.batched = times[0], times[0] != next, times[0] == next
+			frame.arrival, frame.timed = times[0], times[0] != next
 			next, times = times[0], times[1:]
 		}
 	}

@@ -40,7 +40,6 @@ type meter struct {
 	timed     float64       // arrivals so far
 	later     float64       // the evidence that frames have come to arrive later than expected
 	sooner    float64       // and sooner
-	leapt     float64       // how late the last frame was, if it was the first to be surely so
 	swamped   bool          // the radio has been full since the last timed arrival
 	staleBase bool          // no frame since the last change has found the radio idle
 
@@ -131,9 +130,6 @@ func (m *meter) pass(frame *departure) {
 		return
 	}
 	wait := m.mean[finish]
-	if frame.batched {
-		m.bucket.boundFloor(m.delay(frame))
-	}
 	m.transmit(longerThanTypical(float64(frame.bytes)))
 	m.bucket.floor += floorRise * gap
 	m.bucket.excess = max(m.bucket.excess-gap, 0) + surelyTaken*m.airOf(frame.bytes)

@@ -40,16 +40,15 @@ func radios() map[string]scenario.Radio {
 
 // rig is two stations on the emulated air.
 type rig struct {
-	now       time.Duration
-	radio     scenario.Radio
-	rate      float64
-	detour    time.Duration // added to the latency
-	random    *rand.Rand
-	queue     []air.Message
-	stations  [2]*station
-	shaper    *shaper // if set, it limits the link in place of the air
-	greetings bool    // the host sends one through the shaper each second
-	watch     func()  // called after each event, if set
+	now      time.Duration
+	radio    scenario.Radio
+	rate     float64
+	detour   time.Duration // added to the latency
+	random   *rand.Rand
+	queue    []air.Message
+	stations [2]*station
+	shaper   *shaper // if set, it limits the link in place of the air
+	watch    func()  // called after each event, if set
 }
 
 // station sends data as a node does, with the same frames.
@@ -78,7 +77,6 @@ type station struct {
 
 	freeAt   time.Duration // when the radio truly is
 	tokensAt time.Duration // when the shaper's bucket was or will be empty
-	greetAt  time.Duration
 	queued   []queuedFrame
 	leaving  []time.Duration
 	arrived  map[uint64]bool // of this station's frames

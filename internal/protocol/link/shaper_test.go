@@ -23,10 +23,6 @@ type queuedFrame struct {
 }
 
 func (s *station) shape(number uint64, frame []byte) {
-	if s.greetings && s.now >= s.greetAt { // a datagram that the link knows nothing of
-		s.tokensAt = max(s.tokensAt, s.now-s.airOf(s.shaper.burst-shapedHeader)) + s.airOf(dataBytes)
-		s.busy, s.greetAt = s.busy+s.airOf(dataBytes), s.now+time.Second
-	}
 	s.queued = slices.DeleteFunc(s.queued, func(f queuedFrame) bool { return f.leaves <= s.now })
 	held := len(frame) + shapedHeader
 	for _, f := range s.queued {
@@ -110,43 +106,6 @@ func TestPrintShapers(t *testing.T) {
 			}
 			fmt.Printf("%6.0f %6d %6d %4.1f | %13.3f %5.3f | %6.4f %7.1f %7.4f\n", by.bits/1e3, by.burst, by.limit, min(load, 1), all.errorAt(0.5), all.errorAt(0.99),
 				all.busy.Seconds()/span.Seconds()/float64(*tableSeeds), all.wait().Seconds()*1000, float64(all.dropped)/float64(all.frames))
-		}
-	}
-}
-
-// newBusyShapedRig is a link of 40 frames a second between hosts that stall often, and that greet each other.
-func newBusyShapedRig(t testing.TB, loss float64, seed uint64) *rig {
-	r := newRig(t, scenario.Radio{Latency: ms / 10, Jitter: ms / 5, Loss: loss}, 100_000, seed)
-	const frame = dataBytes + rigHeader + shapedHeader
-	r.shaper, r.greetings = &shaper{40 * frame * 8, 3 * frame, 33 * frame}, true
-	r.stall(50*ms, 10*ms)
-	r.stations[0].load = flatOut
-	return r
-}
-
-func TestAShapedLinkIsKeptFullOnABusyHost(t *testing.T) {
-	for seed := range uint64(8) {
-		r := newBusyShapedRig(t, 0.1*float64(seed%2), seed)
-		r.run(30 * time.Second)
-		const span = 30 * time.Second
-		if busy := r.run(span).busy.Seconds() / span.Seconds(); busy < 0.985 {
-			t.Errorf("seed %d: busy %.3f of the time", seed, busy)
-		}
-	}
-}
-
-// Its own allowance makes it a queue, and each greeting is a wait behind others.
-func TestAShapedLinkWronglyTakenToBeSharedRecovers(t *testing.T) {
-	for seed := range uint64(8) {
-		r := newBusyShapedRig(t, 0, seed)
-		r.run(5 * time.Second)
-		sent := &r.stations[0].sent
-		sent.sharing.signs = 2 * enoughSigns
-		if r.run(time.Second); !sent.sharing.isShared {
-			t.Fatalf("seed %d: the link did not back off", seed)
-		}
-		if r.run(50 * time.Second); sent.sharing.isShared {
-			t.Errorf("seed %d: the link is still taken to be shared", seed)
 		}
 	}
 }

@@ -126,9 +126,8 @@ func (s *sharing) idled(now time.Duration, behindOthers bool) {
 func (s *sharing) endRound(now time.Duration, loss float64) {
 	took := (now - s.from).Seconds()
 	s.signs = max(s.signs-signsFade*took, 0)
-	crowded := s.behindOthers >= crowdedShare*s.timed
 	if own := s.most / took * s.size * s.timed / s.frames; own < mostOwn {
-		if crowded && s.lossy(loss) {
+		if crowded := s.behindOthers >= crowdedShare*s.timed; crowded && s.lossy(loss) {
 			s.signs += 2
 		} else if crowded && s.changed && s.least > deepWait {
 			s.signs++
@@ -138,7 +137,7 @@ func (s *sharing) endRound(now time.Duration, loss float64) {
 		}
 	}
 	sure := s.signs >= enoughSigns
-	if s.signs = min(s.signs, enoughSigns); sure || s.isShared && crowded && s.least > deepWait {
+	if s.signs = min(s.signs, enoughSigns); sure || s.isShared && s.least > deepWait {
 		s.warning.until = now + warningTime
 	}
 	hint := s.behindOthers > 0 || s.most > leastWait && s.changed
