@@ -130,8 +130,8 @@ func TestALateMapShowsTheNewestPictureFirst(t *testing.T) {
 	node.publish(withGeometry("call", "null"))
 	fleet(node, rounds)
 	oldest := uint64(units*rounds + 2)
-	// Reading it all can take over a minute with the race detector on a busy machine, so only a minute with no gain fails.
-	ctx, giveUp := context.WithCancel(t.Context())
+	// Reading it all can take over a minute with the race detector on a busy machine, so it gets three if it never stalls for one.
+	ctx, giveUp := context.WithTimeout(t.Context(), 3*time.Minute)
 	stalled, mostRead := time.AfterFunc(time.Minute, giveUp), uint64(0)
 	defer stalled.Stop()
 	var counting sync.Mutex

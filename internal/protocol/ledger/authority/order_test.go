@@ -20,6 +20,8 @@ type annals struct {
 	members []*site.Identity
 	notary  message.Notary
 	facts   [][]byte
+	// heirsRepeat is false for the posts of earlier releases, which did not repeat the adoptions that they built on.
+	heirsRepeat bool
 
 	terms    []message.Opening
 	sources  map[packet.Term]packet.Term
@@ -79,7 +81,7 @@ func (a *annals) draw(random *rand.Rand) {
 		a.sign(o.Holder, message.Ballot{Term: o.Term, Holder: o.Holder})
 		a.sign(o.Holder, o)
 		for _, ancestor := range a.line(o.Parent) {
-			if source, adopted := a.sources[ancestor.Term]; adopted && ancestor.Holder != o.Holder {
+			if source, adopted := a.sources[ancestor.Term]; adopted && ancestor.Holder != o.Holder && a.heirsRepeat {
 				a.sign(o.Holder, message.Adoption{Term: o.Term, Source: source})
 			}
 		}
@@ -143,8 +145,10 @@ func (a *annals) check(keys *Keys) error {
 
 func TestDrawnFactsInAnyOrderGiveWhatAModelDoes(t *testing.T) {
 	a := newAnnals(t)
-	for seed := range uint64(150) {
+	for draw := range uint64(2 * 150) {
+		seed := draw / 2
 		random := rand.New(rand.NewPCG(seed, 0))
+		a.heirsRepeat = draw%2 == 1
 		a.draw(random)
 		for range 10 {
 			random.Shuffle(len(a.facts), func(i, j int) { a.facts[i], a.facts[j] = a.facts[j], a.facts[i] })

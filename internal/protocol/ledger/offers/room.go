@@ -165,16 +165,16 @@ func (w *waitingRoom) roundBytes() float64 {
 }
 
 // letsAhead is for a crowd, whose round outlasts the room since a turn finishes an update. A newcomer that wants
-// no more than its share of a round, and half of what the others do, then goes first, until such have had half of a round's bytes.
+// no more than a packet, and half of what the others do, then goes first, until such have had half of a round's bytes.
 func (w *waitingRoom) letsAhead(t *ticket) bool {
 	if w.aheadIn != w.round[0] {
 		w.aheadIn, w.aheadBytes = w.round[0], 0
 	}
-	bytes, most := float64(w.weight(len(t.Body))), min(w.roundBytes(), float64(w.waitingBytes)/2)
-	if turnPackets*len(w.queues) <= w.room() || bytes*float64(len(w.queues)) > most || w.aheadBytes > w.roundBytes()/2 {
+	bytes := w.weight(len(t.Body))
+	if turnPackets*len(w.queues) <= w.room() || bytes > w.capacity || bytes*len(w.queues) > w.waitingBytes/2 || w.aheadBytes > w.roundBytes()/2 {
 		return false
 	}
-	w.aheadBytes += bytes
+	w.aheadBytes += float64(bytes)
 	return true
 }
 

@@ -148,9 +148,10 @@ func (c *crowd) send(n uint64) *ticket {
 }
 
 func TestATinyUpdateNeedNotWaitForACrowdAndCannotStarveIt(t *testing.T) {
-	for _, gauges := range []int{1, 200} {
+	for _, row := range [][2]int{{60, 1}, {60, 200}, {400, 1}} {
+		busy, gauges := row[0], row[1]
 		c := crowd{w: newWaitingRoom(1000, 40), sent: map[int]int{}}
-		for range 60 {
+		for range busy {
 			c.offer(3000)
 		}
 		for n := range uint64(500) {
