@@ -21,3 +21,5 @@ The four that are now late missed `rate` before too, and still do, at 0.45 to 0.
 
 **What failed.** Counting only repairs that recur in three blocks running gained as much on these sites. But a true shortfall falls on a different link of the cut in each block, so far bridges with no fades went from 5.6 to 6.4 s.
 Letting the plan climb while a queue stands gained a few points on slow rings, and lengthened the delay. A discount of up to 12% gained 0.015 more, and took two sites that pass from under 4 s to 4.5 s.
+
+Those figures were taken with [the tighter search](search-plans-past-the-cut.md), which was then undone. Without it the site of three ways gets 83%, and is among the open scripts.
