@@ -4,4 +4,4 @@ import pathlib
 from simulated import judge
 
 SITES = ("storms-over-far-bridges", "cut-falls-on-a-long-ladder", "three-ways-that-fade")
-judge(*((pathlib.Path(__file__).parent / f"sites/{name}.yaml").read_text() for name in SITES))
+judge(*((pathlib.Path(__file__).parent / f"trials/{name}.yaml").read_text() for name in SITES))
