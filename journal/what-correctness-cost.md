@@ -12,5 +12,16 @@ The third release (da554ec) and 3d45208 were timed in turn, three runs each, on 
 | 8 | 1,630; 1,413; 1,883 | 1,605; 1,476; 1,523 |
 | 64 | 6,956; cut off by the time limit; 6,210 | 4,281; 5,167; 5,355 |
 
-Three waiting programs lose 8%, and 64 lose about a fifth. The other losses are within the spread. All the fixes were timed together, so these
+A second round, against aea799a, gave these.
+
+| case | third release | with the fixes |
+| --- | --- | --- |
+| Flat out, 100 bytes | 141,313; 157,549; 128,077 | 175,167; 169,447; 161,005 |
+| Flat out, 1 KB | 32,600; 34,621; 29,567 | 33,598; 34,070; 35,813 |
+| 1 program that waits | 409; 429; 383 | 404; 383; 405 |
+| 3 | 680; 684; 645 | 674; 623; 687 |
+| 8 | 1,611; 1,664; 1,738 | 1,624; 1,487; 1,620 |
+| 64 | 5,981; 6,791; 6,843 | 5,035; 4,452; 4,955 |
+
+There 64 programs lose about a quarter. In the first round, three waiting programs lose 8%, and 64 lose about a fifth. The other losses are within the spread. All the fixes were timed together, so these
 figures do not say which one costs that. Each entry in [bugs](bugs/README.md) has its own costs in compression, disk and availability.

@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 39
+## Open: 38
 
 | Kind | Bug |
 | --- | --- |
@@ -24,7 +24,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
-| wrong | [A tablet that returns after the upgrade can make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | hang | [A post that could not read `ledger.state` at its start waits for every tablet, though its disk recovers](unread-record-keeps-a-post-waiting.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -56,7 +55,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 370
+## Fixed: 372
 
 | Kind | Bug |
 | --- | --- |
@@ -286,6 +285,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
+| wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
 | wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
@@ -300,6 +300,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Two bridges that named one broker differently took its session from each other](two-names-for-broker-two-bridges.md) |
 | wrong | [`unanswered` named tablets that were back](unanswered-names-tablets-that-are-back.md) |
 | wrong | [A session that had never been subscribed was given topics, and doubled their readings](unused-session-is-subscribed-and-doubles-readings.md) |
+| wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |

@@ -48,6 +48,7 @@ type outbox struct {
 	lastTurn uint64
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
+	postName  string // of the node that it sends to
 	// heardAfter is how many it had before any other bridge can have heard a group's datagram that is read now.
 	// accounted are the updates that can be no copy of such a one.
 	heardAfter uint64

@@ -115,6 +115,9 @@ func (o *outbox) publish(ctx context.Context, allowed func(survey) (bool, error)
 			o.Notice(fmt.Sprintf("%s is now the post, and this bridge has turned to it", s.status.Name))
 		}
 		if s.post != nil && stop == nil {
+			o.mu.Lock()
+			o.postName = s.status.Name
+			o.mu.Unlock()
 			post, stop = s.post, inBackground(ctx, func(ctx context.Context) { o.sendLanes(ctx, s.post) })
 		}
 		return false

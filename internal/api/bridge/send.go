@@ -233,6 +233,7 @@ func (o *outbox) report(kind laneKind, a tidecast.Attempt) {
 	defer o.mu.Unlock()
 	if o.feeds[kind].turnedAway = a.Untaken; a.Verdict == tidecast.Accepted {
 		o.feeds[kind].given--
+		o.facts.merge(spoolFacts{Term: a.Cursor.Term.Count, Post: o.postName}) // no survey may have seen that term yet
 		m := o.queue.accept(kind, a.Waited)
 		if m.Group != "" {
 			o.accountFor(m, a.Cursor)

@@ -296,3 +296,18 @@ func TestAnUnusableFolderIsNamed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A survey that began before the promotion can still name the old post.
+func TestAReplacedPostsRefusalRenamesNothingThatALaterOneHasBegunToAccept(t *testing.T) {
+	o := newShed(t).start()
+	o.addAll("accepted", "in doubt")
+	o.offer(0)
+	_ = o.save()
+	o.postName = "spare"
+	o.report(0, tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted, Cursor: place(7, 1)}})
+	m := o.queue.lanes[0].offered[0]
+	first := m.Offer
+	if o.renameRefused(0, tidecast.Status{Name: "post", Term: 1}); m.Offer != first {
+		t.Error("an offer that the spare may have was renamed")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -96,7 +97,12 @@ func (v View) IsRepaid(s stretch.Stretch) bool {
 
 // Owed is Outstanding, for all that the node knows to be owed and for some claims. It leaves out what is withheld.
 func (v View) Owed(claimed, atHand stretch.Set) uint64 {
-	return v.Outstanding(debts.Admitted(&v.l.facts.terms, slices.Concat(v.l.state.Marked(), v.l.keys.Ruled(), claimed)), atHand)
+	// A post of an earlier release left no word of what it recovered, so only claims can show what its branches still owe.
+	marked := slices.DeleteFunc(v.l.state.Marked(), func(s stretch.Stretch) bool {
+		atFork, err := packet.Parse(v.packet(v.shared(s)))
+		return err == nil && atFork.IsOfAnEarlierRelease()
+	})
+	return v.Outstanding(debts.Admitted(&v.l.facts.terms, slices.Concat(marked, v.l.keys.Ruled(), claimed)), atHand)
 }
 
 // Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.
