@@ -328,21 +328,21 @@ func (s *site) noteStatus() {
 
 func (s *site) promote(i int) { s.run("promote", s.at(i)) }
 
-// promoteAbove gives a node that is out of the other's reach the higher term. Each promotion that finds
-// nobody in reach takes it a million higher.
+// promoteAbove gives a node that is out of the other's reach the higher term. Each promotion that opens
+// a term takes it a million higher.
 func (s *site) promoteAbove(i, other int) {
 	islands := s.air.islands
 	var without [][]int
 	for _, island := range islands {
 		without = append(without, slices.DeleteFunc(slices.Clone(island), func(n int) bool { return n == i }))
 	}
-	s.split(without...)
-	s.restart(i)
 	for range s.status(other).Term/1e6 + 1 {
+		s.split(without...)
+		s.restart(i)
 		s.try("", "promote", s.at(i), "--wait", "500ms")
+		s.split(islands...)
+		s.promote(i)
 	}
-	s.split(islands...)
-	s.promote(i)
 	expect(s.status(i).Term > s.status(other).Term+1000, "promotions did not take node %d above node %d", i, other)
 }
 
