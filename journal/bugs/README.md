@@ -3,14 +3,13 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 38
+## Open: 37
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
-| loss | [A later `republish` may find the dismissed updates deleted](dismissed-updates-can-be-deleted-before-a-republish.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
@@ -55,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 372
+## Fixed: 373
 
 | Kind | Bug |
 | --- | --- |
@@ -67,6 +66,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [`cot-in` dropped events past 128 MiB with gigabytes free](cot-in-drops-events-with-room-on-its-disk.md) |
 | loss | [One damaged packet kept back the rest of its stranded block](damaged-packet-keeps-back-its-stranded-block.md) |
 | loss | [A bridge went on writing to spools that had been deleted](deleted-folder-loses-what-waits.md) |
+| loss | [A later `republish` could find the dismissed updates deleted](dismissed-updates-can-be-deleted-before-a-republish.md) |
 | loss | [A killed post's disk lacked the mark of what it had just accepted](export-of-a-dead-post-drops-accepted-updates.md) |
 | loss | [An export wrote over another site's stick](export-overwrites-another-sites-record.md) |
 | loss | [An export into memory said that the stick could be removed](export-to-memory-says-remove-the-stick.md) |

@@ -1,16 +1,26 @@
-# A later `republish` may find the dismissed updates deleted
-- State: open
+# A later `republish` could find the dismissed updates deleted
+- State: fixed
 - Kind: loss
 - Case: O6
 - Found by: review
-- Test: `TestRepublishingBringsBackDismissedUpdatesThatOnlyCrowdedTabletsHad` in `internal/protocol/ledger`
+- Test: `TestRepublishingBringsBackDismissedUpdatesThatOnlyCrowdedTabletsHad` and `TestDamageInADismissedBranchDoesNotKeepATabletFull` in `internal/protocol/ledger`
 
 **How it showed.** The manual said that the later of `republish` and `republish --dismiss` counts. In the test, two small tablets alone hold a thief's updates.
-They are dismissed, the stream grows, and `republish` brings back none of the 3,000. If the stream does not grow, they come back.
+They were dismissed, the stream grew, and `republish` brought back none of the 3,000.
 
-**Cause.** [The fix for full tablets](dismissed-updates-fill-a-tablet-for-good.md) deletes dismissed packets when the log needs their room. It does not ask whether another disk has them.
+**Cause.** [The fix for full tablets](dismissed-updates-fill-a-tablet-for-good.md) deleted dismissed packets when the log needed their room. It did not ask whether another disk had them.
 
-**Still open.** No fix has been tried, and the manual now says what can be deleted. A crowded node could first hand the packets to a roomier one, and wait for its proof, as it does before it sheds.
-Or it could delete only on a command of its own, and be no witness until then.
+**Fix.** They now follow the rule for shedding: nothing goes without fresh proof of another copy. The post fetches the segment, checks its signatures, syncs it, reads it back and signs what it found
+(`rescue/custody.go`, `keep/handover.go`). On real processes, two tablets with 64 MB disks handed over 30,000 updates, were then the post's only witnesses, and `republish` brought back all.
 
-**Cost.** None yet.
+A file gives back room only at its end, so one torn or damaged batch would have pinned 19 MB. A batch that the holder itself cannot prove therefore needs no other copy, as in a segment of the stream.
+One that it has only failed to read does.
+
+| not taken | why |
+| --- | --- |
+| Delete only on a command of its own | The tablet is no witness until somebody runs it, which was the first bug. |
+| Have the post fetch all that is dismissed, unasked | A thief's junk would cross the mesh even where every holder has room. |
+| A nonce for each holder, in place of the roll's rounds | 800 crowded tablets would each flood a question and get an answer, for each segment. |
+
+**Cost.** Two new messages. The packets cross the mesh once, in the frames that the stream leaves, and a holder whose disk is full is no witness until then. They take up to half of the room that the
+post's log leaves, for good. A post that is itself crowded by dismissed packets no longer deletes them, and needs a larger disk.

@@ -11,4 +11,4 @@
 
 **Fix.** Dismissed packets share [the rule for proven copies](full-tablets-lose-what-a-thief-recovered.md), and go before those. Packets that await a ruling never go, nor do those that lie beneath another term's.
 
-**Cost.** The manual said that dismissing deletes nothing, and also that a small tablet goes on storing. A disk that is full of dismissed packets cannot do both. `republish` after a dismissal now brings back only what roomier nodes have kept.
+**Cost.** The manual said that dismissing deletes nothing, and also that a small tablet goes on storing. A disk that is full of dismissed packets cannot do both. This fix therefore [lost last copies](dismissed-updates-can-be-deleted-before-a-republish.md), until they were handed to the post first.

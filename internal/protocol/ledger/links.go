@@ -82,6 +82,8 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		l.heardHistory(now, from, raw)
 	case message.KindRoll, message.KindHolding, message.KindChallenge, message.KindProof:
 		l.heardOfKeeping(now, from, raw)
+	case message.KindPlea, message.KindCustody:
+		l.heardOfHandover(now, from, raw)
 	default:
 		l.learn(now, from, raw)
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
 	"tidecast/internal/protocol/ledger/backlog"
@@ -147,8 +146,7 @@ func (h historyHost) Held(term TermID) stretch.Set {
 	if h.l.isRemains(term) {
 		return h.l.heldRemains()
 	}
-	held := slices.DeleteFunc(h.l.shelf.Standing(), func(s stretch.Stretch) bool { return s.Branch != term })
-	return stretch.Join(append(held, stretch.Of(term, h.l.log.Runs, h.shared(term))...))
+	return stretch.Join(append(h.l.shelf.Offered(term), stretch.Of(term, h.l.log.Runs, h.shared(term))...))
 }
 
 func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
@@ -192,6 +190,9 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		return l.takeRemains(start, block)
 	}
 	if term != l.term.ID() {
+		if verdict, wanted := l.shelf.TakeDismissed(now, term, start, block); wanted {
+			return verdict
+		}
 		if rescuer := l.above.rescuer(); rescuer != nil {
 			return rescuer.Take(now, term, start, block)
 		}

@@ -66,6 +66,9 @@ func (l *replica) allowance(spare int64) int64 {
 	return max(budget-need, budget/trifle, min(size/10, mostReserve)/trifle)
 }
 
+// affords reports that the post may take in more dismissed packets. Its own log comes first, so they get half of what that leaves.
+func (l *replica) affords(spare int64) bool { return spare < l.allowance(spare)/2 }
+
 // reviewRoom returns room, and wants the trimmed history back if all of it now fits with some to spare.
 func (l *replica) reviewRoom() uint32 {
 	room := l.room()
@@ -110,13 +113,24 @@ func (l *replica) shed(now time.Duration) {
 		h.backlog.Shedding(start, start+size)
 		l.log.Trim(now, start, start < frontier)
 	}
-	if waiting {
+	if handing := l.handOver(now); waiting || handing {
 		h.shedAt = min(h.shedAt, now+shedGap/20)
 	}
 	if l.log.Refuse(nil); stuck {
 		l.log.Refuse(errLastCopy)
 	}
 	h.fetcher.Review() // the share may have changed
+}
+
+// handOver gets dismissed packets that are in the way to the post, and reports whether there may be more.
+func (l *replica) handOver(now time.Duration) bool {
+	branch, segment, leaving := l.shelf.Leaving()
+	if leaving {
+		if held, answered := l.history.plan.HandOver(now, branch, segment); answered {
+			l.shelf.HandedOver(now, branch, segment, held)
+		}
+	}
+	return leaving
 }
 
 func (l *replica) newKeeper() *keep.Keeper {
@@ -175,6 +189,14 @@ func (h keeperHost) Trust(id site.ID, credential, raw []byte) keep.Trust {
 
 func (l *replica) heardOfKeeping(now time.Duration, from *neighbour, raw []byte) {
 	if l.history.plan.Hear(now, raw, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
-		l.history.shedAt = min(l.history.shedAt, now+shedGap/100)
+		l.shedBy(now + shedGap/100)
 	}
 }
+
+func (l *replica) heardOfHandover(now time.Duration, from *neighbour, raw []byte) {
+	if l.history.plan.HearOfHandover(now, raw, l.shelf.Mind, func(subject uint64) { l.tellOthers(from, subject, raw, control.Soon) }) {
+		l.shedBy(now + shedGap/100)
+	}
+}
+
+func (l *replica) shedBy(at time.Duration) { l.history.shedAt = min(l.history.shedAt, at) }

@@ -2,8 +2,14 @@ package ledger
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/store"
 )
 
 // smallIslands is threeIslands with small segments. Nodes 1 and 2 have that much room, on their disks or as a quota.
@@ -106,26 +112,99 @@ func TestWithheldUpdatesThatAwaitARulingNeverGiveWay(t *testing.T) {
 	}
 }
 
-func TestRepublishingBringsBackDismissedUpdatesThatOnlyCrowdedTabletsHad(t *testing.T) {
-	republished := func(laterSegments int) uint64 {
-		s := dismissedOnSmallTablets(t, false)
-		s.wipe(4, 5)
-		must(t, s.rule(6, 3, false))
-		s.run(10 * time.Second)
-		s.publishSegments(6, laterSegments)
-		s.run(20 * time.Second)
-		before := s.status(6).Accepted
-		if err := s.rule(6, 3, true); !errors.Is(err, ErrNothingWithheld) {
-			must(t, err)
-		}
-		s.run(time.Minute)
-		return s.status(6).Accepted - before
+// republishedAfter dismisses updates that only nodes 1 and 2 have, lets the story go on, and counts those that a republish then brings back.
+func republishedAfter(t *testing.T, meanwhile func(s *story)) uint64 {
+	s := dismissedOnSmallTablets(t, false)
+	s.wipe(4, 5)
+	must(t, s.rule(6, 3, false))
+	s.run(10 * time.Second)
+	meanwhile(s)
+	before := s.status(6).Accepted
+	if err := s.rule(6, 3, true); !errors.Is(err, ErrNothingWithheld) {
+		must(t, err)
 	}
-	all := republished(0)
+	s.run(time.Minute)
+	return s.status(6).Accepted - before
+}
+
+func (s *story) crowd() {
+	s.publishSegments(6, 3)
+	s.run(time.Minute)
+}
+
+func TestRepublishingBringsBackDismissedUpdatesThatOnlyCrowdedTabletsHad(t *testing.T) {
+	all := republishedAfter(t, func(*story) {})
 	if all == 0 {
 		t.Fatal("nothing comes back though no tablet needed the room")
 	}
-	if back := republished(3); back < all {
-		t.Skipf("a known fault: %d of %d dismissed updates come back", back, all)
+	for name, meanwhile := range map[string]func(s *story){
+		"the post takes them": func(s *story) {
+			if s.crowd(); s.nodes[1].hasBranch() || s.nodes[2].hasBranch() {
+				t.Error("a tablet keeps them")
+			}
+		},
+		"everybody restarts": func(s *story) {
+			s.crowd()
+			s.crash(1, 2, 4, 5, 6, 7, 8)
+			for _, id := range []int{1, 2, 4, 5, 6, 7, 8} {
+				s.start(id)
+			}
+			s.awaitState(6, StateAccepting)
+			s.run(5 * time.Second)
+		},
+		"the post has no room for them": func(s *story) {
+			s.nodes[6].disk.SetCapacity(6 * segmentBytes)
+			s.crowd()
+			s.nodes[6].disk.SetCapacity(100 * segmentBytes)
+		},
+		"the post is short of room later": func(s *story) {
+			s.crowd()
+			s.nodes[6].disk.SetCapacity(8 * segmentBytes)
+			s.publishAt(6, 200)
+			s.run(time.Minute)
+			s.nodes[6].disk.SetCapacity(100 * segmentBytes)
+		},
+		"the post's copy goes bad before it is asked for again": func(s *story) {
+			s.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindCustody }
+			s.crowd()
+			for _, name := range s.nodes[6].branchSegments() {
+				must(t, s.nodes[6].disk.Remove(name))
+			}
+			s.run(time.Second)
+			s.unheard = nil
+			s.run(2 * time.Minute)
+		},
+	} {
+		if back := republishedAfter(t, meanwhile); back != all {
+			t.Errorf("%s: %d of %d dismissed updates come back", name, back, all)
+		}
+	}
+}
+
+func (n *node) branchSegments() []string {
+	names, err := n.disk.List()
+	must(n.mesh.t, err)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, "stranded-") || !strings.HasSuffix(name, ".seg")
+	})
+	if len(names) == 0 {
+		n.mesh.t.Fatalf("node %d has no branch", n.id)
+	}
+	return names
+}
+
+func TestDamageInADismissedBranchDoesNotKeepATabletFull(t *testing.T) {
+	s := dismissedOnSmallTablets(t, false)
+	s.wipe(4, 5)
+	for _, id := range []int{1, 2} {
+		for log := range s.nodes[id].ledger.shelf.Logs {
+			prefix, _, _ := strings.Cut(s.nodes[id].branchSegments()[0], "000000000000.seg")
+			must(t, errors.Join(store.Flip(vfs.Prefixed(s.nodes[id].disk, prefix), log.End()-1), store.Flip(vfs.Prefixed(s.nodes[id].disk, prefix), smallSegment+70)))
+		}
+	}
+	must(t, s.rule(6, 3, false))
+	s.crowd()
+	if s.run(time.Minute); s.nodes[1].hasBranch() || s.nodes[1].ledger.diskTrouble() != nil {
+		t.Errorf("it keeps %v\n%s", s.nodes[1].ledger.shelf.Held(), s.mesh)
 	}
 }

@@ -45,31 +45,35 @@ type note struct {
 	held  store.Spans
 }
 
-type notes map[copyAt]note
+type notes[Copy comparable] map[Copy]note
 
-func (n notes) isNews(c copyAt, round uint32) bool {
+func (n notes[Copy]) isNews(c Copy, round uint32) bool {
 	old, known := n[c]
 	return after(round, old.round) && (known || len(n) < maxNotes)
 }
 
-func (n *notes) put(c copyAt, news note) {
+func (n *notes[Copy]) put(c Copy, news note) {
 	if *n == nil {
-		*n = notes{}
+		*n = notes[Copy]{}
 	}
 	(*n)[c] = news
 }
 
 // proofs is what a node has heard and said of reading segments, in one epoch.
 type proofs struct {
-	challenges, proven notes
+	challenges, proven notes[copyAt]
 	// given has the round of this node's last proof of each segment, and reading those that it is reading.
-	given, reading notes
+	given, reading notes[copyAt]
+	handover
 }
 
 func (k *Keeper) forgetProofs(now time.Duration, gone func(site.ID) bool) {
 	lapsed := func(c copyAt, n note) bool { return now >= n.at+proofLife || gone(c.id) }
 	maps.DeleteFunc(k.challenges, lapsed)
 	maps.DeleteFunc(k.proven, lapsed)
+	old := func(_ ward, n note) bool { return lapsed(copyAt{id: k.self.Post}, n) }
+	maps.DeleteFunc(k.pleas, old)
+	maps.DeleteFunc(k.kept, old)
 }
 
 // unsigned cuts the signature off a tail.

@@ -1,6 +1,9 @@
 package message
 
-import "tidecast/internal/base/site"
+import (
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+)
 
 // The kinds by which members learn which old segments are on whose disks.
 const (
@@ -8,6 +11,8 @@ const (
 	KindHolding
 	KindChallenge
 	KindProof
+	KindPlea
+	KindCustody
 )
 
 // Roll floods a call for every member's Holding.
@@ -35,6 +40,18 @@ type Challenge struct {
 // A tablet's credential is its certificate, and a spare's its appointment. The post has none, and signs with its term's key.
 type Proof Challenge
 
+// Plea floods a call for the post to keep a segment of a dismissed branch, and to read it in this round or a later one.
+type Plea struct {
+	Epoch          uint64
+	Branch         packet.Term
+	Round, Segment uint32
+}
+
+// Custody is the post's answer. Its tail is the packets that it read whole, and its signature.
+type Custody Plea
+
+func (Plea) Kind() Kind      { return KindPlea }
+func (Custody) Kind() Kind   { return KindCustody }
 func (Challenge) Kind() Kind { return KindChallenge }
 func (Proof) Kind() Kind     { return KindProof }
 func (Roll) Kind() Kind      { return KindRoll }

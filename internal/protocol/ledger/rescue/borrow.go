@@ -70,8 +70,15 @@ func (s *Shelf) unborrowed(run stretch.Stretch) (lacking stretch.Set) {
 	return lacking
 }
 
-// Wants yields the packets of the node's history that a sweep needs fetched.
+// Wants yields the packets of the node's history that a sweep needs fetched, after those of any ward.
 func (s *Shelf) Wants(yield func(fetch.Want) bool) {
+	for _, w := range s.wards {
+		for _, run := range s.awaited(w) {
+			if !yield(fetch.Want{Stretch: run}) {
+				return
+			}
+		}
+	}
 	for _, run := range s.unborrowed(s.loan.wanted) {
 		if !yield(fetch.Want{Stretch: run, Priority: fetch.Background}) {
 			return

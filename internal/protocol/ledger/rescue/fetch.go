@@ -104,13 +104,21 @@ func restOfBlock(branch packet.Term, n uint64) stretch.Stretch {
 
 // source is a branch's history, as far as the post holds it.
 func (rs *Rescuer) source(branch packet.Term) packet.Source {
+	shelved := rs.shelf.source(branch)
 	return func(n uint64) []byte {
 		if block := rs.blocks[place{branch, packet.BlockStart(n)}]; block != nil && block[n%packet.BlockSize] != nil {
 			return block[n%packet.BlockSize]
 		}
-		raw := rs.shelf.Packet(branch, n)
-		if raw == nil && rs.shelf.shared(branch, n+1) > n {
-			return rs.shelf.node.Log.Read(n, nil)
+		return shelved(n)
+	}
+}
+
+// source is a branch's history, as far as the node's disk has it.
+func (s *Shelf) source(branch packet.Term) packet.Source {
+	return func(n uint64) []byte {
+		raw := s.Packet(branch, n)
+		if raw == nil && s.shared(branch, n+1) > n {
+			return s.node.Log.Read(n, nil)
 		}
 		return raw
 	}

@@ -9,6 +9,7 @@
 //	sweep.go    the holder reads them in its own history
 //	borrow.go   or fetches them, if it has no room for them
 //	proven.go   and only then retires the branch, in case that history is undone
+//	custody.go  a node with no room for a dismissed branch hands it to the post
 package rescue
 
 import (
@@ -45,7 +46,10 @@ type Node struct {
 	Allowance func(spare int64) int64
 	// Dismissed reports that the operator has ruled a withheld term's updates out.
 	Dismissed func(packet.Term) bool
-	Fetcher   Fetcher
+	// HandOverBy has Leaving asked by then. Affords reports that a post whose shelf has so much Spare may take in more.
+	HandOverBy func(at time.Duration)
+	Affords    func(spare int64) bool
+	Fetcher    Fetcher
 	// Rescuer is the post's, or nil at any other node.
 	Rescuer func() *Rescuer
 }

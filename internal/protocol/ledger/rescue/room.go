@@ -11,7 +11,7 @@ import (
 
 // Some packets are kept only against a change of mind: proven copies, in case the term that proved them is undone, and
 // dismissed ones, in case the operator publishes them after all. Either may be the last copy, which a shed segment never is.
-// So the log makes room for them, and they go only when they take more than the node's Allowance.
+// So the log makes room for them, and they give way only when they take more than the node's Allowance.
 
 // Spare is the room that proven copies and dismissed packets take.
 func (s *Shelf) Spare() int64 {
@@ -49,21 +49,20 @@ func (s *Shelf) dismissedFrom(b *branch) uint64 {
 	return packet.BlockStart(from + packet.BlockSize - 1)
 }
 
-// giveWay frees some room if the log cannot do without it. What the operator has dismissed goes first, and then the largest proven copy.
+// giveWay frees some room if the log cannot do without it. What the operator has dismissed goes to the post. If the proven copies
+// alone take too much, the largest goes.
 func (s *Shelf) giveWay(now time.Duration) {
 	r, spare := &s.retired, s.Spare()
 	if r.lookedAt = s.occasion(); s.term == nil || spare == 0 || spare <= s.node.Allowance(spare) {
 		return
 	}
 	r.lookedAt = occasion{} // until there is room
-	if retired := s.retiredBytes(); spare > retired {
-		for _, b := range s.branches {
-			if from := s.dismissedFrom(b); from < b.log.End() {
-				b.log.Withdraw(now, from, stretch.Limit)
-			}
+	if len(s.leaving) == 0 && now >= s.passAt {
+		if s.leaving = s.dismissed(); len(s.leaving) > 0 {
+			s.node.HandOverBy(now)
 		}
-		s.Claims.Review()
-		s.tendBy(now)
+	}
+	if s.retiredBytes() <= s.node.Allowance(spare) {
 		return
 	}
 	if largest := slices.MaxFunc(r.copies, func(a, b *provenCopy) int { return cmp.Compare(a.log.Allocated(), b.log.Allocated()) }); !largest.recalled && !r.saving && s.removing == 0 {

@@ -23,7 +23,7 @@ const branchPrefix = "stranded-%d-%016x-"
 var errRemoving = errors.New("an earlier branch's files are still being removed")
 
 // Shelf is all that a node holds of histories that the stream has left. A packet comes here by a salvage,
-// and leaves only by a sweep, which has read its updates in the node's own accepted history.
+// and leaves only by a sweep, which has read its updates in the node's own accepted history, or once the post has proved its custody of it.
 type Shelf struct {
 	node Node
 	term *lineage.Term // the node's history, or nil
@@ -42,6 +42,7 @@ type Shelf struct {
 	removing int           // branches whose files are on their way off the disk
 	dueAt    time.Duration // of the next step
 	closed   bool
+	custody
 }
 
 // branch holds verified packets of one term's history, marked or not: the only mark may have died with
@@ -155,6 +156,7 @@ func (s *Shelf) Enter(now time.Duration, term *lineage.Term) {
 	s.term = term
 	s.Claims.Enter(term.ID())
 	s.sweeper, s.loan, s.found = sweeper{}, loan{}, nil // they were reading another history
+	s.custody = custody{}
 	s.tendBy(now)
 }
 
@@ -220,6 +222,7 @@ func (s *Shelf) Wake(now time.Duration) {
 	s.dueAt = control.Never
 	s.tendUnread(now)
 	s.restore(now)
+	s.tendWards(now)
 	if len(s.salvages) > 0 {
 		s.moveTail(now)
 		return

@@ -1,6 +1,8 @@
 package rescue
 
 import (
+	"slices"
+
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/stretch"
 )
@@ -24,6 +26,15 @@ func (s *Shelf) Standing() stretch.Set {
 		}
 	}
 	return stretch.Join(all)
+}
+
+// Offered lists what other nodes may fetch of a term's history. Only a post that is to keep them asks for dismissed packets.
+func (s *Shelf) Offered(term packet.Term) []stretch.Stretch {
+	offered := s.Standing()
+	if s.node.Dismissed(term) {
+		offered = append(offered, s.Held()...)
+	}
+	return slices.DeleteFunc(offered, func(run stretch.Stretch) bool { return run.Branch != term })
 }
 
 // admitted cuts off a run what its own term withholds.
