@@ -54,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 373
+## Fixed: 374
 
 | Kind | Bug |
 | --- | --- |
@@ -125,6 +125,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Readings that the broker had lost were not saved at a stop](stop-does-not-save-readings.md) |
 | loss | [A busy `cot-in` dropped what its sockets held three seconds after a stop](stop-drops-events-already-received.md) |
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
+| loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
 | loss | [Honest updates were withheld with the thief's term that had recovered them](void-term-swallows-honest-updates.md) |
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |

@@ -45,14 +45,26 @@ func segmentOf(folder string, packet int) string {
 // twoBits is the least damage that no node mends by itself.
 const twoBits = 3
 
+// flipDepth is how far into a packet's slot the damage lies.
+const flipDepth = 200
+
 // rot damages each of these packets, which must be full.
 func (s *site) rot(folder string, packets ...int) { s.flip(folder, twoBits, packets...) }
+
+// firstLong is the first packet from this one on that rot can damage. One that ends a batch of text may be too short.
+func firstLong(folder string, packet int) int {
+	data := must(os.ReadFile(segmentOf(folder, packet)))
+	for binary.LittleEndian.Uint16(data[packet%segment*slot+4:]) <= flipDepth {
+		packet++
+	}
+	return packet
+}
 
 func (s *site) flip(folder string, bits byte, packets ...int) {
 	s.note("rot in packets %v of %s", packets, folder)
 	for _, packet := range packets {
 		file := must(os.OpenFile(segmentOf(folder, packet), os.O_RDWR, 0))
-		start, at := make([]byte, 200), int64(packet%segment*slot)
+		start, at := make([]byte, flipDepth), int64(packet%segment*slot)
 		must(file.ReadAt(start, at))
 		expect(int(binary.LittleEndian.Uint16(start[4:])) > len(start), "packet %d of %s is not where the manual says", packet, folder)
 		start[len(start)-1] ^= bits

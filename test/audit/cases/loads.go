@@ -249,8 +249,9 @@ func holesInText(s *site) {
 	last := labels[len(labels)-1]
 	s.reaches(last, 1, 2)
 	s.stop(s.all()...)
+	packet := firstLong(s.log(post), block+block/2)
 	for _, i := range s.all() {
-		s.rot(s.log(i), block+block/2)
+		s.rot(s.log(i), packet)
 	}
 	s.start(s.all()...)
 	s.promote(post)

@@ -24,6 +24,8 @@ type member struct {
 	held  []uint32
 	away  bool
 	stuck bool
+	// readOnly keeps it from shedding.
+	readOnly bool
 	// rotten lists the held segments that it would fail to read, which it does not know.
 	rotten []uint32
 	reads  int
@@ -122,6 +124,9 @@ func (c *camp) tendWithoutFetching(m *member) {
 	}
 	self.Present = self.Held
 	m.Review(c.now, self, func(site.ID) bool { return false })
+	if m.readOnly {
+		return
+	}
 	var shed []uint32
 	shed, _, m.stuck = m.Shed(c.now, m.held, len(m.held)-int(m.room), c.head, c.head)
 	m.held = slices.DeleteFunc(m.held, func(segment uint32) bool { return slices.Contains(shed, segment) })

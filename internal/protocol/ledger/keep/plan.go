@@ -63,6 +63,7 @@ func newPlan(disks []*disk, old, counted int) *plan {
 	for _, d := range slices.Backward(disks) { // the smallest have the least choice
 		for d.free < 0 && p.shed(d, 1) {
 		}
+		d.spares = nil // the next disks' moves change its order
 	}
 	// Spare room takes one copy too many, which lets a full disk give up its own in a later plan.
 	for level := 1; level <= Copies && p.scarce > 0; level++ {

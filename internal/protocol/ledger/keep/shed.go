@@ -120,9 +120,10 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		if len(shed)+proving == excess {
 			break
 		}
-		if k.replaces(k.Stick, segment) || k.isPlentiful(now, segment) || k.isProven(segment) {
+		switch copied := k.isPlentiful(now, segment) || k.isProven(segment); {
+		case k.replaces(k.Stick, segment) || copied && !k.awaitsTurn(now, segment):
 			shed = append(shed, segment)
-		} else if k.seekProof(now, segment) {
+		case copied || k.seekProof(now, segment):
 			proving++
 		}
 	}
