@@ -54,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 374
+## Fixed: 376
 
 | Kind | Bug |
 | --- | --- |
@@ -326,6 +326,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
+| hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
 | hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
@@ -340,6 +341,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
+| hang | [No service started on a full or read-only card](service-never-starts-on-a-bad-card.md) |
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |

@@ -223,6 +223,21 @@ func TestANodeStartsBeforeItHasItsAddress(t *testing.T) {
 	s.stream(100)
 }
 
+func TestANodeLinksBeforeItHasItsHTTPAddress(t *testing.T) {
+	longtest.Only(t)
+	s := newSite(t)
+	s.plainCable("lan", 1)
+	token := filepath.Join(t.TempDir(), "token")
+	if err := os.WriteFile(token, []byte("0123456789abcdef"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s.post.start()
+	s.tablet.start("--http", "10.0.9.9:7380", "--token-file", token)
+	s.post.await("links to both tablets", func(s tidecast.Status) bool { return len(s.Links) == 2 })
+	s.tablet.sh("ip address add 10.0.9.9/32 dev lan")
+	s.tablet.run(nil, program, "status", "--node", "10.0.9.9:7380", "--token-file", token)
+}
+
 // twoWaysOut gives the tablet a default route by each of two routers, of which it prefers the first.
 func (s *site) twoWaysOut() {
 	hub := s.newHost("hub")

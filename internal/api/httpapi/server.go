@@ -55,7 +55,8 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	if err := CheckToken(token); err != nil {
 		return nil, err
 	}
-	listener, err := rebind.Patiently(func() (*net.TCPListener, error) { return net.ListenTCP("tcp", resolved) })
+	config := net.ListenConfig{Control: rebind.AllowAbsent}
+	listener, err := rebind.Patiently(func() (net.Listener, error) { return config.Listen(context.Background(), "tcp", resolved.String()) })
 	if err != nil {
 		return nil, err
 	}

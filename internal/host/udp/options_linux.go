@@ -5,7 +5,6 @@ package udp
 import (
 	"errors"
 	"net/netip"
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -87,14 +86,4 @@ func (s *Socket) takeTrains() {
 	if s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) }) == nil {
 		s.longestIn = 1 << 16
 	}
-}
-
-// allowAbsentAddress lets a node start out of range of the network that gives it its address.
-func allowAbsentAddress(_, address string, conn syscall.RawConn) error {
-	if bound, err := netip.ParseAddrPort(address); err != nil || bound.Addr().IsUnspecified() {
-		return nil // in IPv6 it would also let datagrams leave from an address that has gone
-	}
-	return conn.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_FREEBIND, 1) // without it, binding says what is wrong
-	})
 }

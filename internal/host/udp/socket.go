@@ -47,7 +47,7 @@ type Socket struct {
 
 // Listen opens a socket at a host:port. Where it can, it takes an address that the machine has yet to be given.
 func Listen(address string) (*Socket, error) {
-	config := net.ListenConfig{Control: allowAbsentAddress}
+	config := net.ListenConfig{Control: rebind.AllowAbsent}
 	conn, err := rebind.Patiently(func() (net.PacketConn, error) { return config.ListenPacket(context.Background(), "udp", address) })
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ package udp
 import (
 	"errors"
 	"net"
-	"syscall"
 )
 
 type batches struct{}
@@ -16,8 +15,6 @@ func (s *Socket) prepare() error { return nil }
 func (s *Socket) followRoutes() error { return nil }
 
 func (s *Socket) takeTrains() {}
-
-func allowAbsentAddress(_, _ string, _ syscall.RawConn) error { return nil }
 
 // Serve hands over arrivals, valid only during the call, until the socket is closed.
 func (s *Socket) Serve(handle func([]Arrival)) {
