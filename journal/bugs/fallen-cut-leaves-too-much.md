@@ -1,9 +1,9 @@
 # When a far cut fell to a twentieth, the tablets beyond it could stay a minute late
-- State: open
+- State: fixed
 - Kind: promise
 - Case: K27
 - Found by: review
-- Test: `test/open/links/search-plans-past-the-cut.py`
+- Test: `TestTrialsThatOnceBrokeAPromise` in `internal/lab/campaign`, with the kept trial `cut-falls-on-a-long-ladder`
 
 **How it showed.** It is the ladder of [another entry](search-plans-past-the-cut.md), run as a campaign trial. The cut fell from 690 to 39 packets/s with 2,170 packets on their way, which is 55 s of the new cut.
 The tablets beyond it then asked for a ceiling in place of the window. They took their links' 690 for their intake at first, the post added 300 more, and they ended 56 s late.
@@ -14,4 +14,4 @@ The tablets beyond it then asked for a ceiling in place of the window. They took
 
 **Cost.** Two days with churn were as fresh as before, and so were eight of nine with a passing boat. The ninth was 0.1 s later. A cut that falls from much higher still leaves more than a minute on its way, as the governor's limits say.
 
-**Still open.** The window is as above. But with [the tighter search undone](search-plans-past-the-cut.md), the trial is 5.9 s late, so no test holds this fix.
+The trial needs [the tighter search](search-plans-past-the-cut.md) too. Its p99 is 5.3 s without that, and 2.3 s with it.

@@ -17,6 +17,9 @@ type cut struct {
 	former, guess float64
 	tested        bool // former is no longer the first guess
 
+	// The peak has been near level for steady seconds.
+	level, steady float64
+
 	// best is the highest peak of all, and served the most tablets for which a cut has been found.
 	best, served float64
 	leapDue      bool
@@ -51,8 +54,8 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 		c.former, c.tested = c.peak, true
 	}
 
-	// Links with nothing waiting have room, though no scan may show why.
-	if c.empty += r.dt; !r.pressed || r.queue > noQueue || !c.found {
+	// Links with nothing waiting have room, though no scan may show why. A shortfall shows sooner than a queue that they have none.
+	if c.empty += r.dt; !r.pressed || r.shortfall > aimedShortfall || r.queue > noQueue || !c.found {
 		c.empty = 0
 	}
 	if c.found && r.changed || c.empty > turn {
@@ -87,6 +90,9 @@ func (c *cut) followPeak(r reading, fill, turn float64) {
 	}
 	c.peak = max(c.peak, r.carried)
 	c.best = max(c.best, c.peak)
+	if c.steady += r.dt; c.peak > surprise*c.level || c.level > surprise*c.peak {
+		c.level, c.steady = c.peak, 0
+	}
 }
 
 // leap tries up to twice the peak, once after each change, if the site may have carried that before. A loop that has been
@@ -119,6 +125,11 @@ func (c *cut) thorough(r reading) bool { return c.leaping > 0 || calmTime < r.ca
 // search plans for well over what the mesh has carried, until that stops growing. Only a large step
 // shows the cut: after a small one, the near side of a loop makes up the difference alone.
 func (c *cut) search(r reading, fill float64) {
+	if c.overshot(r) {
+		c.conclude(r, c.rate)
+		return
+	}
+	planned := c.rate
 	if fill < roomy {
 		c.guess = max(c.guess, r.narrowest)
 		if !c.tested && r.onRadios() { // few cuts are of one link
@@ -151,9 +162,24 @@ func (c *cut) search(r reading, fill float64) {
 	case r.calm < calmTime: // what is found would not last
 		c.guess, c.since = 0, wait
 	default:
-		c.rate = min(above*c.peak, max(r.bound, c.peak))
-		c.found, c.since, c.mark, c.climb, c.guess = true, 0, c.rate, slowClimb, 0
+		c.conclude(r, planned)
 	}
+}
+
+// overshot reports a plan that is surely past the cut, when the promises are too near for a search to go on. Bursts may each
+// end before what is carried has stopped growing, and every one would then be late.
+func (c *cut) overshot(r reading) bool {
+	loaded := r.pressed && c.spell > r.trip+learning && c.peak < surprise*r.carried
+	stalled := c.former > surprise*c.peak && c.steady < r.trip+learning // a stall shows a shortfall too
+	return r.calm > long && c.leaping <= 0 && loaded && !stalled && r.shortfall > grossShortfall && c.rate <= stretch*c.peak
+}
+
+// conclude ends a search. The peak is the best of many noisy readings, and can be a tenth too high. The share of the
+// last plan that fell short then gives the better answer.
+func (c *cut) conclude(r reading, planned float64) {
+	met := max(aboveMet*planned*(1-r.shortfall), c.peak/gentle)
+	c.rate = min(above*c.peak, max(r.bound, c.peak), met)
+	c.found, c.since, c.mark, c.climb, c.guess = true, 0, c.rate, slowClimb, 0
 }
 
 // hold keeps the rate just short of that at which quotas fall short.

@@ -217,8 +217,39 @@ func TestACableThatReadsFastUntilItIsLoadedIsNotFlooded(t *testing.T) {
 	}
 }
 
+func TestASearchEndsThoughEveryStormIsShort(t *testing.T) {
+	const cut = 400
+	f := newFunnel()
+	f.late = 2 * second
+	for storm := range 8 {
+		o := f.run(flatOut, cut, 7*second)
+		if storm >= 4 && (o.admitted > headroom*cut || o.crossed < 0.9*cut) {
+			t.Errorf("in storm %d the post admitted %.0f a second, and %.0f crossed a cut of %d", storm, o.admitted, o.crossed, cut)
+		}
+		f.run(1, cut, 13*second)
+	}
+}
+
+func TestAPeakThatReadHighDoesNotSetThePlan(t *testing.T) {
+	c := cut{peak: 43}
+	if c.conclude(reading{bound: 700, shortfall: 1 - 39.0/46}, 46); c.rate < 39 || c.rate > headroom*39 {
+		t.Errorf("39 of a plan of 46 was met, and links are to plan for %.1f", c.rate)
+	}
+}
+
 func TestThePostDoesNotSlowForTheLengthOfTheWay(t *testing.T) {
 	if slowed := slowing(reading{trip: 8}, 300); slowed != 0 {
 		t.Errorf("with nothing waiting anywhere, the post slows by %.0f%%", 100*slowed)
+	}
+}
+
+func TestAStallDoesNotEndASearch(t *testing.T) {
+	r := reading{calm: 70, pressed: true, trip: 2, carried: 7, shortfall: 0.14}
+	c := cut{former: 50, peak: 7, rate: 8, spell: 60, steady: 1}
+	if c.overshot(r) {
+		t.Error("a second after the peak fell from 50 to 7, that was taken for the cut")
+	}
+	if c.steady = 10; !c.overshot(r) {
+		t.Error("ten seconds later, the search still went on")
 	}
 }
