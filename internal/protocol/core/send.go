@@ -96,8 +96,9 @@ func (n *Node) messagesOverdue(p *port) bool {
 }
 
 // bareGap spaces frames without data under a slow stream. At their usual pace they would take a third of a slow channel.
+// History is not spaced: its lanes have windows of their own, and the stream may have been slowed just to make room for it.
 func (n *Node) bareGap(p *port) time.Duration {
-	if !schedule.Trickles(n.view.Pace, false) {
+	if !schedule.Trickles(n.view.Pace, false) || p.outbox.Has(control.Spare) {
 		return 0
 	}
 	return p.sent.SparingGap()
