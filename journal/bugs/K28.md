@@ -7,4 +7,4 @@
 
 The fetcher had only the frames that the live stream left, so a tablet whose links were the cut could not get what its neighbours had shed. In 50007339 one got 14% of its due, and in 9001458 8%.
 
-[Windows](../a-window-for-each-lane.md) and [pressing](../pressing-for-a-gap.md) mended it, and those entries have the designs that lost. All six trials now keep every promise: the share is 0.97 in 50007339, and 0.98 in 9001458. Those two are now kept as well.
+[Windows](../a-window-for-each-lane.md) and [pressing](../pressing-for-a-gap.md) mended it, and those entries have the designs that lost. All six trials now keep every promise: the share is 0.97 in 50007339, and 0.98 in 9001458. Those two are now kept as well. 50007339 had passed by luck, and needed [another fix](neighbours-shed-what-a-tablet-still-needs.md).

@@ -69,6 +69,9 @@ type Link struct {
 	RoundTrip, Queue time.Duration
 	// Starved says that the neighbour is waiting for this node to bring it the live stream.
 	Starved bool
+	// Current says that the peer is among those that the post waits for. Prefix is then the first packet that it lacks.
+	Current bool
+	Prefix  uint64
 }
 
 // Party is a part of a node that talks to its counterparts. Times are on the node's monotonic clock.

@@ -74,24 +74,3 @@ func TestNeighboursThatKeepASecondOfTheStreamLoseNothing(t *testing.T) {
 	}
 	trial.keepsPromises(t)
 }
-
-// Its speed is expected to fail, and it skips while that does: see journal/bugs/neighbours-shed-what-a-tablet-still-needs.md.
-func TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond(t *testing.T) {
-	if !*allTrials {
-		t.Skip("needs -all-trials")
-	}
-	t.Parallel()
-	trial, err := Read("testdata/50007339.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	result, err := trial.judge(t.Context(), "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if kept := result.Promises; !*kept.Durable || !*kept.Prefix || !*kept.Eventual || len(result.Problems) > 0 {
-		t.Fatal(result.Result.Broken())
-	} else if err := result.Broken(); err != nil {
-		t.Skip("a known issue: ", err)
-	}
-}

@@ -53,6 +53,7 @@ func (o outbox) Link(port control.Port) control.Link {
 	return control.Link{
 		Goodput: max(p.sent.Goodput(), 1), RoundTrip: p.sent.RoundTrip() + soonGap, Queue: max(o.node.now-since, 0),
 		Starved: level && p.peerDepth > own.Depth && !theirs.CatchingUp && float64(own.Head-own.Prefix) > packet.BlockSize+own.Pace/2,
+		Current: p.trading && !theirs.CatchingUp, Prefix: theirs.Prefix,
 	}
 }
 

@@ -137,7 +137,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room}, outbox{n, watchParty})
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
 	n.policy = config.Policy.NewScheduler(now, schedule.Config{
-		Store: n.ledger, View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
+		Store: n.ledger.Supply(), View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
 	})
 	return n, nil
 }

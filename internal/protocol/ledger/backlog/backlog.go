@@ -14,6 +14,7 @@
 //	readers.go  follows the readers that wait, and finds their place in a gap
 //	remains.go  asks the post for what is left of a block with a hole
 //	cache.go    holds fetched blocks that the log is not to keep
+//	supply.go   holds what the log sheds while a current neighbour still lacks it
 package backlog
 
 import (
@@ -76,6 +77,7 @@ type history struct {
 	press
 	readers
 	cache cache
+	owed  owed
 	// revision and failing are the log's, as last seen.
 	revision uint64
 	failing  bool
@@ -163,7 +165,7 @@ func (b *Backlog) Heard(port control.Port, floor message.Floor) {
 
 func (b *Backlog) tellFloor(urgency control.Urgency) {
 	b.serial++
-	raw := message.Encode(message.Floor{Epoch: b.term.Nonce, Serial: b.serial, Packet: b.Floor(), Frontier: b.Frontier(), Pressing: b.pressing}, nil)
+	raw := message.Encode(message.Floor{Epoch: b.term.Nonce, Serial: b.serial, Packet: b.SupplyFloor(), Frontier: b.Frontier(), Pressing: b.pressing}, nil)
 	for _, n := range b.neighbours {
 		b.outbox.Tell(n.port, uint64(message.KindFloor), raw, urgency)
 	}

@@ -33,10 +33,11 @@ type rig struct {
 	absence              fetch.Absence
 	absentFrom, absentTo uint64
 	serial               uint32
+	link                 control.Link
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t}
+	r := &rig{t: t, link: control.Link{Goodput: 300}}
 	log, err := store.Open(0, store.Config{FS: vfs.NewSim(1), Disk: promptDisk{}, MaxPacket: 16, SegmentPackets: segment})
 	if err != nil {
 		t.Fatal(err)
@@ -62,7 +63,7 @@ func (*rig) Mended()                                                     {}
 func (*rig) Fetched() uint64                                             { return 0 }
 func (*rig) Review()                                                     {}
 func (*rig) Uses(port control.Port) bool                                 { return port == 0 }
-func (*rig) Link(control.Port) control.Link                              { return control.Link{Goodput: 300} }
+func (r *rig) Link(control.Port) control.Link                            { return r.link }
 func (*rig) Withdraw(control.Port, uint64)                               {}
 func (*rig) Tell(control.Port, uint64, []byte, control.Urgency)          {}
 

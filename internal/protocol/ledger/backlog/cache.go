@@ -83,6 +83,7 @@ func (b *Backlog) distance(n uint64) uint64 {
 
 // Shedding says that the log is about to delete those packets. Any that a waiting reader is close to go to the cache.
 func (b *Backlog) Shedding(from, to uint64) {
+	b.keepOwed(to)
 	for start := from; start < to; start += packet.BlockSize {
 		if b.distance(start) > 2*cacheBlocks*packet.BlockSize {
 			continue

@@ -23,7 +23,7 @@ type run struct {
 	passed uint64
 	// tail is where the last packets began that the log had when the node entered its term, and found where they ended.
 	tail, found uint64
-	told        uint64 // Floor, as all neighbours know it
+	told        uint64 // SupplyFloor, as all neighbours know it
 	// The frontier has been stuckOn since stuckAt, which is control.Never unless the run could go on further ahead.
 	stuckOn uint64
 	stuckAt time.Duration
@@ -82,7 +82,8 @@ func (b *Backlog) placeRun(now time.Duration) {
 		}
 	}
 	b.Pass(min(max(b.Frontier(), b.tail), marked))
-	if floor := b.Floor(); floor != b.told {
+	b.releaseOwed()
+	if floor := b.SupplyFloor(); floor != b.told {
 		// The scheduler may remember a block as it was with its hole. A long gap that fills from its end has no such
 		// block, and starting afresh at each step would waste a fifth of the link.
 		if filling := floor+ShortGap > b.told && b.log.Missing(0)+packet.BlockSize < floor && b.told%packet.BlockSize == 0; floor < b.told && !filling {
