@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 37
+## Open: 33
 
 | Kind | Bug |
 | --- | --- |
@@ -29,17 +29,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
-| promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
 | promise | [A site can stay at 40 after its shaped links have risen to 400](faster-links-stay-slow.md) |
 | promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A slow shared channel that also loses frames gives 65 to 80% of its share](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
-| promise | [A tablet falls far behind where its neighbours keep under a second of the stream](neighbours-shed-what-a-tablet-still-needs.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
-| promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
-| promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
@@ -54,7 +50,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 376
+## Fixed: 381
 
 | Kind | Bug |
 | --- | --- |
@@ -377,6 +373,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
 | promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
+| promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
 | promise | [A tablet far from the post never got leave to shed](far-tablet-never-gets-leave-to-shed.md) |
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
 | promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
@@ -386,6 +383,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A half-full map refused its first feature with no id](half-full-map-refuses-feature-without-id.md) |
 | promise | [Leaving the Wi-Fi for mobile data lost the link](handover-to-mobile-loses-the-link.md) |
 | promise | [A dropped terminal ended `publish` without its key](hang-up-ends-publish-without-its-key.md) |
+| promise | [On a shared channel, history came at two packets a second while the stream was slow](history-crawls-beside-a-slow-stream.md) |
 | promise | [Twenty readers of history made a live reader 10 s late](history-readers-stall-others.md) |
 | promise | [A hole stayed for minutes with its holder in reach](hole-stays-with-a-holder-in-reach.md) |
 | promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
@@ -395,6 +393,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
 | promise | [A chat message with a short life never reached a tablet that was away](missed-chat-never-shown.md) |
+| promise | [A tablet falls far behind where its neighbours keep under a second of the stream](neighbours-shed-what-a-tablet-still-needs.md) |
 | promise | [A ninth publisher starved beside eight cameras](ninth-publisher-starves.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
@@ -412,6 +411,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`republish "#1"` meant the tablet named "1"](republish-takes-a-number-for-a-name.md) |
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
+| promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
+| promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |
