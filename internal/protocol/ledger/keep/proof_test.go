@@ -125,7 +125,9 @@ func TestTheLastGoodCopyIsKeptThoughEightOtherDisksClaimTheirs(t *testing.T) {
 }
 
 func TestTheLastGoodCopyIsKeptHoweverManyDisksClaimTheirs(t *testing.T) {
-	if !outlastsOthersRot(12) {
-		t.Skip("a known fault: the claims of the post and eight more members are taken without proof")
+	for _, tablets := range []int{9, 12, 30, 70} {
+		if !outlastsOthersRot(tablets) {
+			t.Errorf("with %d tablets it is gone", tablets)
+		}
 	}
 }

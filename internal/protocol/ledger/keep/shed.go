@@ -16,8 +16,6 @@ const (
 	gatherTime = patience + time.Second
 	// proofTime is how long it goes on storing, beyond that, while a member that claims a copy reads it.
 	proofTime = 20 * time.Second
-	// enoughClaims is how many claims beside the post's do in place of a proof. How often the post reads a segment grows with this, and not with the site.
-	enoughClaims = 8
 )
 
 // shedder is a node's own part of the plan, and its wait for leave to shed.
@@ -116,11 +114,11 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		return nil, true, false
 	}
 	proving := 0
-	for _, segment := range candidates {
+	for _, segment := range k.sharedFirst(now, candidates) {
 		if len(shed)+proving == excess {
 			break
 		}
-		switch copied := k.isPlentiful(now, segment) || k.isProven(segment); {
+		switch copied := k.isProven(segment); {
 		case k.replaces(k.Stick, segment) || copied && !k.awaitsTurn(now, segment):
 			shed = append(shed, segment)
 		case copied || k.seekProof(now, segment):
@@ -186,23 +184,12 @@ func (k *Keeper) claimants(segment uint32, sets ...store.Spans) (post *answer, o
 	return post, others
 }
 
-// isPlentiful reports whether the post and enoughClaims more members claim a segment. So many disks will not all have lost it unawares, and
-// so a large site, in which some tablet is always shedding, is spared the reading. A tablet whose own claim others may be
-// counting on counts only those with lower numbers, so the lowest shed on nothing but proof.
-func (k *Keeper) isPlentiful(now time.Duration, segment uint32) bool {
-	post, others := k.claimants(segment, k.own.held, k.self.Present, k.self.Doubtful)
-	if k.said.Round != 0 && now < k.saidAt+refreshGap+2*k.answerTime() {
-		others = slices.DeleteFunc(others, func(a answer) bool { return a.ID > k.own.ID && a.Room != Unlimited })
-	}
-	return post != nil && !after(k.asked, post.Round) && len(others) >= enoughClaims
-}
-
 // seekProof challenges the members whose proofs would be enough if their claims are true, and reports whether there are any.
 func (k *Keeper) seekProof(now time.Duration, segment uint32) bool {
 	var provers []answer
 	switch post, others := k.claimants(segment, k.own.held, k.self.Doubtful); {
-	case post != nil && after(k.asked, post.Round):
-		return true // its next claim may make the segment plentiful
+	case post != nil && (after(k.asked, post.Round) || k.holdsBack(now, segment)):
+		return true
 	case post != nil:
 		provers = []answer{*post}
 	case len(others) > 1:
