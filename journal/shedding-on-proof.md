@@ -23,3 +23,4 @@ A proof from a single tablet would keep the old behaviour with the post away. It
 - With the post and the spares out of reach, a tablet needs two other tablets' copies, and not one. Otherwise it stops storing until the post is back.
 - On a small site the post reads most segments once for each tablet that sheds them: 19 MB. It drops the file from the system's cache first, which would hide a bad write. Each step of 1.2 MB can come before one sync.
 - Three claims stand for a proof. If the post and two more disks have all lost the same packet and none knows, its last copy can still go.
+  [Shared readings](bugs/claims-alone-let-the-last-copy-go.md) have since replaced that rule.

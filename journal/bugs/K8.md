@@ -1,5 +1,5 @@
 # Updates that a third holder had shed were lost with two disks
-- State: open
+- State: no fix possible
 - Kind: loss
 - Case: K8
 - Found by: the campaign
@@ -9,6 +9,15 @@
 
 **What the disks say.** I read every disk four times a second. Only nodes 0, 2 and 5 ever had those updates, since the site was split. Node 2 has room for 384 packets, and the stream reached 922. It had shed them by 6.75 s, when 0 held them all and 5 most. The disk of 0 is emptied at 14.1 s, and that of 5 at 18.2 s. After that no log or branch has any of them. No node deleted a last copy.
 
-**Why nothing can keep them.** Node 2 could have kept them only by storing nothing newer. The side had just those three nodes, so the post would have stopped accepting for good once its smallest tablet was full. The status warns that there are too few copies, and the remedy is a larger quota.
+**Why no system can keep them.** Take a post and two tablets, of which one has room for *Q* bytes. Nothing fails, and a publisher offers random bytes at a rate that the links carry.
 
-**Why it is open.** A second reader did not find it shown that no fix is possible. A third holder could refuse to shed, at a cost in availability.
+1. `rate` says that from 60 s on the tablets get 85% of what is offered. They get only what is accepted, so in time the post accepts more than *Q* bytes.
+2. Now empty the other two disks. All that is left of the site is *Q* bytes.
+3. Random bytes do not compress. So two different streams leave the same *Q* bytes, and no program can tell from them which was published.
+
+So every system either stops accepting for good, on a healthy site, once its third largest disk is full, or can lose an update with two disks. Coding across the disks does not help, since step 2 counts bytes. Nor does
+refusing only for the first minute of a split, which would save this trial: the same trial with a longer split then loses.
+
+**Why refusing is no fix.** It trades a loss that takes two destroyed disks for a site that carries no orders with nothing wrong. `durable` promises an update while any copy survives, and here none did.
+
+**What could be fixed, and is.** Where the disks have room for more copies, [tablets take turns](tablets-that-shed-together-leave-one-copy.md) so as not to waste it. Where they have not, the status warns.

@@ -3,15 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 33
+## Open: 30
 
 | Kind | Bug |
 | --- | --- |
-| loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
-| loss | [A last copy can be shed on claims that nobody has proved](claims-alone-let-the-last-copy-go.md) |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
-| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [A revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
@@ -41,16 +38,18 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 4
+## No fix possible: 6
 
 | Kind | Bug |
 | --- | --- |
+| loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
+| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 381
+## Fixed: 382
 
 | Kind | Bug |
 | --- | --- |
@@ -58,6 +57,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [The end of a backlog could be taken for copies of newer subscriptions, and dropped](backlog-is-dropped-after-a-change-of-topics.md) |
 | loss | [A bridge emptied and unsubscribed the session of another with no topic in common](bridge-empties-its-neighbours-session.md) |
 | loss | [Readings that a bridge had saved were never sent after `--broker` changed](changed-broker-strands-saved-readings.md) |
+| loss | [A last copy could be shed on claims that nobody had proved](claims-alone-let-the-last-copy-go.md) |
 | loss | [A box removed its records with its disks](cluster-deletes-its-own-records.md) |
 | loss | [`cot-in` dropped events past 128 MiB with gigabytes free](cot-in-drops-events-with-room-on-its-disk.md) |
 | loss | [One damaged packet kept back the rest of its stranded block](damaged-packet-keeps-back-its-stranded-block.md) |

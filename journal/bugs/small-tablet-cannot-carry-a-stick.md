@@ -9,4 +9,6 @@ A tablet keeps no more of a stick than its quota allows, and [says so](stick-on-
 
 Take two runs in which the site loses different segments while the tablet is off. The tablet and the stick are the same in both, so it keeps the same segments, and in one of the runs those are the wrong ones.
 
-**Why it is open.** A second reader did not find it shown that no fix is possible. An import into a running tablet could pass the packets on as it goes.
+A hole that is larger than the quota cannot be carried at all. So no import into a stopped tablet can keep this promise.
+
+**Why it is open.** A running tablet could serve the stick to the mesh, and keep none of it. That would be a new way to import, and was not built.

@@ -1,20 +1,27 @@
 # A stranded update reaches nobody while the site has no post
-- State: open
+- State: no fix possible
 - Kind: loss
 - Case: `leads/stranded-order-reaches-nobody-without-a-post`, K10
 - Found by: an independent tester (a model)
-- Test: `TestABranchWaitsForAPostAndThenComesBack` in `internal/protocol/ledger`
+- Test: `TestABranchWaitsForAPostAndThenComesBack` and `TestNobodyCanTellADeadPostFromOneThatIsGivingOutTheNextNumber` in `internal/protocol/ledger`
 
 **How it shows.** The west accepts an order. A spare is promoted in the east, accepts an update under the same number, and dies. After the heal the old post is fenced, and nobody delivers the order until a node is promoted. Nothing is deleted, and it then comes back.
 
-**Why there is no fix.** The east's readers already have another update under that number. The order needs a new one, and whoever gives out numbers is a post. So somebody would have to become the post unasked.
+**Why no system can deliver it.** Say that both sides have given out number 11, and that tablet X in the east has delivered the spare's. Take two runs that are the same until just before the heal.
 
-| option | fault |
+- In the first, the spare dies.
+- In the second, it is cut off with two tablets, and goes on accepting.
+
+X and all in its reach see the same in both. Suppose that X delivers the order in the first run. Numbers have no gaps, so it does so as 12. It then does the same in the second run. But there the spare has never heard
+of the order, `rate` obliges it to accept, and its next number is 12 too. Two tablets on the winning side now have different updates under one number, through a partition alone. That breaks `prefix`. So one of `eventual` and `prefix` must
+give way, and a fault may cost time but never a right answer.
+
+**A fix that I meant to build.** In the tester's case every member but the spare is in reach. I took that to rule out the second run, since the spare would have no witnesses, and planned a takeover once all had
+answered. It does not. A tablet from `site add` works at once, with no word to the rest of the site, so the spare's two witnesses can be tablets that nobody else has heard of. The second test stages both runs that way.
+
+| other options | fault |
 | --- | --- |
-| The fenced post takes over after a long silence | It sees just the same when the newer post is alive and out of reach. It would then accept updates though it has been replaced, and undo the operator's later promotion. |
 | Tablets deliver the branch beside the stream, with no number | No cursor could name such an update, so a reader would get it again, or miss it, at each reconnection. |
 | Holders stay on their branch until they hear a live post | The west would go on delivering the order, but the east would still not get it. |
 
-The test pins what does hold: the old post says that it is fenced and has a branch, and one promotion brings everything back.
-
-**Why it is open.** A second reader did not find it shown that no fix is possible. The entry weighs options, and does not show that none could work.
+The first test pins what does hold: the old post says that it is fenced and has a branch, and one promotion brings everything back.
