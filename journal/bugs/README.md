@@ -49,7 +49,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 382
+## Fixed: 384
 
 | Kind | Bug |
 | --- | --- |
@@ -330,6 +330,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
 | hang | [Eight or nine photos held up every order](nine-photos-hold-up-an-order.md) |
 | hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |
+| hang | [One unfinished photo kept every later block of a branch](one-unproven-update-keeps-a-whole-branch.md) |
 | hang | [A crew that heard deaf peers never bid for a place in the site](one-way-peers-keep-a-crew-out.md) |
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
@@ -337,6 +338,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
+| hang | [A second branch kept a small tablet full for good](second-branch-wedges-a-small-tablet.md) |
 | hang | [No service started on a full or read-only card](service-never-starts-on-a-bad-card.md) |
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |

@@ -81,7 +81,7 @@ func (s *Shelf) Unsettled() int {
 	for i, run := range own {
 		own[i].To = s.signedEnd(run)
 	}
-	return branches(s.rescuable(own.Minus(s.Claims.Settled).Minus(s.found)))
+	return branches(s.rescuable(own.Minus(s.Claims.Settled).Minus(s.findings.found)))
 }
 
 // signedEnd leaves out the end of a run that no signature follows, as after a torn write. No post can publish

@@ -28,7 +28,8 @@ type salvage struct {
 	term     packet.Term
 	tail     *store.Tail
 	syncing  bool
-	failures int // to read
+	failures int           // to read
+	retryAt  time.Duration // after a step that failed
 }
 
 // Strand cuts the log back to its first keep packets, and saves the rest as a branch of logTerm.
@@ -91,9 +92,15 @@ func (s *Shelf) moveTail(now time.Duration) {
 		if m.tail.Stall(err); unread.To > 0 && m.failures > readTries {
 			s.setAside(m, unread.From)
 		} else {
-			s.tendBy(now + diskRetry)
+			m.retryAt = now + diskRetry
+			s.tendBy(now)
 		}
 	})
+}
+
+// isMoving reports whether some of a branch has yet to reach the shelf.
+func (s *Shelf) isMoving(term packet.Term) bool {
+	return slices.ContainsFunc(s.salvages, func(m *salvage) bool { return m.term == term })
 }
 
 // shelve copies the step of packets that ends at end to the shelf. Unless that is closed meanwhile, done hears where the

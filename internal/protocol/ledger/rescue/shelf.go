@@ -32,13 +32,13 @@ type Shelf struct {
 
 	bodies   packet.Reader
 	branches []*branch
-	found    stretch.Set // see noteFound
+	findings findings
 	retired  retired
 	unread   unread
 	loan     loan
 	revision uint64        // the log's, when the shelf last woke
 	salvages []*salvage    // oldest first; only the first moves
-	sweeper  sweeper       // at rest while there is a salvage
+	sweeper  sweeper       // at rest while a salvage is moving
 	removing int           // branches whose files are on their way off the disk
 	dueAt    time.Duration // of the next step
 	closed   bool
@@ -155,7 +155,7 @@ func Open(now time.Duration, node Node) (*Shelf, error) {
 func (s *Shelf) Enter(now time.Duration, term *lineage.Term) {
 	s.term = term
 	s.Claims.Enter(term.ID())
-	s.sweeper, s.loan, s.found = sweeper{}, loan{}, nil // they were reading another history
+	s.sweeper, s.loan, s.findings = sweeper{}, loan{}, findings{} // they were reading another history
 	s.custody = custody{}
 	s.tendBy(now)
 }
@@ -175,7 +175,7 @@ func (s *Shelf) Heard(now time.Duration, port control.Port, raw []byte) {
 func (s *Shelf) settle(now time.Duration, raw []byte) {
 	if damage := s.Claims.Latest.Damage; s.Claims.Settle(raw) {
 		if s.Claims.Latest.Damage != damage {
-			s.found = nil
+			s.findings = findings{}
 		}
 		s.sweepAgain(now)
 	}
@@ -223,11 +223,15 @@ func (s *Shelf) Wake(now time.Duration) {
 	s.tendUnread(now)
 	s.restore(now)
 	s.tendWards(now)
-	if len(s.salvages) > 0 {
+	switch {
+	case len(s.salvages) == 0:
+		s.dropShared(now)
+	case now >= s.salvages[0].retryAt:
 		s.moveTail(now)
 		return
+	default: // the sweep may free the room that the salvage waits for
+		s.tendBy(s.salvages[0].retryAt)
 	}
-	s.dropShared(now)
 	s.sweep(now)
 	s.removeEmptyBranches()
 }

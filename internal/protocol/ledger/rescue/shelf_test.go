@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -126,6 +127,54 @@ func TestASweepKeepsAllThatAnUnprovenUpdatePassesOver(t *testing.T) {
 		n.hearSettled(part(0, held))
 		n.run(10 * time.Second)
 		n.expectHeld()
+	}
+}
+
+// Each report begins before the one ahead of it has ended, so every block reaches back into the last.
+func TestAnUnprovenUpdateKeepsNoBlockThatOnlyProvenOnesReachBackFrom(t *testing.T) {
+	turns := slices.Repeat([]packet.Record{update(100, 140)}, 70)
+	for counter := range uint64(19) {
+		turns = append(turns, slices.Repeat([]packet.Record{update(101+counter, 140), update(100+counter, 140)}, 70)...)
+	}
+	branch := inTurns(append(turns, slices.Repeat([]packet.Record{update(119, 140)}, 70)...)...)
+	n := newHolder(t, branch)
+	n.accept(slices.Delete(slices.Clone(branch.updates), 62, 63)...)
+	n.hearSettled(part(0, uint64(len(branch.packets))))
+	n.run(10 * time.Second)
+	n.expectHeld(part(0, 384))
+}
+
+func TestAFullDiskSweepsOneBranchToMakeRoomForTheNext(t *testing.T) {
+	first, second := branchOf(3*step, 1), &history{term: packet.Term{Count: 1, Nonce: 12}}
+	for counter := range uint64(step) {
+		second.add(update(5000+counter, 1))
+	}
+	n := newHolder(t, first)
+	n.run(3 * time.Second)
+	for i, raw := range second.packets {
+		n.log.Put(n.now, uint64(i), raw)
+	}
+	n.run(3 * time.Second)
+	n.disk.SetCapacity(n.disk.Used())
+	n.crowded = true
+	n.Strand(n.now, second.term, 0)
+	n.Enter(n.now, n.node.Terms.Find(newTerm))
+	for _, record := range first.updates {
+		n.stream.add(record)
+	}
+	n.marked = uint64(len(n.stream.packets))
+	n.hearSettled(part(0, 3*step))
+	for range 100 {
+		n.run(300 * time.Millisecond)
+		for _, run := range n.unborrowed(n.loan.wanted) {
+			for start := run.From; start < run.To; start += packet.BlockSize {
+				n.Take(n.now, start, (*fetch.Block)(n.stream.packets[start:]))
+			}
+		}
+	}
+	n.expectHeld(stretch.Stretch{Branch: second.term, To: step})
+	if len(n.salvages) > 0 || n.log.Err() != nil {
+		t.Errorf("the log still cannot write: %v", n.log.Err())
 	}
 }
 

@@ -63,6 +63,9 @@ func (s *Shelf) sweepAgain(now time.Duration) {
 // sweep takes one step towards an empty shelf.
 func (s *Shelf) sweep(now time.Duration) {
 	w := &s.sweeper
+	if s.isMoving(w.lot.Branch) {
+		w.todo, w.sought, w.proven = w.todo.With(w.lot), nil, nil
+	}
 	if len(w.proven) > 0 {
 		s.retire(now)
 		return
@@ -101,11 +104,13 @@ func (s *Shelf) sweep(now time.Duration) {
 // startLot reports whether the shelf holds any packet that has yet to be looked at.
 func (s *Shelf) startLot() bool {
 	w := &s.sweeper
-	if w.todo = w.todo.Within(s.Held()); len(w.todo) == 0 {
+	w.todo = w.todo.Within(s.Held())
+	at := slices.IndexFunc(w.todo, func(run stretch.Stretch) bool { return !s.isMoving(run.Branch) })
+	if at < 0 {
 		return false
 	}
-	start := packet.BlockStart(w.todo[0].From)
-	lot := stretch.Stretch{Branch: w.todo[0].Branch, From: start, To: start}
+	start := packet.BlockStart(w.todo[at].From)
+	lot := stretch.Stretch{Branch: w.todo[at].Branch, From: start, To: start}
 	*w = sweeper{todo: w.todo, next: w.next, lot: lot, packets: s.Claims.Latest.Packets, sought: map[name][]soughtPiece{}}
 	w.damaged = s.node.Log.Stats().Damaged
 	return true
@@ -218,18 +223,28 @@ func (s *Shelf) strikeOff(n uint64) {
 	}
 }
 
-// noteFound keeps track of the packets in which the sweep has found every update. Some of them stay for the sake of their neighbours.
+// findings is what the sweep has learned of the packets that it has looked at.
+type findings struct {
+	// found has those in which it has found every update that it could read. Some of them stay for the sake of their neighbours.
+	found stretch.Set
+	// unread has those that it could not wholly read.
+	unread stretch.Set
+}
+
 func (s *Shelf) noteFound() {
-	w := &s.sweeper
-	var unfound []stretch.Stretch
+	w, f := &s.sweeper, &s.findings
+	var unfound, unread []stretch.Stretch
 	for update, pieces := range w.sought {
 		for _, piece := range pieces {
-			if update != (name{}) {
-				unfound = append(unfound, stretch.Stretch{Branch: w.lot.Branch, From: piece.packet, To: piece.packet + 1})
+			if at := (stretch.Stretch{Branch: w.lot.Branch, From: piece.packet, To: piece.packet + 1}); update == (name{}) {
+				unread = append(unread, at)
+			} else {
+				unfound = append(unfound, at)
 			}
 		}
 	}
-	s.found = s.found.With(w.lot).Minus(stretch.Join(unfound))
+	f.found = f.found.With(w.lot).Minus(stretch.Join(unfound))
+	f.unread = stretch.Join(append(unread, f.unread.Minus(stretch.Set{w.lot})...))
 }
 
 // proven lists the blocks of the lot that no update needs which is still sought.
@@ -242,18 +257,19 @@ func (s *Shelf) proven(log *store.Log, fork uint64) (proven stretch.Set) {
 		}
 	}
 	kept, held := stretch.Join(needed), stretch.Of(w.lot.Branch, log.Runs, stretch.Limit)
+	unproven := stretch.Join(append(held.Minus(s.findings.found), s.findings.unread...))
 	for start := w.lot.From; start < w.lot.To; start += packet.BlockSize {
 		block := restOfBlock(w.lot.Branch, start)
 		if start <= fork {
 			block.From = 0 // those before were kept only for an update across the fork
 		}
-		// An update may pass over a block, and end in a later lot or on another disk. It is unproven while its start is kept.
+		// An update may pass over a block, and end in a later lot or on another disk. So the block stays while such a start is unproven.
 		last, err := packet.Parse(log.Read(block.To-1, nil))
 		if err != nil && s.mayHave(log, block.To-1) {
 			continue
 		}
 		starts := stretch.Set{}.With(stretch.Stretch{Branch: w.lot.Branch, From: block.To - 1 - min(block.To-1, last.Back), To: block.From})
-		if !slices.ContainsFunc(kept, block.Overlaps) && len(starts.Within(held).Minus(proven)) == 0 {
+		if !slices.ContainsFunc(kept, block.Overlaps) && len(starts.Within(unproven).Minus(proven)) == 0 {
 			proven = proven.With(block)
 		}
 	}
