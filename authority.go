@@ -126,16 +126,44 @@ func (w Withheld) String() string {
 		overview.Isolate(w.Post), count, w.Post)
 }
 
-// Republish has a member's Withheld updates published again, as recovered ones: those that are known of now, and none
-// that turn up later. With dismiss they stay withheld, and are no longer listed. It works at the post or a spare.
+// Republish has a member's Withheld updates published again, as recovered ones. The node first copies them from the tablets in reach,
+// which takes as long as they keep coming. Any that it could not get, or that turn up later, stay listed.
+// With dismiss they stay withheld, and are no longer listed. It works at the post or a spare.
 func (n *Node) Republish(name string, dismiss bool) error {
-	return n.decree(func(now time.Duration) error {
-		named, err := n.withheldBy(name)
-		for _, w := range named {
-			err = errors.Join(err, n.core.Ledger().Rule(now, w, !dismiss))
+	forEach := func(do func(time.Duration, ledger.Withheld) error) func(time.Duration) error {
+		return func(now time.Duration) error {
+			named, err := n.withheldBy(name)
+			for _, w := range named {
+				err = errors.Join(err, do(now, w))
+			}
+			return err
 		}
-		return err
-	})
+	}
+	if !dismiss {
+		if err := n.try(forEach(func(now time.Duration, w ledger.Withheld) error { return n.core.Ledger().CopyWithheld(now, w) })); err != nil {
+			return err
+		}
+		n.awaitCopy()
+	}
+	var tooLate bool
+	err := n.decree(forEach(func(now time.Duration, w ledger.Withheld) error {
+		tooLate = tooLate || dismiss && w.Back && !w.Open
+		return n.core.Ledger().Rule(now, w, !dismiss)
+	}))
+	if err == nil && tooLate {
+		return errors.New("it is too late: those updates have been published again, or some have. Any others now stay out of the stream")
+	}
+	return err
+}
+
+// awaitCopy returns once no more withheld packets are coming, or the node is closed.
+func (n *Node) awaitCopy() {
+	const poll = 20 * time.Millisecond
+	for copying := true; copying; time.Sleep(poll) {
+		if n.look(func(now time.Duration) error { copying = n.core.Ledger().Copying(now); return nil }) != nil {
+			return
+		}
+	}
 }
 
 // withheldBy takes the name that a warning shows, a number, or a name as it may be typed, in that order.

@@ -13,7 +13,7 @@ func newRepublishCommand() *cobra.Command {
 		Use:   "republish NAME",
 		Short: "Publish again what a post or spare accepted under a key that is now retired or revoked",
 		Long: "Such updates are kept out of the stream, since a thief may have made them, and `tidecast status` names who accepted them.\n" +
-			"Run this at the post or a spare. They arrive marked as recovered, once a tablet that has them is in reach.\n" +
+			"Run this at the post or a spare. It waits while that node copies them from the tablets in reach. They then arrive marked as recovered.\n" +
 			"It needs the node's token or, if that has none, the right to read the node's folder.",
 		Example: `  tidecast republish "Shelter 1"`,
 		Args:    arguments(1, 1),
@@ -24,11 +24,17 @@ func newRepublishCommand() *cobra.Command {
 		if err := node.Republish(cmd.Context(), args[0], *dismiss, *folder); err != nil {
 			return err
 		}
-		done := "What %s is known to have accepted will be published again, as the tablets that have it come into reach. If more turns up, you are asked again.\n"
+		done := "What %s accepted will be published again, as far as this node has it.\n"
 		if *dismiss {
 			done = "What %s accepted stays out of the stream, unless it has been published again already. Run this without --dismiss to change that.\n"
 		}
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), done, args[0])
+		if _, err := fmt.Fprintf(cmd.OutOrStdout(), done, args[0]); err != nil || *dismiss {
+			return err
+		}
+		status, err := node.Status(cmd.Context())
+		for _, w := range status.Withheld {
+			_, _ = fmt.Fprintf(cmd.ErrOrStderr(), "Updates of %s are still withheld. To publish those, bring the tablets that have them into reach, and run `tidecast republish %q`.\n", w.Post, w.Post)
+		}
 		return err
 	})
 }

@@ -143,6 +143,11 @@ func (c *Client) unreachable(ctx context.Context, err error) error {
 func (c *Client) ask(ctx context.Context, method, path string, body []byte, into any) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, callTime, silentFor(callTime))
 	defer cancel()
+	return c.await(ctx, method, path, body, into)
+}
+
+// await is ask for an answer that may take any time.
+func (c *Client) await(ctx context.Context, method, path string, body []byte, into any) error {
 	answer, err := c.open(ctx, method, path, bytes.NewReader(body))
 	if err != nil {
 		return err

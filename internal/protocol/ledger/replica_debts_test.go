@@ -95,11 +95,13 @@ func TestWhatARulingAdmitsIsOwed(t *testing.T) {
 	m.partition()
 	m.run(time.Minute)
 	m.expectOwed(0, 0, 1, 2, 3, 4)
-	m.crash(3, 4)
+	m.halted = true
 	must(t, m.rule(0, 5, true))
+	m.crash(3, 4)
 	if m.run(time.Minute); m.owed(0) == 0 || m.owed(1) == 0 {
 		t.Errorf("the post is owed %d packets, and a tablet %d", m.owed(0), m.owed(1))
 	}
+	m.halted = false
 	m.start(3, 4)
 	m.run(time.Minute)
 	m.expectOwed(0, 0, 1, 2, 3, 4)

@@ -146,7 +146,11 @@ func (h historyHost) Held(term TermID) stretch.Set {
 	if h.l.isRemains(term) {
 		return h.l.heldRemains()
 	}
-	return stretch.Join(append(h.l.shelf.Offered(term), stretch.Of(term, h.l.log.Runs, h.shared(term))...))
+	held := h.l.shelf.Offered(term)
+	if _, suspect := h.l.facts.terms.Limit(term); suspect {
+		held = h.l.shelvedOf(term) // for a node that is to rule on them, or to keep them
+	}
+	return stretch.Join(append(held, stretch.Of(term, h.l.log.Runs, h.shared(term))...))
 }
 
 func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
@@ -177,7 +181,9 @@ func (h historyHost) Wants(yield func(fetch.Want) bool) {
 			return
 		}
 	}
-	h.l.shelf.Wants(yield)
+	if h.l.wantWithheld(yield) {
+		h.l.shelf.Wants(yield)
+	}
 }
 
 func (h historyHost) Keeps(term TermID, start uint64) bool {
@@ -193,10 +199,11 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		if verdict, wanted := l.shelf.TakeDismissed(now, term, start, block); wanted {
 			return verdict
 		}
+		verdict := l.takeWithheld(now, term, start, block)
 		if rescuer := l.above.rescuer(); rescuer != nil {
-			return rescuer.Take(now, term, start, block)
+			verdict = max(verdict, rescuer.Take(now, term, start, block))
 		}
-		return fetch.Taken
+		return verdict
 	}
 	l.shelf.Take(now, start, block)
 	verdict, good := l.history.backlog.Take(now, start, block)

@@ -41,6 +41,11 @@ func (v View) toRecover() stretch.Set {
 			if part := (stretch.Stretch{Branch: run.Branch, From: max(term.First, limit.Packets), To: end}); part.Valid() {
 				withheld = append(withheld, part)
 			}
+			for _, gap := range terms.Gaps(term.Term) {
+				if part := (stretch.Stretch{Branch: run.Branch, From: gap.From, To: min(gap.To, end)}); part.Valid() {
+					withheld = append(withheld, part)
+				}
+			}
 			end = min(end, term.First)
 		}
 	}

@@ -126,10 +126,14 @@ func TestADismissalTakesBackARulingToPublish(t *testing.T) {
 	m.revokeAt(0, 5)
 	m.crash(5)
 	m.partition()
+	m.makeSpare(4)
 	m.run(10 * time.Second)
 	m.partition(3, 4)
-	must(t, m.rule(0, 5, true))
-	must(t, m.rule(0, 5, false))
+	must(t, m.rule(4, 5, true))
+	if r, _ := m.nodes[4].ledger.keys.RulingOn(m.nodes[4].ledger.keys.Suspects()[1].Term); r.Packets == 0 {
+		t.Fatal("the ruling admits nothing")
+	}
+	must(t, m.rule(4, 5, false))
 	m.partition()
 	m.settleWithout(west)
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,13 +11,15 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // A revoked key's term may be a thief's, or a good spare's that was out of reach when its key ended. So its
 // updates are kept where they are, and withheld from the stream until a post or spare rules on them. Their
-// holders tell the mesh how far they go, and a ruling admits no more than that.
+// holders tell the mesh how far they go.
 
 // ErrNothingWithheld means that there is nothing to rule on.
 var ErrNothingWithheld = errors.New("no updates of that member are withheld")
@@ -37,6 +40,8 @@ type Withheld struct {
 	// and Here the part that this node keeps.
 	Open          bool
 	Updates, Here uint64
+	// Back says that some of it is known to have been published again.
+	Back bool
 
 	terms, open []*lineage.Term
 }
@@ -56,8 +61,9 @@ func (l *replica) Withheld() (all []Withheld) {
 		}
 		w := &all[at]
 		w.terms = append(w.terms, term)
+		w.Back = w.Back || l.recovered[term.Term] || slices.ContainsFunc(l.keys.Repaid(), l.sighted(term).Overlaps)
 		ruling, ruled := l.keys.RulingOn(term.Term)
-		if passed = max(passed, ruling.Updates); !ruled || ruling.Publish && seen.Updates > passed {
+		if passed = max(passed, ruling.Updates); !ruled || ruling.Publish && (seen.Updates > passed || len(l.keys.Gaps(term.Term)) > 0) {
 			w.Open, w.open = true, append(w.open, term)
 			w.Updates += max(seen.Updates, passed) - passed
 			w.Here += max(l.shelved(term).Updates, passed) - passed
@@ -66,37 +72,79 @@ func (l *replica) Withheld() (all []Withheld) {
 	return all
 }
 
-// Rule is the operator's word on a member's suspect terms: to publish again what is known of them just now, or
-// to leave them out and stop showing them. Either can follow the other. While some await a ruling, only those are
-// published, since they are what the operator has been told of.
+// toPublish is the terms that await a ruling, if any do, since those are what the operator has been told of.
+func (w Withheld) toPublish() []*lineage.Term {
+	if w.Open {
+		return w.open
+	}
+	return w.terms
+}
+
+func (l *replica) mayRule() bool {
+	return l.me.IsPost() && l.election.Disqualified() == nil && l.keys.Appointment != nil
+}
+
+// Rule is the operator's word on a member's suspect terms: to publish again what this node has of them just now, or
+// to leave them out and stop showing them. Either can follow the other. CopyWithheld comes before the first.
 func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
-	if !l.me.IsPost() || l.election.Disqualified() != nil || l.keys.Appointment == nil {
+	if !l.mayRule() {
 		return errCannotRule
 	}
-	if publish && on.Open {
-		on.terms = on.open
+	if publish {
+		on.terms = on.toPublish()
 	}
 	for _, term := range on.terms {
-		last, _ := l.keys.RulingOn(term.Term)
-		next := message.Ruling{Term: term.Term, Serial: last.Serial + 1, Publish: publish}
-		if seen := l.sightings[term.Term]; publish {
-			next.Packets, next.Updates = max(last.Packets, seen.Packets), max(last.Updates, seen.Updates)
+		var next message.Ruling
+		var gaps stretch.Set
+		if publish {
+			if err := l.shelveCopy(now, term.Term); err != nil {
+				return fmt.Errorf("keep a copy of the withheld updates: %w", err)
+			}
+			next, gaps = l.admission(term)
 		}
-		l.learn(now, nil, l.keys.Sign(next, l.keys.Appointment))
+		last, _ := l.keys.RulingOn(term.Term)
+		next.Term, next.Serial = term.Term, last.Serial+1
+		l.learn(now, nil, l.keys.SignRuling(next, gaps))
 	}
 	return nil
+}
+
+// admission is a ruling for all that is admissible of a term, and the packets before its end that are not.
+func (l *replica) admission(term *lineage.Term) (r message.Ruling, gaps stretch.Set) {
+	_, updates := l.keys.OnceAdmitted(term.Term)
+	r = message.Ruling{Publish: true, Updates: max(updates, l.shelved(term).Updates, l.carried[term.Term], l.keys.Carried(term.Term))}
+	have := l.admissible(term.Term)
+	if len(have) > 0 {
+		r.Packets = have[len(have)-1].To
+	}
+	gaps = stretch.Set{}.With(stretch.Stretch{Branch: term.Term, From: l.firstWithheld(term), To: r.Packets}).Minus(have)
+	if len(gaps) > authority.MostGaps {
+		r.Packets, gaps = gaps[authority.MostGaps].From, gaps[:authority.MostGaps]
+	}
+	return r, gaps
 }
 
 // mayRecover judges an update by the term that first accepted it, whichever has carried it since.
 func (l *replica) mayRecover(now time.Duration, origin packet.Origin) bool {
 	if limit, _ := l.facts.terms.Limit(origin.Term); origin.Seq > limit.Updates {
 		l.sight(nil, message.Sighting{Term: origin.Term, Updates: origin.Seq}) // this may be the only copy left
+		l.carried[origin.Term] = max(l.carried[origin.Term], origin.Seq)
 		return false
 	}
+	l.recovered[origin.Term] = true
 	if fact := l.keys.SignAdoption(l.term.Term, origin.Term); fact != nil {
 		l.learn(now, nil, fact)
 	}
 	return true
+}
+
+// tellCarried lets a spare rule on what the post has read. Every node keeps each fact for good, so it is for the end of a rescue.
+func (l *replica) tellCarried(now time.Duration) {
+	for _, source := range slices.SortedFunc(maps.Keys(l.carried), TermID.Compare) {
+		if fact := l.keys.SignCarriage(source, l.carried[source]); fact != nil {
+			l.learn(now, nil, fact)
+		}
+	}
 }
 
 // shelved is how far the node's own shelf has a term's own packets.
@@ -118,6 +166,7 @@ func (l *replica) shelved(term *lineage.Term) message.Sighting {
 func (l *replica) sightShelf() {
 	for _, term := range l.keys.Suspects() {
 		l.sight(nil, l.shelved(term))
+		l.reviewCopy(term.Term)
 	}
 }
 
@@ -138,6 +187,7 @@ func (l *replica) sight(from *neighbour, news message.Sighting) {
 	}
 	news.Packets, news.Updates = max(news.Packets, known.Packets), max(news.Updates, known.Updates)
 	l.sightings[news.Term] = news
+	l.history.fetcher.Review()
 	l.tellOthers(from, news.Term.Nonce, message.Encode(news, nil), control.Now)
 }
 

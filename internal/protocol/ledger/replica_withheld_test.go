@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 )
@@ -44,11 +45,20 @@ func (m *mesh) expectWithheld(id int, want ...kept) {
 }
 
 func (m *mesh) rule(at int, holder site.ID, publish bool) error {
-	defer m.nodes[at].step()
-	for _, w := range m.nodes[at].ledger.Withheld() {
-		if w.Holder == holder {
-			return m.nodes[at].ledger.Rule(m.now, w, publish)
+	n := m.nodes[at]
+	defer n.step()
+	for _, w := range n.ledger.Withheld() {
+		if w.Holder != holder {
+			continue
 		}
+		if publish {
+			if err := n.ledger.CopyWithheld(m.now, w); err != nil {
+				return err
+			}
+			n.step()
+			m.await("end of the copy", time.Minute, func() bool { return !n.ledger.Copying(m.now) })
+		}
+		return n.ledger.Rule(m.now, w, publish)
 	}
 	return ErrNothingWithheld
 }
@@ -155,21 +165,87 @@ func TestAVoidTermsMarkCannotRunAheadOfThePost(t *testing.T) {
 }
 
 func TestAFalseSightingAdmitsNothingThatAThiefPublishesAfterARuling(t *testing.T) {
+	for _, ruler := range []int{0, 2} {
+		m := running(t, twoCliques)
+		m.makeSpare(2)
+		m.makeSpare(7)
+		m.partition(4, 5, 6, 7)
+		m.revokeAt(0, 7)
+		crew := m.leadApart(7, 'c', 10)
+		m.partition(5, 6, 7)
+		m.run(10 * time.Second)
+		m.nodes[1].ledger.sight(nil, message.Sighting{Term: m.status(7).Term, Packets: 1000, Updates: 1000})
+		m.run(time.Second)
+		must(t, m.rule(ruler, 7, true))
+		m.await("the first updates", time.Minute, func() bool { return m.status(0).Delivered == 10 })
+		m.leadApart(7, 'x', 3)
+		m.crash(7)
+		m.partition()
+		m.settleWithout(crew)
+	}
+}
+
+// A thief with a changed program can sign the later packets first, and fill in the others once the operator has ruled.
+func TestARulingAdmitsNothingOfWhatItsSignerCouldNotGet(t *testing.T) {
 	m := running(t, twoCliques)
 	m.makeSpare(7)
 	m.partition(4, 5, 6, 7)
 	m.revokeAt(0, 7)
-	m.leadApart(7, 'c', 10)
-	m.partition(5, 6, 7)
+	crew := m.leadApart(7, 'c', 300)
+	m.crash(5, 6, 7)
+	m.nodes[4].ledger.log.Withdraw(m.now, packet.BlockSize, 2*packet.BlockSize)
+	m.partition()
 	m.run(10 * time.Second)
-	m.nodes[1].ledger.sight(nil, message.Sighting{Term: m.status(7).Term, Packets: 1000, Updates: 1000})
-	m.run(time.Second)
 	must(t, m.rule(0, 7, true))
-	m.await("the first updates", time.Minute, func() bool { return m.status(0).Delivered == 10 })
-	m.leadApart(7, 'x', 3)
+	m.run(time.Minute)
+	admitted := m.status(0).Delivered
+	m.start(5, 6)
+	if m.run(time.Minute); admitted < 200 || admitted == 300 || m.status(0).Delivered != admitted {
+		t.Fatalf("%d updates came back, and then %d", admitted, m.status(0).Delivered)
+	}
+	if !m.nodes[0].ledger.Withheld()[0].Open {
+		t.Error("the post does not warn of the rest")
+	}
+	m.expectOwed(0, 0, 1)
+	must(t, m.rule(0, 7, true))
+	m.settle(crew)
+	m.expectWithheld(0)
+}
+
+func TestRepublishingWhatIsBackAlreadyRaisesNoWarning(t *testing.T) {
+	m, admitted := dismissedInTheEast(t)
+	for _, publish := range []bool{true, false, true} {
+		must(t, m.rule(0, 7, publish))
+		m.settleWithout(admitted)
+		m.expectWithheld(0)
+	}
+}
+
+func TestWithheldUpdatesCanBeRepublishedOnceTheirHoldersHaveLeft(t *testing.T) {
+	m, west := campsWithSpare(t)
+	east := m.acceptApart()
+	m.revokeAt(0, 5)
+	m.crash(5)
+	m.partition()
+	m.run(10 * time.Second)
+	m.crash(3, 4)
+	must(t, m.rule(0, 5, true))
+	m.settle(west, east)
+}
+
+func TestARulingWaitsForAllOfALongBranch(t *testing.T) {
+	m := running(t, twoCliques)
+	m.makeSpare(7)
+	m.partition(4, 5, 6, 7)
+	m.revokeAt(0, 7)
+	m.pace = 64
+	crew := m.leadApart(7, 'c', mostUnasked+500)
 	m.crash(7)
 	m.partition()
-	if m.run(time.Minute); m.status(0).Delivered > 10 {
-		t.Skip("a known fault: a ruling goes as far as any member says that the term does")
+	m.run(30 * time.Second)
+	if copied := m.nodes[0].ledger.copy.fetched.Count(); copied == 0 || copied > mostUnasked {
+		t.Errorf("the post has copied %d packets unasked", copied)
 	}
+	must(t, m.rule(0, 7, true))
+	m.settle(crew)
 }

@@ -45,6 +45,7 @@ type Keys struct {
 	// unrepeated has what review has found that a revoked key alone says of a term.
 	unrepeated map[packet.Term][]ground
 	repayments []repayment
+	carriages  []carriage
 }
 
 // bid is a ballot or an opening, and the key that signed it.
@@ -66,7 +67,7 @@ func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 		k.Appointment = me.Post.Appointment
 	}
 	k.SetRoster(me.Roster)
-	tree.Void, tree.Admitted = k.Void, k.admitted
+	tree.Void, tree.Admitted, tree.LeftOut = k.Void, k.admitted, k.Gaps
 	return k
 }
 
@@ -79,9 +80,8 @@ func (k *Keys) Apply(raw []byte) bool {
 		return k.addBid(bid{Ballot: message.Ballot{Term: opening.Term, Holder: opening.Holder}, opening: &opening, raw: raw}, appointment)
 	}
 	if heard, appointment, ok := decodeRuling(raw); ok {
-		by, ok := k.appointee(appointment, raw)
-		if ok {
-			k.rulings = append(k.rulings, ruling{heard, by})
+		if heard.signature, ok = k.appointee(appointment, raw); ok {
+			k.rulings = append(k.rulings, heard)
 			k.tree.Revision++
 		}
 		return ok
@@ -97,6 +97,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	}
 	if heard, appointment, ok := message.Decode[message.Repayment](raw); ok {
 		return k.addRepayment(heard, appointment, raw)
+	}
+	if heard, appointment, ok := message.Decode[message.Carriage](raw); ok {
+		return k.addCarriage(heard, appointment, raw)
 	}
 	if heard, appointment, ok := message.Decode[message.Namesake](raw); ok {
 		return k.addNamesake(heard, appointment, raw)

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -11,13 +12,18 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 )
+
+// MostGaps is how many stretches a ruling has room to leave out.
+const MostGaps = 32
 
 var everything = lineage.Shared{Packets: math.MaxUint64, Updates: math.MaxUint64}
 
 // ruling is a Ruling, or a Blanket as a Ruling with no serial and no limit.
 type ruling struct {
 	message.Ruling
+	gaps stretch.Set
 	signature
 }
 
@@ -34,15 +40,44 @@ func (k *Keys) appointee(appointment, raw []byte) (signature, bool) {
 	return signature{site.Member{ID: appointed.ID, SignKey: appointed.Key}, site.Digest(sum[:])}, ok && k.notary.Check(appointed.Key, raw)
 }
 
-func decodeRuling(raw []byte) (r message.Ruling, appointment []byte, ok bool) {
+func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {
 	if blanket, appointment, ok := message.Decode[message.Blanket](raw); ok {
 		if r.Term = blanket.Term; blanket.Publish {
 			r.Publish, r.Packets, r.Updates = true, everything.Packets, everything.Updates
 		}
 		return r, appointment, true
 	}
-	r, appointment, ok = message.Decode[message.Ruling](raw)
-	return r, appointment, ok && r.Serial > 0
+	heard, tail, ok := message.Decode[message.Ruling](raw)
+	if !ok || heard.Serial == 0 || len(tail) < site.AppointmentSize {
+		return r, nil, false
+	}
+	return ruling{Ruling: heard, gaps: stretch.Decode(tail[site.AppointmentSize:])}, tail[:site.AppointmentSize], true
+}
+
+// SignRuling takes up to MostGaps.
+func (k *Keys) SignRuling(r message.Ruling, gaps stretch.Set) []byte {
+	return k.Sign(r, slices.Concat(k.Appointment, gaps.Encode(MostGaps*stretch.Size)))
+}
+
+// Gaps lists the packets that the ruling on a suspect term leaves out, though it admits later ones.
+func (k *Keys) Gaps(id packet.Term) stretch.Set {
+	if k.standings[id] == sound {
+		return nil
+	}
+	r, _ := k.standingRuling(id)
+	return r.gaps
+}
+
+// OnceAdmitted is the packets of a term, and its last update, that are admitted now or have been by a member in good standing.
+func (k *Keys) OnceAdmitted(id packet.Term) (packets stretch.Set, updates uint64) {
+	inForce, _ := k.standingRuling(id)
+	for _, r := range k.rulings {
+		if r.Publish && k.covers(r.Ruling, id) && (r.digest == inForce.digest || !k.Shuns(&r.by)) {
+			admitted := stretch.Set{}.With(stretch.Stretch{Branch: id, To: min(r.Packets, stretch.Limit)}).Minus(r.gaps)
+			packets, updates = stretch.Join(append(packets, admitted...)), max(updates, r.Updates)
+		}
+	}
+	return packets, updates
 }
 
 // RulingOn returns the ruling that counts for a term.
@@ -63,7 +98,7 @@ func (k *Keys) Dismissed(id packet.Term) bool {
 
 func (k *Keys) latestRuling(id packet.Term, counts func(ruling) bool) (latest ruling, ruled bool) {
 	for _, r := range k.rulings {
-		if k.covers(r.Ruling, id) && counts(r) && (!ruled || overrules(r.Ruling, latest.Ruling)) {
+		if k.covers(r.Ruling, id) && counts(r) && (!ruled || overrules(r, latest)) {
 			latest, ruled = r, true
 		}
 	}
@@ -107,14 +142,15 @@ func (k *Keys) covers(r message.Ruling, id packet.Term) bool {
 
 // overrules settles two rulings that were made apart for the one that publishes less, since that can be
 // undone. Among Blankets the one to publish was always the later.
-func overrules(a, b message.Ruling) bool {
+func overrules(a, b ruling) bool {
 	switch {
 	case a.Serial != b.Serial:
 		return a.Serial > b.Serial
 	case a.Publish != b.Publish:
 		return a.Publish == (a.Serial == 0)
 	}
-	return cmp.Or(cmp.Compare(a.Packets, b.Packets), cmp.Compare(a.Updates, b.Updates)) < 0
+	return cmp.Or(cmp.Compare(a.Packets, b.Packets), cmp.Compare(a.Updates, b.Updates), cmp.Compare(b.gaps.Count(), a.gaps.Count()),
+		bytes.Compare(a.digest[:], b.digest[:])) < 0
 }
 
 // admitted is a lineage.Tree's Admitted.

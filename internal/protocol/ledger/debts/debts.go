@@ -96,7 +96,7 @@ func Admitted(terms *lineage.Tree, set stretch.Set) (admitted stretch.Set) {
 	for _, s := range ByMaker(terms, set) {
 		limit, _ := terms.Limit(s.Branch)
 		s.To = min(s.To, limit.Packets)
-		admitted = admitted.With(s)
+		admitted = admitted.With(s).Minus(terms.Gaps(s.Branch))
 	}
 	return admitted
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // Term is a term whose ancestors are all known.
@@ -25,6 +26,8 @@ type Tree struct {
 	Void func(packet.Term) bool
 	// Admitted, if set, answers for Limit.
 	Admitted func(packet.Term) (limit Shared, suspect bool)
+	// LeftOut, if set, answers for Gaps.
+	LeftOut func(packet.Term) stretch.Set
 	// Revision rises whenever that may admit more.
 	Revision uint64
 }

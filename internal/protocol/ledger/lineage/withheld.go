@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // Limit is how far a term's own packets and updates may be published again, once they are stranded. Only a
@@ -15,9 +16,23 @@ func (t *Tree) Limit(id packet.Term) (limit Shared, suspect bool) {
 	return t.Admitted(id)
 }
 
+// Gaps lists the packets of a term's own that are withheld though they are within its Limit.
+func (t *Tree) Gaps(id packet.Term) stretch.Set {
+	if t.LeftOut == nil {
+		return nil
+	}
+	return t.LeftOut(id)
+}
+
+// InGap reports that packet n of a branch's history is in the Gaps of the term that made it.
+func (t *Tree) InGap(branch packet.Term, n uint64) bool {
+	maker := t.Find(branch).AtPacket(n).ID()
+	return t.Gaps(maker).Reach(maker, n) > n
+}
+
 // Withholds reports that packet n of a branch's history is not to be published again. Each packet is
 // judged by the term that made it, whatever came after.
 func (t *Tree) Withholds(branch packet.Term, n uint64) bool {
 	limit, _ := t.Limit(t.Find(branch).AtPacket(n).ID())
-	return n >= limit.Packets
+	return n >= limit.Packets || t.InGap(branch, n)
 }

@@ -138,7 +138,7 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
-	case KindBallot, KindOpening, KindBlanket, KindRuling, KindAdoption, KindMuster, KindClosure, KindReliance, KindNamesake, KindRepayment, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer, KindRemains:
+	case KindBallot, KindOpening, KindBlanket, KindRuling, KindAdoption, KindMuster, KindClosure, KindReliance, KindNamesake, KindCarriage, KindRepayment, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer, KindRemains:
 		return ed25519.SignatureSize
 	}
 	return 0

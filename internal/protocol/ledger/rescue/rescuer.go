@@ -170,7 +170,7 @@ func (rs *Rescuer) publish(now time.Duration) (busy bool) {
 
 // readBlock makes ready the updates that end in a block from one packet on, as far as that can be verified.
 func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64) {
-	start, source := packet.BlockStart(from), rs.source(branch)
+	start, source := packet.BlockStart(from), rs.admitted(branch)
 	verified := rs.fetched
 	if verified.Reach(branch, from) == from {
 		_, verified, _ = rs.verify(branch, start, new(fetch.Block))
@@ -207,6 +207,17 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 			}
 			rs.ready = append(rs.ready, record)
 		}
+	}
+}
+
+// admitted is source without a ruling's gaps. Whatever turns up there may have been made since, and later updates may have pieces in it.
+func (rs *Rescuer) admitted(branch packet.Term) packet.Source {
+	source := rs.source(branch)
+	return func(n uint64) []byte {
+		if rs.shelf.node.Terms.InGap(branch, n) {
+			return nil
+		}
+		return source(n)
 	}
 }
 
