@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,19 +45,85 @@ func TestReadsThatFailAtAPostsStartLeaveNoDoubt(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/unread-record-keeps-a-post-waiting.md.
-func TestAPostResumesOnceItsRecordCanBeReadAgain(t *testing.T) {
-	m := running(t, twoCamps)
-	m.publisher('a').publish(100)
-	m.crash(0, 5)
-	mend := m.failReadsOf(0, "ledger.state")
+// startUnread starts the post while the files with that in their names fail to read, and mends its disk after 15 s.
+func (m *mesh) startUnread(name string) {
+	m.nodes[0].disk.SetFault(func(op vfs.Op, file string) error {
+		if op == vfs.OpRead && strings.Contains(file, name) && !strings.HasPrefix(file, "log.") {
+			return syscall.EIO
+		}
+		return nil
+	})
 	m.start(0)
-	m.run(time.Second)
-	mend()
-	if m.run(time.Minute); m.status(0).State == StateNeedsPromote {
-		t.Skip("a known issue: it takes its log for missing")
+	m.run(14 * time.Second)
+	m.nodes[0].disk.SetFault(nil)
+}
+
+func TestAPostResumesOnceItsRecordCanBeReadAgain(t *testing.T) {
+	for _, unread := range []string{"ledger.state", ".state"} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(unread, " ", restart), func(t *testing.T) {
+				m := running(t, twoCamps)
+				p := m.publisher('a')
+				for range 2 { // the second time there is an older record beside it
+					p.publish(100)
+					m.crash(0, 5)
+					m.startUnread(unread)
+					if m.expectState(0, StateNeedsPromote); restart {
+						m.run(time.Second)
+						m.restart(0)
+					}
+					m.awaitState(0, StateAccepting)
+					m.start(5)
+				}
+				p.publish(100)
+				m.settle(p)
+			})
+		}
 	}
-	m.expectState(0, StateAccepting)
+}
+
+func TestARecordThatIsReadLateDoesNotHideThatALogIsOld(t *testing.T) {
+	for name, age := range map[string]func(m *mesh, p *publisher){
+		"it has lost its end": func(m *mesh, _ *publisher) {
+			m.partition(0)
+			m.nodes[0].ledger.log.Withdraw(m.now, 90, 100)
+			m.run(time.Second)
+			m.crash(0)
+			m.partition()
+		},
+		"the stream has gone on": func(m *mesh, p *publisher) {
+			backup := m.nodes[0].disk.Snapshot()
+			p.publish(10)
+			m.crash(0)
+			m.nodes[0].disk = backup
+		},
+		"the post has bid since": func(m *mesh, _ *publisher) {
+			backup := m.nodes[0].disk.Snapshot()
+			m.partition(0, 1)
+			for range 3 {
+				m.restart(0)
+				m.run(time.Second)
+			}
+			m.crash(0)
+			m.partition()
+			m.nodes[0].disk = backup
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := running(t, twoCamps)
+			p := m.publisher('a')
+			p.publish(100)
+			m.run(3 * time.Second)
+			m.crash(5)
+			age(m, p)
+			m.startUnread("ledger.state")
+			for range 2 {
+				m.run(time.Minute)
+				m.expectState(0, StateNeedsPromote)
+				m.restart(0)
+			}
+		})
+	}
 }
 
 func TestAShortLogIsDoubtedOnceItCanBeRead(t *testing.T) {

@@ -95,6 +95,9 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.readBy += unreadPatience
 	}
 	l.restoreMark()
+	if l.state.value.Unread() {
+		l.election.StartBlank()
+	}
 	l.election.Start(now)
 	l.expectFacts(now)
 	l.learned(now)

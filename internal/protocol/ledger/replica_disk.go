@@ -73,6 +73,7 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 	l.facts.value.Check(l.noteFactsSaved)
 	l.rereadFacts()
 	l.rereadState()
+	l.recallRecord()
 	l.forgetDoubts()
 }
 

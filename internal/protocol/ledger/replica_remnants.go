@@ -6,12 +6,13 @@ import (
 	"errors"
 	"time"
 
+	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/store"
 )
 
 var errStateUnread = errors.New("ledger.state, or a copy of it that was moved aside, cannot be read")
 
-// remnants is what is left in state files that once failed to read. Only their marks are of use, since those prove themselves.
+// remnants is what is left in state files that once failed to read. Their marks are of use to any node, since those prove themselves.
 type remnants struct {
 	marks   [][]byte
 	err     error // a file that may have a later mark still fails
@@ -42,6 +43,29 @@ func (l *replica) rereadState() {
 		r.reading = false
 		l.noteRemnants(copies, complete)
 		l.takeEarlyMarks(now)
+	})
+}
+
+// recallRecord gives a post back the record that it could not read at its start, once no later one can be hiding.
+func (l *replica) recallRecord() {
+	if !l.election.AwaitsRecord() {
+		return
+	}
+	var copies [][]byte
+	l.disk.Run(func() error {
+		copies = store.MovedAside(l.folder, stateName)
+		return nil
+	}, func(now time.Duration, _ error) {
+		var records []election.Record
+		for _, data := range copies {
+			var saved state
+			if l.closed || json.Unmarshal(data, &saved) != nil {
+				return
+			}
+			l.learn(now, nil, saved.Promise, saved.Opening) // it may have given way to another post
+			records = append(records, saved.Record)
+		}
+		l.election.Recall(now, records)
 	})
 }
 

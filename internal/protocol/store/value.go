@@ -65,6 +65,24 @@ func Remnants(folder vfs.FS, name string) (copies [][]byte, complete bool) {
 	return copies, complete
 }
 
+// MovedAside returns what each file of a value had last when it was moved aside, or nil unless all of them can be read whole.
+func MovedAside(folder vfs.FS, name string) (copies [][]byte) {
+	names, err := folder.List()
+	if err != nil {
+		return nil
+	}
+	for _, found := range names {
+		if strings.HasPrefix(found, name+valueSuffix+asideSuffix) {
+			data, err := (&valueFile{folder: folder, name: found}).load()
+			if err != nil {
+				return nil
+			}
+			copies = append(copies, data)
+		}
+	}
+	return copies
+}
+
 // Check saves the value again if its file has been deleted, cut or damaged. done hears only of such a save.
 func (v *Value) Check(done Done) {
 	if v.busy || v.latest == nil {

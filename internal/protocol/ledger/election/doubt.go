@@ -62,6 +62,9 @@ func (e *Election) Start(now time.Duration) {
 	if e.recallPromotion(now); e.mayLead() != nil || !e.keys.NewestIsOwn() {
 		return
 	}
+	if newest.Term != e.ownBallot() {
+		e.noteEarlierLife(newest.Term)
+	}
 	switch restored := e.isRestored(); {
 	case restored && e.record.Opening != nil && (e.record.Doubt == "" || e.record.Doubt == doubtShort):
 		e.record.Doubt = doubtCopy
@@ -112,9 +115,9 @@ func (e *Election) reviewDoubts(p *poll) {
 		}
 	}
 	if e.node.Marked() > e.record.HighWater || e.node.Term().ID().After(e.ownTerm()) {
-		e.doubt(doubtOld)
+		e.doubtRecord()
 	}
-	if e.record.Doubt != "" {
+	if e.record.Doubt != "" && e.record.Blank == nil {
 		return
 	}
 	ahead := slices.DeleteFunc(slices.Clone(e.record.Ahead), e.keys.Revoked)
@@ -131,15 +134,22 @@ func (e *Election) reviewDoubts(p *poll) {
 
 // doubt notes, for this life and any that follow before a term opens, that the log may lack accepted updates.
 func (e *Election) doubt(why string) {
-	if e.record.Doubt == "" {
-		e.record.Doubt = why
+	if r := e.record; r.Doubt == "" || r.Blank != nil {
+		r.Doubt, r.Blank = cmp.Or(r.Doubt, why), nil
 		e.node.Save(nil)
+	}
+}
+
+// doubtRecord notes that the mesh knows of more than the record does. That is no news of a Blank one, and Recall looks again.
+func (e *Election) doubtRecord() {
+	if e.record.Blank == nil || e.record.Doubt == "" {
+		e.doubt(doubtOld)
 	}
 }
 
 // Outgrown notes that another disk has that many packets of the node's history.
 func (e *Election) Outgrown(packets uint64) {
-	if e.record.Opening != nil && packets > e.everHeld() {
+	if (e.record.Opening != nil || e.record.Blank != nil) && packets > e.everHeld() {
 		e.doubt(doubtOld)
 	}
 }

@@ -44,6 +44,7 @@ type Record struct {
 	// Promotion lasts until a later one is heard of.
 	Promotion *Promotion `json:",omitempty"`
 	Anchor    Anchor     `json:",omitzero"`
+	Blank     *Blank     `json:",omitempty"`
 }
 
 // Node is the replica that an election is about, and its links.
@@ -153,10 +154,7 @@ func (e *Election) reach(term packet.Term, packets uint64) uint64 {
 // that is followed by its call counts. The mesh also keeps those of all earlier lives, and hands them over in any order.
 const twinBids = 8
 
-func (e *Election) ownBallot() packet.Term {
-	ballot, _, _ := message.Decode[message.Ballot](e.record.Ballot)
-	return ballot.Term
-}
+func (e *Election) ownBallot() packet.Term { return termOf(e.record.Ballot) }
 
 func (e *Election) ownTerm() packet.Term {
 	opening, _, _ := message.Decode[message.Opening](e.record.Opening)
@@ -173,7 +171,8 @@ func (e *Election) chooseRole(now time.Duration) {
 		if e.poll != nil && e.poll.balloted {
 			e.outbidBy = newest.Term
 		}
-		e.doubt(doubtOld)
+		e.noteEarlierLife(newest.Term)
+		e.doubtRecord()
 		e.becomeCandidate(now, e.record.Promoted)
 	case e.poll != nil && e.poll.tries > 0:
 		e.poll.tries--

@@ -154,7 +154,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 		return
 	case e.node.Term().ID().Count >= p.term.Count && p.term.Count < lastCount:
 		// It bid before it knew of that term, and is the newer only by its nonce. Readers go by the count.
-		e.doubt(doubtOld)
+		e.doubtRecord()
 		e.becomeCandidate(now, e.record.Promoted)
 		return
 	}
