@@ -102,7 +102,8 @@ func (v View) Owed(claimed, atHand stretch.Set) uint64 {
 		atFork, err := packet.Parse(v.packet(v.shared(s)))
 		return err == nil && atFork.IsOfAnEarlierRelease()
 	})
-	return v.Outstanding(debts.Admitted(&v.l.facts.terms, slices.Concat(marked, v.l.keys.Ruled(), claimed)), atHand)
+	// The gaps of a ruling are owed too: the operator has asked for them, and they could not be got.
+	return v.Outstanding(slices.Concat(debts.Admitted(&v.l.facts.terms, slices.Concat(marked, claimed)), v.l.keys.Ruled()), atHand)
 }
 
 // Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.

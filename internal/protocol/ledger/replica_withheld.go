@@ -109,13 +109,13 @@ func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
 	return nil
 }
 
-// admission is a ruling for all that is admissible of a term, and the packets before its end that are not.
+// admission is a ruling for all that is known of a term, and the gaps in that which are not admissible.
 func (l *replica) admission(term *lineage.Term) (r message.Ruling, gaps stretch.Set) {
 	_, updates := l.keys.OnceAdmitted(term.Term)
 	r = message.Ruling{Publish: true, Updates: max(updates, l.shelved(term).Updates, l.carried[term.Term], l.keys.Carried(term.Term))}
 	have := l.admissible(term.Term)
-	if len(have) > 0 {
-		r.Packets = have[len(have)-1].To
+	if r.Packets = l.sighted(term).To; len(have) > 0 {
+		r.Packets = max(r.Packets, have[len(have)-1].To)
 	}
 	gaps = stretch.Set{}.With(stretch.Stretch{Branch: term.Term, From: l.firstWithheld(term), To: r.Packets}).Minus(have)
 	if len(gaps) > authority.MostGaps {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -60,8 +61,10 @@ func (l *replica) Copying(now time.Duration) bool {
 }
 
 // sighted is the packets of a term's own that some node is said to keep, and that are not in this one's history.
+// A mark says so too, and outlasts a restart.
 func (l *replica) sighted(term *lineage.Term) stretch.Stretch {
-	return stretch.Stretch{Branch: term.Term, From: l.firstWithheld(term), To: min(l.sightings[term.Term].Packets, stretch.Limit)}
+	marked := debts.ByMaker(&l.facts.terms, l.state.Marked()).Reach(term.Term, term.First)
+	return stretch.Stretch{Branch: term.Term, From: l.firstWithheld(term), To: min(max(l.sightings[term.Term].Packets, marked), stretch.Limit)}
 }
 
 func (l *replica) firstWithheld(term *lineage.Term) uint64 {
@@ -92,7 +95,7 @@ func (l *replica) uncopied(wanted stretch.Set) stretch.Set {
 
 // toCopy is what the operator waits for, and the first of what the operator has yet to rule on.
 func (l *replica) toCopy() stretch.Set {
-	if len(l.sightings) == 0 || !l.mayRule() {
+	if len(l.sightings)+len(l.copy.awaited) == 0 || !l.mayRule() {
 		return nil
 	}
 	lacking := l.uncopied(l.copy.awaited)

@@ -203,13 +203,12 @@ func TestARulingAdmitsNothingOfWhatItsSignerCouldNotGet(t *testing.T) {
 	if m.run(time.Minute); admitted < 200 || admitted == 300 || m.status(0).Delivered != admitted {
 		t.Fatalf("%d updates came back, and then %d", admitted, m.status(0).Delivered)
 	}
-	if !m.nodes[0].ledger.Withheld()[0].Open {
-		t.Error("the post does not warn of the rest")
-	}
-	m.expectOwed(0, 0, 1)
+	m.expectWithheld(0, kept{7, 0})
+	m.expectOwed(packet.BlockSize, 0, 1)
 	must(t, m.rule(0, 7, true))
-	m.settle(crew)
+	m.settleWithout(crew)
 	m.expectWithheld(0)
+	m.expectOwed(0, 0, 1)
 }
 
 func TestRepublishingWhatIsBackAlreadyRaisesNoWarning(t *testing.T) {
@@ -248,4 +247,27 @@ func TestARulingWaitsForAllOfALongBranch(t *testing.T) {
 	}
 	must(t, m.rule(0, 7, true))
 	m.settle(crew)
+}
+
+func TestARulingEndsNoWarningOfUpdatesWhoseHoldersAreOff(t *testing.T) {
+	m, west := campsWithSpare(t)
+	east := m.acceptApart()
+	m.revokeAt(0, 5)
+	m.crash(5)
+	m.partition()
+	m.run(10 * time.Second)
+	m.powerLoss(0, 1, 2, 3, 4)
+	m.start(0, 1, 2)
+	m.awaitState(0, StateAccepting)
+	must(t, m.rule(0, 5, true))
+	m.run(time.Minute)
+	if m.expectWithheld(0, kept{5, 0}); m.owed(0) == 0 {
+		t.Error("nothing is owed")
+	}
+	m.start(3, 4)
+	m.run(10 * time.Second)
+	must(t, m.rule(0, 5, true))
+	m.settleWithout(west, east)
+	m.expectWithheld(0)
+	m.expectOwed(0, 0, 1)
 }

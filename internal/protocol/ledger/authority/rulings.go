@@ -59,7 +59,7 @@ func (k *Keys) SignRuling(r message.Ruling, gaps stretch.Set) []byte {
 	return k.Sign(r, slices.Concat(k.Appointment, gaps.Encode(MostGaps*stretch.Size)))
 }
 
-// Gaps lists the packets that the ruling on a suspect term leaves out, though it admits later ones.
+// Gaps lists the packets that the ruling on a suspect term asks for but does not admit, since its signer could not get them.
 func (k *Keys) Gaps(id packet.Term) stretch.Set {
 	if k.standings[id] == sound {
 		return nil
