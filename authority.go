@@ -20,6 +20,11 @@ import (
 // liveWithin is how lately a node must have heard the post, to vouch for who the post is.
 const liveWithin = 5 * time.Second
 
+// savePatience is how long a command of the operator's waits for the disk.
+const savePatience = 8 * time.Second
+
+var errSilentDisk = errors.New("its disk does not answer")
+
 // Tenure is what a node knows of a key's time as the post. A revocation is made from it.
 type Tenure struct {
 	// Known has the key's terms that a revocation must leave standing, each with its ancestors.
@@ -65,7 +70,7 @@ func (n *Node) Appoint(signed []byte) error {
 
 // decree is try for the operator's word, which a power cut must not undo once the command has said that it is done.
 func (n *Node) decree(input func(now time.Duration) error) error {
-	const patience, poll = 8 * time.Second, 5 * time.Millisecond
+	const poll = 5 * time.Millisecond
 	if err := n.try(input); err != nil {
 		return err
 	}
@@ -75,8 +80,8 @@ func (n *Node) decree(input func(now time.Duration) error) error {
 			saved, err = n.core.Ledger().FactsSaved()
 			return err
 		})
-		if err == nil && !saved && time.Since(began) > patience {
-			err = errors.New("its disk does not answer")
+		if err == nil && !saved && time.Since(began) > savePatience {
+			err = errSilentDisk
 		}
 		if err != nil {
 			return fmt.Errorf("%s is acting on it and telling its neighbours, but cannot save it, so run this through another node too: %w", n.Name(), err)

@@ -163,13 +163,30 @@ func (n *Node) Promote() error {
 	// A spare may have run since before the last tablets were enrolled. If its folder cannot be read
 	// now, the roster that it started with is better than no post.
 	saved, err := enrol.Load(n.dir)
-	return n.try(func(now time.Duration) error {
+	recorded := make(chan error, 1)
+	refusal := n.try(func(now time.Duration) error {
 		if err == nil && saved.IsPost() && n.identity.IsPost() {
 			n.roster = saved.Roster
 			n.core.Ledger().SetRoster(now, saved.Roster)
 		}
-		return n.core.Ledger().Promote(now)
+		if err := n.core.Ledger().Promote(now); err != nil {
+			return err
+		}
+		n.core.Ledger().SaveRecord(func(_ time.Duration, err error) { recorded <- err })
+		return nil
 	})
+	if refusal != nil {
+		return refusal
+	}
+	select {
+	case err = <-recorded:
+	case <-time.After(savePatience):
+		err = errSilentDisk
+	}
+	if err != nil {
+		return fmt.Errorf("it cannot save the promotion, and takes over only if its disk recovers before it stops: %w", err)
+	}
+	return nil
 }
 
 // ForgetKeys has the post take as new any key that only a part of the log which it has never had could show to be used.

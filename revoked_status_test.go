@@ -49,3 +49,21 @@ func TestARevocationIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPromotionIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	blocked := filepath.Join(mesh.Office.Folder("post"), "log", "ledger.state.new")
+	if err := os.MkdirAll(filepath.Join(blocked, "in the way"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	mesh.StartNode(0)
+	node := mesh.Nodes[0]
+	if err := node.Promote(); err == nil || !strings.Contains(err.Error(), "cannot save") {
+		t.Errorf("a node that cannot save it answered %v", err)
+	}
+	if err := os.RemoveAll(blocked); err != nil {
+		t.Fatal(err)
+	}
+	node.Await("a working disk", func(tidecast.Status) bool { return node.Promote() == nil })
+}

@@ -21,19 +21,16 @@ func (c *Client) Promote(ctx context.Context) error { return c.PromoteWithKeys(c
 
 // PromoteWithKeys is Promote where the node's keys are not at the path by which the node knows them.
 func (c *Client) PromoteWithKeys(ctx context.Context, folder string) error {
-	return c.command(ctx, (*Client).ask, "/v1/promote", folder)
+	return c.command(ctx, "/v1/promote", folder)
 }
 
 // ForgetKeys is tidecast.Node.ForgetKeys. It needs what PromoteWithKeys does.
 func (c *Client) ForgetKeys(ctx context.Context, folder string) error {
-	return c.command(ctx, (*Client).ask, "/v1/promote?forget_keys=true", folder)
+	return c.command(ctx, "/v1/promote?forget_keys=true", folder)
 }
 
-// request is Client.ask or Client.await.
-type request func(c *Client, ctx context.Context, method, path string, body []byte, into any) error
-
-// command answers the node's challenge, if it sets one.
-func (c *Client) command(ctx context.Context, send request, path, folder string) error {
+// command answers the node's challenge, if it sets one. It then waits for as long as the node takes, which may have to copy and to save.
+func (c *Client) command(ctx context.Context, path, folder string) error {
 	var answered string
 	var refusal error
 	for range promoteTries {
@@ -44,14 +41,14 @@ func (c *Client) command(ctx context.Context, send request, path, folder string)
 		if refusal != nil && challenge.Text == answered {
 			break // nobody used it up, so that was not the cause
 		}
-		if answered, refusal = challenge.Text, c.prove(ctx, send, challenge, path, folder); refusal == nil {
+		if answered, refusal = challenge.Text, c.prove(ctx, challenge, path, folder); refusal == nil {
 			break
 		}
 	}
 	return refusal
 }
 
-func (c *Client) prove(ctx context.Context, send request, challenge apiwire.Challenge, path, folder string) error {
+func (c *Client) prove(ctx context.Context, challenge apiwire.Challenge, path, folder string) error {
 	prover := New(c.address, c.token)
 	if challenge.Text != "" {
 		identity, err := enrol.Load(cmp.Or(folder, challenge.Folder))
@@ -60,7 +57,7 @@ func (c *Client) prove(ctx context.Context, send request, challenge apiwire.Chal
 		}
 		prover.proof = identity.Proof(challenge.Text)
 	}
-	return send(prover, ctx, http.MethodPost, path, nil, new(tidecast.Status))
+	return prover.await(ctx, http.MethodPost, path, nil, new(tidecast.Status))
 }
 
 // Tenure asks which terms a key has opened.
@@ -82,5 +79,5 @@ func (c *Client) Members(ctx context.Context) (members []tidecast.Member, err er
 
 // Republish is tidecast.Node.Republish. It needs what PromoteWithKeys does.
 func (c *Client) Republish(ctx context.Context, name string, dismiss bool, folder string) error {
-	return c.command(ctx, (*Client).await, fmt.Sprintf("/v1/republish?post=%s&dismiss=%t", url.QueryEscape(name), dismiss), folder)
+	return c.command(ctx, fmt.Sprintf("/v1/republish?post=%s&dismiss=%t", url.QueryEscape(name), dismiss), folder)
 }

@@ -1,11 +1,46 @@
 package vfs
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Dated is an FS that can tell a file from a copy of it.
 type Dated interface {
 	// Born is when a file was made, which renaming keeps and copying does not. It is 0 where the disk does not say.
 	Born(name string) int64
+	// Changed is when a file was last made, written to or renamed, or had its owner or times set. It is 0 where the disk does not say.
+	Changed(name string) int64
+}
+
+// Changed implements Dated.
+func (f *Folder) Changed(name string) int64 {
+	var stat unix.Stat_t
+	if unix.Stat(f.pathOf(name), &stat) != nil {
+		return 0
+	}
+	return stat.Ctim.Nano()
+}
+
+// WithoutSize returns a folder that does not say how full its disk is, and still gives its files' times.
+func WithoutSize(folder FS) FS {
+	type timed interface {
+		FS
+		Dated
+		Timed
+	}
+	type dated interface {
+		FS
+		Dated
+	}
+	switch folder := folder.(type) {
+	case timed:
+		return struct{ timed }{folder}
+	case dated:
+		return struct{ dated }{folder}
+	}
+	return struct{ FS }{folder}
 }
 
 // Timed is an FS that can tell whether a file has been written to since it was made.

@@ -136,7 +136,7 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	if err := stick.adopt(proofs); err != nil {
 		return result, err
 	}
-	m.Proofs = append(stick.View().Facts(), ledger.BestMarks(proofs)...)
+	m.Proofs = append(stick.View().Facts(), stick.View().BestMarks(proofs)...)
 	if err := m.save(value, &stick.disk); err != nil {
 		return result, err
 	}

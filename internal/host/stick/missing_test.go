@@ -2,6 +2,7 @@ package stick
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"tidecast/internal/host/enrol"
 	"tidecast/internal/host/notice"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
 )
 
 // read counts the updates that a stick or a node's folder gives, and checks each.
@@ -211,4 +213,68 @@ func TestAFlippedBitCostsAnExportNothing(t *testing.T) {
 	if count, err := s.read(stick); count != 200 || err != nil {
 		t.Errorf("the stick gives %d updates, and %v", count, err)
 	}
+}
+
+// An earlier release kept no anchor, so only the times of its state files show a copy, and an import writes to those.
+func TestAnImportDoesNotHideThatAPostsFolderIsABackup(t *testing.T) {
+	s, stick := exported(t)
+	s.stop()
+	log := logFolder(s.Folder("post"))
+	folder, err := vfs.OpenFolder(log)
+	must(t, err)
+	born := folder.Born(vfs.LockName)
+	if must(t, folder.Close()); born == 0 {
+		t.Skip("this file system does not say when a file was made")
+	}
+	var disk jobs
+	editState := func(edit func(state map[string]json.RawMessage)) {
+		folder, err := vfs.OpenFolder(log)
+		must(t, err)
+		value, data, err := store.OpenValue(folder, &disk, "ledger")
+		state := map[string]json.RawMessage{}
+		must(t, errors.Join(err, json.Unmarshal(data, &state)))
+		edit(state)
+		data, err = json.Marshal(state)
+		must(t, errors.Join(err, disk.await(func(done store.Done) { value.Set(data, done) }), folder.Close()))
+	}
+	editState(func(state map[string]json.RawMessage) { delete(state, "Anchor") })
+	anchors, err := filepath.Glob(filepath.Join(log, "anchor-*"))
+	for _, anchor := range anchors {
+		err = errors.Join(err, os.Remove(anchor))
+	}
+	must(t, errors.Join(err, os.Chtimes(filepath.Join(log, "ledger.state"), time.Time{}, time.Now().Add(-time.Hour)))) // as `cp -a` leaves it
+	_, err = Import(t.Context(), s.Folder("post"), stick, 0, quiet)
+	must(t, err)
+	editState(func(state map[string]json.RawMessage) {
+		if state["Doubt"] == nil {
+			t.Error("the post has no doubt of its log")
+		}
+	})
+}
+
+func TestAStickThatOnlySeemsLongerLeavesAPostNoDoubt(t *testing.T) {
+	s, stick := exported(t)
+	s.stop()
+	must(t, os.WriteFile(filepath.Join(stick, "000000016384.seg"), bytes.Repeat([]byte{0xa5}, 20_000), 0o600))
+	_, _ = s.seed("post", stick) // it may well say that the stick is damaged
+	s.start()
+	for range 10_000 {
+		s.step()
+	}
+	if status := s.nodes[0].Status(s.now); status.State != ledger.StateAccepting {
+		t.Fatalf("the post is %+v", status)
+	}
+}
+
+func TestAFalseMarkOnAStickDoesNotPushOutTheTrueOne(t *testing.T) {
+	s, stick := exported(t)
+	s.alter(stick, func(_ *store.Log, m *manifest) {
+		const packetsEnd = 1 + 12 + 8
+		m.Proofs[len(m.Proofs)-1][packetsEnd-3]++
+	})
+	s.export("post", stick)
+	must(t, os.Remove(filepath.Join(stick, "ledger.state"))) // it has the mark too
+	_, err := s.seed("late", stick)
+	must(t, err)
+	s.expect("late", 0, 0, 300)
 }

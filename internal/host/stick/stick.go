@@ -63,18 +63,15 @@ func logFolder(nodeFolder string) string { return filepath.Join(nodeFolder, site
 func openLedger(config ledger.Config, disk ledger.Disk) (*ledger.Ledger, error) {
 	tablet := *config.Identity
 	if tablet.IsPost() {
-		config.FS, config.Quota = untrimmed{config.FS}, 0
+		config.FS, config.Quota = vfs.WithoutSize(config.FS), 0 // so that it deletes no history to make room
 	}
 	tablet.Post, config.Identity, config.Disk = nil, &tablet, disk
 	return ledger.Open(0, config, nil)
 }
 
-// untrimmed hides how full a disk is, so that a ledger never deletes history to make room on it.
-type untrimmed struct{ vfs.FS }
-
 // openStick opens an export as a ledger. Only its manifest need say what its terms are.
 func openStick(config ledger.Config, folder vfs.FS, disk ledger.Disk) (*ledger.Ledger, error) {
-	config.FS = untrimmed{folder}
+	config.FS = vfs.WithoutSize(folder)
 	stick, err := openLedger(config, disk)
 	if errors.Is(err, store.ErrOtherSite) {
 		err = ErrOtherSite
@@ -126,7 +123,7 @@ func (r *receiver) copy(ctx context.Context, source ledger.View, proofs [][]byte
 		done = min(done+packet.BlockSize, all)
 		progress(done, all)
 	}
-	r.Adopt(0, ledger.BestMarks(proofs)...) // a void term's counts only now that the packets are here
+	r.Adopt(0, r.View().BestMarks(proofs)...) // a void term's counts only now that the packets are here
 	return cmp.Or(err, r.disk.await(func(done store.Done) { r.Flush(0, done) }))
 }
 

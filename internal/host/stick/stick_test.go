@@ -39,6 +39,8 @@ func (s *testSite) tryExport(name, to string) (Exported, error) {
 }
 
 func (s *testSite) seed(name, from string) (Imported, error) {
+	// These nodes keep no anchor, and run so briefly that their files would have the times of a copy.
+	_ = os.Chtimes(filepath.Join(logFolder(s.Folder(name)), "ledger.state"), time.Time{}, time.Now().Add(time.Hour)) // it may have none
 	return Import(s.t.Context(), s.Folder(name), from, 0, quiet)
 }
 

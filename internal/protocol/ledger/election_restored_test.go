@@ -35,6 +35,8 @@ type timedDisk struct {
 
 func (timedDisk) Born(string) int64 { return 1 }
 
+func (timedDisk) Changed(string) int64 { return 0 }
+
 func (d timedDisk) Ages(name string) (vfs.Ages, bool) {
 	return map[string]vfs.Ages{store.ValueFile(stateName): d.state, store.ValueFile(factsName): d.facts, vfs.LockName: d.lock}[name], true
 }

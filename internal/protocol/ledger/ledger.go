@@ -95,7 +95,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.readBy += unreadPatience
 	}
 	l.restoreMark()
-	if l.state.value.Unread() {
+	if l.election.NoticeRestore(); l.state.value.Unread() {
 		l.election.StartBlank()
 	}
 	l.election.Start(now)

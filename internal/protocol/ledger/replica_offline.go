@@ -38,7 +38,9 @@ func (l *replica) Adopt(now time.Duration, proofs ...[]byte) {
 // Expect comes before the Blocks of a view. If they go further than this post's log ever did, the log is an old
 // copy, which they would hide. done hears when that is saved.
 func (l *replica) Expect(source View, done store.Done) {
-	l.election.Outgrown(l.reachIn(l.term, source.term, source.End))
+	if held := source.History(); len(held) > 0 { // the source's End may be no more than the length of a damaged file
+		l.election.Outgrown(l.reachIn(l.term, source.term, held[len(held)-1].To))
+	}
 	l.saveState(done)
 }
 

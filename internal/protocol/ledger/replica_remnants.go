@@ -27,7 +27,7 @@ func (l *replica) noteRemnants(copies [][]byte, complete bool) {
 			r.marks = append(r.marks, saved.Mark)
 		}
 	}
-	if r.marks, r.err = BestMarks(r.marks), nil; !complete {
+	if r.marks, r.err = furthestMarks(r.marks), nil; !complete {
 		r.err = errStateUnread
 	}
 }

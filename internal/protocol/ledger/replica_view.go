@@ -53,8 +53,15 @@ func (v View) Proofs() [][]byte {
 	return slices.Concat(v.l.facts.all, v.l.state.Marks, [][]byte{slices.Clone(v.mark)})
 }
 
-// BestMarks picks out of some proofs the furthest mark of each term. One that has lost may stand again.
-func BestMarks(proofs [][]byte) (best [][]byte) {
+// BestMarks picks out of some proofs the furthest mark of each term, less those that are shown to be false. One that has lost may stand again.
+func (v View) BestMarks(proofs [][]byte) [][]byte {
+	return furthestMarks(slices.DeleteFunc(slices.Clone(proofs), func(proof []byte) bool {
+		mark, _, ok := message.Decode[message.Mark](proof)
+		return ok && v.l.keys.PostKey(mark.Term) != nil && !v.l.keys.SignedByPost(mark.Term, proof)
+	}))
+}
+
+func furthestMarks(proofs [][]byte) (best [][]byte) {
 	var marks []message.Mark
 	for _, proof := range proofs {
 		mark, _, ok := message.Decode[message.Mark](proof)

@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/reading"
+	"tidecast/internal/protocol/store"
 )
 
 // ErrNoPostKey means that a node cannot be promoted.
@@ -24,6 +25,9 @@ func (l *Ledger) Promote(now time.Duration) error {
 	}
 	return l.election.Promote(now)
 }
+
+// SaveRecord tells done once a promotion is durable, or that it may not be.
+func (l *Ledger) SaveRecord(done store.Done) { l.saveState(done) }
 
 // KeysWait reports that a post answers Unknown for keys that it does not know, since it has never read a hole.
 func (l *Ledger) KeysWait() bool { return l.post != nil && l.indexer.Lacking() }

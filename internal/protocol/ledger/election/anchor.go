@@ -10,21 +10,26 @@ import (
 
 // A backup has the very bytes of a post that stopped at that moment, so its files' content cannot show it to be old. The post
 // therefore keeps an empty file, its anchor, which it renames as the stream grows. A backup that replaces the folder
-// brings an anchor with another time of birth. One that is copied over the folder leaves an anchor with a later name.
+// brings an anchor with another time of birth. One that is copied over the folder leaves an anchor with a later name. Where files have
+// no time of birth, the first shows in an anchor that has changed since the post last renamed it.
 
 const (
 	anchorName = "anchor-%d"
 	// anchorGap is how far the anchor may trail the stream.
 	anchorGap = time.Second
+	// renameTime is longer than a disk takes to save the record and rename the anchor. FAT keeps times to within timeGrain.
+	renameTime, timeGrain = time.Minute, 2 * time.Second
 )
 
 // Anchor is what the record knows of that file. It is saved before the file takes the name.
 type Anchor struct {
 	Serial uint64
 	Born   int64
+	// ChangedBy, unless it is 0, is no earlier than the post's own last change to the file.
+	ChangedBy int64 `json:",omitempty"`
 }
 
-// anchoring is the anchor's upkeep during a term.
+// anchoring is the anchor's upkeep during a poll and a term.
 type anchoring struct {
 	set    bool   // at least once
 	marked uint64 // when it last was
@@ -45,6 +50,21 @@ func anchorsIn(folder vfs.FS) (serials []uint64, err error) {
 	return serials, err
 }
 
+// NoticeRestore comes before anything is written to a folder, by a node in any role or by a tool, since that can wipe out the signs.
+// A backup's promotion may have been used since, so it needs the operator's word again.
+func (e *Election) NoticeRestore() {
+	r := e.record
+	// Without an anchor, the files of a post that has yet to open its first term look like a copy's.
+	hasLed := r.Opening != nil || r.Anchor.Serial > 0
+	if !e.isRestored() || r.Ballot == nil && r.Opening == nil || r.Blank != nil {
+		return
+	}
+	if r.Promoted, r.Promotion = false, nil; hasLed && (r.Doubt == "" || r.Doubt == doubtShort) {
+		r.Doubt = doubtCopy
+	}
+	e.node.Save(nil)
+}
+
 // isRestored reports that the folder is not as this post left it. From then on it takes the folder as it is.
 func (e *Election) isRestored() bool {
 	disk, dated := e.folder.(vfs.Dated)
@@ -55,11 +75,13 @@ func (e *Election) isRestored() bool {
 	serials, _ := anchorsIn(e.folder) // the log has just been listed
 	// An earlier release kept no anchor, so its folder has only its files' times to go by.
 	found, newest := own.Born == 0 && (own.Serial > 0 || !e.node.LooksCopied()), own.Serial
+	changed := false
 	for _, serial := range serials {
 		born := disk.Born(anchorFile(serial))
 		found, newest = found || born == own.Born || born == 0, max(newest, serial)
+		changed = changed || (born == 0 || own.Born == 0) && own.ChangedBy != 0 && disk.Changed(anchorFile(serial)) > own.ChangedBy
 	}
-	if found && newest == own.Serial {
+	if found && newest == own.Serial && !changed {
 		return false
 	}
 	e.record.Anchor = Anchor{Serial: newest}
@@ -72,21 +94,39 @@ func (e *Election) anchorIsDue() bool {
 	return dated && e.won != nil && !a.busy && (!a.set || a.marked != e.node.Marked())
 }
 
+// anchorPoll gives a candidate an anchor if it has none, since a backup may be made while it waits.
+func (e *Election) anchorPoll(now time.Duration) {
+	_, dated := e.folder.(vfs.Dated)
+	a, own := &e.anchoring, e.record.Anchor
+	if dated && own.Born == 0 && own.ChangedBy == 0 && e.record.Blank == nil && !a.set && !a.busy && now >= a.dueAt {
+		e.moveAnchor(now)
+	}
+}
+
 // moveAnchor gives the anchor its next name. A disk that fails only leaves it behind.
 func (e *Election) moveAnchor(now time.Duration) {
 	a, own := &e.anchoring, &e.record.Anchor
 	own.Serial++
 	*a = anchoring{marked: e.node.Marked(), busy: true, dueAt: now + anchorGap}
-	serial, born := own.Serial, own.Born
+	if own.ChangedBy = 0; !e.node.TimeOfDay().IsZero() {
+		own.ChangedBy = e.node.TimeOfDay().Add(renameTime).UnixNano()
+	}
+	serial, born, changed := own.Serial, own.Born, int64(0)
 	e.node.Save(func(_ time.Duration, err error) {
 		if a.busy = err == nil; !a.busy {
 			return
 		}
 		e.disk.Run(func() (err error) {
-			born, err = setAnchor(e.folder, serial)
+			born, changed, err = setAnchor(e.folder, serial)
 			return err
 		}, func(_ time.Duration, err error) {
-			if a.busy, a.set = false, err == nil; a.set && born != own.Born {
+			if a.busy, a.set = false, err == nil; !a.set {
+				return
+			}
+			if changed != 0 {
+				own.ChangedBy = changed + int64(timeGrain)
+			}
+			if born != own.Born || born == 0 && changed != 0 {
 				own.Born = born
 				e.node.Save(nil)
 			}
@@ -94,8 +134,8 @@ func (e *Election) moveAnchor(now time.Duration) {
 	})
 }
 
-// setAnchor leaves the folder with one anchor, and returns when that was born.
-func setAnchor(folder vfs.FS, serial uint64) (born int64, err error) {
+// setAnchor leaves the folder with one anchor, and returns when that was born and last changed.
+func setAnchor(folder vfs.FS, serial uint64) (born, changed int64, err error) {
 	name := anchorFile(serial)
 	serials, err := anchorsIn(folder)
 	if err == nil && len(serials) == 0 {
@@ -110,7 +150,7 @@ func setAnchor(folder vfs.FS, serial uint64) (born int64, err error) {
 		err = errors.Join(err, folder.SyncDir())
 	}
 	if disk, dated := folder.(vfs.Dated); dated {
-		born = disk.Born(name)
+		born, changed = disk.Born(name), disk.Changed(name)
 	}
-	return born, err
+	return born, changed, err
 }

@@ -65,9 +65,7 @@ func (e *Election) Start(now time.Duration) {
 	if newest.Term != e.ownBallot() {
 		e.noteEarlierLife(newest.Term)
 	}
-	switch restored := e.isRestored(); {
-	case restored && e.record.Opening != nil && (e.record.Doubt == "" || e.record.Doubt == doubtShort):
-		e.record.Doubt = doubtCopy
+	switch {
 	case e.record.Doubt != "":
 	case e.record.Opening == nil && (e.log.End() > 0 || !e.isNewSite()):
 		e.record.Doubt = doubtMissing

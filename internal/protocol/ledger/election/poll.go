@@ -159,6 +159,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 		return
 	}
 	p.reviewAt = now + reviewGap
+	e.anchorPoll(now)
 	silent := e.silent(p, e.keys.Roster)
 	e.callRoster(now, p, silent)
 	longest, known := e.longestTail()
