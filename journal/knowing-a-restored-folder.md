@@ -15,5 +15,5 @@ Its bytes, and all that it hears, are those of a post that stopped when the back
 The first four rows were reasoned, not run. The last is `election/anchor.go`. The record is saved before the file takes its next name, so a crash never leaves the name ahead of it.
 
 It costs a save of the state and a rename each second while the stream grows. A post that was moved by copying its files waits once for every tablet, or for `promote`.
-It misses an image of the whole disk, a backup that replaces the folder where files have no time of birth, and one copied over within a second of being made. The simulator's
+It misses an image of the whole disk, and a backup that is copied over within a second of being made. Where files have no time of birth, [the time of its last change](bugs/backup-without-birth-times-uses-numbers-again.md) stands in. The simulator's
 old disks are images, so it keeps no anchor, and the checker still allows a branch after one.

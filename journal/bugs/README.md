@@ -3,13 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 30
+## Open: 28
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
-| security | [A false report of withheld updates stretches what `republish` admits](false-sighting-stretches-a-ruling.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [A revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | wrong | [A takeover repeats the first readings after a change of topics or an upgrade](first-takeover-after-a-change-repeats-readings.md) |
@@ -20,7 +19,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
-| hang | [A post that could not read `ledger.state` at its start waits for every tablet, though its disk recovers](unread-record-keeps-a-post-waiting.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
@@ -49,7 +47,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 384
+## Fixed: 394
 
 | Kind | Bug |
 | --- | --- |
@@ -101,6 +99,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Read errors at a start made a node erase or set aside its log](read-error-at-start-deletes-a-branch.md) |
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
+| loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
 | loss | [The post forgot the start of an update whose end lay in a gap](rescue-forgets-a-settled-start.md) |
 | loss | [A restart during read errors overwrites the last copy of a branch](restart-during-read-errors-overwrites-a-branch.md) |
 | loss | [A restart forgot damage, and the last good copy was shed](restart-forgets-damage-and-last-copy-is-shed.md) |
@@ -131,6 +130,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Deleted facts were not saved again](deleted-facts-are-not-saved-again.md) |
 | security | [A tablet whose facts were deleted while it was off linked with revoked members](deleted-facts-forget-a-revocation.md) |
 | security | [`--dismiss` after `republish` reported success and did nothing](dismiss-after-republish-says-out-but-publishes.md) |
+| security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
@@ -165,6 +165,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A new term made healthy tablets behind or silent](P9.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
+| wrong | [A backup of a spare kept a promotion that had been used](backup-keeps-an-old-promotion.md) |
+| wrong | [Where files have no time of birth, a restored post gave out used numbers](backup-without-birth-times-uses-numbers-again.md) |
 | wrong | [Under steady overload, the live page's banner alternated between two reasons](banner-alternates-under-overload.md) |
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
 | wrong | [Readings that a second broker's bridge had borrowed came twice](borrowed-readings-come-twice.md) |
@@ -283,6 +285,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
+| wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
 | wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
@@ -318,6 +321,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
 | hang | [A time of day past 2157 made the node's own clock leap](clock-in-2165-stops-a-tablet.md) |
 | hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
+| hang | [A damaged stick left a whole post in doubt](damaged-stick-leaves-a-post-in-doubt.md) |
 | hang | [A tablet with a dead card stopped delivering, and starved its neighbour](dead-card-after-a-restart-stops-delivery.md) |
 | hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
@@ -346,6 +350,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
+| hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
 | promise | [A forger whose ban had ended was trusted at once](K25.md) |
@@ -376,6 +381,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
 | promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
 | promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
+| promise | [A false mark on a stick pushed out the true one](false-mark-pushes-the-true-one-off-a-stick.md) |
 | promise | [A tablet far from the post never got leave to shed](far-tablet-never-gets-leave-to-shed.md) |
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
 | promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
@@ -388,6 +394,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a shared channel, history came at two packets a second while the stream was slow](history-crawls-beside-a-slow-stream.md) |
 | promise | [Twenty readers of history made a live reader 10 s late](history-readers-stall-others.md) |
 | promise | [A hole stayed for minutes with its holder in reach](hole-stays-with-a-holder-in-reach.md) |
+| promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
 | promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
 | promise | [Every event of a unit with a Latin-1 name was left out](latin1-event-dropped.md) |
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
@@ -405,6 +412,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
+| promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
 | promise | [A quiet gauge got a sixth of its readings through beside sixty busy publishers](quiet-gauge-starves-among-many-publishers.md) |
 | promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |

@@ -1,14 +1,27 @@
-# A false report of withheld updates stretches what `republish` admits
-- State: open
+# A false report of withheld updates stretched what `republish` admitted
+- State: fixed
 - Kind: security
 - Case: none
 - Found by: review
-- Test: `TestAFalseSightingAdmitsNothingThatAThiefPublishesAfterARuling` in `internal/protocol/ledger`
+- Test: `TestAFalseSightingAdmitsNothingThatAThiefPublishesAfterARuling` and `TestARulingAdmitsNothingOfWhatItsSignerCouldNotGet` in `internal/protocol/ledger`
 
-A member with a changed program says that a thief's term has 1,000 updates, where it has 10. The warning shows 1,000, and the ruling goes that far. Three that the thief publishes afterwards then get in.
+**How it showed.** A member with a changed program said that a thief's term had 1,000 updates, where it had 10. The ruling went that far. Three that the thief published afterwards then got in.
 
-**Cause.** A ruling names a length, and takes it from reports that nobody checks.
+**Cause.** A ruling named a length, and took it from reports that nobody checks.
 
-**What would not do.** Signed reports only name the liar. A packet that the term's key has signed is no proof either: the thief has that key, and can sign the thousandth before the eleventh.
+**Fix.** A ruling admits only packets that its signer has checked and has on its own shelf. Reports only say what to copy there. What was reported and could not be got is named in the ruling as a *gap*:
+it stays withheld, keeps the warning up, and fails an export. An update whose only copy is in another term's branch is admitted as far as a post has read it there, which that post signs.
 
-**Left to try.** The post could fetch and check the withheld packets before it rules, and admit only as far as it has them without a gap. It would then have to keep them, or their hash, until they are published.
+| option | verdict |
+| --- | --- |
+| Signed reports, or those of two members | The first only names the liar. The second fails with two liars, or with one holder left. |
+| Ask for the last packet as proof | The thief has the key, and can sign the thousandth before the eleventh. |
+| Check the packets and keep none | The thief can sign others for the same places. |
+| Stop at the first packet that is missing | Each damaged batch of an honest branch would need another `republish`, and that one would admit the gap. |
+| Copy only when the operator asks | Built first. A `republish` after the holders had left again then did nothing. |
+| Copy to the shelf unasked | Built next. A thief could fill the post's disk, and `updates_here` changed its meaning. |
+| **Copy 4,096 packets to memory unasked, and the rest when asked** | Kept. |
+
+**What it broke.** A copy that overlapped a rescue took the rescuer's blocks, so a spare's ruling published nothing. Both now get each block. Updates now come back at once, so a `--dismiss` that follows is too late, and fails saying so.
+
+**Cost.** `republish` takes as long as the copy, and 15 s more if some of it cannot be got. Those updates need another `republish` once their holders are back. The node needs room for the copy. While a reported packet is out of reach and not dismissed, the post and each spare search for it every 10 s.

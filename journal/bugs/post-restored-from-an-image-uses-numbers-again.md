@@ -6,8 +6,8 @@
 - Test: `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain` in `internal/protocol/ledger`
 
 An image of the whole disk, started among tablets that know nothing newer, has the same bytes and hears the same messages as a post that stopped when the image was made. That one is promised to resume with two tablets, so both do.
-A backup on a file system with no birth times is such an image. [Other backups are noticed](restored-post-uses-numbers-again.md).
+[Other backups are noticed](restored-post-uses-numbers-again.md).
 
 Nothing is lost: the two histories meet as a branch, and readers are told.
 
-**Why it is open.** A second reader did not find it shown that no fix is possible. It is shown for images, and not for file systems with no birth times.
+**Why it is open.** A second reader did not find it shown that no fix is possible.

@@ -216,7 +216,9 @@ func TestRepublishingWhatIsBackAlreadyRaisesNoWarning(t *testing.T) {
 	for _, publish := range []bool{true, false, true} {
 		must(t, m.rule(0, 7, publish))
 		m.settleWithout(admitted)
-		m.expectWithheld(0)
+		if m.expectWithheld(0); !m.nodes[0].ledger.Withheld()[0].Back || !m.nodes[5].ledger.Withheld()[0].Back {
+			t.Error("a dismissal would not be told that it is too late")
+		}
 	}
 }
 
