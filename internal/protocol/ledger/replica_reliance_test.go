@@ -61,6 +61,9 @@ func (m *mesh) disownings(term TermID) map[string][][]byte {
 	return map[string][][]byte{
 		"adoption": {sign(message.Ballot{Term: madeUp}), sign(message.Adoption{Term: term, Source: madeUp})},
 		"reliance": {sign(message.Reliance{Term: term, Key: [ed25519.PublicKeySize]byte(m.nodes[0].identity.SignKey)})},
+
+		"adoption of a term that it has opened": {sign(message.Opening{Term: madeUp}), sign(message.Adoption{Term: term, Source: madeUp})},
+		"reliance in another's name":            {sign(message.Reliance{Term: term, By: 4, Key: [ed25519.PublicKeySize]byte(m.nodes[4].identity.SignKey)})},
 	}
 }
 
@@ -81,13 +84,41 @@ func TestARevokedPostCannotUndoATermThatAnotherHasBuiltOn(t *testing.T) {
 	}
 }
 
-// Nothing tells this from the word of an honest post that has recovered a thief's updates and then been lost.
+func TestARevokedPostsKeyAloneCannotUndoATermWithNoHeir(t *testing.T) {
+	for _, kind := range []string{"adoption", "reliance", "adoption of a term that it has opened", "reliance in another's name", "adoption of a later thief's term"} {
+		t.Run(kind, func(t *testing.T) {
+			m, p := campsWithSpare(t)
+			m.makeSpare(4)
+			term, keys := m.nodes[0].ledger.term.Term, m.nodes[0].ledger.keys
+			facts := m.disownings(term)[kind]
+			m.revokeAt(0, 4)
+			if other := m.nodes[4].ledger.keys; kind == "adoption of a later thief's term" {
+				stolen := TermID{Count: tenureLength + 1, Nonce: 1}
+				facts = [][]byte{other.Sign(message.Opening{Term: stolen, Parent: term, Holder: 4}, other.Appointment), keys.Sign(message.Adoption{Term: term, Source: stolen}, keys.Appointment)}
+			}
+			m.run(time.Second)
+			m.crash(0, 4)
+			m.revokeAt(2, 0)
+			m.nodes[1].ledger.learn(m.now, nil, facts...)
+			m.run(time.Second)
+			crew := m.leadApart(5, 'c', 5)
+			if m.run(time.Minute); m.settle(p, crew) != 0 {
+				t.Errorf("the history is undone\n%s", m)
+			}
+		})
+	}
+}
+
+// The facts do not tell this from the word of an honest post that has recovered an earlier thief's updates and then been lost.
 func TestARevokedPostThatUndoesATermWithNoHeirLosesNoUpdate(t *testing.T) {
 	m, p := campsWithSpare(t)
-	term := m.nodes[0].ledger.term.Term
-	facts := m.disownings(term)["reliance"]
-	m.crash(0)
+	m.makeSpare(4)
+	term, keys, other := m.nodes[0].ledger.term.Term, m.nodes[0].ledger.keys, m.nodes[4].ledger.keys
+	stolen := TermID{Count: term.Count, Nonce: term.Nonce - 1}
+	facts := [][]byte{other.Sign(message.Opening{Term: stolen, Holder: 4}, other.Appointment), keys.Sign(message.Adoption{Term: term, Source: stolen}, keys.Appointment)}
+	m.crash(0, 4)
 	m.revokeAt(1, 0)
+	m.revokeAt(1, 4)
 	m.nodes[1].ledger.learn(m.now, nil, facts...)
 	if m.run(time.Second); !m.nodes[5].ledger.keys.Void(term) {
 		t.Fatal("the term stands")

@@ -13,7 +13,7 @@ import (
 // updates it takes in before it takes any, and its term is void if theirs turns out to be. Where a ruling admits them, it names that instead.
 //
 // A thief can say the same of any term that its key has led. So a post repeats what the terms that it builds on have said, and
-// from then on a revoked key's word counts only where it is repeated.
+// from then on a revoked key's word counts only where it is repeated. Until then it counts only if an honest post could have said it.
 
 // ground is what a term falls with: the term whose updates it has recovered, or else the ruling that admitted them.
 type ground struct {
@@ -56,11 +56,36 @@ func (k *Keys) addDeclaration(term packet.Term, g ground, appointment, raw []byt
 // grounds lists what a term's own post has declared, and still counts.
 func (k *Keys) grounds(id packet.Term) (all []ground) {
 	for _, d := range k.declarations[id] {
-		if d.signer.Equal(k.terms[id]) && !slices.Contains(k.unrepeated[id], d.ground) {
+		madeUp := k.IsRevoked(d.signer) && !k.isKnown(d.ground)
+		if d.signer.Equal(k.terms[id]) && !madeUp && k.mayRestOn(id, d.ground) && !slices.Contains(k.unrepeated[id], d.ground) {
 			all = append(all, d.ground)
 		}
 	}
 	return all
+}
+
+// mayRestOn is false of the grounds that a thief could make with the term's key alone, unless the term has them from another key's.
+func (k *Keys) mayRestOn(id packet.Term, g ground) bool {
+	if k.isAnothers(id, g) {
+		return true
+	}
+	for ancestor := range k.tree.Find(id).Line {
+		declared := func(d declaration) bool { return d.ground == g && d.signer.Equal(k.terms[ancestor.Term]) }
+		if k.isAnothers(ancestor.Term, g) && slices.ContainsFunc(k.declarations[ancestor.Term], declared) {
+			return true
+		}
+	}
+	return false
+}
+
+// isAnothers reports that a term could have taken updates on that ground which its own key had not admitted, as that could publish any.
+// No post outlives a newer term that it takes for sound.
+func (k *Keys) isAnothers(id packet.Term, g ground) bool {
+	key := k.terms[id]
+	if g.isRuling() {
+		return !key.Equal(ed25519.PublicKey(g.key[:]))
+	}
+	return id.After(g.source) && (!key.Equal(k.terms[g.source]) || key.Equal(k.me.SharedKey))
 }
 
 // findUnrepeated takes every term, the oldest first. It goes backwards, since an heir's own word may be a thief's.
@@ -121,12 +146,12 @@ func (k *Keys) SignAdoption(term, source packet.Term) []byte {
 	g := ground{source: source}
 	if k.standings[source] != sound {
 		r, ruled := k.standingRuling(source)
-		if !ruled || r.by.SignKey.Equal(k.terms[term]) {
+		if !ruled {
 			return nil
 		}
 		g = r.ground()
 	}
-	if slices.Contains(k.grounds(term), g) {
+	if !k.isAnothers(term, g) || slices.Contains(k.grounds(term), g) {
 		return nil
 	}
 	return k.declare(term, g)

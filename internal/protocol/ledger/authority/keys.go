@@ -82,7 +82,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	if heard, appointment, ok := decodeRuling(raw); ok {
 		if heard.signature, ok = k.appointee(appointment, raw); ok {
 			k.rulings = append(k.rulings, heard)
-			k.tree.Revision++
+			if k.tree.Revision++; k.AnyRevoked() {
+				k.review() // a reliance may have come first
+			}
 		}
 		return ok
 	}

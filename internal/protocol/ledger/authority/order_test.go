@@ -86,8 +86,10 @@ func (a *annals) draw(random *rand.Rand) {
 			}
 		}
 		if i > 0 && random.IntN(3) == 0 {
-			a.sources[o.Term] = a.terms[random.IntN(i)].Term
-			a.sign(o.Holder, message.Adoption{Term: o.Term, Source: a.sources[o.Term]})
+			source := a.terms[random.IntN(i)]
+			if a.sign(o.Holder, message.Adoption{Term: o.Term, Source: source.Term}); source.Holder != o.Holder {
+				a.sources[o.Term] = source.Term // a key's word against its own term is nothing
+			}
 			a.sign((o.Holder+1)%4, message.Adoption{Term: o.Term, Source: a.terms[0].Term}) // not its to say
 		}
 	}
