@@ -3,20 +3,16 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 28
+## Open: 24
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
-| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| security | [A revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
+| security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | wrong | [A takeover repeats the first readings after a change of topics or an upgrade](first-takeover-after-a-change-repeats-readings.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
-| wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
-| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [What both sides of a split have published comes again when it heals](split-repeats-what-both-sides-had.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
@@ -36,18 +32,22 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 6
+## No fix possible: 10
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
+| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
+| wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
+| wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
+| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 394
+## Fixed: 395
 
 | Kind | Bug |
 | --- | --- |
@@ -143,6 +143,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [`cot-out` could not take back a thief's events that it had served before its last start](restart-leaves-a-thiefs-events-in-atak.md) |
 | security | [`site revoke` said that it was done before the node had saved it](revocation-is-confirmed-before-it-is-saved.md) |
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
+| security | [A revoked post's key could by itself undo a term with no heir](revoked-key-alone-undoes-its-term.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
 | security | [A revoked post's key could undo every term that built on its own](revoked-post-undoes-the-history.md) |
 | security | [A revoked spare's ruling let in a dismissed thief](revoked-spares-ruling-lets-in-a-dismissed-thief.md) |

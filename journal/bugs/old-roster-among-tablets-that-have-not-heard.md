@@ -1,9 +1,9 @@
 # A post with an old roster misses members that nobody in reach has heard of
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: none
 - Found by: review
-- Test: `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf` in `internal/protocol/ledger`
+- Test: `TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf` in `internal/protocol/ledger` and `TestNothingInReachShowsAPostThatItsNumbersAreUsed` there
 
 A post is rebuilt from keys that are older than two tablets. All the others answer, and have been out of reach since before those two were enrolled. So it resumes, and gives out numbers that only the two hold.
 
@@ -11,4 +11,7 @@ Its disk, and every message that it hears, are the same as on a site that never 
 
 Nothing is lost: the late tablets' updates come back as a branch.
 
-**Why it is open.** A second reader did not find it shown that no fix is possible. Late tablets could become witnesses only once an older one has saved the new roster.
+**Why no fix is possible.** Take three runs. In the first, two tablets are enrolled while all the older ones are away, and the post is connected only to those two. It must accept, since it has two members in reach.
+In the second, nobody is ever enrolled. The post is rebuilt, every tablet answers, and it must resume. The third is the first followed by the rebuilding. The second test finds the same keys and bytes in reach in the last two, so the post resumes in both.
+
+Late tablets could become witnesses only once an older one has saved the new roster. That stops the first run for as long as the older tablets are away, which is when a site most needs new ones. Every site that has the third run has had the first.

@@ -1,13 +1,14 @@
 # A post that is restored from a disk image gives out used numbers
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: K16
 - Found by: review
-- Test: `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain` in `internal/protocol/ledger`
+- Test: `TestAPostThatIsRestoredFromAnImageUsesNoNumberAgain` in `internal/protocol/ledger` and `TestNothingInReachShowsAPostThatItsNumbersAreUsed` there
 
 An image of the whole disk, started among tablets that know nothing newer, has the same bytes and hears the same messages as a post that stopped when the image was made. That one is promised to resume with two tablets, so both do.
 [Other backups are noticed](restored-post-uses-numbers-again.md).
 
 Nothing is lost: the two histories meet as a branch, and readers are told.
 
-**Why it is open.** A second reader did not find it shown that no fix is possible.
+**Why no fix is possible.** The second test runs both, and finds the same keys and bytes on every disk in reach. An image has the files' times too, and clocks may be wrong. The post that merely stopped must resume within a minute, since it is connected to
+two nodes. So the restored one does. Only hardware that counts and cannot be set back could tell them apart, and an image that is put on another device loses that too.

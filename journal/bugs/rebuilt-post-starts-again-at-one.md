@@ -1,9 +1,9 @@
 # A post that is copied again from the key stick can start again at 1
-- State: open
+- State: no fix possible
 - Kind: wrong
 - Case: `leads/rebuilt-post-starts-again-at-one`, K16
 - Found by: an independent tester (a model)
-- Test: `test/open/terms/rebuilt-post-starts-again-at-one.py`
+- Test: `test/open/terms/rebuilt-post-starts-again-at-one.py` and `TestNothingInReachShowsAPostThatItsNumbersAreUsed` in `internal/protocol/ledger`
 
 The post was lost after 100 updates. Its folder was copied from the key stick again, `log/new-site` and all, and started beside two tablets that had never been used. It accepted a new update as number 1.
 
@@ -15,4 +15,8 @@ numbers, so no rule passes both. A large site is switched on a few tablets at a 
 
 **Meanwhile.** Rebuild a post without `log`, and it waits. If this does happen, no update is lost: when the two sides meet, one becomes a branch and is published again.
 
-**Why it is open.** A second reader did not find it shown that no fix is possible. A fix exists, and costs every large site a `promote` at its first start.
+**Why no fix is possible.** Take a new site of a post and four tablets. In one run the post starts beside tablets 1 and 2, and the others stay off. In the other it has first accepted updates with 3 and 4, and has then been copied again.
+The second test runs both, and finds the same keys and bytes on the three disks in reach. In both the post's files are a fresh copy, so their times do not help. The first run must accept within a minute: the released manual says so, and so does the
+promise that connected nodes get the stream through any partition. So the second accepts too. Waiting for most of the roster only gives up the first run, which is how every large site starts, for the second.
+
+A copy of a post that has been started at all [is noticed](backup-keeps-an-old-promotion.md).

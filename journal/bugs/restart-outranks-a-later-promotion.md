@@ -13,6 +13,14 @@ A second promotion on the first side does the same, and so does a wrong clock.
 **What was weighed.** A count from the time of day would order them, but it has 32 bits, and released sites have used them by the million. Ordering by the nonce's time first would put a post with a reset clock before its own earlier terms.
 With wrong clocks no order can be right, since the sides share nothing else.
 
+**Why no small change will do.** A post that has not heard of the other must take the next million, and a restart adds one. Programs that follow the released manual order by that count first, and an `origin` is where an update first stood. Those three give this order, so each cure breaks one:
+
+| cure | what it breaks |
+| --- | --- |
+| A restart keeps its count, and takes a higher nonce | A restart raises the term by one. A second promotion still outranks. |
+| A promotion's count goes by the time of day, within its million | A promotion goes to the next million. It wraps, and a second promotion still outranks. |
+| The winner gives its own updates new origins as it recovers them | Readers that have seen them take them for new ones, and void terms are judged by origins. |
+
 **Left to try.** A place that names the time of its promotion, and is ordered by that between terms of which neither follows the other. It changes `Cursor.Compare` and the manual's rule for every program.
 
 **Meanwhile.** Compare the updates' `time`.

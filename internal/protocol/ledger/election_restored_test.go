@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,19 +13,13 @@ import (
 
 // copyOver puts a backup's files in the place of a disk's, and leaves the others.
 func copyOver(t *testing.T, backup, disk *vfs.Sim) {
-	names, err := backup.List()
-	must(t, err)
-	for _, name := range names {
-		from, err := backup.Open(name, false)
-		must(t, err)
-		size, err := from.Size()
-		must(t, err)
-		data := make([]byte, size)
-		_, _ = from.ReadAt(data, 0) // an empty file is at its end at once
+	files := filesOf(t, backup)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		data := files[name]
 		to, err := disk.Open(name, true)
 		must(t, err)
 		_, err = to.WriteAt(data, 0)
-		must(t, errors.Join(err, to.Truncate(size), to.Sync(), to.Close(), from.Close(), disk.SyncDir()))
+		must(t, errors.Join(err, to.Truncate(int64(len(data))), to.Sync(), to.Close(), disk.SyncDir()))
 	}
 }
 
