@@ -85,10 +85,13 @@ func TestARevocationThatItsPostNeverHeardTakesNothingFromAStick(t *testing.T) {
 	s, stick := exported(t)
 	post, term := s.members[0], s.nodes[0].Status(s.now).Term
 	// The post has recovered the updates of a term that a tablet knows to be a thief's.
-	adoption := s.sign(message.Adoption{Term: term, Source: laterTerm}, post.Post.Appointment)
-	stolen := s.opening(0, post.Post.Appointment)
+	thief, thiefsTerm := s.members[1], packet.Term{Count: term.Count, Nonce: term.Nonce - 1}
+	authority, err := s.Authority()
+	must(t, err)
+	adoption := s.sign(message.Adoption{Term: term, Source: thiefsTerm}, post.Post.Appointment)
+	stolen := message.NewNotary(post.Site, nil).Sign(thief.SignSecret, message.Opening{Term: thiefsTerm, Holder: thief.ID}, authority.Appoint(thief.Member))
 	s.stop()
-	s.tell("late", stolen, adoption, s.revocation(site.Revocation{ID: post.ID, Key: post.SignKey, Known: []ledger.TermID{term}}))
+	s.tell("late", stolen, adoption, s.revocation(site.Revocation{ID: thief.ID, Key: thief.SignKey}))
 	if _, err := s.exportStopped(s.Folder("late"), stick); !errors.Is(err, ErrWouldHide) {
 		t.Errorf("the export gave %v", err)
 	}
