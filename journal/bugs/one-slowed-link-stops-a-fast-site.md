@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model)
 - Test: `test/open/links/slowed-link-leaves-a-tablet-late.py`, and for the part that is mended `TestASwampedTabletLeavesTheOthersTheirRate` in `internal/lab/sim`
 
-The others got 1 update a second. With [the rule for a swamped tablet](late-tablet-after-a-burst-stalls-the-post.md) they get 32 to 34, where 34 is due, since [the link is left idle at times](shaped-link-is-left-idle.md).
+The others got 1 update a second. With [the rule for a swamped tablet](late-tablet-after-a-burst-stalls-the-post.md) and [a link that is kept full](shaped-link-is-left-idle.md), they get 34 or 35, where 34 is due.
 
 The tablet itself still breaks `delay` and `admission`, since it lacks over 100 s of the cut. The window lets a quarter of a second of the stream out, which is 2,500 packets, and the stream goes on
 until the ceiling arrives. To clear in a minute, under 1,800 could be on their way, which is less than the time between two reports at 10,000 a second. So tablets would have to report every few hundred packets,

@@ -12,4 +12,4 @@ batches had passed the shaper whole, [as on thin lines](spare-slow-line-stalls-t
 The rules that detect sharing are unchanged.
 
 That left little slack. The case's control, with clean links of 36, gave 30 and 33 in two runs on a very busy machine, where 30.6 is due. The code before gave 27 beside the second.
-[A shaped link is left idle at times](shaped-link-is-left-idle.md).
+[A shaped link was left idle at times](shaped-link-is-left-idle.md), and with that mended the site gets 35.

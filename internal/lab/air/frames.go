@@ -84,7 +84,7 @@ func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
 	bits := e.random.Uint64()
 	lost, jitter := s.loses(bits>>32), time.Duration(float64(e.rules.radio.Jitter)*float64(uint32(bits))/(1<<32))
 	m := Message{At: *place + e.rules.radio.Latency, From: e.node, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame}
-	if channel := e.rules.channel; channel != nil && (e.node != 0 || !e.rules.radio.Channel.Uplinks) {
+	if channel := e.rules.channel; channel != nil && (e.node != 0 || !e.rules.radio.Channel.Uplinks || e.rules.radio.Channel.PostToo) {
 		channel.offer(offer{m, jitter, lost})
 	} else if m.At += jitter; !lost {
 		e.carry(m)

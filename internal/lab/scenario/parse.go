@@ -132,7 +132,9 @@ func (r *Radio) read(v value) {
 	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
 	if channel := v.key("channel"); channel.present() {
 		channel.allow("pps", "queue", "uplinks")
-		r.Channel = Channel{channel.required("pps").number(0, 1, MaxPPS), channel.key("queue").whole(100, 1, MaxQueue), channel.key("uplinks").truth(false)}
+		r.Channel = Channel{
+			PPS: channel.required("pps").number(0, 1, MaxPPS), Queue: channel.key("queue").whole(100, 1, MaxQueue), Uplinks: channel.key("uplinks").truth(false),
+		}
 	}
 
 	table := v.key("rate_by_range")

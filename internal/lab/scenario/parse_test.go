@@ -50,7 +50,7 @@ func TestEveryKeyIsRead(t *testing.T) {
 	const s, ms = time.Second, time.Millisecond
 	want := &Scenario{
 		Name: "every key", Seed: 7, Duration: 180 * s, Nodes: 3,
-		Radio: Radio{MaxLinks: 2, Latency: ms, Jitter: 3 * ms, Loss: 0.25, LossBurst: 1, ByteShare: 0.5, Channel: Channel{900, 50, true}, ConnectTime: s,
+		Radio: Radio{MaxLinks: 2, Latency: ms, Jitter: 3 * ms, Loss: 0.25, LossBurst: 1, ByteShare: 0.5, Channel: Channel{PPS: 900, Queue: 50, Uplinks: true}, ConnectTime: s,
 			RateByRange: []RangeRate{{10, 100}, {20, 50}}},
 		Disk:      Disk{9 * ms, 1.5},
 		Positions: []Point{{0, 0}, {5, -5}, {15.5, 0}},

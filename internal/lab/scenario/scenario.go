@@ -69,6 +69,7 @@ type Channel struct {
 	PPS     float64 // full frames a second, for everybody together
 	Queue   int     // frames that it holds, the one on the air included
 	Uplinks bool    // each tablet has such a queue to itself, for all that it sends, and the post has none
+	PostToo bool    // unless a test sets this
 }
 
 // Shared reports whether links share a Channel.

@@ -9,12 +9,16 @@ import (
 
 // onChannel starts a site whose nodes are all in reach, on links that charge by the byte as UDP does.
 func onChannel(t *testing.T, nodes int, linkPPS float64, channel, load string) *Sim {
+	return start(t, channelSite(nodes, linkPPS, channel, load), Options{StandIn: true})
+}
+
+func channelSite(nodes int, linkPPS float64, channel, load string) string {
 	positions := "[0, 0]"
 	for i := 1; i < nodes; i++ {
 		positions += fmt.Sprintf(", [%d, 0]", 10*i)
 	}
-	return start(t, fmt.Sprintf(`nodes: %d, duration: 2m, load: [{pps: %s}], positions: [%s], radio: {latency: 300us, jitter: 300us,
-		byte_share: 0.966, connect_time: 50ms, rate_by_range: [[900, %g]], channel: {%s}}`, nodes, load, positions, linkPPS, channel), Options{StandIn: true})
+	return fmt.Sprintf(`nodes: %d, duration: 2m, load: [{pps: %s}], positions: [%s], radio: {latency: 300us, jitter: 300us,
+		byte_share: 0.966, connect_time: 50ms, rate_by_range: [[900, %g]], channel: {%s}}`, nodes, load, positions, linkPPS, channel)
 }
 
 func (s *Sim) leastRead() uint64 {
@@ -81,6 +85,27 @@ func TestASlowChannelKeepsRateAndDelay(t *testing.T) {
 			}
 			if rate := float64(run.leastRead()-read) / 40; rate < 0.85*10.75 {
 				t.Errorf("the slowest tablet read %.1f updates a second", rate)
+			}
+		})
+	}
+}
+
+// Each node's radio sends about 48 frames of data a second in all, so the post alone could bring four tablets 12 each.
+func TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn(t *testing.T) {
+	longtest.Only(t)
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			site := parse(t, channelSite(5, 20_000, "pps: 43, queue: 64, uplinks: true", "300"))
+			site.Seed, site.Radio.Channel.PostToo = seed, true
+			run, err := New(site, Options{StandIn: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			runUntil(t, run, 60)
+			read := run.leastRead()
+			if runUntil(t, run, 120); run.leastRead()-read < 60*30 {
+				t.Errorf("the slowest tablet read %d updates a second", (run.leastRead()-read)/60)
 			}
 		})
 	}

@@ -50,6 +50,7 @@ type departure struct {
 
 	// As the latest ack has it.
 	described, missing, wasted, timed bool
+	batched                           bool // it was read with the next, so it may have arrived sooner
 	arrival                           uint32
 }
 
@@ -177,7 +178,7 @@ func (d *Departures) Send(now time.Duration, bytes int, want wire.Want, cargo Ca
 	}
 	if cargo.Tag != 0 {
 		d.dataBytes += (float64(bytes) - d.dataBytes) / 64
-	} else if d.train > 0 {
+	} else if d.train > 0 && !d.rechecking {
 		d.trainsPaid = max(d.trainsPaid, now) + trainCost
 	}
 	d.enqueue(now, bytes, time.Hour)
@@ -231,6 +232,7 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 		frame := &frames[i]
 		if i < closed {
 			d.pass(frame)
+			d.followUse(frame)
 			d.flight.carry(now, frame, float64(frame.bytes)/d.dataBytes)
 		}
 		if !frame.settled && (i < closed || !frame.missing) {
@@ -241,6 +243,7 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	}
 	if last := &frames[len(frames)-1]; last.timed {
 		d.compareClocks(now-time.Duration(surelyHeld*float64(ack.Held)), last)
+		d.sharing.answered(now, (now-ack.Held-last.at).Seconds()-d.delay(last))
 	}
 	d.log = d.log[:copy(d.log, d.log[closed:])]
 	d.first += uint64(closed)
@@ -286,9 +289,10 @@ func annotate(frames []departure, ack *wire.Ack) {
 		frame.wasted = flawed && runs[0].Wasted
 		frame.described = back < ack.Span
 		frame.missing = !frame.described || flawed && !frame.wasted
+		frame.batched = false
 		if frame.timed = !frame.missing && back >= ack.Open && len(times) > 0; frame.timed {
 			// Of frames that a stalled peer read together, only the last can have been on time.
-			frame.arrival, frame.timed = times[0], times[0] != next
+			frame.arrival, frame.timed, frame.batched = times[0], times[0] != next, times[0] == next
 			next, times = times[0], times[1:]
 		}
 	}

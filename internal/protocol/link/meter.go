@@ -27,6 +27,7 @@ type meter struct {
 	filter
 	ceiling   ceiling
 	bucket    bucket
+	recheck   recheck
 	overflow  overflow
 	loss      lossMeter
 	sharing   sharing
@@ -40,6 +41,7 @@ type meter struct {
 	timed     float64       // arrivals so far
 	later     float64       // the evidence that frames have come to arrive later than expected
 	sooner    float64       // and sooner
+	leapt     float64       // how late the last frame was, if it was the first to be surely so
 	swamped   bool          // the radio has been full since the last timed arrival
 	staleBase bool          // no frame since the last change has found the radio idle
 
@@ -55,7 +57,7 @@ func newMeter(now time.Duration, warning *Warning) meter {
 	m := meter{sentAt: now, air: firstAir, airDeviation: unknown, dataBytes: typicalBytes, jitter: firstJitter * firstJitter, vague: true, longTrip: unknown}
 	m.mean[airTime] = firstAir
 	m.change()
-	m.sharing, m.allowance.paidAt = newSharing(now, warning), now
+	m.sharing, m.allowance.paidAt, m.recheck.from = newSharing(now, warning), now, now
 	if warning.Full(now) {
 		m.sharing.isShared, m.allowance.rate = true, firstAllowance
 	}
@@ -130,6 +132,9 @@ func (m *meter) pass(frame *departure) {
 		return
 	}
 	wait := m.mean[finish]
+	if frame.batched {
+		m.bucket.boundFloor(m.delay(frame))
+	}
 	m.transmit(longerThanTypical(float64(frame.bytes)))
 	m.bucket.floor += floorRise * gap
 	m.bucket.excess = max(m.bucket.excess-gap, 0) + surelyTaken*m.airOf(frame.bytes)

@@ -38,6 +38,7 @@ type pace struct {
 
 	train      int           // frames of a train still to send
 	trainEnd   uint64        // the last frame of the last train
+	rechecking bool          // that was for a recheck, which has limits of its own
 	trainsPaid time.Duration // when the debt for trains is paid
 }
 
@@ -106,10 +107,16 @@ func (p *pace) trainFrames() float64 {
 // considerTrain starts one if ordinary frames have left the air time vague. The filter has taken in
 // the frames before first, and next is the next to leave.
 func (p *pace) considerTrain(now time.Duration, first, next uint64) {
-	if !p.vague || p.sharing.isShared || p.sharing.wait > trainWait || first <= p.trainEnd || p.freeAt-now > duration(2*p.air)+standing || p.trainsPaid-now > trainDebt {
+	if !p.vague && p.recheck.left == 0 || p.sharing.isShared || p.sharing.wait > trainWait || first <= p.trainEnd || p.freeAt-now > duration(2*p.air)+standing {
 		return
 	}
-	p.train = int(p.trainFrames())
+	if p.rechecking = p.recheck.left > 0; p.rechecking {
+		p.train = p.recheckTrain()
+	} else if p.trainsPaid-now <= trainDebt {
+		p.train = int(p.trainFrames())
+	} else {
+		return
+	}
 	p.trainEnd = next + uint64(p.train) - 1
 }
 

@@ -40,15 +40,16 @@ func radios() map[string]scenario.Radio {
 
 // rig is two stations on the emulated air.
 type rig struct {
-	now      time.Duration
-	radio    scenario.Radio
-	rate     float64
-	detour   time.Duration // added to the latency
-	random   *rand.Rand
-	queue    []air.Message
-	stations [2]*station
-	shaper   *shaper // if set, it limits the link in place of the air
-	watch    func()  // called after each event, if set
+	now       time.Duration
+	radio     scenario.Radio
+	rate      float64
+	detour    time.Duration // added to the latency
+	random    *rand.Rand
+	queue     []air.Message
+	stations  [2]*station
+	shaper    *shaper // if set, it limits the link in place of the air
+	greetings bool    // the host sends one through the shaper each second
+	watch     func()  // called after each event, if set
 }
 
 // station sends data as a node does, with the same frames.
@@ -68,6 +69,7 @@ type station struct {
 	drift float64       // how much faster it runs
 
 	load      float64 // frames of data a second, offered in batches
+	even      bool    // and those are of one frame, evenly spaced
 	backlog   int
 	nextBatch time.Duration
 	bareShare float64 // of those, the ones that are short and have no data
@@ -77,6 +79,7 @@ type station struct {
 
 	freeAt   time.Duration // when the radio truly is
 	tokensAt time.Duration // when the shaper's bucket was or will be empty
+	greetAt  time.Duration
 	queued   []queuedFrame
 	leaving  []time.Duration
 	arrived  map[uint64]bool // of this station's frames
@@ -254,7 +257,9 @@ func (s *station) serve(now time.Duration) (wake time.Duration) {
 	if wake = now + time.Second; s.load == flatOut {
 		s.backlog = math.MaxInt
 	} else if s.load > 0 {
-		if now >= s.nextBatch {
+		if now >= s.nextBatch && s.even {
+			s.backlog, s.nextBatch = min(s.backlog, 100)+1, max(s.nextBatch, now-time.Second)+duration(1/s.load)
+		} else if now >= s.nextBatch {
 			batch := 1 + s.random.IntN(3)
 			s.backlog, s.nextBatch = min(s.backlog, 100)+batch, now+duration(float64(batch)/s.load*(0.5+s.random.Float64()))
 		}

@@ -23,6 +23,10 @@ type queuedFrame struct {
 }
 
 func (s *station) shape(number uint64, frame []byte) {
+	if s.greetings && s.now >= s.greetAt { // a datagram that the link knows nothing of
+		s.tokensAt = max(s.tokensAt, s.now-s.airOf(s.shaper.burst-shapedHeader)) + s.airOf(dataBytes)
+		s.busy, s.greetAt = s.busy+s.airOf(dataBytes), s.now+time.Second
+	}
 	s.queued = slices.DeleteFunc(s.queued, func(f queuedFrame) bool { return f.leaves <= s.now })
 	held := len(frame) + shapedHeader
 	for _, f := range s.queued {
@@ -87,6 +91,37 @@ func TestAMoveFromAShapedLinkToACableIsSoonFound(t *testing.T) {
 	}
 }
 
+// The post plans by the rate that the link states, so the load alone never shows that there is room for more.
+func TestAShapedLinkThatGotFasterIsFoundUnderItsOldLoad(t *testing.T) {
+	for _, by := range []shaper{{100e3, 3600, 40_000}, {400e3, 3600, 40_000}, {500e3, 16_000, 20_000}, {2e6, 4000, 45_000}} {
+		for _, times := range []float64{1, 1.5, 10, 100_000} {
+			t.Run(fmt.Sprint(by, times), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(6) {
+					r := newShapedRig(t, by, seed)
+					a, planned := r.stations[0], 0.85+0.06*float64(seed/2)
+					if r.greetings = seed%2 == 1; r.greetings {
+						r.stall(200*ms, 5*ms)
+					}
+					a.load, a.even = flatOut, true
+					r.run(10 * time.Second)
+					offered := 5 * r.goodput()
+					for second := range 50 {
+						if second == 10 {
+							r.shaper.bits *= times
+						}
+						a.load = min(planned*a.sent.Goodput(), offered)
+						r.run(time.Second)
+					}
+					if read := a.sent.Goodput(); read < 0.9*min(r.goodput(), offered) || times == 1 && read > 1.1*r.goodput() {
+						t.Errorf("seed %d: the goodput is put at %.0f of %.0f", seed, read, r.goodput())
+					}
+				}
+			})
+		}
+	}
+}
+
 func TestPrintShapers(t *testing.T) {
 	if *tableSeeds == 0 {
 		t.Skip("needs -table")
@@ -106,6 +141,43 @@ func TestPrintShapers(t *testing.T) {
 			}
 			fmt.Printf("%6.0f %6d %6d %4.1f | %13.3f %5.3f | %6.4f %7.1f %7.4f\n", by.bits/1e3, by.burst, by.limit, min(load, 1), all.errorAt(0.5), all.errorAt(0.99),
 				all.busy.Seconds()/span.Seconds()/float64(*tableSeeds), all.wait().Seconds()*1000, float64(all.dropped)/float64(all.frames))
+		}
+	}
+}
+
+// newBusyShapedRig is a link of 40 frames a second between hosts that stall often, and that greet each other.
+func newBusyShapedRig(t testing.TB, loss float64, seed uint64) *rig {
+	r := newRig(t, scenario.Radio{Latency: ms / 10, Jitter: ms / 5, Loss: loss}, 100_000, seed)
+	const frame = dataBytes + rigHeader + shapedHeader
+	r.shaper, r.greetings = &shaper{40 * frame * 8, 3 * frame, 33 * frame}, true
+	r.stall(50*ms, 10*ms)
+	r.stations[0].load = flatOut
+	return r
+}
+
+func TestAShapedLinkIsKeptFullOnABusyHost(t *testing.T) {
+	for seed := range uint64(8) {
+		r := newBusyShapedRig(t, 0.1*float64(seed%2), seed)
+		r.run(30 * time.Second)
+		const span = 30 * time.Second
+		if busy := r.run(span).busy.Seconds() / span.Seconds(); busy < 0.985 {
+			t.Errorf("seed %d: busy %.3f of the time", seed, busy)
+		}
+	}
+}
+
+// Its own allowance makes it a queue, and each greeting is a wait behind others.
+func TestAShapedLinkWronglyTakenToBeSharedRecovers(t *testing.T) {
+	for seed := range uint64(8) {
+		r := newBusyShapedRig(t, 0, seed)
+		r.run(5 * time.Second)
+		sent := &r.stations[0].sent
+		sent.sharing.signs = 2 * enoughSigns
+		if r.run(time.Second); !sent.sharing.isShared {
+			t.Fatalf("seed %d: the link did not back off", seed)
+		}
+		if r.run(50 * time.Second); sent.sharing.isShared {
+			t.Errorf("seed %d: the link is still taken to be shared", seed)
 		}
 	}
 }

@@ -35,10 +35,13 @@ const (
 
 // Warning passes between the links of one node. Links that back off leave the channel to those that have
 // yet to notice, so once one is sure, the others take a hint.
-type Warning struct{ until, fullUntil time.Duration }
+type Warning struct {
+	until, fullUntil time.Duration
+	ownUntil         time.Duration // the queue is known to be a radio's own
+}
 
 // Full reports that even the node's idle links have lately had to wait for their channel.
-func (w *Warning) Full(now time.Duration) bool { return now < w.fullUntil }
+func (w *Warning) Full(now time.Duration) bool { return now < w.fullUntil && now >= w.ownUntil }
 
 // round is what became of some frames in a row.
 type round struct {
@@ -63,8 +66,8 @@ type sharing struct {
 	round
 	warning *Warning
 
-	floor, nextFloor float64 // the least delay, and the same since floorAt
-	floorAt          time.Duration
+	floor, backFloor floor // of frames, and of their acks
+	ways             ways
 	wait, longest    float64 // above the floor: of the last frame, and the longest of late
 	step             float64 // the median difference between one wait and the next
 	idleWait         float64 // the average, of short frames with none of the link's data before them
@@ -76,8 +79,7 @@ type sharing struct {
 }
 
 func newSharing(now time.Duration, warning *Warning) sharing {
-	never := math.Inf(1)
-	return sharing{round: round{from: now, least: never}, warning: warning, floor: never, nextFloor: never, floorAt: now, step: firstStep}
+	return sharing{round: round{from: now, least: math.Inf(1)}, warning: warning, floor: newFloor(now), backFloor: newFloor(now), step: firstStep}
 }
 
 // count takes in the fate of a frame of that size.
@@ -91,12 +93,8 @@ func (s *sharing) count(frame *departure, size float64) {
 
 // arrived takes in a frame's delay, and reports whether the queue may have been full since the frame before.
 func (s *sharing) arrived(frame *departure, delay float64) (full bool) {
-	if frame.at-s.floorAt > sharingMemory {
-		s.floor, s.nextFloor, s.floorAt = s.nextFloor, delay, frame.at
-	}
-	s.floor, s.nextFloor = min(s.floor, delay), min(s.nextFloor, delay)
 	before := s.wait
-	s.wait = delay - s.floor
+	s.wait = s.floor.wait(frame.at, delay)
 	s.timed, s.least, s.most, s.longest = s.timed+1, min(s.least, s.wait), max(s.most, s.wait), max(s.longest, s.wait)
 	if math.Abs(s.wait-before) > s.step {
 		s.step *= 1.05
@@ -126,8 +124,9 @@ func (s *sharing) idled(now time.Duration, behindOthers bool) {
 func (s *sharing) endRound(now time.Duration, loss float64) {
 	took := (now - s.from).Seconds()
 	s.signs = max(s.signs-signsFade*took, 0)
+	crowded := s.behindOthers >= crowdedShare*s.timed
 	if own := s.most / took * s.size * s.timed / s.frames; own < mostOwn {
-		if crowded := s.behindOthers >= crowdedShare*s.timed; crowded && s.lossy(loss) {
+		if crowded && s.lossy(loss) {
 			s.signs += 2
 		} else if crowded && s.changed && s.least > deepWait {
 			s.signs++
@@ -137,7 +136,7 @@ func (s *sharing) endRound(now time.Duration, loss float64) {
 		}
 	}
 	sure := s.signs >= enoughSigns
-	if s.signs = min(s.signs, enoughSigns); sure || s.isShared && s.least > deepWait {
+	if s.signs = min(s.signs, enoughSigns); sure || s.isShared && crowded && s.least > deepWait {
 		s.warning.until = now + warningTime
 	}
 	hint := s.behindOthers > 0 || s.most > leastWait && s.changed
