@@ -122,6 +122,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Bridges](bridges.md) | The bridges keep no file. Mostly **replaced** by [a spool](a-spool-for-the-bridges.md) and [what ATAK needs](what-atak-needs.md). | The broker is the queue, so no confirmed reading is lost |
 | [A spool for the bridges](a-spool-for-the-bridges.md) | Save on disk whatever only the bridge knows. Partly **replaced** by the next. | A stop or an outage loses and repeats nothing |
 | [One record for each message](one-record-for-each-message.md) | A message never changes its file or its name, and the stream says what another bridge has published. | 30 kills repeat 0 of 61,050 readings, from hundreds |
+| [Handing offers over](handing-offers-over.md) | The broker is told each reading's offer before a post is, and a successor makes the same one. | A takeover repeats 0 of 3,000 readings, from 191 |
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
 | [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |

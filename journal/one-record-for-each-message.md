@@ -39,5 +39,5 @@ so dropping the one would lose the other.
 - **The broker goes back to its last save.** It then gives the same ids to new readings.
 - **The last acknowledgement may not have been read,** and the next message may have the same id.
 - **Topics change.** No packet changes two subscriptions at once, and none lists a session's. For a moment both the old and the new own a message, or neither would.
-- **Another machine takes over,** and a reading that was on its way is on the lost post's side alone. [It comes back as a recovered update](bugs/split-repeats-what-both-sides-had.md).
-  Those that the new post has are known [by a bookmark](bugs/takeover-repeats-readings-in-flight.md).
+
+A takeover by another machine is not among them, since [the broker is told of each offer](handing-offers-over.md).

@@ -9,6 +9,6 @@
 
 **Cause.** The same as [that of `--listen`](listen-out-of-range-stops-the-node.md). That fix was made inside the UDP package, and nobody looked at the other sockets.
 
-**Fix.** The option now lies in the package that binds addresses for the whole program, and the HTTP server uses it.
+**Fix.** The option now lies in the package that binds addresses for the whole program, and the HTTP server uses it. So does `cot-in`, which stopped in the same way (`TestCoTInStartsWithoutOneOfItsAddresses`).
 
 **Cost.** A mistyped `--http` address no longer stops the node. Its first line of output still names the address.

@@ -9,6 +9,6 @@
 
 **Cause.** [A bookmark](takeover-repeats-readings-in-flight.md) counts each equal update after it as one of the session's own. It was to be removed beside a second broker, but the bridge with the namesake's lease never learns of one.
 
-**Fix.** A bridge ignores a bookmark that its own folder left, since its spools say exactly what it has published. Any other bookmark counts only if the post has heard of no other broker's bridge in the last 10 s. [One case is left](stopped-second-broker-cancels-a-reading-at-a-takeover.md).
+**Fix.** A bridge ignores a bookmark that its own folder left, since its spools say exactly what it has published. Any other bookmark counts only if the post has heard of no other broker's bridge in the last 10 s. That [left one case](stopped-second-broker-cancels-a-reading-at-a-takeover.md), whose fix has replaced the bookmark.
 
-**Cost.** One more request for a lease twice a second. Beside a second broker, a takeover repeats what was on its way.
+**Cost.** None now.

@@ -1,15 +1,16 @@
-# What both sides of a split have published comes again when it heals
-- State: open
+# A reading that both sides of a split had published came again when it healed
+- State: fixed
 - Kind: wrong
-- Case: `connectors/split-repeats-what-both-sides-had`
+- Case: its test
 - Found by: review
-- Test: `test/open/connectors/split-repeats-what-both-sides-had.py`
+- Test: `TestAReadingThatBothSidesOfASplitPublishComesOnce` in `test/bridges`
 
-**How it showed.** A reading that the old post had taken, and its bridge never confirmed, was published by the spare's bridge and later recovered. So was an event that both sides' `cot-in` heard.
+**How it showed.** A reading that the old post had taken, and its bridge never confirmed, was published by the spare's bridge and later recovered.
 
-**Why no bridge can avoid it.** The new post's bridge sees the same in two cases: the old post has accepted the message and will be back, or it never had it. Holding the message back loses it in the second case,
-and publishing it repeats it in the first, since an accepted update must be recovered. MQTT's confirmation and the mesh's acceptance cannot be made one step.
+**Cause.** The two bridges offered it under different names, so the rescue took them for two updates.
 
-**Cost.** None, since nothing changed. The second copy is marked as recovered, with its first place, so it replaces nothing newer.
+**Fix.** The broker is [told each offer](../handing-offers-over.md), so the spare's bridge uses the same name, and the rescue finds the reading in the new log. [An event that both sides heard](split-repeats-an-event-that-both-sides-heard.md) is another matter.
 
-**Why it is open.** A second reader did not find it shown that no fix is possible. The argument holds for MQTT. CoT events have a uid and a time, by which a rescue could tell them.
+**Wrong turns.** We argued that no bridge could avoid it, since the new one cannot know whether the old post has the reading. It need not know.
+
+**Cost.** That of the handover.

@@ -23,11 +23,15 @@ type broker struct {
 
 // startBroker runs mosquitto, with any more lines for its configuration.
 func startBroker(t *testing.T, more ...string) *broker {
+	return startBrokerAt(t, newAddress(), more...)
+}
+
+func startBrokerAt(t *testing.T, address string, more ...string) *broker {
 	program, err := exec.LookPath("mosquitto")
 	if _, missing := exec.LookPath("mosquitto_pub"); err != nil || missing != nil {
 		t.Skip("no mosquitto and mosquitto_pub on PATH")
 	}
-	dir, address := t.TempDir(), newAddress()
+	dir := t.TempDir()
 	config := fmt.Sprintf("user root\nlistener %s 127.0.0.1\nallow_anonymous true\npersistence_location %s/\n", portOf(address), dir)
 	if err := os.WriteFile(filepath.Join(dir, "conf"), []byte(config+brokerSettings+strings.Join(more, "\n")+"\n"), 0o644); err != nil {
 		t.Fatal(err)

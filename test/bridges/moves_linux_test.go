@@ -163,14 +163,12 @@ func TestAFolderThatIsDeletedUnderABridgeIsWrittenAgain(t *testing.T) {
 	expectMarkersOnce(t, stream, 2)
 }
 
-func TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy(t *testing.T) {
-	longtest.Only(t)
-	begin(t)
+// startSplittableSite is a row of six, whose fourth is a spare. middle is the link between its halves.
+func startSplittableSite(t *testing.T) (_ mqttSite, middle *process) {
 	broker, r := startBroker(t), &row{t: t, program: programtest.Inside(), site: filepath.Join(t.TempDir(), "site")}
 	run(t, r.program, "site", "init", "--dir", r.site, "--tablets", "5")
 	run(t, r.program, "site", "spare", "--dir", r.site, "tablet-3")
 	var peer []string
-	var middle *process
 	for i, name := range strings.Fields("post tablet-1 tablet-2 tablet-3 tablet-4 tablet-5") {
 		udp, http := newAddress(), newAddress()
 		r.http = append(r.http, http)
@@ -183,7 +181,14 @@ func TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy(t *testing.T) {
 	}
 	r.post, r.far, r.state = r.http[0], r.http[5], t.TempDir()
 	r.await(5, "the far end to hear of the post", func(s tidecast.Status) bool { return !s.NeverCurrent })
-	s := mqttSite{r, broker, r.follow()}
+	return mqttSite{r, broker, r.follow()}, middle
+}
+
+func TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, middle := startSplittableSite(t)
+	r := s.row
 	old := s.with("--session s --topic gauges/#")
 	middle.stop(syscall.SIGKILL)
 	r.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })

@@ -53,9 +53,7 @@ func TestASecondBrokersEqualReadingsCancelNone(t *testing.T) {
 			s.with("--topic #")
 			s.broker.sendLines("level", "end\n")
 			s.awaitCount(`"end"`, 1)
-			if came := strings.Count(s.stream.String(), `"tip"`); came < 4 && c.moves && !c.otherStays {
-				t.Skip("known issue: journal/bugs/stopped-second-broker-cancels-a-reading-at-a-takeover.md")
-			} else if came != 4 {
+			if came := strings.Count(s.stream.String(), `"tip"`); came != 4 {
 				t.Errorf("4 readings came as:\n%s", s.stream)
 			}
 		})

@@ -221,6 +221,32 @@ func (l *brokerLink) keepPinging(ctx context.Context) {
 	}
 }
 
+// packetRoom is how much a packet may hold beside its headers. A broker hangs up on more.
+func (l *brokerLink) packetRoom() int {
+	const headers, most = 16, 1 << 28
+	if limit := l.Properties.MaximumPacketSize; limit != nil {
+		return int(min(*limit, most)) - headers
+	}
+	return most - headers
+}
+
+// unsubscribing gives the packets that end subscriptions.
+func (l *brokerLink) unsubscribing(packetID uint16, filters []string) (list []io.WriterTo) {
+	var last *packets.Unsubscribe
+	room := 0
+	for _, filter := range filters {
+		size := len(filter) + 2
+		if size > l.packetRoom() { // so it was never subscribed to
+			continue
+		} else if size > room {
+			last, room = &packets.Unsubscribe{PacketID: packetID, Properties: new(packets.Properties)}, l.packetRoom()
+			list = append(list, last)
+		}
+		last.Topics, room = append(last.Topics, filter), room-size
+	}
+	return list
+}
+
 func (l *brokerLink) hasSubscriptionIDs() bool {
 	return l.Properties.SubIDAvailable == nil || *l.Properties.SubIDAvailable != 0
 }

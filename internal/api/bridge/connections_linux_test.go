@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"tidecast/internal/api/cot"
 )
 
 func listenAndCall(t *testing.T, texts ...string) *net.TCPListener {
@@ -79,5 +81,39 @@ func TestAPortThatAKilledBridgeHasYetToFreeIsWaitedFor(t *testing.T) {
 	})
 	if p == nil {
 		t.Error(err)
+	}
+}
+
+func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
+	listener := listenAndCall(t)
+	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	event := eventText("marker", strings.Repeat("x", 10_000), time.Hour)
+	ping := strings.Replace(eventText("ping", "", time.Hour), "a-f-G", "t-x-c-t", 1)
+	written := 0
+	for text := ping + strings.Repeat(event, 1000); written < 2*len(event) || err == nil; { // until the sender's system holds some
+		_ = sender.SetWriteDeadline(time.Now().Add(lastCall))
+		var n int
+		n, err = io.WriteString(sender, text)
+		if written, text = written+n, text[n:]; text == "" {
+			text = event
+		}
+	}
+	taken := 0
+	(&Bridge{Notice: func(string) {}}).serveSender(t.Context(), connection, func(cot.Event) {
+		if taken++; taken == 1 {
+			time.Sleep(2 * retryGap) // for an answer to come, if it does
+			_ = sender.Close()
+		}
+	})
+	if sent := (written - len(ping)) / len(event); taken != sent {
+		t.Errorf("%d of %d events were taken", taken, sent)
 	}
 }

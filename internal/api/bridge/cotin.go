@@ -2,8 +2,11 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidecast/internal/api/cot"
@@ -12,7 +15,9 @@ import (
 const (
 	// lingerTime is how long a bridge that is stopping reads on from a peer that it has told so.
 	lingerTime = time.Second
-	cotGroup   = "cot-in"
+	// pongPatience is how long a ping waits for a lull. ATAK pings after 15 s of silence, and hangs up after 25.
+	pongPatience = 5 * time.Second
+	cotGroup     = "cot-in"
 )
 
 // FromCoT publishes each event that comes to the ports as one update, until ctx ends.
@@ -85,20 +90,43 @@ func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take 
 	defer context.AfterFunc(ctx, func() { _ = connection.CloseWrite() })()
 	w := b.windDown(ctx, connection.SetReadDeadline, lingerTime, func() int { return unreadBytes(connection) })
 	defer w.end()
+	var lastRead atomic.Pointer[time.Time]
+	ended, end := context.WithCancel(context.Background())
+	tellOfReset := func(err error) {
+		if ended.Err() == nil && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)) {
+			b.say("the connection from %v was reset: any events that were still on their way are lost", connection.RemoteAddr())
+		}
+	}
 	input := readerFunc(func(into []byte) (int, error) {
-		return w.read(func() (int, error) { return connection.Read(into) })
+		n, err := w.read(func() (int, error) { return connection.Read(into) })
+		lastRead.Store(new(time.Now()))
+		tellOfReset(err)
+		return n, err
 	})
-	// A sender need not read its answers, so they must not hold up the reading of its events.
-	pings := make(chan struct{}, 64)
+	// A sender need not read its answers, so they must not hold up the reading of its events. And the system of one that closes
+	// with an answer unread throws away what it has yet to send. So an answer waits until the sender seems to have sent all.
+	mayAnswer := func(asked time.Time) bool {
+		return unreadBytes(connection) == 0 && (time.Since(*lastRead.Load()) >= retryGap || time.Since(asked) >= pongPatience)
+	}
+	pings := make(chan time.Time, 64)
 	var answerer sync.WaitGroup
 	answerer.Go(func() {
-		for range pings {
-			if send(connection, cot.Pong(time.Now())) != nil {
+		for asked := range pings {
+			for !mayAnswer(asked) && pause(ended, saveGap) {
+			}
+			if err := send(connection, cot.Pong(time.Now())); err != nil {
+				tellOfReset(err)
 				return
 			}
 		}
 	})
-	b.readStream(input, connection.RemoteAddr(), take, func(cot.Event) { wake(pings) })
+	b.readStream(input, connection.RemoteAddr(), take, func(cot.Event) {
+		select {
+		case pings <- time.Now():
+		default:
+		}
+	})
+	end()
 	close(pings)
 	defer time.AfterFunc(lastCall, func() { _ = connection.Close() }).Stop()
 	answerer.Wait()

@@ -3,8 +3,6 @@ package bridge
 import (
 	"slices"
 	"sync"
-
-	"tidecast"
 )
 
 // delivery is how a broker names a message until it is acknowledged.
@@ -50,9 +48,7 @@ type deliveries struct {
 	// inheriting says that this connection began with repeats of which nothing is known here. inherited are those that are withheld.
 	inheriting bool
 	inherited  []*message
-	// found is the bookmark that the broker had before this connection, and inheritedUnder the same if it held for those.
-	found, inheritedUnder bookmark
-	lastAccepted          tidecast.Cursor // of any that has been acknowledged
+	handover   *handover // of this connection
 }
 
 func newDeliveries(session string, o *outbox, saved []*message) *deliveries {
@@ -90,7 +86,7 @@ func (d *deliveries) reconnected(sessionKept bool) {
 		}
 		return m.Delivery.Lone
 	})
-	d.last, d.inheriting = delivery{}, false
+	d.last, d.inheriting, d.handover = delivery{}, false, nil
 	if d.owed, d.resumed, d.lastID, d.mostOwed = nil, false, 0, 0; !sessionKept {
 		d.disownRest()
 	}
@@ -104,6 +100,15 @@ func (d *deliveries) disownRest() {
 	clear(d.lone)
 	clear(d.borrowed)
 	d.earlier, d.resumed = nil, true
+	d.withHandover((*handover).endRepeats)
+}
+
+func (d *deliveries) withHandover(use func(*handover)) {
+	if d.handover != nil {
+		d.outbox.mu.Lock()
+		defer d.outbox.mu.Unlock()
+		use(d.handover)
+	}
 }
 
 // noMoreRepeats notes that the broker has sent all that it had.
@@ -126,27 +131,38 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 	defer d.mu.Unlock()
 	name := delivery{Session: d.session, PacketID: a.packetID, Hash: a.hash, QoS: a.qos}
 	var m *message
+	var e entry
 	if a.again {
 		m = d.recall(name)
 		d.inheriting = m == nil && (d.inheriting || d.last == delivery{})
-		if d.inheriting && d.last == (delivery{}) && len(d.inherited) == 0 && d.found.Next == a.packetID {
-			d.inheritedUnder = d.found
-		}
+		d.withHandover(func(h *handover) {
+			if e = h.claim(name); m == nil {
+				d.inheriting = d.inheriting || len(h.found.Salts) > 0
+			} else if !m.Accepted && !m.isOffered() && !e.isWaiting() {
+				d.inherit(m, e, m.Link)
+			}
+		})
 	} else {
 		d.reusesIDs = d.reusesIDs || a.packetID <= d.lastID && d.lastID < mqttWindow/2
 		d.lastID, d.inheriting = a.packetID, false
 		d.disownRest()
 	}
 	if m == nil {
-		m = judge()
+		if m = judge(); m.Accepted && e.offer.Counter > 0 && !e.accepted && a.payload != nil { // its series cannot go on without it
+			m = &message{Subject: a.topic, Body: envelope(a.topic, a.payload)}
+		}
 		if m.Delivery = name; !m.Accepted && !d.reusesIDs && canBeMarked(m.Body) {
 			m.Link = linkOf(d.last, name)
 		}
-		if m.withheld = d.inheriting && !m.Accepted; m.withheld {
-			d.inherited = append(d.inherited, m)
+		if (d.inheriting || !e.isWaiting()) && !m.Accepted {
+			d.inherit(m, e, m.Link)
+		}
+		if h := d.handover; h != nil && h.written && m.Link != 0 {
+			m.Link, m.Salted = saltedLink(h.salt, name), true
 		}
 		d.outbox.add(m)
 	}
+	d.withHandover(func(h *handover) { h.hold(m, e.confirming) })
 	d.owed, d.last = append(d.owed, m), name
 	d.mostOwed = max(d.mostOwed, len(d.owed))
 }
@@ -158,19 +174,6 @@ func (d *deliveries) inheritance() int {
 	return len(d.inherited)
 }
 
-func (d *deliveries) setBookmark(b bookmark) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.found = b
-}
-
-func (d *deliveries) takeBookmark() (b bookmark) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	b, d.inheritedUnder = d.inheritedUnder, bookmark{}
-	return b
-}
-
 func (d *deliveries) takeInheritance() (inherited []*message) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -178,18 +181,15 @@ func (d *deliveries) takeInheritance() (inherited []*message) {
 	return inherited
 }
 
-// recall returns nil for a message that is not the next of those that came before.
+// recall returns nil for a message that is not among the rest of those that came before. A broker leaves out any that has expired.
 func (d *deliveries) recall(name delivery) *message {
 	lone := delivery{Session: name.Session, PacketID: name.PacketID, Hash: name.Hash, QoS: 1, Lone: true}
 	if m := d.lone[lone]; m != nil {
 		delete(d.lone, lone)
 		return m
 	}
-	first := 0
-	if !d.resumed {
-		first = slices.IndexFunc(d.earlier, func(m *message) bool { return m.Delivery.in(d.session) == name })
-	}
-	isNext := first >= 0 && first < len(d.earlier) && d.earlier[first].Delivery.in(d.session) == name
+	first := slices.IndexFunc(d.earlier, func(m *message) bool { return m.Delivery.in(d.session) == name })
+	isNext := first >= 0
 	if m := d.borrowed[name]; m != nil && !isNext {
 		delete(d.borrowed, name)
 		d.outbox.own(m)

@@ -132,7 +132,7 @@ func (t *turn) pauseRenewing(ctx context.Context) bool {
 // takeLease is for a former session. One that was known only from the broker has had no holder in this folder.
 func (t *turn) takeLease(ctx context.Context, s survey, notes *heldNotes) bool {
 	notes.Holder = cmp.Or(notes.Holder, t.holder)
-	held, _ := s.post.Lease(ctx, notes.lease(), notes.Holder) // no answer is a no
+	held, _ := s.post.Lease(ctx, t.leaseOf(notes), notes.Holder) // no answer is a no
 	return held
 }
 
@@ -140,7 +140,7 @@ func (t *turn) takeLease(ctx context.Context, s survey, notes *heldNotes) bool {
 func (t *turn) awaitLease(ctx context.Context, s survey, notes *heldNotes) bool {
 	for began, patience := time.Now(), leasePatience; !t.takeLease(ctx, s, notes); {
 		if patience == leasePatience {
-			if stopped, _ := s.post.Lease(ctx, notes.lease()+runningSuffix, "nobody"); stopped { // no answer is a no
+			if stopped, _ := s.post.Lease(ctx, t.leaseOf(notes)+runningSuffix, "nobody"); stopped { // no answer is a no
 				patience = emptierPatience
 			}
 		}

@@ -23,8 +23,8 @@ type trial struct {
 	post   *modelPost
 	sender *modelSender
 
-	steps, killAt int
-	dead          bool
+	steps, killAt     int
+	dead, neverSpills bool
 }
 
 func newTrial(t *testing.T, seed uint64, killAt int) *trial {
@@ -57,6 +57,9 @@ func (r *trial) start(group string) (saved []*message) {
 	r.dead = false
 	o := (&Bridge{disk: r.disk, Notice: func(string) {}}).newOutbox(group)
 	o.spillFrom = r.random.IntN(2) * outboxRoom
+	if r.neverSpills {
+		o.spillFrom = outboxRoom
+	}
 	r.sender = &modelSender{outbox: o, post: r.post}
 	saved, _ = o.adopt()
 	return saved

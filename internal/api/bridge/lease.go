@@ -4,8 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net"
+	"os"
 	"slices"
+	"strings"
+	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tidecast/internal/api/apiwire"
 )
@@ -23,6 +29,25 @@ func (t *turn) namesakeLease() string {
 	hash := sha256.Sum256([]byte(t.notes.Session))
 	return fmt.Sprintf("mqtt-name-%x", hash[:8])
 }
+
+// leaseOf names a session at the post. A loopback address is another broker on each machine.
+func (t *turn) leaseOf(notes *heldNotes) string {
+	if host := t.address.host; !strings.EqualFold(host, "localhost") && !net.ParseIP(host).IsLoopback() {
+		return notes.lease()
+	}
+	return notes.lease() + "-" + thisNetwork()
+}
+
+// thisNetwork is the same for programs that share a loopback interface. Where the system tells neither of the last two, the host's name must do.
+var thisNetwork = sync.OnceValue(func() string {
+	host, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, _ := os.Readlink("/proc/self/ns/net")
+	if len(boot) > 0 {
+		host = "" // a container may have a name of its own
+	}
+	return fmt.Sprintf("%016x", xxhash.Sum64String(host+string(boot)+namespace))
+})
 
 // claim takes the lease, at the start of a turn.
 func (t *turn) claim(ctx context.Context, s survey) error {
@@ -50,7 +75,7 @@ func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
 	}
 	asked := time.Now()
 	t.latest.Store(&s)
-	switch held, err := s.post.Lease(ctx, t.notes.lease(), t.notes.Holder); {
+	switch held, err := s.post.Lease(ctx, t.leaseOf(t.notes), t.notes.Holder); {
 	case err != nil:
 		return !lapsed && !t.renewed.IsZero(), nil
 	case !held:
@@ -63,14 +88,14 @@ func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
 	if t.renewed, accepting = asked, s.status.Accepting; accepting {
 		t.hasAccepted.Store(true)
 	}
-	held, err = s.post.Lease(ctx, t.namesakeLease(), t.notes.lease())
+	held, err = s.post.Lease(ctx, t.namesakeLease(), t.leaseOf(t.notes))
 	t.hasNamesake.Store(err == nil && !held)
-	_, _ = s.post.Lease(ctx, t.notes.lease()+runningSuffix, t.notes.Holder) // without it, others only wait longer
+	_, _ = s.post.Lease(ctx, t.leaseOf(t.notes)+runningSuffix, t.notes.Holder) // without it, others only wait longer
 	t.noting.Lock()
 	others := slices.Concat(t.former, t.replaced)
 	t.noting.Unlock()
 	for _, former := range others {
-		_, _ = s.post.Lease(ctx, former.lease(), former.Holder) // it keeps a spare that still has those topics standing by
+		_, _ = s.post.Lease(ctx, t.leaseOf(former), former.Holder) // it keeps a spare that still has those topics standing by
 	}
 	return true, nil
 }

@@ -35,17 +35,21 @@ type message struct {
 	Delivery delivery `json:"delivery,omitzero"`
 	// Link is the mark that it gets if it passes an earlier delivery. It is zero if it can have none.
 	Link uint64 `json:"link,omitzero"`
+	// Salted says that its link holds for this one connection, so that it is safe to use whenever the broker cannot be told of the offer.
+	Salted bool `json:"salted,omitzero"`
 
-	spool *spool
-	place extent // of its record, once that is saved
-	size  int    // of its body
-	// acceptedAt is its place in the stream, if this run has heard that.
-	acceptedAt tidecast.Cursor
-	changed    bool // since it was last saved
+	spool   *spool
+	place   extent // of its record, once that is saved
+	size    int    // of its body
+	changed bool   // since it was last saved
+	// handover is that of the connection over which it last came, and handedOver the offer that the broker has from that.
+	handover   *handover
+	handedOver offer
+	bequest    *bequest
+	confirming bool // its acknowledgement is on its way
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
 	borrowed        bool // it came by another address, so this broker cannot say that it will not come again
-	orphan          bool // it waits here, and no session will acknowledge it
 	withheld        bool // from being offered, while it is found out whether another bridge has published it
 }
 
@@ -71,8 +75,9 @@ type offer struct {
 	At time.Time `json:"at,omitzero"`
 	// After is how many updates the stream then had, at least.
 	After uint64 `json:"after,omitzero"`
-	// Ahead says that it has passed an earlier delivery.
-	Ahead bool `json:"ahead,omitzero"`
+	// Ahead says that it goes with a mark. That is its link, unless another run made the offer, with Mark.
+	Ahead bool   `json:"ahead,omitzero"`
+	Mark  uint64 `json:"mark,omitzero"`
 }
 
 func (o offer) follows(last offer) bool {
@@ -82,10 +87,12 @@ func (o offer) follows(last offer) bool {
 // update is what the post is given. It follows from what is saved, so that it is the same each time.
 func (m *message) update() []byte {
 	if m.Offer.Ahead {
-		return withMark(m.Body, m.Link)
+		return withMark(m.Body, m.mark())
 	}
 	return m.Body
 }
+
+func (m *message) mark() uint64 { return cmp.Or(m.Offer.Mark, m.Link) }
 
 func (m *message) isOffered() bool { return m.Offer.Counter > 0 }
 

@@ -38,6 +38,8 @@ type modelPost struct {
 	t      testing.TB
 	series map[string][]string
 	log    []string
+	// allowsGaps has it take the counters that a publisher skips for those of a branch, as a later post does.
+	allowsGaps bool
 }
 
 func newModelPost(t testing.TB) *modelPost { return &modelPost{t: t, series: map[string][]string{}} }
@@ -46,11 +48,12 @@ var errGap = errors.New("the post has no such update before it")
 
 func (p *modelPost) take(publisher string, counter uint64, body []byte) error {
 	switch had := p.series[publisher]; {
-	case counter > uint64(len(had))+1:
+	case counter > uint64(len(had))+1 && !p.allowsGaps:
 		return errGap
 	case counter > uint64(len(had)):
+		had = append(had, make([]string, int(counter)-len(had)-1)...)
 		p.series[publisher], p.log = append(had, string(body)), append(p.log, string(body))
-	case had[counter-1] != string(body):
+	case had[counter-1] != string(body) && (had[counter-1] != "" || !p.allowsGaps):
 		p.t.Fatalf("counter %d was used for %.40q, and then for %.40q", counter, had[counter-1], body)
 	}
 	return nil

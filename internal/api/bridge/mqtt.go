@@ -57,11 +57,6 @@ func (b *Bridge) FromMQTT(ctx context.Context, m MQTT) error {
 		return err
 	}
 	r := &mqttRun{Bridge: b, MQTT: m, address: address, topics: topics{sortedSet(m.Topics), sortedSet(m.UrgentTopics)}, loose: b.newOutbox(looseGroup)}
-	r.looseTopics = map[string]bool{}
-	r.loose.withholds = func(m *message) bool {
-		r.noteLoose(m.Subject)
-		return m.withheld
-	}
 	return r.loose.runBeside(ctx, func(_ context.Context, s survey) bool {
 		r.convertOld(s)
 		return r.begun.Load()
@@ -109,8 +104,7 @@ type mqttRun struct {
 	address brokerAddress
 	topics  topics
 	// loose has the messages at QoS 0. Only this bridge has them, so it sends them even while it stands by.
-	loose       *outbox
-	looseTopics map[string]bool // that it has had
+	loose *outbox
 	// begun says that any saved messages which should go before those have been found.
 	begun atomic.Bool
 
@@ -122,7 +116,7 @@ type mqttRun struct {
 	sharedUntil time.Time
 	// successor has the notes of a bridge that has used the session at a later post than this one's.
 	successor *sessionNotes
-	// imported has the broker's notes that have been read, and barred the former sessions that it will not open.
+	// imported has each session's notes as they were last read from the broker or given to it, and barred the former sessions that it will not open.
 	imported, barred sync.Map
 	// hasOneSession says that the broker names its clients itself, so that a second connection would end the first.
 	hasOneSession, hasTriedNames atomic.Bool
@@ -144,6 +138,7 @@ func (r *mqttRun) takeTurns(ctx context.Context) error {
 		err := r.takeTurn(ctx)
 		r.begun.Store(true)
 		if reason, ok := errors.AsType[standby](err); ok {
+			r.loose.part()
 			if r.sawHolder = r.sawHolder || reason == errLeased; r.told != reason.Error() {
 				r.told = reason.Error()
 				r.Notice(r.told + "; standing by to take over")

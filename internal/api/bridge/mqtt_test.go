@@ -78,9 +78,21 @@ func TestABacklogWhoseIDsComeRoundAgainIsKnownWhenItIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestAReadingThatHasExpiredLeavesThoseBehindItKnown(t *testing.T) {
+	d := newDeliveries("s", newShed(t).start().outbox, nil)
+	redeliver(d, 1, 1, 2, 3, 4)
+	d.reconnected(true)
+	for _, id := range []uint16{1, 3, 4} {
+		d.take(&arrival{qos: 1, again: true, packetID: id, hash: uint64(id)}, func() *message {
+			t.Errorf("reading %d was taken again", id)
+			return new(message)
+		})
+	}
+}
+
 func TestOverlappingTopicsAreAskedForAsTheyAre(t *testing.T) {
 	got := topics{Ordinary: []string{"+/alarm", "gauges/#"}}.subscriptions(false, true)
-	if len(got) != 2 || got[0].Filter != "+/alarm" || got[1].Filter != "gauges/#" {
+	if len(got) != 2 || got[0].Filter != "gauges/#" || got[1].Filter != "+/alarm" {
 		t.Errorf("%+v", got)
 	}
 }

@@ -42,11 +42,6 @@ func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
 	defer hangUp()
 	unheld := t.unheldFormer()
 	kept := ask(asking)
-	for _, s := range t.sessions {
-		var b bookmark
-		_ = json.Unmarshal(kept[bookmarkTopic(t.site, s.session)], &b) // there may be none
-		s.setBookmark(b)
-	}
 	for _, content := range kept {
 		var found sessionNotes
 		if json.Unmarshal(content, &found) != nil || !found.isSound() {
@@ -61,6 +56,9 @@ func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
 		})
 		if t.successor == nil && found.succeeds(post) {
 			t.successor, news = &found, true
+		}
+		if t.successor != nil && found.Login == loginOf(t.User) { // it then writes no notes, whose echo would show that
+			t.brokerKeepsNotes.Store(true)
 		}
 	}
 	t.tellOfOtherUsers()
@@ -96,9 +94,9 @@ func (n *sessionNotes) isSound() bool {
 		!slices.ContainsFunc(filters, func(filter string) bool { return !isFilter(filter) || len(filter) > maxMQTTText })
 }
 
-// importNotes saves what the broker says of another session.
+// importNotes saves what the broker says of another session. That may be what it said earlier, since its sessions go back with its notes after a power cut.
 func (t *turn) importNotes(found sessionNotes, content string, former []*heldNotes) {
-	if _, had := t.imported.LoadOrStore(content, true); had || found.Named {
+	if last, _ := t.imported.Swap(found.Session, content); last == content || found.Named {
 		return
 	}
 	merge := func(n *sessionNotes) {
@@ -131,7 +129,7 @@ func (t *turn) copiesOf(list ...*heldNotes) (copies []io.WriterTo) {
 			n.Subscribed = n.Asked
 		}
 		content, _ := json.Marshal(n) // these types always encode
-		t.imported.Store(string(content), true)
+		t.imported.Store(n.Session, string(content))
 		copies = append(copies, &packets.Publish{Topic: notesTopic + t.site + "/" + n.lease(), Retain: true, Payload: content, Properties: new(packets.Properties)})
 	}
 	return copies

@@ -60,17 +60,17 @@ type outbox struct {
 	unoffered []*message
 	held      int // messages that the mesh has not accepted
 	memory    int // of those
-	// orphans counts those that no session will acknowledge, and orphansAt is the place of the last that was accepted.
-	orphans   int
-	orphansAt tidecast.Cursor
+	// reached has each series' last counter that is known to be accepted, and resumed the last that has been taken up from another run.
+	reached map[string]offer
+	resumed map[string]uint64
 }
 
 func (b *Bridge) newOutbox(groups ...string) *outbox {
 	o := &outbox{
 		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: outboxRoom / 4, work: make(chan struct{}, 1),
 		withholds: func(m *message) bool { return m.withheld },
-		lastEqual: map[uint64]tidecast.Cursor{},
-		failures:  map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
+		lastEqual: map[uint64]tidecast.Cursor{}, reached: map[string]offer{}, resumed: map[string]uint64{},
+		failures: map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
 	}
 	o.queue = newQueue(func(old *message) {
 		o.finish(old)
@@ -80,18 +80,20 @@ func (b *Bridge) newOutbox(groups ...string) *outbox {
 	return o
 }
 
-// keepOrderWith has a subject's messages go in the order of their arrival, whichever of two outboxes they are in, until
-// part is called. Nothing else may yet be using the receiver.
-func (o *outbox) keepOrderWith(other *outbox) (part func()) {
+// keepOrderWith has a subject's messages go in the order of their arrival, whichever of two outboxes they are in. Nothing else may yet
+// be using the receiver. The other goes on waiting for it once it is closed, until it has a new partner or is parted.
+func (o *outbox) keepOrderWith(other *outbox) {
 	other.mu.Lock()
 	defer other.mu.Unlock()
 	o.mu, o.partner, other.partner = other.mu, other, o
-	return func() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.partner, other.partner = nil, nil
-		wake(other.work)
-	}
+	wake(other.work)
+}
+
+func (o *outbox) part() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.partner = nil
+	wake(o.work)
 }
 
 func (o *outbox) hasRoom(urgent bool) bool {
@@ -126,13 +128,6 @@ func (o *outbox) hold(m *message) {
 	if m.Link != 0 {
 		o.unoffered = append(o.unoffered, m)
 	}
-	o.noteOrphan(m)
-}
-
-func (o *outbox) noteOrphan(m *message) {
-	if !m.orphan && !m.Accepted && (m.Disowned || m.borrowed) {
-		m.orphan, o.orphans = true, o.orphans+1
-	}
 }
 
 func (o *outbox) setBody(m *message, body []byte) {
@@ -145,6 +140,9 @@ func (o *outbox) touch(m *message) {
 	if !m.changed {
 		m.changed, m.spool.changed = true, append(m.spool.changed, m)
 	}
+	if m.handover != nil {
+		m.handover.touch(m)
+	}
 	wake(o.work)
 }
 
@@ -152,9 +150,6 @@ func (o *outbox) touch(m *message) {
 func (o *outbox) finish(m *message) {
 	o.setBody(m, nil)
 	o.held, o.memory, m.Accepted = o.held-1, o.memory-indexCost, true
-	if m.orphan {
-		o.orphans--
-	}
 	if o.advance(m); o.partner != nil && len(o.partner.queue.parked) > 0 {
 		wake(o.partner.work)
 	}
@@ -182,7 +177,6 @@ func (o *outbox) disown(list ...*message) {
 	for _, m := range list {
 		if m.isAtBroker() {
 			m.Disowned = true
-			o.noteOrphan(m)
 			o.advance(m)
 		}
 	}

@@ -115,6 +115,7 @@ func (o *outbox) takeUp(spools []*spool, found []*message) {
 	}
 	before := o.held
 	for _, m := range found {
+		o.resumed[m.Offer.Publisher] = max(o.resumed[m.Offer.Publisher], m.Offer.Counter)
 		if o.lastTurn = max(o.lastTurn, m.Offer.Turn); !m.Accepted {
 			o.hold(m)
 		}

@@ -42,7 +42,7 @@ func (o *outbox) save() error {
 	var numbered []*message
 	for _, l := range o.queue.lanes {
 		for _, m := range l.offered {
-			if !m.released {
+			if !m.released && o.mayRelease(m) {
 				numbered = append(numbered, m)
 			}
 		}

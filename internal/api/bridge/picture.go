@@ -79,7 +79,7 @@ func (p *picture) add(added *word, live bool) {
 		case added == notice && (live || latest != nil):
 			w.put(notice.XML)
 		case added == latest && live:
-			w.put(latest.XML)
+			w.putUntil(latest, now.Add(max(latest.Stale.Sub(latest.Time), stallTime)))
 		case added == latest, latest != nil && !latest.stands(now) && !wasShown:
 			w.show(now, t)
 		}

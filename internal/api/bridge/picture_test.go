@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidecast"
@@ -178,4 +179,18 @@ func TestAnEventThatIsRecoveredIsNotWithdrawn(t *testing.T) {
 	s.add(wordIn(tidecast.Update{Cursor: place(2, 7), Recovered: true, Origin: place(1, 1), Body: s.things["sos"].words[0].XML}), false)
 	s.dropStranded()
 	s.expect(w, "alarm")
+}
+
+func TestAClientThatWasFrozenIsSentNothingThatWentStaleMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPicture(func() {})
+		w := p.watch(func() {})
+		for seq, life := range []time.Duration{2 * time.Second, time.Hour} {
+			p.add(wordIn(tidecast.Update{Cursor: place(1, uint64(seq+1)), Body: []byte(eventText(life.String(), life.String(), life))}), true)
+		}
+		time.Sleep(20 * time.Second)
+		if got := remarksOf(t, p.take(w)...); !slices.Equal(got, []string{"1h0m0s"}) {
+			t.Errorf("it was sent %q", got)
+		}
+	})
 }

@@ -1,8 +1,10 @@
 package bridge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -13,7 +15,7 @@ type topics struct {
 	Urgent   []string `json:"urgent"`
 }
 
-// all lists the filters by rank.
+// all lists the urgent filters first.
 func (t topics) all() []string { return slices.Concat(t.Urgent, t.Ordinary) }
 
 func (t topics) equal(other *topics) bool {
@@ -46,10 +48,23 @@ func (t topics) subscriptions(urgent, withIDs bool) (list []subscription) {
 	if !withIDs {
 		own = withoutOverlap(own)
 	}
+	own = slices.SortedFunc(slices.Values(own), byRank)
 	for i, filter := range own {
 		list = append(list, subscription{Filter: filter, Yields: overlapping(slices.Concat(above, own[:i]), filter)})
 	}
 	return list
+}
+
+// byRank is the order in which mosquitto tries filters: at each level a name, then +, then #, and then the filter's end. For a session
+// that it has read from its disk, it keeps only the first match's copy, with only that identifier. So the first must be the one that is published.
+func byRank(a, b string) int {
+	key := func(filter string) (levels []string) {
+		for level := range strings.SplitSeq(filter, "/") {
+			levels = append(levels, cmp.Or(map[string]string{"+": "1", "#": "2"}[level], "0"+level))
+		}
+		return append(levels, "3")
+	}
+	return slices.Compare(key(a), key(b))
 }
 
 // filters lists all that the sessions may be subscribed to for these topics, at any broker.

@@ -20,6 +20,7 @@ import (
 
 	"tidecast/internal/api/cot"
 	"tidecast/internal/base/mailbox"
+	"tidecast/internal/base/rebind"
 )
 
 // datagramRoom is the bytes of a burst that may wait in the socket, and as many again to be parsed.
@@ -68,12 +69,18 @@ func listen(address string, networks []string) (*Port, error) {
 			return nil, errors.Join(err, p.datagrams.Close())
 		}
 	} else {
-		if p.streams, err = net.ListenTCP("tcp", (*net.TCPAddr)(resolved)); err != nil {
+		config := net.ListenConfig{Control: rebind.AllowAbsent}
+		streams, err := config.Listen(context.Background(), "tcp", resolved.String())
+		if err != nil {
 			return nil, err
 		}
-		if p.datagrams, err = net.ListenUDP("udp", (*net.UDPAddr)(p.streams.Addr().(*net.TCPAddr))); err != nil {
-			return nil, errors.Join(err, p.streams.Close())
+		bound := *resolved
+		bound.Port = streams.Addr().(*net.TCPAddr).Port
+		datagrams, err := config.ListenPacket(context.Background(), "udp", bound.String())
+		if err != nil {
+			return nil, errors.Join(err, streams.Close())
 		}
+		p.streams, p.datagrams = streams.(*net.TCPListener), datagrams.(*net.UDPConn)
 	}
 	enlargeBuffer(p.datagrams, datagramRoom)
 	_, _ = p.join() // watchPort tells how it has gone

@@ -101,19 +101,22 @@ func (q *queue) add(now time.Time, m *message) {
 	q.enrol(s)
 }
 
-// merge puts messages of earlier runs in their places among those that wait. It drops any that need no more sending.
+// merge puts messages of earlier runs in their places among those that wait. It drops any that need no more sending,
+// and moves to its lane any that has been given an earlier offer.
 func (q *queue) merge(now time.Time, found []*message) {
 	var offered, waiting []*message
 	for kind := range q.lanes {
 		l := &q.lanes[kind]
 		offered, l.offered, l.line, l.weight = append(offered, l.offered...), nil, nil, 0
 	}
+	found = slices.Clone(found)
 	for _, s := range q.subjects {
-		waiting = append(waiting, s.waiting...)
+		found = append(found, s.waiting...)
 	}
 	clear(q.subjects)
 	q.parked = nil
-	for _, m := range slices.SortedFunc(slices.Values(found), func(a, b *message) int { return cmp.Compare(a.Offer.Turn, b.Offer.Turn) }) {
+	slices.SortFunc(found, func(a, b *message) int { return cmp.Compare(a.Offer.Turn, b.Offer.Turn) })
+	for _, m := range found {
 		if m.isOffered() {
 			offered = append(offered, m)
 		} else {
@@ -250,6 +253,19 @@ func (q *queue) accept(kind laneKind, waitedAtPost time.Duration) *message {
 	s.offered--
 	q.review(s, m.Subject)
 	return m
+}
+
+// firstOffers gives the counter with which each series goes on.
+func (q *queue) firstOffers() map[string]uint64 {
+	first := map[string]uint64{}
+	for _, l := range q.lanes {
+		for i, m := range l.offered {
+			if name := m.Offer.Publisher; (i == 0 || name != l.offered[i-1].Offer.Publisher) && first[name] == 0 {
+				first[name] = m.Offer.Counter
+			}
+		}
+	}
+	return first
 }
 
 // longestWait is that of the oldest message which the mesh has not accepted.

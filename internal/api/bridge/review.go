@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,13 +20,20 @@ const mostReviewed = 1 << 20
 type review struct {
 	*turn
 	saved []*message // in the order of arrival
-	after tidecast.Cursor
-	stop  func()
-	done  chan struct{}
+	// wanted has them by the hashes of their bodies, which go once a takeover finds them published.
+	wanted map[uint64][]*message
+	after  tidecast.Cursor
+	stop   func()
+	done   chan struct{}
 }
 
 func (t *turn) newReview(saved []*message) *review {
-	return &review{turn: t, saved: saved, after: t.outbox.facts.Seen, stop: func() {}}
+	wanted := map[uint64][]*message{}
+	for _, m := range saved {
+		hash := xxhash.Sum64(m.Body)
+		wanted[hash] = append(wanted[hash], m)
+	}
+	return &review{turn: t, saved: saved, wanted: wanted, after: t.outbox.facts.Seen, stop: func() {}}
 }
 
 // isDone begins the review once a post accepts, since only then does that have the whole stream. It waits a little for the end.
@@ -48,11 +56,7 @@ func (r *review) isDone(ctx context.Context, s survey) bool {
 
 // findIn returns the saved messages that are among these updates.
 func (r *review) findIn(updates iter.Seq[tidecast.Update]) (found []*message) {
-	wanted := map[uint64][]*message{}
-	for _, m := range r.saved {
-		hash := xxhash.Sum64(m.Body)
-		wanted[hash] = append(wanted[hash], m)
-	}
+	wanted := maps.Clone(r.wanted)
 	lastArrival, ownTerm := r.saved[len(r.saved)-1].Arrived, uint32(0)
 	for u := range updates {
 		if !u.Time.After(lastArrival) {

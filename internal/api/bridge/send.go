@@ -239,9 +239,7 @@ func (o *outbox) report(kind laneKind, a tidecast.Attempt) {
 			o.accountFor(m, a.Cursor)
 		}
 		if o.finish(m); m.Delivery != (delivery{}) {
-			if m.acceptedAt = a.Cursor; m.orphan {
-				o.orphansAt = laterOf(o.orphansAt, a.Cursor)
-			}
+			o.reach(m.Offer)
 			o.facts.merge(spoolFacts{Seen: a.Cursor})
 		}
 	} else if o.queue.lanes[kind].window = leastWindow; a.RetryAfter > 0 && a.Reason != context.Canceled.Error() {

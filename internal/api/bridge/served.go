@@ -213,3 +213,7 @@ func (f *follower) recall(ctx context.Context, open []tidecast.Cursor) error {
 	}
 	return nil
 }
+
+func laterOf(a, b tidecast.Cursor) tidecast.Cursor {
+	return slices.MaxFunc([]tidecast.Cursor{a, b}, tidecast.Cursor.Compare)
+}

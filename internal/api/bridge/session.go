@@ -24,9 +24,11 @@ type session struct {
 type connection struct {
 	*session
 	*brokerLink
-	turn  *turn
-	plan  *plan
-	clock arrivalClock
+	turn     *turn
+	plan     *plan
+	clock    arrivalClock
+	handover *handover
+	summary  []byte // as the broker last had it
 	// after are the connections whose messages go before this one's.
 	after []*connection
 	// inForce is closed once the broker has the present topics and no others, and quiet once it has then had nothing more to send.
@@ -99,6 +101,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 		}
 		all = append(all, c)
 	}
+	t.beginHandovers(ctx, all)
 	t.cutOff.Store(false)
 	running, fail := context.WithCancelCause(ctx)
 	for _, c := range all {
@@ -126,6 +129,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 
 // serve reads the connection until it breaks or ctx ends.
 func (c *connection) serve(ctx context.Context, fail func(error)) {
+	defer c.outbox.stall(c.handover)
 	defer inBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer inBackground(ctx, c.awaitCatchingUp)()
@@ -154,7 +158,7 @@ func (c *connection) keepAcknowledging(ctx, whole context.Context) {
 	pause(patient, lingerTime)
 }
 
-// acknowledge reports whether it has done so for any.
+// acknowledge first brings the handover up to date. It reports whether it has sent anything.
 func (c *connection) acknowledge(ctx context.Context) bool {
 	var answers []io.WriterTo
 	for _, name := range c.due() {
@@ -164,14 +168,19 @@ func (c *connection) acknowledge(ctx context.Context) bool {
 			answers = append(answers, &packets.Pubrec{PacketID: name.PacketID, Properties: new(packets.Properties)})
 		}
 	}
-	if len(answers) == 0 {
+	news := c.news(c.handover, len(answers))
+	list := append(c.tell(news), answers...)
+	if len(list) == 0 {
 		return false
 	}
-	if !c.roundTrip(ctx, append(c.leave(c.bookmarkAfter(len(answers))), answers...)...) {
+	impatient := time.AfterFunc(handoverPatience, func() { c.outbox.stall(c.handover) })
+	if !c.roundTrip(ctx, list...) {
 		<-ctx.Done() // they must not be sent twice, since their ids may now be those of others
 		return false
 	}
+	impatient.Stop()
 	c.acknowledged(len(answers))
+	c.outbox.noteHandedOver(c.handover, news)
 	return true
 }
 
@@ -255,7 +264,6 @@ func (c *connection) take(ctx context.Context, a *arrival) {
 		c.endStrays(a)
 	}
 	if a.qos == 0 {
-		c.expectLoose(a.topic)
 		t.takeLoose(ctx, t.judge(c.plan, a, from), c.clock.now())
 		return
 	}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"tidecast"
 )
 
 const (
@@ -47,9 +45,7 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 		cancel()
 	}
 	for _, c := range all {
-		if c.caughtUp.Store(!c.SessionPresent); !c.SessionPresent {
-			_ = c.write(c.leave(bookmark{After: tidecast.Cursor{Seq: t.latest.Load().delivered}, Next: 1})...) // the next write fails too
-		}
+		c.caughtUp.Store(!c.SessionPresent)
 		if err := c.subscribe(ctx, had); err != nil {
 			return err
 		}
@@ -140,8 +136,7 @@ func (c *connection) unsubscribe(ctx context.Context) error {
 	if !c.SessionPresent || len(past) == 0 {
 		return nil
 	}
-	request := &packets.Unsubscribe{PacketID: unsubscribePacket, Topics: past, Properties: new(packets.Properties)}
-	return c.ask(ctx, []io.WriterTo{request}, func(packets.Packet) error { return nil })
+	return c.ask(ctx, c.unsubscribing(unsubscribePacket, past), func(packets.Packet) error { return nil })
 }
 
 // ask sends requests, and checks the answer to each.
@@ -168,7 +163,7 @@ func (c *connection) endStrays(a *arrival) {
 	}
 	if filters := c.without(filtersMatching(a.topic)); !c.strays[id] && len(filters) > 0 {
 		c.strays[id] = true
-		_ = c.write(&packets.Unsubscribe{PacketID: strayPacket, Topics: filters, Properties: new(packets.Properties)}) // the next read fails too
+		_ = c.write(c.unsubscribing(strayPacket, filters)...) // the next read fails too
 	}
 }
 

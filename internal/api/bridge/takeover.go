@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -51,38 +52,60 @@ func canBeMarked(envelope []byte) bool {
 	return len(envelope)+markSize <= tidecast.MaxUpdate && !rawEnvelope.Match(envelope[len(topicField.Find(envelope)):])
 }
 
-// keepTakingOver deals with the messages that another bridge had been sent, whenever a session has some.
+// keepTakingOver deals with the messages that another bridge had been sent, whenever a session has some. It takes all the
+// sessions together, since a series of offers runs across them.
 func (t *turn) keepTakingOver(ctx context.Context) {
-	for pause(ctx, saveGap) {
-		for _, s := range t.sessions {
-			if s.inheritance() > 0 {
-				t.takeOver(ctx, s.deliveries)
-			}
+	for left := []*message(nil); pause(ctx, saveGap); {
+		if len(left) > 0 || t.inheritance() > 0 {
+			left = t.takeOver(ctx, left)
 		}
 	}
 }
 
-func (t *turn) takeOver(ctx context.Context, d *deliveries) {
-	for count, began := 0, time.Now(); count != d.inheritance() && time.Since(began) < takeOverTime; pause(ctx, lastCall) {
-		count = d.inheritance()
+func (t *turn) inheritance() (count int) {
+	for _, s := range t.sessions {
+		count += s.inheritance()
+	}
+	return count
+}
+
+// takeInheritances adds to those that were left before. It leaves any that must wait for a delivery to come again: its own, or an earlier one of its series.
+func takeInheritances(sessions []*deliveries, all []*message) (inherited, left []*message) {
+	expected := map[string]uint64{}
+	for _, d := range sessions {
+		d.noteExpected(expected)
+		all = append(all, d.takeInheritance()...)
+	}
+	sessions[0].outbox.mu.Lock()
+	defer sessions[0].outbox.mu.Unlock()
+	slices.SortFunc(all, byArrival)
+	for _, m := range all {
+		offer := m.bequest.offer
+		if first := expected[offer.Publisher]; (first > 0 && first < offer.Counter || m.bequest.unsure && !m.Disowned) && time.Since(m.bequest.at) < brokerSilence {
+			left = append(left, m)
+		} else {
+			inherited = append(inherited, m)
+		}
+	}
+	return inherited, left
+}
+
+// takeOver returns those that are still left.
+func (t *turn) takeOver(ctx context.Context, left []*message) []*message {
+	for count, began := -1, time.Now(); count != t.inheritance() && time.Since(began) < takeOverTime; pause(ctx, lastCall) {
+		count = t.inheritance()
 	}
 	s, err := t.surveyUntil(ctx, func(s survey) bool { return s.status.Accepting })
 	if err != nil {
-		return
+		return nil
 	}
-	mark, inherited := d.takeBookmark(), d.takeInheritance()
-	later := map[uint64]int{}
-	if mark.Next != 0 && mark.By != t.signature() {
-		reading, cancel := context.WithTimeout(ctx, takeOverTime)
-		readBack(reading, s.post, mark.After, s.delivered, func(u tidecast.Update) bool {
-			if topicField.Match(u.Body) && (!u.Recovered || mark.After.Term.Count > 0 && u.Origin.Compare(mark.After) > 0) {
-				later[xxhash.Sum64(withoutMark(u.Body))]++
-			}
-			return true
-		})
-		if cancel(); !t.isOnlyBroker(ctx, s) {
-			clear(later)
-		}
+	var sessions []*deliveries
+	for _, s := range t.sessions {
+		sessions = append(sessions, s.deliveries)
+	}
+	inherited, left := takeInheritances(sessions, left)
+	if len(inherited) == 0 {
+		return left
 	}
 	reading, cancel := context.WithTimeout(ctx, takeOverTime)
 	defer cancel()
@@ -99,26 +122,40 @@ func (t *turn) takeOver(ctx context.Context, d *deliveries) {
 			latest = found
 		}
 	}
-	t.outbox.dropUpTo(inherited, latest, t.outbox.publishedAfter(inherited, later, mark.Except)...)
+	t.outbox.dropUpTo(inherited, latest)
+	return left
 }
 
-// dropUpTo lets withheld messages go. It drops any that are known to be published, each that is its topic's latest update
-// by its mark, and those of the topic before it.
-func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64, published ...*message) {
+// dropUpTo lets withheld messages go. It drops any that another run has had accepted, each that is its topic's latest update
+// by its mark, and those of the topic before it. The rest keep the offers that they had.
+func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64) {
+	if len(inherited) > 0 {
+		_ = o.save() // so that a write which is cut short can lose only their offers; it tells of a failure itself
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	var published []*message
 	before := map[string][]*message{}
 	for _, m := range inherited {
 		if m.withheld = false; m.Accepted {
 			continue
+		} else if m.bequest.accepted {
+			published = append(published, m)
 		}
 		before[m.Subject] = append(before[m.Subject], m)
 		topic := string(topicField.Find(m.Body))
-		if hash, ok := latest[topic]; ok && m.Link != 0 && hash == xxhash.Sum64(withMark(m.Body, m.Link)) {
+		hash, ok := latest[topic]
+		isLatest := func(link uint64) bool { return link != 0 && hash == xxhash.Sum64(withMark(m.Body, link)) }
+		if ok && !m.bequest.offer.Ahead && slices.ContainsFunc(m.bequest.links, isLatest) { // the post knows one that is offered with its mark
 			published = append(published, before[m.Subject]...)
 			delete(latest, topic)
 		}
 	}
 	o.drop(published)
-	wake(o.work)
+	o.resumeOffers(inherited)
+	for _, m := range inherited {
+		if m.bequest = nil; !m.settled() {
+			o.touch(m)
+		}
+	}
 }

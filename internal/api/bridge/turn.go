@@ -36,6 +36,7 @@ type turn struct {
 	// accepting is whether the post was, when last asked, and hasAccepted whether it has been in this turn.
 	accepting, hasAccepted atomic.Bool
 	brokerKeepsNotes       atomic.Bool
+	hasAskedBroker         atomic.Bool // for the handovers, or has failed to reach it
 	hasNamesake            atomic.Bool
 	cutOff                 atomic.Bool // from the broker, since it last had a connection
 	noting                 sync.Mutex  // guards the notes, former and lenders once the sessions run
@@ -65,7 +66,6 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 	for _, m := range saved {
 		if m.borrowed = t.isBorrowed(m.spool); m.borrowed {
 			t.borrowed = append(t.borrowed, m)
-			t.outbox.noteOrphan(m)
 		} else {
 			own = append(own, m)
 		}
@@ -101,9 +101,10 @@ func (t *turn) run(ctx context.Context, s survey) error {
 	if t.loose.learn(s) == nil {
 		t.loose.adopt()
 	}
-	defer o.keepOrderWith(t.loose)()
+	o.keepOrderWith(t.loose)
 	t.begun.Store(true)
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	began := time.Now()
 	var workers sync.WaitGroup
 	workers.Go(func() { o.keepSaving(running) })
 	workers.Go(func() { t.keepTakingOver(running) })
@@ -114,11 +115,10 @@ func (t *turn) run(ctx context.Context, s survey) error {
 		defer review.stop()
 		fail(o.publish(running, func(s survey) (bool, error) {
 			held, err := t.renew(running, s)
-			if held {
-				t.declareBroker(running, s)
-			}
 			o.setLeasedAt(t.renewed)
-			return held && review.isDone(running, s), err
+			// Another bridge may have offered what is saved here, and only the broker can say so.
+			mayBegin := len(review.saved) == 0 || t.hasAskedBroker.Load() || time.Since(began) > takeOverTime
+			return held && mayBegin && review.isDone(running, s), err
 		}))
 	})
 	select {
@@ -145,6 +145,7 @@ func (t *turn) keepConnected(ctx context.Context) error {
 		} else if ctx.Err() != nil {
 			break
 		}
+		t.hasAskedBroker.Store(true)
 		t.say("the broker at %s: %v; retrying", t.Broker, err)
 		if gap = min(2*gap, longestRetryGap); !linked || time.Since(began) > 2*longestRetryGap {
 			gap = retryGap
@@ -156,7 +157,11 @@ func (t *turn) keepConnected(ctx context.Context) error {
 			return errNewTurn
 		}
 		// A post that is cut off may have been replaced, and this must not snatch the session back from its successor's bridge.
-		for !t.accepting.Load() && pause(ctx, retryGap) {
+		// By the time that a lease runs out, the broker's notes name any successor, and a new turn reads those.
+		for lost := time.Now(); !t.accepting.Load() && pause(ctx, retryGap); {
+			if t.brokerKeepsNotes.Load() && time.Since(lost) > leasePatience {
+				return errNewTurn
+			}
 		}
 	}
 	return nil

@@ -48,11 +48,34 @@ func (p *picture) tell(w *watcher, event []byte) {
 	w.put(event)
 }
 
+// take leaves out what has gone stale while it waited.
 func (p *picture) take(w *watcher) (events [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	events, w.events, w.bytes = w.events, nil, 0
+	now := time.Now()
+	for _, e := range w.events {
+		if e.word == nil || now.Before(e.staleAt) {
+			continue
+		} else if t := p.things[e.word.Subject()]; t != nil {
+			if latest, _ := t.latestFor(w.names); latest == e.word {
+				w.show(now, t)
+			}
+		}
+	}
+	for _, e := range w.events {
+		if e.word == nil || now.Before(e.staleAt) {
+			events = append(events, e.xml)
+		}
+	}
+	w.events, w.bytes = nil, 0
 	return events
+}
+
+// queued is an event for a client. Its word is set if it is not to be sent from staleAt on.
+type queued struct {
+	xml     []byte
+	word    *word
+	staleAt time.Time
 }
 
 // watcher is what one client has still to be sent.
@@ -60,7 +83,7 @@ type watcher struct {
 	names  []string
 	ready  chan struct{}
 	hangUp func()
-	events [][]byte
+	events []queued
 	bytes  int
 }
 
@@ -68,7 +91,7 @@ type watcher struct {
 func (w *watcher) show(now time.Time, t *thing) {
 	switch latest, notice := t.latestFor(w.names); {
 	case latest != nil && latest.stands(now):
-		if w.put(latest.XML); notice != nil {
+		if w.putUntil(latest, latest.until()); notice != nil {
 			w.put(notice.XML)
 		}
 	case t.retractionFor(w.names) != nil:
@@ -78,12 +101,20 @@ func (w *watcher) show(now time.Time, t *thing) {
 	}
 }
 
+// putUntil is for an event that a client would show as fresh, however late it read it.
+func (w *watcher) putUntil(event *word, staleAt time.Time) {
+	before := len(w.events)
+	if w.put(event.XML); len(w.events) > before && event.until().Equal(event.Stale) {
+		w.events[before].word, w.events[before].staleAt = event, staleAt
+	}
+}
+
 // put hangs up on a client that is so far behind that the picture itself is shorter.
 func (w *watcher) put(event []byte) {
 	if w.bytes += len(event); w.bytes > 2*maxPictureBytes {
 		w.hangUp()
 		return
 	}
-	w.events = append(w.events, event)
+	w.events = append(w.events, queued{xml: event})
 	wake(w.ready)
 }

@@ -1,0 +1,296 @@
+package bridge
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A reading has no name of its own, so nothing in the stream can show whether one that the broker sends again is published.
+// But a post takes a publisher's counter only once, even across a split. So the broker is told each reading's offer before any post is,
+// and whoever is sent the reading next makes the same offer. An offer of which the broker cannot be told carries a mark instead.
+
+const (
+	// pageSize is how many packet ids share one retained message.
+	pageSize = 128
+	// mostSalts bounds the connections in a row that can end before they have been sent all their repeats.
+	mostSalts = 8
+	// reachedLife is how long a series that has ended is still told of. Another session's pages may lag that far behind.
+	reachedLife = 2 * brokerSilence
+)
+
+// entry is what the broker is told of a delivery.
+type entry struct {
+	hash, link uint64
+	offer      offer
+	accepted   bool
+	// confirming says that it may have been acknowledged, so that its packet id may since have gone to an equal reading.
+	confirming bool
+}
+
+func (e entry) isWaiting() bool { return e.offer.Counter == 0 && !e.accepted }
+
+// summary is what the broker is told of a session as a whole.
+type summary struct {
+	// By names the folder that wrote it.
+	By uint64 `json:"by"`
+	// Salts give the marks of deliveries that have no entry. Each connection has its own, since a broker that loses power uses ids again.
+	Salts []uint64 `json:"salts"`
+	// Reached has each publisher's last counter that needs no more sending.
+	Reached map[string]uint64 `json:"reached,omitzero"`
+}
+
+// legacy is what earlier connections have left with the broker.
+type legacy struct {
+	summary
+	entries map[uint16]entry
+}
+
+// handover is one connection's account of its session, for whoever has that next. It belongs to the outbox's lock.
+type handover struct {
+	// found loses each entry as its delivery comes again, and the rest when no more will.
+	found    legacy
+	held     map[uint16]*message
+	changed  map[uint16]bool   // pages
+	reached  map[string]uint64 // as last told
+	by, salt uint64
+	// written says that the broker lets it be written, paged that it takes packets as large as a page, and stalled that it has lately not answered.
+	written, paged, stalled bool
+	// leading says that every delivery so far may have been acknowledged before. No reading with a reused id comes that early.
+	leading, repeating bool
+	inherited          []*message
+	heardAt            time.Time // when it began, or last had a delivery
+}
+
+// bequest is what is known of a withheld message that another run may have offered.
+type bequest struct {
+	entry
+	// links are the marks that it may have had.
+	links []uint64
+	at    time.Time
+	// unsure says that only its place among the repeats can show whether an entry is its own.
+	unsure bool
+}
+
+// beginHandover comes after reconnected, and before the connection's first message. by is zero if the broker must not be written to.
+func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept bool) *handover {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.outbox.mu.Lock()
+	defer d.outbox.mu.Unlock()
+	h := &handover{found: found, held: map[uint16]*message{}, changed: map[uint16]bool{}, by: by, salt: rand.Uint64(), written: by != 0, paged: paged, leading: true, repeating: true, heardAt: time.Now()}
+	if d.handover = h; !sessionKept {
+		h.endRepeats()
+		return h
+	}
+	for publisher, counter := range found.Reached {
+		d.outbox.reach(offer{Publisher: publisher, Counter: counter})
+	}
+	for _, e := range found.entries {
+		if d.outbox.lastTurn = max(d.outbox.lastTurn, e.offer.Turn); e.accepted {
+			d.outbox.reach(e.offer)
+		}
+	}
+	d.fillGaps(h)
+	for _, m := range d.earlier {
+		m.handover = h
+		e := found.entries[m.Delivery.PacketID]
+		if e.hash != m.Delivery.Hash {
+			e = entry{}
+		}
+		if m.Accepted || m.isOffered() || m.withheld {
+			continue
+		} else if e.confirming {
+			d.inherit(m, entry{}, m.Link)
+			m.bequest.unsure = true
+		} else if !e.isWaiting() || found.By != 0 && found.By != by {
+			d.inherit(m, e, m.Link)
+		}
+	}
+	return h
+}
+
+func (d *deliveries) inherit(m *message, e entry, link uint64) {
+	if m.bequest != nil {
+		m.bequest.entry, m.bequest.links = e, append(m.bequest.links, e.link)
+		return
+	}
+	m.withheld, m.bequest = true, &bequest{e, []uint64{link, e.link}, time.Now(), false}
+	if h := d.handover; h != nil {
+		for _, salt := range h.found.Salts {
+			m.bequest.links = append(m.bequest.links, saltedLink(salt, m.Delivery.in(d.session)))
+		}
+		h.inherited = append(h.inherited, m)
+	}
+	d.inherited = append(d.inherited, m)
+}
+
+func saltedLink(salt uint64, name delivery) uint64 { return linkOf(delivery{Hash: salt}, name) }
+
+// claim returns a repeat's entry, which is zero if it has none that holds.
+func (h *handover) claim(name delivery) entry {
+	e, found := h.found.entries[name.PacketID]
+	if found && e.hash != name.Hash || e.confirming && !h.leading {
+		e = entry{}
+	}
+	if h.leading && !e.confirming {
+		h.leading = false
+		h.forget(func(e entry) bool { return e.confirming })
+	}
+	delete(h.found.entries, name.PacketID)
+	return e
+}
+
+func (h *handover) forget(isStale func(entry) bool) {
+	maps.DeleteFunc(h.found.entries, func(id uint16, e entry) bool {
+		if isStale(e) {
+			h.changed[id/pageSize] = true
+		}
+		return isStale(e)
+	})
+}
+
+func (h *handover) endRepeats() {
+	h.forget(func(entry) bool { return true })
+	h.repeating = false
+}
+
+// hold leaves an entry as confirming, or those that follow it would no longer lead.
+func (h *handover) hold(m *message, confirming bool) {
+	if m.handover, m.confirming, m.handedOver = h, confirming, (offer{}); m.bequest != nil {
+		m.bequest.unsure = false
+	}
+	h.held[m.Delivery.PacketID], h.heardAt = m, time.Now()
+	h.touch(m)
+}
+
+func (h *handover) touch(m *message) { h.changed[m.Delivery.PacketID/pageSize] = true }
+
+// noteExpected lowers each series to the first of its offers that has yet to come again.
+func (d *deliveries) noteExpected(first map[string]uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.outbox.mu.Lock()
+	defer d.outbox.mu.Unlock()
+	if d.handover == nil {
+		return
+	}
+	for _, e := range d.handover.found.entries {
+		if o := e.offer; !e.accepted && o.Counter > max(d.outbox.resumed[o.Publisher], d.outbox.reached[o.Publisher].Counter) {
+			first[o.Publisher] = min(cmp.Or(first[o.Publisher], o.Counter), o.Counter)
+		}
+	}
+}
+
+// news is what the broker has yet to be told. It must have the pages first.
+type news struct {
+	pages   map[uint16]map[uint16]entry
+	summary summary
+	offers  map[*message]offer
+}
+
+// news takes the changes. The first deliveries that are owed, so many, are about to be acknowledged.
+func (d *deliveries) news(h *handover, confirming int) (n news) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	o := d.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range d.owed[:confirming] {
+		m.confirming = true
+		o.reach(m.Offer)
+		h.touch(m)
+	}
+	n = news{pages: map[uint16]map[uint16]entry{}, offers: map[*message]offer{}, summary: summary{By: h.by}}
+	for page := range h.changed {
+		n.pages[page] = h.page(page, n.offers)
+		// An earlier release would acknowledge without a word here, and such a broker would give the ids to new readings at once.
+		if d.reusesIDs || !h.paged {
+			clear(n.pages[page])
+		}
+	}
+	clear(h.changed)
+	h.inherited = slices.DeleteFunc(h.inherited, func(m *message) bool { return m.bequest == nil })
+	pending := h.repeating || len(h.inherited) > 0
+	if pending {
+		n.summary.Salts = slices.Clone(h.found.Salts[max(len(h.found.Salts)-mostSalts, 0):])
+	}
+	if len(n.pages) > 0 || len(h.held) > 0 || h.reached == nil {
+		for publisher, counter := range o.queue.firstOffers() {
+			o.reach(offer{Publisher: publisher, Counter: counter - 1})
+		}
+		h.reached = map[string]uint64{}
+		for publisher, last := range o.reached {
+			if time.Since(last.At) < reachedLife || pending && h.found.Reached[publisher] > 0 {
+				h.reached[publisher] = last.Counter
+			}
+		}
+	}
+	n.summary.Salts, n.summary.Reached = append(n.summary.Salts, h.salt), h.reached
+	return n
+}
+
+func (h *handover) page(page uint16, offers map[*message]offer) map[uint16]entry {
+	entries := map[uint16]entry{}
+	for i := range uint16(pageSize) {
+		id := page*pageSize + i
+		switch m := h.held[id]; {
+		case m == nil:
+			if e, found := h.found.entries[id]; found {
+				entries[id] = e
+			}
+		case m.Disowned:
+			delete(h.held, id)
+		case m.bequest != nil && m.bequest.hash == m.Delivery.Hash && !m.Accepted:
+			entries[id] = m.bequest.entry
+		default:
+			entries[id] = entry{m.Delivery.Hash, m.mark(), m.Offer, m.Accepted, m.confirming}
+			if !m.Accepted && m.handedOver != m.Offer {
+				offers[m] = m.Offer
+			}
+		}
+	}
+	return entries
+}
+
+// noteHandedOver is for when the broker has shown that it has read the news.
+func (o *outbox) noteHandedOver(h *handover, n news) {
+	o.mu.Lock()
+	for m, offer := range n.offers {
+		m.handedOver = offer
+	}
+	h.stalled = false
+	o.mu.Unlock()
+	if len(n.offers) > 0 {
+		_ = o.save() // which lets them go; it tells of a failure itself
+	}
+}
+
+// stall lets the offers go without the broker.
+func (o *outbox) stall(h *handover) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	h.stalled = true
+	wake(o.work)
+}
+
+// mayRelease reports whether a successor could know of an offer. It marks one of which the broker cannot be told.
+func (o *outbox) mayRelease(m *message) bool {
+	if !m.isAtBroker() || m.handedOver == m.Offer {
+		return true
+	} else if h := m.handover; h != nil && h.written && h.paged && !h.stalled {
+		if h.held[m.Delivery.PacketID] == m {
+			return false
+		} else if time.Since(h.heardAt) < handoverPatience { // the broker may not send it again until others are acknowledged
+			wake(o.work)
+			return false
+		}
+	}
+	if m.Salted && !m.tried && !m.Offer.Ahead {
+		m.Offer.Ahead = true
+		o.touch(m)
+	}
+	return true
+}

@@ -1,0 +1,127 @@
+package bridge
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/eclipse/paho.golang/packets"
+)
+
+// A handover is kept as retained messages: a summary in JSON, and a page for each run of packet ids. A page is a row of entries,
+// each a storedEntry and then its publisher's name.
+
+const (
+	summaryName = "summary"
+	// handoverPatience is how long offers wait for a broker that does not answer.
+	handoverPatience = time.Second
+	// largestPage has room for publishers' names as this bridge makes them, and for the topic.
+	largestPage = pageSize * 128
+)
+
+type storedEntry struct {
+	PacketID                         uint16
+	Hash, Link, Counter, Turn, After uint64
+	Lane                             laneKind
+	Ahead, Accepted, Confirming      bool
+	NameSize                         uint8
+}
+
+var publisherName = regexp.MustCompile(`^[[:graph:]]+$`)
+
+func handoverTopic(site, session string) string {
+	return fmt.Sprintf("%s%s/offers-%016x/", notesTopic, site, xxhash.Sum64String(session))
+}
+
+func encodePage(entries map[uint16]entry) (page []byte) {
+	for id, e := range entries {
+		o := e.offer
+		stored := storedEntry{id, e.hash, e.link, o.Counter, o.Turn, o.After, o.Lane, o.Ahead, e.accepted, e.confirming, uint8(len(o.Publisher))}
+		page, _ = binary.Append(page, binary.BigEndian, &stored) // its size is fixed
+		page = append(page, o.Publisher[:stored.NameSize]...)
+	}
+	return page
+}
+
+// decodePage stops at what no bridge would have written, since any client of the broker may publish there.
+func decodePage(page []byte, into map[uint16]entry) {
+	for len(page) > 0 {
+		var s storedEntry
+		size, err := binary.Decode(page, binary.BigEndian, &s)
+		end := size + int(s.NameSize)
+		if err != nil || end > len(page) || s.Lane >= laneCount || s.Counter > 0 && !publisherName.Match(page[size:end]) {
+			return
+		}
+		o := offer{Lane: s.Lane, Publisher: string(page[size:end]), Counter: s.Counter, Turn: s.Turn, After: s.After, Ahead: s.Ahead}
+		into[s.PacketID], page = entry{s.Hash, s.Link, o, s.Accepted, s.Confirming}, page[end:]
+	}
+}
+
+// readLegacies gives each session's by its name, or nil if the broker cannot be asked.
+func (t *turn) readLegacies(ctx context.Context) map[string]legacy {
+	ask, hangUp := t.visitBroker(ctx)
+	defer hangUp()
+	found := map[string]legacy{}
+	for i, s := range t.sessions { // one at a time, since a broker limits what it queues
+		topic, l := handoverTopic(t.site, s.session), legacy{entries: map[uint16]entry{}}
+		kept := ask(&packets.Subscribe{PacketID: uint16(i + 1), Properties: new(packets.Properties), Subscriptions: []packets.SubOptions{{Topic: topic + "+"}}})
+		if kept == nil {
+			return nil
+		}
+		for name, content := range kept {
+			if name == topic+summaryName {
+				_ = json.Unmarshal(content, &l.summary) // then its deliveries may come twice
+			} else if strings.HasPrefix(name, topic) {
+				decodePage(content, l.entries)
+			}
+		}
+		found[s.session] = l
+	}
+	return found
+}
+
+// beginHandovers is for when the sessions have been taken from any other bridge, which can then add nothing.
+func (t *turn) beginHandovers(ctx context.Context, all []*connection) {
+	var found map[string]legacy
+	if t.brokerKeepsNotes.Load() {
+		found = t.readLegacies(ctx)
+	}
+	for _, c := range all {
+		var by uint64
+		if t.brokerKeepsNotes.Load() { // a broker may hang up on what it forbids
+			by = xxhash.Sum64String(t.holder)
+		}
+		c.handover = c.beginHandover(found[c.deliveries.session], by, c.packetRoom() >= largestPage, c.SessionPresent)
+		_ = c.write(c.tell(c.news(c.handover, 0))...) // so that it has the salt before it has any subscription; the next write fails too
+	}
+	t.hasAskedBroker.Store(true)
+}
+
+// tell gives the packets that bring the broker's copy of the handover up to date.
+func (c *connection) tell(n news) (list []io.WriterTo) {
+	keep := func(name any, content []byte) {
+		if topic := fmt.Sprint(handoverTopic(c.turn.site, c.deliveries.session), name); len(topic)+len(content) <= c.packetRoom() {
+			list = append(list, &packets.Publish{Topic: topic, Retain: true, Payload: content, Properties: new(packets.Properties)})
+		}
+	}
+	if !c.handover.written {
+		return nil
+	}
+	for _, page := range slices.Sorted(maps.Keys(n.pages)) {
+		keep(page, encodePage(n.pages[page]))
+	}
+	if summary, _ := json.Marshal(n.summary); !bytes.Equal(summary, c.summary) { // these types always encode
+		c.summary = summary
+		keep(summaryName, summary)
+	}
+	return list
+}

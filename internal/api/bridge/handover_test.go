@@ -1,0 +1,218 @@
+package bridge
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// relay is bridges that have a broker's sessions in turn, each with a folder of its own or that of the one before.
+type relay struct {
+	*trial
+	broker  modelBroker
+	links   [2]relayLink
+	kept    [2]retained
+	folders uint64
+	sent    map[string]int
+	leeway  int
+}
+
+type retained struct {
+	summary
+	pages map[uint16][]byte
+}
+
+type relayLink struct {
+	*deliveries
+	handover *handover
+	output   []func() // what the broker has yet to read
+	input    []func()
+	busy     bool // with a round trip
+}
+
+func (r *relay) sense() {
+	topic := []string{"a/1", "a/2", "b/1"}[r.random.IntN(3)]
+	r.broker.publish(topic, "tip")
+	r.sent[topic]++
+}
+
+func (r *relay) begin() {
+	if r.random.IntN(3) > 0 || r.folders == 0 {
+		r.folders, r.sender = r.folders+1, nil
+	}
+	saved := r.start(fmt.Sprint("folder", r.folders))
+	for i := range r.links {
+		s, found := &r.broker.sessions[i], legacy{r.kept[i].summary, map[uint16]entry{}}
+		if s.sent = 0; len(s.queue) > 0 && s.queue[0].packetID == 1 { // as in mqttTrial.reconnect
+			r.leeway++
+		}
+		for _, page := range r.kept[i].pages {
+			decodePage(page, found.entries)
+		}
+		d := newDeliveries(fmt.Sprint(i), r.sender.outbox, saved)
+		d.reconnected(true)
+		r.links[i] = relayLink{deliveries: d, handover: d.beginHandover(found, r.folders, true, true)}
+	}
+}
+
+// talk is one step on a connection. It reports whether there was one to make.
+func (r *relay) talk(i, choice int) bool {
+	l, s := &r.links[i], &r.broker.sessions[i]
+	next := func(list *[]func()) {
+		first := (*list)[0]
+		*list = (*list)[1:]
+		first()
+	}
+	switch {
+	case choice == 0:
+		a := r.broker.send(s)
+		if a != nil {
+			l.input = append(l.input, func() {
+				l.take(a, func() *message { return &message{Subject: a.topic, Body: envelope(a.topic, a.payload)} })
+			})
+		}
+		return a != nil
+	case choice == 1 && len(l.input) > 0:
+		next(&l.input)
+	case choice == 2 && !l.busy:
+		acks := l.due()
+		n := l.news(l.handover, len(acks))
+		for _, page := range slices.Sorted(maps.Keys(n.pages)) {
+			l.output = append(l.output, func() { r.kept[i].pages[page] = encodePage(n.pages[page]) })
+		}
+		l.output = append(l.output, func() { r.kept[i].summary = n.summary })
+		for _, name := range acks {
+			l.output = append(l.output, func() { s.acknowledge(r.t, name.PacketID) })
+		}
+		l.busy, l.output = true, append(l.output, func() {
+			l.input = append(l.input, func() {
+				l.busy = false
+				l.acknowledged(len(acks))
+				r.sender.noteHandedOver(l.handover, n)
+			})
+		})
+		return len(acks)+len(n.pages) > 0
+	case choice == 3 && len(l.output) > 0 && r.step():
+		next(&l.output)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *relay) takeOver(left []*message) []*message {
+	inherited, left := takeInheritances([]*deliveries{r.links[0].deliveries, r.links[1].deliveries}, left)
+	latest := map[string]uint64{}
+	for _, body := range r.post.log {
+		latest[string(topicField.Find([]byte(body)))] = xxhash.Sum64String(body)
+	}
+	r.sender.dropUpTo(inherited, latest)
+	return left
+}
+
+func (r *relay) finish() {
+	var left []*message
+	for idle := 0; idle < 5; idle++ {
+		r.sender.sendAll()
+		for i := range r.links {
+			for r.talk(i, 0) || r.talk(i, 3) || r.talk(i, 1) {
+			}
+			if r.talk(i, 2) {
+				idle = 0
+			}
+		}
+		left = r.takeOver(left)
+	}
+}
+
+// All readings are equal, and the two sessions share a lane. The post allows gaps, as a new one does.
+func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T) {
+	atEachStep(t, func(base *trial) {
+		r, draw := &relay{trial: base, sent: map[string]int{}}, base.random.IntN
+		r.post.allowsGaps, r.neverSpills = true, true
+		r.broker = modelBroker{lowestFree: r.seed%3 == 1, window: []int{3, 100}[draw(2)]}
+		r.broker.sessions = [2]modelSession{{ids: map[string]int{"a/#": 2}, lastID: pageSize - 5}, {ids: map[string]int{"b/#": 4}, lastID: 1}}
+		r.kept[0].pages, r.kept[1].pages = map[uint16][]byte{}, map[uint16][]byte{}
+		for range 6 {
+			r.begin()
+			var left []*message
+			for i := 0; i < 250 && !r.dead; i++ {
+				switch choice := draw(100); {
+				case choice < 4:
+					r.sense()
+				case choice < 10:
+					left = r.takeOver(left)
+				case choice < 75:
+					r.talk(draw(2), draw(4))
+				default:
+					r.work()
+				}
+			}
+		}
+		r.killAt = 0
+		r.begin()
+		r.finish()
+		came, repeats := map[string]int{}, 0
+		for _, body := range r.post.log {
+			var update struct{ Topic string }
+			_ = json.Unmarshal([]byte(body), &update)
+			came[update.Topic]++
+		}
+		for topic, sent := range r.sent {
+			if repeats += came[topic] - sent; came[topic] < sent {
+				r.t.Fatalf("%d readings on %s came as %d", sent, topic, came[topic])
+			}
+		}
+		if repeats > r.leeway && !r.broker.lowestFree {
+			r.t.Fatalf("%d readings came twice, where MQTT explains %d", repeats, r.leeway)
+		}
+		for i, kept := range r.kept {
+			if pages := slices.Concat(slices.Collect(maps.Values(kept.pages))...); len(pages)+len(r.broker.sessions[i].queue) > 0 {
+				r.t.Fatalf("the broker is left with %d bytes of pages and %d readings", len(pages), len(r.broker.sessions[i].queue))
+			}
+		}
+	})
+}
+
+func TestAnAcknowledgedReadingsEntryCancelsNoneThatGetsItsID(t *testing.T) {
+	o := newShed(t).start()
+	d := newDeliveries("s", o.outbox, nil)
+	d.beginHandover(legacy{entries: map[uint16]entry{7: {hash: 1, accepted: true, confirming: true}, 8: {hash: 1}}}, 1, true, true)
+	for _, id := range []uint16{8, 7} {
+		d.take(&arrival{qos: 1, again: true, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+	}
+	if o.dropUpTo(d.takeInheritance(), nil); o.unaccepted() != 2 {
+		t.Errorf("%d of 2 readings are left to publish", o.unaccepted())
+	}
+}
+
+func TestNoOfferIsMadeAgainAheadOfOneThatAnotherSessionHas(t *testing.T) {
+	s := newShed(t)
+	s.post.allowsGaps = true
+	for _, counter := range []uint64{2, 1} {
+		o := s.start()
+		d := newDeliveries(fmt.Sprint(counter), o.outbox, nil)
+		d.beginHandover(legacy{entries: map[uint16]entry{7: {hash: 1, offer: offer{Publisher: "p", Counter: counter}}}}, 0, true, true)
+		d.take(&arrival{qos: 1, again: true, packetID: 7, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		o.dropUpTo(d.takeInheritance(), nil)
+		o.sendAll()
+	}
+	if len(s.post.log) != 2 {
+		t.Errorf("2 readings came as %q", s.post.log)
+	}
+}
+
+func FuzzDecodePage(f *testing.F) {
+	f.Add(encodePage(map[uint16]entry{1: {hash: 2, offer: offer{Publisher: "p", Counter: 3}}}))
+	f.Fuzz(func(t *testing.T, page []byte) {
+		first, second := map[uint16]entry{}, map[uint16]entry{}
+		decodePage(page, first)
+		if decodePage(encodePage(first), second); !maps.Equal(first, second) {
+			t.Errorf("%v came back as %v", first, second)
+		}
+	})
+}

@@ -1,0 +1,16 @@
+# An event that both sides of a split have heard comes again when it heals
+- State: no fix possible
+- Kind: wrong
+- Case: its test
+- Found by: review
+- Test: `TestEqualEventsOnTheTwoSidesOfASplitAreBothKept` in `test/bridges`, which passes and pins this
+
+**How it showed.** Each side's `cot-in` heard one event, and the stream had it twice once the split had healed.
+
+**Cause.** Each side publishes what it hears, and an accepted update is recovered.
+
+**Why no fix is possible.** Take two runs. In the first, one datagram reaches both bridges. In the second, the sender sends the same bytes twice, and each bridge hears one. Every node and bridge sees the same in both, since
+the two sides cannot talk and a datagram has no name. Each event is to become one update, so the first run needs one and the second two. A `uid` and a time do not help: senders repeat an event unchanged, and
+[dropping such a repeat](restarted-cot-in-drops-a-repeated-state.md) was itself a bug. Dropping the recovered copy would also give up an accepted update.
+
+**Cost.** None, since nothing changed. The second copy is marked as recovered, with its first place, so it replaces nothing newer.

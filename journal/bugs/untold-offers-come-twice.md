@@ -1,0 +1,19 @@
+# A takeover repeats readings of whose offers the broker could not be told
+- State: open
+- Kind: wrong
+- Case: its test
+- Found by: review
+- Test: `TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce` in `test/bridges`, which skips while this shows
+
+**How it showed.** A broker kept no retained messages. Five readings were on their way when the bridge was killed, and a bridge with another folder published them again.
+
+**Cause.** A successor knows an offer only [from the broker](../handing-offers-over.md). It has nothing to go by in these cases:
+
+- The broker forbids `$tidecast/#`, gives each user one session, or reuses packet ids early. Or the bridge before it was of an earlier release.
+- The broker was away, or takes no packets of 16 KiB, so the reading went with a mark. That is not found if it is on a branch, or behind another source's update on its topic.
+- A reading among those on their way has expired at the broker, which breaks their series.
+
+**Why it is open.** Marking every update at such a broker is not safe: with no salt, a session that starts again from id 1 would match old marks, and lose readings. A name that follows from the delivery alone would need
+counters in the order of arrival, and so no topic could pass another.
+
+**Cost.** None, since nothing changed.

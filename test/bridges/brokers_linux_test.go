@@ -1,0 +1,143 @@
+package bridges
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/testkit/longtest"
+)
+
+func (b *broker) restart() {
+	b.stop(syscall.SIGTERM)
+	b.process = b.again()
+	b.await(" running")
+}
+
+func TestOverlappingTopicsLoseNothingAtABrokerThatHasRestarted(t *testing.T) {
+	begin(t)
+	s, topics := startMQTTSite(t), []string{"gauges/weir", "gauges/alarm", "gauges/mill", "gauges", "boats/alarm", "boats/7"}
+	bridge := s.with("--topic gauges/# --topic gauges/weir --topic +/alarm --topic gauges/+ --topic gauges --topic +/+ --topic #")
+	bridge.stop(syscall.SIGTERM)
+	s.broker.restart()
+	for _, topic := range topics {
+		s.broker.send(topic, 1, 3)
+	}
+	bridge.again().await("subscribed")
+	for _, topic := range topics {
+		s.expectOnce(topic, 3)
+	}
+}
+
+func TestABrokerIsSentNoPacketOverItsLimit(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.broker = startBroker(t, "max_packet_size 2048")
+	bridge := s.with("--topic #")
+	for sensor := range 30 {
+		s.broker.sendLines(fmt.Sprintf("sensors/%0100d", sensor), "unkept\n", "-q", "0")
+	}
+	s.broker.send("gauges/4", 1, 100)
+	s.expectOnce("gauges/4", 100)
+	if bridge.stop(syscall.SIGTERM); strings.Contains(bridge.printed.String(), "the broker at") {
+		t.Errorf("the broker hung up: %s", &bridge.printed)
+	}
+}
+
+// enterNewNetwork moves the test's thread, and what that starts, to a network of its own. The thread must outlive the test,
+// since any process that it started for another would end with it.
+func enterNewNetwork(t *testing.T) {
+	runtime.LockOSThread()
+	home, err := os.Open("/proc/thread-self/ns/net")
+	if err == nil {
+		err = unix.Unshare(unix.CLONE_NEWNET)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := errors.Join(unix.Setns(int(home.Fd()), unix.CLONE_NEWNET), home.Close()); err != nil {
+			t.Fatal(err)
+		}
+		runtime.UnlockOSThread()
+	})
+}
+
+func TestEachMachinesLocalBrokerIsRead(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.with("--topic gauges/#")
+	enterNewNetwork(t)
+	run(t, "ip", "link", "set", "lo", "up")
+	s.broker = startBrokerAt(t, s.broker.address)
+	tunnel, _ := withoutAcknowledgements(t, s.post) // which calls from another thread, and so from the first network
+	s.with("--topic gauges/# --node " + tunnel + " --state " + t.TempDir())
+	s.expectOnce("gauges/south", 0)
+}
+
+func TestATopicKeepsItsOrderThroughAnOutageOfThePostAndTheBroker(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	bridge := s.with("--topic #")
+	s.expectOnce("boat", 0)
+	back := s.without(0)
+	s.broker.send("boat", 2, 2)
+	s.broker.send("boat", 3, 3, "-q", "0")
+	bridge.await("is sent at QoS 0")
+	time.Sleep(apiwire.LeaseTime + time.Second) // after which its turn must end
+	s.broker.restart()
+	back()
+	s.awaitCount(`"boat"`, 3)
+	s.repeats("boat", 3)
+}
+
+func TestABridgeComesBackToItsBrokerWhileItsPostIsCutOff(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	bridge := s.with("--topic #")
+	s.without(1)
+	s.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
+	time.Sleep(2 * time.Second) // for the bridge to hear of it
+	s.broker.restart()
+	bridge.await("resumed session")
+}
+
+func TestAPowerCutAtTheBrokerAfterAChangeOfTopicsDoublesNoLaterReading(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.broker = startBroker(t, "autosave_interval 3600")
+	s.with("--topic gauges/#").stop(syscall.SIGTERM)
+	s.broker.restart()
+	bridge := s.with("--topic gauges/# --topic rain/#")
+	eventually(t, "the former session to be let go", func() bool { // two lookups, the first word of the cession, and the last
+		return strings.Count(s.broker.printed.String(), "-notes disconnected") >= 4
+	})
+	s.broker.stop(syscall.SIGKILL)
+	s.broker.process = s.broker.again()
+	bridge.await("(?s)retrying.*subscribed")
+	s.broker.send("gauges/4", 1, 10)
+	s.repeats("gauges/4", 10)
+	bridge.stop(syscall.SIGTERM)
+	bridge.again().await("subscribed")
+	s.expectOnce("gauges/4", 10)
+}
+
+func TestCoTInStartsWithoutOneOfItsAddresses(t *testing.T) {
+	begin(t)
+	r := startRow(t)
+	r.bridge("cot-in", "--listen", "192.0.2.1:8087", "--listen", newAddress()).await("(?s)taking events.*taking events")
+}

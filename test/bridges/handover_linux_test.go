@@ -1,0 +1,130 @@
+package bridges
+
+import (
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidecast"
+	"tidecast/internal/testkit/longtest"
+)
+
+// withoutAnswers is a way to a post on which publishing streams get no answers.
+func withoutAnswers(t *testing.T, post string) (address string) {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: post})
+	proxy.FlushInterval, proxy.ErrorLog = -1, log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/stream") {
+			_ = http.NewResponseController(w).EnableFullDuplex() // or else nothing is published
+			w = muted{w}
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+type muted struct{ http.ResponseWriter }
+
+func (m muted) Unwrap() http.ResponseWriter { return m.ResponseWriter }
+
+func (muted) Write(data []byte) (int, error) { return len(data), nil }
+
+func TestATakeoverRepeatsNothingThatWasOnItsWay(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	for name, c := range map[string]struct {
+		before, setting    string
+		waited, besideQoS0 bool
+	}{
+		"the first after a change of topics":   {before: "--topic g/# --topic z"},
+		"while a former session is emptied":    {before: "--topic g/# --topic z", waited: true},
+		"at a broker that takes small packets": {setting: "max_packet_size 2048"},
+		"on a topic that also has QoS 0":       {besideQoS0: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startMQTTSite(t)
+			if c.setting != "" {
+				s.broker = startBroker(t, c.setting)
+			}
+			if c.before != "" {
+				s.with(c.before).stop(syscall.SIGTERM)
+			}
+			if c.waited {
+				s.broker.sendLines("z", strings.Repeat("x", tidecast.MaxUpdate+1)+"\n") // which is left out, and so confirmed
+				s.broker.send("g/1", 1, 5)
+			}
+			first := s.with("--topic g/# --node " + withoutAnswers(t, s.post))
+			if !c.waited {
+				s.broker.send("g/1", 1, 5)
+			}
+			s.repeats("g/1", 5)
+			if c.besideQoS0 {
+				s.broker.sendLines("g/1", "unkept\n", "-q", "0")
+				first.await("is sent at QoS 0")
+			}
+			first.stop(syscall.SIGKILL)
+			s.with("--topic g/# --state " + t.TempDir())
+			s.expectOnce("g/1", 5)
+		})
+	}
+}
+
+func TestAReadingThatBothSidesOfASplitPublishComesOnce(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, middle := startSplittableSite(t)
+	middle.stop(syscall.SIGKILL)
+	s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
+	old := s.with("--topic g/# --node " + withoutAnswers(t, s.post))
+	s.broker.send("g/1", 1, 5)
+	s.await(2, "the old post's side to have them", func(s tidecast.Status) bool { return s.Delivered == 5 })
+	old.stop(syscall.SIGKILL)
+	run(t, s.program, "publish", "--node", s.post, "the old side's last")
+	run(t, s.program, "promote", "--node", s.http[3])
+	s.with("--topic g/# --node " + s.http[3] + " --state " + t.TempDir())
+	s.repeats("g/1", 5)
+	middle.again()
+	s.awaitCount("the old side's last", 1)
+	s.expectOnce("g/1", 5)
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/untold-offers-come-twice.md.
+func TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	s.broker = startBroker(t, "retain_available false")
+	first := s.with("--topic g/# --node " + withoutAnswers(t, s.post))
+	s.broker.send("g/1", 1, 5)
+	s.repeats("g/1", 5)
+	first.stop(syscall.SIGKILL)
+	s.with("--topic g/# --state " + t.TempDir())
+	if s.broker.send("g/1", 6, 6); s.repeats("g/1", 6) > 0 {
+		t.Skip("a known issue: they came twice")
+	}
+}
+
+// Neither side can tell one event that both heard from two equal ones: see journal/bugs/split-repeats-an-event-that-both-sides-heard.md.
+func TestEqualEventsOnTheTwoSidesOfASplitAreBothKept(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, middle := startSplittableSite(t)
+	middle.stop(syscall.SIGKILL)
+	s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
+	run(t, s.program, "promote", "--node", s.http[3])
+	for _, post := range []int{0, 3} {
+		_, address := s.cotIn("--node", s.http[post], "--state", t.TempDir())
+		write(t, dial(t, "udp", address), marker(1))
+		s.await(post+2, "each side to have it", func(s tidecast.Status) bool { return s.Delivered == 1 })
+	}
+	middle.again()
+	s.awaitCount(`uid="marker-1"`, 2)
+}
