@@ -179,11 +179,11 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		}
 		for _, member := range log.Unanswered {
 			if !n.core.Watch().HeardSince(member.ID, n.core.Ledger().Election().OpenedAt()) {
-				status.Unanswered = append(status.Unanswered, member.Name)
+				status.Unanswered = append(status.Unanswered, cmp.Or(member.Name, bareName(member.ID)))
 			}
 		}
 		for _, member := range log.Awaited {
-			status.Awaited = append(status.Awaited, member.Name)
+			status.Awaited = append(status.Awaited, cmp.Or(member.Name, bareName(member.ID)))
 		}
 		// The pulse leaves out the tablets that are catching up, since the post does not wait for them.
 		if id, lag := n.core.Watch().Slowest(now, len(n.roster)); lag > stream.WorstLag {

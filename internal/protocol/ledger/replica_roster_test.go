@@ -23,6 +23,9 @@ func TestAPostWithAnOldRosterDoesNotTakeItsAnswersForEverybodys(t *testing.T) {
 	if m.status(0).State != StateNeedsPromote || post.ledger.keys.Unlisted() != 2 {
 		t.Fatalf("it does not wait for the late tablets\n%s", m)
 	}
+	if unanswered := m.status(0).Unanswered; len(unanswered) != 2 || unanswered[0].ID != 3 || unanswered[1].ID != 4 {
+		t.Errorf("it lists %v as not having answered", unanswered)
+	}
 	post.ledger.SetRoster(m.now, roster)
 	m.partition()
 	p.publish(5)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/site"
@@ -92,7 +93,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	if p := l.post; p != nil {
 		s.Role, s.State, s.Reason = RolePost, StateAccepting, p.obstacle(now)
 		s.Accepted, s.Witnesses, s.Waiting = p.tally.Confirmed.Updates, p.tally.Witnesses(now), l.desk.Len()
-		s.Unanswered = l.keys.Members(p.PassedOver...)
+		s.Unanswered = l.members(p.PassedOver)
 		if s.Reason != "" {
 			s.State = StateRefusing
 		}
@@ -105,13 +106,25 @@ func (l *Ledger) Status(now time.Duration) Status {
 		if s.Role, s.State = RolePost, StateRecovering; wait.NeedsPromote {
 			s.State = StateNeedsPromote
 		}
-		s.Unanswered, s.Awaited = l.keys.Members(wait.Silent...), l.keys.Members(wait.Awaited...)
+		s.Unanswered, s.Awaited = l.members(wait.Silent), l.members(wait.Awaited)
 	case l.election.Fenced():
 		s.State = StateFenced
 	case l.term == nil:
 		s.State = StateJoining
 	}
 	return s
+}
+
+// members has only the number of one that is newer than this node's roster.
+func (l *Ledger) members(ids []site.ID) (members []site.Member) {
+	for _, id := range ids {
+		if listed := l.keys.Members(id); len(listed) > 0 {
+			members = append(members, listed...)
+		} else if slices.Contains(l.keys.Roster, id) {
+			members = append(members, site.Member{ID: id})
+		}
+	}
+	return members
 }
 
 // notLeading is the answer to an offer at a node that is not in a term of its own. One that has been
