@@ -44,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 411
+## Fixed: 412
 
 | Kind | Bug |
 | --- | --- |
@@ -262,6 +262,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`promote` named the wrong last update](promote-names-the-wrong-last-update.md) |
 | wrong | [A repeated `promote`, or one at a post that was cut off, gave the wrong order of places](promote-run-twice-outranks-a-later-promotion.md) |
 | wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
+| wrong | [`promote` said that every tablet had answered, when two had not](promote-says-every-tablet-has-answered.md) |
 | wrong | [`read` failed for good over a thief's withheld updates](read-asks-to-import-a-thiefs-updates.md) |
 | wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |
 | wrong | [`read` and `export` exited 0 on a record that lacked its end](read-is-silent-about-a-missing-end.md) |
