@@ -32,3 +32,16 @@ On the rings with single losses the way itself takes under 3 s, so nothing shows
 
 **What was tried.** With two other changes, slowing by up to 32% from a delay of 4 s took the ring at 80% to 4.9 s, and the rings that are flat out to 0.82 and 0.78. It was not kept.
 With the plan fixed at the true cut, eight sites that fade got 0.68 to 0.85 flat out, and five of them were over 5 s late. So a better governor alone will not cure them.
+
+Nor does any amount of slowing keep both promises on the rings with single losses. Flat out, the post slows by its full 12% all the time, so it admits 86% of the cut. Each cell is the range of three seeds. All rows but the first also
+keep a search within the links' own rates once a queue stands.
+
+| the most slowing, before and after 50 s | ring of 26, flat out | ring of 30, flat out | ring of 30 at 80% |
+| --- | --- | --- | --- |
+| 12% and 12%, as it is | 0.83 to 0.85, 4.4 to 4.7 s | 0.82 to 0.83, 5.0 to 5.1 s | 5.0 to 5.2 s |
+| 12% and 12% | 0.83 to 0.84, 4.6 to 4.7 s | 0.82 to 0.83, 5.1 to 5.4 s | 4.9 to 5.3 s |
+| 12% and 8% | 0.85 to 0.88, 4.9 to 5.0 s | 0.84 to 0.87, 5.5 to 5.7 s | 5.0 to 5.7 s |
+| 25% and 8% | 0.85 to 0.86, 4.8 to 5.2 s | 0.80 to 0.83, 5.4 to 5.9 s | 5.4 to 6.1 s |
+| 25% and 12% | 0.81 to 0.85, 4.5 to 4.7 s | 0.76 to 0.81, 5.0 to 5.1 s | 5.0 to 5.2 s |
+
+Each point of share costs about 0.1 s, and none of these was kept. What is left to try is to shorten the time from a block's arrival at the post's neighbours to its mark reaching the far side.

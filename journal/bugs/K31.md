@@ -11,4 +11,7 @@ A window that opens at the leap starts with nothing on its way. So a tablet that
 the post admits the whole cut from its first second, the delay settles at just under 4 s, and the share is 81%. The way itself takes about 2 s, so that does not show that the promise cannot be kept.
 
 Two more causes show in the traces. A post that has never been loaded keeps a small window until its first answers come, and loses about a second. And on a lossy lake the search ended at 170, for a cut of 227, while links were still learning what to
-pass on. The plan then climbed by under 1% in 12 s. I tried no mend.
+pass on. The plan then climbed by under 1% in 12 s.
+
+**Tried.** On the ring, the search plans for 84 where the links carry 78, and leaves 0.6 s queued. Keeping it within the links' rates took three seeds from 0.81 to 0.83 and 3.9 to 4.1 s, to 0.82 to 0.83 and 3.7 to 3.9 s. That is too little, and
+was not kept. The rest is not the governor's. By my estimate, a packet takes 1.3 s to go round to the post's other neighbour, up to 0.8 s waiting for its block, 0.2 s for a sync and a receipt, and 0.6 s for its mark to reach the far side. That is 2.9 s with no queue at all.
