@@ -34,7 +34,7 @@ var bugs = []struct {
 	},
 	{
 		"a rescue that lacks what came before the fork", "ledger/rescue/fetch.go",
-		"return rs.shelf.node.Log.Read(n, nil)", "return nil", "eventual", 3,
+		"return s.node.Log.Read(n, nil)", "return nil", "eventual", 3,
 	},
 	{
 		"a key that the index lacks taken for new", "ledger/repeat/search.go",
