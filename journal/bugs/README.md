@@ -3,12 +3,13 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 20
+## Open: 21
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
+| security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
 | wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |

@@ -23,5 +23,8 @@ it stays withheld, keeps the warning up, and fails an export. An update whose on
 | **Copy 4,096 packets to memory unasked, and the rest when asked** | Kept. |
 
 **What it broke.** A copy that overlapped a rescue took the rescuer's blocks, so a spare's ruling published nothing. Both now get each block. Updates now come back at once, so a `--dismiss` that follows is too late, and fails saying so.
+A holder's torn end, which no signature covers, would have been a gap for good, so holders no longer report one.
+
+[A post that did not make the ruling](thief-signs-again-what-a-spare-admitted.md) can still be served other packets.
 
 **Cost.** `republish` takes as long as the copy, and 15 s more if some of it cannot be got. Those updates need another `republish` once their holders are back. The node needs room for the copy. While a reported packet is out of reach and not dismissed, the post and each spare search for it every 10 s.

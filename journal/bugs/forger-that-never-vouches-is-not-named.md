@@ -9,4 +9,7 @@ One forges only what it does not vouch for. The other sends mixtures of packets 
 
 **Cause.** Nodes pass mixtures on before they can check them, so an honest neighbour hands over just the same false symbols as a forger does.
 
+**What would not do.** Each node could keep the symbols that it was sent, check them once it has the true block, and say who sent it a false one. The trail then ends at the forger. But the forger need only say that it has restarted and lost them,
+as an honest node next to it may have. Even with a signature on every frame, those two runs look the same from further on. So a node must be able to check a symbol before it passes it on.
+
 **Left to try.** A signature or a hash that survives mixing would let each node check a symbol as it comes. That costs a check for every symbol, and a new format.

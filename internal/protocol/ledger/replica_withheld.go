@@ -147,14 +147,14 @@ func (l *replica) tellCarried(now time.Duration) {
 	}
 }
 
-// shelved is how far the node's own shelf has a term's own packets.
+// shelved is how far the node's own shelf has a term's own packets. It leaves out an end with no signature, as after a torn write, since nobody could copy that.
 func (l *replica) shelved(term *lineage.Term) message.Sighting {
 	own := message.Sighting{Term: term.Term}
 	for _, run := range l.shelf.Held() {
 		end := l.reachIn(term, run.Branch, run.To)
 		for n := end; n > max(run.From, term.First); n-- {
-			if p, err := packet.Parse(l.shelf.Read(run.Branch, n-1)); err == nil {
-				own.Packets, own.Updates = max(own.Packets, end), max(own.Updates, p.Through())
+			if p, err := packet.Parse(l.shelf.Read(run.Branch, n-1)); err == nil && (p.Signed || end < run.To) {
+				own.Packets, own.Updates = max(own.Packets, n), max(own.Updates, p.Through())
 				break
 			}
 		}

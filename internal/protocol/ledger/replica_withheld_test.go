@@ -273,3 +273,53 @@ func TestARulingEndsNoWarningOfUpdatesWhoseHoldersAreOff(t *testing.T) {
 	m.expectWithheld(0)
 	m.expectOwed(0, 0, 1)
 }
+
+func TestATornEndThatNobodyCanCheckKeepsNoWarningUp(t *testing.T) {
+	m := running(t, twoCliques)
+	m.makeSpare(7)
+	m.partition(4, 5, 6, 7)
+	m.revokeAt(0, 7)
+	crew := m.leadApart(7, 'c', 10)
+	m.crash(5, 6, 7)
+	unsigned := packet.NewPacker(m.capacity, m.status(4).Term)
+	unsigned.Start(10, 10)
+	unsigned.Add(packet.Record{Counter: 1, Body: []byte("never accepted")}, 0, false)
+	m.nodes[4].ledger.log.Put(m.now, 10, unsigned.Append(nil))
+	m.partition()
+	m.run(10 * time.Second)
+	must(t, m.rule(0, 7, true))
+	m.settleWithout(crew)
+	m.expectWithheld(0)
+	m.expectOwed(0, 0)
+}
+
+// A thief with a changed program signs other packets for the places that a spare has admitted, and an accomplice serves them.
+// This is expected to fail, and skips while it does: see journal/bugs/thief-signs-again-what-a-spare-admitted.md.
+func TestAPostPublishesJustThePacketsThatASpareHasAdmitted(t *testing.T) {
+	lead := func(name byte) *mesh {
+		m := running(t, twoCliques)
+		m.makeSpare(2)
+		m.makeSpare(7)
+		m.partition(4, 5, 6, 7)
+		m.revokeAt(0, 7)
+		m.leadApart(7, name, 10)
+		return m
+	}
+	m, again := lead('c'), lead('x').nodes[7].ledger
+	m.crash(5, 6, 7)
+	m.partition(0)
+	m.run(10 * time.Second)
+	must(t, m.rule(2, 7, true))
+	m.run(time.Second)
+	m.crash(2, 4)
+	forged, err := m.nodes[1].ledger.shelf.Branch(m.now, again.term.Term)
+	must(t, err)
+	for n := range again.log.End() {
+		forged.Put(m.now, n, again.log.Read(n, nil))
+	}
+	m.nodes[1].ledger.shelf.Claims.Review()
+	m.partition()
+	if m.run(time.Minute); m.status(0).Delivered > 0 {
+		t.Skip("a known fault: a ruling names places, and not what is in them")
+	}
+}
