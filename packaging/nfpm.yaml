@@ -26,7 +26,7 @@ contents:
   - src: packaging/tidecast.default
     dst: /etc/default/tidecast
     type: config|noreplace
-    file_info: {mode: 0644}
+    file_info: {mode: 0600}
   - src: packaging/tidecast-map.default
     dst: /etc/default/tidecast-map
     type: config|noreplace

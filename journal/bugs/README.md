@@ -46,7 +46,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 412
+## Fixed: 414
 
 | Kind | Bug |
 | --- | --- |
@@ -136,6 +136,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [`--dismiss` after `republish` reported success and did nothing](dismiss-after-republish-says-out-but-publishes.md) |
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
+| security | [Anybody on the machine could read the node's settings](nodes-token-file-is-readable-by-all.md) |
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
 | security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
@@ -341,6 +342,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
+| hang | [A card that was mounted late would keep the node from starting](late-card-keeps-the-service-off.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
 | hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
 | hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
