@@ -24,6 +24,8 @@ type follower struct {
 	path string
 	warn func(string)
 	sync func(*os.File) error // see durableInput
+	// risesFrom is the count from which higher ones are newer. It is zero if none are.
+	risesFrom int
 
 	present *logFile // nil before the first
 	passed  []*logFile
@@ -61,7 +63,7 @@ func (f *follower) readOn(into []byte) (int, error) {
 	}
 	n, err := f.present.readOn(into)
 	if n > 0 {
-		f.midLine = into[n-1] != '\n'
+		f.midLine = into[n-1] != '\n' && into[n-1] != '\r'
 	}
 	f.present.advance(into[:n])
 	return n, err
@@ -97,7 +99,7 @@ func (f *follower) reviewPassed() error {
 		if err != nil {
 			return err
 		}
-		if f.due = added[:bytes.LastIndexByte(added[:n], '\n')+1]; len(f.due) > 0 {
+		if f.due = added[:bytes.LastIndexAny(added[:n], "\r\n")+1]; len(f.due) > 0 {
 			old.advance(f.due)
 			f.warnOnce("lines were added to an old file of " + f.path + ", and are published after newer ones" + rerunIsRefused)
 			return nil
@@ -121,7 +123,7 @@ func (f *follower) settledFiles() ([]fs.FileInfo, error) {
 	if again, _ := logPath(f.path).list(); err != nil || !slices.EqualFunc(files, again, os.SameFile) {
 		return nil, err
 	}
-	return files, nil
+	return logPath(f.path).risingFrom(f.risesFrom, files), nil
 }
 
 // next opens the file that follows the present one, once that has been read. It is nil if there is none yet.
@@ -163,7 +165,7 @@ func (f *follower) unreadAfter(present fs.FileInfo, files []fs.FileInfo) ([]fs.F
 	}
 	unread := slices.DeleteFunc(slices.Clone(files[at:]), f.hasRead)
 	if len(unread) < len(files[at:]) {
-		f.warnOnce("the names of the old files of " + f.path + " do not sort in the order in which they were written" + rerunIsRefused)
+		f.warnOnce("the names of the old files of " + f.path + " do not sort in the order in which they were written; unless they are counts that rise, a second run will be refused")
 	}
 	// After a clock is set back, the log itself has an old time, and may be a link to an old date.
 	if live, err := os.Stat(f.path); err == nil && indexOfFile(files[:at], live) >= 0 && !f.hasRead(live) {

@@ -26,6 +26,8 @@ var (
 	digitRun    = regexp.MustCompile(`\d+`)
 )
 
+const longestCount = len(".9999")
+
 // logPath names a log, and so the older files beside it.
 type logPath string
 
@@ -82,6 +84,44 @@ func (p logPath) list() (files []fs.FileInfo, _ error) {
 	return files, err
 }
 
+// count is the number that a file's name has gained, or -1 if it has a date or nothing.
+func (p logPath) count(file fs.FileInfo) int {
+	ending, _ := p.ending(file.Name())
+	if ending == "" || len(ending) > longestCount {
+		return -1
+	} else if count, err := strconv.Atoi(ending[1:]); err == nil {
+		return count
+	}
+	return -1
+}
+
+// risingFrom gives a list as it was read by a run that began when the counts were all lower, and saw the others come one by one.
+func (p logPath) risingFrom(count int, files []fs.FileInfo) []fs.FileInfo {
+	var before, rising, after []fs.FileInfo
+	for _, file := range files {
+		if count > 0 && p.count(file) >= count {
+			rising = append(rising, file)
+		} else if ending, _ := p.ending(file.Name()); ending == "" {
+			after = append(after, file)
+		} else {
+			before = append(before, file)
+		}
+	}
+	slices.Reverse(rising)
+	return slices.Concat(before, rising, after)
+}
+
+// otherOrders lists the counts from which an earlier run may have seen them rise.
+func (p logPath) otherOrders() (counts []int) {
+	files, _ := p.list() // the follower tells of a failure
+	for _, file := range files {
+		if count := p.count(file); count >= 0 {
+			counts = append(counts, count)
+		}
+	}
+	return counts[:max(len(counts)-1, 0)]
+}
+
 func indexOfFile(files []fs.FileInfo, wanted fs.FileInfo) int {
 	return slices.IndexFunc(files, func(file fs.FileInfo) bool { return os.SameFile(file, wanted) })
 }
@@ -101,7 +141,6 @@ func sortEndings(endings []string) {
 	for _, ending := range endings {
 		keys[ending] = digitRun.ReplaceAllStringFunc(yearLast.ReplaceAllString(ending, yearFirst), func(digits string) string { return fmt.Sprintf("%020s", digits) })
 	}
-	const longestCount = len(".9999")
 	slices.SortFunc(endings, func(a, b string) int {
 		if len(a) > longestCount && len(b) > longestCount {
 			return cmp.Or(cmp.Compare(keys[a], keys[b]), cmp.Compare(a, b))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidecast/internal/testkit/meshtest"
 )
 
 // followedLog is a log with a follower that stops where it would wait.
@@ -357,17 +360,33 @@ func TestFollowingGoesOnInALogThatIsSavedWithABackup(t *testing.T) {
 	}
 }
 
-// This is the open bug in journal/bugs/follow-with-rising-counts-cannot-run-again.md.
 func TestFollowingAgainFindsRisingCountsInTheOrderOfTheFirstRun(t *testing.T) {
 	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	// The second began with two old files, which it read from the highest down.
+	for n, endings := range [][]string{{".1", ".2", ".3", ".4"}, {".2", ".1", ".3", ".4"}} {
+		log, key, first := newFollowedLog(t), fmt.Sprint("key", n), ""
+		for i, ending := range endings {
+			lines := "aGVhZA==\n" + base64.StdEncoding.EncodeToString([]byte{byte(i)}) + "\n"
+			log.add(ending, lines)
+			first += lines
+		}
+		log.add("", "bmV3\n!\n") // whose bad line ends the run
+		numbers := use(t, post, newPublishCommand(), first, "", "--base64", "--key", key)
+		want := fmt.Sprint(numbers, 9*(n+1), "\nerror: line 10")
+		if got := use(t, post, newPublishCommand(), "", want, "--base64", "--key", key, "--follow", log.path); !strings.HasPrefix(got, want) {
+			t.Errorf("it printed %q", got)
+		}
+	}
+}
+
+func TestFollowingGivesWhatIsAddedToAnOldFileWhoseLinesEndWithCR(t *testing.T) {
+	t.Parallel()
 	log := newFollowedLog(t)
-	for hour, ending := range []string{".1", ".2", ""} {
-		log.add(ending, fmt.Sprintln(hour))
-		log.written(ending, int64(hour))
-	}
-	files, err := logPath(log.path).list()
-	if log.must(err); strings.HasSuffix(files[0].Name(), ".2") {
-		t.Skip("known issue: a second run reads the newer file first, and is refused")
-	}
-	log.gives("0\n1\n2\n")
+	log.add("", "a\r")
+	log.rotate(".1")
+	log.add("", "b\r")
+	log.gives("a\rb\r")
+	log.add(".1", "late\r")
+	log.gives("late\r")
 }

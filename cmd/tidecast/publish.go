@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,12 +26,13 @@ import (
 )
 
 type publishOptions struct {
-	files    []string
-	follow   string
-	base64   bool
-	urgent   bool
-	key      string
-	patience time.Duration
+	files     []string
+	follow    string
+	base64    bool
+	urgent    bool
+	key       string
+	patience  time.Duration
+	risesFrom int // see follower
 }
 
 func newPublishCommand() *cobra.Command {
@@ -60,7 +62,7 @@ offered again in order, and is never published twice.`,
 			return errors.New("--patience must be 0 or more")
 		}
 		p := publishing{publishOptions: options, name: cmp.Or(options.key, rand.Text())}
-		return p.explain(interruptibly(cmd, func() error { return p.run(cmd, node, args) }))
+		return p.explain(interruptibly(cmd, func() error { return p.runInSomeOrder(cmd, node, args) }))
 	})
 }
 
@@ -71,10 +73,34 @@ type publishing struct {
 	series   string // the name in use, once that is not the key
 	accepted atomic.Uint64
 	doubt    atomic.Bool // whether any attempt has ended as Unknown
+	// printed counts the numbers that have been, in any order of a log's files. hasAdded says that one was no repeat.
+	printed  uint64
+	hasAdded bool
+}
+
+// runInSomeOrder looks for the order in which an earlier run with this key read a log's files. Their names do not show it if the counts rise with time.
+func (p *publishing) runInSomeOrder(cmd *cobra.Command, node *client.Client, args []string) error {
+	isWrongOrder := func(err error) bool {
+		return err != nil && p.follow != "" && !p.hasAdded && strings.Contains(err.Error(), "already used for a different update")
+	}
+	refusal := p.run(cmd, node, args)
+	if !isWrongOrder(refusal) {
+		return refusal
+	}
+	for _, p.risesFrom = range logPath(p.follow).otherOrders() {
+		p.series = ""
+		p.accepted.Store(0)
+		if err := p.run(cmd, node, args); !isWrongOrder(err) {
+			return err
+		}
+	}
+	return refusal
 }
 
 func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string) error {
-	updates, err := p.updates(cmd, args)
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	updates, err := p.updates(ctx, cmd, args)
 	if err != nil {
 		return err
 	}
@@ -83,8 +109,6 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 			return err
 		}
 	}
-	ctx, stop := context.WithCancel(cmd.Context())
-	defer stop()
 	bodies, inputErr := apiwire.Feed(ctx, updates)
 
 	out := newOutput(cmd.OutOrStdout())
@@ -92,13 +116,20 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 	var trouble string
 	var passed uint64    // updates that the post could not compare
 	var unconfirmed bool // no repeat has since shown that this is the same input
+	var answered uint64
+	printNumber := func(seq uint64) {
+		if answered++; answered > p.printed {
+			p.printed = answered
+			out.add(append(strconv.AppendUint(make([]byte, 0, 24), seq, 10), '\n'))
+		}
+	}
 	err = node.Publish(ctx, tidecast.Stream{
 		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent, New: p.key == ""}, Bodies: bodies, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)
-				unconfirmed = unconfirmed && !a.Repeat
-				out.add(append(strconv.AppendUint(make([]byte, 0, 24), a.Cursor.Seq, 10), '\n'))
+				unconfirmed, p.hasAdded = unconfirmed && !a.Repeat, p.hasAdded || !a.Repeat
+				printNumber(a.Cursor.Seq)
 				return
 			}
 			if a.Verdict == tidecast.Unknown {
@@ -111,7 +142,7 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 		},
 		PassOver: func(uint64) {
 			passed, unconfirmed = passed+1, true
-			out.add([]byte("0\n"))
+			printNumber(0)
 		},
 		Rename: func(counter uint64, line []byte, last uint64) string {
 			return p.afterCutLine(cmd, node, counter, line, last)
@@ -178,7 +209,7 @@ func (p *publishing) explain(err error) error {
 }
 
 // updates reads files up front, so that one bad file stops all of them.
-func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[]byte, error], error) {
+func (o *publishOptions) updates(ctx context.Context, cmd *cobra.Command, args []string) (iter.Seq2[[]byte, error], error) {
 	switch {
 	case len(args) > 0 && len(o.files) > 0:
 		return nil, errors.New("give updates as arguments or with --file, not both")
@@ -191,7 +222,7 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 	case len(args)+len(o.files) > 0 && o.follow != "":
 		return nil, errors.New("give --follow alone, with no other updates")
 	case len(args)+len(o.files) == 0:
-		return o.lines(cmd), nil
+		return o.lines(ctx, cmd), nil
 	}
 	var bodies [][]byte
 	for _, arg := range args {
@@ -213,7 +244,7 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 	}, nil
 }
 
-func (o *publishOptions) lines(cmd *cobra.Command) iter.Seq2[[]byte, error] {
+func (o *publishOptions) lines(ctx context.Context, cmd *cobra.Command) iter.Seq2[[]byte, error] {
 	format := apiwire.Lines
 	if o.base64 {
 		format = apiwire.Base64
@@ -224,8 +255,8 @@ func (o *publishOptions) lines(cmd *cobra.Command) iter.Seq2[[]byte, error] {
 	if _, err := os.Stat(o.follow); err != nil {
 		notice(cmd, "%v; waiting for it", err)
 	}
+	log := &follower{ctx: ctx, path: o.follow, risesFrom: o.risesFrom, warn: func(text string) { notice(cmd, "%s", text) }}
 	return func(yield func([]byte, error) bool) {
-		log := &follower{ctx: cmd.Context(), path: o.follow, warn: func(text string) { notice(cmd, "%s", text) }}
 		defer log.close()
 		apiwire.ReadBodies(log, format)(yield)
 	}

@@ -3,14 +3,13 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 21
+## Open: 19
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
-| wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
@@ -19,7 +18,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
-| promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A slow shared channel that also loses frames gives 65 to 80% of its share](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
@@ -46,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 414
+## Fixed: 421
 
 | Kind | Bug |
 | --- | --- |
@@ -74,6 +72,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
 | loss | [`publish --follow` passed over a file whose name it did not know](follow-misses-files-with-the-date-inside.md) |
+| loss | [`publish --follow` missed an old file's late lines if lines ended with CR](follow-misses-late-lines-that-end-with-cr.md) |
 | loss | [`publish --follow` missed lines that were added to an old file after the new one had some](follow-misses-lines-added-to-an-old-file.md) |
 | loss | [A full disk kept `cot-in` from starting, even after it had room again](full-disk-stops-cot-in.md) |
 | loss | [Full tablets deleted true updates that a thief's post had recovered](full-tablets-lose-what-a-thief-recovered.md) |
@@ -87,6 +86,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Other topics and another folder at once left the old session's readings behind](new-folder-leaves-readings-behind.md) |
 | loss | [Adding a topic left the waiting readings in a session that nobody opened again](new-topic-leaves-readings-behind.md) |
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
+| loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
@@ -211,6 +211,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`publish --follow` published old files again from the tenth of a day on](follow-repeats-files-from-the-tenth.md) |
 | wrong | [`publish --follow` published a linked log over and over](follow-through-a-link-repeats-for-ever.md) |
 | wrong | [`promote --forget-keys` did nothing while a hole was filling, and said that it had](forget-keys-does-nothing-while-history-comes.md) |
+| wrong | [A late event brings back a marker whose removal `cot-out` forgot for room](forgotten-removal-comes-back.md) |
 | wrong | [A post that hung for 45 s passed on real processes](frozen-post-passes-in-cluster.md) |
 | wrong | [A post with a full disk was blamed for its rate](full-disk-is-blamed-on-the-mesh.md) |
 | wrong | [An update that was never sent was said to have no answer](full-window-is-blamed-on-admission.md) |
@@ -307,6 +308,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
+| wrong | [Making a topic urgent swapped its orders](topic-made-urgent-swaps-orders.md) |
 | wrong | [A torn batch was counted as a stranded branch for good](torn-batch-is-stranded-for-good.md) |
 | wrong | [A replaced post's refusal renamed offers that the new post had taken](turn-back-to-old-post-doubles-events.md) |
 | wrong | [A datagram that came over two interfaces was published twice](two-interfaces-double-multicast.md) |
@@ -365,6 +367,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
+| hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
@@ -403,6 +406,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
 | promise | [A request that was sent once was called a repeat](first-request-called-a-repeat.md) |
 | promise | [One flipped bit kept the rest of a block off a stick](flipped-bit-costs-a-block-on-a-stick.md) |
+| promise | [`publish --follow` cannot be run again on a log whose counts rise with time](follow-with-rising-counts-cannot-run-again.md) |
 | promise | [A frozen ATAK stayed connected, and then read minutes of old positions](frozen-atak-is-not-dropped.md) |
 | promise | [A post with no link to spare was said to be out of reach](full-post-is-called-out-of-reach.md) |
 | promise | [A half-full map refused its first feature with no id](half-full-map-refuses-feature-without-id.md) |
@@ -461,6 +465,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A MultiPoint at 0, 0 replaced a unit's last known place](unit-with-no-fix-moves-to-0-0.md) |
 | promise | [One failing lookup was logged as many troubles](unknown-peer-name-uses-up-the-log.md) |
 | promise | [`publish --urgent` gave up at a busy post](urgent-command-refused-when-busy.md) |
+| promise | [An event in UTF-16 was left out](utf16-event-is-left-out.md) |
 | promise | [The tail of a UTF-16 log was published with its zeros](utf16-is-published-mangled.md) |
 | promise | [A reader that waited at the end of a cut-off tablet's log was not shown](waiting-for-is-absent-on-a-cut-off-tablet.md) |
 | promise | [The warning at the post counted "0 updates" of 10](withheld-warning-names-a-number-and-counts-0.md) |

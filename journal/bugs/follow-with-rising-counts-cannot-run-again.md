@@ -1,5 +1,5 @@
 # `publish --follow` cannot be run again on a log whose counts rise with time
-- State: open
+- State: fixed
 - Kind: promise
 - Case: its test
 - Found by: review
@@ -9,6 +9,8 @@
 
 **Cause.** Old files are ordered by name, as logrotate gives them, with 1 for the newest.
 
-**Why it is open.** Only the files' times tell the two ways apart, and copying a logrotate folder in the order of its names gives rising times too. A rerun could try the other order once the post has refused the first, but a first run has nobody to ask.
+**Fix.** If the post refuses a run that has published nothing new, the command tries each order that an earlier run can have had: the files that were there at its start from the highest down, and the rest as they came. A wrong order is refused at its first different line, so it publishes nothing.
 
-**Cost.** None, since nothing changed.
+**Wrong turns.** Going by the files' times. Copying a logrotate folder in the order of its names gives the same names and times as a logger whose counts rise, and the two need opposite orders. So a first run still goes by the names, and warns.
+
+**Cost.** Up to one refusal for each old file.

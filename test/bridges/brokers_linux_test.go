@@ -141,3 +141,20 @@ func TestCoTInStartsWithoutOneOfItsAddresses(t *testing.T) {
 	r := startRow(t)
 	r.bridge("cot-in", "--listen", "192.0.2.1:8087", "--listen", newAddress()).await("(?s)taking events.*taking events")
 }
+
+func TestATopicThatIsMadeUrgentKeepsItsOrder(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	flags := "--session s --topic gauges/# --broker " + newLink(t, s.broker.address, 100_000).address
+	s.with(flags + " --topic orders/#").stop(syscall.SIGTERM)
+	s.broker.send("gauges/4", 1, 1200)
+	s.broker.send("orders/4", 1, 1)
+	s.bridge("mqtt", strings.Fields(flags+" --urgent-topic orders/#")...)
+	time.Sleep(7 * time.Second) // by when the urgent session has the topic, and the other has yet to give its order
+	s.broker.send("orders/4", 2, 2)
+	s.awaitCount(`"orders/4"`, 2)
+	if got := s.readings("orders/4"); got[0] != 1 {
+		t.Errorf("the orders came as %v", got)
+	}
+}

@@ -66,6 +66,7 @@ func (b *Bridge) follow(ctx context.Context, p *picture, s *served) error {
 			}
 			return nil
 		})
+		readers.Go(func() error { return f.keepSearching(reading) })
 		readers.Go(func() error { return f.history.run(reading) })
 		readers.Go(func() error { return f.stayLive(reading, status.Delivered) })
 		err = readers.Wait()

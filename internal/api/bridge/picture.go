@@ -25,10 +25,14 @@ type picture struct {
 	things map[string]*thing
 	bytes  int
 	// tombstones keep out what is older than a word that was forgotten for room. They are by the word's key.
-	tombstones map[uint64]tombstone
-	seed       maphash.Seed
-	watchers   map[*watcher]bool
-	onFull     func()
+	tombstones                   map[uint64]tombstone
+	seed                         maphash.Seed
+	forgotten, forgottenRemovals forgotten
+	// searches counts those that have begun, and hasDoubts says that another is due.
+	searches  int
+	hasDoubts bool
+	watchers  map[*watcher]bool
+	onFull    func()
 
 	mostUIDs, mostTombstones int
 }
@@ -73,6 +77,7 @@ func (p *picture) add(added *word, live bool) {
 	if added.UID == t.uid && !added.IsCancel() && added.until().After(t.shownUntil) {
 		t.shownUntil = added.until()
 	}
+	p.doubt(t, added)
 	t.keep(added)
 	for w := range p.watchers {
 		switch latest, notice := t.latestFor(w.names); {
@@ -115,6 +120,9 @@ func (p *picture) thinTombstones() {
 	for _, removal := range []bool{false, true} {
 		for _, key := range keys {
 			if len(p.tombstones) > p.mostTombstones*3/4 && p.tombstones[key].removal == removal {
+				if p.forgotten.add(p.tombstones[key].rank); removal {
+					p.forgottenRemovals.add(p.tombstones[key].rank)
+				}
 				delete(p.tombstones, key)
 			}
 		}
@@ -130,6 +138,7 @@ func (p *picture) strand(shared uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	clear(p.tombstones)
+	p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
 	for _, t := range p.things {
 		for _, w := range t.words {
 			if w.seq > shared {
@@ -187,6 +196,7 @@ func (p *picture) dropStranded() (dropped bool) {
 	}
 	if dropped {
 		clear(p.tombstones)
+		p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
 	}
 	return dropped
 }

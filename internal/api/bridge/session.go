@@ -31,6 +31,8 @@ type connection struct {
 	summary  []byte // as the broker last had it
 	// after are the connections whose messages go before this one's.
 	after []*connection
+	// beside are the others that may have earlier messages on a topic which has become urgent, or ceased to be.
+	beside []*connection
 	// inForce is closed once the broker has the present topics and no others, and quiet once it has then had nothing more to send.
 	inForce, quiet chan struct{}
 	caughtUp       atomic.Bool
@@ -107,6 +109,14 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 	for _, c := range all {
 		c.after = slices.DeleteFunc(slices.Clone(all), func(other *connection) bool {
 			return c.former || !other.former || !other.SessionPresent || c.urgent && !other.urgent
+		})
+		c.beside = slices.DeleteFunc(slices.Clone(all), func(other *connection) bool {
+			before := other.known.Subscribed
+			if c.former || c.urgent == other.urgent || !other.SessionPresent || before == nil {
+				return true
+			}
+			// No two may wait for each other.
+			return !c.urgent && slices.ContainsFunc(t.topics.Urgent, func(filter string) bool { return !coveredByAny(before.Urgent, filter) })
 		})
 		c.hangUp = inBackground(running, func(ctx context.Context) {
 			c.serve(ctx, func(err error) {
@@ -223,7 +233,7 @@ func (c *connection) readAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(early) > 0 && c.awaitEarlierSessions(ctx, len(early)) {
+		if len(early) > 0 && c.awaitEarlierSessions(ctx, early) {
 			for _, a := range early {
 				c.take(ctx, a)
 			}
@@ -236,17 +246,29 @@ func (c *connection) readAll(ctx context.Context) error {
 const mostEarly = 100
 
 // awaitEarlierSessions reports false if the connection must be read further first.
-func (c *connection) awaitEarlierSessions(ctx context.Context, waiting int) bool {
-	if len(c.after) > 0 && !isClosed(c.inForce) {
-		return waiting >= mostEarly
+func (c *connection) awaitEarlierSessions(ctx context.Context, waiting []*arrival) bool {
+	after := slices.Clone(c.after)
+	for _, other := range c.beside {
+		if !isClosed(other.quiet) && slices.ContainsFunc(waiting, func(a *arrival) bool { return c.hasTakenOver(other, a.topic) }) {
+			after = append(after, other)
+		}
 	}
-	for _, other := range c.after {
+	if len(after) > 0 && !isClosed(c.inForce) {
+		return len(waiting) >= mostEarly
+	}
+	for _, other := range after {
 		select {
 		case <-ctx.Done():
 		case <-other.quiet:
 		}
 	}
 	return true
+}
+
+// hasTakenOver reports that a topic is this session's, and was the other's.
+func (c *connection) hasTakenOver(other *connection, topic string) bool {
+	before := other.known.Subscribed
+	return matchesAny(c.turn.topics.Urgent, topic) == c.urgent && matchesAny(before.all(), topic) && matchesAny(before.Urgent, topic) == other.urgent
 }
 
 func (c *connection) answer(packet packets.Packet) {

@@ -46,6 +46,10 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 	}
 	for _, c := range all {
 		c.caughtUp.Store(!c.SessionPresent)
+		if !c.urgent && !c.former && c.SessionPresent { // the urgent session has these by now, and this one's answers may be behind a backlog
+			moved := slices.DeleteFunc(c.without(c.known.Filters), func(filter string) bool { return !coveredByAny(t.topics.Urgent, filter) })
+			_ = c.write(c.unsubscribing(strayPacket, moved)...) // the next write fails too
+		}
 		if err := c.subscribe(ctx, had); err != nil {
 			return err
 		}

@@ -29,6 +29,9 @@ type word struct {
 	seq uint64 // of its update, which for a recovered one is not its place's
 	// astray says that the stream has left its branch, and has yet to bring it again.
 	astray bool
+	// search is the first that can clear a doubt about it, or zero if there is none. hidden says that clients must wait for that.
+	search int
+	hidden bool
 }
 
 // wordIn returns the event that an update is, or nil.
@@ -76,7 +79,7 @@ func (t *thing) latestFor(names []string) (event, notice *word) {
 		if w.Disconnects != "" {
 			latest = &notice
 		}
-		if cot.IsFor(w.To, names) && (*latest == nil || w.compare((*latest).rank) > 0) {
+		if !w.hidden && cot.IsFor(w.To, names) && (*latest == nil || w.compare((*latest).rank) > 0) {
 			*latest = w
 		}
 	}
@@ -101,9 +104,13 @@ func (t *thing) retractionFor(names []string) *cot.Event {
 	return t.retraction
 }
 
+func (t *thing) indexOfKind(w *word) int {
+	return slices.IndexFunc(t.words, func(held *word) bool { return held.Disconnects == w.Disconnects && slices.Equal(held.To, w.To) })
+}
+
 // keep does nothing if a later word of the same kind is known.
 func (t *thing) keep(w *word) {
-	i := slices.IndexFunc(t.words, func(held *word) bool { return held.Disconnects == w.Disconnects && slices.Equal(held.To, w.To) })
+	i := t.indexOfKind(w)
 	if i < 0 {
 		t.words = append(t.words, w)
 	} else if held := t.words[i]; w.compare(held.rank) > 0 {

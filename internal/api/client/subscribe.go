@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -62,7 +63,9 @@ func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(
 		return nil
 	}
 	c.trouble(nil)
-	deliveries := apiwire.NewDeliveryReader(answer.Body)
+	silent := time.AfterFunc(longestSilence, func() { stop(silentFor(longestSilence)) })
+	defer silent.Stop()
+	deliveries := apiwire.NewDeliveryReader(watched{answer.Body, silent})
 	for deliveries.Placed = placed; ; {
 		updates, err := deliveries.Next()
 		if err != nil {
@@ -72,6 +75,21 @@ func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(
 			return nil
 		}
 	}
+}
+
+// longestSilence is three of a node's heartbeats, and a little more. Behind a tunnel or a proxy, nothing else shows that it has gone.
+const longestSilence = 35 * time.Second
+
+// watched runs a timer only during a read, since a caller may take any time over its updates.
+type watched struct {
+	io.Reader
+	silent *time.Timer
+}
+
+func (w watched) Read(into []byte) (int, error) {
+	w.silent.Reset(longestSilence)
+	defer w.silent.Stop()
+	return w.Reader.Read(into)
 }
 
 // startAt asks for a bare number as a start, and not as a place that was read to, which a branch may have made ambiguous.

@@ -255,7 +255,7 @@ func mendTime(t *tag, name string, fallback time.Time) (time.Time, bool) {
 	text := strings.Replace(strings.ToUpper(strings.TrimSpace(t.get(name))), " ", "T", 1)
 	for _, zone := range []string{"Z07:00", "Z0700", "Z07", ""} {
 		if at, err := time.Parse("2006-01-02T15:04:05"+zone, text); err == nil {
-			if at.Before(firstTime) {
+			if at = at.UTC(); at.Before(firstTime) { // a spool could not encode a zone of +24:00
 				at = firstTime
 			} else if at.After(lastTime) {
 				at = lastTime

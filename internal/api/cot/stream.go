@@ -22,7 +22,7 @@ var (
 // event costs only itself. It ends with the input, or with ErrNotXML at the start of another protocol.
 func Read(input io.Reader) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		pieces := bufio.NewScanner(input)
+		pieces := bufio.NewScanner(fromUTF16(input))
 		pieces.Buffer(nil, 4*MaxEvent)
 		for pieces.Split(new(splitter).split); pieces.Scan(); {
 			if !parsePiece(pieces.Bytes(), yield) {

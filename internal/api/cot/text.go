@@ -2,6 +2,7 @@ package cot
 
 import (
 	"bytes"
+	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/ianaindex"
+	"golang.org/x/text/encoding/unicode"
 )
 
 var (
@@ -35,6 +37,17 @@ func ToUTF8(text []byte) []byte {
 		out, text = utf8.AppendRune(out, letter), text[size:]
 	}
 	return out
+}
+
+// fromUTF16 converts a stream that begins with that encoding's byte-order mark, as XML in it must. Any other is left as it is.
+func fromUTF16(input io.Reader) io.Reader {
+	start := make([]byte, 2)
+	size, _ := io.ReadFull(input, start) // the next read fails too
+	input = io.MultiReader(bytes.NewReader(start[:size]), input)
+	if string(start) != "\xff\xfe" && string(start) != "\xfe\xff" {
+		return input
+	}
+	return unicode.UTF16(unicode.BigEndian, unicode.ExpectBOM).NewDecoder().Reader(input)
 }
 
 // asDeclared converts an event by the encoding in its prologue. What reads as UTF-8 is that, whatever a sender's template says.

@@ -3,6 +3,8 @@ package cot
 import (
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestAnEventInAnotherEncodingIsConverted(t *testing.T) {
@@ -15,6 +17,22 @@ func TestAnEventInAnotherEncodingIsConverted(t *testing.T) {
 		if len(sound) != 1 || string(sound[0].XML) != strings.Replace(sample, "Łódź", c.want, 1) {
 			t.Errorf("%+q gave %+v, %v", c, sound, errs)
 		}
+	}
+}
+
+func TestAnEventInUTF16IsConverted(t *testing.T) {
+	for _, order := range []unicode.Endianness{unicode.BigEndian, unicode.LittleEndian} {
+		text, _ := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(`<?xml version="1.0" encoding="UTF-16"?>` + sample)
+		if sound, errs := collect(Read(strings.NewReader(text))); len(sound) != 1 || string(sound[0].XML) != sample {
+			t.Errorf("it gave %+v, %v", sound, errs)
+		}
+	}
+}
+
+func TestATimeInAnyZoneCanBeSaved(t *testing.T) {
+	e, err := Parse([]byte(`<event uid="a" type="a-f-G" time="2030-01-01T00:00:00+24:00" stale="2031-01-01T00:00:00Z"><point lat="1" lon="2"/></event>`))
+	if _, unsaved := e.Time.MarshalJSON(); err != nil || unsaved != nil {
+		t.Error(err, unsaved)
 	}
 }
 
