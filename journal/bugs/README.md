@@ -44,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 421
+## Fixed: 425
 
 | Kind | Bug |
 | --- | --- |
@@ -174,6 +174,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A backup of a spare kept a promotion that had been used](backup-keeps-an-old-promotion.md) |
 | wrong | [Where files have no time of birth, a restored post gave out used numbers](backup-without-birth-times-uses-numbers-again.md) |
 | wrong | [Under steady overload, the live page's banner alternated between two reasons](banner-alternates-under-overload.md) |
+| wrong | [A tablet that was killed forgot the numbers that it had delivered from a branch](bare-number-crosses-a-branch-after-a-kill.md) |
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
 | wrong | [Readings that a second broker's bridge had borrowed came twice](borrowed-readings-come-twice.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
@@ -343,6 +344,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
+| hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
 | hang | [A card that was mounted late would keep the node from starting](late-card-keeps-the-service-off.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
@@ -356,6 +358,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
+| hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
@@ -436,6 +439,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
 | promise | [A quiet gauge got a sixth of its readings through beside sixty busy publishers](quiet-gauge-starves-among-many-publishers.md) |
 | promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
+| promise | [A tablet stayed over its quota after a split](quota-is-exceeded-after-a-split.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
 | promise | [Removed features filled an empty map](removed-features-fill-empty-map.md) |

@@ -7,3 +7,10 @@ func Reserve(file File, offset, length int64) {
 		f.reserve(offset, length)
 	}
 }
+
+// Release gives back the room of a range of a file that holds only zeros, where the system can.
+func Release(file File, offset, length int64) {
+	if f, ok := file.(interface{ release(offset, length int64) }); ok {
+		f.release(offset, length)
+	}
+}

@@ -29,7 +29,9 @@ func (l *replica) oweMark(now time.Duration, from *neighbour, raw []byte) (judge
 	case !ok:
 	case l.term == nil || l.facts.terms.Find(m.Term) == nil || m.Term.After(l.term.Term) && !l.keys.Void(m.Term):
 		return false
-	case l.reachIn(l.term, m.Term, m.Packets) == m.Packets || l.state.Marked().Covers(covers):
+	case l.reachIn(l.term, m.Term, m.Packets) == m.Packets:
+		return false // the term that strands it may be on its way
+	case l.state.Marked().Covers(covers):
 	case len(l.outstanding(stretch.Set{covers})) > 0 && l.keys.SignedByPost(m.Term, raw):
 		l.state.Keep(raw)
 		l.state.stale = true
@@ -68,7 +70,7 @@ func (p *post) noteDebts(now time.Duration) {
 		p.repaidAt = claims.Latest.Count
 		// A withheld packet is not repaid, since a ruling may yet admit it.
 		for _, s := range l.outstanding(debts.Admitted(&l.facts.terms, p.rescuer.Published())) {
-			l.learn(now, nil, l.keys.SignRepayment(l.term.Term, s))
+			l.learn(now, nil, l.keys.SignRepayment(l.term.Term, s, p.rescuer.Numbered[s.Branch]))
 		}
 	}
 	var repaid stretch.Set

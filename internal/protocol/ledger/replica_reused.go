@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/lineage"
 )
 
@@ -11,6 +12,9 @@ import (
 
 // mostReused keeps the state small. Past it, the oldest two are taken for one.
 const mostReused = 8
+
+// mostWoken does the same for the terms in which the node has started.
+const mostWoken = 4
 
 // reused is the update numbers above Shared and up to Through, which this node has delivered from a branch.
 type reused struct{ Shared, Through uint64 }
@@ -29,15 +33,47 @@ func (l *replica) noteReused() {
 	l.saveState(nil)
 }
 
+// noteWoken follows a start. A tablet delivers before it saves, so it may have forgotten the last that it delivered in that term.
+func (l *replica) noteWoken(term TermID) {
+	if s := &l.state; !slices.Contains(s.WokeIn, term) {
+		s.WokeIn = append(s.WokeIn[max(len(s.WokeIn)+1-mostWoken, 0):], term)
+	}
+}
+
+// noteAwake follows a new mark. A node that can deliver all of that has made up for what it had forgotten.
+func (l *replica) noteAwake() {
+	if s := &l.state; len(s.WokeIn) > 0 && l.mark.Term == l.term.ID() && l.reading.Packets >= l.mark.packets {
+		s.WokeIn = slices.DeleteFunc(s.WokeIn, func(term TermID) bool { return term == l.mark.Term })
+	}
+}
+
+// forgotten lists the numbers that the node may have delivered from branches, and not saved. The post's repayment says how far
+// such a branch went. Until then only its packets are known, and each may be full of updates.
+func (l *replica) forgotten() (all []reused) {
+	for _, id := range l.state.WokeIn {
+		shared := lineage.Share(l.facts.terms.Find(id), l.term)
+		through := l.keys.LastRepaid(id)
+		for _, owed := range l.outstanding(l.state.Marked()) {
+			if owed.Branch == id && owed.To > shared.Packets {
+				through = max(through, shared.Updates+(owed.To-shared.Packets)*packet.MaxPieces)
+			}
+		}
+		all = append(all, reused{shared.Updates, through})
+	}
+	return all
+}
+
 // ReadPastNumber is Read for a reader that began after a bare number, and has got as far as after.
 func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor, limit int) ([]Update, error) {
 	resume := number
-	for _, r := range l.state.Reused {
-		if after.Term.IsZero() && r.Shared < number && number <= r.Through {
-			resume = min(resume, r.Shared)
+	if after.Term.IsZero() && number > 0 && l.term != nil {
+		for _, r := range append(l.forgotten(), l.state.Reused...) {
+			if r.Shared < number && number <= r.Through {
+				resume = min(resume, r.Shared)
+			}
 		}
 	}
-	if resume < number && l.term != nil {
+	if resume < number {
 		return nil, l.sendBack(resume, false)
 	}
 	found, err := l.readOn(progress, after, limit, nil)

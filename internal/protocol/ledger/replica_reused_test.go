@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -45,5 +46,45 @@ func TestOnlyAWholeCursorTellsTheSidesOfASplitApart(t *testing.T) {
 	}
 	if found, err := l.ReadPastNumber(new(Progress), stranded.Seq, Cursor{Seq: stranded.Seq}, 1); len(found) == 0 {
 		t.Errorf("a reader of this side is refused its own number: %v", err)
+	}
+}
+
+// The tablet is killed before it has saved anything of the branch.
+func TestABareNumberGetsANoticeFromATabletThatWasKilledAsItDeliveredTheBranch(t *testing.T) {
+	for _, repaid := range []bool{true, false} {
+		m := running(t, append(slices.Clone(twoCamps), [2]int{1, 6}))
+		m.makeSpare(5)
+		west, east := m.publisher('a'), m.publisher('b')
+		west.publish(10)
+		m.run(5 * time.Second)
+		m.partition(0, 1, 2, 6)
+		m.promote(5)
+		east.post = 5
+		east.publish(40)
+		west.publish(20)
+		m.await("its reader", time.Second, func() bool { return m.nodes[6].reader.cursor.Seq == 30 })
+		m.nodes[6].reader.paused = true
+		m.crash(6)
+		if !repaid {
+			m.crash(5)
+		}
+		m.partition()
+		m.run(time.Minute)
+		for range 2 { // it must still know after another restart
+			m.start(6)
+			m.run(5 * time.Second)
+			l := m.nodes[6].ledger
+			found, err := l.ReadPastNumber(new(Progress), 30, Cursor{Seq: 30}, 10)
+			if notice, told := errors.AsType[*StrandedError](err); !told || notice.Resume.Seq != 10 {
+				t.Errorf("repaid %t: after 30 it answers %d updates and %v", repaid, len(found), err)
+			}
+			if found, err := l.ReadPastNumber(new(Progress), 10, Cursor{Seq: 10}, 1); len(found) == 0 {
+				t.Errorf("repaid %t: after 10, which has one meaning, it answers %v", repaid, err)
+			}
+			if found, err := l.ReadPastNumber(new(Progress), 31, Cursor{Seq: 31}, 1); repaid && len(found) == 0 {
+				t.Errorf("after 31, which the branch never used, it answers %v", err)
+			}
+			m.crash(6)
+		}
 	}
 }

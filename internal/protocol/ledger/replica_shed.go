@@ -35,11 +35,15 @@ func (l *replica) room() uint32 {
 	if l.me.IsPost() {
 		return keep.Unlimited
 	}
-	var spare int64
+	var spare, shelved int64
 	if l.shelf != nil { // it opens after the log
-		spare = l.shelf.Spare()
+		spare, shelved = l.shelf.Spare(), l.shelf.Allocated()
 	}
-	return uint32(min(max((l.budget(spare)-spare)/l.log.SegmentBytes(), keep.Recent), keep.Unlimited))
+	bytes := l.budget(spare) - spare
+	if quota := l.history.quota; quota > 0 { // branches that are still to come back take from it too, as they do from a disk
+		bytes = min(bytes, quota-max(shelved-quota/trifle, 0))
+	}
+	return uint32(min(max(bytes/l.log.SegmentBytes(), keep.Recent), keep.Unlimited))
 }
 
 // budget is the room for the log and the shelf's Spare together.
@@ -63,7 +67,11 @@ func (l *replica) allowance(spare int64) int64 {
 		need = min(need, max(keep.Recent*l.log.SegmentBytes(), budget/2))
 	}
 	_, size := l.log.Space()
-	return max(budget-need, budget/trifle, min(size/10, mostReserve)/trifle)
+	reserve := min(size/10, mostReserve) // what is left when others have filled the disk
+	if quota := l.history.quota; quota > 0 && !l.me.IsPost() {
+		reserve = min(reserve, quota)
+	}
+	return max(budget-need, budget/trifle, reserve/trifle)
 }
 
 // affords reports that the post may take in more dismissed packets. Its own log comes first, so they get half of what that leaves.

@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/rescue"
+	"tidecast/internal/protocol/store"
 )
 
 // claimGap is how long the post lets news of a branch gather before it looks at it.
@@ -13,7 +14,7 @@ const claimGap = 10 * time.Millisecond
 func (l *Ledger) openShelf(now time.Duration) (err error) {
 	l.shelf, err = rescue.Open(now, rescue.Node{
 		Log: l.log, Terms: &l.facts.terms, FS: l.folder, Disk: l.disk, Outbox: l.outbox,
-		Verified: l.verified, SignedByPost: l.keys.SignedByPost, OpenLog: l.openLog, OpenFailingLog: l.openFailingLog, Rescuer: l.above.rescuer,
+		Verified: l.verified, SignedByPost: l.keys.SignedByPost, OpenLog: l.openBranchLog, OpenFailingLog: l.openFailingLog, Rescuer: l.above.rescuer,
 		Fetcher: l.history.fetcher, Crowded: l.isCrowded, Allowance: l.allowance, Affords: l.affords, Dismissed: l.keys.Dismissed, HandOverBy: l.shedBy,
 		Marked: func() uint64 { return l.mark.packets },
 		Restored: func(now time.Duration) {
@@ -22,6 +23,12 @@ func (l *Ledger) openShelf(now time.Duration) (err error) {
 		},
 	})
 	return err
+}
+
+func (l *Ledger) openBranchLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
+	config := l.logConfig(folder)
+	config.OnLoop = l.shelf != nil // and not while the node starts
+	return store.Open(now, config)
 }
 
 // isCrowded reports that the disk has no room for another segment, or the log is over its quota.

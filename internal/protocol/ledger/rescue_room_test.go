@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
@@ -206,5 +207,30 @@ func TestDamageInADismissedBranchDoesNotKeepATabletFull(t *testing.T) {
 	s.crowd()
 	if s.run(time.Minute); s.nodes[1].hasBranch() || s.nodes[1].ledger.diskTrouble() != nil {
 		t.Errorf("it keeps %v\n%s", s.nodes[1].ledger.shelf.Held(), s.mesh)
+	}
+}
+
+func TestAQuotaCountsBranchesAndTheirProvenCopiesOnALargeDisk(t *testing.T) {
+	const quota = 6 * segmentBytes
+	for _, segments := range []int{3, 5} {
+		s := smallIslands(t, quota, true)
+		tablet := s.nodes[1]
+		tablet.disk.SetCapacity(64_000_000_000)
+		s.meet()
+		s.publishSegments(0, segments)
+		s.takeOver(3)
+		s.publishSegments(3, 6)
+		s.crash(3)
+		s.partition()
+		expectWithin := func(when string, limit int64) {
+			if s.run(time.Minute); tablet.disk.Used() > limit+segmentBytes/2 {
+				t.Errorf("%s a branch of %d segments, it uses %d bytes of %d", when, segments, tablet.disk.Used(), limit)
+			}
+		}
+		expectWithin("with", max(quota, int64(segments+keep.Recent)*segmentBytes))
+		s.takeOver(3)
+		s.await("every update", 2*time.Minute, func() bool { s.run(time.Second); return s.lacking(3) == 0 })
+		s.expectEmptyShelves()
+		expectWithin("after", quota)
 	}
 }

@@ -41,7 +41,20 @@ func withFile(folder vfs.FS, name string, create bool, use func(vfs.File) error)
 	if err != nil {
 		return err
 	}
-	err = use(file)
+	return useAndClose(file, use)
+}
+
+// withFileToRead is for the node's loop.
+func withFileToRead(folder vfs.FS, name string, use func(vfs.File) error) error {
+	file, err := vfs.OpenToRead(folder, name)
+	if err != nil {
+		return err
+	}
+	return useAndClose(file, use)
+}
+
+func useAndClose(file vfs.File, use func(vfs.File) error) error {
+	err := use(file)
 	if closeErr := file.Close(); err == nil {
 		err = closeErr
 	}

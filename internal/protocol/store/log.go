@@ -129,16 +129,31 @@ func (l *Log) Withdraw(now time.Duration, from, to uint64) {
 	if s.empty() {
 		return
 	}
+	erased := s
 	if l.drop(s) {
 		l.revision++
+		erased = l.withEmptyEnds(s)
 	}
 	if s.From < l.trimmed && l.trimmed < s.To { // what replaces them may end below the floor
 		l.trimmed = l.segment(s.From).From
 		l.revision++
 	}
-	l.erase.Add(s)
+	l.erase.Add(erased)
 	l.forgetTrims(s)
 	l.flushBy(now, now)
+}
+
+// withEmptyEnds widens a range over the rest of its first and last segments, if nothing is left there. A file
+// goes only if all of it is erased at once, and shrinks only if its end is.
+func (l *Log) withEmptyEnds(s Span) Span {
+	isEmpty := func(part Span) bool { return l.held.Within(part)+l.lost.Within(part) == 0 }
+	if last := l.segment(s.To - 1); isEmpty(Span{s.To, last.To}) {
+		s.To = last.To
+	}
+	if first := l.segment(s.From); s.To >= first.To && isEmpty(first) {
+		s.From = first.From
+	}
+	return s
 }
 
 // Has reports whether packet n is held.

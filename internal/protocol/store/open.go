@@ -33,9 +33,11 @@ type Config struct {
 	// Belongs, unless nil, says whether a packet on the disk is of the history that the log now holds. One that was
 	// unreadable for a while, or that an old backup has brought back, may not be. It is then lost.
 	Belongs func(n uint64, packet []byte) bool
-	// Failing says that the files are known to give read errors, which can be slow. Open then reads no packet and trusts
+	// Failing says that the files are known to give read errors, which can be slow. Open then reads no packet, writes nothing and trusts
 	// no seal. All start as lost, so that only the Disk's jobs wait for them.
 	Failing bool
+	// OnLoop says that a running node is waiting, and must not be held up by a disk that hangs. A new header is then left to the first job.
+	OnLoop bool
 }
 
 // Open reads a folder's log, or starts one. All that it finds is synced. What is damaged or cannot be read is
@@ -60,7 +62,9 @@ func Open(now time.Duration, config Config) (*Log, error) {
 	l.mendLost(l.lost.Without(l.doubtful))
 	l.scrub.begin(now, l.End())
 	// A folder that is only being read may keep an older format. The first job that writes raises it, or fails.
-	if err := l.writer.writeHeader(w.trimmed); w.needsHeader {
+	if (config.OnLoop || config.Failing) && w.needsHeader {
+		l.flushSoon()
+	} else if err := l.writer.writeHeader(w.trimmed); w.needsHeader {
 		l.err = cmp.Or(l.err, err)
 	}
 	if l.err != nil {
@@ -96,8 +100,10 @@ func (l *Log) survey(folder vfs.FS, failing bool) error {
 	if err != nil || len(segments) == 0 {
 		return err
 	}
-	if err := unlessReadOnly(persist(folder.SyncDir)); err != nil {
-		return err
+	if !failing { // what is read of those later is synced then
+		if err := unlessReadOnly(persist(folder.SyncDir)); err != nil {
+			return err
+		}
 	}
 	for _, segment := range segments {
 		if err := l.surveySegment(folder, segment, failing); err != nil {
@@ -111,7 +117,7 @@ func (l *Log) surveySegment(folder vfs.FS, segment Span, failing bool) error {
 	var found findings
 	var sizes fileSizes
 	var syncErr error
-	err := withFile(folder, l.name(segment.From), false, func(file vfs.File) error {
+	survey := func(file vfs.File) error {
 		size, err := file.Size()
 		if sizes.note(segment, file); err != nil {
 			return err
@@ -120,16 +126,22 @@ func (l *Log) surveySegment(folder vfs.FS, segment Span, failing bool) error {
 			found.good = Spans{segment}
 			return nil
 		}
-		syncErr = persist(file.Sync)
 		end := min(segment.From+uint64(size/l.bytes(1)), segment.To)
 		if !failing {
+			syncErr = persist(file.Sync)
 			found = l.inspect(file, Span{segment.From, end})
 		}
 		if found.blank.Add(Span{end, segment.To}); found.good.Covers(segment) && syncErr == nil {
 			_ = l.seal(file) // without it, the next start only reads this file again
 		}
 		return nil
-	})
+	}
+	var err error
+	if failing {
+		err = withFileToRead(folder, l.name(segment.From), survey)
+	} else {
+		err = withFile(folder, l.name(segment.From), false, survey)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil

@@ -78,7 +78,7 @@ func (f *openFiles) fileOf(n uint64) (vfs.File, error) {
 			return file.File, nil
 		}
 	}
-	file, err := f.folder.Open(f.name(n), false)
+	file, err := vfs.OpenToRead(f.folder, f.name(n))
 	if err != nil {
 		return nil, err
 	}

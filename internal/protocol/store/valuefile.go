@@ -61,7 +61,7 @@ func (f *valueFile) load() (data []byte, err error) {
 	var found cellsFound
 	var length int64
 	err = persist(func() error {
-		return withFile(f.folder, f.name, false, func(file vfs.File) (err error) {
+		return withFileToRead(f.folder, f.name, func(file vfs.File) (err error) {
 			if length, err = file.Size(); err != nil {
 				return err
 			}

@@ -233,8 +233,8 @@ func (w *writer) eraseWithin(file vfs.File, segment Span, ranges Spans) error {
 	for s := ranges.next(segment.From).overlap(segment); !s.empty() && w.offset(s.From) < size; s = ranges.next(s.To).overlap(segment) {
 		if w.bytes(s.To-segment.From) >= size {
 			err = file.Truncate(w.offset(s.From))
-		} else {
-			err = w.blank(file, s)
+		} else if err = w.blank(file, s); err == nil {
+			vfs.Release(file, w.offset(s.From), w.bytes(s.To-s.From))
 		}
 		if err != nil {
 			return err

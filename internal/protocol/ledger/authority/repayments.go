@@ -40,8 +40,18 @@ func (k *Keys) Repaid() (repaid stretch.Set) {
 }
 
 // SignRepayment is for a term of this node's own.
-func (k *Keys) SignRepayment(term packet.Term, s stretch.Stretch) []byte {
-	return k.signFact(term, message.Repayment{Term: term, Branch: s.Branch, From: s.From, To: s.To})
+func (k *Keys) SignRepayment(term packet.Term, s stretch.Stretch, updates uint64) []byte {
+	return k.signFact(term, message.Repayment{Term: term, Branch: s.Branch, From: s.From, To: s.To, Updates: updates})
+}
+
+// LastRepaid is the last number that a branch gave out, as far as the posts that stand have published it again.
+func (k *Keys) LastRepaid(branch packet.Term) (updates uint64) {
+	for _, r := range k.repayments {
+		if r.Branch == branch && r.key.Equal(k.terms[r.Term]) && (!k.Void(r.Term) || k.tree.Newest().IsOrFollows(r.Term)) {
+			updates = max(updates, r.Updates)
+		}
+	}
+	return updates
 }
 
 // Ruled lists the withheld packets that the operator has asked to be published.

@@ -16,6 +16,8 @@ type Debt struct{}
 type Repayment struct {
 	Term, Branch packet.Term
 	From, To     uint64
+	// Updates is the last number that Branch is known to have given out.
+	Updates uint64
 }
 
 func (Debt) Kind() Kind      { return KindDebt }

@@ -69,7 +69,7 @@ func (t table) read(file vfs.File, page uint64, into []entry) ([]entry, error) {
 
 // find appends the entries with keys from first to last.
 func (t table) find(folder vfs.FS, first, last uint64, into []entry) ([]entry, error) {
-	file, err := folder.Open(t.name(), false)
+	file, err := vfs.OpenToRead(folder, t.name())
 	if store.IsShortage(err) {
 		return nil, err
 	} else if err != nil {

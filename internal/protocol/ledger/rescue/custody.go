@@ -72,9 +72,6 @@ func (s *Shelf) HandedOver(now time.Duration, branch packet.Term, segment uint32
 	for from > first && s.isReplaced(branch, max(first, from-packet.BlockSize), held) {
 		from = max(first, from-packet.BlockSize)
 	}
-	if before := s.Held().Within(stretch.Set{{Branch: branch, From: whole.From, To: from}}); len(before) == 0 && !log.Unreadable(whole.From, from) {
-		from = whole.From // so that the file goes
-	}
 	log.Withdraw(now, from, whole.To)
 	s.leaving, s.passAt = s.leaving.Minus(stretch.Set{whole}), now+handOverGap
 	s.Claims.Review()

@@ -72,6 +72,8 @@ type Rescuer struct {
 	shelf   *Shelf
 	post    Post
 	fetcher Fetcher
+	// Numbered has the last update that has been read of each term.
+	Numbered map[packet.Term]uint64
 
 	// Each whole update that ends in done is in the log, in the waiting room or ready. Those that are ready end in block.
 	done  stretch.Set
@@ -103,7 +105,7 @@ type Rescuer struct {
 
 // NewRescuer returns a rescuer with nothing to do yet.
 func NewRescuer(shelf *Shelf, post Post, fetcher Fetcher) *Rescuer {
-	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.grounds()}
+	return &Rescuer{shelf: shelf, post: post, fetcher: fetcher, Numbered: map[packet.Term]uint64{}, blocks: map[place]*fetch.Block{}, startedAt: control.Never, revision: shelf.grounds()}
 }
 
 // Review does what can be done just now, and returns when to look again. Call it also after the shelf has
@@ -191,6 +193,7 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 			rs.postpone(stretch.Stretch{Branch: branch, From: n, To: n + 1})
 		}
 		for seq, last := range p.Ends() {
+			rs.Numbered[p.Term] = max(rs.Numbered[p.Term], seq)
 			record, lacking, whole := rs.shelf.bodies.Update(source, n, p, last)
 			if !whole {
 				end := stretch.Stretch{Branch: branch, From: lacking, To: n + 1}

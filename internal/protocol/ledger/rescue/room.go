@@ -24,6 +24,15 @@ func (s *Shelf) Spare() int64 {
 	return bytes
 }
 
+// Allocated is the room that all the shelf's files take.
+func (s *Shelf) Allocated() int64 {
+	bytes := s.retiredBytes()
+	for b := range s.holdings {
+		bytes += b.log.Allocated()
+	}
+	return bytes
+}
+
 func (s *Shelf) retiredBytes() (bytes int64) {
 	for _, p := range s.retired.copies {
 		bytes += p.log.Allocated()
