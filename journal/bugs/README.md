@@ -44,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 425
+## Fixed: 426
 
 | Kind | Bug |
 | --- | --- |
@@ -182,6 +182,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A broker that names clients after their user made a bridge's connections end each other](broker-that-names-clients-by-user-doubles-readings.md) |
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
+| wrong | [`check` passed a run whose records were cut short](check-passes-records-that-are-cut-short.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
 | wrong | [The checker blamed a post that rightly waited with a shortened log](checker-overlooks-a-shortened-log.md) |
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |

@@ -153,7 +153,8 @@ func TestEditedRecordsDoNotPass(t *testing.T) {
 	t.Parallel()
 	for _, edit := range [][4]string{
 		{"prefixes.csv", "\n5,3,244\n", "\n5,3,100\n", "node 3's prefix is 100"},
-		{"accepted.csv", "\n3,0.04,0.04,0.06\n", "\n", "accepted.csv does not match"},
+		{"accepted.csv", "\n3,0.04,0.04,0.06\n", "\n", "accepted.csv is cut short"},
+		{"accepted.csv", "\n3,0.04,0.04,0.06\n", "\n2,0.02,0.02,0.04\n", "accepted.csv does not match"},
 		{"beats.csv", "true\n", "false\n", "did not finish"},
 		{"links.csv", "\n1,0,1,", "\n1,0,6,", "names node 6"},
 		{"holds.csv", "\n0.5,0,1,", "\nsoon,0,1,", "holds.csv: line 2: t_s"},

@@ -14,7 +14,7 @@ func Files() (names []string) {
 	for _, table := range new(Run).tables() {
 		names = append(names, table.name())
 	}
-	return append(names, "result.json", "report.html", scenarioFile, metaFile)
+	return append(names, "result.json", "report.html", scenarioFile, nextMetaFile, metaFile)
 }
 
 // CheckFolder refuses a folder in which a run would replace anything but an earlier run's records.

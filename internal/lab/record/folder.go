@@ -17,11 +17,19 @@ import (
 
 const (
 	metaFile     = "run.json"
+	nextMetaFile = "run.json.new"
 	scenarioFile = "scenario.yaml"
 
 	// Limits in bytes on run.json, on a table, and on one of its rows.
 	maxMeta, maxTable, maxRow = 1 << 20, 8 << 30, 1 << 20
 )
+
+// heading is what run.json holds.
+type heading struct {
+	Meta
+	// Rows has the least that each table holds, so that a copy which was cut short is not judged. Older records lack it.
+	Rows map[string]int `json:"rows,omitempty"`
+}
 
 // Write replaces any records in dir with what one Take returned. A run begins with it.
 func (r *Run) Write(dir string) error {
@@ -35,9 +43,9 @@ func (r *Run) Write(dir string) error {
 // left by an earlier life of the same box; another run's is refused.
 func (r *Run) AppendTo(dir string) error {
 	meta := r.Boxes[0]
-	found, err := ReadMeta(dir)
+	found, err := readHeading(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		found, err = meta, writeMeta(dir, meta)
+		found, err = heading{meta, map[string]int{}}, writeMeta(dir, meta)
 	}
 	if err != nil {
 		return err
@@ -49,8 +57,12 @@ func (r *Run) AppendTo(dir string) error {
 		if err := table.appendTo(dir); err != nil {
 			return err
 		}
+		found.Rows[table.name()] += table.length()
 	}
-	return nil
+	if err := found.write(filepath.Join(dir, nextMetaFile)); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(dir, nextMetaFile), filepath.Join(dir, metaFile))
 }
 
 // SameRun reports whether two boxes belong to one run.
@@ -61,6 +73,11 @@ func (m Meta) SameRun(other Meta) bool {
 
 // ReadMeta says whose records are in dir. The error is fs.ErrNotExist if there are none.
 func ReadMeta(dir string) (Meta, error) {
+	found, err := readHeading(dir)
+	return found.Meta, err
+}
+
+func readHeading(dir string) (heading, error) {
 	meta, err := readMetaFile(dir)
 	if err != nil {
 		return meta, err
@@ -72,7 +89,8 @@ func ReadMeta(dir string) (Meta, error) {
 	return meta, err
 }
 
-func readMetaFile(dir string) (meta Meta, _ error) {
+func readMetaFile(dir string) (heading, error) {
+	meta := heading{Rows: map[string]int{}}
 	text, err := bounded.ReadFile(filepath.Join(dir, metaFile), maxMeta)
 	if err != nil {
 		return meta, fmt.Errorf("%s holds no run's records: %w", dir, err)
@@ -84,17 +102,21 @@ func readMetaFile(dir string) (meta Meta, _ error) {
 }
 
 func writeMeta(dir string, meta Meta) error {
-	text, err := json.Marshal(meta)
-	if err != nil {
-		return err
-	}
 	if err := cmp.Or(CheckFolder(dir), os.MkdirAll(dir, 0o755)); err != nil {
 		return err
 	}
 	if err := writeSynced(filepath.Join(dir, scenarioFile), meta.Scenario); err != nil {
 		return err
 	}
-	return writeSynced(filepath.Join(dir, metaFile), append(text, '\n'))
+	return heading{Meta: meta}.write(filepath.Join(dir, metaFile))
+}
+
+func (h heading) write(path string) error {
+	text, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return writeSynced(path, append(text, '\n'))
 }
 
 func writeSynced(path string, data []byte) error {
@@ -111,10 +133,11 @@ func Load(dirs ...string) (*Run, error) {
 	run := &Run{}
 	var seen []fs.FileInfo
 	for _, dir := range dirs {
-		meta, err := ReadMeta(dir)
+		found, err := readHeading(dir)
 		if err != nil {
 			return nil, err
 		}
+		meta := found.Meta
 		if len(run.Boxes) > 0 && !meta.SameRun(run.Boxes[0]) {
 			return nil, fmt.Errorf("%s and %s hold different runs", dirs[0], dir)
 		}
@@ -133,8 +156,12 @@ func Load(dirs ...string) (*Run, error) {
 			run.Boxes = append(run.Boxes, meta)
 		}
 		for _, table := range run.tables() {
+			before := table.length()
 			if err := table.load(dir); err != nil {
 				return nil, err
+			}
+			if rows, due := table.length()-before, found.Rows[table.name()]; rows < due {
+				return nil, fmt.Errorf("%s is cut short: it has %d of the run's %d rows", filepath.Join(dir, table.name()), rows, due)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -103,5 +104,24 @@ func TestRecordsWithoutTheLaterColumnsStillLoad(t *testing.T) {
 	run, err := Load(dir)
 	if err != nil || !run.Contents[0].Recovered || run.Notices[0].After != 3 || run.Spans[0].First != 3 {
 		t.Errorf("got %+v, %v", run, err)
+	}
+}
+
+func TestATableThatWasCutShortIsRefused(t *testing.T) {
+	dir, recorder := t.TempDir(), NewRecorder(Meta{Scenario: []byte("nodes: 2")})
+	path := filepath.Join(dir, "faults.csv")
+	var earlier []byte
+	for _, kind := range []FaultKind{Wiped, Failed} {
+		earlier, _ = os.ReadFile(path) // there is none at first
+		recorder.Fault(Fault{Kind: kind})
+		if err := recorder.Take().AppendTo(dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.WriteFile(path, earlier, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), "faults.csv is cut short: it has 1 of the run's 2 rows") {
+		t.Error("loading it gave", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 // table is one CSV file and the slice of a Run that mirrors it.
 type table interface {
 	name() string
+	length() int
 	sort()
 	appendTo(dir string) error
 	load(dir string) error
@@ -23,6 +24,8 @@ type tableOf[T any] struct {
 }
 
 func (t tableOf[T]) name() string { return t.file }
+
+func (t tableOf[T]) length() int { return len(*t.rows) }
 
 func (t tableOf[T]) columns() []string {
 	return strings.Split(strings.Replace(t.header, ";", ",", 1), ",")
