@@ -19,7 +19,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
-| promise | [A slow shared channel that also loses frames gives 65 to 80% of its share](lossy-channel-misses-its-rate.md) |
+| promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |

@@ -110,3 +110,27 @@ func TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowChannelThatLosesFramesKeepsItsRate(t *testing.T) {
+	longtest.Only(t)
+	for _, c := range []struct {
+		nodes, queue int
+		loss         float64
+	}{{9, 1000, 0.1}, {6, 100, 0.2}, {9, 20, 0.05}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			site := parse(t, channelSite(c.nodes, 20_000, fmt.Sprint("pps: 86, queue: ", c.queue), "300"))
+			site.Radio.Loss = c.loss
+			run, err := New(site, Options{StandIn: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			runUntil(t, run, 60)
+			read, cut := run.leastRead(), 86*(1-c.loss)/float64(c.nodes-1)
+			// The worst 20 s get about 0.05 less than the whole minute.
+			if runUntil(t, run, 120); float64(run.leastRead()-read) < 0.9*60*cut {
+				t.Errorf("the slowest tablet read %.2f of its share", float64(run.leastRead()-read)/60/cut)
+			}
+		})
+	}
+}

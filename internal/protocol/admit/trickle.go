@@ -3,7 +3,7 @@ package admit
 import "tidecast/internal/protocol/schedule"
 
 // trickleLag is the seconds of stream that may wait at links. An error in that is made good in slow.
-const trickleLag = 1.3
+const trickleLag = 1.1
 
 // jammedTrip is a round trip of one link that is longer than any radio's.
 const jammedTrip = 0.75

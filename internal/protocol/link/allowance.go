@@ -31,7 +31,7 @@ type allowance struct {
 // adjust moves the rate by a round that took that many seconds, on a radio with that loss.
 func (a *allowance) adjust(r *round, took, loss float64) {
 	// Wasted frames count too, so that the air goes to the links that bring news.
-	chance := math.Sqrt(r.frames * loss) // a short round often loses that many more than usual
+	chance := sure * math.Sqrt(r.frames*loss) // a short round may lose that many more than usual
 	useful := min((1-(r.lost-chance)/r.frames)/(1-loss), 1) * (1 - r.wasted/r.frames)
 	if r.least > longWait {
 		useful = min(useful, 1-longWaitCost)

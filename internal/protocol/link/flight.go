@@ -7,8 +7,8 @@ const (
 	jamWait = 0.5
 	// A frame without data leaves no sooner after the last than bareShare of its wait.
 	bareShare = 0.5
-	// mostSparing keeps the gaps between frames well short of what a neighbour takes for silence.
-	mostSparing = 450 * time.Millisecond
+	// Under a slow stream they are sparingWaits of the longest wait apart. mostSparing keeps that well short of what a neighbour takes for silence.
+	sparingWaits, mostSparing = 4, 450 * time.Millisecond
 	// A link may have firstFlight frames of data on their way, and flightGrowth times what it has been seen to carry
 	// in a round trip and flightTime.
 	firstFlight, flightGrowth, flightTime = 26, 2, 500 * time.Millisecond
@@ -73,5 +73,5 @@ func (d *Departures) SparingGap() time.Duration {
 	if !d.sharing.isShared {
 		return 0
 	}
-	return min(duration(2*d.sharing.longest), mostSparing)
+	return min(duration(sparingWaits*d.sharing.longest), mostSparing)
 }

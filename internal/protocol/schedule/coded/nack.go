@@ -17,11 +17,11 @@ type nack struct {
 }
 
 // watchHoles sends a nack once later rows have waited a round trip for a packet. It goes to the neighbour
-// with the most room among those that have the packet.
+// with the most room among those that have the packet. A feeder sends a lost packet again unasked.
 func (s *Scheduler) watchHoles(now time.Duration) {
 	win, k := &s.windows[0], &s.nack
 	b := win.entry(win.base).block
-	if s.wary.on || s.View.CatchingUp || b == nil || b.Holes() == 0 || k.packet != win.next {
+	if s.wary.on || s.View.CatchingUp || s.feeder != nil || b == nil || b.Holes() == 0 || k.packet != win.next {
 		k.packet, k.since = win.next, now
 		return
 	}
