@@ -44,7 +44,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 426
+## Fixed: 427
 
 | Kind | Bug |
 | --- | --- |
@@ -463,6 +463,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
 | promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
+| promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
 | promise | [The test of three hops failed when a position was replaced, as the manual says that it is](three-hop-test-forbade-a-replaced-position.md) |

@@ -27,6 +27,8 @@ type sweeper struct {
 	packets uint64
 	sought  map[name][]soughtPiece
 	size    int // of all that has been sought for the lot
+	// backs has, for each block of the lot, how far before its end the oldest update that is under way there began.
+	backs []uint64
 	// Updates mostly come in order, so each search starts where the last one ended, and goes once round the
 	// history since the fork. left is how much of that round remains, or 0 while the lot is being read.
 	next, left uint64
@@ -157,8 +159,10 @@ func (s *Shelf) readLot(log *store.Log, fork uint64) (complete bool) {
 	w := &s.sweeper
 	stranded := func(n uint64) []byte { return log.Read(n, nil) }
 	for blocks := 0; blocks < step/packet.BlockSize && !complete; blocks++ {
+		var last packet.Packet
 		for n := max(w.lot.To, fork); n < w.lot.To+packet.BlockSize; n++ {
 			p, err := packet.Parse(stranded(n))
+			last = p
 			unread := err != nil && s.mayHave(log, n)
 			for _, piece := range p.Pieces() {
 				body, _, ok := s.bodies.Piece(stranded, n, p, piece)
@@ -174,7 +178,7 @@ func (s *Shelf) readLot(log *store.Log, fork uint64) (complete bool) {
 				w.sought[name{}] = append(w.sought[name{}], soughtPiece{from: n, packet: n}) // no update has counter 0
 			}
 		}
-		w.lot.To += packet.BlockSize
+		w.lot.To, w.backs = w.lot.To+packet.BlockSize, append(w.backs, last.Back)
 		complete = w.size >= lotBytes || w.lot.To-w.lot.From >= lotSize || w.todo.Reach(w.lot.Branch, w.lot.To) == w.lot.To
 	}
 	if complete {
@@ -258,17 +262,14 @@ func (s *Shelf) proven(log *store.Log, fork uint64) (proven stretch.Set) {
 	}
 	kept, held := stretch.Join(needed), stretch.Of(w.lot.Branch, log.Runs, stretch.Limit)
 	unproven := stretch.Join(append(held.Minus(s.findings.found), s.findings.unread...))
-	for start := w.lot.From; start < w.lot.To; start += packet.BlockSize {
+	for i, back := range w.backs {
+		start := w.lot.From + uint64(i)*packet.BlockSize
 		block := restOfBlock(w.lot.Branch, start)
 		if start <= fork {
 			block.From = 0 // those before were kept only for an update across the fork
 		}
 		// An update may pass over a block, and end in a later lot or on another disk. So the block stays while such a start is unproven.
-		last, err := packet.Parse(log.Read(block.To-1, nil))
-		if err != nil && s.mayHave(log, block.To-1) {
-			continue
-		}
-		starts := stretch.Set{}.With(stretch.Stretch{Branch: w.lot.Branch, From: block.To - 1 - min(block.To-1, last.Back), To: block.From})
+		starts := stretch.Set{}.With(stretch.Stretch{Branch: w.lot.Branch, From: block.To - 1 - min(block.To-1, back), To: block.From})
 		if !slices.ContainsFunc(kept, block.Overlaps) && len(starts.Within(unproven).Minus(proven)) == 0 {
 			proven = proven.With(block)
 		}
