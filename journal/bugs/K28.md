@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K28
 - Found by: the campaign
-- Test: `TestTrialsThatOnceBrokeAPromise`, with the kept trials 5006814, 9001458, 9008007, 9009438, 50007339 and `a-second-of-history` in `internal/lab/campaign`
+- Test: `TestTrialsThatOnceBrokeAPromise`, with the kept trials 5006814, 9001458, 9008007, 9009438 and `a-second-of-history`, and `TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond` in `internal/lab/campaign`
 
 The fetcher had only the frames that the live stream left, so a tablet whose links were the cut could not get what its neighbours had shed. In 50007339 one got 14% of its due, and in 9001458 8%.
 

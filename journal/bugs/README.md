@@ -3,13 +3,16 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 19
+## Open: 23
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
+| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
+| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
+| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
@@ -18,6 +21,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
+| promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
@@ -27,24 +31,21 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 12
+## No fix possible: 9
 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
-| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
-| security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 427
+## Fixed: 426
 
 | Kind | Bug |
 | --- | --- |
@@ -385,7 +386,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The map zoomed out to the world for a site across 180 degrees](P11.md) |
 | promise | [The manual gave two meanings each to three fields](X14.md) |
 | promise | [The changelog said that bridges lose and repeat nothing, and the manual listed how they did](X5.md) |
-| promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
 | promise | [A post that was restored from an earlier release's backup used numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |

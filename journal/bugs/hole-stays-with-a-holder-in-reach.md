@@ -12,3 +12,12 @@
 **Fix.** Each hole has its own 10 s, and a new link makes all due. The case was run with two flipped bits, since one is now mended.
 
 **Cost.** Up to ten searches a second, where a node has a hundred holes. With more, each waits longer than 10 s.
+
+**The port.** A second reader made it, and left the verdict as it was. It passes, and fails on the third release. `spoil` flips a second bit.
+
+```diff
+--- storage/disks.py
++++ storage/disks.py
+@@ -29,0 +30 @@
++    flip(segment(m, n, packet // SEG), packet % SEG * SLOT + 501)
+```

@@ -16,3 +16,14 @@
 **What is left.** Two sides that never hear each other have only their clocks in common, so a wrong clock still gives the wrong order. So does an earlier post that restarted during the split, since its count is then the higher.
 
 **Cost.** Two ballots of one second differ in 32 random bits, where they had 64.
+
+**The port** changes the verdict, and not the staging. Unchanged, the case still fails: a program that orders places as the third release's manual said keeps "open" until it also compares `NONCE`. A second reader ran the port
+five times, and it passed each time. On the third release, whose nonces are random, it failed three times of five.
+
+```diff
+--- branches/later-promotion-has-the-earlier-place.py
++++ branches/later-promotion-has-the-earlier-place.py
+@@ -16 +16 @@
+-place = lambda u: (int((at := u.get("origin", u["cursor"])).split(".")[1]), number(at))
++place = lambda u: (int((at := u.get("origin", u["cursor"])).split(".")[1]), int(at.split(".")[2], 16), number(at))
+```

@@ -1,5 +1,5 @@
 # Packet lengths show what one publisher's updates have in common
-- State: no fix possible
+- State: open
 - Kind: security
 - Case: K26
 - Found by: review
@@ -8,7 +8,7 @@
 [Publishers no longer shrink against each other](lengths-on-the-air-give-away-a-code.md). Within one, an update that repeats an earlier one takes less room, and that is all that compression is. Any padding that hid it
 would give back what it saves. The manual says so, and `--no-compression` is for a site that wants the other choice.
 
-**Why no fix is possible.** The third release promises that the same radios carry 6 to 30 times as many map and sensor updates, and sites are planned by that. Take two feeds whose updates have the same lengths and times: gauge readings, and random bytes.
+**An argument that no fix is possible.** The third release promises that the same radios carry 6 to 30 times as many map and sensor updates, and sites are planned by that. Take two feeds whose updates have the same lengths and times: gauge readings, and random bytes.
 If what is on the air shows nothing of what updates share, both take the same room. Random bytes cannot shrink, since n bits have 2^n values. So the readings do not either. No system keeps both, and the operator chooses.
 
 | what was tried, on 5,000 readings of 95 bytes | packets |
@@ -16,3 +16,7 @@ If what is on the air shows nothing of what updates share, both take the same ro
 | As it is | 12 |
 | Each compressed only against itself, as under a publisher of its own. Lengths still show what repeats within an update. | 469 |
 | Random bytes of that length, which is what any padding that hid everything must send | 464 |
+
+**Why it is open.** A second reader found that the argument covers only padding of updates. Links are encrypted. If each sent frames of one size at one pace, and filled them with nothing when it had nothing to send, both
+feeds would look the same on the air. The readings would still shrink, so the link would still carry more of them. That keeps both promises. It would keep every radio busy all day, which is a high price on batteries
+and on a shared channel, and it was not built.

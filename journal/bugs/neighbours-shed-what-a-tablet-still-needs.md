@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: trial 50007339
 - Found by: the campaign
-- Test: `TestWhatACurrentNeighbourLacksIsSuppliedAfterItIsShed` in `internal/protocol/ledger/backlog`, and the kept trial 50007339
+- Test: `TestWhatACurrentNeighbourLacksIsSuppliedAfterItIsShed` in `internal/protocol/ledger/backlog`, and `TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond` in `internal/lab/campaign`, which runs trial 50007339 with no excuse
 
 **How it showed.** Tablets keep two segments of 256 packets, and the stream is 1,200 a second. The tablet whose links are the cut falls a second behind, its neighbours shed what it needs, and it gets 5% of its due. Nothing is lost.
 
@@ -23,3 +23,5 @@ They count for no receipt and no claim. The trial went from a share of 0.05 and 
 | Feed fetched packets to the scheduler's decoder | Not built. A missed block would still stand for 0.3 s and a search. |
 
 **Cost.** Up to 24,576 packets (29 MB) of memory, which are read from the log at once. That needs a current neighbour that lacks a segment which is being shed. With real segments it takes a stream of over 10,000 packets/s.
+
+**The trial alone does not guard the fix.** After later changes, a second reader switched the fix off, and the trial still got 0.98. The first test then failed.

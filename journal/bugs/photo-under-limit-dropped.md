@@ -12,3 +12,13 @@
 **Fix.** A payload that would not fit as JSON follows a line of JSON as it is.
 
 **Cost.** Such an update is not JSON as a whole, so the case's wait for it had to be ported.
+
+**The port.** A second reader made it, and left the verdict as it was. It passes, and fails on the third release.
+
+```diff
+--- bridges/photo-under-limit-dropped.py
++++ bridges/photo-under-limit-dropped.py
+@@ -15 +15 @@
+-assert until(lambda: readings(m)["after"], 60), "the message after the photo did not come"
++assert until(lambda: any(b'"text":"after"' in body for body in stream(m)), 60), "the message after the photo did not come"
+```

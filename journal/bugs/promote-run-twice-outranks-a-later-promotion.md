@@ -14,6 +14,5 @@ was fenced by it. A post that was promoted while cut off kept term 1, with the s
 
 **Wrong turns.** Ignoring the repeat would leave the first word's time on it, and so put it before a promotion that came between the two.
 
-**Cost.** Two earlier cases raised a term by repeating `promote`, and must now stage that with restarts: `operator/recovery-lets-in-a-revoked-thief` and `operator/read-stops-at-a-void-term-on-an-upgraded-site`.
-A second reader ported the first: it promotes once, and then three times cuts the spare off, restarts it, promotes it and lets it accept. That passes, and fails on the third release.
-Such a post polls again, which takes 3 s. [Other ways to raise a count remain](restart-outranks-a-later-promotion.md).
+**Cost.** Two earlier cases counted on the old terms, and were ported: [one](recovery-lets-in-a-revoked-thief.md) now raises a term with restarts, and [the other](read-stops-at-a-void-term-on-an-upgraded-site.md) waits for a lower one.
+A post that no two nodes confirm polls again, which takes 3 s. [Other ways to raise a count remain](restart-outranks-a-later-promotion.md).

@@ -14,3 +14,12 @@
 **Wrong at first.** The seal also came off for a mere read error, which changed a sound file. And a post that now remembered its hole waited for every tablet before it opened a term. It waits only for a hole that its index has never read.
 
 The case flips one bit, which is now mended, so it was run with two.
+
+**The port.** A second reader made it, and left the verdict as it was. It passes, and fails on the third release. `spoil` flips a second bit.
+
+```diff
+--- storage/disks.py
++++ storage/disks.py
+@@ -29,0 +30 @@
++    flip(segment(m, n, packet // SEG), packet % SEG * SLOT + 501)
+```

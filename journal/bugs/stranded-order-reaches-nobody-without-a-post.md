@@ -1,13 +1,13 @@
 # A stranded update reaches nobody while the site has no post
-- State: no fix possible
+- State: open
 - Kind: loss
 - Case: `leads/stranded-order-reaches-nobody-without-a-post`, K10
 - Found by: an independent tester (a model)
-- Test: `TestABranchWaitsForAPostAndThenComesBack` and `TestNobodyCanTellADeadPostFromOneThatIsGivingOutTheNextNumber` in `internal/protocol/ledger`
+- Test: `TestABranchReachesEveryoneThoughTheWinningPostIsDead`, `TestABranchWaitsForAPostAndThenComesBack` and `TestNobodyCanTellADeadPostFromOneThatIsGivingOutTheNextNumber` in `internal/protocol/ledger`
 
 **How it shows.** The west accepts an order. A spare is promoted in the east, accepts an update under the same number, and dies. After the heal the old post is fenced, and nobody delivers the order until a node is promoted. Nothing is deleted, and it then comes back.
 
-**Why no system can deliver it.** Say that both sides have given out number 11, and that tablet X in the east has delivered the spare's. Take two runs that are the same until just before the heal.
+**An argument that no system can deliver it.** Say that both sides have given out number 11, and that tablet X in the east has delivered the spare's. Take two runs that are the same until just before the heal.
 
 - In the first, the spare dies.
 - In the second, it is cut off with two tablets, and goes on accepting.
@@ -17,11 +17,15 @@ of the order, `rate` obliges it to accept, and its next number is 12 too. Two ta
 give way, and a fault may cost time but never a right answer.
 
 **A fix that I meant to build.** In the tester's case every member but the spare is in reach. I took that to rule out the second run, since the spare would have no witnesses, and planned a takeover once all had
-answered. It does not. A tablet from `site add` works at once, with no word to the rest of the site, so the spare's two witnesses can be tablets that nobody else has heard of. The second test stages both runs that way.
+answered. It does not. A tablet from `site add` works at once, with no word to the rest of the site, so the spare's two witnesses can be tablets that nobody else has heard of. The last test stages both runs that way.
 
 | other options | fault |
 | --- | --- |
 | Tablets deliver the branch beside the stream, with no number | No cursor could name such an update, so a reader would get it again, or miss it, at each reconnection. |
 | Holders stay on their branch until they hear a live post | The west would go on delivering the order, but the east would still not get it. |
 
-The first test pins what does hold: the old post says that it is fenced and has a branch, and one promotion brings everything back.
+The second test pins what does hold: the old post says that it is fenced and has a branch, and one promotion brings everything back.
+
+**Why it is open.** A second reader found a gap in that argument. Both runs have a promotion, and `prefix` lets a branch use a number again, under a new term and with notice. So the fenced post could open a term that
+takes no new update, only numbers the stranded ones, and gives way to any word from the winner. In the first run X gets the order as 12. In the second it does too, and is told of a branch when the spare is heard again, which then
+recovers the order. No fenced post accepts, and no promotion is undone. It would cost readers on the winning side a notice. It was not built.

@@ -65,6 +65,25 @@ func (t Trial) keepsPromises(test *testing.T) {
 	}
 }
 
+// Its quotas and emptied disks could earn it the campaign's excuse, which would waive the rate that it is kept for.
+func TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond(t *testing.T) {
+	if !*allTrials {
+		t.Skip("needs -all-trials")
+	}
+	t.Parallel()
+	trial, err := Read("testdata/50007339.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := trial.judge(t.Context(), "")
+	if err == nil {
+		err = result.Result.Broken()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestNeighboursThatKeepASecondOfTheStreamLoseNothing(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
