@@ -9,3 +9,9 @@ It is the one site of 62 that [K29's fix](K29.md) leaves short. Sixteen nodes st
 
 Before the last step of that fix, three tablets each had links of 808 to 820, and no other cut was over 924. So nearly every link is needed, and a swap must leave 5% more than the cut between the ends of both links that it gives up.
 Few single swaps do, and the rate of an untried peer is only a guess. The checker's search knows every rate, and takes steps of 0.1%. Smaller steps were not tried, since each swap costs the stream a link for a second.
+
+**Other seeds are worse.** Eight seeds of that site get 69 to 87%. In the worst, one tablet's four links were the cut, at 716. It could have swapped a link of 114 for one that it put at 164, and did not, since no link of its could be spared by the rule above.
+Nothing changed from 38 s to 200 s.
+
+**What failed.** Steps of 1% gave 69 to 90%. Letting a swap for a link that is a quarter faster leave the other end 85% of the cut, in the hope that it would fill its free slot, gave 65 to 86%. Neither was kept.
+A fix would have to agree on two swaps at once.

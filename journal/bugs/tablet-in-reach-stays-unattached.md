@@ -14,3 +14,7 @@ Now one makes a last swap then. All of 200 are attached within the minute. Passi
 
 **What is left.** The request takes about 5 s a hub to go out, and the moves 2 s a hub to come back. On a road of 12 hubs the tablet is attached after 84 s, and misses its minute. No rule can be quick on every site:
 finding a tree in which no node has over four links is NP-hard.
+
+**A fix that was undone.** A node passed the request on after two scans, and not five. The road of 12 hubs then took 50 to 58 s, and one of 20 about 90 s in place of 150. But of 120 runs on roads of 5 to 20 hubs,
+two were still swapping links after eight minutes, and in one a tablet was still unattached. With three scans, two took over five minutes. With five, all settled. Most likely the five scans are what makes a request die out once its cause has gone.
+To be both quick and safe, a request would have to name the tablet that it is for.
