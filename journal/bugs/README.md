@@ -45,7 +45,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 426
+## Fixed: 427
 
 | Kind | Bug |
 | --- | --- |
@@ -279,6 +279,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
+| wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
 | wrong | [An order that was sent again stayed NOT CONFIRMED for good](resent-order-stays-not-confirmed.md) |

@@ -96,6 +96,27 @@ func TestAReadingThatBothSidesOfASplitPublishComesOnce(t *testing.T) {
 	s.expectOnce("g/1", 5)
 }
 
+func TestABridgeThatHasLostItsSessionAcrossASplitOffersNoMore(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, middle := startSplittableSite(t)
+	middle.stop(syscall.SIGKILL)
+	s.await(3, "the split", func(s tidecast.Status) bool { return len(s.Links) == 1 })
+	old := s.with("--topic g/#")
+	s.nodes[1].signal(syscall.SIGSTOP)
+	s.broker.send("g/1", 1, 60) // more than it offers at once
+	s.await(0, "the post to refuse", func(s tidecast.Status) bool { return !s.Accepting })
+	run(t, s.program, "promote", "--node", s.http[3])
+	s.with("--topic g/# --node " + s.http[3] + " --state " + t.TempDir())
+	s.nodes[1].signal(syscall.SIGCONT)
+	s.repeats("g/1", 60)
+	old.await("standing by")
+	run(t, s.program, "publish", "--node", s.post, "the old side's last")
+	middle.again()
+	s.awaitCount("the old side's last", 1)
+	s.expectOnce("g/1", 60)
+}
+
 // This is expected to fail, and skips while it does: see journal/bugs/untold-offers-come-twice.md.
 func TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce(t *testing.T) {
 	longtest.Only(t)

@@ -172,7 +172,7 @@ func startSplittableSite(t *testing.T) (_ mqttSite, middle *process) {
 	for i, name := range strings.Fields("post tablet-1 tablet-2 tablet-3 tablet-4 tablet-5") {
 		udp, http := newAddress(), newAddress()
 		r.http = append(r.http, http)
-		start(t, r.program, append([]string{"node", filepath.Join(r.site, name), "--listen", udp, "--http", http, "--no-discovery"}, peer...)...)
+		r.nodes = append(r.nodes, start(t, r.program, append([]string{"node", filepath.Join(r.site, name), "--listen", udp, "--http", http, "--no-discovery"}, peer...)...))
 		if i == 2 {
 			way := newAddress()
 			middle, udp = start(t, r.program, "throttle", way, udp, "--rate", "1000"), way

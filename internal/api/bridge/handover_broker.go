@@ -103,6 +103,15 @@ func (t *turn) beginHandovers(ctx context.Context, all []*connection) {
 		c.handover = c.beginHandover(found[c.deliveries.session], by, c.packetRoom() >= largestPage, c.SessionPresent)
 		_ = c.write(c.tell(c.news(c.handover, 0))...) // so that it has the salt before it has any subscription; the next write fails too
 	}
+	t.noteBrokerAsked()
+}
+
+// noteBrokerAsked follows each try to connect. Until then, a connection may have ended because a successor has its readings, so those wait.
+func (t *turn) noteBrokerAsked() {
+	for _, h := range t.ended {
+		t.outbox.stall(h)
+	}
+	t.ended = nil
 	t.hasAskedBroker.Store(true)
 }
 

@@ -132,6 +132,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 	<-running.Done()
 	for _, c := range all {
 		c.hangUp()
+		t.ended = append(t.ended, c.handover)
 	}
 	fail(nil)
 	return true, context.Cause(running)
@@ -139,7 +140,6 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 
 // serve reads the connection until it breaks or ctx ends.
 func (c *connection) serve(ctx context.Context, fail func(error)) {
-	defer c.outbox.stall(c.handover)
 	defer inBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer inBackground(ctx, c.awaitCatchingUp)()
@@ -184,11 +184,12 @@ func (c *connection) acknowledge(ctx context.Context) bool {
 		return false
 	}
 	impatient := time.AfterFunc(handoverPatience, func() { c.outbox.stall(c.handover) })
+	defer impatient.Stop()
 	if !c.roundTrip(ctx, list...) {
 		<-ctx.Done() // they must not be sent twice, since their ids may now be those of others
 		return false
 	}
-	impatient.Stop()
+	impatient.Stop() // before the handover is put right
 	c.acknowledged(len(answers))
 	c.outbox.noteHandedOver(c.handover, news)
 	return true

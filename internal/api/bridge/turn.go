@@ -25,7 +25,8 @@ type turn struct {
 	lenders       []*heldNotes // of sessions at other addresses, whose spools it has
 	borrowed      []*message   // from those
 	outbox        *outbox
-	sessions      []*session // the urgent one, the ordinary one, and then the same for each of former
+	sessions      []*session  // the urgent one, the ordinary one, and then the same for each of former
+	ended         []*handover // of the last connections, until the next are tried
 	stopping      context.Context
 	unmarkRunning func()
 	stoodBy       bool // before this turn
@@ -145,12 +146,12 @@ func (t *turn) keepConnected(ctx context.Context) error {
 		} else if ctx.Err() != nil {
 			break
 		}
-		t.hasAskedBroker.Store(true)
 		t.say("the broker at %s: %v; retrying", t.Broker, err)
 		if gap = min(2*gap, longestRetryGap); !linked || time.Since(began) > 2*longestRetryGap {
 			gap = retryGap
 		}
 		if !linked {
+			t.noteBrokerAsked()
 			continue
 		}
 		if t.cutOff.Store(true); t.hasNamesake.Load() || t.successor != nil {
