@@ -43,7 +43,7 @@ var ErrOtherSite = ledger.ErrOtherSite
 // them come again, marked Recovered.
 type BranchError struct {
 	// Resume is the last update that both histories share. Read on from it. To find what to undo, compare
-	// Seq alone: its term is the node's newest, so that no node gives you the branch again.
+	// Seq alone: its term is newer than the branch's, so that no node gives you the branch again.
 	Resume Cursor
 	// Void says that the branch's post had a revoked or retired key. What it accepted may never come again,
 	// so keep nothing that you read after Resume.

@@ -289,6 +289,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
 | wrong | [The cursor in a notice led back into the branch at another node](resume-cursor-leads-back-into-the-branch.md) |
+| wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |

@@ -42,6 +42,12 @@ func (r *reader) follow(t testing.TB, l *Ledger) {
 	}
 }
 
+// standsAt reports that the last update which the node's reader holds is that one, and that the node would serve it the next.
+func (n *node) standsAt(last Cursor) bool {
+	r := &n.reader
+	return r.cursor.Seq == last.Seq && r.got[len(r.got)-1].Cursor == last && !n.ledger.Outruns(r.cursor)
+}
+
 // publisher offers its updates in order, several at once, until each is accepted.
 type publisher struct {
 	mesh     *mesh
@@ -151,7 +157,7 @@ func (m *mesh) settle(publishers ...*publisher) (recovered int) {
 			if n.ledger == nil || n.reader.paused {
 				continue
 			}
-			if len(n.reader.got) < total || stream != nil && total > 0 && n.reader.cursor != stream[len(stream)-1].Cursor || n.awaitsRescue() {
+			if len(n.reader.got) < total || stream != nil && total > 0 && !n.standsAt(stream[len(stream)-1].Cursor) || n.awaitsRescue() {
 				return false
 			}
 			stream = n.reader.got

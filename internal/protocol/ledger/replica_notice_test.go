@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -99,5 +100,42 @@ func TestANoticeNamesTheLastSharedUpdateUnderTheNewestTerm(t *testing.T) {
 	}
 	if got, err := onBranch.ledger.Read(notice.Resume, 1, nil); len(got) > 0 || err != nil {
 		t.Fatalf("a node on the branch answers %v, %v", got, err)
+	}
+}
+
+func TestTheCursorOfANoticeLeadsIntoNoVoidBranch(t *testing.T) {
+	for _, thiefRestarts := range []bool{false, true} {
+		s := newStory(t, append(slices.Clone(twoCamps), [2]int{5, 6}, [2]int{4, 6}), 5)
+		s.publishAt(0, 10)
+		s.run(time.Second)
+		s.partition(0, 1, 2)
+		s.takeOver(5)
+		s.publishAt(5, 10)
+		s.run(time.Second)
+		s.revokeAt(0, 5)
+		s.publishAt(0, 5)
+		told, unaware := s.nodes[3].ledger, s.nodes[4].ledger
+		last := told.cursorAt(20)
+		s.partition(0, 1, 2, 3)
+		if thiefRestarts {
+			s.crash(5)
+			s.start(5)
+		}
+		s.run(time.Minute)
+		_, err := told.Read(last, 1, nil)
+		notice, ok := errors.AsType[*StrandedError](err)
+		if !ok || !notice.Void || notice.Resume.Seq != 10 || unaware.Delivered() != 20 || (unaware.term.Term != last.Term) != thiefRestarts {
+			t.Fatalf("the notice is %v\n%s", err, s.mesh)
+		}
+		if got, err := unaware.Read(notice.Resume, 10, nil); len(got) > 0 || err != nil {
+			t.Errorf("a tablet that has not heard answers %d updates and %v", len(got), err)
+		}
+		s.partition()
+		s.run(10 * time.Second)
+		for _, id := range []int{0, 3, 4} {
+			if got, err := s.nodes[id].ledger.Read(notice.Resume, 10, nil); len(got) != 5 || err != nil {
+				t.Errorf("node %d, which has heard, answers %d updates and %v", id, len(got), err)
+			}
+		}
 	}
 }

@@ -17,7 +17,7 @@ var ErrOtherSite = errors.New("the cursor is from another site")
 // StrandedError means that a cursor is on a branch which the stream has left.
 type StrandedError struct {
 	// Resume is the last update that the branch and the stream share. What the branch accepted after
-	// that comes again, under new numbers. It names the node's newest term, so that no node which is
+	// that comes again, under new numbers. It names a term newer than the branch's, so that no node which is
 	// still on the branch, or has gone back to it with an old disk, hands the branch out again.
 	Resume Cursor
 	// Void says that the branch's post had lost its key, so its own updates need not come again.
@@ -73,7 +73,7 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 	if l.term == nil || l.Outruns(after) {
 		return into, nil
 	}
-	if after.Term != l.term.Term && !after.Term.IsZero() {
+	if after.Term, _ = l.historyOf(after.Term); after.Term != l.term.Term && !after.Term.IsZero() {
 		term := l.facts.terms.Find(after.Term)
 		if term == nil && !l.Informed() {
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
@@ -100,7 +100,11 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 }
 
 func (l *replica) sendBack(shared uint64, void bool) error {
-	return &StrandedError{Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}, void}
+	resume := Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}
+	if undone := l.keys.NewestVoid(l.term, shared); undone.After(resume.Term) {
+		resume.Term = undoing(undone)
+	}
+	return &StrandedError{resume, void}
 }
 
 // noteEnd takes note of a reader that has all there is. It wants the live stream, unless it stands before a jump.

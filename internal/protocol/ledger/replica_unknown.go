@@ -25,9 +25,22 @@ func (e *UnknownTermError) Error() string {
 // unknownTerms has the time at which a reader first named each.
 type unknownTerms map[TermID]time.Duration
 
-// Outruns reports whether a cursor is from a term that is newer than the node's. Read returns nothing for it.
+// undoing is the name by which a cursor says that a term is void. The history that stands may be older than that term, so no real one
+// would do: a node that has not heard would take it for the void term's past. This one follows the void term at once, and has no updates.
+func undoing(void TermID) TermID { return TermID{Count: void.Count, Nonce: void.Nonce + 1} }
+
+// historyOf is the term whose updates a cursor counts, and reports whether the cursor says that it is void.
+func (l *replica) historyOf(named TermID) (term TermID, undone bool) {
+	if void := (TermID{Count: named.Count, Nonce: named.Nonce - 1}); l.facts.terms.Find(named) == nil && l.facts.terms.Find(void) != nil {
+		return void, true
+	}
+	return named, false
+}
+
+// Outruns reports whether a cursor is from a term that is newer than the node's, or says that the node's is void. Read returns nothing for it.
 func (l *replica) Outruns(after Cursor) bool {
-	return l.term != nil && after.Term.After(l.term.Term) && !l.keys.Void(after.Term)
+	term, undone := l.historyOf(after.Term)
+	return l.term != nil && !l.keys.Void(term) && (term.After(l.term.Term) || undone && l.term.IsOrFollows(term))
 }
 
 // AwaitTerm is for a cursor that Outruns the node. It returns an *UnknownTermError once waiting is unlikely to help.
