@@ -11,10 +11,10 @@ orphans. One of them [lost readings](bugs/stopped-second-broker-cancels-a-readin
 
 ## What holds now
 
-- **No post sees an offer that a successor could not know.** The broker keeps an entry for each unacknowledged delivery, in retained pages of 128 packet ids. They go on the session's own connection,
+- **No post sees an offer that a successor could not know.** The broker keeps an entry for each unacknowledged delivery, in retained pages of 32 packet ids. They go on the session's own connection,
   ahead of its acknowledgements. An offer waits for the broker's answer.
 - A bridge whose connection ends makes no new offer until it has tried again, since a successor may have ended it. Without that, a load with splits repeated 3 readings in 3,400.
-- If the broker is away, or silent for a second, the offer goes with a mark instead. The mark is salted for each connection, so it fits no reading that gets the same id after a power cut.
+- If the broker is away, or silent for a second, the offer goes with a mark instead. The mark is salted for each connection and each round of the ids, so it fits no other reading.
 - **An entry that may have been acknowledged holds only among the first repeats.** A reading with a reused id always comes behind one that is not flagged so.
 - **A series reaches a post in its order.** A new post takes the counters below the first that it sees to be on a branch, and passes over them. So an offer is made again only if the one before is accepted or goes first.
   Otherwise the reading goes under a new name, which can repeat it and cannot lose it.

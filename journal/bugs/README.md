@@ -45,7 +45,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 427
+## Fixed: 431
 
 | Kind | Bug |
 | --- | --- |
@@ -81,6 +81,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
 | loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
+| loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
 | loss | [Moving a topic between bridges, or splitting one, lost readings](moved-topic-loses-readings.md) |
 | loss | [A bridge wiped the readings that waited for a stopped neighbour with another user](neighbour-with-another-user-wipes-readings.md) |
@@ -95,6 +96,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A photo that two holders had between them never came back](photo-across-two-holders-never-comes-back.md) |
 | loss | [A photo of 800 KB was dropped, though the limit is 1 MiB](photo-under-limit-dropped.md) |
 | loss | [A ping cost the rest of a file of events](ping-costs-the-rest-of-a-file.md) |
+| loss | [A ping on a slow link still cost the rest of a file](ping-on-a-slow-link-costs-the-file.md) |
 | loss | [A post with a dead disk claimed segments, and the last copy was shed](post-with-a-dead-disk-lets-the-last-copy-go.md) |
 | loss | [After a power cut, `publish --follow --key` was refused for good, or dropped new lines](power-cut-stops-follow-for-good.md) |
 | loss | [The final export passed though accepted updates were known to be missing](promotion-makes-a-short-export-pass.md) |
@@ -116,6 +118,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [What was saved under another `--broker` was left behind, or came twice](second-broker-doubles-readings.md) |
 | loss | [A second broker's equal readings cancelled those of the first](second-brokers-readings-cancel-the-firsts.md) |
 | loss | [A second machine's local broker was never read](second-local-broker-is-never-read.md) |
+| loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
 | loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
 | loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
@@ -311,6 +314,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
 | wrong | [`subscribe` repeated lines on a FAT card after a reboot](subscribe-repeats-on-a-stick.md) |
 | wrong | [Nodes beside a replaced post said that they were current](tablet-beside-a-replaced-post-says-current.md) |
+| wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
 | wrong | [Making a topic urgent swapped its orders](topic-made-urgent-swaps-orders.md) |

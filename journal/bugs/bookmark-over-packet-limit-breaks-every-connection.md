@@ -11,4 +11,4 @@
 
 **Fix.** The bookmark is gone. The handover and the packets that end subscriptions keep within the limit.
 
-**Cost.** At a broker that takes no packets of 16 KiB, every update has an `ahead` field.
+**Cost.** At a broker that takes no packets of 3 KiB, every update has an `ahead` field.

@@ -11,4 +11,4 @@
 
 **Fix.** The answer waits until nothing is unread and the sender has paused, or five seconds have passed. The bridge says so if a connection is reset.
 
-**Cost.** A ping is answered a quarter of a second later. A sender that never reads, and pauses or trickles for five seconds after a ping, can still reset its own connection.
+**Cost.** A ping is answered a quarter of a second later. A slow link [needed more](ping-on-a-slow-link-costs-the-file.md).

@@ -41,14 +41,23 @@ func TestOverlappingTopicsLoseNothingAtABrokerThatHasRestarted(t *testing.T) {
 func TestABrokerIsSentNoPacketOverItsLimit(t *testing.T) {
 	longtest.Only(t)
 	begin(t)
+	for _, limit := range []string{"max_packet_size 2048", "message_size_limit 1500", "message_size_limit 4096"} {
+		t.Run(limit, func(t *testing.T) {
+			t.Parallel()
+			keepWithin(t, limit)
+		})
+	}
+}
+
+func keepWithin(t *testing.T, limit string) {
 	s := startMQTTSite(t)
-	s.broker = startBroker(t, "max_packet_size 2048")
+	s.broker = startBroker(t, limit)
 	bridge := s.with("--topic #")
 	for sensor := range 30 {
 		s.broker.sendLines(fmt.Sprintf("sensors/%0100d", sensor), "unkept\n", "-q", "0")
 	}
-	s.broker.send("gauges/4", 1, 100)
-	s.expectOnce("gauges/4", 100)
+	s.broker.send("gauges/4", 1, 300)
+	s.expectOnce("gauges/4", 300)
 	if bridge.stop(syscall.SIGTERM); strings.Contains(bridge.printed.String(), "the broker at") {
 		t.Errorf("the broker hung up: %s", &bridge.printed)
 	}

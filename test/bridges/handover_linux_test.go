@@ -77,6 +77,20 @@ func TestATakeoverRepeatsNothingThatWasOnItsWay(t *testing.T) {
 	}
 }
 
+func TestATakeoverBehindASlowLinkRepeatsNothing(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	flags := []string{"--topic", "g/#", "--broker", newLink(t, s.broker.address, 100_000).address}
+	s.subscribe(flags...).stop(syscall.SIGTERM)
+	s.broker.send("g/1", 1, 1500)
+	first := s.bridge("mqtt", flags...)
+	s.awaitCount(`"g/1"`, 800)
+	first.stop(syscall.SIGKILL)
+	s.bridge("mqtt", append(flags, "--state", t.TempDir())...)
+	s.expectOnce("g/1", 1500)
+}
+
 func TestAReadingThatBothSidesOfASplitPublishComesOnce(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

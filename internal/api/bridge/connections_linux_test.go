@@ -84,6 +84,31 @@ func TestAPortThatAKilledBridgeHasYetToFreeIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
+	listener := listenAndCall(t)
+	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	event := eventText("marker", "", time.Hour)
+	_, _ = io.WriteString(sender, strings.Replace(event, "a-f-G", "t-x-c-t", 1)+event[:10])
+	defer inBackground(t.Context(), func(ctx context.Context) {
+		(&Bridge{Notice: func(string) {}}).serveSender(ctx, connection, func(cot.Event) {})
+	})()
+	defer func() { _ = sender.Close() }()
+	for _, wait := range []time.Duration{4 * retryGap, time.Minute} {
+		_ = sender.SetReadDeadline(time.Now().Add(wait))
+		if _, err := sender.Read(make([]byte, 1)); (err == nil) != (wait == time.Minute) {
+			t.Fatalf("waiting %v for an answer gave %v", wait, err)
+		}
+		_, _ = io.WriteString(sender, event[10:])
+	}
+}
+
 func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
 	listener := listenAndCall(t)
 	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))

@@ -1,9 +1,11 @@
 package bridge
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,8 +19,13 @@ const (
 	lingerTime = time.Second
 	// pongPatience is how long a ping waits for a lull. ATAK pings after 15 s of silence, and hangs up after 25.
 	pongPatience = 5 * time.Second
-	cotGroup     = "cot-in"
+	// leastWholeReads shows a sender that writes one event at a time.
+	leastWholeReads = 4
+	cotGroup        = "cot-in"
 )
+
+// eventEnd also allows for UTF-16, and for a ping with no end tag.
+var eventEnd = regexp.MustCompile(`(n\x00?t\s*|/)\x00?>$`)
 
 // FromCoT publishes each event that comes to the ports as one update, until ctx ends.
 // CoT has no acknowledgement, so it takes events whatever the mesh is doing, and keeps them in spools.
@@ -91,6 +98,7 @@ func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take 
 	w := b.windDown(ctx, connection.SetReadDeadline, lingerTime, func() int { return unreadBytes(connection) })
 	defer w.end()
 	var lastRead atomic.Pointer[time.Time]
+	var wholeReads atomic.Int64 // in a row, that have ended with an event
 	ended, end := context.WithCancel(context.Background())
 	tellOfReset := func(err error) {
 		if ended.Err() == nil && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)) {
@@ -100,13 +108,20 @@ func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take 
 	input := readerFunc(func(into []byte) (int, error) {
 		n, err := w.read(func() (int, error) { return connection.Read(into) })
 		lastRead.Store(new(time.Now()))
+		if text := bytes.TrimRight(into[:n], "\x00\t\r\n "); eventEnd.Match(text[max(len(text)-20, 0):]) {
+			wholeReads.Add(1)
+		} else if len(text) > 0 {
+			wholeReads.Store(0)
+		}
 		tellOfReset(err)
 		return n, err
 	})
 	// A sender need not read its answers, so they must not hold up the reading of its events. And the system of one that closes
 	// with an answer unread throws away what it has yet to send. So an answer waits until the sender seems to have sent all.
+	// One that is held up by its link is part way through an event, nearly always.
 	mayAnswer := func(asked time.Time) bool {
-		return unreadBytes(connection) == 0 && (time.Since(*lastRead.Load()) >= retryGap || time.Since(asked) >= pongPatience)
+		whole, isQuiet := wholeReads.Load(), time.Since(*lastRead.Load()) >= retryGap
+		return unreadBytes(connection) == 0 && (isQuiet && whole > 0 || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
 	}
 	pings := make(chan time.Time, 64)
 	var answerer sync.WaitGroup

@@ -132,6 +132,7 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 	name := delivery{Session: d.session, PacketID: a.packetID, Hash: a.hash, QoS: a.qos}
 	var m *message
 	var e entry
+	d.withHandover(func(h *handover) { h.advance(a.packetID) })
 	if a.again {
 		m = d.recall(name)
 		d.inheriting = m == nil && (d.inheriting || d.last == delivery{})
@@ -139,7 +140,7 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 			if e = h.claim(name); m == nil {
 				d.inheriting = d.inheriting || len(h.found.Salts) > 0
 			} else if !m.Accepted && !m.isOffered() && !e.isWaiting() {
-				d.inherit(m, e, m.Link)
+				d.inherit(m, e)
 			}
 		})
 	} else {
@@ -155,10 +156,10 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 			m.Link = linkOf(d.last, name)
 		}
 		if (d.inheriting || !e.isWaiting()) && !m.Accepted {
-			d.inherit(m, e, m.Link)
+			d.inherit(m, e)
 		}
 		if h := d.handover; h != nil && h.written && m.Link != 0 {
-			m.Link, m.Salted = saltedLink(h.salt, name), true
+			m.Link, m.Salted = h.link(h.salt, name), true
 		}
 		d.outbox.add(m)
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// pageSize is how many packet ids share one retained message.
-	pageSize = 128
+	pageSize = 32
 	// mostSalts bounds the connections in a row that can end before they have been sent all their repeats.
 	mostSalts = 8
 	// reachedLife is how long a series that has ended is still told of. Another session's pages may lag that far behind.
@@ -38,6 +38,8 @@ type summary struct {
 	By uint64 `json:"by"`
 	// Salts give the marks of deliveries that have no entry. Each connection has its own, since a broker that loses power uses ids again.
 	Salts []uint64 `json:"salts"`
+	// Place is that of a delivery which the broker has, or has last had. It tells which time round the packet ids are.
+	Place uint64 `json:"place"`
 	// Reached has each publisher's last counter that needs no more sending.
 	Reached map[string]uint64 `json:"reached,omitzero"`
 }
@@ -56,6 +58,8 @@ type handover struct {
 	changed  map[uint16]bool   // pages
 	reached  map[string]uint64 // as last told
 	by, salt uint64
+	// place is the latest delivery's packet id, counted on past each time that the ids have come round.
+	place uint64
 	// written says that the broker lets it be written, paged that it takes packets as large as a page, and stalled that it has lately not answered.
 	written, paged, stalled bool
 	// leading says that every delivery so far may have been acknowledged before. No reading with a reused id comes that early.
@@ -67,8 +71,9 @@ type handover struct {
 // bequest is what is known of a withheld message that another run may have offered.
 type bequest struct {
 	entry
-	// links are the marks that it may have had.
+	// links are the salted marks that it may have had, each of which fits no other delivery. plain is the one without a salt.
 	links []uint64
+	plain uint64
 	at    time.Time
 	// unsure says that only its place among the repeats can show whether an entry is its own.
 	unsure bool
@@ -80,7 +85,7 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 	defer d.mu.Unlock()
 	d.outbox.mu.Lock()
 	defer d.outbox.mu.Unlock()
-	h := &handover{found: found, held: map[uint16]*message{}, changed: map[uint16]bool{}, by: by, salt: rand.Uint64(), written: by != 0, paged: paged, leading: true, repeating: true, heardAt: time.Now()}
+	h := &handover{found: found, held: map[uint16]*message{}, changed: map[uint16]bool{}, by: by, place: found.Place, salt: rand.Uint64(), written: by != 0, paged: paged, leading: true, repeating: true, heardAt: time.Now()}
 	if d.handover = h; !sessionKept {
 		h.endRepeats()
 		return h
@@ -103,31 +108,46 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 		if m.Accepted || m.isOffered() || m.withheld {
 			continue
 		} else if e.confirming {
-			d.inherit(m, entry{}, m.Link)
+			d.inherit(m, entry{})
 			m.bequest.unsure = true
 		} else if !e.isWaiting() || found.By != 0 && found.By != by {
-			d.inherit(m, e, m.Link)
+			d.inherit(m, e)
 		}
 	}
 	return h
 }
 
-func (d *deliveries) inherit(m *message, e entry, link uint64) {
-	if m.bequest != nil {
-		m.bequest.entry, m.bequest.links = e, append(m.bequest.links, e.link)
-		return
-	}
-	m.withheld, m.bequest = true, &bequest{e, []uint64{link, e.link}, time.Now(), false}
-	if h := d.handover; h != nil {
-		for _, salt := range h.found.Salts {
-			m.bequest.links = append(m.bequest.links, saltedLink(salt, m.Delivery.in(d.session)))
+func (d *deliveries) inherit(m *message, e entry) {
+	if m.bequest == nil {
+		m.withheld, m.bequest = true, &bequest{at: time.Now()}
+		if d.inherited = append(d.inherited, m); d.handover != nil {
+			d.handover.inherited = append(d.handover.inherited, m)
 		}
-		h.inherited = append(h.inherited, m)
 	}
-	d.inherited = append(d.inherited, m)
+	b := m.bequest
+	if b.entry, b.links = e, append(b.links, e.link); m.Salted {
+		b.links = append(b.links, m.Link)
+	} else {
+		b.plain = m.Link
+	}
 }
 
-func saltedLink(salt uint64, name delivery) uint64 { return linkOf(delivery{Hash: salt}, name) }
+// noteSalts is for a message that has just come.
+func (h *handover) noteSalts(b *bequest, name delivery) {
+	for _, salt := range h.found.Salts {
+		b.links = append(b.links, h.link(salt, name))
+	}
+}
+
+// advance comes first for each delivery.
+func (h *handover) advance(packetID uint16) {
+	h.place += (uint64(packetID) + mqttWindow - h.place%mqttWindow) % mqttWindow
+}
+
+// link is for the latest delivery. With a full window, an id goes to a new reading as soon as it is acknowledged, so that alone would not do.
+func (h *handover) link(salt uint64, name delivery) uint64 {
+	return linkOf(delivery{Hash: salt + h.place}, name)
+}
 
 // claim returns a repeat's entry, which is zero if it has none that holds.
 func (h *handover) claim(name delivery) entry {
@@ -161,8 +181,9 @@ func (h *handover) endRepeats() {
 func (h *handover) hold(m *message, confirming bool) {
 	if m.handover, m.confirming, m.handedOver = h, confirming, (offer{}); m.bequest != nil {
 		m.bequest.unsure = false
+		h.noteSalts(m.bequest, m.Delivery)
 	}
-	h.held[m.Delivery.PacketID], h.heardAt = m, time.Now()
+	h.held[m.Delivery.PacketID], h.heardAt, m.placeOfID = m, time.Now(), h.place
 	h.touch(m)
 }
 
@@ -203,7 +224,10 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 		o.reach(m.Offer)
 		h.touch(m)
 	}
-	n = news{pages: map[uint16]map[uint16]entry{}, offers: map[*message]offer{}, summary: summary{By: h.by}}
+	n = news{pages: map[uint16]map[uint16]entry{}, offers: map[*message]offer{}, summary: summary{By: h.by, Place: h.place}}
+	if len(d.owed) > 0 {
+		n.summary.Place = d.owed[0].placeOfID
+	}
 	for page := range h.changed {
 		n.pages[page] = h.page(page, n.offers)
 		// An earlier release would acknowledge without a word here, and such a broker would give the ids to new readings at once.
@@ -246,7 +270,11 @@ func (h *handover) page(page uint16, offers map[*message]offer) map[uint16]entry
 		case m.bequest != nil && m.bequest.hash == m.Delivery.Hash && !m.Accepted:
 			entries[id] = m.bequest.entry
 		default:
-			entries[id] = entry{m.Delivery.Hash, m.mark(), m.Offer, m.Accepted, m.confirming}
+			e := entry{m.Delivery.Hash, 0, m.Offer, m.Accepted, m.confirming}
+			if m.Salted || m.Offer.Ahead {
+				e.link = m.mark()
+			}
+			entries[id] = e
 			if !m.Accepted && m.handedOver != m.Offer {
 				offers[m] = m.Offer
 			}
@@ -265,6 +293,17 @@ func (o *outbox) noteHandedOver(h *handover, n news) {
 	o.mu.Unlock()
 	if len(n.offers) > 0 {
 		_ = o.save() // which lets them go; it tells of a failure itself
+	}
+}
+
+// retell has the pages written again on which offers wait for an answer.
+func (o *outbox) retell(h *handover, n news) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for m := range n.offers {
+		if !m.released {
+			h.touch(m)
+		}
 	}
 }
 

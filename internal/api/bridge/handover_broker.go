@@ -21,11 +21,11 @@ import (
 // each a storedEntry and then its publisher's name.
 
 const (
-	summaryName = "summary"
+	summaryName, trialName = "summary", "trial"
 	// handoverPatience is how long offers wait for a broker that does not answer.
 	handoverPatience = time.Second
-	// largestPage has room for publishers' names as this bridge makes them, and for the topic.
-	largestPage = pageSize * 128
+	// largestPage has room for publishers' names as this bridge makes them.
+	largestPage = pageSize * 96
 )
 
 type storedEntry struct {
@@ -66,8 +66,9 @@ func decodePage(page []byte, into map[uint16]entry) {
 	}
 }
 
-// readLegacies gives each session's by its name, or nil if the broker cannot be asked.
-func (t *turn) readLegacies(ctx context.Context) map[string]legacy {
+// readLegacies gives each session's by its name, or nil if the broker cannot be asked. It also tries whether the broker takes a page,
+// since that may have a limit which it tells only by hanging up.
+func (t *turn) readLegacies(ctx context.Context) (_ map[string]legacy, takesPages bool) {
 	ask, hangUp := t.visitBroker(ctx)
 	defer hangUp()
 	found := map[string]legacy{}
@@ -75,32 +76,34 @@ func (t *turn) readLegacies(ctx context.Context) map[string]legacy {
 		topic, l := handoverTopic(t.site, s.session), legacy{entries: map[uint16]entry{}}
 		kept := ask(&packets.Subscribe{PacketID: uint16(i + 1), Properties: new(packets.Properties), Subscriptions: []packets.SubOptions{{Topic: topic + "+"}}})
 		if kept == nil {
-			return nil
+			return nil, false
 		}
 		for name, content := range kept {
 			if name == topic+summaryName {
 				_ = json.Unmarshal(content, &l.summary) // then its deliveries may come twice
-			} else if strings.HasPrefix(name, topic) {
+			} else if strings.HasPrefix(name, topic) && name != topic+trialName {
 				decodePage(content, l.entries)
 			}
 		}
 		found[s.session] = l
 	}
-	return found
+	trial := handoverTopic(t.site, t.notes.Session) + trialName
+	return found, len(ask(&packets.Publish{Topic: trial, Payload: make([]byte, largestPage), Properties: new(packets.Properties)})[trial]) == largestPage
 }
 
 // beginHandovers is for when the sessions have been taken from any other bridge, which can then add nothing.
 func (t *turn) beginHandovers(ctx context.Context, all []*connection) {
 	var found map[string]legacy
+	var takesPages bool
 	if t.brokerKeepsNotes.Load() {
-		found = t.readLegacies(ctx)
+		found, takesPages = t.readLegacies(ctx)
 	}
 	for _, c := range all {
 		var by uint64
 		if t.brokerKeepsNotes.Load() { // a broker may hang up on what it forbids
 			by = xxhash.Sum64String(t.holder)
 		}
-		c.handover = c.beginHandover(found[c.deliveries.session], by, c.packetRoom() >= largestPage, c.SessionPresent)
+		c.handover = c.beginHandover(found[c.deliveries.session], by, takesPages, c.SessionPresent)
 		_ = c.write(c.tell(c.news(c.handover, 0))...) // so that it has the salt before it has any subscription; the next write fails too
 	}
 	t.noteBrokerAsked()
@@ -115,6 +118,17 @@ func (t *turn) noteBrokerAsked() {
 	t.hasAskedBroker.Store(true)
 }
 
+// keepTelling awaits no answer. The offers that it tells of are told again by the next round trip, which lets them go.
+func (c *connection) keepTelling(ctx context.Context) {
+	for gap := handoverPatience; pause(ctx, gap); gap = saveGap {
+		n := c.news(c.handover, 0)
+		if list := c.tell(n); len(list) > 0 && c.write(list...) != nil {
+			return
+		}
+		c.outbox.retell(c.handover, n)
+	}
+}
+
 // tell gives the packets that bring the broker's copy of the handover up to date.
 func (c *connection) tell(n news) (list []io.WriterTo) {
 	keep := func(name any, content []byte) {
@@ -126,7 +140,14 @@ func (c *connection) tell(n news) (list []io.WriterTo) {
 		return nil
 	}
 	for _, page := range slices.Sorted(maps.Keys(n.pages)) {
-		keep(page, encodePage(n.pages[page]))
+		content := encodePage(n.pages[page])
+		if len(content) > largestPage {
+			content = nil
+		}
+		keep(page, content)
+	}
+	if !c.handover.paged || len(n.summary.Reached) > pageSize { // or it might be too large
+		n.summary.Reached = nil
 	}
 	if summary, _ := json.Marshal(n.summary); !bytes.Equal(summary, c.summary) { // these types always encode
 		c.summary = summary

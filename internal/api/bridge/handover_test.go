@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // relay is bridges that have a broker's sessions in turn, each with a folder of its own or that of the one before.
@@ -106,12 +104,17 @@ func (r *relay) talk(i, choice int) bool {
 
 func (r *relay) takeOver(left []*message) []*message {
 	inherited, left := takeInheritances([]*deliveries{r.links[0].deliveries, r.links[1].deliveries}, left)
-	latest := map[string]uint64{}
-	for _, body := range r.post.log {
-		latest[string(topicField.Find([]byte(body)))] = xxhash.Sum64String(body)
-	}
-	r.sender.dropUpTo(inherited, latest)
+	r.sender.dropUpTo(inherited, nil, marksIn(r.post.log))
 	return left
+}
+
+func marksIn(log []string) map[uint64]bool {
+	marks := map[uint64]bool{}
+	for _, body := range log {
+		marks[markOf([]byte(body))] = true
+	}
+	delete(marks, 0)
+	return marks
 }
 
 func (r *relay) finish() {
@@ -185,7 +188,7 @@ func TestAnAcknowledgedReadingsEntryCancelsNoneThatGetsItsID(t *testing.T) {
 	for _, id := range []uint16{8, 7} {
 		d.take(&arrival{qos: 1, again: true, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
 	}
-	if o.dropUpTo(d.takeInheritance(), nil); o.unaccepted() != 2 {
+	if o.dropUpTo(d.takeInheritance(), nil, nil); o.unaccepted() != 2 {
 		t.Errorf("%d of 2 readings are left to publish", o.unaccepted())
 	}
 }
@@ -198,11 +201,35 @@ func TestNoOfferIsMadeAgainAheadOfOneThatAnotherSessionHas(t *testing.T) {
 		d := newDeliveries(fmt.Sprint(counter), o.outbox, nil)
 		d.beginHandover(legacy{entries: map[uint16]entry{7: {hash: 1, offer: offer{Publisher: "p", Counter: counter}}}}, 0, true, true)
 		d.take(&arrival{qos: 1, again: true, packetID: 7, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
-		o.dropUpTo(d.takeInheritance(), nil)
+		o.dropUpTo(d.takeInheritance(), nil, nil)
 		o.sendAll()
 	}
 	if len(s.post.log) != 2 {
 		t.Errorf("2 readings came as %q", s.post.log)
+	}
+}
+
+// The broker's window is full of equal readings, so each id goes to a new one as soon as it is acknowledged.
+func TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
+	deliver := func(d *deliveries, again bool, ids ...uint16) {
+		for _, id := range ids {
+			d.take(&arrival{qos: 1, again: again, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		}
+	}
+	lost := newShed(t)
+	first := lost.start()
+	d := newDeliveries("s", first.outbox, nil)
+	h := d.beginHandover(legacy{}, 1, false, true)
+	deliver(d, false, 7, 8)
+	first.sendAll()
+	left := d.news(h, 1).summary // and 7 is acknowledged
+
+	second := newShed(t).start()
+	d = newDeliveries("s", second.outbox, nil)
+	d.beginHandover(legacy{summary: left}, 2, false, true)
+	deliver(d, true, 8, 40_000, 7)
+	if second.dropUpTo(d.takeInheritance(), nil, marksIn(lost.post.log)); second.unaccepted() != 2 {
+		t.Errorf("%d readings are left to publish, where the last 2 are new", second.unaccepted())
 	}
 }
 

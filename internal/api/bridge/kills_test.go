@@ -262,7 +262,7 @@ func (r *mqttTrial) talk(i, choice int) bool {
 			l.run = 0
 		} else {
 			l.take(a, func() *message { return r.run.judge(r.plan, a, source{urgent: i == 0, withIDs: true}) })
-			r.sender.dropUpTo(l.takeInheritance(), nil)
+			r.sender.dropUpTo(l.takeInheritance(), nil, nil)
 		}
 	case choice == 2 && l.run == 0:
 		l.acks = l.due()

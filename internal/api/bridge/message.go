@@ -45,6 +45,7 @@ type message struct {
 	// handover is that of the connection over which it last came, and handedOver the offer that the broker has from that.
 	handover   *handover
 	handedOver offer
+	placeOfID  uint64 // as that counts them
 	bequest    *bequest
 	confirming bool // its acknowledgement is on its way
 	// released says that its offer may be sent, and tried that a post may have had it.

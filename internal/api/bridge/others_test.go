@@ -51,7 +51,7 @@ func TestASuccessorPublishesNoReadingThatHadPassedAPhoto(t *testing.T) {
 	spare := newShed(t)
 	second, d := deliver(spare, true, photo, "tip", "tip", "tip")
 	second.sendAll()
-	second.dropUpTo(d.takeInheritance(), map[string]uint64{`{"topic":"tip"`: xxhash.Sum64String(lost.post.log[1])})
+	second.dropUpTo(d.takeInheritance(), map[string]uint64{`{"topic":"tip"`: xxhash.Sum64String(lost.post.log[1])}, nil)
 	second.sendAll()
 	if len(spare.post.log) != 2 || string(withoutMark([]byte(spare.post.log[0]))) != `{"topic":"tip","text":"tip"}` {
 		t.Errorf("after %q came %.60q", lost.post.log, spare.post.log)

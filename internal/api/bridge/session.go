@@ -185,7 +185,14 @@ func (c *connection) acknowledge(ctx context.Context) bool {
 	}
 	impatient := time.AfterFunc(handoverPatience, func() { c.outbox.stall(c.handover) })
 	defer impatient.Stop()
-	if !c.roundTrip(ctx, list...) {
+	// The answer may be far behind a backlog, and the offers that go meanwhile can still be told.
+	stopTelling := func() {}
+	number, err := c.ping(list...)
+	if err == nil {
+		stopTelling = inBackground(ctx, c.keepTelling)
+	}
+	answered := c.awaitAnswer(ctx, number, err)
+	if stopTelling(); !answered {
 		<-ctx.Done() // they must not be sent twice, since their ids may now be those of others
 		return false
 	}

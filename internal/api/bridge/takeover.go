@@ -47,6 +47,14 @@ func withoutMark(update []byte) []byte {
 	return update
 }
 
+// markOf is zero for an update that has none.
+func markOf(update []byte) (link uint64) {
+	if end := len(update) - 1 - markSize; end > 0 && markField.Match(update[end:]) {
+		_, _ = fmt.Sscanf(string(update[end:]), markFormat, &link) // it has matched
+	}
+	return link
+}
+
 // canBeMarked is false for an envelope that is not all JSON, or has no room.
 func canBeMarked(envelope []byte) bool {
 	return len(envelope)+markSize <= tidecast.MaxUpdate && !rawEnvelope.Match(envelope[len(topicField.Find(envelope)):])
@@ -110,11 +118,15 @@ func (t *turn) takeOver(ctx context.Context, left []*message) []*message {
 	reading, cancel := context.WithTimeout(ctx, takeOverTime)
 	defer cancel()
 	var latest map[string]uint64
+	marks := map[uint64]bool{}
 	for _, others := range []int{fewOthers, manyOthers} { // the longer search may not end in time
 		found, count := map[string]uint64{}, min(others*len(inherited)+leastLookedAt, mqttWindow)
 		_, whole := readBack(reading, s.post, tidecast.Cursor{Seq: s.delivered - min(s.delivered, uint64(count))}, s.delivered, func(u tidecast.Update) bool {
 			if topic := topicField.Find(u.Body); topic != nil && !u.Recovered {
 				found[string(topic)] = xxhash.Sum64(u.Body)
+			}
+			if mark := markOf(u.Body); mark != 0 {
+				marks[mark] = true
 			}
 			return true
 		})
@@ -122,13 +134,13 @@ func (t *turn) takeOver(ctx context.Context, left []*message) []*message {
 			latest = found
 		}
 	}
-	t.outbox.dropUpTo(inherited, latest)
+	t.outbox.dropUpTo(inherited, latest, marks)
 	return left
 }
 
-// dropUpTo lets withheld messages go. It drops any that another run has had accepted, each that is its topic's latest update
-// by its mark, and those of the topic before it. The rest keep the offers that they had.
-func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64) {
+// dropUpTo lets withheld messages go. It drops any that another run has had accepted, each whose salted mark is in the stream
+// or whose plain one is on its topic's latest update, and those of the topic before it. The rest keep the offers that they had.
+func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64, marks map[uint64]bool) {
 	if len(inherited) > 0 {
 		_ = o.save() // so that a write which is cut short can lose only their offers; it tells of a failure itself
 	}
@@ -145,10 +157,13 @@ func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64) {
 		before[m.Subject] = append(before[m.Subject], m)
 		topic := string(topicField.Find(m.Body))
 		hash, ok := latest[topic]
-		isLatest := func(link uint64) bool { return link != 0 && hash == xxhash.Sum64(withMark(m.Body, link)) }
-		if ok && !m.bequest.offer.Ahead && slices.ContainsFunc(m.bequest.links, isLatest) { // the post knows one that is offered with its mark
+		b := m.bequest
+		isLatest := ok && b.plain != 0 && hash == xxhash.Sum64(withMark(m.Body, b.plain))
+		// The post knows one that is offered with its mark.
+		if !b.offer.Ahead && (isLatest || slices.ContainsFunc(b.links, func(link uint64) bool { return marks[link] })) {
 			published = append(published, before[m.Subject]...)
 			delete(latest, topic)
+			delete(before, m.Subject)
 		}
 	}
 	o.drop(published)

@@ -1,0 +1,14 @@
+# A mark could fit a new reading that had the same packet id
+- State: fixed
+- Kind: loss
+- Case: its test
+- Found by: review
+- Test: `TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound` in `internal/api/bridge`
+
+**How it showed.** In its test, a successor dropped two new readings. No release had this.
+
+**Cause.** With 65,535 readings unconfirmed, an id goes to a new one as soon as it is acknowledged. If that was equal, it had the same mark, and took all of its topic before it for published.
+
+**Fix.** A mark also depends on how often the ids have come round. The summary of [the handover](../handing-offers-over.md) gives the successor that count.
+
+**Cost.** None.

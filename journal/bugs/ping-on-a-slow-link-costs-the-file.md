@@ -1,0 +1,14 @@
+# A ping on a slow link still cost the rest of a file
+- State: fixed
+- Kind: loss
+- Case: its test
+- Found by: an independent tester (a model)
+- Test: `TestAPingIsNotAnsweredPartWayThroughAnEvent` in `internal/api/bridge`
+
+**How it showed.** Over a link of 40 KB/s, 936 of 2,000 markers were published, and `cat` exited 0.
+
+**Cause.** [The first fix](ping-costs-the-rest-of-a-file.md) answered after five seconds if nothing was unread, which on a slow link is nearly always.
+
+**Fix.** A ping is answered only between events: after a pause, or once four reads in a row have each ended with one. A sender that is held up by its link is part way through an event.
+
+**Cost.** A sender that never reads, and writes an event at a time, can still reset its own connection as it closes. The bridge says so. Never answering would make ATAK hang up.
