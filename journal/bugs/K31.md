@@ -15,3 +15,6 @@ pass on. The plan then climbed by under 1% in 12 s.
 
 **Tried.** On the ring, the search plans for 84 where the links carry 78, and leaves 0.6 s queued. Keeping it within the links' rates took three seeds from 0.81 to 0.83 and 3.9 to 4.1 s, to 0.82 to 0.83 and 3.7 to 3.9 s. That is too little, and
 was not kept. The rest is not the governor's. By my estimate, a packet takes 1.3 s to go round to the post's other neighbour, up to 0.8 s waiting for its block, 0.2 s for a sync and a receipt, and 0.6 s for its mark to reach the far side. That is 2.9 s with no queue at all.
+
+[Storms on a known cut](storms-start-late-on-far-sites.md) are now fresher. Of 160 drawn days with uneven loads, two far ones still miss a promise by a little when their load leaps, and the test runs them too. One has a p99 of 5.3 s under
+storms and fades, and the other a share of 0.847.

@@ -22,4 +22,4 @@ To check it on channels that are really shared, one of nine nodes was off for 12
 | 430 | 20 | 0.7 and 0.9 s | 0.6 and 1.3 s |
 | 860 | 30 | **6.9** and 0.4 s | 0.4 and 0.3 s |
 
-**Cost.** History now takes its share of a slow channel from the live stream of the other tablets, as it does on a fast one.
+**Cost.** History now takes its share of a slow channel from the live stream of the other tablets, as it does on a fast one. With a longer backlog they can then [miss `rate`](catching-up-crowds-a-slow-channel.md), as they already did when the scheduler brought it.

@@ -26,6 +26,7 @@ type cut struct {
 	leaping      float64 // how much longer a leap lasts, while positive
 
 	spell, empty float64 // how long offers have been waiting, and how long with no queue at any link
+	loaded       float64 // how long since the last lull
 	// While searching, mark is what was carried when that last moved. Then it is the rate at the last shortfall.
 	mark  float64
 	since float64 // how long offers have waited since mark moved, or the search ended
@@ -41,6 +42,9 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 		c.spell, c.since = c.spell+r.dt, c.since+r.dt
 	} else {
 		Smooth(&c.spell, 0, r.dt, 1) // on a slow cut, offers are seen to wait only now and then
+	}
+	if c.loaded += r.dt; !r.pressed && r.made < lull*c.rate {
+		c.loaded = 0
 	}
 	// A turn is the time that a change of pace takes to show.
 	turn := r.trip + 2*quick + min((r.unread+packet.BlockSize)/c.flow(), mostDelay)

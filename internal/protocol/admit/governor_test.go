@@ -253,3 +253,24 @@ func TestAStallDoesNotEndASearch(t *testing.T) {
 		t.Error("ten seconds later, the search still went on")
 	}
 }
+
+func TestLinksAreLessPatientOnlyAtTheStartOfAStorm(t *testing.T) {
+	for name, test := range map[string]struct{ before, pressedFor, want float64 }{
+		"a storm has begun":            {4, 2, stormPatience},
+		"it has gone on":               {4, 8, 1},
+		"the load rose slowly to that": {250, 2, 1},
+	} {
+		c := cut{found: true, rate: 300, peak: 300, mark: 300}
+		r := reading{dt: Period.Seconds(), calm: 100, running: 100, bound: 1000, trip: 1, queue: quietQueue, made: test.before, carried: test.before}
+		for range 10 * second / Period {
+			c.follow(r, 0, 0)
+		}
+		r.pressed, r.made, r.carried = true, 300, 300
+		for range int(test.pressedFor / r.dt) {
+			c.follow(r, 0, 0)
+		}
+		if got := patience(r, &c); got != test.want {
+			t.Errorf("%s: patience is %g, want %g", name, got, test.want)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# A tablet that catches up on a slow shared channel takes the others' share
+- State: open
+- Kind: promise
+- Case: none
+- Found by: review
+- Test: `test/open/links/catching-up-crowds-a-slow-channel.py`
+
+**How it shows.** Nine nodes share a channel of 86 frames/s, which is 11 for each tablet. One comes back lacking 3,100 packets. It is about 30 s late after its minute, and the others get 74 to 82% of a load of 8. Flat out they get 56%.
+A load of 5 keeps every promise, and so does an absence of 120 s in place of 390 s. Nothing is lost.
+
+**Cause.** The tablet judges its backlog by its intake, which is about 40 a second. It cannot see that a slower post would free the channel for it, so it takes the backlog for long, and asks for nothing. A long backlog should
+leave the others their rate, but only a link puts the stream first. On a channel, history on one link delays the stream on all the others.
+
+With a map on that tablet, the fetcher brings the history. It used to [crawl](history-crawls-beside-a-slow-stream.md), which left the others 98% and the tablet 91 s late. Now they get 80 to 98%, and it is 15 to 32 s late.
+
+**Tried.** With a map, the tablet's judgement also swings between short and long as its intake does. Judging by its best intake since the change took two seeds of three from 25 and 15 s late to 4.4 s. All three still broke
+a promise, and nothing changed without a map, so it was not kept.
+
+**Left to try.** Have the pulse say that the channel, and no ceiling, holds the post back, and then space the frames to a tablet that is catching up. The checker would also have to count the channel in a tablet's max-flow. It now
+counts only its links, so it calls every such backlog short.
