@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"tidecast/internal/testkit/longtest"
@@ -90,24 +91,39 @@ func TestASlowChannelKeepsRateAndDelay(t *testing.T) {
 	}
 }
 
-// Each node's radio sends about 48 frames of data a second in all, so the post alone could bring four tablets 12 each.
+// onOwnRadios is the least that the slowest tablet reads a second from 60 to 120 s, in eight runs where each node
+// sends that many full frames a second in all.
+func onOwnRadios(t *testing.T, nodes, pps int) float64 {
+	least := math.Inf(1)
+	for seed := range uint64(8) {
+		site := parse(t, channelSite(nodes, 20_000, fmt.Sprintf("pps: %d, queue: 64, uplinks: true", pps), "300"))
+		site.Seed, site.Radio.Channel.PostToo = seed, true
+		run, err := New(site, Options{StandIn: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		runUntil(t, run, 60)
+		read := run.leastRead()
+		runUntil(t, run, 120)
+		least = min(least, float64(run.leastRead()-read)/60)
+	}
+	return least
+}
+
+// The post alone could bring four tablets 12 a second each.
 func TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn(t *testing.T) {
 	longtest.Only(t)
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			site := parse(t, channelSite(5, 20_000, "pps: 43, queue: 64, uplinks: true", "300"))
-			site.Seed, site.Radio.Channel.PostToo = seed, true
-			run, err := New(site, Options{StandIn: true})
-			if err != nil {
-				t.Fatal(err)
-			}
-			runUntil(t, run, 60)
-			read := run.leastRead()
-			if runUntil(t, run, 120); run.leastRead()-read < 60*30 {
-				t.Errorf("the slowest tablet read %d updates a second", (run.leastRead()-read)/60)
-			}
-		})
+	t.Parallel()
+	if rate := onOwnRadios(t, 5, 43); rate < 0.85*43 {
+		t.Errorf("the slowest tablet read %.1f updates a second", rate)
+	}
+}
+
+func TestTabletsWithVerySlowRadiosOfTheirOwnKeepTheirRate(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	if rate := onOwnRadios(t, 4, 30); rate < 0.85*30 {
+		t.Skipf("open bug, journal/bugs/slow-radios-all-feed-from-the-post.md: the slowest tablet read %.1f updates a second", rate)
 	}
 }
 

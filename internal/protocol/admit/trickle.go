@@ -17,7 +17,7 @@ type trickle struct {
 }
 
 // follow takes in a reading, and returns the rate to admit while the trickle is on.
-func (t *trickle) follow(r reading) float64 {
+func (t *trickle) follow(r reading, c *cut) float64 {
 	if !t.on || r.trip < t.trip {
 		Smooth(&t.trip, r.trip, r.dt, slow)
 	} else { // a trip that grows is most likely a queue on the channel, which is backlog too
@@ -31,7 +31,12 @@ func (t *trickle) follow(r reading) float64 {
 	}
 	// Links that measure themselves all at once can jam a channel before any of them knows that it is shared.
 	jammed := r.running < linking && r.Goodput > 0 && r.RoundTrip > jammedTrip
-	t.on = (r.ChannelFull || jammed) && schedule.Trickles(t.flow, r.Feeding)
+	was := t.on
+	if t.on = (r.ChannelFull || jammed) && schedule.Trickles(t.flow, r.Feeding); was && !t.on {
+		// What one feeder each has carried says little of the cut.
+		c.restart()
+		c.guess, c.leaping = min(2*c.peak, r.bound), plateauTrips*r.trip+leapTime
+	}
 	flow := max(t.flow, leastPace)
 	return max(flow+(lag*flow-backlog)/slow, 1)
 }
