@@ -1,6 +1,7 @@
 package tidecast
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"errors"
@@ -122,7 +123,7 @@ func (n *Node) holderOf(w ledger.Withheld) string {
 }
 
 func (w Withheld) String() string {
-	count := "no tablet in reach has any of it"
+	count := "no count of it has come from a tablet in reach"
 	if w.Known > 0 {
 		count = fmt.Sprintf("updates so far: %d", w.Known)
 	}
@@ -135,40 +136,52 @@ func (w Withheld) String() string {
 // which takes as long as they keep coming. Any that it could not get, or that turn up later, stay listed.
 // With dismiss they stay withheld, and are no longer listed. It works at the post or a spare.
 func (n *Node) Republish(name string, dismiss bool) error {
-	forEach := func(do func(time.Duration, ledger.Withheld) error) func(time.Duration) error {
-		return func(now time.Duration) error {
-			named, err := n.withheldBy(name)
-			for _, w := range named {
-				err = errors.Join(err, do(now, w))
-			}
+	return n.RepublishContext(context.Background(), name, dismiss)
+}
+
+// RepublishContext is Republish that rules nothing if ctx ends while the node is copying.
+func (n *Node) RepublishContext(ctx context.Context, name string, dismiss bool) error {
+	var named []ledger.Withheld
+	forEach := func(do func(ledger.Withheld) error) (err error) {
+		for _, w := range named {
+			err = errors.Join(err, do(w))
+		}
+		return err
+	}
+	err := n.try(func(now time.Duration) (err error) {
+		if named, err = n.withheldBy(name); err != nil || dismiss {
 			return err
 		}
+		return forEach(func(w ledger.Withheld) error { return n.core.Ledger().CopyWithheld(now, w) })
+	})
+	if err == nil && !dismiss {
+		err = n.awaitCopy(ctx)
 	}
-	if !dismiss {
-		if err := n.try(forEach(func(now time.Duration, w ledger.Withheld) error { return n.core.Ledger().CopyWithheld(now, w) })); err != nil {
-			return err
-		}
-		n.awaitCopy()
+	if err != nil {
+		return err
 	}
-	var tooLate bool
-	err := n.decree(forEach(func(now time.Duration, w ledger.Withheld) error {
-		tooLate = tooLate || dismiss && w.Back && !w.Open
-		return n.core.Ledger().Rule(now, w, !dismiss)
-	}))
-	if err == nil && tooLate {
+	err = n.decree(func(now time.Duration) error {
+		return forEach(func(w ledger.Withheld) error { return n.core.Ledger().Rule(now, w, !dismiss) })
+	})
+	if err == nil && dismiss && slices.ContainsFunc(named, func(w ledger.Withheld) bool { return w.Back && !w.Open }) {
 		return errors.New("it is too late: those updates have been published again, or some have. Any others now stay out of the stream")
 	}
 	return err
 }
 
-// awaitCopy returns once no more withheld packets are coming, or the node is closed.
-func (n *Node) awaitCopy() {
+// awaitCopy returns once no more withheld packets are coming.
+func (n *Node) awaitCopy(ctx context.Context) (err error) {
 	const poll = 20 * time.Millisecond
-	for copying := true; copying; time.Sleep(poll) {
-		if n.look(func(now time.Duration) error { copying = n.core.Ledger().Copying(now); return nil }) != nil {
-			return
-		}
+	for copying := true; copying && err == nil; time.Sleep(poll) {
+		err = n.look(func(now time.Duration) error {
+			if ctx.Err() != nil {
+				n.core.Ledger().StopCopying()
+			}
+			copying = n.core.Ledger().Copying(now)
+			return context.Cause(ctx)
+		})
 	}
+	return err
 }
 
 // withheldBy takes the name that a warning shows, a number, or a name as it may be typed, in that order.

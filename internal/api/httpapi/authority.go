@@ -95,7 +95,7 @@ func (s *Server) republish(w http.ResponseWriter, r *http.Request) {
 	dismiss, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("dismiss"), "false"))
 	if err != nil {
 		fail(w, http.StatusBadRequest, errors.New("dismiss is true or false"))
-	} else if err := s.node.Republish(r.URL.Query().Get("post"), dismiss); err != nil {
+	} else if err := s.node.RepublishContext(r.Context(), r.URL.Query().Get("post"), dismiss); err != nil {
 		fail(w, http.StatusConflict, err)
 	} else {
 		viewOf(s.node.Status)(w, r)

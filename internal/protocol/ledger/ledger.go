@@ -37,12 +37,10 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/election"
-	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/repeat"
-	"tidecast/internal/protocol/ledger/stretch"
 )
 
 // diskRetry is how long after a failed write the next is tried.
@@ -73,7 +71,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		notary:   message.NewNotary(config.Identity.Site, config.Verify),
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
-		carried:  map[TermID]uint64{}, recovered: map[TermID]bool{}, copy: withheldCopy{blocks: map[stretch.Stretch]*fetch.Block{}},
+		carried:  map[TermID]uint64{}, recovered: map[TermID]bool{}, copy: newWithheldCopy(),
 		choresAt: control.Never, filesAt: now + filesGap, segmentPackets: config.SegmentPackets,
 	}
 	// These come first, since opening the log raises its format, and a folder that is refused must stay as it was.

@@ -196,6 +196,9 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		return l.takeRemains(start, block)
 	}
 	if term != l.term.ID() {
+		if l.copy.contradicts(term, start, block) {
+			return fetch.Forged
+		}
 		if verdict, wanted := l.shelf.TakeDismissed(now, term, start, block); wanted {
 			return verdict
 		}

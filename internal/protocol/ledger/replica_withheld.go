@@ -24,7 +24,10 @@ import (
 // ErrNothingWithheld means that there is nothing to rule on.
 var ErrNothingWithheld = errors.New("no updates of that member are withheld")
 
-var errCannotRule = errors.New("only the post or a spare can rule on withheld updates")
+var (
+	errCannotRule     = errors.New("only the post or a spare can rule on withheld updates")
+	errDismissedSince = errors.New("those updates have been dismissed meanwhile, so they stay out of the stream")
+)
 
 // mostEarlySightings bounds those that are kept for terms whose openings have yet to come.
 const mostEarlySightings = 1024
@@ -44,6 +47,11 @@ type Withheld struct {
 	Back bool
 
 	terms, open []*lineage.Term
+	// unfound has the terms that were to be published, while none of the member's has turned out to hold anything.
+	unfound []*lineage.Term
+	found   bool
+	// rulings has those that were in force.
+	rulings map[TermID]message.Ruling
 }
 
 // Withheld lists all that the operator can rule on.
@@ -51,22 +59,32 @@ func (l *replica) Withheld() (all []Withheld) {
 	for _, term := range l.keys.Suspects() {
 		seen, followed := l.sightings[term.Term], l.term.IsOrFollows(term.Term)
 		passed := max(term.Before, lineage.Share(term, l.term).Updates)
-		if followed && seen.Updates <= passed {
+		ruling, ruled := l.keys.RulingOn(term.Term)
+		marked, gaps := l.marked(term), l.keys.Gaps(term.Term)
+		if followed && seen.Updates <= passed && marked <= l.firstWithheld(term) && len(gaps) == 0 {
 			continue
 		}
 		key := l.keys.PostKey(term.Term)
 		at := slices.IndexFunc(all, func(w Withheld) bool { return w.Holder == term.Holder && w.Key.Equal(key) })
 		if at < 0 {
-			at, all = len(all), append(all, Withheld{Holder: term.Holder, Key: key})
+			at, all = len(all), append(all, Withheld{Holder: term.Holder, Key: key, rulings: map[TermID]message.Ruling{}})
 		}
 		w := &all[at]
-		w.terms = append(w.terms, term)
-		w.Back = w.Back || l.recovered[term.Term] || slices.ContainsFunc(l.keys.Repaid(), l.sighted(term).Overlaps)
-		ruling, ruled := l.keys.RulingOn(term.Term)
-		if passed = max(passed, ruling.Updates); !ruled || ruling.Publish && (seen.Updates > passed || len(l.keys.Gaps(term.Term)) > 0) {
+		w.terms, w.rulings[term.Term] = append(w.terms, term), ruling
+		w.Back = w.Back || l.recovered[term.Term] || slices.ContainsFunc(l.keys.Repaid(), allOf(term.Term).Overlaps)
+		w.found = w.found || ruling.Publish && (ruling.Packets > term.First || ruling.Updates > term.Before)
+		passed = max(passed, ruling.Updates)
+		if beyond := seen.Updates > passed || marked > max(ruling.Packets, l.firstWithheld(term)); !ruled || ruling.Publish && (beyond || len(gaps) > 0) {
 			w.Open, w.open = true, append(w.open, term)
-			w.Updates += max(seen.Updates, passed) - passed
+			w.Updates += max(max(seen.Updates, passed)-passed, l.copy.tallies[term.Term].inGaps)
 			w.Here += max(l.shelved(term).Updates, passed) - passed
+		} else if ruling.Publish {
+			w.unfound = append(w.unfound, term)
+		}
+	}
+	for i := range all {
+		if w := &all[i]; !w.found && len(w.unfound) > 0 { // its tablets may be off, with the only word of how far it goes
+			w.Open, w.open = true, append(w.open, w.unfound...)
 		}
 	}
 	return all
@@ -84,35 +102,52 @@ func (l *replica) mayRule() bool {
 	return l.me.IsPost() && l.election.Disqualified() == nil && l.keys.Appointment != nil
 }
 
-// Rule is the operator's word on a member's suspect terms: to publish again what this node has of them just now, or
+// Rule is the operator's word on a member's suspect terms: to publish again what this node has checked of them just now, or
 // to leave them out and stop showing them. Either can follow the other. CopyWithheld comes before the first.
 func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
 	if !l.mayRule() {
 		return errCannotRule
 	}
+	for _, term := range on.terms {
+		l.copy.awaited = l.copy.awaited.Minus(stretch.Set{allOf(term.Term)})
+	}
 	if publish {
-		on.terms = on.toPublish()
+		return l.admit(now, on)
 	}
 	for _, term := range on.terms {
-		var next message.Ruling
-		var gaps stretch.Set
-		if publish {
-			if err := l.shelveCopy(now, term.Term); err != nil {
-				return fmt.Errorf("keep a copy of the withheld updates: %w", err)
-			}
-			next, gaps = l.admission(term)
-		}
-		last, _ := l.keys.RulingOn(term.Term)
-		next.Term, next.Serial = term.Term, last.Serial+1
-		l.learn(now, nil, l.keys.SignRuling(next, gaps))
+		l.learn(now, nil, l.keys.SignRuling(message.Ruling{Term: term.Term, Serial: l.keys.NextSerial(term.Term, false)}, nil))
 	}
+	return nil
+}
+
+// admit gives way to a dismissal that has come since the terms were listed, which is the later word.
+func (l *replica) admit(now time.Duration, on Withheld) error {
+	for _, term := range on.terms {
+		if last, ruled := l.keys.RulingOn(term.Term); ruled && !last.Publish && last != on.rulings[term.Term] {
+			return errDismissedSince
+		}
+	}
+	var rulings [][]byte
+	for _, term := range on.toPublish() {
+		if last, _ := l.keys.RulingOn(term.Term); last.Publish && last.Serial == 0 {
+			continue // a Blanket admits it all already
+		}
+		if err := l.shelveCopy(now, term.Term); err != nil {
+			return fmt.Errorf("keep a copy of the withheld updates: %w", err)
+		}
+		next, gaps := l.admission(term)
+		next.Term, next.Serial = term.Term, l.keys.NextSerial(term.Term, true)
+		l.copy.forget(term.Term)
+		rulings = append(rulings, l.keys.SignRuling(next, gaps))
+	}
+	l.learn(now, nil, rulings...) // together, since news lets go of the copies of terms that are still dismissed
 	return nil
 }
 
 // admission is a ruling for all that is known of a term, and the gaps in that which are not admissible.
 func (l *replica) admission(term *lineage.Term) (r message.Ruling, gaps stretch.Set) {
 	_, updates := l.keys.OnceAdmitted(term.Term)
-	r = message.Ruling{Publish: true, Updates: max(updates, l.shelved(term).Updates, l.carried[term.Term], l.keys.Carried(term.Term))}
+	r = message.Ruling{Publish: true, Updates: max(updates, l.shelved(term).Updates, l.copy.tallies[term.Term].last, l.carried[term.Term], l.keys.Carried(term.Term))}
 	have := l.admissible(term.Term)
 	if r.Packets = l.sighted(term).To; len(have) > 0 {
 		r.Packets = max(r.Packets, have[len(have)-1].To)

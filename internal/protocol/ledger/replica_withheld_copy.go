@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"time"
@@ -13,11 +14,11 @@ import (
 )
 
 // Any member can overstate a sighting, and a thief can sign any packet at any time. So a ruling admits only the packets that
-// its signer has on its own shelf, and the sightings only tell it what to copy there first.
+// its signer has checked, and the sightings only tell it what to fetch first.
 
 const (
 	// mostUnasked is how many packets a post or spare copies before the operator has spoken, by when their holders may be gone.
-	// They stay in memory until then, since a thief can make any amount.
+	// They stay in memory until then. A thief can make any amount, and the disk may have room for them only once, so of any more it keeps only sums.
 	mostUnasked = 4096
 	// copyPatience is how long the operator waits for a copy that brings nothing.
 	copyPatience = 15 * time.Second
@@ -25,12 +26,30 @@ const (
 
 // withheldCopy is the packets that a post or spare fetches so as to rule on them.
 type withheldCopy struct {
-	// blocks has the verified packets that fetched lists, by their blockAt. They are not on the shelf yet.
-	blocks  map[stretch.Stretch]*fetch.Block
+	// fetched lists the packets that have been verified, and await a ruling. blocks has the first of them, by their blockAt.
 	fetched stretch.Set
+	blocks  map[stretch.Stretch]*fetch.Block
+	// tallies has what each term's part of fetched holds.
+	tallies map[TermID]tally
+	// sums outlast the ruling, so that the post publishes just the packets that it has seen. One is zero if it has not.
+	sums map[stretch.Stretch]*[packet.BlockSize]packetSum
 	// awaited is what the operator waits for.
 	awaited stretch.Set
 	movedAt time.Duration
+}
+
+// tally has the last update in some packets, and counts those that end in a ruling's gaps.
+type tally struct{ last, inGaps uint64 }
+
+type packetSum [16]byte
+
+func sumOf(raw []byte) packetSum {
+	sum := sha256.Sum256(raw)
+	return packetSum(sum[:])
+}
+
+func newWithheldCopy() withheldCopy {
+	return withheldCopy{blocks: map[stretch.Stretch]*fetch.Block{}, tallies: map[TermID]tally{}, sums: map[stretch.Stretch]*[packet.BlockSize]packetSum{}}
 }
 
 func blockAt(term TermID, start uint64) stretch.Stretch {
@@ -54,17 +73,20 @@ func (l *replica) CopyWithheld(now time.Duration, on Withheld) error {
 
 // Copying reports that the withheld packets which the operator waits for are still coming.
 func (l *replica) Copying(now time.Duration) bool {
-	if c := &l.copy; now >= c.movedAt+copyPatience || len(l.uncopied(c.awaited)) == 0 {
-		c.awaited = nil
-	}
-	return l.copy.awaited != nil
+	return now < l.copy.movedAt+copyPatience && len(l.uncopied(l.copy.awaited)) > 0
+}
+
+// StopCopying is for an operator who has stopped waiting.
+func (l *replica) StopCopying() { l.copy.awaited = nil }
+
+// marked is how far a term's own packets are known to have been accepted, and are not known to be back. It outlasts a restart.
+func (l *replica) marked(term *lineage.Term) uint64 {
+	return debts.ByMaker(&l.facts.terms, l.state.Marked()).Reach(term.Term, term.First)
 }
 
 // sighted is the packets of a term's own that some node is said to keep, and that are not in this one's history.
-// A mark says so too, and outlasts a restart.
 func (l *replica) sighted(term *lineage.Term) stretch.Stretch {
-	marked := debts.ByMaker(&l.facts.terms, l.state.Marked()).Reach(term.Term, term.First)
-	return stretch.Stretch{Branch: term.Term, From: l.firstWithheld(term), To: min(max(l.sightings[term.Term].Packets, marked), stretch.Limit)}
+	return stretch.Stretch{Branch: term.Term, From: l.firstWithheld(term), To: min(max(l.sightings[term.Term].Packets, l.marked(term)), stretch.Limit)}
 }
 
 func (l *replica) firstWithheld(term *lineage.Term) uint64 {
@@ -79,14 +101,14 @@ func (l *replica) shelvedOf(term TermID) (held stretch.Set) {
 	return held
 }
 
-// admissible lists the packets of a term that are on the shelf, or that a ruling has admitted before.
+// admissible lists the packets of a term that are on the shelf, have been fetched, or have been admitted before.
 func (l *replica) admissible(term TermID) stretch.Set {
 	admitted, _ := l.keys.OnceAdmitted(term)
-	return stretch.Join(append(l.shelvedOf(term), admitted...))
+	return stretch.Join(slices.Concat(l.shelvedOf(term), l.copy.fetched.Within(stretch.Set{allOf(term)}), admitted))
 }
 
 func (l *replica) uncopied(wanted stretch.Set) stretch.Set {
-	lacking := wanted.Minus(l.copy.fetched)
+	lacking := wanted
 	for _, run := range wanted {
 		lacking = lacking.Minus(l.admissible(run.Branch))
 	}
@@ -136,45 +158,69 @@ func (l *replica) takeWithheld(now time.Duration, term TermID, start uint64, blo
 		}
 		return l.shelf.Packet(term, n)
 	}
-	before := c.fetched.Count()
+	before := c.fetched
 	good, verdict := block.VerifyBatches(start, own, func(first uint64, packets [][]byte) [][]byte {
 		packets = l.verified(term, first, packets)
 		c.fetched = c.fetched.With(stretch.Stretch{Branch: term, From: first, To: first + uint64(len(packets))})
 		return packets
 	})
-	if c.fetched.Count() == before {
-		return verdict
-	}
-	if c.blocks[at], c.movedAt = good, now; slices.ContainsFunc(c.awaited, allOf(term).Overlaps) {
-		if l.shelveCopy(now, term) != nil {
-			c.awaited = nil // Rule meets the same, and says so
+	for _, run := range c.fetched.Minus(before) {
+		c.blocks[at], c.movedAt = good, now
+		for n := run.From; n < run.To; n++ {
+			l.noteCopied(term, n, good[n-start])
 		}
+	}
+	if len(c.blocks)*packet.BlockSize > mostUnasked && c.fetched.Covers(at) {
+		delete(c.blocks, at)
 	}
 	return verdict
 }
 
-// shelveCopy moves what has been fetched of a term to the shelf.
+func (l *replica) noteCopied(term TermID, n uint64, raw []byte) {
+	c, at := &l.copy, blockAt(term, packet.BlockStart(n))
+	if c.sums[at] == nil {
+		c.sums[at] = new([packet.BlockSize]packetSum)
+	}
+	c.sums[at][n-at.From] = sumOf(raw)
+	if p, err := packet.Parse(raw); err == nil {
+		t := c.tallies[term]
+		if t.last = max(t.last, p.Through()); l.keys.Gaps(term).Reach(term, n) > n {
+			t.inGaps += p.Through() - p.Before
+		}
+		c.tallies[term] = t
+	}
+}
+
+// contradicts reports that a block has another packet than one that was copied for that place. Only a thief signs two.
+func (c *withheldCopy) contradicts(term TermID, start uint64, block *fetch.Block) bool {
+	sums := c.sums[blockAt(term, start)]
+	for i, raw := range block {
+		if sums != nil && raw != nil && sums[i] != (packetSum{}) && sums[i] != sumOf(raw) {
+			return true
+		}
+	}
+	return false
+}
+
+// shelveCopy puts on the shelf what is kept of a term, since its holders may have left.
 func (l *replica) shelveCopy(now time.Duration, term TermID) error {
 	for _, run := range l.copy.fetched.Within(stretch.Set{allOf(term)}) {
 		log, err := l.shelf.Branch(now, term)
-		if err == nil && uint64(log.Room()) < run.To-run.From {
-			err = log.Err()
-		}
 		if err != nil {
 			return err
 		}
 		for n := run.From; n < run.To; n++ {
-			if raw := l.copy.blocks[blockAt(term, packet.BlockStart(n))][n%packet.BlockSize]; raw != nil && !log.Has(n) {
-				log.Put(now, n, raw)
+			if kept := l.copy.blocks[blockAt(term, packet.BlockStart(n))]; kept != nil && kept[n%packet.BlockSize] != nil && !log.Has(n) {
+				log.Put(now, n, kept[n%packet.BlockSize])
 			}
 		}
 	}
-	l.copy.forget(term)
 	return nil
 }
 
 func (c *withheldCopy) forget(term TermID) {
 	c.fetched = c.fetched.Minus(stretch.Set{allOf(term)})
+	delete(c.tallies, term)
 	maps.DeleteFunc(c.blocks, func(at stretch.Stretch, _ *fetch.Block) bool { return at.Branch == term })
 }
 

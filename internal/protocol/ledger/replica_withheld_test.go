@@ -204,6 +204,9 @@ func TestARulingAdmitsNothingOfWhatItsSignerCouldNotGet(t *testing.T) {
 		t.Fatalf("%d updates came back, and then %d", admitted, m.status(0).Delivered)
 	}
 	m.expectWithheld(0, kept{7, 0})
+	if counted := m.nodes[0].ledger.Withheld()[0].Updates; counted != packet.BlockSize {
+		t.Errorf("the warning counts %d updates", counted)
+	}
 	m.expectOwed(packet.BlockSize, 0, 1)
 	must(t, m.rule(0, 7, true))
 	m.settleWithout(crew)
@@ -223,12 +226,7 @@ func TestRepublishingWhatIsBackAlreadyRaisesNoWarning(t *testing.T) {
 }
 
 func TestWithheldUpdatesCanBeRepublishedOnceTheirHoldersHaveLeft(t *testing.T) {
-	m, west := campsWithSpare(t)
-	east := m.acceptApart()
-	m.revokeAt(0, 5)
-	m.crash(5)
-	m.partition()
-	m.run(10 * time.Second)
+	m, west, east := withheldInReach(t)
 	m.crash(3, 4)
 	must(t, m.rule(0, 5, true))
 	m.settle(west, east)
@@ -248,16 +246,14 @@ func TestARulingWaitsForAllOfALongBranch(t *testing.T) {
 		t.Errorf("the post has copied %d packets unasked", copied)
 	}
 	must(t, m.rule(0, 7, true))
+	if shelved := m.nodes[0].ledger.shelf.Held().Count(); shelved > mostUnasked+packet.BlockSize {
+		t.Errorf("the post has put %d packets on its shelf, and may have no room left to publish them", shelved)
+	}
 	m.settle(crew)
 }
 
 func TestARulingEndsNoWarningOfUpdatesWhoseHoldersAreOff(t *testing.T) {
-	m, west := campsWithSpare(t)
-	east := m.acceptApart()
-	m.revokeAt(0, 5)
-	m.crash(5)
-	m.partition()
-	m.run(10 * time.Second)
+	m, west, east := withheldInReach(t)
 	m.powerLoss(0, 1, 2, 3, 4)
 	m.start(0, 1, 2)
 	m.awaitState(0, StateAccepting)
@@ -296,6 +292,19 @@ func TestATornEndThatNobodyCanCheckKeepsNoWarningUp(t *testing.T) {
 // A thief with a changed program signs other packets for the places that a spare has admitted, and an accomplice serves them.
 // This is expected to fail, and skips while it does: see journal/bugs/thief-signs-again-what-a-spare-admitted.md.
 func TestAPostPublishesJustThePacketsThatASpareHasAdmitted(t *testing.T) {
+	if swapsWhatASpareAdmitted(t, 0) {
+		t.Skip("a known fault: a ruling names places, and not what is in them")
+	}
+}
+
+func TestAPostTakesNoOtherPacketForOneThatItHasCopied(t *testing.T) {
+	if swapsWhatASpareAdmitted(t) {
+		t.Error("the thief's later packets are published")
+	}
+}
+
+// swapsWhatASpareAdmitted has some nodes out of reach until the ruling.
+func swapsWhatASpareAdmitted(t *testing.T, away ...int) bool {
 	lead := func(name byte) *mesh {
 		m := running(t, twoCliques)
 		m.makeSpare(2)
@@ -307,8 +316,9 @@ func TestAPostPublishesJustThePacketsThatASpareHasAdmitted(t *testing.T) {
 	}
 	m, again := lead('c'), lead('x').nodes[7].ledger
 	m.crash(5, 6, 7)
-	m.partition(0)
+	m.partition(away...)
 	m.run(10 * time.Second)
+	m.partition(0)
 	must(t, m.rule(2, 7, true))
 	m.run(time.Second)
 	m.crash(2, 4)
@@ -319,7 +329,126 @@ func TestAPostPublishesJustThePacketsThatASpareHasAdmitted(t *testing.T) {
 	}
 	m.nodes[1].ledger.shelf.Claims.Review()
 	m.partition()
-	if m.run(time.Minute); m.status(0).Delivered > 0 {
-		t.Skip("a known fault: a ruling names places, and not what is in them")
+	m.run(time.Minute)
+	return m.status(0).Delivered > 0
+}
+
+// withheldInReach has 100 updates of revoked spare 5 on nodes 3 and 4, which are back in reach.
+func withheldInReach(t *testing.T) (m *mesh, west, east *publisher) {
+	m, west = campsWithSpare(t)
+	east = m.acceptApart()
+	m.revokeAt(0, 5)
+	m.crash(5)
+	m.partition()
+	m.run(10 * time.Second)
+	return m, west, east
+}
+
+// nightOff restarts every node that runs, but leaves some off.
+func (m *mesh) nightOff(post int, off ...int) {
+	m.run(3 * time.Second)
+	var running []int
+	for id, n := range m.nodes {
+		if n.ledger != nil {
+			running = append(running, id)
+		}
+	}
+	m.powerLoss(running...)
+	m.start(slices.DeleteFunc(running, func(id int) bool { return slices.Contains(off, id) })...)
+	m.awaitState(post, StateAccepting)
+}
+
+func TestADismissalDuringACopyIsTheLaterWord(t *testing.T) {
+	m, west, _ := withheldInReach(t)
+	post := m.nodes[0].ledger
+	listed := post.Withheld()[0]
+	must(t, post.CopyWithheld(m.now, listed))
+	must(t, m.rule(0, 5, false))
+	if post.Copying(m.now) || post.Rule(m.now, listed, true) == nil {
+		t.Error("the earlier command goes on")
+	}
+	m.settleWithout(west)
+}
+
+func TestADismissalOutranksRulingsToPublishThatHadNotHeardOfIt(t *testing.T) {
+	m, west, _ := withheldInReach(t)
+	m.makeSpare(4)
+	m.partition(3, 4)
+	for range 3 {
+		must(t, m.rule(4, 5, true))
+	}
+	must(t, m.rule(0, 5, false))
+	m.partition()
+	m.settleWithout(west)
+}
+
+func TestASecondWarningOutlastsARestart(t *testing.T) {
+	m := running(t, twoCliques)
+	m.makeSpare(7)
+	m.partition(4, 5, 6, 7)
+	m.revokeAt(0, 7)
+	m.leadApart(7, 'c', 10)
+	m.partition(5, 6, 7)
+	m.run(10 * time.Second)
+	must(t, m.rule(0, 7, true))
+	m.leadApart(7, 'd', 3)
+	m.crash(7)
+	m.partition()
+	m.run(10 * time.Second)
+	m.nightOff(0, 5, 6)
+	m.expectWithheld(0, kept{7, 0})
+}
+
+func TestAWarningOfWhatALaterTermStrandedOutlastsARestart(t *testing.T) {
+	m, p := campsWithSpare(t)
+	m.partition(3, 4, 5)
+	p.publish(10)
+	m.run(3 * time.Second)
+	m.crash(0)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	authority, _ := testSite(t, len(m.nodes))
+	must(t, m.nodes[5].ledger.Revoke(m.now, authority.Sign(site.Revocation{Key: m.nodes[0].identity.SignKey, Unsure: true})))
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	m.run(time.Second)
+	m.partition()
+	m.run(10 * time.Second)
+	m.expectWithheld(4, kept{0, 0})
+	m.nightOff(5, 1, 2)
+	m.expectWithheld(4, kept{0, 0})
+}
+
+func TestWhatIsBackIsKnownToBeAfterARestart(t *testing.T) {
+	m, west, east := withheldInReach(t)
+	must(t, m.rule(0, 5, true))
+	m.settleWithout(west, east)
+	if m.nightOff(0); !m.nodes[0].ledger.Withheld()[0].Back {
+		t.Error("a dismissal would not be told that it is too late")
+	}
+}
+
+// An earlier release kept no mark of a void term.
+func TestARulingThatFindsNothingEndsNoWarning(t *testing.T) {
+	m, _, _ := withheldInReach(t)
+	m.crash(3, 4)
+	for _, n := range m.nodes[:3] {
+		n.ledger.state.Marks = nil
+		n.ledger.saveState(nil)
+	}
+	m.nightOff(0)
+	must(t, m.rule(0, 5, true))
+	m.expectWithheld(0, kept{5, 0})
+	must(t, m.rule(0, 5, false))
+	m.expectWithheld(0)
+}
+
+func TestARulingAfterAnEarlierReleasesOwesNoMoreThanThereIs(t *testing.T) {
+	m, west, east := withheldInReach(t)
+	post := m.nodes[0].ledger
+	post.learn(m.now, nil, post.keys.Sign(message.Blanket{Term: post.keys.Suspects()[1].Term, Publish: true}, post.keys.Appointment))
+	m.settleWithout(west, east)
+	for _, publish := range []bool{true, false, true} {
+		must(t, m.rule(0, 5, publish))
+		m.expectOwed(0, 0)
 	}
 }

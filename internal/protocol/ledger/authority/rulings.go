@@ -54,6 +54,18 @@ func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {
 	return ruling{Ruling: heard, gaps: stretch.Decode(tail[site.AppointmentSize:])}, tail[:site.AppointmentSize], true
 }
 
+// dismissalStep puts a dismissal beyond the rulings to publish that its signer has not heard of, however often those were made.
+const dismissalStep = 1024
+
+// NextSerial is for a ruling that is to replace the one in force.
+func (k *Keys) NextSerial(id packet.Term, publish bool) uint32 {
+	last, _ := k.RulingOn(id)
+	if publish || last.Serial >= math.MaxUint32-dismissalStep {
+		return last.Serial + 1
+	}
+	return (last.Serial/dismissalStep + 1) * dismissalStep
+}
+
 // SignRuling takes up to MostGaps.
 func (k *Keys) SignRuling(r message.Ruling, gaps stretch.Set) []byte {
 	return k.Sign(r, slices.Concat(k.Appointment, gaps.Encode(MostGaps*stretch.Size)))
@@ -69,10 +81,11 @@ func (k *Keys) Gaps(id packet.Term) stretch.Set {
 }
 
 // OnceAdmitted is the packets of a term, and its last update, that are admitted now or have been by a member in good standing.
+// A Blanket that has been overruled shows nothing of what its signer had.
 func (k *Keys) OnceAdmitted(id packet.Term) (packets stretch.Set, updates uint64) {
 	inForce, _ := k.standingRuling(id)
 	for _, r := range k.rulings {
-		if r.Publish && k.covers(r.Ruling, id) && (r.digest == inForce.digest || !k.Shuns(&r.by)) {
+		if r.Publish && k.covers(r.Ruling, id) && (r.digest == inForce.digest || r.Serial > 0 && !k.Shuns(&r.by)) {
 			admitted := stretch.Set{}.With(stretch.Stretch{Branch: id, To: min(r.Packets, stretch.Limit)}).Minus(r.gaps)
 			packets, updates = stretch.Join(append(packets, admitted...)), max(updates, r.Updates)
 		}
