@@ -48,7 +48,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 432
+## Fixed: 442
 
 | Kind | Bug |
 | --- | --- |
@@ -108,6 +108,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
+| loss | [`republish` after an upgrade ended the warning, and admitted nothing](republish-after-an-upgrade-ends-the-warning.md) |
 | loss | [The post forgot the start of an update whose end lay in a gap](rescue-forgets-a-settled-start.md) |
 | loss | [A restart during read errors overwrites the last copy of a branch](restart-during-read-errors-overwrites-a-branch.md) |
 | loss | [A restart forgot damage, and the last good copy was shed](restart-forgets-damage-and-last-copy-is-shed.md) |
@@ -121,8 +122,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [What was saved under another `--broker` was left behind, or came twice](second-broker-doubles-readings.md) |
 | loss | [A second broker's equal readings cancelled those of the first](second-brokers-readings-cancel-the-firsts.md) |
 | loss | [A second machine's local broker was never read](second-local-broker-is-never-read.md) |
+| loss | [A warning of more withheld updates ended with a restart](second-warning-ends-with-a-night-off.md) |
 | loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
+| loss | [What a post accepted after an upgrade was not owed, if the split was older](split-across-an-upgrade-leaves-no-debt.md) |
 | loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
 | loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
 | loss | [A start destroyed a segment that a repair of the disk had brought back](stand-in-replaces-a-repaired-segment.md) |
@@ -133,6 +136,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
+| loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
 | loss | [Honest updates were withheld with the thief's term that had recovered them](void-term-swallows-honest-updates.md) |
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
 | security | [One member could make others shed a last copy, or report a false hole](K4.md) |
@@ -141,6 +145,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Deleted facts were not saved again](deleted-facts-are-not-saved-again.md) |
 | security | [A tablet whose facts were deleted while it was off linked with revoked members](deleted-facts-forget-a-revocation.md) |
 | security | [`--dismiss` after `republish` reported success and did nothing](dismiss-after-republish-says-out-but-publishes.md) |
+| security | [Two `republish` commands at a cut-off spare overruled a later `--dismiss`](dismiss-is-undone-by-an-earlier-republish-at-a-spare.md) |
+| security | [An interrupted `republish` overruled a later `--dismiss`](dismiss-is-undone-by-an-interrupted-republish.md) |
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
 | security | [Anybody on the machine could read the node's settings](nodes-token-file-is-readable-by-all.md) |
@@ -302,6 +308,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The simulator judged the record before a node was due to mend a state file](run-ends-before-a-cut-file-is-mended.md) |
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
+| wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
 | wrong | [An ATAK that froze for under 25 s was sent stale positions](short-freeze-gives-atak-stale-positions.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
@@ -335,6 +342,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An order with one Latin-1 accent was shown as a photo](urgent-latin1-shown-as-photo.md) |
 | wrong | [An urgent removal read just like the call that it closed](urgent-removal-reads-as-new-call.md) |
 | wrong | [The simulator stopped as a tablet walked into reach](walker-is-blamed-as-it-comes-back.md) |
+| wrong | [A warning said that no tablet had what one in reach did](warning-says-nobody-has-what-a-tablet-in-reach-has.md) |
 | wrong | [Crashing waypoint 003 crashed 004](waypoint-number-crashes-another-node.md) |
 | wrong | [A W in a heading was dropped, and the site moved 360 km](west-in-a-heading-is-read-as-east.md) |
 | wrong | [The worst lag left out the tablet that was furthest behind](worst-lag-leaves-out-the-slowest.md) |
@@ -370,6 +378,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
+| hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
@@ -429,6 +438,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Twenty readers of history made a live reader 10 s late](history-readers-stall-others.md) |
 | promise | [A hole stayed for minutes with its holder in reach](hole-stays-with-a-holder-in-reach.md) |
 | promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
+| promise | [After a restart, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-a-restart.md) |
 | promise | [A late map sat through old photos before it showed the present](late-map-behind-photos-shows-old-picture.md) |
 | promise | [Every event of a unit with a Latin-1 name was left out](latin1-event-dropped.md) |
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |

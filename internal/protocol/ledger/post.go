@@ -49,6 +49,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	p.rescuer, l.post = rescue.NewRescuer(l.shelf, p, l.history.fetcher), p
 	l.deliver(now) // a post's readers pass any hole that its term was opened over
 	l.assignDuties(now)
+	l.openAccounts(now)
 	l.closeRevocations(now, true) // it has just polled the tablets
 }
 

@@ -62,6 +62,16 @@ func (l *replica) tellDebts(to *neighbour) {
 	}
 }
 
+// openAccounts has a term that goes on from an earlier release's packets repay nothing, which shows that it is not that release's. See Owed.
+func (l *replica) openAccounts(now time.Duration) {
+	if l.term.First == 0 || l.keys.KeepsAccounts(l.term.Term) {
+		return
+	}
+	if last, ok := l.parsed(l.term.First - 1); ok && last.IsOfAnEarlierRelease() {
+		l.learn(now, nil, l.keys.SignRepayment(l.term.Term, stretch.Stretch{}, 0))
+	}
+}
+
 // noteDebts repays what the post has published, and keeps what is claimed, since its holder may have no mark for it.
 func (p *post) noteDebts(now time.Duration) {
 	l, claims, open := p.l, p.l.shelf.Claims, p.rescuer.Stranded() > 0
@@ -100,9 +110,9 @@ func (v View) IsRepaid(s stretch.Stretch) bool {
 // Owed is Outstanding, for all that the node knows to be owed and for some claims. It leaves out what is withheld.
 func (v View) Owed(claimed, atHand stretch.Set) uint64 {
 	// A post of an earlier release left no word of what it recovered, so only claims can show what its branches still owe.
-	marked := slices.DeleteFunc(v.l.state.Marked(), func(s stretch.Stretch) bool {
+	marked := slices.DeleteFunc(debts.ByMaker(&v.l.facts.terms, v.l.state.Marked()), func(s stretch.Stretch) bool {
 		atFork, err := packet.Parse(v.packet(v.shared(s)))
-		return err == nil && atFork.IsOfAnEarlierRelease()
+		return err == nil && atFork.IsOfAnEarlierRelease() && !v.l.keys.KeepsAccounts(s.Branch)
 	})
 	// The gaps of a ruling are owed too: the operator has asked for them, and they could not be got.
 	return v.Outstanding(slices.Concat(debts.Admitted(&v.l.facts.terms, slices.Concat(marked, claimed)), v.l.keys.Ruled()), atHand)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 )
@@ -203,4 +204,32 @@ func TestWhatComesBackByWayOfAVoidTermIsRepaid(t *testing.T) {
 		t.Fatalf("the updates did not come back in a new term\n%s", m)
 	}
 	m.expectOwed(0, 0, 1, 2, 3)
+}
+
+func TestWhatIsAcceptedAfterAnUpgradeIsOwedThoughTheSplitIsOlder(t *testing.T) {
+	m := running(t, twoCamps)
+	m.makeSpare(5)
+	both := m.publisher('a')
+	both.publish(packet.BlockSize)
+	m.settle(both)
+	m.partition(3, 4, 5)
+	m.leadApart(5, 'e', packet.BlockSize)
+	const thirdRelease = 4 << 4 // its packets have the same layout, but for this
+	for n, ids := range map[uint64][]int{packet.BlockSize - 1: {0}, packet.BlockSize: {3, 4, 5}} {
+		for _, id := range ids {
+			log := m.nodes[id].ledger.log
+			raw := log.Read(n, nil)
+			raw[0] = raw[0]&0x1f | thirdRelease
+			log.Withdraw(m.now, n, n+1)
+			log.Put(m.now, n, raw)
+		}
+	}
+	m.run(3 * time.Second)
+	m.restart(0)
+	m.publisher('w').publish(50)
+	m.run(time.Second)
+	m.crash(0, 5)
+	m.partition()
+	m.run(10 * time.Second)
+	m.expectOwed(50, 3, 4)
 }

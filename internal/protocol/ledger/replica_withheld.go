@@ -61,7 +61,7 @@ func (l *replica) Withheld() (all []Withheld) {
 		passed := max(term.Before, lineage.Share(term, l.term).Updates)
 		ruling, ruled := l.keys.RulingOn(term.Term)
 		marked, gaps := l.marked(term), l.keys.Gaps(term.Term)
-		if followed && seen.Updates <= passed && marked <= l.firstWithheld(term) && len(gaps) == 0 {
+		if followed && seen.Updates <= passed && marked <= l.firstWithheld(term) && !ruled {
 			continue
 		}
 		key := l.keys.PostKey(term.Term)

@@ -39,6 +39,11 @@ func (k *Keys) Repaid() (repaid stretch.Set) {
 	return repaid
 }
 
+// KeepsAccounts reports that a term, or one that it builds on, has signed a repayment. No post of an earlier release can have recovered it.
+func (k *Keys) KeepsAccounts(id packet.Term) bool {
+	return slices.ContainsFunc(k.repayments, func(r repayment) bool { return r.key.Equal(k.terms[r.Term]) && k.tree.Find(id).IsOrFollows(r.Term) })
+}
+
 // SignRepayment is for a term of this node's own.
 func (k *Keys) SignRepayment(term packet.Term, s stretch.Stretch, updates uint64) []byte {
 	return k.signFact(term, message.Repayment{Term: term, Branch: s.Branch, From: s.From, To: s.To, Updates: updates})
