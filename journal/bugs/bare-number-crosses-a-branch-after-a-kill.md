@@ -9,8 +9,8 @@
 
 **Cause.** A tablet delivers up to 2 s before it saves. [The range of reused numbers](bare-number-skips-an-order-after-a-split.md) went only as far as what had survived.
 
-**Fix.** A node saves which term it woke in, until it has delivered all of a newer mark of that term. If that term has a branch, the node takes the branch's extent from the mesh. The post's repayment now
-has its last number. Until that comes, the node knows only the branch's packets, and assumes that each is full of updates.
+**Fix.** After a crash a node saves which term it woke in, until it has delivered all of a newer mark of that term. If that term has a branch, the node takes the branch's extent from the mesh. The post's repayment now
+has its last number. Until that comes, the holders' word of the debt has it. [A guess in its place](tablet-that-was-off-calls-unused-numbers-a-branch.md) was a bug of its own.
 
 **A second fault.** With no post the test still failed. The neighbour's word of the debt came before the new term's opening, so the node took those packets for its own history and dropped it. It now keeps such word.
 
@@ -20,5 +20,5 @@ has its last number. Until that comes, the node knows only the branch's packets,
 | Sync before each delivery | A sync for every batch on every tablet, and none works on a read-only card. |
 | Have every node heed the repayment | A stranded tail often comes back under the same numbers. Every reader that polls by number would then be sent back until the next update. |
 
-**Cost.** Eight bytes in a repayment. A tablet that was off during a split also sends back the winning side's readers of a bare number in that range, and those a little beyond it while the branch is owed.
+**Cost.** Eight bytes in a repayment. A tablet that crashed before a split and stayed off also sends back the winning side's readers of a bare number in that range.
 A tablet whose disk is wiped or read-only still cannot know what it delivered.

@@ -13,8 +13,8 @@ const (
 	BlockSize = 64
 	// MaxExpanded is the most bytes that a packet's compressed data may expand to, so a block's is 4 MiB.
 	MaxExpanded = 64 << 10
-	// MaxPieces is the most updates that a packet holds.
-	MaxPieces = 1024
+	// maxPieces is the most updates that a packet holds.
+	maxPieces = 1024
 	// MaxUpdate is the longest update in bytes.
 	MaxUpdate = 1 << 20
 )

@@ -120,7 +120,7 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 		p.begun = append(p.begun, begunUpdate{r.identity(), p.number, p.number})
 	}
 	p.previous, p.pieces = r, p.pieces+1
-	p.closed = !whole || p.pieces == MaxPieces || p.expanded == MaxExpanded
+	p.closed = !whole || p.pieces == maxPieces || p.expanded == MaxExpanded
 	return taken, whole
 }
 

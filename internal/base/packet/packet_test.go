@@ -122,7 +122,7 @@ func TestFullUpdateIsOnePacketWhateverItsNumbers(t *testing.T) {
 func TestNoMoreUpdatesAreReadFromAPacketThanItMayHold(t *testing.T) {
 	first := append([]byte{longestRun << 1, recordCompressed}, make([]byte, len(Publisher{})+3)...)
 	p := Packet{version: lastVersion, records: append(first, slices.Repeat([]byte{longestRun<<1 | 1, 0, 0}, Capacity/3)...)}
-	if p.Through() != MaxPieces {
+	if p.Through() != maxPieces {
 		t.Errorf("it has %d", p.Through())
 	}
 }
@@ -181,7 +181,7 @@ func FuzzParse(f *testing.F) {
 				return
 			}
 			ends := p.Through() - p.Before
-			if p.version >= versionTimed && ends > MaxPieces {
+			if p.version >= versionTimed && ends > maxPieces {
 				t.Fatalf("%d updates in one packet", ends)
 			}
 			for seq, end := range p.Ends() {

@@ -93,7 +93,7 @@ func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
 			if p.version < versionTimed {
 				p.readOldHead(&in, &piece)
 			} else {
-				count = min(p.readHead(&in, &piece), MaxPieces-int(seq-p.Before-1))
+				count = min(p.readHead(&in, &piece), maxPieces-int(seq-p.Before-1))
 			}
 			for ; count > 0 && !in.short; count, seq = count-1, seq+1 {
 				if piece.Unfinished = p.unfinished && count == 1 && len(in.rest) == 0; !yield(seq, piece) {

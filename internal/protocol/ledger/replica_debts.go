@@ -23,8 +23,13 @@ func (l *replica) outstanding(set stretch.Set) stretch.Set {
 // oweMark keeps and passes on the mark of a term that the node has left behind, if it covers more that is outstanding.
 // It reports false if the node cannot tell yet.
 func (l *replica) oweMark(now time.Duration, from *neighbour, raw []byte) (judged bool) {
+	return l.owe(now, from, raw, 0)
+}
+
+// owe is oweMark with another node's word for the branch's last number.
+func (l *replica) owe(now time.Duration, from *neighbour, raw []byte, updates uint64) (judged bool) {
 	m, _, ok := message.Decode[message.Mark](raw)
-	covers := stretch.Stretch{Branch: m.Term, To: m.Packets}
+	covers, news := stretch.Stretch{Branch: m.Term, To: m.Packets}, false
 	switch {
 	case !ok:
 	case l.term == nil || l.facts.terms.Find(m.Term) == nil || m.Term.After(l.term.Term) && !l.keys.Void(m.Term):
@@ -34,23 +39,39 @@ func (l *replica) oweMark(now time.Duration, from *neighbour, raw []byte) (judge
 	case l.state.Marked().Covers(covers):
 	case len(l.outstanding(stretch.Set{covers})) > 0 && l.keys.SignedByPost(m.Term, raw):
 		l.state.Keep(raw)
+		news = true
+		if last, err := packet.Parse(l.shelf.Packet(m.Term, m.Packets-1)); err == nil && last.Through() > updates {
+			updates, from = last.Through(), nil // the teller may not know that
+		}
+	}
+	if extended := l.state.Extend(debts.End{Term: m.Term, Updates: updates}); news || extended {
 		l.state.stale = true
 		l.choresBy(now)
-		l.tellOthers(from, m.Term.Nonce, message.Encode(message.Debt{}, raw), control.Soon)
+		l.tellOthers(from, m.Term.Nonce, l.debtOf(m.Term), control.Soon)
 	}
 	return true
 }
 
+func (l *replica) debtOf(term TermID) []byte {
+	return message.Encode(message.Debt{Updates: l.state.EndOf(term)}, l.state.MarkOf(term))
+}
+
+// judgeDebt is owe for a neighbour's message.
+func (l *replica) judgeDebt(now time.Duration, from *neighbour, raw []byte) (judged bool) {
+	debt, mark, ok := message.Decode[message.Debt](raw)
+	return !ok || l.owe(now, from, mark, debt.Updates)
+}
+
 func (l *replica) heardDebt(now time.Duration, from *neighbour, raw []byte) {
-	if _, mark, ok := message.Decode[message.Debt](raw); ok && !l.oweMark(now, from, mark) && len(from.debts) < mostEarlyDebts {
-		from.debts = append(from.debts, bytes.Clone(mark))
+	if !l.judgeDebt(now, from, raw) && len(from.debts) < mostEarlyDebts {
+		from.debts = append(from.debts, bytes.Clone(raw))
 	}
 }
 
 // reviewDebts is for new facts.
 func (l *replica) reviewDebts(now time.Duration) {
 	for _, n := range l.neighbours {
-		n.debts = slices.DeleteFunc(n.debts, func(mark []byte) bool { return l.oweMark(now, n, mark) })
+		n.debts = slices.DeleteFunc(n.debts, func(raw []byte) bool { return l.judgeDebt(now, n, raw) })
 	}
 	l.state.Forget(func(s stretch.Stretch) bool { return len(l.outstanding(stretch.Set{s})) == 0 })
 }
@@ -58,7 +79,7 @@ func (l *replica) reviewDebts(now time.Duration) {
 func (l *replica) tellDebts(to *neighbour) {
 	for _, raw := range l.state.Marks {
 		m, _, _ := message.Decode[message.Mark](raw)
-		l.tell(to, m.Term.Nonce, message.Encode(message.Debt{}, raw), control.Soon)
+		l.tell(to, m.Term.Nonce, l.debtOf(m.Term), control.Soon)
 	}
 }
 

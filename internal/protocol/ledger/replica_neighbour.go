@@ -18,7 +18,7 @@ type neighbour struct {
 	marked uint64
 	// mark is its newest, which may count for more once this node knows more.
 	mark []byte
-	// debts has the marks of branches that it has told of, and that this node cannot judge yet.
+	// debts has the Debts that it has told of, and that this node cannot judge yet.
 	debts [][]byte
 }
 

@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/lineage"
 )
 
@@ -33,10 +33,24 @@ func (l *replica) noteReused() {
 	l.saveState(nil)
 }
 
-// noteWoken follows a start. A tablet delivers before it saves, so it may have forgotten the last that it delivered in that term.
-func (l *replica) noteWoken(term TermID) {
-	if s := &l.state; !slices.Contains(s.WokeIn, term) {
+// FlushLast is Flush for a node that will deliver nothing more.
+func (l *replica) FlushLast(now time.Duration) {
+	l.log.Sync(now, func(_ time.Duration, err error) {
+		l.state.Stopped = err == nil
+		l.saveState(nil)
+	})
+	l.Flush(now, func(time.Duration, error) {})
+}
+
+// noteWoken follows a start. A tablet delivers before it saves, so after a crash it may have forgotten the last that it delivered.
+func (l *replica) noteWoken(now time.Duration) {
+	s, term := &l.state, l.mark.Term
+	if !s.Stopped && !term.IsZero() && !slices.Contains(s.WokeIn, term) {
 		s.WokeIn = append(s.WokeIn[max(len(s.WokeIn)+1-mostWoken, 0):], term)
+	}
+	if s.Stopped && l.outbox != nil { // a tool has no readers
+		s.Stopped, s.stale = false, true
+		l.choresBy(now)
 	}
 }
 
@@ -47,18 +61,17 @@ func (l *replica) noteAwake() {
 	}
 }
 
-// forgotten lists the numbers that the node may have delivered from branches, and not saved. The post's repayment says how far
-// such a branch went. Until then only its packets are known, and each may be full of updates.
+// forgotten lists the numbers that the node may have delivered from branches, and not saved. A holder's word says how far
+// such a branch went while it is owed, and then the post's repayment.
 func (l *replica) forgotten() (all []reused) {
 	for _, id := range l.state.WokeIn {
-		shared := lineage.Share(l.facts.terms.Find(id), l.term)
 		through := l.keys.LastRepaid(id)
-		for _, owed := range l.outstanding(l.state.Marked()) {
-			if owed.Branch == id && owed.To > shared.Packets {
-				through = max(through, shared.Updates+(owed.To-shared.Packets)*packet.MaxPieces)
+		for _, end := range l.state.Ends {
+			if l.facts.terms.Find(end.Term).IsOrFollows(id) {
+				through = max(through, end.Updates)
 			}
 		}
-		all = append(all, reused{shared.Updates, through})
+		all = append(all, reused{lineage.Share(l.facts.terms.Find(id), l.term).Updates, through})
 	}
 	return all
 }

@@ -86,8 +86,8 @@ func TestABareNumberGetsANoticeFromATabletThatWasKilledAsItDeliveredTheBranch(t 
 			if found, err := l.ReadPastNumber(new(Progress), 10, Cursor{Seq: 10}, 1); len(found) == 0 {
 				t.Errorf("repaid %t: after 10, which has one meaning, it answers %v", repaid, err)
 			}
-			if found, err := l.ReadPastNumber(new(Progress), 31, Cursor{Seq: 31}, 1); repaid && len(found) == 0 {
-				t.Errorf("after 31, which the branch never used, it answers %v", err)
+			if found, err := l.ReadPastNumber(new(Progress), 31, Cursor{Seq: 31}, 1); len(found) == 0 {
+				t.Errorf("repaid %t: after 31, which the branch never used, it answers %v", repaid, err)
 			}
 			m.crash(6)
 		}
@@ -101,5 +101,29 @@ func TestABareNumberGetsANoticeFromAKilledTabletThatHasChangedSides(t *testing.T
 	m.await("the winner's updates", time.Minute, func() bool { return m.status(6).Delivered == 50 })
 	if found, _ := m.nodes[6].ledger.ReadPastNumber(new(Progress), 30, Cursor{Seq: 30}, 10); len(found) > 0 {
 		t.Skip("a known fault: nothing in its reach knows how far the branch went")
+	}
+}
+
+func TestATabletThatWasStoppedCleanlyHasForgottenNoNumbers(t *testing.T) {
+	m := running(t, append(slices.Clone(twoCamps), [2]int{3, 6}))
+	m.makeSpare(5)
+	west, east := m.publisher('a'), m.publisher('b')
+	west.publish(10)
+	m.run(time.Second)
+	m.nodes[6].ledger.FlushLast(m.now)
+	m.run(time.Second)
+	m.crash(6)
+	m.partition(0, 1, 2)
+	m.promote(5)
+	east.post = 5
+	east.publish(40)
+	west.publish(20)
+	m.partition()
+	m.run(time.Minute)
+	m.nodes[6].reader.paused = true
+	m.start(6)
+	m.run(5 * time.Second)
+	if found, err := m.nodes[6].ledger.ReadPastNumber(new(Progress), 30, Cursor{Seq: 30}, 1); len(found) == 0 {
+		t.Errorf("it never had the branch, and answers %v", err)
 	}
 }

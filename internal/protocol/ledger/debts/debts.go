@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"slices"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -20,10 +21,18 @@ const claimRoom = 20 * stretch.Size
 type Account struct {
 	// Marks has the furthest of each term that is not known to be repaid.
 	Marks [][]byte `json:",omitempty"`
+	// Ends has the last numbers of those terms, where a holder has told them. Nothing proves them, so each goes with its mark.
+	Ends []End `json:",omitempty"`
 	// Claimed is the encoded stretch.Set that holders have told this node, as the post, that they have. Nothing proves it, so it
 	// is not passed on, and it counts only while the node knows of as many revocations as ClaimedAmid.
 	Claimed     []byte `json:",omitempty"`
 	ClaimedAmid int    `json:",omitempty"`
+}
+
+// End is the last update that a term's marks cover.
+type End struct {
+	Term    packet.Term
+	Updates uint64
 }
 
 func covered(mark []byte) stretch.Stretch {
@@ -41,13 +50,43 @@ func (a *Account) Marked() (all stretch.Set) {
 
 // Keep takes a mark in place of any of the same term.
 func (a *Account) Keep(mark []byte) {
-	a.Forget(func(s stretch.Stretch) bool { return s.Branch == covered(mark).Branch })
+	a.Marks = slices.DeleteFunc(a.Marks, func(old []byte) bool { return covered(old).Branch == covered(mark).Branch })
 	a.Marks = append(a.Marks, bytes.Clone(mark))
+}
+
+// MarkOf returns the mark that is kept for a term, or nil.
+func (a *Account) MarkOf(term packet.Term) []byte {
+	for _, mark := range a.Marks {
+		if covered(mark).Branch == term {
+			return mark
+		}
+	}
+	return nil
+}
+
+// EndOf is 0 for a term whose End is not known.
+func (a *Account) EndOf(term packet.Term) uint64 {
+	for _, end := range a.Ends {
+		if end.Term == term {
+			return end.Updates
+		}
+	}
+	return 0
+}
+
+// Extend takes an End of a term that has a mark, and reports whether it is news.
+func (a *Account) Extend(end End) bool {
+	if end.Updates <= a.EndOf(end.Term) || a.MarkOf(end.Term) == nil {
+		return false
+	}
+	a.Ends = append(slices.DeleteFunc(a.Ends, func(old End) bool { return old.Term == end.Term }), end)
+	return true
 }
 
 // Forget drops some marks, by what they cover.
 func (a *Account) Forget(such func(stretch.Stretch) bool) {
 	a.Marks = slices.DeleteFunc(a.Marks, func(mark []byte) bool { return such(covered(mark)) })
+	a.Ends = slices.DeleteFunc(a.Ends, func(end End) bool { return a.MarkOf(end.Term) == nil })
 }
 
 // Claims is for a node that knows of so many revocations.

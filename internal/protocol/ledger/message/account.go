@@ -9,8 +9,9 @@ const (
 	KindRepayment
 )
 
-// Debt has no fields. Its tail is the Mark of a stranded branch that has yet to be published again.
-type Debt struct{}
+// Debt has as its tail the Mark of a stranded branch that has yet to be published again. Updates is the last number that
+// the branch is said to have used, or 0.
+type Debt struct{ Updates uint64 }
 
 // Repayment says that the post of Term has published again all that is in some packets, which Branch made. It has a Ballot's tail and signature.
 type Repayment struct {
