@@ -11,7 +11,7 @@ orphans. One of them [lost readings](bugs/stopped-second-broker-cancels-a-readin
 
 ## What holds now
 
-- **No post sees an offer that a successor could not know.** The broker keeps an entry for each unacknowledged delivery, in retained pages of 32 packet ids. They go on the session's own connection,
+- **No post sees an offer that a successor could not know.** The broker keeps an entry for each unacknowledged delivery that has an offer, in retained pages of 32. They go on the session's own connection,
   ahead of its acknowledgements. An offer waits for the broker's answer.
 - A bridge whose connection ends makes no new offer until it has tried again, since a successor may have ended it. Without that, a load with splits repeated 3 readings in 3,400.
 - If the broker is away, or silent for a second, the offer goes with a mark instead. The mark is salted for each connection and each round of the ids, so it fits no other reading.
@@ -42,5 +42,5 @@ orphans. One of them [lost readings](bugs/stopped-second-broker-cancels-a-readin
 ## Cost
 
 Flat out, the bridge carried 9,400 and 10,300 readings a second, from 10,000 and 11,200. Those are two runs of 50,000 each, on a busy machine.
-A reading waits for one more round trip to the broker, and up to 10 ms for it to begin. The broker is sent about 70 bytes for each entry of a page that has changed. Each connection takes one more visit to read them.
+A reading waits for one more round trip to the broker, and up to 10 ms for it to begin. The broker is sent about 70 bytes for each offer in a page that has changed, and 10 once that is accepted. Each connection takes one more visit to read them.
 Updates that go while the broker is away have an `ahead` field. [Some cases are left](bugs/untold-offers-come-twice.md).

@@ -48,7 +48,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 443
+## Fixed: 447
 
 | Kind | Bug |
 | --- | --- |
@@ -114,6 +114,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A restart forgot damage, and the last good copy was shed](restart-forgets-damage-and-last-copy-is-shed.md) |
 | loss | [A restarted `cot-in` took its own earlier update for another bridge's copy of a new event](restarted-cot-in-drops-a-repeated-state.md) |
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
+| loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
 | loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
 | loss | [The third release ran beside spools that it could not read](rollback-strands-spools.md) |
@@ -316,6 +317,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
 | wrong | [A reading that both sides of a split had published came again when it healed](split-repeats-what-both-sides-had.md) |
+| wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
 | wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
@@ -392,6 +394,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Clients that read no answers kept their memory for good](stuck-streams-shut-out-photos.md) |
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
 | hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
+| hang | [Making a topic urgent held up all orders while gauges kept sending](topic-made-urgent-holds-up-all-orders.md) |
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
@@ -474,6 +477,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |
 | promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
+| promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
 | promise | [A thin line was measured as a cable, and filled with a minute of frames](spare-slow-line-stalls-the-site.md) |
 | promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |

@@ -2,10 +2,10 @@
 - State: fixed
 - Kind: loss
 - Case: its test
-- Found by: review
+- Found by: review, and an independent tester (a model)
 - Test: `TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound` in `internal/api/bridge`
 
-**How it showed.** In its test, a successor dropped two new readings. No release had this.
+**How it showed.** A post died with 70,000 mostly equal readings waiting, and the spare's bridge dropped 65,535. No release had this.
 
 **Cause.** With 65,535 readings unconfirmed, an id goes to a new one as soon as it is acknowledged. If that was equal, it had the same mark, and took all of its topic before it for published.
 

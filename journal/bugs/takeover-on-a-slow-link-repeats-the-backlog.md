@@ -9,6 +9,8 @@
 
 **Cause.** The broker's answer to [the handover](../handing-offers-over.md) was behind the backlog, so the bridge told it nothing more, and every reading went with a mark. The successor dealt with its repeats a few seconds' worth at a time, and looked only for each topic's latest mark.
 
-**Fix.** The bridge goes on writing pages while it waits for an answer. A successor looks for each reading's own salted mark.
+**Fix.** A successor looks for each reading's own salted mark.
+
+**Wrong turns.** Writing pages without waiting for an answer [swamped a slow uplink](slow-uplink-never-confirms-a-backlog.md).
 
 **Cost.** None.

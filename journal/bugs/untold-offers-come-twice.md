@@ -10,7 +10,7 @@
 **Cause.** A successor knows an offer only [from the broker](../handing-offers-over.md). It has nothing to go by in these cases:
 
 - The broker forbids `$tidecast/#`, gives each user one session, or reuses packet ids early. Or the bridge before it was of an earlier release.
-- The broker was away, or takes no packets of 3 KiB, so the reading went with a mark. That is not found if it is on a branch, or far back in the stream.
+- The broker was away, took over a second to answer, or takes no packets of 3 KiB, so the reading went with a mark. That is not found if it is on a branch, or far back in the stream.
 - A reading among those on their way has expired at the broker, which breaks their series.
 
 **Why it is open.** Marking every update at such a broker is not safe: with no salt, a session that starts again from id 1 would match old marks, and lose readings. A name that follows from the delivery alone would need

@@ -151,6 +151,26 @@ func TestCoTInStartsWithoutOneOfItsAddresses(t *testing.T) {
 	r.bridge("cot-in", "--listen", "192.0.2.1:8087", "--listen", newAddress()).await("(?s)taking events.*taking events")
 }
 
+func TestATopicThatIsMadeUrgentWaitsForNoSteadyStream(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	flags := "--topic g/# --node " + withoutAnswers(t, s.post) // so that the ordinary session is always owed something
+	s.with(flags).stop(syscall.SIGTERM)
+	sensor := s.broker.publisher("g/1")
+	sensor.Stdin = readerFunc(func(into []byte) (int, error) {
+		time.Sleep(10 * time.Millisecond)
+		return copy(into, "tip\n"), nil
+	})
+	launch(t, sensor)
+	s.with(flags + " --urgent-topic g/alarm")
+	s.expectOnce("g/alarm", 0)
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
+
 func TestATopicThatIsMadeUrgentKeepsItsOrder(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

@@ -131,6 +131,23 @@ func TestABridgeThatHasLostItsSessionAcrossASplitOffersNoMore(t *testing.T) {
 	s.expectOnce("g/1", 60)
 }
 
+func TestASparesBridgeLeavesTheSessionAloneUntilItsPostAccepts(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s, middle := startSplittableSite(t)
+	s.with("--topic g/#")
+	middle.stop(syscall.SIGKILL)
+	s.nodes[4].signal(syscall.SIGSTOP) // so that the spare has no witnesses
+	takings := s.broker.takings()
+	spare := s.bridge("mqtt", "--topic", "g/#", "--broker", s.broker.address, "--node", s.http[3], "--state", t.TempDir())
+	start(t, s.program, "promote", "--node", s.http[3])
+	if spare.await("once this post accepts|subscribed"); s.broker.takings() > takings {
+		t.Error("it took the session")
+	}
+	s.nodes[4].signal(syscall.SIGCONT)
+	spare.await("subscribed")
+}
+
 // This is expected to fail, and skips while it does: see journal/bugs/untold-offers-come-twice.md.
 func TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce(t *testing.T) {
 	longtest.Only(t)

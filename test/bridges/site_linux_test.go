@@ -62,7 +62,7 @@ func launch(t *testing.T, cmd *exec.Cmd) *process {
 	t.Cleanup(func() {
 		if _, _ = p.Process.Kill(), p.Wait(); t.Failed() {
 			text := p.printed.String()
-			t.Logf("%v printed:\n%s", p.Args, text[max(len(text)-1500, 0):])
+			t.Logf("%v (%v) printed:\n%s", p.Args, p.ProcessState, text[max(len(text)-1500, 0):])
 		}
 	})
 	return p

@@ -198,11 +198,6 @@ func (l *brokerLink) ping(before ...io.WriterTo) (int64, error) {
 // roundTrip sends packets, and reports whether the broker has then shown that it has read them.
 func (l *brokerLink) roundTrip(ctx context.Context, list ...io.WriterTo) bool {
 	number, err := l.ping(list...)
-	return l.awaitAnswer(ctx, number, err)
-}
-
-// awaitAnswer takes what ping has returned.
-func (l *brokerLink) awaitAnswer(ctx context.Context, number int64, err error) bool {
 	if err != nil {
 		_ = l.Close() // so that its reader tells of it
 		return false

@@ -155,15 +155,19 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 		if m.Delivery = name; !m.Accepted && !d.reusesIDs && canBeMarked(m.Body) {
 			m.Link = linkOf(d.last, name)
 		}
+		h := d.handover
+		if h != nil {
+			m.Place = h.place
+		}
 		if (d.inheriting || !e.isWaiting()) && !m.Accepted {
 			d.inherit(m, e)
 		}
-		if h := d.handover; h != nil && h.written && m.Link != 0 {
-			m.Link, m.Salted = h.link(h.salt, name), true
+		if h != nil && h.written && m.Link != 0 {
+			m.Link, m.Salted = saltedLink(h.salt, m.Place, name), true
 		}
 		d.outbox.add(m)
 	}
-	d.withHandover(func(h *handover) { h.hold(m, e.confirming) })
+	d.withHandover(func(h *handover) { h.hold(m, d.session, e) })
 	d.owed, d.last = append(d.owed, m), name
 	d.mostOwed = max(d.mostOwed, len(d.owed))
 }
@@ -207,10 +211,13 @@ func (d *deliveries) recall(name delivery) *message {
 	return m
 }
 
+// longestRun keeps a slow link from being silent for long while the broker is told of it.
+const longestRun = 4096
+
 // due returns the next run of deliveries to acknowledge. Call acknowledged once the broker has read that, and only then ask again.
 func (d *deliveries) due() []delivery {
 	d.mu.Lock()
-	run := d.owed[:d.outbox.acceptedRun(d.owed)]
+	run := d.owed[:d.outbox.acceptedRun(d.owed[:min(len(d.owed), longestRun)])]
 	// An unacknowledged message that follows the run shows where repeats end and new messages begin. So the last goes alone,
 	// and is forgotten first if the broker's next message could have its id. That can repeat it, where the other order could lose one.
 	if len(run) == len(d.owed) && len(run) > 1 {

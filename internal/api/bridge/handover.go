@@ -13,8 +13,10 @@ import (
 // and whoever is sent the reading next makes the same offer. An offer of which the broker cannot be told carries a mark instead.
 
 const (
-	// pageSize is how many packet ids share one retained message.
+	// pageSize is how many deliveries share one retained message.
 	pageSize = 32
+	// mostPages bounds those that go with one round trip, unless more must.
+	mostPages = 128
 	// mostSalts bounds the connections in a row that can end before they have been sent all their repeats.
 	mostSalts = 8
 	// reachedLife is how long a series that has ended is still told of. Another session's pages may lag that far behind.
@@ -47,15 +49,15 @@ type summary struct {
 // legacy is what earlier connections have left with the broker.
 type legacy struct {
 	summary
-	entries map[uint16]entry
+	entries map[uint64]entry // by place, since mosquitto may have two deliveries with one id
 }
 
 // handover is one connection's account of its session, for whoever has that next. It belongs to the outbox's lock.
 type handover struct {
 	// found loses each entry as its delivery comes again, and the rest when no more will.
 	found    legacy
-	held     map[uint16]*message
-	changed  map[uint16]bool   // pages
+	held     map[uint64]*message
+	changed  map[uint64]bool   // pages, and whether each must go before any more acknowledgements
 	reached  map[string]uint64 // as last told
 	by, salt uint64
 	// place is the latest delivery's packet id, counted on past each time that the ids have come round.
@@ -65,6 +67,7 @@ type handover struct {
 	// leading says that every delivery so far may have been acknowledged before. No reading with a reused id comes that early.
 	leading, repeating bool
 	inherited          []*message
+	isPending          bool      // while the broker's copy needs what was found
 	heardAt            time.Time // when it began, or last had a delivery
 }
 
@@ -85,7 +88,7 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 	defer d.mu.Unlock()
 	d.outbox.mu.Lock()
 	defer d.outbox.mu.Unlock()
-	h := &handover{found: found, held: map[uint16]*message{}, changed: map[uint16]bool{}, by: by, place: found.Place, salt: rand.Uint64(), written: by != 0, paged: paged, leading: true, repeating: true, heardAt: time.Now()}
+	h := &handover{found: found, held: map[uint64]*message{}, changed: map[uint64]bool{}, by: by, place: found.Place, salt: rand.Uint64(), written: by != 0, paged: paged, leading: true, repeating: true, heardAt: time.Now()}
 	if d.handover = h; !sessionKept {
 		h.endRepeats()
 		return h
@@ -99,11 +102,19 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 		}
 	}
 	d.fillGaps(h)
+	withdrawn := false
 	for _, m := range d.earlier {
 		m.handover = h
-		e := found.entries[m.Delivery.PacketID]
+		e := found.entries[m.Place]
 		if e.hash != m.Delivery.Hash {
 			e = entry{}
+		}
+		// An offer of which the broker was never told gives way to the one that another bridge has made since.
+		wasNeverSent := e == entry{} && paged && m.Salted && !m.Offer.Ahead && m.Place >= found.Place
+		isAnother := e.offer.Publisher != m.Offer.Publisher && !e.isWaiting()
+		if (isAnother || wasNeverSent) && found.By != 0 && found.By != by && m.isOffered() && !m.Accepted && !m.released {
+			d.outbox.series[m.Offer.Lane], m.Offer, m.tried, withdrawn = offer{}, offer{}, false, true
+			d.outbox.touch(m)
 		}
 		if m.Accepted || m.isOffered() || m.withheld {
 			continue
@@ -113,6 +124,9 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 		} else if !e.isWaiting() || found.By != 0 && found.By != by {
 			d.inherit(m, e)
 		}
+	}
+	if withdrawn {
+		d.outbox.queue.merge(time.Now(), nil)
 	}
 	return h
 }
@@ -130,12 +144,8 @@ func (d *deliveries) inherit(m *message, e entry) {
 	} else {
 		b.plain = m.Link
 	}
-}
-
-// noteSalts is for a message that has just come.
-func (h *handover) noteSalts(b *bequest, name delivery) {
-	for _, salt := range h.found.Salts {
-		b.links = append(b.links, h.link(salt, name))
+	for i := 0; d.handover != nil && i < len(d.handover.found.Salts); i++ {
+		b.links = append(b.links, saltedLink(d.handover.found.Salts[i], m.Place, m.Delivery.in(d.session)))
 	}
 }
 
@@ -144,27 +154,27 @@ func (h *handover) advance(packetID uint16) {
 	h.place += (uint64(packetID) + mqttWindow - h.place%mqttWindow) % mqttWindow
 }
 
-// link is for the latest delivery. With a full window, an id goes to a new reading as soon as it is acknowledged, so that alone would not do.
-func (h *handover) link(salt uint64, name delivery) uint64 {
-	return linkOf(delivery{Hash: salt + h.place}, name)
+// saltedLink needs the place, since an id may go to an equal reading as soon as it is acknowledged.
+func saltedLink(salt, place uint64, name delivery) uint64 {
+	return linkOf(delivery{Hash: salt + place}, name)
 }
 
 // claim returns a repeat's entry, which is zero if it has none that holds.
 func (h *handover) claim(name delivery) entry {
-	e, found := h.found.entries[name.PacketID]
+	e, found := h.found.entries[h.place]
 	if found && e.hash != name.Hash || e.confirming && !h.leading {
-		e = entry{}
+		e, h.changed[h.place/pageSize] = entry{}, true
 	}
 	if h.leading && !e.confirming {
 		h.leading = false
 		h.forget(func(e entry) bool { return e.confirming })
 	}
-	delete(h.found.entries, name.PacketID)
+	delete(h.found.entries, h.place)
 	return e
 }
 
 func (h *handover) forget(isStale func(entry) bool) {
-	maps.DeleteFunc(h.found.entries, func(id uint16, e entry) bool {
+	maps.DeleteFunc(h.found.entries, func(id uint64, e entry) bool {
 		if isStale(e) {
 			h.changed[id/pageSize] = true
 		}
@@ -178,16 +188,21 @@ func (h *handover) endRepeats() {
 }
 
 // hold leaves an entry as confirming, or those that follow it would no longer lead.
-func (h *handover) hold(m *message, confirming bool) {
-	if m.handover, m.confirming, m.handedOver = h, confirming, (offer{}); m.bequest != nil {
+func (h *handover) hold(m *message, session string, e entry) {
+	if m.handover, m.confirming, m.handedOver = h, e.confirming, (offer{}); m.bequest != nil {
 		m.bequest.unsure = false
-		h.noteSalts(m.bequest, m.Delivery)
 	}
-	h.held[m.Delivery.PacketID], h.heardAt, m.placeOfID = m, time.Now(), h.place
+	m.Place = h.place
+	h.held[m.Place], h.heardAt = m, time.Now()
+	m.liveLink, m.hadEntry = saltedLink(h.salt, m.Place, m.Delivery.in(session)), e != entry{}
 	h.touch(m)
 }
 
-func (h *handover) touch(m *message) { h.changed[m.Delivery.PacketID/pageSize] = true }
+func (h *handover) touch(m *message) {
+	if page := m.Place / pageSize; m.isOffered() || m.Accepted || m.Disowned || m.confirming || m.hadEntry {
+		h.changed[page] = h.changed[page] || m.confirming || m.Disowned
+	}
+}
 
 // noteExpected lowers each series to the first of its offers that has yet to come again.
 func (d *deliveries) noteExpected(first map[string]uint64) {
@@ -207,7 +222,7 @@ func (d *deliveries) noteExpected(first map[string]uint64) {
 
 // news is what the broker has yet to be told. It must have the pages first.
 type news struct {
-	pages   map[uint16]map[uint16]entry
+	pages   map[uint64]map[uint64]entry
 	summary summary
 	offers  map[*message]offer
 }
@@ -224,20 +239,24 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 		o.reach(m.Offer)
 		h.touch(m)
 	}
-	n = news{pages: map[uint16]map[uint16]entry{}, offers: map[*message]offer{}, summary: summary{By: h.by, Place: h.place}}
+	n = news{pages: map[uint64]map[uint64]entry{}, offers: map[*message]offer{}, summary: summary{By: h.by, Place: h.place}}
 	if len(d.owed) > 0 {
-		n.summary.Place = d.owed[0].placeOfID
+		n.summary.Place = d.owed[0].Place
 	}
-	for page := range h.changed {
+	for page, isDue := range h.changed {
+		if !isDue && len(n.pages) >= mostPages {
+			continue
+		}
+		delete(h.changed, page)
 		n.pages[page] = h.page(page, n.offers)
 		// An earlier release would acknowledge without a word here, and such a broker would give the ids to new readings at once.
 		if d.reusesIDs || !h.paged {
 			clear(n.pages[page])
 		}
 	}
-	clear(h.changed)
 	h.inherited = slices.DeleteFunc(h.inherited, func(m *message) bool { return m.bequest == nil })
-	pending := h.repeating || len(h.inherited) > 0
+	h.isPending = h.repeating || len(h.inherited) > 0 || h.isPending && len(h.changed) > 0
+	pending := h.isPending
 	if pending {
 		n.summary.Salts = slices.Clone(h.found.Salts[max(len(h.found.Salts)-mostSalts, 0):])
 	}
@@ -256,9 +275,9 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 	return n
 }
 
-func (h *handover) page(page uint16, offers map[*message]offer) map[uint16]entry {
-	entries := map[uint16]entry{}
-	for i := range uint16(pageSize) {
+func (h *handover) page(page uint64, offers map[*message]offer) map[uint64]entry {
+	entries := map[uint64]entry{}
+	for i := range uint64(pageSize) {
 		id := page*pageSize + i
 		switch m := h.held[id]; {
 		case m == nil:
@@ -274,7 +293,9 @@ func (h *handover) page(page uint16, offers map[*message]offer) map[uint16]entry
 			if m.Salted || m.Offer.Ahead {
 				e.link = m.mark()
 			}
-			entries[id] = e
+			if !e.isWaiting() || e.confirming {
+				entries[id] = e
+			}
 			if !m.Accepted && m.handedOver != m.Offer {
 				offers[m] = m.Offer
 			}
@@ -296,17 +317,6 @@ func (o *outbox) noteHandedOver(h *handover, n news) {
 	}
 }
 
-// retell has the pages written again on which offers wait for an answer.
-func (o *outbox) retell(h *handover, n news) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for m := range n.offers {
-		if !m.released {
-			h.touch(m)
-		}
-	}
-}
-
 // stall lets the offers go without the broker.
 func (o *outbox) stall(h *handover) {
 	o.mu.Lock()
@@ -320,15 +330,15 @@ func (o *outbox) mayRelease(m *message) bool {
 	if !m.isAtBroker() || m.handedOver == m.Offer {
 		return true
 	} else if h := m.handover; h != nil && h.written && h.paged && !h.stalled {
-		if h.held[m.Delivery.PacketID] == m {
+		if h.held[m.Place] == m {
 			return false
 		} else if time.Since(h.heardAt) < handoverPatience { // the broker may not send it again until others are acknowledged
 			wake(o.work)
 			return false
 		}
 	}
-	if m.Salted && !m.tried && !m.Offer.Ahead {
-		m.Offer.Ahead = true
+	if m.Salted && !m.tried && m.Offer.Mark == 0 {
+		m.Offer.Ahead, m.Offer.Mark = true, cmp.Or(m.liveLink, m.Link) // whose salt the broker still has
 		o.touch(m)
 	}
 	return true

@@ -17,23 +17,36 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 )
 
-// A handover is kept as retained messages: a summary in JSON, and a page for each run of packet ids. A page is a row of entries,
-// each a storedEntry and then its publisher's name.
+// A handover is kept as retained messages: a summary in JSON, and a page for each run of deliveries. A page is its number and a row of entries,
+// each a storedEntry, and perhaps a storedOffer and its publisher's name.
 
 const (
 	summaryName, trialName = "summary", "trial"
 	// handoverPatience is how long offers wait for a broker that does not answer.
 	handoverPatience = time.Second
+	// pageNames are used in turn, since mosquitto keeps a little memory for each topic that has ever been retained. A bridge holds fewer deliveries.
+	pageNames = 1 << 15
 	// largestPage has room for publishers' names as this bridge makes them.
-	largestPage = pageSize * 96
+	largestPage = pageSize * 100
 )
 
 type storedEntry struct {
-	PacketID                         uint16
-	Hash, Link, Counter, Turn, After uint64
-	Lane                             laneKind
-	Ahead, Accepted, Confirming      bool
-	NameSize                         uint8
+	Line  uint8 // in its page
+	Hash  uint64
+	Flags uint8
+}
+
+const (
+	storedAccepted = 1 << iota
+	storedConfirming
+	storedWithOffer
+)
+
+type storedOffer struct {
+	Link, Counter, Turn, After uint64
+	Lane                       laneKind
+	Ahead                      bool
+	NameSize                   uint8
 }
 
 var publisherName = regexp.MustCompile(`^[[:graph:]]+$`)
@@ -42,27 +55,56 @@ func handoverTopic(site, session string) string {
 	return fmt.Sprintf("%s%s/offers-%016x/", notesTopic, site, xxhash.Sum64String(session))
 }
 
-func encodePage(entries map[uint16]entry) (page []byte) {
+// encodePage leaves out the offers that are accepted, but for the last of each series.
+func encodePage(entries map[uint64]entry) (page []byte) {
+	reached := map[string]uint64{}
+	for _, e := range entries {
+		if e.accepted {
+			reached[e.offer.Publisher] = max(reached[e.offer.Publisher], e.offer.Counter)
+		}
+	}
 	for id, e := range entries {
-		o := e.offer
-		stored := storedEntry{id, e.hash, e.link, o.Counter, o.Turn, o.After, o.Lane, o.Ahead, e.accepted, e.confirming, uint8(len(o.Publisher))}
-		page, _ = binary.Append(page, binary.BigEndian, &stored) // its size is fixed
-		page = append(page, o.Publisher[:stored.NameSize]...)
+		if page == nil {
+			page = binary.BigEndian.AppendUint64(nil, id/pageSize)
+		}
+		o, stored := e.offer, storedEntry{Line: uint8(id % pageSize), Hash: e.hash}
+		withOffer := o.Counter > 0 && (!e.accepted || o.Counter == reached[o.Publisher])
+		for flag, isSet := range [...]bool{e.accepted, e.confirming, withOffer} {
+			if isSet {
+				stored.Flags |= 1 << flag
+			}
+		}
+		if page, _ = binary.Append(page, binary.BigEndian, &stored); withOffer { // their sizes are fixed
+			size := uint8(len(o.Publisher))
+			page, _ = binary.Append(page, binary.BigEndian, &storedOffer{e.link, o.Counter, o.Turn, o.After, o.Lane, o.Ahead, size})
+			page = append(page, o.Publisher[:size]...)
+		}
 	}
 	return page
 }
 
 // decodePage stops at what no bridge would have written, since any client of the broker may publish there.
-func decodePage(page []byte, into map[uint16]entry) {
-	for len(page) > 0 {
+func decodePage(page []byte, into map[uint64]entry) {
+	var number uint64
+	size, _ := binary.Decode(page, binary.BigEndian, &number) // then no entry fits either
+	for page = page[size:]; len(page) > 0; {
 		var s storedEntry
 		size, err := binary.Decode(page, binary.BigEndian, &s)
-		end := size + int(s.NameSize)
-		if err != nil || end > len(page) || s.Lane >= laneCount || s.Counter > 0 && !publisherName.Match(page[size:end]) {
+		if err != nil {
 			return
 		}
-		o := offer{Lane: s.Lane, Publisher: string(page[size:end]), Counter: s.Counter, Turn: s.Turn, After: s.After, Ahead: s.Ahead}
-		into[s.PacketID], page = entry{s.Hash, s.Link, o, s.Accepted, s.Confirming}, page[end:]
+		e := entry{hash: s.Hash, accepted: s.Flags&storedAccepted != 0, confirming: s.Flags&storedConfirming != 0}
+		if page = page[size:]; s.Flags&storedWithOffer != 0 {
+			var o storedOffer
+			size, err = binary.Decode(page, binary.BigEndian, &o)
+			end := size + int(o.NameSize)
+			if err != nil || end > len(page) || o.Lane >= laneCount || o.Counter == 0 || !publisherName.Match(page[size:end]) {
+				return
+			}
+			e.link, e.offer = o.Link, offer{Lane: o.Lane, Publisher: string(page[size:end]), Counter: o.Counter, Turn: o.Turn, After: o.After, Ahead: o.Ahead}
+			page = page[end:]
+		}
+		into[number*pageSize+uint64(s.Line%pageSize)] = e
 	}
 }
 
@@ -73,7 +115,7 @@ func (t *turn) readLegacies(ctx context.Context) (_ map[string]legacy, takesPage
 	defer hangUp()
 	found := map[string]legacy{}
 	for i, s := range t.sessions { // one at a time, since a broker limits what it queues
-		topic, l := handoverTopic(t.site, s.session), legacy{entries: map[uint16]entry{}}
+		topic, l := handoverTopic(t.site, s.session), legacy{entries: map[uint64]entry{}}
 		kept := ask(&packets.Subscribe{PacketID: uint16(i + 1), Properties: new(packets.Properties), Subscriptions: []packets.SubOptions{{Topic: topic + "+"}}})
 		if kept == nil {
 			return nil, false
@@ -118,17 +160,6 @@ func (t *turn) noteBrokerAsked() {
 	t.hasAskedBroker.Store(true)
 }
 
-// keepTelling awaits no answer. The offers that it tells of are told again by the next round trip, which lets them go.
-func (c *connection) keepTelling(ctx context.Context) {
-	for gap := handoverPatience; pause(ctx, gap); gap = saveGap {
-		n := c.news(c.handover, 0)
-		if list := c.tell(n); len(list) > 0 && c.write(list...) != nil {
-			return
-		}
-		c.outbox.retell(c.handover, n)
-	}
-}
-
 // tell gives the packets that bring the broker's copy of the handover up to date.
 func (c *connection) tell(n news) (list []io.WriterTo) {
 	keep := func(name any, content []byte) {
@@ -144,7 +175,7 @@ func (c *connection) tell(n news) (list []io.WriterTo) {
 		if len(content) > largestPage {
 			content = nil
 		}
-		keep(page, content)
+		keep(page%pageNames, content)
 	}
 	if !c.handover.paged || len(n.summary.Reached) > pageSize { // or it might be too large
 		n.summary.Reached = nil

@@ -49,9 +49,9 @@ func (o *outbox) resume(m *message, e entry) {
 // fillGaps is for a spool whose last write was cut short, and that has an offer without an earlier one of its series.
 // That is put back in its place. If it cannot be, it is struck out, so that no successor makes it after the later one.
 func (d *deliveries) fillGaps(h *handover) {
-	o, saved, begun, filled := d.outbox, map[uint16]*message{}, map[string]bool{}, false
+	o, saved, begun, filled := d.outbox, map[uint64]*message{}, map[string]bool{}, false
 	for _, m := range d.earlier {
-		saved[m.Delivery.PacketID] = m
+		saved[m.Place] = m
 	}
 	for _, m := range o.queue.all() {
 		begun[m.Offer.Publisher] = begun[m.Offer.Publisher] || m.released

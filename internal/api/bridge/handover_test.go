@@ -21,7 +21,7 @@ type relay struct {
 
 type retained struct {
 	summary
-	pages map[uint16][]byte
+	pages map[uint64][]byte
 }
 
 type relayLink struct {
@@ -44,7 +44,7 @@ func (r *relay) begin() {
 	}
 	saved := r.start(fmt.Sprint("folder", r.folders))
 	for i := range r.links {
-		s, found := &r.broker.sessions[i], legacy{r.kept[i].summary, map[uint16]entry{}}
+		s, found := &r.broker.sessions[i], legacy{r.kept[i].summary, map[uint64]entry{}}
 		if s.sent = 0; len(s.queue) > 0 && s.queue[0].packetID == 1 { // as in mqttTrial.reconnect
 			r.leeway++
 		}
@@ -139,7 +139,7 @@ func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T
 		r.post.allowsGaps, r.neverSpills = true, true
 		r.broker = modelBroker{lowestFree: r.seed%3 == 1, window: []int{3, 100}[draw(2)]}
 		r.broker.sessions = [2]modelSession{{ids: map[string]int{"a/#": 2}, lastID: pageSize - 5}, {ids: map[string]int{"b/#": 4}, lastID: 1}}
-		r.kept[0].pages, r.kept[1].pages = map[uint16][]byte{}, map[uint16][]byte{}
+		r.kept[0].pages, r.kept[1].pages = map[uint64][]byte{}, map[uint64][]byte{}
 		for range 6 {
 			r.begin()
 			var left []*message
@@ -184,7 +184,7 @@ func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T
 func TestAnAcknowledgedReadingsEntryCancelsNoneThatGetsItsID(t *testing.T) {
 	o := newShed(t).start()
 	d := newDeliveries("s", o.outbox, nil)
-	d.beginHandover(legacy{entries: map[uint16]entry{7: {hash: 1, accepted: true, confirming: true}, 8: {hash: 1}}}, 1, true, true)
+	d.beginHandover(legacy{entries: map[uint64]entry{7: {hash: 1, accepted: true, confirming: true}, 8: {hash: 1}}}, 1, true, true)
 	for _, id := range []uint16{8, 7} {
 		d.take(&arrival{qos: 1, again: true, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
 	}
@@ -199,7 +199,7 @@ func TestNoOfferIsMadeAgainAheadOfOneThatAnotherSessionHas(t *testing.T) {
 	for _, counter := range []uint64{2, 1} {
 		o := s.start()
 		d := newDeliveries(fmt.Sprint(counter), o.outbox, nil)
-		d.beginHandover(legacy{entries: map[uint16]entry{7: {hash: 1, offer: offer{Publisher: "p", Counter: counter}}}}, 0, true, true)
+		d.beginHandover(legacy{entries: map[uint64]entry{7: {hash: 1, offer: offer{Publisher: "p", Counter: counter}}}}, 0, true, true)
 		d.take(&arrival{qos: 1, again: true, packetID: 7, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
 		o.dropUpTo(d.takeInheritance(), nil, nil)
 		o.sendAll()
@@ -233,11 +233,67 @@ func TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
 	}
 }
 
+// mosquitto sends a backlog whole, though its ids come round.
+func TestAnEntryCancelsNoSavedReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
+	o := newShed(t).start()
+	d := newDeliveries("s", o.outbox, nil)
+	d.beginHandover(legacy{}, 1, true, true)
+	for _, id := range []uint16{7, 40_000, 7} {
+		d.take(&arrival{qos: 1, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+	}
+	d.reconnected(true)
+	d.beginHandover(legacy{summary{By: 2, Place: 7}, map[uint64]entry{7: {hash: 1, accepted: true}}}, 1, true, true)
+	if o.dropUpTo(d.takeInheritance(), nil, nil); o.unaccepted() != 2 {
+		t.Errorf("%d readings are left to publish, where the last 2 are not accepted", o.unaccepted())
+	}
+}
+
+func TestAnUntoldOfferGivesWayToAnotherBridges(t *testing.T) {
+	s := newShed(t)
+	o := s.start()
+	d := newDeliveries("s", o.outbox, nil)
+	d.beginHandover(legacy{}, 1, true, true)
+	tip := &arrival{qos: 1, packetID: 7, hash: 1}
+	d.take(tip, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+	o.sendAll() // which makes the offer, and waits for the broker
+	_ = s.post.take("other", 1, envelope("a", nil))
+	d.reconnected(true)
+	h := d.beginHandover(legacy{summary{By: 2, Place: 7}, map[uint64]entry{7: {hash: 1, offer: offer{Publisher: "other", Counter: 1}}}}, 1, true, true)
+	o.dropUpTo(d.takeInheritance(), nil, nil)
+	o.stall(h)
+	if o.sendAll(); len(s.post.log) != 1 || o.unaccepted() > 0 {
+		t.Errorf("one reading came as %q, with %d left", s.post.log, o.unaccepted())
+	}
+}
+
+func TestABacklogCostsTheBrokerLittleToBeToldOf(t *testing.T) {
+	const count = 20_000
+	o := newShed(t).start()
+	d := newDeliveries("s", o.outbox, nil)
+	h := d.beginHandover(legacy{}, 1, true, true)
+	for id := range uint16(count) {
+		d.take(&arrival{qos: 1, packetID: id + 2}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+	}
+	if n := d.news(h, 0); len(n.pages) > 0 {
+		t.Errorf("%d pages tell of readings that only wait", len(n.pages))
+	}
+	o.stall(h)
+	o.sendAll()
+	size := 0
+	for _, page := range d.news(h, len(d.due())).pages {
+		size += len(encodePage(page))
+	}
+	if size > 128<<10 {
+		t.Errorf("%d bytes go ahead of the first acknowledgement", size)
+	}
+}
+
 func FuzzDecodePage(f *testing.F) {
-	f.Add(encodePage(map[uint16]entry{1: {hash: 2, offer: offer{Publisher: "p", Counter: 3}}}))
+	f.Add(encodePage(map[uint64]entry{1: {hash: 2, offer: offer{Publisher: "p", Counter: 3}}}))
 	f.Fuzz(func(t *testing.T, page []byte) {
-		first, second := map[uint16]entry{}, map[uint16]entry{}
+		first, second := map[uint64]entry{}, map[uint64]entry{}
 		decodePage(page, first)
+		maps.DeleteFunc(first, func(_ uint64, e entry) bool { return e.accepted }) // whose offer may be left out
 		if decodePage(encodePage(first), second); !maps.Equal(first, second) {
 			t.Errorf("%v came back as %v", first, second)
 		}

@@ -33,6 +33,8 @@ type message struct {
 	Key    uint64 `json:"key,omitzero"`
 	// Delivery is how a broker that keeps the message too has named it.
 	Delivery delivery `json:"delivery,omitzero"`
+	// Place is its packet id, counted on past each time that the ids have come round.
+	Place uint64 `json:"place,omitzero"`
 	// Link is the mark that it gets if it passes an earlier delivery. It is zero if it can have none.
 	Link uint64 `json:"link,omitzero"`
 	// Salted says that its link holds for this one connection, so that it is safe to use whenever the broker cannot be told of the offer.
@@ -45,7 +47,8 @@ type message struct {
 	// handover is that of the connection over which it last came, and handedOver the offer that the broker has from that.
 	handover   *handover
 	handedOver offer
-	placeOfID  uint64 // as that counts them
+	liveLink   uint64 // with that one's salt
+	hadEntry   bool   // when it came
 	bequest    *bequest
 	confirming bool // its acknowledgement is on its way
 	// released says that its offer may be sent, and tried that a post may have had it.
@@ -76,7 +79,7 @@ type offer struct {
 	At time.Time `json:"at,omitzero"`
 	// After is how many updates the stream then had, at least.
 	After uint64 `json:"after,omitzero"`
-	// Ahead says that it goes with a mark. That is its link, unless another run made the offer, with Mark.
+	// Ahead says that it goes with a mark. That is its link, unless Mark is set.
 	Ahead bool   `json:"ahead,omitzero"`
 	Mark  uint64 `json:"mark,omitzero"`
 }

@@ -28,6 +28,10 @@ const (
 
 var defaultName = regexp.MustCompile(`^tidecast[0-9a-f]{14}$`)
 
+// errTooSoon keeps a bridge from another post's session until the notes can name its own. Until then the other's bridge
+// would take the session back, and both would have the same readings.
+var errTooSoon = errors.New("the post has yet to accept")
+
 // succeeds reports that the notes were written at a later post than this. Between two of one term, any order will do.
 func (n *sessionNotes) succeeds(post tidecast.Status) bool {
 	return cmp.Or(cmp.Compare(n.Term, post.Term), cmp.Compare(n.Post, post.Name)) > 0 && n.Post != post.Name && !slices.Contains(post.Revoked, n.Post)
@@ -56,6 +60,8 @@ func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
 		})
 		if t.successor == nil && found.succeeds(post) {
 			t.successor, news = &found, true
+		} else if t.successor == nil && found.Post != "" && found.Post != post.Name && !post.Accepting {
+			return errTooSoon
 		}
 		if t.successor != nil && found.Login == loginOf(t.User) { // it then writes no notes, whose echo would show that
 			t.brokerKeepsNotes.Store(true)
@@ -74,6 +80,8 @@ func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
 	t.revise(func(n *sessionNotes) {
 		if post.Accepting { // or else it may have been replaced
 			n.Term, n.Post = post.Term, post.Name
+		} else if n.Post == "" { // with no term, it succeeds none
+			n.Post = post.Name
 		}
 	})
 	if echoes := ask(t.copiesOf(append([]*heldNotes{t.notes}, former...)...)...); len(echoes) > 0 {

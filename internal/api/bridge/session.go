@@ -35,10 +35,12 @@ type connection struct {
 	beside []*connection
 	// inForce is closed once the broker has the present topics and no others, and quiet once it has then had nothing more to send.
 	inForce, quiet chan struct{}
-	caughtUp       atomic.Bool
-	arrivals       atomic.Int64 // above QoS 0
-	answers        chan packets.Packet
-	strays         map[int]bool // the identifiers of subscriptions that it has tried to end
+	// drained is closed no later than quiet, and even if new messages keep coming.
+	drained  chan struct{}
+	caughtUp atomic.Bool
+	arrivals atomic.Int64 // above QoS 0
+	answers  chan packets.Packet
+	strays   map[int]bool // the identifiers of subscriptions that it has tried to end
 	// known are the session's notes as this connection began, and wanted the subscriptions that it is to have.
 	known  sessionNotes
 	wanted []subscription
@@ -91,7 +93,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 		defer func() { _ = link.Close() }()
 		s.reconnected(link.SessionPresent)
 		c := &connection{
-			session: s, brokerLink: link, turn: t, plan: p, inForce: inForce, quiet: make(chan struct{}),
+			session: s, brokerLink: link, turn: t, plan: p, inForce: inForce, quiet: make(chan struct{}), drained: make(chan struct{}),
 			answers: make(chan packets.Packet, maxPastTopics+1), strays: map[int]bool{}, known: notes,
 		}
 		if !s.former {
@@ -185,14 +187,7 @@ func (c *connection) acknowledge(ctx context.Context) bool {
 	}
 	impatient := time.AfterFunc(handoverPatience, func() { c.outbox.stall(c.handover) })
 	defer impatient.Stop()
-	// The answer may be far behind a backlog, and the offers that go meanwhile can still be told.
-	stopTelling := func() {}
-	number, err := c.ping(list...)
-	if err == nil {
-		stopTelling = inBackground(ctx, c.keepTelling)
-	}
-	answered := c.awaitAnswer(ctx, number, err)
-	if stopTelling(); !answered {
+	if !c.roundTrip(ctx, list...) {
 		<-ctx.Done() // they must not be sent twice, since their ids may now be those of others
 		return false
 	}
@@ -255,19 +250,22 @@ const mostEarly = 100
 
 // awaitEarlierSessions reports false if the connection must be read further first.
 func (c *connection) awaitEarlierSessions(ctx context.Context, waiting []*arrival) bool {
-	after := slices.Clone(c.after)
+	var after []<-chan struct{}
+	for _, other := range c.after {
+		after = append(after, other.quiet)
+	}
 	for _, other := range c.beside {
-		if !isClosed(other.quiet) && slices.ContainsFunc(waiting, func(a *arrival) bool { return c.hasTakenOver(other, a.topic) }) {
-			after = append(after, other)
+		if !isClosed(other.drained) && slices.ContainsFunc(waiting, func(a *arrival) bool { return c.hasTakenOver(other, a.topic) }) {
+			after = append(after, other.drained)
 		}
 	}
 	if len(after) > 0 && !isClosed(c.inForce) {
 		return len(waiting) >= mostEarly
 	}
-	for _, other := range after {
+	for _, signal := range after {
 		select {
 		case <-ctx.Done():
-		case <-other.quiet:
+		case <-signal:
 		}
 	}
 	return true

@@ -16,7 +16,8 @@ const (
 	// The ids of packets that end subscriptions. Those that make them follow.
 	strayPacket, unsubscribePacket, firstSubscribePacket = 1, 2, 3
 	// quietTime is the least that a broker is given to send what it has.
-	quietTime = 250 * time.Millisecond
+	quietTime    = 250 * time.Millisecond
+	drainAnswers = 8
 	// backlogPatience is how long a change of topics waits for the sessions' backlogs to be read.
 	backlogPatience = 5 * time.Second
 )
@@ -173,6 +174,7 @@ func (c *connection) endStrays(a *arrival) {
 
 // awaitCatchingUp finds the point from which all that comes was taken under the present topics.
 func (c *connection) awaitCatchingUp(ctx context.Context) {
+	answers := 0 // since the topics were in force
 	for slack, before := false, int64(-1); pause(ctx, quietTime); {
 		hadSlack, inForce := slack, isClosed(c.inForce)
 		slack = inForce && c.hasSlack(c.hasSubscriptionIDs())
@@ -184,6 +186,13 @@ func (c *connection) awaitCatchingUp(ctx context.Context) {
 		}
 		if slack = slack && c.hasSlack(c.hasSubscriptionIDs()); inForce && (slack || c.arrivals.Load() == before) && !isClosed(c.quiet) {
 			close(c.quiet)
+		}
+		// An answer comes behind all that the broker's limit lets it send. The further ones are for a limit that is small.
+		if inForce {
+			answers++
+		}
+		if (isClosed(c.quiet) || answers >= drainAnswers) && !isClosed(c.drained) {
+			close(c.drained)
 		}
 		if before = c.arrivals.Load(); slack && hadSlack {
 			c.noMoreRepeats()

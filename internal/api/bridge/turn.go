@@ -118,6 +118,9 @@ func (t *turn) run(ctx context.Context, s survey) error {
 			held, err := t.renew(running, s)
 			o.setLeasedAt(t.renewed)
 			// Another bridge may have offered what is saved here, and only the broker can say so.
+			if !s.status.Accepting {
+				began = time.Now()
+			}
 			mayBegin := len(review.saved) == 0 || t.hasAskedBroker.Load() || time.Since(began) > takeOverTime
 			return held && mayBegin && review.isDone(running, s), err
 		}))
@@ -145,6 +148,11 @@ func (t *turn) keepConnected(ctx context.Context) error {
 			return err
 		} else if ctx.Err() != nil {
 			break
+		} else if errors.Is(err, errTooSoon) {
+			t.say("another post's bridge had this session last; taking over once this post accepts")
+			for !t.accepting.Load() && pause(ctx, saveGap) {
+			}
+			continue
 		}
 		t.say("the broker at %s: %v; retrying", t.Broker, err)
 		if gap = min(2*gap, longestRetryGap); !linked || time.Since(began) > 2*longestRetryGap {

@@ -1,0 +1,14 @@
+# A folder that came back with a long backlog misread another bridge's offers
+- State: fixed
+- Kind: loss
+- Case: its test
+- Found by: an independent tester (a model), and review
+- Test: `TestAnEntryCancelsNoSavedReadingThatHasItsIDTheNextTimeRound`, `TestAnUntoldOfferGivesWayToAnotherBridges` in `internal/api/bridge`
+
+**How it showed.** Two folders took turns at a backlog of 100,000, and were killed. Up to 4,285 readings came twice. By the code, an equal one could also be lost.
+
+**Cause.** mosquitto 2.0.11 sends a backlog whole, so one packet id can be on two deliveries, and [the handover](../handing-offers-over.md) had one entry for each id. A folder also kept offers of which the broker had never been told, and knew another's marks only once the reading had come again.
+
+**Fix.** Entries go by a delivery's place, which counts on past each round of the ids, and is saved. An untold offer gives way to another bridge's.
+
+**Cost.** Eight bytes for each page.
