@@ -41,7 +41,7 @@ func TestARevocationIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 	if err := node.Revoke(authority.Revoke(member.ID)); err == nil || !strings.Contains(err.Error(), "cannot save") {
 		t.Errorf("a lone node that cannot save it answered %v", err)
 	}
-	if err := os.RemoveAll(blocked); err != nil {
+	if err := os.Rename(blocked, filepath.Join(t.TempDir(), "moved")); err != nil { // in one step, since the node keeps trying that name
 		t.Fatal(err)
 	}
 	node.Await("a working disk", func(tidecast.Status) bool { return node.Revoke(authority.Revoke(member.ID)) == nil })
@@ -62,7 +62,7 @@ func TestAPromotionIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 	if err := node.Promote(); err == nil || !strings.Contains(err.Error(), "cannot save") {
 		t.Errorf("a node that cannot save it answered %v", err)
 	}
-	if err := os.RemoveAll(blocked); err != nil {
+	if err := os.Rename(blocked, filepath.Join(t.TempDir(), "moved")); err != nil { // in one step, since the node keeps trying that name
 		t.Fatal(err)
 	}
 	node.Await("a working disk", func(tidecast.Status) bool { return node.Promote() == nil })
