@@ -48,7 +48,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
-## Fixed: 447
+## Fixed: 448
 
 | Kind | Bug |
 | --- | --- |
@@ -395,6 +395,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [On a slow card, `subscribe` took the node for frozen and asked again for ever](subscribe-never-starts-on-a-slow-card.md) |
 | hang | [A subscriber waited for ever behind a tunnel whose far end had died](subscriber-ignores-a-silent-tunnel.md) |
 | hang | [Making a topic urgent held up all orders while gauges kept sending](topic-made-urgent-holds-up-all-orders.md) |
+| hang | [The unfinished photos of past splits filled a tablet](unfinished-photos-of-past-splits-fill-a-tablet.md) |
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |

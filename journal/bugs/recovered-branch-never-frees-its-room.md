@@ -9,6 +9,6 @@
 
 **Cause.** The pieces of photos that were never finished stay, so the branch's log was never empty. The rest was withdrawn from the front, a step at a time. That only wrote zeros, since a file went only if one erasure covered all of it.
 
-**Fix.** An erasure now takes in the rest of a segment that it leaves empty, so the file goes. Where packets remain behind it, the zeros are given back to the file system as a hole. The case now ends with 5 to 10 MB, which is those pieces.
+**Fix.** An erasure now takes in the rest of a segment that it leaves empty, so the file goes. Where packets remain behind it, the zeros are given back to the file system as a hole. The case now ends with 5 to 10 MB, which is those pieces. They [added up with each split](unfinished-photos-of-past-splits-fill-a-tablet.md).
 
 **Cost.** None. On a file system with no holes, such as exFAT, a segment that still has such a piece keeps its room up to there, which is at most 19 MB.

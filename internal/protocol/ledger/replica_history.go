@@ -199,7 +199,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		if l.copy.contradicts(term, start, block) {
 			return fetch.Forged
 		}
-		if verdict, wanted := l.shelf.TakeDismissed(now, term, start, block); wanted {
+		if verdict, wanted := l.shelf.TakeWard(now, term, start, block); wanted {
 			return verdict
 		}
 		verdict := l.takeWithheld(now, term, start, block)

@@ -234,3 +234,30 @@ func TestAQuotaCountsBranchesAndTheirProvenCopiesOnALargeDisk(t *testing.T) {
 		expectWithin("after", quota)
 	}
 }
+
+// The old post is fenced in the middle of large updates. Their pieces stay, since their ends might be on another disk.
+func TestPiecesOfUnfinishedUpdatesGoToThePostWhenTheLogNeedsTheirRoom(t *testing.T) {
+	for _, quota := range []bool{false, true} {
+		s := smallIslands(t, 3*segmentBytes, quota)
+		s.publishAt(0, 10)
+		s.run(time.Second)
+		s.meet()
+		s.takeOver(6)
+		for range 8 {
+			s.offerAside(smallSegment, false)
+		}
+		tablet := s.nodes[1]
+		s.await("their starts", time.Minute, func() bool { return tablet.ledger.mark.packets > 3*smallSegment/2 })
+		s.crash(0)
+		s.partition()
+		s.run(time.Minute)
+		pieces := tablet.ledger.shelf.Held().Count()
+		if pieces < smallSegment || s.status(6).Stranded > 0 {
+			t.Fatalf("it keeps %d packets\n%s", pieces, s.mesh)
+		}
+		s.crowd()
+		if tablet.hasBranch() || tablet.ledger.diskTrouble() != nil || s.nodes[6].ledger.shelf.Held().Count() < pieces || s.status(6).Stranded > 0 {
+			t.Errorf("the tablet keeps %v, and the post %v\n%s", tablet.ledger.shelf.Held(), s.nodes[6].ledger.shelf.Held(), s.mesh)
+		}
+	}
+}

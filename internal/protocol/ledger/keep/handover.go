@@ -8,10 +8,10 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// Minder has the post take in a segment of a dismissed branch and read it from its disk. It later says what it found whole.
+// Minder has the post take in a segment of a branch and read it from its disk. It later says what it found whole.
 type Minder func(now time.Duration, branch packet.Term, segment uint32, done func(now time.Duration, held store.Spans))
 
-// ward is a segment of a dismissed branch.
+// ward is a segment of a branch.
 type ward struct {
 	branch  packet.Term
 	segment uint32
@@ -27,7 +27,7 @@ type handover struct {
 	pleadedIn uint32
 }
 
-// HandOver asks the post to keep a segment of a dismissed branch. Ask again until it has answered, with what it has read since.
+// HandOver asks the post to keep a segment of a branch. Ask again until it has answered, with what it has read since.
 func (k *Keeper) HandOver(now time.Duration, branch packet.Term, segment uint32) (held store.Spans, answered bool) {
 	w, next := ward{branch, segment}, max(k.round+1, 1)
 	if k.pleading != w || k.pleadedIn == 0 {

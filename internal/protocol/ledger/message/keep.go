@@ -40,7 +40,7 @@ type Challenge struct {
 // A tablet's credential is its certificate, and a spare's its appointment. The post has none, and signs with its term's key.
 type Proof Challenge
 
-// Plea floods a call for the post to keep a segment of a dismissed branch, and to read it in this round or a later one.
+// Plea floods a call for the post to keep a segment of a branch, and to read it in this round or a later one.
 type Plea struct {
 	Epoch          uint64
 	Branch         packet.Term

@@ -10,8 +10,9 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// The operator may yet publish what was dismissed. So a node that needs the room hands those packets over, a segment at a time:
-// the post fetches them to its own shelf, and reads them back. The node deletes only what the post has read. The post deletes none.
+// The operator may yet publish what was dismissed, and an unfinished update may yet be found whole. So a node that needs the room
+// hands such packets over, a segment at a time: the post fetches them to its own shelf, and reads them back.
+// The node deletes only what the post has read. The post deletes none.
 
 const (
 	// handOverGap follows a pass that has left the node short of room.
@@ -28,7 +29,7 @@ type custody struct {
 	wards   []*ward
 }
 
-// ward is a segment of a dismissed branch that the post has been asked to keep.
+// ward is a segment of a branch that the post has been asked to keep.
 type ward struct {
 	stretch.Stretch
 	movedAt time.Duration // when packets last came
@@ -36,11 +37,11 @@ type ward struct {
 	done    func(now time.Duration, held store.Spans)
 }
 
-// dismissed lists the packets that are kept only in case the operator thinks again.
-func (s *Shelf) dismissed() stretch.Set {
+// idle lists the packets that may be handed over.
+func (s *Shelf) idle() stretch.Set {
 	var all []stretch.Stretch
 	for _, b := range s.branches {
-		if from := s.dismissedFrom(b); from < b.log.End() {
+		if from := s.idleFrom(b); from < b.log.End() {
 			all = append(all, stretch.Of(b.term, b.log.Runs, stretch.Limit).Minus(stretch.Set{{Branch: b.term, To: from}})...)
 		}
 	}
@@ -57,7 +58,7 @@ func (s *Shelf) Leaving() (branch packet.Term, segment uint32, ok bool) {
 	if len(s.leaving) == 0 {
 		return branch, 0, false
 	}
-	if s.leaving = s.leaving.Within(s.dismissed()); len(s.leaving) == 0 || s.node.Rescuer() != nil {
+	if s.leaving = s.leaving.Within(s.idle()); len(s.leaving) == 0 || s.node.Rescuer() != nil {
 		s.leaving = nil
 		return branch, 0, false
 	}
@@ -100,10 +101,10 @@ func (s *Shelf) verify(branch packet.Term, start uint64, come *fetch.Block) (*fe
 	return come.VerifyBatches(start, s.source(branch), func(first uint64, packets [][]byte) [][]byte { return s.node.Verified(branch, first, packets) })
 }
 
-// Mind has the post fetch a segment of a dismissed branch, and then read it from its disk. done replaces that of an earlier call.
+// Mind has the post fetch a segment of a branch, and then read it from its disk. done replaces that of an earlier call.
 // It is not called if the reading has begun already, since that would be no proof of the present.
 func (s *Shelf) Mind(now time.Duration, branch packet.Term, segment uint32, done func(now time.Duration, held store.Spans)) {
-	if s.node.Rescuer() == nil || !s.node.Dismissed(branch) || s.node.Terms.Find(branch) == nil {
+	if s.node.Rescuer() == nil || s.node.Terms.Find(branch) == nil {
 		return
 	}
 	whole := s.segmentOf(branch, segment)
@@ -126,10 +127,10 @@ func (s *Shelf) awaited(w *ward) stretch.Set {
 	return stretch.Set{}.With(run).Minus(s.Held())
 }
 
-// TakeDismissed shelves as much of a fetched block as a signature vouches for, and reports whether a ward wanted it.
-func (s *Shelf) TakeDismissed(now time.Duration, branch packet.Term, start uint64, come *fetch.Block) (verdict fetch.Verdict, wanted bool) {
+// TakeWard shelves as much of a fetched block as a signature vouches for, and reports whether a ward wanted it.
+func (s *Shelf) TakeWard(now time.Duration, branch packet.Term, start uint64, come *fetch.Block) (verdict fetch.Verdict, wanted bool) {
 	at := slices.IndexFunc(s.wards, func(w *ward) bool { return slices.ContainsFunc(s.awaited(w), restOfBlock(branch, start).Overlaps) })
-	if at < 0 || !s.node.Dismissed(branch) {
+	if at < 0 {
 		return fetch.Taken, false
 	}
 	good, verdict := s.verify(branch, start, come)

@@ -10,14 +10,15 @@ import (
 )
 
 // Some packets are kept only against a change of mind: proven copies, in case the term that proved them is undone, and
-// dismissed ones, in case the operator publishes them after all. Either may be the last copy, which a shed segment never is.
+// dismissed ones, in case the operator publishes them after all. So are the pieces of updates whose ends nobody has, in case those
+// turn up. Any may be the last copy, which a shed segment never is.
 // So the log makes room for them, and they give way only when they take more than the node's Allowance.
 
-// Spare is the room that proven copies and dismissed packets take.
+// Spare is the room that all those take.
 func (s *Shelf) Spare() int64 {
 	bytes := s.retiredBytes()
 	for _, b := range s.branches {
-		if s.dismissedFrom(b) < b.log.End() {
+		if s.idleFrom(b) < b.log.End() {
 			bytes += b.log.Allocated()
 		}
 	}
@@ -40,6 +41,19 @@ func (s *Shelf) retiredBytes() (bytes int64) {
 	return bytes
 }
 
+// idleFrom is where the end of a branch begins with which nothing more is to be done: it is dismissed, or all that a sweep has left.
+func (s *Shelf) idleFrom(b *branch) uint64 {
+	if s.isSwept() && len(stretch.Of(b.term, b.log.Runs, stretch.Limit).Minus(s.Claims.Settled)) == 0 {
+		return s.shared(b.term, stretch.Limit)
+	}
+	return s.dismissedFrom(b)
+}
+
+func (s *Shelf) isSwept() bool {
+	w := &s.sweeper
+	return len(w.todo)+len(w.proven)+len(s.salvages) == 0 && w.sought == nil
+}
+
 // dismissedFrom is where the dismissed end of a branch begins, less what other packets may need in order to be read.
 func (s *Shelf) dismissedFrom(b *branch) uint64 {
 	from := uint64(stretch.Limit)
@@ -58,7 +72,7 @@ func (s *Shelf) dismissedFrom(b *branch) uint64 {
 	return packet.BlockStart(from + packet.BlockSize - 1)
 }
 
-// giveWay frees some room if the log cannot do without it. What the operator has dismissed goes to the post. If the proven copies
+// giveWay frees some room if the log cannot do without it. What is idle goes to the post. If the proven copies
 // alone take too much, the largest goes.
 func (s *Shelf) giveWay(now time.Duration) {
 	r, spare := &s.retired, s.Spare()
@@ -67,7 +81,7 @@ func (s *Shelf) giveWay(now time.Duration) {
 	}
 	r.lookedAt = occasion{} // until there is room
 	if len(s.leaving) == 0 && now >= s.passAt {
-		if s.leaving = s.dismissed(); len(s.leaving) > 0 {
+		if s.leaving = s.idle(); len(s.leaving) > 0 {
 			s.node.HandOverBy(now)
 		}
 	}
@@ -83,7 +97,9 @@ func (s *Shelf) giveWay(now time.Duration) {
 // occasion changes when the room is worth another look.
 type occasion struct {
 	logEnd, rulings uint64
-	looked          bool
+	swept, looked   bool
 }
 
-func (s *Shelf) occasion() occasion { return occasion{s.node.Log.End(), s.node.Terms.Revision, true} }
+func (s *Shelf) occasion() occasion {
+	return occasion{s.node.Log.End(), s.node.Terms.Revision, s.isSwept(), true}
+}
