@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -41,8 +42,8 @@ func (c *Client) command(ctx context.Context, path, folder string) error {
 		if refusal != nil && challenge.Text == answered {
 			break // nobody used it up, so that was not the cause
 		}
-		if answered, refusal = challenge.Text, c.prove(ctx, challenge, path, folder); refusal == nil {
-			break
+		if answered, refusal = challenge.Text, c.prove(ctx, challenge, path, folder); !errors.As(refusal, new(forbiddenError)) {
+			break // the node may have acted on it, and a promotion that is repeated counts as a later one
 		}
 	}
 	return refusal

@@ -98,8 +98,14 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && problem.Kind != apiwire.UnknownTerm {
 		return nil, fmt.Errorf("%w at %s (%w)", ErrBusy, c.address, problem.Native())
 	}
+	if response.StatusCode == http.StatusForbidden {
+		return nil, forbiddenError{problem.Native()}
+	}
 	return nil, problem.Native()
 }
+
+// forbiddenError is the refusal of a request that the node has not acted on, for want of a token or a proof.
+type forbiddenError struct{ error }
 
 // roundTrip gives a request a connection of its own, which closing the answer's body closes.
 // http.Client would not do: it reports a dead connection only once the request's body yields more.
