@@ -1,5 +1,5 @@
 # When churn keeps a river under the load, every tablet grows stale
-- State: no fix possible
+- State: open
 - Kind: promise
 - Case: K32
 - Found by: review
@@ -23,9 +23,9 @@ Neither the size of the site nor the noise is needed for that.
 
 On each of the last six the worst tablet got 89% or more of what was due on the best links, where a settled site is promised 85%.
 
-**Why no fix is possible.** A river of 264 falls behind a load of 300 by 36 packets each second. After 220 s that is 7,900 packets, or 26 s of the load, under any design. On the second of the two stale days that least staleness was 17.8 s.
+**What no design avoids.** A river of 264 falls behind a load of 300 by 36 packets each second. After 220 s that is 7,900 packets, or 26 s of the load, under any design. On the second of the two stale days that least staleness was 17.8 s.
 
-**What could be better.** The first day's least was 2.9 s. Coming near that takes all of the river: a queue that uses 95% of it is 10.3 s stale. The links that were held in the six runs above carried 90 to 97% of what the best would have, and the
+**Why it is open.** That does not account for all of it. The first day's least was 2.9 s. Coming near that takes all of the river: a queue that uses 95% of it is 10.3 s stale. The links that were held in the six runs above carried 90 to 97% of what the best would have, and the
 stream used 95 to 98% of that. Both are past the promise, and I tuned neither.
 
 The two days of 800 tablets were not run again, since their seeds were not recorded.

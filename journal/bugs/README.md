@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 26
+## Open: 27
 
 | Kind | Bug |
 | --- | --- |
@@ -19,6 +19,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
+| promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
@@ -34,7 +35,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
-## No fix possible: 9
+## No fix possible: 8
 
 | Kind | Bug |
 | --- | --- |
@@ -46,7 +47,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
-| promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 
 ## Fixed: 450
 
