@@ -164,7 +164,7 @@ func (n *Node) RepublishContext(ctx context.Context, name string, dismiss bool) 
 		return forEach(func(w ledger.Withheld) error { return n.core.Ledger().Rule(now, w, !dismiss) })
 	})
 	if err == nil && dismiss && slices.ContainsFunc(named, func(w ledger.Withheld) bool { return w.Back && !w.Open }) {
-		return errors.New("it is too late: those updates have been published again, or some have. Any others now stay out of the stream")
+		return errors.New("it is too late: those updates have been published again, or some may have been. Any others now stay out of the stream")
 	}
 	return err
 }

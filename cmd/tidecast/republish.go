@@ -24,7 +24,7 @@ func newRepublishCommand() *cobra.Command {
 		if err := node.Republish(cmd.Context(), args[0], *dismiss, *folder); err != nil {
 			return err
 		}
-		done := "What %s accepted will be published again, as far as this node has it.\n"
+		done := "What %s accepted will be published again, as far as this node has checked it. If its disk is short of room, keep the tablets in reach until it is all back.\n"
 		if *dismiss {
 			done = "What %s accepted stays out of the stream, unless it has been published again already. Run this without --dismiss to change that.\n"
 		}

@@ -8,6 +8,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
+| loss | [After an upgrade, `republish` ends the warning of a term that it has not found](republish-after-an-upgrade-forgets-a-second-term.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
@@ -48,7 +49,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 450
+## Fixed: 457
 
 | Kind | Bug |
 | --- | --- |
@@ -127,6 +128,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
 | loss | [What a post accepted after an upgrade was not owed, if the split was older](split-across-an-upgrade-leaves-no-debt.md) |
+| loss | [A split from before the first update left no debt across an upgrade](split-before-the-first-update-leaves-no-debt.md) |
 | loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
 | loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
 | loss | [A start destroyed a segment that a repair of the disk had brought back](stand-in-replaces-a-repaired-segment.md) |
@@ -146,6 +148,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Deleted facts were not saved again](deleted-facts-are-not-saved-again.md) |
 | security | [A tablet whose facts were deleted while it was off linked with revoked members](deleted-facts-forget-a-revocation.md) |
 | security | [`--dismiss` after `republish` reported success and did nothing](dismiss-after-republish-says-out-but-publishes.md) |
+| security | [A change of mind at a cut-off spare overruled a later `--dismiss`](dismiss-is-undone-by-a-change-of-mind-at-a-spare.md) |
+| security | [A `republish` that was refused was sent again, and overruled a `--dismiss`](dismiss-is-undone-by-a-waiting-republish.md) |
 | security | [Two `republish` commands at a cut-off spare overruled a later `--dismiss`](dismiss-is-undone-by-an-earlier-republish-at-a-spare.md) |
 | security | [An interrupted `republish` overruled a later `--dismiss`](dismiss-is-undone-by-an-interrupted-republish.md) |
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
@@ -243,6 +247,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Deliveries were forgotten before the broker had read their acknowledgements](killed-bridge-repeats-readings.md) |
 | wrong | [Only the first layer of a KMZ was read](kmz-layers-are-dropped-in-silence.md) |
 | wrong | [A photo that arrived at the links' own rate was called late](large-update-is-blamed-for-delay.md) |
+| wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
 | wrong | [An older update could have the later place after two promotions made apart](later-promotion-has-the-earlier-place.md) |
 | wrong | [A cut-off tablet gave a short backlog of old orders as new](latest-gives-old-orders-after-a-short-backlog.md) |
@@ -364,6 +369,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A damaged stick left a whole post in doubt](damaged-stick-leaves-a-post-in-doubt.md) |
 | hang | [A tablet with a dead card stopped delivering, and starved its neighbour](dead-card-after-a-restart-stops-delivery.md) |
 | hang | [A read of old updates on a dead card froze the node](dead-card-freezes-the-node.md) |
+| hang | [An empty term kept dismissed updates from being republished](empty-term-keeps-dismissed-updates-out.md) |
 | hang | [A post whose reads had failed for a while doubted its log for good](failed-reads-leave-a-post-in-doubt.md) |
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
@@ -388,6 +394,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
 | hang | [A second branch kept a small tablet full for good](second-branch-wedges-a-small-tablet.md) |
+| hang | [A record that failed to read at two starts kept a post waiting](second-unread-start-keeps-a-post-waiting.md) |
 | hang | [No service started on a full or read-only card](service-never-starts-on-a-bad-card.md) |
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
@@ -470,6 +477,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
 | promise | [Removed features filled an empty map](removed-features-fill-empty-map.md) |
+| promise | [`republish` said that the node had what it had only checked](republish-says-copied-but-keeps-4096.md) |
 | promise | [`republish "#1"` meant the tablet named "1"](republish-takes-a-number-for-a-name.md) |
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |

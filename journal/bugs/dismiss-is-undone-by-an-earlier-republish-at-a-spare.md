@@ -11,4 +11,4 @@
 
 **Fix.** A dismissal goes to the next multiple of 1,024, as a promotion goes to the next million. So it beats any rulings to publish that had not heard of it. Signing nothing for a repeated command would not do, since the second may have copied more.
 
-**Cost.** A dismissal also beats a later `republish` that was made apart from it. That one can be run again. A side that has itself dismissed and then republished counts as having heard.
+**Cost.** A dismissal also beats a later `republish` that was made apart from it. That one can be run again.

@@ -82,6 +82,16 @@ func TestAPostResumesOnceItsRecordCanBeReadAgain(t *testing.T) {
 	}
 }
 
+func TestAPostResumesThoughItsRecordFailedAtTwoStarts(t *testing.T) {
+	m := running(t, twoCamps)
+	m.publisher('a').publish(100)
+	for range 2 {
+		m.crash(0, 5)
+		m.startUnread("ledger.state")
+	}
+	m.awaitState(0, StateAccepting)
+}
+
 func TestARecordThatIsReadLateDoesNotHideThatALogIsOld(t *testing.T) {
 	for name, age := range map[string]func(m *mesh, p *publisher){
 		"it has lost its end": func(m *mesh, _ *publisher) {

@@ -131,9 +131,10 @@ func (v View) IsRepaid(s stretch.Stretch) bool {
 // Owed is Outstanding, for all that the node knows to be owed and for some claims. It leaves out what is withheld.
 func (v View) Owed(claimed, atHand stretch.Set) uint64 {
 	// A post of an earlier release left no word of what it recovered, so only claims can show what its branches still owe.
+	// A branch from the very start has no packet to show its post that it must open accounts, so that is owed whoever made it.
 	marked := slices.DeleteFunc(debts.ByMaker(&v.l.facts.terms, v.l.state.Marked()), func(s stretch.Stretch) bool {
 		atFork, err := packet.Parse(v.packet(v.shared(s)))
-		return err == nil && atFork.IsOfAnEarlierRelease() && !v.l.keys.KeepsAccounts(s.Branch)
+		return err == nil && v.shared(s) > 0 && atFork.IsOfAnEarlierRelease() && !v.l.keys.KeepsAccounts(s.Branch)
 	})
 	// The gaps of a ruling are owed too: the operator has asked for them, and they could not be got.
 	return v.Outstanding(slices.Concat(debts.Admitted(&v.l.facts.terms, slices.Concat(marked, claimed)), v.l.keys.Ruled()), atHand)

@@ -207,15 +207,24 @@ func TestWhatComesBackByWayOfAVoidTermIsRepaid(t *testing.T) {
 }
 
 func TestWhatIsAcceptedAfterAnUpgradeIsOwedThoughTheSplitIsOlder(t *testing.T) {
+	owedAcrossAnUpgrade(t, packet.BlockSize)
+	owedAcrossAnUpgrade(t, 0)
+}
+
+func owedAcrossAnUpgrade(t *testing.T, fork uint64) {
 	m := running(t, twoCamps)
 	m.makeSpare(5)
 	both := m.publisher('a')
-	both.publish(packet.BlockSize)
+	both.publish(fork)
 	m.settle(both)
 	m.partition(3, 4, 5)
 	m.leadApart(5, 'e', packet.BlockSize)
 	const thirdRelease = 4 << 4 // its packets have the same layout, but for this
-	for n, ids := range map[uint64][]int{packet.BlockSize - 1: {0}, packet.BlockSize: {3, 4, 5}} {
+	older := map[uint64][]int{fork: {3, 4, 5}}
+	if fork > 0 {
+		older[fork-1] = []int{0}
+	}
+	for n, ids := range older {
 		for _, id := range ids {
 			log := m.nodes[id].ledger.log
 			raw := log.Read(n, nil)

@@ -71,8 +71,10 @@ func (l *replica) Withheld() (all []Withheld) {
 		}
 		w := &all[at]
 		w.terms, w.rulings[term.Term] = append(w.terms, term), ruling
-		w.Back = w.Back || l.recovered[term.Term] || slices.ContainsFunc(l.keys.Repaid(), allOf(term.Term).Overlaps)
-		w.found = w.found || ruling.Publish && (ruling.Packets > term.First || ruling.Updates > term.Before)
+		blanketed := l.keys.WasBlanketed(term.Term) // an earlier release left no word of what came back
+		w.Back = w.Back || blanketed || l.recovered[term.Term] || slices.ContainsFunc(l.keys.Repaid(), allOf(term.Term).Overlaps)
+		// A warning that only one more ruling could end would lead the operator to admit the dismissed terms.
+		w.found = w.found || blanketed || l.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
 		passed = max(passed, ruling.Updates)
 		if beyond := seen.Updates > passed || marked > max(ruling.Packets, l.firstWithheld(term)); !ruled || ruling.Publish && (beyond || len(gaps) > 0) {
 			w.Open, w.open = true, append(w.open, term)

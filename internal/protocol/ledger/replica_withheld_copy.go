@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 
 const (
 	// mostUnasked is how many packets a post or spare copies before the operator has spoken, by when their holders may be gone.
-	// They stay in memory until then. A thief can make any amount, and the disk may have room for them only once, so of any more it keeps only sums.
+	// They stay in memory until then. A thief can make any amount, so any more go to the shelf only if the disk has room for them several times over. Otherwise it keeps only their sums.
 	mostUnasked = 4096
 	// copyPatience is how long the operator waits for a copy that brings nothing.
 	copyPatience = 15 * time.Second
@@ -171,6 +172,10 @@ func (l *replica) takeWithheld(now time.Duration, term TermID, start uint64, blo
 		}
 	}
 	if len(c.blocks)*packet.BlockSize > mostUnasked && c.fetched.Covers(at) {
+		entry := l.log.SegmentBytes() / int64(l.log.SegmentPackets())
+		if l.affords(int64(min(c.awaited.Count(), math.MaxUint32)) * entry) {
+			_ = l.shelveCopied(now, at) // it is fetched again if that fails
+		}
 		delete(c.blocks, at)
 	}
 	return verdict
@@ -205,17 +210,21 @@ func (c *withheldCopy) contradicts(term TermID, start uint64, block *fetch.Block
 // shelveCopy puts on the shelf what is kept of a term, since its holders may have left.
 func (l *replica) shelveCopy(now time.Duration, term TermID) error {
 	for _, run := range l.copy.fetched.Within(stretch.Set{allOf(term)}) {
-		log, err := l.shelf.Branch(now, term)
-		if err != nil {
+		if err := l.shelveCopied(now, run); err != nil {
 			return err
-		}
-		for n := run.From; n < run.To; n++ {
-			if kept := l.copy.blocks[blockAt(term, packet.BlockStart(n))]; kept != nil && kept[n%packet.BlockSize] != nil && !log.Has(n) {
-				log.Put(now, n, kept[n%packet.BlockSize])
-			}
 		}
 	}
 	return nil
+}
+
+func (l *replica) shelveCopied(now time.Duration, run stretch.Stretch) error {
+	log, err := l.shelf.Branch(now, run.Branch)
+	for n := run.From; n < run.To && err == nil; n++ {
+		if kept := l.copy.blocks[blockAt(run.Branch, packet.BlockStart(n))]; kept != nil && kept[n%packet.BlockSize] != nil && !log.Has(n) {
+			log.Put(now, n, kept[n%packet.BlockSize])
+		}
+	}
+	return err
 }
 
 func (c *withheldCopy) forget(term TermID) {

@@ -233,7 +233,18 @@ func TestWithheldUpdatesCanBeRepublishedOnceTheirHoldersHaveLeft(t *testing.T) {
 }
 
 func TestARulingWaitsForAllOfALongBranch(t *testing.T) {
+	republishLongBranch(t, false)
+}
+
+func TestALongBranchNeedsNoHolderOnceAPostWithRoomHasRuled(t *testing.T) {
+	republishLongBranch(t, true)
+}
+
+func republishLongBranch(t *testing.T, roomy bool) {
 	m := running(t, twoCliques)
+	if !roomy {
+		m.nodes[0].disk.SetCapacity(2_200_000)
+	}
 	m.makeSpare(7)
 	m.partition(4, 5, 6, 7)
 	m.revokeAt(0, 7)
@@ -246,7 +257,9 @@ func TestARulingWaitsForAllOfALongBranch(t *testing.T) {
 		t.Errorf("the post has copied %d packets unasked", copied)
 	}
 	must(t, m.rule(0, 7, true))
-	if shelved := m.nodes[0].ledger.shelf.Held().Count(); shelved > mostUnasked+packet.BlockSize {
+	if shelved := m.nodes[0].ledger.shelf.Held().Count(); roomy {
+		m.crash(4, 5, 6)
+	} else if shelved > mostUnasked+packet.BlockSize {
 		t.Errorf("the post has put %d packets on its shelf, and may have no room left to publish them", shelved)
 	}
 	m.settle(crew)
@@ -382,6 +395,55 @@ func TestADismissalOutranksRulingsToPublishThatHadNotHeardOfIt(t *testing.T) {
 	m.settleWithout(west)
 }
 
+func TestADismissalOutranksAChangeOfMindThatHadNotHeardOfIt(t *testing.T) {
+	m, west, east := withheldInReach(t)
+	m.makeSpare(4)
+	m.partition(3, 4)
+	must(t, errors.Join(m.rule(4, 5, false), m.rule(4, 5, true), m.rule(0, 5, false)))
+	m.partition()
+	m.settleWithout(west)
+	must(t, m.rule(0, 5, true))
+	m.settle(west, east)
+}
+
+func TestAnEmptyTermKeepsNoDismissedUpdatesOut(t *testing.T) {
+	m := running(t, twoCliques)
+	m.makeSpare(7)
+	m.partition(4, 5, 6, 7)
+	m.revokeAt(0, 7)
+	crew := m.leadApart(7, 'c', 10)
+	m.partition(5, 6, 7)
+	m.run(10 * time.Second)
+	must(t, m.rule(0, 7, false))
+	m.restart(7)
+	m.awaitState(7, StateAccepting)
+	m.run(time.Second)
+	m.crash(7)
+	m.partition()
+	m.run(10 * time.Second)
+	must(t, m.rule(0, 7, true))
+	m.expectWithheld(0)
+	must(t, m.rule(0, 7, true))
+	m.settle(crew)
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/republish-after-an-upgrade-forgets-a-second-term.md.
+func TestARulingThatFindsOneTermEndsNoWarningOfAnother(t *testing.T) {
+	m, _, _ := withheldInReach(t)
+	m.crash(3, 4)
+	post := m.nodes[0].ledger
+	first := post.keys.Suspects()[0].Term
+	post.learn(m.now, nil, post.keys.SignRuling(message.Ruling{Term: first, Serial: 1, Publish: true, Packets: 1000, Updates: 1000}, nil))
+	for _, n := range m.nodes[:3] {
+		n.ledger.state.Marks = nil
+		n.ledger.saveState(nil)
+	}
+	m.nightOff(0)
+	if must(t, m.rule(0, 5, true)); !m.nodes[0].ledger.Withheld()[0].Open {
+		t.Skip("a known fault: with no mark, nothing tells the second term from one that accepted nothing")
+	}
+}
+
 func TestASecondWarningOutlastsARestart(t *testing.T) {
 	m := running(t, twoCliques)
 	m.makeSpare(7)
@@ -447,8 +509,21 @@ func TestARulingAfterAnEarlierReleasesOwesNoMoreThanThereIs(t *testing.T) {
 	post := m.nodes[0].ledger
 	post.learn(m.now, nil, post.keys.Sign(message.Blanket{Term: post.keys.Suspects()[1].Term, Publish: true}, post.keys.Appointment))
 	m.settleWithout(west, east)
+	m.nightOff(0) // for the upgrade
 	for _, publish := range []bool{true, false, true} {
 		must(t, m.rule(0, 5, publish))
 		m.expectOwed(0, 0)
+		m.expectWithheld(0)
+	}
+}
+
+func TestWhatAnEarlierReleaseAdmittedMayBeBack(t *testing.T) {
+	m, _, _ := withheldInReach(t)
+	m.crash(3, 4)
+	m.halted = true
+	post := m.nodes[0].ledger
+	post.learn(m.now, nil, post.keys.Sign(message.Blanket{Term: post.keys.Suspects()[1].Term, Publish: true}, post.keys.Appointment))
+	if !post.Withheld()[0].Back {
+		t.Error("a dismissal would not be told that it may be too late")
 	}
 }

@@ -57,6 +57,25 @@ func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {
 // dismissalStep puts a dismissal beyond the rulings to publish that its signer has not heard of, however often those were made.
 const dismissalStep = 1024
 
+// rank is a ruling's serial. That of a dismissal rises by a twinStep for each other with the same, which was made apart from it.
+// So a ruling to publish overrules them only if its signer had heard of them all.
+func (k *Keys) rank(r ruling, counts func(ruling) bool) uint32 {
+	const twinStep = 32
+	rank := r.Serial
+	for _, twin := range k.rulings {
+		if !r.Publish && r.Serial >= dismissalStep && twin.Ruling == r.Ruling && twin.digest != r.digest && counts(twin) && rank < math.MaxUint32-twinStep {
+			rank += twinStep
+		}
+	}
+	return rank
+}
+
+// WasBlanketed reports that a Blanket has admitted a term, whether or not that has since been overruled.
+func (k *Keys) WasBlanketed(id packet.Term) bool {
+	_, ruled := k.latestRuling(id, func(r ruling) bool { return r.Publish && r.Serial == 0 && k.stands(r.signature) })
+	return ruled
+}
+
 // NextSerial is for a ruling that is to replace the one in force.
 func (k *Keys) NextSerial(id packet.Term, publish bool) uint32 {
 	last, _ := k.RulingOn(id)
@@ -111,7 +130,10 @@ func (k *Keys) Dismissed(id packet.Term) bool {
 
 func (k *Keys) latestRuling(id packet.Term, counts func(ruling) bool) (latest ruling, ruled bool) {
 	for _, r := range k.rulings {
-		if k.covers(r.Ruling, id) && counts(r) && (!ruled || overrules(r, latest)) {
+		if !k.covers(r.Ruling, id) || !counts(r) {
+			continue
+		}
+		if r.Serial = k.rank(r, counts); !ruled || overrules(r, latest) {
 			latest, ruled = r, true
 		}
 	}

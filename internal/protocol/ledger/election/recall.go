@@ -46,7 +46,13 @@ func (e *Election) Recall(now time.Duration, records []Record) {
 	}
 	defer e.node.Save(nil)
 	r, blank := e.record, e.record.Blank
-	old := slices.MaxFunc(records, func(a, b Record) int { return termOf(a.Ballot).Compare(termOf(b.Ballot)) })
+	slices.SortFunc(records, func(a, b Record) int { return termOf(b.Ballot).Compare(termOf(a.Ballot)) })
+	// The disk may have failed at several starts in a row, each of which left a blank record.
+	for len(records) > 1 && records[0].Blank != nil && !records[0].Promoted && !blank.Earlier.After(termOf(records[0].Ballot)) {
+		blank = &Blank{min(blank.Packets, records[0].Blank.Packets), records[0].Blank.Earlier}
+		r.Ahead, records = append(r.Ahead, records[0].Ahead...), records[1:]
+	}
+	old := records[0]
 	if r.Blank = nil; !e.vouchesForLog(old, blank) {
 		return
 	}
