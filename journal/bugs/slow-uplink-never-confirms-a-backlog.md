@@ -9,6 +9,6 @@
 
 **Cause.** Every changed page of [the handover](../handing-offers-over.md) went ahead of any acknowledgement, with over 50 bytes for each reading.
 
-**Fix.** A reading that only waits has no entry, and an accepted one takes 10 bytes. A round trip carries at most 4,096 acknowledgements, their pages, and 128 more.
+**Fix.** A reading that only waits has no entry, and an accepted one takes 10 bytes. A round trip carries at most 4,096 acknowledgements, their pages, those of offers that are not accepted, and up to 128 in all of any others.
 
-**Cost.** That backlog is confirmed in about 90 s, where the last release took 18.
+**Cost.** That backlog is confirmed in 90 to 120 s, where the last release took 18.

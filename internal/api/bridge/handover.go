@@ -110,7 +110,7 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 			e = entry{}
 		}
 		// An offer of which the broker was never told gives way to the one that another bridge has made since.
-		wasNeverSent := e == entry{} && paged && m.Salted && !m.Offer.Ahead && m.Place >= found.Place
+		wasNeverSent := e == entry{} && paged && m.Salted && m.Offer.Mark == 0 && m.Place >= found.Place
 		isAnother := e.offer.Publisher != m.Offer.Publisher && !e.isWaiting()
 		if (isAnother || wasNeverSent) && found.By != 0 && found.By != by && m.isOffered() && !m.Accepted && !m.released {
 			d.outbox.series[m.Offer.Lane], m.Offer, m.tried, withdrawn = offer{}, offer{}, false, true
@@ -141,7 +141,7 @@ func (d *deliveries) inherit(m *message, e entry) {
 	b := m.bequest
 	if b.entry, b.links = e, append(b.links, e.link); m.Salted {
 		b.links = append(b.links, m.Link)
-	} else {
+	} else if len(d.owed) < mqttWindow/2 { // further on, its id may be that of a reading which has just been acknowledged
 		b.plain = m.Link
 	}
 	for i := 0; d.handover != nil && i < len(d.handover.found.Salts); i++ {
@@ -243,6 +243,14 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 	if len(d.owed) > 0 {
 		n.summary.Place = d.owed[0].Place
 	}
+	// A successor can make no offer that follows a gap in its series.
+	for _, l := range o.queue.lanes {
+		for i := 0; i < len(l.offered) && len(h.changed) > mostPages; i++ {
+			if m := l.offered[i]; h.held[m.Place] == m && m.handedOver != m.Offer {
+				h.changed[m.Place/pageSize] = true
+			}
+		}
+	}
 	for page, isDue := range h.changed {
 		if !isDue && len(n.pages) >= mostPages {
 			continue
@@ -329,10 +337,10 @@ func (o *outbox) stall(h *handover) {
 func (o *outbox) mayRelease(m *message) bool {
 	if !m.isAtBroker() || m.handedOver == m.Offer {
 		return true
-	} else if h := m.handover; h != nil && h.written && h.paged && !h.stalled {
-		if h.held[m.Place] == m {
+	} else if h := m.handover; h != nil && h.written {
+		if isHeld := h.held[m.Place] == m; isHeld && h.paged && !h.stalled {
 			return false
-		} else if time.Since(h.heardAt) < handoverPatience { // the broker may not send it again until others are acknowledged
+		} else if !isHeld && time.Since(h.heardAt) < handoverPatience { // it may soon come again, and then has a mark that the broker knows
 			wake(o.work)
 			return false
 		}

@@ -6,6 +6,10 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // relay is bridges that have a broker's sessions in turn, each with a folder of its own or that of the one before.
@@ -233,6 +237,18 @@ func TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
 	}
 }
 
+func TestAPlainMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
+	o, tip := newShed(t).start(), envelope("a", nil)
+	d := newDeliveries("s", o.outbox, nil)
+	for n := range mqttWindow { // from 8 round to 7
+		d.take(&arrival{qos: 1, again: true, packetID: uint16((n+7)%mqttWindow + 1)}, func() *message { return &message{Subject: "a", Body: tip} })
+	}
+	acknowledged := withMark(tip, linkOf(delivery{PacketID: 6}, delivery{Session: "s", PacketID: 7}))
+	if o.dropUpTo(d.takeInheritance(), map[string]uint64{`{"topic":"a"`: xxhash.Sum64(acknowledged)}, nil); o.unaccepted() != mqttWindow {
+		t.Errorf("%d of %d new readings are left to publish", o.unaccepted(), mqttWindow)
+	}
+}
+
 // mosquitto sends a backlog whole, though its ids come round.
 func TestAnEntryCancelsNoSavedReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
 	o := newShed(t).start()
@@ -260,9 +276,44 @@ func TestAnUntoldOfferGivesWayToAnotherBridges(t *testing.T) {
 	d.reconnected(true)
 	h := d.beginHandover(legacy{summary{By: 2, Place: 7}, map[uint64]entry{7: {hash: 1, offer: offer{Publisher: "other", Counter: 1}}}}, 1, true, true)
 	o.dropUpTo(d.takeInheritance(), nil, nil)
+	tip.again = true
+	d.take(tip, nil)
 	o.stall(h)
 	if o.sendAll(); len(s.post.log) != 1 || o.unaccepted() > 0 {
 		t.Errorf("one reading came as %q, with %d left", s.post.log, o.unaccepted())
+	}
+}
+
+func TestASavedReadingWaitsToComeAgainThoughTheBrokerIsSlowToAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShed(t)
+		o := s.start()
+		d := newDeliveries("s", o.outbox, nil)
+		d.beginHandover(legacy{}, 1, true, true)
+		d.take(&arrival{qos: 1, packetID: 7}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.reconnected(true)
+		h := d.beginHandover(legacy{}, 1, true, true)
+		o.stall(h)
+		o.sendAll()
+		d.take(&arrival{qos: 1, again: true, packetID: 7}, nil)
+		if o.sendAll(); !marksIn(s.post.log)[saltedLink(h.salt, 7, d.last)] {
+			t.Errorf("no successor would know %q", s.post.log)
+		}
+	})
+}
+
+func TestTheBrokerIsToldOfEveryOfferThatIsNotAccepted(t *testing.T) {
+	const count = 2 * mostPages * pageSize
+	o := newShed(t).start()
+	d := newDeliveries("s", o.outbox, nil)
+	h := d.beginHandover(legacy{}, 1, true, true)
+	for id := range uint16(count) {
+		d.take(&arrival{qos: 1, packetID: id + 2}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+	}
+	o.queue.lanes[0].window, o.queue.lanes[0].peakSince = mostWindow, time.Now().Add(time.Hour)
+	o.sendAll()
+	if told := len(d.news(h, 0).offers); told != count {
+		t.Errorf("it is told of %d offers of %d", told, count)
 	}
 }
 

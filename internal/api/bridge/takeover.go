@@ -159,8 +159,7 @@ func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64, marks 
 		hash, ok := latest[topic]
 		b := m.bequest
 		isLatest := ok && b.plain != 0 && hash == xxhash.Sum64(withMark(m.Body, b.plain))
-		// The post knows one that is offered with its mark.
-		if !b.offer.Ahead && (isLatest || slices.ContainsFunc(b.links, func(link uint64) bool { return marks[link] })) {
+		if isLatest || slices.ContainsFunc(b.links, func(link uint64) bool { return marks[link] }) {
 			published = append(published, before[m.Subject]...)
 			delete(latest, topic)
 			delete(before, m.Subject)
