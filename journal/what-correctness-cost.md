@@ -25,3 +25,15 @@ A second round, against aea799a, gave these.
 
 There 64 programs lose about a quarter. In the first round, three waiting programs lose 8%, and 64 lose about a fifth. The other losses are within the spread. All the fixes were timed together, so these
 figures do not say which one costs that. Each entry in [bugs](bugs/README.md) has its own costs in compression, disk and availability.
+
+A third round, against 09e7a33, gave these. 64 programs lose about 30% at the median, two and three lose 6 to 10%, and small updates gain.
+
+| case | third release | with the fixes |
+| --- | --- | --- |
+| Flat out, 100 bytes | 148,608; 137,912; 153,460 | 164,713; 169,906; 158,821 |
+| Flat out, 1 KB | 31,509; 35,085; 35,796 | 38,373; 32,691; 34,003 |
+| 1 program that waits | 400; 434; 427 | 416; 409; 441 |
+| 2 | 477; 515; 487 | 458; 457; 449 |
+| 3 | 752; 673; 743 | 679; 643; 670 |
+| 8 | 1,690; 1,801; 1,738 | 1,640; 1,662; 1,702 |
+| 64 | 6,433; 6,689; 7,768 | 5,731; 4,768; 4,435 |
