@@ -6,7 +6,7 @@
 - Test: `TestTabletsThatShedTogetherLeaveNothingAtThePostAlone` in `internal/protocol/ledger/keep`
 
 **How it showed.** Three tablets had room for one copy of the stream between them. When the post's disk was then emptied, updates 1 to 16,384 were gone. It happened in one run of four on a
-busy machine, and once on a quiet one, where it cost a whole submission.
+busy machine, and once in CI.
 
 **What the disks said.** I listed every disk's files 50 times a second. All three tablets held old segments 0, 1 and 2, and had room for one. The plan was that they keep 0, 2 and 1. They ended with 1, 2 and 1.
 
