@@ -18,3 +18,5 @@ was not kept. The rest is not the governor's. By my estimate, a packet takes 1.3
 
 [Storms on a known cut](storms-start-late-on-far-sites.md) are now fresher. Of 160 drawn days with uneven loads, two far ones still miss a promise by a little when their load leaps, and the test runs them too. One has a p99 of 5.3 s under
 storms and fades, and the other a share of 0.847.
+
+A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos leave a p99 of 5.8 s, with no fades. Its cause has not been traced.

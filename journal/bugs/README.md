@@ -49,7 +49,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 457
+## Fixed: 458
 
 | Kind | Bug |
 | --- | --- |
@@ -509,4 +509,5 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An event in UTF-16 was left out](utf16-event-is-left-out.md) |
 | promise | [The tail of a UTF-16 log was published with its zeros](utf16-is-published-mangled.md) |
 | promise | [A reader that waited at the end of a cut-off tablet's log was not shown](waiting-for-is-absent-on-a-cut-off-tablet.md) |
+| promise | [A slow Wi-Fi was taken for the post's own radio, and tablets were late](wifi-with-a-queue-per-station-is-late.md) |
 | promise | [The warning at the post counted "0 updates" of 10](withheld-warning-names-a-number-and-counts-0.md) |

@@ -3,20 +3,20 @@
 - Kind: promise
 - Case: `mesh/slow-radios-all-feed-from-the-post`
 - Found by: an independent tester (a model)
-- Test: `TestTabletsWithVerySlowRadiosOfTheirOwnKeepTheirRate` in `internal/lab/sim` (skips while it shows); `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn` for what is fixed
+- Test: `TestTabletsWithSlowRadiosOfTheirOwnPassTheStreamOn` in `internal/lab/sim` (skips while it shows)
 
-**How it showed.** Five nodes each have a radio of 500 kbit/s, and share no air. They got 14 to 16 updates a second of about 45. The third release got 26 to 35, and the code without the trickle got 40 in one run.
+**How it shows.** Five nodes each have a radio of 500 kbit/s, and share no air. They get 14 to 16 updates a second of about 45. The third release got 26 to 35, and the code without the trickle got 40 in one run.
 
-**Cause.** It came with [the trickle](slow-wifi-jams-the-site.md). A queue in a node's own radio passed for a full channel, so every tablet picked the post as its feeder, and the post sent each packet four times.
+**Cause.** It came with [the trickle](slow-wifi-jams-the-site.md). A queue in a node's own radio passes for a full channel, so every tablet picks the post as its feeder, and the post sends each packet four times.
 
 **Why the trickle is kept.** Without it a shared channel of 1 Mbit/s gave 2 to 6 a second of 11, up to 21 s late, which is worse.
 
-**Fix so far.** A channel holds up frames and their acks alike. In a trickle over radios of their own, the post's frames wait and the tablets' do not. So while its channel seems full, each link compares the two ways.
-If one waits over 60 ms and four times as long as the other, for 16 acks in a row, the node takes the queue for a radio's own for ten minutes. Five real runs gave 34 to 43. Sixteen simulated ones gave 26 to 42
+**A fix that was undone.** A channel with one queue holds up frames and their acks alike. In a trickle over radios of their own, the post's frames wait and the tablets' do not. So while its channel seemed full, each link compared the two ways.
+If one waited over 60 ms and four times as long as the other, for 16 acks in a row, the node took the queue for a radio's own for ten minutes. Five real runs gave 34 to 43. Sixteen simulated ones gave 26 to 42
 with a median of 41, against 11 to 42 with a median of 14.
 
 The slow runs had a second cause. The governor took what the trickle had carried for the cut, and then climbed by one a second in every ten. It now leaps to twice that when a trickle ends.
-Of 40 simulated runs, 14 had a window of 20 s under 30 a second. Now the worst is 36. Four real runs gave 39 to 47, and four at 300 kbit/s gave 23 to 26 of about 27. Five shared channels were no worse, in 120 runs.
+Of 40 simulated runs, 14 had a window of 20 s under 30 a second. With the rule and the leap, the worst was 36. Four real runs gave 39 to 47, and four at 300 kbit/s gave 23 to 26 of about 27. Five shared channels were no worse, in 120 runs.
 Starting the search again with no leap left 12 under 30, and a leap to the sum of the post's links left two.
 
 **What failed.** Each of these passed the slow channel's test, and only a sweep of 10 to 16 seeds showed its harm.
@@ -31,8 +31,7 @@ Starting the search again with no leap left 12 under 30, and a leap to the sum o
 
 A chain of feeders was not built. It would cost a shared channel a queue's wait at every hop.
 
-**Cost.** Such a site still tries the trickle for some seconds, and may again every ten minutes. A node on a full channel that also has
-a thin, busy line elsewhere may take no feeder.
+**Why it is open.** The rule that compared the two ways [made a real Wi-Fi late](wifi-with-a-queue-per-station-is-late.md), where each station has its own queue, and was undone. The leap is kept, but alone it does not help: the worst of eight simulated runs
+gets 13 a second. Even with the rule, four nodes with radios of 350 kbit/s had a window under 85% in about half of their runs, since each node had to find out for itself.
 
-**What is left.** Four simulated nodes with radios of 350 kbit/s have a window under 85% in about half of their runs, and the worst got 40%. Each node has to find out for itself, and one that has not goes on taking
-a feeder now and then. The pulse could carry the finding to all. That has not been tried.
+**Left to try.** Judge by outcome: leave the trickle for a few seconds, and go back unless more is carried. The pulse could tell all nodes at once. Any finding must lapse within a minute of a change.

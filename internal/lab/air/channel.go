@@ -13,6 +13,7 @@ type Channel struct {
 	radio   *scenario.Radio
 	coming  []offer           // in order of time
 	leaves  [][]time.Duration // when each frame in a queue is off the air; by node for uplinks
+	turns   turns
 	traffic ChannelTraffic
 }
 
@@ -38,14 +39,18 @@ func (c *Channel) offer(o offer) {
 // Next is the earliest time at which a frame that has yet to pass could arrive.
 func (c *Channel) Next() time.Duration {
 	if len(c.coming) == 0 {
-		return scenario.Never
+		return c.turns.next()
 	}
-	return c.coming[0].At
+	return min(c.coming[0].At, c.turns.next())
 }
 
 // Pass queues or drops the frames whose Next is before end, and gives carry those that will arrive.
 // end must be within the Lookahead of the earliest time at which an end may still send.
 func (c *Channel) Pass(end time.Duration, carry func(*Message)) {
+	if c.radio.Channel.InTurns {
+		c.passInTurns(end, carry)
+		return
+	}
 	for ; c.Next() < end; c.coming = c.coming[1:] {
 		o, queue := &c.coming[0], &c.leaves[0]
 		if c.radio.Channel.Uplinks {
@@ -62,12 +67,16 @@ func (c *Channel) Pass(end time.Duration, carry func(*Message)) {
 		if len(leaves) > 0 {
 			o.At = leaves[len(leaves)-1]
 		}
-		o.At += charged(airTime(c.radio.Channel.PPS), c.radio.ByteShare, len(o.Frame))
+		o.At += c.airTimeOf(o)
 		*queue = append(leaves, o.At)
 		if o.At += o.jitter; !o.lost {
 			carry(&o.Message)
 		}
 	}
+}
+
+func (c *Channel) airTimeOf(o *offer) time.Duration {
+	return charged(airTime(c.radio.Channel.PPS), c.radio.ByteShare, len(o.Frame))
 }
 
 // Traffic is the counts since the start.

@@ -49,7 +49,7 @@ func NewRules(s *scenario.Scenario, w *world.World) *Rules {
 	}
 	r := &Rules{radio: s.Radio, seed: s.Seed, world: w, hop: s.Radio.Latency + charged(airTime(fastest), s.Radio.ByteShare, 0)}
 	if s.Radio.Shared() {
-		r.channel = &Channel{radio: &r.radio, leaves: make([][]time.Duration, s.Nodes)}
+		r.channel = &Channel{radio: &r.radio, leaves: make([][]time.Duration, s.Nodes), turns: turns{waiting: make([][]offer, s.Nodes)}}
 	}
 	return r
 }

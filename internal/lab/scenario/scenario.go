@@ -70,6 +70,7 @@ type Channel struct {
 	Queue   int     // frames that it holds, the one on the air included
 	Uplinks bool    // each tablet has such a queue to itself, for all that it sends, and the post has none
 	PostToo bool    // unless a test sets this
+	InTurns bool    // for tests: each node has a queue to itself, and they take turns on the one channel
 }
 
 // Shared reports whether links share a Channel.

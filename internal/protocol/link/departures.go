@@ -243,7 +243,6 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	}
 	if last := &frames[len(frames)-1]; last.timed {
 		d.compareClocks(now-time.Duration(surelyHeld*float64(ack.Held)), last)
-		d.sharing.answered(now, (now-ack.Held-last.at).Seconds()-d.delay(last))
 	}
 	d.log = d.log[:copy(d.log, d.log[closed:])]
 	d.first += uint64(closed)

@@ -35,13 +35,10 @@ const (
 
 // Warning passes between the links of one node. Links that back off leave the channel to those that have
 // yet to notice, so once one is sure, the others take a hint.
-type Warning struct {
-	until, fullUntil time.Duration
-	ownUntil         time.Duration // the queue is known to be a radio's own
-}
+type Warning struct{ until, fullUntil time.Duration }
 
 // Full reports that even the node's idle links have lately had to wait for their channel.
-func (w *Warning) Full(now time.Duration) bool { return now < w.fullUntil && now >= w.ownUntil }
+func (w *Warning) Full(now time.Duration) bool { return now < w.fullUntil }
 
 // round is what became of some frames in a row.
 type round struct {
@@ -66,8 +63,8 @@ type sharing struct {
 	round
 	warning *Warning
 
-	floor, backFloor floor // of frames, and of their acks
-	ways             ways
+	floor, nextFloor float64 // the least delay, and the same since floorAt
+	floorAt          time.Duration
 	wait, longest    float64 // above the floor: of the last frame, and the longest of late
 	step             float64 // the median difference between one wait and the next
 	idleWait         float64 // the average, of short frames with none of the link's data before them
@@ -79,7 +76,8 @@ type sharing struct {
 }
 
 func newSharing(now time.Duration, warning *Warning) sharing {
-	return sharing{round: round{from: now, least: math.Inf(1)}, warning: warning, floor: newFloor(now), backFloor: newFloor(now), step: firstStep}
+	never := math.Inf(1)
+	return sharing{round: round{from: now, least: never}, warning: warning, floor: never, nextFloor: never, floorAt: now, step: firstStep}
 }
 
 // count takes in the fate of a frame of that size.
@@ -93,8 +91,12 @@ func (s *sharing) count(frame *departure, size float64) {
 
 // arrived takes in a frame's delay, and reports whether the queue may have been full since the frame before.
 func (s *sharing) arrived(frame *departure, delay float64) (full bool) {
+	if frame.at-s.floorAt > sharingMemory {
+		s.floor, s.nextFloor, s.floorAt = s.nextFloor, delay, frame.at
+	}
+	s.floor, s.nextFloor = min(s.floor, delay), min(s.nextFloor, delay)
 	before := s.wait
-	s.wait = s.floor.wait(frame.at, delay)
+	s.wait = delay - s.floor
 	s.timed, s.least, s.most, s.longest = s.timed+1, min(s.least, s.wait), max(s.most, s.wait), max(s.longest, s.wait)
 	if math.Abs(s.wait-before) > s.step {
 		s.step *= 1.05
