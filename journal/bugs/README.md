@@ -365,6 +365,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | crash | [One message of 250 MB ended the bridge at every start](video-on-a-topic-stops-the-bridge-for-good.md) |
 | crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
 | hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
+| hang | [A change of topics behind a backlog held up or doubled orders](change-behind-a-backlog-holds-up-orders.md) |
 | hang | [A time of day past 2157 made the node's own clock leap](clock-in-2165-stops-a-tablet.md) |
 | hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
 | hang | [A damaged stick left a whole post in doubt](damaged-stick-leaves-a-post-in-doubt.md) |

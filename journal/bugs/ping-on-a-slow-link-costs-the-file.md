@@ -11,4 +11,6 @@
 
 **Fix.** A ping is answered only between events: after a pause, or once four reads in a row have each ended with one. A sender that is held up by its link is part way through an event.
 
-**Cost.** A sender that never reads, and writes an event at a time, can still reset its own connection as it closes. The bridge says so. Never answering would make ATAK hang up.
+**Wrong turns.** Taking any `/>` for the end of an event lost a file at 4 KB/s, where every gap is a pause.
+
+**Cost.** A sender that never reads, and writes an event at a time or is held up just between two, can still reset its own connection as it closes. The bridge says so. Never answering would make ATAK hang up.

@@ -171,6 +171,25 @@ type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
 
+func TestAChangeBehindABacklogHoldsUpAndRepeatsNoOrder(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	for _, added := range []string{"--urgent-topic g/alarm", "--topic pumps/#"} {
+		t.Run(added, func(t *testing.T) {
+			t.Parallel()
+			s := startMQTTSite(t)
+			flags := "--topic g/# --urgent-topic orders --broker " + newLink(t, s.broker.address, 20_000).address
+			s.with(flags).stop(syscall.SIGTERM)
+			s.broker.send("g/1", 1, 3000) // which takes longer than any wait here
+			s.bridge("mqtt", strings.Fields(flags+" "+added)...)
+			s.awaitCount(`"g/1"`, 400) // by when the change is made
+			s.broker.send("g/alarm", 1, 1)
+			s.broker.send("orders", 1, 3)
+			s.expectOnce("orders", 3)
+		})
+	}
+}
+
 func TestATopicThatIsMadeUrgentKeepsItsOrder(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

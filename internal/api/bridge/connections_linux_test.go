@@ -95,7 +95,8 @@ func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
 		t.Fatal(err)
 	}
 	event := eventText("marker", "", time.Hour)
-	_, _ = io.WriteString(sender, strings.Replace(event, "a-f-G", "t-x-c-t", 1)+event[:10])
+	cut := strings.Index(event, "/>") + 2 // after its point
+	_, _ = io.WriteString(sender, strings.Replace(event, "a-f-G", "t-x-c-t", 1)+event[:cut])
 	defer inBackground(t.Context(), func(ctx context.Context) {
 		(&Bridge{Notice: func(string) {}}).serveSender(ctx, connection, func(cot.Event) {})
 	})()
@@ -105,7 +106,7 @@ func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
 		if _, err := sender.Read(make([]byte, 1)); (err == nil) != (wait == time.Minute) {
 			t.Fatalf("waiting %v for an answer gave %v", wait, err)
 		}
-		_, _ = io.WriteString(sender, event[10:])
+		_, _ = io.WriteString(sender, event[cut:])
 	}
 }
 

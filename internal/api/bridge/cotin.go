@@ -25,7 +25,7 @@ const (
 )
 
 // eventEnd also allows for UTF-16, and for a ping with no end tag.
-var eventEnd = regexp.MustCompile(`(n\x00?t\s*|/)\x00?>$`)
+var eventEnd = regexp.MustCompile(`(e\x00?v\x00?e\x00?n\x00?t\s*\x00?|<event\s[^<]*/)>$`)
 
 // FromCoT publishes each event that comes to the ports as one update, until ctx ends.
 // CoT has no acknowledgement, so it takes events whatever the mesh is doing, and keeps them in spools.
@@ -108,7 +108,7 @@ func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take 
 	input := readerFunc(func(into []byte) (int, error) {
 		n, err := w.read(func() (int, error) { return connection.Read(into) })
 		lastRead.Store(new(time.Now()))
-		if text := bytes.TrimRight(into[:n], "\x00\t\r\n "); eventEnd.Match(text[max(len(text)-20, 0):]) {
+		if text := bytes.TrimRight(into[:n], "\x00\t\r\n "); eventEnd.Match(text[max(len(text)-512, 0):]) {
 			wholeReads.Add(1)
 		} else if len(text) > 0 {
 			wholeReads.Store(0)

@@ -48,7 +48,8 @@ type message struct {
 	handover   *handover
 	handedOver offer
 	liveLink   uint64 // with that one's salt
-	hadEntry   bool   // when it came
+	siding     *siding
+	hadEntry   bool // when it came
 	bequest    *bequest
 	confirming bool // its acknowledgement is on its way
 	// released says that its offer may be sent, and tried that a post may have had it.

@@ -118,8 +118,11 @@ func (o *outbox) add(m *message) {
 	}
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.touch(m); !m.Accepted {
-		o.hold(m)
-		o.queue.add(m.Arrived, m)
+		if o.hold(m); m.siding != nil && !m.siding.isOpen {
+			m.siding.waiting = append(m.siding.waiting, m)
+		} else {
+			o.queue.add(m.Arrived, m)
+		}
 	}
 }
 

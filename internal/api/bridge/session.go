@@ -33,6 +33,7 @@ type connection struct {
 	after []*connection
 	// beside are the others that may have earlier messages on a topic which has become urgent, or ceased to be.
 	beside []*connection
+	moved  siding
 	// inForce is closed once the broker has the present topics and no others, and quiet once it has then had nothing more to send.
 	inForce, quiet chan struct{}
 	// drained is closed no later than quiet, and even if new messages keep coming.
@@ -113,12 +114,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 			return c.former || !other.former || !other.SessionPresent || c.urgent && !other.urgent
 		})
 		c.beside = slices.DeleteFunc(slices.Clone(all), func(other *connection) bool {
-			before := other.known.Subscribed
-			if c.former || c.urgent == other.urgent || !other.SessionPresent || before == nil {
-				return true
-			}
-			// No two may wait for each other.
-			return !c.urgent && slices.ContainsFunc(t.topics.Urgent, func(filter string) bool { return !coveredByAny(before.Urgent, filter) })
+			return c.former || c.urgent == other.urgent || !other.SessionPresent || other.known.Subscribed == nil
 		})
 		c.hangUp = inBackground(running, func(ctx context.Context) {
 			c.serve(ctx, func(err error) {
@@ -145,6 +141,7 @@ func (c *connection) serve(ctx context.Context, fail func(error)) {
 	defer inBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()
 	defer inBackground(ctx, c.awaitCatchingUp)()
+	defer inBackground(ctx, c.releaseMoved)()
 	whole, markBroken := context.WithCancel(context.Background())
 	defer inBackground(ctx, func(ctx context.Context) { c.keepAcknowledging(ctx, whole) })()
 	defer markBroken()
@@ -236,7 +233,7 @@ func (c *connection) readAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(early) > 0 && c.awaitEarlierSessions(ctx, early) {
+		if len(early) > 0 && c.awaitEarlierSessions(ctx, len(early)) {
 			for _, a := range early {
 				c.take(ctx, a)
 			}
@@ -249,32 +246,17 @@ func (c *connection) readAll(ctx context.Context) error {
 const mostEarly = 100
 
 // awaitEarlierSessions reports false if the connection must be read further first.
-func (c *connection) awaitEarlierSessions(ctx context.Context, waiting []*arrival) bool {
-	var after []<-chan struct{}
+func (c *connection) awaitEarlierSessions(ctx context.Context, waiting int) bool {
+	if len(c.after) > 0 && !isClosed(c.inForce) {
+		return waiting >= mostEarly
+	}
 	for _, other := range c.after {
-		after = append(after, other.quiet)
-	}
-	for _, other := range c.beside {
-		if !isClosed(other.drained) && slices.ContainsFunc(waiting, func(a *arrival) bool { return c.hasTakenOver(other, a.topic) }) {
-			after = append(after, other.drained)
-		}
-	}
-	if len(after) > 0 && !isClosed(c.inForce) {
-		return len(waiting) >= mostEarly
-	}
-	for _, signal := range after {
 		select {
 		case <-ctx.Done():
-		case <-signal:
+		case <-other.quiet:
 		}
 	}
 	return true
-}
-
-// hasTakenOver reports that a topic is this session's, and was the other's.
-func (c *connection) hasTakenOver(other *connection, topic string) bool {
-	before := other.known.Subscribed
-	return matchesAny(c.turn.topics.Urgent, topic) == c.urgent && matchesAny(before.all(), topic) && matchesAny(before.Urgent, topic) == other.urgent
 }
 
 func (c *connection) answer(packet packets.Packet) {
@@ -303,7 +285,11 @@ func (c *connection) take(ctx context.Context, a *arrival) {
 			if !from.withIDs && c.former && matchesAny(c.known.Emptied, a.topic) { // another session has it too
 				return &message{progress: progress{Accepted: true}}
 			}
-			return t.judge(c.plan, a, from)
+			m := t.judge(c.plan, a, from)
+			if !a.again && c.hasMovedHere(a.topic) { // one that comes again may have an offer, which must not wait
+				m.siding = &c.moved
+			}
+			return m
 		})
 	}
 }

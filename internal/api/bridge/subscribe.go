@@ -47,8 +47,12 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 	}
 	for _, c := range all {
 		c.caughtUp.Store(!c.SessionPresent)
-		if !c.urgent && !c.former && c.SessionPresent { // the urgent session has these by now, and this one's answers may be behind a backlog
-			moved := slices.DeleteFunc(c.without(c.known.Filters), func(filter string) bool { return !coveredByAny(t.topics.Urgent, filter) })
+		if (c.former || !c.urgent) && c.SessionPresent { // the sessions before it have these by now, and its answers may be behind a backlog
+			taken := t.topics.Urgent
+			if c.former {
+				taken = t.topics.all()
+			}
+			moved := slices.DeleteFunc(c.without(c.known.Filters), func(filter string) bool { return !coveredByAny(taken, filter) })
 			_ = c.write(c.unsubscribing(strayPacket, moved)...) // the next write fails too
 		}
 		if err := c.subscribe(ctx, had); err != nil {
@@ -138,6 +142,9 @@ func (c *connection) subscribe(ctx context.Context, had []string) error {
 
 func (c *connection) unsubscribe(ctx context.Context) error {
 	past := c.without(c.known.Filters)
+	if c.former { // those have been ended, and orders must not wait behind a backlog to hear so
+		past = slices.DeleteFunc(past, func(filter string) bool { return coveredByAny(c.turn.topics.all(), filter) })
+	}
 	if !c.SessionPresent || len(past) == 0 {
 		return nil
 	}
