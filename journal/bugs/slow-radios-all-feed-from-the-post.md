@@ -31,7 +31,7 @@ Starting the search again with no leap left 12 under 30, and a leap to the sum o
 
 A chain of feeders was not built. It would cost a shared channel a queue's wait at every hop.
 
-**Why it is open.** The rule that compared the two ways [made a real Wi-Fi late](wifi-with-a-queue-per-station-is-late.md), where each station has its own queue, and was undone. The leap is kept, but alone it does not help: the worst of eight simulated runs
-gets 13 a second. Even with the rule, four nodes with radios of 350 kbit/s had a window under 85% in about half of their runs, since each node had to find out for itself.
+**Why it is open.** The rule that compared the two ways [made a real Wi-Fi late](wifi-with-a-queue-per-station-is-late.md), where each station has its own queue, and was undone. The leap is kept, but alone it is not enough: the worst of eight simulated runs
+gets 13 a second, and five real ones got 12, 19, 20, 27 and 45. Even with the rule, four nodes with radios of 350 kbit/s had a window under 85% in about half of their runs, since each node had to find out for itself.
 
 **Left to try.** Judge by outcome: leave the trickle for a few seconds, and go back unless more is carried. The pulse could tell all nodes at once. Any finding must lapse within a minute of a change.

@@ -22,4 +22,4 @@ With a queue for each station, the post's frames wait and the tablets' acks hard
 
 The leap when a trickle ends is kept. Undoing it too made no difference in the real runs, and left one of the 40 simulated ones late.
 
-**Cost.** Sites whose nodes each have a slow radio again get about a third of what they could carry. One Wi-Fi for everybody is the more common site, and there the tablets were late as well as slow.
+**Cost.** Sites whose nodes each have a slow radio can again get under a third of what they could carry. One Wi-Fi for everybody is the more common site, and there the tablets were late as well as slow.
