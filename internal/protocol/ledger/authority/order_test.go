@@ -147,8 +147,12 @@ func (a *annals) check(keys *Keys) error {
 
 func TestDrawnFactsInAnyOrderGiveWhatAModelDoes(t *testing.T) {
 	a := newAnnals(t)
-	for draw := range uint64(2 * 150) {
-		seed := draw / 2
+	seeds := []uint64{839, 944} // rare ones, whose verdict turns on a key's word against its own term
+	for seed := range uint64(150) {
+		seeds = append(seeds, seed)
+	}
+	for draw := range 2 * len(seeds) {
+		seed := seeds[draw/2]
 		random := rand.New(rand.NewPCG(seed, 0))
 		a.heirsRepeat = draw%2 == 1
 		a.draw(random)
