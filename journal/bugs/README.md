@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 29
+## Open: 30
 
 | Kind | Bug |
 | --- | --- |
@@ -29,6 +29,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
+| promise | [The model of authority and the code differ on an adoption that no heir has repeated](model-and-code-differ-on-an-unrepeated-adoption.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
