@@ -60,8 +60,15 @@ func (b *broker) sendLines(topic, lines string, flags ...string) {
 	b.t.Helper()
 	sensor := b.publisher(topic, flags...)
 	sensor.Stdin = strings.NewReader(lines)
-	if printed, err := sensor.CombinedOutput(); err != nil {
-		b.t.Fatalf("%v: %s", err, printed)
+	var printed output
+	sensor.Stdout, sensor.Stderr = &printed, &printed
+	if err := sensor.Start(); err != nil {
+		b.t.Fatal(err)
+	}
+	// Now and then mosquitto_pub never ends after its last line. If it has not sent them all, the test misses those.
+	stuck := time.AfterFunc(patience, func() { _ = sensor.Process.Kill() })
+	if err := sensor.Wait(); stuck.Stop() && err != nil {
+		b.t.Fatalf("%v: %s", err, &printed)
 	}
 }
 

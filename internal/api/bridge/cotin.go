@@ -19,6 +19,8 @@ const (
 	lingerTime = time.Second
 	// pongPatience is how long a ping waits for a lull. ATAK pings after 15 s of silence, and hangs up after 25.
 	pongPatience = 5 * time.Second
+	// longLull is asked of a sender that may only by chance have been held up between two events.
+	longLull = 3 * time.Second
 	// leastWholeReads shows a sender that writes one event at a time.
 	leastWholeReads = 4
 	cotGroup        = "cot-in"
@@ -99,6 +101,7 @@ func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take 
 	defer w.end()
 	var lastRead atomic.Pointer[time.Time]
 	var wholeReads atomic.Int64 // in a row, that have ended with an event
+	wholeReads.Store(1)         // for the start of the stream
 	ended, end := context.WithCancel(context.Background())
 	tellOfReset := func(err error) {
 		if ended.Err() == nil && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)) {
@@ -120,8 +123,9 @@ func (b *Bridge) serveSender(ctx context.Context, connection *net.TCPConn, take 
 	// with an answer unread throws away what it has yet to send. So an answer waits until the sender seems to have sent all.
 	// One that is held up by its link is part way through an event, nearly always.
 	mayAnswer := func(asked time.Time) bool {
-		whole, isQuiet := wholeReads.Load(), time.Since(*lastRead.Load()) >= retryGap
-		return unreadBytes(connection) == 0 && (isQuiet && whole > 0 || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
+		whole, lull := wholeReads.Load(), time.Since(*lastRead.Load())
+		isDone := whole > 1 && lull >= retryGap || whole > 0 && lull >= longLull
+		return unreadBytes(connection) == 0 && (isDone || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
 	}
 	pings := make(chan time.Time, 64)
 	var answerer sync.WaitGroup
