@@ -153,6 +153,19 @@ func TestEachSavedEventGoesOnceAndInOrderWhereverTheBridgeIsKilled(t *testing.T)
 	})
 }
 
+func TestASavedEventOfAGroupIsNotSentInTheRoundThatFindsIt(t *testing.T) {
+	r := newTrial(t, 0, 0)
+	r.start(cotGroup)
+	r.sender.add(&message{Subject: "boat", Body: []byte("event"), Group: "239.2.3.1:6969"})
+	if err := r.sender.close(); err != nil {
+		t.Fatal(err)
+	}
+	o := r.sender.newOutbox(cotGroup)
+	if first, second := o.adoptAndMaySend(), o.adoptAndMaySend(); first || !second || o.unaccepted() != 1 {
+		t.Errorf("it may send: %v, and then %v, with %d waiting", first, second, o.unaccepted())
+	}
+}
+
 // Each of these asks for all of sensorTopics.
 var (
 	sensorTopics = []string{"site/orders/1", "site/gauge/1", "site/gauge/alarm"}

@@ -144,8 +144,7 @@ func (o *outbox) runBeside(ctx context.Context, prepare func(context.Context, su
 				return true, nil
 			}
 			ready := prepare(ctx, s)
-			o.adopt()
-			return ready, nil
+			return o.adoptAndMaySend() && ready, nil
 		})
 	})
 	err := source(taking)
@@ -153,6 +152,12 @@ func (o *outbox) runBeside(ctx context.Context, prepare func(context.Context, su
 	stopSending()
 	stopSaving()
 	return errors.Join(unlessCanceled(refusal), unlessCanceled(err), o.close())
+}
+
+// adoptAndMaySend is false if it has found a group's event, which another bridge may have published. The next look for that comes first.
+func (o *outbox) adoptAndMaySend() bool {
+	found, _ := o.adopt()
+	return !slices.ContainsFunc(found, func(m *message) bool { return m.Group != "" })
 }
 
 func unlessCanceled(err error) error {
