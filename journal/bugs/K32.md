@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K32
 - Found by: review
-- Test: `TestARiverThatChurnKeepsUnderTheLoadIsStillWellUsed` in `internal/lab/sim`
+- Test: `TestARiverThatChurnKeepsUnderTheLoadIsStillWellUsed` in `internal/lab/sim` (fails under 85% of the crossing, and skips under 98%)
 
 **How it shows.** Of ten simulated days with 800 tablets, churn and a noisy radio, two left the median tablet 15 and 26 s stale. Staleness counts from an update's first offer, so it includes the wait at the post.
 

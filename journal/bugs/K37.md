@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K37
 - Found by: review
-- Test: `TestAnUpdateThatIsGoneWithNoFaultOfItsOwnIsNotExcused` in `internal/lab/sim`
+- Test: `TestAnUpdateThatIsGoneWithNoFaultOfItsOwnIsNotExcused` in `internal/lab/sim`, and `TestATrialThatLostItsLastCopyIsStillJudgedOnRateAndDelay` in `internal/lab/campaign` (skips while it shows)
 
 **How it showed.** Damage to any one copy of a block excused its later loss, since a tablet might shed on that node's word. So the campaign could not see a last copy being shed.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K38
 - Found by: review
-- Test: `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds` and `TestAWindowOfFewUpdatesIsSparedOnlyOne` in `internal/lab/check`
+- Test: `TestOneCauseExcusesOneBranch`, `TestASpareIsExcusedOnlyForALongBacklogAndOnlyWhileItsLinkNeeds` and `TestAWindowOfFewUpdatesIsSparedOnlyOne` in `internal/lab/check`, and there `TestATheftExcusesNoBranchAtALaterRestart` (skips while it shows)
 
 **How it showed.** After one promotion, the checker let every later term use a number again. So a plain restart of the post, an hour later, could have forked the stream unnoticed.
 

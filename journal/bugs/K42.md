@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: K42
 - Found by: review
-- Test: `TestBacklogsAtTheEdgesOfThePromiseAreCleared` and `TestTrialsThatOnceBrokeAPromise` in `internal/lab/campaign`, `TestUpdatesWithTheSameBytesAreToldApartByTheirPlaces` in `internal/lab/check`
+- Test: `TestBacklogsAtTheEdgesOfThePromiseAreCleared` (skips while it shows) and `TestTrialsThatOnceBrokeAPromise` in `internal/lab/campaign`, `TestUpdatesWithTheSameBytesAreToldApartByTheirPlaces` in `internal/lab/check`
 
 **How it showed.** Trial 5001800 was held to three promises only. A row of the link meter's test had been dropped. The checker confused updates of one byte. The post's slowest 10 s after a tablet's
 return were held to 0.09 of what was due, where they had been held to 0.45.

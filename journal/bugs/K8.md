@@ -1,7 +1,7 @@
 # Updates that a third holder had shed were lost with two disks
 - State: no fix possible
 - Kind: loss
-- Case: K8
+- Case: K8, and trial 216759 of `lab/campaign-trials-fail`
 - Found by: the campaign
 - Test: `TestTrialsThatOnceBrokeAPromise` in `internal/lab/campaign`
 

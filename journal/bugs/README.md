@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 31
+## Open: 30
 
 | Kind | Bug |
 | --- | --- |
@@ -30,7 +30,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
-| promise | [The model of authority and the code differ on an adoption that no heir has repeated](model-and-code-differ-on-an-unrepeated-adoption.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
@@ -52,7 +51,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 460
+## Fixed: 461
 
 | Kind | Bug |
 | --- | --- |
@@ -465,6 +464,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
 | promise | [A chat message with a short life never reached a tablet that was away](missed-chat-never-shown.md) |
+| promise | [The model of authority and the code differ on an adoption that no heir has repeated](model-and-code-differ-on-an-unrepeated-adoption.md) |
 | promise | [A tablet falls far behind where its neighbours keep under a second of the stream](neighbours-shed-what-a-tablet-still-needs.md) |
 | promise | [A ninth publisher starved beside eight cameras](ninth-publisher-starves.md) |
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |

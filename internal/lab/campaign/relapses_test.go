@@ -84,6 +84,23 @@ func TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond(t *testing.T) {
 	}
 }
 
+func TestATrialThatLostItsLastCopyIsStillJudgedOnRateAndDelay(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	trial, err := Read("testdata/long/216759.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := trial.judge(t.Context(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result.Promises.Rate, result.Promises.Delay = new(bool), new(bool)
+	if result.Broken() == nil {
+		t.Skip("a known issue: the trial would pass with any rate and delay")
+	}
+}
+
 func TestNeighboursThatKeepASecondOfTheStreamLoseNothing(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

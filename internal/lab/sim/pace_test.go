@@ -35,5 +35,7 @@ func TestARiverThatChurnKeepsUnderTheLoadIsStillWellUsed(t *testing.T) {
 		t.Errorf("the river could carry %.0f a second, so it was not under the load", churn.MeanBoundPPS)
 	case churn.WorstPPS < 0.85*churn.MeanBoundPPS:
 		t.Errorf("the worst tablet got %.0f a second, where the best links could have carried %.0f", churn.WorstPPS, churn.MeanBoundPPS)
+	case churn.WorstPPS < 0.98*churn.MeanBoundPPS:
+		t.Skipf("a known issue: tablets are staler than they must be, with %.0f a second of %.0f", churn.WorstPPS, churn.MeanBoundPPS)
 	}
 }

@@ -25,8 +25,10 @@ type annals struct {
 
 	terms    []message.Opening
 	sources  map[packet.Term]packet.Term
+	named    map[packet.Term]packet.Term // sources, and also those of a term's own key
 	ended    map[packet.Term]bool
 	admitted map[packet.Term]uint64
+	revoked  map[site.ID]bool
 }
 
 // ruler is never revoked.
@@ -71,7 +73,7 @@ func (a *annals) line(id packet.Term) []message.Opening {
 
 func (a *annals) draw(random *rand.Rand) {
 	a.facts, a.terms, a.ended, a.admitted = nil, nil, map[packet.Term]bool{}, map[packet.Term]uint64{}
-	a.sources = map[packet.Term]packet.Term{}
+	a.sources, a.named, a.revoked = map[packet.Term]packet.Term{}, map[packet.Term]packet.Term{}, map[site.ID]bool{}
 	for i := range 2 + random.IntN(7) {
 		o := message.Opening{Term: packet.Term{Count: uint32(1 + i/2), Nonce: uint64(1 + i)}, Holder: site.ID(random.IntN(4)), First: uint64(10 * i)}
 		if i > 0 {
@@ -87,6 +89,7 @@ func (a *annals) draw(random *rand.Rand) {
 		}
 		if i > 0 && random.IntN(3) == 0 {
 			source := a.terms[random.IntN(i)]
+			a.named[o.Term] = source.Term
 			if a.sign(o.Holder, message.Adoption{Term: o.Term, Source: source.Term}); source.Holder != o.Holder {
 				a.sources[o.Term] = source.Term // a key's word against its own term is nothing
 			}
@@ -97,6 +100,7 @@ func (a *annals) draw(random *rand.Rand) {
 		// The revoking node knows one history.
 		id, seen := site.ID(random.IntN(ruler)), a.line(a.terms[random.IntN(len(a.terms))].Term)
 		r := site.Revocation{ID: id, Key: a.members[id].SignKey}
+		a.revoked[id] = true
 		for _, o := range a.terms {
 			if known := slices.Contains(seen, o); o.Holder == id && known {
 				r.Known = []packet.Term{o.Term}
@@ -117,6 +121,21 @@ func (a *annals) draw(random *rand.Rand) {
 	}
 }
 
+// adoptionCounts is false of a revoked key's word on a term that has heirs, unless one of them has repeated it.
+func (a *annals) adoptionCounts(o message.Opening) bool {
+	if a.heirsRepeat || !a.revoked[o.Holder] {
+		return true
+	}
+	for _, last := range slices.Backward(a.terms) {
+		if line := a.line(last.Term); !a.ended[last.Term] && slices.Contains(line, o) {
+			heirs := slices.DeleteFunc(line[slices.Index(line, o):], func(h message.Opening) bool { return a.ended[h.Term] || h.Holder == o.Holder })
+			repeats := func(h message.Opening) bool { return a.named[h.Term] == a.named[o.Term] && a.adoptionCounts(h) }
+			return len(heirs) == 0 || slices.ContainsFunc(heirs, repeats)
+		}
+	}
+	return true
+}
+
 func (a *annals) check(keys *Keys) error {
 	var newest, promised packet.Term
 	for _, o := range a.terms {
@@ -124,7 +143,9 @@ func (a *annals) check(keys *Keys) error {
 		if !a.ended[o.Term] {
 			promised = o.Term
 		}
-		void := slices.ContainsFunc(line, func(o message.Opening) bool { return a.ended[o.Term] || a.ended[a.sources[o.Term]] })
+		void := slices.ContainsFunc(line, func(o message.Opening) bool {
+			return a.ended[o.Term] || a.ended[a.sources[o.Term]] && a.adoptionCounts(o)
+		})
 		if !void {
 			newest = o.Term
 		}
@@ -147,7 +168,7 @@ func (a *annals) check(keys *Keys) error {
 
 func TestDrawnFactsInAnyOrderGiveWhatAModelDoes(t *testing.T) {
 	a := newAnnals(t)
-	seeds := []uint64{839, 944} // rare ones, whose verdict turns on a key's word against its own term
+	seeds := []uint64{248, 354, 839, 944, 4635} // rare ones, whose verdict turns on a key's word against its own term, or on what an heir has repeated
 	for seed := range uint64(150) {
 		seeds = append(seeds, seed)
 	}
@@ -209,19 +230,5 @@ func TestASureRevocationKeepsADismissalThatAnUnsureOneMissed(t *testing.T) {
 	revoke(a.keys(a.facts).Revocation(a.members[0].Member))
 	if ruling, _ := a.keys(a.facts).RulingOn(stolen); ruling.Publish {
 		t.Errorf("the ruling is %+v", ruling)
-	}
-}
-
-func TestTheModelAgreesOnTheSeedsThatOnceFailed(t *testing.T) {
-	a := newAnnals(t)
-	for _, seed := range []uint64{248, 354} {
-		for _, a.heirsRepeat = range []bool{true, false} {
-			a.draw(rand.New(rand.NewPCG(seed, 0)))
-			if err := a.check(a.keys(a.facts)); err != nil && seed == 354 && !a.heirsRepeat {
-				t.Skip("a known fault: the model and the code differ on an adoption that no heir has repeated: ", err)
-			} else if err != nil {
-				t.Errorf("seed %d: %v", seed, err)
-			}
-		}
 	}
 }
