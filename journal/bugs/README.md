@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 30
+## Open: 31
 
 | Kind | Bug |
 | --- | --- |
@@ -27,6 +27,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
+| promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
