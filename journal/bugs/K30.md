@@ -11,6 +11,8 @@ Three promises meet here. The reader of history is due 85% of the stream's rate,
 so they hold only if the post slows to 54% of the cut. On a link of 300, the stream must be at least 255 a second. The live reader needs all of that, and the other reader 217 older packets, which is 472. Coding cannot help, since the packets are different and all cross that link.
 No design keeps all three while both programs read, and today the live reader gives way. Letting it win, or slowing the whole site, would break another promise, so neither was tried.
 
+This holds only for links that bring under 1.85 times the stream. [Above that](live-reader-freezes-on-a-link-with-room.md) both readers are served.
+
 What has been mended: the map's [own reading](own-history-freezes-map.md) no longer does this, and a reader that stops asking gives the links back at once. So a slow or stuck reader does no harm, as the manual says. It takes one that keeps asking for
 what the tablet lacks, and the manual now says that in the same place.
 

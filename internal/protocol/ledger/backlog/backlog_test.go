@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/promise"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/message"
@@ -25,10 +26,11 @@ var term = packet.Term{Count: 1, Nonce: 1}
 // rig is a backlog with a real log, one neighbour on a link of 300 packets/s, and no scheduler or fetcher.
 type rig struct {
 	*Backlog
-	t      *testing.T
-	now    time.Duration
-	marked uint64
-	share  []uint32
+	t       *testing.T
+	now     time.Duration
+	marked  uint64
+	fetched uint64
+	share   []uint32
 	// The packets from absentFrom up to absentTo have that absence.
 	absence              fetch.Absence
 	absentFrom, absentTo uint64
@@ -60,7 +62,7 @@ func (*rig) Posting() bool                                               { retur
 func (*rig) Witnessing() bool                                            { return false }
 func (*rig) Moved()                                                      {}
 func (*rig) Mended()                                                     {}
-func (*rig) Fetched() uint64                                             { return 0 }
+func (r *rig) Fetched() uint64                                           { return r.fetched }
 func (*rig) Review()                                                     {}
 func (*rig) Uses(port control.Port) bool                                 { return port == 0 }
 func (r *rig) Link(control.Port) control.Link                            { return r.link }
@@ -324,6 +326,49 @@ func TestWhenANodePressesForAStarvedReader(t *testing.T) {
 				t.Error("it presses for a reader that has gone")
 			}
 		})
+	}
+}
+
+// shareLink is run for a link that gives what the live run leaves to the fetcher, or all while the node presses.
+// It returns how long the live run was behind at the worst, and the share of the stream's rate that was fetched.
+func (r *rig) shareLink(span time.Duration, pace uint64, readers ...func()) (delay time.Duration, share float64) {
+	const polls = uint64(time.Second / poll)
+	fetched, marked := r.fetched, r.marked
+	for end := r.now + span; r.now < end; r.now += poll {
+		r.marked += pace / polls
+		room := 300 / polls
+		if from := r.Frontier(); !r.pressing {
+			live := min(room, r.marked-from)
+			r.put(from, from+live)
+			room -= live
+		}
+		r.fetched += room
+		for _, read := range readers {
+			read()
+		}
+		r.update()
+		delay = max(delay, time.Duration(r.marked-r.Frontier())*time.Second/time.Duration(pace))
+	}
+	return delay, float64(r.fetched-fetched) / float64(r.marked-marked)
+}
+
+func TestALiveReaderGivesWayOnlyWhereTheLinkCannotServeBoth(t *testing.T) {
+	for _, pace := range []uint64{100, 150, 160, 170, 200, 280} {
+		for _, burst := range []time.Duration{0, 5 * time.Second} {
+			r := jumped(t, 640000)
+			r.neighbourHas(640000)
+			readers := []func(){r.readerAt(segment, 640000), func() { r.Live(r.Frontier()) }}
+			r.shareLink(promise.Settle, pace, readers...)
+			r.shareLink(burst, 200, readers...)
+			r.shareLink(3*promise.Settle, pace, readers...)
+			for range 10 {
+				delay, share := r.shareLink(20*time.Second, pace, readers...)
+				if roomForBoth := 1.85*float64(pace) <= 300; share < 0.85 || roomForBoth && (delay > promise.Delay || r.Backlog.Waiting().HoldsUpLive) {
+					t.Errorf("at %d a second, after a burst of %v, the live run is %v late and history gets %.2f", pace, burst, delay, share)
+					break
+				}
+			}
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type press struct {
 	last look
 	// intake is the packets a second that the node has lately gained. While a reader is starved, that is all its links can bring.
 	intake float64
+	// spare is the packets that a waiting reader has lately had beyond its promised rate, up to a second's intake either way.
+	spare float64
 	// live counts down the looks since a reader had all of the live run.
 	live int
 	// leftBehind does the same once the run has jumped, and left that reader in a gap.
@@ -57,8 +59,15 @@ func (b *Backlog) look(now time.Duration) {
 		starved := fetched < max(made, gained-fetched) // the scheduler may have a backlog of its own
 		// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one.
 		overdue := w.mostLacking > longest && w.packet >= b.log.Trimmed() && now >= w.since+liveGrace
-		// Where the links have room for both readers, they take turns.
-		overdue = overdue && (starved || b.intake*span < 2*float64(made))
+		b.spare = min(max(b.spare+float64(fetched)-promise.Rate*float64(made), -b.intake), b.intake)
+		switch room := b.intake * span; {
+		case room >= 2*float64(made): // the two readers take turns
+			overdue = overdue && starved
+		case room >= (1+promise.Rate)*float64(made): // equal turns would leave the live one ever further behind
+			overdue = overdue && b.spare < 0
+		default:
+			overdue = overdue && (was || b.spare < 0)
+		}
 		b.pressing = (starved || was) && (b.live == 0 || overdue) && !b.hasDependant(w.packet)
 		b.overriding = b.pressing && overdue
 	} else { // the reader may have reached a live run that has stood still meanwhile
