@@ -49,7 +49,7 @@ func (n *Node) runJobs() bool {
 func (n *Node) closeLedger(log *ledger.Ledger) error {
 	n.mu.Lock()
 	log.CheckFiles(n.now())
-	log.FlushLast(n.now())
+	log.Flush(n.now(), func(time.Duration, error) {})
 	n.mu.Unlock()
 	for n.runJobs() {
 	}

@@ -52,7 +52,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 461
+## Fixed: 463
 
 | Kind | Bug |
 | --- | --- |
@@ -196,6 +196,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Where files have no time of birth, a restored post gave out used numbers](backup-without-birth-times-uses-numbers-again.md) |
 | wrong | [Under steady overload, the live page's banner alternated between two reasons](banner-alternates-under-overload.md) |
 | wrong | [A tablet that was killed forgot the numbers that it had delivered from a branch](bare-number-crosses-a-branch-after-a-kill.md) |
+| wrong | [A bare number got no notice of a branch from which nothing was recovered](bare-number-misses-a-branch-that-never-comes-again.md) |
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
 | wrong | [Readings that a second broker's bridge had borrowed came twice](borrowed-readings-come-twice.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
@@ -462,6 +463,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Every event of a unit with a Latin-1 name was left out](latin1-event-dropped.md) |
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
 | promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
+| promise | [A reader of history froze the live reader on a link that had room for both](live-reader-freezes-on-a-link-with-room.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
 | promise | [A chat message with a short life never reached a tablet that was away](missed-chat-never-shown.md) |

@@ -22,3 +22,5 @@ has its last number. Until that comes, the holders' word of the debt has it. [A 
 
 **Cost.** Eight bytes in a repayment. A tablet that crashed before a split and stayed off also sends back the winning side's readers of a bare number in that range.
 A tablet whose disk is wiped or read-only still cannot know what it delivered.
+
+**Since then.** [Every node heeds a branch's range](bare-number-misses-a-branch-that-never-comes-again.md), so none needs to save how it stopped.

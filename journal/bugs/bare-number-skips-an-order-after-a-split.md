@@ -13,6 +13,6 @@
 
 **Wrong turns.** Refusing every number above a fork would send such a reader back at each reconnection, for good.
 
-**What is left.** A number does not say what was read. A reader that moves to a node which never had the branch, and reconnects before that update has come again, is not told.
+**What is left.** A number does not say what was read. A reader that moves to a node which never had the branch, is not told until [word of the branch](bare-number-misses-a-branch-that-never-comes-again.md) has come.
 
 **Cost.** A reader that did read the surviving side under such a number reads those updates again. Each branch adds two numbers to the state file, up to eight pairs.

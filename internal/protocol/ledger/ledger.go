@@ -93,7 +93,6 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.readBy += unreadPatience
 	}
 	l.restoreMark()
-	l.noteWoken(now)
 	if l.election.NoticeRestore(); l.state.value.Unread() {
 		l.election.StartBlank()
 	}

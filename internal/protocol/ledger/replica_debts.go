@@ -26,7 +26,7 @@ func (l *replica) oweMark(now time.Duration, from *neighbour, raw []byte) (judge
 	return l.owe(now, from, raw, 0)
 }
 
-// owe is oweMark with another node's word for the branch's last number.
+// owe is oweMark with word of a number that the branch has used.
 func (l *replica) owe(now time.Duration, from *neighbour, raw []byte, updates uint64) (judged bool) {
 	m, _, ok := message.Decode[message.Mark](raw)
 	covers, news := stretch.Stretch{Branch: m.Term, To: m.Packets}, false

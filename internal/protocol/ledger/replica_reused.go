@@ -1,20 +1,18 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
-	"time"
 
 	"tidecast/internal/protocol/ledger/lineage"
 )
 
 // A reader that kept only a number cannot say which history it read. So it is sent back wherever a stranded branch
-// had that number too. A node knows of such a branch because it delivered it, or from the updates that come again.
+// had that number too. A node knows of such a branch because it delivered it, from the account of
+// debts, or from the updates that come again.
 
 // mostReused keeps the state small. Past it, the oldest two are taken for one.
 const mostReused = 8
-
-// mostWoken does the same for the terms in which the node has started.
-const mostWoken = 4
 
 // reused is the update numbers above Shared and up to Through, which this node has delivered from a branch.
 type reused struct{ Shared, Through uint64 }
@@ -33,62 +31,49 @@ func (l *replica) noteReused() {
 	l.saveState(nil)
 }
 
-// FlushLast is Flush for a node that will deliver nothing more.
-func (l *replica) FlushLast(now time.Duration) {
-	l.log.Sync(now, func(_ time.Duration, err error) {
-		l.state.Stopped = err == nil
-		l.saveState(nil)
-	})
-	l.Flush(now, func(time.Duration, error) {})
-}
-
-// noteWoken follows a start. A tablet delivers before it saves, so after a crash it may have forgotten the last that it delivered.
-func (l *replica) noteWoken(now time.Duration) {
-	s, term := &l.state, l.mark.Term
-	if !s.Stopped && !term.IsZero() && !slices.Contains(s.WokeIn, term) {
-		s.WokeIn = append(s.WokeIn[max(len(s.WokeIn)+1-mostWoken, 0):], term)
-	}
-	if s.Stopped && l.outbox != nil { // a tool has no readers
-		s.Stopped, s.stale = false, true
-		l.choresBy(now)
-	}
-}
-
-// noteAwake follows a new mark. A node that can deliver all of that has made up for what it had forgotten.
-func (l *replica) noteAwake() {
-	if s := &l.state; len(s.WokeIn) > 0 && l.mark.Term == l.term.ID() && l.reading.Packets >= l.mark.packets {
-		s.WokeIn = slices.DeleteFunc(s.WokeIn, func(term TermID) bool { return term == l.mark.Term })
-	}
-}
-
-// forgotten lists the numbers that the node may have delivered from branches, and not saved. A holder's word says how far
-// such a branch went while it is owed, and then the post's repayment.
-func (l *replica) forgotten() (all []reused) {
-	for _, id := range l.state.WokeIn {
-		through := l.keys.LastRepaid(id)
+// branchesUsing yields the branches that the mesh knows to have used a number, each with the last update that it shares with the stream.
+// Its holders say how far a branch went while it is owed, which a void one may be for good. Then the post's repayment does.
+func (l *replica) branchesUsing(number uint64) iter.Seq2[TermID, uint64] {
+	return func(yield func(TermID, uint64) bool) {
+		used := func(id TermID, through uint64) bool {
+			branch := l.facts.terms.Find(id)
+			if branch == nil || through < number {
+				return true
+			}
+			shared := lineage.Share(branch, l.term).Updates
+			return shared >= number || yield(id, shared)
+		}
 		for _, end := range l.state.Ends {
-			if l.facts.terms.Find(end.Term).IsOrFollows(id) {
-				through = max(through, end.Updates)
+			if !used(end.Term, end.Updates) {
+				return
 			}
 		}
-		all = append(all, reused{lineage.Share(l.facts.terms.Find(id), l.term).Updates, through})
+		for id, through := range l.keys.RepaidThrough(number) {
+			// A stream that has all of a branch, and ends where that did, has nothing else. So its reader has missed nothing yet.
+			if (through > number || l.Delivered() != number) && !used(id, through) {
+				return
+			}
+		}
 	}
-	return all
 }
 
-// ReadPastNumber is Read for a reader that began after a bare number, and has got as far as after.
+// ReadPastNumber is Read for a reader that began after a bare number, and has got as far as after. Word of a branch may come at any time.
 func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor, limit int) ([]Update, error) {
-	resume := number
-	if after.Term.IsZero() && number > 0 && l.term != nil {
-		for _, r := range append(l.forgotten(), l.state.Reused...) {
+	resume, void := number, l.keys.Void(after.Term)
+	if number > 0 && l.term != nil {
+		for _, r := range l.state.Reused {
 			if r.Shared < number && number <= r.Through {
 				resume = min(resume, r.Shared)
 			}
 		}
+		for branch, shared := range l.branchesUsing(number) {
+			resume, void = min(resume, shared), void || l.keys.Void(branch)
+		}
 	}
 	if resume < number {
-		return nil, l.sendBack(resume, false)
+		return nil, l.sendBack(resume, void)
 	}
+	// A post of an earlier release left no repayment.
 	found, err := l.readOn(progress, after, limit, nil)
 	switch at := slices.IndexFunc(found, func(u Update) bool { return u.Recovered && u.Origin.Seq == number && number > 0 }); at {
 	case -1:

@@ -104,13 +104,11 @@ func TestABareNumberGetsANoticeFromAKilledTabletThatHasChangedSides(t *testing.T
 	}
 }
 
-func TestATabletThatWasStoppedCleanlyHasForgottenNoNumbers(t *testing.T) {
+func TestATabletThatWasOffSendsBackOnlyTheNumbersThatABranchUsed(t *testing.T) {
 	m := running(t, append(slices.Clone(twoCamps), [2]int{3, 6}))
 	m.makeSpare(5)
 	west, east := m.publisher('a'), m.publisher('b')
 	west.publish(10)
-	m.run(time.Second)
-	m.nodes[6].ledger.FlushLast(m.now)
 	m.run(time.Second)
 	m.crash(6)
 	m.partition(0, 1, 2)
@@ -123,7 +121,147 @@ func TestATabletThatWasStoppedCleanlyHasForgottenNoNumbers(t *testing.T) {
 	m.nodes[6].reader.paused = true
 	m.start(6)
 	m.run(5 * time.Second)
-	if found, err := m.nodes[6].ledger.ReadPastNumber(new(Progress), 30, Cursor{Seq: 30}, 1); len(found) == 0 {
-		t.Errorf("it never had the branch, and answers %v", err)
+	m.expectSentBack(30, 10, false, 6)
+	for _, unused := range []uint64{10, 31, 50000} {
+		m.expectServed(unused, 6)
 	}
+}
+
+// expectSentBack checks the first answer to a bare number at some nodes.
+func (m *mesh) expectSentBack(number, resume uint64, void bool, ids ...int) {
+	m.t.Helper()
+	for _, id := range ids {
+		found, err := m.nodes[id].ledger.ReadPastNumber(new(Progress), number, Cursor{Seq: number}, 10)
+		if notice, told := errors.AsType[*StrandedError](err); !told || notice.Resume.Seq != resume || notice.Void != void {
+			m.t.Errorf("after %d, node %d answers %d updates and %#v", number, id, len(found), err)
+		}
+	}
+}
+
+// expectServed checks that a bare number gets no notice at some nodes.
+func (m *mesh) expectServed(number uint64, ids ...int) {
+	m.t.Helper()
+	for _, id := range ids {
+		if _, err := m.nodes[id].ledger.ReadPastNumber(new(Progress), number, Cursor{Seq: number}, 1); err != nil {
+			m.t.Errorf("after %d, node %d answers %v", number, id, err)
+		}
+	}
+}
+
+// strandEleven has the old post accept update 11 in a split, and node 5 promoted. Node 6 hangs on the winning side, and is off.
+func strandEleven(t *testing.T) (m *mesh, west, east *publisher) {
+	m = running(t, append(slices.Clone(twoCamps), [2]int{3, 6}))
+	m.makeSpare(5)
+	west, east = m.publisher('a'), m.publisher('b')
+	west.publish(10)
+	m.run(5 * time.Second)
+	m.crash(6)
+	m.partition(0, 1, 2)
+	m.offer(0, 'a', 11, west.body(11))
+	m.run(5 * time.Second)
+	m.promote(5)
+	east.post = 5
+	return m, west, east
+}
+
+func TestABareNumberGetsANoticeThoughAllOfTheBranchWasRetried(t *testing.T) {
+	m, west, east := strandEleven(t)
+	east.publish(5)
+	m.offer(5, 'a', 11, west.body(11))
+	m.run(5 * time.Second)
+	l, progress := m.nodes[4].ledger, new(Progress)
+	early, _ := l.ReadPastNumber(progress, 11, Cursor{Seq: 11}, 10)
+	m.partition()
+	m.run(2 * time.Minute)
+	if _, err := l.ReadPastNumber(progress, 11, early[len(early)-1].Cursor, 10); err == nil {
+		t.Error("a reader that came before word of the branch, and has stayed, is not told")
+	}
+	m.powerLoss(3)
+	m.start(3, 6)
+	m.run(10 * time.Second)
+	m.expectSentBack(11, 10, false, 0, 1, 2, 3, 4, 5, 6)
+	m.expectServed(10, 0, 1, 2, 3, 4, 5, 6)
+	m.expectServed(12, 0, 1, 2, 3, 4, 5, 6)
+}
+
+func TestABareNumberGetsANoticeWhileNoPostRecoversTheBranch(t *testing.T) {
+	m, _, east := strandEleven(t)
+	east.publish(5)
+	m.run(5 * time.Second)
+	m.crash(5)
+	m.partition()
+	m.run(time.Minute)
+	m.start(6)
+	m.run(10 * time.Second)
+	m.expectSentBack(11, 10, false, 3, 4, 6)
+	m.expectServed(12, 3, 4, 6)
+}
+
+func TestABareNumberGetsANoticeOfAVoidBranch(t *testing.T) {
+	for _, dismissed := range []bool{false, true} {
+		m, west := campsWithSpare(t)
+		shared := m.status(0).Delivered
+		m.acceptApart()
+		m.revokeAt(0, 5)
+		m.crash(5)
+		west.publish(120)
+		m.crash(2)
+		m.partition()
+		m.run(30 * time.Second)
+		if dismissed {
+			must(t, m.rule(0, 5, false))
+			m.run(30 * time.Second)
+		}
+		m.crash(3)
+		m.crash(4)
+		m.powerLoss(1)
+		m.start(1, 2)
+		m.run(30 * time.Second)
+		for _, number := range []uint64{shared + 1, shared + 100} {
+			m.expectSentBack(number, shared, true, 0, 1, 2)
+		}
+		m.expectServed(shared, 0, 1, 2)
+		m.expectServed(shared+101, 0, 1, 2)
+	}
+}
+
+func TestAReaderThatPollsByNumberRestsAtTheEndOfABranchThatHasComeBack(t *testing.T) {
+	m, _, east := strandEleven(t)
+	m.partition()
+	m.run(time.Minute)
+	if got := m.status(4).Delivered; got != 11 {
+		t.Fatalf("the stream has %d updates", got)
+	}
+	m.expectServed(11, 3, 4, 5)
+	east.publish(1)
+	m.run(5 * time.Second)
+	m.expectServed(12, 3, 4, 5)
+}
+
+func TestABareNumberGetsANoticeThoughTheLastOfTheBranchIsOutOfReach(t *testing.T) {
+	m := running(t, append(slices.Clone(twoCamps), [2]int{1, 6}, [2]int{3, 6}))
+	m.makeSpare(5)
+	west, east := m.publisher('a'), m.publisher('b')
+	west.publish(10)
+	m.run(5 * time.Second)
+	m.partition(0, 1, 2)
+	m.promote(5)
+	east.post = 5
+	east.publish(20)
+	m.run(5 * time.Second)
+	m.tamper = func(_, to int, _ uint64, raw []byte) []byte {
+		if to == 6 {
+			return nil
+		}
+		return raw
+	}
+	east.publish(1)
+	m.run(time.Second)
+	m.crash(3, 4, 5)
+	m.tamper = nil
+	m.revokeAt(0, 5)
+	west.publish(40)
+	m.partition()
+	m.run(time.Minute)
+	m.expectSentBack(30, 10, true, 0, 1, 2, 6)
 }

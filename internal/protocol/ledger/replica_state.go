@@ -24,10 +24,6 @@ type state struct {
 	Promise []byte   `json:",omitempty"`
 	Mark    []byte   `json:",omitempty"`
 	Reused  []reused `json:",omitempty"`
-	// WokeIn lists the terms of which the node may have delivered more than it had saved when it stopped.
-	WokeIn []TermID `json:",omitempty"`
-	// Stopped says that it has delivered nothing since this was saved, and that its log has all that it delivered.
-	Stopped bool `json:",omitempty"`
 	// Aligned, unless it is zero, is a term whose history has every packet in the log's files, readable or not.
 	Aligned TermID `json:",omitzero"`
 	debts.Account

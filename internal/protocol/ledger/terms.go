@@ -111,7 +111,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 	l.witness.Entered()
 	l.shelf.Enter(now, term)
 	l.sightShelf()
-	l.oweMark(now, nil, l.state.Mark)
+	l.owe(now, nil, l.state.Mark, l.history.delivered.Seq)
 	l.rejudgeMarks(now)
 	l.assignDuties(now)
 	l.election.Entered(now)

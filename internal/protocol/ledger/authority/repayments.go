@@ -2,6 +2,7 @@ package authority
 
 import (
 	"crypto/ed25519"
+	"iter"
 	"slices"
 
 	"tidecast/internal/base/packet"
@@ -23,20 +24,21 @@ func (k *Keys) addRepayment(heard message.Repayment, appointment, raw []byte) bo
 }
 
 // Repaid lists the stranded packets that a post has published again. If its term is stranded in turn, that term's mark owes them.
-// A void term's word counts only where the stream goes on from it, or has recovered from it.
 func (k *Keys) Repaid() (repaid stretch.Set) {
-	counts := func(term packet.Term) bool {
-		return !k.Void(term) || k.tree.Newest().IsOrFollows(term) || slices.ContainsFunc(repaid, func(s stretch.Stretch) bool { return s.Branch == term })
-	}
 	for grown := true; grown; {
 		grown = false
 		for _, r := range k.repayments {
-			if s := (stretch.Stretch{Branch: r.Branch, From: r.From, To: r.To}); s.Valid() && !repaid.Covers(s) && r.key.Equal(k.terms[r.Term]) && counts(r.Term) {
+			if s := (stretch.Stretch{Branch: r.Branch, From: r.From, To: r.To}); s.Valid() && !repaid.Covers(s) && r.key.Equal(k.terms[r.Term]) && k.counts(r.Term, repaid) {
 				repaid, grown = repaid.With(s), true
 			}
 		}
 	}
 	return repaid
+}
+
+// counts reports whether a term's repayments stand. A void term's do only where the stream goes on from it, or has recovered from it.
+func (k *Keys) counts(term packet.Term, repaid stretch.Set) bool {
+	return !k.Void(term) || k.tree.Newest().IsOrFollows(term) || slices.ContainsFunc(repaid, func(s stretch.Stretch) bool { return s.Branch == term })
 }
 
 // KeepsAccounts reports that a term, or one that it builds on, has signed a repayment. No post of an earlier release can have recovered it.
@@ -49,14 +51,18 @@ func (k *Keys) SignRepayment(term packet.Term, s stretch.Stretch, updates uint64
 	return k.signFact(term, message.Repayment{Term: term, Branch: s.Branch, From: s.From, To: s.To, Updates: updates})
 }
 
-// LastRepaid is the last number that a branch gave out, as far as the posts that stand have published it again.
-func (k *Keys) LastRepaid(branch packet.Term) (updates uint64) {
-	for _, r := range k.repayments {
-		if r.Branch == branch && r.key.Equal(k.terms[r.Term]) && (!k.Void(r.Term) || k.tree.Newest().IsOrFollows(r.Term)) {
-			updates = max(updates, r.Updates)
+// RepaidThrough yields a branch and its last number for each repayment that stands, and goes at least as far as that update.
+func (k *Keys) RepaidThrough(update uint64) iter.Seq2[packet.Term, uint64] {
+	return func(yield func(packet.Term, uint64) bool) {
+		for _, r := range k.repayments {
+			if r.Updates < update || !r.key.Equal(k.terms[r.Term]) || k.Void(r.Term) && !k.counts(r.Term, k.Repaid()) {
+				continue
+			}
+			if !yield(r.Branch, r.Updates) {
+				return
+			}
 		}
 	}
-	return updates
 }
 
 // Ruled lists the withheld packets that the operator has asked to be published.
