@@ -18,4 +18,4 @@ This replaces the rule for [killed tablets](bare-number-crosses-a-branch-after-a
 So a repayment's notice waits there for the next update. `TestAReaderThatPollsByNumberRestsAtTheEndOfABranchThatHasComeBack` pins that.
 
 **Cost.** A reader of the winning side with a bare number in the range is sent back at once, by every node. A void branch can be longer than the stream, and then that goes on until the stream has passed its end.
-The holders' word is not signed. A member that lies can cause needless notices for bare numbers above a real fork while that branch is owed, which for a void one may be for good. It cannot hide a branch, and whole cursors are not affected.
+The holders' word is not signed. A member that lies can cause needless notices for bare numbers above a real fork while that branch is owed, which for a void one may be for good. It cannot lower what others have said, and whole cursors are not affected.
