@@ -71,14 +71,18 @@ func (n *Node) Appoint(signed []byte) error {
 
 // decree is try for the operator's word, which a power cut must not undo once the command has said that it is done.
 func (n *Node) decree(input func(now time.Duration) error) error {
-	const poll = 5 * time.Millisecond
 	if err := n.try(input); err != nil {
 		return err
 	}
+	return n.awaitSaved(func() (bool, error) { return n.core.Ledger().FactsSaved() })
+}
+
+func (n *Node) awaitSaved(isSaved func() (bool, error)) error {
+	const poll = 5 * time.Millisecond
 	for began := time.Now(); ; time.Sleep(poll) {
 		var saved bool
 		err := n.look(func(time.Duration) (err error) {
-			saved, err = n.core.Ledger().FactsSaved()
+			saved, err = isSaved()
 			return err
 		})
 		if err == nil && !saved && time.Since(began) > savePatience {
@@ -155,7 +159,7 @@ func (n *Node) RepublishContext(ctx context.Context, name string, dismiss bool) 
 		return forEach(func(w ledger.Withheld) error { return n.core.Ledger().CopyWithheld(now, w) })
 	})
 	if err == nil && !dismiss {
-		err = n.awaitCopy(ctx)
+		err = n.awaitCopy(ctx, named)
 	}
 	if err != nil {
 		return err
@@ -163,6 +167,11 @@ func (n *Node) RepublishContext(ctx context.Context, name string, dismiss bool) 
 	err = n.decree(func(now time.Duration) error {
 		return forEach(func(w ledger.Withheld) error { return n.core.Ledger().Rule(now, w, !dismiss) })
 	})
+	if err == nil && !dismiss { // the tablets may leave now
+		err = forEach(func(w ledger.Withheld) error {
+			return n.awaitSaved(func() (bool, error) { return n.core.Ledger().CopySaved(w) })
+		})
+	}
 	if err == nil && dismiss && slices.ContainsFunc(named, func(w ledger.Withheld) bool { return w.Back && !w.Open }) {
 		return errors.New("it is too late: those updates have been published again, or some may have been. Any others now stay out of the stream")
 	}
@@ -170,15 +179,18 @@ func (n *Node) RepublishContext(ctx context.Context, name string, dismiss bool) 
 }
 
 // awaitCopy returns once no more withheld packets are coming.
-func (n *Node) awaitCopy(ctx context.Context) (err error) {
+func (n *Node) awaitCopy(ctx context.Context, named []ledger.Withheld) (err error) {
 	const poll = 20 * time.Millisecond
 	for copying := true; copying && err == nil; time.Sleep(poll) {
 		err = n.look(func(now time.Duration) error {
-			if ctx.Err() != nil {
-				n.core.Ledger().StopCopying()
+			stopped := context.Cause(ctx)
+			if stopped != nil {
+				for _, w := range named {
+					n.core.Ledger().StopCopying(w)
+				}
 			}
 			copying = n.core.Ledger().Copying(now)
-			return context.Cause(ctx)
+			return stopped
 		})
 	}
 	return err

@@ -93,6 +93,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		l.readBy += unreadPatience
 	}
 	l.restoreMark()
+	l.noteUpgrade()
 	if l.election.NoticeRestore(); l.state.value.Unread() {
 		l.election.StartBlank()
 	}

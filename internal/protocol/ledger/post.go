@@ -140,6 +140,7 @@ func (p *post) review(now time.Duration) {
 	if p.noteDebts(now); len(l.carried) > 0 && p.rescuer.Stranded() == 0 {
 		l.tellCarried(now)
 	}
+	p.reviewUnmarked(now)
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
 	if p.blocked || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
 		p.ReviewBy(now + reviewGap)

@@ -28,6 +28,7 @@ type state struct {
 	Aligned TermID `json:",omitzero"`
 	debts.Account
 	election.Record
+	unmarked
 }
 
 // stateFile keeps a state on disk.
@@ -72,6 +73,7 @@ func encodeValue(value any) []byte {
 func (l *replica) openState() (err error) {
 	s := &l.state
 	s.value, err = l.openValue(stateName, &s.state, &s.Version)
+	s.KeepsMarks = s.KeepsMarks || s.Version == 0 // no release has saved one
 	s.Version, s.aligned = stateVersion, s.Aligned
 	l.noteRemnants(store.Remnants(l.folder, stateName))
 	return err

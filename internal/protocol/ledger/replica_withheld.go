@@ -52,6 +52,8 @@ type Withheld struct {
 	found   bool
 	// rulings has those that were in force.
 	rulings map[TermID]message.Ruling
+	// wait is that of the command that has listed it.
+	wait *copyWait
 }
 
 // Withheld lists all that the operator can rule on.
@@ -67,7 +69,7 @@ func (l *replica) Withheld() (all []Withheld) {
 		key := l.keys.PostKey(term.Term)
 		at := slices.IndexFunc(all, func(w Withheld) bool { return w.Holder == term.Holder && w.Key.Equal(key) })
 		if at < 0 {
-			at, all = len(all), append(all, Withheld{Holder: term.Holder, Key: key, rulings: map[TermID]message.Ruling{}})
+			at, all = len(all), append(all, Withheld{Holder: term.Holder, Key: key, rulings: map[TermID]message.Ruling{}, wait: new(copyWait)})
 		}
 		w := &all[at]
 		w.terms, w.rulings[term.Term] = append(w.terms, term), ruling
@@ -76,7 +78,7 @@ func (l *replica) Withheld() (all []Withheld) {
 		// A warning that only one more ruling could end would lead the operator to admit the dismissed terms.
 		w.found = w.found || blanketed || l.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
 		passed = max(passed, ruling.Updates)
-		if beyond := seen.Updates > passed || marked > max(ruling.Packets, l.firstWithheld(term)); !ruled || ruling.Publish && (beyond || len(gaps) > 0) {
+		if beyond := seen.Updates > passed || marked > max(ruling.Packets, l.firstWithheld(term)); !ruled || ruling.Publish && (beyond || len(gaps) > 0 || l.mayGoFurther(term.Term)) {
 			w.Open, w.open = true, append(w.open, term)
 			w.Updates += max(max(seen.Updates, passed)-passed, l.copy.tallies[term.Term].inGaps)
 			w.Here += max(l.shelved(term).Updates, passed) - passed
@@ -107,14 +109,14 @@ func (l *replica) mayRule() bool {
 // Rule is the operator's word on a member's suspect terms: to publish again what this node has checked of them just now, or
 // to leave them out and stop showing them. Either can follow the other. CopyWithheld comes before the first.
 func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
-	if !l.mayRule() {
+	if l.StopCopying(on); !l.mayRule() {
 		return errCannotRule
-	}
-	for _, term := range on.terms {
-		l.copy.awaited = l.copy.awaited.Minus(stretch.Set{allOf(term.Term)})
 	}
 	if publish {
 		return l.admit(now, on)
+	}
+	for _, term := range on.terms {
+		l.copy.stopAwaiting(term.Term)
 	}
 	for _, term := range on.terms {
 		l.learn(now, nil, l.keys.SignRuling(message.Ruling{Term: term.Term, Serial: l.keys.NextSerial(term.Term, false)}, nil))

@@ -18,7 +18,7 @@ import (
 // its signer has checked, and the sightings only tell it what to fetch first.
 
 const (
-	// mostUnasked is how many packets a post or spare copies before the operator has spoken, by when their holders may be gone.
+	// mostUnasked is how many packets of each key a post or spare copies before the operator has spoken, by when their holders may be gone.
 	// They stay in memory until then. A thief can make any amount, so any more go to the shelf only if the disk has room for them several times over. Otherwise it keeps only their sums.
 	mostUnasked = 4096
 	// copyPatience is how long the operator waits for a copy that brings nothing.
@@ -34,9 +34,27 @@ type withheldCopy struct {
 	tallies map[TermID]tally
 	// sums outlast the ruling, so that the post publishes just the packets that it has seen. One is zero if it has not.
 	sums map[stretch.Stretch]*[packet.BlockSize]packetSum
-	// awaited is what the operator waits for.
-	awaited stretch.Set
+	// waits has one for each command that is copying.
+	waits   []*copyWait
 	movedAt time.Duration
+}
+
+// copyWait is what one command waits for.
+type copyWait struct{ packets stretch.Set }
+
+// awaited is all that the operator waits for.
+func (c *withheldCopy) awaited() stretch.Set {
+	var all []stretch.Stretch
+	for _, wait := range c.waits {
+		all = append(all, wait.packets...)
+	}
+	return stretch.Join(all)
+}
+
+func (c *withheldCopy) stopAwaiting(term TermID) {
+	for _, wait := range c.waits {
+		wait.packets = wait.packets.Minus(stretch.Set{allOf(term)})
+	}
 }
 
 // tally has the last update in some packets, and counts those that end in a ruling's gaps.
@@ -65,20 +83,32 @@ func (l *replica) CopyWithheld(now time.Duration, on Withheld) error {
 		return errCannotRule
 	}
 	for _, term := range on.toPublish() {
-		l.copy.awaited = l.copy.awaited.With(l.sighted(term))
+		on.wait.packets = on.wait.packets.With(l.sighted(term))
 	}
-	l.copy.movedAt = now
+	l.copy.waits, l.copy.movedAt = append(l.copy.waits, on.wait), now
 	l.history.fetcher.Retry()
 	return nil
 }
 
 // Copying reports that the withheld packets which the operator waits for are still coming.
 func (l *replica) Copying(now time.Duration) bool {
-	return now < l.copy.movedAt+copyPatience && len(l.uncopied(l.copy.awaited)) > 0
+	return now < l.copy.movedAt+copyPatience && len(l.uncopied(l.copy.awaited())) > 0
 }
 
-// StopCopying is for an operator who has stopped waiting.
-func (l *replica) StopCopying() { l.copy.awaited = nil }
+// StopCopying ends the wait that CopyWithheld began for this very listing, and no other.
+func (l *replica) StopCopying(on Withheld) {
+	l.copy.waits = slices.DeleteFunc(l.copy.waits, func(wait *copyWait) bool { return wait == on.wait })
+}
+
+// CopySaved reports that what a ruling has put on the shelf is durable, or else why the last write failed, if it did.
+func (l *replica) CopySaved(on Withheld) (bool, error) {
+	for _, term := range on.toPublish() {
+		if synced, err := l.shelf.Synced(term.Term); !synced {
+			return false, err
+		}
+	}
+	return true, nil
+}
 
 // marked is how far a term's own packets are known to have been accepted, and are not known to be back. It outlasts a restart.
 func (l *replica) marked(term *lineage.Term) uint64 {
@@ -118,21 +148,32 @@ func (l *replica) uncopied(wanted stretch.Set) stretch.Set {
 
 // toCopy is what the operator waits for, and the first of what the operator has yet to rule on.
 func (l *replica) toCopy() stretch.Set {
-	if len(l.sightings)+len(l.copy.awaited) == 0 || !l.mayRule() {
+	if len(l.sightings)+len(l.copy.waits) == 0 || !l.mayRule() {
 		return nil
 	}
-	lacking := l.uncopied(l.copy.awaited)
-	room := mostUnasked - min(mostUnasked, uint64(len(l.copy.blocks))*packet.BlockSize)
+	lacking := l.uncopied(l.copy.awaited())
 	for _, term := range l.keys.Suspects() {
 		if l.keys.Dismissed(term.Term) {
 			continue
 		}
+		room := mostUnasked - min(mostUnasked, l.keptWith(term.Term))
 		for _, run := range l.uncopied(stretch.Set{}.With(l.sighted(term))) {
 			run.To = min(run.To, packet.BlockStart(run.From+room))
 			lacking = lacking.With(run)
 		}
 	}
 	return lacking
+}
+
+// keptWith counts the packets that the copy has room for in memory, of all the terms under one term's key.
+func (l *replica) keptWith(term TermID) (packets uint64) {
+	key := l.keys.PostKey(term)
+	for at := range l.copy.blocks {
+		if key.Equal(l.keys.PostKey(at.Branch)) {
+			packets += packet.BlockSize
+		}
+	}
+	return packets
 }
 
 // wantWithheld yields the packets to fetch, with the start of their blocks.
@@ -171,9 +212,9 @@ func (l *replica) takeWithheld(now time.Duration, term TermID, start uint64, blo
 			l.noteCopied(term, n, good[n-start])
 		}
 	}
-	if len(c.blocks)*packet.BlockSize > mostUnasked && c.fetched.Covers(at) {
+	if l.keptWith(term) > mostUnasked && c.fetched.Covers(at) {
 		entry := l.log.SegmentBytes() / int64(l.log.SegmentPackets())
-		if l.affords(int64(min(c.awaited.Count(), math.MaxUint32)) * entry) {
+		if l.affords(int64(min(c.awaited().Count(), math.MaxUint32)) * entry) {
 			_ = l.shelveCopied(now, at) // it is fetched again if that fails
 		}
 		delete(c.blocks, at)
@@ -214,6 +255,9 @@ func (l *replica) shelveCopy(now time.Duration, term TermID) error {
 			return err
 		}
 	}
+	for log := range l.shelf.Logs {
+		log.Sync(now, nil)
+	}
 	return nil
 }
 
@@ -236,7 +280,7 @@ func (c *withheldCopy) forget(term TermID) {
 // reviewCopy follows news of a suspect term. What another node has ruled on makes room for the rest.
 func (l *replica) reviewCopy(term TermID) {
 	fetched := l.copy.fetched.Within(stretch.Set{allOf(term)})
-	if admitted, _ := l.keys.OnceAdmitted(term); l.copy.awaited == nil && (l.keys.Dismissed(term) || len(fetched.Minus(admitted)) == 0) {
+	if admitted, _ := l.keys.OnceAdmitted(term); len(l.copy.awaited()) == 0 && (l.keys.Dismissed(term) || len(fetched.Minus(admitted)) == 0) {
 		l.copy.forget(term)
 	}
 	l.history.fetcher.Review()

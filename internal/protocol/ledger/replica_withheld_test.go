@@ -427,23 +427,6 @@ func TestAnEmptyTermKeepsNoDismissedUpdatesOut(t *testing.T) {
 	m.settle(crew)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/republish-after-an-upgrade-forgets-a-second-term.md.
-func TestARulingThatFindsOneTermEndsNoWarningOfAnother(t *testing.T) {
-	m, _, _ := withheldInReach(t)
-	m.crash(3, 4)
-	post := m.nodes[0].ledger
-	first := post.keys.Suspects()[0].Term
-	post.learn(m.now, nil, post.keys.SignRuling(message.Ruling{Term: first, Serial: 1, Publish: true, Packets: 1000, Updates: 1000}, nil))
-	for _, n := range m.nodes[:3] {
-		n.ledger.state.Marks = nil
-		n.ledger.saveState(nil)
-	}
-	m.nightOff(0)
-	if must(t, m.rule(0, 5, true)); !m.nodes[0].ledger.Withheld()[0].Open {
-		t.Skip("a known fault: with no mark, nothing tells the second term from one that accepted nothing")
-	}
-}
-
 func TestASecondWarningOutlastsARestart(t *testing.T) {
 	m := running(t, twoCliques)
 	m.makeSpare(7)

@@ -115,6 +115,15 @@ func (s *Shelf) Held() stretch.Set {
 	return stretch.Join(all)
 }
 
+// Synced reports that all of a branch's log is durable. If it is not, err is why its last write failed, if it did.
+func (s *Shelf) Synced(term packet.Term) (synced bool, err error) {
+	log := s.find(term)
+	if log == nil || len(stretch.Of(term, log.Runs, stretch.Limit).Minus(stretch.Of(term, log.SyncedRuns, stretch.Limit))) == 0 {
+		return true, nil
+	}
+	return false, log.Err()
+}
+
 // Read returns a packet that Held lists, or nil.
 func (s *Shelf) Read(term packet.Term, n uint64) (raw []byte) {
 	for b := range s.holdings {

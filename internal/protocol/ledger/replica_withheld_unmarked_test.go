@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+// upgradedWithHoldersOff has revoked spare 7 accept 10 updates and then 5 more. Node 4 has only the first, and nodes 5 and 6 stay off after the upgrade.
+func upgradedWithHoldersOff(t *testing.T, inTwoTerms bool) (m *mesh, first, second *publisher) {
+	m = running(t, twoCliques)
+	m.makeSpare(7)
+	m.partition(4, 5, 6, 7)
+	m.revokeAt(0, 7)
+	first = m.leadApart(7, 'c', 10)
+	m.run(3 * time.Second)
+	m.crash(4)
+	if inTwoTerms {
+		m.restart(7)
+		m.awaitState(7, StateAccepting)
+	}
+	second = m.publisher('d')
+	second.post = 7
+	second.publish(5)
+	m.run(3 * time.Second)
+	m.crash(7)
+	m.partition(5, 6)
+	for _, fact := range m.nodes[5].ledger.facts.all {
+		m.nodes[0].ledger.Adopt(m.now, fact)
+	}
+	m.start(4)
+	m.run(10 * time.Second)
+	m.crash(5, 6)
+	m.partition()
+	for _, n := range m.nodes[:5] { // as an earlier release saved it
+		n.ledger.state.Marks, n.ledger.state.KeepsMarks = nil, false
+		n.ledger.saveState(nil)
+	}
+	m.nightOff(0)
+	m.run(10 * time.Second)
+	return m, first, second
+}
+
+func TestARulingAfterAnUpgradeEndsNoWarningUntilEveryTabletHasAnswered(t *testing.T) {
+	for _, inTwoTerms := range []bool{true, false} {
+		m, first, second := upgradedWithHoldersOff(t, inTwoTerms)
+		must(t, m.rule(0, 7, true))
+		m.await("the first updates", time.Minute, func() bool { return m.status(0).Delivered == 10 })
+		m.run(time.Minute)
+		m.expectWithheld(0, kept{7, 0})
+		m.nightOff(0)
+		m.expectWithheld(0, kept{7, 0})
+
+		m.start(5, 6)
+		m.run(20 * time.Second)
+		m.expectWithheld(0, kept{7, 0})
+		must(t, m.rule(0, 7, true))
+		m.settleWithout(first, second)
+		m.expectWithheld(0)
+		m.nightOff(0, 5, 6)
+		m.expectWithheld(0)
+	}
+}
+
+func TestADismissalEndsAWarningThatWaitsForTabletsAfterAnUpgrade(t *testing.T) {
+	m, _, _ := upgradedWithHoldersOff(t, true)
+	must(t, m.rule(0, 7, true))
+	m.run(time.Minute)
+	must(t, m.rule(0, 7, false))
+	m.expectWithheld(0)
+}
