@@ -71,7 +71,13 @@ func (n *Node) Appoint(signed []byte) error {
 
 // decree is try for the operator's word, which a power cut must not undo once the command has said that it is done.
 func (n *Node) decree(input func(now time.Duration) error) error {
-	if err := n.try(input); err != nil {
+	err := n.try(func(now time.Duration) error {
+		if n.core.Ledger().Keys().Shuns(&n.identity.Member) {
+			return fmt.Errorf("%s is itself revoked, so no other node listens to it; run this through another", n.Name())
+		}
+		return input(now)
+	})
+	if err != nil {
 		return err
 	}
 	return n.awaitSaved(func() (bool, error) { return n.core.Ledger().FactsSaved() })

@@ -98,6 +98,10 @@ func (r *revoker) revokeMember(member site.Member) error {
 			err = r.retireSharedKey(sharedTenure)
 		}
 	}
+	var status tidecast.Status
+	if err == nil {
+		status, err = r.node.Status(r.cmd.Context())
+	}
 	if err == nil {
 		err = r.revoke(member, tenure) // last, since revoking the node itself ends its links
 	}
@@ -115,7 +119,13 @@ func (r *revoker) revokeMember(member site.Member) error {
 		return fmt.Errorf("the node knows another %q, which is NOT revoked, since another copy of %s enrolled it; to shut that one out, run this with that copy",
 			member.Name, enrol.AuthorityFile)
 	}
-	fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s. The node is telling the mesh.\n", member.Name)
+	if slices.ContainsFunc(status.Links, func(l tidecast.LinkStatus) bool { return !site.SameName(l.Peer, member.Name) }) {
+		fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s. The node is telling the mesh.\n", member.Name)
+	} else {
+		fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s at this node.\n", member.Name)
+		notice(r.cmd, "the node has no link to another member, so nobody has been told, and %s is not shut out yet. "+
+			"If this node has been revoked itself, it will never get one. Run this again through a node that is in the mesh", member.Name)
+	}
 	isLinked := slices.ContainsFunc(known, func(m tidecast.Member) bool { return !m.Revoked && m.Key.Equal(member.SignKey) })
 	if !hasRoster && !answer.Checked && !isLinked && !tenure.Settled {
 		notice(r.cmd, "this node has no roster and no answer from the post, so it cannot tell whether this copy of %s enrolled %s. If there are other copies, run this again at the post",

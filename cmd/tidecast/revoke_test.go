@@ -372,3 +372,20 @@ func TestRevokingAPlainTabletOfAnOlderSiteWithNoPostInReachEndsNoTerm(t *testing
 		t.Errorf("the shared key has %+v, %v, and the command said %s", tenure, err, out)
 	}
 }
+
+func TestRevokingThroughANodeThatCanTellNobodySaysSo(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 4)
+	mesh.StartNode(1)
+	revoke := func(name string) (string, error) {
+		out, err := program(t, "site", "revoke", name, "--dir", string(mesh.Office), "--node", mesh.Nodes[1].HTTP).CombinedOutput()
+		return string(out), err
+	}
+	if out, err := revoke("tablet-2"); err != nil || !strings.Contains(out, "nobody has been told") || strings.Contains(out, "is telling") {
+		t.Errorf("with no link: %v: %s", err, out)
+	}
+	mustRunSite(t, string(mesh.Office), "revoke", "tablet-1", "--node", mesh.Nodes[1].HTTP)
+	if out, err := revoke("tablet-3"); err == nil || !strings.Contains(out, "is itself revoked") {
+		t.Errorf("through a revoked node: %v: %s", err, out)
+	}
+}

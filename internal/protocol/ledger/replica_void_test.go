@@ -293,3 +293,34 @@ func TestRepublishingWhatAWarningCountsLeavesDismissedUpdatesOut(t *testing.T) {
 	must(t, m.rule(0, 7, true))
 	m.settleWithout(crew)
 }
+
+func TestASpareOnAThiefsDiskDoesNotRecallTheThiefsPromotion(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		m := running(t, twoCliques)
+		m.wallClock = func() time.Time { return time.Unix(1_800_000_000, 0).Add(m.now) }
+		for _, id := range []int{1, 6, 7} {
+			m.makeSpare(id)
+		}
+		m.crash(0, 6)
+		m.leadApart(1, 'a', 5)
+		m.run(10 * time.Second)
+		m.partition(4, 5, 7)
+		m.leadApart(7, 'x', 10)
+		if m.revokeAt(1, 7); heard {
+			authority, _ := testSite(t, len(m.nodes))
+			must(t, m.nodes[7].ledger.Revoke(m.now, authority.Sign(m.nodes[1].ledger.keys.Revocation(m.nodes[7].identity.Member))))
+			m.nodes[7].step()
+			m.run(time.Second)
+		}
+		m.crash(7)
+		m.partition()
+		m.run(time.Minute) // so that no call of the thief's is left
+		m.nodes[6].disk = m.nodes[7].disk
+		m.start(6)
+		m.run(30 * time.Second)
+		m.restart(1)
+		if m.run(time.Minute); !m.nodes[1].ledger.Leads() {
+			t.Errorf("had it heard of its revocation: %v; the post was deposed\n%s", heard, m)
+		}
+	}
+}
