@@ -3,12 +3,11 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 31
+## Open: 30
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
-| loss | [After an upgrade, `republish` ends the warning of a term that it has not found](republish-after-an-upgrade-forgets-a-second-term.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
@@ -52,7 +51,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 463
+## Fixed: 469
 
 | Kind | Bug |
 | --- | --- |
@@ -113,6 +112,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
 | loss | [`republish` after an upgrade ended the warning, and admitted nothing](republish-after-an-upgrade-ends-the-warning.md) |
+| loss | [After an upgrade, `republish` ended the warning of a term that it had not found](republish-after-an-upgrade-forgets-a-second-term.md) |
 | loss | [The post forgot the start of an update whose end lay in a gap](rescue-forgets-a-settled-start.md) |
 | loss | [A restart during read errors overwrites the last copy of a branch](restart-during-read-errors-overwrites-a-branch.md) |
 | loss | [A restart forgot damage, and the last good copy was shed](restart-forgets-damage-and-last-copy-is-shed.md) |
@@ -161,6 +161,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
 | security | [A crew's promotion carried a thief's updates into the stream](promotion-lets-in-a-revoked-thief.md) |
 | security | [A device that was enrolled again vouched for its own thief](re-enrolled-spare-lets-in-its-thief.md) |
+| security | [A device that was enrolled again took over on its thief's promotion](re-enrolled-spare-takes-over-by-itself.md) |
 | security | [A post that had not heard of a revocation made a thief's updates its own](recovered-thief-stays-in-an-honest-term.md) |
 | security | [The rescue of a crew's branch published the thief's updates beneath it](recovery-lets-in-a-revoked-thief.md) |
 | security | [`republish` also let in what that key accepted afterwards](republish-lets-in-a-later-thief.md) |
@@ -174,6 +175,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A revoked post's key could undo every term that built on its own](revoked-post-undoes-the-history.md) |
 | security | [A revoked spare's ruling let in a dismissed thief](revoked-spares-ruling-lets-in-a-dismissed-thief.md) |
 | security | [A revoked post's order stayed at the top of the map's panel](revoked-thiefs-order-stays-on-the-map.md) |
+| security | [`site revoke` said that a node was telling the mesh when nobody could hear it](revoking-through-a-revoked-node-tells-nobody.md) |
 | security | [A spare that was revoked while the post was off could still take over](revoking-while-the-post-is-off-lets-the-thief-take-over.md) |
 | security | [`site revoke` with the wrong key stick reported success](revoking-with-the-second-stick-leaves-the-thief-in.md) |
 | security | [Revoking the post a second time dropped its dismissal](second-revoke-drops-the-posts-rulings.md) |
@@ -432,6 +434,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
+| promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
 | promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
 | promise | [A tablet with a dead card slowed the post past the minute](dead-card-dates-the-change-late.md) |
@@ -485,6 +488,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
 | promise | [Removed features filled an empty map](removed-features-fill-empty-map.md) |
+| promise | [`republish` succeeded before its copy was on the disk](republish-ends-before-its-copy-is-saved.md) |
 | promise | [`republish` said that the node had what it had only checked](republish-says-copied-but-keeps-4096.md) |
 | promise | [`republish "#1"` meant the tablet named "1"](republish-takes-a-number-for-a-name.md) |
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
@@ -508,6 +512,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
 | promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
+| promise | [A thief's flood kept the post from copying another member's withheld updates](thiefs-flood-crowds-out-another-members-copy.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
 | promise | [The test of three hops failed when a position was replaced, as the manual says that it is](three-hop-test-forbade-a-replaced-position.md) |
 | promise | [Two Greek names shared one folder on exFAT](two-names-share-a-folder-on-exfat.md) |
