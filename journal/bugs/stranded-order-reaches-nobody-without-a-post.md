@@ -28,4 +28,22 @@ The second test pins what does hold: the old post says that it is fenced and has
 
 **Why it is open.** A second reader found a gap in that argument. Both runs have a promotion, and `prefix` lets a branch use a number again, under a new term and with notice. So the fenced post could open a term that
 takes no new update, only numbers the stranded ones, and gives way to any word from the winner. In the first run X gets the order as 12. In the second it does too, and is told of a branch when the spare is heard again, which then
-recovers the order. No fenced post accepts, and no promotion is undone. It would cost readers on the winning side a notice. It was not built.
+recovers the order. No fenced post accepts, and no promotion is undone. It would cost readers on the winning side a notice.
+
+**The attempt: a stand-in.** That was built. A fenced post that holds a branch, and has heard no post for 25 s, bids for a term with the winner's count and a nonce just above the winner's. So any restart of the winner outranks it.
+It opens that term once every member but the winner has answered, refuses every offer, and goes on saying `fenced`. A winner that hears such a ballot bids again.
+
+The tester's case then passed, in 30 s, and so did 100 seeds of the campaign. The kept trials were not run, since these runs of the ledger had already ruled it out:
+
+| run | with the stand-in | without |
+| --- | --- | --- |
+| The case, with one tablet switched off | The order reaches nobody. | The same |
+| The case. Then one tablet goes off, and the winner starts again. | The winner's log is older than the mesh's, so it waits for `promote`. Nothing is accepted. | It resumes. |
+| The winner is only cut off for two minutes, and one tablet is off when it comes back | It waits for `promote` too. | It goes on. |
+| One tablet crosses the split, and the winner works throughout | The ballot ends the winner's term at the heal. Its count rises, which [reorders places](restart-outranks-a-later-promotion.md). | Nothing |
+
+So it mends only a site with every tablet on, and stops a working post after a plain partition. It was not kept. To go without the silent tablets would mend the first row. But they may be the winner's witnesses, and then
+a partition alone turns what the rightful post has accepted into a branch.
+
+**Left to try.** A stand-in's term that falls, as a void one does, as soon as anybody shows a mark of the winner's beyond its start. It would need no answers from silent tablets, and the winner would never leave its term.
+But tablets would have to take back a promise, and every rule that trusts the holder of the newest ballot would have to leave a stand-in out: closures, rulings, appeals and the final export.
