@@ -62,6 +62,7 @@ type Node struct {
 	bytesRead uint64
 	seen      progress
 	changed   signal // fires when seen does
+	toldSaved signal // see awaitSaved
 	second    signal // fires at secondAt
 	secondAt  time.Duration
 }

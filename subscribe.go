@@ -59,7 +59,11 @@ type Reader struct {
 	node   *Node
 	after  Cursor
 	latest ledger.Latest
-	number uint64 // see ResumeReader
+
+	// These are for ResumeReader.
+	resumed bool
+	number  uint64
+	unsaved []Update
 
 	progress ledger.Progress
 	// idle says that its last turn found nothing to read.
@@ -70,12 +74,6 @@ type Reader struct {
 
 // NewReader returns a reader of the updates that follow after. Latest means as of its first call.
 func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: after} }
-
-// ResumeReader is NewReader for a program that kept only the number of its last update. Unlike a Cursor with only
-// Seq set, it gets a *BranchError where a stranded branch has used that number too.
-func (n *Node) ResumeReader(number uint64) *Reader {
-	return &Reader{node: n, after: Cursor{Seq: number}, number: number}
-}
 
 // Cursor is where the reader stands. It is Latest until the node has placed the reader.
 func (r *Reader) Cursor() Cursor { return r.after }
@@ -147,6 +145,13 @@ func (r *Reader) look(now time.Duration, limit int) ([]ledger.Update, error) {
 
 // read calls none, on the loop, if it has nothing to return.
 func (r *Reader) read(ctx context.Context, limit int, none func(outruns bool)) ([]Update, error) {
+	if r.resumed {
+		return r.readSaved(ctx, limit, none)
+	}
+	return r.readNext(ctx, limit, none)
+}
+
+func (r *Reader) readNext(ctx context.Context, limit int, none func(outruns bool)) ([]Update, error) {
 	var found []ledger.Update
 	for n, paused := r.node, true; paused && len(found) == 0; {
 		if ctx.Err() != nil {

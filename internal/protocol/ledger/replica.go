@@ -55,6 +55,7 @@ type replica struct {
 	mark       mark
 	reading    *reading.Stream // never beyond mark
 	history    history
+	telling    telling
 
 	choresAt time.Duration // when chores is next due
 	filesAt  time.Duration // and CheckFiles

@@ -20,6 +20,18 @@ func (l *replica) outstanding(set stretch.Set) stretch.Set {
 	return View{l: l}.Outside(debts.ByMaker(&l.facts.terms, set).Minus(l.keys.Repaid()))
 }
 
+// cameBackEarlier reports that some stranded packets were repaid in earlier terms, and that nothing shows their new copies to be gone.
+func (l *replica) cameBackEarlier(s stretch.Stretch) bool {
+	if _, whole := l.DeliveredPackets(); !whole {
+		return false
+	}
+	owed := l.outstanding(l.state.Marked())
+	repaid := l.keys.RepaidIn(func(term TermID) bool {
+		return term != l.term.ID() && !slices.ContainsFunc(owed, func(o stretch.Stretch) bool { return o.Branch == term })
+	})
+	return len(View{l: l}.Outside(debts.ByMaker(&l.facts.terms, stretch.Set{s}).Minus(repaid))) == 0
+}
+
 // oweMark keeps and passes on the mark of a term that the node has left behind, if it covers more that is outstanding.
 // It reports false if the node cannot tell yet.
 func (l *replica) oweMark(now time.Duration, from *neighbour, raw []byte) (judged bool) {

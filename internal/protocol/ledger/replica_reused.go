@@ -15,20 +15,39 @@ import (
 const mostReused = 8
 
 // reused is the update numbers above Shared and up to Through, which this node has delivered from a branch.
-type reused struct{ Shared, Through uint64 }
+// Shared is as of when it left that. The stream may since have forked further back.
+type reused struct {
+	Branch          TermID
+	Shared, Through uint64
+}
 
 // noteReused follows a change of term.
 func (l *replica) noteReused() {
-	last, s := l.history.delivered, &l.state
-	shared := lineage.Share(l.facts.terms.Find(last.Term), l.term).Updates
-	if last.Seq <= shared {
+	l.noteReusedUpTo(l.history.delivered.Term, l.history.delivered.Seq)
+	// A node that has lost its facts may enter an earlier term on its way back to that one.
+	if told := l.state.Told; l.facts.terms.Find(told.Term) != nil {
+		l.noteReusedUpTo(told.Term, told.Seq)
+	}
+}
+
+func (l *replica) noteReusedUpTo(branch TermID, last uint64) {
+	s, shared := &l.state, lineage.Share(l.facts.terms.Find(branch), l.term).Updates
+	if last <= shared || slices.ContainsFunc(s.Reused, func(r reused) bool { return r.Branch == branch && last <= r.Through }) {
 		return
 	}
-	if s.Reused = append(s.Reused, reused{shared, last.Seq}); len(s.Reused) > mostReused {
+	if s.Reused = append(s.Reused, reused{branch, shared, last}); len(s.Reused) > mostReused {
 		a, b := s.Reused[0], s.Reused[1]
-		s.Reused = slices.Replace(s.Reused, 0, 2, reused{min(a.Shared, b.Shared), max(a.Through, b.Through)})
+		s.Reused = slices.Replace(s.Reused, 0, 2, reused{a.Branch, min(l.sharedWith(a), l.sharedWith(b)), max(a.Through, b.Through)})
 	}
 	l.saveState(nil)
+}
+
+// sharedWith is the last update that the stream now shares with a branch.
+func (l *replica) sharedWith(r reused) uint64 {
+	if branch := l.facts.terms.Find(r.Branch); branch != nil {
+		return min(r.Shared, lineage.Share(branch, l.term).Updates)
+	}
+	return r.Shared
 }
 
 // branchesUsing yields the branches that the mesh knows to have used a number, each with the last update that it shares with the stream.
@@ -62,8 +81,8 @@ func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor
 	resume, void := number, l.keys.Void(after.Term)
 	if number > 0 && l.term != nil {
 		for _, r := range l.state.Reused {
-			if r.Shared < number && number <= r.Through {
-				resume = min(resume, r.Shared)
+			if number <= r.Through {
+				resume = min(resume, l.sharedWith(r))
 			}
 		}
 		for branch, shared := range l.branchesUsing(number) {

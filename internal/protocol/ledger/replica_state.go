@@ -24,6 +24,7 @@ type state struct {
 	Promise []byte   `json:",omitempty"`
 	Mark    []byte   `json:",omitempty"`
 	Reused  []reused `json:",omitempty"`
+	Told    told     `json:",omitzero"`
 	// Aligned, unless it is zero, is a term whose history has every packet in the log's files, readable or not.
 	Aligned TermID `json:",omitzero"`
 	debts.Account

@@ -16,7 +16,8 @@ func (l *Ledger) openShelf(now time.Duration) (err error) {
 		Log: l.log, Terms: &l.facts.terms, FS: l.folder, Disk: l.disk, Outbox: l.outbox,
 		Verified: l.verified, SignedByPost: l.keys.SignedByPost, OpenLog: l.openBranchLog, OpenFailingLog: l.openFailingLog, Rescuer: l.above.rescuer,
 		Fetcher: l.history.fetcher, Crowded: l.isCrowded, Allowance: l.allowance, Affords: l.affords, Dismissed: l.keys.Dismissed, HandOverBy: l.shedBy,
-		Marked: func() uint64 { return l.mark.packets },
+		CameBackEarlier: l.cameBackEarlier,
+		Marked:          func() uint64 { return l.mark.packets },
 		Restored: func(now time.Duration) {
 			l.intake.revision++
 			l.progressed(now)

@@ -24,11 +24,16 @@ func (k *Keys) addRepayment(heard message.Repayment, appointment, raw []byte) bo
 }
 
 // Repaid lists the stranded packets that a post has published again. If its term is stranded in turn, that term's mark owes them.
-func (k *Keys) Repaid() (repaid stretch.Set) {
+func (k *Keys) Repaid() stretch.Set {
+	return k.RepaidIn(func(packet.Term) bool { return true })
+}
+
+// RepaidIn is Repaid for the posts of some terms only.
+func (k *Keys) RepaidIn(chosen func(packet.Term) bool) (repaid stretch.Set) {
 	for grown := true; grown; {
 		grown = false
 		for _, r := range k.repayments {
-			if s := (stretch.Stretch{Branch: r.Branch, From: r.From, To: r.To}); s.Valid() && !repaid.Covers(s) && r.key.Equal(k.terms[r.Term]) && k.counts(r.Term, repaid) {
+			if s := (stretch.Stretch{Branch: r.Branch, From: r.From, To: r.To}); s.Valid() && chosen(r.Term) && !repaid.Covers(s) && r.key.Equal(k.terms[r.Term]) && k.counts(r.Term, repaid) {
 				repaid, grown = repaid.With(s), true
 			}
 		}

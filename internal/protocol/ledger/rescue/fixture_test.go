@@ -144,12 +144,13 @@ func (n *node) open() {
 	n.must(err)
 	n.Shelf, err = Open(n.now, Node{
 		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, OpenFailingLog: openLog, Verified: verified, Fetcher: n,
-		Crowded:      func() bool { return n.crowded },
-		Allowance:    n.allowance,
-		Dismissed:    func(packet.Term) bool { return false },
-		Marked:       func() uint64 { return n.marked },
-		SignedByPost: func(_ packet.Term, raw []byte) bool { return bytes.HasSuffix(raw, signature) },
-		Rescuer:      func() *Rescuer { return n.rescuer },
+		Crowded:         func() bool { return n.crowded },
+		Allowance:       n.allowance,
+		Dismissed:       func(packet.Term) bool { return false },
+		CameBackEarlier: func(stretch.Stretch) bool { return false },
+		Marked:          func() uint64 { return n.marked },
+		SignedByPost:    func(_ packet.Term, raw []byte) bool { return bytes.HasSuffix(raw, signature) },
+		Rescuer:         func() *Rescuer { return n.rescuer },
 	})
 	n.must(err)
 }

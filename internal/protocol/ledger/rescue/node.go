@@ -46,6 +46,8 @@ type Node struct {
 	Allowance func(spare int64) int64
 	// Dismissed reports that the operator has ruled a withheld term's updates out.
 	Dismissed func(packet.Term) bool
+	// CameBackEarlier reports that the posts of earlier terms have published some packets again.
+	CameBackEarlier func(stretch.Stretch) bool
 	// HandOverBy has Leaving asked by then. Affords reports that a post whose shelf has so much Spare may take in more.
 	HandOverBy func(at time.Duration)
 	Affords    func(spare int64) bool
@@ -73,15 +75,20 @@ func (s *Shelf) rescuable(all stretch.Set) stretch.Set {
 func (s *Shelf) Stranded() stretch.Set { return s.rescuable(s.Standing()) }
 
 // Unsettled counts the branches that the post is publishing again, or that another node is keeping for it.
+// Holders keep the pieces of unfinished updates, and each term looks at those afresh. That is no branch to wait for.
 func (s *Shelf) Unsettled() int {
+	return branches(slices.DeleteFunc(s.unsettled(), s.node.CameBackEarlier))
+}
+
+func (s *Shelf) unsettled() stretch.Set {
 	if rs := s.node.Rescuer(); rs != nil {
-		return rs.Stranded()
+		return rs.open()
 	}
 	own := s.Claims.Own()
 	for i, run := range own {
 		own[i].To = s.signedEnd(run)
 	}
-	return branches(s.rescuable(own.Minus(s.Claims.Settled).Minus(s.findings.found)))
+	return s.rescuable(own.Minus(s.Claims.Settled).Minus(s.findings.found))
 }
 
 // signedEnd leaves out the end of a run that no signature follows, as after a torn write. No post can publish

@@ -308,12 +308,14 @@ func (rs *Rescuer) settle(now time.Duration, lacking stretch.Set) {
 }
 
 // Stranded counts the branches that the post has yet to publish again, as far as it can.
-func (rs *Rescuer) Stranded() int {
+func (rs *Rescuer) Stranded() int { return branches(rs.open()) }
+
+func (rs *Rescuer) open() stretch.Set {
 	open := stretch.Join(append(rs.claimed(), rs.held()...)).Minus(rs.broken)
 	if rs.post.Load().Confirmed >= rs.head {
 		open = open.Minus(rs.offered)
 	}
-	return branches(open)
+	return open
 }
 
 // Published lists the stranded packets whose updates are all in the stream, and accepted.

@@ -1,0 +1,56 @@
+package tidecast
+
+import (
+	"context"
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+// ResumeReader is NewReader for a program that kept only the number of its last update. Unlike a Cursor with only
+// Seq set, it gets a *BranchError where a stranded branch has used that number too. So that the node still knows
+// that after a crash, it saves each number before this reader gets it.
+func (n *Node) ResumeReader(number uint64) *Reader {
+	return &Reader{node: n, after: Cursor{Seq: number}, number: number, resumed: true}
+}
+
+// readSaved is read for a resumed reader. What it has to give up waiting for is kept for its next call.
+func (r *Reader) readSaved(ctx context.Context, limit int, none func(outruns bool)) (updates []Update, err error) {
+	if r.unsaved == nil {
+		before := r.after
+		if updates, err = r.readNext(ctx, limit, none); len(updates) == 0 {
+			return nil, err
+		}
+		r.after, r.unsaved = before, updates
+	}
+	last := r.unsaved[len(r.unsaved)-1].Cursor
+	if err := r.node.awaitSaved(ctx, last); err != nil {
+		return nil, err
+	}
+	updates, r.after, r.unsaved = r.unsaved, last, nil
+	return updates, nil
+}
+
+func (n *Node) awaitSaved(ctx context.Context, update Cursor) error {
+	for {
+		var saved <-chan struct{}
+		var due <-chan time.Time
+		err := n.look(func(now time.Duration) error {
+			if may, askAt := n.core.Ledger().MayTell(now, ledger.Cursor(update), n.toldSaved.fire); !may {
+				saved, due = n.toldSaved.next(), time.After(askAt-now)
+			}
+			return nil
+		})
+		if saved == nil {
+			return err
+		}
+		select {
+		case <-saved:
+		case <-due:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.life.Done():
+			return ErrClosed
+		}
+	}
+}
