@@ -62,7 +62,7 @@ type Node struct {
 	bytesRead uint64
 	seen      progress
 	changed   signal // fires when seen does
-	toldSaved signal // see awaitSaved
+	toldSaved signal // see awaitTold
 	second    signal // fires at secondAt
 	secondAt  time.Duration
 }

@@ -24,14 +24,14 @@ func (r *Reader) readSaved(ctx context.Context, limit int, none func(outruns boo
 		r.after, r.unsaved = before, updates
 	}
 	last := r.unsaved[len(r.unsaved)-1].Cursor
-	if err := r.node.awaitSaved(ctx, last); err != nil {
+	if err := r.node.awaitTold(ctx, last); err != nil {
 		return nil, err
 	}
 	updates, r.after, r.unsaved = r.unsaved, last, nil
 	return updates, nil
 }
 
-func (n *Node) awaitSaved(ctx context.Context, update Cursor) error {
+func (n *Node) awaitTold(ctx context.Context, update Cursor) error {
 	for {
 		var saved <-chan struct{}
 		var due <-chan time.Time
