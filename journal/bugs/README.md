@@ -51,7 +51,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 473
+## Fixed: 475
 
 | Kind | Bug |
 | --- | --- |
@@ -365,6 +365,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A warning said that no tablet had what one in reach did](warning-says-nobody-has-what-a-tablet-in-reach-has.md) |
 | wrong | [Crashing waypoint 003 crashed 004](waypoint-number-crashes-another-node.md) |
 | wrong | [A W in a heading was dropped, and the site moved 360 km](west-in-a-heading-is-read-as-east.md) |
+| wrong | [Widening a topic behind a backlog published its messages twice](wider-urgent-topic-doubles-orders.md) |
 | wrong | [The worst lag left out the tablet that was furthest behind](worst-lag-leaves-out-the-slowest.md) |
 | wrong | [A boat that reports to the post was taken for it](wrong-place-is-taken-for-the-post.md) |
 | wrong | [A packet was mended wrongly, and delivered](wrongly-mended-packet-is-delivered.md) |
@@ -401,6 +402,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
+| hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |

@@ -74,12 +74,14 @@ func (b *broker) sendLines(topic, lines string, flags ...string) {
 
 // link is a way to a broker that can be slow, and can break.
 type link struct {
-	address string
-	latest  atomic.Pointer[net.Conn]
+	address        string
+	latest         atomic.Pointer[net.Conn]
+	bytesPerSecond atomic.Int64
 }
 
 func newLink(t *testing.T, to string, bytesPerSecond int) *link {
 	l := &link{address: newAddress()}
+	l.bytesPerSecond.Store(int64(bytesPerSecond))
 	listener, err := net.Listen("tcp", l.address)
 	if err != nil {
 		t.Fatal(err)
@@ -88,13 +90,13 @@ func newLink(t *testing.T, to string, bytesPerSecond int) *link {
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			l.latest.Store(&near)
-			go relay(near, to, bytesPerSecond)
+			go l.relay(near, to)
 		}
 	}()
 	return l
 }
 
-func relay(near net.Conn, to string, bytesPerSecond int) {
+func (l *link) relay(near net.Conn, to string) {
 	defer func() { _ = near.Close() }()
 	far, err := net.Dial("tcp", to)
 	if err != nil {
@@ -102,7 +104,7 @@ func relay(near net.Conn, to string, bytesPerSecond int) {
 	}
 	go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
 	for ; err == nil; time.Sleep(time.Second / 100) {
-		_, err = io.CopyN(near, far, int64(bytesPerSecond/100))
+		_, err = io.CopyN(near, far, l.bytesPerSecond.Load()/100)
 	}
 }
 

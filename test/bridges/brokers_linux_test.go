@@ -190,6 +190,34 @@ func TestAChangeBehindABacklogHoldsUpAndRepeatsNoOrder(t *testing.T) {
 	}
 }
 
+func TestATopicThatIsRemovedOrWidenedBehindABacklogHoldsUpAndRepeatsNoOrder(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	for name, change := range map[string]struct{ before, after, order string }{
+		"removed":          {"--topic pumps/# --urgent-topic orders", "--urgent-topic orders", "orders"},
+		"widened":          {"--urgent-topic orders/boats", "--urgent-topic orders/#", "orders/boats"},
+		"no longer urgent": {"--urgent-topic g/gate", "", "g/gate"},
+		"in one session":   {"--session s --topic orders/boats", "--session s --topic orders/#", "orders/boats"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startMQTTSite(t)
+			link := newLink(t, s.broker.address, 20_000)
+			flags := "--topic g/# --broker " + link.address + " "
+			s.with(flags + change.before).stop(syscall.SIGTERM)
+			s.broker.send("g/1", 1, 3000) // which takes longer than any wait here
+			s.bridge("mqtt", strings.Fields(flags+change.after)...)
+			s.awaitCount(`"g/1"`, 400) // by when the change is made
+			s.broker.send(change.order, 1, 3)
+			if !strings.Contains(change.after, "--urgent-topic") {
+				link.bytesPerSecond.Store(10_000_000)
+				s.expectOnce("g/1", 3000)
+			}
+			s.expectOnce(change.order, 3)
+		})
+	}
+}
+
 func TestATopicThatIsMadeUrgentKeepsItsOrder(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

@@ -55,7 +55,8 @@ func start(t *testing.T, program string, args ...string) *process {
 func launch(t *testing.T, cmd *exec.Cmd) *process {
 	t.Helper()
 	p := &process{Cmd: cmd, t: t}
-	p.Stdout, p.Stderr, p.SysProcAttr = &p.printed, &p.printed, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// In the test's own process group, one that is stopped would be sent SIGHUP when the shell that started the test ends.
+	p.Stdout, p.Stderr, p.SysProcAttr = &p.printed, &p.printed, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := p.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -45,22 +45,28 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 		}
 		cancel()
 	}
-	for _, c := range all {
-		c.caughtUp.Store(!c.SessionPresent)
-		if (c.former || !c.urgent) && c.SessionPresent { // the sessions before it have these by now, and its answers may be behind a backlog
-			taken := t.topics.Urgent
-			if c.former {
-				taken = t.topics.all()
-			}
-			moved := slices.DeleteFunc(c.without(c.known.Filters), func(filter string) bool { return !coveredByAny(taken, filter) })
-			_ = c.write(c.unsubscribing(strayPacket, moved)...) // the next write fails too
+	hurried := changing || slices.ContainsFunc(all, func(c *connection) bool { return c.former })
+	var askers []*asker
+	for _, each := range all {
+		c := &asker{connection: each}
+		askers = append(askers, c)
+		if c.caughtUp.Store(!c.SessionPresent); c.former {
+			c.endCovered(t.topics.all())
+		} else if !c.urgent {
+			c.endCovered(t.topics.Urgent)
 		}
-		if err := c.subscribe(ctx, had); err != nil {
+		if err := c.subscribe(had); err != nil {
 			return err
+		} else if err := c.awaitEffect(ctx, hurried, c.wanted); err != nil {
+			return err
+		} else if c.urgent && !c.former {
+			c.endCovered(t.topics.Urgent)
 		}
 	}
-	for _, c := range slices.Backward(all) {
-		if err := c.unsubscribe(ctx); err != nil {
+	for _, c := range slices.Backward(askers) {
+		if err := c.unsubscribe(); err != nil {
+			return err
+		} else if err := c.awaitEffect(ctx, hurried, nil); err != nil {
 			return err
 		}
 	}
@@ -70,6 +76,13 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 		}
 	})
 	close(all[0].inForce)
+	for _, c := range askers {
+		if !c.former {
+			if err := c.checkAnswers(ctx, nil); err != nil {
+				return err
+			}
+		}
+	}
 	t.announce(all)
 	defer inBackground(ctx, func(ctx context.Context) { t.emptyFormer(ctx, all) })()
 	for !isCaughtUp(all) {
@@ -116,7 +129,21 @@ func (c *connection) without(filters []string) []string {
 	})
 }
 
-func (c *connection) subscribe(ctx context.Context, had []string) error {
+// endCovered ends the old subscriptions whose messages are asked for by these, which must be in force.
+func (c *connection) endCovered(taken []string) {
+	covered := slices.DeleteFunc(c.without(c.known.Filters), func(filter string) bool { return !coveredByAny(taken, filter) })
+	if c.SessionPresent && len(covered) > 0 {
+		_ = c.write(c.unsubscribing(strayPacket, covered)...) // the next write fails too
+	}
+}
+
+// asker is a connection whose subscriptions are being changed.
+type asker struct {
+	*connection
+	checks []func(packets.Packet) error // for the answers that have yet to come
+}
+
+func (c *asker) subscribe(had []string) error {
 	wanted := c.wanted
 	var requests []io.WriterTo
 	for i, s := range wanted {
@@ -129,7 +156,7 @@ func (c *connection) subscribe(ctx context.Context, had []string) error {
 			request.Properties.SubscriptionIdentifier = new(s.id())
 		}
 	}
-	return c.ask(ctx, requests, func(packet packets.Packet) error {
+	return c.ask(requests, func(packet packets.Packet) error {
 		answer, _ := packet.(*packets.Suback)
 		if answer == nil || len(answer.Reasons) != 1 || int(answer.PacketID-firstSubscribePacket) >= len(wanted) {
 			return errMalformed
@@ -140,28 +167,51 @@ func (c *connection) subscribe(ctx context.Context, had []string) error {
 	})
 }
 
-func (c *connection) unsubscribe(ctx context.Context) error {
-	past := c.without(c.known.Filters)
-	if c.former { // those have been ended, and orders must not wait behind a backlog to hear so
-		past = slices.DeleteFunc(past, func(filter string) bool { return coveredByAny(c.turn.topics.all(), filter) })
-	}
-	if !c.SessionPresent || len(past) == 0 {
+func (c *asker) unsubscribe() error {
+	if !c.SessionPresent {
 		return nil
 	}
-	return c.ask(ctx, c.unsubscribing(unsubscribePacket, past), func(packets.Packet) error { return nil })
+	return c.ask(c.unsubscribing(unsubscribePacket, c.without(c.known.Filters)), func(packets.Packet) error { return nil })
 }
 
-// ask sends requests, and checks the answer to each.
-func (c *connection) ask(ctx context.Context, requests []io.WriterTo, check func(packets.Packet) error) (err error) {
-	if len(requests) > 0 {
-		err = c.write(requests...)
+// ask sends requests, and notes how to check the answer to each.
+func (c *asker) ask(requests []io.WriterTo, check func(packets.Packet) error) error {
+	if len(requests) == 0 {
+		return nil
 	}
-	for left := len(requests); left > 0 && err == nil; left-- {
+	for range requests {
+		c.checks = append(c.checks, check)
+	}
+	return c.write(requests...)
+}
+
+// awaitEffect returns once the broker has done what it was asked, as far as the next step depends on that. An ordinary
+// session's answers may be behind a backlog, and until the change is over, orders wait and messages come twice.
+func (c *asker) awaitEffect(ctx context.Context, hurried bool, asked []subscription) error {
+	if len(c.checks) == 0 || c.former && !c.urgent {
+		return nil
+	}
+	shown := make(chan struct{})
+	if hurried && !c.urgent && c.SessionPresent {
+		defer inBackground(ctx, func(ctx context.Context) {
+			if pause(ctx, quietTime) && c.confirmAside(ctx, asked) {
+				close(shown)
+			}
+		})()
+	}
+	return c.checkAnswers(ctx, shown)
+}
+
+// checkAnswers leaves the rest for later once enough is closed.
+func (c *asker) checkAnswers(ctx context.Context, enough <-chan struct{}) (err error) {
+	for len(c.checks) > 0 && err == nil {
 		select {
 		case <-ctx.Done():
-			err = context.Cause(ctx)
+			return context.Cause(ctx)
+		case <-enough:
+			return nil
 		case answer := <-c.answers:
-			err = check(answer)
+			err, c.checks = c.checks[0](answer), c.checks[1:]
 		}
 	}
 	return err
