@@ -51,7 +51,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 475
+## Fixed: 480
 
 | Kind | Bug |
 | --- | --- |
@@ -98,6 +98,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
+| loss | [A `cot-in` could take its own update for another bridge's copy of an equal event](own-update-cancels-an-equal-group-event.md) |
 | loss | [A photo that began before the fork was not recovered](photo-across-the-fork-is-lost-on-a-stick.md) |
 | loss | [A photo that two holders had between them never came back](photo-across-two-holders-never-comes-back.md) |
 | loss | [A photo of 800 KB was dropped, though the limit is 1 MiB](photo-under-limit-dropped.md) |
@@ -309,6 +310,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
 | wrong | [An order that was sent again stayed NOT CONFIRMED for good](resent-order-stays-not-confirmed.md) |
+| wrong | [A restart of one `cot-in` doubled a group's backlog](restart-doubles-a-groups-backlog.md) |
 | wrong | [Expired events hid a standing alert from ATAK](restart-hides-standing-alert.md) |
 | wrong | [After a restart, the earlier of two promotions stood](restart-makes-the-earlier-promotion-stand.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
@@ -326,7 +328,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
 | wrong | [A branch that had come back was counted again at each restart of the post](settled-branch-is-stranded-again-at-each-restart.md) |
+| wrong | [A short fade of the post's links doubled a group's backlog](short-cut-doubles-a-groups-backlog.md) |
 | wrong | [An ATAK that froze for under 25 s was sent stale positions](short-freeze-gives-atak-stale-positions.md) |
+| wrong | [A short pause of one `cot-in` doubled a group's backlog](short-pause-doubles-a-groups-backlog.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
@@ -405,6 +409,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
+| hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |
 | hang | [A revoked tablet's false answer kept a post with a whole log waiting](revoked-liar-keeps-the-post-waiting.md) |
 | hang | [A revoked tablet in reach made a node refuse honest ones for minutes](revoked-tablet-keeps-others-out.md) |
 | hang | [A second branch kept a small tablet full for good](second-branch-wedges-a-small-tablet.md) |

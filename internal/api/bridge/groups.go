@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 )
@@ -27,6 +28,9 @@ const (
 	lookedAtUnplaced = 16 << 10
 	// looksBack is how many looks ago a datagram may have come, to another bridge or to this one's socket.
 	looksBack = int(groupGrace / surveyGap)
+	// routineGrace takes the place of groupGrace where there may be many events. By its end, a first bridge that has
+	// stood still has gone on or lost its lease, and a post that is cut off has stopped accepting.
+	routineGrace = max(apiwire.LeaseTime, cutOffTime) + groupGrace
 )
 
 // groupWatch keeps an event of a multicast group from being published by each bridge that hears it, as a post's and a
@@ -47,8 +51,11 @@ type groupWatch struct {
 	halted bool
 	place  tidecast.Cursor
 	looked map[*message]bool // the withheld events for which the stream is being read
-	// acceptingSince is zero while no post accepts. behindAt is when another bridge last published an event that had had to wait.
+	letGo  map[*message]bool // those of them that have had their wait
+	// acceptingSince is zero while no post accepts. behindAt is when the post last had updates waiting.
 	acceptingSince, behindAt time.Time
+	// lateCopyAt is when another bridge last published an event that had had to wait.
+	lateCopyAt time.Time
 }
 
 func (o *outbox) watchGroups(ports []*Port) *groupWatch {
@@ -147,11 +154,12 @@ func hasConfirmed(post tidecast.Status, age time.Duration) bool {
 	return post.PostWait == 0 || age >= cutOffTime
 }
 
-// account reports false for an update that is this bridge's own, or has already stood for an event that it heard.
+// account reports false for an update that may be this bridge's own, or has already stood for an event that it heard.
 func (w *groupWatch) account(m *message, update tidecast.Cursor) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.accountFor(m, update)
+	isOnItsWay := func(other *message) bool { return other.Key == m.Key && other.isOffered() && !other.withheld }
+	return !slices.ContainsFunc(w.queue.heldOf(m.Subject), isOnItsWay) && w.accountFor(m, update)
 }
 
 // accountFor notes that an update stands for an event. Equal ones that follow save that, so that a later run knows it too.
@@ -198,6 +206,7 @@ func (w *groupWatch) noteLook(s survey) (lapsed bool) {
 }
 
 // renew asks for the leases, and returns the events that are withheld. Those of a group whose lease has gone are among them.
+// So are all that wait without a lease, since the first bridge may publish them at any time.
 func (w *groupWatch) renew(ctx context.Context, s survey) (withheld []*message) {
 	leased := map[string]bool{}
 	if w.noteLook(s) || w.post != s.post { // whatever this one says, another bridge may have heard what came while the last was failing
@@ -216,11 +225,14 @@ func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*message) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, m := range w.queue.all() {
-		if m.withheld = m.withheld || w.leased[m.Group] && !leased[m.Group]; m.withheld {
+		if m.withheld = m.withheld || m.Group != "" && !leased[m.Group] && (w.leased[m.Group] || !m.isOffered()); m.withheld {
 			withheld = append(withheld, m)
 		}
 	}
-	w.leased = leased
+	if w.leased = leased; len(w.groups) > 0 {
+		w.leasedAt = time.Now()
+		wake(w.work)
+	}
 	slices.SortFunc(withheld, byArrival) // an update stands for the first of several equal events
 	return withheld
 }
@@ -229,20 +241,27 @@ func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*message) {
 func (w *groupWatch) settle(now time.Time, published []*message, post tidecast.Status, upToDate bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, m := range published {
-		if now.Sub(m.Arrived) > groupGrace/2 {
-			w.behindAt = now
-		}
+	if slices.ContainsFunc(published, func(m *message) bool { return now.Sub(m.Arrived) > groupGrace/2 }) {
+		w.lateCopyAt = now
 	}
 	w.drop(published)
+	letGo := map[*message]bool{}
 	for m := range w.looked {
-		waited := min(now.Sub(m.Arrived).Abs(), now.Sub(w.acceptingSince))
-		if !m.Urgent {
-			waited = min(waited, now.Sub(w.behindAt))
-		}
-		if upToDate && (w.leased[m.Group] || waited >= groupGrace && hasConfirmed(post, now.Sub(m.Arrived).Abs())) {
-			m.withheld = false
+		if upToDate && (w.leased[m.Group] || w.hasWaited(now, m, post)) {
+			m.withheld, letGo[m] = false, true
 			wake(w.work)
 		}
 	}
+	w.letGo = letGo
+}
+
+// hasWaited reports that the bridge with the lease has had its time to publish an event.
+func (w *groupWatch) hasWaited(now time.Time, m *message, post tidecast.Status) bool {
+	age := now.Sub(m.Arrived).Abs()
+	waited := min(age, now.Sub(w.acceptingSince))
+	if m.Urgent || m.isOffered() { // an offer that is withheld holds up all others, and an overload may never end
+		return w.letGo[m] || waited >= groupGrace && hasConfirmed(post, age)
+	}
+	// Once it has been let go, what waits at the post may be this bridge's own.
+	return min(waited, now.Sub(w.lateCopyAt)) >= routineGrace && (w.letGo[m] || now.Sub(w.behindAt) >= groupGrace)
 }

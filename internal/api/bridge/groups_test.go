@@ -1,9 +1,11 @@
 package bridge
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidecast"
@@ -103,7 +105,7 @@ func TestWhatIsReadAfterAPauseIsWithheldWhateverLeaseWasHeld(t *testing.T) {
 func TestNothingIsLetGoWhileThePostMayBeCutOff(t *testing.T) {
 	h, now := newHearer(t), time.Now()
 	m := h.hear(gate(""))
-	m.Arrived, h.acceptingSince, h.looked = now, now, map[*message]bool{m: true}
+	m.Urgent, m.Arrived, h.acceptingSince, h.looked = true, now, now, map[*message]bool{m: true}
 	if h.settle(now.Add(groupGrace), nil, tidecast.Status{PostWait: 2.9}, true); !m.withheld {
 		t.Error("it was let go while the post had not answered an offer")
 	}
@@ -153,4 +155,118 @@ func (n *scriptedNode) add(body string) tidecast.Cursor {
 	n.Lock()
 	defer n.Unlock()
 	return n.stream[1].Cursor
+}
+
+// hearMarkers gives events that were heard a minute ago, at a post that has accepted all that time.
+func (h *hearer) hearMarkers(count int) (texts []string, heard []*message) {
+	h.lookOnce()
+	h.acceptingSince = time.Now().Add(-time.Hour)
+	for i := range count {
+		text := strings.Replace(gate(atNine), "gate", fmt.Sprint("marker-", i), 1)
+		m := h.hear(text)
+		m.Arrived = m.Arrived.Add(-time.Minute)
+		texts, heard = append(texts, text), append(heard, m)
+	}
+	return texts, heard
+}
+
+// lookFor repeats a look that runs out of time.
+func (h *hearer) lookFor(text string) {
+	for end := h.node.add(published(text, time.Now())); ; {
+		if h.lookOnce(); h.place.Seq >= end.Seq || len(h.looked) == 0 {
+			return
+		}
+	}
+}
+
+func TestAFirstBridgeThatHadABacklogIsWaitedForUntilItsLeaseMustHaveEnded(t *testing.T) {
+	h := newHearer(t)
+	texts, heard := h.hearMarkers(2)
+	h.lookFor(texts[0])
+	for passed := time.Duration(0); passed < 20*time.Second; passed += surveyGap {
+		if h.settle(time.Now().Add(passed), nil, tidecast.Status{}, true); !heard[1].withheld && passed < cutOffTime {
+			t.Fatalf("the backlog was let go after %v", passed)
+		}
+	}
+	if heard[1].withheld {
+		t.Error("it waits for good")
+	}
+}
+
+func TestWhatWasLetGoWithoutALeaseIsWithheldAgainWhenTheFirstBridgeGoesOn(t *testing.T) {
+	h := newHearer(t)
+	texts, heard := h.hearMarkers(2)
+	if h.lookOnce(); heard[0].withheld {
+		t.Fatal("it waits for a bridge that has published nothing")
+	}
+	if h.lookFor(texts[0]); !heard[0].Accepted || !heard[1].withheld {
+		t.Errorf("the one that is published is dropped: %v; the other is withheld: %v", heard[0].Accepted, heard[1].withheld)
+	}
+}
+
+func TestABridgesOwnBacklogAtThePostDoesNotHoldBackWhatItHasLetGo(t *testing.T) {
+	h := newHearer(t)
+	_, heard := h.hearMarkers(1)
+	h.lookOnce()
+	s := survey{site: "site", post: h.Node, reader: h.Node, delivered: 1, status: tidecast.Status{Accepting: true, Waiting: 5, PostWait: 1}}
+	if h.look(t.Context(), s); heard[0].withheld {
+		t.Error("it is withheld again")
+	}
+}
+
+func TestAnUpdateThatMayBeTheBridgesOwnCancelsNoEqualEvent(t *testing.T) {
+	h := newHearer(t)
+	h.lookOnce()
+	h.hear(gate("")).withheld = false
+	h.openStream(0)
+	_ = h.save()
+	second := h.hear(gate(""))
+	if h.lookFor(gate("")); second.Accepted { // before the post's answer has come
+		t.Error("the second was dropped")
+	}
+}
+
+func TestNoRoutineEventIsLetGoWhileABridgeThatStandsStillMayHaveTheLease(t *testing.T) {
+	for name, age := range map[string]time.Duration{"new": 0, "saved": time.Minute} {
+		h, now := newHearer(t), time.Now()
+		m := h.hear(gate(""))
+		m.Arrived, h.acceptingSince, h.looked = now.Add(-age), now.Add(age-time.Minute), map[*message]bool{m: true}
+		if h.settle(now.Add(cutOffTime+surveyGap), nil, tidecast.Status{}, true); !m.withheld {
+			t.Errorf("a %s event was let go", name)
+		}
+		if h.settle(now.Add(10*time.Second), nil, tidecast.Status{}, true); m.withheld {
+			t.Errorf("a %s event still waits", name)
+		}
+	}
+}
+
+func TestAnOverloadKeepsNoWithheldOfferFromGoing(t *testing.T) {
+	h := newHearer(t)
+	_, heard := h.hearMarkers(1)
+	heard[0].withheld = false
+	h.openStream(0)
+	if err := h.save(); err != nil || !heard[0].isOffered() {
+		t.Fatalf("it is not offered: %v", err)
+	}
+	h.closeStream(0)
+	heard[0].withheld = true // as after a restart
+	s := survey{site: "site", post: h.Node, reader: h.Node, delivered: 1, status: tidecast.Status{Accepting: true, Waiting: 5}}
+	if h.look(t.Context(), s); !h.look(t.Context(), s) {
+		t.Error("the bridge may send nothing, not even an alert")
+	}
+}
+
+func TestABridgeThatWakesOffersNoGroupsEventBeforeItHasLooked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &hearer{t: t, port: &Port{group: &net.UDPAddr{IP: net.IPv4(239, 2, 3, 1), Port: 6969}}}
+		h.groupWatch = newShed(t).start().watchGroups([]*Port{h.port})
+		h.noteLook(survey{})
+		h.setLeases(map[string]bool{h.port.group.String(): true})
+		m := h.hear(gate(""))
+		h.openStream(0)
+		time.Sleep(10 * time.Second)
+		if err := h.save(); err != nil || m.isOffered() {
+			t.Errorf("it is offered on a lease that has ended: %v", err)
+		}
+	})
 }
