@@ -102,8 +102,9 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 			slot, lost = nil, Span{n, n + 1}
 		}
 		if slot == nil {
-			l.lose(lost)
-			l.mendLost(l.lost.Clip(Span{n, n + 1}))
+			if l.lose(lost); l.seemsMendable(n) {
+				l.mendLost(l.lost.Clip(Span{n, n + 1}))
+			}
 			slot = l.memory.find(n)
 		}
 	}

@@ -300,3 +300,16 @@ func TestSetsOfSpansMatchAModel(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacketThatCannotBeMendedCostsNoReadingOfItsBlock(t *testing.T) {
+	r, reads := stored(t, 300), 0
+	r.config.Vouch = vouchForSamples
+	r.reopen()
+	r.sim.SetFault(func(vfs.Op, string) error {
+		reads++
+		return syscall.EIO
+	})
+	if raw := r.Read(70, nil); raw != nil || reads > 8 {
+		t.Errorf("a failing disk was asked %d times, and gave %x", reads, raw)
+	}
+}

@@ -39,6 +39,12 @@ func (y *layout) mend(slot []byte, n uint64) bool {
 
 func invert(slot []byte, bit int) { slot[bit/8] ^= 1 << (bit % 8) }
 
+// seemsMendable looks at one slot, where mendBlock reads all those of its block.
+func (l *Log) seemsMendable(n uint64) bool {
+	slot, err := l.files.slotOf(n)
+	return err == nil && l.mend(bytes.Clone(slot), n)
+}
+
 // mendBlock returns the packets of n's block that had one bit flipped, and that a signature vouches for once they are
 // mended. unwritten gives a packet that is not to be read from the disk, and onDisk says which are. unread is why some of those could not be.
 func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n uint64) bool) (mended map[uint64][]byte, unread error) {

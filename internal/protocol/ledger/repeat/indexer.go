@@ -15,6 +15,8 @@ import (
 const (
 	// readStep is how many packets are read before the node sees to its links again.
 	readStep = 4096
+	// A packet that cannot be read counts as so many, since a failing disk is slow to say so.
+	failureCost = 64
 	// spareRest follows each step at a spare, where nobody waits for it, and postRest at the post.
 	spareRest, postRest = 40 * time.Millisecond, time.Millisecond
 	// What the index has not saved is read from the log at a start, and is forgotten if a hole has come
@@ -146,7 +148,7 @@ func (x *Indexer) ReadUpTo(now time.Duration, packets uint64) bool {
 			x.DueAt = min(x.DueAt, now+x.byRole(postRest, spareRest))
 			return false
 		}
-		budget -= x.read(now, from, min(to, from+budget))
+		budget -= min(budget, x.read(now, from, min(to, from+budget)))
 	}
 }
 
@@ -167,13 +169,13 @@ func (x *Indexer) nextUnread() (from, to uint64) {
 	return 0, 0
 }
 
-// read indexes packets of a gap until one cannot be read, and returns how many it tried.
-func (x *Indexer) read(now time.Duration, from, to uint64) (tried uint64) {
+// read indexes packets of a gap until one cannot be read, and returns what that takes of a step.
+func (x *Indexer) read(now time.Duration, from, to uint64) (cost uint64) {
 	beyondHole := x.covered.Gaps[0].From < from
 	for n := from; n < to; n++ {
 		raw := x.node.Log.Read(n, nil)
 		if raw == nil {
-			return n - from + 1
+			return n - from + failureCost
 		}
 		p, _ := packet.Parse(raw) // one in a newer format has no updates that this node could find
 		x.addPacket(n, p)

@@ -132,3 +132,25 @@ func TestABreakEndsWhenTheUpdateThatMadeItLeavesTheLog(t *testing.T) {
 		t.Fatalf("in an empty history the first update stands at %d", s)
 	}
 }
+
+// A read that fails may take a bad disk very long, and the node does nothing else meanwhile.
+func TestOneStepAsksAFailingDiskForLittle(t *testing.T) {
+	x, folder := spareWith(t, 0)
+	disk, reads := folder.FS.(*vfs.Sim), 0
+	disk.SetFault(func(op vfs.Op, _ string) error {
+		if op != vfs.OpRead {
+			return nil
+		}
+		reads++
+		return syscall.EIO
+	})
+	for steps, done := 0, false; !done; steps++ {
+		reads = 0
+		if done = x.ReadUpTo(0, logPackets); reads > 400 || steps > logPackets {
+			t.Fatalf("step %d made %d reads that failed", steps, reads)
+		}
+	}
+	if !x.Blind() {
+		t.Error("it takes the packets for read")
+	}
+}
