@@ -52,15 +52,18 @@ func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) 
 	for end > b.Start && b.Packets[end-1-b.Start] == nil {
 		end--
 	}
+	var same store.Spans
 	shared := l.reachIn(l.term, b.Term, end)
 	if b.Start < shared {
-		held, added = l.seedLog(now, l.log, l.term.ID(), b.Start, b.Packets[:shared-b.Start])
+		size := l.log.SegmentPackets()
+		opensSegment := l.log.CountWithin(b.Start-b.Start%size, b.Start) == 0
+		same, added = l.seedLog(now, l.log, l.term.ID(), b.Start, b.Packets[:shared-b.Start])
 		l.deliver(now)
-		if uint64(held) == shared-b.Start {
-			l.history.plan.Stick.Add(store.Span{From: b.Start, To: shared})
+		for _, span := range same {
+			l.history.plan.Stick.Add(span)
 		}
-		if b.Start%l.log.SegmentPackets() == 0 {
-			l.shed(now)
+		if opensSegment {
+			l.shedAround(now, max(l.frontier(), b.Start)) // nothing will fill a hole that the stick has passed
 		}
 	}
 	if shared < end && l.facts.terms.Find(b.Term) != nil {
@@ -68,13 +71,14 @@ func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) 
 		if err != nil {
 			return 0, 0, err
 		}
-		held, added = l.seedLog(now, branch, b.Term, b.Start, b.Packets)
+		same, added = l.seedLog(now, branch, b.Term, b.Start, b.Packets)
 	}
-	return held, added, nil
+	return int(same.Within(store.Span{From: b.Start, To: end})), added, nil
 }
 
-// seedLog reads what is there before it writes, since that is how damage comes to light.
-func (l *replica) seedLog(now time.Duration, log *store.Log, term TermID, start uint64, offered [][]byte) (held, added int) {
+// seedLog reads what is there before it writes, since that is how damage comes to light. same is the offered
+// packets that are now held or not wanted.
+func (l *replica) seedLog(now time.Duration, log *store.Log, term TermID, start uint64, offered [][]byte) (same store.Spans, added int) {
 	var own, merged fetch.Block
 	for i := range own {
 		own[i] = log.Read(start+uint64(i), nil)
@@ -97,10 +101,10 @@ func (l *replica) seedLog(now time.Duration, log *store.Log, term TermID, start 
 	}
 	for i, raw := range offered {
 		if raw != nil && (unwanted || bytes.Equal(raw, own[i])) {
-			held++
+			same.Add(store.Span{From: start + uint64(i), To: start + uint64(i) + 1})
 		}
 	}
-	return held, added
+	return same, added
 }
 
 // Shelve takes a step towards putting aside what Adopt has stranded, and reports whether there is more

@@ -96,7 +96,10 @@ func (l *replica) noteGrowth(now time.Duration, packets uint64) {
 }
 
 // shed answers the roll, and trims the log to its room as far as other disks have copies.
-func (l *replica) shed(now time.Duration) {
+func (l *replica) shed(now time.Duration) { l.shedAround(now, l.frontier()) }
+
+// shedAround is shed for a log that is being filled in at that packet.
+func (l *replica) shedAround(now time.Duration, filling uint64) {
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns), Doubtful: l.log.Doubtful()}
@@ -115,7 +118,7 @@ func (l *replica) shed(now time.Duration) {
 	if !l.log.CanTrim(now) {
 		excess, h.shedAt = 0, min(h.shedAt, now+shedGap)
 	}
-	surplus, waiting, stuck := h.plan.Shed(now, held, excess, uint32(min(frontier, l.mark.packets)/size), uint32(l.mark.packets/size))
+	surplus, waiting, stuck := h.plan.Shed(now, held, excess, uint32(min(filling, l.mark.packets)/size), uint32(l.mark.packets/size))
 	for _, segment := range surplus {
 		start := uint64(segment) * size
 		h.backlog.Shedding(start, start+size)

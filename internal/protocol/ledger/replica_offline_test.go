@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+func TestASmallTabletKeepsToItsRoomThroughAnImportWithHoles(t *testing.T) {
+	for what, lost := range map[string]func(n uint64) bool{
+		"a segment":                   func(n uint64) bool { return n/smallSegment == 1 },
+		"each segment's first packet": func(n uint64) bool { return n%smallSegment == 0 },
+		"each segment's first block":  func(n uint64) bool { return n%smallSegment < packet.BlockSize },
+		"the end of some blocks":      func(n uint64) bool { return n%(4*packet.BlockSize) == 2*packet.BlockSize-1 },
+	} {
+		t.Run(what, func(t *testing.T) {
+			m, p := shortOfRoom(t, chain, 2, 4)
+			p.publish(6 * smallSegment)
+			m.run(3 * time.Second)
+			m.partition(4)
+			m.start(4)
+			post, tablet := m.nodes[0].ledger, m.nodes[4].ledger
+			tablet.Adopt(m.now, post.View().Proofs()...)
+			m.run(time.Second)
+			for block := range post.View().Blocks {
+				for i := range block.Packets {
+					if lost(block.Start + uint64(i)) {
+						block.Packets[i] = nil
+					}
+				}
+				_, _, err := tablet.Seed(m.now, block)
+				if must(t, err); len(tablet.log.Segments()) > 2 {
+					t.Fatalf("with room for two segments it has %v", tablet.log.Segments())
+				}
+				m.run(hop)
+			}
+			if !tablet.log.Has(5*smallSegment + 2*packet.BlockSize) {
+				t.Error("it has not kept the newest segment")
+			}
+		})
+	}
+}
+
+func TestAnImportShedsNoPacketThatTheStickLacks(t *testing.T) {
+	m, p := shortOfRoom(t, chain, 2)
+	p.publishSlowly(1)
+	m.partition(4)
+	p.publish(4 * smallSegment)
+	m.run(3 * time.Second)
+	post, tablet := m.nodes[0].ledger, m.nodes[4].ledger
+	tablet.Adopt(m.now, post.View().Proofs()...)
+	for block := range post.View().Blocks {
+		if block.Start == packet.BlockSize {
+			block.Packets[5] = nil
+		}
+		_, _, err := tablet.Seed(m.now, block)
+		must(t, err)
+		m.run(hop)
+	}
+	if !tablet.log.Has(packet.BlockSize + 5) {
+		t.Error("it has shed what may be the last copy")
+	}
+}
