@@ -48,6 +48,7 @@ contents:
     dst: /usr/share
     type: tree
 scripts:
+  preinstall: packaging/preinst
   postinstall: packaging/postinst
   preremove: packaging/prerm
   postremove: packaging/postrm

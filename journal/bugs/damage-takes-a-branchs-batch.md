@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: review
-- Test: `TestABatchThatIsDamagedOnABranchsOnlyHolderIsKeptAndNotPublished` in `internal/protocol/ledger`
+- Test: `TestDamageOnABranchsOnlyHolderCostsOnlyItsOwnPacket`, which skips while it shows, and `TestABatchThatIsDamagedOnABranchsOnlyHolderIsKeptAndNotPublished` in `internal/protocol/ledger`
 
 The updates in a packet that no disk has whole are gone, and so are those that were compressed against them. [One flipped bit](one-flipped-bit-loses-a-block-of-readings.md) is mended. The checksum could find a second, but not the bytes of a lost sector.
 

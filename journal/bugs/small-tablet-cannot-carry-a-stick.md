@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: review
-- Test: `TestAQuotaTrimsTabletsButNeverThePost` in `internal/host/stick`
+- Test: `TestAStickThatIsImportedIntoASmallTabletFillsAHole` in `internal/protocol/ledger`, which skips while it shows
 
 A tablet keeps no more of a stick than its quota allows, and [says so](stick-on-a-small-tablet-fills-no-hole.md). It is stopped during the import, so it cannot ask which part the site lacks.
 

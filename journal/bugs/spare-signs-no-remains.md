@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: review
-- Test: `TestAPostSignsNoRemainsOfWhatAnotherKeyMade` in `internal/protocol/ledger`
+- Test: `TestATabletsReaderGetsAllThatAPromotedSpareHas`, which skips while it shows, and `TestAPostSignsNoRemainsOfWhatAnotherKeyMade` in `internal/protocol/ledger`
 
 A post [signs afresh what is left of a block](tablet-reader-told-hole-for-what-the-post-has.md) only if its own key made that block. A promoted spare's readers get the rest of the old post's block, and a tablet's do not.
 

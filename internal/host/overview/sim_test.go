@@ -260,3 +260,17 @@ func TestTheReasonStaysUnderSteadyOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestMendedDamageIsTroubleForAnHour(t *testing.T) {
+	longtest.Only(t)
+	m := simulate(t, `{duration: 4000s, nodes: 3, links: [[0,1,400], [0,2,400], [1,2,400]], load: [{at: 0s, pps: 50}, {at: 10s, pps: 0}],
+	  events: [{at: 20s, do: corrupt, nodes: [2]}]}`, sim.Options{})
+	for _, second := range []int{200, 3500} {
+		if first := m.at(second, 0).Tablets[0]; first.Name != "n2" || !slices.Equal(first.Trouble, []string{"found damage on its disk"}) {
+			t.Errorf("after %d s the first row is %+v", second, first)
+		}
+	}
+	if o := m.at(3900, 0); stateOf(o, "n2") != overview.Current {
+		t.Errorf("over an hour later: %+v", o.Tablets)
+	}
+}

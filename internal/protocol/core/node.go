@@ -134,7 +134,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 		Identity: identity, MaxLinks: config.MaxLinks, Random: random, Radio: chooserRadio{config.Radio, n}, Host: host{n},
 	}, outbox{n, peersParty})
 	n.parties = [partyCount]control.Party{ledgerParty: n.ledger, peersParty: n.chooser}
-	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room}, outbox{n, watchParty})
+	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room, new(findings)}, outbox{n, watchParty})
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
 	n.policy = config.Policy.NewScheduler(now, schedule.Config{
 		Store: n.ledger.Supply(), View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,

@@ -14,6 +14,9 @@ import (
 // deadLink is the silence after which a node leaves a link out of its report.
 const deadLink = 2 * time.Second
 
+// findingLife is how long a node reports damage or forged data after the last that it has found.
+const findingLife = time.Hour
+
 // Room tells how many bytes the disk has free.
 type Room func() (free int64, known bool)
 
@@ -23,8 +26,25 @@ func (n *Node) Watch() *watch.Watch { return n.parties[watchParty].(*watch.Watch
 // watched is the node as its Watch sees it.
 type watched struct {
 	*Node
-	id   site.ID
-	room Room
+	id    site.ID
+	room  Room
+	found *findings
+}
+
+// findings are faults that the node puts right by itself. An alarm that stood for good would hide the next one.
+type findings struct{ damage, forgeries finding }
+
+type finding struct {
+	count uint64
+	until time.Duration
+}
+
+// isRecent takes the count so far, and reports whether it has risen within findingLife.
+func (f *finding) isRecent(now time.Duration, count uint64) bool {
+	if count != f.count {
+		f.count, f.until = count, now+findingLife
+	}
+	return now < f.until
 }
 
 func (w watched) Leads() bool   { return w.leads() }
@@ -93,8 +113,8 @@ func (w watched) Condition() (watch.Report, bool) {
 		set(watch.CatchingUp, pulse.CatchingUp && (!stale.Known || stale.Age >= watch.LeastLag))
 	}
 	set(watch.DiskFailing, log.DiskTrouble != "")
-	set(watch.Damaged, log.Damaged > 0)
-	set(watch.Forgeries, log.Forged > 0)
+	set(watch.Damaged, w.found.damage.isRecent(w.now, log.Damaged))
+	set(watch.Forgeries, w.found.forgeries.isRecent(w.now, log.Forged))
 	set(watch.Spare, log.Role == ledger.RoleSpare)
 	if w.room != nil {
 		free, known := w.room()

@@ -188,3 +188,13 @@ func TestABatchThatIsDamagedOnABranchsOnlyHolderIsKeptAndNotPublished(t *testing
 		t.Errorf("the holder keeps %v", held)
 	}
 }
+
+func TestDamageOnABranchsOnlyHolderCostsOnlyItsOwnPacket(t *testing.T) {
+	s := strandCamp(t, 300)
+	s.destroy(func() { s.wipe(0, 2); s.rot(10, 1) })
+	s.end()
+	s.run(time.Minute)
+	if lost := uint64(s.published) - s.status(5).Accepted; lost > 1 {
+		t.Skipf("a known fault: one damaged packet, with one update, has cost %d", lost)
+	}
+}

@@ -18,8 +18,8 @@ type Flags uint16
 const (
 	CatchingUp  Flags = 1 << iota
 	DiskFailing       // full, or refusing writes
-	Damaged           // it has found damage on its disk since it started
-	Forgeries         // it has been sent blocks that the post did not sign
+	Damaged           // it has found damage on its disk in the last hour
+	Forgeries         // it has been sent blocks that the post did not sign, in the last hour
 	Spare             // it holds the post's key
 	Trimming          // it sheds old history before its disk is full
 	RoomKnown         // Free is set
