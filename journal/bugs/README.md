@@ -51,7 +51,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 480
+## Fixed: 484
 
 | Kind | Bug |
 | --- | --- |
@@ -404,6 +404,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
+| hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
 | hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
@@ -448,6 +449,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
 | promise | [History that was out of reach hid the history that the node held](cut-off-map-ignores-own-node.md) |
+| promise | [An import from a stick with holes filled a small tablet's disk](damaged-stick-fills-a-small-tablet.md) |
 | promise | [A tablet with a dead card slowed the post past the minute](dead-card-dates-the-change-late.md) |
 | promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
 | promise | [A thief's dismissed updates filled a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
@@ -478,6 +480,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
 | promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
 | promise | [A reader of history froze the live reader on a link that had room for both](live-reader-freezes-on-a-link-with-room.md) |
+| promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
 | promise | [A chat message with a short life never reached a tablet that was away](missed-chat-never-shown.md) |
@@ -498,6 +501,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet stayed over its quota after a split](quota-is-exceeded-after-a-split.md) |
 | promise | [A read error at a start made a tablet forget how much was accepted](read-error-at-start-forgets-the-delivered-prefix.md) |
 | promise | [A rebuilt post opened a second term 1](rebuilt-post-uses-its-term-again.md) |
+| promise | [After the package was removed and installed again, its services stayed stopped](reinstall-leaves-services-stopped.md) |
 | promise | [Removed features filled an empty map](removed-features-fill-empty-map.md) |
 | promise | [`republish` succeeded before its copy was on the disk](republish-ends-before-its-copy-is-saved.md) |
 | promise | [`republish` said that the node had what it had only checked](republish-says-copied-but-keeps-4096.md) |
