@@ -51,7 +51,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 484
+## Fixed: 485
 
 | Kind | Bug |
 | --- | --- |
@@ -319,6 +319,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The cursor in a notice led back into the branch at another node](resume-cursor-leads-back-into-the-branch.md) |
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
+| wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |

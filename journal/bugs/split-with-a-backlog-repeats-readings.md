@@ -11,4 +11,4 @@
 
 **Fix.** A bridge opens no session that another post's bridge had last, until its own post accepts. The notes then name it first.
 
-**Cost.** Readings at QoS 0 are not received in the few seconds that a promotion takes, unless the old bridge is still there.
+**Cost.** Readings at QoS 0 are not received until the new post accepts, unless the old bridge is still there. That is a few seconds if it has witnesses, and has no bound if it has none. A session of their own would not help, since it would also get those that the old bridge publishes.

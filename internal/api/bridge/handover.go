@@ -42,6 +42,8 @@ type summary struct {
 	Salts []uint64 `json:"salts"`
 	// Place is that of a delivery which the broker has, or has last had. It tells which time round the packet ids are.
 	Place uint64 `json:"place"`
+	// Confirmed says that it no longer has that one.
+	Confirmed bool `json:"confirmed,omitzero"`
 	// Reached has each publisher's last counter that needs no more sending.
 	Reached map[string]uint64 `json:"reached,omitzero"`
 }
@@ -110,7 +112,7 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 			e = entry{}
 		}
 		// An offer of which the broker was never told gives way to the one that another bridge has made since.
-		wasNeverSent := e == entry{} && paged && m.Salted && m.Offer.Mark == 0 && m.Place >= found.Place
+		wasNeverSent := e == entry{} && paged && m.Salted && m.Offer.Mark == 0 && (m.Place > found.Place || m.Place == found.Place && !found.Confirmed)
 		isAnother := e.offer.Publisher != m.Offer.Publisher && !e.isWaiting()
 		if (isAnother || wasNeverSent) && found.By != 0 && found.By != by && m.isOffered() && !m.Accepted && !m.released {
 			d.outbox.series[m.Offer.Lane], m.Offer, m.tried, withdrawn = offer{}, offer{}, false, true
@@ -242,6 +244,8 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 	n = news{pages: map[uint64]map[uint64]entry{}, offers: map[*message]offer{}, summary: summary{By: h.by, Place: h.place}}
 	if len(d.owed) > 0 {
 		n.summary.Place = d.owed[0].Place
+	} else {
+		n.summary.Confirmed = h.found.Confirmed || d.last != delivery{}
 	}
 	// A successor can make no offer that follows a gap in its series.
 	for _, l := range o.queue.lanes {

@@ -350,3 +350,39 @@ func FuzzDecodePage(f *testing.F) {
 		}
 	})
 }
+
+// The other bridge's update may be on a branch, where no review finds it.
+func TestAnOfferThatAnotherBridgeHasMadeAndConfirmedKeepsItsName(t *testing.T) {
+	s := newShed(t)
+	connect := func(o *modelSender, found legacy, by uint64, again bool) (*deliveries, *handover) {
+		d := newDeliveries("s", o.outbox, nil)
+		h := d.beginHandover(found, by, true, true)
+		d.take(&arrival{qos: 1, again: again, packetID: 7, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		o.dropUpTo(d.takeInheritance(), nil, nil)
+		o.sendAll()
+		return d, h
+	}
+	first := s.start()
+	d, h := connect(first, legacy{}, 1, false)
+	told := d.news(h, 0) // whose answer it never gets
+
+	other := newShed(t)
+	other.post = s.post
+	second := other.start()
+	taken, h := connect(second, legacy{told.summary, told.pages[0]}, 2, true)
+	second.noteHandedOver(h, taken.news(h, 0))
+	second.sendAll()
+	taken.news(h, len(taken.due()))
+	taken.acknowledged(1)
+	left := taken.news(h, 0).summary
+	idle := newDeliveries("s", second.outbox, nil)
+	left = idle.news(idle.beginHandover(legacy{summary: left}, 2, true, true), 0).summary
+
+	d.reconnected(true)
+	d.beginHandover(legacy{summary: left}, 1, true, true)
+	d.noMoreRepeats()
+	first.dropUpTo(d.takeInheritance(), nil, nil)
+	if first.sendAll(); len(s.post.log) != 1 || first.unaccepted() > 0 {
+		t.Errorf("one reading came as %q, with %d left", s.post.log, first.unaccepted())
+	}
+}
