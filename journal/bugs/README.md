@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 30
+## Open: 31
 
 | Kind | Bug |
 | --- | --- |
@@ -16,6 +16,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
+| wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -263,6 +264,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader of the latest that reconnected before its first update got a backlog](latest-replays-old-updates.md) |
 | wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
+| wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |

@@ -9,6 +9,6 @@
 
 **Cause.** Both waited for an answer on the ordinary connection, which lay behind its backlog. [The wait that keeps a moved topic's order](topic-made-urgent-swaps-orders.md) stopped the whole urgent connection. And a former urgent session kept its subscriptions until the ordinary one had answered.
 
-**Fix.** Only the moved topic's messages wait, and for 30 s at most. A former session's subscriptions that the new ones cover are ended at once, and no answer is awaited.
+**Fix.** Only the moved topic's messages wait. A former session's subscriptions that the new ones cover are ended at once, and no answer is awaited.
 
-**Cost.** If the backlog takes over 30 s to read, a new message on a moved topic can pass an old one.
+**Cost.** At first their wait ended after 30 s, which [swapped them](long-backlog-swaps-a-moved-topic.md).

@@ -34,4 +34,6 @@ A chain of feeders was not built. It would cost a shared channel a queue's wait 
 **Why it is open.** The rule that compared the two ways [made a real Wi-Fi late](wifi-with-a-queue-per-station-is-late.md), where each station has its own queue, and was undone. The leap is kept, but alone it is not enough: the worst of eight simulated runs
 gets 13 a second, and five real ones got 12, 19, 20, 27 and 45. Even with the rule, four nodes with radios of 350 kbit/s had a window under 85% in about half of their runs, since each node had to find out for itself.
 
+The undoing made the test's site of five nodes skip, where it had passed, and took its site of four from 20.0 a second to 13.7. The test still fails under what the post alone could send.
+
 **Left to try.** Judge by outcome: leave the trickle for a few seconds, and go back unless more is carried. The pulse could tell all nodes at once. Any finding must lapse within a minute of a change.

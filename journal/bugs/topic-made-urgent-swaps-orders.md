@@ -11,4 +11,4 @@
 
 **Fix.** A message on a topic that has changed its session waits until the other session has given what it had. The old subscription ends as soon as the urgent one is in force.
 
-**Cost.** Just after such a change, a message on that topic waits for the backlog to be read, [for up to 30 s](change-behind-a-backlog-holds-up-orders.md).
+**Cost.** Just after such a change, a message on that topic waits for the backlog to be read. [Other topics do not](change-behind-a-backlog-holds-up-orders.md).

@@ -6,6 +6,6 @@
 - Test: `TestAnUnsureRevocationLeavesATermThatTheSiteFollows` in `internal/protocol/ledger`
 
 Take two runs. In both, a tablet goes out of touch, the post is started again and accepts updates among the others, and it is then revoked through that tablet. In one it was stolen before that start, and in the other after.
-Every disk and message can be the same in both. In the second the updates must stay in the stream, and [it was a bug](revoking-through-a-stale-tablet-undoes-accepted-updates.md) that they did not. So they stay in the first, as the test shows.
+Every disk and message can be the same in both. In the second the updates must stay in the stream, and [it was a bug](revoking-through-a-stale-tablet-undoes-accepted-updates.md) that they did not. So they stay in the first, as the test shows. The promise that a revoked key publishes nothing collides with the promise that accepted updates stand.
 
 A working post that hears of the revocation first does know better, and [now says so](unsure-revocation-lets-a-thief-take-over.md).

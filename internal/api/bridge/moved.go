@@ -6,10 +6,6 @@ import (
 	"time"
 )
 
-// movedPatience is how long a topic that has become urgent, or ceased to be, waits for its earlier messages in the other session.
-// Those may be behind a backlog that the bridge has no room to read, and an alarm cannot wait for that.
-const movedPatience = 30 * time.Second
-
 // siding keeps messages out of the queue until it is opened. It belongs to the outbox's lock.
 type siding struct {
 	isOpen  bool
@@ -24,12 +20,22 @@ func (c *connection) hasMovedHere(topic string) bool {
 	})
 }
 
+// mayRead is also true if the room is all taken by messages that wait for this connection, since none would ever come.
+func (c *connection) mayRead() bool {
+	o := c.outbox
+	if o.hasRoom(c.urgent) {
+		return true
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sided > 0 && o.held == o.sided && len(c.moved.waiting) == 0
+}
+
+// releaseMoved lets the topics that have moved here go on, once their earlier messages in the other sessions have been read.
 func (c *connection) releaseMoved(ctx context.Context) {
-	patient, cancel := context.WithTimeout(ctx, movedPatience)
-	defer cancel()
 	for _, other := range c.beside {
 		select {
-		case <-patient.Done():
+		case <-ctx.Done():
 		case <-other.drained:
 		}
 	}
@@ -39,6 +45,7 @@ func (c *connection) releaseMoved(ctx context.Context) {
 	for _, m := range c.moved.waiting {
 		o.queue.add(time.Now(), m)
 	}
+	o.sided -= len(c.moved.waiting)
 	c.moved = siding{isOpen: true}
 	wake(o.work)
 }

@@ -60,6 +60,7 @@ type outbox struct {
 	unoffered []*message
 	held      int // messages that the mesh has not accepted
 	memory    int // of those
+	sided     int // how many of those are in sidings
 	// reached has each series' last counter that is known to be accepted, and resumed the last that has been taken up from another run.
 	reached map[string]offer
 	resumed map[string]uint64
@@ -119,7 +120,7 @@ func (o *outbox) add(m *message) {
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.touch(m); !m.Accepted {
 		if o.hold(m); m.siding != nil && !m.siding.isOpen {
-			m.siding.waiting = append(m.siding.waiting, m)
+			m.siding.waiting, o.sided = append(m.siding.waiting, m), o.sided+1
 		} else {
 			o.queue.add(m.Arrived, m)
 		}

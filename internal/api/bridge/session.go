@@ -205,7 +205,7 @@ func (c *connection) readAll(ctx context.Context) error {
 		}
 	}()
 	for {
-		for !c.outbox.hasRoom(c.urgent) && pause(ctx, saveGap) {
+		for !c.mayRead() && pause(ctx, saveGap) {
 			c.turn.say("%d MiB are waiting for the mesh: leaving the rest with the broker", outboxRoom>>20)
 		}
 		packet, err := c.read()
