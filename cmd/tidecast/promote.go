@@ -43,12 +43,12 @@ func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.D
 	if err != nil {
 		return err
 	}
-	if status.Accepting {
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and is accepting updates.\n", status.Name)
-		return err
-	}
 	if err := node.PromoteWithKeys(cmd.Context(), folder); err != nil {
 		return fmt.Errorf("%s: %w", status.Name, err)
+	}
+	if status.Accepting {
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and is accepting updates. It takes over from any that was promoted out of its reach.\n", status.Name)
+		return err
 	}
 	if status.State == "refusing" {
 		notice(cmd, "%s is already the post, and takes over again from any that was promoted out of its reach; waiting for it to accept", status.Name)

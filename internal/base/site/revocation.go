@@ -15,8 +15,8 @@ const (
 	// MaxRevocation is the length of the longest revocation.
 	MaxRevocation = AppointmentSize + headSize + MaxName + MaxKnownRulings*digestSize + MaxKnownTerms*termSize
 
-	// The head has Unsure, and the lengths of Name and Rulings. It makes a revocation longer than any earlier release's.
-	headSize             = 1 + 2 + 2
+	// The head has Unsure, the lengths of Name and Rulings, and Numbers. It makes a revocation longer than any earlier release's.
+	headSize             = 1 + 2 + 2 + 4
 	digestSize           = 8
 	termSize             = 4 + 8
 	numberRevocationSize = 1 + 4 + ed25519.SignatureSize
@@ -43,6 +43,8 @@ type Revocation struct {
 	Rulings []Digest
 	// Unsure says that the site may be following a term under Key that the revoking node had not heard of.
 	Unsure bool
+	// Numbers is how many the site had given out. Sign sets it.
+	Numbers ID
 
 	// LastCount is set in place of those by earlier releases, which left every term up to that count standing.
 	LastCount *uint32
@@ -55,7 +57,8 @@ func (a *Authority) Sign(r Revocation) []byte {
 		unsure = 1
 	}
 	body := binary.BigEndian.AppendUint16(append(appendNamed(r.ID, r.Key), unsure), uint16(len(r.Name)))
-	body = append(binary.BigEndian.AppendUint16(body, uint16(len(r.Rulings))), r.Name...)
+	body = binary.BigEndian.AppendUint16(body, uint16(len(r.Rulings)))
+	body = append(binary.BigEndian.AppendUint32(body, uint32(a.Numbers())), r.Name...)
 	for _, digest := range r.Rulings {
 		body = append(body, digest[:]...)
 	}
@@ -92,7 +95,7 @@ func (i *Identity) CheckRevocation(statement []byte, verify Verifier) (r Revocat
 	if len(body) < rulingsEnd || (len(body)-rulingsEnd)%termSize != 0 {
 		return Revocation{}, errMalformed
 	}
-	r.Unsure, r.Name = body[0] != 0, string(body[headSize:nameEnd])
+	r.Unsure, r.Numbers, r.Name = body[0] != 0, ID(binary.BigEndian.Uint32(body[5:])), string(body[headSize:nameEnd])
 	for digest := range slices.Chunk(body[nameEnd:rulingsEnd], digestSize) {
 		r.Rulings = append(r.Rulings, Digest(digest))
 	}

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // The post is rebuilt from keys that were copied before tablets 3 and 4 were enrolled. Only those have the last updates.
@@ -49,5 +51,28 @@ func TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf(t *testing.
 	m.start(0)
 	if m.run(time.Minute); m.status(0).State == StateAccepting {
 		t.Skip("a known fault: nothing tells this from a site that has only those two tablets")
+	}
+}
+
+// The spare's keys were copied before tablets 4 and 5 were enrolled. The post's thief has also claimed a thousand members.
+func TestRevokingThePostKeepsItsWordOfMembersThatTheSiteHasEnrolled(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
+	post := m.nodes[0].ledger
+	post.TellRoster(m.now)
+	post.learn(m.now, nil, post.keys.Sign(message.Muster{Highest: 1000}, post.keys.Appointment))
+	m.nodes[0].step()
+	m.run(time.Second)
+	m.crash(0)
+	m.makeSpare(3)
+	m.nodes[3].identity.Roster = m.nodes[3].identity.Roster[:4]
+	m.restart(3)
+	m.revokeAt(3, 0)
+	m.run(time.Second)
+	m.restart(3)
+	m.promote(3)
+	m.awaitState(3, StateAccepting)
+	unanswered, unlisted := m.status(3).Unanswered, m.nodes[3].ledger.keys.Unlisted()
+	if unlisted != 2 || len(unanswered) != 2 || unanswered[0].ID != 4 || unanswered[1].ID != 5 {
+		t.Errorf("its roster lacks %d, and it lists %v as not having answered", unlisted, unanswered)
 	}
 }

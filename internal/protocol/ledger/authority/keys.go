@@ -24,15 +24,17 @@ type Keys struct {
 	// Roster has the numbers that SetRoster was given and any higher ones that are known to be in use, in order.
 	Roster []site.ID
 
-	me        *site.Identity
-	notary    message.Notary
-	tree      *lineage.Tree
-	members   map[site.ID]site.Member
-	musters   []muster
-	namesakes []namesake
-	bids      []bid
-	terms     map[packet.Term]ed25519.PublicKey
-	opened    map[packet.Term]bool // by the key that terms has
+	me      *site.Identity
+	notary  message.Notary
+	tree    *lineage.Tree
+	members map[site.ID]site.Member
+	musters []muster
+	// lastEnrolled is the highest number that a revocation shows the site to have given out.
+	lastEnrolled site.ID
+	namesakes    []namesake
+	bids         []bid
+	terms        map[packet.Term]ed25519.PublicKey
+	opened       map[packet.Term]bool // by the key that terms has
 	// revoked has each key's revocations. standings and void are what review has made of them.
 	revoked   map[string][]site.Revocation
 	standings map[packet.Term]standing

@@ -33,12 +33,14 @@ func (k *Keys) addMuster(heard message.Muster, appointment, raw []byte) bool {
 	return ok
 }
 
-// mustered is the highest number on the roster of anybody in good standing.
+// mustered is the highest number on the roster of any post or spare. A thief could name any number, so the word of
+// one that is revoked counts only as far as a revocation shows that the site has given them out.
 func (k *Keys) mustered() (highest site.ID) {
 	for _, m := range k.musters {
-		if !k.Shuns(&m.by) {
-			highest = max(highest, m.highest)
+		if k.Shuns(&m.by) {
+			m.highest = min(m.highest, k.lastEnrolled)
 		}
+		highest = max(highest, m.highest)
 	}
 	return highest
 }
