@@ -120,14 +120,14 @@ func (p *post) noteDebts(now time.Duration) {
 	if len(l.state.Claimed) > 0 {
 		repaid = l.keys.Repaid()
 	}
-	if l.state.Claim(debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations()) {
+	if l.state.Claim(&l.facts.terms, debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations()) {
 		l.saveState(nil)
 	}
 }
 
 // Claims lists the stranded packets that holders have told this node of, as a post. isPost says that it opened the term.
 func (v View) Claims() (claimed stretch.Set, isPost bool) {
-	return v.l.state.Claims(v.l.keys.Revocations()), v.l.election.OpenedHere()
+	return v.l.state.Claims(&v.l.facts.terms, v.l.keys.Revocations()), v.l.election.OpenedHere()
 }
 
 // Outstanding counts those of some packets that are not in the history, not repaid, and not among others that are at hand.
@@ -154,5 +154,5 @@ func (v View) Owed(claimed, atHand stretch.Set) uint64 {
 
 // Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.
 func (l *Ledger) Unclaimed() uint64 {
-	return View{l: &l.replica}.Owed(l.state.Claims(l.keys.Revocations()), l.shelf.Claims.Claimed)
+	return View{l: &l.replica}.Owed(l.state.Claims(&l.facts.terms, l.keys.Revocations()), l.shelf.Claims.Claimed)
 }

@@ -161,6 +161,21 @@ func TestAClaimOutlastsItsHolderAtThePost(t *testing.T) {
 	}
 }
 
+// The mark of an earlier release's branch makes no debt by itself, so the claim is all that the post has.
+func TestAClaimThatAMarkCoversOutlastsARevocation(t *testing.T) {
+	m, _, packets := strandWest(t)
+	m.partition(3, 4, 5)
+	m.run(time.Minute)
+	m.revokeAt(5, 2)
+	m.run(time.Minute)
+	m.restart(5)
+	m.awaitState(5, StateAccepting)
+	view := m.nodes[5].ledger.View()
+	if claimed, _ := view.Claims(); view.Outstanding(claimed, nil) != packets {
+		t.Errorf("of %d packets, the post remembers the claim of %v", packets, claimed)
+	}
+}
+
 func TestAnyNumberOfBranchesAreRepaid(t *testing.T) {
 	m, west := campsWithSpare(t)
 	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
