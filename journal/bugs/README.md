@@ -52,11 +52,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 485
+## Fixed: 489
 
 | Kind | Bug |
 | --- | --- |
 | loss | [An alert from a unit named "S&R 1" was left out](ampersand-in-name-drops-alert.md) |
+| loss | [Any revocation ended the debt of an earlier release's branch](any-revocation-ends-an-old-branchs-debt.md) |
 | loss | [The end of a backlog could be taken for copies of newer subscriptions, and dropped](backlog-is-dropped-after-a-change-of-topics.md) |
 | loss | [A packet over the broker's limit broke every connection](bookmark-over-packet-limit-breaks-every-connection.md) |
 | loss | [A bridge emptied and unsubscribed the session of another with no topic in common](bridge-empties-its-neighbours-session.md) |
@@ -122,6 +123,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
+| loss | [Revoking the post made its successor forget the tablets that it had enrolled](revoking-the-post-forgets-late-tablets.md) |
 | loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
 | loss | [The third release ran beside spools that it could not read](rollback-strands-spools.md) |
 | loss | [A run replaced the scenario and the feed that it was given](run-overwrites-its-own-inputs.md) |
@@ -498,6 +500,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
+| promise | [`promote` did nothing at a post that was accepting](promote-at-an-accepting-post-is-dropped.md) |
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
 | promise | [A quiet gauge got a sixth of its readings through beside sixty busy publishers](quiet-gauge-starves-among-many-publishers.md) |
 | promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
