@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -30,11 +32,19 @@ const (
 type Promotion struct {
 	Age   time.Duration
 	Clock time.Time `json:",omitzero"`
+	After Place
+}
+
+// Place is a node's own latest term, and the length of its log, when it was given the word.
+type Place struct {
+	Term    packet.Term
+	Packets uint64
 }
 
 // promotion is that word in this life.
 type promotion struct {
-	at time.Duration
+	at    time.Duration
+	after Place
 	// recalled says that it is from an earlier life.
 	recalled       bool
 	savedAt, askAt time.Duration
@@ -53,7 +63,7 @@ func (e *Election) Promote(now time.Duration) error {
 	if err := e.mayLead(); err != nil {
 		return err
 	}
-	e.promotion = &promotion{at: now}
+	e.promotion = &promotion{at: now, after: Place{e.ownTerm(), e.everHeld()}}
 	if e.saveAge(now); e.won == nil {
 		e.takeOver(now)
 	}
@@ -62,7 +72,7 @@ func (e *Election) Promote(now time.Duration) error {
 
 func (e *Election) saveAge(now time.Duration) {
 	e.promotion.savedAt = now
-	e.record.Promotion = &Promotion{now - e.promotion.at, e.node.TimeOfDay()}
+	e.record.Promotion = &Promotion{now - e.promotion.at, e.node.TimeOfDay(), e.promotion.after}
 	if e.won != nil { // a candidate saves it with its ballot
 		e.node.Save(nil)
 	}
@@ -77,7 +87,7 @@ func (e *Election) recallPromotion(now time.Duration) {
 	}
 	e.record.Promotion = nil
 	if down := e.node.TimeOfDay().Sub(saved.Clock); !saved.Clock.IsZero() && down >= 0 && down < longest-saved.Age {
-		e.promotion = &promotion{at: now - saved.Age - down, recalled: true}
+		e.promotion = &promotion{at: now - saved.Age - down, after: saved.After, recalled: true}
 		e.saveAge(now)
 	}
 }
@@ -141,15 +151,21 @@ func (e *Election) contest(now time.Duration, rival message.Call) {
 	if !e.contests() {
 		return
 	}
-	// A clock may have jumped over a restart, so a recalled word yields to any proof: a rival that goes on from this
-	// node's term has known of it. And a copy of this node recalls the very same word.
-	overtaken := e.promotion.recalled && (e.keys.NewestIsOwn() || e.record.Opening != nil && e.terms.Find(rival.Term).IsOrFollows(e.ownTerm()))
+	// A clock may have jumped over a restart, so a recalled word yields to any proof: a rival that goes on from what this
+	// node made since is the later. And a copy of this node recalls the very same word.
+	overtaken := e.promotion.recalled && (e.keys.NewestIsOwn() || e.followsPromotion(e.terms.Find(rival.Term)))
 	switch {
 	case rival.Promoted > now-e.promotion.at && !overtaken:
 		e.takeOver(now)
 	case overtaken || rival.Start == e.ownBallot().Nonce: // any other call may have waited long for a link
 		e.forgetPromotion()
 	}
+}
+
+// followsPromotion reports that a term's history has a term or a packet which this node made after the operator's word.
+func (e *Election) followsPromotion(rival *lineage.Term) bool {
+	own, after := e.ownTerm(), e.promotion.after
+	return rival.IsOrFollows(own) && (own != after.Term || lineage.Share(rival, e.terms.Find(own)).Packets > after.Packets)
 }
 
 func (e *Election) takeOver(now time.Duration) {

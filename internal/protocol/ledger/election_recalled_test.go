@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+// outrank promotes a spare, and restarts it until its term is higher than any that the old post's word and restart can give.
+func (m *mesh) outrank(spare int) {
+	m.promote(spare)
+	for range 4 {
+		m.awaitState(spare, StateAccepting)
+		m.restart(spare)
+	}
+	m.awaitState(spare, StateAccepting)
+}
+
+func TestAPromotionOutlastsARestartThoughTheRivalGoesOnFromTheTermBefore(t *testing.T) {
+	for _, side := range [][]int{{0}, {0, 1, 2}} { // a post that is refusing, and one that works
+		m := running(t, twoCamps)
+		m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+		m.makeSpare(5)
+		m.restart(0)
+		m.publisher('a').publish(10)
+		m.partition(side...)
+		m.outrank(5)
+		m.run(10 * time.Second)
+		m.promote(0)
+		m.run(time.Second)
+		m.partition(0)
+		m.restart(0)
+		m.run(time.Second)
+		m.expectPostAfterHeal(0, 5)
+	}
+}
+
+func TestAPromotionYieldsToARivalThatHasWhatCameAfterIt(t *testing.T) {
+	for _, opensATerm := range []bool{false, true} {
+		m := running(t, twoCamps)
+		var lost time.Duration
+		m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now - lost) }
+		m.makeSpare(5)
+		m.restart(0)
+		m.awaitState(0, StateAccepting)
+		m.promote(0)
+		if m.run(time.Second); opensATerm {
+			m.restart(0)
+			m.awaitState(0, StateAccepting)
+		} else {
+			m.publisher('a').publish(1)
+		}
+		m.run(3 * time.Second)
+		m.crash(0)
+		off := m.now
+		m.outrank(5)
+		m.run(50 * time.Second)
+		lost = m.now - off // its clock stood still, so its word looks the younger
+		m.start(0)
+		m.expectPostAfterHeal(5, 0)
+	}
+}
