@@ -293,6 +293,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The plan ignored a shared channel](plan-ignores-a-shared-channel.md) |
 | wrong | [Positions rounded to one decimal were planned for](plan-trusts-rounded-positions.md) |
 | wrong | [A reader was told of a hole that the post had only failed to read](post-calls-unread-packets-lost.md) |
+| wrong | [A post that was fetching its own newest updates said that it was current](post-that-refetches-says-it-is-current.md) |
 | wrong | [The wait at the post started again at each retry](post-wait-forgets-with-many-publishers.md) |
 | wrong | [Tablets kept the last wait of a post that had stopped](post-wait-outlives-the-post.md) |
 | wrong | [A promoted post that lacked history said that it had everything](post-with-history-missing-says-current.md) |

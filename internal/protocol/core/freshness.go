@@ -149,7 +149,7 @@ func (n *Node) followFreshness() {
 // moments are the last at which the node was current. A post has no stamps to wait for.
 func (n *Node) moments(now time.Duration) (whole, live moment) {
 	whole, live = n.freshness.whole, n.freshness.live
-	if n.ledger.Confirmed(now) && n.ledger.DeliversEarlierTerms() {
+	if n.ledger.Confirmed(now) && n.ledger.DeliversAllAccepted() {
 		live = moment{now, true}
 		if _, noGap := n.ledger.DeliveredPackets(); noGap {
 			whole = live

@@ -139,7 +139,7 @@ func (l *replica) DeliveredPackets() (packets uint64, whole bool) {
 	return l.reading.Packets, l.log.Missing(l.log.Trimmed()) >= l.reading.Packets
 }
 
-// DeliversEarlierTerms reports that readers can go as far as the start of the node's term.
-func (l *replica) DeliversEarlierTerms() bool {
-	return l.term != nil && l.reading.Packets >= l.term.First
+// DeliversAllAccepted reports that readers can go as far as the start of the node's term, and as far as its mark.
+func (l *replica) DeliversAllAccepted() bool {
+	return l.term != nil && l.reading.Packets >= max(l.term.First, l.mark.packets)
 }
