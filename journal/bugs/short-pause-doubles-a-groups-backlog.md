@@ -14,4 +14,4 @@ No bridge makes an offer if it has not asked for the leases in five seconds.
 
 **Wrong turns.** At first the wait was longer only after a late copy had been seen. A pause of 3.3 s just as 600 markers came then still doubled 401, since a post takes in far more than it has accepted.
 
-**Cost.** A routine event that only the second bridge has heard waits nine seconds, where it waited three. Emergencies and chat still wait three, so one can come twice if the first bridge wakes in the moment that the second offers it.
+**Cost.** A routine event that only the second bridge has heard waits nine seconds, where it waited three. Emergencies and chat still wait three, so [one can come twice](slow-alert-of-a-group-comes-twice.md).

@@ -11,7 +11,7 @@
 
 - The broker forbids `$tidecast/#`, gives each user one session, or reuses packet ids early. Or the bridge before it was of an earlier release.
 - The broker was away, took over a second to answer, or takes no packets of 3 KiB, so the reading went with a mark. That is not found if it is on a branch, or far back in the stream.
-- Two folders take turns at a backlog of 100,000, with a kill every ten seconds. The broker is then often slow to answer. Some runs repeat thousands of readings, and none has lost one. The last release repeated 16,000 or more. This is not traced to its end, but in each such run the post refuses a returning folder's series, which then goes under a new name.
+- Two folders take turns at a backlog of 100,000, with a kill every ten seconds. The broker is then often slow to answer. Some runs repeat thousands of readings, and none has lost one. The last release repeated 16,000 or more. This is not traced to its end. In most such runs the post refuses a returning folder's series, which then goes under a new name, but one repeated 1,323 with no refusal.
 - A reading among those on their way has expired at the broker, which breaks their series.
 
 **Why it is open.** Marking every update at such a broker is not safe: with no salt, a session that starts again from id 1 would match old marks, and lose readings. A name that follows from the delivery alone would need

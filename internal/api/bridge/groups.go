@@ -48,14 +48,13 @@ type groupWatch struct {
 	unsure   int
 	counts   []uint64 // of the stream's updates, at the latest looks
 
-	halted bool
 	place  tidecast.Cursor
 	looked map[*message]bool // the withheld events for which the stream is being read
 	letGo  map[*message]bool // those of them that have had their wait
 	// acceptingSince is zero while no post accepts. behindAt is when the post last had updates waiting.
 	acceptingSince, behindAt time.Time
-	// lateCopyAt is when another bridge last published an event that had had to wait.
-	lateCopyAt time.Time
+	// lateCopyAt is when another bridge last published an event that had had to wait, and offerCopyAt one that this bridge had offered.
+	lateCopyAt, offerCopyAt time.Time
 }
 
 func (o *outbox) watchGroups(ports []*Port) *groupWatch {
@@ -84,22 +83,25 @@ func timelessKeyOf(e cot.Event) uint64 { return xxhash.Sum64(filledInTimes.Repla
 // filledInTimes matches the attributes that a bridge fills in by its own clock, if they are missing.
 var filledInTimes = regexp.MustCompile(` (time|start)="[^"]*"`)
 
-// look follows each survey. It reports whether the outbox may send, which it may not while an offer is withheld.
+// look follows each survey. It reports whether the outbox may send, which it may not while a stream has an offer that could be dropped.
 func (w *groupWatch) look(ctx context.Context, s survey) bool {
 	withheld := w.renew(ctx, s)
-	if w.halted || !w.withholdsOffer() { // a stream must not have an offer that is dropped
-		w.search(ctx, s, withheld)
+	if w.streamHasWithheld() {
+		return false
 	}
-	w.halted = w.withholdsOffer()
-	return !w.halted
+	w.search(ctx, s, withheld)
+	return true
 }
 
-func (w *groupWatch) withholdsOffer() bool {
+func (w *groupWatch) streamHasWithheld() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.ContainsFunc(w.queue.lanes[:], func(l lane) bool {
-		return slices.ContainsFunc(l.offered, func(m *message) bool { return m.withheld })
-	})
+	for kind, f := range w.feeds {
+		if f != nil && slices.ContainsFunc(w.queue.lanes[kind].offered[:f.given], func(m *message) bool { return m.withheld }) {
+			return true
+		}
+	}
+	return false
 }
 
 // search looks in the stream for the events that are withheld.
@@ -244,6 +246,9 @@ func (w *groupWatch) settle(now time.Time, published []*message, post tidecast.S
 	if slices.ContainsFunc(published, func(m *message) bool { return now.Sub(m.Arrived) > groupGrace/2 }) {
 		w.lateCopyAt = now
 	}
+	if slices.ContainsFunc(published, (*message).isOffered) {
+		w.offerCopyAt = now
+	}
 	w.drop(published)
 	letGo := map[*message]bool{}
 	for m := range w.looked {
@@ -259,8 +264,10 @@ func (w *groupWatch) settle(now time.Time, published []*message, post tidecast.S
 func (w *groupWatch) hasWaited(now time.Time, m *message, post tidecast.Status) bool {
 	age := now.Sub(m.Arrived).Abs()
 	waited := min(age, now.Sub(w.acceptingSince))
-	if m.Urgent || m.isOffered() { // an offer that is withheld holds up all others, and an overload may never end
+	if m.Urgent {
 		return w.letGo[m] || waited >= groupGrace && hasConfirmed(post, age)
+	} else if m.isOffered() { // it holds up its lane, and an overload may never end
+		return min(waited, now.Sub(w.offerCopyAt)) >= routineGrace
 	}
 	// Once it has been let go, what waits at the post may be this bridge's own.
 	return min(waited, now.Sub(w.lateCopyAt)) >= routineGrace && (w.letGo[m] || now.Sub(w.behindAt) >= groupGrace)

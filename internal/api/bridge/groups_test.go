@@ -240,7 +240,7 @@ func TestNoRoutineEventIsLetGoWhileABridgeThatStandsStillMayHaveTheLease(t *test
 	}
 }
 
-func TestAnOverloadKeepsNoWithheldOfferFromGoing(t *testing.T) {
+func TestAWithheldOfferHoldsUpNoAlertAndOutwaitsALeaseButNotAnOverload(t *testing.T) {
 	h := newHearer(t)
 	_, heard := h.hearMarkers(1)
 	heard[0].withheld = false
@@ -249,10 +249,31 @@ func TestAnOverloadKeepsNoWithheldOfferFromGoing(t *testing.T) {
 		t.Fatalf("it is not offered: %v", err)
 	}
 	h.closeStream(0)
-	heard[0].withheld = true // as after a restart
-	s := survey{site: "site", post: h.Node, reader: h.Node, delivered: 1, status: tidecast.Status{Accepting: true, Waiting: 5}}
-	if h.look(t.Context(), s); !h.look(t.Context(), s) {
-		t.Error("the bridge may send nothing, not even an alert")
+	heard[0].withheld, h.acceptingSince = true, time.Now().Add(time.Hour) // as after a restart
+	overloaded := tidecast.Status{Accepting: true, Waiting: 5}
+	if !h.look(t.Context(), survey{site: "site", post: h.Node, reader: h.Node, delivered: 1, status: overloaded}) {
+		t.Error("the bridge may send nothing")
+	}
+	sender := modelSender{outbox: h.outbox, post: newModelPost(t)}
+	h.add(&message{Subject: "alert", Body: []byte("alert"), Urgent: true})
+	if sender.sendAll(); len(sender.post.log) != 1 || sender.post.log[0] != "alert" {
+		t.Errorf("it published %.20q", sender.post.log)
+	}
+	for _, passed := range []time.Duration{cutOffTime, 10 * time.Second} {
+		h.behindAt = h.acceptingSince.Add(passed)
+		if h.settle(h.behindAt, nil, overloaded, true); heard[0].withheld != (passed == cutOffTime) {
+			t.Errorf("withheld after %v: %v", passed, heard[0].withheld)
+		}
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/slow-alert-of-a-group-comes-twice.md.
+func TestAGroupsAlertThatWaitsLongAtThePostComesOnce(t *testing.T) {
+	h, now := newHearer(t), time.Now()
+	m := h.hear(gate(""))
+	m.Urgent, m.Arrived, h.acceptingSince, h.looked = true, now, now, map[*message]bool{m: true}
+	if h.settle(now.Add(8*time.Second), nil, tidecast.Status{Accepting: true, Waiting: 1, PostWait: 8}, true); !m.withheld {
+		t.Skip("it is let go, while the first bridge's offer of it has waited 8 s at the post")
 	}
 }
 

@@ -93,8 +93,13 @@ func TestAGroupsEventThatAnotherBridgeHasPublishedIsDroppedAndNoOther(t *testing
 	offered := hear("offered as the post failed")
 	o.offer(0)
 	_ = o.save()
-	if o.hangUp(0); look(func(s *survey) { s.post, s.status = nil, tidecast.Status{} }) {
-		t.Error("it may send an offer that another bridge may have published")
+	noPost := func(s *survey) { s.post, s.status = nil, tidecast.Status{} }
+	if look(noPost) {
+		t.Error("its stream may keep an offer that another bridge may have published")
+	}
+	o.hangUp(0)
+	if look(noPost); o.offer(0) {
+		t.Error("it has sent that offer")
 	}
 	both, _ := hear("heard by both"), hear("heard only here")
 	bodies := make(chan []byte, 2)

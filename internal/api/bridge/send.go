@@ -178,7 +178,7 @@ func (o *outbox) passes(m *message) bool {
 
 func (o *outbox) feedLane(kind laneKind) {
 	f, offered := o.feeds[kind], o.queue.lanes[kind].offered
-	for ; f != nil && f.bodies != nil && f.given < len(offered) && offered[f.given].released; f.given++ {
+	for ; f != nil && f.bodies != nil && f.given < len(offered) && offered[f.given].released && !offered[f.given].withheld; f.given++ {
 		m := offered[f.given]
 		if len(f.bodies) == feedSize {
 			wake(o.work)
