@@ -34,7 +34,7 @@ func (l *replica) logConfig(folder vfs.FS) store.Config {
 		Vouch: l.signedWithin,
 	}
 	if folder == l.folder {
-		config.Belongs = l.inHistory
+		config.Belongs, config.Hurried = l.inHistory, l.outbox != nil
 	}
 	return config
 }

@@ -398,3 +398,23 @@ func TestAReaderHearsOfAHoleOnlyOnceThePostHasLongFailedToReadIt(t *testing.T) {
 	}
 	m.await("word of the hole", 3*time.Minute, told)
 }
+
+// A disk may take long over each read that fails, and the node does nothing else meanwhile.
+func TestAReaderAsksAFailingDiskForLittle(t *testing.T) {
+	m, p := shedEverywhere(t)
+	post, reads := m.nodes[0], 0
+	post.disk.SetFault(func(op vfs.Op, _ string) error {
+		if op != vfs.OpRead {
+			return nil
+		}
+		reads++
+		return syscall.EIO
+	})
+	if _, err := post.ledger.Read(Cursor{}, 1, nil); err != nil || reads > 200 {
+		t.Errorf("one call made %d reads that failed, and gave %v", reads, err)
+	}
+	post.disk.SetFault(nil)
+	if gaps := p.readRange(0, 0, p.total); len(gaps) > 0 {
+		t.Errorf("the post has the gaps %v", gaps)
+	}
+}

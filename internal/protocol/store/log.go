@@ -25,6 +25,7 @@ type Log struct {
 	space
 	vouch   func(start uint64, run [][]byte) Span // see Config
 	belongs func(n uint64, packet []byte) bool
+	hurried bool
 	proofs  []*proof // the first is being read
 
 	held     Spans  // readable, from memory or disk
@@ -102,7 +103,7 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 			slot, lost = nil, Span{n, n + 1}
 		}
 		if slot == nil {
-			if l.lose(lost); l.seemsMendable(n) {
+			if l.lose(l.widened(lost)); l.seemsMendable(n) {
 				l.mendLost(l.lost.Clip(Span{n, n + 1}))
 			}
 			slot = l.memory.find(n)

@@ -10,6 +10,8 @@ const (
 	rereadGap = 10 * time.Millisecond
 	// A rest follows each pass over them: a short one while the disk gives errors, since those may pass at any time.
 	errorRest, damageRest = time.Second, 10 * time.Second
+	// mostFailed is how many reads in a row may fail before the loop stops asking. One bad sector gives fewer.
+	mostFailed = 64
 )
 
 // losses is the third state of a packet, beside held and absent. A lost packet is offered to nobody. Its slot is
@@ -40,6 +42,21 @@ func (l *Log) lose(s Span) {
 		l.reread = scrub{next: min(l.reread.next, part.From)}
 		l.revision++
 	}
+}
+
+// widened adds the rest of their file to packets that a disk has lost, if it fails every read. Whoever looks for the next good
+// packet would otherwise hold the loop through a slow failure for each. The jobs that read again bring back what is whole.
+func (l *Log) widened(lost Span) Span {
+	if !l.hurried || lost.empty() || l.files.failed < mostFailed {
+		return lost
+	}
+	end := l.segment(lost.From).To
+	for _, c := range l.memory.order {
+		if c.first > lost.From {
+			end = min(end, c.first)
+		}
+	}
+	return Span{lost.From, max(lost.To, end)}
 }
 
 // foreignEnd returns the packets at the end of a run on the disk that are not of the log's history. Histories part and never

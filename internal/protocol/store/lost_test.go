@@ -313,3 +313,19 @@ func TestAPacketThatCannotBeMendedCostsNoReadingOfItsBlock(t *testing.T) {
 		t.Errorf("a failing disk was asked %d times, and gave %x", reads, raw)
 	}
 }
+
+func TestOnlyARunningNodeLeavesTheRestOfAFailingFileToItsJobs(t *testing.T) {
+	for _, hurried := range []bool{false, true} {
+		r := stored(t, 300)
+		r.config.Hurried = hurried
+		r.reopen()
+		r.sim.SetFault(func(vfs.Op, string) error { return syscall.EIO })
+		for n := range uint64(40) {
+			r.Read(n, nil)
+		}
+		equal(t, "whether a packet that nobody has tried is held", r.Has(100), !hurried)
+		r.sim.SetFault(nil)
+		r.wait(time.Second)
+		r.expect(0, Span{0, 300})
+	}
+}

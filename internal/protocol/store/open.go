@@ -36,6 +36,8 @@ type Config struct {
 	// Failing says that the files are known to give read errors, which can be slow. Open then reads no packet, writes nothing and trusts
 	// no seal. All start as lost, so that only the Disk's jobs wait for them.
 	Failing bool
+	// Hurried is for a running node's log, whose Read leaves a failing part of the disk to the jobs.
+	Hurried bool
 	// OnLoop says that a running node is waiting, and must not be held up by a disk that hangs. A new header is then left to the first job.
 	OnLoop bool
 }
@@ -51,7 +53,7 @@ func Open(now time.Duration, config Config) (*Log, error) {
 		layout: w.layout, writer: w, disk: config.Disk, trimmed: w.trimmed,
 		files:   openFiles{layout: w.layout, folder: config.FS},
 		memory:  memory{slotSize: w.slotSize()},
-		flushAt: never, space: space{sizes: fileSizes{}}, vouch: config.Vouch, belongs: config.Belongs,
+		flushAt: never, space: space{sizes: fileSizes{}}, vouch: config.Vouch, hurried: config.Hurried, belongs: config.Belongs,
 	}
 	if l.belongs == nil {
 		l.belongs = func(uint64, []byte) bool { return true }

@@ -17,6 +17,7 @@ type openFiles struct {
 	open   []openFile // most recently used first
 	slots  []byte     // as the disk last gave them
 	loaded Span       // whose they are
+	failed int        // reads in a row that have given an error
 }
 
 type openFile struct {
@@ -65,7 +66,11 @@ func (f *openFiles) load(file vfs.File, n uint64) ([]byte, error) {
 
 func (f *openFiles) fill(file vfs.File, s Span) error {
 	f.slots, f.loaded = resized(f.slots, int(f.bytes(s.To-s.From))), s
-	return f.readSlots(file, s.From, f.slots)
+	err := f.readSlots(file, s.From, f.slots)
+	if f.failed++; err == nil {
+		f.failed = 0
+	}
+	return err
 }
 
 func (f *openFiles) slot(n uint64) []byte { return f.slots[f.bytes(n-f.loaded.From):][:f.slotSize()] }
