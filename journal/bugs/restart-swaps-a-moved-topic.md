@@ -9,7 +9,7 @@
 
 **Cause.** [The wait](topic-made-urgent-swaps-orders.md) belongs to one connection, and ends with it. The spool does not say that a message must wait, and the notes have forgotten the earlier topics by then.
 
-Review suspects two more ways past the wait. A message at QoS 0 never waits. And a broker that sends fewer unconfirmed messages than the bridge asks for can seem drained too soon. That did not show with mosquitto's `max_inflight_messages` or `max_inflight_bytes`.
+[A message at QoS 0](qos0-swaps-a-moved-topic.md) gets past the wait too. Review suspects a third way: a broker that sends fewer unconfirmed messages than the bridge asks for can seem drained too soon. That did not show with mosquitto's `max_inflight_messages` or `max_inflight_bytes`.
 
 **What was considered.** None of these was built.
 
