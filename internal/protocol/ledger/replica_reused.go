@@ -15,10 +15,11 @@ import (
 const mostReused = 8
 
 // reused is the update numbers above Shared and up to Through, which this node has delivered from a branch.
-// Shared is as of when it left that. The stream may since have forked further back.
+// Shared is as of when it left that. The stream may since have forked further back, or gone back to the branch.
 type reused struct {
 	Branch          TermID
 	Shared, Through uint64
+	Merged          bool `json:",omitempty"` // it stands for other branches too
 }
 
 // noteReused follows a change of term.
@@ -35,19 +36,24 @@ func (l *replica) noteReusedUpTo(branch TermID, last uint64) {
 	if last <= shared || slices.ContainsFunc(s.Reused, func(r reused) bool { return r.Branch == branch && last <= r.Through }) {
 		return
 	}
-	if s.Reused = append(s.Reused, reused{branch, shared, last}); len(s.Reused) > mostReused {
+	if s.Reused = append(s.Reused, reused{Branch: branch, Shared: shared, Through: last}); len(s.Reused) > mostReused {
 		a, b := s.Reused[0], s.Reused[1]
-		s.Reused = slices.Replace(s.Reused, 0, 2, reused{a.Branch, min(l.sharedWith(a), l.sharedWith(b)), max(a.Through, b.Through)})
+		s.Reused = slices.Replace(s.Reused, 0, 2, reused{a.Branch, min(l.sharedWith(a), l.sharedWith(b)), max(a.Through, b.Through), true})
 	}
 	l.saveState(nil)
 }
 
 // sharedWith is the last update that the stream now shares with a branch.
 func (l *replica) sharedWith(r reused) uint64 {
-	if branch := l.facts.terms.Find(r.Branch); branch != nil {
-		return min(r.Shared, lineage.Share(branch, l.term).Updates)
+	branch := l.facts.terms.Find(r.Branch)
+	switch shared := lineage.Share(branch, l.term).Updates; {
+	case branch == nil:
+		return r.Shared
+	case r.Merged:
+		return min(r.Shared, shared)
+	default:
+		return shared
 	}
-	return r.Shared
 }
 
 // branchesUsing yields the branches that the mesh knows to have used a number, each with the last update that it shares with the stream.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -47,4 +48,28 @@ func TestAnOldPowerCutMakesNoBranchOfTheNumbersSince(t *testing.T) {
 	s.run(10 * time.Second)
 	s.expectServed(60, 1, 4)
 	s.expectSentBack(120, 110, false, 1, 4)
+}
+
+func TestABranchThatIsTheStreamAgainSendsNobodyBack(t *testing.T) {
+	s := newStory(t, append(slices.Clone(twoCamps), [2]int{1, 6}, [2]int{3, 6}), 5)
+	s.publishAt(0, 10)
+	s.run(3 * time.Second)
+	s.partition(0, 1, 2, 6)
+	s.publishAt(0, 50)
+	s.takeOver(5)
+	s.publishAt(5, 1)
+	s.run(time.Second)
+	s.crash(5)
+	east := s.status(4).Term
+	s.partition(0, 1, 2)
+	s.await("the east's update", time.Minute, func() bool { return s.status(6).Delivered == 11 && s.status(6).Term == east })
+	s.expectSentBack(50, 10, false, 6)
+	for !s.status(0).Term.After(east) {
+		s.takeOver(0)
+	}
+	s.crash(3, 4)
+	s.partition()
+	s.run(time.Minute)
+	s.expectServed(50, 1, 6)
+	s.expectSentBack(11, 10, false, 6)
 }
