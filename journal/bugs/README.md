@@ -54,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 492
+## Fixed: 493
 
 | Kind | Bug |
 | --- | --- |
@@ -209,6 +209,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Readings that a second broker's bridge had borrowed came twice](borrowed-readings-come-twice.md) |
 | wrong | [Boxes stopped before a crew walked into reach](boxes-end-before-a-crew-walks-in.md) |
 | wrong | [A healed split brought back 200 dismissed orders](branch-brings-back-all-dismissed-orders.md) |
+| wrong | [A branch that had become the stream again was still called stranded](branch-that-wins-again-is-still-called-stranded.md) |
 | wrong | [A broker that names clients after their user made a bridge's connections end each other](broker-that-names-clients-by-user-doubles-readings.md) |
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
