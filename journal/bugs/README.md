@@ -54,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 493
+## Fixed: 498
 
 | Kind | Bug |
 | --- | --- |
@@ -148,6 +148,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
+| loss | [A unit that only the second `cot-in` heard never appeared while it kept reporting](unit-heard-by-second-bridge-never-appears.md) |
 | loss | [A warning of what a later term had stranded ended with a restart](unsure-warning-ends-with-a-night-off.md) |
 | loss | [Honest updates were withheld with the thief's term that had recovered them](void-term-swallows-honest-updates.md) |
 | loss | [A tablet shed the last copy of a packet that it had once failed to read](written-off-last-copy-is-shed.md) |
@@ -322,6 +323,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that was promoted while cut off lost to an earlier promotion if it restarted](restart-forgets-the-later-promotion.md) |
 | wrong | [Expired events hid a standing alert from ATAK](restart-hides-standing-alert.md) |
 | wrong | [After a restart, the earlier of two promotions stood](restart-makes-the-earlier-promotion-stand.md) |
+| wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
 | wrong | [A segment from an old backup was delivered as the stream](restored-tablet-delivers-an-old-branch.md) |
@@ -372,6 +374,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
 | wrong | [An upgraded bridge that had never stood by repeated what a spare had published](upgraded-bridge-repeats-without-standing-by.md) |
+| wrong | [A change of topics behind an urgent backlog published messages twice](urgent-backlog-doubles-a-changed-topic.md) |
 | wrong | [An order in JSON with a `topic` was shown as a photo](urgent-json-with-topic-shown-as-photo.md) |
 | wrong | [An order with one Latin-1 accent was shown as a photo](urgent-latin1-shown-as-photo.md) |
 | wrong | [An urgent removal read just like the call that it closed](urgent-removal-reads-as-new-call.md) |
@@ -390,6 +393,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | crash | [One message of 250 MB ended the bridge at every start](video-on-a-topic-stops-the-bridge-for-good.md) |
 | crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
 | hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
+| hang | [Bursts held up all that only the second `cot-in` had heard](bursts-hold-second-bridges-markers.md) |
 | hang | [A change of topics behind a backlog held up or doubled orders](change-behind-a-backlog-holds-up-orders.md) |
 | hang | [A time of day past 2157 made the node's own clock leap](clock-in-2165-stops-a-tablet.md) |
 | hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
@@ -419,6 +423,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |
 | hang | [A recovered branch kept its room on the disk for good](recovered-branch-never-frees-its-room.md) |
 | hang | [Removing a topic behind a backlog held up all orders](removed-topic-holds-up-orders.md) |
+| hang | [One missed repeat held up all that only the second `cot-in` had heard](repeated-event-holds-second-bridges-markers.md) |
 | hang | [`republish` filled the post's disk for good](republish-fills-the-post-for-good.md) |
 | hang | [A rescue whose holder had come and gone twice never went on](rescue-is-given-up-at-once.md) |
 | hang | [A restarted `cot-in` sent no alert for as long as an overload lasted](restarted-cot-in-holds-every-alert.md) |

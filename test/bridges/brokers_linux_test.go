@@ -218,6 +218,22 @@ func TestATopicThatIsRemovedOrWidenedBehindABacklogHoldsUpAndRepeatsNoOrder(t *t
 	}
 }
 
+func TestAChangeBehindAnUrgentBacklogRepeatsNothing(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	s := startMQTTSite(t)
+	link := newLink(t, s.broker.address, 20_000)
+	flags := "--topic g/# --urgent-topic alarms --broker " + link.address + " --urgent-topic "
+	s.with(flags + "orders/boats").stop(syscall.SIGTERM)
+	s.broker.send("alarms", 1, 3000)
+	s.bridge("mqtt", strings.Fields(flags+"orders/#")...)
+	s.awaitCount(`"alarms"`, 400) // by when the change is made
+	s.broker.send("orders/boats", 1, 3)
+	link.bytesPerSecond.Store(10_000_000)
+	s.expectOnce("alarms", 3000)
+	s.expectOnce("orders/boats", 3)
+}
+
 func TestATopicThatIsMadeUrgentKeepsItsOrder(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

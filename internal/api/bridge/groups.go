@@ -53,9 +53,13 @@ type groupWatch struct {
 	letGo  map[*message]bool // those of them that have had their wait
 	// acceptingSince is zero while no post accepts. behindAt is when the post last had updates waiting.
 	acceptingSince, behindAt time.Time
-	// lateCopyAt is when another bridge last published an event that had had to wait, and offerCopyAt one that this bridge had offered.
-	lateCopyAt, offerCopyAt time.Time
+	// offerCopyAt is when another bridge last published an event that this one had offered.
+	offerCopyAt time.Time
+	lateCopies  []lateCopy // one for each recent look that found any
 }
+
+// lateCopy says when another bridge was seen to publish events that had had to wait, and when the oldest of them was heard.
+type lateCopy struct{ seen, heard time.Time }
 
 func (o *outbox) watchGroups(ports []*Port) *groupWatch {
 	w := &groupWatch{outbox: o, holder: rand.Text(), leased: map[string]bool{}}
@@ -130,6 +134,7 @@ func (w *groupWatch) search(ctx context.Context, s survey, withheld []*message) 
 	ctx, cancel := context.WithTimeout(ctx, groupReadTime)
 	defer cancel()
 	var published []*message
+	oldest := now
 	w.place, _ = readBack(ctx, s.reader, w.place, s.delivered, func(u tidecast.Update) bool {
 		e, err := cot.Parse(u.Body)
 		if err != nil {
@@ -142,11 +147,18 @@ func (w *groupWatch) search(ctx context.Context, s survey, withheld []*message) 
 		}
 		for _, key := range []uint64{keyOf(e), timelessKeyOf(e)} {
 			if i := slices.IndexFunc(byKey[key], isCopy); i >= 0 && w.account(byKey[key][i], u.Cursor) {
+				if latest := byKey[key][len(byKey[key])-1]; latest.Arrived.Before(oldest) { // it may be the copy of any equal one
+					oldest = latest.Arrived
+				}
 				published, byKey[key] = append(published, byKey[key][i]), slices.Delete(byKey[key], i, i+1)
 			}
 		}
 		return true
 	})
+	w.lateCopies = slices.DeleteFunc(w.lateCopies, func(c lateCopy) bool { return now.Sub(c.seen) >= routineGrace })
+	if now.Sub(oldest) > groupGrace/2 {
+		w.lateCopies = append(w.lateCopies, lateCopy{now, oldest})
+	}
 	w.settle(now, published, s.status, s.status.Accepting && w.place.Seq >= s.delivered)
 }
 
@@ -243,16 +255,14 @@ func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*message) {
 func (w *groupWatch) settle(now time.Time, published []*message, post tidecast.Status, upToDate bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if slices.ContainsFunc(published, func(m *message) bool { return now.Sub(m.Arrived) > groupGrace/2 }) {
-		w.lateCopyAt = now
-	}
 	if slices.ContainsFunc(published, (*message).isOffered) {
 		w.offerCopyAt = now
 	}
+	w.dropReplacedBy(published)
 	w.drop(published)
 	letGo := map[*message]bool{}
 	for m := range w.looked {
-		if upToDate && (w.leased[m.Group] || w.hasWaited(now, m, post)) {
+		if upToDate && w.hasWaited(now, m, post) {
 			m.withheld, letGo[m] = false, true
 			wake(w.work)
 		}
@@ -260,15 +270,39 @@ func (w *groupWatch) settle(now time.Time, published []*message, post tidecast.S
 	w.letGo = letGo
 }
 
-// hasWaited reports that the bridge with the lease has had its time to publish an event.
+// dropReplacedBy drops the waiting positions that are older than one which another bridge has published.
+func (w *groupWatch) dropReplacedBy(published []*message) {
+	isPublished := map[*message]bool{}
+	for _, m := range published {
+		isPublished[m] = true
+	}
+	for _, m := range published {
+		if s := w.queue.subjects[m.Subject]; s != nil && !m.Position.IsZero() {
+			for _, old := range s.waiting {
+				if old.withheld && !old.Accepted && !isPublished[old] && byArrival(old, m) < 0 && m.replaces(old) {
+					w.queue.replaced(old)
+				}
+			}
+		}
+	}
+}
+
+// hasWaited reports that any other bridge has had its time to publish an event.
 func (w *groupWatch) hasWaited(now time.Time, m *message, post tidecast.Status) bool {
 	age := now.Sub(m.Arrived).Abs()
 	waited := min(age, now.Sub(w.acceptingSince))
-	if m.Urgent {
+	if w.leased[m.Group] { // a post that has just begun to accept may yet deliver what another had offered
+		return m.Urgent || now.Sub(w.acceptingSince) >= groupGrace && !w.isBehindLateCopy(now, m, groupGrace)
+	} else if m.Urgent {
 		return w.letGo[m] || waited >= groupGrace && hasConfirmed(post, age)
 	} else if m.isOffered() { // it holds up its lane, and an overload may never end
 		return min(waited, now.Sub(w.offerCopyAt)) >= routineGrace
 	}
 	// Once it has been let go, what waits at the post may be this bridge's own.
-	return min(waited, now.Sub(w.lateCopyAt)) >= routineGrace && (w.letGo[m] || now.Sub(w.behindAt) >= groupGrace)
+	return waited >= routineGrace && !w.isBehindLateCopy(now, m, routineGrace) && (w.letGo[m] || now.Sub(w.behindAt) >= groupGrace)
+}
+
+// isBehindLateCopy reports that another bridge has so lately been working through a backlog in which the event may still be.
+func (w *groupWatch) isBehindLateCopy(now time.Time, m *message, lately time.Duration) bool {
+	return slices.ContainsFunc(w.lateCopies, func(c lateCopy) bool { return now.Sub(c.seen) < lately && c.heard.Sub(m.Arrived) < groupGrace/2 })
 }

@@ -164,7 +164,7 @@ func (h *hearer) hearMarkers(count int) (texts []string, heard []*message) {
 	for i := range count {
 		text := strings.Replace(gate(atNine), "gate", fmt.Sprint("marker-", i), 1)
 		m := h.hear(text)
-		m.Arrived = m.Arrived.Add(-time.Minute)
+		m.Arrived = h.acceptingSince.Add(59*time.Minute + time.Duration(i))
 		texts, heard = append(texts, text), append(heard, m)
 	}
 	return texts, heard
@@ -290,4 +290,73 @@ func TestABridgeThatWakesOffersNoGroupsEventBeforeItHasLooked(t *testing.T) {
 			t.Errorf("it is offered on a lease that has ended: %v", err)
 		}
 	})
+}
+
+func (h *hearer) hearBoat(second int, age time.Duration) (string, *message) {
+	text := strings.Replace(gate(fmt.Sprintf(` time="2020-01-01T09:00:%02dZ"`, second)), "b-m-p-s-m", "a-f-G", 1)
+	m := h.hear(text)
+	m.Arrived = m.Arrived.Add(-age)
+	return text, m
+}
+
+func TestAPositionThatOnlyTheSecondBridgeHearsIsNotReplacedWhileItHasItsWait(t *testing.T) {
+	h := newHearer(t)
+	h.hearMarkers(0)
+	_, first := h.hearBoat(0, time.Minute)
+	h.hearBoat(5, 0)
+	if !first.Accepted {
+		t.Error("positions pile up behind an overload")
+	}
+	h = newHearer(t)
+	h.hearMarkers(0)
+	_, first = h.hearBoat(0, 0)
+	h.hearBoat(5, 0)
+	now := first.Arrived.Add(routineGrace + surveyGap)
+	first.withheld = false
+	if next := h.queue.peek(now, 0); next != first {
+		t.Error("it gave way to one that has yet to wait")
+	}
+}
+
+func TestAPositionThatAnotherBridgeHasPublishedReplacesThoseBeforeIt(t *testing.T) {
+	h := newHearer(t)
+	h.lookOnce()
+	h.acceptingSince = time.Now().Add(time.Hour)
+	_, older := h.hearBoat(0, 0)
+	text, _ := h.hearBoat(1, 0)
+	_, newer := h.hearBoat(2, 0)
+	newer.Arrived, older.Arrived = newer.Arrived.Add(time.Hour), older.Arrived.Add(time.Hour)
+	if h.lookFor(text); !older.Accepted || newer.Accepted || h.held != 1 {
+		t.Errorf("dropped: the older %v, the newer %v; %d are held", older.Accepted, newer.Accepted, h.held)
+	}
+}
+
+func TestARepeatThatTheFirstBridgeHasMissedIsNoSignOfABacklog(t *testing.T) {
+	h := newHearer(t)
+	texts, heard := h.hearMarkers(2)
+	h.hear(texts[0]).Arrived = time.Now().Add(time.Hour) // however slow the look is
+	if h.lookFor(texts[0]); heard[1].withheld {
+		t.Error("a marker that only this bridge has heard still waits")
+	}
+}
+
+func TestABacklogOfLaterEventsHoldsBackNoEarlierOne(t *testing.T) {
+	h := newHearer(t)
+	texts, heard := h.hearMarkers(2)
+	heard[1].Arrived = heard[1].Arrived.Add(8 * time.Second)
+	if h.lookFor(texts[1]); heard[0].withheld {
+		t.Error("it waits for a bridge that is past it")
+	}
+}
+
+func TestANewLeaseLetsNoRoutineEventGoUntilThePostHasDeliveredWhatItHad(t *testing.T) {
+	h := newHearer(t)
+	_, heard := h.hearMarkers(1)
+	m, now := heard[0], time.Now()
+	h.leased, h.acceptingSince, h.looked = map[string]bool{m.Group: true}, now, map[*message]bool{m: true}
+	for _, passed := range []time.Duration{0, groupGrace} {
+		if h.settle(now.Add(passed), nil, tidecast.Status{}, true); m.withheld != (passed == 0) {
+			t.Errorf("withheld after %v: %v", passed, m.withheld)
+		}
+	}
 }

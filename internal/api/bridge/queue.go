@@ -135,12 +135,18 @@ func (q *queue) merge(now time.Time, found []*message) {
 func (q *queue) replacePositions(now time.Time, s *subject) {
 	for len(s.waiting) > 1 {
 		old, next := s.waiting[0], s.waiting[1]
-		if old.Position.IsZero() || next.Position.Before(old.Position) || next.NoFix && !old.NoFix || now.Sub(old.Arrived) < keepingUp {
+		if !next.replaces(old) || now.Sub(old.Arrived) < keepingUp {
+			return
+		} else if next.withheld && now.Sub(old.Arrived) < routineGrace+2*keepingUp { // or none of a unit's would ever have had its wait
 			return
 		}
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		q.replaced(old)
 	}
+}
+
+func (m *message) replaces(old *message) bool {
+	return !old.Position.IsZero() && !m.Position.Before(old.Position) && (!m.NoFix || old.NoFix)
 }
 
 // enrol puts a subject in line for the lane that its next message needs. An urgent message takes

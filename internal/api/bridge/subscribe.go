@@ -185,14 +185,14 @@ func (c *asker) ask(requests []io.WriterTo, check func(packets.Packet) error) er
 	return c.write(requests...)
 }
 
-// awaitEffect returns once the broker has done what it was asked, as far as the next step depends on that. An ordinary
+// awaitEffect returns once the broker has done what it was asked, as far as the next step depends on that. A
 // session's answers may be behind a backlog, and until the change is over, orders wait and messages come twice.
 func (c *asker) awaitEffect(ctx context.Context, hurried bool, asked []subscription) error {
-	if len(c.checks) == 0 || c.former && !c.urgent {
+	if len(c.checks) == 0 || c.former {
 		return nil
 	}
 	shown := make(chan struct{})
-	if hurried && !c.urgent && c.SessionPresent {
+	if hurried && c.SessionPresent {
 		defer inBackground(ctx, func(ctx context.Context) {
 			if pause(ctx, quietTime) && c.confirmAside(ctx, asked) {
 				close(shown)
