@@ -54,7 +54,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 498
+## Fixed: 499
 
 | Kind | Bug |
 | --- | --- |
@@ -410,6 +410,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
 | hang | [Nodes that listened on a card's second address never linked](listen-on-a-second-address-never-links.md) |
 | hang | [A tablet with a round trip of 1.2 s never linked](long-round-trip-never-links.md) |
+| hang | [A topic that was made urgent waited eight times as long as its backlog](moved-alarm-waits-long-after-its-backlog.md) |
 | hang | [A post took its own old ballots for a rival](much-restarted-post-is-fenced-by-itself.md) |
 | hang | [Eight or nine photos held up every order](nine-photos-hold-up-an-order.md) |
 | hang | [A disk with no room for both copies of a branch stayed full for good](old-post-never-clears-its-branch.md) |

@@ -12,6 +12,21 @@ type siding struct {
 	waiting []*message
 }
 
+const drainAnswers, drainTime = 8, 10 * time.Second
+
+// drain counts a session's answers since the present topics were in force. The first comes behind all that the broker's limit lets
+// it send. The further ones are for a limit that is small, and answers that are slow have shown that it is not.
+type drain struct {
+	answers int
+	took    time.Duration
+}
+
+// endsWith reports that, with one more answer, all that the broker had under the earlier topics has come.
+func (d *drain) endsWith(roundTrip time.Duration) bool {
+	d.answers, d.took = d.answers+1, d.took+roundTrip
+	return d.answers >= drainAnswers || d.took >= drainTime
+}
+
 // hasMovedHere reports that a topic is this session's, and was another's.
 func (c *connection) hasMovedHere(topic string) bool {
 	return slices.ContainsFunc(c.beside, func(other *connection) bool {

@@ -44,3 +44,14 @@ func TestAMovedTopicThatFillsTheBridgeDoesNotStopWhatItWaitsFor(t *testing.T) {
 		t.Error("it reads on with no room, though the mesh can make some")
 	}
 }
+
+func TestAMovedTopicWaitsForOnlyOneAnswerThatComesBehindALongBacklog(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]int{time.Millisecond: 8, 4 * time.Second: 3, 18 * time.Second: 1} {
+		var d drain
+		for !d.endsWith(roundTrip) {
+		}
+		if d.answers != want {
+			t.Errorf("it waits for %d answers of %v each, not %d", d.answers, roundTrip, want)
+		}
+	}
+}

@@ -16,8 +16,7 @@ const (
 	// The ids of packets that end subscriptions. Those that make them follow.
 	strayPacket, unsubscribePacket, firstSubscribePacket = 1, 2, 3
 	// quietTime is the least that a broker is given to send what it has.
-	quietTime    = 250 * time.Millisecond
-	drainAnswers = 8
+	quietTime = 250 * time.Millisecond
 	// backlogPatience is how long a change of topics waits for the sessions' backlogs to be read.
 	backlogPatience = 5 * time.Second
 )
@@ -231,9 +230,9 @@ func (c *connection) endStrays(a *arrival) {
 
 // awaitCatchingUp finds the point from which all that comes was taken under the present topics.
 func (c *connection) awaitCatchingUp(ctx context.Context) {
-	answers := 0 // since the topics were in force
+	var answers drain
 	for slack, before := false, int64(-1); pause(ctx, quietTime); {
-		hadSlack, inForce := slack, isClosed(c.inForce)
+		hadSlack, inForce, asked := slack, isClosed(c.inForce), time.Now()
 		slack = inForce && c.hasSlack(c.hasSubscriptionIDs())
 		if !c.roundTrip(ctx) || c.turn.stopping.Err() != nil { // from then on messages are left unread
 			return
@@ -244,11 +243,7 @@ func (c *connection) awaitCatchingUp(ctx context.Context) {
 		if slack = slack && c.hasSlack(c.hasSubscriptionIDs()); inForce && (slack || c.arrivals.Load() == before) && !isClosed(c.quiet) {
 			close(c.quiet)
 		}
-		// An answer comes behind all that the broker's limit lets it send. The further ones are for a limit that is small.
-		if inForce {
-			answers++
-		}
-		if (isClosed(c.quiet) || answers >= drainAnswers) && !isClosed(c.drained) {
+		if inForce && (answers.endsWith(time.Since(asked)) || isClosed(c.quiet)) && !isClosed(c.drained) {
 			close(c.drained)
 		}
 		if before = c.arrivals.Load(); slack && hadSlack {
