@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 33
+## Open: 34
 
 | Kind | Bug |
 | --- | --- |
@@ -19,6 +19,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
+| wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -54,7 +55,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 499
+## Fixed: 500
 
 | Kind | Bug |
 | --- | --- |
@@ -392,6 +393,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | crash | [A file that could not be opened stopped every start](damaged-inode-stops-the-start.md) |
 | crash | [One message of 250 MB ended the bridge at every start](video-on-a-topic-stops-the-bridge-for-good.md) |
 | crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
+| hang | [An emergency waited behind its unit's withheld position for as long as an overload lasted](alert-waits-behind-a-withheld-position.md) |
 | hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
 | hang | [Bursts held up all that only the second `cot-in` had heard](bursts-hold-second-bridges-markers.md) |
 | hang | [A change of topics behind a backlog held up or doubled orders](change-behind-a-backlog-holds-up-orders.md) |

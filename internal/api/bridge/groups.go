@@ -262,12 +262,22 @@ func (w *groupWatch) settle(now time.Time, published []*message, post tidecast.S
 	w.drop(published)
 	letGo := map[*message]bool{}
 	for m := range w.looked {
-		if upToDate && w.hasWaited(now, m, post) {
+		if urgent := w.urgentBehind(m); upToDate && (w.hasWaited(now, m, post) || urgent != nil && w.hasWaited(now, urgent, post)) {
 			m.withheld, letGo[m] = false, true
 			wake(w.work)
 		}
 	}
 	w.letGo = letGo
+}
+
+// urgentBehind gives the first urgent event that must wait for this one, if there is any.
+func (w *groupWatch) urgentBehind(m *message) *message {
+	if s := w.queue.subjects[m.Subject]; s != nil && s.urgent > 0 {
+		if i := slices.IndexFunc(s.waiting, func(later *message) bool { return later.Urgent && byArrival(m, later) < 0 }); i >= 0 {
+			return s.waiting[i]
+		}
+	}
+	return nil
 }
 
 // dropReplacedBy drops the waiting positions that are older than one which another bridge has published.

@@ -182,9 +182,11 @@ func (h *hearer) lookFor(text string) {
 func TestAFirstBridgeThatHadABacklogIsWaitedForUntilItsLeaseMustHaveEnded(t *testing.T) {
 	h := newHearer(t)
 	texts, heard := h.hearMarkers(2)
-	h.lookFor(texts[0])
+	if h.lookFor(texts[0]); len(h.lateCopies) == 0 {
+		t.Fatal("the copy is not taken for a late one")
+	}
 	for passed := time.Duration(0); passed < 20*time.Second; passed += surveyGap {
-		if h.settle(time.Now().Add(passed), nil, tidecast.Status{}, true); !heard[1].withheld && passed < cutOffTime {
+		if h.settle(h.lateCopies[0].seen.Add(passed), nil, tidecast.Status{}, true); !heard[1].withheld && passed < cutOffTime {
 			t.Fatalf("the backlog was let go after %v", passed)
 		}
 	}
@@ -357,6 +359,20 @@ func TestANewLeaseLetsNoRoutineEventGoUntilThePostHasDeliveredWhatItHad(t *testi
 	for _, passed := range []time.Duration{0, groupGrace} {
 		if h.settle(now.Add(passed), nil, tidecast.Status{}, true); m.withheld != (passed == 0) {
 			t.Errorf("withheld after %v: %v", passed, m.withheld)
+		}
+	}
+}
+
+func TestAnAlertTakesAlongTheWithheldEventsOfItsUnit(t *testing.T) {
+	h := newHearer(t)
+	_, heard := h.hearMarkers(1)
+	alert := &message{Subject: heard[0].Subject, Body: []byte("alert"), Urgent: true}
+	h.add(alert)
+	h.looked = map[*message]bool{heard[0]: true}
+	for _, passed := range []time.Duration{0, groupGrace} {
+		h.behindAt = alert.Arrived.Add(passed)
+		if h.settle(h.behindAt, nil, tidecast.Status{Waiting: 5}, true); heard[0].withheld != (passed == 0) {
+			t.Errorf("withheld after %v: %v", passed, heard[0].withheld)
 		}
 	}
 }
