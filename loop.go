@@ -31,7 +31,7 @@ func (n *Node) restAfter(work func()) time.Duration {
 // progress changes whenever a waiting reader may have something new to hear.
 type progress struct {
 	delivered, epoch, revision uint64
-	informed, behind           bool
+	informed, listening        bool
 }
 
 func (n *Node) now() time.Duration {
@@ -114,7 +114,7 @@ func (n *Node) step(now time.Duration) {
 	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10)
 
 	log := n.core.Ledger()
-	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed(), log.Behind()}); seen != n.seen {
+	if seen := (progress{log.Delivered(), log.Epoch(), log.Revision(), log.Informed(), log.Listens()}); seen != n.seen {
 		n.seen = seen
 		n.changed.fire()
 	}

@@ -99,7 +99,7 @@ func (r *Reader) await(ctx context.Context, limit int, enough func() bool) ([]Up
 		var changed <-chan struct{}
 		var filled <-chan time.Time
 		updates, err := r.read(ctx, limit, func(outruns bool) {
-			if changed = n.changed.next(); n.seen.delivered > r.after.Seq || n.seen.behind || r.after == Latest || outruns {
+			if changed = n.changed.next(); n.seen.delivered > r.after.Seq || n.seen.listening || r.after == Latest || outruns {
 				filled = time.After(gapPoll)
 			}
 		})

@@ -124,6 +124,10 @@ func (l *replica) Behind() bool {
 	return l.reading.Packets < l.history.backlog.Passed() || l.reading.Packets+backlog.ShortGap < l.mark.packets
 }
 
+// Listens reports that readers at the end should keep asking. While the node presses, nothing new may come to wake
+// them, and it would take them for gone.
+func (l *replica) Listens() bool { return l.Behind() || l.history.backlog.Pressing() }
+
 // update is the delivery of a record that ends in p.
 func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Update {
 	u := Update{Cursor: Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, Body: record.Body, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
