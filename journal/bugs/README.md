@@ -55,7 +55,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 500
+## Fixed: 501
 
 | Kind | Bug |
 | --- | --- |
@@ -499,6 +499,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`--listen` did not keep a node off the satellite](listen-does-not-keep-off-the-satellite.md) |
 | promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
 | promise | [A reader of history froze the live reader on a link that had room for both](live-reader-freezes-on-a-link-with-room.md) |
+| promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |
