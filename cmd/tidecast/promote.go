@@ -47,7 +47,7 @@ func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.D
 		return fmt.Errorf("%s: %w", status.Name, err)
 	}
 	if status.Accepting {
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and is accepting updates. It takes over from any that was promoted out of its reach.\n", status.Name)
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and is accepting updates. It takes over when it meets any that was promoted out of its reach.\n", status.Name)
 		return err
 	}
 	if status.State == "refusing" {

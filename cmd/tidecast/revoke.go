@@ -121,10 +121,17 @@ func (r *revoker) revokeMember(member site.Member) error {
 	}
 	if slices.ContainsFunc(status.Links, func(l tidecast.LinkStatus) bool { return !site.SameName(l.Peer, member.Name) }) {
 		fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s. The node is telling the mesh.\n", member.Name)
+		if !tenure.Live {
+			notice(r.cmd, "the node hears no working post, so its neighbours may be cut off or revoked too. If in doubt, run this again through a node that is in the mesh")
+		}
 	} else {
 		fmt.Fprintf(r.cmd.OutOrStdout(), "Revoked %s at this node.\n", member.Name)
 		notice(r.cmd, "the node has no link to another member, so nobody has been told, and %s is not shut out yet. "+
 			"If this node has been revoked itself, it will never get one. Run this again through a node that is in the mesh", member.Name)
+	}
+	if r.office.MayBePost(member) && slices.ContainsFunc(known, func(m tidecast.Member) bool { return int(m.Number) >= r.authority.Numbers() }) {
+		notice(r.cmd, "the node has heard of more members than this copy of %s has enrolled, and may now stop waiting for them. "+
+			"Run this again with the newest copy, or bring those tablets into reach before you export or wipe anything", enrol.AuthorityFile)
 	}
 	isLinked := slices.ContainsFunc(known, func(m tidecast.Member) bool { return !m.Revoked && m.Key.Equal(member.SignKey) })
 	if !hasRoster && !answer.Checked && !isLinked && !tenure.Settled {

@@ -389,3 +389,15 @@ func TestRevokingThroughANodeThatCanTellNobodySaysSo(t *testing.T) {
 		t.Errorf("through a revoked node: %v: %s", err, out)
 	}
 }
+
+func TestRevokingThroughNodesThatHearNoPostSaysSo(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.New(t, 3)
+	mesh.StartNode(0)
+	mesh.StartNode(1)
+	mesh.Nodes[0].Await("a link", func(s tidecast.Status) bool { return len(s.Links) > 0 })
+	out, err := program(t, "site", "revoke", "tablet-2", "--dir", string(mesh.Office), "--node", mesh.Nodes[0].HTTP).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "through a node that is in the mesh") {
+		t.Errorf("%v: %s", err, out)
+	}
+}

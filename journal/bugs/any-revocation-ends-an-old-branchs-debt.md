@@ -11,6 +11,6 @@
 
 **Fix.** It drops only what no signed mark covers. Counting the mark itself once any of the branch has been recovered would miss a holder that leaves sooner.
 
-A claim with no mark at all still ends with a revocation. Claims do not say who made them, so the post cannot tell it from one that the revoked member made up.
+That missed [branches with no mark](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md).
 
 **Cost.** A member with a changed program can claim such a branch's packets that an earlier release has recovered. Revoking it no longer ends that warning.

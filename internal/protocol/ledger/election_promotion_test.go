@@ -181,3 +181,19 @@ func TestTheLatestWordOrdersThePlaces(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/promoted-working-post-is-fenced-by-a-stopped-spare.md.
+func TestAPromotionAtAWorkingPostStandsThoughItsRivalIsOff(t *testing.T) {
+	m := running(t, twoCamps)
+	m.makeSpare(5)
+	m.partition(3, 4, 5)
+	m.promote(5)
+	m.run(time.Minute)
+	m.promote(0)
+	m.run(time.Minute)
+	m.crash(5)
+	m.partition()
+	if m.run(time.Minute); !m.nodes[0].ledger.Leads() {
+		t.Skip("a known fault: a working post opens no term for a promotion, so only a running rival can make it count")
+	}
+}

@@ -120,14 +120,25 @@ func (p *post) noteDebts(now time.Duration) {
 	if len(l.state.Claimed) > 0 {
 		repaid = l.keys.Repaid()
 	}
-	if l.state.Claim(&l.facts.terms, debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations()) {
+	if l.state.Claim(debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations(), l.lastingClaims) {
 		l.saveState(nil)
 	}
 }
 
+// lastingClaims is a debts.Lasting: those that a mark covers, and those on a branch that an earlier release stranded, which may have none.
+func (l *replica) lastingClaims(claimed stretch.Set) stretch.Set {
+	old := slices.DeleteFunc(slices.Clone(claimed), func(s stretch.Stretch) bool { return !View{l: l}.forksInAnEarlierRelease(s) })
+	return stretch.Join(append(old, claimed.Within(debts.ByMaker(&l.facts.terms, l.state.Marked()))...))
+}
+
+func (v View) forksInAnEarlierRelease(s stretch.Stretch) bool {
+	atFork, err := packet.Parse(v.packet(v.shared(s)))
+	return err == nil && atFork.IsOfAnEarlierRelease() && !v.l.keys.KeepsAccounts(s.Branch)
+}
+
 // Claims lists the stranded packets that holders have told this node of, as a post. isPost says that it opened the term.
 func (v View) Claims() (claimed stretch.Set, isPost bool) {
-	return v.l.state.Claims(&v.l.facts.terms, v.l.keys.Revocations()), v.l.election.OpenedHere()
+	return v.l.state.Claims(v.l.keys.Revocations(), v.l.lastingClaims), v.l.election.OpenedHere()
 }
 
 // Outstanding counts those of some packets that are not in the history, not repaid, and not among others that are at hand.
@@ -145,8 +156,7 @@ func (v View) Owed(claimed, atHand stretch.Set) uint64 {
 	// A post of an earlier release left no word of what it recovered, so only claims can show what its branches still owe.
 	// A branch from the very start has no packet to show its post that it must open accounts, so that is owed whoever made it.
 	marked := slices.DeleteFunc(debts.ByMaker(&v.l.facts.terms, v.l.state.Marked()), func(s stretch.Stretch) bool {
-		atFork, err := packet.Parse(v.packet(v.shared(s)))
-		return err == nil && v.shared(s) > 0 && atFork.IsOfAnEarlierRelease() && !v.l.keys.KeepsAccounts(s.Branch)
+		return v.shared(s) > 0 && v.forksInAnEarlierRelease(s)
 	})
 	// The gaps of a ruling are owed too: the operator has asked for them, and they could not be got.
 	return v.Outstanding(slices.Concat(debts.Admitted(&v.l.facts.terms, slices.Concat(marked, claimed)), v.l.keys.Ruled()), atHand)
@@ -154,5 +164,5 @@ func (v View) Owed(claimed, atHand stretch.Set) uint64 {
 
 // Unclaimed counts the packets that are owed to the stream, and that no node in reach has said it holds.
 func (l *Ledger) Unclaimed() uint64 {
-	return View{l: &l.replica}.Owed(l.state.Claims(&l.facts.terms, l.keys.Revocations()), l.shelf.Claims.Claimed)
+	return View{l: &l.replica}.Owed(l.state.Claims(l.keys.Revocations(), l.lastingClaims), l.shelf.Claims.Claimed)
 }

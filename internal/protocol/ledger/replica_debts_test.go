@@ -176,6 +176,26 @@ func TestAClaimThatAMarkCoversOutlastsARevocation(t *testing.T) {
 	}
 }
 
+func TestAClaimOnABranchThatAnEarlierReleaseShelvedOutlastsARevocation(t *testing.T) {
+	m, _, packets := strandWest(t)
+	m.partition(3, 4, 5)
+	m.offer(5, 'e', 1, []byte("after the fork"))
+	for _, n := range m.nodes[3:] {
+		n.ledger.state.Marks = nil
+	}
+	m.run(time.Minute)
+	post := m.nodes[5].ledger
+	const thirdRelease = 4 << 4
+	fork := post.term.First
+	raw := post.log.Read(fork, nil)
+	raw[0] = raw[0]&0x1f | thirdRelease
+	post.log.Withdraw(m.now, fork, fork+1)
+	post.log.Put(m.now, fork, raw)
+	m.revokeAt(5, 2)
+	m.run(time.Minute)
+	m.expectOwed(packets, 5)
+}
+
 func TestAnyNumberOfBranchesAreRepaid(t *testing.T) {
 	m, west := campsWithSpare(t)
 	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }

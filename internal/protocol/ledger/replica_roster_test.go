@@ -76,3 +76,24 @@ func TestRevokingThePostKeepsItsWordOfMembersThatTheSiteHasEnrolled(t *testing.T
 		t.Errorf("its roster lacks %d, and it lists %v as not having answered", unlisted, unanswered)
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/revoking-with-the-backup-stick-forgets-late-tablets.md.
+func TestRevokingThePostWithAnOldCopyOfTheSiteKeyForgetsNoMember(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
+	m.nodes[0].ledger.TellRoster(m.now)
+	m.nodes[0].step()
+	m.run(time.Second)
+	m.crash(0)
+	m.makeSpare(3)
+	m.nodes[3].identity.Roster = m.nodes[3].identity.Roster[:4]
+	m.restart(3)
+	spare := m.nodes[3].ledger
+	if spare.keys.Unlisted() != 2 {
+		t.Fatal("the spare has not heard of the late tablets")
+	}
+	old, _ := testSite(t, 4)
+	must(t, spare.Revoke(m.now, old.Sign(spare.keys.Revocation(m.nodes[0].identity.Member))))
+	if spare.keys.Unlisted() != 2 {
+		t.Skip("a known fault: nothing but the revoked post vouches for those numbers")
+	}
+}

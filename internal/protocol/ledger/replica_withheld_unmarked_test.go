@@ -6,11 +6,17 @@ import (
 )
 
 // upgradedWithHoldersOff has revoked spare 7 accept 10 updates and then 5 more. Node 4 has only the first, and nodes 5 and 6 stay off after the upgrade.
-func upgradedWithHoldersOff(t *testing.T, inTwoTerms bool) (m *mesh, first, second *publisher) {
+// With byRevocation, only the revocation shows the earlier release, as at a post that was off until then.
+func upgradedWithHoldersOff(t *testing.T, inTwoTerms, byRevocation bool) (m *mesh, first, second *publisher) {
 	m = running(t, twoCliques)
 	m.makeSpare(7)
 	m.partition(4, 5, 6, 7)
-	m.revokeAt(0, 7)
+	if byRevocation {
+		m.revokeAsOfOld(7, 0, 0, 1, 2, 3)
+		m.start(0, 1, 2, 3)
+	} else {
+		m.revokeAt(0, 7)
+	}
 	first = m.leadApart(7, 'c', 10)
 	m.run(3 * time.Second)
 	m.crash(4)
@@ -32,7 +38,7 @@ func upgradedWithHoldersOff(t *testing.T, inTwoTerms bool) (m *mesh, first, seco
 	m.crash(5, 6)
 	m.partition()
 	for _, n := range m.nodes[:5] { // as an earlier release saved it
-		n.ledger.state.Marks, n.ledger.state.KeepsMarks = nil, false
+		n.ledger.state.Marks, n.ledger.state.KeepsMarks = nil, byRevocation
 		n.ledger.saveState(nil)
 	}
 	m.nightOff(0)
@@ -41,8 +47,8 @@ func upgradedWithHoldersOff(t *testing.T, inTwoTerms bool) (m *mesh, first, seco
 }
 
 func TestARulingAfterAnUpgradeEndsNoWarningUntilEveryTabletHasAnswered(t *testing.T) {
-	for _, inTwoTerms := range []bool{true, false} {
-		m, first, second := upgradedWithHoldersOff(t, inTwoTerms)
+	for _, c := range []struct{ inTwoTerms, byRevocation bool }{{true, false}, {false, false}, {true, true}} {
+		m, first, second := upgradedWithHoldersOff(t, c.inTwoTerms, c.byRevocation)
 		must(t, m.rule(0, 7, true))
 		m.await("the first updates", time.Minute, func() bool { return m.status(0).Delivered == 10 })
 		m.run(time.Minute)
@@ -62,7 +68,7 @@ func TestARulingAfterAnUpgradeEndsNoWarningUntilEveryTabletHasAnswered(t *testin
 }
 
 func TestADismissalEndsAWarningThatWaitsForTabletsAfterAnUpgrade(t *testing.T) {
-	m, _, _ := upgradedWithHoldersOff(t, true)
+	m, _, _ := upgradedWithHoldersOff(t, true, false)
 	must(t, m.rule(0, 7, true))
 	m.run(time.Minute)
 	must(t, m.rule(0, 7, false))

@@ -201,6 +201,11 @@ func (k *Keys) RetiredKey() ed25519.PublicKey {
 	return nil
 }
 
+// RevokedByAnEarlierRelease reports that of a term's key.
+func (k *Keys) RevokedByAnEarlierRelease(term packet.Term) bool {
+	return slices.ContainsFunc(k.revoked[string(k.terms[term])], func(r site.Revocation) bool { return r.LastCount != nil })
+}
+
 // LeftUpTo reports whether an earlier release has left some revoked key every term up to just that count.
 func (k *Keys) LeftUpTo(count uint32) bool {
 	for _, revocations := range k.revoked {

@@ -24,7 +24,7 @@ type Account struct {
 	// Ends has the last numbers of those terms, where a holder has told them. Nothing proves them, so each goes with its mark.
 	Ends []End `json:",omitempty"`
 	// Claimed is the encoded stretch.Set that holders have told this node, as the post, that they have. Nothing proves it, so it
-	// is not passed on, and beyond the Marks it counts only while the node knows of as many revocations as ClaimedAmid.
+	// is not passed on, and beyond what is Lasting it counts only while the node knows of as many revocations as ClaimedAmid.
 	Claimed     []byte `json:",omitempty"`
 	ClaimedAmid int    `json:",omitempty"`
 }
@@ -90,27 +90,29 @@ func (a *Account) Forget(such func(stretch.Stretch) bool) {
 }
 
 // Claims is for a node that knows of so many revocations.
-func (a *Account) Claims(terms *lineage.Tree, revocations int) stretch.Set {
-	return a.credible(terms, stretch.Decode(a.Claimed), revocations)
+func (a *Account) Claims(revocations int, lasting Lasting) stretch.Set {
+	return a.credible(stretch.Decode(a.Claimed), revocations, lasting)
 }
 
-// credible leaves out of some claims those that a member who has just been revoked may have made up.
-func (a *Account) credible(terms *lineage.Tree, claimed stretch.Set, revocations int) stretch.Set {
+// Lasting picks out of some claims those that outlast a revocation.
+type Lasting func(claimed stretch.Set) stretch.Set
+
+func (a *Account) credible(claimed stretch.Set, revocations int, lasting Lasting) stretch.Set {
 	if revocations != a.ClaimedAmid && len(claimed) > 0 {
-		return claimed.Within(ByMaker(terms, a.Marked()))
+		return lasting(claimed)
 	}
 	return claimed
 }
 
 // Claim adds what is claimed just now, or takes that off if the post can do no more with it, and reports a change.
-// A liar's claim outlasts its revocation by a round, so after one those that no mark covers last again only once there have been none.
-func (a *Account) Claim(terms *lineage.Tree, claimed, repaid stretch.Set, open bool, revocations int) (changed bool) {
-	all, was := a.Claims(terms, revocations), a.Claimed
+// A liar's claim outlasts its revocation by a round, so after one the other claims last again only once there have been none.
+func (a *Account) Claim(claimed, repaid stretch.Set, open bool, revocations int, lasting Lasting) (changed bool) {
+	all, was := a.Claims(revocations, lasting), a.Claimed
 	switch {
 	case len(claimed) == 0:
 		a.ClaimedAmid = revocations
 	case open:
-		all = stretch.Join(append(all, a.credible(terms, claimed, revocations)...))
+		all = stretch.Join(append(all, a.credible(claimed, revocations, lasting)...))
 	default:
 		all = all.Minus(claimed)
 	}
