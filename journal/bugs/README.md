@@ -3,11 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 34
+## Open: 36
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
+| loss | [Revoking the post with an old `site.key` forgets the tablets that it lacks](revoking-with-the-backup-stick-forgets-late-tablets.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
@@ -36,6 +37,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
+| promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
 | promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
@@ -55,7 +57,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 501
+## Fixed: 504
 
 | Kind | Bug |
 | --- | --- |
@@ -109,6 +111,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A photo of 800 KB was dropped, though the limit is 1 MiB](photo-under-limit-dropped.md) |
 | loss | [A ping cost the rest of a file of events](ping-costs-the-rest-of-a-file.md) |
 | loss | [A ping on a slow link still cost the rest of a file](ping-on-a-slow-link-costs-the-file.md) |
+| loss | [A post that was off until the upgrade ended a warning too soon](post-that-was-off-at-the-upgrade-ends-the-warning.md) |
 | loss | [A post with a dead disk claimed segments, and the last copy was shed](post-with-a-dead-disk-lets-the-last-copy-go.md) |
 | loss | [After a power cut, `publish --follow --key` was refused for good, or dropped new lines](power-cut-stops-follow-for-good.md) |
 | loss | [The final export passed though accepted updates were known to be missing](promotion-makes-a-short-export-pass.md) |
@@ -126,6 +129,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A post with a backup copied over it deleted its newer segments](restored-post-deletes-its-newer-segments.md) |
 | loss | [A folder that came back with a long backlog misread another bridge's offers](returning-folder-misreads-anothers-offers.md) |
 | loss | [A packet id and a payload were taken to identify a reading](reused-packet-ids-lose-readings.md) |
+| loss | [A revocation ended the debt of a branch that an earlier release had shelved](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md) |
 | loss | [Revoking the post made its successor forget the tablets that it had enrolled](revoking-the-post-forgets-late-tablets.md) |
 | loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
 | loss | [The third release ran beside spools that it could not read](rollback-strands-spools.md) |
@@ -190,6 +194,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Retiring the shared key left a thief a million terms](shared-key-lets-in-a-revoked-spares-promotion.md) |
 | security | [A spare made with the other key stick was revoked as a plain tablet](spare-from-the-other-key-stick-is-revoked-in-silence.md) |
 | security | [After a state file was cut, every save seemed to work and could not be read](state-file-cut-while-running-never-saves-again.md) |
+| security | [`site revoke` took two revoked nodes for the mesh](two-revoked-nodes-say-they-tell-the-mesh.md) |
 | security | [A former post that was revoked out of touch could take over from a working post](unsure-revocation-lets-a-thief-take-over.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
 | wrong | [MQTT readings came twice after a kill, a takeover or a narrowed filter](K18.md) |
