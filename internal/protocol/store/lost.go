@@ -11,7 +11,7 @@ const (
 	// A rest follows each pass over them: a short one while the disk gives errors, since those may pass at any time.
 	errorRest, damageRest = time.Second, 10 * time.Second
 	// mostFailed is how many reads in a row may fail before the loop stops asking. One bad sector gives fewer.
-	mostFailed = 64
+	mostFailed = 20
 )
 
 // losses is the third state of a packet, beside held and absent. A lost packet is offered to nobody. Its slot is
@@ -43,6 +43,9 @@ func (l *Log) lose(s Span) {
 		l.revision++
 	}
 }
+
+// LastReadFailed reports that the disk gave an error, and not just wrong bytes.
+func (l *Log) LastReadFailed() bool { return l.files.failed > 0 }
 
 // widened adds the rest of their file to packets that a disk has lost, if it fails every read. Whoever looks for the next good
 // packet would otherwise hold the loop through a slow failure for each. The jobs that read again bring back what is whole.

@@ -38,7 +38,10 @@ func (f *openFiles) read(n uint64) (slot []byte, lost Span) {
 		if slot, err = f.load(file, n); err == nil && f.valid(slot, n) {
 			return slot, Span{}
 		}
-		f.close() // the file may have been replaced since it was opened
+		f.close()         // the file may have been replaced since it was opened
+		if f.failed > 2 { // but not since the last failure
+			break
+		}
 	}
 	return nil, Span{n, n + 1}
 }

@@ -15,8 +15,8 @@ import (
 const (
 	// readStep is how many packets are read before the node sees to its links again.
 	readStep = 4096
-	// A packet that cannot be read counts as so many, since a failing disk is slow to say so.
-	failureCost = 64
+	// A damaged packet counts as so many, since it is read again, and tried for a flipped bit.
+	damageCost = 64
 	// spareRest follows each step at a spare, where nobody waits for it, and postRest at the post.
 	spareRest, postRest = 40 * time.Millisecond, time.Millisecond
 	// What the index has not saved is read from the log at a start, and is forgotten if a hole has come
@@ -174,8 +174,10 @@ func (x *Indexer) read(now time.Duration, from, to uint64) (cost uint64) {
 	beyondHole := x.covered.Gaps[0].From < from
 	for n := from; n < to; n++ {
 		raw := x.node.Log.Read(n, nil)
-		if raw == nil {
-			return n - from + failureCost
+		if raw == nil && x.node.Log.LastReadFailed() {
+			return readStep // a failing disk is slow to say so
+		} else if raw == nil {
+			return n - from + damageCost
 		}
 		p, _ := packet.Parse(raw) // one in a newer format has no updates that this node could find
 		x.addPacket(n, p)
