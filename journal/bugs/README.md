@@ -57,7 +57,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 504
+## Fixed: 505
 
 | Kind | Bug |
 | --- | --- |
@@ -441,6 +441,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A record that failed to read at two starts kept a post waiting](second-unread-start-keeps-a-post-waiting.md) |
 | hang | [No service started on a full or read-only card](service-never-starts-on-a-bad-card.md) |
 | hang | [A file that was set aside for its read errors froze the node](set-aside-file-freezes-the-node.md) |
+| hang | [Reads that failed slowly still held the post for 26 s at a time](slow-read-errors-still-hold-the-posts-loop.md) |
 | hang | [A far tablet on a thin line stopped the witnesses beside the post](slow-tablet-stops-the-post-under-min-rate.md) |
 | hang | [Nine nodes on a channel of 1 Mbit/s got half of their share, over 10 s late](slow-wifi-jams-the-site.md) |
 | hang | [A refusal did not reach a client that was still sending](stream-refusal-never-comes.md) |

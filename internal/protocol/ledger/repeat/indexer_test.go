@@ -146,7 +146,7 @@ func TestOneStepAsksAFailingDiskForLittle(t *testing.T) {
 	})
 	for steps, done := 0, false; !done; steps++ {
 		reads = 0
-		if done = x.ReadUpTo(0, logPackets); reads > 400 || steps > logPackets {
+		if done = x.ReadUpTo(0, logPackets); reads > 8 || steps > logPackets {
 			t.Fatalf("step %d made %d reads that failed", steps, reads)
 		}
 	}
