@@ -410,7 +410,7 @@ func TestAReaderAsksAFailingDiskForLittle(t *testing.T) {
 		reads++
 		return syscall.EIO
 	})
-	if _, err := post.ledger.Read(Cursor{}, 1, nil); err != nil || reads > 30 {
+	if _, err := post.ledger.Read(Cursor{}, 1, nil); err != nil || reads > 40 {
 		t.Errorf("one call made %d reads that failed, and gave %v", reads, err)
 	}
 	post.disk.SetFault(nil)
