@@ -8,6 +8,6 @@
 **How it shows.** A program connects with `from=`, `latest` or a whole cursor, reads a branch up to 30, and keeps only that number. Within 2 s its tablet is killed, and it starts again on the winning side. `after=30` gets no notice until the split heals.
 
 **Cause.** A node [saves a number before it delivers it](killed-tablet-that-changes-sides-forgets-its-numbers.md) only for a reader that came with a bare `after=N`. Nothing shows that any other will keep just the number.
-It also waits for that save for 1 s at most, so a disk that hangs or fails leaves the same gap for every reader.
+It also waits for that save for 1 s at most, so a disk that is slower than that, or fails, leaves the same gap for every reader.
 
 **Why it is open.** To close it, every reader on every tablet would wait for a sync, and would get nothing from a tablet whose card has failed. That was not measured against `delay` on slow cards.

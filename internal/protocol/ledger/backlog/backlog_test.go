@@ -391,3 +391,16 @@ func TestABlockThatNeighboursHaveJustShedIsUrgent(t *testing.T) {
 		}
 	}
 }
+
+func TestALiveReaderCatchesUpWhereTheLinkBringsOverTwiceTheStream(t *testing.T) {
+	const pace = 140
+	r := jumped(t, 640000)
+	r.neighbourHas(640000)
+	readers := []func(){r.readerAt(segment, 640000), func() { r.Live(r.Frontier()) }}
+	r.shareLink(promise.Settle, pace, readers...)
+	r.shareLink(8*time.Second, 300, readers...)
+	_, share := r.shareLink(promise.Settle, pace, readers...)
+	if delay, _ := r.shareLink(20*time.Second, pace, readers...); delay > promise.Delay || share < promise.Rate {
+		t.Errorf("a minute after a burst the live run is %v late, and history has had %.2f", delay, share)
+	}
+}

@@ -60,14 +60,9 @@ func (b *Backlog) look(now time.Duration) {
 		// What the log has shed is no backlog of the node's own, so a reader of that never holds up a live one.
 		overdue := w.mostLacking > longest && w.packet >= b.log.Trimmed() && now >= w.since+liveGrace
 		b.spare = min(max(b.spare+float64(fetched)-promise.Rate*float64(made), -b.intake), b.intake)
-		switch room := b.intake * span; {
-		case room >= 2*float64(made): // the two readers take turns
-			overdue = overdue && starved
-		case room >= (1+promise.Rate)*float64(made): // equal turns would leave the live one ever further behind
-			overdue = overdue && b.spare < 0
-		default:
-			overdue = overdue && (was || b.spare < 0)
-		}
+		// Where there is room for both, the two take turns. Equal ones would keep the live reader behind.
+		roomForBoth := b.intake*span >= (1+promise.Rate)*float64(made)
+		overdue = overdue && (b.spare < 0 || was && !roomForBoth)
 		b.pressing = (starved || was) && (b.live == 0 || overdue) && !b.hasDependant(w.packet)
 		b.overriding = b.pressing && overdue
 	} else { // the reader may have reached a live run that has stood still meanwhile
