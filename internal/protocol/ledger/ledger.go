@@ -36,6 +36,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
@@ -58,6 +59,8 @@ type Ledger struct {
 	// readBy is when a node that cannot read the end of its log stops waiting for that.
 	readBy   time.Duration
 	aligning bool // see noteAligned
+	// lastMarked is yet to be signed. See noteLastMarked.
+	lastMarked debts.End
 
 	noCompression bool
 	wallClock     func() time.Time
@@ -162,6 +165,7 @@ func (l *Ledger) chores(now time.Duration) {
 	} else if l.state.stale {
 		l.saveState(nil)
 	}
+	l.tellLastMarked(now)
 	l.saveFacts()
 	if l.term == nil {
 		l.align(now)

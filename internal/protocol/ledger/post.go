@@ -24,7 +24,8 @@ const (
 
 // post wires together the parts of a node that numbers updates, for one term. It is a press.Post and a rescue.Post.
 type post struct {
-	l *Ledger
+	l    *Ledger
+	term TermID
 	election.Opened
 	press   *press.Press
 	tally   *quorum.Tally
@@ -39,7 +40,7 @@ type post struct {
 
 func (h host) Lead(now time.Duration, opened election.Opened) {
 	l := h.l
-	p := &post{l: l, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
+	p := &post{l: l, term: l.term.Term, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
 	p.press = press.New(now, press.Config{
 		Source: l.desk, Post: p, Log: l.log, Tally: p.tally, Term: l.term, Digest: opened.Digest, Secret: l.keys.PostSecret(l.term.Term),
 		Capacity: l.capacity, NoCompression: l.noCompression, WallClock: l.wallClock,
@@ -55,6 +56,7 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 
 func (h host) Resign(now time.Duration) {
 	l := h.l
+	l.noteLastMarked(now)
 	if released := l.post.press.Released; released < l.log.End() && !l.closed {
 		l.log.Withdraw(now, released, math.MaxUint64) // the scheduler is about to be shown the whole log, and a term has only what was synced
 	}

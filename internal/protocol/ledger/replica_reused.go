@@ -3,7 +3,9 @@ package ledger
 import (
 	"iter"
 	"slices"
+	"time"
 
+	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/lineage"
 )
 
@@ -56,6 +58,39 @@ func (l *replica) sharedWith(r reused) uint64 {
 	}
 }
 
+// noteLastMarked is for a post that resigns. Only it can say where its term's marks end, since any saved mark may be behind.
+// The fact waits for the chores, as the election is in the middle of a step.
+func (l *Ledger) noteLastMarked(now time.Duration) {
+	if l.closed || l.term.ID() != l.post.term {
+		return
+	}
+	last := l.term.Before
+	if l.mark.packets > l.term.First {
+		p, ok := l.parsed(l.mark.packets - 1)
+		if !ok {
+			return
+		}
+		last = p.Through()
+	}
+	if l.post.press.Head.Updates > last {
+		l.lastMarked = debts.End{Term: l.term.Term, Updates: last}
+		l.choresBy(now)
+	}
+}
+
+func (l *Ledger) tellLastMarked(now time.Duration) {
+	if end := l.lastMarked; !end.Term.IsZero() {
+		l.lastMarked = debts.End{}
+		l.learn(now, nil, l.keys.SignLastMarked(end.Term, end.Updates))
+	}
+}
+
+// neverMarked reports that nobody can have delivered a number that a term gave out: its post made no mark for it, and no later term took it over.
+func (l *replica) neverMarked(term TermID, number uint64) bool {
+	last, told := l.keys.LastMarked(term)
+	return told && number > last && number > l.facts.terms.Inherited(term)
+}
+
 // branchesUsing yields the branches that the mesh knows to have used a number, each with the last update that it shares with the stream.
 // Its holders say how far a branch went while it is owed, which a void one may be for good. Then the post's repayment does.
 func (l *replica) branchesUsing(number uint64) iter.Seq2[TermID, uint64] {
@@ -75,7 +110,7 @@ func (l *replica) branchesUsing(number uint64) iter.Seq2[TermID, uint64] {
 		}
 		for id, through := range l.keys.RepaidThrough(number) {
 			// A stream that has all of a branch, and ends where that did, has nothing else. So its reader has missed nothing yet.
-			if (through > number || l.Delivered() != number) && !used(id, through) {
+			if (through > number || l.Delivered() != number) && !l.neverMarked(id, number) && !used(id, through) {
 				return
 			}
 		}
@@ -100,7 +135,10 @@ func (l *replica) ReadPastNumber(progress *Progress, number uint64, after Cursor
 	}
 	// A post of an earlier release left no repayment.
 	found, err := l.readOn(progress, after, limit, nil)
-	switch at := slices.IndexFunc(found, func(u Update) bool { return u.Recovered && u.Origin.Seq == number && number > 0 }); at {
+	hadNumber := func(u Update) bool {
+		return u.Recovered && u.Origin.Seq == number && number > 0 && !l.neverMarked(u.Origin.Term, number)
+	}
+	switch at := slices.IndexFunc(found, hadNumber); at {
 	case -1:
 		return found, err
 	case 0:

@@ -184,10 +184,14 @@ func (r *reader) awaitStream(updates []event) view {
 func (s *site) reaches(label string, nodes ...int) {
 	numbers := s.accepted[label]
 	for _, i := range nodes {
-		r := s.follow(i, strconv.Itoa(numbers[len(numbers)-1]))
+		number := numbers[len(numbers)-1]
+		r := s.follow(i, strconv.Itoa(number))
 		v := r.awaitUpdate(label)
 		r.stop()
-		expect(v.updates[0].Text == label, "node %d has %s as number %d, which was given to %s", i, v.updates[0].Text, v.updates[0].Seq, label)
+		if slices.Contains(s.voidNumbers, number-1) { // the reader's bare cursor has two meanings, so it may be sent back
+			v.updates = slices.DeleteFunc(v.updates, func(u event) bool { return u.Seq < number && u.Text != label })
+		}
+		expect(v.updates[0].Text == label && v.updates[0].Seq == number, "node %d has %s as number %d, which was given to %s", i, v.updates[0].Text, v.updates[0].Seq, label)
 	}
 	s.note("%s has reached %v", label, nodes)
 }

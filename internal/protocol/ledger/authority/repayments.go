@@ -60,7 +60,7 @@ func (k *Keys) SignRepayment(term packet.Term, s stretch.Stretch, updates uint64
 func (k *Keys) RepaidThrough(update uint64) iter.Seq2[packet.Term, uint64] {
 	return func(yield func(packet.Term, uint64) bool) {
 		for _, r := range k.repayments {
-			if r.Updates < update || !r.key.Equal(k.terms[r.Term]) || k.Void(r.Term) && !k.counts(r.Term, k.Repaid()) {
+			if r.Updates < update || r.Branch == r.Term || !r.key.Equal(k.terms[r.Term]) || k.Void(r.Term) && !k.counts(r.Term, k.Repaid()) {
 				continue
 			}
 			if !yield(r.Branch, r.Updates) {
@@ -68,6 +68,21 @@ func (k *Keys) RepaidThrough(update uint64) iter.Seq2[packet.Term, uint64] {
 			}
 		}
 	}
+}
+
+// SignLastMarked is for a term of this node's own that has ended.
+func (k *Keys) SignLastMarked(term packet.Term, update uint64) []byte {
+	return k.SignRepayment(term, stretch.Stretch{Branch: term}, update)
+}
+
+// LastMarked is the last number that a term's marks covered, if its post has said so. A thief could say too little, so a revoked one is not heard.
+func (k *Keys) LastMarked(term packet.Term) (update uint64, told bool) {
+	for _, r := range k.repayments {
+		if r.Term == term && r.Branch == term && r.key.Equal(k.terms[term]) && !k.IsRevoked(r.key) && !k.Void(term) {
+			update, told = max(update, r.Updates), true
+		}
+	}
+	return update, told
 }
 
 // Ruled lists the withheld packets that the operator has asked to be published.

@@ -80,6 +80,16 @@ func (t *Tree) Find(id packet.Term) *Term { return t.terms[id] }
 // Newest returns the newest term that Find knows and is not void, or nil.
 func (t *Tree) Newest() *Term { return t.newest }
 
+// Inherited is the last update that any term has taken over from this one, or 0.
+func (t *Tree) Inherited(id packet.Term) (last uint64) {
+	for _, term := range t.terms {
+		if term.parent.ID() == id {
+			last = max(last, term.Before)
+		}
+	}
+	return last
+}
+
 // ID is the term's name, or zero for nil.
 func (t *Term) ID() packet.Term {
 	if t == nil {

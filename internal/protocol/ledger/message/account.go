@@ -17,7 +17,8 @@ type Debt struct{ Updates uint64 }
 type Repayment struct {
 	Term, Branch packet.Term
 	From, To     uint64
-	// Updates is the last number that Branch is known to have given out.
+	// Updates is the last number that Branch is known to have given out. Where Branch is Term, nothing is repaid:
+	// the term has ended, and Updates is the last number that its marks covered.
 	Updates uint64
 }
 
