@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 36
+## Open: 37
 
 | Kind | Bug |
 | --- | --- |
@@ -13,6 +13,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
+| wrong | [The numbers that a killed post never marked are called a branch](killed-posts-tail-is-called-a-branch.md) |
 | wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
@@ -57,7 +58,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 505
+## Fixed: 506
 
 | Kind | Bug |
 | --- | --- |
@@ -241,6 +242,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second export moved a stick's record into a branch](export-from-a-returned-tablet-strands-the-sticks-record.md) |
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [Events whose sync had failed came again after a clean restart](failed-sync-repeats-events-later.md) |
+| wrong | [After a failover, numbers that nobody had delivered were called a branch](failover-calls-unaccepted-numbers-a-branch.md) |
 | wrong | [A call with a 0, 0 point among its properties vanished at a restart](feature-vanishes-on-restart.md) |
 | wrong | [A takeover repeats the first readings after a change of topics or an upgrade](first-takeover-after-a-change-repeats-readings.md) |
 | wrong | [Under the load `max`, poor links lowered the target](flat-out-load-flatters-poor-links.md) |
