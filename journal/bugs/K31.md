@@ -20,3 +20,4 @@ was not kept. The rest is not the governor's. By my estimate, a packet takes 1.3
 storms and fades, and the other a share of 0.847.
 
 A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos leave a p99 of 5.8 s, with no fades. Its cause has not been traced.
+`bridges-far-880100-photos-fades` misses both promises too, and is 5.2 s stale.

@@ -1,0 +1,12 @@
+# A disk that takes a second over each failed read holds its node for half a minute
+- State: open
+- Kind: hang
+- Case: its test
+- Found by: review
+- Test: `TestAReaderAsksAFailingDiskForLittle` in `internal/protocol/ledger` (part of it skips while it shows)
+
+**How it shows.** A reader on a disk that fails every read makes 34 reads in one turn of the node's loop, once for each file. At 0.1 s each that was 3.5 s on a real node. The half minute is arithmetic.
+
+**Cause.** The log is read on the loop, which has no clock of its own, so a turn is bounded by a count. [That count](slow-read-errors-still-hold-the-posts-loop.md) cannot go much lower, or one bad sector would hide the rest of its file for a while.
+
+**Why it is open.** The cure is to read only in the disk's jobs, which changes every caller of the log. It was not tried.
