@@ -62,7 +62,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 506
+## Fixed: 507
 
 | Kind | Bug |
 | --- | --- |
@@ -214,6 +214,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
 | wrong | [A backup of a spare kept a promotion that had been used](backup-keeps-an-old-promotion.md) |
 | wrong | [Where files have no time of birth, a restored post gave out used numbers](backup-without-birth-times-uses-numbers-again.md) |
+| wrong | [A patch that was slow to fail made a hole of the rest of its file](bad-patch-hides-the-rest-of-its-file.md) |
 | wrong | [Under steady overload, the live page's banner alternated between two reasons](banner-alternates-under-overload.md) |
 | wrong | [A tablet that was killed forgot the numbers that it had delivered from a branch](bare-number-crosses-a-branch-after-a-kill.md) |
 | wrong | [A bare number got no notice of a branch from which nothing was recovered](bare-number-misses-a-branch-that-never-comes-again.md) |

@@ -423,3 +423,29 @@ func TestAReaderAsksAFailingDiskForLittle(t *testing.T) {
 		t.Errorf("the post has the gaps %v", gaps)
 	}
 }
+
+func TestAPostCallsNothingAHoleThatItHasNotTriedToRead(t *testing.T) {
+	m, _ := shedEverywhere(t)
+	post := m.nodes[0]
+	post.disk.SetFault(func(op vfs.Op, _ string) error {
+		if op != vfs.OpRead {
+			return nil
+		}
+		return syscall.EIO
+	})
+	for n := range uint64(30) {
+		post.ledger.log.Read(n, nil)
+	}
+	mayYetRead := func(now time.Duration, n uint64) bool {
+		return historyHost{&post.ledger.replica}.MayYetRead(now, n, n+1)
+	}
+	if post.ledger.log.Has(60) || !mayYetRead(m.now, 0) || !mayYetRead(m.now, 60) {
+		t.Fatal("the rest of the file was not left to the disk's jobs")
+	}
+	if late := m.now + 2*lackPatience; mayYetRead(late, 0) || !mayYetRead(late, 60) {
+		t.Error("while the jobs are slow, it must give up only on what has failed")
+	}
+	if m.run(2 * lackPatience); mayYetRead(m.now, 60) {
+		t.Error("it waits for good for a packet that a job has failed to read")
+	}
+}

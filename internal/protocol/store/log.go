@@ -103,7 +103,7 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 			slot, lost = nil, Span{n, n + 1}
 		}
 		if slot == nil {
-			if l.lose(l.widened(lost)); !l.LastReadFailed() && l.seemsMendable(n) {
+			if l.loseOnLoop(lost); !l.LastReadFailed() && l.seemsMendable(n) {
 				l.mendLost(l.lost.Clip(Span{n, n + 1}))
 			}
 			slot = l.memory.find(n)

@@ -20,6 +20,7 @@ type losses struct {
 	lost       Spans // on the disk as far as anybody knows, and not readable; a refill ends that once it is synced
 	doubtful   Spans // the part of lost for which the disk has yet to give wrong bytes, so that it may be whole
 	unsurveyed Spans // the part of lost that Open could not read, and that may never have been written
+	untried    Spans // the part of lost that went with its failing file, and that nothing has tried to read
 	readErr    error // why the doubtful ones were last not read
 	reread     scrub
 
@@ -30,6 +31,7 @@ func (s *losses) forgetLost(gone Span) {
 	s.lost.Remove(gone)
 	s.doubtful.Remove(gone)
 	s.unsurveyed.Remove(gone)
+	s.untried.Remove(gone)
 }
 
 // lose gives up, for now, on what the disk should hold of a range.
@@ -46,6 +48,14 @@ func (l *Log) lose(s Span) {
 
 // LastReadFailed reports that the disk gave an error, and not just wrong bytes.
 func (l *Log) LastReadFailed() bool { return l.files.failed > 0 }
+
+// loseOnLoop is lose, for packets that a reader has just failed to read.
+func (l *Log) loseOnLoop(failed Span) {
+	wide := l.widened(failed)
+	rest := l.synced.Clip(Span{failed.To, wide.To})
+	l.lose(wide)
+	l.untried = l.untried.With(rest)
+}
 
 // widened adds the rest of their file to packets that a disk has lost, if it fails every read. Whoever looks for the next good
 // packet would otherwise hold the loop through a slow failure for each. The jobs that read again bring back what is whole.
@@ -105,6 +115,7 @@ func (l *Log) startReread(began time.Duration) {
 	}
 	regained, lost := l.regained, l.lost.count(0)
 	l.examine(window, false, func(now time.Duration, covered Span, _ Spans) {
+		l.untried.Remove(covered)
 		if l.reread = (scrub{now, covered.To}); l.regained == regained && l.lost.count(0) >= lost {
 			l.reread.at += min(max(scrubShare*(now-began), rereadGap), errorRest)
 		}
@@ -124,6 +135,9 @@ func (l *Log) UnreadableRuns(yield func(from, to uint64) bool) {
 
 // Doubtful lists the packets that are not held, and that the disk may have whole all the same, since it has only failed to read them.
 func (l *Log) Doubtful() Spans { return l.doubtful.Without(l.held) }
+
+// Untried reports whether any packet of a range counts as lost only because others in its file have failed.
+func (l *Log) Untried(s Span) bool { return l.untried.Within(s) > 0 }
 
 // ReadErr says why those cannot be read, or is nil.
 func (l *Log) ReadErr() error {
