@@ -37,3 +37,15 @@ A third round, against 09e7a33, gave these. 64 programs lose about 30% at the me
 | 3 | 752; 673; 743 | 679; 643; 670 |
 | 8 | 1,690; 1,801; 1,738 | 1,640; 1,662; 1,702 |
 | 64 | 6,433; 6,689; 7,768 | 5,731; 4,768; 4,435 |
+
+A fourth round, against dd9fb38, gave these. 64 programs lose 18% at the median, and one to eight lose 6 to 10%. The second run with the fixes, which is the worst in every row, waited 6 s for its host's cores.
+
+| case | third release | with the fixes |
+| --- | --- | --- |
+| Flat out, 100 bytes | 152,180; 156,752; 153,016 | 166,976; 149,969; 173,833 |
+| Flat out, 1 KB | 25,224; 30,803; 26,936 | 34,112; 30,913; 35,492 |
+| 1 program that waits | 405; 394; 436 | 393; 323; 374 |
+| 2 | 494; 457; 453 | 484; 403; 425 |
+| 3 | 681; 714; 720 | 674; 618; 689 |
+| 8 | 1,736; 1,728; 1,750 | 1,700; 1,446; 1,557 |
+| 64 | 6,048; 5,735; 5,873 | 5,035; 4,641; 4,798 |

@@ -13,5 +13,6 @@ The job took longer than that over the patch.
 **Fix.** The log knows which lost packets nothing has tried to read. The post calls none of those a hole, however long the jobs take.
 
 **Cost.** On a disk that is slow to fail all of a file, readers wait until the jobs have been through it.
+In the case the reader now skips just the 58, but after 295 s. The script gives it 175 s, so as written it still fails, with a reader that is waiting. That is part of [an open bug](very-slow-read-errors-hold-the-loop.md).
 
 **A wrong turn.** The first version noted the packets before it counted them as lost, which wiped the note. Its test caught that.

@@ -99,6 +99,10 @@ func (r *Reader) look(ctx context.Context, step Span) error {
 		r.reach = StepUpdates
 		return err
 	}
+	if left != step && awaited == (Span{}) && err == nil { // nothing shows that the node lacks any: this machine may just be slow
+		rest(ctx, restTicks)
+		return nil
+	}
 	if !isAwaited(left) { // the node tells of one reader only
 		awaited.Through = left.Through - (left.Through-left.After)/2
 	}

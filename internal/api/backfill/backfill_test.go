@@ -130,3 +130,13 @@ func TestHistoryIsReadFromTheNewestBack(t *testing.T) {
 		t.Errorf("the steps were %v", n.steps)
 	}
 }
+
+func TestASlowMachineReadsAllOfAStepBeforeAnOlderOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const total = 3 * StepUpdates
+		n := &node{unread: Set{}.With(Span{0, total}), gaps: []Span{{0, total}}, fetchTime: 4 * time.Millisecond}
+		if run(t, n, total-StepUpdates); n.unread.newest(total) != (Span{0, total - StepUpdates}) || n.longestWait > 15*time.Second {
+			t.Errorf("it has left %v unread, in turns of up to %v", n.unread, n.longestWait)
+		}
+	})
+}
