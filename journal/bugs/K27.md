@@ -18,6 +18,8 @@ Every link of these sites loses a fifth of its frames. Each figure is from one r
 | `chords-lossy-1001-tide-fades` | 247 | 0.85 | **6.31 s** |
 | `ring-lossy-1000-tide-fades` | 64 | **0.44**, and 0.76 on average | Offers pile up at the post |
 
+`ring-lossy-440002-photos-fades` misses `delay` too, and is 10 s stale.
+
 `three-ways-that-fade` keeps every promise under its own seed, and is a kept trial. But it is on the line: three of five other seeds were 5.1 to 5.6 s late, and the test runs one that now gets a share of 0.83.
 
 **Where the travel time leaves no room.** The post's neighbour on a ring of 26 can get 32 packets/s from the post. For 85% of 64 it needs 22.4 more, which must cross 25 links. I simulated only that: 25 queues in a row, with

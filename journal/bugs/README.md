@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 42
+## Open: 46
 
 | Kind | Bug |
 | --- | --- |
@@ -15,6 +15,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [The numbers that a killed post never marked are called a branch](killed-posts-tail-is-called-a-branch.md) |
+| wrong | [A post that was promoted last renumbers its own updates when a split heals](last-promoted-post-branches-from-itself.md) |
 | wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
@@ -23,8 +24,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
+| wrong | [After a post is restored from an old disk, updates are marked as recovered with no branch](unanswered-tail-comes-back-as-recovered.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | wrong | [An old post that is wiped during a rescue leaves a false warning for good](wiped-old-post-leaves-a-warning-for-good.md) |
+| hang | [After a failover, a publisher's next update is answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -34,6 +37,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
+| promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |

@@ -9,3 +9,5 @@
 tablets lack 7.8 s of the cut, where `admission` allows 5. They are catching up at the full cut, and nothing is lost.
 
 **What is known.** b7a19e5 gives the same figure, so the latest changes to the governor did not cause it. The publisher waited 47 s for the new post. I have not traced why.
+
+Seed 43011681 also breaks `admission` after promotions, with 8.3 s of the cut. It is not traced, and the test runs it too.
