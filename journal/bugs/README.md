@@ -3,11 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 46
+## Open: 47
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
+| loss | [A tablet sheds the last copy a few seconds after the post's file is cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
 | loss | [Revoking the post with an old `site.key` forgets the tablets that it lacks](revoking-with-the-backup-stick-forgets-late-tablets.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
