@@ -68,7 +68,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 508
+## Fixed: 509
 
 | Kind | Bug |
 | --- | --- |
@@ -338,6 +338,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
 | wrong | [An order that was sent again stayed NOT CONFIRMED for good](resent-order-stays-not-confirmed.md) |
+| wrong | [A post whose clock was reset beat a later promotion](reset-clock-makes-the-earlier-promotion-stand.md) |
 | wrong | [A restart of one `cot-in` doubled a group's backlog](restart-doubles-a-groups-backlog.md) |
 | wrong | [A post that was promoted while cut off lost to an earlier promotion if it restarted](restart-forgets-the-later-promotion.md) |
 | wrong | [Expired events hid a standing alert from ATAK](restart-hides-standing-alert.md) |

@@ -15,4 +15,4 @@ has shown a later one, so an old word cannot rise again.
 **Wrong turn.** I first took an unknown time off for none. `TestABranchThatIsTheHistoryAgainMendsTheStream` has no clock, and there a spare that had long been dead came back looking
 young, and deposed the working post. A node whose clock has gone back now drops its word. A recalled word also yields to a rival whose term goes on from the node's own.
 
-**Limit.** With a clock that is reset, or stands still while the node is off, nothing can tell which was later. The terms then decide, or the wrong age does. No update is lost either way.
+**Limit.** With a clock that is reset, or stands still while the node is off, nothing can tell which was later. The terms then decided, which was [a bug too](reset-clock-makes-the-earlier-promotion-stand.md), or the wrong age does. No update is lost either way.

@@ -59,3 +59,41 @@ func TestAPromotionYieldsToARivalThatHasWhatCameAfterIt(t *testing.T) {
 		m.expectPostAfterHeal(5, 0)
 	}
 }
+
+// restartWithClockReset has a post come back unable to tell how old its promotion is.
+func (m *mesh) restartWithClockReset(post int) {
+	m.awaitState(post, StateAccepting)
+	m.wallClock = func() time.Time { return time.Unix(0, 0).Add(m.now) }
+	m.restart(post)
+	m.awaitState(post, StateAccepting)
+}
+
+func TestAResetClockDoesNotMakeTheEarlierPromotionStand(t *testing.T) {
+	for _, side := range [][]int{{0}, {0, 1, 2}} { // a post that is refusing, and one that works
+		m := running(t, twoCamps)
+		m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+		m.makeSpare(5)
+		m.restart(5)
+		m.publisher('a').publish(10)
+		m.partition(side...)
+		m.promote(5)
+		m.restartWithClockReset(5)
+		m.promote(0)
+		m.run(time.Second)
+		m.expectPostAfterHeal(0, 5)
+	}
+}
+
+func TestAResetClockCostsNothingToAPostThatHasWhatCameAfterTheOtherPromotion(t *testing.T) {
+	m := running(t, twoCamps)
+	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+	m.makeSpare(5)
+	m.restart(5)
+	m.promote(0)
+	m.publisher('a').publish(10)
+	m.run(3 * time.Second)
+	m.partition(0)
+	m.promote(5)
+	m.restartWithClockReset(5)
+	m.expectPostAfterHeal(5, 0)
+}

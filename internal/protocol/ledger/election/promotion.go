@@ -151,11 +151,14 @@ func (e *Election) contest(now time.Duration, rival message.Call) {
 	if !e.contests() {
 		return
 	}
-	// A clock may have jumped over a restart, so a recalled word yields to any proof: a rival that goes on from what this
+	// A rival that cannot tell its word's age counts as the earlier, so a bad clock never wins.
+	ageless, history := rival.Promoted == 0, e.terms.Find(rival.Term)
+	// A clock may have jumped over a restart, so a doubtful age yields to any proof: a rival that goes on from what this
 	// node made since is the later. And a copy of this node recalls the very same word.
-	overtaken := e.promotion.recalled && (e.keys.NewestIsOwn() || e.followsPromotion(e.terms.Find(rival.Term)))
+	overtaken := (e.promotion.recalled || ageless) && (e.keys.NewestIsOwn() || e.followsPromotion(history))
 	switch {
-	case rival.Promoted > now-e.promotion.at && !overtaken:
+	case ageless && history == nil && !overtaken: // its opening may bring that proof
+	case (ageless || rival.Promoted > now-e.promotion.at) && !overtaken:
 		e.takeOver(now)
 	case overtaken || rival.Start == e.ownBallot().Nonce: // any other call may have waited long for a link
 		e.forgetPromotion()
