@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidecast/internal/api/backfill"
@@ -119,10 +120,15 @@ func TestALongHistoryIsReadBehindTheLiveStream(t *testing.T) {
 	tab.Await("Features: 3. Other updates: 19496. Live.", "Boat now", "Shelter", "out of date. Earlier updates that this node lacks: 500.")
 }
 
+// It runs in virtual time, since the map takes what a starved machine has not read in seconds for lacking.
 func TestALateMapShowsTheNewestPictureFirst(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, readLate)
+}
+
+func readLate(t *testing.T) {
 	const units, rounds = 800, 30
-	node, a := newFakeNode(t), newAtlas()
+	node, a := &fakeNode{slowly: 200 * time.Microsecond}, newAtlas() // so that the picture is looked at after every 25 updates
 	node.publish(unit("call", "Three on a roof", 5, 51))
 	for round := range rounds {
 		fleet(node, float64(round))
@@ -130,22 +136,9 @@ func TestALateMapShowsTheNewestPictureFirst(t *testing.T) {
 	node.publish(withGeometry("call", "null"))
 	fleet(node, rounds)
 	oldest := uint64(units*rounds + 2)
-	// Reading it all can take over a minute with the race detector on a busy machine, so it gets three if it never stalls for one.
-	ctx, giveUp := context.WithTimeout(t.Context(), 3*time.Minute)
-	stalled, mostRead := time.AfterFunc(time.Minute, giveUp), uint64(0)
-	defer stalled.Stop()
-	var counting sync.Mutex
-	followWithin(ctx, t, sourceAt(node.address), a, func(s state) bool {
-		read := s.Seq
-		for _, g := range s.Gaps {
-			read -= g.Through - seqOf(g.After)
-		}
-		counting.Lock()
-		if read > mostRead {
-			mostRead = read
-			stalled.Reset(time.Minute)
-		}
-		counting.Unlock()
+	ctx, giveUp := context.WithTimeout(servedBy(t.Context(), node), time.Minute)
+	defer giveUp()
+	followWithin(ctx, t, sourceAt("127.0.0.1:0"), a, func(s state) bool {
 		for key, e := range s.Features {
 			if e.Seq+backfill.StepUpdates < oldest || key == "id call" && !e.Removed {
 				t.Errorf("%s was shown as of update %d", key, e.Seq)
