@@ -142,6 +142,23 @@ func TestARerunPutsNoOldUpdateAfterANewOne(t *testing.T) {
 	}
 }
 
+// The same gauge is then started afresh under its old name.
+func TestAReusedKeyIsRefusedOnceABranchHasBroughtItsFirstUse(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	s.partition(0, 1, 2)
+	s.insist(0, keyNumber(1), 1, "first")
+	s.insist(0, keyNumber(1), 2, "second")
+	s.takeOver(5)
+	s.insist(5, keyNumber(1), 3, "third")
+	s.partition()
+	s.await("the branch", time.Minute, func() bool { return s.status(5).Accepted == 3 })
+	for counter := range uint64(2) {
+		if o := s.send(5, keyNumber(1), counter+1, "another"); o.Verdict != Refused || o.RetryAfter != 0 || o.Unreadable != 0 || o.Last != 0 {
+			t.Errorf("update %d is answered %+v", counter+1, o)
+		}
+	}
+}
+
 func TestARetryIsNotRefusedWhileABranchMayHoldIt(t *testing.T) {
 	s := newStory(t, twoCamps, 5)
 	verdictOfBusyPost := func(isNew bool) (verdict Verdict) {

@@ -22,7 +22,7 @@ const (
 	Untraced
 	// Unreadable means that it, or its counter, is known to lie in a hole, or that its publisher has gone on without it.
 	Unreadable
-	// Different means that this history took other content under that publisher and counter.
+	// Different means that this history took other content under that publisher and counter, or recovered it after the publisher had gone on.
 	Different
 	Present
 	// Unindexed means that the node cannot tell until it has read more of its log.
@@ -139,7 +139,10 @@ func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter 
 		return 0, Unindexed
 	}
 	if seq, s = x.searchBlocks(now, publisher, counter, judge); s < Unreadable && !mayBeLate {
-		if past := x.wentPast(now, publisher, counter); past > s {
+		switch past := x.wentPast(now, publisher, counter); {
+		case past == Unreadable && s == Outdone && len(x.covered.Gaps) == 0:
+			return seq, Different // a branch has brought the update that the publisher went on from, and no hole can hide another
+		case past > s:
 			return 0, past
 		}
 	}

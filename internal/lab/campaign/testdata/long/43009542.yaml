@@ -1,3 +1,4 @@
+# A reused key was answered `unknown` for good, though a branch had brought its first use.
 name: "campaign-43009542"
 seed: 43009542
 duration: 1m47.6334s
