@@ -116,7 +116,7 @@ func (n *Node) open(config Config) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: %w", config.Dir, err)
 	}
-	n.core.Ledger().TellRoster(n.now())
+	n.core.Ledger().TellRoster(n.now(), n.identity.Census)
 	n.intake = publish.Intake{Post: n.core.Ledger(), OnAccept: n.tally.Accepted}
 	return nil
 }
@@ -168,7 +168,7 @@ func (n *Node) Promote() error {
 	refusal := n.try(func(now time.Duration) error {
 		if err == nil && saved.IsPost() && n.identity.IsPost() {
 			n.roster = saved.Roster
-			n.core.Ledger().SetRoster(now, saved.Roster)
+			n.core.Ledger().SetRoster(now, saved.Roster, saved.Census)
 		}
 		if err := n.core.Ledger().Promote(now); err != nil {
 			return err
@@ -206,19 +206,20 @@ func (n *Node) SetRoster(signed []byte) error {
 	if !n.identity.IsPost() {
 		return fmt.Errorf("%s is a tablet, and only the post keeps the roster", n.Name())
 	}
+	signed, census := n.identity.CutCensus(signed, ed25519.Verify)
 	roster, err := n.identity.CheckRoster(signed, ed25519.Verify)
 	if err == nil {
 		err = n.look(func(time.Duration) error { return n.checkNewer(roster) })
 	}
 	if err == nil {
-		err = enrol.SaveRoster(n.dir, signed)
+		err = enrol.SaveRoster(n.dir, signed, census)
 	}
 	if err != nil {
 		return err
 	}
 	return n.try(func(now time.Duration) error {
 		n.roster = roster
-		n.core.Ledger().SetRoster(now, roster)
+		n.core.Ledger().SetRoster(now, roster, census)
 		return nil
 	})
 }

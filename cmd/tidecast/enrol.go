@@ -144,7 +144,7 @@ func siteAdd(office *enrol.Office) *cobra.Command {
 			fmt.Fprintln(out, "The roster has no new names.")
 		}
 		// Enrolling before any post runs is usual, so this is no failure.
-		if err := post.SetRoster(cmd.Context(), authority.SignedRoster()); err != nil {
+		if err := post.SetRoster(cmd.Context(), append(authority.SignedRoster(), authority.Census()...)); err != nil {
 			notice(cmd, "no running post took the new roster: %v", err)
 		}
 		fmt.Fprintf(out, "If the post or a spare runs from another folder, copy %s there from %s.\n"+

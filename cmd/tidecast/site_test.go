@@ -76,7 +76,8 @@ func TestSiteGrowsByRosterCountAndName(t *testing.T) {
 		t.Fatalf("raft is no spare for all five (%v), or the post got %d rosters", err, len(rosters))
 	}
 	for size := 3; size <= 5; size++ {
-		if members, err := spare.CheckRoster(<-rosters, nil); len(members) != size {
+		roster, _ := spare.CutCensus(<-rosters, nil)
+		if members, err := spare.CheckRoster(roster, nil); len(members) != size {
 			t.Errorf("the post was told of %d members, not %d: %v", len(members), size, err)
 		}
 	}
@@ -262,4 +263,36 @@ func TestAPostWithAnOldRosterWarnsOfIt(t *testing.T) {
 	post.Await("a warning", func(s tidecast.Status) bool {
 		return strings.Contains(strings.Join(s.Warnings, ""), "old list of members")
 	})
+}
+
+// The post stands in for a spare with an old roster: it has the count from before the roster was put back.
+func TestRevokingThePostWithTheBackupForgetsNoLateTablet(t *testing.T) {
+	for name, running := range map[string]bool{"enrolled at the running post": true, "enrolled while it was off": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, backup := meshtest.Start(t, 3), t.TempDir()
+			post := mesh.Nodes[0]
+			copyKeys(t, post.Config.Dir, backup, enrol.RosterFile)
+			old, err := mesh.Office.Authority()
+			noError(t, err)
+			if running {
+				mustRunSite(t, string(mesh.Office), "add", "Boat", "--node", post.HTTP)
+			} else {
+				nobody, _ := fakeNode(t)
+				post.Stop()
+				mustRunSite(t, string(mesh.Office), "add", "Boat", "--node", nobody)
+				mesh.StartNode(0)
+			}
+			// A decree returns once every fact is saved, the count included.
+			noError(t, post.Appoint(old.Appoint(old.Members()[0])))
+			post.Stop()
+			copyKeys(t, backup, post.Config.Dir, enrol.RosterFile)
+			mesh.StartNode(0)
+			noError(t, post.Revoke(old.Revoke(0)))
+			members, err := post.Members()
+			if !slices.ContainsFunc(members, func(m tidecast.Member) bool { return m.Number == 3 }) {
+				t.Errorf("it knows of %+v, %v", members, err)
+			}
+		})
+	}
 }

@@ -3,13 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 47
+## Open: 45
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [A tablet sheds the last copy a few seconds after the post's file is cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
-| loss | [Revoking the post with an old `site.key` forgets the tablets that it lacks](revoking-with-the-backup-stick-forgets-late-tablets.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
@@ -28,7 +27,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a post is restored from an old disk, updates are marked as recovered with no branch](unanswered-tail-comes-back-as-recovered.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | wrong | [An old post that is wiped during a rescue leaves a false warning for good](wiped-old-post-leaves-a-warning-for-good.md) |
-| hang | [After a failover, a publisher's next update is answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
@@ -68,7 +66,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 509
+## Fixed: 511
 
 | Kind | Bug |
 | --- | --- |
@@ -143,6 +141,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A revocation ended the debt of a branch that an earlier release had shelved](revocation-ends-the-debt-of-a-branch-shelved-before-the-upgrade.md) |
 | loss | [Revoking the post made its successor forget the tablets that it had enrolled](revoking-the-post-forgets-late-tablets.md) |
 | loss | [Revoking through a tablet that had been off took accepted updates out of the stream](revoking-through-a-stale-tablet-undoes-accepted-updates.md) |
+| loss | [Revoking the post with an old `site.key` forgot the tablets that it lacks](revoking-with-the-backup-stick-forgets-late-tablets.md) |
 | loss | [The third release ran beside spools that it could not read](rollback-strands-spools.md) |
 | loss | [A run replaced the scenario and the feed that it was given](run-overwrites-its-own-inputs.md) |
 | loss | [Messages changed and the wire number did not](same-wire-branch-never-comes-back.md) |
@@ -440,6 +439,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [A tablet with another subnet and a gateway never linked](other-subnet-with-a-gateway-never-links.md) |
 | hang | [A post with a dead disk said that it was accepting](post-with-a-dead-disk-says-accepting.md) |
 | hang | [`promote` was silent for four minutes on a hung disk](promote-ignores-its-wait-on-a-hung-disk.md) |
+| hang | [After a failover, a reused key was answered `unknown` for good](publisher-gets-unknown-for-good.md) |
 | hang | [While its disk failed reads, the post answered nothing for half a minute at a time](read-errors-hold-the-posts-loop.md) |
 | hang | [One reader froze a node whose disk was slow to fail its reads](reader-holds-the-loop-on-a-failing-disk.md) |
 | hang | [A reader of shed history took the live run back, which stopped the post and starved other readers](reader-of-shed-history-stops-the-post.md) |

@@ -16,6 +16,6 @@
 | Keep the counts that the revoking node knew, as with rulings | A thief's false count would stand for good if it came first. |
 | Take the revocation's number for the count | It would change what every revocation does, also where no post was lost. |
 
-An old copy of `site.key` vouches only for the numbers that it knows. Revoking again with the newest copy mends that.
+An old copy of `site.key` vouches only for the numbers that it knows. [A signed census](revoking-with-the-backup-stick-forgets-late-tablets.md) vouches for the rest.
 
 **Cost.** Four bytes in each revocation.

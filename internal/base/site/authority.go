@@ -82,6 +82,7 @@ func (a *Authority) Enrol(random io.Reader, names []string) ([]*Identity, error)
 	}
 	if len(identities) > 0 && identities[0].ID == PostID {
 		identities[0].Post, identities[0].Roster = &Post{Appointment: a.Appoint(a.members[PostID]), office: a}, a.Roster()
+		identities[0].Census = a.Census()
 	}
 	return identities, nil
 }

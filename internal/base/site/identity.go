@@ -44,6 +44,7 @@ type Identity struct {
 	// Post is set only at the post and the spares.
 	Post   *Post
 	Roster []Member // there, every member that is not revoked, the post included
+	Census []byte   // the one that came with Roster, if any
 }
 
 // Post is what lets a member number updates: one of an Appointment and a SharedSecret.
@@ -66,6 +67,7 @@ func (i *Identity) IsPost() bool { return i.Post != nil }
 func (i *Identity) AsSpare(post *Identity) *Identity {
 	spare := *i
 	spare.Post, spare.Roster = &Post{Appointment: post.Post.office.Appoint(i.Member), office: post.Post.office}, post.Roster
+	spare.Census = post.Census
 	return &spare
 }
 

@@ -19,6 +19,7 @@ const (
 	countRevocationKind  statementKind = "key revocation"
 	appointmentKind      statementKind = "appointment"
 	rosterKind           statementKind = "roster"
+	censusKind           statementKind = "census"
 
 	statementVersion = 1
 

@@ -37,6 +37,7 @@ type postContent struct {
 
 type rosterContent struct {
 	Signed []byte `json:"signed"`
+	Census []byte `json:"census,omitempty"` // earlier releases wrote none
 }
 
 // Open is Load for a node that is about to run. Keys that were just copied in may be only in memory,
@@ -107,6 +108,7 @@ func loadPost(folder string, identity *site.Identity) error {
 	if identity.Roster, err = identity.CheckRoster(roster.Signed, nil); err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(folder, RosterFile), err)
 	}
+	identity.Census = roster.Census
 	return nil
 }
 
@@ -171,15 +173,15 @@ func MakeSpare(a *site.Authority, folder string) (site.Member, error) {
 
 // writePost writes the appointment last, so that a folder never holds it without a roster.
 func writePost(a *site.Authority, folder string, member site.Member) error {
-	if err := SaveRoster(folder, a.SignedRoster()); err != nil {
+	if err := SaveRoster(folder, a.SignedRoster(), a.Census()); err != nil {
 		return err
 	}
 	return writeKeyFile(folder, PostFile, postContent{Appointment: a.Appoint(member)})
 }
 
 // SaveRoster replaces the roster that a post or spare reads at its next start. Check it first.
-func SaveRoster(folder string, signed []byte) error {
-	return writeKeyFile(folder, RosterFile, rosterContent{signed})
+func SaveRoster(folder string, signed, census []byte) error {
+	return writeKeyFile(folder, RosterFile, rosterContent{signed, census})
 }
 
 func markNewSite(postFolder string) error {

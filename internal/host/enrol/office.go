@@ -208,11 +208,11 @@ func (o Office) save(a *site.Authority) error {
 	if err != nil {
 		return err
 	}
-	roster := a.SignedRoster()
-	err = SaveRoster(string(o), roster)
+	roster, census := a.SignedRoster(), a.Census()
+	err = SaveRoster(string(o), roster, census)
 	for _, member := range a.Members() {
 		if o.has(member, PostFile) {
-			err = errors.Join(err, SaveRoster(o.Folder(member.Name), roster))
+			err = errors.Join(err, SaveRoster(o.Folder(member.Name), roster, census))
 		}
 	}
 	return err

@@ -59,7 +59,7 @@ func TestNothingInReachShowsAPostThatItsNumbersAreUsed(t *testing.T) {
 			all := post.identity.Roster
 			post.identity.Roster = all[:3]
 			if runWithout3And4(m); used {
-				post.ledger.SetRoster(m.now, all)
+				post.ledger.SetRoster(m.now, all, nil)
 			}
 			useNumbers(m, used)
 			m.wipe(0)

@@ -41,15 +41,16 @@ func (l *replica) Appoint(now time.Duration, statement []byte) error {
 
 // SetRoster replaces the post's roster, after tablets were enrolled. It is not saved here: the next
 // start takes the Identity's.
-func (l *replica) SetRoster(now time.Duration, members []site.Member) {
+func (l *replica) SetRoster(now time.Duration, members []site.Member, census []byte) {
 	l.keys.SetRoster(members)
-	l.TellRoster(now)
+	l.TellRoster(now, census)
 	l.above.learned(now)
 }
 
 // TellRoster tells the mesh how many members this node knows of, if no post or spare has told of as many.
-func (l *replica) TellRoster(now time.Duration) {
-	if fact := l.keys.SignMuster(); fact != nil {
+// census is the one that came with its roster, or nil.
+func (l *replica) TellRoster(now time.Duration, census []byte) {
+	if fact := l.keys.SignMuster(census); fact != nil {
 		l.learn(now, nil, fact)
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ func TestAPostWithAnOldRosterDoesNotTakeItsAnswersForEverybodys(t *testing.T) {
 	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}, {0, 4}, {3, 4}})
 	post, p := m.nodes[0], m.publisher('a')
 	roster := post.identity.Roster
-	post.ledger.TellRoster(m.now)
+	post.ledger.TellRoster(m.now, nil)
 	p.publish(10)
 	m.settle(p)
 	m.partition(1, 2)
@@ -28,7 +29,7 @@ func TestAPostWithAnOldRosterDoesNotTakeItsAnswersForEverybodys(t *testing.T) {
 	if unanswered := m.status(0).Unanswered; len(unanswered) != 2 || unanswered[0].ID != 3 || unanswered[1].ID != 4 {
 		t.Errorf("it lists %v as not having answered", unanswered)
 	}
-	post.ledger.SetRoster(m.now, roster)
+	post.ledger.SetRoster(m.now, roster, nil)
 	m.partition()
 	p.publish(5)
 	if recovered := m.settle(p); recovered != 0 {
@@ -43,7 +44,7 @@ func TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf(t *testing.
 	p.publish(10)
 	m.settle(p)
 	m.partition(1, 2)
-	post.ledger.TellRoster(m.now)
+	post.ledger.TellRoster(m.now, nil)
 	p.publish(10)
 	m.wipe(0)
 	m.partition(3, 4)
@@ -58,7 +59,7 @@ func TestAPostWithAnOldRosterWaitsForMembersThatNobodyInReachKnowsOf(t *testing.
 func TestRevokingThePostKeepsItsWordOfMembersThatTheSiteHasEnrolled(t *testing.T) {
 	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
 	post := m.nodes[0].ledger
-	post.TellRoster(m.now)
+	post.TellRoster(m.now, nil)
 	post.learn(m.now, nil, post.keys.Sign(message.Muster{Highest: 1000}, post.keys.Appointment))
 	m.nodes[0].step()
 	m.run(time.Second)
@@ -77,23 +78,57 @@ func TestRevokingThePostKeepsItsWordOfMembersThatTheSiteHasEnrolled(t *testing.T
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/revoking-with-the-backup-stick-forgets-late-tablets.md.
+// The spare's roster and the revoking copy both lack tablets 4 and 5. Only the census that the post passed on vouches for those.
 func TestRevokingThePostWithAnOldCopyOfTheSiteKeyForgetsNoMember(t *testing.T) {
-	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
-	m.nodes[0].ledger.TellRoster(m.now)
+	for name, before := range map[string]func(m *mesh, post *Ledger){
+		"with no earlier count":          func(*mesh, *Ledger) {},
+		"after a count without a census": func(m *mesh, post *Ledger) { post.TellRoster(m.now, nil) },
+		"after a false count with a forged census": func(m *mesh, post *Ledger) {
+			forged := slices.Clone(post.me.Census)
+			forged[3] = 4 // over a thousand
+			post.learn(m.now, nil, post.keys.Sign(message.Muster{Highest: 1000}, slices.Concat(post.keys.Appointment, forged)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
+			post := m.nodes[0].ledger
+			before(m, post)
+			post.TellRoster(m.now, post.me.Census)
+			if post.keys.SignMuster(post.me.Census) != nil {
+				t.Error("it would tell the same again")
+			}
+			m.nodes[0].step()
+			m.run(time.Second)
+			m.crash(0)
+			m.makeSpare(3)
+			m.nodes[3].identity.Roster, m.nodes[3].identity.Census = m.nodes[3].identity.Roster[:4], nil
+			m.restart(3)
+			spare := m.nodes[3].ledger
+			old, _ := testSite(t, 4)
+			must(t, spare.Revoke(m.now, old.Sign(spare.keys.Revocation(m.nodes[0].identity.Member))))
+			m.run(time.Second)
+			m.restart(3)
+			m.promote(3)
+			m.awaitState(3, StateAccepting)
+			unanswered, unlisted := m.status(3).Unanswered, m.nodes[3].ledger.keys.Unlisted()
+			if unlisted != 2 || len(unanswered) != 2 || unanswered[0].ID != 4 || unanswered[1].ID != 5 {
+				t.Errorf("its roster lacks %d, and it lists %v as not having answered", unlisted, unanswered)
+			}
+		})
+	}
+}
+
+func TestASpareThatPassesOnACensusDoesNotRepeatAFalseCount(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}})
+	post := m.nodes[0].ledger
+	post.learn(m.now, nil, post.keys.Sign(message.Muster{Highest: 1000}, post.keys.Appointment))
 	m.nodes[0].step()
 	m.run(time.Second)
-	m.crash(0)
 	m.makeSpare(3)
-	m.nodes[3].identity.Roster = m.nodes[3].identity.Roster[:4]
 	m.restart(3)
 	spare := m.nodes[3].ledger
-	if spare.keys.Unlisted() != 2 {
-		t.Fatal("the spare has not heard of the late tablets")
-	}
-	old, _ := testSite(t, 4)
-	must(t, spare.Revoke(m.now, old.Sign(spare.keys.Revocation(m.nodes[0].identity.Member))))
-	if spare.keys.Unlisted() != 2 {
-		t.Skip("a known fault: nothing but the revoked post vouches for those numbers")
+	spare.TellRoster(m.now, spare.me.Census)
+	if m.revokeAt(3, 0); spare.keys.Unlisted() != 0 {
+		t.Errorf("it still waits for %d members that do not exist", spare.keys.Unlisted())
 	}
 }

@@ -117,12 +117,12 @@ func TestRevocationSpreadsAndLasts(t *testing.T) {
 func TestOnlyTheRosterBearsWitness(t *testing.T) {
 	m := running(t, triangle)
 	post, roster := m.nodes[0].ledger, m.nodes[0].identity.Roster
-	post.SetRoster(m.now, roster[:2])
+	post.SetRoster(m.now, roster[:2], nil)
 	m.run(time.Second)
 	if outcome := m.offer(0, 'a', 1, nil); outcome.Verdict != Refused {
 		t.Fatalf("%+v", outcome)
 	}
 	m.run(time.Minute)
-	post.SetRoster(m.now, roster)
+	post.SetRoster(m.now, roster, nil)
 	m.awaitState(0, StateAccepting)
 }

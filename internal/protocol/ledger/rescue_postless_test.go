@@ -39,7 +39,7 @@ func TestNobodyCanTellADeadPostFromOneThatIsGivingOutTheNextNumber(t *testing.T)
 		if s.partition(winner, 6, 7); dead {
 			s.crash(winner)
 		} else {
-			s.nodes[winner].ledger.SetRoster(s.now, roster)
+			s.nodes[winner].ledger.SetRoster(s.now, roster, nil)
 			s.startAll()
 		}
 		if s.run(2 * time.Minute); !dead && (!s.publishAt(winner, 1) || s.status(winner).Accepted != s.status(4).Delivered+1) {

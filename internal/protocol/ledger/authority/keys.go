@@ -29,7 +29,7 @@ type Keys struct {
 	tree    *lineage.Tree
 	members map[site.ID]site.Member
 	musters []muster
-	// lastEnrolled is the highest number that a revocation shows the site to have given out.
+	// lastEnrolled is the highest number that a revocation or a census shows the site to have given out.
 	lastEnrolled site.ID
 	namesakes    []namesake
 	bids         []bid
@@ -108,8 +108,8 @@ func (k *Keys) Apply(raw []byte) bool {
 	if heard, appointment, ok := message.Decode[message.Namesake](raw); ok {
 		return k.addNamesake(heard, appointment, raw)
 	}
-	if heard, appointment, ok := message.Decode[message.Muster](raw); ok {
-		return k.addMuster(heard, appointment, raw)
+	if heard, tail, ok := message.Decode[message.Muster](raw); ok {
+		return k.addMuster(heard, tail, raw)
 	}
 	if _, statement, ok := message.Decode[message.Appointment](raw); ok {
 		_, ok = k.readAppointment(statement)

@@ -47,9 +47,7 @@ func (k *Keys) Void(term packet.Term) bool { return k.void[term] }
 
 func (k *Keys) addRevocation(r site.Revocation) {
 	k.Changed = true
-	if r.Numbers > 0 {
-		k.lastEnrolled = max(k.lastEnrolled, r.Numbers-1)
-	}
+	k.noteEnrolled(r.Numbers)
 	defer k.listNumbers()
 	if r.Key == nil {
 		k.revokedNumbers[r.ID] = true

@@ -24,17 +24,28 @@ type muster struct {
 	by      site.Member
 }
 
-func (k *Keys) addMuster(heard message.Muster, appointment, raw []byte) bool {
+func (k *Keys) addMuster(heard message.Muster, tail, raw []byte) bool {
+	appointment := tail[:min(len(tail), site.AppointmentSize)]
 	by, ok := k.signer(appointment, raw)
 	if ok = ok && len(appointment) > 0 && heard.Highest < site.MaxMembers; ok {
 		k.musters = append(k.musters, muster{heard.Highest, site.Member{ID: by.ID, SignKey: by.Key}})
+		if numbers, err := k.me.CheckCensus(tail[len(appointment):], k.notary.Verify); err == nil {
+			k.noteEnrolled(numbers)
+		}
 		k.listNumbers()
 	}
 	return ok
 }
 
+// noteEnrolled takes the site's own word that it has given out so many numbers.
+func (k *Keys) noteEnrolled(numbers site.ID) {
+	if numbers > 0 {
+		k.lastEnrolled = max(k.lastEnrolled, numbers-1)
+	}
+}
+
 // mustered is the highest number on the roster of any post or spare. A thief could name any number, so the word of
-// one that is revoked counts only as far as a revocation shows that the site has given them out.
+// one that is revoked counts only as far as the site has signed that it gave them out.
 func (k *Keys) mustered() (highest site.ID) {
 	for _, m := range k.musters {
 		if k.Shuns(&m.by) {
@@ -60,11 +71,19 @@ func (k *Keys) listNumbers() {
 func (k *Keys) Unlisted() int { return len(k.Roster) - len(k.members) }
 
 // SignMuster returns a fact about this node's roster, or nil if that would be no news.
-func (k *Keys) SignMuster() []byte {
-	if k.Appointment == nil || len(k.Roster) == 0 || k.Shuns(&k.me.Member) || k.Roster[len(k.Roster)-1] <= k.mustered() {
+func (k *Keys) SignMuster(census []byte) []byte {
+	if k.Appointment == nil || len(k.members) == 0 || k.Shuns(&k.me.Member) {
 		return nil
 	}
-	return k.Sign(message.Muster{Highest: k.Roster[len(k.Roster)-1]}, k.Appointment)
+	highest := k.Roster[len(k.members)-1] // any beyond are on another's word, which may be a thief's
+	numbers, err := k.me.CheckCensus(census, k.notary.Verify)
+	if err != nil {
+		census = nil
+	}
+	if provesMore := numbers > highest && highest > k.lastEnrolled; !provesMore && highest <= k.mustered() {
+		return nil
+	}
+	return k.Sign(message.Muster{Highest: highest}, slices.Concat(k.Appointment, census))
 }
 
 // MayHold reports that a number on the Roster is another member's, who is in good standing and may hold accepted updates.

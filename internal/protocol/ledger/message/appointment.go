@@ -64,7 +64,8 @@ type Reliance struct {
 }
 
 // Muster is the highest number on the roster of a post or spare, so that one with an older roster knows that it lacks
-// somebody. Its tail is its signer's appointment, and it counts until that one is revoked.
+// somebody. Its tail is its signer's appointment, and then any census that came with the roster. Once the signer is revoked,
+// it counts only as far as the site has signed.
 type Muster struct{ Highest site.ID }
 
 // Closure names the terms that a revoked Key may keep, where its revocation does not. Its tail is the appointment of
