@@ -3,6 +3,7 @@ package tidecast_test
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,10 +18,11 @@ import (
 	"tidecast/internal/testkit/meshtest"
 )
 
-// wornDisk fails every write once it is worn.
+// wornDisk fails every write while it is worn, to the files whose names have the prefix.
 type wornDisk struct {
 	vfs.FS
-	worn *atomic.Bool
+	worn   *atomic.Bool
+	prefix string
 }
 
 type wornFile struct {
@@ -30,6 +32,9 @@ type wornFile struct {
 
 func (d wornDisk) Open(name string, create bool) (vfs.File, error) {
 	file, err := d.FS.Open(name, create)
+	if !strings.HasPrefix(name, d.prefix) {
+		return file, err
+	}
 	return wornFile{file, d.worn}, err
 }
 
@@ -46,7 +51,7 @@ func TestAnExportFailsIfItsNodeHasDeliveredWhatItCannotSave(t *testing.T) {
 	mesh, worn := meshtest.New(t, 4), new(atomic.Bool)
 	post, tablet := mesh.Nodes[0], mesh.Nodes[3]
 	post.Config.NoCompression = true
-	tablet.Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { return wornDisk{folder, worn} }
+	tablet.Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { return wornDisk{folder, worn, ""} }
 	for i := range mesh.Nodes {
 		mesh.StartNode(i)
 	}
@@ -63,7 +68,14 @@ func TestAnExportFailsIfItsNodeHasDeliveredWhatItCannotSave(t *testing.T) {
 	}
 }
 
-func TestAnExportHasABranchThatIsRecoveredWhileItRuns(t *testing.T) {
+func TestAnExportHasABranchThatIsRecoveredWhileItRuns(t *testing.T) { exportDuringRescue(t, false) }
+
+// The export then finds the branch in the log's own files, which the node goes on to fill with the stream.
+func TestAnExportHasABranchThatIsShelvedAndRecoveredWhileItRuns(t *testing.T) {
+	exportDuringRescue(t, true)
+}
+
+func exportDuringRescue(t *testing.T, shelvesLate bool) {
 	longtest.Only(t)
 	t.Parallel()
 	const shared, all = 100, 300
@@ -80,10 +92,14 @@ func TestAnExportHasABranchThatIsRecoveredWhileItRuns(t *testing.T) {
 	term := post.Await("its term", func(s tidecast.Status) bool { return s.Accepting }).Term
 	mesh.Nodes[1].Await("the term", func(s tidecast.Status) bool { return s.Term == term })
 	post.Stop()
+	worn := new(atomic.Bool)
+	worn.Store(shelvesLate)
+	holder.Config.Emulation.Disk = func(folder vfs.FS) vfs.FS { return wornDisk{folder, worn, "stranded-"} }
 	mesh.StartNode(4)
 	holder.Await("its branch", func(s tidecast.Status) bool { return s.Term == term && hasBranch(t, holder) })
 
 	rescue := sync.OnceFunc(func() {
+		worn.Store(false)
 		mesh.StartNode(3)
 		mesh.StartNode(0)
 		holder.Await("the rescue", func(s tidecast.Status) bool { return s.Delivered == all && !hasBranch(t, holder) })

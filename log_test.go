@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidecast"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
 )
@@ -59,7 +60,13 @@ func TestARevocationAndAPromotionAreLogged(t *testing.T) {
 		t.Fatal(err)
 	}
 	await("role=post")
+
+	// A log takes only six changes of state at once, and how many a promotion shows depends on when it looks. So this is a new one.
+	spare.Await("its term", func(s tidecast.Status) bool { return s.Accepting })
+	await = followLog(t, spare)
 	await("state=accepting")
 	mesh.Nodes[2].Stop()
 	await(`level=WARN msg=state state=refusing reason="fewer than two`)
+	mesh.StartNode(2)
+	await("state=accepting")
 }

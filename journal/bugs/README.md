@@ -66,7 +66,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 511
+## Fixed: 514
 
 | Kind | Bug |
 | --- | --- |
@@ -484,6 +484,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
+| promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
 | promise | [Ctrl-C skipped the check, and enrolled the tablet](ctrl-c-enrols-the-tablet-anyway.md) |
@@ -494,6 +495,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A thief's dismissed updates filled a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
+| promise | [An export of a running node blamed signatures for a branch that had moved](export-blames-signatures-for-a-branch-that-moved.md) |
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
 | promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
 | promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
@@ -520,6 +522,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A node with `--listen` would not start out of range](listen-out-of-range-stops-the-node.md) |
 | promise | [A reader of history froze the live reader on a link that had room for both](live-reader-freezes-on-a-link-with-room.md) |
 | promise | [A live reader was forgotten after three seconds of giving way](live-reader-is-forgotten-after-three-seconds.md) |
+| promise | [The test of the log wanted a seventh change of state, which the log holds back](log-test-outran-the-logs-limit.md) |
 | promise | [One damaged packet kept a tablet in trouble until it restarted](mended-damage-is-trouble-for-good.md) |
 | promise | [After the manual's remedy, neither key stick could enrol](mending-doubled-numbers-locks-out-both-key-copies.md) |
 | promise | [The metrics lacked figures of the status](metrics-lack-figures-of-the-status.md) |

@@ -23,3 +23,6 @@ func New(nonce, packets uint64) Notice {
 
 // IsOf reports whether the node is in the term that has that nonce.
 func (n Notice) IsOf(nonce uint64) bool { return n == New(nonce, n.Packets) }
+
+// SharesTerm reports whether two notices are of one term.
+func (n Notice) SharesTerm(other Notice) bool { return n.start == other.start }

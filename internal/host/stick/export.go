@@ -33,11 +33,14 @@ type Exported struct {
 
 // Export adds to the folder to the stream that a node holds, and its stranded branches. The node may be running.
 func Export(ctx context.Context, nodeFolder, to string, progress Progress) (Exported, error) {
+	before := notice.Read(nodeFolder)
 	first, err := exportOnce(ctx, nodeFolder, to, progress)
-	if notice.Read(nodeFolder).Packets == 0 || !errors.Is(err, errUnreadBranch) {
+	after := notice.Read(nodeFolder)
+	mayHaveMoved := errors.Is(err, errUnreadBranch) || errors.Is(err, errRefused) || errors.Is(err, ErrIncomplete) && !after.SharesTerm(before)
+	if after.Packets == 0 || !mayHaveMoved {
 		return first, err
 	}
-	// The node may have let go of the branch meanwhile, and then it has those updates in its stream.
+	// The node may have let go of a branch meanwhile, or written over it, and then it has those updates in its stream.
 	result, err := exportOnce(ctx, nodeFolder, to, progress)
 	result.Written += first.Written
 	return result, err
@@ -162,6 +165,8 @@ func (s *Source) ExportTo(ctx context.Context, target ledger.Config, progress Pr
 	return result, s.shortfall(&Source{view: view, manifest: m}, result.Lacking, stick.refused)
 }
 
+var errRefused = errors.New("whose signatures are lost or wrong")
+
 // shortfall says why the stick that the source has been added to is not known to have every accepted update.
 func (s *Source) shortfall(stick *Source, lacking, refused uint64) error {
 	faults := []error{stick.damage(), stick.owed()}
@@ -174,7 +179,7 @@ func (s *Source) shortfall(stick *Source, lacking, refused uint64) error {
 	if lacking > 0 {
 		faults = append(faults, fmt.Errorf("it lacks %d accepted packets that this node has shed, has lost or has yet to store: export another node to it", lacking))
 	} else if refused > 0 {
-		faults = append(faults, fmt.Errorf("it lacks %d of this node's packets, whose signatures are lost or wrong: export another node to it", refused))
+		faults = append(faults, fmt.Errorf("it lacks %d of this node's packets, %w: export another node to it", refused, errRefused))
 	}
 	if err := errors.Join(faults...); err != nil {
 		return fmt.Errorf("%w: %w", ErrIncomplete, err)

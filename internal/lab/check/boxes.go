@@ -110,14 +110,24 @@ func (j *judge) findOutages(box int, nodes []int, beats []record.Beat, deaths *b
 }
 
 // movesCursor is false for a reader's first opening, at the start of the run.
-func movesCursor(notice record.Notice) bool {
-	return notice.Kind != record.Reopened || notice.At > longestSilence || notice.After > 0
+func (j *judge) movesCursor(notice record.Notice) bool {
+	return notice.Kind != record.Reopened || notice.At > longestSilence || notice.After > 0 || j.beatsBy(j.boxes.of[notice.Node], notice.At) > 1
+}
+
+// beatsBy counts a box's beats up to a time. It beats once before it opens its readers, so any more are of an earlier life.
+func (j *judge) beatsBy(box int, at time.Duration) (count int) {
+	for _, beat := range j.run.Beats {
+		if beat.Box == box && beat.At <= at {
+			count++
+		}
+	}
+	return count
 }
 
 func (j *judge) readFaults() {
 	b := &j.boxes
 	for _, notice := range j.run.Notices {
-		if notice.Kind == record.Reopened && movesCursor(notice) {
+		if notice.Kind == record.Reopened && j.movesCursor(notice) {
 			b.died = true
 			b.mishaps = append(b.mishaps,
 				mishap{at: notice.At, kind: nodeStopped, node: notice.Node}, mishap{at: notice.At, kind: nodeStarted, node: notice.Node})

@@ -97,6 +97,18 @@ func TestABoxThatDiesIsItsNodesCrashing(t *testing.T) {
 	}
 }
 
+func TestABoxThatIsBackAtOnceHasDiedThoughItsReadersHadSavedNothing(t *testing.T) {
+	t.Parallel()
+	for at, want := range map[time.Duration][2]string{2 * sec: {}, 0: {"admission", "refused, and yet delivered"}} { // at 0 it has only begun
+		st := newStory(t, twoBridges+light, 1000)
+		st.answers[50].Verdict = record.Refused // the offer that was taken has lost its row
+		st.got[0] = slices.Insert(st.got[0], 0, delivery{at: at, notice: record.Reopened})
+		st.retime(0, func(d delivery) time.Duration { return d.at })
+		first, second := twoBoxes(st, always)
+		expect(t, judgeFolders(t, first, second), want[0], want[1])
+	}
+}
+
 func TestARealNetworkCutAndOverloadAreReported(t *testing.T) {
 	t.Parallel()
 	st := newStory(t, twoBridges+light, 1000)

@@ -56,7 +56,7 @@ func (j *judge) checkSamples(found *breaches) {
 		samples[row.Node] = append(samples[row.Node], int32(i))
 	}
 	plain := func(node int) bool {
-		return !slices.ContainsFunc(j.readers[node].notices, movesCursor)
+		return !slices.ContainsFunc(j.readers[node].notices, j.movesCursor)
 	}
 	for node, c := range j.curves(plain) {
 		var last uint64
