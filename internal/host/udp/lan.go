@@ -106,10 +106,11 @@ func (c card) audience(own netip.Prefix) (all []netip.Addr) {
 	return append(all, netip.AddrFrom4(ip))
 }
 
-// covers reports whether a broadcast came from a network that the node itself greets.
+// covers reports whether a broadcast came from a network that the node itself greets. One that came
+// before the socket had asked for cards names none, and would make a path that the routing table steers for good.
 func (l *lan) covers(a *Arrival) bool {
 	return slices.ContainsFunc(l.broadcasts, func(b broadcast) bool {
-		return (b.Card == a.Card || a.Card == 0) && b.To.Addr().Is4() == a.From.Addr().Is4()
+		return (b.Card == a.Card || !choosesCards) && b.To.Addr().Is4() == a.From.Addr().Is4()
 	})
 }
 

@@ -34,3 +34,12 @@ func TestWhoIsGreetedOnACard(t *testing.T) {
 		}
 	}
 }
+
+func TestAGreetingThatCameByNoKnownCardMakesNoPath(t *testing.T) {
+	greeted := lan{broadcasts: []broadcast{{Route: Route{To: everyIPv4, Card: 2}}}}
+	for card, want := range map[int]bool{0: false, 2: true, 3: false} {
+		if got := greeted.covers(&Arrival{From: netip.MustParseAddrPort("10.0.0.2:7379"), Card: card}); got != want {
+			t.Errorf("a greeting by card %d is taken: %v", card, got)
+		}
+	}
+}
