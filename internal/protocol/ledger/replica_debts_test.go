@@ -120,6 +120,23 @@ func TestAPostRemembersWhomItsPromotionWentWithout(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeDoesNotClearTheListOfThoseThatAPromotionWentWithout(t *testing.T) {
+	m, _ := campsWithSpare(t)
+	m.partition(3, 4, 5)
+	m.promote(5)
+	m.awaitState(5, StateAccepting)
+	passedOver, post := len(m.status(5).Unanswered), m.nodes[5].ledger
+	post.state.PassedOver, post.state.KeepsMarks = nil, false // as an earlier release saved it
+	post.saveState(nil)
+	m.run(time.Second)
+	for range 2 {
+		m.restart(5)
+		if m.awaitState(5, StateAccepting); passedOver < 2 || len(m.status(5).Unanswered) != passedOver {
+			t.Errorf("it went without %d, and after the upgrade lists %v", passedOver, m.status(5).Unanswered)
+		}
+	}
+}
+
 func TestAClaimThatNoMarkProvesEndsWithARevocation(t *testing.T) {
 	m, _, packets := strandWest(t)
 	post := m.nodes[5]

@@ -24,9 +24,13 @@ type unmarked struct {
 
 // noteUpgrade follows the reading of the state and the facts.
 func (l *replica) noteUpgrade() {
-	if suspects := l.keys.Suspects(); !l.state.KeepsMarks && len(suspects) > 0 {
+	if l.state.KeepsMarks {
+		return
+	}
+	if suspects := l.keys.Suspects(); len(suspects) > 0 {
 		l.state.LastUnmarked = suspects[len(suspects)-1].Term
 	}
+	l.election.NoteUpgrade()
 	l.state.KeepsMarks = true
 }
 

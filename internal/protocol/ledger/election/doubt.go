@@ -10,6 +10,7 @@ import (
 
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/press"
 )
 
 // Why a post doubts its log.
@@ -21,10 +22,6 @@ const (
 	doubtRecord   = "some of its files are older than the others"
 	doubtTakeover = "it is taking over from another post"
 )
-
-// mostUnrecorded is far more packets than a post writes between saves of its record. It is less than a segment, so no tablet
-// has shed those that a post drops on the word of a record which is that little out of date.
-const mostUnrecorded = 8192
 
 // mostAhead keeps the record small.
 const mostAhead = 8
@@ -82,7 +79,7 @@ func (e *Election) Start(now time.Duration) {
 // doubtOfLength compares the log with the record.
 func (e *Election) doubtOfLength() string {
 	switch {
-	case e.log.Extent() > e.record.HighWater+mostUnrecorded:
+	case e.log.Extent() > e.record.HighWater+press.MostUnrecorded:
 		return doubtRecord
 	case e.log.End() < e.record.HighWater:
 		return doubtShort

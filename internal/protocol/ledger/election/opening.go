@@ -31,6 +31,13 @@ type Opened struct {
 	PassedOver []site.ID
 }
 
+// NoteUpgrade says that an earlier release saved the record. It kept no list of those that a promotion went without, so any may be one.
+func (e *Election) NoteUpgrade() {
+	if e.ownTerm().Count > FirstTenure {
+		e.record.PassedOver = []site.ID{site.Nobody}
+	}
+}
+
 // startOpening chooses the first packets of the log as the new term's history.
 func (e *Election) startOpening(now time.Duration, first uint64) {
 	p := e.poll

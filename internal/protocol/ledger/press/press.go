@@ -17,6 +17,10 @@ import (
 // mostCompressed a second, and none while it makes more than any radios could carry.
 const mostCompressed, fasterThanRadio = 500, 2000
 
+// MostUnrecorded is how far a post's log may go beyond its high-water record, so a start takes a longer one for a sign of an old record.
+// It is less than a segment, so no tablet has shed the packets that a post drops on the word of a record which is that little out of date.
+const MostUnrecorded = 8192
+
 // Config is what a press needs for one term.
 type Config struct {
 	Source Source
@@ -109,7 +113,8 @@ func (p *Press) Holds() int { return p.packer.Holds() }
 func (p *Press) Admit(now time.Duration, packets int, pace float64) (made int) {
 	p.pace = pace
 	p.fill(now)
-	for packets = min(packets, p.config.Log.Room()-len(p.unsigned)); made < packets && p.config.Source.Len() > 0; made++ {
+	unrecorded := int(p.Head.Packets - p.HighWater)
+	for packets = min(packets, p.config.Log.Room()-len(p.unsigned), MostUnrecorded-unrecorded); made < packets && p.config.Source.Len() > 0; made++ {
 		p.start(now)
 		p.fill(now)
 	}
@@ -187,6 +192,8 @@ func (p *Press) Check() error {
 		return errors.New("no mark exceeds the high-water record")
 	case p.HighWater > p.Released || p.Released > signed || signed > p.Head.Packets:
 		return errors.New("a packet is numbered, signed, released and recorded, in that order")
+	case p.Head.Packets > p.HighWater+MostUnrecorded:
+		return errors.New("a post's own log never looks longer than its record allows")
 	case p.config.Log.End() > signed:
 		return errors.New("a post's log has nothing beyond what it signed")
 	}

@@ -96,6 +96,17 @@ func TestABatchIsSignedAtEveryBlocksEndAndReleasedOnlyOnceSynced(t *testing.T) {
 	}
 }
 
+func TestTheLogNeverOutrunsItsRecordByMoreThanAStartAllows(t *testing.T) {
+	s := newShop(t)
+	s.waiting = []int{2 * MostUnrecorded * ledgertest.Capacity}
+	for turn := 0; s.Len() > 0; turn++ {
+		if s.press.Admit(s.Now, 4*MostUnrecorded, ample); s.Log.Extent() > s.press.HighWater+MostUnrecorded || turn > 10 {
+			t.Fatalf("in turn %d the log has %d packets, and the record %d", turn, s.Log.Extent(), s.press.HighWater)
+		}
+		s.run(roundGap)
+	}
+}
+
 func TestUpdatesShareThePacketThatWaitsForItsBatch(t *testing.T) {
 	s := newShop(t)
 	s.admit(ample, 1)
