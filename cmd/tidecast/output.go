@@ -36,13 +36,10 @@ func (o *output) addUpdate(line []byte, update tidecast.Cursor) {
 	o.lines = append(o.lines, queuedLine{len(o.text), update})
 }
 
-// discard forgets the lines that are queued.
-func (o *output) discard() { o.text, o.lines = o.text[:0], o.lines[:0] }
-
 // flush never puts two terms in one write, so that its last update tells the history of them all.
 func (o *output) flush() (err error) {
 	text, lines := o.text, o.lines
-	o.discard()
+	o.text, o.lines = text[:0], lines[:0]
 	var last tidecast.Cursor
 	for start, i := 0, 0; i < len(lines) && err == nil; i++ {
 		if lines[i].update.Seq > 0 {

@@ -131,7 +131,6 @@ func (s *subscription) deliver(updates []tidecast.Update) error {
 	} else if stray == 0 {
 		// An earlier run may have printed a branch, and died before it saved that place. From there the node will say so.
 		if adopted, err := s.place.adoptPrinted(); adopted {
-			s.out.discard()
 			s.after = s.place.cursor
 			return cmp.Or(err, errMoved)
 		}
@@ -161,7 +160,11 @@ func (s *subscription) goPast(err error) error {
 	}
 	notice(s.cmd, "%v; going on from there", err)
 	if s.after = *problem.Resume; s.json {
-		s.out.add(jsonLine(problem)) // printed with the next batch
+		s.out.add(jsonLine(problem))
 	}
-	return nil
+	// The old place no longer matches what the reader has been told, even if that branch is the stream again.
+	if err := s.out.flush(); err != nil || s.place == nil {
+		return err
+	}
+	return s.place.save(s.after)
 }

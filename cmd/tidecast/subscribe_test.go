@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -98,6 +99,24 @@ func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
 	_, err := tablet.Read(ctx, tidecast.Cursor{Seq: 10})
 	if hole, ok := errors.AsType[*tidecast.HoleError](err); !ok || hole.First != 12 || hole.Resume.Seq != 11 {
 		t.Errorf("Read gave %v", err)
+	}
+}
+
+func TestANoticeDoesNotWaitForTheNextUpdate(t *testing.T) {
+	resume := tidecast.Cursor{Seq: 7}
+	for kind, problem := range map[string]error{"branch": &tidecast.BranchError{Resume: resume}, "hole": &tidecast.HoleError{First: 8, Resume: resume}} {
+		var printed bytes.Buffer
+		path, cmd := saveFile(t, "3"), newSubscribeCommand()
+		cmd.SetErr(io.Discard)
+		s := subscription{subscribeOptions: &subscribeOptions{json: true, crossBranch: true, skipGaps: true}, cmd: cmd, out: newOutput(&printed)}
+		place, err := openCursorFile(path, &s.after, s.out, nil)
+		noError(t, err)
+		s.place = place
+		noError(t, s.goPast(problem))
+		s.place.close()
+		if saved := strings.Fields(contentOf(t, path))[0]; !strings.Contains(printed.String(), `"kind":"`+kind) || saved != "7" {
+			t.Errorf("at a %s it printed %q, and saved %q", kind, &printed, saved)
+		}
 	}
 }
 

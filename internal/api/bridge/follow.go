@@ -17,8 +17,6 @@ const (
 	lookGap = time.Second
 	// skipAfter is how stale a node must be before a backlog is left for later. A short one is sooner read in order.
 	skipAfter = 15 * time.Second
-	// recoveryLooks is for how many looks a current node must have no branch to recover before one counts as gone for good.
-	recoveryLooks = 5
 	// A node tells of a branch within checkTime.
 	checkTime = 8 * time.Second
 )
@@ -71,13 +69,13 @@ func (b *Bridge) follow(ctx context.Context, p *picture, s *served) error {
 		readers.Go(func() error { return f.stayLive(reading, status.Delivered) })
 		err = readers.Wait()
 		if branch, ok := errors.AsType[*tidecast.BranchError](err); ok {
-			// An honest branch's events were real and will come again, so clients keep them meanwhile.
+			// An honest branch's events were real, and nothing can show that they will not come again, so clients keep them.
 			if shared = branch.Resume; branch.Void {
 				b.say("the updates after %d were from a post whose key is revoked; withdrawing their events", shared.Seq)
+				// Those that were stranded before are of another branch, which recall asks about.
+				p.dropVoid(func(w *word) bool { return w.cursor.Seq > shared.Seq && !w.astray })
 			}
-			if p.strand(shared.Seq); branch.Void {
-				p.dropStranded()
-			}
+			p.strand(shared.Seq)
 		} else if errors.As(err, new(*tidecast.UnknownTermError)) {
 			shared = tidecast.Cursor{}
 			p.strand(0)
@@ -108,19 +106,13 @@ func (f *follower) stayLive(ctx context.Context, delivered uint64) error {
 	// Reading the last update again gives a whole cursor, which notices a branch while nothing is new.
 	newest := f.readOnward(ctx, tidecast.Cursor{Seq: max(delivered, 1) - 1}, nil)
 	newest = f.readOnward(ctx, tidecast.Latest, newest)
-	for recovered := 0; pause(ctx, lookGap); {
+	for pause(ctx, lookGap) {
 		status, err := f.Node.Status(ctx)
 		if err != nil {
 			status = tidecast.Status{}
 		}
 		if f.present.note(time.Now(), status); isStale(status, skipAfter) && newest.began.Load() {
 			newest = f.readOnward(ctx, tidecast.Latest, newest)
-		}
-		if recovered++; isStale(status, liveWithin) || status.Stranded > 0 || !f.history.Unread().IsEmpty() && len(status.Withheld) == 0 {
-			recovered = 0
-		}
-		if recovered == recoveryLooks && f.picture.dropStranded() {
-			return errReadAgain
 		}
 	}
 	return ctx.Err()

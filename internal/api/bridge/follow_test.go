@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ type scriptedNode struct {
 	shared uint64
 	// honest says that the branch is not known to be void.
 	honest bool
+	looks  atomic.Int64 // at its status
 }
 
 func (n *scriptedNode) start(t *testing.T) *meshtest.Node {
@@ -47,7 +49,7 @@ func (n *scriptedNode) keep(shared uint64, term uint32, texts ...string) {
 
 func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.Lock()
-	stream, shared, busy := n.stream, n.shared, n.busy
+	stream, shared, busy, honest := n.stream, n.shared, n.busy, n.honest
 	if r.URL.Path != "/v1/status" {
 		n.busy--
 	}
@@ -63,11 +65,12 @@ func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch {
 	case r.URL.Path == "/v1/status":
+		n.looks.Add(1)
 		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.1}`, last.Seq)
 	case busy > 0:
 		refuse(http.StatusTooManyRequests, apiwire.ErrTooManyReaders)
 	case after.Term.After(last.Term):
-		refuse(http.StatusConflict, &tidecast.BranchError{Resume: place(last.Term.Count, shared), Void: !n.honest})
+		refuse(http.StatusConflict, &tidecast.BranchError{Resume: place(last.Term.Count, shared), Void: !honest})
 	default:
 		for _, u := range stream[min(after.Seq, last.Seq):] {
 			_, _ = w.Write(apiwire.AppendDelivery3(nil, u))
@@ -75,9 +78,10 @@ func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Its post is revoked only after the node has left it.
-func TestABranchThatIsNeverRecoveredIsTakenBack(t *testing.T) {
+// The node never has anything to recover, as if it had been unable to keep the branch.
+func TestABranchIsTakenBackOnlyOnceItsPostIsRevoked(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	n := &scriptedNode{honest: true}
 	n.keep(0, 1, eventText("boat", "true", time.Hour))
 	n.keep(1, 1_000_000, eventText("boat", "false", time.Hour))
@@ -86,6 +90,14 @@ func TestABranchThatIsNeverRecoveredIsTakenBack(t *testing.T) {
 	n.keep(2, 1_000_000, eventText("hazard", "false hazard", time.Hour))
 	expect("false hazard")
 	n.keep(1, 1)
+	for enough := n.looks.Load() + 10; n.looks.Load() < enough; {
+		time.Sleep(lookGap / 10)
+	}
+	n.keep(1, 1, eventText("raft", "nothing came before this", time.Hour))
+	expect("nothing came before this")
+	n.Lock()
+	n.honest = false
+	n.Unlock()
 	expect("deletes boat", "deletes hazard", "true")
 }
 

@@ -141,7 +141,7 @@ func (p *picture) strand(shared uint64) {
 	p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
 	for _, t := range p.things {
 		for _, w := range t.words {
-			if w.seq > shared {
+			if w.cursor.Seq > shared {
 				w.astray, w.timing.Stranded = true, true
 			}
 		}
@@ -170,25 +170,25 @@ func (p *picture) takeBack(events []cot.Event) {
 	}
 }
 
-// dropStranded takes back from the clients what the stream has left and not brought again. If there was any,
-// all of the stream must be added again, since what it had replaced is not kept.
-func (p *picture) dropStranded() (dropped bool) {
+// dropVoid takes back from the clients the events of a void branch. If there were any,
+// all of the stream must be added again, since what they had replaced is not kept.
+func (p *picture) dropVoid(isVoid func(*word) bool) (dropped bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, isAstray := time.Now(), func(w *word) bool { return w.astray }
+	now := time.Now()
 	for _, t := range p.things {
-		if !slices.ContainsFunc(t.words, isAstray) {
+		if !slices.ContainsFunc(t.words, isVoid) {
 			continue
 		}
 		dropped, p.bytes = true, p.bytes-t.size()
 		for _, w := range t.words {
-			if !w.astray {
+			if !isVoid(w) {
 				continue
 			} else if undoing := cot.Retraction(now, w.Event); undoing != nil {
 				t.retract(undoing, w.To)
 			}
 		}
-		t.words = slices.DeleteFunc(t.words, isAstray)
+		t.words = slices.DeleteFunc(t.words, isVoid)
 		p.bytes += t.size()
 		for w := range p.watchers {
 			w.show(now, t)

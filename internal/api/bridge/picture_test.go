@@ -109,6 +109,8 @@ func trueScreen(stream []told) screen {
 	return s
 }
 
+func isAstray(w *word) bool { return w.astray }
+
 // A thief's branch is read and then left. With tiny limits a new client may lack things, but has nothing false.
 func TestThePictureIsTheSameInAnyOrderOfReading(t *testing.T) {
 	for seed := range longtest.Seeds[uint64](120) {
@@ -124,7 +126,7 @@ func TestThePictureIsTheSameInAnyOrderOfReading(t *testing.T) {
 		away.read(t, p.take(p.watch(nil)))
 		r.readAll(p, branch)
 		p.strand(uint64(len(shared)))
-		p.dropStranded()
+		p.dropVoid(isAstray)
 		stream := r.stream(shared, 3, 5)
 		r.readAll(p, stream)
 		want, fresh := trueScreen(stream), screen{}.read(t, p.take(p.watch(nil)))
@@ -167,7 +169,7 @@ func TestChatIsServedForADayAndWithdrawnWithItsBranch(t *testing.T) {
 	s.expect(w, "cross now")
 	s.strand(1)
 	s.expect(w)
-	s.dropStranded()
+	s.dropVoid(isAstray)
 	s.expect(w, `WITHDRAWN: the command post does not confirm the message "cross now"`)
 }
 
@@ -177,7 +179,7 @@ func TestAnEventThatIsRecoveredIsNotWithdrawn(t *testing.T) {
 	s.send("sos", "b-a-o-tbl", "alarm", "", time.Minute)
 	s.strand(0)
 	s.add(wordIn(tidecast.Update{Cursor: place(2, 7), Recovered: true, Origin: place(1, 1), Body: s.things["sos"].words[0].XML}), false)
-	s.dropStranded()
+	s.dropVoid(isAstray)
 	s.expect(w, "alarm")
 }
 

@@ -199,6 +199,7 @@ func (f *follower) recall(ctx context.Context, open []tidecast.Cursor) error {
 	for began := time.Now(); !f.history.Unread().IsEmpty() && time.Since(began) < recallGap && pause(ctx, retryGap); {
 	}
 	for ; len(open) > 0 && ctx.Err() == nil; pause(ctx, recallGap) {
+		dropped := false
 		open = slices.DeleteFunc(open, func(last tidecast.Cursor) bool {
 			turn, cancel := context.WithTimeout(ctx, checkTime)
 			defer cancel()
@@ -206,10 +207,14 @@ func (f *follower) recall(ctx context.Context, open []tidecast.Cursor) error {
 			err := f.read(turn, last, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
 			branch, left := errors.AsType[*tidecast.BranchError](err)
 			if left && branch.Void {
+				dropped = f.picture.dropVoid(func(w *word) bool { return termOf(w.cursor) == termOf(last) && w.cursor.Seq > branch.Resume.Seq }) || dropped
 				f.picture.takeBack(f.served.after(termOf(last), branch.Resume.Seq))
 			}
 			return sound || left && branch.Void
 		})
+		if dropped {
+			return errReadAgain
+		}
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ func (r rank) compare(other rank) int {
 type word struct {
 	cot.Event
 	rank
-	seq uint64 // of its update, which for a recovered one is not its place's
+	cursor tidecast.Cursor // of its update, which for a recovered one is not its place
 	// astray says that the stream has left its branch, and has yet to bring it again.
 	astray bool
 	// search is the first that can clear a doubt about it, or zero if there is none. hidden says that clients must wait for that.
@@ -42,7 +42,7 @@ func wordIn(u tidecast.Update) *word {
 	}
 	// Updates that were recovered with no origin are before all others, and in order among themselves.
 	place := cmp.Or(u.Place(), tidecast.Cursor{Seq: u.Cursor.Seq})
-	return &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, seq: u.Cursor.Seq}
+	return &word{Event: event, rank: rank{place, event.Timing(u.Time, u.Recovered)}, cursor: u.Cursor}
 }
 
 var endOfTime = time.Unix(1<<40, 0)
@@ -116,7 +116,7 @@ func (t *thing) keep(w *word) {
 	} else if held := t.words[i]; w.compare(held.rank) > 0 {
 		t.words[i] = w
 	} else if w.place == held.place {
-		held.rank, held.seq, held.astray = w.rank, w.seq, false
+		held.rank, held.cursor, held.astray = w.rank, w.cursor, false
 	}
 }
 
