@@ -2,6 +2,7 @@ package tidecast_test
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -107,7 +108,10 @@ func exportDuringRescue(t *testing.T, shelvesLate bool) {
 	to, count := filepath.Join(t.TempDir(), "stick"), 0
 	_, exportErr := stick.Export(t.Context(), holder.Config.Dir, to, func(_, _ uint64) { rescue() })
 	_, err := stick.Read(t.Context(), to, stick.Reading{Update: func(ledger.Update) error { count++; return nil }, Gap: func(_, _ uint64) {}})
-	if count != all || errors.Join(exportErr, err) != nil {
+	// An export that had the branch's file open can still read it once the node has deleted it, and then carries the branch itself.
+	inStream := count == all && err == nil
+	asBranch := count == shared && fmt.Sprint(err) == fmt.Sprint(all-shared, " updates of a stranded branch are not shown: import them into a node, and the post publishes them")
+	if exportErr != nil || !inStream && !asBranch {
 		t.Errorf("the export gave %v, and the stick %d updates and %v", exportErr, count, err)
 	}
 }

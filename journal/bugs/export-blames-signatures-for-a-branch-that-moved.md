@@ -12,6 +12,9 @@ It went round a second time only for a branch that it could not read at all.
 
 **Fix.** An export of a running node also goes round again if it has refused packets, or if it is incomplete and the node has changed its term meanwhile. The second round is judged as strictly as the first.
 
+The old test was also wrong. If the export has the branch's file open, it reads it whole though the node has deleted it, and the stick has 100 updates and a branch of 200. That is every update,
+and the test failed it in 2 runs of 133 with pauses put in. It now takes exactly that, or a stream of 300.
+
 **Wrong guess.** That the node's notice, which is up to a second old, had made the export give up waiting for a mark. The count gave it away: 236 is the branch from the start of its block.
 
 **Cost.** Such an export that fails for good takes two rounds to say so.
