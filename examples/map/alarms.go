@@ -70,14 +70,14 @@ func (r *alarm) seen(latest alert) *alarm {
 }
 
 // strandAlarm gives a branch's word an alert of its own, so that neither it nor the stream's word hides the other.
-func (b *board) strandAlarm(a alert, shared uint64, why string) {
+func (b *board) strandAlarm(a alert, shared uint64) {
 	record := *a.Alarm
 	if record.Break.Seq > shared || a.Seq > shared {
 		record.Break = mark{}
 	}
 	if a.Seq > shared {
 		if left := a; a.stands() {
-			left.Key, left.Astray, left.Alarm = astrayKey+a.Key[len(alarmKey):], why, nil
+			left.Key, left.Astray, left.Alarm = astrayKey+a.Key[len(alarmKey):], unconfirmed, nil
 			left.Timing.Stranded = true
 			b.put(left)
 		}

@@ -80,7 +80,9 @@ func TestNeitherABranchsWordOnAnAlarmNorTheStreamsHidesTheOther(t *testing.T) {
 		shared, branch, a := alarmWords(c.story, 1)[0], alarmWords(c.story, 9)[1], newAtlas()
 		a.apply(shared)
 		a.apply(branch)
-		a.rewind(shared.Cursor, c.void)
+		if a.rewind(shared.Cursor); c.void {
+			a.withdraw(branch.Cursor, shared.Seq)
+		}
 		a.fill(shared)
 		if got := standing(a); !slices.Equal(got, c.want) || (a.board.panel()[1].Astray == withdrawn) != c.void {
 			t.Errorf("after %s the panel is %+v", c.story, a.board.panel())

@@ -28,6 +28,7 @@ type alert struct {
 	Key  string `json:"key"`
 	Text string `json:"text,omitzero"`
 	mark
+	Carrier   place     `json:"carrier,omitzero"`
 	Time      time.Time `json:"time,omitzero"`
 	Feature   string    `json:"feature,omitzero"` // the key of the first that it draws
 	Astray    string    `json:"astray,omitzero"`
@@ -181,23 +182,18 @@ func (a alert) dismissed() alert {
 }
 
 // strand marks what the stream has left after a cursor. All of the stream must then be read again.
-func (b *board) strand(shared string, void bool) {
-	seq, present := seqOf(shared), placeOf(shared)
+func (b *board) strand(shared string) {
+	seq := seqOf(shared)
 	b.cursor, b.changed = shared, nil
 	b.version.Rewinds++
 	for _, a := range slices.Collect(maps.Values(b.alerts)) {
-		// The cursor names the stream's own term, of which the map may have read some before it noticed the branch.
-		why := unconfirmed
-		if void && [2]uint64(a.Place[:2]) != [2]uint64(present[:2]) {
-			why = withdrawn
-		}
 		switch {
 		case a.Dropped: // there may be room for it now
 			b.forget(a.Key)
 		case a.Alarm != nil:
-			b.strandAlarm(a, seq, why)
+			b.strandAlarm(a, seq)
 		case a.Seq > seq && a.stands():
-			a.Astray = max(a.Astray, why)
+			a.Astray = max(a.Astray, unconfirmed)
 			b.put(a)
 		}
 	}

@@ -70,7 +70,8 @@ func TestABranchBringsBackNoDismissedOrderAndEachThatItCrowdedOut(t *testing.T) 
 		}
 		shared = append(shared, u)
 	}
-	a.rewind(cursorAt(6, 1), true)
+	a.rewind(cursorAt(6, 1))
+	a.withdraw(cursorAt(8, 2), 6)
 	catchUp(a, shared[:6])
 	if panel := a.board.panel(); !slices.Equal(standing(a), []string{"6", "8"}) || panel[0].Astray != "" || panel[1].Astray != withdrawn {
 		t.Errorf("the panel is %+v", panel)
@@ -189,7 +190,7 @@ func TestAnOrderThatIsSentAgainSettlesItsUnconfirmedCopy(t *testing.T) {
 	a.apply(order(1, 1))
 	dismissAll(a)
 	a.apply(order(2, 1))
-	a.rewind(cursorAt(1, 2), false)
+	a.rewind(cursorAt(1, 2))
 	a.fill(order(1, 1))
 	shows(unconfirmed)
 	a.apply(order(2, 2))

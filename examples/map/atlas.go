@@ -32,6 +32,7 @@ type state struct {
 	Cursor string `json:"cursor"`
 	Seq    uint64 `json:"seq"`
 	Gaps   []gap  `json:"gaps,omitzero"`
+	Tips   tips   `json:"tips,omitzero"`
 
 	Skipped uint64 `json:"skipped"`           // updates that were not GeoJSON features
 	Bad     uint64 `json:"bad,omitzero"`      // features that could not be drawn
@@ -77,6 +78,7 @@ func (a *atlas) apply(u update) {
 
 func (a *atlas) merge(u update) {
 	a.revision++
+	a.state.Tips.note(u.Cursor)
 	text := u.text()
 	c, drawn := contentOf(text)
 	m := markOf(u, c)
@@ -88,7 +90,7 @@ func (a *atlas) merge(u update) {
 	for i, raw := range c.features {
 		f := a.add(raw, fmt.Sprintf("%s%d.%d", namelessKey, u.Seq, i), entry{mark: m, Recovered: u.Recovered})
 		if id, named := strings.CutPrefix(f.key, textKey("")); named && f.removes && id != c.alarm && a.board.knows(id) {
-			a.board.hear(id, alert{mark: m, Text: id + takenOff, Time: u.Time})
+			a.board.hear(id, alert{mark: m, Text: id + takenOff, Carrier: u.carrier(), Time: u.Time})
 		}
 		first = cmp.Or(first, f.key)
 	}
@@ -97,9 +99,9 @@ func (a *atlas) merge(u update) {
 	}
 	switch {
 	case c.alarm != "":
-		a.board.hear(c.alarm, alert{mark: m, Text: wordsOf(text, c), Time: u.Time, Feature: first})
+		a.board.hear(c.alarm, alert{mark: m, Text: wordsOf(text, c), Carrier: u.carrier(), Time: u.Time, Feature: first})
 	case u.Urgent:
-		a.board.raise(alert{mark: m, Text: wordsOf(text, c), Time: u.Time, Feature: first})
+		a.board.raise(alert{mark: m, Text: wordsOf(text, c), Carrier: u.carrier(), Time: u.Time, Feature: first})
 	case !drawn:
 		a.state.Skipped++
 	}
@@ -159,9 +161,10 @@ func (a *atlas) forget(key string) {
 
 // rewind leaves a stranded branch for the last update that it shares with the stream. What the branch
 // had replaced is not kept, so the shared history is read again.
-func (a *atlas) rewind(shared string, void bool) {
+func (a *atlas) rewind(shared string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.state.Tips.cut(seqOf(shared))
 	a.readAgain(shared)
 	for key, e := range a.state.Features {
 		if e.Seq > a.state.Seq {
@@ -171,13 +174,13 @@ func (a *atlas) rewind(shared string, void bool) {
 			a.put(key, e)
 		}
 	}
-	a.board.strand(shared, void)
+	a.board.strand(shared)
 	a.edition = rand.Text()
 }
 
 // readAgain makes a gap of all the stream up to a cursor.
 func (a *atlas) readAgain(cursor string) {
-	a.state = state{Features: a.state.Features}
+	a.state = state{Features: a.state.Features, Tips: a.state.Tips}
 	a.skipTo(cursor, false)
 }
 
@@ -209,7 +212,7 @@ func (a *atlas) changes(edition string, after uint64) changes {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := changes{state: a.state, Edition: a.edition, Revision: a.revision, AlertsDropped: a.board.dropped, board: a.board.version}
-	c.Gaps, c.Whole = slices.Clone(c.Gaps), edition != a.edition || after < a.forgottenAt
+	c.Gaps, c.Tips, c.Whole = slices.Clone(c.Gaps), maps.Clone(c.Tips), edition != a.edition || after < a.forgottenAt
 	if c.Whole || a.alertsRevision > after {
 		c.Alerts = a.board.panel()
 	}

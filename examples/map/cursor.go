@@ -71,4 +71,12 @@ func (u update) place() place {
 	return placeOf(u.Cursor)
 }
 
+// carrier is the place of a recovered update's own cursor, and zero for any other.
+func (u update) carrier() (p place) {
+	if u.Recovered {
+		p = placeOf(u.Cursor)
+	}
+	return p
+}
+
 func (u update) text() string { return u.Text + legible(u.Bytes) }

@@ -55,7 +55,7 @@ func (f *stateFile) loadAlerts(wanted boardVersion) {
 	if damaged || a.state.Seq > 0 && saved.Rewinds != wanted.Rewinds {
 		cursor, _ := a.position()
 		a.readAgain(cursor)
-		b.strand("0", false)
+		b.strand("0")
 	} else if seqOf(b.cursor) > a.state.Seq {
 		// Reading on from the alerts' cursor tells whether the stream has left them meanwhile.
 		a.skipTo(b.cursor, false)

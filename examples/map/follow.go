@@ -22,6 +22,8 @@ const (
 	retryGap     = 250 * time.Millisecond
 	// gapPatience is how long it may take to reach an update that its node has.
 	gapPatience = 2 * time.Second
+	// askGap is how often the node is asked about a cursor. A reader that asked without a break would be given the links.
+	askGap = 2 * time.Second
 )
 
 var errOtherSite = errors.New("it is another site's map: remove it, or give another --state")
@@ -39,12 +41,14 @@ func (f follower) follow(ctx context.Context) error {
 		readers, reading := errgroup.WithContext(ctx)
 		readers.Go(func() error { return f.readLive(reading) })
 		readers.Go(func() error { return f.readGaps(reading) })
+		readers.Go(func() error { return f.keepAsking(reading) })
 		switch r, refused := errors.AsType[*refusal](readers.Wait()); {
 		case !refused:
 			return nil
 		case r.Kind == "branch", r.Kind == "unknown_term":
 			log.Printf("%s; reading the stream again", r.Reason)
-			f.atlas.rewind(r.Resume, r.Void)
+			f.atlas.rewind(r.Resume)
+			f.seekVerdicts(ctx) // before anything new can take the place of a thief's alert
 			pause(ctx, retryGap)
 		case r.Kind == "other_site":
 			return errOtherSite
@@ -52,6 +56,17 @@ func (f follower) follow(ctx context.Context) error {
 			return r
 		}
 	}
+}
+
+// keepAsking asks the node about the cursors from which nothing reads on. Its only error is a *refusal.
+func (f follower) keepAsking(ctx context.Context) error {
+	for ; ctx.Err() == nil; pause(ctx, askGap) {
+		if err := f.checkTips(ctx); err != nil {
+			return err
+		}
+		f.seekVerdicts(ctx)
+	}
+	return nil
 }
 
 func (f follower) readLive(ctx context.Context) error {

@@ -55,6 +55,7 @@ func (a *atlas) lookAt(after string, u update) bool {
 		return false
 	}
 	a.revision++
+	a.state.Tips.note(u.Cursor)
 	c, _ := contentOf(u.text())
 	for _, raw := range c.features {
 		f, err := parseFeature(raw)

@@ -28,6 +28,7 @@ func TestALateUpdateBringsBackNoForgottenRemoval(t *testing.T) {
 			followUntil(t, mesh.Nodes[0].HTTP, f.atlas, func(s state) bool { return s.Seq == uint64(len(stream)) && len(s.Gaps) == 0 })
 			f.atlas.state.Gaps = []gap{{After: "0", Through: 1, Gone: true}}
 			late(f.atlas, `{"type":"FeatureCollection","features":[`+unit("boat", "", 5, 51)+","+unit("shelter", "", 5, 51)+`]}`)
+			f.atlas.state.Tips = nil // the late cursor is made up, and the node would refuse it
 			saved(t, f)
 			f.close()
 			a := open(t, f.name).atlas // the look outlasts a restart

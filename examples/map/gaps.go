@@ -28,6 +28,8 @@ func (a *atlas) skipTo(cursor string, gone bool) {
 	if seq > s.Seq {
 		s.Gaps = append(s.Gaps, gap{After: cmp.Or(s.Cursor, "0"), Through: seq, Gone: gone})
 	}
+	s.Tips.note(s.Cursor) // a map that an earlier release saved has none
+	s.Tips.note(cursor)
 	s.Cursor, s.Seq = cursor, seq
 	a.revision++
 }

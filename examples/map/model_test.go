@@ -81,6 +81,11 @@ func (r *trial) strays(cursor string) bool {
 
 const thiefsTerm, sharedUpdates = 9, 40
 
+func leaveThief(a *atlas) {
+	a.rewind(cursorAt(sharedUpdates, 1))
+	a.withdraw(cursorAt(sharedUpdates+1, thiefsTerm), sharedUpdates)
+}
+
 // step does one thing that the program may do next, or kills it. It reports whether anything is left to read.
 func (r *trial) step() bool {
 	a := r.file.atlas
@@ -103,7 +108,7 @@ func (r *trial) step() bool {
 			r.Fatal(err)
 		}
 	case r.strays(cursor):
-		a.rewind(cursorAt(sharedUpdates, 1), true)
+		leaveThief(a)
 		return true
 	case n < 11 && seq+5 < end:
 		a.skip(r.stream[seq+4].Cursor, false)
@@ -116,7 +121,7 @@ func (r *trial) step() bool {
 			after += r.Uint64N(g.Through - after)
 		}
 		if r.strays(a.cursorAfter(after)) {
-			a.rewind(cursorAt(sharedUpdates, 1), true)
+			leaveThief(a)
 		} else if after < end {
 			a.fill(r.stream[after].update)
 		}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 )
 
 const (
@@ -72,6 +73,19 @@ func (n node) subscribe(ctx context.Context, after string) (io.ReadCloser, error
 		return n.get(ctx, "/v1/updates?from="+strconv.FormatUint(seq+1, 10))
 	}
 	return n.get(ctx, "/v1/updates?after="+url.QueryEscape(after))
+}
+
+// ask reports whether the node has an update at hand to follow a cursor. It does not wait for one to be fetched.
+func (n node) ask(ctx context.Context, cursor string) (goesOn bool, err error) {
+	ctx, hangUp := context.WithTimeout(ctx, frozenAfter)
+	defer hangUp()
+	events, err := n.subscribe(ctx, cursor)
+	if err != nil {
+		return false, err
+	}
+	defer time.AfterFunc(retryGap, hangUp).Stop()
+	err = eachUpdate(events, func(update) bool { goesOn = true; return false })
+	return goesOn, err
 }
 
 // eachUpdate reads events until take returns false, or they end. It returns the *refusal that ends them, if any.
