@@ -66,7 +66,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 519
+## Fixed: 521
 
 | Kind | Bug |
 | --- | --- |
@@ -232,6 +232,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A broker that names clients after their user made a bridge's connections end each other](broker-that-names-clients-by-user-doubles-readings.md) |
 | wrong | [With no subscription identifiers, orders that waited during a stop came twice](broker-without-ids-doubles-orders.md) |
 | wrong | [A call whose removal lay in a hole was drawn at full strength](call-removed-in-hole-stays-unfaded.md) |
+| wrong | [A map that was catching up never noticed a branch](catching-up-map-misses-a-branch.md) |
 | wrong | [`check` passed a run whose records were cut short](check-passes-records-that-are-cut-short.md) |
 | wrong | [The checker blamed a notice to a reader from the latest that had read nothing yet](checker-blames-a-notice-before-the-first-update.md) |
 | wrong | [The checker blamed a post that rightly waited with a shortened log](checker-overlooks-a-shortened-log.md) |
@@ -384,6 +385,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A takeover behind a slow link to the broker repeated the backlog](takeover-on-a-slow-link-repeats-the-backlog.md) |
 | wrong | [A reading that was on its way when the post was lost came twice](takeover-repeats-readings-in-flight.md) |
 | wrong | [A spare's bridge repeated every reading that had passed a photo](takeover-repeats-readings.md) |
+| wrong | [A thief's order stayed "not confirmed" if the revocation came after the branch](thiefs-order-is-never-withdrawn.md) |
 | wrong | [Making a topic urgent swapped its orders](topic-made-urgent-swaps-orders.md) |
 | wrong | [A torn batch was counted as a stranded branch for good](torn-batch-is-stranded-for-good.md) |
 | wrong | [A replaced post's refusal renamed offers that the new post had taken](turn-back-to-old-post-doubles-events.md) |
