@@ -33,7 +33,7 @@ func (k *Keeper) HandOver(now time.Duration, branch packet.Term, segment uint32)
 	if k.pleading != w || k.pleadedIn == 0 {
 		k.pleading, k.pleadedIn = w, next
 	}
-	if answer := k.kept[w]; !after(k.pleadedIn, answer.round) {
+	if answer := k.kept[w]; !after(k.pleadedIn, answer.round) && answer.isFresh(now) {
 		k.pleadedIn = 0
 		return answer.held, true
 	}

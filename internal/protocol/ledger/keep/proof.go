@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"maps"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/site"
@@ -14,6 +15,8 @@ import (
 const (
 	// proofLife is how long a proof counts once it has come, and challengeGap how long a tablet waits for one before it asks again.
 	proofLife, challengeGap = 10 * time.Second, 5 * time.Second
+	// freshTime is how long after a proof has come a tablet may delete on it. The copy that was read may be lost at any time.
+	freshTime = time.Second
 	// maxNotes bounds the challenges and the proofs that a node remembers.
 	maxNotes = 4096
 )
@@ -44,6 +47,8 @@ type note struct {
 	trust Trust
 	held  store.Spans
 }
+
+func (n note) isFresh(now time.Duration) bool { return now < n.at+freshTime }
 
 type notes[Copy comparable] map[Copy]note
 
@@ -142,15 +147,41 @@ func (k *Keeper) prove(now time.Duration, c copyAt) {
 }
 
 // isProven reports whether members whose word has Full weight together have read all that this node has of a segment,
-// since it asked. Tablets must not each shed on the others' proofs, so one counts only if it is from a later round than this
+// since it asked, and whether the last of their proofs is fresh. Two slow disks might never end their readings together.
+// Tablets must not each shed on the others' proofs, so one counts only if it is from a later round than this
 // node's own last, or from the same round and a lower number. The last in that order keeps its copy.
-func (k *Keeper) isProven(segment uint32) bool {
+func (k *Keeper) isProven(now time.Duration, segment uint32) (proven, fresh bool) {
 	own, weight := k.given[copyAt{k.own.ID, segment}].round, None
 	for c, p := range k.proven {
 		outranks := p.trust == Full || after(p.round, own) || p.round == own && c.id < k.own.ID
-		if c.segment == segment && !after(k.asked, p.round) && outranks && k.replaces(p.held, segment) {
-			weight += p.trust
+		if c.segment == segment && p.trust != None && !after(k.asked, p.round) && outranks && k.replaces(p.held, segment) && !k.isDisowned(c, p) {
+			weight, fresh = weight+p.trust, fresh || p.isFresh(now)
 		}
 	}
-	return weight >= Full
+	return weight >= Full, weight >= Full && fresh
+}
+
+// isDisowned reports that a member has answered a later round than that of its proof, and no longer claims the copy.
+func (k *Keeper) isDisowned(c copyAt, proof note) bool {
+	return slices.ContainsFunc(k.answers, func(a answer) bool {
+		return a.ID == c.id && after(a.Round, proof.round) && c.segment < a.Old && !includes(a.held, k.own.held, k.packetsOf(c.segment))
+	})
+}
+
+// spendProofs takes the weight from a segment's proofs, and lets their members be challenged again at once. The notes stay, so
+// that the same proofs are not news.
+func (k *Keeper) spendProofs(now time.Duration, segment uint32) {
+	for c, p := range k.proven {
+		if c.segment != segment {
+			continue
+		}
+		p.trust = None
+		k.proven[c] = p
+		if last := k.challenges[c]; !after(last.round, p.round) {
+			k.challenges.put(c, note{round: p.round, at: now - challengeGap})
+			if k.round == p.round {
+				k.calledAt = now - askGap - k.turn() // a challenge needs a new round
+			}
+		}
+	}
 }

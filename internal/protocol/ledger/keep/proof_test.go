@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
@@ -129,5 +130,68 @@ func TestTheLastGoodCopyIsKeptHoweverManyDisksClaimTheirs(t *testing.T) {
 		if !outlastsOthersRot(tablets) {
 			t.Errorf("with %d tablets it is gone", tablets)
 		}
+	}
+}
+
+// provenButWaiting has a tablet hear the post's proof of its only old segment, and leaves it unable to shed.
+func provenButWaiting(t *testing.T) (c *camp, post, tablet *member) {
+	c = newCamp(1, Recent+1)
+	c.grow(Recent, time.Second)
+	post, tablet = c.members[0], c.members[1]
+	tablet.room = Recent
+	for ; post.reads == 0; c.run(tick) {
+		if c.now > time.Minute {
+			t.Fatal("the post was not challenged")
+		}
+	}
+	tablet.readOnly = true
+	if c.run(tick); len(tablet.proven) == 0 || !slices.Contains(tablet.held, 0) {
+		t.Fatalf("it holds %v, with the proofs %v", tablet.held, tablet.proven)
+	}
+	return c, post, tablet
+}
+
+func TestAProofThatHasWaitedIsAskedForAgain(t *testing.T) {
+	for _, fate := range []string{"whole", "rotten", "rotten and away"} {
+		c, post, tablet := provenButWaiting(t)
+		if post.away = fate == "rotten and away"; fate != "whole" {
+			post.rotten = []uint32{0}
+		}
+		c.run(time.Second)
+		tablet.readOnly = false
+		if c.run(time.Second); slices.Contains(tablet.held, 0) == (fate == "whole") {
+			t.Errorf("the post's copy is %s, and the tablet holds %v", fate, tablet.held)
+		}
+	}
+}
+
+func TestAProofIsVoidOnceItsMemberHasSaidThatTheCopyIsGone(t *testing.T) {
+	c, post, tablet := provenButWaiting(t)
+	post.held = post.held[1:]
+	c.run(5 * tick)
+	tablet.readOnly = false
+	if c.run(time.Minute); !c.readable(0) {
+		t.Error("the last copy is gone")
+	}
+}
+
+func TestThePostsWordOfABranchIsAskedForAgainOnceItHasWaited(t *testing.T) {
+	c := newCamp(1, 8)
+	c.grow(1, time.Second)
+	post, tablet := c.members[0], c.members[1]
+	var branch packet.Term
+	postAnswers := func() {
+		custody := message.Custody{Epoch: 1, Branch: branch, Round: tablet.round}
+		tablet.HearOfHandover(c.now, post.Sign(custody, encodeRuns(nil, segmentPackets, runsRoom)), nil, func(uint64) {})
+	}
+	tablet.HandOver(c.now, branch, 0)
+	postAnswers()
+	c.run(challengeGap)
+	if _, answered := tablet.HandOver(c.now, branch, 0); answered {
+		t.Fatal("it goes by an old answer")
+	}
+	postAnswers()
+	if _, answered := tablet.HandOver(c.now, branch, 0); !answered {
+		t.Error("it does not go by a new answer")
 	}
 }

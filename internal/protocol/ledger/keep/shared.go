@@ -37,12 +37,11 @@ func (k *Keeper) isBeingRead(segment uint32) bool {
 func (k *Keeper) sharedFirst(now time.Duration, candidates []uint32) []uint32 {
 	var proved, read, rest []uint32
 	for i, segment := range candidates {
-		switch {
-		case i > len(candidates)/2 || !k.isBeingRead(segment) || !k.isPlentiful(now, segment):
+		if i > len(candidates)/2 || !k.isBeingRead(segment) || !k.isPlentiful(now, segment) {
 			rest = append(rest, segment)
-		case k.isProven(segment):
+		} else if _, fresh := k.isProven(now, segment); fresh {
 			proved = append(proved, segment)
-		default:
+		} else {
 			read = append(read, segment)
 		}
 	}

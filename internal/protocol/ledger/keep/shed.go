@@ -118,11 +118,20 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		if len(shed)+proving == excess {
 			break
 		}
-		switch copied := k.isProven(segment); {
-		case k.replaces(k.Stick, segment) || copied && !k.awaitsTurn(now, segment):
+		switch proven, fresh := k.isProven(now, segment); {
+		case k.replaces(k.Stick, segment):
 			shed = append(shed, segment)
-		case copied || k.seekProof(now, segment):
+		case proven && k.awaitsTurn(now, segment):
 			proving++
+		case fresh:
+			shed = append(shed, segment)
+		default:
+			if proven {
+				k.spendProofs(now, segment)
+			}
+			if k.seekProof(now, segment) {
+				proving++
+			}
 		}
 	}
 	if len(shed) == excess {

@@ -1,3 +1,4 @@
+# Tablets took turns to shed, and the last went by a proof that the post had given before it lost the file.
 name: "campaign-4611686018470403057"
 seed: 43015153
 duration: 35.1346s

@@ -1,3 +1,4 @@
+# A tablet shed on a proof that was 3 s old, though the post had since said that its copy was cut.
 name: "campaign-43017434"
 seed: 43017434
 duration: 1m37.0212s
