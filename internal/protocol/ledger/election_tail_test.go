@@ -57,3 +57,24 @@ func TestWhatFollowsDamageInAPostsUnacceptedTailIsNoBranch(t *testing.T) {
 		}
 	}
 }
+
+func TestATabletForgetsUnfinishedPiecesOfATermBeforeItAnswersAPoll(t *testing.T) {
+	m := running(t, triangle)
+	m.publisher('a').publish(10)
+	m.run(time.Second)
+	m.powerLoss(0)
+	tablet := m.nodes[1].ledger
+	term, end := tablet.term.ID(), tablet.log.End()
+	m.tamper = func(int, int, uint64, []byte) []byte { return nil }
+	unsigned := make([]byte, 100)
+	if tablet.Put(m.now, end, unsigned); tablet.Missing(0) != end+1 {
+		t.Fatal("the piece was not taken")
+	}
+	revision := tablet.Revision()
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindAnswer }
+	m.start(0)
+	m.await("a promise", time.Minute, func() bool { return tablet.state.promised.After(term) })
+	if tablet.term.ID() != term || tablet.Missing(0) != end || tablet.Revision() == revision {
+		t.Errorf("it lacks packets from %d on, and its log ends at %d\n%s", tablet.Missing(0), end, m)
+	}
+}

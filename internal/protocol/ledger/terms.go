@@ -120,6 +120,9 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 // learned brings the node into line with its facts.
 func (l *Ledger) learned(now time.Duration) {
 	if !bytes.Equal(l.keys.Promise, l.state.Promise) {
+		// Pieces of the old term that became whole after this node had answered would be stranded, and come back as recovered.
+		l.intake.reset()
+		l.intake.revision++
 		l.saveState(nil)
 	}
 	l.saveFacts()

@@ -1,3 +1,4 @@
+# Two tablets put their pieces of two blocks together after they had answered the poll, and those came back as recovered.
 name: "campaign-43015045"
 seed: 43015045
 duration: 22.2878s
