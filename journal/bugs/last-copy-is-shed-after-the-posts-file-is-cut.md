@@ -6,7 +6,7 @@
 - Test: `TestAProofThatHasWaitedIsAskedForAgain`, `TestAProofIsVoidOnceItsMemberHasSaidThatTheCopyIsGone` and `TestThePostsWordOfABranchIsAskedForAgainOnceItHasWaited` in `internal/protocol/ledger/keep`, and both kept trials
 
 **How it showed.** Every tablet has room for just two segments of 128 packets. A fault cut or removed one of the post's recent files. About 3 to 4 s later a tablet deleted its own copy of those packets, which was the last.
-That was 2 seeds of 20,000, and both also fail at 84a17ed.
+That was 2 seeds of 20,000, and both also fail at 84a17ed. With seeds 1 to 40 in their place, the two trials failed 7 and 23 times before the fix, and never after it.
 
 **Cause.** A proof counted for 10 s after it came. Tablets also wait for each other's answers, and take turns to shed. So the last in turn, whose copy matters most, went by the oldest proof.
 
