@@ -14,3 +14,5 @@
 **What was weighed.** A wider allowance would have passed a segment's length, and a tablet may have shed that much.
 
 **Cost.** A post makes at most 8,192 packets for each save of its record. Radios carry a few hundred a second.
+
+**The case** waits for a log that is over 8,500 packets beyond its record, so it now gives up with an error. The most that it saw was 5,708. Its control, a kill at 5,244, passes.

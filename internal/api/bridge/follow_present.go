@@ -1,7 +1,9 @@
 package bridge
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +25,16 @@ type present struct {
 	since uint64
 	// current counts the looks in a row that have found the node so.
 	current int
+	// looks are the latest at which the node had more, since the bridge may read far behind it.
+	looks []look
 }
+
+type look struct {
+	delivered uint64
+	at        time.Time
+}
+
+const mostLooks = 3600
 
 // settleLooks is how many looks a node has to deliver what piled up while it was not current.
 const settleLooks = 2
@@ -48,6 +59,9 @@ func (p *present) note(now time.Time, s tidecast.Status) {
 	if p.status, p.at, p.current = s, now, p.current+1; isStale(s, liveWithin) {
 		p.current = 0
 	}
+	if n := len(p.looks); n == 0 || s.Delivered > p.looks[n-1].delivered {
+		p.looks = append(p.looks[max(0, n+1-mostLooks):], look{s.Delivered, now})
+	}
 	if p.current < settleLooks {
 		p.since = math.MaxUint64
 	} else if p.current == settleLooks {
@@ -60,11 +74,14 @@ func (p *present) hasLapsed(now time.Time) bool {
 	return max(now.Sub(p.at), now.Round(0).Sub(p.at)) > liveWithin
 }
 
-// has reports whether an update is live, and its event did not outstay its life in a bridge.
+// has reports whether an update is live, and its event did not outstay its life in a bridge or at the node.
 func (p *present) has(now time.Time, u tidecast.Update, e cot.Event) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return u.Cursor.Seq > p.since && !u.Recovered && !p.hasLapsed(now) && e.Waited(u.Time) <= max(e.Stale.Sub(e.Time), lookGap)
+	life := e.Stale.Sub(e.Time)
+	seen, _ := slices.BinarySearchFunc(p.looks, u.Cursor.Seq, func(a look, seq uint64) int { return cmp.Compare(a.delivered, seq) })
+	overdue := seen < len(p.looks) && now.Sub(p.looks[seen].at) > max(life, liveWithin)
+	return u.Cursor.Seq > p.since && !u.Recovered && !p.hasLapsed(now) && !overdue && e.Waited(u.Time) <= max(life, lookGap)
 }
 
 func (p *present) awaited() (span backfill.Span, outOfReach bool) {

@@ -179,6 +179,21 @@ func TestOnlyWhatComesStraightFromItsSenderIsLive(t *testing.T) {
 	expect("the rest of that", 2003, 0, false)
 }
 
+func TestAnEventThatOutstaysItsLifeAtTheNodeIsNotLive(t *testing.T) {
+	var p present
+	now := time.Now()
+	p.start(now, tidecast.Status{LiveStale: new(0.1)})
+	for second := range uint64(60) {
+		now = now.Add(lookGap)
+		p.note(now, tidecast.Status{Delivered: 100 * (second + 1), LiveStale: new(0.1)})
+	}
+	for seq, want := range map[uint64]bool{1: false, 2500: false, 3500: true, 6001: true} {
+		if p.has(now, tidecast.Update{Cursor: place(1, seq)}, cot.Event{Time: time.Unix(0, 0), Stale: time.Unix(30, 0)}) != want {
+			t.Errorf("update %d: live is not %v", seq, want)
+		}
+	}
+}
+
 func TestAClientThatReadsSlowlyHasNotStalled(t *testing.T) {
 	now, u := time.Now(), uptake{sent: 100}
 	for i, c := range []struct{ sent, unread, stalled int }{{100, 100, 0}, {200, 200, 1}, {300, 299, 0}, {300, 299, 1}, {300, 299, 2}, {300, 0, 0}, {300, 0, 0}} {

@@ -137,6 +137,17 @@ func TestSpareFollowsTheRosterAndLetsThePostBeRevoked(t *testing.T) {
 	}
 }
 
+func TestTheOnlySpareCanBeRevokedAfterThePostsFolderHasBeenMoved(t *testing.T) {
+	office, _ := newOffice(t)
+	ok(office.Spare("boat"))
+	if err := os.RemoveAll(office.Folder("post")); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := office.Revoke("boat"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestBadFoldersAreRefusedWithTheCause(t *testing.T) {
 	office, _ := newOffice(t)
 	other, _ := newOffice(t)

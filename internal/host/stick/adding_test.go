@@ -79,6 +79,17 @@ func TestAStrandedBranchOnAStickIsKeptAndPublishedAgain(t *testing.T) {
 		}
 		s.stop()
 		s.expect("two", 0, 0, 400)
+
+		s.export("post", stick)
+		shelved, err := filepath.Glob(filepath.Join(stick, "stranded-*.seg"))
+		if err != nil || len(shelved) == 0 {
+			t.Fatalf("the stick has the branches %q, %v", shelved, err)
+		}
+		must(t, os.Truncate(shelved[0], 0))
+		s.export("post", stick)
+		if count, err := s.read(stick); count != 400 || err != nil {
+			t.Errorf("without its copy of a branch that has come back, the stick gives %d updates, and %v", count, err)
+		}
 	}
 }
 

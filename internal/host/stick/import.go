@@ -53,6 +53,9 @@ func (s *Source) ImportTo(ctx context.Context, target ledger.Config, progress Pr
 		return result, err
 	}
 	defer func() { err = errors.Join(err, node.Close(0)) }()
+	if target.Identity.IsPost() {
+		node.CloseRevocations(0, target.Identity.Post.Appointment)
+	}
 	if err = node.adopt(s.proofs()); err == nil {
 		err = node.copy(ctx, s.view, s.proofs(), progress)
 	}

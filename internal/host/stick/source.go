@@ -152,7 +152,7 @@ func (s *Source) proofs() [][]byte { return slices.Concat(s.manifest.Proofs, s.v
 func (s *Source) damage() error {
 	faults, m := slices.Clone(s.faults), s.manifest
 	held := s.view.Survey().Held
-	if lost := max(max(m.Packets, held)-held, s.view.Outside(m.Branches.Minus(s.view.Branches())).Count()); lost > 0 {
+	if lost := max(max(m.Packets, held)-held, s.view.Outstanding(m.Branches, s.view.Branches())); lost > 0 {
 		faults = append(faults, fmt.Errorf("%d of the export's packets are damaged or missing", lost))
 	}
 	return errors.Join(faults...)

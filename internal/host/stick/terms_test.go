@@ -1,6 +1,8 @@
 package stick
 
 import (
+	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"testing"
 
@@ -78,6 +80,33 @@ func TestAStickIsReadPastAVoidTermOfTheSharedKey(t *testing.T) {
 	})
 	if count, err := s.read(stick); count != 300 || err != nil {
 		t.Errorf("the stick gives %d updates, and %v", count, err)
+	}
+}
+
+func TestAnImportAddsNoTermToThoseThatAnOpenRevocationLeavesStanding(t *testing.T) {
+	s, stick := exported(t)
+	authority, err := s.Authority()
+	must(t, err)
+	// An earlier release's revocation leaves the key every term up to a count, until a post says which it knows of.
+	thief, seed := s.members[1], authority.Record().SiteSeed
+	old := binary.BigEndian.AppendUint32(append([]byte{1, 0, 0, 0, 1}, thief.SignKey...), 1)
+	old = append(old, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), append([]byte("tidecast key revocation\x00"), old...))...)
+	thiefsTerm := packet.Term{Count: 1, Nonce: 1}
+	s.alter(stick, func(_ *store.Log, m *manifest) {
+		opening := message.Opening{Term: thiefsTerm, Holder: thief.ID}
+		m.Proofs = append(m.Proofs, message.NewNotary(thief.Site, nil).Sign(thief.SignSecret, opening, authority.Appoint(thief.Member)))
+	})
+	s.stop()
+	s.start() // in term 2
+	s.publish(1)
+	s.stop()
+	s.tell("post", message.Encode(message.Revocation{}, old))
+	_, err = s.seed("post", stick)
+	must(t, err)
+	post := s.open("post", 0)
+	defer post.close()
+	if !post.Keys().Void(thiefsTerm) {
+		t.Error("the thief's term stands")
 	}
 }
 

@@ -142,7 +142,9 @@ func (p *post) review(now time.Duration) {
 	if p.noteDebts(now); len(l.carried) > 0 && p.rescuer.Stranded() == 0 {
 		l.tellCarried(now)
 	}
-	p.reviewUnmarked(now)
+	if p.reviewUnmarked(now); l.election.CallLatecomers(now) {
+		p.ReviewBy(now + rollCallGap)
+	}
 	l.desk.Expire(now, p.tally.StalledFor(now), now-p.press.StartedAt)
 	if p.blocked || p.tally.Widened() || !p.tally.Settled() || l.desk.Len() > 0 || l.indexer.Blind() {
 		p.ReviewBy(now + reviewGap)

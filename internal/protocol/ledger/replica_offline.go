@@ -16,6 +16,12 @@ import (
 // These calls carry the stream between disks with no link. What they take in is checked as a
 // neighbour's word would be.
 
+// CloseRevocations comes before a tool adds to a post's folder. The post would do the same at its next start, but by then a thief's terms
+// could be among those that it knows.
+func (l *replica) CloseRevocations(now time.Duration, appointment []byte) {
+	l.learn(now, nil, l.keys.SignClosures(appointment, true, false)...)
+}
+
 // Adopt takes another node's Proofs, and ignores a false one. It acts only on what all the facts add up to,
 // or it could enter a void term on the way, and strand its own history.
 func (l *replica) Adopt(now time.Duration, proofs ...[]byte) {

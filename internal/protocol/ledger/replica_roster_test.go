@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -130,5 +131,40 @@ func TestASpareThatPassesOnACensusDoesNotRepeatAFalseCount(t *testing.T) {
 	spare.TellRoster(m.now, spare.me.Census)
 	if m.revokeAt(3, 0); spare.keys.Unlisted() != 0 {
 		t.Errorf("it still waits for %d members that do not exist", spare.keys.Unlisted())
+	}
+}
+
+func TestAPromotedPostListsMembersThatItLearnsOfLaterUntilTheyAnswer(t *testing.T) {
+	for _, byRestart := range []bool{false, true} {
+		m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {1, 4}, {1, 5}})
+		m.crash(0, 4, 5)
+		m.makeSpare(3)
+		spare := m.nodes[3]
+		roster := spare.identity.Roster
+		spare.identity.Roster = roster[:4]
+		m.restart(3)
+		m.promote(3)
+		m.awaitState(3, StateAccepting)
+		expect := func(want ...site.ID) {
+			t.Helper()
+			m.run(20 * time.Second)
+			if got := m.status(3).Unanswered; !slices.EqualFunc(got, want, func(m site.Member, id site.ID) bool { return m.ID == id }) {
+				t.Errorf("by a restart: %v: it lists %v, not %v", byRestart, got, want)
+			}
+		}
+		expect(0)
+		if spare.identity.Roster = roster; byRestart {
+			m.restart(3)
+		} else {
+			spare.ledger.SetRoster(m.now, roster, nil)
+			spare.step()
+		}
+		expect(0, 4, 5)
+		if m.start(4); byRestart {
+			m.restart(3)
+		}
+		expect(0, 5)
+		m.restart(3)
+		expect(0, 5)
 	}
 }

@@ -93,7 +93,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 	if p := l.post; p != nil {
 		s.Role, s.State, s.Reason = RolePost, StateAccepting, p.obstacle(now)
 		s.Accepted, s.Witnesses, s.Waiting = p.tally.Confirmed.Updates, p.tally.Witnesses(now), l.desk.Len()
-		s.Unanswered = l.members(p.PassedOver)
+		s.Unanswered = l.members(slices.Concat(p.PassedOver, l.election.SilentLatecomers()))
 		if s.Reason != "" {
 			s.State = StateRefusing
 		}

@@ -55,6 +55,9 @@ func (e *Election) endNewSite() error {
 
 // Start starts a poll if, as far as its disk knows, this node is the post.
 func (e *Election) Start(now time.Duration) {
+	if !e.me.IsPost() { // see reviewStanding
+		return
+	}
 	newest := e.keys.Ballot
 	if e.recallPromotion(now); e.mayLead() != nil || !e.keys.NewestIsOwn() {
 		return

@@ -41,6 +41,8 @@ type Record struct {
 	Ahead []site.ID `json:",omitempty"`
 	// PassedOver lists the tablets that a promotion went without, and no poll has heard since. site.Nobody stands for more than mostPassedOver.
 	PassedOver []site.ID `json:",omitempty"`
+	// Polled is the highest number up to which every member has answered, or has been put in PassedOver.
+	Polled site.ID `json:",omitempty"`
 	// Promotion lasts until a later one is heard of.
 	Promotion *Promotion `json:",omitempty"`
 	Anchor    Anchor     `json:",omitzero"`

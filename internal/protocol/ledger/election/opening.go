@@ -2,7 +2,6 @@ package election
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -11,9 +10,6 @@ import (
 	"tidecast/internal/protocol/ledger/message"
 )
 
-// mostPassedOver keeps the record small.
-const mostPassedOver = 32
-
 // opening is a term on its way to the post's disk: first the log and the facts that it builds on,
 // then the record itself. Nobody hears of it until then.
 type opening struct {
@@ -21,6 +17,7 @@ type opening struct {
 	digest     *packet.Digest
 	synced     bool // the log
 	passedOver []site.ID
+	polled     site.ID
 }
 
 // Opened is what a poll hands to the term that it has opened.
@@ -31,20 +28,10 @@ type Opened struct {
 	PassedOver []site.ID
 }
 
-// NoteUpgrade says that an earlier release saved the record. It kept no list of those that a promotion went without, so any may be one.
-func (e *Election) NoteUpgrade() {
-	if e.ownTerm().Count > FirstTenure {
-		e.record.PassedOver = []site.ID{site.Nobody}
-	}
-}
-
 // startOpening chooses the first packets of the log as the new term's history.
 func (e *Election) startOpening(now time.Duration, first uint64) {
 	p := e.poll
-	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.silent(p, e.record.PassedOver)}
-	if e.record.Promoted || slices.Contains(e.record.PassedOver, site.Nobody) {
-		o.passedOver = e.silent(p, e.keys.Roster)
-	}
+	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.goesWithout(p), polled: e.highestMember()}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first}
 	if first > 0 {
 		last, err := packet.Parse(e.log.Read(first-1, nil))
@@ -102,7 +89,7 @@ func (e *Election) continueOpening(now time.Duration, p *poll) {
 		s.Opening = e.keys.SignAsPost(o.Term, o.Opening, appointment)
 		s.HighWater, s.Promoted, s.Neighbours = o.First, false, e.node.Neighbours()
 		s.Doubt, s.Ahead, s.Blank, e.unread = "", nil, nil, ""
-		if s.PassedOver = o.passedOver; len(s.PassedOver) > mostPassedOver {
+		if s.PassedOver, s.Polled = o.passedOver, o.polled; len(s.PassedOver) > mostPassedOver {
 			s.PassedOver = []site.ID{site.Nobody}
 		}
 		e.node.Save(then(func(time.Duration) {

@@ -61,6 +61,10 @@ func (e *Election) reviewStanding(now time.Duration) {
 	if e.keys.Ended(e.call.Term) {
 		e.call = call{} // it would stand in the way of the true post's
 	}
+	// A tool opens a post's folder with no post's key and no clock. It leaves the record for the post to judge at its next start.
+	if !e.me.IsPost() {
+		return
+	}
 	e.leaveVoidTerm(now)
 	// It knows that the term was its own, and the site still trusts it, so nobody need be asked.
 	if own := e.record.Voided; e.held(own) && e.mayLead() == nil && e.keys.Appointment != nil {

@@ -1,0 +1,64 @@
+package election
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+// A promoted post lists every member that it has not heard from since, as any may have updates that nobody else has.
+
+// mostPassedOver keeps the record small.
+const mostPassedOver = 32
+
+// NoteUpgrade says that an earlier release saved the record. It kept no list of those that a promotion went without, so any may be one.
+func (e *Election) NoteUpgrade() {
+	if e.ownTerm().Count > FirstTenure {
+		e.record.PassedOver = []site.ID{site.Nobody}
+	}
+}
+
+// goesWithout is the list for a term that a poll opens now.
+func (e *Election) goesWithout(p *poll) []site.ID {
+	if e.record.Promoted || slices.Contains(e.record.PassedOver, site.Nobody) {
+		return e.silent(p, e.keys.Roster)
+	}
+	return e.silent(p, slices.Concat(e.record.PassedOver, e.latecomers()))
+}
+
+func (e *Election) highestMember() site.ID {
+	if len(e.keys.Roster) == 0 {
+		return 0
+	}
+	return e.keys.Roster[len(e.keys.Roster)-1]
+}
+
+// latecomers are the members that a promoted post has learnt of since its poll. The post before it may have had them for witnesses.
+func (e *Election) latecomers() []site.ID {
+	if e.ownTerm().Count <= FirstTenure {
+		return nil
+	}
+	first, _ := slices.BinarySearch(e.keys.Roster, e.record.Polled+1)
+	return e.keys.Roster[first:]
+}
+
+// SilentLatecomers is for a post in its term.
+func (e *Election) SilentLatecomers() []site.ID { return e.silent(e.won, e.latecomers()) }
+
+// CallLatecomers reports that some have yet to answer.
+func (e *Election) CallLatecomers(now time.Duration) bool {
+	if e.won == nil {
+		return false
+	}
+	silent, heard := e.SilentLatecomers(), e.highestMember()
+	if len(silent) > 0 {
+		heard = silent[0] - 1
+		e.callRoster(now, e.won, e.silent(e.won, e.keys.Roster)) // all of them, or this would take the turn of HeardAll
+	}
+	if len(e.latecomers()) > 0 && heard > e.record.Polled {
+		e.record.Polled = heard
+		e.node.Save(nil)
+	}
+	return len(silent) > 0
+}
