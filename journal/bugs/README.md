@@ -64,7 +64,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 521
+## Fixed: 531
 
 | Kind | Bug |
 | --- | --- |
@@ -101,6 +101,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
 | loss | [A tablet shed the last copy a few seconds after the post's file was cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
+| loss | [A promoted post did not list members that it learnt of later](late-roster-leaves-unanswered-short.md) |
 | loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
 | loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
 | loss | [A minute of read errors deleted a branch](minute-of-read-errors-deletes-a-branch.md) |
@@ -178,6 +179,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Two `republish` commands at a cut-off spare overruled a later `--dismiss`](dismiss-is-undone-by-an-earlier-republish-at-a-spare.md) |
 | security | [An interrupted `republish` overruled a later `--dismiss`](dismiss-is-undone-by-an-interrupted-republish.md) |
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
+| security | [An import before the upgraded post's first start let a thief's updates in](import-at-the-upgrade-lets-in-a-thief.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
 | security | [Anybody on the machine could read the node's settings](nodes-token-file-is-readable-by-all.md) |
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
@@ -275,12 +277,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
 | wrong | [A disk that stopped answering was never reported](hung-disk-is-never-reported.md) |
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
+| wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
 | wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |
 | wrong | [Deliveries were forgotten before the broker had read their acknowledgements](killed-bridge-repeats-readings.md) |
 | wrong | [A killed tablet that started on the winning side forgot the numbers that it had delivered](killed-tablet-that-changes-sides-forgets-its-numbers.md) |
 | wrong | [Only the first layer of a KMZ was read](kmz-layers-are-dropped-in-silence.md) |
+| wrong | [A `cot-out` that read far behind its node sent stale positions](lagging-cot-out-sends-stale-positions.md) |
 | wrong | [A photo that arrived at the links' own rate was called late](large-update-is-blamed-for-delay.md) |
 | wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
@@ -291,6 +295,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
+| wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
@@ -430,6 +435,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
 | hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
+| hang | [A revocation that came on a stick stopped an honest post](import-of-a-revocation-stops-the-post.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
 | hang | [A card that was mounted late would keep the node from starting](late-card-keeps-the-service-off.md) |
 | hang | [A slow tablet that came just after a burst held the post to one update a second](late-tablet-after-a-burst-stalls-the-post.md) |
@@ -502,6 +508,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
 | promise | [An export of a running node blamed signatures for a branch that had moved](export-blames-signatures-for-a-branch-that-moved.md) |
+| promise | [A damaged copy of a recovered branch spoilt a stick for good](export-never-mends-a-stick.md) |
 | promise | [A node that held only a branch had "nothing to export"](export-refuses-a-node-that-holds-only-a-branch.md) |
 | promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
 | promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
@@ -540,6 +547,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
 | promise | [One reader of old photos on a slow card held up orders for 11 s](one-history-reader-stalls-orders.md) |
+| promise | [The one spare could not be revoked once the post's folder had been moved](only-spare-cannot-be-revoked.md) |
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
 | promise | [A read error of a moment became a hole until the next restart](passing-read-error-becomes-a-hole.md) |
