@@ -51,6 +51,12 @@ func (d *slowDisk) slow(readTime time.Duration) {
 	d.readTime = readTime
 }
 
+func (d *slowDisk) slowReads() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.reads)
+}
+
 // busiest is the largest share of any such period that went on reads. A busy machine only lowers it.
 func (d *slowDisk) busiest(period time.Duration) (share float64) {
 	d.mu.Lock()
@@ -119,7 +125,7 @@ func TestReadersOfASlowDiskLeaveTimeForTheLinks(t *testing.T) {
 func TestABranchOnASlowDiskLeavesTimeForTheLinks(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	const stranded = 12_000
+	const stranded, mostReads = 12_000, 4500 // three quarters of a minute
 	mesh, disk := startWithSlowDisk(t, 5)
 	post, holder := mesh.Nodes[0], mesh.Nodes[4]
 	mesh.Nodes[1].Stop()
@@ -127,14 +133,24 @@ func TestABranchOnASlowDiskLeavesTimeForTheLinks(t *testing.T) {
 	publishSeries(t, post, 1, stranded, 1024)
 	mesh.Strand(1, 2)
 	mesh.StartNode(3) // so that the slow disk is read only for the holder's own work
-	post.Await("the rescue", func(s tidecast.Status) bool { return s.Delivered == stranded })
+	for delivered := uint64(0); delivered != stranded; {
+		delivered = post.Await("more of the rescue", func(s tidecast.Status) bool { return s.Delivered > delivered }).Delivered
+	}
 	mesh.StartNode(4)
 	disk.slow(10 * time.Millisecond)
 	post.Await("the holder's link", func(s tidecast.Status) bool { return len(s.Links) == 4 })
-	keepsLinks(t, post, 4, func() bool {
-		status, err := holder.Status()
-		return err == nil && status.Delivered == stranded && !hasBranch(t, holder)
-	})
+	// The work is bounded by its reads, and not by its time, which on a busy machine is most of the minute that a wait may take.
+	for done := false; !done; {
+		before := disk.slowReads()
+		if before > mostReads {
+			t.Fatalf("the holder has not finished after %d reads", before)
+		}
+		keepsLinks(t, post, 4, func() bool {
+			status, err := holder.Status()
+			done = err == nil && status.Delivered == stranded && !hasBranch(t, holder)
+			return done || disk.slowReads() > before
+		})
+	}
 	if share := disk.busiest(3 * time.Second); share > 0.75 {
 		t.Errorf("the holder's loop spent %.0f%% of three seconds waiting for its disk", 100*share)
 	}

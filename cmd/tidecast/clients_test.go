@@ -128,11 +128,13 @@ func fullPipe(t *testing.T) *os.File {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = r.Close(), w.Close() })
-	if err := w.SetWriteDeadline(time.Now().Add(200 * time.Millisecond)); err != nil {
-		t.Fatal(err)
-	}
-	if written, err := w.Write(make([]byte, 4<<20)); written == 0 || err == nil {
-		t.Fatalf("the pipe took %d bytes: %v", written, err)
+	for written := 0; written == 0; { // a busy machine may not begin to write before the deadline
+		if err := w.SetWriteDeadline(time.Now().Add(200 * time.Millisecond)); err != nil {
+			t.Fatal(err)
+		}
+		if written, err = w.Write(make([]byte, 4<<20)); !os.IsTimeout(err) {
+			t.Fatalf("the pipe took %d bytes: %v", written, err)
+		}
 	}
 	return w
 }

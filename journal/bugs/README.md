@@ -64,7 +64,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 531
+## Fixed: 533
 
 | Kind | Bug |
 | --- | --- |
@@ -573,6 +573,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |
+| promise | [On a slow machine `cot-out` sent an old position before the latest](slow-cot-out-sends-an-old-position-first.md) |
 | promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
 | promise | [On a slow machine, a late map read older history before it had finished the newest](slow-map-reads-older-history-first.md) |
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
@@ -591,6 +592,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
 | promise | [The test of three hops failed when a position was replaced, as the manual says that it is](three-hop-test-forbade-a-replaced-position.md) |
 | promise | [Two Greek names shared one folder on exFAT](two-names-share-a-folder-on-exfat.md) |
+| promise | [Two tests failed if the machine was slow](two-tests-raced-a-busy-machine.md) |
 | promise | [A MultiPoint at 0, 0 replaced a unit's last known place](unit-with-no-fix-moves-to-0-0.md) |
 | promise | [One failing lookup was logged as many troubles](unknown-peer-name-uses-up-the-log.md) |
 | promise | [`publish --urgent` gave up at a busy post](urgent-command-refused-when-busy.md) |

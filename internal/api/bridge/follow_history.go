@@ -19,9 +19,13 @@ type history struct {
 	mu     sync.Mutex
 	unread backfill.Set
 	holes  []backfill.Span
+	// found is the events of a step that has been read up to foundTo, and are yet to be added.
+	found   []*word
+	foundTo uint64
 }
 
 func (h *history) run(ctx context.Context) (err error) {
+	defer h.addFound()
 	for reader, askedAt := backfill.New(h), time.Now(); err == nil && ctx.Err() == nil; {
 		if err = reader.Step(ctx); time.Since(askedAt) > holeRetry {
 			askedAt = time.Now()
@@ -62,22 +66,35 @@ func (h *history) Awaited() backfill.Span {
 
 // Read adds a step's events from the newest back, so that clients get each uid's latest event first, and no other.
 func (h *history) Read(ctx context.Context, step backfill.Span) error {
-	var found []*word
+	if step.After != h.foundTo {
+		h.addFound()
+	}
+	h.foundTo = step.After
 	err := h.read(ctx, tidecast.Cursor{Seq: step.After}, func(u tidecast.Update) bool {
 		if w := h.wordIn(u); w != nil {
-			found = append(found, w)
+			h.found = append(h.found, w)
 		}
+		h.foundTo = u.Cursor.Seq
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.unread = h.unread.Without(backfill.Span{After: step.After, Through: u.Cursor.Seq})
-		return u.Cursor.Seq < step.Through && len(found) < backfill.StepUpdates
+		return u.Cursor.Seq < step.Through && len(h.found) < backfill.StepUpdates
 	}, func(hole backfill.Span) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.holes = append(h.holes, hole)
 	})
-	for _, w := range slices.Backward(found) {
-		h.picture.add(w, false)
+	// A slow machine takes several turns over a step, and the rest of it may outdate what has been found.
+	awaited, _ := h.present.awaited()
+	if goesOn := ctx.Err() != nil && step.After < h.foundTo && h.foundTo < step.Through && awaited == (backfill.Span{}); !goesOn {
+		h.addFound()
 	}
 	return err
+}
+
+func (h *history) addFound() {
+	for _, w := range slices.Backward(h.found) {
+		h.picture.add(w, false)
+	}
+	h.found = nil
 }
