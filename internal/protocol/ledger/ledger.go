@@ -54,8 +54,6 @@ type Ledger struct {
 	indexer *repeat.Indexer // nil until it is first needed
 	post    *post           // nil unless the node leads its term
 
-	// caughtUp says that the node has had all that it is meant to keep, since it started or last fell behind.
-	caughtUp bool
 	// readBy is when a node that cannot read the end of its log stops waiting for that.
 	readBy   time.Duration
 	aligning bool // see noteAligned

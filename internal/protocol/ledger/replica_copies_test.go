@@ -101,6 +101,25 @@ func TestAWipedTabletWithALiveReaderVouchesOnlyOnceItHasTheRest(t *testing.T) {
 	}
 }
 
+func TestAWipedTabletThatJumpsTheLastOfItsBacklogVouchesOnlyOnceItHasThat(t *testing.T) {
+	m, p := shortOfRoom(t, triangle, 0)
+	p.publish(3000)
+	m.wipe(2)
+	m.nodes[2].useSmallSegments()
+	m.pace, p.total = 1, p.total+10
+	m.start(2)
+	tablet := m.nodes[2]
+	m.await("a short backlog", 5*time.Minute, func() bool { return tablet.ledger.Count(0) > 1200 })
+	var place Latest
+	m.await("acceptance", 5*time.Minute, func() bool {
+		tablet.place(&place)
+		return len(p.accepted) > 3000
+	})
+	if held := tablet.ledger.Count(0); held < 3000 || tablet.ledger.history.backlog.Lacking() > 0 {
+		t.Errorf("the deciding witness holds %d packets", held)
+	}
+}
+
 func TestAWitnessThatStartedReadOnlyVouchesOnceItIsWritable(t *testing.T) {
 	m := running(t, triangle)
 	p := m.publisher('a')

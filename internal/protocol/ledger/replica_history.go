@@ -17,6 +17,8 @@ type history struct {
 	shedding
 	unknown unknownTerms
 	doubts  []*doubt
+	// caughtUp says that the node has had all that it is meant to keep, since it started, fell behind or jumped.
+	caughtUp bool
 	// delivered is the last update that readers could have, under the term that the node was in.
 	delivered Cursor
 	revision  uint64 // the log's, when its room was last thought of
@@ -126,6 +128,7 @@ func (h historyHost) Posting() bool { return h.l.above.role() != follower }
 func (h historyHost) Witnessing() bool { return h.l.witness.OnDuty() }
 
 func (h historyHost) Moved() {
+	h.l.history.caughtUp = false // it has left a gap, however short
 	h.l.intake.reset()
 	h.l.intake.revision++
 }

@@ -45,13 +45,13 @@ func (h host) CanWrite() bool { return h.l.diskTrouble() == nil }
 func (h host) Vouchable(now time.Duration) (uint64, bool) {
 	l := h.l
 	if l.Epoch() == 0 || l.frontier()+quorum.Slack < max(l.mark.packets, l.term.First) {
-		l.caughtUp = false
+		l.history.caughtUp = false
 		return 0, false
 	}
 	if !l.witness.OnDuty() || l.closed || l.term.Term != l.promise() || l.term.Term != l.facts.savedTerm {
 		return 0, false
 	}
-	if l.caughtUp = l.caughtUp || !l.history.backlog.Refilling(l.log.Trimmed()); !l.caughtUp || l.lacksStartOfUnmarked() {
+	if l.history.caughtUp = l.history.caughtUp || !l.history.backlog.Refilling(l.log.Trimmed()); !l.history.caughtUp || l.lacksStartOfUnmarked() {
 		h.RetryLater(now) // the gap may turn out to be lost everywhere
 		return 0, false
 	}
