@@ -489,6 +489,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The manual gave two meanings each to three fields](X14.md) |
 | promise | [The changelog said that bridges lose and repeat nothing, and the manual listed how they did](X5.md) |
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
+| promise | [The audit judged a reader's gain by two looks, between which history comes in lumps](audit-took-a-lump-for-a-readers-rate.md) |
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
 | promise | [A post that was restored from an earlier release's backup used numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
 | promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |
@@ -570,6 +571,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
 | promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
+| promise | [A wiped tablet jumped the last of its backlog, and vouched without it](short-jump-leaves-a-witness-with-a-gap.md) |
 | promise | [A full key stick left members with no keys](site-add-on-a-full-stick-leaves-members-without-keys.md) |
 | promise | [`site add` pointed to a roster that it no longer wrote](site-add-points-at-a-stale-roster.md) |
 | promise | [Photos that were sent side by side could not be read once they were shed](sixteen-photos-unreadable-once-shed.md) |

@@ -99,11 +99,32 @@ func gapThatANeighbourShed(s *site) {
 	r.noteProgress()
 	s.sleep(patience)
 	read, accepted := r.reached(), s.status(post).Delivered
-	s.sleep(span * time.Second)
+	var leads trend
+	leads.watch(r, span*time.Second)
 	read, accepted = (r.reached()-read)/span, (s.status(post).Delivered-accepted)/span
 	s.note("the reader got %d a second, and the post accepted %d", read, accepted)
-	expect(min(read, accepted) >= cut*85/100 && read > accepted, "the reader got %d a second and the post accepted %d, on a cut of %d", read, accepted, cut)
+	expect(min(read, accepted) >= cut*85/100, "the reader got %d a second and the post accepted %d, on a cut of %d", read, accepted, cut)
+	leads.watch(r, 2*span*time.Second)
+	s.note("the reader gained %.1f a second", leads.slope())
+	expect(leads.slope() >= 1, "the reader gained %.1f a second on the post", leads.slope())
 }
+
+// trend fits a line to how far a reader is ahead of the post. History comes in lumps, and one can be as large as 20 s of gain.
+type trend struct{ n, t, lead, tt, tLead float64 }
+
+func (f *trend) watch(r *reader, span time.Duration) {
+	const gap = 250 * time.Millisecond
+	s := r.site
+	for end := time.Now().Add(span); time.Now().Before(end); s.sleep(min(gap, time.Until(end))) {
+		f.add(time.Since(s.began).Seconds(), float64(r.reached()-s.status(post).Delivered))
+	}
+}
+
+func (f *trend) add(t, lead float64) {
+	*f = trend{f.n + 1, f.t + t, f.lead + lead, f.tt + t*t, f.tLead + t*lead}
+}
+
+func (f *trend) slope() float64 { return (f.n*f.tLead - f.t*f.lead) / (f.n*f.tt - f.t*f.t) }
 
 // jump has tablet 3 come late behind a slow link, and go to the live stream.
 func (s *site) jump(backlog int) {
