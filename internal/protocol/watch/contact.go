@@ -18,6 +18,8 @@ type Contact struct {
 
 	// lives are those that have lately been heard of.
 	lives []life
+	// delay is how much longer its reports may take since the stream slowed, at slowedAt.
+	delay, slowedAt time.Duration
 }
 
 // mostLives is more than a node can go through by restarting, while they are remembered.
@@ -62,7 +64,7 @@ func (c *Contact) update(now time.Duration, report Report) {
 
 // Silent reports that a tablet's reports have stopped, on a site of that many members.
 func (c *Contact) Silent(now time.Duration, members int) bool {
-	return now-c.Arrived > Patience(c.Period, members)
+	return now-c.Arrived > max(Patience(c.Period, members), c.slowingPatience())
 }
 
 // LeadingSince is a time just before this node last became the post. What it heard before that is of another term.

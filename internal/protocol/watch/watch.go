@@ -101,6 +101,8 @@ type Watch struct {
 	post named
 	// followedAt is when the node was last seen not to be the post.
 	followedAt time.Duration
+	// busy is whether the stream was last seen at busyPace, and slowed whether it has fallen from that since the last review.
+	busy, slowed bool
 
 	reviewAt, reportAt, sendAt, sentAt time.Duration
 	key                                uint64
@@ -165,6 +167,7 @@ func (w *Watch) take(now time.Duration, report Report) {
 		if report.Flags&CatchingUp != 0 {
 			report.Lag = max(report.Lag, w.leastLag(report))
 		}
+		w.notePace()
 		contact := w.heard[report.ID]
 		contact.update(now, report)
 		w.heard[report.ID] = contact
@@ -228,6 +231,7 @@ func (w *Watch) review(now time.Duration) {
 	}
 	w.noteGrowth(now)
 	w.noteHead(now)
+	w.allowForSlowing(now)
 	w.spreadPost()
 	remarks := w.remarks()
 	if w.reviewPeriod(now); now < w.reportAt {
