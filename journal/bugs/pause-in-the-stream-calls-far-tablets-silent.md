@@ -19,4 +19,4 @@ This lasts only until the first slow reports have had time to arrive. A tablet t
 slow one is due, it has heard the same from a tablet that died as from one that works. The second for each hop is a relay's longest hold, and the gaps that were measured took under 0.9 s a hop. Nearer tablets, and all
 tablets of a steady or long idle stream, are shown as soon as before. The second test passes without the fix too, and pins that.
 
-**What is left.** Lines of 12 to 80 nodes ran under five loads. With no loss, no tablet was shown as Silent. With loss some still were, which is [another fault](idle-lossy-line-calls-far-tablets-silent.md).
+**What is left.** The tester's case now passes. Lines of 12 to 80 nodes ran under five loads. With no loss, no tablet was shown as Silent. With loss some still were, which is [another fault](idle-lossy-line-calls-far-tablets-silent.md).
