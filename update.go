@@ -46,8 +46,11 @@ type BranchError struct {
 	// Seq alone: its term is newer than the branch's, so that no node gives you the branch again.
 	Resume Cursor
 	// Void says that the branch's post had a revoked or retired key. What it accepted may never come again,
-	// so keep nothing that you read after Resume.
+	// so keep nothing that you read after Resume. It is also set if that post only built on such a post's updates, or recovered them.
 	Void bool
+	// Honest tells the second case from the first: what the cursor's own term first accepted comes again.
+	// To judge an earlier term of the branch, read from a cursor of that term.
+	Honest bool
 }
 
 func (e *BranchError) Error() string {
@@ -91,7 +94,7 @@ func (e *HoleError) Error() string {
 
 func publicError(err error) error {
 	if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok {
-		return &BranchError{Cursor(stranded.Resume), stranded.Void}
+		return &BranchError{Cursor(stranded.Resume), stranded.Void, stranded.Honest}
 	}
 	if unknown, ok := errors.AsType[*ledger.UnknownTermError](err); ok {
 		return &UnknownTermError{Cursor(unknown.Resume)}

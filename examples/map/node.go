@@ -31,7 +31,8 @@ type refusal struct {
 	Kind   string `json:"kind"`
 	Reason string `json:"reason"`
 	Resume string `json:"resume"` // the cursor to go on from
-	Void   bool   `json:"void"`   // the branch's post had a revoked key
+	Void   bool   `json:"void"`   // the cursor's post had a revoked key, or built on one that had
+	Honest bool   `json:"honest"` // it only built on one
 }
 
 func (r *refusal) Error() string { return fmt.Sprintf("the node answered %s: %s", r.status, r.Reason) }

@@ -25,8 +25,8 @@ type forkedNode struct {
 }
 
 type leftTerm struct {
-	shared uint64
-	void   bool
+	shared       uint64
+	void, honest bool
 }
 
 func (n *forkedNode) change(edit func()) {
@@ -63,7 +63,7 @@ func (n *forkedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	} else if term, isLeft := left[cursor[0]]; isLeft && after > term.shared {
 		w.WriteHeader(http.StatusConflict)
-		_ = json.NewEncoder(w).Encode(refusal{Kind: "branch", Resume: cursorAt(term.shared, 9), Void: term.void})
+		_ = json.NewEncoder(w).Encode(refusal{Kind: "branch", Resume: cursorAt(term.shared, 9), Void: term.void, Honest: term.honest})
 		return
 	}
 	for _, u := range stream[min(after, uint64(len(stream))):] {

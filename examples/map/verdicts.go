@@ -69,7 +69,7 @@ func (a *atlas) withdraw(cursor string, shared uint64) {
 func (f follower) seekVerdicts(ctx context.Context) {
 	for _, cursor := range f.atlas.awaitingVerdict() {
 		_, err := f.node.ask(ctx, cursor)
-		if r, refused := errors.AsType[*refusal](err); refused && r.Void {
+		if r, refused := errors.AsType[*refusal](err); refused && r.Void && !r.Honest {
 			f.atlas.withdraw(cursor, seqOf(r.Resume))
 		}
 	}

@@ -34,9 +34,12 @@ func TestEachOrderOfABranchIsJudgedByItsOwnTerm(t *testing.T) {
 		node.accept(1, "", "Before the theft")
 		node.accept(2, "Cross", "Said to be recovered")
 		node.stream[3].Recovered, node.stream[3].Origin = true, cursorAt(7, 1)
+		node.accept(3, "The crew's own", "Recovered from the thief")
+		node.stream[5].Recovered, node.stream[5].Origin = true, cursorAt(8, 2)
 		followFor(t, node, a, time.Second)
-		node.fork(1, map[uint64]leftTerm{1: {shared: 1}, 2: {shared: 1, void: true}})
+		node.fork(1, map[uint64]leftTerm{1: {shared: 1}, 2: {shared: 1, void: true}, 3: {shared: 1, void: true, honest: true}})
 		followFor(t, node, a, time.Millisecond)
-		expectPanel(t, a, "Before the theft:unconfirmed", "Cross:withdrawn", "Said to be recovered:withdrawn")
+		expectPanel(t, a, "The crew's own:unconfirmed", "Before the theft:unconfirmed",
+			"Recovered from the thief:withdrawn", "Cross:withdrawn", "Said to be recovered:withdrawn")
 	})
 }

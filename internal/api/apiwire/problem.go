@@ -25,13 +25,14 @@ type Problem struct {
 	Resume *tidecast.Cursor `json:"resume,omitzero"`
 	First  uint64           `json:"first,omitzero"`
 	Void   bool             `json:"void,omitzero"`
+	Honest bool             `json:"honest,omitzero"`
 }
 
 // NewProblem prepares an error for the wire.
 func NewProblem(err error) Problem {
 	problem := Problem{Reason: err.Error()}
 	if branch, ok := errors.AsType[*tidecast.BranchError](err); ok {
-		problem.Kind, problem.Resume, problem.Void = Branch, &branch.Resume, branch.Void
+		problem.Kind, problem.Resume, problem.Void, problem.Honest = Branch, &branch.Resume, branch.Void, branch.Honest
 	} else if unknown, ok := errors.AsType[*tidecast.UnknownTermError](err); ok {
 		problem.Kind, problem.Resume = UnknownTerm, &unknown.Resume
 	} else if hole, ok := errors.AsType[*tidecast.HoleError](err); ok {
@@ -51,7 +52,7 @@ func (p Problem) Native() error {
 		return tidecast.ErrOtherSite
 	case p.Resume == nil:
 	case p.Kind == Branch:
-		return &tidecast.BranchError{Resume: *p.Resume, Void: p.Void}
+		return &tidecast.BranchError{Resume: *p.Resume, Void: p.Void, Honest: p.Honest}
 	case p.Kind == UnknownTerm:
 		return &tidecast.UnknownTermError{Resume: *p.Resume}
 	case p.Kind == Hole:

@@ -68,12 +68,11 @@ func (b *Bridge) follow(ctx context.Context, p *picture, s *served) error {
 		readers.Go(func() error { return f.history.run(reading) })
 		readers.Go(func() error { return f.stayLive(reading, status.Delivered) })
 		err = readers.Wait()
-		if branch, ok := errors.AsType[*tidecast.BranchError](err); ok {
+		if branch, ok := errors.AsType[*leftAt](err); ok {
 			// An honest branch's events were real, and nothing can show that they will not come again, so clients keep them.
 			if shared = branch.Resume; branch.Void {
-				b.say("the updates after %d were from a post whose key is revoked; withdrawing their events", shared.Seq)
-				// Those that were stranded before are of another branch, which recall asks about.
-				p.dropVoid(func(w *word) bool { return w.cursor.Seq > shared.Seq && !w.astray })
+				b.say("updates after %d were from a post whose key is revoked; withdrawing their events", shared.Seq)
+				p.dropVoid(branch.voidsWord) // recall asks about the other terms
 			}
 			p.strand(shared.Seq)
 		} else if errors.As(err, new(*tidecast.UnknownTermError)) {
@@ -89,7 +88,7 @@ func (b *Bridge) follow(ctx context.Context, p *picture, s *served) error {
 func (f *follower) wordIn(u tidecast.Update) *word {
 	w := wordIn(u)
 	if w != nil {
-		f.served.note(u.Cursor, w.Event)
+		f.served.note(u, w.Event)
 	}
 	return w
 }
@@ -169,8 +168,11 @@ func (f *follower) read(ctx context.Context, after tidecast.Cursor, take func(ti
 			}
 			return nil
 		})
+		branch, isBranch := errors.AsType[*tidecast.BranchError](err)
 		switch problem := apiwire.NewProblem(err); {
-		case problem.Kind == apiwire.Branch, problem.Kind == apiwire.UnknownTerm, problem.Kind == apiwire.OtherSite:
+		case isBranch:
+			return &leftAt{branch, after}
+		case problem.Kind == apiwire.UnknownTerm, problem.Kind == apiwire.OtherSite:
 			return err
 		case errors.Is(err, errEnough), ctx.Err() != nil:
 			return nil

@@ -28,6 +28,8 @@ type scriptedNode struct {
 	shared uint64
 	// honest says that the branch is not known to be void.
 	honest bool
+	// spared has, by count, the terms of a void branch whose own keys stand.
+	spared map[uint32]tidecast.BranchError
 	looks  atomic.Int64 // at its status
 }
 
@@ -70,7 +72,9 @@ func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case busy > 0:
 		refuse(http.StatusTooManyRequests, apiwire.ErrTooManyReaders)
 	case after.Term.After(last.Term):
-		refuse(http.StatusConflict, &tidecast.BranchError{Resume: place(last.Term.Count, shared), Void: !honest})
+		notice, isSpared := n.spared[after.Term.Count]
+		notice.Resume, notice.Void = place(last.Term.Count, shared), notice.Void || !isSpared && !honest
+		refuse(http.StatusConflict, &notice)
 	default:
 		for _, u := range stream[min(after.Seq, last.Seq):] {
 			_, _ = w.Write(apiwire.AppendDelivery3(nil, u))
@@ -112,6 +116,31 @@ func TestARevokedPostsEventsAreTakenBack(t *testing.T) {
 	expect("false hazard")
 	n.keep(2, 1, eventText("boat", "moved", time.Hour))
 	expect("deletes boat", "deletes raft", "deletes hazard", "moved", "true raft")
+}
+
+func TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack(t *testing.T) {
+	const before, thiefs, crews = 999_999, 1_000_000, 1_000_001
+	for name, last := range map[string]uint32{"the thief's is the last term": thiefs, "the crew's is": crews} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := &scriptedNode{spared: map[uint32]tidecast.BranchError{before: {}, crews: {Void: true, Honest: true}}}
+			n.keep(0, 1, eventText("boat", "true", time.Hour))
+			n.keep(1, before, eventText("raft", "before the theft", time.Hour))
+			n.keep(2, thiefs, eventText("hazard", "false hazard", time.Hour))
+			shown, deleted := []string{"true", "before the theft", "false hazard"}, []string{"deletes hazard"}
+			if last == crews {
+				n.keep(3, crews, eventText("call", "the crew's own", time.Hour), eventText("decoy", "recovered", time.Hour))
+				n.stream[4].Recovered, n.stream[4].Origin = true, place(thiefs, 9)
+				shown, deleted = append(shown, "the crew's own", "recovered"), append(deleted, "deletes decoy")
+			}
+			expect := connect(t, n.start(t))
+			expect(shown...)
+			n.keep(1, 1)
+			expect(deleted...)
+			n.keep(1, 1, eventText("buoy", "nothing came before this", time.Hour))
+			expect("nothing came before this")
+		})
+	}
 }
 
 func TestWhatAnEarlierRunServedOfARevokedPostsIsTakenBack(t *testing.T) {

@@ -94,7 +94,7 @@ func (f *follower) keepSearching(ctx context.Context) error {
 		}
 		reached, _ := readBack(ctx, f.Node, tidecast.Cursor{}, status.Delivered, func(u tidecast.Update) bool {
 			if w := wordIn(u); w != nil && f.picture.isInDoubtOf(w) {
-				f.served.note(u.Cursor, w.Event)
+				f.served.note(u, w.Event)
 				f.picture.add(w, false)
 			}
 			return true

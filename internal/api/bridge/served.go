@@ -47,7 +47,8 @@ type servedKey struct {
 }
 
 type servedEvent struct {
-	Cursor tidecast.Cursor `json:"cursor"`
+	Cursor    tidecast.Cursor `json:"cursor"`
+	Recovered bool            `json:"recovered,omitzero"`
 	cot.Outline
 }
 
@@ -61,9 +62,9 @@ func (b *Bridge) newServed() *served {
 	return &served{Bridge: b, events: map[servedKey]*servedEvent{}, unsaved: map[servedKey]bool{}}
 }
 
-func (s *served) note(cursor tidecast.Cursor, e cot.Event) {
+func (s *served) note(u tidecast.Update, e cot.Event) {
 	if e.Disconnects == "" && !e.IsReceipt() {
-		s.keep(&servedEvent{cursor, e.Outline()}, true)
+		s.keep(&servedEvent{u.Cursor, u.Recovered, e.Outline()}, true)
 	}
 }
 
@@ -181,12 +182,12 @@ func (s *served) lastOfEachTerm() []tidecast.Cursor {
 	return slices.SortedFunc(maps.Values(last), func(a, b tidecast.Cursor) int { return b.Compare(a) })
 }
 
-// after returns a term's events that follow an update, but for chat that is too old to matter.
-func (s *served) after(term tidecast.Cursor, seq uint64) (events []cot.Event) {
+// voidedBy returns the events that a notice makes void, but for chat that is too old to matter.
+func (s *served) voidedBy(branch *leftAt) (events []cot.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for key, e := range s.events {
-		if key.term == term && e.Cursor.Seq > seq && (!e.Chat || time.Since(e.Stale) < messageLife) {
+	for _, e := range s.events {
+		if branch.voids(e.Cursor, e.Recovered) && (!e.Chat || time.Since(e.Stale) < messageLife) {
 			events = append(events, e.Event())
 		}
 	}
@@ -198,6 +199,7 @@ func (s *served) after(term tidecast.Cursor, seq uint64) (events []cot.Event) {
 func (f *follower) recall(ctx context.Context, open []tidecast.Cursor) error {
 	for began := time.Now(); !f.history.Unread().IsEmpty() && time.Since(began) < recallGap && pause(ctx, retryGap); {
 	}
+	honest := map[tidecast.Cursor]bool{} // these are still asked about, since their own keys may yet be revoked
 	for ; len(open) > 0 && ctx.Err() == nil; pause(ctx, recallGap) {
 		dropped := false
 		open = slices.DeleteFunc(open, func(last tidecast.Cursor) bool {
@@ -205,12 +207,12 @@ func (f *follower) recall(ctx context.Context, open []tidecast.Cursor) error {
 			defer cancel()
 			sound := false
 			err := f.read(turn, last, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
-			branch, left := errors.AsType[*tidecast.BranchError](err)
-			if left && branch.Void {
-				dropped = f.picture.dropVoid(func(w *word) bool { return termOf(w.cursor) == termOf(last) && w.cursor.Seq > branch.Resume.Seq }) || dropped
-				f.picture.takeBack(f.served.after(termOf(last), branch.Resume.Seq))
+			branch, left := errors.AsType[*leftAt](err)
+			if left && branch.Void && (!branch.Honest || !honest[last]) {
+				dropped, honest[last] = f.picture.dropVoid(branch.voidsWord) || dropped, branch.Honest
+				f.picture.takeBack(f.served.voidedBy(branch))
 			}
-			return sound || left && branch.Void
+			return sound || left && branch.Void && !branch.Honest
 		})
 		if dropped {
 			return errReadAgain

@@ -103,6 +103,33 @@ func TestANoticeNamesTheLastSharedUpdateUnderTheNewestTerm(t *testing.T) {
 	}
 }
 
+func TestANoticeTellsAThiefsTermFromAnHonestOneThatBuiltOnIt(t *testing.T) {
+	s := newStory(t, append(slices.Clone(twoCamps), [2]int{5, 6}, [2]int{4, 6}, [2]int{3, 6}), 5, 6)
+	s.publishAt(0, 10)
+	s.run(time.Second)
+	s.partition(0, 1, 2)
+	for _, spare := range []int{5, 6} {
+		s.takeOver(spare)
+		s.publishAt(spare, 10)
+		s.run(time.Second)
+		s.crash(spare)
+	}
+	told := s.nodes[3].ledger
+	thiefs, crews := told.cursorAt(20), told.cursorAt(30)
+	if told.Delivered() != 30 || thiefs.Term == crews.Term {
+		t.Fatalf("the crew's spare has not built on the thief's term\n%s", s.mesh)
+	}
+	s.revokeAt(0, 5)
+	s.partition()
+	s.run(time.Minute)
+	for cursor, honest := range map[Cursor]bool{thiefs: false, crews: true} {
+		_, err := told.Read(cursor, 1, nil)
+		if notice, ok := errors.AsType[*StrandedError](err); !ok || !notice.Void || notice.Honest != honest {
+			t.Errorf("at update %d the notice is %#v\n%s", cursor.Seq, err, s.mesh)
+		}
+	}
+}
+
 func TestTheCursorOfANoticeLeadsIntoNoVoidBranch(t *testing.T) {
 	for _, thiefRestarts := range []bool{false, true} {
 		s := newStory(t, append(slices.Clone(twoCamps), [2]int{5, 6}, [2]int{4, 6}), 5)

@@ -22,6 +22,8 @@ type StrandedError struct {
 	Resume Cursor
 	// Void says that the branch's post had lost its key, so its own updates need not come again.
 	Void bool
+	// Honest says that the cursor's term is void only by what it took from another, so its own updates do come again.
+	Honest bool
 }
 
 func (e *StrandedError) Error() string {
@@ -79,7 +81,10 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
-			return into, l.sendBack(shared, l.keys.Void(after.Term))
+			notice := l.sendBack(shared, l.keys.Void(after.Term))
+			_, suspect := l.facts.terms.Limit(after.Term)
+			notice.Honest = notice.Void && !suspect
+			return into, notice
 		}
 	}
 	r, seq := l.reading, after.Seq
@@ -99,12 +104,12 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 	return into, nil
 }
 
-func (l *replica) sendBack(shared uint64, void bool) error {
+func (l *replica) sendBack(shared uint64, void bool) *StrandedError {
 	resume := Cursor{Site: l.me.Site, Term: l.term.Term, Seq: shared}
 	if undone := l.keys.NewestVoid(l.term, shared); undone.After(resume.Term) {
 		resume.Term = undoing(undone)
 	}
-	return &StrandedError{resume, void}
+	return &StrandedError{Resume: resume, Void: void}
 }
 
 // noteEnd takes note of a reader that has all there is. It wants the live stream, unless it stands before a jump.
