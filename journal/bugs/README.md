@@ -65,7 +65,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 536
+## Fixed: 537
 
 | Kind | Bug |
 | --- | --- |
@@ -276,6 +276,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
 | wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
+| wrong | [An honest spare's order and alarm were withdrawn with a thief's](honest-spares-alarm-is-withdrawn.md) |
 | wrong | [A disk that stopped answering was never reported](hung-disk-is-never-reported.md) |
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
