@@ -279,7 +279,38 @@ func TestAStalledDiskShedsAndSaysSo(t *testing.T) {
 	r.drain()
 	equal(t, "the answer about a shed packet", answer, ErrTooSlow)
 	must(t, r.Err())
-	equal(t, "the first wanted packet", r.Missing(0), 0)
+	equal(t, "the first wanted packet, after the one that the disk had been given", r.Missing(0), 1)
+}
+
+// Its node fetches whatever is missing, and far faster than the disk takes it.
+func TestASlowDiskGetsThroughMoreThanMemoryHolds(t *testing.T) {
+	const all = 3 * maxChunks * chunkPackets
+	r := newRig(t, 1)
+	for jobs := 0; r.Unsynced(0) < all; jobs++ {
+		if jobs > 20 {
+			t.Fatalf("it has synced %v", r.synced)
+		}
+		for n := r.Missing(0); n < all; n = r.Missing(n + 1) {
+			r.Put(r.now, n, sample(n, 0))
+		}
+		r.Sync(r.now, nil)
+		r.step()
+	}
+	r.drain()
+	must(t, r.Err())
+	r.cutPower()
+	r.expect(0, Span{0, all})
+}
+
+func TestAPacketThatIsWithdrawnAfterItLeftMemoryStaysSoWhenItsWriteEnds(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(0, 100, 0)
+	r.Sync(r.now, nil)
+	r.fill(testSegment, testSegment+maxChunks*chunkPackets, 0)
+	r.Withdraw(r.now, 50, 100)
+	if r.step(); r.Unsynced(0) != 50 || r.Has(50) {
+		t.Errorf("it holds %v, and has synced %v", r.held, r.synced)
+	}
 }
 
 func TestALogFoundOnAReadOnlyDiskIsSyncedOnceThatIsWritable(t *testing.T) {

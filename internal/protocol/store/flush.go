@@ -149,6 +149,9 @@ func (l *Log) flushed(now time.Duration, b *batch, err error) {
 	}
 	if err == nil {
 		l.unproven, l.trimAt = nil, 0
+		for _, run := range b.evicted { // or a disk that is slower than the links would never get any further
+			l.regain(run)
+		}
 	}
 	switch {
 	case err != nil:

@@ -77,11 +77,16 @@ func (l *Log) keep(n uint64, packet []byte) {
 	l.held.Add(Span{n, n + 1})
 	if len(l.shed) > 0 {
 		l.shed.Remove(Span{n, n + 1})
+		l.supersede(Span{n, n + 1})
 	}
 }
 
 func (l *Log) makeRoom() {
-	for lost := range l.memory.evict() {
+	unsynced, writing := l.memory.evict()
+	for run := range writing {
+		l.running.evicted.Add(run)
+	}
+	for lost := range unsynced {
 		l.held.Remove(lost)
 		l.shed.Add(lost)
 		if l.err == nil {
@@ -118,10 +123,18 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 // drop forgets a range, and reports whether any of it counted as held.
 func (l *Log) drop(s Span) bool {
 	l.memory.forget(s)
+	l.supersede(s)
 	l.synced.Remove(s)
 	l.forgetLost(s)
 	wasShed := l.shed.Remove(s)
 	return l.held.Remove(s) || wasShed
+}
+
+// supersede keeps the running job from bringing back its copy of a range.
+func (l *Log) supersede(s Span) {
+	if l.running != nil {
+		l.running.evicted.Remove(s)
+	}
 }
 
 // Withdraw makes the packets from from up to to missing. They leave the disk before any later Put

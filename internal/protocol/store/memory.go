@@ -95,13 +95,13 @@ func (m *memory) claim(n uint64) []byte {
 	return m.slots(c, Span{n, n + 1})
 }
 
-// evict frees one chunk, a synced one if it can, and returns the packets that were only there.
-func (m *memory) evict() (lost iter.Seq[Span]) {
+// evict frees one chunk, a synced one if it can, and returns the packets that were only there, and those of them that the running job has.
+func (m *memory) evict() (lost, writing iter.Seq[Span]) {
 	i := max(0, slices.IndexFunc(m.order, func(c *chunk) bool { return c.unsynced() == 0 }))
 	c := m.order[i]
 	defer spareChunks.Put(c)
 	m.order = slices.Delete(m.order, i, i+1)
-	return c.runs(c.unsynced())
+	return c.runs(c.unsynced()), c.runs(c.writing &^ c.dirty)
 }
 
 func (m *memory) unsyncedChunks() (count int) {

@@ -28,6 +28,7 @@ type batch struct {
 	// Only the loop uses these.
 	partial bool // some dirty packets were left out
 	waiting []Done
+	evicted Spans // the part of packets that has since left memory for want of room
 }
 
 // writer does the log's writing, away from the loop.
