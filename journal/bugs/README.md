@@ -65,7 +65,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 537
+## Fixed: 538
 
 | Kind | Bug |
 | --- | --- |
@@ -425,6 +425,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
 | hang | [An emergency waited behind its unit's withheld position for as long as an overload lasted](alert-waits-behind-a-withheld-position.md) |
 | hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
+| hang | [A burst of photos jammed two slow witnesses for good](burst-of-photos-jams-slow-witnesses-for-good.md) |
 | hang | [Bursts held up all that only the second `cot-in` had heard](bursts-hold-second-bridges-markers.md) |
 | hang | [A post that was killed under full load waited for `promote`](busy-post-takes-its-own-log-for-a-backup.md) |
 | hang | [A change of topics behind a backlog held up or doubled orders](change-behind-a-backlog-holds-up-orders.md) |
