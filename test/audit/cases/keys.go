@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -186,11 +187,31 @@ func (s *site) hideKeyed() {
 	s.open(3)
 	s.put(post, "k", "keyed")
 	s.publishAs("input", post, "a", "b")
+	s.awaitIndexed()
 	s.written()
 	s.stop(3)
 	for _, i := range west {
 		s.rot(s.log(i), 1, 2, 3)
 	}
+}
+
+// awaitIndexed waits until the post has saved its index of all so far, which it puts off while its disk is slow.
+// Each save makes the next table and then a record. One may be under way already, so it takes two.
+func (s *site) awaitIndexed() {
+	newest := func() (table string, number int) {
+		for _, table = range must(filepath.Glob(filepath.Join(s.log(post), "index-*"))) {
+			number = must(strconv.Atoi(strings.TrimPrefix(filepath.Base(table), "index-")))
+		}
+		return table, number
+	}
+	_, before := newest()
+	s.await(5*patience, func() string {
+		s.publish(post, fmt.Sprint("filler-", len(s.accepted)))
+		name, number := newest()
+		table, noTable := os.Stat(name)
+		record, noRecord := os.Stat(filepath.Join(s.log(post), "index.state"))
+		return unless(number >= before+2 && noTable == nil && noRecord == nil && !record.ModTime().Before(table.ModTime()), "the post has not saved its index")
+	})
 }
 
 // repeatUnseen may get any answer but a second number.
