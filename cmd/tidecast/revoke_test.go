@@ -54,6 +54,9 @@ func startWithSpare(t *testing.T, size int) (*meshtest.Mesh, *meshtest.Node) {
 		mesh.StartNode(i)
 	}
 	mesh.Nodes[0].Await("its term", accepting)
+	for _, node := range mesh.Nodes { // the post accepts once any two have it
+		node.Await("the first term", func(s tidecast.Status) bool { return s.Term > 0 })
+	}
 	return mesh, spare
 }
 
@@ -188,7 +191,6 @@ func TestANodeThatHearsNobodyEndsNoTermOfAFormerPost(t *testing.T) {
 	t.Parallel()
 	mesh, _ := startWithSpare(t, 5)
 	post, stale, ctx := mesh.Nodes[0], mesh.Nodes[1], meshtest.Context(t)
-	stale.Await("the first term", func(s tidecast.Status) bool { return s.Term > 0 })
 	stale.Stop()
 	post.Stop()
 	noError(t, os.RemoveAll(filepath.Join(post.Config.Dir, "log")))

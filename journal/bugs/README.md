@@ -598,8 +598,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A thief's flood kept the post from copying another member's withheld updates](thiefs-flood-crowds-out-another-members-copy.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
 | promise | [The test of three hops failed when a position was replaced, as the manual says that it is](three-hop-test-forbade-a-replaced-position.md) |
+| promise | [Three tests failed if the machine was slow](three-tests-raced-a-busy-machine.md) |
 | promise | [Two Greek names shared one folder on exFAT](two-names-share-a-folder-on-exfat.md) |
-| promise | [Two tests failed if the machine was slow](two-tests-raced-a-busy-machine.md) |
 | promise | [A MultiPoint at 0, 0 replaced a unit's last known place](unit-with-no-fix-moves-to-0-0.md) |
 | promise | [One failing lookup was logged as many troubles](unknown-peer-name-uses-up-the-log.md) |
 | promise | [`publish --urgent` gave up at a busy post](urgent-command-refused-when-busy.md) |

@@ -60,7 +60,7 @@ func Open(t testing.TB, office enrol.Office) *Mesh {
 	return m
 }
 
-// Start runs a new mesh, and waits until the post may accept and every node has a link.
+// Start runs a new mesh, and waits until the post may accept and every node has a link and knows its term.
 func Start(t testing.TB, size int) *Mesh { return start(t, size, false) }
 
 // StartUncompressed is Start for a test that must know which packets its updates are in.
@@ -74,7 +74,7 @@ func start(t testing.TB, size int, noCompression bool) *Mesh {
 	}
 	for i, node := range m.Nodes {
 		node.Await("its links", func(s tidecast.Status) bool {
-			return len(s.Links) >= min(2, size-1) && (i > 0 || size < 3 || s.Accepting)
+			return len(s.Links) >= min(2, size-1) && (size < 3 || s.Term > 0 && (i > 0 || s.Accepting))
 		})
 	}
 	return m
