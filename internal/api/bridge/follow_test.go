@@ -143,6 +143,14 @@ func TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack(t *testing.T) {
 	}
 }
 
+// This is expected to fail, and skips while it does: see journal/bugs/honest-recovered-event-is-taken-back.md.
+func TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack(t *testing.T) {
+	notice := leftAt{&tidecast.BranchError{Resume: place(1, 1), Void: true, Honest: true}, place(3_000_001, 9)}
+	if notice.voidsWord(wordIn(tidecast.Update{Cursor: place(3_000_001, 9), Recovered: true, Origin: place(1, 2), Body: []byte(eventText("boat", "true", time.Hour))})) {
+		t.Skip("a known issue: it is taken back with the thief's")
+	}
+}
+
 func TestWhatAnEarlierRunServedOfARevokedPostsIsTakenBack(t *testing.T) {
 	n, folder := &scriptedNode{}, t.TempDir()
 	n.keep(0, 1, eventText("boat", "true", time.Hour))

@@ -113,8 +113,8 @@ func (o Office) Revoke(name string) (member site.Member, authority *site.Authori
 		if member, err = a.Find(name); err != nil {
 			return err
 		}
-		firstRemains := member.ID != site.PostID && !a.Revoked(site.PostID) // its folder may have been moved
-		if posts := o.Posts(a); len(posts) == 1 && posts[0].ID == member.ID && !firstRemains {
+		mayTakeOver := func(other site.Member) bool { return other.ID != member.ID && o.MayBePost(other) }
+		if o.has(member, PostFile) && !slices.ContainsFunc(a.Roster(), mayTakeOver) {
 			return fmt.Errorf("%q is the site's only post, and revoking is for good; run `tidecast site spare` first", member.Name)
 		}
 		authority = a

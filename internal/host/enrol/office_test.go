@@ -137,14 +137,16 @@ func TestSpareFollowsTheRosterAndLetsThePostBeRevoked(t *testing.T) {
 	}
 }
 
-func TestTheOnlySpareCanBeRevokedAfterThePostsFolderHasBeenMoved(t *testing.T) {
-	office, _ := newOffice(t)
-	ok(office.Spare("boat"))
-	if err := os.RemoveAll(office.Folder("post")); err != nil {
-		t.Fatal(err)
-	}
-	if _, _, err := office.Revoke("boat"); err != nil {
-		t.Error(err)
+func TestEitherOfTwoPostsCanBeRevokedAfterTheOthersFolderHasBeenMoved(t *testing.T) {
+	for revoked, moved := range map[string]string{"boat": "post", "post": "boat"} {
+		office, _ := newOffice(t)
+		ok(office.Spare("boat"))
+		if err := os.RemoveAll(office.Folder(moved)); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := office.Revoke(revoked); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

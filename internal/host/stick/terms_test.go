@@ -8,6 +8,8 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/host/enrol"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
@@ -101,8 +103,16 @@ func TestAnImportAddsNoTermToThoseThatAnOpenRevocationLeavesStanding(t *testing.
 	s.publish(1)
 	s.stop()
 	s.tell("post", message.Encode(message.Revocation{}, old))
-	_, err = s.seed("post", stick)
+	// A post that was appointed through the mesh has that only among its facts.
+	identity, err := enrol.Load(s.Folder("post"))
 	must(t, err)
+	identity.Post.Appointment = nil
+	source, err := OpenExport(ledger.Config{Identity: identity}, vfs.ReadFolder(stick))
+	must(t, err)
+	folder, err := vfs.OpenFolder(logFolder(s.Folder("post")))
+	must(t, err)
+	_, err = source.ImportTo(t.Context(), ledger.Config{Identity: identity, FS: folder}, quiet)
+	must(t, errors.Join(err, source.Close(), folder.Close()))
 	post := s.open("post", 0)
 	defer post.close()
 	if !post.Keys().Void(thiefsTerm) {

@@ -71,7 +71,7 @@ func (l *replica) openFacts() (err error) {
 	l.addFact(l.state.Opening)
 	l.addFact(l.state.Ballot)
 	if l.outbox != nil { // what a post knows before its first link, no thief has added to since it stopped
-		for _, closure := range l.keys.SignClosures(l.keys.Appointment, true, false) {
+		for _, closure := range l.keys.SignClosures(true, false) {
 			l.addFact(closure)
 		}
 	}
@@ -158,7 +158,7 @@ func (l *replica) learn(now time.Duration, from *neighbour, facts ...[]byte) {
 // closeRevocations has the post say which terms a revoked key keeps, where the site has not. See SignClosures.
 func (l *replica) closeRevocations(now time.Duration, abreast bool) {
 	if l.above.role() == leader {
-		l.learn(now, nil, l.keys.SignClosures(l.keys.Appointment, abreast, l.above.Confirmed(now))...)
+		l.learn(now, nil, l.keys.SignClosures(abreast, l.above.Confirmed(now))...)
 	}
 }
 

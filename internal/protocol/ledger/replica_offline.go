@@ -17,9 +17,10 @@ import (
 // neighbour's word would be.
 
 // CloseRevocations comes before a tool adds to a post's folder. The post would do the same at its next start, but by then a thief's terms
-// could be among those that it knows.
+// could be among those that it knows. appointment is the one in its key file, or nil.
 func (l *replica) CloseRevocations(now time.Duration, appointment []byte) {
-	l.learn(now, nil, l.keys.SignClosures(appointment, true, false)...)
+	l.keys.Apply(message.Encode(message.Appointment{}, appointment))
+	l.learn(now, nil, l.keys.SignClosures(true, false)...)
 }
 
 // Adopt takes another node's Proofs, and ignores a false one. It acts only on what all the facts add up to,

@@ -134,6 +134,39 @@ func TestASpareThatPassesOnACensusDoesNotRepeatAFalseCount(t *testing.T) {
 	}
 }
 
+func TestARebuiltPostListsMembersThatItLearnsOfLater(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}, {0, 4}, {3, 4}})
+	post := m.nodes[0]
+	roster := post.identity.Roster
+	m.crash(3, 4)
+	m.wipe(0)
+	post.identity.Roster = roster[:3]
+	m.start(0)
+	m.awaitState(0, StateAccepting)
+	post.identity.Roster = roster
+	m.restart(0)
+	if m.awaitState(0, StateAccepting); len(m.status(0).Unanswered) != 2 {
+		t.Errorf("it lists %d members", len(m.status(0).Unanswered))
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/old-roster-has-no-census.md.
+func TestRevokingThePostForgetsNoMemberOfARosterWithNoCensus(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
+	m.nodes[0].ledger.TellRoster(m.now, nil)
+	m.nodes[0].step()
+	m.run(time.Second)
+	m.crash(0)
+	m.makeSpare(3)
+	m.nodes[3].identity.Roster, m.nodes[3].identity.Census = m.nodes[3].identity.Roster[:4], nil
+	m.restart(3)
+	spare := m.nodes[3].ledger
+	old, _ := testSite(t, 4)
+	if must(t, spare.Revoke(m.now, old.Sign(spare.keys.Revocation(m.nodes[0].identity.Member)))); spare.keys.Unlisted() != 2 {
+		t.Skip("a known issue: it has forgotten the late tablets")
+	}
+}
+
 func TestAPromotedPostListsMembersThatItLearnsOfLaterUntilTheyAnswer(t *testing.T) {
 	for _, byRestart := range []bool{false, true} {
 		m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {1, 4}, {1, 5}})

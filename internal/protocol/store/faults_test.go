@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -330,6 +331,24 @@ func TestALogFoundOnAReadOnlyDiskIsSyncedOnceThatIsWritable(t *testing.T) {
 	r.sim.SetFault(nil)
 	if r.wait(2 * time.Second); r.Err() != nil || r.Unsynced(0) != testSegment+10 {
 		t.Errorf("it has synced %d packets, with the error %v", r.Unsynced(0), r.Err())
+	}
+}
+
+func TestADeletionThatHasWaitedBehindASlowWriteIsNotMade(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(0, 2*testSegment, 0)
+	must(t, r.sync())
+	var kept []bool
+	for end := r.End(); r.Has(0) && len(kept) < 10; end++ { // every write takes 3 s
+		r.fill(end, end+1, 0)
+		r.Sync(r.now, nil)
+		r.Trim(r.now, 0, true)
+		r.now += 3 * time.Second
+		r.drain()
+		kept = append(kept, r.Trimmed() == 0 && r.Read(0, nil) != nil)
+	}
+	if !slices.Equal(kept, []bool{true, true, false}) {
+		t.Errorf("after each try, the segment was kept: %v", kept)
 	}
 }
 

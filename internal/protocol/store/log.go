@@ -39,6 +39,7 @@ type Log struct {
 	erase   Spans         // ranges that the next job clears from the disk
 	trims   []trim        // segments that it deletes, or else leaves held
 	trimAt  time.Duration // the soonest for another, after one has failed
+	lapses  int           // of trims, in a row
 	fresh   int           // packets put since the last job began
 	waiting []Done        // for the next job
 	flushAt time.Duration

@@ -19,24 +19,31 @@ func (l *Log) Segments() (held []uint32) {
 // SyncedRuns yields each stretch of packets that is on the disk, in order.
 func (l *Log) SyncedRuns(yield func(from, to uint64) bool) { l.synced.each(yield) }
 
-// trimRest follows a trim that the disk refused.
-const trimRest = 30 * time.Second
+const (
+	// trimRest follows a trim that the disk refused.
+	trimRest = 30 * time.Second
+	// trimPatience is how long a trim may wait for the disk to be free. It doubles with each lapse in a row, so that a disk which is always slow still sheds.
+	trimPatience = time.Second
+)
 
 // trim is a segment on its way off the disk, with what the log is to believe again if the file stays.
 type trim struct {
 	segment      Span
 	synced, lost Spans
 	trimmed      uint64
-	refused      bool // set by the job
+	by           time.Duration // when its reason lapses
+	refused      bool          // set by the job
 }
 
-// CanTrim reports whether a segment would go at once. Nothing waits to be deleted, since the reason for it may lapse.
+// CanTrim reports whether a segment would go with the next job. Nothing waits longer to be deleted, since the reason for it may lapse.
 func (l *Log) CanTrim(now time.Duration) bool { return l.tails == 0 && now >= l.trimAt }
 
 // Trim deletes the segment of packet n to make room, or holds it again if the disk refuses. If it goes for good, Trimmed rises past it.
 func (l *Log) Trim(now time.Duration, n uint64, forGood bool) {
 	segment := l.segment(n)
-	l.trims = append(l.trims, trim{segment: segment, synced: l.synced.Clip(segment), lost: l.lost.Clip(segment), trimmed: l.trimmed})
+	l.trims = append(l.trims, trim{
+		segment: segment, synced: l.synced.Clip(segment), lost: l.lost.Clip(segment), trimmed: l.trimmed, by: now + trimPatience<<l.lapses,
+	})
 	if forGood {
 		l.trimmed = max(l.trimmed, segment.To)
 	} else {
@@ -75,6 +82,18 @@ func (l *Log) cancelTrims() {
 		l.trimmed = min(l.trimmed, t.trimmed)
 	}
 	l.trims = nil
+}
+
+// lapseTrims comes before a job takes them. The copy that allowed one may have been lost while the disk was busy.
+func (l *Log) lapseTrims(now time.Duration) {
+	switch {
+	case len(l.trims) == 0:
+	case now > l.trims[0].by:
+		l.cancelTrims()
+		l.lapses++
+	default:
+		l.lapses = 0
+	}
 }
 
 // endTrims follows a job. The floor goes back only if nothing went, or what did go would be fetched again.

@@ -62,8 +62,8 @@ func (k *Keys) isOpen(key string) bool {
 // SignClosures returns a fact for each open revocation that has no closure, if this node holds the newest ballot. Revocations
 // travel ahead of the terms that they leave standing. So unless the node is abreast of those, it closes only one that lists them.
 // An unsure one cannot show a post that it has been replaced, so that waits until witnesses have confirmed this one.
-func (k *Keys) SignClosures(appointment []byte, abreast, confirmed bool) (facts [][]byte) {
-	if appointment == nil || k.Promise == nil || !k.NewestIsOwn() || k.Shuns(&k.me.Member) {
+func (k *Keys) SignClosures(abreast, confirmed bool) (facts [][]byte) {
+	if k.Appointment == nil || k.Promise == nil || !k.NewestIsOwn() || k.Shuns(&k.me.Member) {
 		return nil
 	}
 	mustWait := func(r site.Revocation) bool {
@@ -71,7 +71,7 @@ func (k *Keys) SignClosures(appointment []byte, abreast, confirmed bool) (facts 
 	}
 	for _, key := range slices.Sorted(maps.Keys(k.revoked)) {
 		if k.isOpen(key) && k.closuresOf(key) == nil && !slices.ContainsFunc(k.revoked[key], mustWait) {
-			tail, _ := binary.Append(slices.Clone(appointment), binary.BigEndian, k.KnownTerms(ed25519.PublicKey(key))) // a Term has a fixed size
+			tail, _ := binary.Append(slices.Clone(k.Appointment), binary.BigEndian, k.KnownTerms(ed25519.PublicKey(key))) // a Term has a fixed size
 			facts = append(facts, k.Sign(message.Closure{Key: [ed25519.PublicKeySize]byte([]byte(key))}, tail))
 		}
 	}

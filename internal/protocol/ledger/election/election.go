@@ -43,6 +43,8 @@ type Record struct {
 	PassedOver []site.ID `json:",omitempty"`
 	// Polled is the highest number up to which every member has answered, or has been put in PassedOver.
 	Polled site.ID `json:",omitempty"`
+	// Doubted says that some term has opened on a log that was in doubt.
+	Doubted bool `json:",omitempty"`
 	// Promotion lasts until a later one is heard of.
 	Promotion *Promotion `json:",omitempty"`
 	Anchor    Anchor     `json:",omitzero"`

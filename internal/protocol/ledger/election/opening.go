@@ -88,6 +88,7 @@ func (e *Election) continueOpening(now time.Duration, p *poll) {
 		_, appointment, _ := message.Decode[message.Ballot](s.Ballot)
 		s.Opening = e.keys.SignAsPost(o.Term, o.Opening, appointment)
 		s.HighWater, s.Promoted, s.Neighbours = o.First, false, e.node.Neighbours()
+		s.Doubted = s.Doubted || e.doubted() != ""
 		s.Doubt, s.Ahead, s.Blank, e.unread = "", nil, nil, ""
 		if s.PassedOver, s.Polled = o.passedOver, o.polled; len(s.PassedOver) > mostPassedOver {
 			s.PassedOver = []site.ID{site.Nobody}

@@ -7,7 +7,7 @@ import (
 	"tidecast/internal/base/site"
 )
 
-// A promoted post lists every member that it has not heard from since, as any may have updates that nobody else has.
+// A post that was promoted, or whose log was in doubt, lists every member that it has not heard from since, as any may have updates that nobody else has.
 
 // mostPassedOver keeps the record small.
 const mostPassedOver = 32
@@ -34,9 +34,9 @@ func (e *Election) highestMember() site.ID {
 	return e.keys.Roster[len(e.keys.Roster)-1]
 }
 
-// latecomers are the members that a promoted post has learnt of since its poll. The post before it may have had them for witnesses.
+// latecomers are the members that such a post has learnt of since its poll. They may have been witnesses of what it lacks.
 func (e *Election) latecomers() []site.ID {
-	if e.ownTerm().Count <= FirstTenure {
+	if e.ownTerm().Count <= FirstTenure && !e.record.Doubted {
 		return nil
 	}
 	first, _ := slices.BinarySearch(e.keys.Roster, e.record.Polled+1)

@@ -57,7 +57,7 @@ func (e *Election) Recall(now time.Duration, records []Record) {
 		return
 	}
 	r.Opening, r.Voided, r.HighWater, r.Neighbours, r.PassedOver, r.Anchor = old.Opening, old.Voided, old.HighWater, old.Neighbours, old.PassedOver, old.Anchor
-	r.Ahead, r.Promotion, r.Polled = append(r.Ahead, old.Ahead...), old.Promotion, old.Polled
+	r.Ahead, r.Promotion, r.Polled, r.Doubted = append(r.Ahead, old.Ahead...), old.Promotion, old.Polled, old.Doubted
 	e.recallPromotion(now)
 	switch r.Doubt = ""; {
 	case e.isRestored():

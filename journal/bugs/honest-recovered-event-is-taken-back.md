@@ -1,0 +1,12 @@
+# `cot-out` takes back an honest event that a spare had recovered on top of a thief's term
+- State: open
+- Kind: wrong
+- Case: its test
+- Found by: review
+- Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` in `internal/api/bridge` (skips while it shows)
+
+**How it shows.** By reading: a spare takes over from a thief, and recovers an honest branch. When the thief is revoked, ATAK is told to take back those recovered events too, until they come again.
+
+**Cause.** What such a spare has recovered may be the thief's, and [the bridge does not ask about origins](honest-spares-alarm-is-withdrawn.md). The map does.
+
+**Why it is open.** The bridge would have to save each event's origin, and ask about those terms as well. That was not tried.

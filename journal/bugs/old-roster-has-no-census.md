@@ -1,0 +1,12 @@
+# An earlier release's roster cannot vouch for late tablets once its post is revoked
+- State: open
+- Kind: loss
+- Case: its test
+- Found by: review
+- Test: `TestRevokingThePostForgetsNoMemberOfARosterWithNoCensus` in `internal/protocol/ledger` (skips while it shows)
+
+**How it shows.** As [revoking with the backup stick](revoking-with-the-backup-stick-forgets-late-tablets.md), where the post's roster was written by an earlier release, and upgrade step 6 was left out. The late tablets leave `Unanswered`. `site revoke` does say that the node has heard of more members than its copy has.
+
+**Cause.** Such a roster has no signed count, so only the revoked post's own word stands for those tablets.
+
+**Why it is open.** Nothing tells that word from a thief's false count. The options that were weighed are in that entry. The next `site add` or `site revoke` at the post ends it.
