@@ -3,16 +3,19 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 44
+## Open: 47
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
+| loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
+| wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
+| wrong | [`cot-out` takes back an honest event that a spare had recovered on top of a thief's term](honest-recovered-event-is-taken-back.md) |
 | wrong | [Far tablets of an idle, lossy site are Silent for moments](idle-lossy-line-calls-far-tablets-silent.md) |
 | wrong | [The numbers that a killed post never marked are called a branch](killed-posts-tail-is-called-a-branch.md) |
 | wrong | [A post that was promoted last renumbers its own updates when a split heals](last-promoted-post-branches-from-itself.md) |
@@ -65,7 +68,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 539
+## Fixed: 544
 
 | Kind | Bug |
 | --- | --- |
@@ -128,6 +131,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A spool that was still locked at the start was never looked at again](quick-restart-strands-events.md) |
 | loss | [Read errors at a start made a node erase or set aside its log](read-error-at-start-deletes-a-branch.md) |
 | loss | [A read-only card gave up all its segments, and deleted them once mended](read-only-card-trims-everything.md) |
+| loss | [A rebuilt post did not list members that it learnt of later](rebuilt-post-lists-no-late-members.md) |
 | loss | [After 19 replugs of a network card no multicast event came](replugged-cable-ends-multicast.md) |
 | loss | [`republish` after a restart ended the warning, and admitted nothing](republish-after-a-night-off-ends-the-warning.md) |
 | loss | [`republish` after an upgrade ended the warning, and admitted nothing](republish-after-an-upgrade-ends-the-warning.md) |
@@ -151,6 +155,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A second machine's local broker was never read](second-local-broker-is-never-read.md) |
 | loss | [A warning of more withheld updates ended with a restart](second-warning-ends-with-a-night-off.md) |
 | loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
+| loss | [A deletion that waited behind a stalled sync took the last copy](slow-card-sheds-on-an-old-proof.md) |
 | loss | [A small tablet deleted the last copy of a branch on the post's old word](small-tablet-deletes-the-last-copy-of-a-branch.md) |
 | loss | [What a post accepted after an upgrade was not owed, if the split was older](split-across-an-upgrade-leaves-no-debt.md) |
 | loss | [A split from before the first update left no debt across an upgrade](split-before-the-first-update-leaves-no-debt.md) |
@@ -181,6 +186,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [An interrupted `republish` overruled a later `--dismiss`](dismiss-is-undone-by-an-interrupted-republish.md) |
 | security | [A false report of withheld updates stretched what `republish` admitted](false-sighting-stretches-a-ruling.md) |
 | security | [An import before the upgraded post's first start let a thief's updates in](import-at-the-upgrade-lets-in-a-thief.md) |
+| security | [An import still let a thief in, at a post that the first release had made](import-into-a-post-with-its-first-key-file-lets-in-a-thief.md) |
 | security | [Lengths on the air showed whether one publisher had guessed another's secret](lengths-on-the-air-give-away-a-code.md) |
 | security | [Anybody on the machine could read the node's settings](nodes-token-file-is-readable-by-all.md) |
 | security | [A revocation by an earlier release kept its old holes](post-revoked-before-the-upgrade-still-publishes.md) |
@@ -360,6 +366,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
+| wrong | [A revocation had ATAK withdraw the true post's events](revocation-withdraws-the-true-posts-events.md) |
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
 | wrong | [Revoking a post brought back the warnings that it had ruled on](revoking-the-post-undoes-its-republish.md) |
@@ -589,6 +596,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |
 | promise | [The post did not warn of tablets on another version with the same wire](status-hides-tablets-not-upgraded.md) |
 | promise | [An import into a small tablet passed over history in silence](stick-on-a-small-tablet-fills-no-hole.md) |
+| promise | [A stolen post could not be revoked once the spare's folder had been moved](stolen-post-cannot-be-revoked-if-the-spares-folder-was-moved.md) |
 | promise | [A reader of history that had stopped kept the live stream out for 10 s](stopped-reader-holds-the-link.md) |
 | promise | [On a far site, the first seconds of a storm could be over 5 s late](storms-start-late-on-far-sites.md) |
 | promise | [`subscribe` exited at a node that had too many readers](subscribe-exits-at-a-busy-node.md) |
