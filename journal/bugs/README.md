@@ -68,7 +68,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 544
+## Fixed: 545
 
 | Kind | Bug |
 | --- | --- |
@@ -502,6 +502,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
 | promise | [The audit killed a post before its index was saved, and expected it to know its keys](audit-killed-a-post-before-its-index-was-saved.md) |
 | promise | [The audit judged a reader's gain by two looks, between which history comes in lumps](audit-took-a-lump-for-a-readers-rate.md) |
+| promise | [The audit took the first update's real wait for a false one](audit-took-the-first-updates-wait-for-a-false-one.md) |
 | promise | [Three backlogs of short lines shut out every photo](backlogs-shut-out-photos.md) |
 | promise | [A post that was restored from an earlier release's backup used numbers again](backup-from-before-the-upgrade-uses-numbers-again.md) |
 | promise | [Empty, repeated and unknown parameters were ignored](bad-parameters-are-ignored.md) |

@@ -200,6 +200,7 @@ func smallBesideLarge(s *site) {
 func waitAtThePost(s *site) {
 	const cut, rate, span = 60, 300, 30
 	s.open(3)
+	s.sleep(3*time.Second + mostDelay) // the first update may have waited, and its publisher's word of that counts for 3 s
 	s.spur(cut)
 	calm := func() string {
 		return unless(s.status(post).PostWait < 1 && s.status(3).PostWait < 1, "nothing waits, but post_wait_s is %.1f", s.status(3).PostWait)
