@@ -79,17 +79,19 @@ func TestAReaderAtAHoleIsToldWhereToGoOn(t *testing.T) {
 	for _, node := range mesh.Nodes {
 		node.Await("all", func(s tidecast.Status) bool { return s.Delivered == updates })
 	}
-	// Memory still holds the newest four blocks, and the block that was last read from the disk.
+	// A running node may have the packet in memory, or mend it from one whose turn has yet to come.
 	for _, node := range mesh.Nodes {
+		node.Stop()
 		file, err := os.OpenFile(filepath.Join(node.Config.Dir, site.LogFolder, "000000000000.seg"), os.O_WRONLY, 0)
 		if err == nil {
 			_, err = file.WriteAt([]byte("rot"), 10*slot+500)
 		}
-		_, later := node.Read(ctx, tidecast.Cursor{Seq: 100})
-		if err := errors.Join(err, file.Close(), later); err != nil {
-			t.Fatal(err)
-		}
+		noError(t, err, file.Close())
 	}
+	for i := range mesh.Nodes {
+		mesh.StartNode(i)
+	}
+	post.Await("its next term", accepting)
 
 	use(t, tablet, newSubscribeCommand(), "", "error: there is a hole in the stream that no node in reach can fill: "+
 		"the next update that this node holds is 12; to go on from there, run again with --from 12 or --skip-gaps")

@@ -68,7 +68,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 545
+## Fixed: 546
 
 | Kind | Bug |
 | --- | --- |
@@ -541,6 +541,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [On a shared channel, history came at two packets a second while the stream was slow](history-crawls-beside-a-slow-stream.md) |
 | promise | [Twenty readers of history made a live reader 10 s late](history-readers-stall-others.md) |
 | promise | [A hole stayed for minutes with its holder in reach](hole-stays-with-a-holder-in-reach.md) |
+| promise | [The test of a hole could leave a good copy of its packet](hole-test-left-a-good-copy.md) |
 | promise | [`subscribe --json` held back a notice until the next update](idle-stream-holds-back-subscribes-notice.md) |
 | promise | [The manual said that a stick ends a post's wait for a tablet](import-does-not-end-the-wait-for-promote.md) |
 | promise | [After a restart, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-a-restart.md) |
