@@ -73,6 +73,7 @@ func TestARefusalReachesAClientThatIsStillSending(t *testing.T) {
 		{"/v1/updates/stream?publsher=a", "localhost", chunked, 400},
 		{"/v1/updates/stream", "elsewhere", chunked, 403},
 		{"/v1/updates", "localhost", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", 24<<20, make([]byte, 24<<20)), 413},
+		{"/v1/updates/batch", "localhost", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", 12<<20, strings.Repeat("x\n", 6<<20)), 413},
 	} {
 		connection, err := net.Dial("tcp", post.HTTP)
 		if err != nil {

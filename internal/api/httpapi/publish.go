@@ -62,6 +62,9 @@ func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 	bodies, err := readBatch(r.Body, bodyFormat(r))
 	if err == nil {
 		err = shareOf(r).take(r.Context(), int64(len(bodies)*perUpdate))
+	} else if !errors.Is(err, errStalled) { // the rest may be on its way
+		refuseUnread(w, r, err)
+		return
 	}
 	if err != nil {
 		refuse(w, err)
