@@ -6,6 +6,7 @@
 - Test: `TestRevokingThePostForgetsNoMemberOfARosterWithNoCensus` in `internal/protocol/ledger` (skips while it shows)
 
 **How it shows.** As [revoking with the backup stick](revoking-with-the-backup-stick-forgets-late-tablets.md), where the post's roster was written by an earlier release, and upgrade step 6 was left out. The late tablets leave `Unanswered`. `site revoke` does say that the node has heard of more members than its copy has.
+A site that still uses the first release's shared key tells no count at all, until `site upgrade`.
 
 **Cause.** Such a roster has no signed count, so only the revoked post's own word stands for those tablets.
 

@@ -22,5 +22,6 @@ A thief cannot sign a census, so a false count still falls with its signer. A no
 **What it does not cover.** A roster that an earlier release wrote has no census, until the next `site add` or `site revoke` replaces it. So the changelog has you bring the spares' rosters up to date at the upgrade,
 and `site revoke` still says when the node has heard of more members than its copy has.
 `export` copies what the node has, and does not look at `Unanswered`, whichever copy revoked the post. The runbook has you check the status first.
+That step first named `site/roster.key`, and an independent tester (a model) found that no earlier release writes it. It now names the post's own copy.
 
 **Cost.** 69 bytes in each count. If only an old copy of `site.key` is left, it cannot revoke the late tablets, and `site add` goes on refusing it.

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/protocol/ledger/message"
 )
 
 // outrank promotes a spare, and restarts it until its term is higher than any that the old post's word and restart can give.
@@ -96,4 +98,34 @@ func TestAResetClockCostsNothingToAPostThatHasWhatCameAfterTheOtherPromotion(t *
 	m.promote(5)
 	m.restartWithClockReset(5)
 	m.expectPostAfterHeal(5, 0)
+}
+
+func TestAPromotionThatGaveWayToAThiefsCountsAgainOnceHeIsRevoked(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		m := running(t, twoCliques)
+		m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+		for _, id := range []int{1, 6, 7} {
+			m.makeSpare(id)
+		}
+		m.crash(0)
+		m.restart(1, 6, 7)
+		m.partition(4, 5, 6, 7)
+		for _, id := range []int{1, 6, 7} {
+			m.promote(id)
+			m.awaitState(id, StateAccepting)
+			m.run(10 * time.Second)
+		}
+		if m.crash(7); restarts {
+			m.restart(6)
+		}
+		m.revokeAt(1, 7)
+		for _, fact := range m.nodes[1].ledger.facts.all {
+			if message.KindOf(fact) == message.KindRevocation {
+				m.nodes[6].ledger.Adopt(m.now, fact)
+			}
+		}
+		m.nodes[6].step()
+		m.awaitState(6, StateAccepting)
+		m.expectPostAfterHeal(6, 1)
+	}
 }

@@ -43,6 +43,9 @@ type replica struct {
 	facts     facts
 	keys      *authority.Keys
 	sightings sightings
+	// rosterUntold and census are a call of TellRoster that waits.
+	rosterUntold bool
+	census       []byte
 	// carried has the last update of each suspect term that this node, as the post, has read in another term's packets.
 	carried map[TermID]uint64
 	// recovered has the terms whose updates it has taken for publishing again, since it started.

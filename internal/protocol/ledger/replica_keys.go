@@ -48,8 +48,9 @@ func (l *replica) SetRoster(now time.Duration, members []site.Member, census []b
 }
 
 // TellRoster tells the mesh how many members this node knows of, if no post or spare has told of as many.
-// census is the one that came with its roster, or nil.
+// census is the one that came with its roster, or nil. A node that has yet to be appointed tells once it is.
 func (l *replica) TellRoster(now time.Duration, census []byte) {
+	l.rosterUntold, l.census = l.keys.Appointment == nil, census
 	if fact := l.keys.SignMuster(census); fact != nil {
 		l.learn(now, nil, fact)
 	}

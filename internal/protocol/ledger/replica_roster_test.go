@@ -134,6 +134,21 @@ func TestASpareThatPassesOnACensusDoesNotRepeatAFalseCount(t *testing.T) {
 	}
 }
 
+func TestAPostTellsItsCountOfMembersOnceItHasAKeyOfItsOwn(t *testing.T) {
+	m, _ := sharedKeyMesh(t)
+	m.nodes[5].identity.Roster = m.nodes[5].identity.Roster[:4]
+	m.restart(5)
+	m.awaitState(0, StateAccepting)
+	post := m.nodes[0].ledger
+	post.TellRoster(m.now, nil)
+	authority, _ := testSite(t, len(m.nodes))
+	must(t, post.Appoint(m.now, authority.Appoint(m.nodes[0].identity.Member)))
+	m.nodes[0].step()
+	if m.run(5 * time.Second); m.nodes[5].ledger.keys.Unlisted() != 2 {
+		t.Errorf("the spare has heard that it lacks %d members", m.nodes[5].ledger.keys.Unlisted())
+	}
+}
+
 func TestARebuiltPostListsMembersThatItLearnsOfLater(t *testing.T) {
 	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {0, 3}, {0, 4}, {3, 4}})
 	post := m.nodes[0]

@@ -133,5 +133,7 @@ func (l *Ledger) learned(now time.Duration) {
 	l.reviewDebts(now)
 	l.takeEarlyMarks(now)
 	l.election.TakeEarlyCalls(now)
-	l.reviewPostBy(now)
+	if l.reviewPostBy(now); l.rosterUntold && l.keys.Appointment != nil {
+		l.TellRoster(now, l.census)
+	}
 }

@@ -47,6 +47,7 @@ type Record struct {
 	Doubted bool `json:",omitempty"`
 	// Promotion lasts until a later one is heard of.
 	Promotion *Promotion `json:",omitempty"`
+	Yielded   *Yielded   `json:",omitempty"`
 	Anchor    Anchor     `json:",omitzero"`
 	Blank     *Blank     `json:",omitempty"`
 }
@@ -113,6 +114,7 @@ type Election struct {
 	outbidBy packet.Term
 
 	promotion *promotion // or nil
+	yielded   *promotion // the record's, if it yielded in this life
 	renewals  int        // of its ballot
 	appeals   map[packet.Term]appeal
 	anchoring anchoring

@@ -35,6 +35,12 @@ type Promotion struct {
 	After Place
 }
 
+// Yielded is a word that gave way to the post of a term.
+type Yielded struct {
+	Promotion
+	To packet.Term
+}
+
 // Place is a node's own latest term, and the length of its log, when it was given the word.
 type Place struct {
 	Term    packet.Term
@@ -63,7 +69,7 @@ func (e *Election) Promote(now time.Duration) error {
 	if err := e.mayLead(); err != nil {
 		return err
 	}
-	e.promotion = &promotion{at: now, after: Place{e.ownTerm(), e.everHeld()}}
+	e.promotion, e.record.Yielded = &promotion{at: now, after: Place{e.ownTerm(), e.everHeld()}}, nil
 	if e.saveAge(now); e.won == nil {
 		e.takeOver(now)
 	}
@@ -161,7 +167,23 @@ func (e *Election) contest(now time.Duration, rival message.Call) {
 	case (ageless || rival.Promoted > now-e.promotion.at) && !overtaken:
 		e.takeOver(now)
 	case overtaken || rival.Start == e.ownBallot().Nonce: // any other call may have waited long for a link
-		e.forgetPromotion()
+		e.yield(now, rival.Term)
+	}
+}
+
+// yield puts the word aside, and keeps it in case the rival was a thief.
+func (e *Election) yield(now time.Duration, to packet.Term) {
+	e.saveAge(now)
+	e.yielded, e.record.Yielded = e.promotion, &Yielded{*e.record.Promotion, to}
+	e.forgetPromotion()
+}
+
+// revivePromotion follows a revocation. Without its word, a post that carries on would lose to any earlier one.
+func (e *Election) revivePromotion(now time.Duration) {
+	if y := e.record.Yielded; y != nil && e.keys.Ended(y.To) && e.mayLead() == nil {
+		e.promotion, e.record.Promotion, e.record.Yielded = e.yielded, &y.Promotion, nil
+		e.recallPromotion(now)
+		e.node.Save(nil)
 	}
 }
 

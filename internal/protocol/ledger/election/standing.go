@@ -65,6 +65,7 @@ func (e *Election) reviewStanding(now time.Duration) {
 	if !e.me.IsPost() {
 		return
 	}
+	e.revivePromotion(now)
 	e.leaveVoidTerm(now)
 	// It knows that the term was its own, and the site still trusts it, so nobody need be asked.
 	if own := e.record.Voided; e.held(own) && e.mayLead() == nil && e.keys.Appointment != nil {
