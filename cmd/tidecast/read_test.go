@@ -34,8 +34,8 @@ func TestReadNeedsNoNodeAndNoKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	slack := time.Second
-	if os.Getenv("TIDECAST_WILD_CLOCK") != "" { // test/purity has the wall clock jump by up to two days
-		slack += 48 * time.Hour
+	if os.Getenv("TIDECAST_WILD_CLOCK") != "" { // test/purity has the wall clock jump by two days, and its seconds turn apart from its nanoseconds
+		slack += 48*time.Hour + time.Second
 	}
 	if live.Time.Before(began.Add(-slack)) || live.Time.After(time.Now().Add(slack-time.Second)) {
 		t.Errorf("an update of %v has the time %v", began, live.Time)

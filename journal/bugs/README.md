@@ -68,7 +68,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 547
+## Fixed: 550
 
 | Kind | Bug |
 | --- | --- |
@@ -608,6 +608,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [`subscribe` ended when its node restarted behind a proxy](subscribe-exits-behind-nginx.md) |
 | promise | [One step of a sweep held a node up for seconds](sweep-holds-the-loop-on-a-slow-disk.md) |
 | promise | [A tablet is told of a hole for updates that the post delivers](tablet-reader-told-hole-for-what-the-post-has.md) |
+| promise | [A test allowed for less than the spoilt clock can jump](test-misjudged-the-spoilt-clocks-jumps.md) |
 | promise | [A thief's flood kept the post from copying another member's withheld updates](thiefs-flood-crowds-out-another-members-copy.md) |
 | promise | [Three copies of a folder hid each other](three-copies-raise-no-warning.md) |
 | promise | [The test of three hops failed when a position was replaced, as the manual says that it is](three-hop-test-forbade-a-replaced-position.md) |
