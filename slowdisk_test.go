@@ -140,10 +140,10 @@ func TestABranchOnASlowDiskLeavesTimeForTheLinks(t *testing.T) {
 	disk.slow(10 * time.Millisecond)
 	post.Await("the holder's link", func(s tidecast.Status) bool { return len(s.Links) == 4 })
 	// The work is bounded by its reads, and not by its time, which on a busy machine is most of the minute that a wait may take.
-	for done := false; !done; {
+	for done, began := false, time.Now(); !done; {
 		before := disk.slowReads()
-		if before > mostReads {
-			t.Fatalf("the holder has not finished after %d reads", before)
+		if before > mostReads || time.Since(began) > 3*time.Minute {
+			t.Fatalf("the holder has not finished after %d reads, in %v", before, time.Since(began))
 		}
 		keepsLinks(t, post, 4, func() bool {
 			status, err := holder.Status()

@@ -23,6 +23,8 @@ const (
 	markFormat = "update %d ends at byte %d, sum %x"
 	// printingFormat is a last line, from just before a write until just after it.
 	printingFormat = "after update %d, printing bytes %d to %d, up to %s"
+	// rewindFormat is a last line, from just before a branch's notice is printed until the place that it names is saved.
+	rewindFormat = "after update %d, going back to %s"
 )
 
 // inodeInMark is in the files of the third release. FAT gives a file another at each mount.
@@ -42,6 +44,8 @@ type cursorFile struct {
 	// printing is the last update of a write that may or may not have happened, or zero.
 	printing      tidecast.Cursor
 	printingBytes byteRange
+	// rewinding is the place in a notice that may or may not have been printed, or nil.
+	rewinding *tidecast.Cursor
 }
 
 // openCursorFile locks the file, and has it follow each write to out. It sets after to what the file holds, unless it is new.
@@ -108,6 +112,13 @@ func (c *cursorFile) readLine(line string) error {
 		return nil
 	}
 	var last string
+	if _, err := fmt.Sscanf(line, rewindFormat, &seq, &last); err == nil {
+		resume, err := tidecast.ParseCursor(last)
+		if seq == c.cursor.Seq {
+			c.rewinding = &resume
+		}
+		return err
+	}
 	var announced byteRange
 	_, err := fmt.Sscanf(line, printingFormat, &seq, &announced.from, &announced.to, &last)
 	if err == nil && seq == c.cursor.Seq {
@@ -152,6 +163,34 @@ func (c *cursorFile) announce(last tidecast.Cursor, length int) error {
 		return err
 	}
 	return errors.Join(c.write(), c.file.Sync())
+}
+
+// announceRewind replaces any earlier announcement, since what followed the cursor is of the same branch.
+func (c *cursorFile) announceRewind(resume tidecast.Cursor) error {
+	if c.fresh {
+		if err := c.save(c.cursor); err != nil {
+			return err
+		}
+	}
+	c.printing, c.rewinding = tidecast.Cursor{}, &resume
+	return errors.Join(c.write(), c.file.Sync())
+}
+
+// owedNotice is one that an earlier run may have printed, or nil. Its reader has then gone back, even if the old place is in the stream again.
+func (c *cursorFile) owedNotice() error {
+	if c == nil || c.rewinding == nil {
+		return nil
+	}
+	return &tidecast.BranchError{Resume: *c.rewinding}
+}
+
+// moveTo saves the place that a notice has named.
+func (c *cursorFile) moveTo(resume tidecast.Cursor) (err error) {
+	if c.rewinding != nil && c.leftovers.remain() {
+		err = c.leftovers.abandon()
+	}
+	c.rewinding = nil
+	return errors.Join(err, c.save(resume))
 }
 
 // firstStray finds an update that differs from one which an earlier run may have printed under its number, or gives -1.
@@ -205,6 +244,9 @@ func (c *cursorFile) write() error {
 	}
 	if c.printing.Seq > 0 {
 		text += "\n" + fmt.Sprintf(printingFormat, c.cursor.Seq, c.printingBytes.from, c.printingBytes.to, c.printing)
+	}
+	if c.rewinding != nil {
+		text += "\n" + fmt.Sprintf(rewindFormat, c.cursor.Seq, c.rewinding)
 	}
 	_, err := c.file.WriteAt(fmt.Appendf(nil, "%-*s\n", cursorFileSize-1, text), 0)
 	return err

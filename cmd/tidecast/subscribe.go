@@ -120,6 +120,9 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 }
 
 func (s *subscription) deliver(updates []tidecast.Update) error {
+	if owed := s.place.owedNotice(); owed != nil {
+		return cmp.Or(s.cross(owed), errMoved)
+	}
 	if s.count > 0 {
 		updates = updates[:min(uint64(len(updates)), s.count-s.printed)]
 	}
@@ -151,6 +154,8 @@ func (s *subscription) goPast(err error) error {
 	switch {
 	case problem.Resume == nil:
 		return err
+	case !branch && s.place.owedNotice() != nil:
+		return s.cross(s.place.owedNotice())
 	case branch && !s.crossBranch:
 		return fmt.Errorf("%w; discard what you read after it, and run again with --cross-branch", err)
 	case !branch && !s.skipGaps && s.place != nil && !s.place.fresh:
@@ -158,13 +163,22 @@ func (s *subscription) goPast(err error) error {
 	case !branch && !s.skipGaps:
 		return fmt.Errorf("%w; to go on from there, run again with --from %d or --skip-gaps", err, problem.First)
 	}
-	notice(s.cmd, "%v; going on from there", err)
-	if s.after = *problem.Resume; s.json {
+	return s.cross(err)
+}
+
+// cross prints the notice of a branch or a hole, and goes on from the place that it names.
+func (s *subscription) cross(obstacle error) error {
+	problem := apiwire.NewProblem(obstacle)
+	if s.after = *problem.Resume; s.place != nil && problem.Kind != apiwire.Hole {
+		if err := s.place.announceRewind(s.after); err != nil {
+			return err
+		}
+	}
+	if notice(s.cmd, "%v; going on from there", obstacle); s.json {
 		s.out.add(jsonLine(problem))
 	}
-	// The old place no longer matches what the reader has been told, even if that branch is the stream again.
 	if err := s.out.flush(); err != nil || s.place == nil {
 		return err
 	}
-	return s.place.save(s.after)
+	return s.place.moveTo(s.after)
 }

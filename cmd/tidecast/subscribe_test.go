@@ -122,6 +122,38 @@ func TestANoticeDoesNotWaitForTheNextUpdate(t *testing.T) {
 	}
 }
 
+// The notice may have been printed, so the next run must not go on from the old place, even if that is in the stream again.
+func TestARunThatDiedAsItCrossedABranchIsFinishedByTheNext(t *testing.T) {
+	path, cmd := saveFile(t, "6"), newSubscribeCommand()
+	cmd.SetErr(io.Discard)
+	run := func(to io.Writer) *subscription {
+		s := &subscription{subscribeOptions: &subscribeOptions{json: true, crossBranch: true}, cmd: cmd, out: newOutput(to)}
+		s.show = printer(cmd, s.out, true)
+		place, err := openCursorFile(path, &s.after, s.out, nil)
+		noError(t, err)
+		s.place = place
+		return s
+	}
+	nobody, broken := io.Pipe()
+	noError(t, nobody.Close())
+	first := run(broken)
+	if first.goPast(&tidecast.BranchError{Resume: tidecast.Cursor{Seq: 1}}) == nil {
+		t.Fatal("the write did not fail")
+	}
+	first.place.close()
+
+	var printed bytes.Buffer
+	next := run(&printed)
+	defer next.place.close()
+	err := next.deliver([]tidecast.Update{{Cursor: tidecast.Cursor{Seq: 7}, Body: []byte("seventh")}})
+	if text := printed.String(); !errors.Is(err, errMoved) || next.after.Seq != 1 || !strings.Contains(text, `"kind":"branch"`) || strings.Contains(text, "seventh") {
+		t.Errorf("it printed %q, and goes on after %v: %v", text, next.after, err)
+	}
+	if saved := strings.TrimSpace(contentOf(t, path)); saved != "1" {
+		t.Errorf("it saved %q", saved)
+	}
+}
+
 func TestFromTakesANumberOrLatest(t *testing.T) {
 	for typed, want := range map[string]tidecast.Cursor{"0": {}, "7": {Seq: 6}, "latest": tidecast.Latest, "Latest": tidecast.Latest} {
 		var from start

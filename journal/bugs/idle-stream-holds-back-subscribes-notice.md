@@ -11,4 +11,4 @@
 
 **Fix.** It is printed at once, and the place that it names is then saved. Printing alone was not enough: if the branch became the stream again, a rerun would go on past updates that the reader had been told to discard.
 
-**Cost.** One more sync for each notice. After a kill in the middle of a write to a pipe, a notice can come twice.
+**Cost.** One more sync for each notice. It also [caused a bug](kill-after-a-notice-leaves-a-gap.md), which is fixed.

@@ -22,6 +22,7 @@ A thief cannot sign a census, so a false count still falls with its signer. A no
 **What it does not cover.** A roster that an earlier release wrote has no census, until the next `site add` or `site revoke` replaces it. So the changelog has you bring the spares' rosters up to date at the upgrade,
 and `site revoke` still says when the node has heard of more members than its copy has.
 `export` copies what the node has, and does not look at `Unanswered`, whichever copy revoked the post. The runbook has you check the status first.
-That step first named `site/roster.key`, and an independent tester (a model) found that no earlier release writes it. It now names the post's own copy.
+That step first named `site/roster.key`, and an independent tester (a model) found that no earlier release writes it. It now has `site spare` write a new one.
+The census first went into `roster.key` under the old format number. Review found that older releases then ran with the file, against the changelog's word. It is now format 3 (`TestARosterHasAFormatThatEarlierReleasesRefuse`).
 
 **Cost.** 69 bytes in each count. If only an old copy of `site.key` is left, it cannot revoke the late tablets, and `site add` goes on refusing it.

@@ -135,6 +135,11 @@ func TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack(t *testing.T) {
 			}
 			expect := connect(t, n.start(t))
 			expect(shown...)
+			// Those may all have come as history. Only a reader with a whole cursor hears of a branch, and this shows that there is one.
+			n.keep(uint64(len(shown)), last, eventText("flare", "live", time.Hour))
+			if expect("live"); last == thiefs {
+				deleted = append(deleted, "deletes flare")
+			}
 			n.keep(1, 1)
 			expect(deleted...)
 			n.keep(1, 1, eventText("buoy", "nothing came before this", time.Hour))

@@ -13,8 +13,13 @@ import (
 	"tidecast/internal/base/vfs"
 )
 
-// fileVersion is written, and every earlier one is read.
-const fileVersion = 2
+// versionOf is the version in which a file is written. Every earlier one is read.
+func versionOf(name string) int {
+	if name == RosterFile {
+		return 3 // it has a census
+	}
+	return 2
+}
 
 // The longest key files in bytes. Those that list the members have room for site.MaxMembers.
 const (
@@ -42,7 +47,7 @@ func writeKeyFile(folder, name string, content any) error {
 	if err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(envelope{formatOf(name), fileVersion, raw, checksum(raw)}, "", "  ")
+	text, err := json.MarshalIndent(envelope{formatOf(name), versionOf(name), raw, checksum(raw)}, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -77,8 +82,8 @@ func readKeyFile(folder, name string, content any) error {
 	if file.Format != formatOf(name) {
 		return fmt.Errorf("%s is not a %s file", path, formatOf(name))
 	}
-	if file.Version < 1 || file.Version > fileVersion {
-		return fmt.Errorf("%s has format %d, and this tidecast reads up to %d", path, file.Version, fileVersion)
+	if file.Version < 1 || file.Version > versionOf(name) {
+		return fmt.Errorf("%s has format %d, and this tidecast reads up to %d", path, file.Version, versionOf(name))
 	}
 	if file.Checksum != checksum(file.Content) {
 		return fmt.Errorf("%s is damaged: its checksum is wrong", path)

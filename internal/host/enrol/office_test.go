@@ -150,6 +150,13 @@ func TestEitherOfTwoPostsCanBeRevokedAfterTheOthersFolderHasBeenMoved(t *testing
 	}
 }
 
+func TestARosterHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
+	office, _ := newOffice(t)
+	if text := ok(os.ReadFile(filepath.Join(office.Folder("post"), RosterFile))); !strings.Contains(string(text), `"version": 3,`) {
+		t.Errorf("it holds %.80s", text)
+	}
+}
+
 func TestBadFoldersAreRefusedWithTheCause(t *testing.T) {
 	office, _ := newOffice(t)
 	other, _ := newOffice(t)

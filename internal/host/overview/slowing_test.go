@@ -54,6 +54,14 @@ func TestADeadTabletIsSilentInTimeAndStaysSo(t *testing.T) {
 	}
 }
 
+// This is expected to fail, and skips while it does: see journal/bugs/far-dead-tablet-is-silent-late.md.
+func TestAFarTabletThatDiesAsTheStreamPausesIsSilentAsSoonAsAnother(t *testing.T) {
+	m := line(t, 20, "load: [{at: 0s, pps: 50}, {at: 50s, pps: 0}], events: [{at: 50s, do: crash, nodes: [19]}]")
+	if state := stateOf(m.at(63, 0), "n19"); state != overview.Silent {
+		t.Skipf("13 s after it died, it is %s", state)
+	}
+}
+
 // This is expected to fail, and skips while it does: see journal/bugs/idle-lossy-line-calls-far-tablets-silent.md.
 func TestFarTabletsOfAnIdleLossyLineAreNotSilent(t *testing.T) {
 	m := line(t, 80, "seed: 82, radio: {loss: 0.15}, load: [{at: 0s, pps: 0}]")

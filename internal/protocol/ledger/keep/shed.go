@@ -16,6 +16,8 @@ const (
 	gatherTime = patience + time.Second
 	// proofTime is how long it goes on storing, beyond that, while a member that claims a copy reads it.
 	proofTime = 20 * time.Second
+	// stallTime is far longer than a waiting tablet leaves between its calls of Shed.
+	stallTime = 2 * time.Second
 )
 
 // shedder is a node's own part of the plan, and its wait for leave to shed.
@@ -29,6 +31,7 @@ type shedder struct {
 	// asked is the first round whose answers are recent enough, or 0 while nothing must be shed.
 	asked            uint32
 	calledAt, overAt time.Duration
+	lookedAt         time.Duration
 	// shedAt is when it last shed anything, or else overAt.
 	shedAt time.Duration
 }
@@ -153,7 +156,10 @@ func (k *Keeper) call(now time.Duration) {
 	next := max(k.round+1, 1)
 	if k.asked == 0 {
 		k.asked, k.overAt, k.calledAt, k.shedAt = next, now, now, now
+	} else if now > k.lookedAt+stallTime { // what lay in its socket meanwhile only looks fresh
+		k.asked, k.overAt = next, now
 	}
+	k.lookedAt = now
 	if now >= k.roundAt+leastGap && (after(k.asked, k.round) || now >= k.calledAt+askGap+k.turn()) {
 		k.enter(now, next)
 		k.calledAt = now
