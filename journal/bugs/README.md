@@ -3,11 +3,12 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 47
+## Open: 49
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
+| loss | [A proof that was held up on its way looks fresh](late-proof-looks-fresh.md) |
 | loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
@@ -42,6 +43,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
 | promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
+| promise | [A far tablet that dies as the stream slows is shown as Silent late](far-dead-tablet-is-silent-late.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
@@ -68,7 +70,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 550
+## Fixed: 552
 
 | Kind | Bug |
 | --- | --- |
@@ -119,6 +121,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
 | loss | [A `cot-in` could take its own update for another bridge's copy of an equal event](own-update-cancels-an-equal-group-event.md) |
+| loss | [A paused tablet shed the last copy on a proof that had lain in its socket](paused-tablet-sheds-on-an-old-proof.md) |
 | loss | [A photo that began before the fork was not recovered](photo-across-the-fork-is-lost-on-a-stick.md) |
 | loss | [A photo that two holders had between them never came back](photo-across-two-holders-never-comes-back.md) |
 | loss | [A photo of 800 KB was dropped, though the limit is 1 MiB](photo-under-limit-dropped.md) |
@@ -288,6 +291,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
+| wrong | [`subscribe` left a gap if it was killed just after a notice](kill-after-a-notice-leaves-a-gap.md) |
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
 | wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |
 | wrong | [Deliveries were forgotten before the broker had read their acknowledgements](killed-bridge-repeats-readings.md) |
