@@ -3,7 +3,7 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 49
+## Open: 50
 
 | Kind | Bug |
 | --- | --- |
@@ -15,6 +15,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
+| wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
 | wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
 | wrong | [`cot-out` takes back an honest event that a spare had recovered on top of a thief's term](honest-recovered-event-is-taken-back.md) |
 | wrong | [Far tablets of an idle, lossy site are Silent for moments](idle-lossy-line-calls-far-tablets-silent.md) |

@@ -1,11 +1,13 @@
 package bridge
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/client"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -153,6 +156,34 @@ func TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack(t *testing.T
 	notice := leftAt{&tidecast.BranchError{Resume: place(1, 1), Void: true, Honest: true}, place(3_000_001, 9)}
 	if notice.voidsWord(wordIn(tidecast.Update{Cursor: place(3_000_001, 9), Recovered: true, Origin: place(1, 2), Body: []byte(eventText("boat", "true", time.Hour))})) {
 		t.Skip("a known issue: it is taken back with the thief's")
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/cot-out-misses-a-branch-as-it-starts.md.
+func TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	n, p := &scriptedNode{}, newPicture(func() {})
+	n.keep(0, 1, eventText("boat", "true", time.Hour))
+	n.keep(1, 1_000_000, eventText("hazard", "false hazard", time.Hour))
+	var leave sync.Once
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if after, _ := tidecast.ParseCursor(r.FormValue("after")); r.URL.Path == "/v1/status" {
+			n.ServeHTTP(w, r)
+		} else if from := r.FormValue("from"); from == "1" || from == "" && after == (tidecast.Cursor{}) { // the reader of history is served first
+			n.ServeHTTP(w, r)
+			leave.Do(func() { n.keep(1, 1) })
+		} else if after.Term.After(place(1, 1).Term) {
+			n.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	b, atak := &Bridge{Node: client.New(server.Listener.Addr().String(), ""), Notice: func(string) {}}, p.watch(func() {})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_ = b.follow(ctx, p, b.newServed())
+	if got := remarksOf(t, p.take(atak)...); !slices.Contains(got, "deletes hazard") {
+		t.Skipf("a known issue: the client has got only %q", got)
 	}
 }
 
