@@ -48,7 +48,7 @@ type BranchError struct {
 	// Void says that the branch's post had a revoked or retired key. What it accepted may never come again,
 	// so keep nothing that you read after Resume. It is also set if that post only built on such a post's updates, or recovered them.
 	Void bool
-	// Honest tells the second case from the first: what the cursor's own term first accepted comes again.
+	// Honest tells the second case from the first: what the cursor's own term first accepted comes again. So it does once it is republished.
 	// To judge an earlier term of the branch, read from a cursor of that term.
 	Honest bool
 }

@@ -177,7 +177,7 @@ func (c *cursorFile) announceRewind(resume tidecast.Cursor) error {
 }
 
 // owedNotice is one that an earlier run may have printed, or nil. Its reader has then gone back, even if the old place is in the stream again.
-func (c *cursorFile) owedNotice() error {
+func (c *cursorFile) owedNotice() *tidecast.BranchError {
 	if c == nil || c.rewinding == nil {
 		return nil
 	}

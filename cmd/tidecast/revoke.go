@@ -34,6 +34,11 @@ func siteRevoke(office *enrol.Office) *cobra.Command {
 	}
 	return asClient(cmd, func(node *client.Client, args []string) error {
 		member, authority, err := office.Revoke(args[0])
+		if errors.Is(err, enrol.ErrOnlyPost) {
+			if status, unreached := node.Status(cmd.Context()); unreached == nil {
+				member, authority, err = office.RevokeUnder(status.Post, args[0])
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -151,11 +151,11 @@ func (s *subscription) deliver(updates []tidecast.Update) error {
 func (s *subscription) goPast(err error) error {
 	problem := apiwire.NewProblem(err)
 	branch := problem.Kind == apiwire.Branch || problem.Kind == apiwire.UnknownTerm
-	switch {
+	switch owed := s.place.owedNotice(); {
 	case problem.Resume == nil:
 		return err
-	case !branch && s.place.owedNotice() != nil:
-		return s.cross(s.place.owedNotice())
+	case owed != nil && (!branch || problem.Resume.Seq > owed.Resume.Seq):
+		return s.cross(owed)
 	case branch && !s.crossBranch:
 		return fmt.Errorf("%w; discard what you read after it, and run again with --cross-branch", err)
 	case !branch && !s.skipGaps && s.place != nil && !s.place.fresh:

@@ -124,6 +124,20 @@ func TestANoticeDoesNotWaitForTheNextUpdate(t *testing.T) {
 
 // The notice may have been printed, so the next run must not go on from the old place, even if that is in the stream again.
 func TestARunThatDiedAsItCrossedABranchIsFinishedByTheNext(t *testing.T) {
+	for name, meet := range map[string]func(*subscription) error{
+		"an update": func(s *subscription) error {
+			return s.deliver([]tidecast.Update{{Cursor: tidecast.Cursor{Seq: 7}, Body: []byte("seventh")}})
+		},
+		"a hole": func(s *subscription) error {
+			return s.goPast(&tidecast.HoleError{First: 9, Resume: tidecast.Cursor{Seq: 8}})
+		},
+		"a later fork": func(s *subscription) error { return s.goPast(&tidecast.BranchError{Resume: tidecast.Cursor{Seq: 4}}) },
+	} {
+		t.Run(name, func(t *testing.T) { dieAtANoticeThen(t, meet) })
+	}
+}
+
+func dieAtANoticeThen(t *testing.T, meet func(*subscription) error) {
 	path, cmd := saveFile(t, "6"), newSubscribeCommand()
 	cmd.SetErr(io.Discard)
 	run := func(to io.Writer) *subscription {
@@ -145,8 +159,8 @@ func TestARunThatDiedAsItCrossedABranchIsFinishedByTheNext(t *testing.T) {
 	var printed bytes.Buffer
 	next := run(&printed)
 	defer next.place.close()
-	err := next.deliver([]tidecast.Update{{Cursor: tidecast.Cursor{Seq: 7}, Body: []byte("seventh")}})
-	if text := printed.String(); !errors.Is(err, errMoved) || next.after.Seq != 1 || !strings.Contains(text, `"kind":"branch"`) || strings.Contains(text, "seventh") {
+	err := meet(next)
+	if text := printed.String(); err != nil && !errors.Is(err, errMoved) || next.after.Seq != 1 || !strings.Contains(text, `"kind":"branch"`) || strings.Contains(text, "seventh") {
 		t.Errorf("it printed %q, and goes on after %v: %v", text, next.after, err)
 	}
 	if saved := strings.TrimSpace(contentOf(t, path)); saved != "1" {

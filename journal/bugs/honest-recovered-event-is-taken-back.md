@@ -5,7 +5,8 @@
 - Found by: review
 - Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` in `internal/api/bridge` (skips while it shows)
 
-**How it shows.** By reading: a spare takes over from a thief, and recovers an honest branch. When the thief is revoked, ATAK is told to take back those recovered events too, until they come again.
+**How it shows.** A spare takes over from a thief, and recovers an honest branch. When the thief is revoked, ATAK is told to take back those recovered events too, until they come again.
+An independent tester (a model) then showed it on real nodes, also where the thief had recovered them. An emergency was cancelled for under a second, and a chat message got a WITHDRAWN that nothing takes back.
 
 **Cause.** What such a spare has recovered may be the thief's, and [the bridge does not ask about origins](honest-spares-alarm-is-withdrawn.md). The map does.
 

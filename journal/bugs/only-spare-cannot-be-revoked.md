@@ -3,12 +3,12 @@
 - Kind: promise
 - Case: `only-spare-cannot-be-revoked`
 - Found by: an independent tester (a model)
-- Test: `TestEitherOfTwoPostsCanBeRevokedAfterTheOthersFolderHasBeenMoved` in `internal/host/enrol`
+- Test: `TestOnlyTheLastPostIsSparedWhicheverFoldersHaveBeenMoved` in `internal/host/enrol`
 
 **How it showed.** `site/post` had been moved off the key stick, not copied. `site revoke` then called the spare "the site's only post".
 
 **Cause.** Posts were counted by their files on the stick.
 
-**Fix.** Any member whose folder is gone may be a post. My first fix counted only the first post, and a tester found [its mirror](stolen-post-cannot-be-revoked-if-the-spares-folder-was-moved.md).
+**Fix.** The first post counts until it is revoked. A tester then found [its mirror](stolen-post-cannot-be-revoked-if-the-spares-folder-was-moved.md).
 
-**Cost.** As there.
+**Cost.** None.

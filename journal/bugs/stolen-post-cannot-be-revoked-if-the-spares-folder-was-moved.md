@@ -3,12 +3,12 @@
 - Kind: promise
 - Case: `stolen-post-cannot-be-revoked-if-the-spares-folder-was-moved`
 - Found by: an independent tester (a model)
-- Test: `TestEitherOfTwoPostsCanBeRevokedAfterTheOthersFolderHasBeenMoved` in `internal/host/enrol`
+- Test: `TestOnlyTheLastPostIsSparedWhicheverFoldersHaveBeenMoved` in `internal/host/enrol`
 
 **How it showed.** The spare's folder had been moved off the key stick, and the spare promoted. `site revoke post` called the stolen one "the site's only post".
 
 **Cause.** [My fix for the other way round](only-spare-cannot-be-revoked.md) had a rule for the first post alone.
 
-**Fix.** The command refuses only where the stick shows that every other member is a plain tablet.
+**Fix.** The command also counts the post that its node names. My first fix counted every member whose folder is gone, and [undid the guard](only-post-is-revoked-if-a-tablets-folder-was-moved.md).
 
-**Cost.** Once any folder has been moved off the stick, nothing stops you from revoking the only post. `site spare` then makes another.
+**Cost.** As there.

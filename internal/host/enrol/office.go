@@ -107,15 +107,25 @@ func (o Office) Add(ctx context.Context, pick func(*site.Authority) []string) (i
 	return identities, err
 }
 
+// ErrOnlyPost means that nothing shows the site to have another post or spare.
+var ErrOnlyPost = errors.New("the site's only post")
+
 // Revoke takes a member off the roster. It may be repeated.
-func (o Office) Revoke(name string) (member site.Member, authority *site.Authority, err error) {
+func (o Office) Revoke(name string) (site.Member, *site.Authority, error) {
+	return o.RevokeUnder("", name)
+}
+
+// RevokeUnder is Revoke for one who knows the name of the acting post, whose folder may have been moved away.
+func (o Office) RevokeUnder(acting, name string) (member site.Member, authority *site.Authority, err error) {
 	err = o.change(func(a *site.Authority) error {
 		if member, err = a.Find(name); err != nil {
 			return err
 		}
-		mayTakeOver := func(other site.Member) bool { return other.ID != member.ID && o.MayBePost(other) }
+		mayTakeOver := func(other site.Member) bool {
+			return other.ID != member.ID && (other.ID == site.PostID || o.has(other, PostFile) || site.SameName(other.Name, acting))
+		}
 		if o.has(member, PostFile) && !slices.ContainsFunc(a.Roster(), mayTakeOver) {
-			return fmt.Errorf("%q is the site's only post, and revoking is for good; run `tidecast site spare` first", member.Name)
+			return fmt.Errorf("%q is %w, and revoking is for good; run `tidecast site spare` first", member.Name, ErrOnlyPost)
 		}
 		authority = a
 		a.Revoke(member.ID)

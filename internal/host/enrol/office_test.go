@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -137,15 +138,25 @@ func TestSpareFollowsTheRosterAndLetsThePostBeRevoked(t *testing.T) {
 	}
 }
 
-func TestEitherOfTwoPostsCanBeRevokedAfterTheOthersFolderHasBeenMoved(t *testing.T) {
-	for revoked, moved := range map[string]string{"boat": "post", "post": "boat"} {
+func TestOnlyTheLastPostIsSparedWhicheverFoldersHaveBeenMoved(t *testing.T) {
+	for _, c := range []struct {
+		spare, moved, revoked, acting string
+		spared                        bool
+	}{
+		{spare: "boat", moved: "post", revoked: "boat"},
+		{spare: "boat", moved: "boat", revoked: "post", acting: "boat"},
+		{moved: "boat", revoked: "post", acting: "post", spared: true},
+		{moved: "boat", revoked: "post", spared: true},
+	} {
 		office, _ := newOffice(t)
-		ok(office.Spare("boat"))
-		if err := os.RemoveAll(office.Folder(moved)); err != nil {
+		if c.spare != "" {
+			ok(office.Spare(c.spare))
+		}
+		if err := os.RemoveAll(office.Folder(c.moved)); err != nil {
 			t.Fatal(err)
 		}
-		if _, _, err := office.Revoke(revoked); err != nil {
-			t.Error(err)
+		if _, _, err := office.RevokeUnder(c.acting, c.revoked); errors.Is(err, ErrOnlyPost) != c.spared || !c.spared && err != nil {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

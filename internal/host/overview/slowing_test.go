@@ -62,6 +62,21 @@ func TestAFarTabletThatDiesAsTheStreamPausesIsSilentAsSoonAsAnother(t *testing.T
 	}
 }
 
+// This is expected to fail, and skips while it does: see journal/bugs/detour-calls-working-tablets-silent.md.
+func TestTabletsWhoseReportsMustGoTheLongWayRoundAreNotSilent(t *testing.T) {
+	var ring []string
+	for i := range 30 {
+		ring = append(ring, fmt.Sprintf("[%d,%d,400]", i, (i+1)%30))
+	}
+	const story = "{duration: 200s, nodes: 30, links: [%s], load: [{at: 0s, pps: 5}], events: [{at: 50s, do: crash, nodes: [1]}]}"
+	m := simulate(t, fmt.Sprintf(story, strings.Join(ring, ",")), sim.Options{})
+	for second := 50; second < 90; second++ {
+		if silent := m.at(second, 0).Counts[overview.Silent]; silent > 1 {
+			t.Skipf("at %d s, %d tablets are shown as silent, and one is dead", second, silent)
+		}
+	}
+}
+
 // This is expected to fail, and skips while it does: see journal/bugs/idle-lossy-line-calls-far-tablets-silent.md.
 func TestFarTabletsOfAnIdleLossyLineAreNotSilent(t *testing.T) {
 	m := line(t, 80, "seed: 82, radio: {loss: 0.15}, load: [{at: 0s, pps: 0}]")

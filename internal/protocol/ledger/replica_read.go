@@ -22,7 +22,7 @@ type StrandedError struct {
 	Resume Cursor
 	// Void says that the branch's post had lost its key, so its own updates need not come again.
 	Void bool
-	// Honest says that the cursor's term is void only by what it took from another, so its own updates do come again.
+	// Honest says that the cursor's own update is not withheld, so its term's own updates up to there do come again.
 	Honest bool
 }
 
@@ -81,9 +81,10 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 			return into, nil // its opening may be on the way, and spare the reader a start from update 1
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
-			notice := l.sendBack(shared, l.keys.Void(after.Term))
-			_, suspect := l.facts.terms.Limit(after.Term)
-			notice.Honest = notice.Void && !suspect
+			limit, suspect := l.facts.terms.Limit(after.Term)
+			withheld := suspect && after.Seq > limit.Updates
+			notice := l.sendBack(shared, withheld || l.keys.Void(after.Term))
+			notice.Honest = notice.Void && !withheld
 			return into, notice
 		}
 	}

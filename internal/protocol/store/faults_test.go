@@ -352,6 +352,19 @@ func TestADeletionThatHasWaitedBehindASlowWriteIsNotMade(t *testing.T) {
 	}
 }
 
+// This is expected to fail, and skips while it does: see journal/bugs/stalled-header-sheds-on-an-old-proof.md.
+func TestADeletionWaitsForNoSyncOnceItsJobHasBegun(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(0, 2*testSegment, 0)
+	must(t, r.sync())
+	var ops []vfs.Op
+	r.sim.SetFault(func(op vfs.Op, _ string) error { ops = append(ops, op); return nil })
+	r.Trim(r.now, 0, true)
+	if r.drain(); slices.Contains(ops[:slices.Index(ops, vfs.OpEntry)], vfs.OpSync) {
+		t.Skip("a known issue: the floor is synced first, however long that takes")
+	}
+}
+
 func TestALogThatRefusesPacketsStillTrimsAndCatchesUpLater(t *testing.T) {
 	r := newRig(t, 1)
 	r.fill(0, 2*testSegment, 0)
