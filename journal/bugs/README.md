@@ -3,19 +3,21 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 50
+## Open: 53
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [A proof that was held up on its way looks fresh](late-proof-looks-fresh.md) |
 | loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
+| loss | [A card that stalls in the job that deletes can still take the last copy](stalled-header-sheds-on-an-old-proof.md) |
 | loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
 | security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
 | wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
+| wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
 | wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
 | wrong | [`cot-out` takes back an honest event that a spare had recovered on top of a thief's term](honest-recovered-event-is-taken-back.md) |
 | wrong | [Far tablets of an idle, lossy site are Silent for moments](idle-lossy-line-calls-far-tablets-silent.md) |
@@ -30,6 +32,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
+| wrong | [ATAK keeps a thief's picture if no node in reach knows his term](wiped-node-leaves-a-thiefs-alarm.md) |
 | wrong | [An old post that is wiped during a rescue leaves a false warning for good](wiped-old-post-leaves-a-warning-for-good.md) |
 | hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
@@ -71,7 +74,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 552
+## Fixed: 556
 
 | Kind | Bug |
 | --- | --- |
@@ -357,6 +360,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
+| wrong | [The map called a republished order withdrawn](republished-order-is-withdrawn-again.md) |
 | wrong | [A rerun put old readings after new ones, as new updates](rerun-puts-old-readings-after-new-ones.md) |
 | wrong | [An order that was sent again stayed NOT CONFIRMED for good](resent-order-stays-not-confirmed.md) |
 | wrong | [A post whose clock was reset beat a later promotion](reset-clock-makes-the-earlier-promotion-stand.md) |
@@ -381,6 +385,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An alarm with a long life hid the next one for up to 70 minutes](second-alarm-after-silence-is-not-shown.md) |
 | wrong | [After a second fork, a bare number was not sent back far enough](second-fork-sends-a-bare-number-back-too-little.md) |
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
+| wrong | [A second branch made `subscribe` forget a notice that it had printed](second-notice-cancels-the-owed-one.md) |
 | wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
 | wrong | [A branch that had come back was counted again at each restart of the post](settled-branch-is-stranded-again-at-each-restart.md) |
 | wrong | [A short fade of the post's links doubled a group's backlog](short-cut-doubles-a-groups-backlog.md) |
@@ -415,6 +420,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Two bridges that named one broker differently took its session from each other](two-names-for-broker-two-bridges.md) |
 | wrong | [`unanswered` named tablets that were back](unanswered-names-tablets-that-are-back.md) |
 | wrong | [After a post was restored from an old disk, updates were marked as recovered with no branch](unanswered-tail-comes-back-as-recovered.md) |
+| wrong | [A thief's alarm stayed in ATAK if his term was only in doubt](unsure-revocation-leaves-a-thiefs-alarm.md) |
 | wrong | [A session that had never been subscribed was given topics, and doubled their readings](unused-session-is-subscribed-and-doubles-readings.md) |
 | wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
@@ -569,6 +575,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [An old post misses `delay` while it catches up after a long split](old-post-is-late-after-a-long-split.md) |
 | promise | [One empty file made a whole stick unreadable](one-cut-file-makes-a-whole-stick-unreadable.md) |
 | promise | [One reader of old photos on a slow card held up orders for 11 s](one-history-reader-stalls-orders.md) |
+| promise | [The only post could be revoked once any tablet's folder had been moved](only-post-is-revoked-if-a-tablets-folder-was-moved.md) |
 | promise | [The one spare could not be revoked once the post's folder had been moved](only-spare-cannot-be-revoked.md) |
 | promise | [Orders waited up to 17 s behind a photo on a shaped link](order-waits-behind-a-photo.md) |
 | promise | [Overlapping topics were widened into one that the broker refused](overlapping-topics-refused-by-broker.md) |
