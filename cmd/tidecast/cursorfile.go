@@ -24,7 +24,7 @@ const (
 	// printingFormat is a last line, from just before a write until just after it.
 	printingFormat = "after update %d, printing bytes %d to %d, up to %s"
 	// rewindFormat is a last line, from just before a branch's notice is printed until the place that it names is saved.
-	rewindFormat = "after update %d, going back to %s"
+	rewindFormat = "after update %d, going back to %s (void: %t, honest: %t)"
 )
 
 // inodeInMark is in the files of the third release. FAT gives a file another at each mount.
@@ -44,8 +44,8 @@ type cursorFile struct {
 	// printing is the last update of a write that may or may not have happened, or zero.
 	printing      tidecast.Cursor
 	printingBytes byteRange
-	// rewinding is the place in a notice that may or may not have been printed, or nil.
-	rewinding *tidecast.Cursor
+	// rewinding is a notice that may or may not have been printed, or nil.
+	rewinding *tidecast.BranchError
 }
 
 // openCursorFile locks the file, and has it follow each write to out. It sets after to what the file holds, unless it is new.
@@ -112,10 +112,10 @@ func (c *cursorFile) readLine(line string) error {
 		return nil
 	}
 	var last string
-	if _, err := fmt.Sscanf(line, rewindFormat, &seq, &last); err == nil {
-		resume, err := tidecast.ParseCursor(last)
-		if seq == c.cursor.Seq {
-			c.rewinding = &resume
+	var owed tidecast.BranchError
+	if _, err := fmt.Sscanf(line, rewindFormat, &seq, &last, &owed.Void, &owed.Honest); err == nil {
+		if owed.Resume, err = tidecast.ParseCursor(last); seq == c.cursor.Seq {
+			c.rewinding = &owed
 		}
 		return err
 	}
@@ -166,22 +166,14 @@ func (c *cursorFile) announce(last tidecast.Cursor, length int) error {
 }
 
 // announceRewind replaces any earlier announcement, since what followed the cursor is of the same branch.
-func (c *cursorFile) announceRewind(resume tidecast.Cursor) error {
+func (c *cursorFile) announceRewind(owed *tidecast.BranchError) error {
 	if c.fresh {
 		if err := c.save(c.cursor); err != nil {
 			return err
 		}
 	}
-	c.printing, c.rewinding = tidecast.Cursor{}, &resume
+	c.printing, c.rewinding = tidecast.Cursor{}, owed
 	return errors.Join(c.write(), c.file.Sync())
-}
-
-// owedNotice is one that an earlier run may have printed, or nil. Its reader has then gone back, even if the old place is in the stream again.
-func (c *cursorFile) owedNotice() *tidecast.BranchError {
-	if c == nil || c.rewinding == nil {
-		return nil
-	}
-	return &tidecast.BranchError{Resume: *c.rewinding}
 }
 
 // moveTo saves the place that a notice has named.
@@ -245,8 +237,8 @@ func (c *cursorFile) write() error {
 	if c.printing.Seq > 0 {
 		text += "\n" + fmt.Sprintf(printingFormat, c.cursor.Seq, c.printingBytes.from, c.printingBytes.to, c.printing)
 	}
-	if c.rewinding != nil {
-		text += "\n" + fmt.Sprintf(rewindFormat, c.cursor.Seq, c.rewinding)
+	if owed := c.rewinding; owed != nil {
+		text += "\n" + fmt.Sprintf(rewindFormat, c.cursor.Seq, owed.Resume, owed.Void, owed.Honest)
 	}
 	_, err := c.file.WriteAt(fmt.Appendf(nil, "%-*s\n", cursorFileSize-1, text), 0)
 	return err

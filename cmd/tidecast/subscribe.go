@@ -97,6 +97,12 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 		}
 		defer s.place.close()
 		node.Placed = s.place.save
+		// If an earlier run printed it, its reader has gone back, even if the old place is in the stream again.
+		if owed := s.place.rewinding; owed != nil {
+			if err := s.cross(owed); err != nil {
+				return err
+			}
+		}
 	}
 	lost := false
 	node.StopAtUnknownTerm, node.Trouble = o.crossBranch, func(err error) {
@@ -120,9 +126,6 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 }
 
 func (s *subscription) deliver(updates []tidecast.Update) error {
-	if owed := s.place.owedNotice(); owed != nil {
-		return cmp.Or(s.cross(owed), errMoved)
-	}
 	if s.count > 0 {
 		updates = updates[:min(uint64(len(updates)), s.count-s.printed)]
 	}
@@ -151,11 +154,9 @@ func (s *subscription) deliver(updates []tidecast.Update) error {
 func (s *subscription) goPast(err error) error {
 	problem := apiwire.NewProblem(err)
 	branch := problem.Kind == apiwire.Branch || problem.Kind == apiwire.UnknownTerm
-	switch owed := s.place.owedNotice(); {
+	switch {
 	case problem.Resume == nil:
 		return err
-	case owed != nil && (!branch || problem.Resume.Seq > owed.Resume.Seq):
-		return s.cross(owed)
 	case branch && !s.crossBranch:
 		return fmt.Errorf("%w; discard what you read after it, and run again with --cross-branch", err)
 	case !branch && !s.skipGaps && s.place != nil && !s.place.fresh:
@@ -170,7 +171,7 @@ func (s *subscription) goPast(err error) error {
 func (s *subscription) cross(obstacle error) error {
 	problem := apiwire.NewProblem(obstacle)
 	if s.after = *problem.Resume; s.place != nil && problem.Kind != apiwire.Hole {
-		if err := s.place.announceRewind(s.after); err != nil {
+		if err := s.place.announceRewind(&tidecast.BranchError{Resume: s.after, Void: problem.Void, Honest: problem.Honest}); err != nil {
 			return err
 		}
 	}

@@ -2,14 +2,18 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidecast"
+	"tidecast/internal/api/apiwire"
 	"tidecast/internal/base/site"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/meshtest"
@@ -124,44 +128,33 @@ func TestANoticeDoesNotWaitForTheNextUpdate(t *testing.T) {
 
 // The notice may have been printed, so the next run must not go on from the old place, even if that is in the stream again.
 func TestARunThatDiedAsItCrossedABranchIsFinishedByTheNext(t *testing.T) {
-	for name, meet := range map[string]func(*subscription) error{
-		"an update": func(s *subscription) error {
-			return s.deliver([]tidecast.Update{{Cursor: tidecast.Cursor{Seq: 7}, Body: []byte("seventh")}})
-		},
-		"a hole": func(s *subscription) error {
-			return s.goPast(&tidecast.HoleError{First: 9, Resume: tidecast.Cursor{Seq: 8}})
-		},
-		"a later fork": func(s *subscription) error { return s.goPast(&tidecast.BranchError{Resume: tidecast.Cursor{Seq: 4}}) },
-	} {
-		t.Run(name, func(t *testing.T) { dieAtANoticeThen(t, meet) })
-	}
-}
-
-func dieAtANoticeThen(t *testing.T, meet func(*subscription) error) {
-	path, cmd := saveFile(t, "6"), newSubscribeCommand()
-	cmd.SetErr(io.Discard)
-	run := func(to io.Writer) *subscription {
-		s := &subscription{subscribeOptions: &subscribeOptions{json: true, crossBranch: true}, cmd: cmd, out: newOutput(to)}
-		s.show = printer(cmd, s.out, true)
-		place, err := openCursorFile(path, &s.after, s.out, nil)
-		noError(t, err)
-		s.place = place
-		return s
+	path := saveFile(t, "6")
+	ctx, interrupt := context.WithCancel(t.Context())
+	var asked []string
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if asked = append(asked, r.URL.RawQuery); len(asked) > 1 {
+			interrupt() // the old place may be in the stream again, so there is no notice
+			return
+		}
+		w.WriteHeader(http.StatusConflict)
+		_, _ = w.Write(jsonLine(apiwire.NewProblem(&tidecast.BranchError{Resume: tidecast.Cursor{Seq: 1}, Void: true})))
+	}))
+	run := func(to io.Writer) error {
+		cmd := newSubscribeCommand()
+		cmd.SetArgs([]string{"--json", "--cross-branch", "--cursor", path, "--node", node.Listener.Addr().String()})
+		cmd.SetOut(to)
+		cmd.SetErr(io.Discard)
+		return cmd.ExecuteContext(ctx)
 	}
 	nobody, broken := io.Pipe()
-	noError(t, nobody.Close())
-	first := run(broken)
-	if first.goPast(&tidecast.BranchError{Resume: tidecast.Cursor{Seq: 1}}) == nil {
+	if noError(t, nobody.Close()); !errors.Is(run(broken), io.ErrClosedPipe) {
 		t.Fatal("the write did not fail")
 	}
-	first.place.close()
-
 	var printed bytes.Buffer
-	next := run(&printed)
-	defer next.place.close()
-	err := meet(next)
-	if text := printed.String(); err != nil && !errors.Is(err, errMoved) || next.after.Seq != 1 || !strings.Contains(text, `"kind":"branch"`) || strings.Contains(text, "seventh") {
-		t.Errorf("it printed %q, and goes on after %v: %v", text, next.after, err)
+	noError(t, run(&printed))
+	node.Close()
+	if text := printed.String(); !strings.Contains(text, `"kind":"branch"`) || !strings.Contains(text, `"void":true`) || asked[1] == asked[0] {
+		t.Errorf("it printed %q, and asked for %q", text, asked)
 	}
 	if saved := strings.TrimSpace(contentOf(t, path)); saved != "1" {
 		t.Errorf("it saved %q", saved)

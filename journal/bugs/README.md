@@ -74,7 +74,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 556
+## Fixed: 557
 
 | Kind | Bug |
 | --- | --- |
@@ -459,6 +459,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [An offer in a hole held up its lane for good](hole-stops-bridge-for-good.md) |
 | hang | [A node with `--http` would not start out of range](http-out-of-range-stops-the-node.md) |
 | hang | [A tablet whose disk had hung stood still when a split healed](hung-disk-freezes-a-holder.md) |
+| hang | [After a kill at a notice, `subscribe` went back only with the next update](idle-stream-holds-back-the-owed-notice.md) |
 | hang | [A revocation that came on a stick stopped an honest post](import-of-a-revocation-stops-the-post.md) |
 | hang | [A publisher was answered `unknown` for good, after the post had dropped its unaccepted tail](index-remembers-a-dropped-update.md) |
 | hang | [A card that was mounted late would keep the node from starting](late-card-keeps-the-service-off.md) |

@@ -9,8 +9,8 @@
 
 **Cause.** [My fix for the idle stream](idle-stream-holds-back-subscribes-notice.md) printed the notice without first saying so in the cursor file, as is done for updates. I had seen the window, and wrongly judged it no wider than before.
 
-**Fix.** The file says where the notice goes back to, before that is printed. If the next run gets no notice from the node, it prints one itself and goes back.
+**Fix.** The cursor file has the notice before that is printed. The next run prints it and goes back, before it asks the node anything.
 
-**What was weighed.** Saving the new place first would lose the notice at a kill. Going back at once on the next start would lose the node's `void`, where the node still has it to give.
+**What was weighed.** Saving the new place first would lose the notice at a kill. I first saved only the place, and asked the node first so as not to lose its `void`. That left [two](second-notice-cancels-the-owed-one.md) [more](idle-stream-holds-back-the-owed-notice.md) bugs.
 
 **Cost.** One more sync for each notice. After a kill, a notice can come twice.

@@ -9,6 +9,6 @@
 
 **Cause.** [My fix for that kill](kill-after-a-notice-leaves-a-gap.md) let any new branch notice stand in for the owed one.
 
-**Fix.** It does so only if it goes back at least as far.
+**Fix.** I first compared the two. Now [the owed notice always comes first](idle-stream-holds-back-the-owed-notice.md), and that rule is deleted.
 
 **Cost.** None.
