@@ -51,3 +51,5 @@ keep a search within the links' own rates once a queue stands.
 | 25% and 12% | 0.81 to 0.85, 4.5 to 4.7 s | 0.76 to 0.81, 5.0 to 5.1 s | 5.0 to 5.2 s |
 
 Each point of share costs about 0.1 s, and none of these was kept. What is left to try is to shorten the time from a block's arrival at the post's neighbours to its mark reaching the far side.
+
+`ring-lossy-441-photos-fades` misses `delay`, and `bridges-lossy-450002-storms-fades` misses `admission`. Both are kept with the other sites, and neither is traced.

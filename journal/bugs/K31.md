@@ -21,3 +21,5 @@ storms and fades, and the other a share of 0.847.
 
 A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos leave a p99 of 5.8 s, with no fades. Its cause has not been traced.
 `bridges-far-880100-photos-fades` misses both promises too, and is 5.2 s stale.
+
+`lake-far-441-photos` and `lake-far-450001` miss `delay`, the second with a p99 of 5.9 s. Both are kept, and neither is traced.

@@ -14,5 +14,6 @@
 **What was weighed.** A wider allowance would have passed a segment's length, and a tablet may have shed that much.
 
 **Cost.** A post makes at most 8,192 packets for each save of its record. Radios carry a few hundred a second.
+Flat out on one machine, three alternating runs carried 35,100, 37,500 and 37,700 updates of 1 KB a second, against 34,300, 36,100 and 36,500 for the third release.
 
 **The case** waits for a log that is over 8,500 packets beyond its record, so it now gives up with an error. The most that it saw was 5,708. Its control, a kill at 5,244, passes.

@@ -131,41 +131,47 @@ func TestANoticeTellsAThiefsTermFromAnHonestOneThatBuiltOnIt(t *testing.T) {
 }
 
 func TestANoticeSaysWhetherItsCursorsUpdateIsWithheld(t *testing.T) {
-	for _, unsure := range []bool{false, true} {
+	const all = 1010
+	// An unsure revocation leaves in doubt, and not void, a term that the post has begun to recover.
+	for _, recoveredTo := range []uint64{0, 11, all} {
 		s := newStory(t, twoCamps, 5)
 		s.publishAt(0, 10)
 		s.run(time.Second)
 		s.partition(0, 1, 2)
 		s.restart(0)
 		s.awaitState(0, StateAccepting)
-		s.publishAt(0, 10)
-		s.await("the thief's updates", time.Minute, func() bool { return s.status(1).Delivered == 20 })
-		thiefs := s.nodes[1].ledger.cursorAt(20)
+		for range (all - 10) / 50 {
+			s.publishAt(0, 50)
+		}
+		s.await("the branch", time.Minute, func() bool { return s.status(1).Delivered == all })
+		last := s.nodes[1].ledger.cursorAt(all)
 		s.crash(0)
 		s.takeOver(5)
 		post := s.nodes[5].ledger
 		authority, _ := testSite(t, len(s.nodes))
 		revocation := post.keys.Revocation(s.nodes[0].identity.Member)
-		if revocation.Unsure = unsure; unsure { // the post has begun to recover the term, so it is in doubt and not void
-			s.partition()
-			for !post.recovered[thiefs.Term] && s.now < time.Hour {
-				s.run(s.events[0].at - s.now)
-			}
+		revocation.Unsure = recoveredTo > 0
+		for s.partition(); post.Delivered() < recoveredTo && s.now < time.Hour; {
+			s.run(s.events[0].at - s.now)
+		}
+		if recoveredTo == all {
+			s.run(time.Minute)
 		}
 		must(t, post.Revoke(s.now, authority.Sign(revocation)))
 		s.nodes[5].step()
-		s.partition()
-		expect := func(honest bool) {
+		expect := func(withheld bool) {
 			t.Helper()
 			s.run(time.Minute)
-			_, err := post.Read(thiefs, 1, nil)
-			if notice, ok := errors.AsType[*StrandedError](err); !ok || (notice.Void && !notice.Honest) == honest {
-				t.Errorf("unsure: %v: void is %v and honest %v, after update %d", unsure, ok && notice.Void, ok && notice.Honest, post.Delivered())
+			_, err := post.Read(last, 1, nil)
+			if notice, ok := errors.AsType[*StrandedError](err); !ok || (notice.Void && !notice.Honest) != withheld || (post.Delivered() < all) != withheld {
+				t.Errorf("revoked at %d: void is %v and honest %v, with %d delivered", recoveredTo, ok && notice.Void, ok && notice.Honest, post.Delivered())
 			}
 		}
+		if recoveredTo < all {
+			expect(true)
+			must(t, s.rule(5, 0, true))
+		}
 		expect(false)
-		must(t, s.rule(5, 0, true))
-		expect(true)
 	}
 }
 

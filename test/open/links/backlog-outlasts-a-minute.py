@@ -3,4 +3,4 @@ import pathlib
 
 from simulated import judge
 
-judge(*((pathlib.Path(__file__).parent / f"trials/{seed}.yaml").read_text() for seed in [31000155, 43011681]))
+judge(*((pathlib.Path(__file__).parent / f"trials/{seed}.yaml").read_text() for seed in [31000155, 43011681, 45001891]))
