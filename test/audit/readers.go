@@ -140,16 +140,18 @@ func isEarlierTerm(cursor, than string) bool {
 
 // consume takes each whole line that has the prefix. A line that a crash cut short is not a delivery.
 func (r *reader) consume(from io.Reader, prefix string) {
+	isPlace := false
 	for lines := bufio.NewReaderSize(from, 1<<16); ; {
 		line, err := lines.ReadBytes('\n')
 		if err != nil {
 			return
 		}
-		if id, isID := bytes.CutPrefix(line, []byte("id: ")); isID && r.late != nil && r.cursor == "" {
+		isPlace = len(line) > 1 && isPlace || string(line) == "event: place\n"
+		if id, isID := bytes.CutPrefix(line, []byte("id: ")); isID && isPlace && r.late != nil && r.cursor == "" {
 			r.place(string(bytes.TrimSpace(id)))
 		}
 		data, ok := bytes.CutPrefix(line, []byte(prefix))
-		if !ok {
+		if !ok || isPlace {
 			continue
 		}
 		var got message

@@ -18,13 +18,8 @@ const (
 	PlaceHeader = "Tidecast-Place"
 )
 
-// Later formats of deliveries. Each has additions that a reader of the one before would misread.
-const (
-	// Framed2 adds origins and heartbeats to Framed.
-	Framed2 Format = "framed2"
-	// Framed3 adds urgency and times to Framed2.
-	Framed3 Format = "framed3"
-)
+// Framed3 is the binary format of deliveries.
+const Framed3 Format = "framed3"
 
 // A delivery is: flags u8 | site [16] | place | origin, if flagged | time, if flagged | frame. A place, and
 // an origin, is: term u32 | nonce u64 | seq u64. A time is an i64 of milliseconds since 1970.
@@ -42,20 +37,8 @@ const (
 	Heartbeat = 128
 )
 
-// AppendDelivery appends one delivery in the Framed format.
+// AppendDelivery appends one delivery in the Framed3 format.
 func AppendDelivery(out []byte, u tidecast.Update) []byte {
-	u.Origin = tidecast.Cursor{}
-	return AppendDelivery2(out, u)
-}
-
-// AppendDelivery2 appends one delivery in the Framed2 format.
-func AppendDelivery2(out []byte, u tidecast.Update) []byte {
-	u.Urgent, u.Time = false, time.Time{}
-	return AppendDelivery3(out, u)
-}
-
-// AppendDelivery3 appends one delivery in the Framed3 format.
-func AppendDelivery3(out []byte, u tidecast.Update) []byte {
 	flags := len(out)
 	out = appendPlace(append(append(out, 0), u.Cursor.Site[:]...), u.Cursor)
 	if u.Recovered {
@@ -117,7 +100,7 @@ func parseHeader(header []byte) tidecast.Update {
 	return u
 }
 
-// DeliveryReader reads deliveries of any framed format in batches.
+// DeliveryReader reads deliveries in batches.
 type DeliveryReader struct {
 	// Placed, if set, hears of a record that AppendPlaced made. An error ends Next.
 	Placed func(tidecast.Cursor) error

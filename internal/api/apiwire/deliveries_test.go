@@ -12,7 +12,7 @@ import (
 	"tidecast/internal/api/apiwire"
 )
 
-func TestFramed2CarriesOriginsAndHeartbeatsAndFramedKeepsItsLayout(t *testing.T) {
+func TestDeliveriesCarryOriginsBetweenHeartbeats(t *testing.T) {
 	cursor := tidecast.Cursor{Site: [16]byte{7}, Seq: 9}
 	cursor.Term.Count, cursor.Term.Nonce = 3, 4
 	origin := cursor
@@ -20,7 +20,7 @@ func TestFramed2CarriesOriginsAndHeartbeatsAndFramedKeepsItsLayout(t *testing.T)
 	sent := []tidecast.Update{{Cursor: cursor, Body: []byte("late"), Recovered: true, Origin: origin}, {Cursor: cursor, Body: []byte("plain")}}
 	stream := []byte{apiwire.Heartbeat}
 	for _, u := range sent {
-		stream = append(apiwire.AppendDelivery2(stream, u), apiwire.Heartbeat)
+		stream = append(apiwire.AppendDelivery(stream, u), apiwire.Heartbeat)
 	}
 	for _, reader := range []*apiwire.DeliveryReader{
 		apiwire.NewDeliveryReader(bytes.NewReader(stream)), apiwire.NewDeliveryReader(iotest.OneByteReader(bytes.NewReader(stream))),
@@ -31,20 +31,17 @@ func TestFramed2CarriesOriginsAndHeartbeatsAndFramedKeepsItsLayout(t *testing.T)
 			}
 		}
 	}
-	if old := apiwire.AppendDelivery(nil, sent[0]); old[0] != 1 || len(old) != 1+16+4+8+8+4+len("late") {
-		t.Errorf("a recovered update is framed as %x", old)
-	}
 	if sent[0].Place().Compare(sent[1].Place()) >= 0 {
 		t.Error("a recovered update would replace a newer one")
 	}
 }
 
-func TestOnlyFramed3AndJSONCarryUrgencyAndTime(t *testing.T) {
+func TestFramed3AndJSONCarryUrgencyAndTime(t *testing.T) {
 	plain := tidecast.Update{Cursor: tidecast.Cursor{Site: [16]byte{1}, Seq: 9}, Body: []byte("go")}
 	plain.Recovered, plain.Origin = true, tidecast.Cursor{Site: [16]byte{1}, Seq: 4}
 	order := plain
 	order.Urgent, order.Time = true, time.Date(2030, 1, 31, 9, 0, 0, 250e6, time.UTC)
-	stream := apiwire.AppendDelivery2(apiwire.AppendDelivery3(nil, order), order)
+	stream := apiwire.AppendDelivery(apiwire.AppendDelivery(nil, order), plain)
 	if got, err := apiwire.NewDeliveryReader(bytes.NewReader(stream)).Next(); err != nil || !reflect.DeepEqual(got, []tidecast.Update{order, plain}) {
 		t.Errorf("got %+v, %v", got, err)
 	}

@@ -80,7 +80,7 @@ func (n *scriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusConflict, &notice)
 	default:
 		for _, u := range stream[min(after.Seq, last.Seq):] {
-			_, _ = w.Write(apiwire.AppendDelivery3(nil, u))
+			_, _ = w.Write(apiwire.AppendDelivery(nil, u))
 		}
 	}
 }

@@ -74,7 +74,7 @@ func TestPublishEveryWayAndReadEvents(t *testing.T) {
 			t.Fatalf("%s: %s %s", query, kind, events)
 		}
 		for event := range strings.SplitSeq(strings.TrimSuffix(events, "\n\n"), "\n\n") {
-			id, data, _ := strings.Cut(strings.TrimPrefix(event, "id: "), "\ndata: ")
+			data, id, _ := strings.Cut(strings.TrimPrefix(event, "data: "), "\nid: ")
 			var u apiwire.Update
 			if err := json.Unmarshal([]byte(data), &u); err != nil || id != u.Cursor.String() {
 				t.Fatalf("event %q: %v", event, err)

@@ -169,6 +169,7 @@ func TestReadersPastTheLimitAreRefusedAndPublishersAreNot(t *testing.T) {
 		}
 	}
 	expect(t, post, "GET /v1/updates", "", 429, "too many readers: this node serves at most 512 at once")
+	expect(t, post, "GET /v1/updates", "", 200, "event: too_many_readers\n", "Accept", "text/event-stream")
 	expect(t, post, "POST /v1/updates", "still", 200, "accepted")
 	_ = last.Body.Close()
 	for ctx := meshtest.Context(t); ; time.Sleep(10 * time.Millisecond) {
@@ -186,7 +187,7 @@ func TestAnEventStreamFromTheLatestStartsWithAPlaceToResumeFrom(t *testing.T) {
 	expect(t, post, "POST /v1/updates", "old", 200, "accepted")
 	response, events := ask(t, post, "GET /v1/updates?from=latest&count=0", "")
 	place := response.Header.Get("Tidecast-Resume")
-	if !strings.HasPrefix(place, "1@") || events != "id: "+place+"\n\n" {
+	if !strings.HasPrefix(place, "1@") || events != "event: place\n"+`data: {"cursor":"`+place+"\"}\nid: "+place+"\n\n" {
 		t.Fatalf("the header has %q, and the events are %q", place, events)
 	}
 	expect(t, post, "POST /v1/updates?urgent=true", "in the break", 200, "accepted")

@@ -1,10 +1,8 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -30,10 +28,14 @@ type encoding struct {
 }
 
 var encodings = map[apiwire.Format]encoding{
-	"":              {"text/event-stream", appendUpdateEvent, []byte(":\n\n")},
-	apiwire.Framed:  {"application/octet-stream", apiwire.AppendDelivery, nil},
-	apiwire.Framed2: {"application/octet-stream", apiwire.AppendDelivery2, []byte{apiwire.Heartbeat}},
-	apiwire.Framed3: {"application/octet-stream", apiwire.AppendDelivery3, []byte{apiwire.Heartbeat}},
+	"":              {eventStream, appendUpdateEvent, []byte(":\n\n")},
+	apiwire.Framed3: {"application/octet-stream", apiwire.AppendDelivery, []byte{apiwire.Heartbeat}},
+}
+
+func (e encoding) setHeaders(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", e.contentType)
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back
 }
 
 // subscribe streams updates as Server-Sent Events, or framed. It holds one batch at a time, so a
@@ -53,7 +55,12 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	if err := s.door.admitReader(); err != nil {
 		w.Header().Set("Connection", "close")
 		w.Header().Set("Retry-After", "5")
-		fail(w, http.StatusTooManyRequests, err)
+		if format == "" && isEventSource(r) {
+			encoding.setHeaders(w)
+			_, _ = w.Write(appendProblemEvent([]byte("retry: 5000\n"), err, after)) // fails only if the client has gone
+		} else {
+			fail(w, http.StatusTooManyRequests, err)
+		}
 		return
 	}
 	defer s.door.readerLeft()
@@ -69,27 +76,30 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	} else if err = s.owed.take(asked); err == nil {
 		updates, late, err = peekBriefly(r.Context(), reader)
 	}
-	// A browser gives up at any refusal, and this one may end by itself. So it gets only the event.
-	if _, unknown := errors.AsType[*tidecast.UnknownTermError](err); err != nil && (!unknown || format != "") {
+	_, unknown := errors.AsType[*tidecast.UnknownTermError](err)
+	if err != nil && (format != "" || readErrorCode(err) != http.StatusServiceUnavailable || !unknown && !isEventSource(r)) {
 		fail(w, readErrorCode(err), err)
 		return
 	}
-	w.Header().Set("Content-Type", encoding.contentType)
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back
+	encoding.setHeaders(w)
 	if r.Method == http.MethodHead {
 		return
 	}
 
 	out := openStream(w, r, encoding.heartbeat)
 	var batch []byte
-	if after == tidecast.Latest && out.send(nil) {
+	if after == tidecast.Latest && err == nil {
+		if reader.Cursor() == tidecast.Latest {
+			out.send(nil)
+		}
 		// A reader that asked for the latest again after a break would miss what came meanwhile.
 		if after, err = reader.Place(r.Context()); format == "" {
-			batch = fmt.Appendf(nil, "id: %s\n\n", after)
+			batch = appendPlaceEvent(nil, after)
 		} else if r.Header.Get(apiwire.PlaceHeader) != "" {
 			batch = apiwire.AppendPlaced(nil, after)
 		}
+	} else if format == "" && lastEventID(r) != "" && (len(updates) == 0 || left == 0) {
+		out.send(appendID(nil, after))
 	}
 	if late != nil {
 		out.send(nil)
@@ -102,7 +112,7 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		updates = updates[:min(uint64(len(updates)), left)]
 		left -= uint64(len(updates))
 		for _, update := range updates {
-			batch = encoding.appendUpdate(batch, update)
+			batch, after = encoding.appendUpdate(batch, update), update.Cursor
 		}
 		if !out.send(batch) {
 			break
@@ -112,11 +122,8 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	// The notice has no id, so a reader that misses it and reconnects is refused with the same words.
 	if err != nil && format == "" {
-		if problem := apiwire.NewProblem(err); problem.Kind != "" {
-			out.send(appendData(fmt.Appendf(nil, "event: %s\n", problem.Kind), problem))
-		}
+		out.send(appendProblemEvent(nil, err, after))
 	}
 	out.cut()
 }
@@ -153,7 +160,12 @@ func peekBriefly(ctx context.Context, reader *tidecast.Reader) (updates []tideca
 
 // savedCursor is where the reader says that it has read to, or empty.
 func savedCursor(r *http.Request) string {
-	return cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("after"))
+	return cmp.Or(lastEventID(r), r.URL.Query().Get("after"))
+}
+
+// lastEventID is a parameter with the clients that stand in for a browser's EventSource.
+func lastEventID(r *http.Request) string {
+	return cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("lastEventId"))
 }
 
 func startingCursor(r *http.Request) (tidecast.Cursor, error) {
@@ -179,16 +191,4 @@ func readErrorCode(err error) int {
 		return http.StatusConflict
 	}
 	return http.StatusServiceUnavailable
-}
-
-func appendUpdateEvent(out []byte, update tidecast.Update) []byte {
-	out, _ = update.Cursor.AppendText(append(out, "id: "...))
-	return appendData(append(out, '\n'), apiwire.NewUpdate(update))
-}
-
-// appendData ends an event. JSON holds no bare line end, so no payload can break out of it.
-func appendData(out []byte, data any) []byte {
-	event := bytes.NewBuffer(append(out, "data: "...))
-	_ = json.NewEncoder(event).Encode(data) // these types always encode
-	return append(event.Bytes(), '\n')
 }

@@ -174,8 +174,8 @@ func oldCursors(s *site) {
 	expect(strings.Contains(r.notices, "recovered"), "subscribe did not say that an update was recovered: %v", r)
 	r = s.run("subscribe", s.at(4), "--from", "3", "--count", "1", "--json")
 	expect(strings.Contains(r.out, `"origin":"`+old+`"`), "subscribe --json lacks the old cursor %s: %v", old, r)
-	a := s.request(4, "GET", "/v1/updates?from=3&count=1&format=framed2", "", "")
-	expect(len(a.body) == 1+16+20+20+4+1024 && a.body[0] == 3 && strings.HasSuffix(old, fmt.Sprintf(".%x", binary.BigEndian.Uint64(a.body[41:49]))) && a.body[56] == 2,
+	a := s.request(4, "GET", "/v1/updates?from=3&count=1&format=framed3", "", "")
+	expect(len(a.body) == 1+16+20+20+8+4+1024 && a.body[0] == 1|2|8 && strings.HasSuffix(old, fmt.Sprintf(".%x", binary.BigEndian.Uint64(a.body[41:49]))) && a.body[56] == 2,
 		"the framed update lacks the old cursor %s: %.70x", old, a.body)
 	r = s.try("", "subscribe", s.at(4), "--cursor", file, "--count", "1")
 	expect(r.err != nil && r.out == "", "subscribe crossed a branch unasked: %v", r)

@@ -132,7 +132,7 @@ func latestOnABranch(s *site) {
 
 func cutShort(s *site) {
 	s.open(2)
-	for _, query := range []string{"", "&count=5", "&format=framed"} {
+	for _, query := range []string{"", "&count=5", "&format=framed3"} {
 		address := "http://" + s.nodes[1].http.String() + "/v1/updates?from=1" + query
 		response, err := client.Do(must(http.NewRequestWithContext(s.ctx, http.MethodGet, address, nil)))
 		check(err)
