@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/bridge/cotin"
+	"tidecast/internal/api/bridge/cotout"
 	"tidecast/internal/api/client"
 )
 
@@ -107,16 +109,16 @@ CoT has no password: whoever can reach the address can publish.`,
 	addresses := cmd.Flags().StringArray("listen", []string{"127.0.0.1:8087"}, "a `host:port` for TCP and UDP, or a multicast group's; repeat for more")
 	networks := cmd.Flags().StringArray("interface", nil, "join groups only on the network interface of this `name`; repeat for more")
 	return asPublishingBridge(cmd, func(ctx context.Context, b *bridge.Bridge) error {
-		var ports []*bridge.Port
+		var ports []*cotin.Port
 		for _, address := range *addresses {
-			port, err := bridge.Listen(address, *networks)
+			port, err := cotin.Listen(address, *networks)
 			if err != nil {
 				return fmt.Errorf("--listen %s: %w", address, err)
 			}
 			defer port.Close()
 			ports = append(ports, port)
 		}
-		return b.FromCoT(ctx, ports)
+		return cotin.Run(ctx, b, ports)
 	})
 }
 
@@ -139,6 +141,6 @@ answered with a chat message that says so.`,
 			return fmt.Errorf("--port: %w", err)
 		}
 		notice(cmd, "serving TAK clients at %v", listener.Addr())
-		return b.ToCoT(ctx, listener)
+		return cotout.Run(ctx, b, listener)
 	})
 }

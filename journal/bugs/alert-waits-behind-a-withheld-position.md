@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAnAlertTakesAlongTheWithheldEventsOfItsUnit` in `internal/api/bridge`
+- Test: `TestAnAlertTakesAlongTheWithheldEventsOfItsUnit` in `internal/api/bridge/cotin`
 
 **How it showed.** A tracker that only the spare's `cot-in` heard sent a position, and then an emergency with the same uid. In an overload that was not published in 50 s.
 

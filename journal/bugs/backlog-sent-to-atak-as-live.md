@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/backlog-sent-to-atak-as-live`
 - Found by: an independent tester (a model)
-- Test: `TestOnlyWhatComesStraightFromItsSenderIsLive` in `internal/api/bridge`
+- Test: `TestOnlyWhatComesStraightFromItsSenderIsLive` in `internal/api/bridge/cotout`
 
 ATAK got 1,698 of 2,000 stale positions. The node had jumped to the newest update and was current, while an older reader was still going through the backlog. "Live" was one flag for all readers.
 

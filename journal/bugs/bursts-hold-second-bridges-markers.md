@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestABacklogOfLaterEventsHoldsBackNoEarlierOne` in `internal/api/bridge`
+- Test: `TestABacklogOfLaterEventsHoldsBackNoEarlierOne` in `internal/api/bridge/cotin`
 
 **How it showed.** Both bridges heard 120 phones that reported together every 8 s. A marker that only the second had heard was not published in 60 s. No release had this.
 

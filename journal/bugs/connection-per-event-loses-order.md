@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/connection-per-event-loses-order`
 - Found by: an independent tester (a model)
-- Test: `TestWhatAHostSendsOverOneConnectionAfterAnotherKeepsItsOrder` in `internal/api/bridge`
+- Test: `TestWhatAHostSendsOverOneConnectionAfterAnotherKeepsItsOrder` in `internal/api/bridge/cotin`
 
 **How it showed.** About 60 of 200 boats ended with a cancellation in place of their new alert.
 

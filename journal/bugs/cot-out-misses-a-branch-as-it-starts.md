@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack` in `internal/api/bridge` (skips while it shows)
+- Test: `TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack` in `internal/api/bridge/cotout` (skips while it shows)
 
 **How it shows.** `TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack` failed once on a busy machine: a thief's events were never taken back. That test now waits until the bridge follows the stream, and this one has the fault.
 

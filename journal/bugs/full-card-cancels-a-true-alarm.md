@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `full-card-cancels-a-true-alarm`
 - Found by: an independent tester (a model)
-- Test: `TestABranchIsTakenBackOnlyOnceItsPostIsRevoked` in `internal/api/bridge`
+- Test: `TestABranchIsTakenBackOnlyOnceItsPostIsRevoked` in `internal/api/bridge/cotout`
 
 **How it showed.** A tablet with a full card showed an emergency, and then crossed to the other side of a split. ATAK was sent a cancellation, and a chat message was withdrawn. No key was revoked, and both were recovered later.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` in `internal/api/bridge` (skips while it shows)
+- Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` in `internal/api/bridge/cotout` (skips while it shows)
 
 **How it shows.** A spare takes over from a thief, and recovers an honest branch. When the thief is revoked, ATAK is told to take back those recovered events too, until they come again.
 An independent tester (a model) then showed it on real nodes, also where the thief had recovered them. An emergency was cancelled for under a second, and a chat message got a WITHDRAWN that nothing takes back.

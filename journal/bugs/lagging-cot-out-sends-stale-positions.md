@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `lagging-cot-out-sends-stale-positions`
 - Found by: an independent tester (a model)
-- Test: `TestAnEventThatOutstaysItsLifeAtTheNodeIsNotLive` in `internal/api/bridge`
+- Test: `TestAnEventThatOutstaysItsLifeAtTheNodeIsNotLive` in `internal/api/bridge/cotout`
 
 **How it showed.** With a fifth of a processor, and 200,000 events that came over unshaped links, ATAK got a position 32 s after its stale time.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `clients/lone-cot-in-drops-a-new-group-event`
 - Found by: an independent tester (a model)
-- Test: `TestAnEarlierEventIsNotTakenForAnotherBridgesCopy` in `internal/api/bridge`
+- Test: `TestAnEarlierEventIsNotTakenForAnotherBridgesCopy` in `internal/api/bridge/cotin`
 
 **How it showed.** A gate's marker said closed, open, and then closed while the node was down. The last was dropped.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `long-branch-cancels-a-true-alarm`
 - Found by: an independent tester (a model)
-- Test: `TestABranchIsTakenBackOnlyOnceItsPostIsRevoked` in `internal/api/bridge`
+- Test: `TestABranchIsTakenBackOnlyOnceItsPostIsRevoked` in `internal/api/bridge/cotout`
 
 **How it showed.** A branch of 100,000 events came back faster than the bridge read it. ATAK was sent a cancellation of an accepted emergency, and a true chat message was withdrawn.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `bridges/missed-chat-never-shown`
 - Found by: an independent tester (a model)
-- Test: `TestChatIsServedForADayAndWithdrawnWithItsBranch` in `internal/api/bridge`
+- Test: `TestChatIsServedForADayAndWithdrawnWithItsBranch` in `internal/api/bridge/cotout`
 
 A message with a life of 20 s was dropped in silence after 25 s out of reach, because only alarms outlived their stale time.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `connectors/multicast-without-a-time-is-doubled`, `connectors/backlog-doubles-multicast-events`, `connectors/alert-at-boot-waits-for-all-history`
 - Found by: an independent tester (a model)
-- Test: `TestAnEventHasOneKeyWhicheverBridgeFillsInItsTime` in `internal/api/bridge`
+- Test: `TestAnEventHasOneKeyWhicheverBridgeFillsInItsTime` in `internal/api/bridge/cotin`
 
 **How it showed.** Events with no `time` came twice, and so did those that waited behind the first bridge's backlog. An alert that was heard before the node answered waited 78 s, behind 1,500,000 updates.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `clients/old-post-publishes-multicast-again`
 - Found by: an independent tester (a model)
-- Test: `TestAGroupsEventThatAnotherBridgeHasPublishedIsDroppedAndNoOther` in `internal/api/bridge`
+- Test: `TestAGroupsEventThatAnotherBridgeHasPublishedIsDroppedAndNoOther` in `internal/api/bridge/cotin`
 
 **How it showed.** 20 of 20 markers came twice, and a cancelled alert stood again.
 

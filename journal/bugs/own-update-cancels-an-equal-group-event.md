@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: review
-- Test: `TestAnUpdateThatMayBeTheBridgesOwnCancelsNoEqualEvent` in `internal/api/bridge`
+- Test: `TestAnUpdateThatMayBeTheBridgesOwnCancelsNoEqualEvent` in `internal/api/bridge/cotin`
 
 **How it showed.** Only in its test. A bridge had offered one event, and withheld an equal one. It found the first in the stream before the post's answer had come, and dropped the second.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestASenderThatNeverReadsLosesNothingByAPing` in `internal/api/bridge`
+- Test: `TestASenderThatNeverReadsLosesNothingByAPing` in `internal/api/bridge/cotin`
 
 **How it showed.** A file of one ping and 5,000 markers was sent with `cat`. 530 were published.
 

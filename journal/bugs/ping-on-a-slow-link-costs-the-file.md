@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAPingIsNotAnsweredPartWayThroughAnEvent` in `internal/api/bridge`
+- Test: `TestAPingIsNotAnsweredPartWayThroughAnEvent` in `internal/api/bridge/cotin`
 
 **How it showed.** Over a link of 40 KB/s, 936 of 2,000 markers were published, and `cat` exited 0.
 

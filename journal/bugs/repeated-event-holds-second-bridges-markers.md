@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestARepeatThatTheFirstBridgeHasMissedIsNoSignOfABacklog` in `internal/api/bridge`
+- Test: `TestARepeatThatTheFirstBridgeHasMissedIsNoSignOfABacklog` in `internal/api/bridge/cotin`
 
 **How it showed.** A beacon repeated one marker every 5 s, and the first bridge missed one datagram. A marker that only the second had heard was not published in 60 s. No release had this.
 

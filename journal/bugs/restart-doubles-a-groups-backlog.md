@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestNoRoutineEventIsLetGoWhileABridgeThatStandsStillMayHaveTheLease` in `internal/api/bridge`
+- Test: `TestNoRoutineEventIsLetGoWhileABridgeThatStandsStillMayHaveTheLease` in `internal/api/bridge/cotin`
 
 **How it showed.** With two bridges on one group, one was stopped and started again, and 1,265 of 3,000 markers came twice.
 

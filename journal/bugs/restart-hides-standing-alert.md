@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/restart-hides-standing-alert`
 - Found by: an independent tester (a model)
-- Test: `TestAFullPictureKeepsAlarmsAndMarkersBehindAnyNumberOfExpiredEvents` in `internal/api/bridge`, `TestThePictureIsTheSameInAnyOrderOfReading` in `internal/api/bridge`
+- Test: `TestAFullPictureKeepsAlarmsAndMarkersBehindAnyNumberOfExpiredEvents` in `internal/api/bridge/cotout`, `TestThePictureIsTheSameInAnyOrderOfReading` in `internal/api/bridge/cotout`
 
 Started on a log with 110,000 expired uids, `cot-out` never sent an older alert or archived marker.
 

@@ -3,7 +3,7 @@
 - Kind: security
 - Case: `restart-leaves-a-thiefs-events-in-atak`
 - Found by: review
-- Test: `TestWhatAnEarlierRunServedOfARevokedPostsIsTakenBack`, `TestAnOutlineGivesItsEventsRetraction` in `internal/api/bridge`
+- Test: `TestWhatAnEarlierRunServedOfARevokedPostsIsTakenBack`, `TestAnOutlineGivesItsEventsRetraction` in `internal/api/bridge/cotout`
 
 **How it showed.** ATAK kept a false marker for good if the bridge restarted between the theft and the revocation, or had forgotten the marker for room.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestARestartedBridgeTakesNoEventOfItsOwnForAnothersCopy` in `internal/api/bridge`
+- Test: `TestARestartedBridgeTakesNoEventOfItsOwnForAnothersCopy` in `internal/api/bridge/cotin`
 
 **How it showed.** A gate sent closed, open and, once the post was down, closed again, with no `time`. The bridge was restarted, and dropped the last.
 

@@ -3,7 +3,7 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAWithheldOfferHoldsUpNoAlertAndOutwaitsALeaseButNotAnOverload` in `internal/api/bridge`
+- Test: `TestAWithheldOfferHoldsUpNoAlertAndOutwaitsALeaseButNotAnOverload` in `internal/api/bridge/cotin`
 
 **How it showed.** Two bridges heard a group with more positions than the mesh carried. One was restarted, and the other got the lease. An alert that was then sent to the first was not published in 40 s. No release had this.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review, with a load of an independent tester (a model)
-- Test: `TestANewLeaseLetsNoRoutineEventGoUntilThePostHasDeliveredWhatItHad` in `internal/api/bridge`
+- Test: `TestANewLeaseLetsNoRoutineEventGoUntilThePostHasDeliveredWhatItHad` in `internal/api/bridge/cotin`
 
 **How it showed.** In a load with two bridges on one group, the post was killed, and 7 markers from that moment came twice. On a very busy machine 983 did, after a restart of a bridge too.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `revocation-withdraws-the-true-posts-events`
 - Found by: an independent tester (a model)
-- Test: `TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack` in `internal/api/bridge`
+- Test: `TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack` in `internal/api/bridge/cotout`
 
 **How it showed.** `cot-out` was paused for a few seconds as its tablet came back from a thief's side. ATAK was sent cancellations of the true post's emergencies, 34 events on each of three tablets.
 

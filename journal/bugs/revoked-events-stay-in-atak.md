@@ -3,7 +3,7 @@
 - Kind: security
 - Case: `bridges/revoked-events-stay-in-atak`
 - Found by: an independent tester (a model)
-- Test: `TestARevokedPostsEventsAreTakenBack` in `internal/api/bridge`, `TestThePictureIsTheSameInAnyOrderOfReading` in `internal/api/bridge`
+- Test: `TestARevokedPostsEventsAreTakenBack` in `internal/api/bridge/cotout`, `TestThePictureIsTheSameInAnyOrderOfReading` in `internal/api/bridge/cotout`
 
 A stolen spare moved a boat and placed a marker. After it was revoked, `cot-out` went on serving both, and sent none of the boat's true positions.
 

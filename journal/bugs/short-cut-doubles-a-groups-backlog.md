@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAFirstBridgeThatHadABacklogIsWaitedForUntilItsLeaseMustHaveEnded` in `internal/api/bridge`
+- Test: `TestAFirstBridgeThatHadABacklogIsWaitedForUntilItsLeaseMustHaveEnded` in `internal/api/bridge/cotin`
 
 **How it showed.** With two bridges on one group, the post's links faded for 7 s, and all 1,216 markers that waited came twice.
 

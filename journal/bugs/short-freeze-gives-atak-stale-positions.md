@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAClientThatWasFrozenIsSentNothingThatWentStaleMeanwhile` in `internal/api/bridge`
+- Test: `TestAClientThatWasFrozenIsSentNothingThatWentStaleMeanwhile` in `internal/api/bridge/cotout`
 
 **How it showed.** After a freeze of 20 s it was sent all 20 positions that had come and gone stale meanwhile.
 

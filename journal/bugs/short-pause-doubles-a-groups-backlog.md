@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestNoRoutineEventIsLetGoWhileABridgeThatStandsStillMayHaveTheLease`, `TestWhatWasLetGoWithoutALeaseIsWithheldAgainWhenTheFirstBridgeGoesOn`, `TestABridgeThatWakesOffersNoGroupsEventBeforeItHasLooked` in `internal/api/bridge`
+- Test: `TestNoRoutineEventIsLetGoWhileABridgeThatStandsStillMayHaveTheLease`, `TestWhatWasLetGoWithoutALeaseIsWithheldAgainWhenTheFirstBridgeGoesOn`, `TestABridgeThatWakesOffersNoGroupsEventBeforeItHasLooked` in `internal/api/bridge/cotin`
 
 **How it showed.** Two bridges heard one group, and 2,000 markers waited for a slow mesh. The one with the lease stood still for 4.5 s, and over 1,000 came twice. After a pause of 10 s, up to 33 did.
 

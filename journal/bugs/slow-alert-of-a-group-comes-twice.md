@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: review, with a load of an independent tester (a model)
-- Test: `TestAGroupsAlertThatWaitsLongAtThePostComesOnce` in `internal/api/bridge`, which skips while this shows
+- Test: `TestAGroupsAlertThatWaitsLongAtThePostComesOnce` in `internal/api/bridge/cotin`, which skips while this shows
 
 **How it showed.** Two bridges heard one group on an overloaded mesh, and the post's links faded seven times. Of 4,956 markers and alerts, one alert came twice. The slowest alert had taken 8 s.
 

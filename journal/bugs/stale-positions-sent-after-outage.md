@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/stale-positions-sent-after-outage`
 - Found by: an independent tester (a model)
-- Test: `TestOnlyWhatComesStraightFromItsSenderIsLive` in `internal/api/bridge`
+- Test: `TestOnlyWhatComesStraightFromItsSenderIsLive` in `internal/api/bridge/cotout`
 
 Ten positions with a life of 5 s were sent 20 s after their stale time. `cot-out` sends a live event whatever its stale time, so that a wrong clock hides nobody. It took for live all that reached a current node.
 

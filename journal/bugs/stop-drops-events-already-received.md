@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/stop-drops-events-already-received`
 - Found by: an independent tester (a model)
-- Test: `TestWhatHasComeIsReadHoweverLongAfterAStop` in `internal/api/bridge`
+- Test: `TestWhatHasComeIsReadHoweverLongAfterAStop` in `internal/api/bridge/cotin`
 
 **How it showed.** Tens of thousands of 60,000 markers were lost, uncounted.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/two-interfaces-double-multicast`
 - Found by: an independent tester (a model)
-- Test: `TestADatagramThatComesOverTwoInterfacesCountsOnce` in `internal/api/bridge`
+- Test: `TestADatagramThatComesOverTwoInterfacesCountsOnce` in `internal/api/bridge/cotin`
 
 **How it showed.** 20 events became 40 updates.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAPositionThatOnlyTheSecondBridgeHearsIsNotReplacedWhileItHasItsWait`, `TestAPositionThatAnotherBridgeHasPublishedReplacesThoseBeforeIt` in `internal/api/bridge`
+- Test: `TestAPositionThatOnlyTheSecondBridgeHearsIsNotReplacedWhileItHasItsWait`, `TestAPositionThatAnotherBridgeHasPublishedReplacesThoseBeforeIt` in `internal/api/bridge/cotin`
 
 **How it showed.** A boat reported every 5 s to a group, and only the spare's bridge heard it. None of its 9 positions was published in 45 s, on an idle mesh.
 

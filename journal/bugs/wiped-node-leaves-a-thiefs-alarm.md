@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `wiped-node-leaves-a-thiefs-alarm`
 - Found by: an independent tester (a model)
-- Test: `TestACancellationFromATermThatNobodyKnowsHidesNoAlarmOfTheStream` in `internal/api/bridge` (skips while it shows)
+- Test: `TestACancellationFromATermThatNobodyKnowsHidesNoAlarmOfTheStream` in `internal/api/bridge/cotout` (skips while it shows)
 
 **How it shows.** A tablet of the thief's side has its node's folder replaced while `cot-out` runs, and no other tablet of that side returns. ATAK keeps the false emergency, and lacks a true one that the thief had cancelled.
 

@@ -26,6 +26,8 @@ var layers = [][]string{
 	{"internal/testkit"}, {"cmd", "examples", "test", "tools"},
 }
 
+var bridges = []string{"internal/api/bridge/mqtt", "internal/api/bridge/cotin", "internal/api/bridge/cotout"}
+
 func within(pkg string, folders ...string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") })
 }
@@ -46,6 +48,8 @@ func objection(file, imported string) string {
 		return "imports point downwards"
 	case within(imported, "internal/testkit") && !within(pkg, "internal/testkit"):
 		return "only tests import testkit"
+	case within(imported, bridges...) && within(pkg, "internal"):
+		return "each bridge is a program of its own, and what they share lies beside them"
 	case within(pkg, "examples/radio", "radiotest") && within(imported, "internal"):
 		return "a radio of one's own must need only what any program can import"
 	}

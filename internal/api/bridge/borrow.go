@@ -14,7 +14,7 @@ import (
 
 // borrow takes the notes of the stopped bridges at other addresses that have spools, and a topic in common with this one.
 func (t *turn) borrow(ctx context.Context) {
-	names, _ := t.disk.List() // the outbox tells of a failure
+	names, _ := t.Disk.List() // the outbox tells of a failure
 	t.revise(func(n *sessionNotes) {
 		maps.DeleteFunc(n.Returned, func(name string, at time.Time) bool {
 			return time.Since(at) > sessionLife || !slices.Contains(names, name)
@@ -36,7 +36,7 @@ func (t *turn) borrow(ctx context.Context) {
 }
 
 func (t *turn) isBorrowed(s *spool) bool {
-	return slices.ContainsFunc(t.lenders, func(n *heldNotes) bool { return strings.HasPrefix(s.name, n.lease()) })
+	return slices.ContainsFunc(t.lenders, func(n *heldNotes) bool { return strings.HasPrefix(s.Name, n.lease()) })
 }
 
 // giveBack waits until the borrowed messages are published, and that is saved.
@@ -45,7 +45,7 @@ func (t *turn) giveBack(ctx context.Context) {
 		return
 	}
 	for t.outbox.acceptedRun(t.borrowed) < len(t.borrowed) || t.outbox.letGo(t.isBorrowed) != nil {
-		if !pause(ctx, retryGap) {
+		if !Pause(ctx, RetryGap) {
 			return
 		}
 	}
@@ -59,13 +59,13 @@ func (t *turn) giveBack(ctx context.Context) {
 
 // noteReturned is for when the broker has sent all that it had. Later turns then leave alone what has been given back.
 func (t *turn) noteReturned() {
-	if t.outbox.acceptedRun(t.borrowed) < len(t.borrowed) || t.outbox.save() != nil {
+	if t.outbox.acceptedRun(t.borrowed) < len(t.borrowed) || t.outbox.Save() != nil {
 		return
 	}
 	t.revise(func(n *sessionNotes) {
 		returned := map[string]time.Time{}
 		for _, m := range t.borrowed {
-			returned[m.spool.name] = time.Now()
+			returned[m.spool.Name] = time.Now()
 		}
 		if maps.Copy(returned, n.Returned); len(returned) > 0 {
 			n.Returned = returned
@@ -74,14 +74,14 @@ func (t *turn) noteReturned() {
 }
 
 // own notes that a borrowed message has come from this broker.
-func (o *outbox) own(m *message) {
+func (o *Outbox) own(m *Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	m.borrowed = false
 }
 
 // letGo saves and unlocks spools whose messages need no more sending.
-func (o *outbox) letGo(chosen func(*spool) bool) error {
+func (o *Outbox) letGo(chosen func(*spool) bool) error {
 	o.saving.Lock()
 	defer o.saving.Unlock()
 	if err := o.write(); err != nil {
@@ -91,7 +91,7 @@ func (o *outbox) letGo(chosen func(*spool) bool) error {
 	defer o.mu.Unlock()
 	for _, s := range o.spools {
 		if chosen(s) {
-			s.close()
+			s.Close()
 		}
 	}
 	o.spools = slices.DeleteFunc(o.spools, chosen)

@@ -1,5 +1,5 @@
-// Package bridge joins the stream to other systems, as a client of a node's HTTP API: MQTT in, and
-// Cursor on Target in and out.
+// Package bridge has what the bridges share: their folder, their notices, and the outbox that keeps messages until the mesh
+// accepts them. Each bridge is a client of a node's HTTP API, in a package below this one.
 package bridge
 
 import (
@@ -12,7 +12,7 @@ import (
 	"tidecast/internal/api/client"
 )
 
-const retryGap = 250 * time.Millisecond
+const RetryGap = 250 * time.Millisecond
 
 // Bridge is what every bridge needs.
 type Bridge struct {
@@ -25,29 +25,29 @@ type Bridge struct {
 	Notice func(text string)
 
 	notices notices
-	disk    disk // StateDir
+	Disk    disk // StateDir
 	stopBy  time.Time
 	// converting is held while a spool of the third release is converted. othersOldSpools are not this bridge's.
 	converting      sync.Mutex
 	othersOldSpools sync.Map
 }
 
-// status waits for the node to answer.
-func (b *Bridge) status(ctx context.Context) (tidecast.Status, error) {
+// Status waits for the node to answer.
+func (b *Bridge) Status(ctx context.Context) (tidecast.Status, error) {
 	for {
 		status, err := b.Node.Status(ctx)
 		if !errors.Is(err, client.ErrUnreachable) {
 			return status, err
 		}
-		if !pause(ctx, retryGap) {
+		if !Pause(ctx, RetryGap) {
 			return status, ctx.Err()
 		}
-		b.say("%v; retrying", err)
+		b.Say("%v; retrying", err)
 	}
 }
 
-// pause reports false if ctx ended first.
-func pause(ctx context.Context, duration time.Duration) bool {
+// Pause reports false if ctx ended first.
+func Pause(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
@@ -56,10 +56,36 @@ func pause(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// wake signals a channel unless it is full.
-func wake(sleeper chan<- struct{}) {
+// Wake signals a channel unless it is full.
+func Wake(sleeper chan<- struct{}) {
 	select {
 	case sleeper <- struct{}{}:
 	default:
 	}
+}
+
+// HasPassed also asks the wall clock, since the other stops while a machine sleeps.
+func HasPassed(since time.Time, duration time.Duration) bool {
+	return max(time.Since(since), time.Since(since.Round(0))) >= duration
+}
+
+func IsClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+type ReaderFunc func([]byte) (int, error)
+
+func (f ReaderFunc) Read(into []byte) (int, error) { return f(into) }
+
+// InBackground runs work until stop is called, which waits for it.
+func InBackground(ctx context.Context, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	worker.Go(func() { work(ctx) })
+	return func() { cancel(); worker.Wait() }
 }

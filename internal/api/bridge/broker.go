@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidecast/internal/api/bridge/socket"
+
 	"github.com/eclipse/paho.golang/packets"
 )
 
@@ -71,10 +73,6 @@ type brokerLink struct {
 	pingAnswers atomic.Int64 // that have been read
 }
 
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
-
 func (a brokerAddress) connect(ctx context.Context, session, user, password string) (*brokerLink, error) {
 	connection, err := (&net.Dialer{Timeout: brokerSilence}).DialContext(ctx, "tcp", net.JoinHostPort(a.host, a.port))
 	if err != nil {
@@ -82,10 +80,10 @@ func (a brokerAddress) connect(ctx context.Context, session, user, password stri
 	}
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	l := &brokerLink{Conn: connection}
-	l.input = bufio.NewReader(readerFunc(func(into []byte) (int, error) {
+	l.input = bufio.NewReader(ReaderFunc(func(into []byte) (int, error) {
 		_ = l.SetReadDeadline(time.Now().Add(brokerSilence)) // the read fails too
 		// A broker may hold back an answer until TCP has acknowledged its last bytes, and a change of topics must be quick.
-		acknowledgeAtOnce(connection.(*net.TCPConn))
+		socket.AcknowledgeAtOnce(connection.(*net.TCPConn))
 		return l.Read(into)
 	}))
 	if a.secure {
@@ -202,8 +200,8 @@ func (l *brokerLink) roundTrip(ctx context.Context, list ...io.WriterTo) bool {
 		_ = l.Close() // so that its reader tells of it
 		return false
 	}
-	for gap := saveGap / 32; l.pingAnswers.Load() < number; gap = min(2*gap, saveGap) {
-		if !pause(ctx, gap) {
+	for gap := SaveGap / 32; l.pingAnswers.Load() < number; gap = min(2*gap, SaveGap) {
+		if !Pause(ctx, gap) {
 			return false
 		}
 	}
@@ -216,7 +214,7 @@ func (l *brokerLink) keepPinging(ctx context.Context) {
 	if asked := l.Properties.ServerKeepAlive; asked != nil && *asked > 0 {
 		gap = min(gap, time.Duration(*asked)*time.Second/2)
 	}
-	for err := error(nil); err == nil && pause(ctx, gap); {
+	for err := error(nil); err == nil && Pause(ctx, gap); {
 		_, err = l.ping()
 	}
 }

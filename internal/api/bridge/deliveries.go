@@ -28,16 +28,16 @@ func (name delivery) in(session string) delivery {
 // is remembered, even one that is left out, until the broker has shown that it has read the acknowledgement.
 type deliveries struct {
 	session string
-	outbox  *outbox
+	outbox  *Outbox
 
 	mu sync.Mutex
 	// owed came over this connection, in this order, in which MQTT wants them acknowledged.
-	owed []*message
+	owed []*Message
 	// earlier came over one that has ended, and follow owed if they come again.
-	earlier []*message
-	lone    map[delivery]*message
+	earlier []*Message
+	lone    map[delivery]*Message
 	// borrowed come again only if this is their broker, by another address.
-	borrowed map[delivery]*message
+	borrowed map[delivery]*Message
 	// resumed says that this connection has shown which of earlier, if any, is the first that the broker still has.
 	resumed bool
 	// reusesIDs says that the broker has been seen to go back to a packet id that was free, where most count on.
@@ -47,12 +47,12 @@ type deliveries struct {
 	last      delivery // on this connection
 	// inheriting says that this connection began with repeats of which nothing is known here. inherited are those that are withheld.
 	inheriting bool
-	inherited  []*message
+	inherited  []*Message
 	handover   *handover // of this connection
 }
 
-func newDeliveries(session string, o *outbox, saved []*message) *deliveries {
-	d := &deliveries{session: session, outbox: o, lone: map[delivery]*message{}, borrowed: map[delivery]*message{}}
+func newDeliveries(session string, o *Outbox, saved []*Message) *deliveries {
+	d := &deliveries{session: session, outbox: o, lone: map[delivery]*Message{}, borrowed: map[delivery]*Message{}}
 	for _, m := range saved {
 		if name := m.Delivery; !m.isAtBroker() || name.Session != session {
 			continue
@@ -74,13 +74,13 @@ func (d *deliveries) takeOn(former *deliveries) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.earlier = append(d.earlier, earlier...)
-	slices.SortStableFunc(d.earlier, byArrival)
+	slices.SortStableFunc(d.earlier, ByArrival)
 }
 
 func (d *deliveries) reconnected(sessionKept bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.earlier = slices.DeleteFunc(append(d.owed, d.earlier...), func(m *message) bool {
+	d.earlier = slices.DeleteFunc(append(d.owed, d.earlier...), func(m *Message) bool {
 		if m.Delivery.Lone {
 			d.lone[m.Delivery.in(d.session)] = m
 		}
@@ -126,11 +126,11 @@ func (d *deliveries) hasResumed() bool {
 }
 
 // take adds a message to the outbox, unless it has come before. judge gives one that is marked as accepted if it is left out.
-func (d *deliveries) take(a *arrival, judge func() *message) {
+func (d *deliveries) take(a *arrival, judge func() *Message) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	name := delivery{Session: d.session, PacketID: a.packetID, Hash: a.hash, QoS: a.qos}
-	var m *message
+	var m *Message
 	var e entry
 	d.withHandover(func(h *handover) { h.advance(a.packetID) })
 	if a.again {
@@ -139,7 +139,7 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 		d.withHandover(func(h *handover) {
 			if e = h.claim(name); m == nil {
 				d.inheriting = d.inheriting || len(h.found.Salts) > 0
-			} else if !m.Accepted && !m.isOffered() && !e.isWaiting() {
+			} else if !m.Accepted && !m.IsOffered() && !e.isWaiting() {
 				d.inherit(m, e)
 			}
 		})
@@ -150,7 +150,7 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 	}
 	if m == nil {
 		if m = judge(); m.Accepted && e.offer.Counter > 0 && !e.accepted && a.payload != nil { // its series cannot go on without it
-			m = &message{Subject: a.topic, Body: envelope(a.topic, a.payload)}
+			m = &Message{Subject: a.topic, Body: envelope(a.topic, a.payload)}
 		}
 		if m.Delivery = name; !m.Accepted && !d.reusesIDs && canBeMarked(m.Body) {
 			m.Link = linkOf(d.last, name)
@@ -165,7 +165,7 @@ func (d *deliveries) take(a *arrival, judge func() *message) {
 		if h != nil && h.written && m.Link != 0 {
 			m.Link, m.Salted = saltedLink(h.salt, m.Place, name), true
 		}
-		d.outbox.add(m)
+		d.outbox.Add(m)
 	}
 	d.withHandover(func(h *handover) { h.hold(m, d.session, e) })
 	d.owed, d.last = append(d.owed, m), name
@@ -179,7 +179,7 @@ func (d *deliveries) inheritance() int {
 	return len(d.inherited)
 }
 
-func (d *deliveries) takeInheritance() (inherited []*message) {
+func (d *deliveries) takeInheritance() (inherited []*Message) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	inherited, d.inherited, d.inheriting = d.inherited, nil, false
@@ -187,20 +187,20 @@ func (d *deliveries) takeInheritance() (inherited []*message) {
 }
 
 // recall returns nil for a message that is not among the rest of those that came before. A broker leaves out any that has expired.
-func (d *deliveries) recall(name delivery) *message {
+func (d *deliveries) recall(name delivery) *Message {
 	lone := delivery{Session: name.Session, PacketID: name.PacketID, Hash: name.Hash, QoS: 1, Lone: true}
 	if m := d.lone[lone]; m != nil {
 		delete(d.lone, lone)
 		return m
 	}
-	first := slices.IndexFunc(d.earlier, func(m *message) bool { return m.Delivery.in(d.session) == name })
+	first := slices.IndexFunc(d.earlier, func(m *Message) bool { return m.Delivery.in(d.session) == name })
 	isNext := first >= 0
 	if m := d.borrowed[name]; m != nil && !isNext {
 		delete(d.borrowed, name)
 		d.outbox.own(m)
 		return m
 	}
-	var m *message
+	var m *Message
 	if d.resumed = true; isNext {
 		d.outbox.disown(d.earlier[:first]...)
 		m, d.earlier = d.earlier[first], d.earlier[first+1:]
@@ -231,7 +231,7 @@ func (d *deliveries) due() []delivery {
 	}
 	d.mu.Unlock()
 	if len(names) > 0 {
-		_ = d.outbox.save() // it tells of a failure itself, and the mesh has the messages
+		_ = d.outbox.Save() // it tells of a failure itself, and the mesh has the messages
 	}
 	return names
 }

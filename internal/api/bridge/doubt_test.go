@@ -22,7 +22,7 @@ func TestAnOfferThatCannotLieInAPostsMissingHistoryGoesAsNew(t *testing.T) {
 		case r.URL.Path == "/v1/status":
 			_ = json.NewEncoder(w).Encode(tidecast.Status{Accepting: true, Delivered: 70_000, HistoryMissing: 1})
 		case r.URL.Query().Get("new") == "true":
-			wake(taken)
+			Wake(taken)
 		default:
 			_ = http.NewResponseController(w).EnableFullDuplex()
 			w.Header().Set("Content-Type", apiwire.OutcomeLines)
@@ -34,8 +34,8 @@ func TestAnOfferThatCannotLieInAPostsMissingHistoryGoesAsNew(t *testing.T) {
 	o := newShed(t).start()
 	o.delivered = 70_000
 	o.addAll("alert")
-	o.offer(0)
-	_ = o.save() // it goes to a post that has been lost
-	defer inBackground(t.Context(), func(ctx context.Context) { o.sendLanes(ctx, client.New(post.Listener.Addr().String(), "")) })()
+	o.Offer(0)
+	_ = o.Save() // it goes to a post that has been lost
+	defer InBackground(t.Context(), func(ctx context.Context) { o.sendLanes(ctx, client.New(post.Listener.Addr().String(), "")) })()
 	<-taken
 }

@@ -24,22 +24,22 @@ type disk interface {
 	Lock(name string) (io.Closer, error)
 }
 
-func (b *Bridge) openFolder() (err error) {
-	if b.disk, err = vfs.ShareFolder(b.StateDir); err != nil {
+func (b *Bridge) OpenFolder() (err error) {
+	if b.Disk, err = vfs.ShareFolder(b.StateDir); err != nil {
 		return fmt.Errorf("the bridge needs a folder that it can write to; name one with --state: %w", err)
 	}
 	return nil
 }
 
-func (b *Bridge) pathOf(name string) string { return filepath.Join(b.StateDir, name) }
+func (b *Bridge) PathOf(name string) string { return filepath.Join(b.StateDir, name) }
 
 func (b *Bridge) diskHasRoom() bool {
-	free, size := b.disk.Space()
+	free, size := b.Disk.Space()
 	return free >= min(diskReserve, size/4)
 }
 
-// readAll returns a file's bytes. With an error it still returns all that could be read, and zeros for the rest.
-func readAll(file vfs.File) ([]byte, error) {
+// ReadAll returns a file's bytes. With an error it still returns all that could be read, and zeros for the rest.
+func ReadAll(file vfs.File) ([]byte, error) {
 	size, err := file.Size()
 	data := make([]byte, size)
 	if err != nil || size == 0 {
@@ -57,19 +57,19 @@ func readAll(file vfs.File) ([]byte, error) {
 	return data, err
 }
 
-// replaceFile leaves a file either as it was, or durably with all of data.
-func (b *Bridge) replaceFile(name string, data []byte) error {
+// ReplaceFile leaves a file either as it was, or durably with all of data.
+func (b *Bridge) ReplaceFile(name string, data []byte) error {
 	draft := name + ".new"
-	file, err := b.disk.Open(draft, true)
+	file, err := b.Disk.Open(draft, true)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(data, 0)
 	if err = errors.Join(err, file.Truncate(int64(len(data))), file.Sync(), file.Close()); err == nil {
-		err = b.disk.Rename(draft, name)
+		err = b.Disk.Rename(draft, name)
 	}
 	if err != nil {
 		return err
 	}
-	return b.disk.SyncDir()
+	return b.Disk.SyncDir()
 }

@@ -25,7 +25,7 @@ const (
 	// runningSuffix names a lock and a lease that a bridge has on its own session while it runs.
 	runningSuffix = ".running"
 	// leasePatience outlasts the lease of a bridge that has stopped.
-	leasePatience = apiwire.LeaseTime + 4*surveyGap
+	leasePatience = apiwire.LeaseTime + 4*SurveyGap
 	// emptierPatience is for a few bridges of other folders to empty a session in turn.
 	emptierPatience = 6 * leasePatience
 	// emptyTime is how long a former session must have sent nothing before it is let go.
@@ -65,7 +65,7 @@ func (t *turn) mayOpen(n *sessionNotes) bool {
 func (t *turn) tellOfOtherUsers() {
 	for _, notes := range t.allFormer() {
 		if !t.mayOpen(&notes) {
-			t.say("session %s has topics in common with this bridge, and may be another user's: what waits in it is left for that user's bridge", notes.Session)
+			t.Say("session %s has topics in common with this bridge, and may be another user's: what waits in it is left for that user's bridge", notes.Session)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (t *turn) markRunning(ctx context.Context) {
 	var lock io.Closer
 	var err error
 	for tries := 0; tries < createTries; tries++ { // another bridge may be trying it
-		if lock, err = t.disk.Lock(t.notes.lease() + runningSuffix); !errors.Is(err, vfs.ErrInUse) || !pause(ctx, saveGap) {
+		if lock, err = t.Disk.Lock(t.notes.lease() + runningSuffix); !errors.Is(err, vfs.ErrInUse) || !Pause(ctx, SaveGap) {
 			break
 		}
 	}
@@ -112,35 +112,35 @@ func (t *turn) awaitNotes(ctx context.Context, place, session string) *heldNotes
 		if !errors.Is(err, vfs.ErrInUse) {
 			return notes
 		}
-		running, err := t.disk.Lock((&sessionNotes{Place: place, Session: session}).lease() + runningSuffix)
+		running, err := t.Disk.Lock((&sessionNotes{Place: place, Session: session}).lease() + runningSuffix)
 		if err != nil {
 			return nil
 		}
 		if _ = running.Close(); !t.pauseRenewing(ctx) {
 			return nil
 		} else if time.Since(began) > stopTime {
-			t.say("waiting for another bridge to finish with session %s, in which the broker keeps readings meanwhile", session)
+			t.Say("waiting for another bridge to finish with session %s, in which the broker keeps readings meanwhile", session)
 		}
 	}
 }
 
 func (t *turn) pauseRenewing(ctx context.Context) bool {
 	_, _ = t.renew(ctx, *t.latest.Load()) // the turn's next call has the same answer
-	return pause(ctx, retryGap)
+	return Pause(ctx, RetryGap)
 }
 
 // takeLease is for a former session. One that was known only from the broker has had no holder in this folder.
-func (t *turn) takeLease(ctx context.Context, s survey, notes *heldNotes) bool {
+func (t *turn) takeLease(ctx context.Context, s Survey, notes *heldNotes) bool {
 	notes.Holder = cmp.Or(notes.Holder, t.holder)
-	held, _ := s.post.Lease(ctx, t.leaseOf(notes), notes.Holder) // no answer is a no
+	held, _ := s.Post.Lease(ctx, t.leaseOf(notes), notes.Holder) // no answer is a no
 	return held
 }
 
 // awaitLease gives up sooner if the session's own bridge is running, since another that only empties it will soon have done.
-func (t *turn) awaitLease(ctx context.Context, s survey, notes *heldNotes) bool {
+func (t *turn) awaitLease(ctx context.Context, s Survey, notes *heldNotes) bool {
 	for began, patience := time.Now(), leasePatience; !t.takeLease(ctx, s, notes); {
 		if patience == leasePatience {
-			if stopped, _ := s.post.Lease(ctx, t.leaseOf(notes)+runningSuffix, "nobody"); stopped { // no answer is a no
+			if stopped, _ := s.Post.Lease(ctx, t.leaseOf(notes)+runningSuffix, "nobody"); stopped { // no answer is a no
 				patience = emptierPatience
 			}
 		}
@@ -152,7 +152,7 @@ func (t *turn) awaitLease(ctx context.Context, s survey, notes *heldNotes) bool 
 }
 
 // holdFormer takes the former sessions that no running bridge has.
-func (t *turn) holdFormer(ctx context.Context, s survey) {
+func (t *turn) holdFormer(ctx context.Context, s Survey) {
 	for _, session := range t.unheldFormer() {
 		notes := t.awaitNotes(ctx, t.notes.Place, session)
 		if notes != nil && !t.awaitLease(ctx, s, notes) {
@@ -160,7 +160,7 @@ func (t *turn) holdFormer(ctx context.Context, s survey) {
 			notes = nil
 		}
 		if notes == nil {
-			t.say("another bridge is using session %s, whose topics overlap this one's: both publish what they have in common", session)
+			t.Say("another bridge is using session %s, whose topics overlap this one's: both publish what they have in common", session)
 		} else {
 			t.former = append(t.former, notes)
 		}
@@ -169,10 +169,10 @@ func (t *turn) holdFormer(ctx context.Context, s survey) {
 
 // watchFolder keeps the notes saved, and ends the turn when a former session has become free, since what is kept there from then on would come twice.
 func (t *turn) watchFolder(ctx context.Context) error {
-	for pause(ctx, surveyGap) {
+	for Pause(ctx, SurveyGap) {
 		t.restoreNotes()
 		s := *t.latest.Load()
-		if !t.accepting.Load() || s.status.Uptime < apiwire.LeaseTime.Seconds() || t.stopping.Err() != nil {
+		if !t.accepting.Load() || s.Status.Uptime < apiwire.LeaseTime.Seconds() || t.stopping.Err() != nil {
 			continue
 		}
 		for _, session := range t.unheldFormer() {
@@ -246,7 +246,7 @@ func (t *turn) emptyFormer(ctx context.Context, all []*connection) {
 		}
 		if len(both) == 0 {
 			t.barred.Store(notes.Session, true)
-			t.say("the broker will not open session %s, in which readings on this bridge's topics may be waiting", notes.Session)
+			t.Say("the broker will not open session %s, in which readings on this bridge's topics may be waiting", notes.Session)
 		} else {
 			t.reviseNotes(notes, func(n *sessionNotes) { n.Emptied = n.Ceded })
 			t.tellBroker(ctx, notes)
@@ -271,7 +271,7 @@ func (t *turn) awaitEmpty(ctx context.Context, notes *heldNotes, both []*connect
 			if now := c.arrivals.Load(); !c.caughtUp.Load() || now != before && c.hasSubscriptionIDs() {
 				before, since = now, time.Now()
 			}
-			if !pause(ctx, quietTime) || t.stopping.Err() != nil {
+			if !Pause(ctx, quietTime) || t.stopping.Err() != nil {
 				return false
 			} else if time.Since(since) >= emptyTime && (c.arrivals.Load() == before || !c.hasSubscriptionIDs()) {
 				c.passed.Store(true)
@@ -279,7 +279,7 @@ func (t *turn) awaitEmpty(ctx context.Context, notes *heldNotes, both []*connect
 		}
 	}
 	// Messages that come during a stop are left unread, so the sessions may then seem empty.
-	for pause(ctx, quietTime) && t.stopping.Err() == nil {
+	for Pause(ctx, quietTime) && t.stopping.Err() == nil {
 		if isCaughtUp(both) && !slices.ContainsFunc(both, func(c *connection) bool { return !c.isIdle() }) && !t.outbox.hasSpoolsOf(notes.lease()) {
 			return true
 		}

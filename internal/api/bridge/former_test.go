@@ -1,17 +1,11 @@
 package bridge
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
-
 	"tidecast"
-	"tidecast/internal/api/client"
 )
 
 func TestASessionWhoseBridgeHasGivenUpATopicIsNotTakenForIt(t *testing.T) {
@@ -41,7 +35,7 @@ func TestASessionWhoseBridgeHasGivenUpATopicIsNotTakenForIt(t *testing.T) {
 
 func TestTheThirdReleasesReadingsAreReviewed(t *testing.T) {
 	address, _ := parseBroker("127.0.0.1")
-	r, s := &mqttRun{Bridge: openOldFolder(t), address: address, topics: oldTopics}, survey{site: oldSite}
+	r, s := &mqttRun{Bridge: openOldFolder(t), address: address, topics: oldTopics}, Survey{Site: oldSite}
 	r.convertOld(s)
 	notes := &heldNotes{sessionNotes: sessionNotes{Place: r.place(oldSite), Session: r.session(oldSite)}}
 	next := &turn{mqttRun: r, notes: notes}
@@ -58,14 +52,14 @@ func TestTheThirdReleasesReadingsAreReviewed(t *testing.T) {
 		}
 	}
 	saved := reviewed[len(reviewed)-1].Arrived
-	update := func(term uint32, since time.Duration, m *message) tidecast.Update {
+	update := func(term uint32, since time.Duration, m *Message) tidecast.Update {
 		u := tidecast.Update{Time: saved.Add(since), Body: m.Body}
 		u.Cursor.Term.Count = term
 		return u
 	}
 	// The first two are equal readings that its own post accepted, and the third is a spare's.
 	stream := []tidecast.Update{update(1, -time.Second, reviewed[0]), update(1, time.Second, reviewed[1]), update(2, time.Minute, reviewed[2])}
-	for stoodBy, want := range map[bool][]*message{false: reviewed[2:3], true: reviewed[:3]} {
+	for stoodBy, want := range map[bool][]*Message{false: reviewed[2:3], true: reviewed[:3]} {
 		next.stoodBy = stoodBy
 		if found := next.newReview(reviewed).findIn(slices.Values(stream)); !slices.Equal(found, want) {
 			t.Errorf("stood by: %v; %d readings count as published", stoodBy, len(found))
@@ -74,37 +68,8 @@ func TestTheThirdReleasesReadingsAreReviewed(t *testing.T) {
 	if next.outbox.dropDisowned(reviewed); next.outbox.held != 0 {
 		t.Errorf("%d readings would be published", next.outbox.held)
 	}
-	if err := next.outbox.close(); err != nil {
+	if err := next.outbox.Close(); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestTheThirdReleaseCannotOpenAFolderThatHasSpools(t *testing.T) {
-	address, _ := parseBroker("127.0.0.1")
-	r := &mqttRun{Bridge: openOldFolder(t), address: address, topics: oldTopics}
-	r.Node = client.New("127.0.0.1:1", "")
-	stopped, stop := context.WithCancel(t.Context())
-	stop()
-	r.stopBy = time.Now()
-	for range 2 {
-		r.convertOld(survey{site: oldSite})
-		if err := r.FromCoT(stopped, nil); err != nil {
-			t.Fatal(err)
-		}
-	}
-	session := sessionNotes{Place: r.place(oldSite), Session: r.session(oldSite)}
-	for _, name := range []string{"cot-in-starting-1.db", session.lease() + ".db"} {
-		// That release exits after any error but those that mean damage.
-		db, err := bbolt.Open(r.pathOf(name), 0o600, nil)
-		if err == nil {
-			_ = db.Close()
-		}
-		if err == nil || errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
-			t.Errorf("it would run with %s: %v", name, err)
-		}
-	}
-	if bodies, _ := sendGroup(t, r.Bridge, cotGroup, 0); len(bodies) != 5 {
-		t.Errorf("%d of the 5 events of no site came", len(bodies))
 	}
 }
 

@@ -58,7 +58,7 @@ type legacy struct {
 type handover struct {
 	// found loses each entry as its delivery comes again, and the rest when no more will.
 	found    legacy
-	held     map[uint64]*message
+	held     map[uint64]*Message
 	changed  map[uint64]bool   // pages, and whether each must go before any more acknowledgements
 	reached  map[string]uint64 // as last told
 	by, salt uint64
@@ -68,7 +68,7 @@ type handover struct {
 	written, paged, stalled bool
 	// leading says that every delivery so far may have been acknowledged before. No reading with a reused id comes that early.
 	leading, repeating bool
-	inherited          []*message
+	inherited          []*Message
 	isPending          bool      // while the broker's copy needs what was found
 	heardAt            time.Time // when it began, or last had a delivery
 }
@@ -90,7 +90,7 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 	defer d.mu.Unlock()
 	d.outbox.mu.Lock()
 	defer d.outbox.mu.Unlock()
-	h := &handover{found: found, held: map[uint64]*message{}, changed: map[uint64]bool{}, by: by, place: found.Place, salt: rand.Uint64(), written: by != 0, paged: paged, leading: true, repeating: true, heardAt: time.Now()}
+	h := &handover{found: found, held: map[uint64]*Message{}, changed: map[uint64]bool{}, by: by, place: found.Place, salt: rand.Uint64(), written: by != 0, paged: paged, leading: true, repeating: true, heardAt: time.Now()}
 	if d.handover = h; !sessionKept {
 		h.endRepeats()
 		return h
@@ -114,11 +114,11 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 		// An offer of which the broker was never told gives way to the one that another bridge has made since.
 		wasNeverSent := e == entry{} && paged && m.Salted && m.Offer.Mark == 0 && (m.Place > found.Place || m.Place == found.Place && !found.Confirmed)
 		isAnother := e.offer.Publisher != m.Offer.Publisher && !e.isWaiting()
-		if (isAnother || wasNeverSent) && found.By != 0 && found.By != by && m.isOffered() && !m.Accepted && !m.released {
+		if (isAnother || wasNeverSent) && found.By != 0 && found.By != by && m.IsOffered() && !m.Accepted && !m.released {
 			d.outbox.series[m.Offer.Lane], m.Offer, m.tried, withdrawn = offer{}, offer{}, false, true
-			d.outbox.touch(m)
+			d.outbox.Touch(m)
 		}
-		if m.Accepted || m.isOffered() || m.withheld {
+		if m.Accepted || m.IsOffered() || m.Withheld {
 			continue
 		} else if e.confirming {
 			d.inherit(m, entry{})
@@ -133,9 +133,9 @@ func (d *deliveries) beginHandover(found legacy, by uint64, paged, sessionKept b
 	return h
 }
 
-func (d *deliveries) inherit(m *message, e entry) {
+func (d *deliveries) inherit(m *Message, e entry) {
 	if m.bequest == nil {
-		m.withheld, m.bequest = true, &bequest{at: time.Now()}
+		m.Withheld, m.bequest = true, &bequest{at: time.Now()}
 		if d.inherited = append(d.inherited, m); d.handover != nil {
 			d.handover.inherited = append(d.handover.inherited, m)
 		}
@@ -190,7 +190,7 @@ func (h *handover) endRepeats() {
 }
 
 // hold leaves an entry as confirming, or those that follow it would no longer lead.
-func (h *handover) hold(m *message, session string, e entry) {
+func (h *handover) hold(m *Message, session string, e entry) {
 	if m.handover, m.confirming, m.handedOver = h, e.confirming, (offer{}); m.bequest != nil {
 		m.bequest.unsure = false
 	}
@@ -200,8 +200,8 @@ func (h *handover) hold(m *message, session string, e entry) {
 	h.touch(m)
 }
 
-func (h *handover) touch(m *message) {
-	if page := m.Place / pageSize; m.isOffered() || m.Accepted || m.Disowned || m.confirming || m.hadEntry {
+func (h *handover) touch(m *Message) {
+	if page := m.Place / pageSize; m.IsOffered() || m.Accepted || m.Disowned || m.confirming || m.hadEntry {
 		h.changed[page] = h.changed[page] || m.confirming || m.Disowned
 	}
 }
@@ -226,7 +226,7 @@ func (d *deliveries) noteExpected(first map[string]uint64) {
 type news struct {
 	pages   map[uint64]map[uint64]entry
 	summary summary
-	offers  map[*message]offer
+	offers  map[*Message]offer
 }
 
 // news takes the changes. The first deliveries that are owed, so many, are about to be acknowledged.
@@ -241,7 +241,7 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 		o.reach(m.Offer)
 		h.touch(m)
 	}
-	n = news{pages: map[uint64]map[uint64]entry{}, offers: map[*message]offer{}, summary: summary{By: h.by, Place: h.place}}
+	n = news{pages: map[uint64]map[uint64]entry{}, offers: map[*Message]offer{}, summary: summary{By: h.by, Place: h.place}}
 	if len(d.owed) > 0 {
 		n.summary.Place = d.owed[0].Place
 	} else {
@@ -266,7 +266,7 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 			clear(n.pages[page])
 		}
 	}
-	h.inherited = slices.DeleteFunc(h.inherited, func(m *message) bool { return m.bequest == nil })
+	h.inherited = slices.DeleteFunc(h.inherited, func(m *Message) bool { return m.bequest == nil })
 	h.isPending = h.repeating || len(h.inherited) > 0 || h.isPending && len(h.changed) > 0
 	pending := h.isPending
 	if pending {
@@ -287,7 +287,7 @@ func (d *deliveries) news(h *handover, confirming int) (n news) {
 	return n
 }
 
-func (h *handover) page(page uint64, offers map[*message]offer) map[uint64]entry {
+func (h *handover) page(page uint64, offers map[*Message]offer) map[uint64]entry {
 	entries := map[uint64]entry{}
 	for i := range uint64(pageSize) {
 		id := page*pageSize + i
@@ -317,7 +317,7 @@ func (h *handover) page(page uint64, offers map[*message]offer) map[uint64]entry
 }
 
 // noteHandedOver is for when the broker has shown that it has read the news.
-func (o *outbox) noteHandedOver(h *handover, n news) {
+func (o *Outbox) noteHandedOver(h *handover, n news) {
 	o.mu.Lock()
 	for m, offer := range n.offers {
 		m.handedOver = offer
@@ -325,33 +325,33 @@ func (o *outbox) noteHandedOver(h *handover, n news) {
 	h.stalled = false
 	o.mu.Unlock()
 	if len(n.offers) > 0 {
-		_ = o.save() // which lets them go; it tells of a failure itself
+		_ = o.Save() // which lets them go; it tells of a failure itself
 	}
 }
 
 // stall lets the offers go without the broker.
-func (o *outbox) stall(h *handover) {
+func (o *Outbox) stall(h *handover) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	h.stalled = true
-	wake(o.work)
+	Wake(o.work)
 }
 
 // mayRelease reports whether a successor could know of an offer. It marks one of which the broker cannot be told.
-func (o *outbox) mayRelease(m *message) bool {
+func (o *Outbox) mayRelease(m *Message) bool {
 	if !m.isAtBroker() || m.handedOver == m.Offer {
 		return true
 	} else if h := m.handover; h != nil && h.written {
 		if isHeld := h.held[m.Place] == m; isHeld && h.paged && !h.stalled {
 			return false
 		} else if !isHeld && time.Since(h.heardAt) < handoverPatience { // it may soon come again, and then has a mark that the broker knows
-			wake(o.work)
+			Wake(o.work)
 			return false
 		}
 	}
 	if m.Salted && !m.tried && m.Offer.Mark == 0 {
 		m.Offer.Ahead, m.Offer.Mark = true, cmp.Or(m.liveLink, m.Link) // whose salt the broker still has
-		o.touch(m)
+		o.Touch(m)
 	}
 	return true
 }

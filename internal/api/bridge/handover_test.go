@@ -55,7 +55,7 @@ func (r *relay) begin() {
 		for _, page := range r.kept[i].pages {
 			decodePage(page, found.entries)
 		}
-		d := newDeliveries(fmt.Sprint(i), r.sender.outbox, saved)
+		d := newDeliveries(fmt.Sprint(i), r.sender.Outbox, saved)
 		d.reconnected(true)
 		r.links[i] = relayLink{deliveries: d, handover: d.beginHandover(found, r.folders, true, true)}
 	}
@@ -74,7 +74,7 @@ func (r *relay) talk(i, choice int) bool {
 		a := r.broker.send(s)
 		if a != nil {
 			l.input = append(l.input, func() {
-				l.take(a, func() *message { return &message{Subject: a.topic, Body: envelope(a.topic, a.payload)} })
+				l.take(a, func() *Message { return &Message{Subject: a.topic, Body: envelope(a.topic, a.payload)} })
 			})
 		}
 		return a != nil
@@ -106,9 +106,9 @@ func (r *relay) talk(i, choice int) bool {
 	return true
 }
 
-func (r *relay) takeOver(left []*message) []*message {
+func (r *relay) takeOver(left []*Message) []*Message {
 	inherited, left := takeInheritances([]*deliveries{r.links[0].deliveries, r.links[1].deliveries}, left)
-	r.sender.dropUpTo(inherited, nil, marksIn(r.post.log))
+	r.sender.dropUpTo(inherited, nil, marksIn(r.post.Log))
 	return left
 }
 
@@ -122,9 +122,9 @@ func marksIn(log []string) map[uint64]bool {
 }
 
 func (r *relay) finish() {
-	var left []*message
+	var left []*Message
 	for idle := 0; idle < 5; idle++ {
-		r.sender.sendAll()
+		r.sender.SendAll()
 		for i := range r.links {
 			for r.talk(i, 0) || r.talk(i, 3) || r.talk(i, 1) {
 			}
@@ -140,13 +140,13 @@ func (r *relay) finish() {
 func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T) {
 	atEachStep(t, func(base *trial) {
 		r, draw := &relay{trial: base, sent: map[string]int{}}, base.random.IntN
-		r.post.allowsGaps, r.neverSpills = true, true
+		r.post.AllowsGaps, r.neverSpills = true, true
 		r.broker = modelBroker{lowestFree: r.seed%3 == 1, window: []int{3, 100}[draw(2)]}
 		r.broker.sessions = [2]modelSession{{ids: map[string]int{"a/#": 2}, lastID: pageSize - 5}, {ids: map[string]int{"b/#": 4}, lastID: 1}}
 		r.kept[0].pages, r.kept[1].pages = map[uint64][]byte{}, map[uint64][]byte{}
 		for range 6 {
 			r.begin()
-			var left []*message
+			var left []*Message
 			for i := 0; i < 250 && !r.dead; i++ {
 				switch choice := draw(100); {
 				case choice < 4:
@@ -164,7 +164,7 @@ func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T
 		r.begin()
 		r.finish()
 		came, repeats := map[string]int{}, 0
-		for _, body := range r.post.log {
+		for _, body := range r.post.Log {
 			var update struct{ Topic string }
 			_ = json.Unmarshal([]byte(body), &update)
 			came[update.Topic]++
@@ -187,29 +187,29 @@ func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T
 
 func TestAnAcknowledgedReadingsEntryCancelsNoneThatGetsItsID(t *testing.T) {
 	o := newShed(t).start()
-	d := newDeliveries("s", o.outbox, nil)
+	d := newDeliveries("s", o.Outbox, nil)
 	d.beginHandover(legacy{entries: map[uint64]entry{7: {hash: 1, accepted: true, confirming: true}, 8: {hash: 1}}}, 1, true, true)
 	for _, id := range []uint16{8, 7} {
-		d.take(&arrival{qos: 1, again: true, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.take(&arrival{qos: 1, again: true, packetID: id, hash: 1}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 	}
-	if o.dropUpTo(d.takeInheritance(), nil, nil); o.unaccepted() != 2 {
-		t.Errorf("%d of 2 readings are left to publish", o.unaccepted())
+	if o.dropUpTo(d.takeInheritance(), nil, nil); o.Unaccepted() != 2 {
+		t.Errorf("%d of 2 readings are left to publish", o.Unaccepted())
 	}
 }
 
 func TestNoOfferIsMadeAgainAheadOfOneThatAnotherSessionHas(t *testing.T) {
 	s := newShed(t)
-	s.post.allowsGaps = true
+	s.post.AllowsGaps = true
 	for _, counter := range []uint64{2, 1} {
 		o := s.start()
-		d := newDeliveries(fmt.Sprint(counter), o.outbox, nil)
+		d := newDeliveries(fmt.Sprint(counter), o.Outbox, nil)
 		d.beginHandover(legacy{entries: map[uint64]entry{7: {hash: 1, offer: offer{Publisher: "p", Counter: counter}}}}, 0, true, true)
-		d.take(&arrival{qos: 1, again: true, packetID: 7, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.take(&arrival{qos: 1, again: true, packetID: 7, hash: 1}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 		o.dropUpTo(d.takeInheritance(), nil, nil)
-		o.sendAll()
+		o.SendAll()
 	}
-	if len(s.post.log) != 2 {
-		t.Errorf("2 readings came as %q", s.post.log)
+	if len(s.post.Log) != 2 {
+		t.Errorf("2 readings came as %q", s.post.Log)
 	}
 }
 
@@ -217,70 +217,70 @@ func TestNoOfferIsMadeAgainAheadOfOneThatAnotherSessionHas(t *testing.T) {
 func TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
 	deliver := func(d *deliveries, again bool, ids ...uint16) {
 		for _, id := range ids {
-			d.take(&arrival{qos: 1, again: again, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+			d.take(&arrival{qos: 1, again: again, packetID: id, hash: 1}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 		}
 	}
 	lost := newShed(t)
 	first := lost.start()
-	d := newDeliveries("s", first.outbox, nil)
+	d := newDeliveries("s", first.Outbox, nil)
 	h := d.beginHandover(legacy{}, 1, false, true)
 	deliver(d, false, 7, 8)
-	first.sendAll()
+	first.SendAll()
 	left := d.news(h, 1).summary // and 7 is acknowledged
 
 	second := newShed(t).start()
-	d = newDeliveries("s", second.outbox, nil)
+	d = newDeliveries("s", second.Outbox, nil)
 	d.beginHandover(legacy{summary: left}, 2, false, true)
 	deliver(d, true, 8, 40_000, 7)
-	if second.dropUpTo(d.takeInheritance(), nil, marksIn(lost.post.log)); second.unaccepted() != 2 {
-		t.Errorf("%d readings are left to publish, where the last 2 are new", second.unaccepted())
+	if second.dropUpTo(d.takeInheritance(), nil, marksIn(lost.post.Log)); second.Unaccepted() != 2 {
+		t.Errorf("%d readings are left to publish, where the last 2 are new", second.Unaccepted())
 	}
 }
 
 func TestAPlainMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
 	o, tip := newShed(t).start(), envelope("a", nil)
-	d := newDeliveries("s", o.outbox, nil)
+	d := newDeliveries("s", o.Outbox, nil)
 	for n := range mqttWindow { // from 8 round to 7
-		d.take(&arrival{qos: 1, again: true, packetID: uint16((n+7)%mqttWindow + 1)}, func() *message { return &message{Subject: "a", Body: tip} })
+		d.take(&arrival{qos: 1, again: true, packetID: uint16((n+7)%mqttWindow + 1)}, func() *Message { return &Message{Subject: "a", Body: tip} })
 	}
 	acknowledged := withMark(tip, linkOf(delivery{PacketID: 6}, delivery{Session: "s", PacketID: 7}))
-	if o.dropUpTo(d.takeInheritance(), map[string]uint64{`{"topic":"a"`: xxhash.Sum64(acknowledged)}, nil); o.unaccepted() != mqttWindow {
-		t.Errorf("%d of %d new readings are left to publish", o.unaccepted(), mqttWindow)
+	if o.dropUpTo(d.takeInheritance(), map[string]uint64{`{"topic":"a"`: xxhash.Sum64(acknowledged)}, nil); o.Unaccepted() != mqttWindow {
+		t.Errorf("%d of %d new readings are left to publish", o.Unaccepted(), mqttWindow)
 	}
 }
 
 // mosquitto sends a backlog whole, though its ids come round.
 func TestAnEntryCancelsNoSavedReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
 	o := newShed(t).start()
-	d := newDeliveries("s", o.outbox, nil)
+	d := newDeliveries("s", o.Outbox, nil)
 	d.beginHandover(legacy{}, 1, true, true)
 	for _, id := range []uint16{7, 40_000, 7} {
-		d.take(&arrival{qos: 1, packetID: id, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.take(&arrival{qos: 1, packetID: id, hash: 1}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 	}
 	d.reconnected(true)
 	d.beginHandover(legacy{summary{By: 2, Place: 7}, map[uint64]entry{7: {hash: 1, accepted: true}}}, 1, true, true)
-	if o.dropUpTo(d.takeInheritance(), nil, nil); o.unaccepted() != 2 {
-		t.Errorf("%d readings are left to publish, where the last 2 are not accepted", o.unaccepted())
+	if o.dropUpTo(d.takeInheritance(), nil, nil); o.Unaccepted() != 2 {
+		t.Errorf("%d readings are left to publish, where the last 2 are not accepted", o.Unaccepted())
 	}
 }
 
 func TestAnUntoldOfferGivesWayToAnotherBridges(t *testing.T) {
 	s := newShed(t)
 	o := s.start()
-	d := newDeliveries("s", o.outbox, nil)
+	d := newDeliveries("s", o.Outbox, nil)
 	d.beginHandover(legacy{}, 1, true, true)
 	tip := &arrival{qos: 1, packetID: 7, hash: 1}
-	d.take(tip, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
-	o.sendAll() // which makes the offer, and waits for the broker
-	_ = s.post.take("other", 1, envelope("a", nil))
+	d.take(tip, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
+	o.SendAll() // which makes the offer, and waits for the broker
+	_ = s.post.Take("other", 1, envelope("a", nil))
 	d.reconnected(true)
 	h := d.beginHandover(legacy{summary{By: 2, Place: 7}, map[uint64]entry{7: {hash: 1, offer: offer{Publisher: "other", Counter: 1}}}}, 1, true, true)
 	o.dropUpTo(d.takeInheritance(), nil, nil)
 	tip.again = true
 	d.take(tip, nil)
 	o.stall(h)
-	if o.sendAll(); len(s.post.log) != 1 || o.unaccepted() > 0 {
-		t.Errorf("one reading came as %q, with %d left", s.post.log, o.unaccepted())
+	if o.SendAll(); len(s.post.Log) != 1 || o.Unaccepted() > 0 {
+		t.Errorf("one reading came as %q, with %d left", s.post.Log, o.Unaccepted())
 	}
 }
 
@@ -288,16 +288,16 @@ func TestASavedReadingWaitsToComeAgainThoughTheBrokerIsSlowToAnswer(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		s := newShed(t)
 		o := s.start()
-		d := newDeliveries("s", o.outbox, nil)
+		d := newDeliveries("s", o.Outbox, nil)
 		d.beginHandover(legacy{}, 1, true, true)
-		d.take(&arrival{qos: 1, packetID: 7}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.take(&arrival{qos: 1, packetID: 7}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 		d.reconnected(true)
 		h := d.beginHandover(legacy{}, 1, true, true)
 		o.stall(h)
-		o.sendAll()
+		o.SendAll()
 		d.take(&arrival{qos: 1, again: true, packetID: 7}, nil)
-		if o.sendAll(); !marksIn(s.post.log)[saltedLink(h.salt, 7, d.last)] {
-			t.Errorf("no successor would know %q", s.post.log)
+		if o.SendAll(); !marksIn(s.post.Log)[saltedLink(h.salt, 7, d.last)] {
+			t.Errorf("no successor would know %q", s.post.Log)
 		}
 	})
 }
@@ -305,13 +305,13 @@ func TestASavedReadingWaitsToComeAgainThoughTheBrokerIsSlowToAnswer(t *testing.T
 func TestTheBrokerIsToldOfEveryOfferThatIsNotAccepted(t *testing.T) {
 	const count = 2 * mostPages * pageSize
 	o := newShed(t).start()
-	d := newDeliveries("s", o.outbox, nil)
+	d := newDeliveries("s", o.Outbox, nil)
 	h := d.beginHandover(legacy{}, 1, true, true)
 	for id := range uint16(count) {
-		d.take(&arrival{qos: 1, packetID: id + 2}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.take(&arrival{qos: 1, packetID: id + 2}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 	}
 	o.queue.lanes[0].window, o.queue.lanes[0].peakSince = mostWindow, time.Now().Add(time.Hour)
-	o.sendAll()
+	o.SendAll()
 	if told := len(d.news(h, 0).offers); told != count {
 		t.Errorf("it is told of %d offers of %d", told, count)
 	}
@@ -320,16 +320,16 @@ func TestTheBrokerIsToldOfEveryOfferThatIsNotAccepted(t *testing.T) {
 func TestABacklogCostsTheBrokerLittleToBeToldOf(t *testing.T) {
 	const count = 20_000
 	o := newShed(t).start()
-	d := newDeliveries("s", o.outbox, nil)
+	d := newDeliveries("s", o.Outbox, nil)
 	h := d.beginHandover(legacy{}, 1, true, true)
 	for id := range uint16(count) {
-		d.take(&arrival{qos: 1, packetID: id + 2}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.take(&arrival{qos: 1, packetID: id + 2}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 	}
 	if n := d.news(h, 0); len(n.pages) > 0 {
 		t.Errorf("%d pages tell of readings that only wait", len(n.pages))
 	}
 	o.stall(h)
-	o.sendAll()
+	o.SendAll()
 	size := 0
 	for _, page := range d.news(h, len(d.due())).pages {
 		size += len(encodePage(page))
@@ -355,11 +355,11 @@ func FuzzDecodePage(f *testing.F) {
 func TestAnOfferThatAnotherBridgeHasMadeAndConfirmedKeepsItsName(t *testing.T) {
 	s := newShed(t)
 	connect := func(o *modelSender, found legacy, by uint64, again bool) (*deliveries, *handover) {
-		d := newDeliveries("s", o.outbox, nil)
+		d := newDeliveries("s", o.Outbox, nil)
 		h := d.beginHandover(found, by, true, true)
-		d.take(&arrival{qos: 1, again: again, packetID: 7, hash: 1}, func() *message { return &message{Subject: "a", Body: envelope("a", nil)} })
+		d.take(&arrival{qos: 1, again: again, packetID: 7, hash: 1}, func() *Message { return &Message{Subject: "a", Body: envelope("a", nil)} })
 		o.dropUpTo(d.takeInheritance(), nil, nil)
-		o.sendAll()
+		o.SendAll()
 		return d, h
 	}
 	first := s.start()
@@ -371,18 +371,18 @@ func TestAnOfferThatAnotherBridgeHasMadeAndConfirmedKeepsItsName(t *testing.T) {
 	second := other.start()
 	taken, h := connect(second, legacy{told.summary, told.pages[0]}, 2, true)
 	second.noteHandedOver(h, taken.news(h, 0))
-	second.sendAll()
+	second.SendAll()
 	taken.news(h, len(taken.due()))
 	taken.acknowledged(1)
 	left := taken.news(h, 0).summary
-	idle := newDeliveries("s", second.outbox, nil)
+	idle := newDeliveries("s", second.Outbox, nil)
 	left = idle.news(idle.beginHandover(legacy{summary: left}, 2, true, true), 0).summary
 
 	d.reconnected(true)
 	d.beginHandover(legacy{summary: left}, 1, true, true)
 	d.noMoreRepeats()
 	first.dropUpTo(d.takeInheritance(), nil, nil)
-	if first.sendAll(); len(s.post.log) != 1 || first.unaccepted() > 0 {
-		t.Errorf("one reading came as %q, with %d left", s.post.log, first.unaccepted())
+	if first.SendAll(); len(s.post.Log) != 1 || first.Unaccepted() > 0 {
+		t.Errorf("one reading came as %q, with %d left", s.post.Log, first.Unaccepted())
 	}
 }

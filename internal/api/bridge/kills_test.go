@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
 )
 
@@ -19,8 +20,8 @@ type trial struct {
 	t      *testing.T
 	seed   uint64
 	random *rand.Rand
-	disk   *simDisk
-	post   *modelPost
+	disk   *bridgetest.SimDisk
+	post   *bridgetest.ModelPost
 	sender *modelSender
 
 	steps, killAt     int
@@ -28,7 +29,7 @@ type trial struct {
 }
 
 func newTrial(t *testing.T, seed uint64, killAt int) *trial {
-	r := &trial{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), disk: newSimDisk(seed + uint64(killAt)<<32), post: newModelPost(t), killAt: killAt}
+	r := &trial{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), disk: bridgetest.NewSimDisk(seed + uint64(killAt)<<32), post: bridgetest.NewModelPost(t), killAt: killAt}
 	r.disk.SetFault(func(vfs.Op, string) error {
 		if r.step() {
 			return nil
@@ -46,22 +47,22 @@ func (r *trial) step() bool {
 }
 
 // start ends the last run in one of three ways, unless it is dead already.
-func (r *trial) start(group string) (saved []*message) {
+func (r *trial) start(group string) (saved []*Message) {
 	ending := r.random.IntN(3)
 	if ending == 0 && r.sender != nil {
-		_ = r.sender.close() // it fails if the bridge is killed meanwhile
+		_ = r.sender.Close() // it fails if the bridge is killed meanwhile
 	} else if ending == 1 {
 		r.disk.PowerLoss()
 	}
-	clear(r.disk.locked)
+	clear(r.disk.Locked)
 	r.dead = false
-	o := (&Bridge{disk: r.disk, Notice: func(string) {}}).newOutbox(group)
+	o := (&Bridge{Disk: r.disk, Notice: func(string) {}}).NewOutbox(group)
 	o.spillFrom = r.random.IntN(2) * outboxRoom
 	if r.neverSpills {
 		o.spillFrom = outboxRoom
 	}
-	r.sender = &modelSender{outbox: o, post: r.post}
-	saved, _ = o.adopt()
+	r.sender = sending(o, r.post)
+	saved, _ = o.Adopt()
 	return saved
 }
 
@@ -69,14 +70,14 @@ func (r *trial) start(group string) (saved []*message) {
 func (r *trial) work() (saved bool) {
 	switch kind, choice := laneKind(r.random.IntN(2))*urgentLane, r.random.IntN(20); {
 	case choice < 6:
-		return r.sender.save() == nil
+		return r.sender.Save() == nil
 	case !r.step():
 	case choice < 13:
-		r.sender.offer(kind)
+		r.sender.Offer(kind)
 	case choice < 18:
-		r.sender.answer(kind)
+		r.sender.Answer(kind)
 	case choice < 19:
-		r.sender.hangUp(kind)
+		r.sender.HangUp(kind)
 	default:
 		r.sender.current = nil // as when a spool is full
 	}
@@ -84,7 +85,7 @@ func (r *trial) work() (saved bool) {
 }
 
 func (r *trial) expectNoSpools() {
-	err := r.sender.close()
+	err := r.sender.Close()
 	names, _ := r.disk.List()
 	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, spoolSuffix) }); err != nil || len(names) > 0 {
 		r.t.Fatalf("%v are left; %v", names, err)
@@ -123,30 +124,30 @@ func TestEachSavedEventGoesOnceAndInOrderWhereverTheBridgeIsKilled(t *testing.T)
 		var sent int
 		var owed []string
 		for range 4 {
-			r.start(cotGroup)
+			r.start(EventsGroup)
 			var unsaved []string
 			for i := 0; i < 50 && !r.dead; i++ {
 				if r.random.IntN(4) == 0 {
 					sent++
 					subject := fmt.Sprint(r.random.IntN(3))
 					unsaved = append(unsaved, fmt.Sprintf("%s %04d", subject, sent))
-					r.sender.add(&message{Subject: subject, Body: []byte(unsaved[len(unsaved)-1]), Urgent: r.random.IntN(4) == 0})
+					r.sender.Add(&Message{Subject: subject, Body: []byte(unsaved[len(unsaved)-1]), Urgent: r.random.IntN(4) == 0})
 				} else if r.work() {
 					owed, unsaved = append(owed, unsaved...), nil
 				}
 			}
 		}
 		r.killAt = 0
-		r.start(cotGroup)
-		r.sender.sendAll()
+		r.start(EventsGroup)
+		r.sender.SendAll()
 		latest := map[byte]string{}
-		for _, body := range r.post.log {
+		for _, body := range r.post.Log {
 			if body <= latest[body[0]] {
 				r.t.Fatalf("%q came after %q", body, latest[body[0]])
 			}
 			latest[body[0]] = body
 		}
-		if lost := slices.DeleteFunc(owed, func(body string) bool { return slices.Contains(r.post.log, body) }); len(lost) > 0 {
+		if lost := slices.DeleteFunc(owed, func(body string) bool { return slices.Contains(r.post.Log, body) }); len(lost) > 0 {
 			r.t.Fatalf("%q were saved, and never sent", lost)
 		}
 		r.expectNoSpools()
@@ -155,14 +156,14 @@ func TestEachSavedEventGoesOnceAndInOrderWhereverTheBridgeIsKilled(t *testing.T)
 
 func TestASavedEventOfAGroupIsNotSentInTheRoundThatFindsIt(t *testing.T) {
 	r := newTrial(t, 0, 0)
-	r.start(cotGroup)
-	r.sender.add(&message{Subject: "boat", Body: []byte("event"), Group: "239.2.3.1:6969"})
-	if err := r.sender.close(); err != nil {
+	r.start(EventsGroup)
+	r.sender.Add(&Message{Subject: "boat", Body: []byte("event"), Group: "239.2.3.1:6969"})
+	if err := r.sender.Close(); err != nil {
 		t.Fatal(err)
 	}
-	o := r.sender.newOutbox(cotGroup)
-	if first, second := o.adoptAndMaySend(), o.adoptAndMaySend(); first || !second || o.unaccepted() != 1 {
-		t.Errorf("it may send: %v, and then %v, with %d waiting", first, second, o.unaccepted())
+	o := r.sender.NewOutbox(EventsGroup)
+	if first, second := o.adoptAndMaySend(), o.adoptAndMaySend(); first || !second || o.Unaccepted() != 1 {
+		t.Errorf("it may send: %v, and then %v, with %d waiting", first, second, o.Unaccepted())
 	}
 }
 
@@ -212,7 +213,7 @@ func (r *mqttTrial) startWith(t topics) {
 	saved := r.start("mqtt")
 	r.run = &mqttRun{Bridge: r.sender.Bridge, topics: t}
 	for i := range r.links {
-		r.links[i].deliveries = newDeliveries(fmt.Sprint(i), r.sender.outbox, saved)
+		r.links[i].deliveries = newDeliveries(fmt.Sprint(i), r.sender.Outbox, saved)
 		r.reconnect(i)
 	}
 	notes, err := r.run.holdNotes("", "")
@@ -274,7 +275,7 @@ func (r *mqttTrial) talk(i, choice int) bool {
 			l.acknowledged(l.run)
 			l.run = 0
 		} else {
-			l.take(a, func() *message { return r.run.judge(r.plan, a, source{urgent: i == 0, withIDs: true}) })
+			l.take(a, func() *Message { return r.run.judge(r.plan, a, source{urgent: i == 0, withIDs: true}) })
 			r.sender.dropUpTo(l.takeInheritance(), nil, nil)
 		}
 	case choice == 2 && l.run == 0:
@@ -294,7 +295,7 @@ func (r *mqttTrial) talk(i, choice int) bool {
 
 func (r *mqttTrial) finish() {
 	for busy := true; busy; {
-		r.sender.sendAll()
+		r.sender.SendAll()
 		busy = false
 		for step := range 8 {
 			for r.talk(step/4, step%4) {
@@ -337,7 +338,7 @@ func TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange(t
 		r.startWith(topicChoices[draw(len(topicChoices))])
 		r.finish()
 		surplus := maps.Clone(r.sent)
-		for _, body := range r.post.log {
+		for _, body := range r.post.Log {
 			var update struct{ Topic, Text string }
 			_ = json.Unmarshal([]byte(body), &update)
 			surplus[update.Topic+" "+update.Text]--

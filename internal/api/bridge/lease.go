@@ -50,7 +50,7 @@ var thisNetwork = sync.OnceValue(func() string {
 })
 
 // claim takes the lease, at the start of a turn.
-func (t *turn) claim(ctx context.Context, s survey) error {
+func (t *turn) claim(ctx context.Context, s Survey) error {
 	if renewed, err := t.renew(ctx, s); err != nil {
 		return err
 	} else if !renewed {
@@ -63,47 +63,47 @@ func (t *turn) claim(ctx context.Context, s survey) error {
 }
 
 // renew reports whether the session's messages may be sent. A call that the post does not answer proves nothing.
-func (t *turn) renew(ctx context.Context, s survey) (held bool, err error) {
+func (t *turn) renew(ctx context.Context, s Survey) (held bool, err error) {
 	accepting := false // as far as a holder of the lease may act on it
 	defer func() { t.accepting.Store(accepting) }()
-	if s.elsewhere {
+	if s.Elsewhere {
 		return false, errNotThePost
 	}
-	lapsed := !t.renewed.IsZero() && hasPassed(t.renewed, apiwire.LeaseTime)
-	if s.post == nil {
+	lapsed := !t.renewed.IsZero() && HasPassed(t.renewed, apiwire.LeaseTime)
+	if s.Post == nil {
 		return !lapsed, nil
 	}
 	asked := time.Now()
 	t.latest.Store(&s)
-	switch held, err := s.post.Lease(ctx, t.leaseOf(t.notes), t.notes.Holder); {
+	switch held, err := s.Post.Lease(ctx, t.leaseOf(t.notes), t.notes.Holder); {
 	case err != nil:
 		return !lapsed && !t.renewed.IsZero(), nil
 	case !held:
 		return false, errLeased
-	case lapsed && t.cutOff.Load() && s.status.Accepting: // so another bridge may have had the session
+	case lapsed && t.cutOff.Load() && s.Status.Accepting: // so another bridge may have had the session
 		return false, errNewTurn
 	case lapsed && t.cutOff.Load(): // and may still have it, at a post that has replaced this one
 		return false, nil
 	}
-	if t.renewed, accepting = asked, s.status.Accepting; accepting {
+	if t.renewed, accepting = asked, s.Status.Accepting; accepting {
 		t.hasAccepted.Store(true)
 	}
-	held, err = s.post.Lease(ctx, t.namesakeLease(), t.leaseOf(t.notes))
+	held, err = s.Post.Lease(ctx, t.namesakeLease(), t.leaseOf(t.notes))
 	t.hasNamesake.Store(err == nil && !held)
-	_, _ = s.post.Lease(ctx, t.leaseOf(t.notes)+runningSuffix, t.notes.Holder) // without it, others only wait longer
+	_, _ = s.Post.Lease(ctx, t.leaseOf(t.notes)+runningSuffix, t.notes.Holder) // without it, others only wait longer
 	t.noting.Lock()
 	others := slices.Concat(t.former, t.replaced)
 	t.noting.Unlock()
 	for _, former := range others {
-		_, _ = s.post.Lease(ctx, t.leaseOf(former), former.Holder) // it keeps a spare that still has those topics standing by
+		_, _ = s.Post.Lease(ctx, t.leaseOf(former), former.Holder) // it keeps a spare that still has those topics standing by
 	}
 	return true, nil
 }
 
 // isSharedWithNamesake finds out whether the other bridge has the same broker, which no address can tell. This one takes the
 // session and leaves its messages alone. If it is the other's too, that one takes it back.
-func (t *turn) isSharedWithNamesake(ctx context.Context, s survey) bool {
-	if !s.status.Accepting { // the other would not come back
+func (t *turn) isSharedWithNamesake(ctx context.Context, s Survey) bool {
+	if !s.Status.Accepting { // the other would not come back
 		return true
 	}
 	link, err := t.address.connect(ctx, t.notes.Session, t.User, t.Password)
@@ -126,16 +126,4 @@ func (t *turn) isSharedWithNamesake(ctx context.Context, s survey) bool {
 	}
 	t.sharedUntil = time.Now().Add(trialGap)
 	return true
-}
-
-func (o *outbox) setLeasedAt(at time.Time) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.leasedAt = at
-	wake(o.work)
-}
-
-// hasPassed also asks the wall clock, since the other stops while a machine sleeps.
-func hasPassed(since time.Time, duration time.Duration) bool {
-	return max(time.Since(since), time.Since(since.Round(0))) >= duration
 }

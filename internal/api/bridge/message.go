@@ -10,8 +10,8 @@ import (
 // bookkeeping is roughly what a message costs beside its body.
 const bookkeeping = 128
 
-// message is an update on its way through a bridge. Its exported fields are what its spool keeps.
-type message struct {
+// Message is an update on its way through a bridge. Its exported fields are what its spool keeps.
+type Message struct {
 	progress
 	// Subject is a topic or a uid. The messages of one subject keep their order.
 	Subject string `json:"subject"`
@@ -55,7 +55,7 @@ type message struct {
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
 	borrowed        bool // it came by another address, so this broker cannot say that it will not come again
-	withheld        bool // from being offered, while it is found out whether another bridge has published it
+	Withheld        bool `json:"-"` // from being offered, while it is found out whether another bridge has published it
 }
 
 // progress is the part of a message that changes.
@@ -89,27 +89,27 @@ func (o offer) follows(last offer) bool {
 	return o.Publisher == last.Publisher && o.Counter == last.Counter+1
 }
 
-// update is what the post is given. It follows from what is saved, so that it is the same each time.
-func (m *message) update() []byte {
+// Update is what the post is given. It follows from what is saved, so that it is the same each time.
+func (m *Message) Update() []byte {
 	if m.Offer.Ahead {
 		return withMark(m.Body, m.mark())
 	}
 	return m.Body
 }
 
-func (m *message) mark() uint64 { return cmp.Or(m.Offer.Mark, m.Link) }
+func (m *Message) mark() uint64 { return cmp.Or(m.Offer.Mark, m.Link) }
 
-func (m *message) isOffered() bool { return m.Offer.Counter > 0 }
+func (m *Message) IsOffered() bool { return m.Offer.Counter > 0 }
 
-func (m *message) isSaved() bool { return m.place != extent{} }
+func (m *Message) isSaved() bool { return m.place != extent{} }
 
-func (m *message) isAtBroker() bool { return m.Delivery != delivery{} && !m.Disowned }
+func (m *Message) isAtBroker() bool { return m.Delivery != delivery{} && !m.Disowned }
 
 // settled reports that nothing more need be known of it.
-func (m *message) settled() bool { return m.Accepted && !m.isAtBroker() }
+func (m *Message) settled() bool { return m.Accepted && !m.isAtBroker() }
 
-func (m *message) weight() int { return m.size + bookkeeping }
+func (m *Message) weight() int { return m.size + bookkeeping }
 
-func byArrival(a, b *message) int {
+func ByArrival(a, b *Message) int {
 	return cmp.Or(byAge(a.spool, b.spool), cmp.Compare(a.ID, b.ID))
 }

@@ -1,120 +1,14 @@
 package bridge
 
 import (
-	"errors"
-	"io"
 	"maps"
 	"slices"
 	"testing"
 
+	"tidecast/internal/testkit/bridgetest"
+
 	"github.com/cespare/xxhash/v2"
-
-	"tidecast"
-	"tidecast/internal/base/vfs"
 )
-
-// simDisk is a simulated folder with locks.
-type simDisk struct {
-	*vfs.Sim
-	locked map[string]bool
-}
-
-func newSimDisk(seed uint64) *simDisk { return &simDisk{vfs.NewSim(seed), map[string]bool{}} }
-
-type unlocker func()
-
-func (u unlocker) Close() error { u(); return nil }
-
-func (d *simDisk) Lock(name string) (io.Closer, error) {
-	if d.locked[name] {
-		return nil, vfs.ErrInUse
-	}
-	d.locked[name] = true
-	return unlocker(func() { delete(d.locked, name) }), nil
-}
-
-// modelPost takes each publisher's updates once and in order, as a post in its first term does.
-type modelPost struct {
-	t      testing.TB
-	series map[string][]string
-	log    []string
-	// allowsGaps has it take the counters that a publisher skips for those of a branch, as a later post does.
-	allowsGaps bool
-}
-
-func newModelPost(t testing.TB) *modelPost { return &modelPost{t: t, series: map[string][]string{}} }
-
-var errGap = errors.New("the post has no such update before it")
-
-func (p *modelPost) take(publisher string, counter uint64, body []byte) error {
-	switch had := p.series[publisher]; {
-	case counter > uint64(len(had))+1 && !p.allowsGaps:
-		return errGap
-	case counter > uint64(len(had)):
-		had = append(had, make([]string, int(counter)-len(had)-1)...)
-		p.series[publisher], p.log = append(had, string(body)), append(p.log, string(body))
-	case had[counter-1] != string(body) && (had[counter-1] != "" || !p.allowsGaps):
-		p.t.Fatalf("counter %d was used for %.40q, and then for %.40q", counter, had[counter-1], body)
-	}
-	return nil
-}
-
-// modelSender stands in for the streams of an outbox, one step at a time.
-type modelSender struct {
-	*outbox
-	post       *modelPost
-	streams    [laneCount]*tidecast.Stream
-	unanswered [laneCount]int
-}
-
-// offer has the post take a lane's next message, and reports whether there was one.
-func (s *modelSender) offer(kind laneKind) bool {
-	if s.streams[kind] == nil {
-		s.streams[kind] = new(s.openStream(kind))
-	}
-	stream := s.streams[kind]
-	select {
-	case body, more := <-stream.Bodies:
-		if stream.Publisher.Sent++; more && s.post.take(stream.Publisher.Name, stream.Publisher.Sent, body) == nil {
-			s.unanswered[kind]++
-			return true
-		}
-		for s.answer(kind) {
-		}
-		if s.hangUp(kind); more {
-			s.renameRefused(kind, tidecast.Status{Term: s.facts.Term})
-		}
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *modelSender) answer(kind laneKind) bool {
-	if s.unanswered[kind] == 0 {
-		return false
-	}
-	s.unanswered[kind]--
-	s.streams[kind].Report(tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted}})
-	return true
-}
-
-func (s *modelSender) hangUp(kind laneKind) {
-	s.closeStream(kind)
-	s.streams[kind], s.unanswered[kind] = nil, 0
-}
-
-// sendAll goes on until the outbox has nothing more to offer.
-func (s *modelSender) sendAll() {
-	for idle := 0; idle < 2; idle++ {
-		_ = s.save() // some tests have it fail
-		for kind := range laneKind(laneCount) {
-			for s.offer(kind) || s.answer(kind) {
-				idle = 0
-			}
-		}
-	}
-}
 
 // modelBroker has the freedoms that MQTT gives a broker.
 type modelBroker struct {
@@ -174,4 +68,14 @@ func (s *modelSession) acknowledge(t testing.TB, packetID uint16) {
 		t.Fatalf("packet %d was acknowledged out of turn", packetID)
 	}
 	s.queue, s.sent = s.queue[1:], s.sent-1
+}
+
+// modelSender is an outbox whose streams a test works by hand.
+type modelSender struct {
+	*Outbox
+	*bridgetest.ModelStreams
+}
+
+func sending(o *Outbox, post *bridgetest.ModelPost) *modelSender {
+	return &modelSender{o, bridgetest.NewModelStreams(o, post)}
 }

@@ -9,7 +9,7 @@ import (
 // siding keeps messages out of the queue until it is opened. It belongs to the outbox's lock.
 type siding struct {
 	isOpen  bool
-	waiting []*message
+	waiting []*Message
 }
 
 const drainAnswers, drainTime = 8, 10 * time.Second
@@ -38,7 +38,7 @@ func (c *connection) hasMovedHere(topic string) bool {
 // mayRead is also true if the room is all taken by messages that wait for this connection, since none would ever come.
 func (c *connection) mayRead() bool {
 	o := c.outbox
-	if o.hasRoom(c.urgent) {
+	if o.HasRoom(c.urgent) {
 		return true
 	}
 	o.mu.Lock()
@@ -62,5 +62,5 @@ func (c *connection) releaseMoved(ctx context.Context) {
 	}
 	o.sided -= len(c.moved.waiting)
 	c.moved = siding{isOpen: true}
-	wake(o.work)
+	Wake(o.work)
 }

@@ -5,19 +5,21 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidecast/internal/testkit/bridgetest"
 )
 
 func TestAMovedTopicWaitsForItsEarlierMessagesHoweverLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		former := &connection{drained: make(chan struct{})}
-		c := &connection{session: &session{deliveries: &deliveries{outbox: &outbox{mu: new(sync.Mutex)}}}, beside: []*connection{former}}
+		c := &connection{session: &session{deliveries: &deliveries{outbox: &Outbox{mu: new(sync.Mutex)}}}, beside: []*connection{former}}
 		isOpen := func() bool {
 			synctest.Wait()
 			c.outbox.mu.Lock()
 			defer c.outbox.mu.Unlock()
 			return c.moved.isOpen
 		}
-		defer inBackground(t.Context(), c.releaseMoved)()
+		defer InBackground(t.Context(), c.releaseMoved)()
 		if time.Sleep(time.Hour); isOpen() {
 			t.Error("its new messages were let past the old")
 		}
@@ -28,19 +30,19 @@ func TestAMovedTopicWaitsForItsEarlierMessagesHoweverLong(t *testing.T) {
 }
 
 func TestAMovedTopicThatFillsTheBridgeDoesNotStopWhatItWaitsFor(t *testing.T) {
-	o := (&Bridge{disk: newSimDisk(1), Notice: func(string) {}}).newOutbox("group")
+	o := (&Bridge{Disk: bridgetest.NewSimDisk(1), Notice: func(string) {}}).NewOutbox("group")
 	shared := &deliveries{outbox: o}
 	former, c := &connection{session: &session{deliveries: shared}}, &connection{session: &session{deliveries: shared, urgent: true}}
 	body := make([]byte, 1<<20)
 	for c.mayRead() {
-		if o.add(&message{Subject: "photos", Body: body, siding: &c.moved}); o.memory > 3*outboxRoom {
+		if o.Add(&Message{Subject: "photos", Body: body, siding: &c.moved}); o.memory > 3*outboxRoom {
 			t.Fatal("what waits is not bounded")
 		}
 	}
 	if !former.mayRead() {
 		t.Error("the earlier messages can never be read")
 	}
-	if o.add(&message{Subject: "gauges", Body: body}); former.mayRead() {
+	if o.Add(&Message{Subject: "gauges", Body: body}); former.mayRead() {
 		t.Error("it reads on with no room, though the mesh can make some")
 	}
 }

@@ -48,16 +48,16 @@ var (
 // FromMQTT publishes a broker's messages until ctx ends, and acknowledges each once the mesh has accepted it.
 // It stands by while its node is not the post, or another bridge has its session.
 func (b *Bridge) FromMQTT(ctx context.Context, m MQTT) error {
-	defer b.lastNotices()
+	defer b.LastNotices()
 	address, err := parseBroker(m.Broker)
 	if err = cmp.Or(err, m.check()); err != nil {
 		return err
 	}
-	if err := b.openFolder(); err != nil {
+	if err := b.OpenFolder(); err != nil {
 		return err
 	}
-	r := &mqttRun{Bridge: b, MQTT: m, address: address, topics: topics{sortedSet(m.Topics), sortedSet(m.UrgentTopics)}, loose: b.newOutbox(looseGroup)}
-	return r.loose.runBeside(ctx, func(_ context.Context, s survey) bool {
+	r := &mqttRun{Bridge: b, MQTT: m, address: address, topics: topics{sortedSet(m.Topics), sortedSet(m.UrgentTopics)}, loose: b.NewOutbox(looseGroup)}
+	return r.loose.RunBeside(ctx, func(_ context.Context, s Survey) bool {
 		r.convertOld(s)
 		return r.begun.Load()
 	}, r.takeTurns)
@@ -104,7 +104,7 @@ type mqttRun struct {
 	address brokerAddress
 	topics  topics
 	// loose has the messages at QoS 0. Only this bridge has them, so it sends them even while it stands by.
-	loose *outbox
+	loose *Outbox
 	// begun says that any saved messages which should go before those have been found.
 	begun atomic.Bool
 
@@ -128,13 +128,12 @@ func (r *mqttRun) session(site string) string {
 	return cmp.Or(r.Session, defaultSession(site, r.topics))
 }
 
-func (r *mqttRun) convertOld(s survey) {
-	r.convertOldReadings(s.site, r.place(s.site), r.session(s.site))
-	r.barOldRelease((&sessionNotes{Place: r.place(s.site), Session: r.session(s.site)}).lease() + oldSuffix)
+func (r *mqttRun) convertOld(s Survey) {
+	r.convertOldReadings(s.Site, r.place(s.Site), r.session(s.Site))
 }
 
 func (r *mqttRun) takeTurns(ctx context.Context) error {
-	for ; ctx.Err() == nil; pause(ctx, surveyGap) {
+	for ; ctx.Err() == nil; Pause(ctx, SurveyGap) {
 		err := r.takeTurn(ctx)
 		r.begun.Store(true)
 		if reason, ok := errors.AsType[standby](err); ok {
@@ -152,20 +151,20 @@ func (r *mqttRun) takeTurns(ctx context.Context) error {
 
 // takeTurn runs the bridge for as long as the session is its own.
 func (r *mqttRun) takeTurn(ctx context.Context) error {
-	s, err := r.surveyUntil(ctx, func(s survey) bool { return s.site != "" })
+	s, err := r.surveyUntil(ctx, func(s Survey) bool { return s.Site != "" })
 	if err != nil {
 		return errNewTurn // the loose outbox's survey ends the run with it
 	}
 	r.convertOld(s)
-	notes, err := r.holdNotes(r.place(s.site), r.session(s.site))
+	notes, err := r.holdNotes(r.place(s.Site), r.session(s.Site))
 	if errors.Is(err, vfs.ErrInUse) {
-		return standby{fmt.Errorf("session %s: another bridge on this machine is using it", r.session(s.site))}
+		return standby{fmt.Errorf("session %s: another bridge on this machine is using it", r.session(s.Site))}
 	} else if err != nil {
 		return err
 	}
 	defer notes.release()
 	if notes.saved == "" {
-		r.inherit(&notes.sessionNotes, s.site)
+		r.inherit(&notes.sessionNotes, s.Site)
 	}
 	notes.Upgraded, notes.Login = notes.Upgraded || notes.saved != "" && notes.Login == "", loginOf(r.User)
 	// One that stands by keeps notes too, to know this session if it takes over with other topics.
@@ -175,13 +174,13 @@ func (r *mqttRun) takeTurn(ctx context.Context) error {
 
 	// A post that has just started has forgotten the lease, and its holder has yet to renew it.
 	switch {
-	case s.post == nil:
+	case s.Post == nil:
 		return errNotThePost
-	case r.sawHolder && s.status.Uptime < apiwire.LeaseTime.Seconds():
+	case r.sawHolder && s.Status.Uptime < apiwire.LeaseTime.Seconds():
 		return errLeased
 	}
-	t := &turn{mqttRun: r, notes: notes, site: s.site, stoodBy: r.told != "", upgraded: notes.Upgraded, cession: rand.Text()[:10]}
-	if r.successor != nil && !r.successor.succeeds(s.status) {
+	t := &turn{mqttRun: r, notes: notes, site: s.Site, stoodBy: r.told != "", upgraded: notes.Upgraded, cession: rand.Text()[:10]}
+	if r.successor != nil && !r.successor.succeeds(s.Status) {
 		r.successor, r.sharedUntil = nil, time.Time{}
 	}
 	if err := t.claim(ctx, s); err != nil {

@@ -3,12 +3,12 @@ package bridge
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"io"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -54,9 +54,9 @@ func TestEveryIdentifierOfAMessageIsRead(t *testing.T) {
 func redeliver(d *deliveries, firstID uint16, hashes ...uint64) (fresh int) {
 	d.reconnected(true)
 	for i, hash := range hashes {
-		d.take(&arrival{qos: 1, again: true, packetID: firstID + uint16(i), hash: hash}, func() *message {
+		d.take(&arrival{qos: 1, again: true, packetID: firstID + uint16(i), hash: hash}, func() *Message {
 			fresh++
-			return &message{Body: []byte("reading")}
+			return &Message{Body: []byte("reading")}
 		})
 	}
 	return fresh
@@ -64,7 +64,7 @@ func redeliver(d *deliveries, firstID uint16, hashes ...uint64) (fresh int) {
 
 func TestABrokerThatHasGoneBackToItsLastSaveLosesNoEqualReading(t *testing.T) {
 	const photo, door, tip = 1, 2, 3
-	d := newDeliveries("s", newShed(t).start().outbox, nil)
+	d := newDeliveries("s", newShed(t).start().Outbox, nil)
 	redeliver(d, 1, photo, tip, tip)
 	if fresh := redeliver(d, 1, door, tip, tip); fresh != 3 {
 		t.Errorf("%d of 3 new readings were taken", fresh)
@@ -72,20 +72,20 @@ func TestABrokerThatHasGoneBackToItsLastSaveLosesNoEqualReading(t *testing.T) {
 }
 
 func TestABacklogWhoseIDsComeRoundAgainIsKnownWhenItIsSentAgain(t *testing.T) {
-	d, tips := newDeliveries("s", newShed(t).start().outbox, nil), make([]uint64, mqttWindow+10)
+	d, tips := newDeliveries("s", newShed(t).start().Outbox, nil), make([]uint64, mqttWindow+10)
 	if first, second := redeliver(d, 1, tips...), redeliver(d, 1, tips...); first != len(tips) || second != 0 {
 		t.Errorf("%d were taken, and then %d more", first, second)
 	}
 }
 
 func TestAReadingThatHasExpiredLeavesThoseBehindItKnown(t *testing.T) {
-	d := newDeliveries("s", newShed(t).start().outbox, nil)
+	d := newDeliveries("s", newShed(t).start().Outbox, nil)
 	redeliver(d, 1, 1, 2, 3, 4)
 	d.reconnected(true)
 	for _, id := range []uint16{1, 3, 4} {
-		d.take(&arrival{qos: 1, again: true, packetID: id, hash: uint64(id)}, func() *message {
+		d.take(&arrival{qos: 1, again: true, packetID: id, hash: uint64(id)}, func() *Message {
 			t.Errorf("reading %d was taken again", id)
-			return new(message)
+			return new(Message)
 		})
 	}
 }
@@ -118,17 +118,6 @@ func TestWithoutIdentifiersAnOrderThatWaitedGoesOnceUnlessTheTopicsHaveChanged(t
 	}
 }
 
-func TestADatagramThatComesOverTwoInterfacesCountsOnce(t *testing.T) {
-	var g groupCopies
-	var got []bool
-	for i, network := range []int{1, 2, 2, 1, 1} {
-		got = append(got, g.isFirst(time.Unix(int64(i), 0), []byte("event"), network))
-	}
-	if !slices.Equal(got, []bool{true, false, true, false, true}) {
-		t.Errorf("of three sendings, these were taken: %v", got)
-	}
-}
-
 func TestACopyWhoseIdentifierIsKnownIsNeverDroppedForComingLate(t *testing.T) {
 	before := subscription{Filter: "site/#"}
 	late := &arrival{topic: "site/gauge", ids: []int{before.id()}}
@@ -142,5 +131,44 @@ func TestWhatWaitedInAFormerSessionGoesWhateverItsTopic(t *testing.T) {
 	a := &arrival{topic: "weather/1", payload: []byte("wet"), ids: []int{2}}
 	if r.judge(newPlan(r.topics, nil, nil), a, source{withIDs: true, former: true}).Accepted {
 		t.Error("the other half of a bridge that was split lost its reading")
+	}
+}
+
+func TestFiltersAreCoveredByOthersThatDoNotOverlap(t *testing.T) {
+	for given, want := range map[string]string{
+		"a/1 a/2 a": "a/1 a/2 a", "a/1 a/2 a/# a": "a/#", "a/+/x a/b/+": "a/+/+", "# $SYS/#": "# $SYS/#", "a/1 b/2 +/1 c/2": "b/2 +/1 c/2", "a/1 +/2 b/+": "+/+",
+	} {
+		if got := strings.Join(withoutOverlap(strings.Fields(given)), " "); got != want {
+			t.Errorf("%s became %s", given, got)
+		}
+	}
+	if !matchesAny([]string{"$share/crew/a/+"}, "a/1") || matchesAny([]string{"a/+", "+/b/#"}, "a/1/2") {
+		t.Error("a topic was matched wrongly")
+	}
+}
+
+func TestAnEnvelopeKeepsItsPayloadWhole(t *testing.T) {
+	for payload, want := range map[string]string{
+		`{"a": 1.50}`:       `"json":{"a": 1.50}`,
+		`{"a":1},"topic":1`: `"text":"{\"a\":1},\"topic\":1"`,
+		"3.2 <m>":           `"text":"3.2 <m>"`,
+		"":                  `"text":""`,
+		"\xff":              `"base64":"/w=="`,
+	} {
+		if got := envelope(`a/"b"`, []byte(payload)); string(got) != `{"topic":"a/\"b\"",`+want+"}" || !json.Valid(got) {
+			t.Errorf("%q became %s", payload, got)
+		}
+	}
+}
+
+func TestAMistypedBrokerOrTopicIsRefusedAtOnce(t *testing.T) {
+	for want, m := range map[string]MQTT{
+		"give 1 to":     {Broker: "127.0.0.1"},
+		"a last #":      {Broker: "127.0.0.1", Topics: []string{"gauges#"}},
+		"must be host[": {Broker: "ws://127.0.0.1", Topics: []string{"#"}},
+	} {
+		if err := new(Bridge).FromMQTT(t.Context(), m); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: %v", m, err)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	notesSuffix, lockSuffix = ".notes", ".lock"
+	notesSuffix, LockSuffix = ".notes", ".lock"
 	// maxPastTopics bounds the filters of earlier runs that are remembered.
 	maxPastTopics = 10 * maxTopics
 )
@@ -95,17 +95,17 @@ func (h *heldNotes) release() { _ = h.lock.Close() } // nothing was written to i
 
 // readNotes returns empty notes where there are none, or they are damaged.
 func (b *Bridge) readNotes(name string) (notes sessionNotes, saved string, err error) {
-	file, err := b.disk.Open(name, false)
+	file, err := b.Disk.Open(name, false)
 	if errors.Is(err, fs.ErrNotExist) {
 		return notes, "", nil
 	} else if err != nil {
 		return notes, "", err
 	}
 	defer func() { _ = file.Close() }()
-	data, err := readAll(file)
+	data, err := ReadAll(file)
 	content, _ := firstRecord(name, data)
 	if err == nil && json.Unmarshal(content, &notes) != nil {
-		err = errDamaged
+		err = ErrDamaged
 	}
 	return notes, string(content), err
 }
@@ -114,11 +114,11 @@ func (b *Bridge) readNotes(name string) (notes sessionNotes, saved string, err e
 func (b *Bridge) holdNotes(place, session string) (_ *heldNotes, err error) {
 	h := &heldNotes{sessionNotes: sessionNotes{Place: place, Session: session}}
 	name := h.lease()
-	if h.lock, err = b.disk.Lock(name + lockSuffix); err != nil {
+	if h.lock, err = b.Disk.Lock(name + LockSuffix); err != nil {
 		return nil, err
 	}
 	if h.sessionNotes, h.saved, err = b.readNotes(name + notesSuffix); err != nil {
-		b.say("cannot read %s (%v): if the topics have changed, some readings that wait may come twice", b.pathOf(name+notesSuffix), err)
+		b.Say("cannot read %s (%v): if the topics have changed, some readings that wait may come twice", b.PathOf(name+notesSuffix), err)
 	}
 	h.Place, h.Session = place, session
 	return h, nil
@@ -130,9 +130,9 @@ func (b *Bridge) saveNotes(h *heldNotes) error {
 	if string(content) == h.saved {
 		return nil
 	}
-	err := b.replaceFile(name, appendRecord(nil, name, content))
+	err := b.ReplaceFile(name, AppendRecord(nil, name, content))
 	if err != nil {
-		b.say("cannot write %s: %v", b.pathOf(name), err)
+		b.Say("cannot write %s: %v", b.PathOf(name), err)
 	} else {
 		h.saved = string(content)
 	}
@@ -149,7 +149,7 @@ func (b *Bridge) inherit(own *sessionNotes, site string) {
 }
 
 func (b *Bridge) allNotes() (all []sessionNotes) {
-	names, _ := b.disk.List() // the outbox tells of a failure
+	names, _ := b.Disk.List() // the outbox tells of a failure
 	for _, name := range names {
 		if !strings.HasSuffix(name, notesSuffix) {
 			continue

@@ -40,7 +40,7 @@ func (n *sessionNotes) succeeds(post tidecast.Status) bool {
 // consultBroker brings the folder's notes and the broker's up to date with each other, before any session is opened.
 // It fails with errNewTurn if the broker knows of a session or a bridge that the turn has not reckoned with.
 func (t *turn) consultBroker(ctx context.Context, former []*heldNotes) error {
-	own, post, news := t.session(t.site), t.latest.Load().status, false
+	own, post, news := t.session(t.site), t.latest.Load().Status, false
 	asking := &packets.Subscribe{PacketID: 1, Properties: new(packets.Properties), Subscriptions: []packets.SubOptions{{Topic: notesTopic + t.site + "/+"}}}
 	ask, hangUp := t.visitBroker(ctx)
 	defer hangUp()

@@ -23,14 +23,14 @@ type noticeKind struct {
 	quiet    *time.Timer // runs while this kind is withheld
 }
 
-// say gives a notice, unless one of its kind is recent. It is for a trouble that is met again while it lasts.
-func (b *Bridge) say(format string, args ...any) {
+// Say gives a notice, unless one of its kind is recent. It is for a trouble that is met again while it lasts.
+func (b *Bridge) Say(format string, args ...any) {
 	b.note(format, 0, func(int) string { return fmt.Sprintf(format, args...) })
 }
 
-// count is say for something that is lost or left out. Each notice has the total since the bridge
+// Count is say for something that is lost or left out. Each notice has the total since the bridge
 // started, and one that is withheld follows when noticeGap is over.
-func (b *Bridge) count(more int, format string, args ...any) {
+func (b *Bridge) Count(more int, format string, args ...any) {
 	b.note(format, more, func(total int) string { return fmt.Sprintf("%s (%d so far)", fmt.Sprintf(format, args...), total) })
 }
 
@@ -65,8 +65,8 @@ func (b *Bridge) show(kind *noticeKind) {
 	})
 }
 
-// lastNotices gives the totals that are being withheld, as the bridge stops.
-func (b *Bridge) lastNotices() {
+// LastNotices gives the totals that are being withheld, as the bridge stops.
+func (b *Bridge) LastNotices() {
 	b.notices.mu.Lock()
 	defer b.notices.mu.Unlock()
 	for _, format := range slices.Sorted(maps.Keys(b.notices.kinds)) {

@@ -29,8 +29,8 @@ const (
 
 // oldSpool is what such a database holds.
 type oldSpool struct {
-	messages []*message
-	urgent   map[*message]bool // says which session each delivery is of
+	messages []*Message
+	urgent   map[*Message]bool // says which session each delivery is of
 	Holder   string            `json:"holder"`
 	Filters  []string          `json:"filters"`
 	damage   error
@@ -38,22 +38,22 @@ type oldSpool struct {
 
 func (b *Bridge) isBeingConverted(spool string, files []string) bool {
 	return slices.ContainsFunc(files, func(name string) bool {
-		return strings.HasSuffix(name, oldSuffix) && strings.HasSuffix(spool, "-"+name+spoolSuffix) && !b.isBarrier(name)
+		return strings.HasSuffix(name, oldSuffix) && strings.HasSuffix(spool, "-"+name+spoolSuffix)
 	})
 }
 
 func (b *Bridge) oldSpools(prefixes ...string) []string {
-	names, _ := b.disk.List() // the outbox tells of a failure
+	names, _ := b.Disk.List() // the outbox tells of a failure
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, other := b.othersOldSpools.Load(name)
-		return other || !strings.HasSuffix(name, oldSuffix) || !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) || b.isBarrier(name)
+		return other || !strings.HasSuffix(name, oldSuffix) || !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	})
 }
 
-// convertOldEvents takes only those of no site, if none is known.
-func (b *Bridge) convertOldEvents(site string) {
-	for _, name := range b.oldSpools(cotGroup+"-"+site+"-", cotGroup+"-starting-") {
-		b.convert(name, func(old *oldSpool) error { return b.writeConverted(cotGroup, name, site, old.messages) })
+// ConvertOldEvents takes only those of no site, if none is known.
+func (b *Bridge) ConvertOldEvents(site string) {
+	for _, name := range b.oldSpools(EventsGroup+"-"+site+"-", EventsGroup+"-starting-") {
+		b.convert(name, func(old *oldSpool) error { return b.writeConverted(EventsGroup, name, site, old.messages) })
 	}
 }
 
@@ -75,7 +75,7 @@ func (b *Bridge) convertOldReadings(site, place, session string) {
 			for _, filter := range old.Filters {
 				notes.Past = append(notes.Past, subscription{Filter: filter})
 			}
-			var kept, loose []*message
+			var kept, loose []*Message
 			for _, m := range old.messages {
 				if m.Delivery == (delivery{}) {
 					loose = append(loose, m)
@@ -93,51 +93,53 @@ func (b *Bridge) convertOldReadings(site, place, session string) {
 	}
 }
 
-func (b *Bridge) writeConverted(group, old, site string, messages []*message) error {
+func (b *Bridge) writeConverted(group, old, site string, messages []*Message) error {
 	if len(messages) == 0 {
 		return nil
 	}
-	s := &spool{name: spoolName(group, 0, old)}
+	s := &spool{RecordFile: RecordFile{Name: spoolName(group, 0, old)}}
 	out := s.appendEntry(nil, factsRecord, spoolFacts{Format: spoolFormat, Site: site}, nil)
 	for _, m := range messages {
 		out = s.appendEntry(out, messageRecord, m, m.Body)
 	}
-	return b.replaceFile(s.name, append(out, s.beginWrite()...))
+	return b.ReplaceFile(s.Name, append(out, s.beginWrite()...))
 }
 
 // convert leaves a database that is in use, or that cannot be converted yet, for its next call.
 func (b *Bridge) convert(name string, write func(*oldSpool) error) {
 	b.converting.Lock()
 	defer b.converting.Unlock()
-	lock, err := b.disk.Lock(name + lockSuffix)
+	lock, err := b.Disk.Lock(name + LockSuffix)
 	if err != nil {
 		return
 	}
 	defer func() { _ = lock.Close() }()
-	old, closeOld, err := readOldSpool(b.pathOf(name))
+	old, closeOld, err := readOldSpool(b.PathOf(name))
 	if err == nil {
 		defer closeOld()
 		err = write(old)
+	} else if errors.Is(err, bolterrors.ErrVersionMismatch) { // no database, but the fourth release's bar against the third
+		err = nil
 	}
 	if err == nil && old.damage != nil {
-		b.Notice(fmt.Sprintf("%s is damaged (%v). The %d messages that could be read are sent, and it is kept as *%s", b.pathOf(name), old.damage, len(old.messages), damagedSuffix))
-		err = b.disk.Rename(name, name+damagedSuffix)
+		b.Notice(fmt.Sprintf("%s is damaged (%v). The %d messages that could be read are sent, and it is kept as *%s", b.PathOf(name), old.damage, len(old.messages), damagedSuffix))
+		err = b.Disk.Rename(name, name+damagedSuffix)
 	} else if err == nil {
-		err = b.disk.Remove(name)
+		err = b.Disk.Remove(name)
 	}
 	switch {
 	case err == nil || errors.Is(err, fs.ErrNotExist):
-		_, _ = b.disk.SyncDir(), b.disk.Remove(name+lockSuffix) // any write to its spools syncs the folder too
+		_, _ = b.Disk.SyncDir(), b.Disk.Remove(name+LockSuffix) // any write to its spools syncs the folder too
 	case errors.Is(err, errOthersSpool):
 		b.othersOldSpools.Store(name, true)
 	case !errors.Is(err, bolterrors.ErrTimeout):
-		b.say("cannot yet take over what waits in %s: %v", b.pathOf(name), err)
+		b.Say("cannot yet take over what waits in %s: %v", b.PathOf(name), err)
 	}
 }
 
 // readOldSpool holds the database's lock until done is called. It reads what it can of one that is damaged.
 func readOldSpool(path string) (old *oldSpool, done func(), err error) {
-	old, done = &oldSpool{urgent: map[*message]bool{}}, func() {}
+	old, done = &oldSpool{urgent: map[*Message]bool{}}, func() {}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil { // which is how the library reports a bad page
@@ -148,8 +150,8 @@ func readOldSpool(path string) (old *oldSpool, done func(), err error) {
 		return old, done, err
 	}
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Nanosecond})
-	if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, new(*fs.PathError)) {
-		return nil, nil, err
+	if errors.Is(err, bolterrors.ErrTimeout) || errors.Is(err, bolterrors.ErrVersionMismatch) || errors.As(err, new(*fs.PathError)) {
+		return old, done, err
 	} else if old.damage = err; err != nil {
 		return old, done, nil
 	}
@@ -166,7 +168,7 @@ func readOldSpool(path string) (old *oldSpool, done func(), err error) {
 }
 
 func (old *oldSpool) add(_, value []byte) error {
-	m := &message{progress: progress{ID: uint64(len(old.messages) + 1)}}
+	m := &Message{progress: progress{ID: uint64(len(old.messages) + 1)}}
 	var more struct {
 		Body     []byte
 		Delivery struct{ Urgent bool }
@@ -225,3 +227,6 @@ func (t *oldTags) meaningOf(id int) (urgent []string, ok bool) {
 	urgent, ok = t.meanings[id]
 	return urgent, ok
 }
+
+// EventsGroup names the spools of cot-in.
+const EventsGroup = "cot-in"

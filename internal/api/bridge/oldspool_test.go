@@ -2,12 +2,17 @@ package bridge
 
 import (
 	"archive/zip"
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidecast/internal/testkit/bridgetest"
 )
 
 // The third release wrote testdata/release3.zip while its post was down. cot-in took markers 0 to 59, and after a restart 60 to 64.
@@ -23,36 +28,36 @@ func openOldFolder(t *testing.T) *Bridge {
 		t.Fatal(err)
 	}
 	defer func() { _ = archive.Close() }()
-	if err := os.CopyFS(b.StateDir, archive); err != nil || b.openFolder() != nil {
+	if err := os.CopyFS(b.StateDir, archive); err != nil || b.OpenFolder() != nil {
 		t.Fatal(err)
 	}
 	return b
 }
 
 // sendGroup returns what a bridge publishes of a group's spools, to a post that has this much of each old series.
-func sendGroup(t *testing.T, b *Bridge, group string, had uint64) (bodies []string, found []*message) {
-	s := &modelSender{outbox: b.newOutbox(group), post: newModelPost(t)}
-	_ = s.learn(survey{site: oldSite})
-	found, _ = s.adopt()
+func sendGroup(t *testing.T, b *Bridge, group string, had uint64) (bodies []string, found []*Message) {
+	s := sending(b.NewOutbox(group), bridgetest.NewModelPost(t))
+	_ = s.Learn(Survey{Site: oldSite})
+	found, _ = s.Adopt()
 	for _, m := range found {
 		if m.Offer.Counter == had+1 {
-			s.post.series[m.Offer.Publisher] = make([]string, had)
+			s.Post.Series[m.Offer.Publisher] = make([]string, had)
 		}
 	}
-	offers := map[*message]offer{}
+	offers := map[*Message]offer{}
 	for _, m := range found {
 		offers[m] = m.Offer
 	}
-	s.sendAll()
+	s.SendAll()
 	for m, before := range offers {
 		if had > 0 && before.Counter > 0 && m.Offer != before {
 			t.Errorf("%+v became %+v", before, m.Offer)
 		}
 	}
-	if err := s.close(); err != nil {
+	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
-	return s.post.log, found
+	return s.Post.Log, found
 }
 
 func namesIn(bodies []string, pattern string) string {
@@ -61,23 +66,23 @@ func namesIn(bodies []string, pattern string) string {
 
 func TestTheThirdReleasesEventsAreSentOnceUnderTheirNames(t *testing.T) {
 	b := openOldFolder(t)
-	starting := b.pathOf("cot-in-starting-1.db")
+	starting := b.PathOf("cot-in-starting-1.db")
 	kept, _ := os.ReadFile(starting)
-	b.convertOldEvents(oldSite)
+	b.ConvertOldEvents(oldSite)
 	// As after a kill just before the removal.
-	if err := os.WriteFile(starting, kept, 0o600); err != nil || len(b.newOutbox(cotGroup).listSpools()) != 1 {
+	if err := os.WriteFile(starting, kept, 0o600); err != nil || len(b.NewOutbox(EventsGroup).listSpools()) != 1 {
 		t.Fatalf("a spool may be taken up while its database is there; %v", err)
 	}
-	b.convertOldEvents(oldSite)
+	b.ConvertOldEvents(oldSite)
 	var want []string
 	for n := range 65 {
 		want = append(want, fmt.Sprint("marker-", n))
 	}
-	bodies, found := sendGroup(t, b, cotGroup, 1)
-	if got := namesIn(bodies, `marker-\d+`); got != strings.Join(want, " ") || !found[0].isOffered() || found[0].Arrived.IsZero() {
+	bodies, found := sendGroup(t, b, EventsGroup, 1)
+	if got := namesIn(bodies, `marker-\d+`); got != strings.Join(want, " ") || !found[0].IsOffered() || found[0].Arrived.IsZero() {
 		t.Errorf("%s came, the first as %+v", got, found[0])
 	}
-	if left, _ := filepath.Glob(b.pathOf("cot-in*")); len(left) > 0 {
+	if left, _ := filepath.Glob(b.PathOf("cot-in*")); len(left) > 0 {
 		t.Errorf("%v are left", left)
 	}
 }
@@ -85,7 +90,7 @@ func TestTheThirdReleasesEventsAreSentOnceUnderTheirNames(t *testing.T) {
 func TestTheThirdReleasesReadingsAreSentThoughTheTopicsHaveChanged(t *testing.T) {
 	address, _ := parseBroker("127.0.0.1")
 	r := &mqttRun{Bridge: openOldFolder(t), address: address, topics: topics{Ordinary: []string{"pumps/#", "site/#"}}}
-	r.convertOld(survey{site: oldSite})
+	r.convertOld(Survey{Site: oldSite})
 	own := &sessionNotes{Place: r.place(oldSite), Session: r.session(oldSite)}
 	old := sessionNotes{Place: own.Place, Session: defaultSession(oldSite, oldTopics)}
 	if former := r.formerSessions(own, r.topics); len(former) != 1 || former[0].Session != old.Session {
@@ -99,7 +104,7 @@ func TestTheThirdReleasesReadingsAreSentThoughTheTopicsHaveChanged(t *testing.T)
 		t.Errorf("%s came", got)
 	}
 	for _, m := range found {
-		d := newDeliveries(sessionName(old.Session, m.Urgent), r.newOutbox(""), found)
+		d := newDeliveries(sessionName(old.Session, m.Urgent), r.NewOutbox(""), found)
 		d.reconnected(true)
 		if name := m.Delivery; d.recall(delivery{Session: d.session, PacketID: name.PacketID, Hash: name.Hash, QoS: 1}) != m {
 			t.Errorf("%+v would not be known when the broker sends it again", name)
@@ -127,14 +132,27 @@ func TestADamagedDatabaseGivesWhatItCanAndStopsNothing(t *testing.T) {
 		5: func(data []byte) []byte { return data[:4096] },
 	} {
 		b := openOldFolder(t)
-		data, _ := os.ReadFile(b.pathOf(name))
-		if err := os.WriteFile(b.pathOf(name), spoil(data), 0o600); err != nil {
+		data, _ := os.ReadFile(b.PathOf(name))
+		if err := os.WriteFile(b.PathOf(name), spoil(data), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		b.convertOldEvents(oldSite)
-		bodies, _ := sendGroup(t, b, cotGroup, 0)
-		if _, err := os.Stat(b.pathOf(name + damagedSuffix)); len(bodies) != want || err != nil {
+		b.ConvertOldEvents(oldSite)
+		bodies, _ := sendGroup(t, b, EventsGroup, 0)
+		if _, err := os.Stat(b.PathOf(name + damagedSuffix)); len(bodies) != want || err != nil {
 			t.Errorf("%d of %d came; %v", len(bodies), want, err)
 		}
+	}
+}
+
+func TestTheFourthReleasesBarAgainstTheThirdIsRemovedInSilence(t *testing.T) {
+	b := &Bridge{StateDir: t.TempDir(), Notice: func(text string) { t.Error(text) }}
+	page := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(make([]byte, 16), 0xED0CDAED), 3)
+	page = append(page, make([]byte, sectorSize-len(page))...)
+	if err := errors.Join(b.OpenFolder(), os.WriteFile(b.PathOf("cot-in-starting-1.db"), bytes.Repeat(page, 2), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	b.ConvertOldEvents("")
+	if left, _ := filepath.Glob(b.PathOf("cot-in*")); len(left) > 0 {
+		t.Errorf("%v are left", left)
 	}
 }

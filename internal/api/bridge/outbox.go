@@ -17,18 +17,21 @@ const (
 	stopTime = 5 * time.Second
 )
 
-// outbox holds what a bridge has taken until the mesh accepts it. Each message has one record in one spool, and
+// Outbox holds what a bridge has taken until the mesh accepts it. Each message has one record in one spool, and
 // once offered keeps its publisher and counter. Those are saved before the post sees them, and new offers go under
 // a name that no earlier run has used. So whatever a run fails to save, no later one takes a new message for an old.
-type outbox struct {
+type Outbox struct {
 	*Bridge
 	// groups name the spools that it takes up. It writes new ones in the first.
 	groups []string
 	// spillFrom is the memory from which saved bodies are left to the disk.
 	spillFrom int
-	// withholds says which of the messages that it takes or finds must wait for somebody's word.
-	withholds func(*message) bool
-	work      chan struct{}
+	// Withholds says which of the messages that it takes or finds must wait for somebody's word.
+	Withholds func(*Message) bool
+	// OnAdd and onAccept hear of each message that it takes and that the mesh accepts. These three are called under its lock.
+	OnAdd    func(*Message)
+	OnAccept func(*Message, tidecast.Cursor)
+	work     chan struct{}
 	// leasedAt is when the lease on which its offers depend was last asked for. It is zero if they depend on none.
 	leasedAt time.Time
 
@@ -37,7 +40,7 @@ type outbox struct {
 	foreign  map[string]bool // spools that are not for this bridge
 
 	mu       *sync.Mutex // is shared with any partner
-	partner  *outbox     // has other messages of the same subjects
+	partner  *Outbox     // has other messages of the same subjects
 	queue    *queue
 	spools   []*spool
 	current  *spool // takes the new messages
@@ -49,15 +52,8 @@ type outbox struct {
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
 	postName  string // of the node that it sends to
-	// heardAfter is how many it had before any other bridge can have heard a group's datagram that is read now.
-	// accounted are the updates that can be no copy of such a one.
-	heardAfter uint64
-	isPlaced   bool
-	accounted  recentCursors
-	// lastEqual has the latest of those for each key, while that lies beyond heardAfter.
-	lastEqual map[uint64]tidecast.Cursor
 	// unoffered has a broker's messages in the order of their arrival, from the first that is waiting.
-	unoffered []*message
+	unoffered []*Message
 	held      int // messages that the mesh has not accepted
 	memory    int // of those
 	sided     int // how many of those are in sidings
@@ -66,16 +62,17 @@ type outbox struct {
 	resumed map[string]uint64
 }
 
-func (b *Bridge) newOutbox(groups ...string) *outbox {
-	o := &outbox{
+func (b *Bridge) NewOutbox(groups ...string) *Outbox {
+	o := &Outbox{
 		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: outboxRoom / 4, work: make(chan struct{}, 1),
-		withholds: func(m *message) bool { return m.withheld },
-		lastEqual: map[uint64]tidecast.Cursor{}, reached: map[string]offer{}, resumed: map[string]uint64{},
+		Withholds: func(m *Message) bool { return m.Withheld },
+		OnAdd:     func(*Message) {}, OnAccept: func(*Message, tidecast.Cursor) {},
+		reached: map[string]offer{}, resumed: map[string]uint64{},
 		failures: map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
 	}
-	o.queue = newQueue(func(old *message) {
+	o.queue = newQueue(func(old *Message) {
 		o.finish(old)
-		o.count(1, "the mesh is behind: replaced a waiting position with the unit's newer one")
+		o.Count(1, "the mesh is behind: replaced a waiting position with the unit's newer one")
 	})
 	o.listSpools()
 	return o
@@ -83,28 +80,28 @@ func (b *Bridge) newOutbox(groups ...string) *outbox {
 
 // keepOrderWith has a subject's messages go in the order of their arrival, whichever of two outboxes they are in. Nothing else may yet
 // be using the receiver. The other goes on waiting for it once it is closed, until it has a new partner or is parted.
-func (o *outbox) keepOrderWith(other *outbox) {
+func (o *Outbox) keepOrderWith(other *Outbox) {
 	other.mu.Lock()
 	defer other.mu.Unlock()
 	o.mu, o.partner, other.partner = other.mu, other, o
-	wake(other.work)
+	Wake(other.work)
 }
 
-func (o *outbox) part() {
+func (o *Outbox) part() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.partner = nil
-	wake(o.work)
+	Wake(o.work)
 }
 
-func (o *outbox) hasRoom(urgent bool) bool {
+func (o *Outbox) HasRoom(urgent bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.memory < outboxRoom || urgent && o.memory < 2*outboxRoom
 }
 
-// add takes a message, which only the outbox may then touch. It does not wait. One that comes marked as accepted is only remembered.
-func (o *outbox) add(m *message) {
+// Add takes a message, which only the outbox may then touch. It does not wait. One that comes marked as accepted is only remembered.
+func (o *Outbox) Add(m *Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.current == nil || o.current.weight >= spoolSize {
@@ -114,11 +111,9 @@ func (o *outbox) add(m *message) {
 	}
 	s := o.current
 	m.spool, m.ID, m.Arrived, m.size = s, s.lastID+1, time.Now(), len(m.Body)
-	if m.Group != "" {
-		m.After, m.Placed, m.Follows = o.heardAfter, o.isPlaced, o.lastEqual[m.Key]
-	}
+	o.OnAdd(m)
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
-	if o.touch(m); !m.Accepted {
+	if o.Touch(m); !m.Accepted {
 		if o.hold(m); m.siding != nil && !m.siding.isOpen {
 			m.siding.waiting, o.sided = append(m.siding.waiting, m), o.sided+1
 		} else {
@@ -127,45 +122,45 @@ func (o *outbox) add(m *message) {
 	}
 }
 
-func (o *outbox) hold(m *message) {
-	o.held, o.memory, m.withheld = o.held+1, o.memory+indexCost+len(m.Body), o.withholds(m)
+func (o *Outbox) hold(m *Message) {
+	o.held, o.memory, m.Withheld = o.held+1, o.memory+indexCost+len(m.Body), o.Withholds(m)
 	if m.Link != 0 {
 		o.unoffered = append(o.unoffered, m)
 	}
 }
 
-func (o *outbox) setBody(m *message, body []byte) {
+func (o *Outbox) setBody(m *Message, body []byte) {
 	o.memory += len(body) - len(m.Body)
 	m.Body = body
 }
 
-// touch has a message's progress saved.
-func (o *outbox) touch(m *message) {
+// Touch has a message's progress saved.
+func (o *Outbox) Touch(m *Message) {
 	if !m.changed {
 		m.changed, m.spool.changed = true, append(m.spool.changed, m)
 	}
 	if m.handover != nil {
 		m.handover.touch(m)
 	}
-	wake(o.work)
+	Wake(o.work)
 }
 
 // finish notes that a message needs no more sending.
-func (o *outbox) finish(m *message) {
+func (o *Outbox) finish(m *Message) {
 	o.setBody(m, nil)
 	o.held, o.memory, m.Accepted = o.held-1, o.memory-indexCost, true
 	if o.advance(m); o.partner != nil && len(o.partner.queue.parked) > 0 {
-		wake(o.partner.work)
+		Wake(o.partner.work)
 	}
 }
 
-// drop is finish for messages that another bridge has published. No stream may have them.
-func (o *outbox) drop(list []*message) {
+// Drop is finish for messages that another bridge has published. No stream may have them.
+func (o *Outbox) Drop(list []*Message) {
 	for _, m := range list {
 		if m.Accepted {
 			continue
 		}
-		if o.finish(m); m.isOffered() {
+		if o.finish(m); m.IsOffered() {
 			o.series[m.Offer.Lane] = offer{} // which may now have a gap
 		}
 	}
@@ -175,7 +170,7 @@ func (o *outbox) drop(list []*message) {
 }
 
 // disown notes that the broker will not deliver these messages again.
-func (o *outbox) disown(list ...*message) {
+func (o *Outbox) disown(list ...*Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, m := range list {
@@ -186,14 +181,14 @@ func (o *outbox) disown(list ...*message) {
 	}
 }
 
-func (o *outbox) advance(m *message) {
-	if o.touch(m); m.settled() {
+func (o *Outbox) advance(m *Message) {
+	if o.Touch(m); m.settled() {
 		m.spool.unsettled--
 	}
 }
 
 // acceptedRun counts the messages at the start of a list that need no more sending.
-func (o *outbox) acceptedRun(list []*message) (count int) {
+func (o *Outbox) acceptedRun(list []*Message) (count int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for count < len(list) && list[count].Accepted {
@@ -203,16 +198,33 @@ func (o *outbox) acceptedRun(list []*message) (count int) {
 }
 
 // drain waits for the mesh to accept everything. A bridge's outboxes share one stopTime.
-func (o *outbox) drain(ctx context.Context) {
+func (o *Outbox) drain(ctx context.Context) {
 	if o.stopBy.IsZero() {
 		o.stopBy = time.Now().Add(stopTime)
 	}
-	for o.unaccepted() > 0 && time.Now().Before(o.stopBy) && pause(ctx, saveGap) {
+	for o.Unaccepted() > 0 && time.Now().Before(o.stopBy) && Pause(ctx, SaveGap) {
 	}
 }
 
-func (o *outbox) unaccepted() int {
+func (o *Outbox) Unaccepted() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.held
+}
+
+func (o *Outbox) setLeasedAt(at time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.leasedAt = at
+	Wake(o.work)
+}
+
+const NoRoom = "the mesh is behind, and the bridge has no room for more in memory or on its disk"
+
+// AddWhenThereIsRoom waits no longer once ctx has ended, since a socket holds only so much.
+func (o *Outbox) AddWhenThereIsRoom(ctx context.Context, m *Message) {
+	for !o.HasRoom(m.Urgent) && Pause(ctx, SaveGap) {
+		o.Say(NoRoom + ": senders must wait")
+	}
+	o.Add(m)
 }

@@ -11,35 +11,35 @@ import (
 	"tidecast/internal/base/vfs"
 )
 
-// saveGap gathers the changes for one write. A bridge that is killed loses what it read in the last.
-const saveGap = 10 * time.Millisecond
+// SaveGap gathers the changes for one write. A bridge that is killed loses what it read in the last.
+const SaveGap = 10 * time.Millisecond
 
 // keepSaving runs until ctx ends.
-func (o *outbox) keepSaving(ctx context.Context) {
-	looks := time.NewTicker(retryGap)
+func (o *Outbox) keepSaving(ctx context.Context) {
+	looks := time.NewTicker(RetryGap)
 	defer looks.Stop()
-	for gap := saveGap; pause(ctx, gap); {
+	for gap := SaveGap; Pause(ctx, gap); {
 		select {
 		case <-ctx.Done():
 		case <-looks.C:
 			_ = o.restoreSpools() // it tells of a failure itself
 		case <-o.work:
-			if gap = saveGap; o.save() != nil {
-				gap = retryGap
-				wake(o.work)
+			if gap = SaveGap; o.Save() != nil {
+				gap = RetryGap
+				Wake(o.work)
 			}
 		}
 	}
 }
 
-// save writes what has changed, and then lets the new offers go. They go even if the disk fails, since
+// Save writes what has changed, and then lets the new offers go. They go even if the disk fails, since
 // the mesh is then the only safe place for them.
-func (o *outbox) save() error {
+func (o *Outbox) Save() error {
 	o.saving.Lock()
 	defer o.saving.Unlock()
 	o.mu.Lock()
 	readErr := o.fillLanes()
-	var numbered []*message
+	var numbered []*Message
 	for _, l := range o.queue.lanes {
 		for _, m := range l.offered {
 			if !m.released && o.mayRelease(m) {
@@ -63,7 +63,7 @@ func (o *outbox) save() error {
 }
 
 // write brings each spool's file up to date, and removes those that are done with.
-func (o *outbox) write() (err error) {
+func (o *Outbox) write() (err error) {
 	o.mu.Lock()
 	var live, done []*spool
 	for _, s := range o.spools {
@@ -81,27 +81,27 @@ func (o *outbox) write() (err error) {
 		}
 	}
 	for _, s := range done {
-		if failed := s.remove(o.disk); failed != nil {
+		if failed := s.remove(o.Disk); failed != nil {
 			err, _ = cmp.Or(err, failed), o.writeSpool(s, false)
 			continue
 		}
-		s.close()
+		s.Close()
 		o.mu.Lock()
 		o.spools = slices.DeleteFunc(o.spools, func(other *spool) bool { return other == s })
 		o.mu.Unlock()
 	}
 	if err != nil {
-		o.say("cannot write to %s (%v): what waits here is lost if this bridge stops", o.StateDir, err)
+		o.Say("cannot write to %s (%v): what waits here is lost if this bridge stops", o.StateDir, err)
 	}
 	return err
 }
 
 // writeSpool adds to a spool's file the progress of the messages that it has, and if asked the messages that it lacks.
-func (o *outbox) writeSpool(s *spool, withNew bool) error {
+func (o *Outbox) writeSpool(s *spool, withNew bool) error {
 	o.mu.Lock()
-	var written, left []*message
-	var copies []message
-	slices.SortFunc(s.changed, byArrival) // so that a write which is cut short leaves no offer ahead of its turn
+	var written, left []*Message
+	var copies []Message
+	slices.SortFunc(s.changed, ByArrival) // so that a write which is cut short leaves no offer ahead of its turn
 	for _, m := range s.changed {
 		switch {
 		case !m.isSaved() && m.settled(): // it came and went unsaved, as all do while the disk is full
@@ -111,7 +111,7 @@ func (o *outbox) writeSpool(s *spool, withNew bool) error {
 			m.changed, written, copies = false, append(written, m), append(copies, *m)
 		}
 	}
-	facts, due := o.facts, len(written) > 0 || s.torn || s.size > 0 && o.factsAreDue(s)
+	facts, due := o.facts, len(written) > 0 || s.torn || s.Size > 0 && o.factsAreDue(s)
 	s.changed = left
 	o.mu.Unlock()
 	if !due {
@@ -127,23 +127,23 @@ func (o *outbox) writeSpool(s *spool, withNew bool) error {
 			out = s.appendEntry(out, progressRecord, m.progress, nil)
 		} else {
 			out = s.appendEntry(out, messageRecord, m, m.Body)
-			m.place = extent{int(s.size) + start, len(out) - start}
+			m.place = extent{int(s.Size) + start, len(out) - start}
 		}
 	}
-	err := s.append(o.disk, out)
+	err := s.Append(o.Disk, out)
 	spill := err == nil && o.diskHasRoom()
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if err != nil {
 		for _, m := range written {
-			o.touch(m)
+			o.Touch(m)
 		}
 		return err
 	}
 	s.facts = facts
 	for i, m := range written {
-		if m.place = copies[i].place; spill && o.memory > o.spillFrom && !m.isOffered() {
+		if m.place = copies[i].place; spill && o.memory > o.spillFrom && !m.IsOffered() {
 			o.setBody(m, nil)
 		}
 	}
@@ -152,7 +152,7 @@ func (o *outbox) writeSpool(s *spool, withNew bool) error {
 
 // factsAreDue reports that a spool's facts must be saved though none of its messages has changed. The place in the stream
 // moves all the time, and the spool that last saved it is enough, until that is removed.
-func (o *outbox) factsAreDue(s *spool) bool {
+func (o *Outbox) factsAreDue(s *spool) bool {
 	if s.unsettled == 0 || s.facts == o.facts {
 		return false
 	}
@@ -160,18 +160,18 @@ func (o *outbox) factsAreDue(s *spool) bool {
 		slices.ContainsFunc(o.spools, func(other *spool) bool { return other.unsettled == 0 && other != o.current })
 }
 
-// close is for when nothing else uses the outbox.
-func (o *outbox) close() error {
+// Close is for when nothing else uses the outbox.
+func (o *Outbox) Close() error {
 	o.mu.Lock()
 	o.current = nil
 	o.mu.Unlock()
 	err := cmp.Or(o.restoreSpools(), o.write())
 	for _, s := range o.spools {
 		if s.file != nil {
-			_ = s.append(o.disk, s.beginWrite())                           // it matters only if the file is then damaged
-			vfs.Reserve(s.file, s.size, int64(s.unsettled+1)*progressRoom) // the next run may find the disk full
+			_ = s.Append(o.Disk, s.beginWrite())                           // it matters only if the file is then damaged
+			vfs.Reserve(s.file, s.Size, int64(s.unsettled+1)*progressRoom) // the next run may find the disk full
 		}
-		s.close()
+		s.Close()
 	}
 	if err != nil {
 		return fmt.Errorf("stopped with %d that the mesh has not accepted, and could not save them: %w", o.held, err)
@@ -182,21 +182,21 @@ func (o *outbox) close() error {
 }
 
 // fetchBody reports false if the message's body is lost. With an error it may yet be read.
-func (o *outbox) fetchBody(m *message) (ok bool, err error) {
+func (o *Outbox) fetchBody(m *Message) (ok bool, err error) {
 	if m.Body != nil {
 		return true, nil
 	}
 	s := m.spool
 	body, err := s.bodyOf(m)
 	if err == nil {
-		delete(o.failures, s.name)
+		delete(o.failures, s.Name)
 		o.setBody(m, body)
 		return true, nil
 	}
-	if o.failures[s.name]++; o.failures[s.name] < readTries && !errors.Is(err, errDamaged) {
+	if o.failures[s.Name]++; o.failures[s.Name] < readTries && !errors.Is(err, ErrDamaged) {
 		return false, err
 	}
 	s.damaged = true
-	o.count(1, "lost a message about %.100q, since it cannot be read from %s: %v", m.Subject, o.pathOf(s.name), err)
+	o.Count(1, "lost a message about %.100q, since it cannot be read from %s: %v", m.Subject, o.PathOf(s.Name), err)
 	return false, nil
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// keepingUp is the wait up to which messages go in the order of their coming, and none is replaced.
 	keepingUp = time.Second
+	// LongestWithholding is how long a message is withheld at a post that keeps up.
+	LongestWithholding = 9 * time.Second
 	// largeMessage is the size from which one would hold up those behind it.
 	largeMessage = 16 << 10
 
@@ -21,7 +23,7 @@ const (
 
 // laneKind sorts messages among publishers. The post keeps each publisher's order, so messages that
 // must not wait for each other need different ones.
-type laneKind uint8
+type laneKind = uint8
 
 const (
 	urgentLane laneKind = 1 << iota
@@ -31,7 +33,7 @@ const (
 
 // subject is the messages of one topic or uid that the mesh has yet to accept.
 type subject struct {
-	waiting []*message
+	waiting []*Message
 	urgent  int // of waiting
 	offered int // all on one lane
 	lane    laneKind
@@ -46,7 +48,7 @@ type subject struct {
 // lane is one publisher's series.
 type lane struct {
 	line           line
-	offered        []*message
+	offered        []*Message
 	weight, window int
 	// peak is the most weight that it has had since peakSince.
 	peak      int
@@ -71,10 +73,10 @@ type queue struct {
 	now      time.Time  // as last told
 	parked   []*subject // are in no line until unpark
 	// replaced hears of each position that gives way to a newer one.
-	replaced func(*message)
+	replaced func(*Message)
 }
 
-func newQueue(replaced func(*message)) *queue {
+func newQueue(replaced func(*Message)) *queue {
 	q := &queue{subjects: map[string]*subject{}, replaced: replaced}
 	for kind := range q.lanes {
 		q.lanes[kind].window = leastWindow
@@ -83,13 +85,13 @@ func newQueue(replaced func(*message)) *queue {
 }
 
 // add takes a new message, or one from an earlier run, which may have been offered already.
-func (q *queue) add(now time.Time, m *message) {
+func (q *queue) add(now time.Time, m *Message) {
 	s := q.subjects[m.Subject]
 	if s == nil {
 		s = &subject{index: -1}
 		q.subjects[m.Subject] = s
 	}
-	if q.now, s.endsUnstamped = now, !m.Stamped; m.isOffered() {
+	if q.now, s.endsUnstamped = now, !m.Stamped; m.IsOffered() {
 		s.lane = m.Offer.Lane
 		q.offer(s, m)
 		return
@@ -103,8 +105,8 @@ func (q *queue) add(now time.Time, m *message) {
 
 // merge puts messages of earlier runs in their places among those that wait. It drops any that need no more sending,
 // and moves to its lane any that has been given an earlier offer.
-func (q *queue) merge(now time.Time, found []*message) {
-	var offered, waiting []*message
+func (q *queue) merge(now time.Time, found []*Message) {
+	var offered, waiting []*Message
 	for kind := range q.lanes {
 		l := &q.lanes[kind]
 		offered, l.offered, l.line, l.weight = append(offered, l.offered...), nil, nil, 0
@@ -115,15 +117,15 @@ func (q *queue) merge(now time.Time, found []*message) {
 	}
 	clear(q.subjects)
 	q.parked = nil
-	slices.SortFunc(found, func(a, b *message) int { return cmp.Compare(a.Offer.Turn, b.Offer.Turn) })
+	slices.SortFunc(found, func(a, b *Message) int { return cmp.Compare(a.Offer.Turn, b.Offer.Turn) })
 	for _, m := range found {
-		if m.isOffered() {
+		if m.IsOffered() {
 			offered = append(offered, m)
 		} else {
 			waiting = append(waiting, m)
 		}
 	}
-	slices.SortFunc(waiting, byArrival)
+	slices.SortFunc(waiting, ByArrival)
 	for _, m := range append(offered, waiting...) {
 		if !m.Accepted {
 			q.add(now, m)
@@ -137,7 +139,7 @@ func (q *queue) replacePositions(now time.Time, s *subject) {
 		old, next := s.waiting[0], s.waiting[1]
 		if !next.replaces(old) || now.Sub(old.Arrived) < keepingUp {
 			return
-		} else if next.withheld && now.Sub(old.Arrived) < routineGrace+2*keepingUp { // or none of a unit's would ever have had its wait
+		} else if next.Withheld && now.Sub(old.Arrived) < LongestWithholding+2*keepingUp { // or none of a unit's would ever have had its wait
 			return
 		}
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
@@ -145,7 +147,7 @@ func (q *queue) replacePositions(now time.Time, s *subject) {
 	}
 }
 
-func (m *message) replaces(old *message) bool {
+func (m *Message) replaces(old *Message) bool {
 	return !old.Position.IsZero() && !m.Position.Before(old.Position) && (!m.NoFix || old.NoFix)
 }
 
@@ -179,7 +181,7 @@ func (q *queue) enrol(s *subject) {
 }
 
 // peek returns the message to offer next on a lane, or nil if it has none or its window is full.
-func (q *queue) peek(now time.Time, kind laneKind) *message {
+func (q *queue) peek(now time.Time, kind laneKind) *Message {
 	l := &q.lanes[kind]
 	if l.shrinkToUse(now); len(l.line) == 0 || l.weight >= l.window {
 		return nil
@@ -189,7 +191,7 @@ func (q *queue) peek(now time.Time, kind laneKind) *message {
 }
 
 // next offers the message that peek gives, and returns it.
-func (q *queue) next(now time.Time, kind laneKind) *message {
+func (q *queue) next(now time.Time, kind laneKind) *Message {
 	m := q.peek(now, kind)
 	if m != nil {
 		s := q.pop(now, kind)
@@ -200,7 +202,7 @@ func (q *queue) next(now time.Time, kind laneKind) *message {
 }
 
 // discard drops the message that peek has given.
-func (q *queue) discard(now time.Time, kind laneKind, m *message) {
+func (q *queue) discard(now time.Time, kind laneKind, m *Message) {
 	q.review(q.pop(now, kind), m.Subject)
 }
 
@@ -217,7 +219,7 @@ func (q *queue) unpark() {
 }
 
 // hasBefore reports that one of this queue's messages must be accepted before one of another's is offered.
-func (q *queue) hasBefore(m *message) bool {
+func (q *queue) hasBefore(m *Message) bool {
 	s := q.subjects[m.Subject]
 	return s != nil && (s.offered > 0 || s.waiting[0].Arrived.Before(m.Arrived))
 }
@@ -239,14 +241,14 @@ func (q *queue) review(s *subject, name string) {
 	q.enrol(s)
 }
 
-func (q *queue) offer(s *subject, m *message) {
+func (q *queue) offer(s *subject, m *Message) {
 	l := &q.lanes[s.lane]
 	l.offered, l.weight = append(l.offered, m), l.weight+m.weight()
 	s.offered, l.peak = s.offered+1, max(l.peak, l.weight)
 }
 
 // accept returns a lane's first offer. The window grows only while it is what holds messages back.
-func (q *queue) accept(kind laneKind, waitedAtPost time.Duration) *message {
+func (q *queue) accept(kind laneKind, waitedAtPost time.Duration) *Message {
 	l := &q.lanes[kind]
 	m := l.offered[0]
 	l.offered[0], l.offered, l.weight = nil, l.offered[1:], l.weight-m.weight()
@@ -283,17 +285,17 @@ func (q *queue) longestWait(now time.Time) (longest time.Duration) {
 }
 
 // heldOf gives a subject's messages that the mesh has not accepted, in their order.
-func (q *queue) heldOf(name string) []*message {
+func (q *queue) heldOf(name string) []*Message {
 	s := q.subjects[name]
 	if s == nil {
 		return nil
 	}
-	offered := slices.DeleteFunc(slices.Clone(q.lanes[s.lane].offered), func(m *message) bool { return m.Subject != name })
+	offered := slices.DeleteFunc(slices.Clone(q.lanes[s.lane].offered), func(m *Message) bool { return m.Subject != name })
 	return append(offered, s.waiting...)
 }
 
 // all lists the messages that the mesh has not accepted.
-func (q *queue) all() (list []*message) {
+func (q *queue) all() (list []*Message) {
 	for _, s := range q.subjects {
 		list = append(list, s.waiting...)
 	}

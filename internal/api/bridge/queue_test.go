@@ -14,23 +14,23 @@ type bench struct {
 	*queue
 	now      time.Time
 	lastID   uint64
-	replaced []*message
+	replaced []*Message
 }
 
 func newBench() *bench {
 	b := &bench{now: time.Unix(1e9, 0)}
-	b.queue = newQueue(func(m *message) { b.replaced = append(b.replaced, m) })
+	b.queue = newQueue(func(m *Message) { b.replaced = append(b.replaced, m) })
 	return b
 }
 
-func (b *bench) put(m message) *message {
+func (b *bench) put(m Message) *Message {
 	b.lastID, b.now = b.lastID+1, b.now.Add(time.Microsecond)
 	m.ID, m.Arrived, m.size = b.lastID, b.now, len(m.Body)
 	b.add(b.now, &m)
 	return &m
 }
 
-func (b *bench) fill(kind laneKind) (offered []*message) {
+func (b *bench) fill(kind laneKind) (offered []*Message) {
 	for m := b.next(b.now, kind); m != nil; m = b.next(b.now, kind) {
 		offered, b.now = append(offered, m), b.now.Add(time.Microsecond)
 	}
@@ -40,7 +40,7 @@ func (b *bench) fill(kind laneKind) (offered []*message) {
 func TestEachSubjectKeepsItsOrderAndOnlyAnOutdatedPositionIsLeftOut(t *testing.T) {
 	photo := make([]byte, largeMessage)
 	rapid.Check(t, func(t *rapid.T) {
-		b, sent, accepted := newBench(), map[string][]*message{}, map[string][]*message{}
+		b, sent, accepted := newBench(), map[string][]*Message{}, map[string][]*Message{}
 		accept := func(kind laneKind) {
 			if b.fill(kind); len(b.lanes[kind].offered) > 0 {
 				m := b.accept(kind, 0)
@@ -49,7 +49,7 @@ func TestEachSubjectKeepsItsOrderAndOnlyAnOutdatedPositionIsLeftOut(t *testing.T
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
-				m := message{Subject: rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "subject"), Body: photo[:rapid.SampledFrom([]int{1, 9000, largeMessage}).Draw(t, "size")]}
+				m := Message{Subject: rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "subject"), Body: photo[:rapid.SampledFrom([]int{1, 9000, largeMessage}).Draw(t, "size")]}
 				if m.Urgent = rapid.Bool().Draw(t, "urgent"); !m.Urgent && rapid.Bool().Draw(t, "position") {
 					m.Position = time.Unix(rapid.Int64Range(1, 3).Draw(t, "time"), 0)
 				}
@@ -62,7 +62,7 @@ func TestEachSubjectKeepsItsOrderAndOnlyAnOutdatedPositionIsLeftOut(t *testing.T
 			accept(laneKind(turn % laneCount))
 		}
 		for subject, all := range sent {
-			var want []*message
+			var want []*Message
 			for i, m := range all {
 				if !slices.Contains(b.replaced, m) {
 					want = append(want, m)
@@ -80,7 +80,7 @@ func TestEachSubjectKeepsItsOrderAndOnlyAnOutdatedPositionIsLeftOut(t *testing.T
 func TestWhileTheMeshKeepsUpNothingIsPassedOrReplaced(t *testing.T) {
 	b := newBench()
 	for n := range 1000 {
-		b.put(message{Subject: fmt.Sprint(n * n % 7), Body: make([]byte, 500), Position: b.now})
+		b.put(Message{Subject: fmt.Sprint(n * n % 7), Body: make([]byte, 500), Position: b.now})
 	}
 	for id := uint64(1); id <= 1000; id++ {
 		if b.fill(0); b.accept(0, 0).ID != id {
@@ -91,16 +91,16 @@ func TestWhileTheMeshKeepsUpNothingIsPassedOrReplaced(t *testing.T) {
 
 func TestNoSmallMessageWaitsForAPhotoOrABusyTopic(t *testing.T) {
 	b := newBench()
-	b.put(message{Subject: "camera", Body: make([]byte, 500_000)})
-	b.put(message{Subject: "orders/map", Body: make([]byte, 500_000), Urgent: true})
+	b.put(Message{Subject: "camera", Body: make([]byte, 500_000)})
+	b.put(Message{Subject: "orders/map", Body: make([]byte, 500_000), Urgent: true})
 	for range 5000 {
-		b.put(message{Subject: "busy", Body: make([]byte, 1000)})
+		b.put(Message{Subject: "busy", Body: make([]byte, 1000)})
 	}
 	b.now = b.now.Add(time.Minute)
 	for kind := range laneKind(laneCount) {
 		b.fill(kind)
 	}
-	quiet, order := b.put(message{Subject: "quiet"}), b.put(message{Subject: "orders/all", Urgent: true})
+	quiet, order := b.put(Message{Subject: "quiet"}), b.put(Message{Subject: "orders/all", Urgent: true})
 	if !slices.Contains(b.fill(urgentLane), order) {
 		t.Error("the order had to wait")
 	}
@@ -117,19 +117,19 @@ func TestNoSmallMessageWaitsForAPhotoOrABusyTopic(t *testing.T) {
 func TestAWindowThatIsNoLongerFilledShrinks(t *testing.T) {
 	b := newBench()
 	for range 5000 {
-		b.put(message{Subject: "backlog", Body: make([]byte, 200)})
+		b.put(Message{Subject: "backlog", Body: make([]byte, 200)})
 	}
 	for b.fill(0); len(b.lanes[0].offered) > 0; b.fill(0) {
 		b.accept(0, 0)
 	}
 	for range 3 {
 		b.now = b.now.Add(keepingUp)
-		b.put(message{Subject: "quiet"})
+		b.put(Message{Subject: "quiet"})
 		b.fill(0)
 		b.accept(0, 0)
 	}
 	for range 1000 {
-		b.put(message{Subject: "sonar", Body: make([]byte, 2000)})
+		b.put(Message{Subject: "sonar", Body: make([]byte, 2000)})
 	}
 	if offered := len(b.fill(0)); offered > leastWindow/2000 {
 		t.Errorf("%d frames went to the post at once", offered)
@@ -139,7 +139,7 @@ func TestAWindowThatIsNoLongerFilledShrinks(t *testing.T) {
 func TestAReportOfNoFixDoesNotReplaceTheLastKnownPlace(t *testing.T) {
 	b := newBench()
 	for _, noFix := range []bool{true, false, false, true} {
-		b.put(message{Subject: "boat", Position: b.now, NoFix: noFix})
+		b.put(Message{Subject: "boat", Position: b.now, NoFix: noFix})
 		b.now = b.now.Add(keepingUp)
 	}
 	if sent := b.fill(0); len(sent) != 2 || sent[0].ID != 3 {

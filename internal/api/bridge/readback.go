@@ -12,9 +12,9 @@ import (
 // readBackPatience is how long to wait for a node's next update.
 const readBackPatience = 10 * time.Second
 
-// readBack gives see the updates after a place and up to a number, while it returns true. It passes over what the node
+// ReadBack gives see the updates after a place and up to a number, while it returns true. It passes over what the node
 // cannot give. It returns the place that it has reached, and reports whether see has had them all.
-func readBack(ctx context.Context, node *client.Client, after tidecast.Cursor, last uint64, see func(tidecast.Update) bool) (_ tidecast.Cursor, whole bool) {
+func ReadBack(ctx context.Context, node *client.Client, after tidecast.Cursor, last uint64, see func(tidecast.Update) bool) (_ tidecast.Cursor, whole bool) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	stuck := time.AfterFunc(readBackPatience, stop)
@@ -36,7 +36,7 @@ func readBack(ctx context.Context, node *client.Client, after tidecast.Cursor, l
 		} else if hole, ok := errors.AsType[*tidecast.HoleError](err); ok {
 			after, whole = hole.Resume, false
 		} else {
-			pause(ctx, retryGap)
+			Pause(ctx, RetryGap)
 		}
 	}
 	return after, whole && after.Seq >= last

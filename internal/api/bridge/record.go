@@ -24,7 +24,7 @@ func hashIn(file string, content []byte) uint64 {
 	return xxhash.Sum64(content) ^ xxhash.Sum64String(file)
 }
 
-func appendRecord(out []byte, file string, content []byte) []byte {
+func AppendRecord(out []byte, file string, content []byte) []byte {
 	start := len(out)
 	out = binary.LittleEndian.AppendUint32(out, uint32(len(content)))
 	out = binary.LittleEndian.AppendUint64(out, hashIn(file, content))
@@ -68,8 +68,8 @@ func firstRecord(file string, data []byte) (content []byte, size int) {
 // extent is where a record lies in its file.
 type extent struct{ offset, size int }
 
-// records yields each record of a file with its content, and each stretch that is no record with nil.
-func records(file string, data []byte) iter.Seq2[extent, []byte] {
+// Records yields each record of a file with its content, and each stretch that is no record with nil.
+func Records(file string, data []byte) iter.Seq2[extent, []byte] {
 	return func(yield func(extent, []byte) bool) {
 		end := 0 // of the last record
 		for at := 0; at < len(data); {

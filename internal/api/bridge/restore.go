@@ -9,11 +9,11 @@ import (
 	"tidecast/internal/base/vfs"
 )
 
-// listFolder makes the folder again if it has been deleted. It reports false if that cannot be read.
-func (b *Bridge) listFolder() (names []string, listed bool) {
-	names, err := b.disk.List()
+// ListFolder makes the folder again if it has been deleted. It reports false if that cannot be read.
+func (b *Bridge) ListFolder() (names []string, listed bool) {
+	names, err := b.Disk.List()
 	if errors.Is(err, fs.ErrNotExist) {
-		if lock, failed := b.disk.Lock(vfs.LockName); failed == nil {
+		if lock, failed := b.Disk.Lock(vfs.LockName); failed == nil {
 			err = lock.Close()
 		}
 	}
@@ -21,38 +21,38 @@ func (b *Bridge) listFolder() (names []string, listed bool) {
 }
 
 // restoreSpools writes again those that have been deleted. A file that is open can still be read.
-func (o *outbox) restoreSpools() (err error) {
+func (o *Outbox) restoreSpools() (err error) {
 	o.saving.Lock()
 	defer o.saving.Unlock()
-	names, listed := o.listFolder()
+	names, listed := o.ListFolder()
 	o.mu.Lock()
-	gone := slices.DeleteFunc(slices.Clone(o.spools), func(s *spool) bool { return s.file == nil || !s.listed || slices.Contains(names, s.name) })
+	gone := slices.DeleteFunc(slices.Clone(o.spools), func(s *spool) bool { return s.file == nil || !s.listed || slices.Contains(names, s.Name) })
 	o.mu.Unlock()
 	if !listed || len(gone) == 0 {
 		return nil
 	}
-	o.say("files in %s have been deleted while this bridge runs; writing them again", o.StateDir)
+	o.Say("files in %s have been deleted while this bridge runs; writing them again", o.StateDir)
 	for _, s := range gone {
-		err = cmp.Or(err, s.restore(o.disk))
+		err = cmp.Or(err, s.restore(o.Disk))
 	}
 	if err != nil {
-		o.say("cannot write to %s (%v): what waits here is lost if this bridge stops", o.StateDir, err)
+		o.Say("cannot write to %s (%v): what waits here is lost if this bridge stops", o.StateDir, err)
 	}
 	return err
 }
 
 func (s *spool) restore(d disk) error {
-	data, err := readAll(s.file)
+	data, err := ReadAll(s.file)
 	if err != nil {
 		return err
 	}
-	fresh := &spool{name: s.name}
-	if err := fresh.append(d, data[:min(int64(len(data)), s.size)]); err != nil {
+	fresh := &spool{RecordFile: RecordFile{Name: s.Name}}
+	if err := fresh.Append(d, data[:min(int64(len(data)), s.Size)]); err != nil {
 		_ = fresh.remove(d) // so that it is tried again
-		fresh.close()
+		fresh.Close()
 		return err
 	}
-	s.close()
+	s.Close()
 	s.file, s.lock, s.torn = fresh.file, fresh.lock, false
 	return nil
 }
@@ -60,10 +60,10 @@ func (s *spool) restore(d disk) error {
 // restoreNotes does the same for the turn's own notes and their locks.
 func (t *turn) restoreNotes() {
 	name := t.notes.lease()
-	if names, listed := t.listFolder(); !listed || slices.Contains(names, name+notesSuffix) && slices.Contains(names, name+lockSuffix) {
+	if names, listed := t.ListFolder(); !listed || slices.Contains(names, name+notesSuffix) && slices.Contains(names, name+LockSuffix) {
 		return
 	}
-	if lock, err := t.disk.Lock(name + lockSuffix); err == nil {
+	if lock, err := t.Disk.Lock(name + LockSuffix); err == nil {
 		t.notes.release()
 		t.notes.lock = lock
 		t.unmarkRunning()

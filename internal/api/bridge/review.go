@@ -19,16 +19,16 @@ const mostReviewed = 1 << 20
 // no longer has those, but nor has it the ones that it lost in a power cut. The stream tells which is which.
 type review struct {
 	*turn
-	saved []*message // in the order of arrival
+	saved []*Message // in the order of arrival
 	// wanted has them by the hashes of their bodies, which go once a takeover finds them published.
-	wanted map[uint64][]*message
+	wanted map[uint64][]*Message
 	after  tidecast.Cursor
 	stop   func()
 	done   chan struct{}
 }
 
-func (t *turn) newReview(saved []*message) *review {
-	wanted := map[uint64][]*message{}
+func (t *turn) newReview(saved []*Message) *review {
+	wanted := map[uint64][]*Message{}
 	for _, m := range saved {
 		hash := xxhash.Sum64(m.Body)
 		wanted[hash] = append(wanted[hash], m)
@@ -37,25 +37,25 @@ func (t *turn) newReview(saved []*message) *review {
 }
 
 // isDone begins the review once a post accepts, since only then does that have the whole stream. It waits a little for the end.
-func (r *review) isDone(ctx context.Context, s survey) bool {
+func (r *review) isDone(ctx context.Context, s Survey) bool {
 	if len(r.saved) == 0 {
 		return true
-	} else if r.done == nil && !s.status.Accepting {
+	} else if r.done == nil && !s.Status.Accepting {
 		return false
 	} else if r.done == nil {
 		r.done = make(chan struct{})
-		r.stop = inBackground(ctx, func(ctx context.Context) { r.run(ctx, s) })
+		r.stop = InBackground(ctx, func(ctx context.Context) { r.run(ctx, s) })
 	}
 	select {
 	case <-r.done:
 		return true
-	case <-time.After(surveyGap):
+	case <-time.After(SurveyGap):
 		return false
 	}
 }
 
 // findIn returns the saved messages that are among these updates.
-func (r *review) findIn(updates iter.Seq[tidecast.Update]) (found []*message) {
+func (r *review) findIn(updates iter.Seq[tidecast.Update]) (found []*Message) {
 	wanted := maps.Clone(r.wanted)
 	lastArrival, ownTerm := r.saved[len(r.saved)-1].Arrived, uint32(0)
 	for u := range updates {
@@ -74,12 +74,12 @@ func (r *review) findIn(updates iter.Seq[tidecast.Update]) (found []*message) {
 	return found
 }
 
-func (r *review) run(ctx context.Context, s survey) {
+func (r *review) run(ctx context.Context, s Survey) {
 	found := r.findIn(func(see func(tidecast.Update) bool) {
-		readBack(ctx, s.post, r.after, min(s.status.Delivered, r.after.Seq+mostReviewed), see)
+		ReadBack(ctx, s.Post, r.after, min(s.Status.Delivered, r.after.Seq+mostReviewed), see)
 	})
 	for len(found) > 0 && slices.ContainsFunc(r.sessions, func(s *session) bool { return !s.hasResumed() }) {
-		if !pause(ctx, saveGap) {
+		if !Pause(ctx, SaveGap) {
 			return
 		}
 	}
@@ -90,13 +90,13 @@ func (r *review) run(ctx context.Context, s survey) {
 }
 
 // dropDisowned gives up those of these messages that the broker no longer has. Nothing must be being sent.
-func (o *outbox) dropDisowned(list []*message) {
+func (o *Outbox) dropDisowned(list []*Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	// A borrowed one that was offered may have been found as itself. It goes under its own counter, which the post takes once.
-	list = slices.DeleteFunc(list, func(m *message) bool { return !m.Disowned && (!m.borrowed || m.isOffered()) })
+	list = slices.DeleteFunc(list, func(m *Message) bool { return !m.Disowned && (!m.borrowed || m.IsOffered()) })
 	for _, m := range list {
 		m.Disowned = m.Disowned || !m.Accepted // if another broker has it, it is then taken anew
 	}
-	o.drop(list)
+	o.Drop(list)
 }

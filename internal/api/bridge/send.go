@@ -27,11 +27,11 @@ type feed struct {
 }
 
 // sendLanes publishes to one node until ctx ends.
-func (o *outbox) sendLanes(ctx context.Context, post *client.Client) {
+func (o *Outbox) sendLanes(ctx context.Context, post *client.Client) {
 	o.mu.Lock()
 	o.series = [laneCount]offer{} // this post may lack the start of those
 	o.mu.Unlock()
-	_ = o.save() // so that a later run knows of this post; it tells of a failure itself
+	_ = o.Save() // so that a later run knows of this post; it tells of a failure itself
 	var senders sync.WaitGroup
 	for kind := range laneKind(laneCount) {
 		senders.Go(func() { o.sendLane(ctx, post, kind) })
@@ -40,20 +40,20 @@ func (o *outbox) sendLanes(ctx context.Context, post *client.Client) {
 }
 
 // sendLane outlasts every refusal, since the messages have nowhere else to go.
-func (o *outbox) sendLane(ctx context.Context, post *client.Client, kind laneKind) {
+func (o *Outbox) sendLane(ctx context.Context, post *client.Client, kind laneKind) {
 	for ctx.Err() == nil {
 		sending, reopen := context.WithCancel(ctx)
-		stream := o.openStream(kind)
-		stopWatching := inBackground(ctx, func(ctx context.Context) { o.clearDoubt(ctx, post, kind, reopen) })
+		stream := o.OpenStream(kind)
+		stopWatching := InBackground(ctx, func(ctx context.Context) { o.clearDoubt(ctx, post, kind, reopen) })
 		err := post.Publish(sending, stream)
 		stopWatching()
-		o.closeStream(kind)
+		o.CloseStream(kind)
 		if err != nil && sending.Err() == nil {
-			o.say("%v; keeping what waits", err)
+			o.Say("%v; keeping what waits", err)
 			if status, failed := post.Status(ctx); failed == nil && seriesRefusal.MatchString(err.Error()) {
-				o.renameRefused(kind, status)
+				o.RenameRefused(kind, status)
 			}
-			pause(ctx, surveyGap)
+			Pause(ctx, SurveyGap)
 		}
 		reopen()
 	}
@@ -64,22 +64,22 @@ var seriesRefusal = regexp.MustCompile(`already used for a different update|has 
 
 // clearDoubt helps a lane past a post that lacks old history, and so cannot tell whether it has had the first offer. That can
 // only be among the updates since it was made. If it is not, the lane's offers go as new ones.
-func (o *outbox) clearDoubt(ctx context.Context, post *client.Client, kind laneKind, reopen func()) {
-	for cleared := (*message)(nil); pause(ctx, surveyTime); {
+func (o *Outbox) clearDoubt(ctx context.Context, post *client.Client, kind laneKind, reopen func()) {
+	for cleared := (*Message)(nil); Pause(ctx, surveyTime); {
 		o.mu.Lock()
 		f, offered := o.feeds[kind], o.queue.lanes[kind].offered
 		if !f.turnedAway || len(offered) == 0 || offered[0] == cleared {
 			o.mu.Unlock()
 			continue
 		}
-		first, update, after := offered[0], offered[0].update(), tidecast.Cursor{Seq: offered[0].Offer.After}
+		first, update, after := offered[0], offered[0].Update(), tidecast.Cursor{Seq: offered[0].Offer.After}
 		o.mu.Unlock()
 		status, err := post.Status(ctx)
 		if err != nil || !status.Accepting || status.HistoryMissing == 0 {
 			continue
 		}
 		found := false
-		_, whole := readBack(ctx, post, after, status.Delivered, func(u tidecast.Update) bool {
+		_, whole := ReadBack(ctx, post, after, status.Delivered, func(u tidecast.Update) bool {
 			found = bytes.Equal(u.Body, update)
 			return !found
 		})
@@ -95,9 +95,9 @@ func (o *outbox) clearDoubt(ctx context.Context, post *client.Client, kind laneK
 	}
 }
 
-// renameRefused gives a new name to the series at the head of a lane, of which this post has nothing that waits.
+// RenameRefused gives a new name to the series at the head of a lane, of which this post has nothing that waits.
 // It leaves alone one that a later post may have taken.
-func (o *outbox) renameRefused(kind laneKind, post tidecast.Status) {
+func (o *Outbox) RenameRefused(kind laneKind, post tidecast.Status) {
 	o.saving.Lock()
 	defer o.saving.Unlock()
 	o.mu.Lock()
@@ -107,7 +107,7 @@ func (o *outbox) renameRefused(kind laneKind, post tidecast.Status) {
 		return
 	}
 	if post.Term < latest.Term && post.Name != latest.Post && !slices.Contains(post.Revoked, latest.Post) {
-		o.say("%s has been replaced by %s, which may have some of what waits; keeping that until it answers, or a node is promoted", post.Name, latest.Post)
+		o.Say("%s has been replaced by %s, which may have some of what waits; keeping that until it answers, or a node is promoted", post.Name, latest.Post)
 		return
 	}
 	refused, name, counter := offered[0].Offer.Publisher, rand.Text(), uint64(0)
@@ -115,14 +115,14 @@ func (o *outbox) renameRefused(kind laneKind, post tidecast.Status) {
 		if m.Offer.Publisher == refused {
 			counter++
 			m.Offer.Publisher, m.Offer.Counter, m.released, m.tried = name, counter, false, false
-			o.touch(m)
+			o.Touch(m)
 		}
 	}
 	o.series[kind] = offer{}
 }
 
 // lastOffer is what a lane's next offer will follow.
-func (o *outbox) lastOffer(kind laneKind) offer {
+func (o *Outbox) lastOffer(kind laneKind) offer {
 	if o.series[kind].Publisher == "" {
 		o.series[kind] = offer{Lane: kind, Publisher: rand.Text()}
 	}
@@ -130,9 +130,9 @@ func (o *outbox) lastOffer(kind laneKind) offer {
 }
 
 // fillLanes gives the next messages their places. An error is that of a body which it will try to read again.
-func (o *outbox) fillLanes() (failure error) {
+func (o *Outbox) fillLanes() (failure error) {
 	now := time.Now()
-	if !o.leasedAt.IsZero() && hasPassed(o.leasedAt, apiwire.LeaseTime) { // as after a pause, in which another bridge may have sent them all
+	if !o.leasedAt.IsZero() && HasPassed(o.leasedAt, apiwire.LeaseTime) { // as after a pause, in which another bridge may have sent them all
 		return nil
 	}
 	o.queue.unpark()
@@ -141,7 +141,7 @@ func (o *outbox) fillLanes() (failure error) {
 			m := o.queue.peek(now, kind)
 			if m == nil {
 				break
-			} else if m.withheld || o.partner != nil && o.partner.queue.hasBefore(m) {
+			} else if m.Withheld || o.partner != nil && o.partner.queue.hasBefore(m) {
 				o.queue.park(kind)
 				continue
 			}
@@ -159,42 +159,42 @@ func (o *outbox) fillLanes() (failure error) {
 			m.Offer = offer{Lane: kind, Publisher: last.Publisher, Counter: last.Counter + 1, Turn: o.lastTurn, At: now, After: o.delivered}
 			m.Offer.Ahead = m.Link != 0 && o.passes(m)
 			o.series[kind] = m.Offer
-			o.touch(m)
+			o.Touch(m)
 		}
 	}
 	return failure
 }
 
 // passes reports that a message which is being offered leaves an earlier one of its session waiting, or on a slower lane.
-func (o *outbox) passes(m *message) bool {
-	for len(o.unoffered) > 0 && (o.unoffered[0].isOffered() || o.unoffered[0].Accepted) {
+func (o *Outbox) passes(m *Message) bool {
+	for len(o.unoffered) > 0 && (o.unoffered[0].IsOffered() || o.unoffered[0].Accepted) {
 		o.unoffered[0], o.unoffered = nil, o.unoffered[1:]
 	}
-	isPassed := func(list []*message) bool {
-		return len(list) > 0 && list[0].Delivery.Session == m.Delivery.Session && byArrival(list[0], m) < 0
+	isPassed := func(list []*Message) bool {
+		return len(list) > 0 && list[0].Delivery.Session == m.Delivery.Session && ByArrival(list[0], m) < 0
 	}
 	return isPassed(o.unoffered) || m.Offer.Lane&largeLane == 0 && isPassed(o.queue.lanes[m.Offer.Lane|largeLane].offered)
 }
 
-func (o *outbox) feedLane(kind laneKind) {
+func (o *Outbox) feedLane(kind laneKind) {
 	f, offered := o.feeds[kind], o.queue.lanes[kind].offered
-	for ; f != nil && f.bodies != nil && f.given < len(offered) && offered[f.given].released && !offered[f.given].withheld; f.given++ {
+	for ; f != nil && f.bodies != nil && f.given < len(offered) && offered[f.given].released && !offered[f.given].Withheld; f.given++ {
 		m := offered[f.given]
 		if len(f.bodies) == feedSize {
-			wake(o.work)
+			Wake(o.work)
 			return
 		} else if !m.Offer.follows(f.last) {
 			close(f.bodies)
 			f.bodies = nil
 			return
 		}
-		f.bodies <- m.update()
+		f.bodies <- m.Update()
 		f.last, m.tried = m.Offer, true
 	}
 }
 
-// openStream begins with the lane's first offer that is not known to be accepted. The stream ends with that offer's series.
-func (o *outbox) openStream(kind laneKind) tidecast.Stream {
+// OpenStream begins with the lane's first offer that is not known to be accepted. The stream ends with that offer's series.
+func (o *Outbox) OpenStream(kind laneKind) tidecast.Stream {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	before, isNew := o.lastOffer(kind), true
@@ -205,13 +205,13 @@ func (o *outbox) openStream(kind laneKind) tidecast.Stream {
 	bodies := make(chan []byte, feedSize)
 	o.feeds[kind] = &feed{bodies: bodies, last: before}
 	o.feedLane(kind)
-	wake(o.work)
+	Wake(o.work)
 	return tidecast.Stream{
 		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew},
 		Bodies:    bodies,
 		Report:    func(a tidecast.Attempt) { o.report(kind, a) },
 		PassOver: func(uint64) {
-			o.count(1, "passed over a message that the post took before, in a part of its log that no node in reach can read")
+			o.Count(1, "passed over a message that the post took before, in a part of its log that no node in reach can read")
 			o.report(kind, tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted}})
 		},
 		Waited: func() time.Duration {
@@ -222,27 +222,25 @@ func (o *outbox) openStream(kind laneKind) tidecast.Stream {
 	}
 }
 
-func (o *outbox) closeStream(kind laneKind) {
+func (o *Outbox) CloseStream(kind laneKind) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.feeds[kind] = nil
 }
 
-func (o *outbox) report(kind laneKind, a tidecast.Attempt) {
+func (o *Outbox) report(kind laneKind, a tidecast.Attempt) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.feeds[kind].turnedAway = a.Untaken; a.Verdict == tidecast.Accepted {
 		o.feeds[kind].given--
 		o.facts.merge(spoolFacts{Term: a.Cursor.Term.Count, Post: o.postName}) // no survey may have seen that term yet
 		m := o.queue.accept(kind, a.Waited)
-		if m.Group != "" {
-			o.accountFor(m, a.Cursor)
-		}
+		o.OnAccept(m, a.Cursor)
 		if o.finish(m); m.Delivery != (delivery{}) {
 			o.reach(m.Offer)
 			o.facts.merge(spoolFacts{Seen: a.Cursor})
 		}
 	} else if o.queue.lanes[kind].window = leastWindow; a.RetryAfter > 0 && a.Reason != context.Canceled.Error() {
-		o.say("%s; retrying, with %d waiting", a.Reason, o.held)
+		o.Say("%s; retrying, with %d waiting", a.Reason, o.held)
 	}
 }

@@ -116,7 +116,7 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 		c.beside = slices.DeleteFunc(slices.Clone(all), func(other *connection) bool {
 			return c.former || c.urgent == other.urgent || !other.SessionPresent || other.known.Subscribed == nil
 		})
-		c.hangUp = inBackground(running, func(ctx context.Context) {
+		c.hangUp = InBackground(running, func(ctx context.Context) {
 			c.serve(ctx, func(err error) {
 				if ctx.Err() == nil {
 					fail(err)
@@ -138,12 +138,12 @@ func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
 
 // serve reads the connection until it breaks or ctx ends.
 func (c *connection) serve(ctx context.Context, fail func(error)) {
-	defer inBackground(ctx, c.keepPinging)()
+	defer InBackground(ctx, c.keepPinging)()
 	defer c.clock.start(ctx, c.brokerLink)()
-	defer inBackground(ctx, c.awaitCatchingUp)()
-	defer inBackground(ctx, c.releaseMoved)()
+	defer InBackground(ctx, c.awaitCatchingUp)()
+	defer InBackground(ctx, c.releaseMoved)()
 	whole, markBroken := context.WithCancel(context.Background())
-	defer inBackground(ctx, func(ctx context.Context) { c.keepAcknowledging(ctx, whole) })()
+	defer InBackground(ctx, func(ctx context.Context) { c.keepAcknowledging(ctx, whole) })()
 	defer markBroken()
 	fail(c.readAll(ctx))
 }
@@ -153,18 +153,18 @@ func (c *connection) keepAcknowledging(ctx, whole context.Context) {
 	patient, giveUp := context.WithCancel(whole)
 	defer giveUp()
 	defer context.AfterFunc(ctx, func() {
-		pause(whole, 2*lingerTime)
+		Pause(whole, 2*time.Second)
 		giveUp()
 		_ = c.Close()
 	})()
 	defer func() { _ = c.Close() }()
 	for more, running := false, true; patient.Err() == nil && (running || more); {
-		running = pause(ctx, saveGap)
+		running = Pause(ctx, SaveGap)
 		more = c.acknowledge(patient)
 	}
 	// Closing with input unread would reset the connection.
 	_ = c.write(&packets.Disconnect{Properties: new(packets.Properties)})
-	pause(patient, lingerTime)
+	Pause(patient, time.Second)
 }
 
 // acknowledge first brings the handover up to date. It reports whether it has sent anything.
@@ -205,8 +205,8 @@ func (c *connection) readAll(ctx context.Context) error {
 		}
 	}()
 	for {
-		for !c.mayRead() && pause(ctx, saveGap) {
-			c.turn.say("%d MiB are waiting for the mesh: leaving the rest with the broker", outboxRoom>>20)
+		for !c.mayRead() && Pause(ctx, SaveGap) {
+			c.turn.Say("%d MiB are waiting for the mesh: leaving the rest with the broker", outboxRoom>>20)
 		}
 		packet, err := c.read()
 		if err != nil {
@@ -247,7 +247,7 @@ const mostEarly = 100
 
 // awaitEarlierSessions reports false if the connection must be read further first.
 func (c *connection) awaitEarlierSessions(ctx context.Context, waiting int) bool {
-	if len(c.after) > 0 && !isClosed(c.inForce) {
+	if len(c.after) > 0 && !IsClosed(c.inForce) {
 		return waiting >= mostEarly
 	}
 	for _, other := range c.after {
@@ -270,7 +270,7 @@ func (c *connection) answer(packet packets.Packet) {
 func (c *connection) take(ctx context.Context, a *arrival) {
 	t, from := c.turn, source{c.urgent, c.hasSubscriptionIDs(), c.caughtUp.Load(), c.former, c.othersTopics()}
 	wanted := matchesAny(t.topics.all(), a.topic)
-	if wanted && !c.former && t.successor == nil && c.plan.isStray(a, from) && isClosed(c.inForce) {
+	if wanted && !c.former && t.successor == nil && c.plan.isStray(a, from) && IsClosed(c.inForce) {
 		c.endStrays(a)
 	}
 	if a.qos == 0 {
@@ -278,12 +278,12 @@ func (c *connection) take(ctx context.Context, a *arrival) {
 		return
 	}
 	// A post that has yet to accept may have been replaced, by one whose bridge has more topics.
-	for !wanted && !c.plan.knows(a, from) && !t.hasAccepted.Load() && t.stopping.Err() == nil && pause(ctx, retryGap) {
+	for !wanted && !c.plan.knows(a, from) && !t.hasAccepted.Load() && t.stopping.Err() == nil && Pause(ctx, RetryGap) {
 	}
 	if t.stopping.Err() == nil && ctx.Err() == nil { // or else the broker keeps it, and all that follow
-		c.deliveries.take(a, func() *message {
+		c.deliveries.take(a, func() *Message {
 			if !from.withIDs && c.former && matchesAny(c.known.Emptied, a.topic) { // another session has it too
-				return &message{progress: progress{Accepted: true}}
+				return &Message{progress: progress{Accepted: true}}
 			}
 			m := t.judge(c.plan, a, from)
 			if !a.again && c.hasMovedHere(a.topic) { // one that comes again may have an offer, which must not wait
@@ -309,41 +309,32 @@ func (c *connection) othersTopics() []string {
 }
 
 // judge makes an update of a message, or one that is marked as accepted if it is left out.
-func (r *mqttRun) judge(p *plan, a *arrival, from source) *message {
-	leftOut := &message{progress: progress{Accepted: true}}
+func (r *mqttRun) judge(p *plan, a *arrival, from source) *Message {
+	leftOut := &Message{progress: progress{Accepted: true}}
 	if !p.owns(a, from) {
 		return leftOut
 	} else if mayBeAnothers := from.former && from.withIDs || matchesAny(from.others, a.topic); !mayBeAnothers && !matchesAny(r.topics.all(), a.topic) { // as when a bridge is split in two
 		if from.withIDs || !matchesAny(r.topics.filters(), a.topic) {
-			r.count(1, "left out a message on %.100q, which is not among this bridge's topics", a.topic)
+			r.Count(1, "left out a message on %.100q, which is not among this bridge's topics", a.topic)
 		}
 		return leftOut
 	}
 	body := envelope(a.topic, a.payload)
 	if a.payload == nil || len(body) > tidecast.MaxUpdate {
-		r.count(1, "left out a message of %d bytes on %.100q: with its topic, an update is at most %d", a.size, a.topic, tidecast.MaxUpdate)
+		r.Count(1, "left out a message of %d bytes on %.100q: with its topic, an update is at most %d", a.size, a.topic, tidecast.MaxUpdate)
 		return leftOut
 	}
 	// What may be another bridge's is as urgent as that one would have had it.
 	othersOrder := from.urgent && (from.former || !matchesAny(r.topics.all(), a.topic))
-	return &message{Subject: a.topic, Body: body, Urgent: othersOrder || matchesAny(r.topics.Urgent, a.topic)}
+	return &Message{Subject: a.topic, Body: body, Urgent: othersOrder || matchesAny(r.topics.Urgent, a.topic)}
 }
 
-func (r *mqttRun) takeLoose(ctx context.Context, m *message, arrived time.Time) {
+func (r *mqttRun) takeLoose(ctx context.Context, m *Message, arrived time.Time) {
 	if !m.Accepted {
-		r.say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", m.Subject)
+		r.Say("%.100q is sent at QoS 0, which the broker does not keep while this bridge is away; send it at QoS 1", m.Subject)
 		if m.Stamped = !r.loose.followsUnstamped(m.Subject); m.Stamped {
 			m.Body = withArrival(m.Body, arrived)
 		}
-		r.loose.addWhenThereIsRoom(ctx, m)
-	}
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
+		r.loose.AddWhenThereIsRoom(ctx, m)
 	}
 }

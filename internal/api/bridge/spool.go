@@ -6,13 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"strings"
-	"time"
 
 	"tidecast"
-	"tidecast/internal/base/vfs"
 )
 
 const (
@@ -37,20 +34,15 @@ const (
 // spool is a file of messages. A message is written once, to one spool, and never moves. What then happens to it is
 // added to the same file, which is removed when all its messages are settled. One process has it at a time.
 type spool struct {
-	name   string
-	serial int // rises with each spool of an outbox, whatever its group
-	lock   io.Closer
-	file   vfs.File // nil until the first write
-	size   int64    // as of the last write that succeeded
-	// listed says that the file's name is durable, and torn that a write which failed may have left bytes past size.
-	listed, torn bool
-	tornBefore   []stretch
+	RecordFile
+	serial     int // rises with each spool of an outbox, whatever its group
+	tornBefore []stretch
 	// damaged has the file kept for a person to look at.
 	damaged bool
 
 	// These belong to the outbox's lock.
 	facts     spoolFacts // as last saved
-	changed   []*message
+	changed   []*Message
 	unsettled int
 	lastID    uint64
 	weight    int
@@ -81,11 +73,11 @@ func spoolName(group string, serial int, unique string) string {
 }
 
 func newSpool(group string, serial int) *spool {
-	return &spool{name: spoolName(group, serial, rand.Text()[:10]), serial: serial}
+	return &spool{RecordFile: RecordFile{Name: spoolName(group, serial, rand.Text()[:10])}, serial: serial}
 }
 
 func byAge(a, b *spool) int {
-	return cmp.Or(cmp.Compare(a.serial, b.serial), cmp.Compare(a.name, b.name))
+	return cmp.Or(cmp.Compare(a.serial, b.serial), cmp.Compare(a.Name, b.Name))
 }
 
 // serialOf reports false for a file that is not one of the group's spools.
@@ -101,76 +93,23 @@ func (s *spool) appendEntry(out []byte, kind byte, value any, body []byte) []byt
 	if body != nil {
 		content = append(append(content, '\n'), body...)
 	}
-	return appendRecord(out, s.name, content)
+	return AppendRecord(out, s.Name, content)
 }
 
 // beginWrite returns the first record of a write. Alone, it shows that the last was whole.
 func (s *spool) beginWrite() []byte { return s.appendEntry(nil, writeRecord, s.tornBefore, nil) }
 
-// append adds records durably. After an error the next call first takes back whatever this one wrote.
-func (s *spool) append(d disk, data []byte) (err error) {
-	if s.file == nil {
-		err = s.create(d)
-	} else if s.torn {
-		err = s.file.Truncate(s.size)
-	}
-	if err != nil {
-		return err
-	}
-	s.torn = true
-	if _, err = s.file.WriteAt(data, s.size); err == nil {
-		err = s.file.Sync()
-	}
-	if err == nil && !s.listed {
-		err = d.SyncDir()
-	}
-	if err == nil {
-		s.size, s.listed, s.torn = s.size+int64(len(data)), true, false
-	}
-	return err
-}
-
-// open locks the file first, since whoever had the lock may have removed it.
-func (s *spool) open(d disk) (err error) {
-	if s.lock, err = d.Lock(s.name); err != nil {
-		return err
-	}
-	file, err := d.Open(s.name, false)
-	if err != nil {
-		_ = s.lock.Close() // nothing was written
-		return err
-	}
-	s.file = file
-	return nil
-}
-
-// create tries again if another bridge takes the empty file for a leftover, and removes it.
-func (s *spool) create(d disk) (err error) {
-	for range createTries {
-		var file vfs.File
-		if file, err = d.Open(s.name, true); err != nil {
-			return err
-		}
-		_ = file.Close() // nothing was written
-		if err = s.open(d); !errors.Is(err, vfs.ErrInUse) && !errors.Is(err, fs.ErrNotExist) {
-			break
-		}
-		time.Sleep(saveGap)
-	}
-	return err
-}
-
-var errDamaged = errors.New("its record is damaged")
+var ErrDamaged = errors.New("its record is damaged")
 
 // bodyOf reads a message's body back.
-func (s *spool) bodyOf(m *message) ([]byte, error) {
+func (s *spool) bodyOf(m *Message) ([]byte, error) {
 	data := make([]byte, m.place.size)
 	if _, err := s.file.ReadAt(data, int64(m.place.offset)); err != nil {
 		return nil, err
 	}
-	content, _ := firstRecord(s.name, data)
+	content, _ := firstRecord(s.Name, data)
 	if content == nil {
-		return nil, errDamaged
+		return nil, ErrDamaged
 	}
 	return content[len(content)-m.size:], nil
 }
@@ -181,18 +120,12 @@ func (s *spool) remove(d disk) (err error) {
 		return nil
 	}
 	if s.damaged {
-		err = d.Rename(s.name, s.name+damagedSuffix)
+		err = d.Rename(s.Name, s.Name+damagedSuffix)
 	} else {
-		err = d.Remove(s.name)
+		err = d.Remove(s.Name)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return d.SyncDir()
-}
-
-func (s *spool) close() {
-	if s.file != nil {
-		_, _ = s.file.Close(), s.lock.Close() // all that counts as written has been synced
-	}
 }

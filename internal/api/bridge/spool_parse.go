@@ -13,7 +13,7 @@ type stretch [2]int
 // another write follows is damage instead, since a write begins only once the last is durable.
 func tornStretches(name string, data []byte) (torn []stretch) {
 	gap := -1
-	for place, content := range records(name, data) {
+	for place, content := range Records(name, data) {
 		if content == nil && gap < 0 {
 			gap = place.offset
 		} else if content != nil && content[0] == writeRecord && json.Unmarshal(content[1:], &torn) == nil {
@@ -27,10 +27,10 @@ func tornStretches(name string, data []byte) (torn []stretch) {
 }
 
 // parse returns the file's unsettled messages, and counts the bytes that are no records.
-func (s *spool) parse(data []byte) (found []*message, unreadable int) {
-	s.tornBefore = tornStretches(s.name, data)
-	byID := map[uint64]*message{}
-	for place, content := range records(s.name, data) {
+func (s *spool) parse(data []byte) (found []*Message, unreadable int) {
+	s.tornBefore = tornStretches(s.Name, data)
+	byID := map[uint64]*Message{}
+	for place, content := range Records(s.Name, data) {
 		if content == nil {
 			unreadable += place.size
 			continue
@@ -38,7 +38,7 @@ func (s *spool) parse(data []byte) (found []*message, unreadable int) {
 		// Nothing was done on the strength of a torn write. Only the messages that nobody else keeps are taken from it.
 		torn := slices.ContainsFunc(s.tornBefore, func(t stretch) bool { return t[0] <= place.offset && place.offset < t[1] })
 		head, body, _ := bytes.Cut(content[1:], []byte("\n"))
-		switch m := (&message{spool: s, place: place, Body: body, size: len(body)}); {
+		switch m := (&Message{spool: s, place: place, Body: body, size: len(body)}); {
 		case content[0] == writeRecord:
 		case content[0] == factsRecord:
 			_ = json.Unmarshal(head, &s.facts) // a later format is known by its number, whatever else it has
@@ -52,7 +52,7 @@ func (s *spool) parse(data []byte) (found []*message, unreadable int) {
 			byID[m.ID].progress = m.progress
 		}
 	}
-	found = slices.DeleteFunc(found, (*message).settled)
-	s.size, s.unsettled, s.damaged = int64(len(data)), len(found), unreadable > 0
+	found = slices.DeleteFunc(found, (*Message).settled)
+	s.Size, s.unsettled, s.damaged = int64(len(data)), len(found), unreadable > 0
 	return found, unreadable
 }

@@ -13,48 +13,51 @@ import (
 
 	"tidecast"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/testkit/bridgetest"
 )
 
 // shed is a simulated folder and a model post, for one bridge after another.
 type shed struct {
 	t    *testing.T
-	disk *simDisk
-	post *modelPost
+	disk *bridgetest.SimDisk
+	post *bridgetest.ModelPost
 	told string
 }
 
-func newShed(t *testing.T) *shed { return &shed{t: t, disk: newSimDisk(1), post: newModelPost(t)} }
+func newShed(t *testing.T) *shed {
+	return &shed{t: t, disk: bridgetest.NewSimDisk(1), post: bridgetest.NewModelPost(t)}
+}
 
 func (s *shed) start() *modelSender {
-	o := (&Bridge{disk: s.disk, Notice: func(text string) { s.told += text + "\n" }}).newOutbox(cotGroup)
-	o.adopt()
-	return &modelSender{outbox: o, post: s.post}
+	o := (&Bridge{Disk: s.disk, Notice: func(text string) { s.told += text + "\n" }}).NewOutbox(EventsGroup)
+	o.Adopt()
+	return sending(o, s.post)
 }
 
 func (s *shed) stop(o *modelSender) {
-	if err := o.close(); err != nil {
+	if err := o.Close(); err != nil {
 		s.t.Fatal(err)
 	}
 }
 
 func (s *shed) expect(want ...string) {
 	s.t.Helper()
-	if !slices.Equal(s.post.log, want) {
-		s.t.Fatalf("the post took %.200q, not %.200q; the bridge said: %s", s.post.log, want, s.told)
+	if !slices.Equal(s.post.Log, want) {
+		s.t.Fatalf("the post took %.200q, not %.200q; the bridge said: %s", s.post.Log, want, s.told)
 	}
 }
 
 func (s *shed) edit(change func(data []byte)) {
 	names, _ := s.disk.List()
 	file, _ := s.disk.Open(names[0], false)
-	data, _ := readAll(file)
+	data, _ := ReadAll(file)
 	change(data)
 	_, _ = file.WriteAt(data, 0)
 }
 
-func (o *outbox) addAll(bodies ...string) {
+func (o *Outbox) addAll(bodies ...string) {
 	for _, body := range bodies {
-		o.add(&message{Body: []byte(body)})
+		o.Add(&Message{Body: []byte(body)})
 	}
 }
 
@@ -71,16 +74,16 @@ func TestAnyFlippedBitInASpoolIsMended(t *testing.T) {
 	s := newShed(t)
 	first := s.start()
 	first.addAll("lat 51.25", "second")
-	first.offer(0)
-	_ = first.save()
-	first.offer(0) // the post has it, and the bridge never hears so
+	first.Offer(0)
+	_ = first.Save()
+	first.Offer(0) // the post has it, and the bridge never hears so
 	s.stop(first)
 	saved, size := s.disk.Snapshot(), 1
 	for bit := 0; bit < 8*size; bit += 11 {
 		s.disk.Restore(saved)
 		s.edit(func(data []byte) { data[bit/8], size = data[bit/8]^1<<(bit%8), len(data) })
 		o := s.start()
-		o.sendAll()
+		o.SendAll()
 		s.expect("lat 51.25", "second")
 		if s.stop(o); strings.Contains(s.told, "damaged") {
 			t.Fatalf("bit %d: %s", bit, s.told)
@@ -95,7 +98,7 @@ func TestWorseDamageCostsOnlyTheMessagesThatItHits(t *testing.T) {
 	s.stop(first)
 	s.edit(func(data []byte) { copy(data[bytes.Index(data, []byte("hit twice")):], "rot") })
 	o := s.start()
-	o.sendAll()
+	o.SendAll()
 	s.stop(o)
 	s.expect("first", "third")
 	if names, _ := s.disk.List(); !strings.Contains(s.told, "damaged") || len(names) != 1 || !strings.HasSuffix(names[0], damagedSuffix) {
@@ -110,10 +113,10 @@ func TestASpoolThatCannotBeReadForAWhileIsNotTakenForEmpty(t *testing.T) {
 	s.stop(first)
 	s.disk.SetFault(failing(vfs.OpRead))
 	o := s.start()
-	o.sendAll()
+	o.SendAll()
 	s.disk.SetFault(nil)
-	o.adopt()
-	o.sendAll()
+	o.Adopt()
+	o.SendAll()
 	s.expect("saved")
 }
 
@@ -121,14 +124,14 @@ func TestASpoolIsTakenUpOnceItsBridgeHasGoneAndGoesFirst(t *testing.T) {
 	s := newShed(t)
 	old := s.start()
 	old.addAll("older")
-	_ = old.save()
+	_ = old.Save()
 	o := s.start()
-	if o.addAll("newer"); o.unaccepted() != 1 {
+	if o.addAll("newer"); o.Unaccepted() != 1 {
 		t.Fatal("a running bridge's spool was taken")
 	}
 	s.stop(old)
-	o.adopt()
-	o.sendAll()
+	o.Adopt()
+	o.SendAll()
 	s.expect("older", "newer")
 }
 
@@ -138,10 +141,10 @@ func TestSpoolsOfAFormerSessionGoFirstWhateverItsName(t *testing.T) {
 	old.groups = []string{"z"}
 	old.addAll("older")
 	s.stop(old)
-	o := &modelSender{outbox: old.newOutbox("a", "z"), post: s.post}
+	o := sending(old.NewOutbox("a", "z"), s.post)
 	o.addAll("newer")
-	o.adopt()
-	o.sendAll()
+	o.Adopt()
+	o.SendAll()
 	s.expect("older", "newer")
 }
 
@@ -149,9 +152,9 @@ func TestAnotherSitesSpoolIsLeftAlone(t *testing.T) {
 	s := newShed(t)
 	old := s.start()
 	old.addAll("theirs")
-	_, _ = old.save(), old.learn(survey{site: "another"})
+	_, _ = old.Save(), old.Learn(Survey{Site: "another"})
 	s.stop(old)
-	s.start().sendAll()
+	s.start().SendAll()
 	s.expect()
 }
 
@@ -163,13 +166,13 @@ func TestABridgeOnAFullDiskSendsWhatIsSavedAndWhatIsNew(t *testing.T) {
 	s.disk.SetCapacity(s.disk.Used())
 	o := s.start()
 	o.addAll(strings.Repeat("new", 5000))
-	o.sendAll()
+	o.SendAll()
 	if !strings.Contains(s.told, "cannot write") || len(o.current.changed) > 0 {
 		t.Errorf("%d are remembered, and it said: %s", len(o.current.changed), s.told)
 	}
 	s.stop(o)
 	s.disk.SetCapacity(0)
-	s.start().sendAll()
+	s.start().SendAll()
 	s.expect("saved", strings.Repeat("new", 5000))
 }
 
@@ -178,16 +181,16 @@ func TestAfterAFailingDiskEqualMessagesAreNeitherLostNorRepeated(t *testing.T) {
 		s := newShed(t)
 		o := s.start()
 		o.addAll("tip")
-		o.offer(0)
-		_ = o.save()
+		o.Offer(0)
+		_ = o.Save()
 		s.disk.SetFault(failing(op))
 		o.addAll("tip", "tip")
-		o.sendAll()
+		o.SendAll()
 		s.disk.SetFault(nil)
-		clear(s.disk.locked) // it is killed
+		clear(s.disk.Locked) // it is killed
 		o = s.start()
 		o.addAll("tip", "tip")
-		o.sendAll()
+		o.SendAll()
 		s.expect("tip", "tip", "tip", "tip", "tip")
 	}
 }
@@ -197,15 +200,15 @@ func TestWhatAFailedSaveDidWriteIsNotSentAgain(t *testing.T) {
 	o := s.start()
 	o.addAll("marker")
 	s.disk.SetFault(vfs.FailNth(vfs.OpSync, 2, syscall.EIO)) // the folder's, after the file's
-	if o.save() == nil {
+	if o.Save() == nil {
 		t.Fatal("the save did not fail")
 	}
 	s.disk.SetFault(failing(vfs.OpWrite))
-	o.sendAll()
+	o.SendAll()
 	s.disk.SetFault(nil)
-	_ = o.save()
-	clear(s.disk.locked) // it is killed
-	s.start().sendAll()
+	_ = o.Save()
+	clear(s.disk.Locked) // it is killed
+	s.start().SendAll()
 	s.expect("marker")
 }
 
@@ -218,37 +221,37 @@ func TestABacklogIsLeftToTheDiskWhileThatHasRoom(t *testing.T) {
 		sent = append(sent, fmt.Sprintf("%60000d", n))
 	}
 	o.addAll(sent[:10]...)
-	if _ = o.save(); o.memory > 10*indexCost {
+	if _ = o.Save(); o.memory > 10*indexCost {
 		t.Errorf("%d bytes are in memory", o.memory)
 	}
 	s.disk.SetCapacity(s.disk.Used() * 5 / 2)
 	o.addAll(sent[10:]...)
-	if _ = o.save(); o.memory < 10*60000 {
+	if _ = o.Save(); o.memory < 10*60000 {
 		t.Error("it would fill the disk")
 	}
-	o.sendAll()
+	o.SendAll()
 	s.expect(sent...)
 }
 
 func TestATopicKeepsItsOrderAcrossTwoOutboxes(t *testing.T) {
 	s := newShed(t)
 	both := []*modelSender{s.start(), s.start()}
-	both[0].keepOrderWith(both[1].outbox)
+	both[0].keepOrderWith(both[1].Outbox)
 	for i, body := range []string{"first", "second", "third"} {
-		m := &message{Body: []byte(body)}
-		both[i%2].add(m)
+		m := &Message{Body: []byte(body)}
+		both[i%2].Add(m)
 		m.Arrived = time.Unix(int64(i), 0)
 	}
 	for turn := range 4 {
-		both[1-turn%2].sendAll()
+		both[1-turn%2].SendAll()
 	}
 	s.expect("first", "second", "third")
 }
 
 func TestAMessageKeepsItsTimeOfArrival(t *testing.T) {
-	s, m := newShed(t), &message{Body: []byte("event")}
+	s, m := newShed(t), &Message{Body: []byte("event")}
 	old := s.start()
-	old.add(m)
+	old.Add(m)
 	m.Arrived = m.Arrived.Add(time.Hour) // as if the clock is then put back
 	s.stop(old)
 	if found := s.start().queue.peek(time.Now(), 0); !found.Arrived.Equal(m.Arrived) {
@@ -260,16 +263,16 @@ func TestAReplacedPostsRefusalRenamesNothing(t *testing.T) {
 	s := newShed(t)
 	old := s.start()
 	old.addAll("in doubt")
-	old.offer(0)
-	_, _ = old.save(), old.learn(survey{status: tidecast.Status{Name: "spare", Term: 7}})
+	old.Offer(0)
+	_, _ = old.Save(), old.Learn(Survey{Status: tidecast.Status{Name: "spare", Term: 7}})
 	s.stop(old)
 	o := s.start()
 	m := o.queue.lanes[0].offered[0]
 	first := m.Offer
-	if o.renameRefused(0, tidecast.Status{Name: "post", Term: 1}); m.Offer != first {
+	if o.RenameRefused(0, tidecast.Status{Name: "post", Term: 1}); m.Offer != first {
 		t.Error("an offer that the spare may have was renamed")
 	}
-	if o.renameRefused(0, tidecast.Status{Name: "post", Term: 1, Revoked: []string{"spare"}}); m.Offer == first {
+	if o.RenameRefused(0, tidecast.Status{Name: "post", Term: 1, Revoked: []string{"spare"}}); m.Offer == first {
 		t.Error("it waits for a spare that is revoked")
 	}
 }
@@ -278,11 +281,11 @@ func TestWhatThePostTookInAHoleHoldsNothingUp(t *testing.T) {
 	s := newShed(t)
 	o := s.start()
 	o.addAll("in the hole", "next")
-	stream := o.openStream(0)
-	_ = o.save()
+	stream := o.OpenStream(0)
+	_ = o.Save()
 	stream.PassOver(1)
-	o.hangUp(0)
-	if next := o.openStream(0); next.Publisher.Sent != 1 || string(<-next.Bodies) != "next" || !strings.Contains(s.told, "passed over") {
+	o.HangUp(0)
+	if next := o.OpenStream(0); next.Publisher.Sent != 1 || string(<-next.Bodies) != "next" || !strings.Contains(s.told, "passed over") {
 		t.Errorf("it goes on after %d, and said: %s", next.Publisher.Sent, s.told)
 	}
 }
@@ -292,7 +295,7 @@ func TestAnUnusableFolderIsNamed(t *testing.T) {
 	if err := os.WriteFile(b.StateDir, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := b.openFolder(); err == nil || !strings.Contains(err.Error(), "--state") {
+	if err := b.OpenFolder(); err == nil || !strings.Contains(err.Error(), "--state") {
 		t.Error(err)
 	}
 }
@@ -301,13 +304,13 @@ func TestAnUnusableFolderIsNamed(t *testing.T) {
 func TestAReplacedPostsRefusalRenamesNothingThatALaterOneHasBegunToAccept(t *testing.T) {
 	o := newShed(t).start()
 	o.addAll("accepted", "in doubt")
-	o.offer(0)
-	_ = o.save()
+	o.Offer(0)
+	_ = o.Save()
 	o.postName = "spare"
-	o.report(0, tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted, Cursor: place(7, 1)}})
+	o.report(0, tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted, Cursor: bridgetest.Place(7, 1)}})
 	m := o.queue.lanes[0].offered[0]
 	first := m.Offer
-	if o.renameRefused(0, tidecast.Status{Name: "post", Term: 1}); m.Offer != first {
+	if o.RenameRefused(0, tidecast.Status{Name: "post", Term: 1}); m.Offer != first {
 		t.Error("an offer that the spare may have was renamed")
 	}
 }

@@ -15,7 +15,7 @@ type arrivalClock struct{ awake atomic.Pointer[time.Time] }
 
 func (a *arrivalClock) now() time.Time {
 	now, awake := time.Now(), *a.awake.Load()
-	if hasPassed(awake, longestNap) {
+	if HasPassed(awake, longestNap) {
 		return awake.Add(longestNap)
 	}
 	return now
@@ -23,13 +23,13 @@ func (a *arrivalClock) now() time.Time {
 
 func (a *arrivalClock) start(ctx context.Context, link *brokerLink) (stop func()) {
 	a.awake.Store(new(time.Now()))
-	return inBackground(ctx, func(ctx context.Context) { a.run(ctx, link) })
+	return InBackground(ctx, func(ctx context.Context) { a.run(ctx, link) })
 }
 
 func (a *arrivalClock) run(ctx context.Context, link *brokerLink) {
-	for pause(ctx, quietTime) {
+	for Pause(ctx, quietTime) {
 		now := time.Now()
-		if hasPassed(*a.awake.Load(), longestNap) && !link.roundTrip(ctx) {
+		if HasPassed(*a.awake.Load(), longestNap) && !link.roundTrip(ctx) {
 			return
 		}
 		a.awake.Store(&now)
@@ -38,7 +38,7 @@ func (a *arrivalClock) run(ctx context.Context, link *brokerLink) {
 
 // followsUnstamped reports that a subject's latest message which the mesh has yet to accept has no stamp. A reader
 // takes such a one to be as new as its update, and so as newer than any that is stamped now.
-func (o *outbox) followsUnstamped(subject string) bool {
+func (o *Outbox) followsUnstamped(subject string) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.partner != nil && o.partner.queue.subjects[subject] != nil {

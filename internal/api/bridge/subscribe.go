@@ -83,9 +83,9 @@ func (t *turn) subscribe(ctx context.Context, all []*connection) error {
 		}
 	}
 	t.announce(all)
-	defer inBackground(ctx, func(ctx context.Context) { t.emptyFormer(ctx, all) })()
+	defer InBackground(ctx, func(ctx context.Context) { t.emptyFormer(ctx, all) })()
 	for !isCaughtUp(all) {
-		if !pause(ctx, quietTime) {
+		if !Pause(ctx, quietTime) {
 			return nil
 		}
 	}
@@ -103,7 +103,7 @@ func (t *turn) announce(all []*connection) {
 	var resumed, former []string
 	for _, c := range all {
 		if life := c.Properties.SessionExpiryInterval; life != nil && float64(*life) < sessionLife.Seconds() {
-			t.say("the broker keeps readings for only %v after this bridge has gone; raise its limit on a session's life", time.Duration(*life)*time.Second)
+			t.Say("the broker keeps readings for only %v after this bridge has gone; raise its limit on a session's life", time.Duration(*life)*time.Second)
 		}
 		if c.SessionPresent && !c.urgent && c.former {
 			former = append(former, c.deliveries.session)
@@ -192,8 +192,8 @@ func (c *asker) awaitEffect(ctx context.Context, hurried bool, asked []subscript
 	}
 	shown := make(chan struct{})
 	if hurried && c.SessionPresent {
-		defer inBackground(ctx, func(ctx context.Context) {
-			if pause(ctx, quietTime) && c.confirmAside(ctx, asked) {
+		defer InBackground(ctx, func(ctx context.Context) {
+			if Pause(ctx, quietTime) && c.confirmAside(ctx, asked) {
 				close(shown)
 			}
 		})()
@@ -231,8 +231,8 @@ func (c *connection) endStrays(a *arrival) {
 // awaitCatchingUp finds the point from which all that comes was taken under the present topics.
 func (c *connection) awaitCatchingUp(ctx context.Context) {
 	var answers drain
-	for slack, before := false, int64(-1); pause(ctx, quietTime); {
-		hadSlack, inForce, asked := slack, isClosed(c.inForce), time.Now()
+	for slack, before := false, int64(-1); Pause(ctx, quietTime); {
+		hadSlack, inForce, asked := slack, IsClosed(c.inForce), time.Now()
 		slack = inForce && c.hasSlack(c.hasSubscriptionIDs())
 		if !c.roundTrip(ctx) || c.turn.stopping.Err() != nil { // from then on messages are left unread
 			return
@@ -240,10 +240,10 @@ func (c *connection) awaitCatchingUp(ctx context.Context) {
 		if c.arrivals.Load() == 0 && before == 0 {
 			c.noMoreRepeats()
 		}
-		if slack = slack && c.hasSlack(c.hasSubscriptionIDs()); inForce && (slack || c.arrivals.Load() == before) && !isClosed(c.quiet) {
+		if slack = slack && c.hasSlack(c.hasSubscriptionIDs()); inForce && (slack || c.arrivals.Load() == before) && !IsClosed(c.quiet) {
 			close(c.quiet)
 		}
-		if inForce && (answers.endsWith(time.Since(asked)) || isClosed(c.quiet)) && !isClosed(c.drained) {
+		if inForce && (answers.endsWith(time.Since(asked)) || IsClosed(c.quiet)) && !IsClosed(c.drained) {
 			close(c.drained)
 		}
 		if before = c.arrivals.Load(); slack && hadSlack {

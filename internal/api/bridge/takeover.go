@@ -63,7 +63,7 @@ func canBeMarked(envelope []byte) bool {
 // keepTakingOver deals with the messages that another bridge had been sent, whenever a session has some. It takes all the
 // sessions together, since a series of offers runs across them.
 func (t *turn) keepTakingOver(ctx context.Context) {
-	for left := []*message(nil); pause(ctx, saveGap); {
+	for left := []*Message(nil); Pause(ctx, SaveGap); {
 		if len(left) > 0 || t.inheritance() > 0 {
 			left = t.takeOver(ctx, left)
 		}
@@ -78,7 +78,7 @@ func (t *turn) inheritance() (count int) {
 }
 
 // takeInheritances adds to those that were left before. It leaves any that must wait for a delivery to come again: its own, or an earlier one of its series.
-func takeInheritances(sessions []*deliveries, all []*message) (inherited, left []*message) {
+func takeInheritances(sessions []*deliveries, all []*Message) (inherited, left []*Message) {
 	expected := map[string]uint64{}
 	for _, d := range sessions {
 		d.noteExpected(expected)
@@ -86,7 +86,7 @@ func takeInheritances(sessions []*deliveries, all []*message) (inherited, left [
 	}
 	sessions[0].outbox.mu.Lock()
 	defer sessions[0].outbox.mu.Unlock()
-	slices.SortFunc(all, byArrival)
+	slices.SortFunc(all, ByArrival)
 	for _, m := range all {
 		offer := m.bequest.offer
 		if first := expected[offer.Publisher]; (first > 0 && first < offer.Counter || m.bequest.unsure && !m.Disowned) && time.Since(m.bequest.at) < brokerSilence {
@@ -99,11 +99,11 @@ func takeInheritances(sessions []*deliveries, all []*message) (inherited, left [
 }
 
 // takeOver returns those that are still left.
-func (t *turn) takeOver(ctx context.Context, left []*message) []*message {
-	for count, began := -1, time.Now(); count != t.inheritance() && time.Since(began) < takeOverTime; pause(ctx, lastCall) {
+func (t *turn) takeOver(ctx context.Context, left []*Message) []*Message {
+	for count, began := -1, time.Now(); count != t.inheritance() && time.Since(began) < takeOverTime; Pause(ctx, (100 * time.Millisecond)) {
 		count = t.inheritance()
 	}
-	s, err := t.surveyUntil(ctx, func(s survey) bool { return s.status.Accepting })
+	s, err := t.surveyUntil(ctx, func(s Survey) bool { return s.Status.Accepting })
 	if err != nil {
 		return nil
 	}
@@ -121,7 +121,7 @@ func (t *turn) takeOver(ctx context.Context, left []*message) []*message {
 	marks := map[uint64]bool{}
 	for _, others := range []int{fewOthers, manyOthers} { // the longer search may not end in time
 		found, count := map[string]uint64{}, min(others*len(inherited)+leastLookedAt, mqttWindow)
-		_, whole := readBack(reading, s.post, tidecast.Cursor{Seq: s.delivered - min(s.delivered, uint64(count))}, s.delivered, func(u tidecast.Update) bool {
+		_, whole := ReadBack(reading, s.Post, tidecast.Cursor{Seq: s.Delivered - min(s.Delivered, uint64(count))}, s.Delivered, func(u tidecast.Update) bool {
 			if topic := topicField.Find(u.Body); topic != nil && !u.Recovered {
 				found[string(topic)] = xxhash.Sum64(u.Body)
 			}
@@ -140,16 +140,16 @@ func (t *turn) takeOver(ctx context.Context, left []*message) []*message {
 
 // dropUpTo lets withheld messages go. It drops any that another run has had accepted, each whose salted mark is in the stream
 // or whose plain one is on its topic's latest update, and those of the topic before it. The rest keep the offers that they had.
-func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64, marks map[uint64]bool) {
+func (o *Outbox) dropUpTo(inherited []*Message, latest map[string]uint64, marks map[uint64]bool) {
 	if len(inherited) > 0 {
-		_ = o.save() // so that a write which is cut short can lose only their offers; it tells of a failure itself
+		_ = o.Save() // so that a write which is cut short can lose only their offers; it tells of a failure itself
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	var published []*message
-	before := map[string][]*message{}
+	var published []*Message
+	before := map[string][]*Message{}
 	for _, m := range inherited {
-		if m.withheld = false; m.Accepted {
+		if m.Withheld = false; m.Accepted {
 			continue
 		} else if m.bequest.accepted {
 			published = append(published, m)
@@ -165,11 +165,11 @@ func (o *outbox) dropUpTo(inherited []*message, latest map[string]uint64, marks 
 			delete(before, m.Subject)
 		}
 	}
-	o.drop(published)
+	o.Drop(published)
 	o.resumeOffers(inherited)
 	for _, m := range inherited {
 		if m.bequest = nil; !m.settled() {
-			o.touch(m)
+			o.Touch(m)
 		}
 	}
 }

@@ -23,8 +23,8 @@ type turn struct {
 	replaced      []*heldNotes // of emptied sessions that this folder had, and whose every topic this bridge has
 	cession       string       // for what it leaves in those
 	lenders       []*heldNotes // of sessions at other addresses, whose spools it has
-	borrowed      []*message   // from those
-	outbox        *outbox
+	borrowed      []*Message   // from those
+	outbox        *Outbox
 	sessions      []*session  // the urgent one, the ordinary one, and then the same for each of former
 	ended         []*handover // of the last connections, until the next are tried
 	stopping      context.Context
@@ -33,7 +33,7 @@ type turn struct {
 	upgraded      bool // as its notes say
 
 	renewed time.Time
-	latest  atomic.Pointer[survey] // that found a post
+	latest  atomic.Pointer[Survey] // that found a post
 	// accepting is whether the post was, when last asked, and hasAccepted whether it has been in this turn.
 	accepting, hasAccepted atomic.Bool
 	brokerKeepsNotes       atomic.Bool
@@ -44,26 +44,26 @@ type turn struct {
 }
 
 // open takes up what earlier turns have left, and returns those of its messages that the mesh may not have.
-func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
+func (t *turn) open(ctx context.Context, s Survey) (unaccepted []*Message) {
 	all := append([]*heldNotes{t.notes}, t.former...)
 	var groups []string
 	for _, notes := range slices.Concat(all, t.lenders) {
 		groups = append(groups, notes.lease())
 	}
-	t.outbox = t.newOutbox(groups...)
+	t.outbox = t.NewOutbox(groups...)
 	for name := range t.notes.Returned {
 		t.outbox.foreign[name] = true
 	}
 	t.outbox.spillFrom = 4 * outboxRoom // never, since the broker can keep the rest
-	_ = t.outbox.learn(s)               // it has no other site yet
-	var saved []*message
-	for tries, whole := 0, false; !whole && tries <= readTries && (tries == 0 || pause(ctx, retryGap)); tries++ {
-		var more []*message
-		more, whole = t.outbox.adopt()
+	_ = t.outbox.Learn(s)               // it has no other site yet
+	var saved []*Message
+	for tries, whole := 0, false; !whole && tries <= readTries && (tries == 0 || Pause(ctx, RetryGap)); tries++ {
+		var more []*Message
+		more, whole = t.outbox.Adopt()
 		saved = append(saved, more...)
 	}
-	slices.SortFunc(saved, byArrival)
-	var own []*message
+	slices.SortFunc(saved, ByArrival)
+	var own []*Message
 	for _, m := range saved {
 		if m.borrowed = t.isBorrowed(m.spool); m.borrowed {
 			t.borrowed = append(t.borrowed, m)
@@ -87,20 +87,20 @@ func (t *turn) open(ctx context.Context, s survey) (unaccepted []*message) {
 			t.outbox.disown(m)
 		}
 	}
-	unaccepted = slices.DeleteFunc(saved, func(m *message) bool { return m.Accepted || m.Delivery == (delivery{}) })
+	unaccepted = slices.DeleteFunc(saved, func(m *Message) bool { return m.Accepted || m.Delivery == (delivery{}) })
 	if len(unaccepted) == 0 {
-		t.outbox.facts.Seen = tidecast.Cursor{Seq: s.status.Delivered}
+		t.outbox.facts.Seen = tidecast.Cursor{Seq: s.Status.Delivered}
 	}
 	return unaccepted
 }
 
 // run keeps the sessions and the outbox going until ctx ends, or one of them fails.
-func (t *turn) run(ctx context.Context, s survey) error {
+func (t *turn) run(ctx context.Context, s Survey) error {
 	t.stopping = ctx
 	review := t.newReview(t.open(ctx, s))
 	o := t.outbox
-	if t.loose.learn(s) == nil {
-		t.loose.adopt()
+	if t.loose.Learn(s) == nil {
+		t.loose.Adopt()
 	}
 	o.keepOrderWith(t.loose)
 	t.begun.Store(true)
@@ -114,11 +114,11 @@ func (t *turn) run(ctx context.Context, s survey) error {
 	workers.Go(func() { t.giveBack(running) })
 	workers.Go(func() {
 		defer review.stop()
-		fail(o.publish(running, func(s survey) (bool, error) {
+		fail(o.publish(running, func(s Survey) (bool, error) {
 			held, err := t.renew(running, s)
 			o.setLeasedAt(t.renewed)
 			// Another bridge may have offered what is saved here, and only the broker can say so.
-			if !s.status.Accepting {
+			if !s.Status.Accepting {
 				began = time.Now()
 			}
 			mayBegin := len(review.saved) == 0 || t.hasAskedBroker.Load() || time.Since(began) > takeOverTime
@@ -133,7 +133,7 @@ func (t *turn) run(ctx context.Context, s survey) error {
 	fail(nil)
 	workers.Wait()
 	t.restoreNotes()
-	if err := o.close(); errors.Is(context.Cause(running), context.Canceled) {
+	if err := o.Close(); errors.Is(context.Cause(running), context.Canceled) {
 		return err
 	}
 	return context.Cause(running)
@@ -141,7 +141,7 @@ func (t *turn) run(ctx context.Context, s survey) error {
 
 // keepConnected returns when ctx ends, or the broker refuses for good.
 func (t *turn) keepConnected(ctx context.Context) error {
-	for gap := retryGap; ctx.Err() == nil; pause(ctx, gap) {
+	for gap := RetryGap; ctx.Err() == nil; Pause(ctx, gap) {
 		began := time.Now()
 		linked, err := t.useBroker(ctx)
 		if errors.As(err, new(refusal)) || errors.Is(err, errNewTurn) {
@@ -149,14 +149,14 @@ func (t *turn) keepConnected(ctx context.Context) error {
 		} else if ctx.Err() != nil {
 			break
 		} else if errors.Is(err, errTooSoon) {
-			t.say("another post's bridge had this session last; taking over once this post accepts")
-			for !t.accepting.Load() && pause(ctx, saveGap) {
+			t.Say("another post's bridge had this session last; taking over once this post accepts")
+			for !t.accepting.Load() && Pause(ctx, SaveGap) {
 			}
 			continue
 		}
-		t.say("the broker at %s: %v; retrying", t.Broker, err)
+		t.Say("the broker at %s: %v; retrying", t.Broker, err)
 		if gap = min(2*gap, longestRetryGap); !linked || time.Since(began) > 2*longestRetryGap {
-			gap = retryGap
+			gap = RetryGap
 		}
 		if !linked {
 			t.noteBrokerAsked()
@@ -167,7 +167,7 @@ func (t *turn) keepConnected(ctx context.Context) error {
 		}
 		// A post that is cut off may have been replaced, and this must not snatch the session back from its successor's bridge.
 		// By the time that a lease runs out, the broker's notes name any successor, and a new turn reads those.
-		for lost := time.Now(); !t.accepting.Load() && pause(ctx, retryGap); {
+		for lost := time.Now(); !t.accepting.Load() && Pause(ctx, RetryGap); {
 			if t.brokerKeepsNotes.Load() && time.Since(lost) > leasePatience {
 				return errNewTurn
 			}

@@ -1,0 +1,149 @@
+package cotin
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/bridge/cotnet"
+	"tidecast/internal/api/bridge/socket"
+	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/bridgetest"
+)
+
+func listenAndCall(t *testing.T, texts ...string) *net.TCPListener {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	for _, text := range texts {
+		connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.WriteString(connection, text)
+		_ = connection.CloseWrite()
+		for socket.TCPInfo(connection).Unacked > 0 { // until the other end has it all
+			time.Sleep(time.Millisecond)
+		}
+		_ = connection.Close()
+	}
+	return listener
+}
+
+func TestWhatAHostSendsOverOneConnectionAfterAnotherKeepsItsOrder(t *testing.T) {
+	const letters = "abcdefghijklmnopqrstuvwxyz"
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	var mu sync.Mutex
+	var got string
+	cotnet.Serve(stopped, &bridge.Bridge{Notice: func(string) {}}, listenAndCall(t, strings.Split(letters, "")...), func(c *net.TCPConn) {
+		text, _ := io.ReadAll(c)
+		if string(text) == "a" {
+			time.Sleep(cotnet.LastCall) // to let the others pass, if they can
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		got += string(text)
+	})
+	if got != letters {
+		t.Errorf("they came as %s", got)
+	}
+}
+
+func TestWhatHasComeIsReadHoweverLongAfterAStop(t *testing.T) {
+	connection, err := listenAndCall(t, "all of this").AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	w := cotnet.NewWindDown(t.Context(), &bridge.Bridge{}, connection.SetReadDeadline, lingerTime, func() int { return socket.UnreadBytes(connection) })
+	w.Last = time.Now().Add(-time.Minute)
+	got, _ := io.ReadAll(bridge.ReaderFunc(func(into []byte) (int, error) {
+		return w.Read(func() (int, error) { return connection.Read(into[:1]) })
+	}))
+	if string(got) != "all of this" {
+		t.Errorf("it read %q", got)
+	}
+}
+
+func TestAPortThatAKilledBridgeHasYetToFreeIsWaitedFor(t *testing.T) {
+	dying := listenAndCall(t)
+	p, err := retryWhileInUse(func() (*Port, error) {
+		if dying == nil {
+			return new(Port), nil
+		}
+		address := dying.Addr().String()
+		dying = nil
+		return listen(address, nil)
+	})
+	if p == nil {
+		t.Error(err)
+	}
+}
+
+func TestAPingIsNotAnsweredPartWayThroughAnEvent(t *testing.T) {
+	listener := listenAndCall(t)
+	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	event := bridgetest.EventText("marker", "", time.Hour)
+	cut := strings.Index(event, "/>") + 2 // after its point
+	_, _ = io.WriteString(sender, strings.Replace(event, "a-f-G", "t-x-c-t", 1)+event[:cut])
+	defer bridge.InBackground(t.Context(), func(ctx context.Context) {
+		serveSender(ctx, &bridge.Bridge{Notice: func(string) {}}, connection, func(cot.Event) {})
+	})()
+	defer func() { _ = sender.Close() }()
+	for _, wait := range []time.Duration{4 * bridge.RetryGap, time.Minute} {
+		_ = sender.SetReadDeadline(time.Now().Add(wait))
+		if _, err := sender.Read(make([]byte, 1)); (err == nil) != (wait == time.Minute) {
+			t.Fatalf("waiting %v for an answer gave %v", wait, err)
+		}
+		_, _ = io.WriteString(sender, event[cut:])
+	}
+}
+
+func TestASenderThatNeverReadsLosesNothingByAPing(t *testing.T) {
+	listener := listenAndCall(t)
+	sender, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = connection.Close() }()
+	event := bridgetest.EventText("marker", strings.Repeat("x", 10_000), time.Hour)
+	ping := strings.Replace(bridgetest.EventText("ping", "", time.Hour), "a-f-G", "t-x-c-t", 1)
+	written := 0
+	for text := ping + strings.Repeat(event, 1000); written < 2*len(event) || err == nil; { // until the sender's system holds some
+		_ = sender.SetWriteDeadline(time.Now().Add(cotnet.LastCall))
+		var n int
+		n, err = io.WriteString(sender, text)
+		if written, text = written+n, text[n:]; text == "" {
+			text = event
+		}
+	}
+	taken := 0
+	serveSender(t.Context(), &bridge.Bridge{Notice: func(string) {}}, connection, func(cot.Event) {
+		if taken++; taken == 1 {
+			time.Sleep(2 * bridge.RetryGap) // for an answer to come, if it does
+			_ = sender.Close()
+		}
+	})
+	if sent := (written - len(ping)) / len(event); taken != sent {
+		t.Errorf("%d of %d events were taken", taken, sent)
+	}
+}

@@ -1,0 +1,143 @@
+// Package cotin is the bridge that publishes Cursor on Target events.
+package cotin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/bridge/cotnet"
+	"tidecast/internal/api/bridge/socket"
+	"tidecast/internal/api/cot"
+)
+
+const (
+	// lingerTime is how long a bridge that is stopping reads on from a peer that it has told so.
+	lingerTime = time.Second
+	// pongPatience is how long a ping waits for a lull. ATAK pings after 15 s of silence, and hangs up after 25.
+	pongPatience = 5 * time.Second
+	// longLull is asked of a sender that may only by chance have been held up between two events.
+	longLull = 3 * time.Second
+	// leastWholeReads shows a sender that writes one event at a time.
+	leastWholeReads = 4
+)
+
+// eventEnd also allows for UTF-16, and for a ping with no end tag.
+var eventEnd = regexp.MustCompile(`(e\x00?v\x00?e\x00?n\x00?t\s*\x00?|<event\s[^<]*/)>$`)
+
+// Run publishes each event that comes to the ports as one update, until ctx ends.
+// CoT has no acknowledgement, so it takes events whatever the mesh is doing, and keeps them in spools.
+func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
+	defer b.LastNotices()
+	if err := b.OpenFolder(); err != nil {
+		return err
+	}
+	b.ConvertOldEvents("")
+	o := b.NewOutbox(bridge.EventsGroup)
+	groups := watchGroups(o, ports)
+	prepare := func(ctx context.Context, s bridge.Survey) bool {
+		o.ConvertOldEvents(s.Site)
+		if s.Elsewhere {
+			o.Say("this node is not the post. Keeping %d events until it is, or until this bridge is started with --node or --spare naming the post", o.Unaccepted())
+		}
+		return groups.look(ctx, s)
+	}
+	return o.RunBeside(ctx, prepare, func(ctx context.Context) error {
+		var readers sync.WaitGroup
+		for _, port := range ports {
+			b.Notice("taking events " + port.String())
+			readers.Go(func() { readDatagrams(ctx, b, port, func(e cot.Event) { addDatagram(o, port, e) }) })
+			if port.streams != nil {
+				take := func(e cot.Event) { o.AddWhenThereIsRoom(ctx, messageOf(e)) }
+				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, func(c *net.TCPConn) { serveSender(ctx, b, c, take) }) })
+			}
+		}
+		readers.Wait()
+		return nil
+	})
+}
+
+func messageOf(e cot.Event) *bridge.Message {
+	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, time.Now()), Urgent: e.IsEmergency() || e.IsChat()}
+	if e.IsPosition() && len(e.To) == 0 {
+		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
+	}
+	return m
+}
+
+// addDatagram cannot make its sender wait.
+func addDatagram(o *bridge.Outbox, port *Port, e cot.Event) {
+	m := messageOf(e)
+	if port.group != nil {
+		m.Group, m.Key = port.group.String(), keyOf(e)
+	}
+	if o.HasRoom(m.Urgent) {
+		o.Add(m)
+	} else {
+		o.Count(1, "lost event %q: "+bridge.NoRoom, e.UID)
+	}
+}
+
+func serveSender(ctx context.Context, b *bridge.Bridge, connection *net.TCPConn, take func(cot.Event)) {
+	// A sender that sees the stream end and stops writing loses nothing.
+	defer context.AfterFunc(ctx, func() { _ = connection.CloseWrite() })()
+	w := cotnet.NewWindDown(ctx, b, connection.SetReadDeadline, lingerTime, func() int { return socket.UnreadBytes(connection) })
+	defer w.End()
+	var lastRead atomic.Pointer[time.Time]
+	var wholeReads atomic.Int64 // in a row, that have ended with an event
+	wholeReads.Store(1)         // for the start of the stream
+	ended, end := context.WithCancel(context.Background())
+	tellOfReset := func(err error) {
+		if ended.Err() == nil && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)) {
+			b.Say("the connection from %v was reset: any events that were still on their way are lost", connection.RemoteAddr())
+		}
+	}
+	input := bridge.ReaderFunc(func(into []byte) (int, error) {
+		n, err := w.Read(func() (int, error) { return connection.Read(into) })
+		lastRead.Store(new(time.Now()))
+		if text := bytes.TrimRight(into[:n], "\x00\t\r\n "); eventEnd.Match(text[max(len(text)-512, 0):]) {
+			wholeReads.Add(1)
+		} else if len(text) > 0 {
+			wholeReads.Store(0)
+		}
+		tellOfReset(err)
+		return n, err
+	})
+	// A sender need not read its answers, so they must not hold up the reading of its events. And the system of one that closes
+	// with an answer unread throws away what it has yet to send. So an answer waits until the sender seems to have sent all.
+	// One that is held up by its link is part way through an event, nearly always.
+	mayAnswer := func(asked time.Time) bool {
+		whole, lull := wholeReads.Load(), time.Since(*lastRead.Load())
+		isDone := whole > 1 && lull >= bridge.RetryGap || whole > 0 && lull >= longLull
+		return socket.UnreadBytes(connection) == 0 && (isDone || time.Since(asked) >= pongPatience && whole >= leastWholeReads)
+	}
+	pings := make(chan time.Time, 64)
+	var answerer sync.WaitGroup
+	answerer.Go(func() {
+		for asked := range pings {
+			for !mayAnswer(asked) && bridge.Pause(ended, bridge.SaveGap) {
+			}
+			if err := cotnet.Send(connection, cot.Pong(time.Now())); err != nil {
+				tellOfReset(err)
+				return
+			}
+		}
+	})
+	cotnet.ReadStream(b, input, connection.RemoteAddr(), take, func(cot.Event) {
+		select {
+		case pings <- time.Now():
+		default:
+		}
+	})
+	end()
+	close(pings)
+	defer time.AfterFunc(cotnet.LastCall, func() { _ = connection.Close() }).Stop()
+	answerer.Wait()
+}

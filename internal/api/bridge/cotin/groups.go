@@ -1,0 +1,296 @@
+package cotin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/client"
+	"tidecast/internal/api/cot"
+)
+
+const (
+	// groupGrace is how long a group's first bridge is given to publish an event that others may have heard too.
+	groupGrace = 3 * time.Second
+	// cutOffTime outlasts the time for which a post accepts once it has lost its witnesses.
+	cutOffTime = 6 * time.Second
+	// groupReadTime bounds one look at the stream, since the survey waits for it.
+	groupReadTime = time.Second
+	// lookedAtUnplaced is how many updates are read back for an event that was heard before any node had answered.
+	lookedAtUnplaced = 16 << 10
+	// looksBack is how many looks ago a datagram may have come, to another bridge or to this one's socket.
+	looksBack = int(groupGrace / bridge.SurveyGap)
+	// routineGrace takes the place of groupGrace where there may be many events. By its end, a first bridge that has
+	// stood still has gone on or lost its lease, and a post that is cut off has stopped accepting.
+	routineGrace = bridge.LongestWithholding
+)
+
+// groupWatch keeps an event of a multicast group from being published by each bridge that hears it, as a post's and a
+// spare's do. One that has had the group's lease since it heard the event publishes it at once. Any other withholds it until
+// it has looked in the stream. It cannot just drop it, since the two may be on different networks.
+type groupWatch struct {
+	*bridge.Outbox
+	holder string
+	groups []string
+	post   *client.Client
+	// These belong to the outbox's lock. lookedAt is when the leases were asked for, and unsure counts the looks
+	// for which datagrams may still be from a time when another bridge acted for this one.
+	leased   map[string]bool
+	lookedAt time.Time
+	unsure   int
+	counts   []uint64 // of the stream's updates, at the latest looks
+	// heardAfter is how many updates the stream had before any other bridge can have heard a group's datagram that is read now.
+	// accounted are the updates that can be no copy of such a one.
+	heardAfter uint64
+	isPlaced   bool
+	accounted  recentCursors
+	// lastEqual has the latest of those for each key, while that lies beyond heardAfter.
+	lastEqual map[uint64]tidecast.Cursor
+
+	place  tidecast.Cursor
+	looked map[*bridge.Message]bool // the withheld events for which the stream is being read
+	letGo  map[*bridge.Message]bool // those of them that have had their wait
+	// acceptingSince is zero while no post accepts. behindAt is when the post last had updates waiting.
+	acceptingSince, behindAt time.Time
+	// offerCopyAt is when another bridge last published an event that this one had offered.
+	offerCopyAt time.Time
+	lateCopies  []lateCopy // one for each recent look that found any
+}
+
+// lateCopy says when another bridge was seen to publish events that had had to wait, and when the oldest of them was heard.
+type lateCopy struct{ seen, heard time.Time }
+
+func watchGroups(o *bridge.Outbox, ports []*Port) *groupWatch {
+	w := &groupWatch{Outbox: o, holder: rand.Text(), leased: map[string]bool{}, lastEqual: map[uint64]tidecast.Cursor{}}
+	for _, port := range ports {
+		if port.group != nil {
+			w.groups = append(w.groups, port.group.String())
+		}
+	}
+	o.Withholds = func(m *bridge.Message) bool {
+		return m.Group != "" && (o.IsAdopted(m) || !w.leased[m.Group] || w.unsure > 0 || bridge.HasPassed(w.lookedAt, groupGrace))
+	}
+	o.OnAdd = func(m *bridge.Message) {
+		if m.Group != "" {
+			m.After, m.Placed, m.Follows = w.heardAfter, w.isPlaced, w.lastEqual[m.Key]
+		}
+	}
+	o.OnAccept = func(m *bridge.Message, update tidecast.Cursor) {
+		if m.Group != "" {
+			w.accountFor(m, update)
+		}
+	}
+	return w
+}
+
+// keyOf is the same for each bridge's copy of an event.
+func keyOf(e cot.Event) uint64 {
+	if e.Timing(time.Time{}, false).Sent == 0 {
+		return timelessKeyOf(e)
+	}
+	return xxhash.Sum64(e.XML)
+}
+
+func timelessKeyOf(e cot.Event) uint64 { return xxhash.Sum64(filledInTimes.ReplaceAll(e.XML, nil)) }
+
+// filledInTimes matches the attributes that a bridge fills in by its own clock, if they are missing.
+var filledInTimes = regexp.MustCompile(` (time|start)="[^"]*"`)
+
+// look follows each survey. It reports whether the outbox may send, which it may not while a stream has an offer that could be dropped.
+func (w *groupWatch) look(ctx context.Context, s bridge.Survey) bool {
+	withheld := w.renew(ctx, s)
+	if w.StreamHasWithheld() {
+		return false
+	}
+	w.search(ctx, s, withheld)
+	return true
+}
+
+// search looks in the stream for the events that are withheld.
+func (w *groupWatch) search(ctx context.Context, s bridge.Survey, withheld []*bridge.Message) {
+	now := time.Now()
+	if !s.Status.Accepting {
+		w.acceptingSince = time.Time{}
+	} else if w.acceptingSince.IsZero() {
+		w.acceptingSince = now
+	}
+	if s.Status.Waiting > 0 || s.Status.HoldingBack { // the first bridge may have a backlog
+		w.behindAt = now
+	}
+	byKey := map[uint64][]*bridge.Message{}
+	looked := make(map[*bridge.Message]bool, len(withheld))
+	for _, m := range withheld {
+		after := cmp.Or(m.After, s.Delivered-min(s.Delivered, lookedAtUnplaced))
+		if !w.looked[m] && (len(w.looked) == 0 && len(looked) == 0 || after < w.place.Seq) {
+			w.place = tidecast.Cursor{Seq: after}
+		}
+		looked[m], byKey[m.Key] = true, append(byKey[m.Key], m)
+	}
+	if w.looked = looked; len(withheld) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, groupReadTime)
+	defer cancel()
+	var published []*bridge.Message
+	oldest := now
+	w.place, _ = bridge.ReadBack(ctx, s.Reader, w.place, s.Delivered, func(u tidecast.Update) bool {
+		e, err := cot.Parse(u.Body)
+		if err != nil {
+			return true
+		}
+		// Where the stream gives no bound, an equal event of any age could pass for a copy.
+		isCopy := func(m *bridge.Message) bool {
+			inTime := (m.Placed || m.After > 0) && u.Cursor.Seq > m.After || cmp.Or(e.Arrived, u.Time).After(m.Arrived.Add(-groupGrace))
+			return inTime && u.Cursor.Compare(m.Follows) > 0
+		}
+		for _, key := range []uint64{keyOf(e), timelessKeyOf(e)} {
+			if i := slices.IndexFunc(byKey[key], isCopy); i >= 0 && w.account(byKey[key][i], u.Cursor) {
+				if latest := byKey[key][len(byKey[key])-1]; latest.Arrived.Before(oldest) { // it may be the copy of any equal one
+					oldest = latest.Arrived
+				}
+				published, byKey[key] = append(published, byKey[key][i]), slices.Delete(byKey[key], i, i+1)
+			}
+		}
+		return true
+	})
+	w.lateCopies = slices.DeleteFunc(w.lateCopies, func(c lateCopy) bool { return now.Sub(c.seen) >= routineGrace })
+	if now.Sub(oldest) > groupGrace/2 {
+		w.lateCopies = append(w.lateCopies, lateCopy{now, oldest})
+	}
+	w.settle(now, published, s.Status, s.Status.Accepting && w.place.Seq >= s.Delivered)
+}
+
+// hasConfirmed reports that a post no longer sits on what it was offered so long ago. One that is cut off takes in
+// the first bridge's events for some seconds, and says that it accepts.
+func hasConfirmed(post tidecast.Status, age time.Duration) bool {
+	return post.PostWait == 0 || age >= cutOffTime
+}
+
+// account reports false for an update that may be this bridge's own, or has already stood for an event that it heard.
+func (w *groupWatch) account(m *bridge.Message, update tidecast.Cursor) bool {
+	w.Lock()
+	defer w.Unlock()
+	isOnItsWay := func(other *bridge.Message) bool { return other.Key == m.Key && other.IsOffered() && !other.Withheld }
+	return !slices.ContainsFunc(w.HeldOf(m.Subject), isOnItsWay) && w.accountFor(m, update)
+}
+
+// recentCursors is a set that keeps at least the latest lookedAtUnplaced.
+type recentCursors struct{ recent, older map[tidecast.Cursor]bool }
+
+func (r *recentCursors) add(c tidecast.Cursor) (isNew bool) {
+	if r.recent[c] || r.older[c] {
+		return false
+	} else if r.recent == nil || len(r.recent) == lookedAtUnplaced {
+		r.older, r.recent = r.recent, map[tidecast.Cursor]bool{}
+	}
+	r.recent[c] = true
+	return true
+}
+
+// noteLook reports whether the last was so long ago that another bridge may have acted for this one since.
+func (w *groupWatch) noteLook(s bridge.Survey) (lapsed bool) {
+	w.Lock()
+	defer w.Unlock()
+	if lapsed, w.unsure = !w.lookedAt.IsZero() && bridge.HasPassed(w.lookedAt, groupGrace), max(w.unsure-1, 0); lapsed {
+		w.unsure = looksBack
+	}
+	if w.lookedAt = time.Now(); s.Reader != nil && (s.Post == nil || s.Status.Accepting) {
+		w.counts = append(w.counts[max(len(w.counts)-looksBack, 0):], s.Delivered)
+		w.heardAfter, w.isPlaced = slices.Min(w.counts), true
+		maps.DeleteFunc(w.lastEqual, func(_ uint64, update tidecast.Cursor) bool { return update.Seq < w.heardAfter })
+	}
+	return lapsed
+}
+
+// renew asks for the leases, and returns the events that are withheld. Those of a group whose lease has gone are among them.
+// So are all that wait without a lease, since the first bridge may publish them at any time.
+func (w *groupWatch) renew(ctx context.Context, s bridge.Survey) (withheld []*bridge.Message) {
+	leased := map[string]bool{}
+	if w.noteLook(s) || w.post != s.Post { // whatever this one says, another bridge may have heard what came while the last was failing
+		w.setLeases(nil)
+	}
+	w.post = s.Post
+	for _, group := range w.groups {
+		if s.Post != nil {
+			leased[group], _ = s.Post.Lease(ctx, "cot-in-"+group, w.holder) // no answer is a no
+		}
+	}
+	return w.setLeases(leased)
+}
+
+func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*bridge.Message) {
+	w.Lock()
+	defer w.Unlock()
+	for _, m := range w.AllHeld() {
+		if m.Withheld = m.Withheld || m.Group != "" && !leased[m.Group] && (w.leased[m.Group] || !m.IsOffered()); m.Withheld {
+			withheld = append(withheld, m)
+		}
+	}
+	if w.leased = leased; len(w.groups) > 0 {
+		w.NoteLease()
+	}
+	slices.SortFunc(withheld, bridge.ByArrival) // an update stands for the first of several equal events
+	return withheld
+}
+
+// settle drops the events that another bridge has published. If the stream has been read to its end, it lets go those that none will.
+func (w *groupWatch) settle(now time.Time, published []*bridge.Message, post tidecast.Status, upToDate bool) {
+	w.Lock()
+	defer w.Unlock()
+	if slices.ContainsFunc(published, (*bridge.Message).IsOffered) {
+		w.offerCopyAt = now
+	}
+	w.DropReplacedBy(published)
+	w.Drop(published)
+	letGo := map[*bridge.Message]bool{}
+	for m := range w.looked {
+		if urgent := w.UrgentBehind(m); upToDate && (w.hasWaited(now, m, post) || urgent != nil && w.hasWaited(now, urgent, post)) {
+			m.Withheld, letGo[m] = false, true
+			w.LookAgain()
+		}
+	}
+	w.letGo = letGo
+}
+
+// hasWaited reports that any other bridge has had its time to publish an event.
+func (w *groupWatch) hasWaited(now time.Time, m *bridge.Message, post tidecast.Status) bool {
+	age := now.Sub(m.Arrived).Abs()
+	waited := min(age, now.Sub(w.acceptingSince))
+	if w.leased[m.Group] { // a post that has just begun to accept may yet deliver what another had offered
+		return m.Urgent || now.Sub(w.acceptingSince) >= groupGrace && !w.isBehindLateCopy(now, m, groupGrace)
+	} else if m.Urgent {
+		return w.letGo[m] || waited >= groupGrace && hasConfirmed(post, age)
+	} else if m.IsOffered() { // it holds up its lane, and an overload may never end
+		return min(waited, now.Sub(w.offerCopyAt)) >= routineGrace
+	}
+	// Once it has been let go, what waits at the post may be this bridge's own.
+	return waited >= routineGrace && !w.isBehindLateCopy(now, m, routineGrace) && (w.letGo[m] || now.Sub(w.behindAt) >= groupGrace)
+}
+
+// isBehindLateCopy reports that another bridge has so lately been working through a backlog in which the event may still be.
+func (w *groupWatch) isBehindLateCopy(now time.Time, m *bridge.Message, lately time.Duration) bool {
+	return slices.ContainsFunc(w.lateCopies, func(c lateCopy) bool { return now.Sub(c.seen) < lately && c.heard.Sub(m.Arrived) < groupGrace/2 })
+}
+
+// accountFor notes that an update stands for an event. Equal ones that follow save that, so that a later run knows it too.
+func (w *groupWatch) accountFor(m *bridge.Message, update tidecast.Cursor) (isNew bool) {
+	if !w.accounted.add(update) {
+		return false
+	}
+	w.lastEqual[m.Key] = update
+	for _, later := range w.HeldOf(m.Subject) {
+		if later.Key == m.Key && bridge.ByArrival(m, later) < 0 {
+			later.Follows = update
+			w.Touch(later)
+		}
+	}
+	return true
+}

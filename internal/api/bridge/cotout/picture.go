@@ -1,0 +1,202 @@
+package cotout
+
+import (
+	"cmp"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidecast/internal/api/cot"
+)
+
+// The limits of a picture, and of what waits for one client.
+const (
+	maxUIDs         = 100_000
+	maxPictureBytes = 64 << 20
+	maxTombstones   = 400_000
+)
+
+// picture is the latest word on each uid, and the clients that watch it. The same events give the same picture,
+// in whatever order and however often they are added.
+type picture struct {
+	mu     sync.Mutex
+	things map[string]*thing
+	bytes  int
+	// tombstones keep out what is older than a word that was forgotten for room. They are by the word's key.
+	tombstones                   map[uint64]tombstone
+	seed                         maphash.Seed
+	forgotten, forgottenRemovals forgotten
+	// searches counts those that have begun, and hasDoubts says that another is due.
+	searches  int
+	hasDoubts bool
+	watchers  map[*watcher]bool
+	onFull    func()
+
+	mostUIDs, mostTombstones int
+}
+
+type tombstone struct {
+	rank
+	// removal says that its word took something off the map, which would otherwise be likely to come back.
+	removal bool
+}
+
+func newPicture(onFull func()) *picture {
+	return &picture{
+		things: map[string]*thing{}, tombstones: map[uint64]tombstone{}, seed: maphash.MakeSeed(), watchers: map[*watcher]bool{},
+		onFull: onFull, mostUIDs: maxUIDs, mostTombstones: maxTombstones,
+	}
+}
+
+// key is the same for words that replace each other.
+func (p *picture) key(w *word) uint64 {
+	var hash maphash.Hash
+	hash.SetSeed(p.seed)
+	for _, part := range append([]string{w.Subject(), w.Disconnects}, w.To...) {
+		_, _ = hash.WriteString(part + "\x00") // it never fails
+	}
+	return hash.Sum64()
+}
+
+// add brings the clients up to date with an event. One that is live goes to them whatever the tablet's
+// clock says. Others go only if they stand, since ATAK times an event's life from its arrival.
+func (p *picture) add(added *word, live bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if later, found := p.tombstones[p.key(added)]; found && added.compare(later.rank) <= 0 {
+		return
+	}
+	now, t := time.Now(), p.things[added.Subject()]
+	if t == nil {
+		t = &thing{uid: added.Subject()}
+		p.things[t.uid] = t
+	}
+	size, wasShown := t.size(), now.Before(t.shownUntil)
+	if added.UID == t.uid && !added.IsCancel() && added.until().After(t.shownUntil) {
+		t.shownUntil = added.until()
+	}
+	p.doubt(t, added)
+	t.keep(added)
+	for w := range p.watchers {
+		switch latest, notice := t.latestFor(w.names); {
+		case added == notice && (live || latest != nil):
+			w.put(notice.XML)
+		case added == latest && live:
+			w.putUntil(latest, now.Add(max(latest.Stale.Sub(latest.Time), stallTime)))
+		case added == latest, latest != nil && !latest.stands(now) && !wasShown:
+			w.show(now, t)
+		}
+	}
+	if p.bytes += t.size() - size; len(p.things) > p.mostUIDs || p.bytes > maxPictureBytes {
+		p.makeRoom(now)
+	}
+}
+
+// makeRoom forgets a quarter of the picture: what has expired, then the oldest, and alarms last.
+func (p *picture) makeRoom(now time.Time) {
+	inOrder := p.inOrder()
+	slices.SortStableFunc(inOrder, func(a, b *thing) int { return cmp.Compare(a.worth(now), b.worth(now)) })
+	for _, t := range inOrder {
+		if len(p.things) <= p.mostUIDs*3/4 && p.bytes <= maxPictureBytes*3/4 {
+			break
+		}
+		for _, w := range t.words {
+			p.tombstones[p.key(w)] = tombstone{w.rank, w.Deletes != "" || w.IsCancel()}
+		}
+		delete(p.things, t.uid)
+		p.bytes -= t.size()
+		p.onFull()
+	}
+	if len(p.tombstones) > p.mostTombstones {
+		p.thinTombstones()
+	}
+}
+
+// thinTombstones drops the oldest quarter, and those of removals last.
+func (p *picture) thinTombstones() {
+	keys := slices.SortedFunc(maps.Keys(p.tombstones), func(a, b uint64) int { return p.tombstones[a].place.Compare(p.tombstones[b].place) })
+	for _, removal := range []bool{false, true} {
+		for _, key := range keys {
+			if len(p.tombstones) > p.mostTombstones*3/4 && p.tombstones[key].removal == removal {
+				if p.forgotten.add(p.tombstones[key].rank); removal {
+					p.forgottenRemovals.add(p.tombstones[key].rank)
+				}
+				delete(p.tombstones, key)
+			}
+		}
+	}
+}
+
+func (p *picture) inOrder() []*thing {
+	return slices.SortedFunc(maps.Values(p.things), func(a, b *thing) int { return a.place().Compare(b.place()) })
+}
+
+// strand notes that the stream has left the updates after a number. All of the stream must then be added again.
+func (p *picture) strand(shared uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	clear(p.tombstones)
+	p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
+	for _, t := range p.things {
+		for _, w := range t.words {
+			if w.cursor.Seq > shared {
+				w.astray, w.timing.Stranded = true, true
+			}
+		}
+	}
+}
+
+// takeBack undoes events that are no part of the stream, and that the picture may no longer have.
+func (p *picture) takeBack(events []cot.Event) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, e := range events {
+		t := p.things[e.Subject()]
+		if t == nil {
+			t = &thing{uid: e.Subject()}
+			p.things[t.uid] = t
+		} else if t.retraction != nil && (t.retraction.To == nil || slices.Equal(t.retraction.To, e.To)) {
+			continue
+		}
+		p.bytes -= t.size()
+		t.retract(cot.Retraction(now, e), e.To)
+		p.bytes += t.size()
+		for w := range p.watchers {
+			w.show(now, t)
+		}
+	}
+}
+
+// dropVoid takes back from the clients the events of a void branch. If there were any,
+// all of the stream must be added again, since what they had replaced is not kept.
+func (p *picture) dropVoid(isVoid func(*word) bool) (dropped bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, t := range p.things {
+		if !slices.ContainsFunc(t.words, isVoid) {
+			continue
+		}
+		dropped, p.bytes = true, p.bytes-t.size()
+		for _, w := range t.words {
+			if !isVoid(w) {
+				continue
+			} else if undoing := cot.Retraction(now, w.Event); undoing != nil {
+				t.retract(undoing, w.To)
+			}
+		}
+		t.words = slices.DeleteFunc(t.words, isVoid)
+		p.bytes += t.size()
+		for w := range p.watchers {
+			w.show(now, t)
+		}
+	}
+	if dropped {
+		clear(p.tombstones)
+		p.forgotten, p.forgottenRemovals = forgotten{}, forgotten{}
+	}
+	return dropped
+}

@@ -1,0 +1,117 @@
+package cotout
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidecast/internal/api/bridge"
+
+	"tidecast"
+)
+
+// A picture has room for only so many tombstones, but the stream still has their words. So a word that may be older than one
+// which is forgotten is in doubt. The stream is searched for a later one. If that may be a removal, the clients wait for the search.
+
+// forgotten bounds the ranks of the tombstones that have been dropped.
+type forgotten struct {
+	place    tidecast.Cursor
+	arrived  int64
+	stranded bool
+}
+
+func (f *forgotten) add(r rank) {
+	f.place, f.arrived, f.stranded = laterOf(f.place, r.place), max(f.arrived, r.timing.Arrived), f.stranded || r.timing.Stranded
+}
+
+func (f *forgotten) mayOutrank(r rank) bool {
+	return r.place.Compare(f.place) < 0 || (f.stranded || r.timing.Stranded || r.timing.Held) && r.timing.Arrived != 0 && r.timing.Arrived < f.arrived
+}
+
+// doubt judges a word before it is kept. One that replaces another is as sure as that was.
+func (p *picture) doubt(t *thing, w *word) {
+	if w.search, w.hidden = 0, false; !p.forgotten.mayOutrank(w.rank) {
+		return
+	}
+	if i := t.indexOfKind(w); i >= 0 {
+		w.search, w.hidden = t.words[i].search, t.words[i].hidden
+	} else {
+		w.search, w.hidden = p.searches+1, p.forgottenRemovals.mayOutrank(w.rank)
+	}
+	// An alarm cannot wait. The search takes it back if it was cancelled.
+	w.hidden, p.hasDoubts = w.hidden && !w.IsAlarm(), p.hasDoubts || w.search > p.searches
+}
+
+func (p *picture) beginSearch() (isDue bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if isDue, p.hasDoubts = p.hasDoubts, false; isDue {
+		p.searches++
+	}
+	return isDue
+}
+
+func (p *picture) isInDoubtOf(w *word) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	t := p.things[w.Subject()]
+	return t != nil && slices.ContainsFunc(t.words, func(held *word) bool { return held.search > 0 })
+}
+
+// endSearch shows what was in doubt before it began. If it did not reach the end, that is searched for again.
+func (p *picture) endSearch(reachedEnd bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, t := range p.inOrder() {
+		shown := false
+		for _, w := range t.words {
+			if w.search == 0 || w.search > p.searches {
+				continue
+			}
+			if shown, w.hidden = shown || w.hidden, false; reachedEnd {
+				w.search = 0
+			} else {
+				p.hasDoubts = true
+			}
+		}
+		for w := range p.watchers {
+			if shown {
+				w.show(now, t)
+			}
+		}
+	}
+}
+
+// keepSearching runs until ctx ends.
+func (f *follower) keepSearching(ctx context.Context) error {
+	for bridge.Pause(ctx, lookGap) {
+		if !f.picture.beginSearch() {
+			continue
+		}
+		status, err := f.Node.Status(ctx)
+		if err != nil {
+			f.picture.searchAgain()
+			continue
+		}
+		reached, _ := bridge.ReadBack(ctx, f.Node, tidecast.Cursor{}, status.Delivered, func(u tidecast.Update) bool {
+			if w := wordIn(u); w != nil && f.picture.isInDoubtOf(w) {
+				f.served.note(u, w.Event)
+				f.picture.add(w, false)
+			}
+			return true
+		})
+		if ctx.Err() != nil {
+			f.picture.searchAgain()
+		} else if f.picture.endSearch(reached.Seq >= status.Delivered); reached.Seq < status.Delivered {
+			bridge.Pause(ctx, holeRetry)
+		}
+	}
+	return nil
+}
+
+func (p *picture) searchAgain() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hasDoubts = true
+}

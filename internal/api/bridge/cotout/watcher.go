@@ -1,0 +1,121 @@
+package cotout
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/cot"
+)
+
+// watch starts a client off with all that is addressed to everybody.
+func (p *picture) watch(hangUp func()) *watcher {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w, now := &watcher{ready: make(chan struct{}, 1), hangUp: hangUp}, time.Now()
+	for _, t := range p.inOrder() {
+		w.show(now, t)
+	}
+	p.watchers[w] = true
+	return w
+}
+
+// name notes a client's uid and callsign, and sends what is addressed to those.
+func (p *picture) name(w *watcher, names ...string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.Equal(names, w.names) {
+		return
+	}
+	before, now := w.names, time.Now()
+	w.names = names
+	for _, t := range p.inOrder() {
+		old, _ := t.latestFor(before)
+		if latest, _ := t.latestFor(names); latest != old || t.retractionFor(names) != t.retractionFor(before) {
+			w.show(now, t)
+		}
+	}
+}
+
+func (p *picture) leave(w *watcher) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.watchers, w)
+}
+
+func (p *picture) tell(w *watcher, event []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w.put(event)
+}
+
+// take leaves out what has gone stale while it waited.
+func (p *picture) take(w *watcher) (events [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, e := range w.events {
+		if e.word == nil || now.Before(e.staleAt) {
+			continue
+		} else if t := p.things[e.word.Subject()]; t != nil {
+			if latest, _ := t.latestFor(w.names); latest == e.word {
+				w.show(now, t)
+			}
+		}
+	}
+	for _, e := range w.events {
+		if e.word == nil || now.Before(e.staleAt) {
+			events = append(events, e.xml)
+		}
+	}
+	w.events, w.bytes = nil, 0
+	return events
+}
+
+// queued is an event for a client. Its word is set if it is not to be sent from staleAt on.
+type queued struct {
+	xml     []byte
+	word    *word
+	staleAt time.Time
+}
+
+// watcher is what one client has still to be sent.
+type watcher struct {
+	names  []string
+	ready  chan struct{}
+	hangUp func()
+	events []queued
+	bytes  int
+}
+
+// show sends what makes a thing right on a client, whatever that has held before.
+func (w *watcher) show(now time.Time, t *thing) {
+	switch latest, notice := t.latestFor(w.names); {
+	case latest != nil && latest.stands(now):
+		if w.putUntil(latest, latest.until()); notice != nil {
+			w.put(notice.XML)
+		}
+	case t.retractionFor(w.names) != nil:
+		w.put(t.retraction.XML)
+	case latest != nil && now.Before(t.shownUntil):
+		w.put(cot.Withdrawal(now, latest.Event))
+	}
+}
+
+// putUntil is for an event that a client would show as fresh, however late it read it.
+func (w *watcher) putUntil(event *word, staleAt time.Time) {
+	before := len(w.events)
+	if w.put(event.XML); len(w.events) > before && event.until().Equal(event.Stale) {
+		w.events[before].word, w.events[before].staleAt = event, staleAt
+	}
+}
+
+// put hangs up on a client that is so far behind that the picture itself is shorter.
+func (w *watcher) put(event []byte) {
+	if w.bytes += len(event); w.bytes > 2*maxPictureBytes {
+		w.hangUp()
+		return
+	}
+	w.events = append(w.events, queued{xml: event})
+	bridge.Wake(w.ready)
+}

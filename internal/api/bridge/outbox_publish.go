@@ -1,0 +1,63 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"tidecast/internal/api/client"
+)
+
+// publish sends the outbox's messages to whichever node is the post, while allowed says so. It returns when ctx ends or that fails.
+func (o *Outbox) publish(ctx context.Context, allowed func(Survey) (bool, error)) error {
+	var post *client.Client
+	var stop func()
+	halt := func() {
+		if stop != nil {
+			stop()
+			stop = nil
+		}
+	}
+	defer halt()
+	var refusal error
+	_, err := o.surveyUntil(ctx, func(s Survey) bool {
+		if refusal = o.Learn(s); refusal != nil {
+			return true
+		}
+		var may bool
+		if may, refusal = allowed(s); !may || refusal != nil {
+			halt()
+			return refusal != nil
+		}
+		if s.Post != nil && s.Post != post && post != nil {
+			halt()
+			o.Notice(fmt.Sprintf("%s is now the post, and this bridge has turned to it", s.Status.Name))
+		}
+		if s.Post != nil && stop == nil {
+			o.mu.Lock()
+			o.postName = s.Status.Name
+			o.mu.Unlock()
+			post, stop = s.Post, InBackground(ctx, func(ctx context.Context) { o.sendLanes(ctx, s.Post) })
+		}
+		return false
+	})
+	return cmp.Or(refusal, err)
+}
+
+// Learn notes the site and the latest post.
+func (o *Outbox) Learn(s Survey) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := o.facts
+	if o.facts.Site = cmp.Or(o.facts.Site, s.Site); s.Site != "" && s.Site != o.facts.Site {
+		return errors.New("the node now belongs to another site; start the bridge again")
+	}
+	if s.Reader != nil {
+		o.delivered = s.Delivered
+	}
+	if o.facts.merge(spoolFacts{Term: s.Status.Term, Post: s.Status.Name}); o.facts != before {
+		Wake(o.work)
+	}
+	return nil
+}
