@@ -37,7 +37,10 @@ func (j *judge) findCauses() {
 		}
 	}
 	post, damaged, promoted := 0, false, never
-	for _, event := range j.scenario.Events {
+	for i, event := range j.scenario.Events {
+		if i == 0 || event.At > j.scenario.Events[i-1].At {
+			post = j.tenures.postAt(event.At - 1)
+		}
 		atPost := slices.Contains(event.Nodes, post)
 		lost := atPost && (event.Do == scenario.Corrupt || event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskOld)
 		damaged = damaged || lost

@@ -40,6 +40,7 @@ type judge struct {
 
 	boxes   boxes
 	stream  stream
+	tenures tenures
 	mesh    mesh
 	readers []reader
 	latest  []*latestReader
@@ -92,6 +93,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	j.readStream()
 	j.readSyncs()
 	j.stream.dateIntake()
+	j.findTenures()
 	if err := j.playMesh(); err != nil {
 		return nil, err
 	}
@@ -108,6 +110,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	result.Churn = j.churn()
 	result.Timeline = j.timeline()
 	j.wholeRunFigures()
+	j.postFigures()
 	result.Unserved = j.unserved()
 	j.inWords()
 	return result, nil

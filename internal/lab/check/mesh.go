@@ -66,11 +66,13 @@ func (m *mesh) mean(from time.Duration, seconds int) (cut, bound float64) {
 // player applies the scenario, the boxes' mishaps and the links held, in order of time.
 type player struct {
 	*judge
-	world   *world.World
-	events  []scenario.Event
-	mishaps []mishap
-	holds   []record.Hold
+	world     *world.World
+	events    []scenario.Event
+	mishaps   []mishap
+	holds     []record.Hold
+	takeovers tenures // that no event announces
 
+	post    int
 	held    map[[2]int]bool
 	stopped []bool // with their box
 	// shortened has the nodes whose logs have lost their ends, and when each then first started as the post, or never.
@@ -85,6 +87,7 @@ func (j *judge) playMesh() error {
 		judge: j, world: world.New(j.scenario), events: j.scenario.Events, mishaps: j.boxes.mishaps, holds: j.run.Holds,
 		held: map[[2]int]bool{}, stopped: make([]bool, j.scenario.Nodes), unheard: map[[2]int]bool{}, shortened: map[int]time.Duration{}, logLost: -1,
 	}
+	p.takeovers = slices.DeleteFunc(slices.Clone(j.tenures[1:]), func(t tenure) bool { return t.promoted })
 	m := &j.mesh
 	m.spells = j.findSpells(p.world.Unrest())
 	m.settled, m.postDamaged = m.spells[len(m.spells)-1].settled, never
@@ -106,17 +109,26 @@ func (j *judge) playMesh() error {
 }
 
 func (p *player) advance(to time.Duration) (changed bool) {
-	changed = p.world.Next() <= to
+	changed = p.world.Next() <= to || len(p.takeovers) > 0 && p.takeovers[0].from <= to
 	for ; len(p.events) > 0 && p.events[0].At <= to; p.events = p.events[1:] {
 		p.world.Advance(p.events[0].At)
+		p.takeOverUntil(p.events[0].At - 1)
 		p.noteEvent(p.events[0])
 	}
+	p.takeOverUntil(to)
 	p.world.Advance(to)
 	for ; len(p.mishaps) > 0 && p.mishaps[0].at <= to; p.mishaps, changed = p.mishaps[1:], true {
 		p.holdUntil(p.mishaps[0].at - 1)
 		p.noteMishap(p.mishaps[0])
 	}
 	return p.holdUntil(to) || changed
+}
+
+func (p *player) takeOverUntil(to time.Duration) {
+	for ; len(p.takeovers) > 0 && p.takeovers[0].from <= to; p.takeovers = p.takeovers[1:] {
+		p.post, p.logLost = p.takeovers[0].post, -1
+		p.mesh.postDamaged = min(p.mesh.postDamaged, p.stream.lastAcceptance(p.takeovers[0].from))
+	}
 }
 
 func (p *player) holdUntil(to time.Duration) (changed bool) {
@@ -134,6 +146,9 @@ func (p *player) noteEvent(event scenario.Event) {
 	if event.Do == scenario.Promote {
 		p.logLost = -1
 	}
+	if event.Spare != nil {
+		p.post = *event.Spare
+	}
 	for _, node := range event.Nodes {
 		d := &p.mesh.disks[node]
 		switch event.Do {
@@ -146,7 +161,7 @@ func (p *player) noteEvent(event scenario.Event) {
 			if event.Disk == scenario.DiskEmpty || event.Disk == scenario.DiskOld {
 				d.wiped = event.At
 			}
-			if node == p.world.Post() && (d.corrupted >= 0 || d.wiped == event.At || p.lacksItsEnd(node, event.At)) {
+			if node == p.post && (d.corrupted >= 0 || d.wiped == event.At || p.lacksItsEnd(node, event.At)) {
 				p.logLost = event.At
 				if started, cut := p.shortened[node]; cut {
 					p.shortened[node] = min(started, event.At)
@@ -155,7 +170,7 @@ func (p *player) noteEvent(event scenario.Event) {
 		}
 	}
 	// A spare that takes over may lack what it shed, or never got, as a tablet.
-	if post := p.mesh.disks[p.world.Post()]; event.Spare != nil || max(post.wiped, post.corrupted) >= 0 {
+	if post := p.mesh.disks[p.post]; event.Spare != nil || max(post.wiped, post.corrupted) >= 0 {
 		p.mesh.postDamaged = min(p.mesh.postDamaged, event.At)
 	}
 }
@@ -175,11 +190,11 @@ func (p *player) noteMishap(m mishap) {
 		p.stopped[m.node] = false
 		maps.DeleteFunc(p.unheard, func(pair [2]int, _ bool) bool { return pair[0] == p.boxes.of[m.node] })
 	case nodeWiped:
-		if d.wiped = m.at; m.node == p.world.Post() {
+		if d.wiped = m.at; m.node == p.post {
 			p.logLost = m.at
 		}
 	case diskRotted:
-		if m.node == p.world.Post() {
+		if m.node == p.post {
 			p.mesh.postDamaged = min(p.mesh.postDamaged, m.at)
 		}
 	case diskShortened:
@@ -199,7 +214,7 @@ func (p *player) noteMishap(m mishap) {
 
 // moment measures the site as it now is.
 func (p *player) moment() *moment {
-	m := &moment{post: p.world.Post(), running: make([]bool, p.scenario.Nodes)}
+	m := &moment{post: p.post, running: make([]bool, p.scenario.Nodes)}
 	for node := range m.running {
 		m.running[node] = p.world.State(node) == world.Running && !p.stopped[node] && p.boxes.of[node] >= 0
 		if p.scenario.Positions != nil {

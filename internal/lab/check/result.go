@@ -37,6 +37,7 @@ type Result struct {
 	Findings []Finding `json:"findings"`
 	Whole    Whole     `json:"whole_run"`
 	Returns  []Return  `json:"returns"`
+	Posts    Posts     `json:"posts"`
 	Spells   []Settled `json:"spells"` // each stretch of judged time
 	Boxes    *Boxes    `json:"boxes,omitempty"`
 
@@ -141,6 +142,32 @@ type Return struct {
 	LeftOut int `json:"left_out"`
 }
 
+// Posts is how the site fared when it lost or changed its post.
+type Posts struct {
+	Changes int `json:"changes"`
+	// LossToAcceptanceS is the longest of Losses, or nil if there is none.
+	LossToAcceptanceS *float64   `json:"loss_to_acceptance_s"`
+	Losses            []Loss     `json:"losses"`
+	Handovers         []Handover `json:"handovers"`
+}
+
+// Loss is an event that stopped the post or cut it off, and how long updates then waited until any post accepted one.
+type Loss struct {
+	AtS           float64 `json:"at_s"`
+	Post          int     `json:"post"`
+	Event         string  `json:"event"`
+	ToAcceptanceS float64 `json:"to_acceptance_s"`
+}
+
+// Handover is a change of post. Its pause is how long updates waited between one's last acceptance and the other's first.
+type Handover struct {
+	AtS      float64 `json:"at_s"`
+	From     int     `json:"from"`
+	To       int     `json:"to"`
+	Promoted bool    `json:"promoted"` // by the operator
+	PauseS   float64 `json:"pause_s"`
+}
+
 // Boxes is the health of the machines under a run of real processes. The figures are the worst box's.
 type Boxes struct {
 	Count      int     `json:"count"`
@@ -229,6 +256,9 @@ func (r *Result) Summary() string {
 			c.Share, c.WorstPPS, c.MeanCutPPS, c.MeanBoundPPS, Seconds(c.P99S))
 	}
 	line("whole run", "p99 %s, publisher's p99 wait %s", Seconds(r.Whole.P99S), Seconds(r.Whole.WaitP99S))
+	if wait := r.Posts.LossToAcceptanceS; wait != nil {
+		line("post", "changes: %d; from a loss to the next acceptance: %s", r.Posts.Changes, Seconds(*wait))
+	}
 	if r.FramesPerDelivery != nil {
 		line("air", "%.2f frames per delivery", *r.FramesPerDelivery)
 		if r.WastedDataShare != nil {

@@ -39,6 +39,7 @@ func (j *judge) inWords() {
 		j.result.whoIsUnserved = j.finding("%v got no update at all", unserved).Text
 		j.conclude("%v got no update at all.", unserved)
 	}
+	j.tellOfPosts()
 	j.tellOfAbsences()
 	j.tellOfPile()
 }

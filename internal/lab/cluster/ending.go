@@ -82,6 +82,7 @@ func (e *ending) look() (status Status, over bool) {
 	if e.publisher != nil {
 		busy = busy || !e.publisher.finished.Load()
 		own = e.publisher.published()
+		e.post, _ = e.publisher.current()
 	}
 	var total uint64
 	least, most := map[int]uint64{}, map[int]uint64{} // by island

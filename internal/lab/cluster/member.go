@@ -72,6 +72,9 @@ func (m *member) prepare(ctx context.Context, joined time.Duration, earlier []st
 	if err == nil && fresh && m.node == 0 && joined == 0 {
 		err = m.folders.found()
 	}
+	if err == nil && m.enrolledAsSpare() {
+		_, err = enrol.MakeSpare(m.folders.authority, string(m.disk))
+	}
 	for _, step := range earlier {
 		m.state = m.state.After(step.Do)
 		switch missed := step.At > m.past.until; {
@@ -99,6 +102,8 @@ func (m *member) prepare(ctx context.Context, joined time.Duration, earlier []st
 	}
 	return nil
 }
+
+func (m *member) enrolledAsSpare() bool { return slices.Contains(m.Scenario.Spares, m.node) }
 
 // word is a promotion with nothing left to do but say it.
 func (s step) word() step {
@@ -186,6 +191,10 @@ func (m *member) changeDisk(step step) error {
 // promote does what an operator would: give a spare the post's key and start it again, then say the word.
 func (m *member) promote(ctx context.Context, step step) error {
 	m.promoting.Store(true)
+	if step.Spare != nil && m.enrolledAsSpare() {
+		m.publisher.moveTo(m.node)
+		step = step.word()
+	}
 	if step.Spare != nil {
 		m.kill()
 		if _, err := enrol.MakeSpare(m.folders.authority, string(m.disk)); err != nil {

@@ -41,16 +41,13 @@ type publisher struct {
 	ended    uint64            // the highest counter of which an attempt has been recorded
 	heardAt  time.Duration     // when a post last answered
 	progress medium.Progress
+	follower scenario.Follower
+	claims   []scenario.Claim // the last answers of the nodes that say that they are the post
 	finished atomic.Bool
 }
 
 func newPublisher(b *box, joined time.Duration) *publisher {
 	return &publisher{box: b, rejoin: joined > 0, pile: b.Scenario.NewPile(), changed: make(chan struct{}, 1)}
-}
-
-func (p *publisher) moveTo(node int) {
-	p.post.Store(int64(node))
-	p.wake()
 }
 
 func (p *publisher) wake() {
@@ -79,6 +76,7 @@ func (p *publisher) run(ctx context.Context) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, p.zero.Add(p.Scenario.Duration+answerGrace))
 	defer cancel()
+	p.tasks.Go(func() { p.follow(ctx) })
 	var last *life
 	for ctx.Err() == nil && p.now() < p.Scenario.Duration {
 		if node, post := p.current(); post != nil {

@@ -52,6 +52,9 @@ func (s *script) skipTo(at time.Duration) map[int][]step {
 func (s *script) play(ctx context.Context) {
 	for len(s.events) > 0 && s.sleepUntil(ctx, s.events[0].At) {
 		step, nodes := s.next()
+		if step.Do == scenario.Promote && step.Spare == nil && s.publisher != nil {
+			nodes[0], _ = s.publisher.current() // a spare may have taken over by itself
+		}
 		for _, node := range nodes {
 			if m := s.byNode[node]; m != nil {
 				m.steps <- step

@@ -44,6 +44,9 @@ func (s *Scenario) Encode() []byte {
 	for _, event := range s.Events {
 		fmt.Fprintf(&out, "  - %s\n", event.text(node))
 	}
+	if s.Spares != nil {
+		fmt.Fprintf(&out, "spares: %s\n", flowList(s.Spares, node))
+	}
 	if s.Names != nil {
 		fmt.Fprintf(&out, "names: %s\n", flowList(s.Names, strconv.Quote))
 	}

@@ -64,7 +64,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	}
 	var err error
 	top := value{documents[0].Content[0], "the scenario", &err}
-	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "positions", "layout", "places", "post", "names", "load", "events")
+	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "positions", "layout", "places", "post", "names", "spares", "load", "events")
 
 	s := New()
 	s.typed = folder != ""
@@ -82,6 +82,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	s.Radio.read(top.key("radio"))
 	s.Disk.read(top.key("disk"))
 	s.readSite(top, folder)
+	s.readSpares(top.key("spares"))
 	s.readLoad(top.key("load"), folder)
 	s.readEvents(top.key("events"))
 	s.numbers, s.typed = nil, false

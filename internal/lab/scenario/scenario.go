@@ -30,6 +30,7 @@ type Scenario struct {
 	Duration  time.Duration // publishing stops here; the run then drains
 	Nodes     int           // node 0 is the post
 	Names     []string      // one for each node, or none
+	Spares    []int         // in order; they are enrolled as spares from the start
 	Radio     Radio
 	Disk      Disk
 	Links     []Link

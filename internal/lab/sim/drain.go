@@ -32,7 +32,8 @@ func (s *Sim) drained() bool {
 	if still >= drainPatience && s.now >= max(end, s.world.Settled())+drainGrace {
 		return true
 	}
-	mayBranch := slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Do == scenario.Promote || e.Disk == scenario.DiskOld })
+	mayBranch := len(s.scenario.Spares) > 0 ||
+		slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Do == scenario.Promote || e.Disk == scenario.DiskOld })
 	if still == 0 || mayBranch && min(still, s.now-end) < branchPatience {
 		return false
 	}

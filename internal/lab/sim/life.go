@@ -64,9 +64,9 @@ func (h *host) suffer(event scenario.Event) {
 func (s *Sim) promote(spare *int) {
 	if spare != nil && s.hosts[*spare] != s.publisher.post {
 		h := s.hosts[*spare]
+		s.publisher.follower.Direct(*spare)
 		s.publisher.moveTo(h)
 		h.identity = h.identity.AsSpare(s.hosts[0].identity)
-		h.witness.forget()
 	}
 	h := s.publisher.post
 	defer h.catch()

@@ -14,11 +14,13 @@ const turnaround = 100 * time.Microsecond
 
 // publisher offers the load to the post, and records what becomes of it. It runs as part of the post's host.
 type publisher struct {
-	sim    *Sim
-	post   *host
-	pile   *scenario.Pile
-	taken  uint64         // from the pile
-	intake publish.Intake // of the post's present life
+	sim      *Sim
+	post     *host
+	posts    []int // the nodes that it may turn to
+	follower scenario.Follower
+	pile     *scenario.Pile
+	taken    uint64         // from the pile
+	intake   publish.Intake // of the post's present life
 	// Urgent updates have a key of their own, since one key's updates never overtake each other.
 	usual, urgent *sender
 
@@ -28,7 +30,7 @@ type publisher struct {
 }
 
 func newPublisher(sim *Sim) *publisher {
-	p := &publisher{sim: sim, post: sim.hosts[0], pile: sim.scenario.NewPile()}
+	p := &publisher{sim: sim, post: sim.hosts[0], posts: sim.scenario.Posts(), pile: sim.scenario.NewPile()}
 	p.usual, p.urgent = newSender(p, usualKey), newSender(p, urgentKey)
 	return p
 }
@@ -106,6 +108,7 @@ func (p *publisher) hangUp(verdict record.Verdict) {
 func (p *publisher) moveTo(post *host) {
 	p.hangUp(record.Unknown)
 	p.post.promoting, p.post, p.usual.awaitsMove = false, post, false
+	post.witness.forget()
 	post.stir()
 }
 

@@ -129,6 +129,9 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, node := range s.Spares {
+		identities[node] = identities[node].AsSpare(identities[0])
+	}
 	for node, identity := range identities {
 		sim.hosts = append(sim.hosts, newHost(sim, node, identity))
 	}
@@ -236,6 +239,7 @@ func (s *Sim) intervene() {
 		action.Do(s)
 	}
 	if s.now == s.nextSample {
+		s.publisher.follow()
 		s.sample()
 		s.watchDisks()
 		s.nextSample += record.SampleEvery

@@ -35,10 +35,8 @@ func Place(s *scenario.Scenario, boxes int) []int {
 			p.boxOf[node] = posts
 		}
 	}
-	for _, event := range s.Events {
-		if event.Spare != nil {
-			p.boxOf[*event.Spare] = 0
-		}
+	for _, node := range s.Posts() {
+		p.boxOf[node] = 0
 	}
 	return p.boxOf
 }
