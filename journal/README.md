@@ -66,6 +66,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Packets that stand alone](packets-that-stand-alone.md) | Sign each batch apart, and compress each publisher apart. This **replaced** the running hash of [blocks verify alone](blocks-verify-alone.md). | 49 of 49 orders come back past a damaged packet, from 5; no length shows another's secret |
 | [Filling packets](filling-packets.md) | Let a busy feed wait up to 250 ms for full packets. | 17 packets a second, from 195; a tablet's CPU falls to 0.44, or 0.67 with a reader |
 | [Publishing in order](publishing-in-order.md) | Publish over one endless request, with one retry loop. | Many updates open at once, none lost or doubled |
+| [Gaps in a publisher's counters](gaps-in-a-publishers-counters.md) | Take a gap only on the publisher's word, after a wait, and never tell it to skip what lies there. | Offers in any order are taken in their own |
 | [The log has the last word](the-log-has-the-last-word.md) | Recognise a repeat by comparing it with the log. | A key is honoured for the whole log, and not for 15 minutes |
 | [Orders overtake](orders-overtake.md) | Give each publisher a queue, and let an update pass one that is half sent. | No order refused in an overload, from half; 1.5 s to arrive, from 4.7 |
 | [The wait at the post](the-wait-at-the-post.md) | Tell every tablet how long updates wait before they are sent. | A map that is 140 s old no longer says "Live" |

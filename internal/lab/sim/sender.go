@@ -105,11 +105,12 @@ func (s *sender) answered(outcome ledger.Outcome) {
 		p.lastAccepted, o.first, o.ids, o.hashes = outcome.Cursor, o.first+1, o.ids[1:], o.hashes[1:]
 		return
 	}
+	neverTaken := outcome.Verdict == ledger.Refused || s.window.Untried()
 	if outcome.Verdict == ledger.Unknown && !outcome.Untaken {
 		s.window.Tried()
 	}
 	s.fail(outcome.Verdict == ledger.Unknown, record.Unknown)
-	if s.key == reusedKey && outcome.Verdict == ledger.Refused && outcome.RetryAfter == 0 && p.post.node.Ledger().Leads() {
+	if s.key == reusedKey && neverTaken && outcome.RetryAfter == 0 && p.post.node.Ledger().Leads() {
 		s.rekey(ledger.PublisherID{3, byte(len(o.bases))})
 	}
 	if s.pausedTo, p.lastReason = p.post.now+outcome.RetryAfter, outcome.Reason; outcome.RetryAfter == 0 {

@@ -102,7 +102,7 @@ func (p *publisher) tick() {
 			continue
 		}
 		p.pending[counter] = n.ledger
-		n.ledger.Offer(m.now, Offer{Publisher: p.id, Counter: counter, Body: p.body(counter), Streamed: p.window > 1, Urgent: p.urgent, Done: func(_ time.Duration, outcome Outcome) {
+		n.ledger.Offer(m.now, Offer{Publisher: p.id, Counter: counter, Body: p.body(counter), Streamed: p.window > 1, Urgent: p.urgent, Resumes: counter == p.next, Done: func(_ time.Duration, outcome Outcome) {
 			delete(p.pending, counter)
 			if outcome.Verdict == Accepted {
 				p.accepted[counter] = outcome.Cursor

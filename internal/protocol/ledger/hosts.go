@@ -76,6 +76,10 @@ func (h host) AwaitsBranch(now time.Duration) bool {
 	return h.l.term.Term.Count > election.FirstTenure && (!h.l.election.HeardAll(now) || h.l.post.rescuer.Stranded() > 0)
 }
 
+func (h host) KnownBranches() (coming bool, unclaimed uint64) {
+	return h.l.post.rescuer.Stranded() > 0, h.l.Unclaimed()
+}
+
 func (h host) TimeOfDay() time.Time {
 	if h.l.wallClock == nil {
 		return time.Time{}

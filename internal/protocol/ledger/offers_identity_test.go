@@ -17,7 +17,7 @@ import (
 // send offers an update at a node, and returns where its outcome will be put.
 func (m *mesh) send(id int, publisher PublisherID, counter uint64, body string) *Outcome {
 	outcome := &Outcome{Reason: "unanswered"}
-	m.nodes[id].ledger.Offer(m.now, Offer{Publisher: publisher, Counter: counter, Body: []byte(body), Done: func(_ time.Duration, o Outcome) { *outcome = o }})
+	m.nodes[id].ledger.Offer(m.now, Offer{Publisher: publisher, Counter: counter, Body: []byte(body), Resumes: true, Done: func(_ time.Duration, o Outcome) { *outcome = o }})
 	m.nodes[id].step()
 	return outcome
 }

@@ -131,7 +131,7 @@ func TestARerunPutsNoOldUpdateAfterANewOne(t *testing.T) {
 		if s.run(3 * time.Second); post != 5 {
 			s.takeOver(post)
 		}
-		if o := s.send(post, keyNumber(1), 1, "first"); o.Verdict != Unknown || o.Unreadable != 2 {
+		if o := s.send(post, keyNumber(1), 1, "first"); o.Verdict != Unknown || !o.Untaken || o.Unreadable != 0 {
 			t.Fatalf("node %d answers %+v", post, o)
 		}
 		s.partition()
@@ -151,7 +151,7 @@ func TestAReusedKeyIsRefusedOnceABranchHasBroughtItsFirstUse(t *testing.T) {
 	s.takeOver(5)
 	s.insist(5, keyNumber(1), 3, "third")
 	s.partition()
-	s.await("the branch", time.Minute, func() bool { return s.status(5).Accepted == 3 })
+	s.await("the branch", time.Minute, func() bool { return s.status(5).Accepted == 3 && s.status(5).Stranded == 0 })
 	for counter := range uint64(2) {
 		if o := s.send(5, keyNumber(1), counter+1, "another"); o.Verdict != Refused || o.RetryAfter != 0 || o.Unreadable != 0 || o.Last != 0 {
 			t.Errorf("update %d is answered %+v", counter+1, o)

@@ -105,7 +105,7 @@ func (p *Pipeline) offer(now time.Duration) {
 	counter, rewinds := p.settled+uint64(p.offered), s.rewinds
 	p.offering, s.offeredAt = s, now
 	p.intake.Post.Offer(now, ledger.Offer{
-		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Streamed: now < p.streamsUntil,
+		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Resumes: p.offered == 1, Streamed: now < p.streamsUntil,
 		Done: func(at time.Duration, o ledger.Outcome) {
 			// While earlier updates are open, a refusal could not even be reported, and the post would idle.
 			place, busy := int(counter-p.settled-1), o.Busy() && !p.halted

@@ -38,6 +38,8 @@ type Node interface {
 	HolesAreFinal(now time.Duration) bool
 	// AwaitsBranch reports that updates which another post took may yet be recovered.
 	AwaitsBranch(now time.Duration) bool
+	// KnownBranches reports whether any is being recovered, and counts the packets that are owed though no node in reach claims them.
+	KnownBranches() (coming bool, unclaimed uint64)
 }
 
 // History is the updates that the stream has already. See repeat.Indexer.
@@ -67,6 +69,9 @@ type inTerm struct {
 	accepted uint64
 
 	retriesUntil, retriesForgottenAt time.Duration
+	// unclaimed is as the node last gave it, and has been so since unclaimedAt.
+	unclaimed   uint64
+	unclaimedAt time.Duration
 }
 
 type name struct {
@@ -85,6 +90,7 @@ type ticket struct {
 	firstPacket        uint64 // of those
 	awaited            bool   // its publisher does nothing until it is answered
 	mayRepeat          bool   // an earlier post may have taken it
+	resumes            bool   // see Offer
 	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
 }
@@ -148,7 +154,7 @@ func (d *Desk) busy(reason string) Outcome {
 
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
-	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New}
+	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
 	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}
 	switch {
 	case len(t.Body) > packet.MaxUpdate:

@@ -1,6 +1,7 @@
 package offers
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +38,7 @@ func (o *office) Holds() int                           { return capacity }
 func (o *office) Mending() bool                        { return !o.final }
 func (o *office) HolesAreFinal(time.Duration) bool     { return o.final }
 func (o *office) AwaitsBranch(time.Duration) bool      { return false }
+func (o *office) KnownBranches() (bool, uint64)        { return false, 0 }
 func (o *office) Add(packet.Publisher, uint64, uint64) {}
 func (o *office) AddBroken(packet.Publisher, uint64)   {}
 
@@ -60,8 +62,15 @@ var unanswered = Outcome{Reason: "unanswered"}
 
 func (o *office) offer(publisher byte, counter uint64, body string) *Outcome {
 	outcome := new(unanswered)
-	o.Offer(o.now, Offer{Publisher: packet.Publisher{publisher}, Counter: counter, Body: []byte(body), Done: func(_ time.Duration, got Outcome) { *outcome = got }})
+	o.Offer(o.now, Offer{Publisher: packet.Publisher{publisher}, Counter: counter, Body: []byte(body), Resumes: true, Done: func(_ time.Duration, got Outcome) { *outcome = got }})
 	return outcome
+}
+
+// insist offers an update again once its publisher's word for the one before would count.
+func (o *office) insist(publisher byte, counter uint64, body string) *Outcome {
+	o.offer(publisher, counter, body)
+	o.now += unlikelyGapWait
+	return o.offer(publisher, counter, body)
 }
 
 // number packs all that waits.
@@ -99,7 +108,7 @@ func TestALaterCounterNeverPassesARefusedOneEvenInTheNextTerm(t *testing.T) {
 	if later := o.offer('a', 6, "y"); later.Verdict != Refused || later.RetryAfter == 0 {
 		t.Fatalf("%+v", later)
 	}
-	o.offer('a', 5, "x")
+	o.insist('a', 5, "x")
 	if o.offer('a', 6, "y"); o.Len() != 2 {
 		t.Fatalf("in order, %d were taken", o.Len())
 	}
@@ -108,8 +117,28 @@ func TestALaterCounterNeverPassesARefusedOneEvenInTheNextTerm(t *testing.T) {
 func TestACounterWithNoneBeforeItIsAMistakeOnlyInASitesFirstTerm(t *testing.T) {
 	for count, taken := range map[uint32]int{1: 0, 2: 1} {
 		o := newOffice(count)
-		if outcome := o.offer('a', 7, "x"); o.Len() != taken || outcome.RetryAfter > 0 {
+		if outcome := o.insist('a', 7, "x"); o.Len() != taken || outcome.RetryAfter > 0 {
 			t.Errorf("in term %d: %+v", count, outcome)
+		}
+	}
+}
+
+func TestOffersInAnyOrderAreTakenInTheirOwn(t *testing.T) {
+	for seed := range uint64(50) {
+		o, random := newOffice(2), rand.New(rand.NewPCG(seed, 0))
+		for len(o.log) < 8 {
+			o.now += time.Duration(random.Int64N(int64(2 * owedLife)))
+			o.Offer(o.now, Offer{Counter: 1 + random.Uint64N(8), Done: ignoreOutcome})
+			if o.number(); random.IntN(10) == 0 {
+				term := o.term
+				o.Desk = NewDesk(o, [16]byte{}, capacity)
+				o.Lead(term, o)
+			}
+		}
+		for i, r := range o.log {
+			if r.Counter != uint64(i+1) {
+				t.Fatalf("seed %d: update %d has number %d", seed, r.Counter, i+1)
+			}
 		}
 	}
 }
@@ -165,11 +194,11 @@ func TestNothingThatAHoleMayHoldIsTakenWhileItCouldBeMended(t *testing.T) {
 
 func TestAnEarlierCounterStaysBehindALaterOneOnlyWhileThatWaits(t *testing.T) {
 	o := newOffice(2)
-	o.offer('a', 7, "x")
+	o.insist('a', 7, "x")
 	if earlier := o.offer('a', 1, "y"); earlier.Verdict != Unknown || o.Len() != 1 {
 		t.Fatalf("%+v", earlier)
 	}
-	o.Expire(maxWait+1, 0, 0)
+	o.Expire(o.now+maxWait+1, 0, 0)
 	if o.offer('a', 1, "y"); o.Len() != 1 {
 		t.Fatal("it is held up by an update that was refused")
 	}

@@ -27,6 +27,9 @@ type Offer struct {
 	Urgent bool
 	// New says that no post can have taken the update before, so that it need not wait for a hole to be read.
 	New bool
+	// Resumes says that the publisher has had the update before this one accepted. Without that word, an offer is taken only
+	// after the one before it.
+	Resumes bool
 	// Done is called once on the node's loop, perhaps before Offer returns.
 	Done func(now time.Duration, outcome Outcome)
 }

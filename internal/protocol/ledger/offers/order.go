@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/repeat"
 	"tidecast/internal/protocol/ledger/rescue"
@@ -21,14 +22,22 @@ const (
 	maxUnreadable = 4096
 	// retryPatience is how long recovered updates wait for their publisher to bring them itself.
 	retryPatience = 30 * time.Second
+	// A publisher that goes on from an update which the post lacks must keep to that for a while, since the update may be on its way.
+	// Where a branch or a hole may hold it, the wait is one that a pipeline sits out. Otherwise only lost disks would explain it.
+	likelyGapWait, unlikelyGapWait = 500 * time.Millisecond, 10 * time.Second
+	// claimPatience is how long the holders of a branch have to claim it, before it counts as out of reach.
+	claimPatience = 10 * time.Second
 
-	nameReused = "this key or publisher's name was already used for a different update, %s: send this one and the rest under a new one"
+	nameReused  = "this key or publisher's name was already used for a different update, %s: send this one and the rest under a new one"
+	mayComeBack = "; if an earlier post took this update, it may yet come back with a stranded branch"
 )
 
 // owed is the lowest counter that a publisher was told to offer again, and when it was last told.
 type owed struct {
 	counter uint64
 	at      time.Duration
+	// gapAt is when the post first found that it lacks the update before, or control.Never.
+	gapAt time.Duration
 }
 
 // owedBy is the counter from which a publisher must go on, if there is one.
@@ -42,11 +51,36 @@ func (d *Desk) turnAway(now time.Duration, t *ticket, outcome Outcome) {
 		if d.turnedAway == nil || len(d.turnedAway) >= maxTurnedAway {
 			d.turnedAway = map[packet.Publisher]owed{}
 		}
-		d.turnedAway[t.Publisher] = owed{t.Counter, now}
+		o := d.turnedAway[t.Publisher]
+		if !told || t.Counter < lowest {
+			o = owed{counter: t.Counter, gapAt: control.Never}
+		}
+		if o.at = now; t.skips {
+			o.gapAt = min(o.gapAt, now)
+		}
+		d.turnedAway[t.Publisher] = o
 	}
 	if outcome.Verdict == Refused && t.mayRepeat && d.term != nil && d.node.AwaitsBranch(now) {
 		outcome.Verdict, outcome.Untaken, outcome.declined = Unknown, true, true
-		outcome.Reason += "; if an earlier post took this update, it may yet come back with a stranded branch"
+		outcome.Reason += mayComeBack
+	}
+	t.done(now, outcome)
+}
+
+// refuseForGood is for an update that must go under another name. That would double it if a branch brought it too, so the answer waits for
+// the known branches, and is Unknown if they are out of reach.
+func (d *Desk) refuseForGood(now time.Duration, t *ticket, outcome Outcome) {
+	coming, unclaimed := d.node.KnownBranches()
+	if unclaimed != d.unclaimed {
+		d.unclaimed, d.unclaimedAt = unclaimed, now
+	}
+	switch {
+	case !t.mayRepeat || !coming && unclaimed == 0:
+		outcome.Verdict = Refused
+	case coming || now < d.unclaimedAt+claimPatience:
+		outcome = branchComing
+	default:
+		outcome.Verdict, outcome.Reason = Unknown, outcome.Reason+mayComeBack
 	}
 	t.done(now, outcome)
 }
@@ -54,7 +88,7 @@ func (d *Desk) turnAway(now time.Duration, t *ticket, outcome Outcome) {
 // repaid notes that the post has t, so that its publisher owes only what follows.
 func (d *Desk) repaid(now time.Duration, t *ticket) {
 	if lowest, told := d.owedBy(now, t.Publisher); told && t.Counter >= lowest {
-		d.turnedAway[t.Publisher] = owed{t.Counter + 1, d.turnedAway[t.Publisher].at}
+		d.turnedAway[t.Publisher] = owed{t.Counter + 1, d.turnedAway[t.Publisher].at, control.Never}
 	}
 }
 
@@ -73,20 +107,37 @@ func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket) bool {
 		return false
 	case told && t.Counter > lowest:
 		d.turnAway(now, t, d.busy("an earlier update of this publisher has not been taken"))
-	case s != repeat.Absent || d.term.Term.Count > 1:
-		t.skips = true
-		return false // a hole may hold those before it, or a stranded branch may have accepted them
 	default:
-		reason := fmt.Sprintf("the post has no update %d of this publisher: check its name, and how many it has sent", before)
-		t.done(now, Outcome{Verdict: Refused, Reason: reason})
+		t.skips = true
+		return s != repeat.Unreadable && d.refuseGap(now, t, s != repeat.Absent)
+	}
+	return true
+}
+
+// refuseGap is refuseOutOfOrder where nothing but the publisher's word shows that the update before t was ever taken.
+func (d *Desk) refuseGap(now time.Duration, t *ticket, hasHole bool) bool {
+	lacking, wait := fmt.Sprintf("the post has no update %d of this publisher", t.Counter-1), unlikelyGapWait
+	if hasHole || d.node.AwaitsBranch(now) {
+		wait = likelyGapWait
+	}
+	switch lowest, told := d.owedBy(now, t.Publisher); {
+	case !hasHole && d.term.Term.Count == 1:
+		d.refuseForGood(now, t, Outcome{Reason: lacking + ": check its name, and how many it has sent"})
+	case t.resumes && told && lowest == t.Counter && d.turnedAway[t.Publisher].gapAt <= now-wait:
+		return false
+	default:
+		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: lacking + ": send that first, or keep trying if it was accepted", RetryAfter: SlowRetry})
 	}
 	return true
 }
 
 var (
 	stillReading = Outcome{Verdict: Unknown, Untaken: true, Reason: "the post is looking through its log", RetryAfter: SlowRetry}
-	overtaken    = Outcome{Verdict: Unknown, Untaken: true, Reason: "a later update of this publisher is waiting", RetryAfter: SlowRetry}
-	untraced     = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
+	branchComing = Outcome{Verdict: Unknown, Untaken: true, Reason: "the post waits for a stranded branch, which may hold this update", RetryAfter: SlowRetry}
+	passed       = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this publisher has gone on without this update, and only a tablet that is out of reach " +
+		"can show whether it was published: bring every tablet into reach, or revoke those that are lost"}
+	overtaken = Outcome{Verdict: Unknown, Untaken: true, Reason: "a later update of this publisher is waiting", RetryAfter: SlowRetry}
+	untraced  = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
 		"bring every tablet into reach, publish without a key, or run `tidecast promote --forget-keys`"}
 )
 
@@ -108,9 +159,13 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket) bool {
 		d.repaid(now, t)
 		d.awaitAcceptance(now, t)
 	case s == repeat.Different:
-		t.done(now, d.refuseDifferent(now, t))
+		d.refuseForGood(now, t, d.reused(now, t))
 	case rival:
-		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, "which is waiting")})
+		d.refuseForGood(now, t, Outcome{Reason: fmt.Sprintf(nameReused, "which is waiting")})
+	case s == repeat.Passed && !d.node.HolesAreFinal(now):
+		t.done(now, passed)
+	case s == repeat.Passed:
+		d.refuseForGood(now, t, Outcome{Reason: "this publisher has gone on without this update, which is not in the stream: send it under a new name"})
 	case s == repeat.Unreadable:
 		d.answerInHole(now, t)
 	case !t.Recovered && d.laterWaits(t):
@@ -202,8 +257,8 @@ func (d *Desk) awaitsRetry(now time.Duration) bool {
 	return now < d.retriesUntil
 }
 
-func (d *Desk) refuseDifferent(now time.Duration, t *ticket) Outcome {
-	outcome, next := Outcome{Verdict: Refused, Reason: fmt.Sprintf(nameReused, fmt.Sprint("number ", t.seq))}, t.Record
+func (d *Desk) reused(now time.Duration, t *ticket) Outcome {
+	outcome, next := Outcome{Reason: fmt.Sprintf(nameReused, fmt.Sprint("number ", t.seq))}, t.Record
 	next.Counter++
 	if _, s := d.history.FindUpdate(now, next); s != repeat.Present && s != repeat.Different {
 		outcome.Last = t.seq

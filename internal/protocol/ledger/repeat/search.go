@@ -20,7 +20,9 @@ const (
 	Outdone
 	// Untraced means that nothing shows it, but that it could lie in a hole which the index has never read.
 	Untraced
-	// Unreadable means that it, or its counter, is known to lie in a hole, or that its publisher has gone on without it.
+	// Passed means that its publisher has gone on without it, and that no hole can hide it. Only the publisher's word says that it was ever taken.
+	Passed
+	// Unreadable means that it, or its counter, is known to lie in a hole.
 	Unreadable
 	// Different means that this history took other content under that publisher and counter, or recovered it after the publisher had gone on.
 	Different
@@ -109,7 +111,7 @@ func (x *Indexer) Forget(now time.Duration) {
 
 // FindCounter is FindUpdate for any content.
 func (x *Indexer) FindCounter(now time.Duration, publisher packet.Publisher, counter uint64) Standing {
-	_, s := x.search(now, publisher, counter, false, func(uint64, packet.Packet, packet.Piece) Standing { return Present })
+	_, s := x.search(now, publisher, counter, false, anyContent)
 	if len(x.covered.Gaps) > 0 {
 		return max(s, Untraced)
 	}
@@ -133,14 +135,18 @@ func (x *Indexer) HasEnd(now time.Duration, publisher packet.Publisher, counter 
 // judge says what a record with the right publisher and counter, which ends in packet n, amounts to.
 type judge func(n uint64, p packet.Packet, end packet.Piece) Standing
 
-// search takes a counter that its publisher has gone past for Unreadable, unless it may be late.
+func anyContent(uint64, packet.Packet, packet.Piece) Standing { return Present }
+
+// search does not ask whether the publisher has gone past the counter, if the update may be late.
 func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter uint64, mayBeLate bool, judge judge) (seq uint64, s Standing) {
 	if !x.ReadUpTo(now, x.unreleased().From) {
 		return 0, Unindexed
 	}
 	if seq, s = x.searchBlocks(now, publisher, counter, judge); s < Unreadable && !mayBeLate {
 		switch past := x.wentPast(now, publisher, counter); {
-		case past == Unreadable && s == Outdone && len(x.covered.Gaps) == 0:
+		case past == Passed && len(x.covered.Gaps) > 0:
+			return 0, Unreadable
+		case past == Passed && s == Outdone:
 			return seq, Different // a branch has brought the update that the publisher went on from, and no hole can hide another
 		case past > s:
 			return 0, past
@@ -149,7 +155,7 @@ func (x *Indexer) search(now time.Duration, publisher packet.Publisher, counter 
 	return seq, s
 }
 
-// wentPast is Unreadable if the publisher has gone on from a later counter. The index only hints at that, since
+// wentPast is Passed if the publisher has gone on from a later counter. The index only hints at that, since
 // the update with which it did may have left the log, and those before it must then be taken afresh.
 func (x *Indexer) wentPast(now time.Duration, publisher packet.Publisher, counter uint64) Standing {
 	breaks, err := x.Breaks(publisher)
@@ -160,10 +166,12 @@ func (x *Indexer) wentPast(now time.Duration, publisher packet.Publisher, counte
 		switch {
 		case reached <= counter:
 		case reached == mostBroken:
-			return Unreadable
+			return Passed
 		default:
-			if _, s := x.searchBlocks(now, publisher, reached, func(uint64, packet.Packet, packet.Piece) Standing { return Unreadable }); s != Absent {
+			if _, s := x.searchBlocks(now, publisher, reached, anyContent); s == Unindexed {
 				return s
+			} else if s != Absent {
+				return Passed
 			}
 		}
 	}
