@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,13 +18,34 @@ import (
 	"tidecast/internal/api/httpapi"
 )
 
-// asClient gives a command the flags that name a node, and has it run with a client of that node.
+// asClient gives a command the flags that name a node, and has it run with a client of that node. Of several, it gets the post.
 func asClient(cmd *cobra.Command, run func(node *client.Client, args []string) error) *cobra.Command {
+	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
+		node, err := nodes.Best(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return run(node, args)
+	})
+}
+
+// asClientOfOne is asClient for a command that must not guess which node is meant.
+func asClientOfOne(cmd *cobra.Command, run func(node *client.Client, args []string) error) *cobra.Command {
+	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
+		if len(nodes) > 1 {
+			return fmt.Errorf("%s acts on one node: name it with --node", cmd.Name())
+		}
+		return run(nodes[0], args)
+	})
+}
+
+// asClientOfAll is asClient for a command that outlasts a node.
+func asClientOfAll(cmd *cobra.Command, run func(nodes client.Nodes, args []string) error) *cobra.Command {
 	typed := cmd.Flags().String("node", cmp.Or(os.Getenv("TIDECAST_NODE"), httpapi.DefaultAddress),
-		"the node's HTTP `host[:port]`, or set $TIDECAST_NODE")
+		"the node's HTTP `host[:port]`, or the post's and its spares' with commas between; or set $TIDECAST_NODE")
 	readToken := addTokenFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		address, err := nodeAddress(*typed)
+		addresses, err := nodeAddresses(*typed)
 		if err != nil {
 			return err
 		}
@@ -31,9 +53,30 @@ func asClient(cmd *cobra.Command, run func(node *client.Client, args []string) e
 		if err != nil {
 			return err
 		}
-		return run(client.New(address, token), args)
+		var nodes client.Nodes
+		for _, address := range addresses {
+			nodes = append(nodes, client.New(address, token))
+		}
+		return run(nodes, args)
 	}
 	return cmd
+}
+
+// nodeAddresses reads a list. Only an empty list means the default node: a stray comma does not.
+func nodeAddresses(list string) (addresses []string, _ error) {
+	for typed := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
+		address, err := nodeAddress(typed)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	if addresses == nil {
+		return []string{httpapi.DefaultAddress}, nil
+	}
+	return addresses, nil
 }
 
 // nodeAddress completes a host, a :port or an http:// address to host:port.

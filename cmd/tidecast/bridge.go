@@ -31,8 +31,8 @@ func newBridgeCommand() *cobra.Command {
 // asBridge has a command run until it is interrupted, which is no error.
 func asBridge(cmd *cobra.Command, run func(context.Context, *bridge.Bridge) error) *cobra.Command {
 	cmd.Args = arguments(0, 0)
-	return asClient(cmd, func(node *client.Client, _ []string) error {
-		err := run(cmd.Context(), &bridge.Bridge{Node: node, Notice: func(text string) { notice(cmd, "%s", text) }})
+	return asClientOfAll(cmd, func(nodes client.Nodes, _ []string) error {
+		err := run(cmd.Context(), &bridge.Bridge{Node: nodes[0], Spares: nodes[1:], Notice: func(text string) { notice(cmd, "%s", text) }})
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -43,7 +43,7 @@ func asBridge(cmd *cobra.Command, run func(context.Context, *bridge.Bridge) erro
 // asPublishingBridge is asBridge with the flags of one that publishes.
 func asPublishingBridge(cmd *cobra.Command, run func(context.Context, *bridge.Bridge) error) *cobra.Command {
 	state := cmd.Flags().String("state", "", "keep what waits for the mesh in this `folder` (default ~/.local/state/tidecast)")
-	spares := cmd.Flags().StringArray("spare", nil, "a spare post's HTTP `host[:port]`, to turn to once it is promoted; repeat for more")
+	spares := cmd.Flags().StringArray("spare", nil, "a spare post's HTTP `host[:port]`, as if it were added to --node; repeat for more")
 	return asBridge(cmd, func(ctx context.Context, b *bridge.Bridge) (err error) {
 		for _, typed := range *spares {
 			address, err := nodeAddress(typed)
@@ -140,6 +140,7 @@ answered with a chat message that says so.`,
 		if err != nil {
 			return fmt.Errorf("--port: %w", err)
 		}
+		b.Node = append(client.Nodes{b.Node}, b.Spares...).Any()
 		notice(cmd, "serving TAK clients at %v", listener.Addr())
 		return cotout.Run(ctx, b, listener)
 	})

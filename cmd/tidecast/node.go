@@ -12,6 +12,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/httpapi"
+	"tidecast/internal/host/logpipe"
 	"tidecast/internal/host/threads"
 	"tidecast/internal/lab/baseline"
 )
@@ -76,11 +77,11 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) 
 		notice(cmd, "--no-compression is ignored on a tablet: give it to the post")
 	}
 	ready := map[string]string{"name": node.Name(), "udp": node.Addr().String(), "http": server.Addr()}
-	if err := json.NewEncoder(cmd.OutOrStdout()).Encode(ready); err != nil {
-		return err
+	signal.Ignore(syscall.SIGPIPE) // a reader of the output that has gone must not take the node with it
+	if err := json.NewEncoder(logpipe.New(cmd.OutOrStdout())).Encode(ready); err != nil {
+		notice(cmd, "the node is ready, and cannot print its addresses: %v", err)
 	}
 	threads.Fit()
-	signal.Ignore(syscall.SIGPIPE) // a reader of the log that goes away must not take the node with it
 	go node.LogChanges(cmd.Context(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 	return server.Serve(cmd.Context())
 }

@@ -22,7 +22,7 @@ It needs the node's token or, if that has none, the right to read the node's fol
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the node to start accepting")
 	folder := addKeysFlag(cmd)
 	forget := cmd.Flags().Bool("forget-keys", false, "promote nothing, but have the running post take as new any key that it could only find in the part of its log that it lacks")
-	return asClient(cmd, func(node *client.Client, _ []string) error {
+	return asClientOfOne(cmd, func(node *client.Client, _ []string) error {
 		if *forget {
 			err := node.ForgetKeys(cmd.Context(), *folder)
 			if err == nil {

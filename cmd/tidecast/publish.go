@@ -55,14 +55,14 @@ offered again in order, and is never published twice.`,
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w (put -- before an update that starts with a hyphen)", err)
 	})
-	return asClient(cmd, func(node *client.Client, args []string) error {
+	return asClientOfAll(cmd, func(nodes client.Nodes, args []string) error {
 		// A reader of the numbers that goes away must not end the publishing, unseen and half done.
 		signal.Ignore(syscall.SIGPIPE)
 		if options.patience < 0 {
 			return errors.New("--patience must be 0 or more")
 		}
 		p := publishing{publishOptions: options, name: cmp.Or(options.key, rand.Text())}
-		return p.explain(interruptibly(cmd, func() error { return p.runInSomeOrder(cmd, node, args) }))
+		return p.explain(interruptibly(cmd, func() error { return p.runInSomeOrder(cmd, nodes, args) }))
 	})
 }
 
@@ -79,35 +79,33 @@ type publishing struct {
 }
 
 // runInSomeOrder looks for the order in which an earlier run with this key read a log's files. Their names do not show it if the counts rise with time.
-func (p *publishing) runInSomeOrder(cmd *cobra.Command, node *client.Client, args []string) error {
+func (p *publishing) runInSomeOrder(cmd *cobra.Command, nodes client.Nodes, args []string) error {
 	isWrongOrder := func(err error) bool {
 		return err != nil && p.follow != "" && !p.hasAdded && strings.Contains(err.Error(), "already used for a different update")
 	}
-	refusal := p.run(cmd, node, args)
+	refusal := p.run(cmd, nodes, args)
 	if !isWrongOrder(refusal) {
 		return refusal
 	}
 	for _, p.risesFrom = range logPath(p.follow).otherOrders() {
 		p.series = ""
 		p.accepted.Store(0)
-		if err := p.run(cmd, node, args); !isWrongOrder(err) {
+		if err := p.run(cmd, nodes, args); !isWrongOrder(err) {
 			return err
 		}
 	}
 	return refusal
 }
 
-func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string) error {
+func (p *publishing) run(cmd *cobra.Command, nodes client.Nodes, args []string) error {
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	updates, err := p.updates(ctx, cmd, args)
 	if err != nil {
 		return err
 	}
-	if !cmd.Flags().Changed("patience") { // a wrong address should not cost a minute that nobody asked for
-		if _, err := node.Status(cmd.Context()); err != nil && !errors.Is(err, client.ErrBusy) {
-			return err
-		}
+	if err := checkAddress(cmd, nodes); err != nil {
+		return err
 	}
 	bodies, inputErr := apiwire.Feed(ctx, updates)
 
@@ -123,7 +121,7 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 			out.add(append(strconv.AppendUint(make([]byte, 0, 24), seq, 10), '\n'))
 		}
 	}
-	err = node.Publish(ctx, tidecast.Stream{
+	err = nodes.Publish(ctx, tidecast.Stream{
 		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent, New: p.key == ""}, Bodies: bodies, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
@@ -145,14 +143,14 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 			printNumber(0)
 		},
 		Rename: func(counter uint64, line []byte, last uint64) string {
-			return p.afterCutLine(cmd, node, counter, line, last)
+			return p.afterCutLine(cmd, nodes, counter, line, last)
 		},
 		Flush: func() {
 			if printErr = cmp.Or(printErr, out.flush()); printErr != nil {
 				out = newOutput(io.Discard) // later numbers would stand beside the wrong lines
 			}
 		},
-	})
+	}, func(text string) { notice(cmd, "%s", text) })
 	if passed > 0 {
 		notice(cmd, "%d updates have the number 0: this key's earlier run took their places, in a part of the log that no node in reach has. They were not published again", passed)
 	}
@@ -172,16 +170,31 @@ func (p *publishing) run(cmd *cobra.Command, node *client.Client, args []string)
 	return inputErr()
 }
 
+// checkAddress fails if no node answers, unless the user has said how long to wait. A wrong address should not cost a minute that nobody asked for.
+func checkAddress(cmd *cobra.Command, nodes client.Nodes) error {
+	if cmd.Flags().Changed("patience") {
+		return nil
+	}
+	node, err := nodes.Best(cmd.Context())
+	if err == nil {
+		_, err = node.Status(cmd.Context())
+	}
+	if errors.Is(err, client.ErrBusy) {
+		return nil
+	}
+	return err
+}
+
 // afterCutLine gives the name under which the input goes on, if an earlier run's input ended part way through this line.
 // Every later run comes to the same name.
-func (p *publishing) afterCutLine(cmd *cobra.Command, node *client.Client, counter uint64, line []byte, last uint64) string {
+func (p *publishing) afterCutLine(cmd *cobra.Command, nodes client.Nodes, counter uint64, line []byte, last uint64) string {
 	if len(cmd.Flags().Args())+len(p.files) > 0 {
 		return ""
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 	defer cancel()
 	wasCut := false
-	_ = node.Subscribe(ctx, tidecast.Cursor{Seq: last - 1}, func(updates []tidecast.Update) error { // if it fails, the refusal stands
+	_ = nodes.Any().Subscribe(ctx, tidecast.Cursor{Seq: last - 1}, func(updates []tidecast.Update) error { // if it fails, the refusal stands
 		wasCut = bytes.HasPrefix(line, updates[0].Body)
 		return errCounted
 	})

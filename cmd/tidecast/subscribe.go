@@ -64,8 +64,8 @@ comes late, and a line on standard error says so.`,
 	flags.BoolVar(&options.json, "json", false, "print JSON with each update's number; safe for line breaks and binary")
 	flags.BoolVar(&options.crossBranch, "cross-branch", false, "on a stranded branch, say so and go on from where it left the stream")
 	flags.BoolVar(&options.skipGaps, "skip-gaps", false, "where updates are lost, at the post and at every node in reach, say so and go on")
-	return asClient(cmd, func(node *client.Client, _ []string) error {
-		return interruptibly(cmd, func() error { return options.run(cmd, node) })
+	return asClientOfAll(cmd, func(nodes client.Nodes, _ []string) error {
+		return interruptibly(cmd, func() error { return options.run(cmd, nodes.Any()) })
 	})
 }
 

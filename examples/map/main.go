@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidecast/internal/api/names"
+	"tidecast/internal/host/logpipe"
 )
 
 const longestToken = 4096
@@ -42,6 +43,7 @@ func main() {
 	port := flag.Int("port", 7390, "the loopback `port` of the page")
 	tokenFile := flag.String("token-file", "", "read the node's token from this `file`, or set $TIDECAST_TOKEN")
 	flag.Parse()
+	log.SetOutput(logpipe.Stderr())
 	token, err := readToken(*tokenFile)
 	if err != nil {
 		log.Fatal(err)

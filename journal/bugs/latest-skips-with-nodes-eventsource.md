@@ -12,4 +12,5 @@ A client that keeps an id as soon as it reads the line skipped an update whose d
 
 **Fix.** The place is an event with data. An id follows its data. A resumed stream and each notice repeat the id. The test models the three habits.
 
-**Cost.** A program that takes every `data:` line for an update must now pass over `place`. Empty data would have spared few of them, and some clients drop such an event.
+**Cost.** A program that takes every `data:` line for an update must now pass over `place`. The first form of it fooled our own map, which looks for `data: `.
+So that one line has no space, which the standard allows. Empty data would not do, since some clients drop such an event.

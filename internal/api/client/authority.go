@@ -50,7 +50,7 @@ func (c *Client) command(ctx context.Context, path, folder string) error {
 }
 
 func (c *Client) prove(ctx context.Context, challenge apiwire.Challenge, path, folder string) error {
-	prover := New(c.address, c.token)
+	prover := New(c.address(), c.token)
 	if challenge.Text != "" {
 		identity, err := enrol.Load(cmp.Or(folder, challenge.Folder))
 		if err != nil {

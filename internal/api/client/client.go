@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"tidecast"
@@ -49,12 +50,26 @@ type Client struct {
 	// StopAtUnknownTerm has Subscribe return a *tidecast.UnknownTermError. Otherwise it tells Trouble, and waits on.
 	StopAtUnknownTerm bool
 
-	address, token string
-	proof          []byte // for a promotion
+	addresses []string // see Nodes.Any
+	token     string
+	proof     []byte // for a promotion
+	contact   *contact
+}
+
+// contact is what a client and its copies have found out about their nodes.
+type contact struct {
+	turns atomic.Uint32 // to the next address
+	term  atomic.Uint32 // in its answer to the last survey, or 0
 }
 
 // New returns a client of the node at address, a host:port. The token may be empty.
-func New(address, token string) *Client { return &Client{address: address, token: token} }
+func New(address, token string) *Client {
+	return &Client{addresses: []string{address}, token: token, contact: new(contact)}
+}
+
+func (c *Client) address() string {
+	return c.addresses[c.contact.turns.Load()%uint32(len(c.addresses))]
+}
 
 // open makes a request, and returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
@@ -66,7 +81,8 @@ func (c *Client) open(ctx context.Context, method, path string, body io.Reader) 
 }
 
 func (c *Client) request(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, body)
+	turns := c.contact.turns.Load()
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address()+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +95,10 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	}
 	response, err := roundTrip(request)
 	if err != nil {
-		return nil, c.unreachable(ctx, err)
+		if err = c.unreachable(ctx, err); !errors.Is(err, context.Canceled) {
+			c.contact.turns.CompareAndSwap(turns, turns+1)
+		}
+		return nil, err
 	}
 	// A stream's answer holds its outcomes, whatever the code.
 	if response.StatusCode == http.StatusOK || response.Header.Get("Content-Type") == apiwire.OutcomeLines {
@@ -89,14 +108,14 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 	var problem apiwire.Problem
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Reason == "" {
 		if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
-			return nil, fmt.Errorf("%w at %s (a proxy answered %q)", ErrBusy, c.address, response.Status)
+			return nil, fmt.Errorf("%w at %s (a proxy answered %q)", ErrBusy, c.address(), response.Status)
 		} else if code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout {
 			return nil, c.unreachable(ctx, fmt.Errorf("a proxy answered %q", response.Status))
 		}
-		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address, response.Status)
+		return nil, fmt.Errorf("%s answered %q, which no tidecast node would", c.address(), response.Status)
 	}
 	if code := response.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable && problem.Kind != apiwire.UnknownTerm {
-		return nil, fmt.Errorf("%w at %s (%w)", ErrBusy, c.address, problem.Native())
+		return nil, fmt.Errorf("%w at %s (%w)", ErrBusy, c.address(), problem.Native())
 	}
 	if response.StatusCode == http.StatusForbidden {
 		return nil, forbiddenError{problem.Native()}
@@ -142,7 +161,7 @@ func (c *Client) unreachable(ctx context.Context, err error) error {
 			kind = errNoConnection
 		}
 	}
-	return fmt.Errorf("%w at %s (%w)", kind, c.address, cmp.Or(context.Cause(ctx), err))
+	return fmt.Errorf("%w at %s (%w)", kind, c.address(), cmp.Or(context.Cause(ctx), err))
 }
 
 // ask makes a request that is answered at once, with JSON.

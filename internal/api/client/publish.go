@@ -36,27 +36,33 @@ type (
 // Publish pipelines a stream, and offers again in order whatever is refused or unanswered, also
 // while the node is down. See tidecast.Stream.Run.
 func (c *Client) Publish(ctx context.Context, stream Stream) error {
-	silence := silenceTime
-	if stream.Patience > 0 { // Run looks at its patience only between attempts
-		silence = min(max(stream.Patience, callTime), silenceTime)
-	}
 	return stream.Run(ctx, func(from tidecast.Publisher) tidecast.Pipeline {
-		p := newPipeline(silence)
-		p.client = c
-		p.workers.Go(func() {
-			setback := tidecast.Outcome{Verdict: tidecast.Refused}
-			if err := p.exchange(c, from); err != nil {
-				if setback.Reason = err.Error(); errors.Is(err, ErrUnreachable) {
-					setback.Verdict, setback.RetryAfter, setback.Untaken = tidecast.Unknown, reconnectTime, errors.Is(err, errNoConnection)
-				}
-				if errors.Is(err, errSilent) && p.owed.Load() > 0 {
-					setback.Reason = cmp.Or(c.whyUnanswered(ctx), setback.Reason)
-				}
-				p.Put(setback)
-			}
-		})
-		return p
+		return c.openPipeline(from, stream.Patience, func(context.Context, *tidecast.Outcome) {})
 	})
+}
+
+// openPipeline starts a request. amend may change the outcome that ends it.
+func (c *Client) openPipeline(from tidecast.Publisher, patience time.Duration, amend func(context.Context, *tidecast.Outcome)) *pipeline {
+	silence := silenceTime
+	if patience > 0 { // Run looks at its patience only between attempts
+		silence = min(max(patience, callTime), silenceTime)
+	}
+	p := newPipeline(silence)
+	p.client = c
+	p.workers.Go(func() {
+		setback, err := p.exchange(c, from)
+		if err != nil {
+			if setback = (tidecast.Outcome{Verdict: tidecast.Refused, Reason: err.Error()}); errors.Is(err, ErrUnreachable) {
+				setback.Verdict, setback.RetryAfter, setback.Untaken = tidecast.Unknown, reconnectTime, errors.Is(err, errNoConnection)
+			}
+			if errors.Is(err, errSilent) && p.owed.Load() > 0 {
+				setback.Reason = cmp.Or(c.whyUnanswered(p.open), setback.Reason)
+			}
+		}
+		amend(p.open, &setback)
+		p.Put(setback)
+	})
+	return p
 }
 
 // whyUnanswered tells a post that cannot accept an update yet from a node that is frozen, for which it is empty.
@@ -75,18 +81,22 @@ type pipeline struct {
 	*mailbox.Box[tidecast.Outcome]
 	client  *Client
 	bodies  *mailbox.Box[[]byte]
-	life    context.Context
+	open    context.Context // until Close
+	close   context.CancelFunc
+	life    context.Context // of the request
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 	// watchdog also ends an idle request, which costs nothing: the next update opens another.
 	watchdog *time.Timer
 	silence  time.Duration
-	owed     atomic.Int64 // answers
+	owed     atomic.Int64 // acceptances
+	advanced atomic.Bool  // set at each of them
 }
 
 func newPipeline(silence time.Duration) *pipeline {
 	p := &pipeline{bodies: mailbox.New[[]byte](), Box: mailbox.New[tidecast.Outcome](), silence: silence}
-	p.life, p.stop = context.WithCancelCause(context.Background())
+	p.open, p.close = context.WithCancel(context.Background())
+	p.life, p.stop = context.WithCancelCause(p.open)
 	p.watchdog = time.AfterFunc(silence, func() { p.stop(silentFor(silence)) })
 	return p
 }
@@ -106,12 +116,13 @@ func (p *pipeline) ReportWait(waited time.Duration) {
 }
 
 func (p *pipeline) Close() {
-	p.stop(nil)
+	p.close()
 	p.workers.Wait()
 	p.watchdog.Stop()
 }
 
-func (p *pipeline) exchange(c *Client, from tidecast.Publisher) error {
+// exchange passes on the acceptances, and returns the first outcome that is not one.
+func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (setback tidecast.Outcome, _ error) {
 	request, requestWriter := io.Pipe()
 	p.workers.Go(func() { requestWriter.CloseWithError(p.write(requestWriter)) })
 	defer func() { _ = request.Close() }()
@@ -119,7 +130,7 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) error {
 	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d&urgent=%t&new=%t", url.QueryEscape(from.Name), from.Sent, from.Urgent, from.New)
 	answer, err := c.open(p.life, http.MethodPost, path, request)
 	if err != nil {
-		return err
+		return setback, err
 	}
 	defer func() { _ = answer.Close() }()
 	var outcomes []tidecast.Outcome
@@ -131,19 +142,27 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) error {
 			outcome, err = apiwire.ParseOutcomeLine(line)
 		}
 		if err != nil {
-			p.Put(outcomes...)
-			return c.unreachable(p.life, err)
+			p.passOn(outcomes)
+			return setback, c.unreachable(p.life, err)
+		} else if outcome.Verdict != tidecast.Accepted {
+			p.passOn(outcomes)
+			return outcome.Native(), nil
 		}
 		outcomes = append(outcomes, outcome.Native())
-		if rest, _ := lines.Peek(lines.Buffered()); outcome.Verdict == tidecast.Accepted && bytes.IndexByte(rest, '\n') >= 0 {
+		if rest, _ := lines.Peek(lines.Buffered()); bytes.IndexByte(rest, '\n') >= 0 {
 			continue // those that came together are passed on together
 		}
-		p.owed.Add(-int64(len(outcomes)))
 		p.watchdog.Reset(p.silence)
-		if p.Put(outcomes...); outcome.Verdict != tidecast.Accepted {
-			return nil
-		}
+		p.passOn(outcomes)
 		outcomes = outcomes[:0]
+	}
+}
+
+func (p *pipeline) passOn(accepted []tidecast.Outcome) {
+	if len(accepted) > 0 {
+		p.owed.Add(-int64(len(accepted)))
+		p.advanced.Store(true)
+		p.Put(accepted...)
 	}
 }
 

@@ -28,8 +28,9 @@ func appendUpdateEvent(out []byte, update tidecast.Update) []byte {
 	return appendID(appendData(out, apiwire.NewUpdate(update)), update.Cursor)
 }
 
+// appendPlaceEvent leaves out the optional space after "data:", since programs with no library take each line that has it for an update.
 func appendPlaceEvent(out []byte, place tidecast.Cursor) []byte {
-	return appendID(appendData(append(out, "event: place\n"...), map[string]tidecast.Cursor{"cursor": place}), place)
+	return appendID(fmt.Appendf(out, "event: place\ndata:{\"cursor\":%q}\n", place), place)
 }
 
 // appendProblemEvent leaves the reader where it was, so one that misses the notice and reconnects is refused with the same words.

@@ -18,9 +18,9 @@ func (e *eventSource) read(connection string) {
 	fields, id := map[string]string{}, "" // the standard starts each connection with no id
 	for line := range strings.Lines(connection) {
 		line, whole := strings.CutSuffix(line, "\n")
-		if name, value, _ := strings.Cut(line, ": "); whole && line != "" {
+		if name, value, _ := strings.Cut(line, ":"); whole && line != "" {
 			if fields[name] = value; name == "id" {
-				if id = value; e.keepsAtOnce {
+				if id = strings.TrimPrefix(value, " "); e.keepsAtOnce {
 					e.lastID = id
 				}
 			}

@@ -187,7 +187,7 @@ func TestAnEventStreamFromTheLatestStartsWithAPlaceToResumeFrom(t *testing.T) {
 	expect(t, post, "POST /v1/updates", "old", 200, "accepted")
 	response, events := ask(t, post, "GET /v1/updates?from=latest&count=0", "")
 	place := response.Header.Get("Tidecast-Resume")
-	if !strings.HasPrefix(place, "1@") || events != "event: place\n"+`data: {"cursor":"`+place+"\"}\nid: "+place+"\n\n" {
+	if !strings.HasPrefix(place, "1@") || events != "event: place\n"+`data:{"cursor":"`+place+"\"}\nid: "+place+"\n\n" {
 		t.Fatalf("the header has %q, and the events are %q", place, events)
 	}
 	expect(t, post, "POST /v1/updates?urgent=true", "in the break", 200, "accepted")

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/testkit/meshtest"
+)
+
+// fakeSite is the log that fake nodes share.
+type fakeSite struct {
+	mu    sync.Mutex
+	taken []string
+}
+
+// fakeNode neither answers nor refuses while it has no status.
+type fakeNode struct {
+	*Client
+	status atomic.Pointer[tidecast.Status]
+}
+
+func (f *fakeNode) become(role string, term uint32) {
+	f.status.Store(&tidecast.Status{Name: f.address(), Site: "site", Role: role, Term: term, Accepting: role == "post", Post: "another"})
+}
+
+func (s *fakeSite) node(t *testing.T, name, role string) *fakeNode {
+	f := new(fakeNode)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		_ = control.EnableFullDuplex()
+		if status := f.status.Load(); status == nil {
+			<-t.Context().Done()
+		} else if r.URL.Path == "/v1/status" {
+			_ = json.NewEncoder(w).Encode(status)
+		}
+		counter, _ := strconv.Atoi(r.URL.Query().Get("sent"))
+		for body, err := range apiwire.ReadBodies(r.Body, apiwire.Framed) {
+			if status := f.status.Load(); status == nil || err != nil {
+				<-t.Context().Done()
+				return
+			} else if status.Accepting {
+				s.mu.Lock()
+				if counter++; counter > len(s.taken) {
+					s.taken = append(s.taken, name+string(body))
+				}
+				s.mu.Unlock()
+				_, _ = fmt.Fprintln(w, `{"verdict":"accepted","seq":1}`)
+			} else {
+				_, _ = fmt.Fprintln(w, `{"verdict":"refused","untaken":true,"reason":"not the post"}`)
+			}
+			_ = control.Flush()
+		}
+	}))
+	t.Cleanup(server.Close)
+	f.Client = New(server.Listener.Addr().String(), "")
+	f.become(role, 1)
+	return f
+}
+
+func TestAStreamFollowsThePostPastAFrozenOneAndBack(t *testing.T) {
+	t.Parallel()
+	var site fakeSite
+	home, spare := site.node(t, "home", "post"), site.node(t, "spare", "spare")
+	bodies, accepted, moves := make(chan []byte, 1), 0, 0
+	bodies <- []byte("1")
+	err := Nodes{spare.Client, home.Client}.Publish(meshtest.Context(t), Stream{Bodies: bodies, Report: func(a Attempt) {
+		if a.Verdict != tidecast.Accepted {
+			return
+		}
+		switch accepted++; accepted {
+		case 1:
+			home.status.Store(nil)
+			time.AfterFunc(2*askGap, func() { spare.become("post", 2) })
+		case 2:
+			spare.become("spare", 3)
+			home.become("post", 3)
+		default:
+			close(bodies)
+			return
+		}
+		bodies <- fmt.Append(nil, accepted+1)
+	}}, func(string) { moves++ })
+	site.mu.Lock()
+	defer site.mu.Unlock()
+	if err != nil || moves < 2 || !slices.Equal(site.taken, []string{"home1", "spare2", "home3"}) {
+		t.Errorf("after %d moves the log is %q: %v", moves, site.taken, err)
+	}
+}
+
+func TestAPublisherWaitsOnlyForANodeThatMayBecomeThePost(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		status   tidecast.Status
+		patience time.Duration
+		waits    bool
+	}{
+		{tidecast.Status{Role: "tablet", State: "joining"}, 0, false},
+		{tidecast.Status{Role: "spare", State: "joining"}, time.Hour, true},
+		{tidecast.Status{Role: "spare", State: "fenced", Post: "another"}, 0, true},
+		{tidecast.Status{Role: "spare", State: "following", Post: "another"}, time.Hour, false},
+	} {
+		node, bodies := new(fakeSite).node(t, "", ""), make(chan []byte, 1)
+		node.status.Store(&c.status)
+		bodies <- []byte("1")
+		close(bodies)
+		err := Nodes{node.Client}.Publish(meshtest.Context(t), Stream{Bodies: bodies, Patience: c.patience, Report: func(Attempt) {
+			if c.waits {
+				node.become("post", 2)
+			}
+		}}, func(string) {})
+		if c.waits && err != nil || !c.waits && !strings.Contains(fmt.Sprint(err), "not the post") {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestASurveyPrefersTheLaterPostAndRefusesTwoSites(t *testing.T) {
+	t.Parallel()
+	nodes := Nodes{New("old", ""), New("new", "")}
+	old := &answer{status: tidecast.Status{Site: "a", Role: "post", Term: 1, Accepting: true}}
+	if s, err := nodes.judge([]*answer{old, {status: tidecast.Status{Site: "a", Role: "post", Term: 2}}}); err != nil || s.Node != nodes[1] {
+		t.Errorf("it chose %+v: %v", s.Status, err)
+	}
+	if _, err := nodes.judge([]*answer{old, {status: tidecast.Status{Site: "b"}}}); err == nil {
+		t.Error("it took two sites for one")
+	}
+	for lastTerm, awaited := range []bool{false, true} {
+		if nodes[1].contact.term.Store(uint32(lastTerm)); nodes.isSettled([]*answer{old, nil}) == awaited {
+			t.Errorf("a silent node that was last in term %d is awaited: %t", lastTerm, !awaited)
+		}
+	}
+}
