@@ -11,7 +11,7 @@ const signatureContext = "tidecast packet 1"
 
 // Digest hashes packets in order. A signature covers the site, its packet's number, and every byte since the
 // start of the block or the last packet that is SignedApart. So damage to one batch leaves the others provable,
-// and each such packet must be verified.
+// and each such packet must be verified. From versionWithSkip on it covers a packet by way of that packet's own digest.
 type Digest struct {
 	site    [16]byte
 	hash    hash.Hash
@@ -19,6 +19,12 @@ type Digest struct {
 	shares  []byte // of signatures, since the last signed packet
 	spoilt  bool   // the block has a packet that no post would make
 	scratch []byte
+	// sums has the digests of the packets since first. Earlier versions have none.
+	first uint64
+	sums  []byte
+	// Signed, if set, hears of each run that SignRun has signed or Verify has found good, unless its signature also covers
+	// what an earlier term left unsigned. Its argument lasts for the call.
+	Signed func(Digests)
 }
 
 // NewDigest returns a digest that stands at packet 0.
@@ -34,6 +40,7 @@ func (d *Digest) Rewind(n uint64) { d.Seek(BlockStart(n)) }
 func (d *Digest) Seek(n uint64) {
 	d.hash.Reset()
 	d.next, d.shares, d.spoilt = n, d.shares[:0], false
+	d.first, d.sums = n, d.sums[:0]
 }
 
 // BlockStart is the first packet of the block that holds packet n.
@@ -57,11 +64,9 @@ func (d *Digest) Sign(raw []byte, secret ed25519.PrivateKey) []byte {
 func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 	last := len(run) - 1
 	run[last][0] |= flagSigned
-	// The longer shares come first, since only frames of one size can leave as a train.
-	shareAt := func(i int) int { return ed25519.SignatureSize/len(run)*i + min(i, ed25519.SignatureSize%len(run)) }
 	var signature []byte
 	for i, raw := range run {
-		size := shareAt(i+1) - shareAt(i)
+		size := shareAt(i+1, len(run)) - shareAt(i, len(run))
 		if raw = append(raw, make([]byte, size)...); last > 0 {
 			raw[0] |= versionWithShare << flagBits
 			raw = append(raw, byte(size))
@@ -73,15 +78,31 @@ func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 	copy(signature, ed25519.Sign(secret, d.statement()))
 	for i, raw := range run {
 		_, share, _ := split(raw)
-		copy(share, signature[shareAt(i):])
+		copy(share, signature[shareAt(i, len(run)):])
 	}
+	d.tellSigned(signature)
 	d.close(run[last], signature)
+}
+
+// shareAt is where in a signature the share of a run's ith packet starts. The longer shares come first, since only
+// frames of one size can leave as a train.
+func shareAt(i, packets int) int {
+	return ed25519.SignatureSize/packets*i + min(i, ed25519.SignatureSize%packets)
+}
+
+func (d *Digest) tellSigned(signature []byte) {
+	if list := (Digests{d.first, signature, d.sums}); d.Signed != nil && len(d.shares) == len(signature) && list.End() == d.next+1 && list.Len() <= MaxRun {
+		d.Signed(list)
+	}
 }
 
 // Verify takes the next packet, and reports whether its signature vouches for all that it covers.
 func (d *Digest) Verify(raw []byte, key ed25519.PublicKey, verify func(key ed25519.PublicKey, message, signature []byte) bool) bool {
 	signature := d.open(raw)
 	good := signature != nil && !d.spoilt && verify(key, d.statement(), signature)
+	if good {
+		d.tellSigned(signature)
+	}
 	d.close(raw, signature)
 	return good
 }
@@ -110,10 +131,15 @@ func (d *Digest) open(raw []byte) (signature []byte) {
 		d.spoilt = true
 		return nil
 	}
-	d.scratch = binary.BigEndian.AppendUint16(d.scratch[:0], uint16(len(unsigned)))
-	d.hash.Write(d.scratch)
-	d.hash.Write(unsigned)
-	d.hash.Write(raw[len(unsigned)+len(share):])
+	if raw[0]>>flagBits >= versionWithSkip {
+		sum := sha256.Sum256(unsigned)
+		d.addSum(sum[:sumSize], len(share))
+	} else {
+		d.scratch = binary.BigEndian.AppendUint16(d.scratch[:0], uint16(len(unsigned)))
+		d.hash.Write(d.scratch)
+		d.hash.Write(unsigned)
+		d.hash.Write(raw[len(unsigned)+len(share):])
+	}
 	if d.shares = append(d.shares, share...); raw[0]&flagSigned == 0 {
 		return nil
 	}
@@ -125,6 +151,13 @@ func (d *Digest) open(raw []byte) (signature []byte) {
 	}
 	d.hash.Write(d.shares[:left])
 	return d.shares[left:]
+}
+
+// addSum starts with a length of zero, which no packet of an earlier version has.
+func (d *Digest) addSum(sum []byte, share int) {
+	d.sums = append(d.sums, sum...)
+	d.scratch = append(append(append(d.scratch[:0], 0, 0), sum...), byte(share))
+	d.hash.Write(d.scratch)
 }
 
 func (d *Digest) close(raw, signature []byte) {

@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 )
@@ -38,6 +39,27 @@ func (f *fields) number() uint64 {
 	}
 	f.rest = f.rest[size:]
 	return value
+}
+
+// paddingMark starts a packet's padding, of which the rest is zeros.
+const paddingMark = 0x80
+
+func (f *fields) dropPadding() {
+	rest, marked := bytes.CutSuffix(bytes.TrimRight(f.rest, "\x00"), []byte{paddingMark})
+	f.rest, f.short = rest, f.short || !marked
+}
+
+// counted reads what appendCounted wrote.
+func (f *fields) counted() []byte { return f.bytes(f.number()) }
+
+func appendCounted(to, field []byte) []byte {
+	return append(binary.AppendUvarint(to, uint64(len(field))), field...)
+}
+
+func (f *fields) origin() Origin { return Origin{f.term(), f.number()} }
+
+func appendOrigin(to []byte, origin Origin) []byte {
+	return binary.AppendUvarint(appendTerm(to, origin.Term), origin.Seq)
 }
 
 func (f *fields) term() Term { return Term{uint32(f.number()), f.fixed(nonceSize)} }

@@ -17,4 +17,8 @@ const (
 	maxPieces = 1024
 	// MaxUpdate is the longest update in bytes.
 	MaxUpdate = 1 << 20
+	// MaxLabel is the most bytes that a label adds to it.
+	MaxLabel = 2048
+	// MaxRun is the most packets that the post puts under one signature, so that their Digests fit in a frame.
+	MaxRun = BlockSize / 2
 )

@@ -3,6 +3,7 @@ package packet
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type Packer struct {
 	term     Term
 	// begun has the updates that are partly packed, oldest first.
 	begun []begunUpdate
+	// quietFrom follows the last packet in which an urgent update ended, or else is the term's first.
+	quietFrom uint64
 
 	senders   []*sender // the latest first
 	misses    int       // packets that grew, since the last that shrank
@@ -59,11 +62,13 @@ type draft struct {
 
 // NewPacker returns a packer of packets with at most capacity bytes of bodies, as stored.
 func NewPacker(capacity int, term Term) *Packer {
-	return &Packer{capacity: capacity, term: term, draft: draft{named: map[Publisher]int{}, closed: true}}
+	return &Packer{capacity: capacity, term: term, quietFrom: math.MaxUint64, draft: draft{named: map[Publisher]int{}, closed: true}}
 }
 
 // Start begins packet n, which follows the last, after that many updates.
-func (p *Packer) Start(n, before uint64) {
+func (p *Packer) Start(n, before uint64) { p.start(n, before, 0) }
+
+func (p *Packer) start(n, before, kind uint64) {
 	const fade = 16
 	p.bytesIn += p.stored + p.expanded - p.bytesIn/fade
 	p.bytesOut += p.stored + p.sectionLen() - p.bytesOut/fade
@@ -75,8 +80,10 @@ func (p *Packer) Start(n, before uint64) {
 	} else if p.expanded > p.sectionLen() {
 		p.misses = 0
 	}
-	header := append(p.header[:0], versionApart<<flagBits)
-	header = binary.AppendUvarint(appendTime(appendTerm(header, p.term), time.Time{}), before)
+	p.quietFrom = min(p.quietFrom, n)
+	skip := kind | min(n-p.quietFrom, longestSkip)
+	header := appendTime(appendTerm(append(p.header[:0], versionWithSkip<<flagBits), p.term), time.Time{})
+	header = binary.AppendUvarint(append(header, byte(skip>>16), byte(skip>>8), byte(skip)), before)
 	if len(p.begun) > 0 {
 		header[0] |= flagContinued
 		header = binary.AppendUvarint(header, n-p.begun[0].from)
@@ -95,7 +102,7 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 	// A short end is judged with what came before it.
 	end := min(packed+p.capacity, len(r.Body))
 	rest, sample := r.Body[packed:], r.Body[max(end-p.capacity, 0):end]
-	flags := flagIf(r.Recovered, recordRecovered) | flagIf(r.Urgent, recordUrgent) | flagIf(packed > 0, recordContinued)
+	flags := r.flags() | flagIf(packed > 0, recordContinued)
 	begun, gap := -1, uint64(0)
 	if packed > 0 {
 		begun = slices.IndexFunc(p.begun, func(u begunUpdate) bool { return u.identity == r.identity() })
@@ -118,6 +125,9 @@ func (p *Packer) Add(r Record, packed int, mayCompress bool) (taken int, whole b
 		p.begun[begun].last = p.number
 	default:
 		p.begun = append(p.begun, begunUpdate{r.identity(), p.number, p.number})
+	}
+	if whole && r.Urgent {
+		p.quietFrom = p.number + 1
 	}
 	p.previous, p.pieces = r, p.pieces+1
 	p.closed = !whole || p.pieces == maxPieces || p.expanded == MaxExpanded
@@ -198,7 +208,7 @@ func (p *Packer) appendName(to []byte, r Record, flags byte, gap uint64) []byte 
 		to = append(append(to, flags), r.Publisher[:]...)
 	}
 	if to = binary.AppendUvarint(to, r.Counter); r.Recovered {
-		to = appendTime(binary.AppendUvarint(appendTerm(to, r.Origin.Term), r.Origin.Seq), r.Time)
+		to = appendTime(appendOrigin(to, r.Origin), r.Time)
 	}
 	if gap > 1 {
 		to = binary.AppendUvarint(to, gap)
@@ -244,10 +254,12 @@ func (p *Packer) Holds() int {
 }
 
 // Stamp gives an unsigned packet the time of its batch.
-func Stamp(raw []byte, at time.Time) {
+func Stamp(raw []byte, at time.Time) { appendTime(afterTerm(raw)[:0], at) }
+
+func afterTerm(raw []byte) []byte {
 	in := fields{rest: raw[1:]}
 	in.term()
-	appendTime(in.rest[:0], at)
+	return in.rest
 }
 
 // Prompt asks witnesses to sync an unsigned packet at once. It must end its batch.

@@ -18,10 +18,13 @@ func pack(capacity int, before uint64, records []Record) [][]byte {
 	return interleave(NewPacker(capacity, testTerm), 0, before, false, func() int { return 0 }, records).packets
 }
 
-// asVersion changes only the number. Stored pieces in consecutive packets are laid out alike from version 4 on.
+// asVersion changes only the header. Stored pieces in consecutive packets are laid out alike from version 4 on.
 func asVersion(version byte, packets [][]byte) [][]byte {
-	for _, raw := range packets {
+	for i, raw := range packets {
 		raw[0] = version<<flagBits | raw[0]%(1<<flagBits)
+		if at := 1 + len(appendTerm(nil, testTerm)) + timeSize; version < versionWithSkip {
+			packets[i] = slices.Delete(raw, at, at+skipSize)
+		}
 	}
 	return packets
 }

@@ -7,17 +7,19 @@ import (
 
 // The high half of a packet's first byte. docs/design/packets.md draws each version.
 const (
-	// Versions 1 to 7 are only read. The recovered records of the first do not say where they were first accepted.
+	// Versions 1 to 9 are only read. The recovered records of the first do not say where they were first accepted.
 	versionWithoutOrigins = 1
 	// versionTimed and the next three have a time, and pieces that take turns.
 	versionTimed = 4
 	// versionWithSection and the next end in one compressed section, of a stream that all publishers share.
 	versionWithSection = 6
-	// versionApart is written. Each batch is signed apart from the others, and each publisher is compressed apart.
+	// From versionApart on, each batch is signed apart from the others, and each publisher is compressed apart.
 	versionApart = 8
+	// versionWithSkip is written. It adds skips, pages, labels and padding, and its signatures cover digests.
+	versionWithSkip = 10
 	// versionWithShare, added to any version but the first, says that a share of a signature and its length end the packet.
 	versionWithShare = 1
-	lastVersion      = versionApart | versionWithShare
+	lastVersion      = versionWithSkip | versionWithShare
 )
 
 // The low half of a packet's first byte.
@@ -27,6 +29,14 @@ const (
 	flagUnfinished             // its last record goes on in a later packet
 	flagPrompt                 // witnesses are to sync it at once
 	flagBits       = 4
+)
+
+// The field that follows a packet's time.
+const (
+	skipSize    = 3
+	skipPage    = 1 << 23 // the records are a page's, and none is an update
+	skipPadded  = 1 << 22 // padding follows the records
+	longestSkip = skipPadded - 1
 )
 
 // leastHeader is shorter than the header of any version.
@@ -44,6 +54,10 @@ type Packet struct {
 	// Back is how many packets earlier the oldest update began that had not ended before this one.
 	// What ends here or later needs no packet before the block of that one.
 	Back uint64
+	// Skip counts packets just before this one in which no urgent update ends. There may be more.
+	Skip uint64
+	// Page says that it holds a part of a Page, and no piece of any update.
+	Page bool
 
 	version    byte
 	unfinished bool
@@ -78,6 +92,12 @@ func Parse(raw []byte) (Packet, error) {
 		p.Term = in.oldTerm()
 	} else {
 		p.Term, p.time = in.term(), in.fixed(timeSize)
+	}
+	if p.HasSkip() {
+		field := in.fixed(skipSize)
+		if p.Skip, p.Page = field&longestSkip, field&skipPage != 0; field&skipPadded != 0 {
+			in.dropPadding()
+		}
 	}
 	if p.Before = in.number(); raw[0]&flagContinued != 0 {
 		p.Back = in.number()

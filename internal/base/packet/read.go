@@ -87,7 +87,7 @@ func (r *Reader) Finish(from Source, g *Gathering) (update Record, lacking uint6
 		if !ok {
 			return Record{}, lacking, false
 		}
-		if len(update.Body)+len(body) > MaxUpdate {
+		if len(update.Body)+len(body) > MaxUpdate+MaxLabel*int(flagIf(update.Labelled, 1)) {
 			return Record{}, n, false
 		}
 		update.Body = append(update.Body, body...)

@@ -17,6 +17,9 @@ type Record struct {
 	Body      []byte
 	Origin    Origin // of a recovered update; zero in a packet of version 1
 	Urgent    bool   // it went ahead of others in the post's waiting room
+	Bulk      bool   // it took only the room that all others left, as a part of a file does
+	// Labelled says that Body starts with a Label. So whatever compares, compresses or recovers bodies does so for labels too.
+	Labelled bool
 	// Time is the post's wall clock when it first sent the update's end. It is zero in packets before version 4.
 	Time time.Time
 }
@@ -46,7 +49,16 @@ func (r *Record) step() {
 
 func (r *Record) follows(before Record) bool {
 	before.step()
-	return r.identity() == before.identity() && r.Urgent == before.Urgent && r.Time.Equal(before.Time)
+	return r.identity() == before.identity() && r.flags() == before.flags() && r.Time.Equal(before.Time)
+}
+
+// flags are those of the record's name that hold for all its pieces.
+func (r *Record) flags() byte {
+	return flagIf(r.Recovered, recordRecovered) | flagIf(r.Urgent, recordUrgent) | flagIf(r.Labelled, recordLabelled) | flagIf(r.Bulk, recordBulk)
+}
+
+func (r *Record) setFlags(flags byte) {
+	r.Recovered, r.Urgent, r.Labelled, r.Bulk = flags&recordRecovered != 0, flags&recordUrgent != 0, flags&recordLabelled != 0, flags&recordBulk != 0
 }
 
 // Piece is as much of an update as one packet holds. It has no Body: a Reader gets that.
@@ -75,6 +87,8 @@ const (
 	recordCompressed
 	recordNamed // its publisher is given as a place in the packet's records
 	recordGap   // it says how far back the piece is that it continues
+	recordLabelled
+	recordBulk
 )
 
 const (
@@ -88,7 +102,7 @@ const (
 func (p Packet) Pieces() iter.Seq2[uint64, Piece] {
 	return func(yield func(uint64, Piece) bool) {
 		var piece Piece
-		for seq, in := p.Before+1, (fields{rest: p.records}); len(in.rest) > 0; {
+		for seq, in := p.Before+1, (fields{rest: p.records}); len(in.rest) > 0 && !p.Page; {
 			count := 1
 			if p.version < versionTimed {
 				p.readOldHead(&in, &piece)
@@ -136,9 +150,9 @@ func (p Packet) readHead(in *fields, piece *Piece) (count int) {
 		}
 		*piece = Piece{Continued: flags&recordContinued != 0, compressed: flags&recordCompressed != 0, index: piece.index}
 		copy(piece.Publisher[:], publisher.bytes(uint64(len(piece.Publisher))))
-		piece.Counter, piece.Urgent, piece.Time = in.number(), flags&recordUrgent != 0, timeOf(p.time)
-		if piece.Recovered = flags&recordRecovered != 0; piece.Recovered {
-			piece.Origin, piece.Time = Origin{in.term(), in.number()}, timeOf(in.fixed(timeSize))
+		piece.Counter, piece.Time = in.number(), timeOf(p.time)
+		if piece.setFlags(byte(flags)); piece.Recovered {
+			piece.Origin, piece.Time = in.origin(), timeOf(in.fixed(timeSize))
 		}
 		if piece.gap = uint64(flagIf(p.version >= versionApart, 1)); flags&recordGap != 0 {
 			piece.gap = in.number()

@@ -38,7 +38,7 @@ func vouchedFrom(start uint64, packets [][]byte) bool {
 func TestARunSharesItsSignatureEvenly(t *testing.T) {
 	for count := 1; count <= BlockSize; count++ {
 		want := []Record{{Body: bytes.Repeat([]byte{7}, 8*count)}}
-		unsigned, run := pack(8, 0, want), signedRun(versionApart, nil, count)
+		unsigned, run := pack(8, 0, want), signedRun(versionWithSkip, nil, count)
 		for i, raw := range run {
 			if added := len(raw) - len(unsigned[i]); added > min((ed25519.SignatureSize+count-1)/count+1, ed25519.SignatureSize) {
 				t.Errorf("packet %d of %d grew by %d bytes", i, count, added)
@@ -56,7 +56,7 @@ func TestARunSharesItsSignatureEvenly(t *testing.T) {
 // Each version has a whole run, one that a term's end cut short, a lone packet, another cut run and a whole one.
 func TestSignaturesCoverEveryShare(t *testing.T) {
 	var block [][]byte
-	for _, version := range []byte{versionTimed, versionApart} {
+	for _, version := range []byte{versionTimed, versionApart, versionWithSkip} {
 		for _, run := range []struct{ made, kept int }{{3, 3}, {5, 2}, {1, 1}, {2, 1}, {4, 4}} {
 			block = append(block, signedRun(version, block, run.made)[:run.kept]...)
 		}
@@ -76,7 +76,7 @@ func TestSignaturesCoverEveryShare(t *testing.T) {
 }
 
 func TestAByteCannotMoveBetweenShares(t *testing.T) {
-	run := signedRun(versionApart, nil, 2)
+	run := signedRun(versionWithSkip, nil, 2)
 	first, firstShare, _ := split(run[0])
 	second, secondShare, _ := split(run[1])
 	moved := [][]byte{
@@ -92,7 +92,7 @@ func TestEachBatchAfterAMissingPacketVerifiesWithoutIt(t *testing.T) {
 	var block [][]byte
 	starts := []int{0}
 	for _, count := range []int{1, 3, 1, 1, 2, 40, 5} {
-		block = append(block, signedRun(versionApart, block, count)...)
+		block = append(block, signedRun(versionWithSkip, block, count)...)
 		starts = append(starts, len(block))
 	}
 	for missing := range block {

@@ -171,7 +171,7 @@ func (p *post) heardReceipt(now time.Duration, from quorum.Peer, raw []byte) {
 func (p *post) Count(now time.Duration) {
 	if packets, urgency := p.tally.Markable(p.press.HighWater); packets > p.Marked() {
 		m := message.Mark{Term: p.l.term.Term, Packets: packets}
-		p.l.takeMark(now, mark{m, packets}, p.Sign(m, nil), urgency)
+		p.l.takeMark(now, mark{m, packets}, p.Sign(m, p.press.MarkTail(packets)), urgency)
 	}
 	p.tally.Confirm(now, p.press.SavedMark)
 	p.l.desk.AcceptUpTo(now, p.tally.Confirmed.Updates)

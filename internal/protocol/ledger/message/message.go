@@ -54,7 +54,7 @@ type Revocation struct{}
 // Hello sums up the sender's facts, so that a new link repeats them only if the two ends differ.
 type Hello struct{ Facts [16]byte }
 
-// Mark says that the first Packets of a term's history are on three disks. The post's key signs it.
+// Mark says that the first Packets of a term's history are on three disks. It has a MarkTail, and the post's key signs it.
 type Mark struct {
 	Term    packet.Term
 	Packets uint64

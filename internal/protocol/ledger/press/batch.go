@@ -86,7 +86,7 @@ func (p *Press) flushBatch(now time.Duration) {
 	})
 }
 
-// sign puts a batch in the log, with a signature at its end and at that of each block in it.
+// sign puts a batch in the log, with a signature at its end, at that of each block in it, and after packet.MaxRun without one.
 func (p *Press) sign(now time.Duration, batch [][]byte) {
 	c := &p.config
 	if c.WallClock != nil {
@@ -97,7 +97,7 @@ func (p *Press) sign(now time.Duration, batch [][]byte) {
 	}
 	for len(batch) > 0 {
 		n := c.Digest.Next()
-		run := batch[:min(len(batch), packet.BlockSize-int(n%packet.BlockSize))]
+		run := batch[:min(len(batch), packet.MaxRun, packet.BlockSize-int(n%packet.BlockSize))]
 		c.Digest.SignRun(run, c.Secret)
 		for i, raw := range run {
 			c.Log.Put(now, n+uint64(i), raw)

@@ -9,6 +9,7 @@ import (
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/store"
 )
@@ -160,6 +161,17 @@ func (p *Press) fill(now time.Duration) {
 	last := &p.unsigned[len(p.unsigned)-1]
 	*last = p.packer.Append((*last)[:0])
 	p.config.Tally.Numbered(now, p.Head)
+}
+
+// MarkTail is the tail of a mark for that many packets.
+func (p *Press) MarkTail(packets uint64) []byte {
+	var skip uint64
+	if packets > p.config.Term.First {
+		if last, err := packet.Parse(p.config.Log.Read(packets-1, nil)); err == nil && !last.EndsUrgent() {
+			skip = last.Skip + 1
+		}
+	}
+	return message.MarkTail(skip)
 }
 
 // Unreleased is the packets that are numbered and not yet synced.

@@ -1,7 +1,7 @@
 package mix
 
-// A packet's first byte is its flags. Those from templateFrom to templateTo are its term, time, number and publisher.
-const templateFrom, templateTo = 1, 37
+// A packet's first byte is its flags. Those from templateFrom to templateTo are its term, time, skip, number and publisher.
+const templateFrom, templateTo = 1, 40
 
 // Template is the part of one packet's header that others near it mostly repeat. Where all of a mixture's packets
 // have the template's byte, the mixture has that byte times the sum of its coefficients, which need not travel.

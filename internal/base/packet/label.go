@@ -1,0 +1,99 @@
+package packet
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+)
+
+// Label is what the product says of an update, beside the publisher's own bytes. The zero value says nothing.
+type Label struct {
+	// Subject names what the update is about. It replaces any earlier update of that subject.
+	Subject string
+	// Removes says that the subject is gone.
+	Removes bool
+	// Expires, unless 0, is how long after the update's time the subject goes. It is stored in milliseconds, rounded up.
+	Expires time.Duration
+	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
+	Sender string
+	Sent   time.Time
+	// File is the SHA-256 of the file that the update is a part of, and Offset where in that it belongs.
+	File   [sha256.Size]byte
+	Offset uint64
+}
+
+// A label is a list of tagged fields. A reader passes over any tag that it does not know.
+const (
+	tagSubject = iota + 1
+	tagRemoves
+	tagExpires
+	tagSender
+	tagSent
+	tagPart
+)
+
+// longestExpiry is the most milliseconds in a time.Duration.
+const longestExpiry = uint64(math.MaxInt64 / time.Millisecond)
+
+// WithLabel returns r, which has no label, with that one. It fails if the label is longer than MaxLabel.
+func (r Record) WithLabel(l Label) (Record, error) {
+	var all []byte
+	add := func(given bool, tag byte, value []byte) {
+		if given {
+			all = appendCounted(append(all, tag), value)
+		}
+	}
+	add(l.Subject != "", tagSubject, []byte(l.Subject))
+	add(l.Removes, tagRemoves, nil)
+	add(l.Expires > 0, tagExpires, binary.AppendUvarint(nil, uint64((l.Expires-1)/time.Millisecond)+1))
+	add(l.Sender != "", tagSender, []byte(l.Sender))
+	add(!l.Sent.IsZero(), tagSent, appendTime(nil, l.Sent))
+	add(l.File != [sha256.Size]byte{} || l.Offset > 0, tagPart, binary.AppendUvarint(l.File[:], l.Offset))
+	if len(all) == 0 {
+		return r, nil
+	}
+	if all = appendCounted(nil, all); len(all) > MaxLabel {
+		return Record{}, fmt.Errorf("the label has %d bytes, and the limit is %d", len(all), MaxLabel)
+	}
+	r.Labelled, r.Body = true, append(all, r.Body...)
+	return r, nil
+}
+
+// CutLabel parts r's label, if it has one, from the publisher's bytes. Its only error is ErrMalformed.
+func (r Record) CutLabel() (l Label, body []byte, err error) {
+	if !r.Labelled {
+		return Label{}, r.Body, nil
+	}
+	whole := fields{rest: r.Body}
+	in := fields{rest: whole.counted()}
+	sound := !whole.short && len(r.Body)-len(whole.rest) <= MaxLabel
+	for sound && len(in.rest) > 0 {
+		tag, value := in.fixed(1), fields{rest: in.counted()}
+		l.read(tag, &value)
+		sound = !in.short && !value.short
+	}
+	if !sound {
+		return Label{}, nil, ErrMalformed
+	}
+	return l, whole.rest, nil
+}
+
+func (l *Label) read(tag uint64, value *fields) {
+	switch tag {
+	case tagSubject:
+		l.Subject = string(value.rest)
+	case tagRemoves:
+		l.Removes = true
+	case tagExpires:
+		l.Expires = time.Duration(min(value.number(), longestExpiry)) * time.Millisecond
+	case tagSender:
+		l.Sender = string(value.rest)
+	case tagSent:
+		l.Sent = timeOf(value.fixed(timeSize))
+	case tagPart:
+		copy(l.File[:], value.bytes(sha256.Size))
+		l.Offset = value.number()
+	}
+}

@@ -1,0 +1,14 @@
+package packet
+
+// HasSkip reports whether the packet's version has skips. If it has none, nor has any packet before it.
+func (p Packet) HasSkip() bool { return p.version >= versionWithSkip }
+
+// EndsUrgent reports whether an urgent update ends in the packet.
+func (p Packet) EndsUrgent() bool {
+	for _, end := range p.Ends() {
+		if end.Urgent {
+			return true
+		}
+	}
+	return false
+}
