@@ -18,8 +18,17 @@ const (
 // Subscribe yields every update that follows after, in order, and waits for more. The node keeps
 // nothing for a reader, so a slow one costs the mesh nothing. The last pair holds one of Read's errors.
 func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, error] {
+	return follow(ctx, func() *Reader { return n.NewReader(after) })
+}
+
+// SubscribeUrgent is Subscribe for the urgent updates alone. They come in seconds, however far behind the node is with the rest.
+func (n *Node) SubscribeUrgent(ctx context.Context, after Cursor) iter.Seq2[Update, error] {
+	return follow(ctx, func() *Reader { return n.NewReader(after).OnlyUrgent() })
+}
+
+func follow(ctx context.Context, open func() *Reader) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
-		for reader := n.NewReader(after); ; {
+		for reader := open(); ; {
 			updates, err := reader.Read(ctx)
 			if err != nil {
 				yield(Update{}, err)
@@ -56,6 +65,11 @@ func (n *Node) Newest() (newest Cursor, err error) {
 
 // Reader is a place in the stream, which each call moves on. It is for one goroutine, and needs no closing.
 type Reader struct {
+	// CaughtUp, if set, is for a reader of only the urgent updates. Read calls it with true once the reader has had all that the
+	// node knows to be accepted, and with false when it must wait for more of them to be fetched.
+	CaughtUp func(bool)
+	caughtUp bool // as last told
+
 	node   *Node
 	after  Cursor
 	latest ledger.Latest
@@ -74,6 +88,12 @@ type Reader struct {
 
 // NewReader returns a reader of the updates that follow after. Latest means as of its first call.
 func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: after} }
+
+// OnlyUrgent has the reader pass over all but the urgent updates, as SubscribeUrgent does, and returns it.
+func (r *Reader) OnlyUrgent() *Reader {
+	r.progress.OnlyUrgent = true
+	return r
+}
 
 // Cursor is where the reader stands. It is Latest until the node has placed the reader.
 func (r *Reader) Cursor() Cursor { return r.after }
@@ -99,12 +119,16 @@ func (r *Reader) await(ctx context.Context, limit int, enough func() bool) ([]Up
 		var changed <-chan struct{}
 		var filled <-chan time.Time
 		updates, err := r.read(ctx, limit, func(outruns bool) {
-			if changed = n.changed.next(); n.seen.delivered > r.after.Seq || n.seen.listening || r.after == Latest || outruns {
+			if changed = n.changed.next(); r.mustAskAgain() || r.after == Latest || outruns {
 				filled = time.After(gapPoll)
 			}
 		})
 		if len(updates) > 0 || err != nil || enough() {
 			return updates, err
+		}
+		if r.caughtUp != r.progress.CaughtUp && r.CaughtUp != nil {
+			r.caughtUp = r.progress.CaughtUp
+			r.CaughtUp(r.caughtUp)
 		}
 		select {
 		case <-changed:
@@ -115,6 +139,14 @@ func (r *Reader) await(ctx context.Context, limit int, enough func() bool) ([]Up
 		}
 	}
 	return nil, nil
+}
+
+// mustAskAgain runs on the loop, and reports that what the reader waits for may come with no signal.
+func (r *Reader) mustAskAgain() bool {
+	if r.progress.OnlyUrgent {
+		return !r.progress.CaughtUp
+	}
+	return r.node.seen.delivered > r.after.Seq || r.node.seen.listening
 }
 
 // Peek is Read without the wait.

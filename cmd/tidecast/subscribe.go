@@ -15,10 +15,10 @@ import (
 )
 
 type subscribeOptions struct {
-	from                        start
-	count                       uint64
-	cursorPath                  string
-	json, crossBranch, skipGaps bool
+	from                                start
+	count                               uint64
+	cursorPath                          string
+	urgent, json, crossBranch, skipGaps bool
 }
 
 // start is the value of --from: the cursor before the first update.
@@ -54,13 +54,14 @@ func newSubscribeCommand() *cobra.Command {
 		Long: `Print each update on a line, from any node. It reconnects by itself with nothing skipped or
 repeated, and waits while the node is behind it. An update that was recovered from a stranded branch
 comes late, and a line on standard error says so.`,
-		Example: "  tidecast subscribe --from 1\n  tidecast subscribe --from latest\n  tidecast subscribe --json --cursor map.cursor >> map.ndjson",
+		Example: "  tidecast subscribe --from 1\n  tidecast subscribe --from latest\n  tidecast subscribe --urgent\n  tidecast subscribe --json --cursor map.cursor >> map.ndjson",
 		Args:    arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	flags.Var(&options.from, "from", "`number` of the first update, or \"latest\" for only new ones, where there is no saved cursor")
 	flags.Uint64Var(&options.count, "count", 0, "stop after this `many` updates; 0 is never")
 	flags.StringVar(&options.cursorPath, "cursor", "", "resume from this `file`, and keep it up to date")
+	flags.BoolVar(&options.urgent, "urgent", false, "print only the urgent updates, which come at once however far behind the node is")
 	flags.BoolVar(&options.json, "json", false, "print JSON with each update's number; safe for line breaks and binary")
 	flags.BoolVar(&options.crossBranch, "cross-branch", false, "on a stranded branch, say so and go on from where it left the stream")
 	flags.BoolVar(&options.skipGaps, "skip-gaps", false, "where updates are lost, at the post and at every node in reach, say so and go on")
@@ -113,8 +114,12 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 		}
 		lost = err != nil
 	}
+	subscribe := node.Subscribe
+	if o.urgent {
+		subscribe = node.SubscribeUrgent
+	}
 	for {
-		switch err := node.Subscribe(cmd.Context(), s.after, s.deliver); {
+		switch err := subscribe(cmd.Context(), s.after, s.deliver); {
 		case errors.Is(err, errCounted) || errors.Is(err, cmd.Context().Err()):
 			return nil
 		case !errors.Is(err, errMoved):

@@ -29,4 +29,12 @@
 //	export/   made from tablet 1 at the end, with that branch
 //	*.cursor  as `subscribe --cursor` left them: after update 150 (with middle.out), on the first branch, and after 305
 //	map.json  the map's state at the end
+//
+// testdata/release4.zip must never be made again either. The fourth release, cc24e33, wrote it:
+//
+//	site/     a post and five tablets. The post took an order, 300 updates under the key "gauges", a photo and another
+//	          order. It then lost its log and was promoted, stranding a third order, which only tablets 1 and 2 have.
+//	          Tablet 5 has never run.
+//	export/   made from tablet 3 at the end
+//	*.cursor  as `subscribe --cursor` left them: after update 150, and on the branch
 package formats

@@ -35,6 +35,8 @@ const (
 	placeFlag = 64
 	// Heartbeat is a byte by itself between deliveries.
 	Heartbeat = 128
+	// So are these, which go only to a reader of urgent updates that has asked for them.
+	caughtUpByte, fetchingByte = 129, 130
 )
 
 // AppendDelivery appends one delivery in the Framed3 format.
@@ -61,6 +63,14 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 // AppendPlaced appends the record that tells a reader of the latest where it stands.
 func AppendPlaced(out []byte, place tidecast.Cursor) []byte {
 	return appendPlace(append(append(out, placeFlag), place.Site[:]...), place)
+}
+
+// AppendCaughtUp appends what tidecast.Reader.CaughtUp has heard.
+func AppendCaughtUp(out []byte, caughtUp bool) []byte {
+	if caughtUp {
+		return append(out, caughtUpByte)
+	}
+	return append(out, fetchingByte)
 }
 
 func appendPlace(out []byte, c tidecast.Cursor) []byte {
@@ -104,6 +114,8 @@ func parseHeader(header []byte) tidecast.Update {
 type DeliveryReader struct {
 	// Placed, if set, hears of a record that AppendPlaced made. An error ends Next.
 	Placed func(tidecast.Cursor) error
+	// CaughtUp, if set, hears of a record that AppendCaughtUp made.
+	CaughtUp func(bool)
 
 	source  *bufio.Reader
 	updates []tidecast.Update
@@ -123,7 +135,10 @@ func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		if flags[0] == Heartbeat {
+		if flags[0] >= Heartbeat {
+			if flags[0] != Heartbeat && d.CaughtUp != nil {
+				d.CaughtUp(flags[0] == caughtUpByte)
+			}
 			_, _ = d.source.Discard(1) // it is buffered
 			continue
 		}
@@ -158,7 +173,7 @@ func (d *DeliveryReader) placed(place tidecast.Cursor) error {
 
 func (d *DeliveryReader) wholeBuffered() bool {
 	buffered, _ := d.source.Peek(d.source.Buffered())
-	if len(buffered) == 0 || buffered[0] == Heartbeat || buffered[0] == placeFlag {
+	if len(buffered) == 0 || buffered[0] >= Heartbeat || buffered[0] == placeFlag {
 		return false
 	}
 	frame := buffered[min(headerSize(buffered[0]), len(buffered)):]

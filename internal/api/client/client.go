@@ -47,6 +47,9 @@ type Client struct {
 	// Placed, if set, hears where a Subscribe from tidecast.Latest stands, before it delivers anything. A
 	// subscriber that starts from there later misses nothing. An error ends the Subscribe.
 	Placed func(tidecast.Cursor) error
+	// CaughtUp, if set, hears true when a SubscribeUrgent has delivered all that the node knows to be accepted, and false
+	// when it must wait for more of that to be fetched, or has lost the node.
+	CaughtUp func(bool)
 	// StopAtUnknownTerm has Subscribe return a *tidecast.UnknownTermError. Otherwise it tells Trouble, and waits on.
 	StopAtUnknownTerm bool
 

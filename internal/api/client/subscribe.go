@@ -16,6 +16,15 @@ import (
 // call. It reconnects by itself, and returns on ctx's end, deliver's error, a *tidecast.BranchError
 // (subscribe again from its Resume), a *tidecast.HoleError or another refusal.
 func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
+	return c.subscribe(ctx, "", after, deliver)
+}
+
+// SubscribeUrgent is Subscribe for the urgent updates alone. They come in seconds, however far behind the node is with the rest.
+func (c *Client) SubscribeUrgent(ctx context.Context, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
+	return c.subscribe(ctx, "&urgent=true&caught_up=true", after, deliver)
+}
+
+func (c *Client) subscribe(ctx context.Context, filter string, after tidecast.Cursor, deliver func([]tidecast.Update) error) error {
 	for {
 		var callerErr error
 		placed := func(place tidecast.Cursor) error {
@@ -27,7 +36,7 @@ func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver f
 			}
 			return callerErr
 		}
-		err := c.follow(ctx, after, placed, func(updates []tidecast.Update) bool {
+		err := c.follow(ctx, startAt(after)+filter, placed, func(updates []tidecast.Update) bool {
 			after, callerErr = updates[len(updates)-1].Cursor, deliver(updates)
 			return callerErr == nil
 		})
@@ -50,11 +59,11 @@ func (c *Client) Subscribe(ctx context.Context, after tidecast.Cursor, deliver f
 
 // follow reads one connection. A node that can serve a cursor no further just hangs up, and gives
 // its reason in answer to the next request.
-func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(tidecast.Cursor) error, deliver func([]tidecast.Update) bool) error {
+func (c *Client) follow(ctx context.Context, query string, placed func(tidecast.Cursor) error, deliver func([]tidecast.Update) bool) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
-	answer, err := c.request(ctx, http.MethodGet, "/v1/updates?format=framed3&"+startAt(after), nil)
+	answer, err := c.request(ctx, http.MethodGet, "/v1/updates?format=framed3&"+query, nil)
 	if frozen.Stop(); err != nil {
 		return err
 	}
@@ -66,6 +75,16 @@ func (c *Client) follow(ctx context.Context, after tidecast.Cursor, placed func(
 	silent := time.AfterFunc(longestSilence, func() { stop(silentFor(longestSilence)) })
 	defer silent.Stop()
 	deliveries := apiwire.NewDeliveryReader(watched{answer.Body, silent})
+	if c.CaughtUp != nil {
+		caughtUp := false
+		deliveries.CaughtUp = func(now bool) {
+			if now != caughtUp {
+				caughtUp = now
+				c.CaughtUp(now)
+			}
+		}
+		defer deliveries.CaughtUp(false)
+	}
 	for deliveries.Placed = placed; ; {
 		updates, err := deliveries.Next()
 		if err != nil {

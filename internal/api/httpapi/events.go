@@ -33,6 +33,10 @@ func appendPlaceEvent(out []byte, place tidecast.Cursor) []byte {
 	return appendID(fmt.Appendf(out, "event: place\ndata:{\"cursor\":%q}\n", place), place)
 }
 
+func appendCaughtUpEvent(out []byte, caughtUp bool, place tidecast.Cursor) []byte {
+	return appendID(appendData(append(out, "event: caught_up\n"...), map[string]bool{"caught_up": caughtUp}), place)
+}
+
 // appendProblemEvent leaves the reader where it was, so one that misses the notice and reconnects is refused with the same words.
 func appendProblemEvent(out []byte, err error, place tidecast.Cursor) []byte {
 	problem := apiwire.NewProblem(err)

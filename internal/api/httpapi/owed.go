@@ -15,6 +15,7 @@ const owedLife = 5 * time.Second
 type start struct {
 	after   tidecast.Cursor
 	resumed bool // see tidecast.Node.ResumeReader
+	urgent  bool
 }
 
 // owedRefusals are those that were found only after the headers had gone. A framed stream can then only hang up, and

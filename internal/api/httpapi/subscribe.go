@@ -48,6 +48,9 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	if !known {
 		err = fmt.Errorf("format is %.40q: leave it out for events, or ask for %s", format, apiwire.Framed3)
 	}
+	if isSet(r, "caught_up") && !isUrgent(r) {
+		err = errors.New("caught_up needs urgent=true")
+	}
 	if err = cmp.Or(err, countErr); err != nil {
 		fail(w, http.StatusBadRequest, err)
 		return
@@ -64,9 +67,12 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.door.readerLeft()
-	reader, asked := s.node.NewReader(after), start{after: after}
+	reader, asked := s.node.NewReader(after), start{after: after, urgent: isUrgent(r)}
 	if after != tidecast.Latest && after == (tidecast.Cursor{Seq: after.Seq}) && savedCursor(r) != "" {
 		reader, asked.resumed = s.node.ResumeReader(after.Seq), true
+	}
+	if asked.urgent {
+		reader.OnlyUrgent()
 	}
 	var updates []tidecast.Update
 	var late <-chan firstRead
@@ -87,6 +93,11 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 	}
 
 	out := openStream(w, r, encoding.heartbeat)
+	if isSet(r, "caught_up") && format == "" {
+		reader.CaughtUp = func(caughtUp bool) { out.send(appendCaughtUpEvent(nil, caughtUp, after)) }
+	} else if isSet(r, "caught_up") {
+		reader.CaughtUp = func(caughtUp bool) { out.send(apiwire.AppendCaughtUp(nil, caughtUp)) }
+	}
 	var batch []byte
 	if after == tidecast.Latest && err == nil {
 		if reader.Cursor() == tidecast.Latest {
@@ -121,6 +132,9 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 			out.end()
 			return
 		}
+	}
+	if asked.urgent && errors.As(err, new(*tidecast.HoleError)) {
+		s.owed.add(asked, err) // a new reader may have to fetch some packets before it meets the hole
 	}
 	if err != nil && format == "" {
 		out.send(appendProblemEvent(nil, err, after))

@@ -35,7 +35,12 @@ type packed struct {
 	updates []Record
 }
 
-func (l packed) source(n uint64) []byte { return l.packets[n] }
+func (l packed) source(n uint64) []byte {
+	if n >= uint64(len(l.packets)) {
+		return nil
+	}
+	return l.packets[n]
+}
 
 // interleave packs from packet first on. Each piece is of the queue that pick names.
 func interleave(p *Packer, first, before uint64, compress bool, pick func() int, queues ...[]Record) (log packed) {
@@ -90,6 +95,7 @@ func TestUpdatesComeBackAsPacked(t *testing.T) {
 			counter++
 			body := bytes.Repeat([]byte{byte(counter), 1, 2}, 2*capacity)[:rapid.IntRange(0, 4*capacity).Draw(t, "size")]
 			r := Record{Publisher: Publisher{rapid.ByteMax(1).Draw(t, "publisher")}, Counter: counter, Body: body}
+			r.Bulk, r.Labelled = rapid.Bool().Draw(t, "bulk"), rapid.Bool().Draw(t, "labelled")
 			if r.Recovered = rapid.Bool().Draw(t, "recovered"); r.Recovered {
 				r.Origin = Origin{Term{2, counter}, rapid.Uint64().Draw(t, "origin")}
 			}
@@ -117,7 +123,8 @@ func TestUpdatesComeBackAsPacked(t *testing.T) {
 }
 
 func TestFullUpdateIsOnePacketWhateverItsNumbers(t *testing.T) {
-	if packets := pack(Capacity, math.MaxUint64-1, []Record{{Counter: math.MaxUint64, Body: make([]byte, Capacity)}}); len(packets) != 1 {
+	full := []Record{{Counter: math.MaxUint64, Body: make([]byte, Capacity)}}
+	if packets := interleave(NewPacker(Capacity, Term{math.MaxUint32, 1}), 0, math.MaxUint64-1, false, func() int { return 0 }, full).packets; len(packets) != 1 {
 		t.Errorf("%d packets", len(packets))
 	}
 }
@@ -174,9 +181,13 @@ func FuzzParse(f *testing.F) {
 	f.Add(packets[1], packets[2])
 	packets = compressed(readings(1, 1000)).packets
 	f.Add(packets[0], packets[1])
+	packets, _ = packPage(NewPacker(Capacity, testTerm), 0, testPage(200), true)
+	f.Add(packets[0], packets[1])
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var reader Reader
 		log := packed{packets: [][]byte{first, second}}
+		new(Reader).Page(log.source, 0)
+		DigestsOf(log.source, 0)
 		for n, raw := range log.packets {
 			NewDigest([16]byte{}).Add(raw)
 			p, err := Parse(raw)

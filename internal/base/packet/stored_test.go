@@ -21,17 +21,16 @@ func storedUpdates() [][]Record {
 
 // Each file has a packet on each line. Logs hold such packets, so it must never be made again.
 func TestStoredPacketsStillRead(t *testing.T) {
-	for _, name := range []string{"version4", "version8"} {
+	for _, name := range []string{"version4", "version8", "version10"} {
 		t.Run(name, func(t *testing.T) { readStored(t, "testdata/"+name+".txt") })
 	}
 }
 
-func readStored(t *testing.T, path string) {
+func storedPackets(t *testing.T, path string) (packets [][]byte) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var packets [][]byte
 	for line := range strings.FieldsSeq(string(text)) {
 		raw, err := base64.StdEncoding.DecodeString(line)
 		if err != nil {
@@ -39,8 +38,12 @@ func readStored(t *testing.T, path string) {
 		}
 		packets = append(packets, raw)
 	}
+	return packets
+}
+
+func readStored(t *testing.T, path string) {
 	got := make([][]Record, 3)
-	_, records := unpack(t, packets)
+	_, records := unpack(t, storedPackets(t, path))
 	for _, r := range records {
 		got[r.Publisher[0]-1] = append(got[r.Publisher[0]-1], r)
 	}

@@ -72,6 +72,14 @@ var bugs = []struct {
 		"a reader of the latest that is placed out of touch", "ledger/replica_latest.go",
 		"!place.fixed && touch.Live", "!place.fixed", "asked for the latest", 3,
 	},
+	{
+		"a skip that is one packet too long", "../base/packet/pack.go",
+		"p.quietFrom = p.number + 1", "p.quietFrom = p.number", "skips an urgent update", 1,
+	},
+	{
+		"a reader of urgent updates that hops one packet too far", "ledger/reading/urgent.go",
+		"n-min(n, p.Skip)", "n-min(n, p.Skip+1)", "prefix", 2,
+	},
 }
 
 func TestPlantedBugs(t *testing.T) {

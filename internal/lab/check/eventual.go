@@ -50,6 +50,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 		i.checkDeadlines(owed, reach, &found)
 	}
 	j.checkLatestEnds(&found)
+	j.checkUrgentEnds(&found)
 	j.checkGapNotices(&found)
 	j.result.Unexplained += found.count() - len(j.result.Lacking)
 	return found, lost

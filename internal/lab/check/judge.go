@@ -44,7 +44,9 @@ type judge struct {
 	mesh    mesh
 	readers []reader
 	latest  []*latestReader
-	lines   []*line
+	// urgent has what each node's reader of urgent updates ends with, if it has one.
+	urgent map[int][]record.Order
+	lines  []*line
 	// misread is what went wrong in the readers' own sequences.
 	misread breaches
 	// spell is the one being judged, in what during returns.
@@ -100,6 +102,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	j.findCauses()
 	j.readReaders()
 	j.readLatestReaders()
+	j.readUrgentReaders()
 
 	overdue, lost := j.eventual()
 	result.Accepted = len(j.stream.accepted)

@@ -47,6 +47,7 @@ type Run struct {
 	Contents []Content
 	Spans    []Span
 	Notices  []Notice
+	Orders   []Order
 	Prefixes []Prefix
 	Syncs    []Sync
 	Holds    []Hold
@@ -71,6 +72,7 @@ type Update struct {
 	Offered time.Duration // when the load made it; under "max", when it was first sent
 	Bytes   int           // as the scenario has it, even where a short stand-in travels
 	Hash    uint64        // of the bytes that travel
+	Urgent  bool
 }
 
 // Verdict is how one offer ended.

@@ -70,6 +70,7 @@ func (r *Run) tables() []table {
 			func(a, b Span) int {
 				return cmp.Or(a.Node-b.Node, order[a.Latest]-order[b.Latest], cmp.Compare(a.Began, b.Began))
 			}},
+		ordersTable(&r.Orders),
 		tableOf[Prefix]{"prefixes.csv", "t_s,node,prefix", &r.Prefixes,
 			func(p *Prefix) []any { return []any{&p.At, &p.Node, &p.Seq} },
 			func(a, b Prefix) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Node-b.Node) }},
@@ -95,7 +96,7 @@ func (r *Run) tables() []table {
 }
 
 func updatesTable(rows *[]Update) table {
-	return tableOf[Update]{"updates.csv", "update,offered_s,bytes,hash", rows,
-		func(u *Update) []any { return []any{&u.ID, &u.Offered, &u.Bytes, &u.Hash} },
+	return tableOf[Update]{"updates.csv", "update,offered_s,bytes,hash;urgent", rows,
+		func(u *Update) []any { return []any{&u.ID, &u.Offered, &u.Bytes, &u.Hash, &u.Urgent} },
 		func(a, b Update) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Offered, b.Offered)) }}
 }

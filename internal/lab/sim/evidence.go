@@ -102,6 +102,7 @@ func (w *witness) inspect(h *host) {
 			w.next, w.last, w.furthest = n+1, bytes.Clone(raw), max(w.furthest, n+1)
 			w.remember(n, p)
 			w.examine(h, n, p)
+			h.skips.checkPacket(n, p)
 		}
 	}
 	w.flush(h)

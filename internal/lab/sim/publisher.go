@@ -88,7 +88,7 @@ func (p *publisher) takeFromPile() bool {
 			update.Body = update.Body[:standInCapacity]
 		}
 		hash := record.Hash(update.Body)
-		p.sim.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Cost, Hash: hash})
+		p.sim.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Cost, Hash: hash, Urgent: s == p.urgent})
 		s.add(update.Counter, update.Body, hash, max(len(update.Body), update.Cost))
 		p.taken++
 	}

@@ -46,6 +46,7 @@ func (h *host) reconnect() {
 // read takes what the node has for its applications, and reports whether any asked.
 func (h *host) read() bool {
 	asked := h.readFor(&h.reader)
+	asked = h.urgentReader != nil && h.urgentReader.read(h) || asked
 	return h.latestReader != nil && h.readFor(h.latestReader) || asked
 }
 

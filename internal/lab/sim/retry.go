@@ -8,7 +8,7 @@ import (
 
 // noteAccepted remembers the first and the latest accepted update of each key.
 func (s *sender) noteAccepted(counter uint64, body []byte) {
-	offer := ledger.Offer{Publisher: s.key, Counter: counter, Body: body, Resumes: true, Done: func(time.Duration, ledger.Outcome) {}}
+	offer := ledger.Offer{Publisher: s.key, Counter: counter, Body: body, Resumes: true, Urgent: s.key == urgentKey, Done: func(time.Duration, ledger.Outcome) {}}
 	if counter > 2 && len(s.old) > 0 {
 		s.old = s.old[:len(s.old)-1]
 	}

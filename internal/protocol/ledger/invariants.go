@@ -9,7 +9,7 @@ import (
 // Check reports the first invariant that does not hold. They hold between any two calls into the ledger.
 // It reads no disk and changes nothing, so a simulation can call it after every step.
 func (l *Ledger) Check() error {
-	if err := cmp.Or(l.checkAcrossParts(), l.election.Check(), l.witness.Check(), l.desk.Check(), l.history.backlog.Check(), l.history.fetcher.Check()); err != nil {
+	if err := cmp.Or(l.checkAcrossParts(), l.election.Check(), l.witness.Check(), l.desk.Check(), l.history.backlog.Check(), l.history.fetcher.Check(), l.history.glances.Check()); err != nil {
 		return fmt.Errorf("the ledger of a %s in term %v breaks its invariant that %w", l.role(), l.term.ID(), err)
 	}
 	return nil
@@ -19,7 +19,7 @@ func (l *Ledger) checkAcrossParts() error {
 	switch p := l.post; {
 	case l.term == nil && l.mark.packets > 0:
 		return errors.New("a mark counts only in a known history")
-	case l.reading.Packets > l.mark.packets:
+	case max(l.reading.Packets, l.history.urgent.Packets()) > l.mark.packets:
 		return errors.New("readers get only what is marked")
 	case p == nil:
 		return nil

@@ -12,6 +12,7 @@
 //	authority  says who may sign for which term
 //	backlog    owns what a node lacks of its history
 //	fetch      finds packets and brings them, where the scheduler does not
+//	glance     brings single packets, for readers that skip the rest
 //	reading    finds updates by their numbers
 //	rescue     brings back the updates that a new term has stranded
 //	debts      remembers which of those have yet to come back

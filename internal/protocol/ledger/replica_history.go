@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/protocol/ledger/backlog"
 	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/glance"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -14,6 +15,8 @@ import (
 type history struct {
 	backlog *backlog.Backlog
 	fetcher *fetch.Fetcher
+	glances *glance.Glances
+	urgent  *reading.Urgent // never beyond the mark
 	shedding
 	unknown unknownTerms
 	doubts  []*doubt
@@ -29,7 +32,7 @@ func (l *replica) openHistory(now time.Duration, quota int64) {
 	h.shedding = shedding{plan: l.newKeeper(), quota: quota, shedAt: now + shedGap}
 	h.fetcher = fetch.New(l.me.ID, historyHost{l}, l.outbox, l.capacity)
 	h.backlog = backlog.New(l.log, historyHost{l}, h.fetcher, l.outbox)
-	l.reading = reading.New(h.backlog)
+	l.startReading()
 	l.reviewRoom() // before anything takes the trimmed part for unwanted
 }
 
@@ -71,11 +74,12 @@ func (l *replica) followHistory(now time.Duration) {
 		h.backlog.Pass(l.term.First)
 	}
 	h.backlog.Update(now)
+	h.glances.Update(now)
 }
 
 func (l *replica) historyDeadline() time.Duration {
 	h := &l.history
-	return min(h.backlog.Deadline(), h.fetcher.Deadline(), h.shedAt)
+	return min(h.backlog.Deadline(), h.glances.Deadline(), h.fetcher.Deadline(), h.shedAt)
 }
 
 func (l *replica) wakeHistory(now time.Duration) {
@@ -149,6 +153,9 @@ func (h historyHost) Held(term TermID) stretch.Set {
 	if h.l.isRemains(term) {
 		return h.l.heldRemains()
 	}
+	if digested, is := h.l.digested(term); is {
+		term = digested
+	}
 	held := h.l.shelf.Offered(term)
 	if _, suspect := h.l.facts.terms.Limit(term); suspect {
 		held = h.l.shelvedOf(term) // for a node that is to rule on them, or to keep them
@@ -160,8 +167,11 @@ func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
 	if h.l.isRemains(term) {
 		return h.l.readRemains(n, into)
 	}
+	if digested, is := h.l.digested(term); is {
+		return h.readDigests(digested, n, into)
+	}
 	if n < h.shared(term) {
-		if raw := h.l.history.backlog.Packet(n, into); raw != nil {
+		if raw := h.l.history.glances.Packet(n, into); raw != nil {
 			return raw
 		}
 	}
@@ -172,6 +182,11 @@ func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
 }
 
 func (h historyHost) Wants(yield func(fetch.Want) bool) {
+	for want := range h.l.history.glances.Wants {
+		if !yield(want) {
+			return
+		}
+	}
 	if rescuer := h.l.above.rescuer(); rescuer != nil {
 		for want := range rescuer.Wants {
 			if !yield(want) {
@@ -198,6 +213,12 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 	if l.isRemains(term) {
 		return l.takeRemains(start, block)
 	}
+	if digested, is := l.digested(term); is {
+		if digested == l.term.ID() {
+			l.history.glances.TakeDigests(start, block)
+		}
+		return fetch.Taken
+	}
 	if term != l.term.ID() {
 		if l.copy.contradicts(term, start, block) {
 			return fetch.Forged
@@ -209,6 +230,10 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		if rescuer := l.above.rescuer(); rescuer != nil {
 			verdict = max(verdict, rescuer.Take(now, term, start, block))
 		}
+		return verdict
+	}
+	// The scheduler would take a packet that lay beyond the live run for the start of another.
+	if verdict, sought := l.history.glances.Take(start, block); sought && start > l.frontier() && !l.history.backlog.Pressing() {
 		return verdict
 	}
 	l.shelf.Take(now, start, block)

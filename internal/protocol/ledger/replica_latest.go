@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -84,9 +83,7 @@ func (l *replica) cursorAfter(packets uint64) (cursor Cursor, known bool, err er
 	if p, err := packet.Parse(r.Packet(packets)); err == nil {
 		return l.cursorAt(p.Before), true, nil
 	}
-	// The live run has jumped over the place. Waits go by update numbers, and this one has none yet.
-	unnumbered := math.MaxUint64 - packets
-	if !l.history.backlog.Await(unnumbered, backlog.Gap{From: packets, To: packets + 1, Before: unnumbered, Resume: unnumbered}) {
+	if !l.history.backlog.AwaitPackets(packets, packets+1) { // the live run has jumped over the place
 		return Cursor{}, false, nil
 	}
 	next, _ := l.log.NextHeld(packets)

@@ -47,7 +47,12 @@ func (e *GapError) Error() string {
 func (l *replica) deliver(now time.Duration) {
 	l.followHistory(now)
 	l.reading.Extend(min(l.frontier(), l.mark.packets))
-	l.history.delivered = Cursor{Term: l.term.ID(), Seq: l.reading.Updates}
+	l.deliverUrgent()
+	l.noteDelivered()
+}
+
+func (l *replica) noteDelivered() {
+	l.history.delivered = Cursor{Term: l.term.ID(), Seq: max(l.reading.Updates, l.history.urgent.Given)}
 }
 
 // Delivered is the number of the last update that Read can return.
@@ -65,10 +70,18 @@ func (l *replica) Read(after Cursor, limit int, into []Update) ([]Update, error)
 }
 
 // Progress lets a reader read in short turns.
-type Progress = reading.Progress
+type Progress struct {
+	reading.Progress
+	// OnlyUrgent has it pass over all but the urgent updates. It gets those even where the node lacks what lies between them.
+	OnlyUrgent bool
+	// CaughtUp says that its last turn left such a reader with all that the node knows to be accepted. Otherwise it
+	// should ask again several times a second.
+	CaughtUp bool
+	walk     reading.Walk
+}
 
 func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Update) ([]Update, error) {
-	progress.Paused = false
+	progress.Paused, progress.CaughtUp = false, false
 	if after.Site != l.me.Site && after.Site != [16]byte{} {
 		return into, ErrOtherSite
 	}
@@ -91,14 +104,23 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 			return into, notice
 		}
 	}
-	r, seq := l.reading, after.Seq
+	if progress.OnlyUrgent {
+		defer l.noteDelivered()
+		return l.readUrgent(progress, after.Seq, limit, into)
+	}
+	return l.readAll(&progress.Progress, after.Seq, limit, into)
+}
+
+// readAll appends up to limit updates that follow number after in the node's history.
+func (l *replica) readAll(progress *reading.Progress, after uint64, limit int, into []Update) ([]Update, error) {
+	r, seq := l.reading, after
 	if seq < r.Updates && limit > 0 {
 		place, gap := r.ReadOn(progress, seq, uint64(limit), func(p packet.Packet, number uint64, record packet.Record) {
 			into = append(into, l.update(p, number, record))
 		})
 		seq = place.Seq
-		l.history.backlog.Advanced(after.Seq, seq, place.Packet)
-		if gap != nil && l.history.backlog.Await(seq, *gap) && seq == after.Seq {
+		l.history.backlog.Advanced(after, seq, place.Packet)
+		if gap != nil && l.history.backlog.Await(seq, *gap) && seq == after {
 			return into, &GapError{l.cursorAt(gap.Resume)}
 		}
 	}

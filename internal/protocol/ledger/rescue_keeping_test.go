@@ -76,6 +76,7 @@ func TestATailWhoseOnlyMarkDiedWithThePostComesBack(t *testing.T) {
 	s.start(0)
 	l := s.nodes[0].ledger
 	l.mark, l.state.Mark, l.reading.Packets, l.reading.Updates = mark{}, nil, 0, 0 // earlier releases answered before they saved it
+	l.history.urgent.Extend(0, 0)
 	s.end()
 	s.expectEmptyShelves()
 }

@@ -7,7 +7,6 @@ import (
 
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
-	"tidecast/internal/protocol/ledger/reading"
 	"tidecast/internal/protocol/store"
 )
 
@@ -106,7 +105,7 @@ func (l *Ledger) enter(now time.Duration, term *lineage.Term) {
 		l.noteAligned(now)
 	}
 	l.intake.reset()
-	l.reading = reading.New(l.history.backlog)
+	l.startReading()
 	l.history.backlog.Enter(term.ID())
 	l.witness.Entered()
 	l.shelf.Enter(now, term)

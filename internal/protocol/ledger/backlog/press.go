@@ -80,6 +80,12 @@ func (b *Backlog) isLittle(packets uint64, within time.Duration) bool {
 	return float64(packets) <= packet.BlockSize+b.intake*within.Seconds()
 }
 
+// Nears reports whether the live run is likely to get to packet n within that time.
+func (b *Backlog) Nears(n uint64, within time.Duration) bool {
+	frontier := b.Frontier()
+	return n >= frontier && !b.pressing && b.isLittle(n-frontier, within)
+}
+
 // hasDependant reports that a neighbour beyond packet n wants the live stream, and has no way to it but through this node.
 func (b *Backlog) hasDependant(n uint64) bool {
 	return slices.ContainsFunc(b.neighbours, func(other neighbour) bool {

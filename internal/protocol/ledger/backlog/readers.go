@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -97,6 +98,12 @@ func (b *Backlog) Await(seq uint64, gap Gap) (lost bool) {
 	}
 	_, unasked := b.unaskedRemains(gap)
 	return b.isLost(gap) && !unasked
+}
+
+// AwaitPackets is Await for a reader that knows which packets it needs, and not their updates' numbers.
+func (b *Backlog) AwaitPackets(from, to uint64) (lost bool) {
+	unnumbered := math.MaxUint64 - from
+	return b.Await(unnumbered, Gap{From: from, To: to, Before: unnumbered, Resume: unnumbered})
 }
 
 // guess is a packet of the gap to look at next. The block that comes for it narrows the gap from one side.

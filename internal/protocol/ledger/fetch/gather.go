@@ -162,6 +162,13 @@ func (f *Fetcher) collect(at place, content []byte) {
 	}
 }
 
+// Forget lets go of a packet that has come and is not yet taken, so that it is fetched again if it is wanted.
+func (f *Fetcher) Forget(term packet.Term, n uint64) {
+	if g, i := f.gathered[place{term, n}.block()], n%packet.BlockSize; g != nil {
+		g.packets[i], g.have = nil, g.have&^(1<<i)
+	}
+}
+
 // handOver gives the node what has come of each block of which no more is on order.
 func (f *Fetcher) handOver(now time.Duration) {
 	f.unseen = slices.DeleteFunc(f.unseen, func(block place) bool {

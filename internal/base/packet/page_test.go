@@ -1,0 +1,78 @@
+package packet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+)
+
+func testPage(entries int) Page {
+	page := Page{After: "gauges/", Through: Origin{testTerm, 9000}, Partial: entries%2 == 1, Last: true}
+	for i, r := range readings(0, entries) {
+		entry := Record{Body: r.Body, Urgent: i%9 == 0, Origin: Origin{Term{2, 9}, uint64(7 * i)}, Time: time.UnixMilli(int64(1_800_000_000_000 + i)).UTC()}
+		entry, _ = entry.WithLabel(Label{Subject: fmt.Sprintf("gauges/%04d", i), Removes: i%50 == 0})
+		page.Entries = append(page.Entries, entry)
+	}
+	return page
+}
+
+func packPage(p *Packer, start uint64, page Page, compress bool) (packets [][]byte, whole []int) {
+	for raw, entries := range p.Page(start, 41, page, compress) {
+		packets, whole = append(packets, raw), append(whole, entries)
+	}
+	return packets, whole
+}
+
+func TestAPageIsTrueWhereverItIsCutShort(t *testing.T) {
+	for _, compress := range []bool{false, true} {
+		for _, entries := range []int{0, 1, 200, 701} {
+			page := testPage(entries)
+			packets, whole := packPage(NewPacker(Capacity, testTerm), 0, page, compress)
+			if fits := whole[len(whole)-1] == entries; fits != (compress || entries <= 200) || len(packets) > BlockSize {
+				t.Fatalf("%v of %d entries are whole", whole, entries)
+			}
+			for i, raw := range packets {
+				want := page
+				if want.Entries = want.Entries[:whole[i]]; whole[i] < entries || i < len(packets)-1 {
+					want.Last = false
+				}
+				if got, found := new(Reader).Page(packed{packets: packets[:i+1]}.source, 0); !found || !reflect.DeepEqual(got, want) {
+					t.Fatalf("%d packets of a page of %d have %d entries, not %d", i+1, entries, len(got.Entries), whole[i])
+				}
+				if p, err := Parse(raw); err != nil || !p.Page || p.Through() != 41 || p.EndsUrgent() || p.Skip != uint64(i) {
+					t.Fatalf("a reader of updates sees %+v, %v", p, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAnUpdateGoesOnAfterAPageThatIsCutShort(t *testing.T) {
+	photo := series(1, 1, func(random *rand.Rand) []byte { return noise(random, Capacity+100) })
+	p, packets := NewPacker(Capacity, testTerm), make([][]byte, BlockSize-1)
+	p.Start(BlockSize-1, 0)
+	taken, _ := p.Add(photo[0], 0, true)
+	packets = append(packets, p.Append(nil))
+	for raw := range p.Page(BlockSize, 0, testPage(200), true) {
+		packets = append(packets, raw)
+		break
+	}
+	p.Start(BlockSize+1, 0)
+	p.Add(photo[0], taken, true)
+	packets = append(packets, p.Append(nil))
+	if _, got := unpack(t, packets); !reflect.DeepEqual(got, photo) || len(p.begun) > 0 {
+		t.Errorf("%d updates are read, and %d are unfinished", len(got), len(p.begun))
+	}
+	if page, found := new(Reader).Page(packed{packets: packets}.source, BlockSize); !found || len(page.Entries) == 0 || page.Last {
+		t.Errorf("the page has %d entries", len(page.Entries))
+	}
+}
+
+func TestAStoredPageStillReads(t *testing.T) {
+	packets := storedPackets(t, "testdata/page10.txt")
+	if got, _ := new(Reader).Page(packed{packets: packets}.source, 0); !reflect.DeepEqual(got, testPage(101)) || !vouched(packets) {
+		t.Error("it does not read as it was written and signed")
+	}
+}

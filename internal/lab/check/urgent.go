@@ -1,0 +1,93 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+// No order is missed or repeated: a reader of only the urgent updates gets just those that a reader of everything
+// gets, in the same order and under the same numbers. It may get them much sooner.
+
+func (j *judge) readUrgentReaders() {
+	j.urgent = map[int][]record.Order{}
+	// durableAt is when three disks first held an urgent update with those bytes.
+	durableAt := map[uint64]time.Duration{}
+	for _, u := range j.stream.updates {
+		if at, known := durableAt[u.Hash]; u.Urgent && (!known || u.third < at) {
+			durableAt[u.Hash] = u.third
+		}
+	}
+	for _, got := range j.run.Orders {
+		held := j.urgent[got.Node]
+		if got.Notice == record.Branched {
+			j.checkNotice(got.Node, record.Notice{At: got.At, Node: got.Node, Kind: got.Notice, After: got.Seq}, j.urgentCursor(got))
+		}
+		if got.Notice != "" {
+			j.urgent[got.Node] = slices.DeleteFunc(held, func(o record.Order) bool { return o.Seq > got.Seq })
+			continue
+		}
+		switch at, urgent := durableAt[got.Hash]; {
+		case !urgent:
+			j.misread.add("%v's reader of urgent updates got number %d, which nobody published as urgent", oneNode(got.Node), got.Seq)
+		case j.run.Boxes[0].SeesDisks && got.At < at:
+			j.misread.add("%v's reader of urgent updates got number %d at %v, before three disks had held it", oneNode(got.Node), got.Seq, got.At)
+		case !j.isNextOrder(lastOrder(held), got):
+			j.misread.add("%v's reader of urgent updates missed or repeated one: it got number %d after %d, at %v", oneNode(got.Node), got.Seq, lastOrder(held).Seq, got.At)
+		}
+		j.urgent[got.Node] = append(held, got)
+	}
+}
+
+// urgentCursor is the number at which a reader stood when it had that notice.
+func (j *judge) urgentCursor(notice record.Order) (seq uint64) {
+	for _, o := range j.run.Orders[:slices.Index(j.run.Orders, notice)] {
+		if o.Node == notice.Node {
+			seq = o.Seq
+		}
+	}
+	return seq
+}
+
+func lastOrder(held []record.Order) record.Order {
+	if len(held) == 0 {
+		return record.Order{}
+	}
+	return held[len(held)-1]
+}
+
+func isUrgent(u *update) bool { return u != nil && u.Urgent }
+
+// hasOrder reports whether some updates have those bytes under that number, which is true of number 0.
+func hasOrder(updates []*update, o record.Order) bool {
+	return o.Seq == 0 || o.Seq <= uint64(len(updates)) && updates[o.Seq-1] != nil && updates[o.Seq-1].Hash == o.Hash
+}
+
+// isNextOrder goes by the histories that readers of everything have had. Where none got that far, the post's answers are all there is.
+func (j *judge) isNextOrder(last, got record.Order) bool {
+	if got.Seq <= last.Seq {
+		return false
+	}
+	lines := slices.DeleteFunc(slices.Clone(j.lines), func(l *line) bool { return !hasOrder(l.updates, got) })
+	if _, delivered := j.stream.delivery(got.Term, got.Seq); delivered && len(lines) > 0 {
+		return slices.ContainsFunc(lines, func(l *line) bool {
+			return hasOrder(l.updates, last) && !slices.ContainsFunc(l.updates[last.Seq:got.Seq-1], isUrgent)
+		})
+	}
+	return !slices.ContainsFunc(j.stream.accepted, func(u *update) bool {
+		return u.ack.Term == got.Term && (u.Urgent && last.Seq < u.ack.Seq && u.ack.Seq < got.Seq || u.ack.Seq == got.Seq && u.Hash != got.Hash)
+	})
+}
+
+// checkUrgentEnds finds the readers that lack an urgent update which their node's other reader has.
+func (j *judge) checkUrgentEnds(found *breaches) {
+	running := j.mesh.at(j.end + time.Second).running
+	for _, node := range slices.Sorted(maps.Keys(j.urgent)) {
+		whole, last := j.readers[node], lastOrder(j.urgent[node])
+		if all := whole.line.updates[:whole.length]; running[node] && last.Seq <= whole.length && (!hasOrder(all, last) || slices.ContainsFunc(all[last.Seq:], isUrgent)) {
+			found.add("%v's reader of urgent updates ends at number %d, which is not the last that its other reader has", oneNode(node), last.Seq)
+		}
+	}
+}

@@ -1,0 +1,277 @@
+// Package glance brings a node single packets of its history, wherever its live run is, for readers that skip the rest.
+// A packet comes with the digests of its run, which prove it. Where nobody has those, its block comes instead.
+// Such packets stay in memory, so the log and the scheduler know nothing of them.
+package glance
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/promise"
+	"tidecast/internal/protocol/ledger/backlog"
+	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/stretch"
+)
+
+const (
+	// patience is how long a packet is left to the scheduler, if that is about to bring it. Marks outrun packets, so
+	// without it every current tablet would search for every order.
+	patience = promise.Delay / 2
+	// askLife is how long a packet is sought after a reader last asked for it, and heldLife how long packets are kept after any was.
+	askLife, heldLife = 3 * time.Second, 30 * time.Second
+	// mostSought is few, since they go before the live stream. mostHeld is enough for several of the largest updates.
+	mostSought, mostHeld = 64, 4 * packet.MaxUpdate / packet.Capacity
+)
+
+// Node is what Glances needs of its node.
+type Node interface {
+	// Marked is how many packets of the history are accepted.
+	Marked() uint64
+	// Proves reports whether digests show raw to be packet n of a term's history.
+	Proves(term packet.Term, digests packet.Digests, n uint64, raw []byte) bool
+	// Verified returns as much of a block as a signature vouches for.
+	Verified(term packet.Term, start uint64, block [][]byte) [][]byte
+}
+
+// Glances is one term's history, as the backlog has it and with those packets added.
+type Glances struct {
+	term    packet.Term
+	node    Node
+	backlog *backlog.Backlog
+	fetcher *fetch.Fetcher
+
+	sought []*sought // the first asked for first
+	held   []held    // in order
+	// Taken counts all that have been held.
+	Taken uint64
+
+	asked          bool // since the last Update
+	askedAt, dueAt time.Duration
+}
+
+type sought struct {
+	n uint64
+	// raw and digests are as they have come, and unproven.
+	raw, digests []byte
+	wholeBlock   bool
+
+	asked, dated, due bool
+	askedAt, dueAt    time.Duration
+}
+
+type held struct {
+	n, serial    uint64
+	raw, digests []byte
+}
+
+// New returns the glances of a node that has just entered a term.
+func New(term packet.Term, node Node, backlog *backlog.Backlog, fetcher *fetch.Fetcher) *Glances {
+	return &Glances{term: term, node: node, backlog: backlog, fetcher: fetcher, dueAt: control.Never}
+}
+
+// Seek has accepted packet n fetched, for as long as somebody asks several times a second.
+func (g *Glances) Seek(n uint64) {
+	if at := slices.IndexFunc(g.sought, func(s *sought) bool { return s.n == n }); at >= 0 {
+		g.sought[at].asked = true
+	} else if len(g.sought) < mostSought {
+		g.sought = append(g.sought, &sought{n: n, asked: true})
+	}
+	g.asked = true
+}
+
+// Deadline is when Update is next due, or control.Never.
+func (g *Glances) Deadline() time.Duration {
+	if g.asked {
+		return 0
+	}
+	return g.dueAt
+}
+
+// Update dates what readers have asked for, and forgets what they have stopped asking for.
+func (g *Glances) Update(now time.Duration) {
+	if now < g.Deadline() {
+		return
+	}
+	if g.asked {
+		g.asked, g.askedAt = false, now
+	}
+	if g.dueAt = g.askedAt + heldLife; now >= g.dueAt {
+		g.held, g.dueAt = nil, control.Never
+	}
+	g.sought = slices.DeleteFunc(g.sought, func(s *sought) bool { return !s.asked && now >= s.askedAt+askLife || g.Has(s.n) })
+	for _, s := range g.sought {
+		g.date(now, s)
+	}
+}
+
+func (g *Glances) date(now time.Duration, s *sought) {
+	if s.asked {
+		s.asked, s.askedAt = false, now
+	}
+	if !s.dated {
+		s.dated, s.dueAt = true, now+patience
+	}
+	switch g.dueAt = min(g.dueAt, s.askedAt+askLife); {
+	case s.due:
+	case now < s.dueAt && g.backlog.Nears(s.n, patience):
+		g.dueAt = min(g.dueAt, s.dueAt)
+	default:
+		s.due = true
+		g.askAfresh(s)
+	}
+}
+
+func (g *Glances) askAfresh(s *sought) {
+	g.fetcher.Forget(g.term, s.n)
+	g.fetcher.Review()
+}
+
+// Wants yields what the fetcher is to bring.
+func (g *Glances) Wants(yield func(fetch.Want) bool) {
+	want := func(term packet.Term, from, to uint64) bool {
+		return yield(fetch.Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Priority: fetch.Urgent})
+	}
+	for _, s := range g.sought {
+		more, start := true, packet.BlockStart(s.n)
+		if s.wholeBlock {
+			more = want(g.term, start, min(start+packet.BlockSize, s.n+g.reach(s), g.node.Marked()))
+		} else if s.due {
+			more = (s.raw != nil || want(g.term, s.n, s.n+1)) && (s.digests != nil || want(fetch.DigestsOf(g.term), s.n, s.n+1))
+		}
+		if !more {
+			return
+		}
+	}
+}
+
+// reach is how many packets, from the one sought, may be needed to get to its signature.
+func (g *Glances) reach(s *sought) uint64 {
+	if packet.IsSigned(s.raw) {
+		return 1
+	}
+	return packet.BlockSize
+}
+
+// TakeDigests takes what has come under the name of the term's digests.
+func (g *Glances) TakeDigests(start uint64, block *fetch.Block) {
+	for _, s := range g.soughtIn(start) {
+		if digests := block[s.n-start]; digests != nil {
+			s.digests = digests
+			g.prove(s)
+		}
+	}
+}
+
+// Take looks through what has come of a block, and reports whether any of that block was sought.
+func (g *Glances) Take(start uint64, block *fetch.Block) (verdict fetch.Verdict, wanted bool) {
+	all := g.soughtIn(start)
+	if slices.ContainsFunc(all, func(s *sought) bool { return s.wholeBlock }) {
+		verdict = g.takeBlock(start, block)
+	}
+	for _, s := range all {
+		if raw := block[s.n-start]; raw != nil {
+			s.raw = raw
+			g.prove(s)
+		}
+	}
+	return verdict, len(all) > 0
+}
+
+func (g *Glances) takeBlock(start uint64, block *fetch.Block) fetch.Verdict {
+	own := func(n uint64) []byte { return g.Packet(n, nil) }
+	good, verdict := block.VerifyBatches(start, own, func(first uint64, packets [][]byte) [][]byte { return g.node.Verified(g.term, first, packets) })
+	for i, raw := range good {
+		if raw != nil {
+			g.hold(start+uint64(i), raw, nil)
+		}
+	}
+	return verdict
+}
+
+func (g *Glances) soughtIn(start uint64) []*sought {
+	return slices.DeleteFunc(slices.Clone(g.sought), func(s *sought) bool { return !s.due || packet.BlockStart(s.n) != start })
+}
+
+// prove leaves it to the block to show whether a packet that fails was false, or its digests.
+func (g *Glances) prove(s *sought) {
+	if s.raw == nil || s.digests == nil || s.wholeBlock {
+		return
+	}
+	if digests, _, ok := packet.ParseDigests(s.digests); ok && g.node.Proves(g.term, digests, s.n, s.raw) {
+		g.hold(s.n, s.raw, s.digests)
+		return
+	}
+	s.wholeBlock = true
+	g.askAfresh(s)
+}
+
+func (g *Glances) hold(n uint64, raw, digests []byte) {
+	g.sought = slices.DeleteFunc(g.sought, func(s *sought) bool { return s.n == n })
+	at, found := g.find(n)
+	if found {
+		return
+	}
+	g.Taken++
+	if g.held = slices.Insert(g.held, at, held{n, g.Taken, raw, digests}); len(g.held) > mostHeld {
+		g.held = slices.DeleteFunc(g.held, func(h held) bool { return h.serial+mostHeld*3/4 < g.Taken })
+	}
+}
+
+func (g *Glances) find(n uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(g.held, n, func(h held, n uint64) int { return cmp.Compare(h.n, n) })
+}
+
+// Held returns packet n if it has come this way, with its digests if those came too.
+func (g *Glances) Held(n uint64) (raw, digests []byte) {
+	if at, found := g.find(n); found {
+		return g.held[at].raw, g.held[at].digests
+	}
+	return nil, nil
+}
+
+// Packet appends packet n to into, or returns nil.
+func (g *Glances) Packet(n uint64, into []byte) []byte {
+	if raw, _ := g.Held(n); raw != nil {
+		return append(into, raw...)
+	}
+	return g.backlog.Packet(n, into)
+}
+
+// Run is the first stretch at or after from that Packet can return. It is empty if there is none, and the next may touch it.
+func (g *Glances) Run(from uint64) (first, end uint64) {
+	first, end = g.backlog.Run(from)
+	if at, _ := g.find(from); at < len(g.held) && (first == end || g.held[at].n < first) {
+		return g.held[at].n, g.held[at].n + 1
+	}
+	return first, end
+}
+
+// Has reports whether Packet can return packet n.
+func (g *Glances) Has(n uint64) bool {
+	first, end := g.Run(n)
+	return first == n && first < end
+}
+
+// Absent is the packets around n that a search has found nowhere, in whole blocks. It is empty for one that may be on its way.
+func (g *Glances) Absent(n uint64) (from, to uint64) {
+	_, from, to = g.fetcher.Absent(g.term, n)
+	return from, to
+}
+
+// Lost reports that some absent packets are lost, and not among their blocks' remains.
+func (g *Glances) Lost(from, to uint64) bool { return g.backlog.AwaitPackets(from, to) }
+
+// Check reports an invariant that does not hold.
+func (g *Glances) Check() error {
+	switch marked := g.node.Marked(); {
+	case len(g.sought) > mostSought || len(g.held) > mostHeld:
+		return errors.New("glances take bounded memory")
+	case slices.ContainsFunc(g.sought, func(s *sought) bool { return s.n >= marked }):
+		return errors.New("nothing beyond the mark is sought for a reader")
+	}
+	return nil
+}
