@@ -48,7 +48,7 @@ Rates follow from distance alone: hills and buildings are not known. It exits 0 
 	flags.Float64Var(&f.rate, "rate", 300, "`updates` a second")
 	flags.StringVar(&f.sample, "sample", "", "a `file` of the site's own updates, one to a line (default 1 KB each, which does not compress)")
 	flags.StringVar(&f.post, "post", "", "the post's `name` (default the place that is called the command post, or else the first)")
-	flags.StringVar(&f.radio, "radio", "", "take the radio's range, loss and links from this `scenario`")
+	flags.StringVar(&f.radio, "radio", "", "take the radio's range, loss, links and cells from this `scenario`")
 	flags.StringVar(&f.out, "out", "plan", "`folder` for relays.geojson, scenario.yaml and report.html")
 	flags.BoolVar(&f.noTrial, "no-trial", false, "do not confirm the plan in the simulator")
 	return cmd
@@ -116,7 +116,11 @@ func (f *planFlags) survey(path string) (p *plan.Plan, notes []string, err error
 			return nil, nil, fmt.Errorf("--sample: %w", err)
 		}
 	}
-	p, err = plan.Survey(file.Places, model.Radio, load)
+	cells, err := plan.CellsAmong(file.Places, model)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", f.radio, err)
+	}
+	p, err = plan.Survey(file.Places, model.Radio, load, cells...)
 	return p, file.Notes, err
 }
 

@@ -5,6 +5,7 @@ package mesh
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/flow"
@@ -22,6 +23,9 @@ type Mesh struct {
 func New(s *scenario.Scenario) (*Mesh, error) {
 	if len(s.Events) > 0 {
 		return nil, fmt.Errorf("%s has events, and the comparison needs fixed links", s.Name)
+	}
+	if len(s.AllCells()) > 0 || slices.ContainsFunc(s.Links, func(l scenario.Link) bool { return l.Delay != nil }) {
+		return nil, fmt.Errorf("%s has a shared channel, or a link with its own latency, and the peers' links have neither", s.Name)
 	}
 	m, w := &Mesh{Radio: s.Radio}, world.New(s)
 	w.Advance(0)

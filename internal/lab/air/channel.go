@@ -1,83 +1,101 @@
 package air
 
 import (
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"tidecast/internal/lab/scenario"
 )
 
-// Channel is the one queue that all frames pass after their own link, where a scenario has it. It
-// joins all the ends, so its driver must run them one at a time, and call Pass.
+// Channel is the one queue that all the frames of a cell pass after their own link.
 type Channel struct {
-	radio   *scenario.Radio
-	coming  []offer           // in order of time
-	leaves  [][]time.Duration // when each frame in a queue is off the air; by node for uplinks
+	rules   *Rules
+	cell    scenario.Cell
+	coming  []offer                   // in order of time
+	leaves  map[int32][]time.Duration // when each frame in a queue is off the air; by node for uplinks
 	turns   turns
 	traffic ChannelTraffic
+	random  rand.PCG
+
+	mu    sync.Mutex // ends may run side by side
+	fresh []offer    // since the last gather
 }
 
 // ChannelTraffic counts the frames that have come to a channel, and those that found its queue full.
 type ChannelTraffic struct{ Offered, Dropped int }
 
-// offer is a frame on its way to the channel. Its time includes the latency, which is the same for all.
+// offer is a frame on its way to the channel. Its time includes the least latency, which is the same for all.
 type offer struct {
 	Message
-	jitter time.Duration
-	lost   bool // by the radio, so it takes its air time all the same
+	onward time.Duration // the rest of its delay
+	lost   bool          // by the radio, so it takes its air time all the same
 }
 
 func (c *Channel) offer(o offer) {
 	o.Frame = slices.Clone(o.Frame)
-	i := len(c.coming)
-	for i > 0 && c.coming[i-1].At > o.At {
-		i--
-	}
-	c.coming = slices.Insert(c.coming, i, o)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fresh = append(c.fresh, o)
 }
 
-// Next is the earliest time at which a frame that has yet to pass could arrive.
-func (c *Channel) Next() time.Duration {
+// gather puts the fresh offers in an order that does not depend on which end ran first.
+func (c *Channel) gather() {
+	slices.SortStableFunc(c.fresh, func(a, b offer) int { return int(a.From - b.From) })
+	for _, o := range c.fresh {
+		i := len(c.coming)
+		for i > 0 && c.coming[i-1].At > o.At {
+			i--
+		}
+		c.coming = slices.Insert(c.coming, i, o)
+	}
+	c.fresh = c.fresh[:0]
+}
+
+func (c *Channel) next() time.Duration {
 	if len(c.coming) == 0 {
 		return c.turns.next()
 	}
 	return min(c.coming[0].At, c.turns.next())
 }
 
-// Pass queues or drops the frames whose Next is before end, and gives carry those that will arrive.
-// end must be within the Lookahead of the earliest time at which an end may still send.
-func (c *Channel) Pass(end time.Duration, carry func(*Message)) {
-	if c.radio.Channel.InTurns {
-		c.passInTurns(end, carry)
-		return
-	}
-	for ; c.Next() < end; c.coming = c.coming[1:] {
-		o, queue := &c.coming[0], &c.leaves[0]
-		if c.radio.Channel.Uplinks {
-			queue = &c.leaves[o.From]
+func (c *Channel) pass(end time.Duration, carry func(*Message)) {
+	for ; c.next() < end; c.coming = c.coming[1:] {
+		o, queue := &c.coming[0], int32(0)
+		if c.cell.Uplinks {
+			queue = o.From
 		}
-		leaves := *queue
+		leaves := c.leaves[queue]
 		for len(leaves) > 0 && leaves[0] <= o.At {
 			leaves = leaves[1:]
 		}
-		if c.traffic.Offered++; len(leaves) == c.radio.Channel.Queue {
+		if c.traffic.Offered++; len(leaves) == c.cell.Queue {
 			c.traffic.Dropped++
 			continue
 		}
 		if len(leaves) > 0 {
 			o.At = leaves[len(leaves)-1]
 		}
-		o.At += c.airTimeOf(o)
-		*queue = append(leaves, o.At)
-		if o.At += o.jitter; !o.lost {
-			carry(&o.Message)
-		}
+		off := o.At + c.airTimeOf(o)
+		c.leaves[queue] = append(leaves, off)
+		c.emit(o, off, carry)
+	}
+}
+
+// emit sends on a frame that is off the air at that time.
+func (c *Channel) emit(o *offer, off time.Duration, carry func(*Message)) {
+	if o.At = off + o.onward; o.Kind == Group {
+		c.scatter(o.Message, carry)
+	} else if !o.lost {
+		carry(&o.Message)
 	}
 }
 
 func (c *Channel) airTimeOf(o *offer) time.Duration {
-	return charged(airTime(c.radio.Channel.PPS), c.radio.ByteShare, len(o.Frame))
+	pps := c.cell.PPS
+	if o.Kind == Group {
+		pps = c.cell.Group.PPS
+	}
+	return charged(airTime(pps), c.rules.radio.ByteShare, len(o.Frame))
 }
-
-// Traffic is the counts since the start.
-func (c *Channel) Traffic() ChannelTraffic { return c.traffic }

@@ -15,7 +15,7 @@ func TestAllLinksShareAChannelsRateAndQueue(t *testing.T) {
 		r.nodes[0].Send(1, []byte{1})
 		r.nodes[3].Send(2, []byte{2})
 	}
-	channel := r.nodes[0].rules.Channel()
+	channel := r.nodes[0].rules.Channels()
 	channel.Pass(2*time.Second, r.Carry)
 	r.run(2 * time.Second)
 	// The first frame takes 1 ms on its link and 10 on the channel, and the latency is 2.

@@ -29,9 +29,10 @@ type Rules struct {
 	radio scenario.Radio
 	seed  uint64
 	world *world.World
-	hop   time.Duration
+	// hop is the least time that a message takes: the least latency of any pair, and the least air time.
+	hop, latency time.Duration
 
-	channel *Channel
+	channels Channels
 }
 
 // NewRules returns the rules for a scenario. The driver advances the world, and passes each change to
@@ -47,18 +48,23 @@ func NewRules(s *scenario.Scenario, w *world.World) *Rules {
 	for _, event := range s.Events {
 		fastest = max(fastest, event.PPS)
 	}
-	r := &Rules{radio: s.Radio, seed: s.Seed, world: w, hop: s.Radio.Latency + charged(airTime(fastest), s.Radio.ByteShare, 0)}
-	if s.Radio.Shared() {
-		r.channel = &Channel{radio: &r.radio, leaves: make([][]time.Duration, s.Nodes), turns: turns{waiting: make([][]offer, s.Nodes)}}
+	for _, cell := range s.Cells {
+		fastest = max(fastest, cell.PPS)
 	}
+	r := &Rules{radio: s.Radio, seed: s.Seed, world: w, latency: s.LeastLatency()}
+	r.hop, r.channels = r.latency+charged(airTime(fastest), s.Radio.ByteShare, 0), r.newChannels(s)
 	return r
 }
 
-// Channel is the channel that all links share, or nil if they are independent.
-func (r *Rules) Channel() *Channel { return r.channel }
+// Channels is those that links share. There are none if all links are independent.
+func (r *Rules) Channels() Channels { return r.channels }
 
-// Lookahead is the least time that a message takes to another end. Asking, answering and letting go
-// take just that long.
+// onward draws what a delay adds to the least latency.
+func (r *Rules) onward(delay scenario.Delay, draw uint32) time.Duration {
+	return delay.Latency - r.latency + time.Duration(float64(delay.Jitter)*float64(draw)/(1<<32))
+}
+
+// Lookahead is the least time that a message takes to another end.
 func (r *Rules) Lookahead() time.Duration { return r.hop }
 
 // End is one node's radio, across all its lives. It is a radio.Radio, and is not safe for concurrent use.
@@ -108,6 +114,8 @@ func (e *End) Pause(paused bool) { e.paused = paused }
 func (e *End) Deliver(m *Message) {
 	switch {
 	case e.listener == nil:
+	case m.Kind == Group:
+		e.overhear(m)
 	case m.Kind != Frame:
 		e.signalled(m)
 	default:
@@ -125,7 +133,7 @@ func (e *End) Changed(change world.Change) {
 	case change.PPS == 0:
 		e.sever(s)
 	default:
-		s.tune(change.PPS, change.Loss, e.rules.radio.LossBurst)
+		e.tune(s, change.PPS, change.Loss)
 	}
 }
 

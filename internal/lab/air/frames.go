@@ -19,6 +19,7 @@ type queue struct {
 	inRun           bool
 	queued          int // frames ever
 	counted         int // of those, by takeCarried
+	spoken          int // group frames since takeCarried
 	busy            time.Duration
 	leaves          []time.Duration // when each of the last frames is off the air
 }
@@ -57,8 +58,8 @@ func (q *queue) takeCarried(now time.Duration) int {
 			left--
 		}
 	}
-	carried := left - q.counted
-	q.counted = left
+	carried := left - q.counted + q.spoken
+	q.counted, q.spoken = left, 0
 	return carried
 }
 
@@ -77,16 +78,16 @@ func (e *End) SendAt(now time.Duration, addr radio.Addr, frame []byte) {
 	}
 	s.busy = max(s.busy, now) + charged(s.airTime, e.rules.radio.ByteShare, len(frame))
 	if *place = s.busy; e.rules.radio.Burst > 0 { // a shaper lets it go early, by what it has saved up
-		*place = max(s.busy-time.Duration(e.rules.radio.Burst*float64(s.airTime)), now+e.rules.hop-e.rules.radio.Latency)
+		*place = max(s.busy-time.Duration(e.rules.radio.Burst*float64(s.airTime)), now+e.rules.hop-e.rules.latency)
 	}
 	s.queued++
 
 	bits := e.random.Uint64()
-	lost, jitter := s.loses(bits>>32), time.Duration(float64(e.rules.radio.Jitter)*float64(uint32(bits))/(1<<32))
-	m := Message{At: *place + e.rules.radio.Latency, From: e.node, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame}
-	if channel := e.rules.channel; channel != nil && (e.node != 0 || !e.rules.radio.Channel.Uplinks || e.rules.radio.Channel.PostToo) {
-		channel.offer(offer{m, jitter, lost})
-	} else if m.At += jitter; !lost {
+	lost, onward := s.loses(bits>>32), e.rules.onward(s.delay, uint32(bits))
+	m := Message{At: *place + e.rules.latency, From: e.node, To: s.peer, FromLink: s.mine, ToLink: s.theirs, Frame: frame}
+	if s.channel != nil {
+		s.channel.offer(offer{m, onward, lost})
+	} else if m.At += onward; !lost {
 		e.carry(m)
 	}
 }

@@ -14,6 +14,7 @@ type Kind uint8
 // The kinds of message. Those after Silence are an end's reminders to itself.
 const (
 	Frame   Kind = iota
+	Group        // a frame for a whole cell
 	Ask          // for a link
 	Accept       // an Ask
 	Refuse       // an Ask

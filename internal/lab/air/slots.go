@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/radio"
+	"tidecast/internal/lab/scenario"
 	"tidecast/internal/lab/world"
 )
 
@@ -24,6 +25,8 @@ type slot struct {
 	severed      bool // by reach or a death; it stays so until the node lets go
 	mine, theirs uint64
 	up           time.Duration
+	delay        scenario.Delay
+	channel      *Channel // that its frames pass, or nil
 	queue
 }
 
@@ -72,7 +75,7 @@ func (e *End) Dial(addr radio.Addr) {
 	}
 	s.up = now + e.rules.radio.ConnectTime
 	e.signal(s, Ask)
-	e.remind(expire, s.mine, now+max(2*e.rules.radio.ConnectTime, 4*e.rules.hop))
+	e.remind(expire, s.mine, now+max(2*e.rules.radio.ConnectTime, 4*e.signalTime(peer)))
 }
 
 // Answer implements radio.Radio.
@@ -200,7 +203,7 @@ func (e *End) takeAsk(peer int32) (ask, bool) {
 }
 
 func (e *End) accept(s *slot, asked ask) {
-	e.agree(s, asked.theirs, max(asked.up, e.medium.Now()+e.rules.hop))
+	e.agree(s, asked.theirs, max(asked.up, e.medium.Now()+e.signalTime(s.peer)))
 	e.signal(s, Accept)
 }
 
@@ -210,14 +213,29 @@ func (e *End) agree(s *slot, theirs uint64, up time.Duration) {
 	if s.leaves == nil {
 		s.leaves = make([]time.Duration, cmp.Or(e.rules.radio.Queue, QueueLength))
 	}
-	s.tune(pair.PPS, pair.Loss, e.rules.radio.LossBurst)
+	s.channel = e.rules.channels.between(e.node, s.peer)
+	e.tune(s, pair.PPS, pair.Loss)
 	e.remind(connect, s.mine, max(s.up, e.medium.Now()))
+}
+
+func (e *End) tune(s *slot, pps, loss float64) {
+	s.delay = e.delay(s.peer)
+	s.tune(pps, loss, e.rules.radio.LossBurst)
+}
+
+func (e *End) delay(peer int32) scenario.Delay {
+	return e.rules.world.Delays().Of(int(e.node), int(peer))
+}
+
+// signalTime is how long asking, answering and letting go take.
+func (e *End) signalTime(peer int32) time.Duration {
+	return e.rules.hop + e.rules.onward(e.delay(peer), 0)
 }
 
 // signal tells the slot's peer, if it is in reach.
 func (e *End) signal(s *slot, kind Kind) {
 	if e.pair(s.peer).PPS > 0 {
-		e.carry(Message{At: e.medium.Now() + e.rules.hop, To: s.peer, Kind: kind, FromLink: s.mine, ToLink: s.theirs, Up: s.up})
+		e.carry(Message{At: e.medium.Now() + e.signalTime(s.peer), To: s.peer, Kind: kind, FromLink: s.mine, ToLink: s.theirs, Up: s.up})
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 
 // turns is a channel on which each node queues its own frames, and the nodes send one each in turn, as on Wi-Fi.
 type turns struct {
-	waiting [][]offer // by node
-	order   []int     // the nodes that have frames waiting, the next to send first
+	waiting map[int32][]offer // by node
+	order   []int32           // the nodes that have frames waiting, the next to send first
 	freeAt  time.Duration
 }
 
@@ -28,7 +28,7 @@ func (t *turns) join(o offer, most int) bool {
 		return false
 	}
 	if len(queue) == 0 {
-		t.order = append(t.order, int(o.From))
+		t.order = append(t.order, o.From)
 	}
 	t.waiting[o.From], t.freeAt = append(queue, o), max(t.freeAt, o.At)
 	return true
@@ -45,9 +45,9 @@ func (t *turns) take() offer {
 }
 
 func (c *Channel) passInTurns(end time.Duration, carry func(*Message)) {
-	for t := &c.turns; c.Next() < end; {
+	for t := &c.turns; c.next() < end; {
 		if len(c.coming) > 0 && c.coming[0].At <= t.next() {
-			if c.traffic.Offered++; !t.join(c.coming[0], c.radio.Channel.Queue) {
+			if c.traffic.Offered++; !t.join(c.coming[0], c.cell.Queue) {
 				c.traffic.Dropped++
 			}
 			c.coming = c.coming[1:]
@@ -55,8 +55,6 @@ func (c *Channel) passInTurns(end time.Duration, carry func(*Message)) {
 		}
 		o := t.take()
 		t.freeAt += c.airTimeOf(&o)
-		if o.At = t.freeAt + o.jitter; !o.lost {
-			carry(&o.Message)
-		}
+		c.emit(&o, t.freeAt, carry)
 	}
 }

@@ -34,7 +34,7 @@ func (j *judge) settledFigures() Settled {
 }
 
 func (j *judge) floorAt(at time.Duration) float64 {
-	return down(j.mesh.lastServing(at).floor(j.scenario.Radio.Latency, j.scenario.Radio.Loss))
+	return down(j.mesh.lastServing(at).floor())
 }
 
 func (j *judge) wholeRunFigures() {

@@ -28,7 +28,8 @@ func (m *moment) bestCut(inReach []flow.Edge, slots int) (best float64) {
 	for _, start := range [][]flow.Edge{among(m.held), spanningForest(len(m.running), pairs, slots)} {
 		if best < m.bound {
 			search := linkSearch{moment: m, pairs: pairs, slots: slots, links: start}
-			best = max(best, search.run())
+			cut := search.run()
+			best = max(best, m.crowd(search.links).Copies(cut))
 		}
 	}
 	return min(best, m.bound)

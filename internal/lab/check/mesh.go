@@ -241,10 +241,8 @@ func (p *player) moment() *moment {
 	slices.SortFunc(m.held, func(x, y flow.Edge) int { return cmp.Or(x.A-y.A, x.B-y.B) })
 	p.mesh.inReach = inReach
 	m.measure(inReach, p.scenario.Radio.MaxLinks)
-	if radio := &p.scenario.Radio; radio.Shared() && !radio.Channel.Uplinks && m.tablets > 0 {
-		each := radio.Channel.PPS * (1 - radio.Loss) / float64(m.tablets) // every tablet needs a frame of its own for each packet
-		m.cut.Capacity, m.bound = min(m.cut.Capacity, each), min(m.bound, each)
-	}
+	m.cells, m.loss, m.delays = p.scenario.AllCells(), p.scenario.Radio.Loss, p.world.Delays()
+	m.withinCells(inReach)
 	return m
 }
 

@@ -3,10 +3,10 @@ package check
 import (
 	"container/heap"
 	"slices"
-	"time"
 
 	"tidecast/internal/base/flow"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/world"
 )
 
 // moment is the site at one time. Capacities are rates less loss.
@@ -15,6 +15,9 @@ type moment struct {
 	running   []bool
 	positions []scenario.Point
 	held      []flow.Edge
+	cells     []scenario.Cell
+	loss      float64 // the radio's
+	delays    world.Delays
 
 	connected  []bool // the post is, if it runs
 	attached   []bool // over the links held
@@ -90,7 +93,7 @@ func bestPairs(reach *flow.Graph, node, slots int) (sum float64) {
 }
 
 // floor is one frame's quickest trip to the farthest tablet, in seconds.
-func (m *moment) floor(latency time.Duration, loss float64) (farthest float64) {
+func (m *moment) floor() (farthest float64) {
 	graph, done := flow.New(len(m.running), m.counted), make([]bool, len(m.running))
 	for queue := (&arrivals{{node: m.post}}); queue.Len() > 0; {
 		next := heap.Pop(queue).(arrival)
@@ -100,7 +103,7 @@ func (m *moment) floor(latency time.Duration, loss float64) (farthest float64) {
 		done[next.node], farthest = true, next.seconds
 		for peer, capacity := range graph.Neighbours(next.node) {
 			if !done[peer] {
-				heap.Push(queue, arrival{peer, next.seconds + (1-loss)/capacity + latency.Seconds()})
+				heap.Push(queue, arrival{peer, next.seconds + (1-m.loss)/capacity + m.delays.Of(next.node, peer).Latency.Seconds()})
 			}
 		}
 	}

@@ -90,6 +90,7 @@ func (j *judge) rate(figures *Settled, found *breaches) {
 	figures.WorstPPS, figures.Share = down(worst.got/windowSeconds), down(worst.share)
 	figures.MeanPPS, figures.MeanShare = down(whole.got/float64(j.judgedSeconds)), down(whole.share)
 	figures.BoundShare, figures.AcceptShare = down(boundShare), down(slowest.shareOf(slowest.accepted, slowest.due))
+	j.groupFigures(figures, worst)
 	if figures.Share > 1.01 {
 		j.note("the settled share is above 1 because a backlog from earlier was draining all through the judged time")
 	}

@@ -71,6 +71,10 @@ type Settled struct {
 	Share    float64 `json:"share"`
 	P99S     float64 `json:"p99_s"`
 	FloorS   float64 `json:"floor_s"`
+	// GroupPPS is what the site could carry if its cells used group frames, and GroupShare the worst tablet's share of that.
+	// Both are 0 on a site with no cell.
+	GroupPPS   float64 `json:"group_pps"`
+	GroupShare float64 `json:"group_share"`
 
 	ToS         float64 `json:"to_s"`
 	WorstTablet int     `json:"worst_tablet"`
@@ -250,6 +254,9 @@ func (r *Result) Summary() string {
 	if s := r.Settled; s != nil {
 		line("settled", "from %g s: share %.3f (mean %.3f), %.0f packets/s, cut %.0f, found %.0f, bound %.0f; p99 %s, floor %s",
 			s.FromS, s.Share, s.MeanShare, s.WorstPPS, s.CutPPS, s.FoundPPS, s.BoundPPS, Seconds(s.P99S), Seconds(s.FloorS))
+		if s.GroupPPS > 0 {
+			line("cells", "share %.3f of what group frames could carry, which is %.0f", s.GroupShare, s.GroupPPS)
+		}
 	}
 	if c := r.Churn; c != nil {
 		line("churn", "share %.3f, %.0f packets/s, mean cut %.0f, mean bound %.0f; p99 %s",

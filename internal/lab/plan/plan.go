@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/flow"
@@ -29,6 +30,7 @@ type Plan struct {
 	Places []places.Place // the post is first
 	Load
 	Radio scenario.Radio
+	Cells []scenario.Cell // of places
 
 	OutOfReach []int
 	// Narrowest is the cut among the places in reach, over the best links that were found. Its ends are indexes of Places.
@@ -41,19 +43,19 @@ type Plan struct {
 }
 
 // Survey finds what the places can carry as they are.
-func Survey(all []places.Place, radio scenario.Radio, load Load) (*Plan, error) {
+func Survey(all []places.Place, radio scenario.Radio, load Load, cells ...scenario.Cell) (*Plan, error) {
 	if len(all) < 3 {
 		return nil, fmt.Errorf("a site needs the post and at least two tablets, and this has %d places", len(all))
 	}
-	p := &Plan{Places: all, Load: load, Radio: radio}
+	p := &Plan{Places: all, Load: load, Radio: radio, Cells: cells}
 	if _, err := p.Scenario(""); err != nil {
 		return nil, err
 	}
-	if each := p.channelShare(len(all)); each < p.Need() {
-		return nil, fmt.Errorf("the radio's shared channel gives each tablet %.0f packets a second, and that rate needs %.0f; relays cannot add to it, so try a lower --rate",
-			math.Floor(each), math.Ceil(p.Need()))
-	}
 	whole := p.site(math.Inf(1))
+	if each := p.channelShare(whole); each < p.Need() {
+		return nil, fmt.Errorf("the radio's shared channel gives each tablet %.0f packets a second, and that rate needs %.0f; relays cannot add to it, so try a lower --rate%s",
+			wholePart(each), math.Ceil(p.Need()), strings.TrimSuffix("\n"+p.groupWords(whole), "\n"))
+	}
 	inReach := whole.reached(whole.pairs)
 	var reached []int
 	for node := range all {
@@ -81,18 +83,6 @@ func Survey(all []places.Place, radio scenario.Radio, load Load) (*Plan, error) 
 	return p, nil
 }
 
-// channelShare is the most that any cut can be among so many nodes.
-func (p *Plan) channelShare(nodes int) float64 {
-	if !p.Radio.Shared() {
-		return math.Inf(1)
-	}
-	carried := p.Radio.Channel.PPS * (1 - p.Radio.Loss)
-	if p.Radio.Channel.Uplinks {
-		return carried // all must leave by the post's
-	}
-	return carried / float64(nodes-1) // every tablet needs a frame of its own for each packet
-}
-
 func (p *Plan) site(need float64) site {
 	var points []scenario.Point
 	for _, place := range p.Places {
@@ -111,7 +101,7 @@ func (p *Plan) Propose(cut float64) bool {
 		return false
 	}
 	s, found := p.site(cut * roundingRoom).linkedAfresh().relieved()
-	if !found || p.channelShare(len(s.points)) < p.Need() {
+	if !found || p.channelShare(s) < p.Need() {
 		return false
 	}
 	taken := map[string]bool{}
@@ -131,7 +121,7 @@ func (p *Plan) Propose(cut float64) bool {
 // Scenario is the trial of the places and the relays at the rate.
 func (p *Plan) Scenario(name string) (*scenario.Scenario, error) {
 	s := scenario.New()
-	s.Name, s.Duration, s.Radio = name, trialTime, p.Radio
+	s.Name, s.Duration, s.Radio, s.Cells = name, trialTime, p.Radio, p.Cells
 	s.Load = []scenario.Load{p.offered()}
 	return s, s.Place(slices.Concat(p.Places, p.Relays))
 }

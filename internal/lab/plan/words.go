@@ -43,7 +43,7 @@ func (p *Plan) Findings() string {
 		}
 		fmt.Fprintf(&text, "  %s to %s: %.0f m, %.0f packets a second\n", a.Name, b.Name, metresBetween(a, b), e.Capacity)
 	}
-	return text.String()
+	return text.String() + p.groupWords(p.site(math.Inf(1)))
 }
 
 func (p *Plan) some(nodes []int) string {

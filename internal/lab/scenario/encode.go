@@ -47,13 +47,14 @@ func (s *Scenario) Encode() []byte {
 	if s.Spares != nil {
 		fmt.Fprintf(&out, "spares: %s\n", flowList(s.Spares, node))
 	}
+	s.encodeCells(&out, node)
 	if s.Names != nil {
 		fmt.Fprintf(&out, "names: %s\n", flowList(s.Names, strconv.Quote))
 	}
 	if s.Positions != nil {
 		fmt.Fprintf(&out, "positions: %s\n", flowList(s.Positions, func(p Point) string { return numbers(p[:]...) }))
 	} else {
-		fmt.Fprintf(&out, "links: %s\n", flowList(s.Links, func(l Link) string { return fmt.Sprintf("[%s, %s, %s]", node(l.A), node(l.B), decimal(l.PPS)) }))
+		fmt.Fprintf(&out, "links: %s\n", flowList(s.Links, func(l Link) string { return l.text(node) }))
 	}
 	return out.Bytes()
 }
@@ -71,6 +72,12 @@ func (e Event) text(node func(int) string) string {
 		text += fmt.Sprintf(", a: %s, b: %s, pps: %v", node(e.A), node(e.B), e.PPS)
 		if e.Loss != nil {
 			text += fmt.Sprintf(", loss: %v", *e.Loss)
+		}
+		if e.Latency != nil {
+			text += fmt.Sprintf(", latency: %v", *e.Latency)
+		}
+		if e.Jitter != nil {
+			text += fmt.Sprintf(", jitter: %v", *e.Jitter)
 		}
 	case Move:
 		text += fmt.Sprintf(", by: %s, speed: %v", numbers(e.By[:]...), e.Speed)

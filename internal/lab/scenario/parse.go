@@ -64,7 +64,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	}
 	var err error
 	top := value{documents[0].Content[0], "the scenario", &err}
-	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "positions", "layout", "places", "post", "names", "spares", "load", "events")
+	top.allow("name", "seed", "duration", "nodes", "radio", "disk", "links", "cells", "positions", "layout", "places", "post", "names", "spares", "load", "events")
 
 	s := New()
 	s.typed = folder != ""
@@ -83,6 +83,7 @@ func parseIn(folder string, text []byte) (*Scenario, error) {
 	s.Disk.read(top.key("disk"))
 	s.readSite(top, folder)
 	s.readSpares(top.key("spares"))
+	s.readCells(top.key("cells"))
 	s.readLoad(top.key("load"), folder)
 	s.readEvents(top.key("events"))
 	s.numbers, s.typed = nil, false
@@ -133,9 +134,7 @@ func (r *Radio) read(v value) {
 	r.ConnectTime = v.key("connect_time").duration(r.ConnectTime)
 	if channel := v.key("channel"); channel.present() {
 		channel.allow("pps", "queue", "uplinks")
-		r.Channel = Channel{
-			PPS: channel.required("pps").number(0, 1, MaxPPS), Queue: channel.key("queue").whole(100, 1, MaxQueue), Uplinks: channel.key("uplinks").truth(false),
-		}
+		r.Channel = readChannel(channel)
 	}
 
 	table := v.key("rate_by_range")

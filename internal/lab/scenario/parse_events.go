@@ -11,7 +11,7 @@ import (
 
 // eventKeys is what each kind of event takes besides at and do.
 var eventKeys = map[Kind][]string{
-	SetLink:   {"a", "b", "pps", "loss"},
+	SetLink:   {"a", "b", "pps", "loss", "latency", "jitter"},
 	Move:      {"nodes", "by", "speed"},
 	Churn:     {"for", "share"},
 	Partition: {"nodes"},
@@ -80,6 +80,12 @@ func (s *Scenario) readEvent(v value) Event {
 		}
 		if loss := v.key("loss"); loss.present() {
 			event.Loss = new(loss.number(0, 0, 1))
+		}
+		if latency := v.key("latency"); latency.present() {
+			event.Latency = new(latency.duration(0))
+		}
+		if jitter := v.key("jitter"); jitter.present() {
+			event.Jitter = new(jitter.duration(0))
 		}
 	case Move:
 		event.By, event.Speed = v.required("by").point(), v.required("speed").number(1, 0.001, MaxMetres)

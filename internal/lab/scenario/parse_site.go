@@ -38,8 +38,7 @@ func (s *Scenario) readSite(top value, folder string) {
 func (s *Scenario) readLinks(v value) {
 	listed := map[[2]int]bool{}
 	for _, item := range v.list("each of links") {
-		fields := item.tuple("node a", "node b", "pps")
-		link := Link{s.node(fields[0]), s.node(fields[1]), fields[2].rate()}
+		link := s.readLink(item)
 		pair := [2]int{min(link.A, link.B), max(link.A, link.B)}
 		if link.A == link.B {
 			item.fail("node %d is linked to itself", link.A)
@@ -113,7 +112,7 @@ func (s *Scenario) layOut() error {
 	}
 	s.Links, s.Positions = nil, site.Positions
 	for _, link := range site.Links {
-		s.Links = append(s.Links, Link(link))
+		s.Links = append(s.Links, Link{A: link.A, B: link.B, PPS: link.PPS})
 	}
 	return nil
 }

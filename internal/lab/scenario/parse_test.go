@@ -161,6 +161,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(everyKey))
 	f.Add([]byte(least))
+	f.Add([]byte(withCells))
 	f.Add([]byte("duration: 1s\nnodes: 9\nlayout: {kind: river}"))
 	f.Add([]byte("duration: 1s\nnodes: 2\nlinks: &a [*a]"))
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -34,6 +34,7 @@ type Scenario struct {
 	Radio     Radio
 	Disk      Disk
 	Links     []Link
+	Cells     []Cell
 	Positions []Point
 	Layout    *layout.Spec
 	Load      []Load  // in order of time
@@ -65,7 +66,7 @@ type Radio struct {
 	Channel     Channel
 }
 
-// Channel is one queue that the frames of all links pass. The zero value is none.
+// Channel is one queue that the frames of several links pass. The zero value is none.
 type Channel struct {
 	PPS     float64 // full frames a second, for everybody together
 	Queue   int     // frames that it holds, the one on the air included
@@ -88,8 +89,9 @@ type Disk struct {
 
 // Link is a pair in reach.
 type Link struct {
-	A, B int
-	PPS  float64
+	A, B  int
+	PPS   float64
+	Delay *Delay // or nil for the radio's
 }
 
 // Point is x and y in metres.
@@ -141,9 +143,10 @@ type Event struct {
 	Do    Kind
 	Nodes []int
 
-	A, B int      // link
-	PPS  float64  // link
-	Loss *float64 // link; nil keeps the pair's loss
+	A, B            int            // link
+	PPS             float64        // link
+	Loss            *float64       // link; nil keeps the pair's loss
+	Latency, Jitter *time.Duration // link; likewise
 
 	By    Point   // move
 	Speed float64 // move

@@ -55,9 +55,6 @@ func newCrew(sim *Sim) *crew {
 	if count <= 0 {
 		count = min(runtime.GOMAXPROCS(0), len(sim.hosts)/nodesPerWorker)
 	}
-	if sim.scenario.Radio.Shared() {
-		count = 1
-	}
 	count = min(max(count, 1), len(sim.hosts))
 	c := &crew{sim: sim, shards: make([]shard, min(count*shardsPerWorker, len(sim.hosts)))}
 	for i := range count {
@@ -97,22 +94,21 @@ func (c *crew) hire() (dismiss func()) {
 
 // survey returns the time of the earliest event, when the outboxes are empty.
 func (c *crew) survey() time.Duration {
-	next := scenario.Never
+	next := c.sim.rules.Channels().Next()
 	for _, h := range c.sim.hosts {
 		next = min(next, h.next())
-	}
-	if channel := c.sim.rules.Channel(); channel != nil {
-		next = min(next, channel.Next())
 	}
 	return next
 }
 
 // runWindow runs every event before end, and returns the time of the earliest that is left.
 func (c *crew) runWindow(end time.Duration) time.Duration {
+	channels := c.sim.rules.Channels()
+	if channels.Next() < end {
+		c.flush() // so that an inbox has its messages in the same order with any number of workers
+		channels.Pass(end, func(m *air.Message) { c.sim.hosts[m.From].Carry(m) })
+	}
 	if len(c.workers) == 1 {
-		if channel := c.sim.rules.Channel(); channel != nil {
-			channel.Pass(end, func(m *air.Message) { c.sim.hosts[m.From].Carry(m) })
-		}
 		for _, h := range c.sim.hosts {
 			if h.next() < end {
 				h.run(end)
@@ -129,7 +125,7 @@ func (c *crew) runWindow(end time.Duration) time.Duration {
 	c.finished.Wait()
 	c.parallel = false
 
-	next := scenario.Never
+	next := channels.Next()
 	for _, w := range c.workers {
 		next = min(next, w.next)
 	}

@@ -57,13 +57,8 @@ func (s *Sim) sample() {
 	s.totals = now
 }
 
-// ChannelTraffic is what has come to the shared channel, if there is one.
-func (s *Sim) ChannelTraffic() (traffic air.ChannelTraffic) {
-	if channel := s.rules.Channel(); channel != nil {
-		traffic = channel.Traffic()
-	}
-	return traffic
-}
+// ChannelTraffic is what has come to the shared channels, if there are any.
+func (s *Sim) ChannelTraffic() air.ChannelTraffic { return s.rules.Channels().Traffic() }
 
 // trace prints the post's view of the last second beside what really happened in it.
 func (s *Sim) trace(before, now totals) {

@@ -20,7 +20,7 @@ type Pair struct {
 	PPS, Loss float64
 }
 
-// Change is a pair's new rate and loss, with A < B. A PPS of 0 is out of reach.
+// Change is a pair's rate and loss, with A < B, after those or its delay have changed. A PPS of 0 is out of reach.
 type Change struct {
 	A, B      int
 	PPS, Loss float64
@@ -53,9 +53,11 @@ func search(reach []Pair, peer int) (int, bool) {
 	return slices.BinarySearchFunc(reach, peer, func(p Pair, peer int) int { return p.Peer - peer })
 }
 
+func pairKey(a, b int) [2]int32 { return [2]int32{int32(min(a, b)), int32(max(a, b))} }
+
 // pair finds or makes a pair. The pointer is valid until the next call.
 func (w *World) pair(a, b int) *pair {
-	key := [2]int32{int32(min(a, b)), int32(max(a, b))}
+	key := pairKey(a, b)
 	i, known := w.index[key]
 	if !known {
 		i = int32(len(w.pairs))

@@ -32,6 +32,7 @@ type World struct {
 	index   map[[2]int32]int32 // into pairs
 	reach   [][]Pair
 	apart   []bool // which side of the partition each node is on
+	delays  Delays
 	changes []Change
 
 	positions []scenario.Point
@@ -49,18 +50,39 @@ func New(s *scenario.Scenario) *World {
 		reach:     make([][]Pair, s.Nodes),
 		apart:     make([]bool, s.Nodes),
 		positions: append([]scenario.Point(nil), s.Positions...),
+		delays:    Delays{s.Radio.Delay(), map[[2]int32]scenario.Delay{}},
 		nextMove:  scenario.Never,
 	}
+	if w.positions == nil {
+		w.joinCells()
+	}
 	for _, link := range s.Links {
-		p := w.pair(link.A, link.B)
-		p.base, p.fixed = link.PPS, true
-		w.refresh(p)
+		w.list(link)
 	}
 	if w.positions != nil {
 		w.measure(func(int) bool { return true })
 	}
 	w.changes = nil
 	return w
+}
+
+// joinCells puts the nodes of each cell in reach of each other, at its channel's rate.
+func (w *World) joinCells() {
+	for _, cell := range w.scenario.Cells {
+		for i, b := range cell.Nodes {
+			for _, a := range cell.Nodes[:i] {
+				w.list(scenario.Link{A: a, B: b, PPS: cell.PPS})
+			}
+		}
+	}
+}
+
+func (w *World) list(link scenario.Link) {
+	p := w.pair(link.A, link.B)
+	p.base, p.fixed = link.PPS, true
+	if w.refresh(p); link.Delay != nil {
+		w.delays.own[pairKey(link.A, link.B)] = *link.Delay
+	}
 }
 
 // Err says that moves have brought too many pairs into reach. The world is then not the scenario's.
@@ -117,6 +139,7 @@ func (w *World) apply(event scenario.Event) {
 			p.loss = *event.Loss
 		}
 		w.refresh(p)
+		w.setDelay(event)
 	case scenario.Move:
 		w.setOut(event)
 	case scenario.Churn:
