@@ -8,7 +8,7 @@ import (
 
 // Dated is an FS that can tell a file from a copy of it.
 type Dated interface {
-	// Born is when a file was made, which renaming keeps and copying does not. It is 0 where the disk does not say.
+	// Born is when a file was made, or failing that its inode's generation. Only copying changes it. It is 0 where the disk does not say.
 	Born(name string) int64
 	// Changed is when a file was last made, written to or renamed, or had its owner or times set. It is 0 where the disk does not say.
 	Changed(name string) int64

@@ -21,7 +21,7 @@ func timeOf(stamp unix.StatxTimestamp) time.Time { return time.Unix(stamp.Sec, i
 func (f *Folder) Born(name string) int64 {
 	stat, known := f.times(name)
 	if !known {
-		return 0
+		return f.generation(name)
 	}
 	return timeOf(stat.Btime).UnixNano()
 }

@@ -15,7 +15,7 @@ func TestAFileSaysHowLongAfterItsBirthItWasWritten(t *testing.T) {
 	must(t, err)
 	defer func() { must(t, folder.Close()) }()
 	born := folder.Born(LockName)
-	if born == 0 {
+	if _, known := folder.Ages(LockName); !known {
 		t.Skip("this file system does not say when a file was made")
 	}
 	for _, want := range []time.Duration{time.Hour, -time.Hour} {

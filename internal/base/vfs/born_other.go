@@ -3,4 +3,4 @@
 package vfs
 
 // Born implements Dated.
-func (*Folder) Born(string) int64 { return 0 }
+func (f *Folder) Born(name string) int64 { return f.generation(name) }

@@ -223,7 +223,7 @@ func TestAnImportDoesNotHideThatAPostsFolderIsABackup(t *testing.T) {
 	folder, err := vfs.OpenFolder(log)
 	must(t, err)
 	born := folder.Born(vfs.LockName)
-	if must(t, folder.Close()); born == 0 {
+	if must(t, folder.Close()); born < 1<<32 { // or it is a generation
 		t.Skip("this file system does not say when a file was made")
 	}
 	var disk jobs
