@@ -144,13 +144,10 @@ func (f *simFlags) runCampaign(cmd *cobra.Command, args []string) error {
 		return f.replay(cmd, campaign.Draw(f.seed), "")
 	}
 
-	var tried, failed, lossy uint64
+	var tried, failed uint64
 	began, told := time.Now(), time.Now()
 	plan := campaign.Campaign{First: f.seed, Count: f.seeds, Policy: f.policy, Workers: f.options.Workers}
-	err := plan.Run(cmd.Context(), func(failure *campaign.Failure, excused bool) {
-		if excused {
-			lossy++
-		}
+	err := plan.Run(cmd.Context(), func(failure *campaign.Failure) {
 		if tried++; failure != nil {
 			failed++
 			fmt.Fprintln(out, failure)
@@ -161,9 +158,6 @@ func (f *simFlags) runCampaign(cmd *cobra.Command, args []string) error {
 		}
 	})
 	fmt.Fprintf(out, "%d of %d seeds from %d passed, in %.1f s\n", tried-failed, tried, f.seed, time.Since(began).Seconds())
-	if lossy > 0 {
-		fmt.Fprintf(out, "In %d of those, a disk was lost after a warning that tablets had no room for more copies, so readers were allowed to wait at the hole\n", lossy)
-	}
 	if err == nil && failed > 0 {
 		err = fmt.Errorf("%d seeds broke a promise", failed)
 	}

@@ -20,12 +20,12 @@ when word of the revocation came. The records do not say when that is, so after 
 | What passed | Now caught by |
 | --- | --- |
 | A notice that moves a reader of the latest forward | `TestPlantedBugs`, with a notice that skips updates |
-| A large update that is over 5 s later than its own time at the cut | `TestALargeUpdateIsAllowedNoMoreThanItsOwnTimeExtra` |
+| A large update that takes longer than the cut needs for it | `TestALargeUpdateIsAllowedOnlyItsOwnTimeAtTheCut` |
 | A campaign that exits 0 on a broken seed | `TestPlantedBugs`, which runs each caught seed again |
 | A post that waits at every restart, because its log was once cut | `TestAShortenedLogExcusesNoRestartAfterThePostHasAcceptedAgain` |
 | A backlog that peaks as its reader is frozen | `TestAFreezeDoesNotHideTheBacklogThatCameBeforeIt` |
 
 **Still open.** Those exceptions, and two allowances that `promises.md` does not list. A post that must fetch over 45 s of log gets the time that 85% of its links need, since it cannot tell a retry
-from a new update without the log. A feed's large update is due only once the cut could have carried it, and 2 s more. Each has a test that holds it to that much.
+from a new update without the log. A feed's large update is due only once the cut could have carried it, and its last packet has made its trip. Each has a test that holds it to that much.
 
 **Cost.** None to the product.

@@ -1,9 +1,9 @@
 # The checker blames tablets for updates that no disk in reach has
-- State: open
+- State: fixed
 - Kind: promise
 - Case: seeds 41001000 and 43003473
 - Found by: the campaign
-- Test: `test/open/links/checker-counts-on-a-removed-file.py`
+- Test: `TestAReaderMayWaitOnlyAtAHoleThatFaultsMadeOnEveryDiskInReach` in `internal/lab/check`, and `TestTrialsThatOnceBrokeAPromise` with both seeds
 
 **How it shows.** Three tablets are split off before the first update. The post accepts 289, loses the file with the first 256, and crashes. When it is back, it reaches only those three: one other holder is down and two are cut off.
 The three tell their readers of a hole, and wait. The checker says that `eventual` is broken.
@@ -15,5 +15,4 @@ on that disk. The campaign looks at the disks, but only after a node has warned 
 
 Seed 43003473 is of the same kind. Packets are damaged on every disk, and the stick that has them is imported while that node can open no file, so the import fails. It passes if the disk recovers a moment sooner.
 
-**Why it is open.** The easy mend is to look at the disks without a warning. That widens [the campaign's excuse](K37.md), which also waives `rate` and `delay`, so it was not made. The right one is to record which updates each fault
-took from which disk. A false blame hides no fault, and these were two seeds of thousands.
+**Fix.** The simulator [records which updates each fault took from which disk](../reading-the-disks.md). The easy mend was to widen [the campaign's excuse](K37.md), which would also have waived `rate` and `delay`.

@@ -16,7 +16,7 @@ var seeds = flag.Uint64("seeds", 12, "how many seeds TestCampaign, TestMatching 
 func TestCampaign(t *testing.T) {
 	var tried uint64
 	count := longtest.Seeds(*seeds)
-	err := Campaign{Count: count}.Run(t.Context(), func(failure *Failure, _ bool) {
+	err := Campaign{Count: count}.Run(t.Context(), func(failure *Failure) {
 		if tried++; failure != nil {
 			t.Error(failure)
 		}

@@ -51,7 +51,7 @@ func TestShrink(t *testing.T) {
 		if err != nil || result.Broken() == nil {
 			return nil
 		}
-		return failures(result.Result)
+		return failures(result)
 	}
 	first := fails(trial)
 	if len(first) == 0 {

@@ -65,7 +65,6 @@ func (t Trial) keepsPromises(test *testing.T) {
 	}
 }
 
-// Its quotas and emptied disks could earn it the campaign's excuse, which would waive the rate that it is kept for.
 func TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond(t *testing.T) {
 	if !*allTrials {
 		t.Skip("needs -all-trials")
@@ -75,13 +74,7 @@ func TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := trial.judge(t.Context(), "")
-	if err == nil {
-		err = result.Result.Broken()
-	}
-	if err != nil {
-		t.Error(err)
-	}
+	trial.keepsPromises(t)
 }
 
 func TestATrialThatLostItsLastCopyIsStillJudgedOnRateAndDelay(t *testing.T) {
@@ -95,9 +88,8 @@ func TestATrialThatLostItsLastCopyIsStillJudgedOnRateAndDelay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result.Promises.Rate, result.Promises.Delay = new(bool), new(bool)
-	if result.Broken() == nil {
-		t.Skip("a known issue: the trial would pass with any rate and delay")
+	if result.Broken() != nil || result.Promises.Rate == nil || result.Promises.Delay == nil {
+		t.Error(result.Summary())
 	}
 }
 

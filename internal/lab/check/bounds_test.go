@@ -14,11 +14,11 @@ func TestTwoPromotionsDoNotExcuseALaterBranchOfOnePost(t *testing.T) {
 	expect(t, st.judge(), "prefix", "")
 }
 
-func TestALargeUpdateIsAllowedNoMoreThanItsOwnTimeExtra(t *testing.T) {
+func TestALargeUpdateIsAllowedOnlyItsOwnTimeAtTheCut(t *testing.T) {
 	t.Parallel()
-	// It needs 102.4 s at the cut, and 120 s at 85% of that. Nothing arrives for so long that rate is broken either way.
+	// It needs 102.4 s at the cut. Nothing arrives for so long that rate is broken either way.
 	const site = "nodes: 3\nlinks: [[0,1,5],[0,2,5],[1,2,5]]\nduration: 900s\nload: [{at: 0s, pps: 0.004, bytes: 1048576}]"
-	for takes, broken := range map[time.Duration]string{105 * sec: "rate", 112 * sec: "rate delay"} {
+	for takes, broken := range map[time.Duration]string{102800 * ms: "rate", 103200 * ms: "rate delay"} {
 		st := newStory(t, site, 1000)
 		for i := range st.answers {
 			st.answers[i].At += takes + sec

@@ -52,9 +52,12 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 	all := j.delaysOf(origins, int(dropped), j.curves(connected), true)
 	slices.SortStableFunc(all, func(a, b delays) int { return int(math.Round(1e4 * (b.p99 - a.p99))) })
 	for _, d := range all {
-		if overdue := min(d.overdue, max(oldest, j.judgedFrom)+delayLimit); d.p99 >= Never {
+		if d.p99 < delayLimit.Seconds() {
+			break
+		}
+		if overdue := j.behindSince(d.tablet, min(d.overdue, max(oldest, j.judgedFrom)+delayLimit)); d.p99 >= Never {
 			found.add("over 1%% of the updates never reached %v, which was first 5 s behind at %v", oneNode(d.tablet), overdue)
-		} else if d.p99 >= delayLimit.Seconds() {
+		} else {
 			found.add("%v's p99 delay is %s, and it was first 5 s behind at %v", oneNode(d.tablet), Seconds(d.p99), overdue)
 		}
 	}
@@ -68,15 +71,23 @@ func (j *judge) delay(figures *Settled, found *breaches) {
 	figures.WaitP99S, _ = p99AndMax(waits)
 }
 
-// extraTime is for an update that alone needs over the limit at the cut. It raises the limit to what it needs at 85% of the cut,
-// but by no more than it needs at the cut.
+// behindSince goes back from a time at which a tablet was overdue to when it fell that far behind, which may be before the judged time.
+func (j *judge) behindSince(tablet int, overdue time.Duration) time.Duration {
+	for _, c := range j.curves(func(node int) bool { return node == tablet }) {
+		for at := (overdue - 1).Truncate(time.Second); j.stream.lag(at, c.bytesAt(at)) >= delayLimit; at -= time.Second {
+			overdue = at
+		}
+	}
+	return overdue
+}
+
+// extraTime is for an update that alone needs over the limit at the cut. It raises the limit to that time, and its last packet's trip.
 func (j *judge) extraTime(u *update) time.Duration {
 	cut := max(j.mesh.at(u.taken).cut.Capacity, j.found)
 	if cut == 0 || packets(u.size()) <= cut*delayLimit.Seconds() {
 		return 0
 	}
-	own := packets(u.size()) / cut * float64(time.Second)
-	return min(time.Duration(own/leastShare)-delayLimit, time.Duration(own))
+	return time.Duration(packets(u.size())/cut*float64(time.Second)) + j.trip - delayLimit
 }
 
 // unpiledSeconds marks the seconds of the judged time whose load is under 85% of the cut with no pile left.

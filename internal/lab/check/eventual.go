@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -20,13 +21,13 @@ func deadline(stopped time.Duration, backlog, maxFlow float64) time.Duration {
 func (j *judge) eventual() (found breaches, lost []*update) {
 	nodes, last := j.scenario.Nodes, j.mesh.at(j.end+time.Second)
 	reach, held := flow.New(nodes, j.mesh.inReach), flow.New(nodes, last.held)
-	stored := j.storedPrefixes()
+	stored, storedAfter := j.storedPrefixes()
 	seen, missed := make([]bool, nodes), map[*update]bool{}
 	for node := range nodes {
 		if seen[node] || !last.running[node] {
 			continue
 		}
-		i := island{judge: j, members: reach.Component(node, nil), inside: make([]bool, nodes), stored: stored}
+		i := island{judge: j, members: reach.Component(node, nil), inside: make([]bool, nodes), stored: stored, storedAfter: storedAfter}
 		root := node
 		for _, member := range i.members {
 			seen[member], i.inside[member] = true, true
@@ -38,7 +39,8 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 			root, i.accepting = last.post, j.mesh.whyNotAccepting(j.end+time.Second) == ""
 		}
 		owed := i.owed()
-		for _, u := range owed {
+		furthest := slices.MaxFunc(i.members, func(a, b int) int { return cmp.Compare(j.readers[a].length, j.readers[b].length) })
+		for _, u := range i.beforeHole(furthest, owed) {
 			if u.delivered == never && !missed[u] {
 				missed[u], lost = true, append(lost, u)
 			}
@@ -52,7 +54,6 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 	j.checkLatestEnds(&found)
 	j.checkUrgentEnds(&found)
 	j.checkGapNotices(&found)
-	j.result.Unexplained += found.count() - len(j.result.Lacking)
 	return found, lost
 }
 
@@ -78,13 +79,14 @@ func (i *island) checkDeadlines(owed []*update, reach *flow.Graph, found *breach
 		if _, known := lastOwed[c.line]; !known {
 			lastOwed[c.line] = c.line.lastOf(owed)
 		}
+		i.checkSkips(node, owed, found)
 		at := c.reached(lastOwed[c.line])
 		if at == never {
-			lacks := func(u *update) bool { return c.line.seqOf[u.index]-1 >= i.readers[node].length }
-			first := slices.IndexFunc(owed, lacks)
-			i.result.Lacking = append(i.result.Lacking, Lack{node, owed[first].ack.Seq})
-			found.add("%v lacks %d accepted updates at the end, from number %d, which was accepted at %v",
-				oneNode(node), count(owed[first:], lacks), owed[first].ack.Seq, owed[first].ack.At)
+			due, lacks := i.beforeHole(node, owed), i.readers[node].lacks
+			if first := slices.IndexFunc(due, lacks); first >= 0 {
+				found.add("%v lacks %d accepted updates at the end, from number %d, which was accepted at %v",
+					oneNode(node), count(due[first:], lacks), due[first].ack.Seq, due[first].ack.At)
+			}
 			continue
 		}
 		backlog := packets(c.line.bytes[lastOwed[c.line]] - c.bytesAt(stopped))

@@ -166,8 +166,6 @@ func (b *breaches) join(other breaches) {
 	}
 }
 
-func (b *breaches) count() int { return len(b.first) + b.more }
-
 // report adds the breaches to the result as findings of that kind, and says whether there are none.
 func (j *judge) report(kind string, b breaches) *bool {
 	for _, breach := range b.first {

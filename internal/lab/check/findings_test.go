@@ -60,3 +60,13 @@ func TestTabletsThatWereNeverAttachedOrStayDownAreNamed(t *testing.T) {
 		t.Errorf("the start's figures do not say whom they leave out: %+v", start)
 	}
 }
+
+func TestATabletThatFellBehindBeforeTheJudgedTimeIsDatedAsTheChartHasIt(t *testing.T) {
+	st := newStory(t, star(3)+light, 100)
+	st.retime(3, func(d delivery) time.Duration { return d.at + min(max(d.at-20*sec, 0), 8*sec) })
+	result := st.judge()
+	charted := slices.IndexFunc(result.Timeline.Seconds, func(s Second) bool { return s.WorstLagS >= 5 })
+	if finding := result.Of("delay")[0]; charted > 31 || *finding.AtS != float64(charted) {
+		t.Errorf("the chart first reaches 5 s at %d s, and the report says: %s", charted, finding.Text)
+	}
+}

@@ -33,6 +33,7 @@ type story struct {
 	updates []record.Update
 	answers []record.Answer
 	syncs   []record.Sync
+	copies  []record.Copy // nil if the disks were not read
 	holds   []record.Hold
 	faults  []record.Fault
 	got     [][]delivery       // by node
@@ -133,6 +134,9 @@ func (st *story) record(meta record.Meta, alive func(time.Duration) bool) *recor
 		recorder.Hold(row)
 		recorder.Traffic(record.Traffic{At: sec, From: row.A, To: row.B, Frames: len(st.updates)})
 	}
+	for _, row := range st.copies {
+		recorder.Copy(row)
+	}
 	for _, row := range st.faults {
 		recorder.Fault(row)
 	}
@@ -165,7 +169,7 @@ func (st *story) record(meta record.Meta, alive func(time.Duration) bool) *recor
 func always(time.Duration) bool { return true }
 
 func (st *story) run() *record.Run {
-	return st.record(record.Meta{Driver: "sim", SeesDisks: !st.blind}, always)
+	return st.record(record.Meta{Driver: "sim", SeesDisks: !st.blind, ReadsDisks: st.copies != nil}, always)
 }
 
 func (st *story) judge() *Result {

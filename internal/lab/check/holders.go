@@ -15,13 +15,15 @@ type island struct {
 	*judge
 	members   []int
 	inside    []bool
-	accepting bool     // it has the post, which may accept
-	stored    []uint64 // how much of its reader's line each node is known to hold
+	accepting bool // it has the post, which may accept
+	// Each node is known to hold its reader's line up to stored. Its present disk had that from after storedAfter.
+	stored, storedAfter []uint64
+	present             []bool // see findCopies; nil unless the disks were read
 }
 
 // storedPrefixes trusts a node to hold what it delivered, but for its last moments before a stop.
-func (j *judge) storedPrefixes() []uint64 {
-	stored := make([]uint64, len(j.readers))
+func (j *judge) storedPrefixes() (stored, after []uint64) {
+	stored, after = make([]uint64, len(j.readers)), make([]uint64, len(j.readers))
 	for node, c := range j.curves(everyNode) {
 		d := j.mesh.disks[node]
 		if len(c.steps) == 0 {
@@ -39,14 +41,21 @@ func (j *judge) storedPrefixes() []uint64 {
 		}
 		if last > d.wiped {
 			stored[node] = c.seqAt(until)
+			if d.wiped >= 0 {
+				after[node] = c.seqAt(d.wiped + time.Second)
+			}
 		}
 	}
-	return stored
+	return stored, after
 }
 
 // owed lists the accepted updates of which the island must hold a copy.
 func (i *island) owed() (owed []*update) {
-	delivered, fork := i.deliveredHere(), i.unmendableFork()
+	if i.run.Boxes[0].ReadsDisks {
+		i.present = i.findCopies()
+		return i.owedOfCopies()
+	}
+	delivered, stranded, doubtful := i.deliveredHere(), i.stranded(), ^uint64(0)
 	// Damage spares what is written later. But that can be delivered only after all before it, so once
 	// one update may be lost, damaged disks are counted on no more.
 	gone, latest := i.lastLosses(true)
@@ -55,13 +64,13 @@ func (i *island) owed() (owed []*update) {
 		furthest = max(furthest, i.readers[node].length)
 	}
 	for _, u := range i.stream.accepted {
-		if delivered[u.index] || u.ack.Seq < fork && i.outlasts(u, gone, latest) {
+		if delivered[u.index] || u.ack.Seq < doubtful && !stranded(u) && i.outlasts(u, gone, latest) {
 			owed = append(owed, u)
 			continue
 		}
 		// With no post to give its number to another, no reader here can pass an update that may be elsewhere.
-		if !i.accepting && u.ack.Seq > furthest {
-			fork = min(fork, u.ack.Seq)
+		if !i.accepting && u.ack.Seq > furthest && !stranded(u) {
+			doubtful = min(doubtful, u.ack.Seq)
 		}
 		if whole {
 			whole = false
@@ -131,6 +140,23 @@ func (i *island) deliveredHere() []bool {
 		}
 	}
 	return delivered
+}
+
+// stranded tells the updates that need a post to give them new numbers: those beyond a fork, in a term that no reader here follows.
+func (i *island) stranded() func(*update) bool {
+	fork, followed := i.unmendableFork(), map[record.Term]bool{}
+	for _, node := range i.members {
+		r := &i.readers[node]
+		if n, told := len(r.spans), len(r.notices); n > 0 && r.length >= fork && (told == 0 || r.notices[told-1].At <= r.spans[n-1].Began) {
+			followed[r.spans[n-1].Term] = true
+		}
+	}
+	for term := range followed {
+		for other := range i.stream.born {
+			followed[term] = followed[term] && (other == term || other.Count < term.Count) // a newer one may have cut it short
+		}
+	}
+	return func(u *update) bool { return u.ack.Seq >= fork && !followed[u.ack.Term] }
 }
 
 // unmendableFork is the first number that two branches share, if this island has no post to join them. The

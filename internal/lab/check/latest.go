@@ -11,11 +11,15 @@ import (
 // A reader from the latest wants only what is new, so it may start at any number. From there it is held to the
 // same promises as its node's other reader.
 
+// linkTime is how long after the last fault a node has to be in touch with the post.
+const linkTime = 15 * time.Second
+
 // latestReader is the last one that a node had, if it is still open at the end.
 type latestReader struct {
 	reader
 	node   int
 	joined time.Duration
+	placed bool
 }
 
 func (j *judge) readLatestReaders() {
@@ -47,23 +51,42 @@ func (j *judge) followLatest(node int, all reader) (open *latestReader) {
 			open = r
 		case record.Left:
 			open = nil
+		case record.Placed:
+			r.length, r.placed = notice.After, true
+			j.checkPlace(r, notice)
+		case record.Skipped:
+			r.notices, r.length = append(r.notices, notice), notice.After
 		default:
-			if len(r.spans)+len(r.notices) == 0 { // it has a place, which no record shows, among what had been offered
+			if !r.placed { // older records do not show its place, which is among what had been offered
 				_, offered := j.offeredBetween(0, notice.At)
 				r.length = uint64(offered)
 			}
 			j.checkNotice(node, notice, r.length)
-			r.notices, r.length = append(r.notices, notice), notice.After
+			r.notices, r.length, r.placed = append(r.notices, notice), notice.After, true
 		}
 	}, func(span record.Span) {
-		if len(r.spans) > 0 && span.First != r.length+1 {
+		if r.placed && span.First != r.length+1 {
 			j.misread.add("%v's reader from the latest got number %d after %d, at %v", oneNode(node), span.First, r.length, span.Began)
 		}
-		r.spans = append(r.spans, span)
+		r.spans, r.placed = append(r.spans, span), true
 		for _, r.length = range span.Steps() {
 		}
 	})
 	return open
+}
+
+// checkPlace finds a reader that was placed beyond an update which was new. A node that is out of touch cannot know
+// what is, so it has until the links of a calm site are up.
+func (j *judge) checkPlace(r *latestReader, place record.Notice) {
+	inTouch := max(r.joined, j.mesh.settled+linkTime)
+	claims := j.stream.claims[place.After]
+	if len(claims) > 0 && !slices.ContainsFunc(claims, func(c claim) bool { return !c.update.sentAfter(inTouch + j.slack) }) {
+		j.misread.add("%v's reader from the latest joined at %v, and was placed beyond number %d, which came later", oneNode(r.node), r.joined, place.After)
+	}
+}
+
+func (u *update) sentAfter(at time.Duration) bool {
+	return u != nil && len(u.answers) > 0 && u.answers[0].Sent > at
 }
 
 // checkLatestBranch finds a reader that still holds updates of another history than its node's other reader.
@@ -108,10 +131,9 @@ func (j *judge) checkLatestEnds(found *breaches) {
 		if !last.running[r.node] || r.length >= whole.length {
 			continue
 		}
-		// One that has yet to start may take anything for old that came before the site was calm.
-		calm := max(r.joined, j.mesh.settled) + patience
-		isNew := func(u *update) bool { return u != nil && len(u.answers) > 0 && u.answers[0].Sent > calm }
-		if len(r.spans) > 0 || slices.ContainsFunc(whole.line.updates[:whole.length], isNew) {
+		// One that has no place yet is owed one as soon as its node hears from a working post.
+		isNew := func(u *update) bool { return u.sentAfter(max(r.joined, j.mesh.settled)) }
+		if r.placed || slices.ContainsFunc(whole.line.updates[:whole.length], isNew) {
 			found.add("%v's reader from the latest ends at number %d, and its other reader at %d", oneNode(r.node), r.length, whole.length)
 		}
 	}

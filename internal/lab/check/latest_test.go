@@ -52,15 +52,27 @@ func TestAReaderFromTheLatestCrossesNoBranchWithoutNotice(t *testing.T) {
 	}
 }
 
-func TestOnlyLackedUpdatesCanBePutDownToAHole(t *testing.T) {
+func TestAReaderFromTheLatestIsJudgedBeforeItsFirstUpdate(t *testing.T) {
 	t.Parallel()
-	st := newStory(t, twoBridges+light, 100)
-	st.got[5] = st.got[5][:4999]
-	if result := st.judge(); len(result.Lacking) != 1 || result.Lacking[0].Node != 5 || result.Unexplained != 0 {
-		t.Errorf("%v lack updates, and %d breaches are unexplained", result.Lacking, result.Unexplained)
-	}
-	st.faults = []record.Fault{{At: 9 * sec, Node: 3, Kind: record.ToldOfGap}}
-	if result := st.judge(); result.Unexplained != 1 {
-		t.Errorf("with a false notice of a gap, %d breaches are unexplained", result.Unexplained)
+	const unplaced = 0
+	for name, c := range map[string]struct {
+		place, from    int // it joins as update 4001 is offered
+		broken, phrase string
+	}{
+		"right":                    {4000, 4000, "", ""},
+		"misses its first":         {4000, 4001, "prefix", "got number 4002 after 4000"},
+		"is placed past new ones":  {4100, 4100, "prefix", "placed beyond number 4100"},
+		"is placed, and gets none": {4000, 5000, "eventual", "ends at number 4000"},
+		"is never placed":          {unplaced, 5000, "eventual", "ends at number 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStory(t, twoBridges+light, 100)
+			got := []delivery{{at: 80 * sec, notice: record.Joined}}
+			if c.place != unplaced {
+				got = append(got, delivery{at: 80*sec + ms, notice: record.Placed, seq: uint64(c.place)})
+			}
+			st.latest = map[int][]delivery{4: append(got, st.got[4][c.from:]...)}
+			expect(t, st.judge(), c.broken, c.phrase)
+		})
 	}
 }

@@ -27,7 +27,7 @@ func (j *judge) lineOf(v view) *line {
 			if s.unrecorded || !known && j.boxes.died {
 				c, known = j.stream.newest(seq)
 			}
-			if !known {
+			if !known && !j.readers[v.node].skipped(seq) {
 				j.misread.add("%v's reader passed number %d, which no record says the content of", oneNode(v.node), seq)
 				return l
 			}

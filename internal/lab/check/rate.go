@@ -13,8 +13,8 @@ import (
 const (
 	// fewUpdates in a window make its rate too coarse to hold against 85%.
 	fewUpdates = 100
-	// largeTrip is how long a large update has to arrive, beyond the time that the cut needs for it.
-	largeTrip = 2 * time.Second
+	// markTime is for a last packet to be sent again if it is lost, to be synced on three disks, and to be marked.
+	markTime = 500 * time.Millisecond
 	// windowsShown is the most that a result lists.
 	windowsShown = 200
 )
@@ -148,7 +148,7 @@ func (j *judge) largeOnTheirWay(at time.Duration, due, capacity float64) (sum fl
 	first, last := j.offeredBetween(at-delayLimit, at)
 	for _, u := range slices.Backward(j.stream.updates[first:last]) {
 		size := packets(u.size())
-		if size*fewUpdates > due && (at-u.Offered-largeTrip).Seconds()*capacity < size {
+		if size*fewUpdates > due && (at-u.Offered-j.trip).Seconds()*capacity < size {
 			sum += size
 		}
 	}

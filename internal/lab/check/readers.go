@@ -20,6 +20,9 @@ type reader struct {
 	length uint64
 	// earlier is what it had just before each notice.
 	earlier []holding
+	// skips are the holes that it went on past, the last of them at lastSkip.
+	skips    []stretch
+	lastSkip time.Duration
 	// current is when it had caught up, if it had a backlog that excused it; otherwise 0.
 	current time.Duration
 	freezes []world.Unrest
@@ -57,7 +60,7 @@ func (r *reader) replay(onNotice func(record.Notice), onSpan func(record.Span)) 
 	notices := r.notices
 	for _, span := range r.spans {
 		// One instant can hold a delivery, a notice and the delivery that follows from it.
-		for len(notices) > 0 && (notices[0].At < span.Began || notices[0].At == span.Began && (notices[0].After+1 == span.First || notices[0].Kind == record.Joined)) {
+		for len(notices) > 0 && (notices[0].At < span.Began || notices[0].At == span.Began && leadsTo(notices[0], span)) {
 			onNotice(notices[0])
 			notices = notices[1:]
 		}
@@ -66,6 +69,11 @@ func (r *reader) replay(onNotice func(record.Notice), onSpan func(record.Span)) 
 	for _, notice := range notices {
 		onNotice(notice)
 	}
+}
+
+func leadsTo(notice record.Notice, span record.Span) bool {
+	onwards := notice.Kind == record.Skipped || notice.Kind == record.Placed
+	return notice.After+1 == span.First || notice.Kind == record.Joined || onwards && notice.After < span.First
 }
 
 func (j *judge) readReaders() {
@@ -125,7 +133,10 @@ func (j *judge) viewsOf(node int) (views []view) {
 	}
 	j.readers[node].replay(func(notice record.Notice) {
 		views = append(views, view{node: node, stretches: slices.Clone(now.stretches), notices: len(views)})
-		if notice.Kind == record.Reopened {
+		if r := &j.readers[node]; notice.Kind == record.Skipped {
+			r.skips, r.lastSkip = append(r.skips, stretch{first: now.length() + 1, last: notice.After}), notice.At
+		}
+		if notice.Kind == record.Reopened || notice.Kind == record.Skipped {
 			moveTo(notice.After)
 			return
 		}

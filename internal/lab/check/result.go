@@ -42,10 +42,6 @@ type Result struct {
 	Boxes    *Boxes    `json:"boxes,omitempty"`
 
 	Timeline Timeline `json:"-"`
-	// Lacking lists the nodes whose readers never got all that they were owed. Unexplained counts the breaches
-	// of eventual and admission that a hole in the stream would not account for.
-	Lacking     []Lack `json:"-"`
-	Unexplained int    `json:"-"`
 
 	whoIsUnserved string
 }
@@ -292,9 +288,3 @@ func Seconds(seconds float64) string {
 // Figures are rounded against the product: what should be high down, and what should be low up.
 func down(figure float64) float64 { return math.Floor(figure*1e4+1e-6) / 1e4 }
 func up(figure float64) float64   { return max(0, min(math.Ceil(figure*1e4-1e-6)/1e4, Never)) }
-
-// Lack is a node, and the number under which the first update that its reader lacks was accepted.
-type Lack struct {
-	Node int
-	Seq  uint64
-}

@@ -98,9 +98,9 @@ func TestRisingAndSparseLoadsAreNotFailedForWhatIsOnItsWay(t *testing.T) {
 	}
 }
 
-func TestAFeedsPhotoIsDueTwoSecondsAfterItCouldHaveCrossedTheCut(t *testing.T) {
+func TestAFeedsPhotoIsDueHalfASecondAfterItCouldHaveCrossedTheCut(t *testing.T) {
 	t.Parallel()
-	for late, broken := range map[time.Duration]string{1500 * ms: "", 4 * sec: "rate"} {
+	for late, broken := range map[time.Duration]string{500 * ms: "", 1500 * ms: "rate"} {
 		st := newStory(t, twoBridges+"duration: 100s\nload: [{at: 0s, pps: 30, feed: generated}]", 1000)
 		// The first photo comes shortly before a window, and the second at its end.
 		for i := range st.updates {

@@ -19,6 +19,8 @@ type spell struct {
 	judgedSeconds int
 	// found is the cut of the best links that the checker can find for the judged time.
 	found float64
+	// trip is how long a large update has to arrive, beyond the time that the cut needs for it.
+	trip time.Duration
 }
 
 // findSpells returns those that last over a minute, and the last one.
@@ -51,6 +53,7 @@ func (j *judge) speed() (backlogs breaches) {
 		if in.judgedSeconds >= windowSeconds {
 			in.found = j.mesh.at(in.judgedFrom).bestCut(s.inReach, j.scenario.Radio.MaxLinks)
 			figures = in.settledFigures()
+			in.trip = time.Duration(figures.FloorS*float64(time.Second)) + markTime
 			in.rate(&figures, &slow)
 			in.delay(&figures, &late)
 		}
@@ -79,7 +82,7 @@ func (j *judge) during(s spell) *judge {
 		in.readers[node].freezes = j.freezesOf(node)
 	}
 	for _, r := range j.latest {
-		then := &latestReader{r.upTo(s.disturbed), r.node, r.joined}
+		then := &latestReader{r.upTo(s.disturbed), r.node, r.joined, r.placed}
 		then.line, in.latest = in.readers[r.node].line, append(in.latest, then)
 	}
 	in.findJudgedTime()

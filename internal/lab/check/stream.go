@@ -17,7 +17,8 @@ type stream struct {
 	// acceptedBytes[i] is the size of accepted[:i].
 	acceptedBytes []int64
 	// claims is everything that each number was said to hold, by the post or to a reader.
-	claims map[uint64][]claim
+	claims  map[uint64][]claim
+	highest uint64 // of those numbers, short of any that no run could reach
 	// born is when each term was first seen.
 	born map[record.Term]time.Duration
 	// opened is each term's first acceptance of a first offer, and so names its post. A retry may be answered by another.
@@ -94,6 +95,9 @@ func (j *judge) readStream() {
 		j.problem("answers.csv has %d answers to updates that updates.csv lacks", strays)
 	}
 	j.identifyContents()
+	for seq := range s.claims {
+		s.highest = max(s.highest, min(seq, uint64(len(s.claims)+len(s.updates))))
+	}
 	if !j.boxes.died && !s.matches(j.run.Accepted) {
 		j.problem("accepted.csv does not match the answers that the publisher got")
 	}

@@ -62,6 +62,9 @@ func validate(s *scenario.Scenario, run *record.Run) error {
 	for _, row := range run.Syncs {
 		nodes("syncs.csv", row.Node)
 	}
+	for _, row := range run.Copies {
+		nodes("copies.csv", row.Node)
+	}
 	for _, row := range run.Holds {
 		nodes("holds.csv", row.A, row.B)
 	}

@@ -156,6 +156,9 @@ func Load(dirs ...string) (*Run, error) {
 			run.Boxes = append(run.Boxes, meta)
 		}
 		for _, table := range run.tables() {
+			if table.name() == copiesFile && !meta.ReadsDisks {
+				continue
+			}
 			before := table.length()
 			if err := table.load(dir); err != nil {
 				return nil, err

@@ -83,6 +83,9 @@ func (r *Recorder) Answer(answer Answer) {
 // Sync records that a disk has synced some updates.
 func (r *Recorder) Sync(row Sync) { add(r, &r.run.Syncs, row) }
 
+// Copy records what became of some updates on a disk.
+func (r *Recorder) Copy(row Copy) { add(r, &r.run.Copies, row) }
+
 // Hold records that a link came up or went down.
 func (r *Recorder) Hold(row Hold) {
 	row.A, row.B = min(row.A, row.B), max(row.A, row.B)

@@ -36,6 +36,8 @@ type Meta struct {
 	Owns    []int     `json:"owns,omitempty"` // this box's nodes; none means all
 	// SeesDisks says that the driver reports syncs, so that a missing one breaks a promise.
 	SeesDisks bool `json:"sees_disks"`
+	// ReadsDisks says that the driver reports Copies, so that a disk must hold whatever they do not account for.
+	ReadsDisks bool `json:"reads_disks,omitempty"`
 }
 
 // Run is a set of records.
@@ -50,6 +52,7 @@ type Run struct {
 	Orders   []Order
 	Prefixes []Prefix
 	Syncs    []Sync
+	Copies   []Copy
 	Holds    []Hold
 	Traffic  []Traffic
 	Faults   []Fault
@@ -132,6 +135,10 @@ const (
 	Branched NoticeKind = "branched"
 	// Reopened readers died with their box, and began again from whatever cursor they had saved.
 	Reopened NoticeKind = "reopened"
+	// Skipped readers were told of a hole, and went on from where their node said that they could.
+	Skipped NoticeKind = "skipped"
+	// Placed readers from the latest were told after which number they start.
+	Placed NoticeKind = "placed"
 	// Joined and Left are the start and the end of a reader from the latest.
 	Joined NoticeKind = "joined"
 	Left   NoticeKind = "left"
@@ -159,6 +166,26 @@ type Sync struct {
 	At          time.Duration
 	Node        int
 	First, Last uint64
+}
+
+// Fate is what became of a disk's copy of some updates.
+type Fate string
+
+const (
+	// Held copies can be read at the end. Broken ones are there too, but need a packet that is not.
+	Held   Fate = "held"
+	Broken Fate = "broken"
+	// Destroyed copies were at some time taken by a fault, and Shed ones deleted while another disk had them.
+	Destroyed Fate = "destroyed"
+	Shed      Fate = "shed"
+)
+
+// Copy is the fate on one disk of the updates that a term numbered First to Last.
+type Copy struct {
+	Node        int
+	Term        Term
+	First, Last uint64
+	Fate        Fate
 }
 
 // Hold says that frames can now pass between A and B, or no longer can, for whatever reason.

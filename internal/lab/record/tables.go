@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// copiesFile is the one table that older records lack.
+const copiesFile = "copies.csv"
+
 // table is one CSV file and the slice of a Run that mirrors it.
 type table interface {
 	name() string
@@ -77,6 +80,14 @@ func (r *Run) tables() []table {
 		tableOf[Sync]{"syncs.csv", "t_s,node,first_update,last_update", &r.Syncs,
 			func(s *Sync) []any { return []any{&s.At, &s.Node, &s.First, &s.Last} },
 			func(a, b Sync) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Node-b.Node) }},
+		tableOf[Copy]{copiesFile, "node,term,nonce,first,last,fate", &r.Copies,
+			func(c *Copy) []any {
+				return []any{&c.Node, &c.Term.Count, &c.Term.Nonce, &c.First, &c.Last, (*string)(&c.Fate)}
+			},
+			func(a, b Copy) int {
+				return cmp.Or(a.Node-b.Node, cmp.Compare(a.First, b.First), cmp.Compare(a.Term.Count, b.Term.Count),
+					cmp.Compare(a.Term.Nonce, b.Term.Nonce), cmp.Compare(a.Fate, b.Fate))
+			}},
 		tableOf[Hold]{"holds.csv", "t_s,a,b,up", &r.Holds,
 			func(h *Hold) []any { return []any{&h.At, &h.A, &h.B, &h.Up} },
 			func(a, b Hold) int { return cmp.Or(cmp.Compare(a.At, b.At), a.A-b.A, a.B-b.B) }},

@@ -88,7 +88,8 @@ func TestEveryLateTabletAndEveryAbsentOneCanBeFoundOnTheMap(t *testing.T) {
 	}
 	tab := browsertest.Open(t, "file://"+filepath.Join(dir, "report.html"))
 	tab.Await("it was first 5 s behind at 80", "and 15 more, at 15 tablets", "Never attached to the post: 2 tablets (nodes 21, 22)",
-		"Still down or paused at the end: 1 tablet (node 20), since 10 s", "(leaving out 2 down or cut off)")
+		"Still down or paused at the end: 1 tablet (node 20), since 10 s", "(leaving out 2 down or cut off)",
+		"Cut off, and getting nothing new: node 21, node 22. Down or paused: node 20.")
 	tab.Until(`document.getElementById("now").textContent === "80 s"`)
 	tab.Tap(".rest summary")
 	tab.Until(`new Set([...document.querySelectorAll(".bad [data-node]")].filter(b => b.checkVisibility()).map(b => b.dataset.node)).size === 19`)

@@ -22,7 +22,8 @@ type disk struct {
 	// readFault fails reads, and openFault the opening of files. Either may be nil.
 	readFault, openFault func() error
 
-	struck map[copyOf]strike
+	destroyed, shed holdings
+	struck          map[copyOf]strike
 	// The node's last pause, in which a proof may have grown old.
 	pausedAt, resumedAt time.Duration
 
@@ -83,9 +84,9 @@ func callFault(fault func() error) error {
 
 // suspendFaults lets the simulator see what a disk holds that will not show it to its node.
 func (d *disk) suspendFaults() (resume func()) {
-	read, open := d.readFault, d.openFault
-	d.readFault, d.openFault = nil, nil
-	return func() { d.readFault, d.openFault = read, open }
+	read, open, other, opsLeft := d.readFault, d.openFault, d.fault, d.opsLeft
+	d.readFault, d.openFault, d.fault, d.opsLeft = nil, nil, nil, -1
+	return func() { d.readFault, d.openFault, d.fault, d.opsLeft = read, open, other, opsLeft }
 }
 
 // setUnwritable tells the checker, since such a disk can neither lead nor bear witness.

@@ -51,6 +51,9 @@ func (s *Sim) allCurrent() bool {
 		if first == nil {
 			first = &h.reader
 		}
+		if r := h.latestReader; r != nil && r.cursor.Seq < h.reader.cursor.Seq {
+			return false
+		}
 		if h.reader.cursor != first.cursor || h.reader.cursor.Seq < s.publisher.lastAccepted.Seq {
 			return false
 		}

@@ -37,7 +37,8 @@ func (d watchedDisk) Remove(name string) error {
 	}
 	h := d.host
 	packets := h.suppliable(first)
-	if err := d.Sim.Remove(name); err != nil {
+	var err error
+	if h.removedBy(func() { err = d.Sim.Remove(name) }, h.disk.shed); err != nil {
 		return err
 	}
 	for _, other := range h.sim.hosts {

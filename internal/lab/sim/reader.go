@@ -9,8 +9,12 @@ import (
 	"tidecast/internal/protocol/ledger"
 )
 
-// readBatch is how many updates a reader asks for at once.
-const readBatch = 256
+const (
+	// readBatch is how many updates a reader asks for at once.
+	readBatch = 256
+	// holePatience is how long after the last fault a reader under scrutiny waits for a hole to fill, before it goes on past it.
+	holePatience = 10 * time.Second
+)
 
 // scratch is memory that the hosts on one worker share.
 type scratch struct {
@@ -65,6 +69,7 @@ func (h *host) readFor(r *reader) bool {
 			return true
 		}
 		r.cursor, r.latest = place, nil
+		r.record.Notice(h.now, record.Placed, place.Seq)
 	}
 	for {
 		updates, err := log.Read(r.cursor, readBatch, h.worker.scratch.updates[:0])
@@ -84,12 +89,18 @@ func (h *host) readFor(r *reader) bool {
 			}
 			r.cursor, r.stranded, r.strandedBy = stranded.Resume, r.cursor.Term, log.Status(h.clock()).Term
 			r.record.Notice(h.now, record.Branched, r.cursor.Seq)
-		} else if _, gap := errors.AsType[*ledger.GapError](err); gap {
+		} else if gap, found := errors.AsType[*ledger.GapError](err); found {
 			if !r.toldOfGap {
 				h.record(record.ToldOfGap, err.Error())
 			}
-			r.toldOfGap = true
-			return true // it wants every update, so it waits for a holder to come in reach
+			if r.toldOfGap = !h.sim.options.Scrutiny || h.now < h.sim.calm+holePatience; r.toldOfGap {
+				return true // it wants every update, so it waits for a holder to come in reach
+			}
+			if gap.Resume.Seq <= r.cursor.Seq {
+				panic(fmt.Errorf("a hole after %d is said to end at %d", r.cursor.Seq, gap.Resume.Seq))
+			}
+			r.cursor = gap.Resume
+			r.record.Notice(h.now, record.Skipped, r.cursor.Seq)
 		} else if err != nil {
 			panic(fmt.Errorf("reading after %+v: %w", r.cursor, err))
 		} else if len(updates) == 0 || r.cursor.Seq >= log.Delivered() {

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"maps"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -12,7 +12,7 @@ import (
 )
 
 // Tablets that have no room for three copies shed down to fewer, and say so. Losing a disk can then lose updates,
-// with no promise broken. The checker counts on every node to hold what it delivered, so it cannot allow for that.
+// with no promise broken.
 
 // noteScarcity is for runs with small segments, since no other lasts long enough to shed one.
 func (s *Sim) noteScarcity() {
@@ -39,38 +39,26 @@ func (h *host) logIn(folder vfs.FS) *store.Reader {
 // need its block.
 func (h *host) copies() map[copyOf]store.Span {
 	found := map[copyOf]store.Span{}
-	size := h.sim.options.Storage.SegmentPackets
-	names, _ := h.disk.files.List() // that never fails
-	defer h.disk.suspendFaults()()
-	for _, name := range names {
-		prefix, first, isSegment := segmentOf(name)
-		log := h.logIn(vfs.Prefixed(h.disk.files, prefix))
-		for start := first; isSegment && start < first+size; start += packet.BlockSize {
-			var block []copyOf
-			var updates store.Span
-			for n := start; n < start+packet.BlockSize; n++ {
-				if p, err := packet.Parse(log.Read(n, nil)); err == nil {
-					if block = append(block, copyOf{p.Term, n}); len(block) == 1 {
-						updates.From = p.Before + 1
-					}
-					updates.To = p.Through() + 2
-				}
+	for _, packets := range h.packets() {
+		for len(packets) > 0 {
+			end := packet.BlockStart(packets[0].n) + packet.BlockSize
+			count := sort.Search(len(packets), func(i int) bool { return packets[i].n >= end })
+			for _, p := range packets[:count] {
+				found[p.copyOf] = store.Span{From: packets[0].ends.From, To: packets[count-1].ends.To + 1}
 			}
-			for _, c := range block {
-				found[c] = updates
-			}
+			packets = packets[count:]
 		}
 	}
 	return found
 }
 
-// destroyed lists the copies that a fault takes from a node's disk.
-func (h *host) destroyed(fault func()) (gone map[copyOf]store.Span) {
-	if h.sim.options.Storage.SegmentPackets > 0 {
-		gone = h.copies()
-	}
-	if fault(); len(gone) > 0 {
-		h.dropCopies(gone)
+// removedBy lists the copies that a change takes from a node's disk, and adds their updates to an account.
+func (h *host) removedBy(change func(), account holdings) map[copyOf]store.Span {
+	gone := h.copies()
+	change()
+	h.dropCopies(gone)
+	for c, updates := range gone {
+		account.add(c.term, updates)
 	}
 	return gone
 }
@@ -84,7 +72,10 @@ func (h *host) dropCopies(list map[copyOf]store.Span) {
 
 // damage applies a fault to the node's disk, and notes what it took that no other disk has.
 func (h *host) damage(fault func()) {
-	gone := h.destroyed(fault)
+	gone := h.removedBy(fault, h.disk.destroyed)
+	if h.sim.options.Storage.SegmentPackets == 0 {
+		return
+	}
 	if h.disk.struck == nil {
 		h.disk.struck = map[copyOf]strike{}
 	}
@@ -99,30 +90,6 @@ func (h *host) damage(fault func()) {
 	for _, updates := range gone {
 		h.sim.taken.Add(updates)
 	}
-}
-
-// LostAfterWarning reports that a node has warned of too few copies, and that a fault has taken the last copy of the
-// update with that number, or put it out of these nodes' reach. An update that is gone with no such fault was deleted.
-func (s *Sim) LostAfterWarning(nodes []int, seq uint64) bool {
-	if !s.warned {
-		return false
-	}
-	beyond := map[copyOf]store.Span{}
-	for node, h := range s.hosts {
-		if !h.running() || !slices.Contains(nodes, node) {
-			maps.Copy(beyond, h.copies())
-		}
-	}
-	for _, node := range nodes {
-		if h := s.hosts[node]; h.running() {
-			h.dropCopies(beyond)
-		}
-	}
-	lost := slices.Clone(s.taken)
-	for _, updates := range beyond {
-		lost.Add(updates)
-	}
-	return lost.Covers(store.Span{From: seq, To: seq + 1})
 }
 
 // segmentOf reads the name of a segment's file: what comes before its number, and its first packet.

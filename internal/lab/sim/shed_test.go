@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
 	"tidecast/internal/protocol/store"
@@ -9,37 +9,35 @@ import (
 
 func TestAnUpdateThatIsGoneWithNoFaultOfItsOwnIsNotExcused(t *testing.T) {
 	t.Parallel()
-	options := Options{StandIn: true}
+	options := Options{StandIn: true, Scrutiny: true, Workers: 1}
 	options.Storage.SegmentPackets = 128
-	run := start(t, triangle+"duration: 5s, load: [{pps: 100}]", options)
-	runUntil(t, run, 4)
-	run.warned = true
-	everyone, tablets := []int{0, 1, 2}, []int{1, 2}
-	erase := func(n uint64, nodes ...int) {
-		for _, node := range nodes {
-			if err := store.Flip(run.Disk(node), n); err != nil {
-				t.Fatal(err)
-			}
+	run := start(t, triangle+"duration: 4s, load: [{pps: 100}]", options)
+	runUntil(t, run, 5)
+	expect := func(what, want string) {
+		t.Helper()
+		run.hosts[1].survey()
+		got := ""
+		for _, row := range run.recorder.Take().Copies {
+			got += fmt.Sprintf("%s %d-%d; ", row.Fate, row.First, row.Last)
+		}
+		if got != want {
+			t.Errorf("%s:\n got %s\nwant %s", what, got, want)
 		}
 	}
-	if erase(10, tablets...); run.LostAfterWarning(everyone, 11) || !run.LostAfterWarning(tablets, 11) {
-		t.Error("an update that only the post has must count as lost just where the post is out of reach")
+	expect("a sound disk", "held 1-400; ")
+	if err := store.Flip(run.Disk(1), 10); err != nil {
+		t.Fatal(err)
 	}
-	if erase(10, 0); run.LostAfterWarning(everyone, 11) {
-		t.Error("an update left every disk with no fault, and that was excused")
+	expect("update 11 has left the disk with no fault", "broken 1-10; broken 12-64; held 65-400; ")
+	if err := run.Rot(1, 150); err != nil {
+		t.Fatal(err)
 	}
-	if err := run.Rot(0, 150); err != nil || run.LostAfterWarning(everyone, 151) {
-		t.Errorf("damage to one of three copies must excuse nothing: %v", err)
-	}
-	if err := errors.Join(run.Rot(1, 150), run.Rot(2, 150)); err != nil || !run.LostAfterWarning(everyone, 151) || run.LostAfterWarning(everyone, 11) {
-		t.Errorf("damage must excuse only its own block: %v", err)
-	}
-	erase(70, 0, 2)
-	run.hosts[1].damage(run.hosts[1].disk.replace)
-	if !run.LostAfterWarning(everyone, 71) || run.LostAfterWarning(everyone, 11) || run.LostAfterWarning(everyone, 200) {
-		t.Error("a lost disk must excuse only what it held alone")
-	}
-	if run.warned = false; run.LostAfterWarning(everyone, 71) {
-		t.Error("a loss with no warning was excused")
-	}
+	const damaged = "broken 1-10; broken 12-64; held 65-128; broken 129-150; destroyed 129-193; broken 152-192; held 193-400; "
+	expect("damage excuses only its own block", damaged)
+
+	run.hosts[1].disk.shed.add(run.Cursor(1).Term, store.Span{From: 501, To: 601})
+	run.taken.Add(store.Span{From: 551, To: 601})
+	expect("it shed what a fault then took, and no node warned", damaged+"shed 501-550; ")
+	run.warned = true
+	expect("a node warned", damaged+"shed 501-600; ")
 }

@@ -79,6 +79,7 @@ type Sim struct {
 	scrutiny  scrutiny
 
 	now        time.Duration
+	calm       time.Duration // when the last event or action is over
 	nextSample time.Duration
 	nextEvent  int
 	actions    []Action // still to do, in order
@@ -108,7 +109,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 		capacity: packet.Capacity,
 		world:    world.New(s),
 		recorder: record.NewRecorder(record.Meta{
-			Driver: "sim", Seed: s.Seed, Policy: options.Policy, Nodes: s.Nodes, Scenario: s.Encode(), SeesDisks: true,
+			Driver: "sim", Seed: s.Seed, Policy: options.Policy, Nodes: s.Nodes, Scenario: s.Encode(), SeesDisks: true, ReadsDisks: true,
 		}),
 		verify:  newVerifier(s.Nodes),
 		beacons: make([]beacon, s.Nodes),
@@ -116,6 +117,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 	if options.StandIn && payloadsCanShrink(s) {
 		sim.capacity = standInCapacity
 	}
+	sim.calm = sim.world.Settled()
 	for _, action := range options.Actions {
 		sim.schedule(action)
 	}
@@ -155,7 +157,7 @@ func payloadsCanShrink(s *scenario.Scenario) bool {
 }
 
 func (s *Sim) schedule(action Action) {
-	s.actions = append(s.actions, action)
+	s.actions, s.calm = append(s.actions, action), max(s.calm, action.At)
 	slices.SortStableFunc(s.actions, func(a, b Action) int { return cmp.Compare(a.At, b.At) })
 }
 
@@ -191,6 +193,7 @@ func (s *Sim) Finish(ctx context.Context) (*record.Run, error) {
 	if s.options.CheckSticks && s.err == nil {
 		s.checkSticks()
 	}
+	s.surveyDisks()
 	s.publisher.hangUp(record.Unanswered)
 	s.recorder.Beat(record.Beat{At: s.now, Final: true})
 	return s.recorder.Take(), nil

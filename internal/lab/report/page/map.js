@@ -157,9 +157,14 @@ class SiteMap {
     const lags = this.frame.lags.map((lag, node) => node === post ? 0 : lag);
     const links = cut.slice(0, 8).map(([a, b, pps]) => `${end(a)}–${end(b)} (${pps})`).join(", ") + (cut.length > 8 ? ", …" : "");
     const worst = lags.reduce((most, lag) => Math.max(most, lag), 0);
-    const behind = worst ? ` Furthest behind: ${this.nameOf(lags.indexOf(worst))}, by ${worst / 100} s.` : "";
-    return cut.length ? `Smallest cut: ${cutPPS} packets/s over ${links}, with ${beyond} node${beyond > 1 ? "s" : ""} beyond it.${behind}`
+    const behind = worst ? ` Furthest behind${lags.includes(CUT_OFF) ? " of those in reach" : ""}: ${this.nameOf(lags.indexOf(worst))}, by ${worst / 100} s.` : "";
+    const mesh = cut.length ? `Smallest cut: ${cutPPS} packets/s over ${links}, with ${beyond} node${beyond > 1 ? "s" : ""} beyond it.${behind}`
       : "The post is down, or holds no link.";
+    const absent = (state, label) => {
+      const names = lags.flatMap((lag, node) => lag === state ? [this.nameOf(node)] : []);
+      return names.length ? ` ${label}: ${names.slice(0, 8).join(", ")}${names.length > 8 ? ` and ${names.length - 8} more` : ""}.` : "";
+    };
+    return mesh + absent(CUT_OFF, "Cut off, and getting nothing new") + absent(NOT_RUNNING, "Down or paused");
   }
 }
 

@@ -1,4 +1,4 @@
-# The post loses a file, and is then cut off from every other copy. The checker still counts on the file.
+# The checker counted on a copy that a fault had taken from the only disk in reach.
 name: "campaign-41001000"
 seed: 41001000
 duration: 18.3451s

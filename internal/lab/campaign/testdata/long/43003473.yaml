@@ -1,4 +1,4 @@
-# Every disk's copy is damaged, and the stick that has it is imported while that node can open no file. The checker still counts on the disks.
+# The checker counted on a copy that a fault had taken from the only disk in reach.
 name: "campaign-43003473"
 seed: 43003473
 duration: 29.6455s

@@ -1,0 +1,110 @@
+package check
+
+import (
+	"slices"
+
+	"tidecast/internal/lab/record"
+)
+
+// Where the disks were read at the end, no update is in doubt: either the island has a copy, or it has none.
+
+// findCopies marks, by index, the updates that a member's disk holds, or must hold since nothing can have taken them.
+func (i *island) findCopies() []bool {
+	present, excused := make([]bool, len(i.stream.updates)), make([]bool, len(i.stream.updates))
+	rows := map[int][]record.Copy{}
+	for _, row := range i.run.Copies {
+		rows[row.Node] = append(rows[row.Node], row)
+	}
+	missing := slices.Clone(i.stream.updates)
+	for _, node := range i.members {
+		clear(excused)
+		for _, row := range rows[node] {
+			marks := excused
+			if row.Fate == record.Held {
+				marks = present
+			}
+			i.stream.mark(marks, row)
+		}
+		missing = slices.DeleteFunc(missing, func(u *update) bool {
+			present[u.index] = present[u.index] || !excused[u.index] && i.hasHad(node, u)
+			return present[u.index]
+		})
+	}
+	return present
+}
+
+func (s *stream) mark(marks []bool, row record.Copy) {
+	for seq := row.First; seq <= min(row.Last, s.highest); seq++ {
+		for _, c := range s.claims[seq] {
+			if c.term == row.Term && c.update != nil {
+				marks[c.update.index] = true
+			}
+		}
+	}
+}
+
+// hasHad reports that the node's present disk has synced the update.
+func (i *island) hasHad(node int, u *update) bool {
+	r := &i.readers[node]
+	if seq := r.line.seqOf[u.index]; seq != 0 && seq <= i.stored[node] && seq > i.storedAfter[node] && !r.skipped(seq) {
+		return true
+	}
+	return slices.ContainsFunc(u.copies, func(c diskCopy) bool { return c.node == node && c.last > i.mesh.disks[node].wiped })
+}
+
+// owedOfCopies lists the accepted updates that are present. With no post to mark them again, the island must also have a mark for them.
+func (i *island) owedOfCopies() (owed []*update) {
+	delivered, stranded := i.deliveredHere(), i.stranded()
+	gone, latest := i.lastLosses(true)
+	marked := map[record.Term]uint64{}
+	for _, u := range i.stream.accepted {
+		if delivered[u.index] || i.outlasts(u, gone, latest) {
+			marked[u.ack.Term] = max(marked[u.ack.Term], u.ack.Seq)
+		}
+	}
+	for _, u := range i.stream.accepted {
+		if i.present[u.index] && (i.accepting || delivered[u.index] || u.ack.Seq <= marked[u.ack.Term] && !stranded(u)) {
+			owed = append(owed, u)
+		}
+	}
+	return owed
+}
+
+// beforeHole leaves of what is owed that which a reader can get without passing an update that the island lacks.
+// Beside a post, a reader may wait at such a hole only once it has been told of it.
+func (i *island) beforeHole(node int, owed []*update) []*update {
+	r := &i.readers[node]
+	told := func(f record.Fault) bool { return f.Kind == record.ToldOfGap && f.Node == node && f.At > r.lastSkip }
+	if i.present == nil || i.accepting && !slices.ContainsFunc(i.run.Faults, told) {
+		return owed
+	}
+	reachable := map[*update]bool{}
+	for seq := r.length + 1; seq <= i.stream.highest; seq++ {
+		next, _ := i.stream.newest(seq)
+		if seq <= uint64(len(r.line.updates)) {
+			next.update = r.line.updates[seq-1]
+		}
+		if next.update == nil || !i.present[next.update.index] {
+			return slices.DeleteFunc(slices.Clone(owed), func(u *update) bool { return r.lacks(u) && !reachable[u] })
+		}
+		reachable[next.update] = true
+	}
+	return owed
+}
+
+// checkSkips finds a reader whose node sent it on past an update that it was owed.
+func (i *island) checkSkips(node int, owed []*update, found *breaches) {
+	r := &i.readers[node]
+	if len(r.skips) == 0 {
+		return
+	}
+	if first := slices.IndexFunc(owed, func(u *update) bool { return r.skipped(r.line.seqOf[u.index]) }); first >= 0 {
+		found.add("%v's reader was told that number %d is lost, though a disk in its reach has it or should", oneNode(node), r.line.seqOf[owed[first].index])
+	}
+}
+
+func (r *reader) lacks(u *update) bool { return r.line.seqOf[u.index]-1 >= r.length }
+
+func (r *reader) skipped(seq uint64) bool {
+	return slices.ContainsFunc(r.skips, func(s stretch) bool { return s.first <= seq && seq <= s.last })
+}
