@@ -95,6 +95,14 @@ func (i *island) beforeHole(node int, owed []*update) []*update {
 // checkSkips finds a reader whose node sent it on past an update that it was owed.
 func (i *island) checkSkips(node int, owed []*update, found *breaches) {
 	r := &i.readers[node]
+	for at, order := range i.urgent[node] {
+		passed := func(u *update) bool {
+			return u.Urgent && lastOrder(i.urgent[node][:at]).Seq < r.line.seqOf[u.index] && r.line.seqOf[u.index] <= order.Seq
+		}
+		if order.Notice == record.Skipped && slices.ContainsFunc(owed, passed) {
+			found.add("%v's reader of urgent updates was sent on to number %d, past one that a disk in its reach has", oneNode(node), order.Seq)
+		}
+	}
 	if len(r.skips) == 0 {
 		return
 	}

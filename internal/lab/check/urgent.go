@@ -25,6 +25,10 @@ func (j *judge) readUrgentReaders() {
 		if got.Notice == record.Branched {
 			j.checkNotice(got.Node, record.Notice{At: got.At, Node: got.Node, Kind: got.Notice, After: got.Seq}, j.urgentCursor(got))
 		}
+		if got.Notice == record.Skipped { // it stands in for an order, and checkSkips judges it
+			j.urgent[got.Node] = append(held, got)
+			continue
+		}
 		if got.Notice != "" {
 			j.urgent[got.Node] = slices.DeleteFunc(held, func(o record.Order) bool { return o.Seq > got.Seq })
 			continue
@@ -60,9 +64,9 @@ func lastOrder(held []record.Order) record.Order {
 
 func isUrgent(u *update) bool { return u != nil && u.Urgent }
 
-// hasOrder reports whether some updates have those bytes under that number, which is true of number 0.
+// hasOrder reports whether some updates have those bytes under that number, which is true of number 0 and of a hole's end.
 func hasOrder(updates []*update, o record.Order) bool {
-	return o.Seq == 0 || o.Seq <= uint64(len(updates)) && updates[o.Seq-1] != nil && updates[o.Seq-1].Hash == o.Hash
+	return o.Seq == 0 || o.Notice == record.Skipped || o.Seq <= uint64(len(updates)) && updates[o.Seq-1] != nil && updates[o.Seq-1].Hash == o.Hash
 }
 
 // isNextOrder goes by the histories that readers of everything have had. Where none got that far, the post's answers are all there is.

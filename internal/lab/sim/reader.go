@@ -93,7 +93,7 @@ func (h *host) readFor(r *reader) bool {
 			if !r.toldOfGap {
 				h.record(record.ToldOfGap, err.Error())
 			}
-			if r.toldOfGap = !h.sim.options.Scrutiny || h.now < h.sim.calm+holePatience; r.toldOfGap {
+			if r.toldOfGap = h.waitsAtHoles(); r.toldOfGap {
 				return true // it wants every update, so it waits for a holder to come in reach
 			}
 			if gap.Resume.Seq <= r.cursor.Seq {
@@ -108,6 +108,8 @@ func (h *host) readFor(r *reader) bool {
 		}
 	}
 }
+
+func (h *host) waitsAtHoles() bool { return !h.sim.options.Scrutiny || h.now < h.sim.calm+holePatience }
 
 // checkReturn fails a node that hands out again what it said was stranded, unless a later term has built on that
 // or a usurper's has been voided. The checker cannot see a term that has no updates, so it only counts promotions.

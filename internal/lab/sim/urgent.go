@@ -67,11 +67,17 @@ func (r *urgentReader) takeTurn(h *host) (more bool) {
 		h.sim.recorder.Order(record.Order{At: h.now, Node: h.number, Notice: record.Branched, Seq: r.cursor.Seq})
 		return true
 	}
-	if _, gap := errors.AsType[*ledger.GapError](err); !gap && err != nil {
+	gap, isGap := errors.AsType[*ledger.GapError](err)
+	if !isGap && err != nil {
 		panic(fmt.Errorf("reading the urgent updates after %+v: %w", r.cursor, err))
-	} else if gap && !r.toldOfGap { // it wants them all, so it waits for a holder to come in reach
+	} else if isGap && !r.toldOfGap { // it wants them all, so it waits for a holder to come in reach
 		r.toldOfGap = true
 		h.record(record.ToldOfGap, err.Error())
+	}
+	if isGap && !h.waitsAtHoles() && gap.Resume.Seq > r.cursor.Seq {
+		r.cursor = gap.Resume
+		h.sim.recorder.Order(record.Order{At: h.now, Node: h.number, Notice: record.Skipped, Seq: r.cursor.Seq})
+		return true
 	}
 	return len(updates) > 0 || r.progress.Paused
 }
