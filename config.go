@@ -37,6 +37,8 @@ type Config struct {
 	// NoCompression, on the post, sends and stores updates as they are. Compression carries several times as many
 	// real updates, so turn it off only where one publisher's lengths must not depend on each other: see docs/operating/security.md.
 	NoCompression bool
+	// NoTakeover, on a spare, leaves it to the operator to promote it. On a post, it does the same for taking the role back.
+	NoTakeover bool
 	// Quota is the most bytes of log that a tablet keeps; older history is shed. With zero,
 	// and in any case, it sheds to leave part of its disk free.
 	Quota int64

@@ -108,7 +108,7 @@ func (n *Node) open(config Config) (err error) {
 	n.core, err = core.New(n.now(), core.Config{
 		Ledger: ledger.Config{
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: ed25519.Verify,
-			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, WallClock: time.Now,
+			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, NoTakeover: config.NoTakeover, WallClock: time.Now,
 		},
 		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
 		PostWait: n.postWait, Room: n.room, Build: build.Version(),
@@ -158,8 +158,8 @@ func (n *Node) shutDown() error {
 	return errors.Join(errs...)
 }
 
-// Promote is the operator's word that this node, a spare post or a post that lost its log, may go on
-// without the tablets in Status.Unanswered. Updates that only they hold are published again when they return.
+// Promote is the operator's word that this node, a spare post or a post that lost its log, is to open a term and keep the role,
+// if need be without the panel and the tablets in Status.Unanswered. Updates that only they hold are published again when they return.
 func (n *Node) Promote() error {
 	// A spare may have run since before the last tablets were enrolled. If its folder cannot be read
 	// now, the roster that it started with is better than no post.

@@ -34,6 +34,14 @@ type Status struct {
 	// Term rises each time a post starts. Post names the node that holds it.
 	Term uint32 `json:"term"`
 	Post string `json:"post,omitzero"`
+	// Sure says that the term opened on the panel's answers, so that it strands no accepted update. A site's first does not.
+	Sure bool `json:"sure"`
+	// StandIn says that Post took over by itself, and hands the role back.
+	StandIn bool `json:"stand_in,omitzero"`
+	// Panel names the nodes whose receipts the post counts. A spare needs all but one of them to take over.
+	Panel []string `json:"panel,omitzero"`
+	// Takeover says that this node takes over by itself from a post that is silent.
+	Takeover bool `json:"takeover"`
 	// HighestMember is the highest member's number that this node has seen: on its roster, over a link,
 	// in a report or in a revocation.
 	HighestMember uint32 `json:"highest_member"`
@@ -177,6 +185,10 @@ func (n *Node) statusInMemory() (status Status, err error) {
 				status.Post = cmp.Or(n.core.Watch().PostName(log.Post), status.Post)
 			}
 		}
+		status.Sure, status.StandIn, status.Takeover = log.Sure, log.StandIn, log.Takeover
+		for _, id := range log.Panel {
+			status.Panel = append(status.Panel, n.nameOf(id, stream.Links))
+		}
 		for _, member := range log.Unanswered {
 			if !n.core.Watch().HeardSince(member.ID, n.core.Ledger().Election().OpenedAt()) {
 				status.Unanswered = append(status.Unanswered, cmp.Or(member.Name, bareName(member.ID)))
@@ -238,7 +250,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 	if log := n.core.Ledger(); log.Leads() && log.Unclaimed() > 0 {
 		add(" lacks up to %d packets that an earlier post accepted. Bring that post, or the tablets that were with it, into reach.", log.Unclaimed())
 	}
-	if n.core.Ledger().KeysWait() {
+	if log := n.core.Ledger(); log.KeysWait() && log.ReadsFail() {
+		add(" cannot read some old history, and takes no update under a key that it does not know. Mend or replace its disk.")
+	} else if log.KeysWait() {
 		add(" lacks old history, and takes no update under a key that it does not know. " +
 			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")
 	}

@@ -35,6 +35,7 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 	flags.IntVar(&config.MaxLinks, "max-links", 4, "most links to hold at once")
 	policy := flags.String("policy", "", "`name` of a scheduler other than the default")
 	flags.Float64Var(&config.MinRate, "min-rate", 0, "on the post, let tablets slower than this many `packets`/s fall behind")
+	flags.BoolVar(&config.NoTakeover, "no-takeover", false, "on a spare or post, never take the role from another without \"tidecast promote\"")
 	flags.BoolVar(&config.NoCompression, "no-compression", false, "on the post, send and store updates as they are")
 	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
 	addQuotaFlag(cmd, &config.Quota)

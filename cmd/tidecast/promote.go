@@ -12,8 +12,8 @@ import (
 func newPromoteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "promote",
-		Short: "Let a spare, or a post that lost its log, take over the stream",
-		Long: `Give the operator's word that this node may number updates without hearing from every tablet.
+		Short: "Make a spare, or a post that lost its log, the post",
+		Long: `Make this node the post for good, even if too few of the old post's panel are in reach.
 Updates that only unanswered tablets hold are published again, under new numbers, when those
 tablets return. "tidecast status" shows who has not answered, and changes nothing.
 It needs the node's token or, if that has none, the right to read the node's folder.`,
@@ -46,12 +46,8 @@ func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.D
 	if err := node.PromoteWithKeys(cmd.Context(), folder); err != nil {
 		return fmt.Errorf("%s: %w", status.Name, err)
 	}
-	if status.Accepting {
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and is accepting updates. It takes over when it meets any that was promoted out of its reach.\n", status.Name)
-		return err
-	}
-	if status.State == "refusing" {
-		notice(cmd, "%s is already the post, and takes over again from any that was promoted out of its reach; waiting for it to accept", status.Name)
+	if status.Accepting || status.State == "refusing" {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is already the post, and opens a higher term.\n", status.Name)
 	} else {
 		notice(cmd, "%s is promoted, and is asking the mesh for the newest updates", status.Name)
 	}
@@ -70,7 +66,7 @@ func promote(cmd *cobra.Command, node *client.Client, folder string, wait time.D
 		fmt.Fprintln(out, "Every tablet has answered.")
 	}
 	if status.State == "fenced" {
-		return fmt.Errorf("after %v %s is fenced, and takes over by itself only if its promotion turns out to be the later: %s", wait, status.Name, status.Reason)
+		return fmt.Errorf("after %v %s is fenced by a higher term; promote it again if it is to be the post: %s", wait, status.Name, status.Reason)
 	} else if !status.Accepting {
 		return fmt.Errorf("after %v %s is still not accepting, but needs no second promotion: %s", wait, status.Name, status.Reason)
 	}

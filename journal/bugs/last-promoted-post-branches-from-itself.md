@@ -1,9 +1,9 @@
 # A post that was promoted last renumbers its own updates when a split heals
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: seeds 43011987 and 43015170
 - Found by: the campaign
-- Test: `test/open/links/last-promoted-post-branches-from-itself.py`
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` in `internal/protocol/ledger`
 
 **How it shows.** A spare is promoted on one side of a split, and the post is then promoted on the other, and accepts several hundred updates. At the heal it opens a term that forks before those, and recovers them under new numbers.
 The checker says that `prefix` is broken, since no promotion lies between that post's two terms.
@@ -21,7 +21,7 @@ Seed 43015170 is the same, with terms 2000001, 8000001 and 9000001. In both, the
 
 It is no regression. Seed 43011987 passes at 84a17ed because there the post happens to make the last bid before the split, and the spare never opens a term. The other seed fails there too.
 
-**Why it is open.** These were weighed, and none was built.
+**Why it stayed open.** These were weighed, and none was built.
 
 | option | why not |
 | --- | --- |
@@ -29,3 +29,5 @@ It is no regression. Seed 43011987 passes at 84a17ed because there the post happ
 | Nodes stay in their term until the two promotions have been compared | A node's term would no longer follow from its facts alone, and a dead rival would leave the sides apart. |
 | The later promotion takes the higher count | It cannot know a ballot that it has not heard, and clocks may be wrong. |
 | The checker allows a branch when a rival's term lies between the post's two | The product would be no better, and the rule that guards against a fork at a plain restart would be weaker. |
+
+**Fix.** There is [one order](../the-panel.md#one-order-of-posts): the highest term wins. Step 4 is gone, so the winner keeps its term and its numbers. An operator who wants the other promotes it again.

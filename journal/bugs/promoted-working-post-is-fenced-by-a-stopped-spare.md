@@ -1,5 +1,5 @@
 # A working post that is promoted is fenced by a spare that has been switched off
-- State: open
+- State: fixed
 - Kind: promise
 - Case: `keys/promoted-working-post-is-fenced-by-a-stopped-spare`
 - Found by: an independent tester (a model)
@@ -10,4 +10,4 @@ With the spare on, the post took over, but the spare's older updates had the lat
 
 **Cause.** A post that has witnesses [records the word](promote-at-an-accepting-post-is-dropped.md), but opens no term for it. Only a running rival's call makes it count.
 
-**Left to try.** It could bid for a new term, as a refusing post does. Then every repeated `promote` would pause the stream and raise the term, and could outrank a later promotion elsewhere. That was not tried.
+**Fix.** `promote` [always opens a term](../the-panel.md#one-order-of-posts). On the panel's answers that pauses a working post for a fraction of a second.

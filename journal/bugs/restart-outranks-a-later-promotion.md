@@ -1,9 +1,9 @@
 # A restart on one side of a split outranks a later promotion on the other
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: review
-- Test: `TestARestartDoesNotOutrankALaterPromotion` in `internal/protocol/ledger`
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` in `internal/protocol/ledger`
 
 **How it shows.** One spare is promoted and restarts, so its term is 1000002. Another is promoted later, out of reach, with 1000001. The later wins when they meet, but the first one's updates have the later places.
 A second promotion on the first side does the same, and so does a wrong clock.
@@ -21,6 +21,5 @@ With wrong clocks no order can be right, since the sides share nothing else.
 | A promotion's count goes by the time of day, within its million | A promotion goes to the next million. It wraps, and a second promotion still outranks. |
 | The winner gives its own updates new origins as it recovers them | Readers that have seen them take them for new ones, and void terms are judged by origins. |
 
-**Left to try.** A place that names the time of its promotion, and is ordered by that between terms of which neither follows the other. It changes `Cursor.Compare` and the manual's rule for every program.
-
-**Meanwhile.** Compare the updates' `time`.
+**Fix.** The fault was that the winner and the places went by two orders. Now [both go by the term](../the-panel.md#one-order-of-posts), so the post that wins always has the later places. That gives up the promise that the later promotion stands.
+It does not put updates that were accepted apart into the order of real time, which nothing but the clocks could do.

@@ -1,9 +1,9 @@
 # A stranded update reaches nobody while the site has no post
-- State: open
+- State: fixed
 - Kind: loss
 - Case: `leads/stranded-order-reaches-nobody-without-a-post`, K10
 - Found by: an independent tester (a model)
-- Test: `TestABranchReachesEveryoneThoughTheWinningPostIsDead`, `TestABranchWaitsForAPostAndThenComesBack` and `TestNobodyCanTellADeadPostFromOneThatIsGivingOutTheNextNumber` in `internal/protocol/ledger`
+- Test: `TestABranchReachesEveryoneThoughTheWinningPostIsDead` and `TestABranchWaitsForAPostAndThenComesBack` in `internal/protocol/ledger`
 
 **How it shows.** The west accepts an order. A spare is promoted in the east, accepts an update under the same number, and dies. After the heal the old post is fenced, and nobody delivers the order until a node is promoted. Nothing is deleted, and it then comes back.
 
@@ -26,7 +26,7 @@ answered. It does not. A tablet from `site add` works at once, with no word to t
 
 The second test pins what does hold: the old post says that it is fenced and has a branch, and one promotion brings everything back.
 
-**Why it is open.** A second reader found a gap in that argument. Both runs have a promotion, and `prefix` lets a branch use a number again, under a new term and with notice. So the fenced post could open a term that
+**Why it stayed open.** A second reader found a gap in that argument. Both runs have a promotion, and `prefix` lets a branch use a number again, under a new term and with notice. So the fenced post could open a term that
 takes no new update, only numbers the stranded ones, and gives way to any word from the winner. In the first run X gets the order as 12. In the second it does too, and is told of a branch when the spare is heard again, which then
 recovers the order. No fenced post accepts, and no promotion is undone. It would cost readers on the winning side a notice.
 
@@ -45,5 +45,5 @@ The tester's case then passed, in 30 s, and so did 100 seeds of the campaign. Th
 So it mends only a site with every tablet on, and stops a working post after a plain partition. It was not kept. To go without the silent tablets would mend the first row. But they may be the winner's witnesses, and then
 a partition alone turns what the rightful post has accepted into a branch.
 
-**Left to try.** A stand-in's term that falls, as a void one does, as soon as anybody shows a mark of the winner's beyond its start. It would need no answers from silent tablets, and the winner would never leave its term.
-But tablets would have to take back a promise, and every rule that trusts the holder of the newest ballot would have to leave a stand-in out: closures, rulings, appeals and the final export.
+**Fix.** With [the panel](../the-panel.md), the two runs need not be told apart. The fenced post is a spare, and takes over on the word of the dead winner's panel. A winner that is only cut off has then lost that panel, and must force a term to go on.
+If two of the winner's panel are out of reach as well, the branch still waits for `promote`.

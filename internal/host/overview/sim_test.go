@@ -125,7 +125,7 @@ func TestReportsFindAPromotedSpare(t *testing.T) {
 
 func TestARecoveringPostSaysWhomItWaitsFor(t *testing.T) {
 	o := simulate(t, "{duration: 60s, "+crews+`load: [{at: 0s, pps: 20}],
-	  events: [{at: 10s, do: crash, nodes: [0, 7]}, {at: 12s, do: restart, nodes: [0], disk: empty}]}`, sim.Options{}).at(30, 0)
+	  events: [{at: 10s, do: crash, nodes: [0, 1, 7]}, {at: 12s, do: restart, nodes: [0, 1], disk: empty}]}`, sim.Options{}).at(30, 0)
 	if first := o.Tablets[0]; first.Name != "n7" || first.State != overview.Awaited || o.Counts[overview.Answered] != 6 {
 		t.Errorf("the post shows %+v", o)
 	}

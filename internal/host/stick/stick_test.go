@@ -190,10 +190,11 @@ func TestAPostSeededFromAStickStillDoubtsItsLog(t *testing.T) {
 	s.expectDoubtAfterImport(stick, 300)
 }
 
-// expectDoubtAfterImport fills the stopped post from a stick, and starts it.
+// expectDoubtAfterImport fills the stopped post from a stick, and starts it with too few of its panel to vouch for it.
 func (s *testSite) expectDoubtAfterImport(stick string, held uint64) {
 	_, err := s.seed("post", stick)
 	must(s.t, err)
+	must(s.t, os.RemoveAll(logFolder(s.Folder("two"))))
 	s.start()
 	for range 1000 {
 		s.step()

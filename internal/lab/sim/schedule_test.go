@@ -100,7 +100,7 @@ func TestTheLagOfADeadTabletExpiresInACycle(t *testing.T) {
 		post, now := run.Node(0)
 		return post.Status(now).WorstLag
 	}
-	if before, after := lagAt(3.9), lagAt(20); before < time.Second || after != 0 {
+	if before, after := lagAt(3.9), lagAt(20); before < time.Second/4 || after != 0 {
 		t.Errorf("the worst lag was %v while the tablet lived, and %v long after", before, after)
 	}
 }

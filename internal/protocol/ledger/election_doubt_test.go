@@ -25,7 +25,7 @@ func (m *mesh) failReadsOf(id int, suffix string) (mend func()) {
 
 func TestReadsThatFailAtAPostsStartLeaveNoDoubt(t *testing.T) {
 	for _, restart := range []bool{false, true} {
-		m := running(t, twoCamps)
+		m := runningWithNoVotes(t, twoCamps)
 		p := m.publisher('a')
 		p.publish(100)
 		m.crash(0, 5)
@@ -62,7 +62,7 @@ func TestAPostResumesOnceItsRecordCanBeReadAgain(t *testing.T) {
 	for _, unread := range []string{"ledger.state", ".state"} {
 		for _, restart := range []bool{false, true} {
 			t.Run(fmt.Sprint(unread, " ", restart), func(t *testing.T) {
-				m := running(t, twoCamps)
+				m := runningWithNoVotes(t, twoCamps)
 				p := m.publisher('a')
 				for range 2 { // the second time there is an older record beside it
 					p.publish(100)
@@ -83,7 +83,7 @@ func TestAPostResumesOnceItsRecordCanBeReadAgain(t *testing.T) {
 }
 
 func TestAPostResumesThoughItsRecordFailedAtTwoStarts(t *testing.T) {
-	m := running(t, twoCamps)
+	m := runningWithNoVotes(t, twoCamps)
 	m.publisher('a').publish(100)
 	for range 2 {
 		m.crash(0, 5)
@@ -120,7 +120,7 @@ func TestARecordThatIsReadLateDoesNotHideThatALogIsOld(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := running(t, twoCamps)
+			m := runningWithNoVotes(t, twoCamps)
 			p := m.publisher('a')
 			p.publish(100)
 			m.run(3 * time.Second)
@@ -137,7 +137,7 @@ func TestARecordThatIsReadLateDoesNotHideThatALogIsOld(t *testing.T) {
 }
 
 func TestAShortLogIsDoubtedOnceItCanBeRead(t *testing.T) {
-	m := running(t, twoCamps)
+	m := runningWithNoVotes(t, twoCamps)
 	m.publisher('a').publish(200)
 	m.nodes[0].ledger.log.Withdraw(m.now, 190, 200)
 	m.run(time.Second)
@@ -179,7 +179,7 @@ func TestAPostThatReadsItsOwnTailAgainMakesNoBranchOfIt(t *testing.T) {
 func TestAFalseAnswerHoldsUpThePostOnlyUntilItsVoterIsRevoked(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		const liar, off = 3, 5
-		m := running(t, twoCamps)
+		m := runningWithNoVotes(t, twoCamps)
 		p := m.publisher('a')
 		p.publish(100)
 		m.crash(0, off)

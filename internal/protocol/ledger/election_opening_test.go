@@ -73,15 +73,20 @@ func TestAPostWhoseIndexCoversANewHoleGoesOnAndRepeatsNothing(t *testing.T) {
 	s.end()
 }
 
-func TestAPostWithAnyHoleWaitsForEveryTablet(t *testing.T) {
+// The hole changes no number, and the post knows the keys that lay in it.
+func TestAnOldHoleHoldsUpNoPostAndIsMendedWhenItsHolderReturns(t *testing.T) {
 	s := newStory(t, twoCamps)
 	s.publishAt(0, 200)
 	s.run(3 * time.Second)
 	s.crash(5)
 	s.rot(100, 0, 1, 2, 3, 4)
-	if s.run(time.Minute); s.status(0).State != StateNeedsPromote {
-		t.Skipf("a known fault: a tablet is silent, and the post is %v", s.status(0).State)
+	s.awaitSureTerm(0)
+	if !s.publishOneAt(0) || s.status(0).Accepted != 201 {
+		t.Fatalf("the next number is not 201\n%s", s.mesh)
 	}
+	s.start(5)
+	s.await("the packet", time.Minute, func() bool { return s.nodes[0].ledger.log.Has(100) })
+	s.end()
 }
 
 func TestAPostSaysWhomItWaitsFor(t *testing.T) {
@@ -99,6 +104,7 @@ func TestAPostSaysWhomItWaitsFor(t *testing.T) {
 func TestTheLaterOfTwoPromotionsStands(t *testing.T) {
 	for seed := range uint64(12) { // either may draw the higher nonce
 		m := newMesh(t, seed, twoCamps)
+		m.wallClock = m.trueClock
 		m.startAll()
 		m.makeSpare(5)
 		m.awaitState(0, StateAccepting)

@@ -8,10 +8,12 @@ import (
 // threeCamps has node 0 by itself, a spare in each of two triangles, and node 7 in reach of both.
 var threeCamps = [][2]int{{0, 1}, {0, 4}, {1, 2}, {1, 3}, {2, 3}, {3, 6}, {4, 5}, {4, 6}, {5, 6}, {2, 7}, {5, 7}}
 
+func (m *mesh) trueClock() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+
 // promotedApart has node 1 promoted and restarted, so that its term is the higher, and later node 4.
 func promotedApart(t *testing.T) *mesh {
 	m := running(t, threeCamps)
-	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+	m.wallClock = m.trueClock
 	m.makeSpare(1)
 	m.makeSpare(4)
 	m.publisher('a').publish(10)
@@ -37,33 +39,30 @@ func (m *mesh) expectPostAfterHeal(post, fenced int) {
 	m.expectState(fenced, StateFenced)
 }
 
-func TestTheLaterPromotionStandsAfterATabletHasCrossed(t *testing.T) {
+// The winner's updates have the later places, and it keeps its term, so none of its own is numbered again.
+func TestTheHighestTermWinsUntilTheOperatorSaysOtherwise(t *testing.T) {
 	m := promotedApart(t)
-	m.partition(1, 2, 3, 7)
-	m.run(time.Minute)
+	highest := m.status(1).Term
+	if m.expectPostAfterHeal(1, 4); m.status(1).Term != highest {
+		t.Errorf("the winner has left its term\n%s", m)
+	}
+	m.promote(4)
 	m.expectPostAfterHeal(4, 1)
+	m.awaitSureTerm(4)
 }
 
-func TestTheLaterPromotionStandsAfterARestart(t *testing.T) {
-	for _, restarted := range [][]int{{4}, {1}, {1, 4}} {
-		m := promotedApart(t)
-		m.powerLoss(restarted...)
-		m.run(time.Minute)
-		m.start(restarted...)
-		m.run(time.Minute)
-		m.expectPostAfterHeal(4, 1)
-		// That is settled, and the loser has stopped asking.
-		m.powerLoss(1)
-		m.start(1)
-		if m.expectPostAfterHeal(4, 1); m.nodes[1].ledger.state.Promotion != nil {
-			t.Error("the fenced spare keeps its promotion")
-		}
-	}
+// withClocksAndASpare is twoCamps, with node 5 for the spare.
+func withClocksAndASpare(t *testing.T) *mesh {
+	m := newMesh(t, 1, twoCamps)
+	m.wallClock = m.trueClock
+	m.startAll()
+	m.makeSpare(5)
+	m.awaitState(0, StateAccepting)
+	return m
 }
 
 func TestAPromotionAtAPostThatIsOutOfReachStands(t *testing.T) {
-	m := running(t, twoCamps)
-	m.makeSpare(5)
+	m := withClocksAndASpare(t)
 	m.partition(0)
 	m.promote(5)
 	m.run(time.Minute)
@@ -126,7 +125,7 @@ func TestAPostThatOpensOverAHoleDeliversPastItAtOnce(t *testing.T) {
 // promoteInTurn has node 1 take over as first does it, and later node 4. It reports whether the later has the later places.
 func promoteInTurn(t *testing.T, first func(*mesh)) bool {
 	m := running(t, threeCamps)
-	m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+	m.wallClock = m.trueClock
 	m.makeSpare(1)
 	m.makeSpare(4)
 	m.crash(0)
@@ -150,21 +149,10 @@ func TestAWordThatIsRepeatedDoesNotOutrankALaterPromotion(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/restart-outranks-a-later-promotion.md.
-func TestARestartDoesNotOutrankALaterPromotion(t *testing.T) {
-	if !promoteInTurn(t, func(m *mesh) {
-		m.promote(1)
-		m.awaitState(1, StateAccepting)
-		m.restart(1)
-	}) {
-		t.Skip("a known issue: the earlier promotion has the later places")
-	}
-}
-
 func TestTheLatestWordOrdersThePlaces(t *testing.T) {
 	for _, latest := range []int{0, 1} { // a post that is cut off, and a spare whose first word found no tablets
 		m := running(t, threeCamps)
-		m.wallClock = func() time.Time { return time.Unix(1e9, 0).Add(m.now) }
+		m.wallClock = m.trueClock
 		m.makeSpare(1)
 		m.makeSpare(4)
 		if m.partition(latest); latest == 1 {
@@ -182,10 +170,8 @@ func TestTheLatestWordOrdersThePlaces(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/promoted-working-post-is-fenced-by-a-stopped-spare.md.
 func TestAPromotionAtAWorkingPostStandsThoughItsRivalIsOff(t *testing.T) {
-	m := running(t, twoCamps)
-	m.makeSpare(5)
+	m := withClocksAndASpare(t)
 	m.partition(3, 4, 5)
 	m.promote(5)
 	m.run(time.Minute)
@@ -194,6 +180,6 @@ func TestAPromotionAtAWorkingPostStandsThoughItsRivalIsOff(t *testing.T) {
 	m.crash(5)
 	m.partition()
 	if m.run(time.Minute); !m.nodes[0].ledger.Leads() {
-		t.Skip("a known fault: a working post opens no term for a promotion, so only a running rival can make it count")
+		t.Errorf("it is fenced\n%s", m)
 	}
 }

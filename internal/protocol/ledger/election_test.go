@@ -55,7 +55,7 @@ func TestWholePostDoesNotWaitForOneDrownedNeighbour(t *testing.T) {
 func TestDoubtfulPostWaitsForEveryTablet(t *testing.T) {
 	for _, disk := range []string{"empty", "old", "short"} {
 		t.Run(disk, func(t *testing.T) {
-			m := running(t, twoCamps)
+			m := runningWithNoVotes(t, twoCamps)
 			p := m.publisher('a')
 			p.publish(100)
 			old := m.nodes[0].disk.Snapshot()

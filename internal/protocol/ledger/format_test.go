@@ -29,7 +29,7 @@ func TestAPostKeepsAllThatFormatOneSaved(t *testing.T) {
 	must(t, err)
 	defer func() { must(t, l.Close(0)) }()
 
-	own, _, _ := message.Decode[message.Opening](l.state.Opening)
+	own, _, _ := message.DecodeOpening(l.state.Opening)
 	if l.state.HighWater != l.log.End() || l.state.Doubt != "" || len(l.state.Neighbours) != 2 || own.Term != l.term.Term {
 		t.Errorf("the state is %+v", l.state.state)
 	}

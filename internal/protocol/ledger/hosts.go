@@ -8,6 +8,8 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/rescue"
 	"tidecast/internal/protocol/store"
 )
@@ -47,7 +49,7 @@ func (l *Ledger) rescuer() *rescue.Rescuer {
 	return l.post.rescuer
 }
 
-// host is the ledger as an election.Node, a quorum.Replica and an offers.Node.
+// host is the ledger as a quorum.Replica, and as the Node of its other parts.
 type host struct{ l *Ledger }
 
 func (h host) Term() *lineage.Term                  { return h.l.term }
@@ -71,9 +73,9 @@ func (h host) HolesAreFinal(now time.Duration) bool {
 	return h.l.election.HeardAll(now) && (h.l.election.HeardInFull() || !h.Mending())
 }
 
-// AwaitsBranch is never true before a promotion, since a post that resumes by itself has all that it ever sent.
+// AwaitsBranch is never true before a takeover or a doubt, since a post that resumes with a whole log has all that it ever sent.
 func (h host) AwaitsBranch(now time.Duration) bool {
-	return h.l.term.Term.Count > election.FirstTenure && (!h.l.election.HeardAll(now) || h.l.post.rescuer.Stranded() > 0)
+	return (h.l.term.Term.Count > election.Stride || h.l.state.Doubted) && (!h.l.election.HeardAll(now) || h.l.post.rescuer.Stranded() > 0)
 }
 
 func (h host) KnownBranches() (coming bool, unclaimed uint64) {
@@ -109,10 +111,21 @@ func (h host) Tell(port control.Port, subject uint64, raw []byte, urgency contro
 	h.l.tell(h.l.byPort[port], subject, raw, urgency)
 }
 
-func (h host) Flood(except control.Port, raw []byte) {
+func (h host) Flood(except control.Port, raw []byte) { h.Spread(except, 0, raw, control.Now) }
+
+func (h host) Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency) {
 	for _, n := range h.l.neighbours {
 		if n.port != except {
-			h.l.tell(n, 0, raw, control.Now)
+			h.l.tell(n, subject, raw, urgency)
 		}
 	}
 }
+
+func (h host) SaveSoon(now time.Duration) {
+	h.l.state.stale = true
+	h.l.choresBy(now + lazyMarkSave)
+}
+
+func (h host) Panel() panel.Members { return h.l.clerk.Newest().Members }
+func (h host) Disk() message.Disk   { return h.l.state.Disk }
+func (h host) Rivalled() bool       { return h.l.takeover.Rivalled() }

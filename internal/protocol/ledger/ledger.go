@@ -5,6 +5,8 @@
 // that knows nothing of this one, and has tests of its own. The Ledger wires them together.
 //
 //	election   opens terms
+//	panel      says whose receipts count, so that a few answers can open one
+//	takeover   has a spare bid for one when the post is silent
 //	offers     takes each update once and in its publisher's order, at the post
 //	repeat     finds the updates that the log has already
 //	press      numbers, signs and syncs them
@@ -41,8 +43,10 @@ import (
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/repeat"
+	"tidecast/internal/protocol/ledger/takeover"
 )
 
 // diskRetry is how long after a failed write the next is tried.
@@ -51,15 +55,18 @@ const diskRetry = time.Second
 // Ledger is one node's copy of the stream. It is a control.Party.
 type Ledger struct {
 	replica
-	desk    *offers.Desk
-	indexer *repeat.Indexer // nil until it is first needed
-	post    *post           // nil unless the node leads its term
+	clerk    *panel.Clerk
+	takeover *takeover.Watch
+	desk     *offers.Desk
+	indexer  *repeat.Indexer // nil until it is first needed
+	post     *post           // nil unless the node leads its term
 
 	// readBy is when a node that cannot read the end of its log stops waiting for that.
 	readBy   time.Duration
 	aligning bool // see noteAligned
 	// lastMarked is yet to be signed. See noteLastMarked.
 	lastMarked debts.End
+	forced     int // see Status
 
 	noCompression bool
 	wallClock     func() time.Time
@@ -88,11 +95,15 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	if err := l.openShelf(now); err != nil {
 		return nil, errors.Join(err, l.log.Close())
 	}
-	l.election = election.New(host{l}, l.keys, &l.state.Record, l.log, l.folder, l.disk, config.Random)
+	l.clerk = panel.NewClerk(host{l}, l.keys, &l.state.Minutes, config.Random)
+	l.takeover = takeover.New(now, host{l}, l.keys, l.clerk, &l.state.Conduct, config.Random, outbox != nil && !config.NoTakeover)
+	l.election = election.New(host{l}, l.keys, l.clerk, &l.state.Record, l.log, l.folder, l.disk, config.Random)
 	l.witness = quorum.NewWitness(host{l}, l.keys, l.log)
 	l.desk = offers.NewDesk(host{l}, l.me.Site, l.capacity)
 	if l.readBy = now; outbox != nil { // a tool keeps no time
 		l.readBy += unreadPatience
+		l.clerk.Start(l.folder)
+		l.addFact(l.takeover.Notice())
 	}
 	l.restoreMark()
 	l.noteUpgrade()
@@ -122,7 +133,7 @@ func (l *Ledger) Deadline() time.Duration {
 	if l.post != nil {
 		due = min(due, l.post.reviewAt)
 	}
-	return min(due, l.election.Deadline(), l.shelf.Deadline())
+	return min(due, l.takeover.Deadline(), l.election.Deadline(), l.shelf.Deadline())
 }
 
 // Wake does what is due.
@@ -146,6 +157,9 @@ func (l *Ledger) Wake(now time.Duration) {
 	}
 	if l.indexer != nil && l.indexer.DueAt <= now {
 		l.followLog(now)
+	}
+	if l.takeover.Deadline() <= now {
+		l.takeover.Wake(now)
 	}
 	if l.election.Deadline() <= now {
 		l.election.Wake(now)

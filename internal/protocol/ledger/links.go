@@ -22,6 +22,7 @@ func (l *Ledger) Joined(now time.Duration, port control.Port, peer site.Member) 
 	if roll := l.history.plan.Greeting(); roll != nil {
 		l.tell(n, 0, roll, control.Soon)
 	}
+	l.clerk.Joined(port)
 	l.election.Joined(now, port)
 	l.witness.Joined(n.peer())
 	l.shelf.Claims.Joined(port)
@@ -40,6 +41,8 @@ func (l *Ledger) Left(now time.Duration, port control.Port) {
 	l.shelf.Claims.Left(port)
 	l.neighbours = slices.DeleteFunc(l.neighbours, func(other *neighbour) bool { return other == n })
 	l.election.Left(port)
+	l.clerk.Left(port)
+	l.takeover.Left(port)
 	if l.witness.Left(port); l.post != nil {
 		l.post.tally.Left(port)
 		l.post.ReviewBy(now)
@@ -72,6 +75,14 @@ func (l *Ledger) Heard(now time.Duration, port control.Port, raw []byte) {
 		} else {
 			l.witness.Relay(port, raw)
 		}
+	case message.KindPanel:
+		l.clerk.HeardPanel(now, port, raw)
+	case message.KindSeat:
+		l.clerk.HeardSeat(now, raw)
+	case message.KindCanvass:
+		l.takeover.HeardCanvass(now, port, raw)
+	case message.KindConsent:
+		l.takeover.HeardConsent(now, raw)
 	case message.KindCall:
 		l.election.HeardCall(now, port, raw)
 	case message.KindAnswer:

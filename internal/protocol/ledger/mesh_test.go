@@ -39,6 +39,7 @@ type mesh struct {
 	pace   int // packets that the post may make, and a link move, in each hop's time
 	// toldPace, unless 0, is the packets a second that the post is told in place of that.
 	toldPace float64
+	takeover bool // spares that start take over by themselves
 	halted   bool // the post admits nothing
 	told     map[message.Kind]int
 	// full links carry Spare messages only when hurried.
@@ -62,6 +63,7 @@ type node struct {
 	folder   vfs.FS  // what the ledger sees of that, if not nil
 	inJob    bool    // the disk is at work, and the ledger does not wait for it
 	ledger   *Ledger // nil while down
+	stamp    uint64  // the newest of any post's that has come
 	crashes  int
 	checks   int // of signatures
 	busyTill time.Duration
@@ -217,7 +219,7 @@ func (m *mesh) start(ids ...int) {
 		n.links, n.wakeAt = map[control.Port]*link{}, control.Never
 		l, err := Open(m.now, Config{
 			Identity: n.identity, FS: cmp.Or(n.folder, vfs.FS(n.disk)), Disk: n, Random: rand.NewChaCha8(seed), Verify: n.verify, Capacity: m.capacity, Quota: m.quota,
-			WallClock: m.wallClock,
+			WallClock: m.wallClock, NoTakeover: !m.takeover,
 		}, n)
 		must(m.t, err)
 		n.ledger = l

@@ -36,7 +36,8 @@ func (m *mesh) expectUntaken(key int, counter uint64, body string) {
 func TestAKeyThatMayLieInAnUnreadHoleWaitsUntilThatIsMended(t *testing.T) {
 	m, p := blindPost(t)
 	m.expectUntaken(1, 1, "order")
-	if m.promote(0); !m.nodes[0].ledger.KeysWait() {
+	m.promote(0)
+	if m.awaitState(0, StateAccepting); !m.nodes[0].ledger.KeysWait() {
 		t.Fatal("a repeated promotion has ended the wait")
 	}
 	m.expectUntaken(1, 1, "order")

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/press"
 	"tidecast/internal/protocol/ledger/quorum"
 	"tidecast/internal/protocol/ledger/rescue"
@@ -30,17 +31,22 @@ type post struct {
 	press   *press.Press
 	tally   *quorum.Tally
 	rescuer *rescue.Rescuer
+	chair   chairing
 
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
 
-	wasConfirmed bool   // ever, in this term
-	repaidAt     uint32 // the round of claims
+	confirmed, wasConfirmed bool   // at the last look, and ever in this term
+	repaidAt                uint32 // the round of claims
 }
 
 func (h host) Lead(now time.Duration, opened election.Opened) {
 	l := h.l
 	p := &post{l: l, term: l.term.Term, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
+	p.chair = chairing{Chair: panel.NewChair(opened.Panel), unhinderedAt: now}
+	if !l.term.Sure && (l.term.Term.Count > 1 || !l.term.Parent.IsZero()) {
+		l.forced++
+	}
 	p.press = press.New(now, press.Config{
 		Source: l.desk, Post: p, Log: l.log, Tally: p.tally, Term: l.term, Digest: opened.Digest, Secret: l.keys.PostSecret(l.term.Term),
 		Capacity: l.capacity, NoCompression: l.noCompression, WallClock: l.wallClock,
@@ -103,8 +109,10 @@ func (p *post) obstacle(now time.Duration) string {
 	switch err := p.l.diskTrouble(); {
 	case err != nil:
 		return "the post's disk is full or failing: " + err.Error()
-	case p.tally.Witnesses(now) < quorum.Size:
+	case p.tally.Willing(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date"
+	case p.tally.Witnesses(now) < quorum.Size:
+		return "the post is waiting for its panel to seat new witnesses"
 	case p.tally.StalledFor(now) > stallRefusal:
 		return "fewer than two other nodes are confirming updates"
 	}
@@ -132,6 +140,13 @@ func (p *post) review(now time.Duration) {
 		l.indexer.Waive(now)
 	}
 	p.tally.ForgetRevoked()
+	if p.tendPanel(now); p.mustForce(now) {
+		l.election.Force(now)
+		return
+	}
+	if p.noteConfirmed(now); l.post != p {
+		return // what it has just signed has ended its term
+	}
 	p.beat(now)
 	p.blocked = p.obstacle(now) != ""
 	p.press.Flush(now)
@@ -152,15 +167,19 @@ func (p *post) review(now time.Duration) {
 }
 
 func (p *post) heardReceipt(now time.Duration, from quorum.Peer, raw []byte) {
-	l := p.l
-	confirmed := l.Confirmed(now)
+	willing := p.tally.Willing(now)
 	if !p.tally.Heard(now, from, raw, p.press.Released) {
 		return
 	}
-	if p.Count(now); p.blocked {
+	if p.Count(now); p.blocked || p.tally.Willing(now) != willing {
 		p.ReviewBy(now)
 	}
-	if !confirmed && l.Confirmed(now) {
+}
+
+// noteConfirmed signs the closures that were waiting for witnesses.
+func (p *post) noteConfirmed(now time.Duration) {
+	l, before := p.l, p.confirmed
+	if p.confirmed = l.Confirmed(now); p.confirmed && !before {
 		justPolled := !p.wasConfirmed
 		p.wasConfirmed = true
 		l.closeRevocations(now, justPolled || l.facts.informed)

@@ -123,6 +123,19 @@ func (p *post) noteDebts(now time.Duration) {
 	if l.state.Claim(debts.Admitted(&l.facts.terms, View{l: &l.replica}.Outside(claims.Claimed)), repaid, open, l.keys.Revocations(), l.lastingClaims) {
 		l.saveState(nil)
 	}
+	if !open && len(l.state.Claimed) > 0 {
+		p.dropUnacceptedClaims(now)
+	}
+}
+
+// dropUnacceptedClaims ends the claims that no tablet has a mark for. Their only holder may have lost them, and nothing else would.
+func (p *post) dropUnacceptedClaims(now time.Duration) {
+	l := p.l
+	claimed := l.state.Claims(l.keys.Revocations(), l.lastingClaims)
+	if unmarked := claimed.Minus(l.lastingClaims(claimed)); len(unmarked) > 0 && l.election.AllHaveEntered(now) {
+		l.state.Claim(unmarked, nil, false, l.keys.Revocations(), l.lastingClaims)
+		l.saveState(nil)
+	}
 }
 
 // lastingClaims is a debts.Lasting: those that a mark covers, and those on a branch that an earlier release stranded, which may have none.

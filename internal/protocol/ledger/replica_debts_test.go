@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -293,4 +294,25 @@ func owedAcrossAnUpgrade(t *testing.T, fork uint64) {
 	m.partition()
 	m.run(10 * time.Second)
 	m.expectOwed(50, 3, 4)
+}
+
+func TestAClaimThatNobodyHasAMarkForEndsOnceEveryTabletHasAnswered(t *testing.T) {
+	s := newStory(t, append(slices.Clone(twoCamps), [2]int{4, 6}), 5)
+	s.publishAt(0, 10)
+	leaveUnmarked(s)
+	s.takeOver(5)
+	s.crash(6)
+	s.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindParcel }
+	s.partition()
+	post := s.nodes[5].ledger
+	s.await("the claim", time.Minute, func() bool { return len(post.state.Claimed) > 0 })
+	s.wipe(0)
+	s.start(0)
+	if s.run(time.Minute); post.Unclaimed() != 1 {
+		t.Fatalf("a tablet that may have the mark is away, and the post lacks %d packets", post.Unclaimed())
+	}
+	s.start(6)
+	if s.run(time.Minute); post.Unclaimed() != 0 {
+		t.Errorf("it still lacks %d packets", post.Unclaimed())
+	}
 }

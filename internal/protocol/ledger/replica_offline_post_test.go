@@ -35,7 +35,7 @@ func (d *promptDisk) finish() {
 	}
 }
 
-func TestAnImportLeavesThePostsPromotionAlone(t *testing.T) {
+func TestAnImportLeavesAPromotedPostInItsRole(t *testing.T) {
 	for _, at := range []int{1, 4} {
 		m := promotedApart(t)
 		m.crash(at)
@@ -44,7 +44,7 @@ func TestAnImportLeavesThePostsPromotionAlone(t *testing.T) {
 		m.awaitState(at, StateAccepting)
 		m.restart(1)
 		m.awaitState(1, StateAccepting)
-		m.expectPostAfterHeal(4, 1)
+		m.expectPostAfterHeal(1, 4)
 	}
 }
 

@@ -130,6 +130,7 @@ func TestARevokedPostThatUndoesATermWithNoHeirLosesNoUpdate(t *testing.T) {
 
 func TestWhatALostPostRecoveredFromAThiefStaysOutOfItsHeirsTerm(t *testing.T) {
 	m := running(t, twoCliques)
+	m.wallClock = m.trueClock // so that the later promotion has the higher term
 	for _, id := range []int{1, 3, 7} {
 		m.makeSpare(id)
 	}

@@ -88,7 +88,7 @@ func (l *Ledger) tellLastMarked(now time.Duration) {
 // neverMarked reports that nobody can have delivered a number that a term gave out: its post made no mark for it, and no later term took it over.
 func (l *replica) neverMarked(term TermID, number uint64) bool {
 	last, told := l.keys.LastMarked(term)
-	return told && number > last && number > l.facts.terms.Inherited(term)
+	return (told && number > last || l.facts.terms.Closed(term)) && number > l.facts.terms.Inherited(term)
 }
 
 // branchesUsing yields the branches that the mesh knows to have used a number, each with the last update that it shares with the stream.

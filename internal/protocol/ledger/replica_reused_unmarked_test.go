@@ -87,10 +87,9 @@ func TestATailThatALaterTermMarkedGetsANotice(t *testing.T) {
 	s.expectSentBack(11, 10, false, 3, 4, 5)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/killed-posts-tail-is-called-a-branch.md.
 func TestAKilledPostsUnmarkedTailGetsNoNotice(t *testing.T) {
 	s := failOverFromAnUnmarkedEleven(t, true)
 	if _, err := s.nodes[4].ledger.ReadPastNumber(new(Progress), 11, Cursor{Seq: 11}, 1); err != nil {
-		t.Skip("a known issue: ", err)
+		t.Error(err)
 	}
 }

@@ -8,11 +8,14 @@ import (
 
 	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/panel"
+	"tidecast/internal/protocol/ledger/takeover"
 	"tidecast/internal/protocol/store"
 )
 
 const (
-	stateVersion = 1
+	// stateVersion 2 has the panel. A release that knows of none must not vote or lead with such a folder.
+	stateVersion = 2
 	stateName    = "ledger"
 )
 
@@ -29,6 +32,8 @@ type state struct {
 	Aligned TermID `json:",omitzero"`
 	debts.Account
 	election.Record
+	panel.Minutes
+	takeover.Conduct
 	unmarked
 }
 

@@ -9,10 +9,13 @@ import (
 
 func TestABranchReachesEveryoneThoughTheWinningPostIsDead(t *testing.T) {
 	s := strandCamp(t, 10)
+	s.takeover = true
+	s.restart(0)
+	s.run(time.Second)
 	s.crash(5)
 	s.partition()
 	if s.run(2 * time.Minute); s.lacking(4) > 0 {
-		t.Skipf("a known fault: a tablet lacks %d accepted updates that its neighbours hold", s.lacking(4))
+		t.Errorf("a tablet lacks %d accepted updates that its neighbours hold", s.lacking(4))
 	}
 }
 

@@ -24,6 +24,7 @@ func (m *mesh) tick() {
 	}
 	for _, n := range m.nodes {
 		if n.ledger != nil {
+			n.ledger.Pulse(m.now, n.stamp)
 			n.step()
 			n.reader.follow(m.t, n.ledger)
 		}
@@ -34,6 +35,10 @@ func (m *mesh) move(from, to *node) {
 	if from.links[control.Port(to.id)] == nil || from.ledger.Epoch() == 0 || from.ledger.Epoch() != to.ledger.Epoch() {
 		return
 	}
+	if from.ledger.Leads() {
+		from.stamp = uint64(m.now)
+	}
+	to.stamp = max(to.stamp, from.stamp)
 	for range m.pace {
 		n := to.ledger.Missing(0)
 		if from.ledger.Missing(packet.BlockStart(n)) <= n || m.random.Float64() < m.loss {

@@ -16,7 +16,7 @@ type Role string
 
 const (
 	RoleTablet Role = "tablet"
-	// RoleSpare has the post's key, and acts as a tablet until it is promoted.
+	// RoleSpare has the post's key, and acts as a tablet until it takes over or is promoted.
 	RoleSpare Role = "spare"
 	RolePost  Role = "post"
 )
@@ -46,6 +46,14 @@ type Status struct {
 	Reason string
 	Term   TermID
 	Post   site.ID // who holds that term
+	// Panel is the newest that this node has heard of. Sure says that the term opened on a panel's answers, and StandIn that
+	// its holder took over by itself.
+	Panel         []site.ID
+	Sure, StandIn bool
+	// Takeover says that this node takes over by itself from a post that is silent.
+	Takeover bool
+	// Forced is Ledger.Forced.
+	Forced int
 	// Unanswered lists the tablets that a recovering post has not heard from, and in its term
 	// those that its promotion went without, and that have answered no poll since.
 	Unanswered []site.Member
@@ -82,8 +90,9 @@ func (l *Ledger) Status(now time.Duration) Status {
 		Stranded: l.shelf.Unsettled(), Bytes: stats.Bytes, Damaged: stats.Damaged, Forged: l.intake.forged,
 	}
 	if l.term != nil {
-		s.Post = l.term.Holder
+		s.Post, s.Sure, s.StandIn = l.term.Holder, l.term.Sure, l.term.StandIn
 	}
+	s.Panel, s.Takeover, s.Forced = l.clerk.Standing().IDs(), l.takeover.Enabled(), l.forced
 	if err := cmp.Or(l.diskTrouble(), l.log.ReadErr(), l.state.remnants.err); err != nil {
 		s.DiskTrouble = err.Error()
 	}
@@ -107,7 +116,7 @@ func (l *Ledger) Status(now time.Duration) Status {
 			s.State = StateNeedsPromote
 		}
 		s.Unanswered, s.Awaited = l.members(wait.Silent), l.members(wait.Awaited)
-	case l.election.Fenced():
+	case l.election.Fenced() && !l.election.StoodDown():
 		s.State = StateFenced
 	case l.term == nil:
 		s.State = StateJoining
@@ -146,7 +155,13 @@ func (l *Ledger) notLeading() Outcome {
 		for _, holder := range l.keys.Members(l.keys.Ballot.Holder) {
 			name = cmp.Or(holder.Name, name)
 		}
-		return Outcome{Verdict: Unknown, Reason: "this node is no longer the post: " + name + " has taken over"}
+		outcome := Outcome{Verdict: Unknown, Reason: "this node is no longer the post: " + name + " has taken over"}
+		if l.takeover.Expected() {
+			outcome.Reason, outcome.RetryAfter = outcome.Reason+" for now", offers.SlowRetry
+		}
+		return outcome
+	case l.takeover.Expected():
+		return Outcome{Verdict: Unknown, Reason: "this spare hears no post, and is asking the panel whether to take over", RetryAfter: offers.SlowRetry}
 	case l.me.IsPost():
 		return Outcome{Verdict: Refused, Reason: "this node is a spare post that has not been promoted"}
 	}

@@ -17,19 +17,19 @@ var ErrNoPostKey = election.ErrNoPostKey
 func (l *Ledger) Leads() bool { return l.post != nil }
 
 // Promote is the operator's word that a post which lost its log may resume, or that a spare is to take over.
-// A post that is cut off ends its term, so that what it accepts next has a later place than any rival's so far.
-func (l *Ledger) Promote(now time.Duration) error {
-	if l.post != nil && !l.Confirmed(now) && l.election.Disqualified() == nil {
-		l.election.Resign(now)
-	}
-	return l.election.Promote(now)
-}
+func (l *Ledger) Promote(now time.Duration) error { return l.election.Promote(now) }
+
+// Forced counts the terms that this node has opened without a panel since it started. A site's first is not one.
+func (l *Ledger) Forced() int { return l.forced }
 
 // SaveRecord tells done once a promotion is durable, or that it may not be.
 func (l *Ledger) SaveRecord(done store.Done) { l.saveState(done) }
 
 // KeysWait reports that a post answers Unknown for keys that it does not know, since it has never read a hole.
 func (l *Ledger) KeysWait() bool { return l.post != nil && l.indexer.Lacking() }
+
+// ReadsFail reports that the disk has failed to read some of the log, which may yet come back.
+func (l *Ledger) ReadsFail() bool { return l.log.ReadErr() != nil }
 
 // ForgetKeys is the operator's word to stop turning away the keys that only a hole could show to be used.
 func (l *Ledger) ForgetKeys(now time.Duration) error {
@@ -125,6 +125,10 @@ func (l *Ledger) learned(now time.Duration) {
 		l.saveState(nil)
 	}
 	l.saveFacts()
+	if l.outbox != nil { // a tool leaves that to the node
+		l.clerk.Learned(now)
+	}
+	l.takeover.Learned(now)
 	l.election.Learned(now)
 	l.align(now)
 	l.sightShelf()

@@ -31,6 +31,8 @@ type Config struct {
 	Quota int64
 	// NoCompression makes a post store updates as they are.
 	NoCompression bool
+	// NoTakeover keeps a spare from taking over by itself, and a post from taking the role back.
+	NoTakeover bool
 	// WallClock is the time of day, which only stamps updates. If it is nil they have no time.
 	WallClock func() time.Time
 }

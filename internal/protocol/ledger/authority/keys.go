@@ -31,10 +31,13 @@ type Keys struct {
 	musters []muster
 	// lastEnrolled is the highest number that a revocation or a census shows the site to have given out.
 	lastEnrolled site.ID
-	namesakes    []namesake
-	bids         []bid
-	terms        map[packet.Term]ed25519.PublicKey
-	opened       map[packet.Term]bool // by the key that terms has
+	// empanelled has the numbers beyond the roster that panels have named.
+	empanelled []site.ID
+	namesakes  []namesake
+	bids       []bid
+	appointees []site.Member
+	terms      map[packet.Term]ed25519.PublicKey
+	opened     map[packet.Term]bool // by the key that terms has
 	// revoked has each key's revocations. standings and void are what review has made of them.
 	revoked   map[string][]site.Revocation
 	standings map[packet.Term]standing
@@ -78,7 +81,7 @@ func (k *Keys) Apply(raw []byte) bool {
 	if ballot, appointment, ok := message.Decode[message.Ballot](raw); ok {
 		return k.addBid(bid{Ballot: ballot, raw: raw}, appointment)
 	}
-	if opening, appointment, ok := message.Decode[message.Opening](raw); ok && opening.Term.After(opening.Parent) {
+	if opening, appointment, ok := message.DecodeOpening(raw); ok && opening.Term.After(opening.Parent) {
 		return k.addBid(bid{Ballot: message.Ballot{Term: opening.Term, Holder: opening.Holder}, opening: &opening, raw: raw}, appointment)
 	}
 	if heard, appointment, ok := decodeRuling(raw); ok {
@@ -128,6 +131,9 @@ func (k *Keys) Apply(raw []byte) bool {
 // readAppointment also keeps one that names this node.
 func (k *Keys) readAppointment(statement []byte) (site.Appointment, bool) {
 	appointed, err := k.me.CheckAppointment(statement, k.notary.Verify)
+	if err == nil {
+		k.noteAppointee(appointed)
+	}
 	if err == nil && k.Appointment == nil && appointed.Key.Equal(k.me.SignKey) {
 		k.Appointment, k.Changed = bytes.Clone(statement), true
 	}

@@ -65,6 +65,22 @@ func (k *Keys) listNumbers() {
 			k.Roster = append(k.Roster, id)
 		}
 	}
+	for _, id := range k.empanelled {
+		if id > k.Roster[len(k.Roster)-1] && !k.Revoked(id) {
+			k.Roster = append(k.Roster, id)
+		}
+	}
+}
+
+// NotePanel keeps a panel's members on the Roster, whoever else has told of them. They hold what its post has accepted.
+func (k *Keys) NotePanel(ids []site.ID) {
+	for _, id := range ids {
+		at, noted := slices.BinarySearch(k.empanelled, id)
+		if _, listed := k.members[id]; !listed && !noted && len(k.members) > 0 && id < site.MaxMembers {
+			k.empanelled = slices.Insert(k.empanelled, at, id)
+			k.listNumbers()
+		}
+	}
 }
 
 // Unlisted counts the members that were enrolled after this node's roster was made. It cannot check what they sign.

@@ -59,7 +59,7 @@ func (e *Election) NoticeRestore() {
 	if !e.isRestored() || r.Ballot == nil && r.Opening == nil || r.Blank != nil {
 		return
 	}
-	if r.Promoted, r.Promotion, r.Yielded = false, nil, nil; hasLed && (r.Doubt == "" || r.Doubt == doubtShort) {
+	if r.Promoted = false; hasLed && (r.Doubt == "" || r.Doubt == doubtShort) {
 		r.Doubt = doubtCopy
 	}
 	e.node.Save(nil)

@@ -70,7 +70,7 @@ func (m *member) backUp(disk *datedDisk) (restart func(restore string)) {
 		if m.Resign(m.Now); err != nil {
 			m.t.Fatal(err)
 		}
-		m.promotion, m.anchoring = nil, anchoring{}
+		m.anchoring = anchoring{}
 		m.NoticeRestore()
 		m.Start(m.Now)
 	}

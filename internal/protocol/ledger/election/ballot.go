@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
+	"time"
 
 	"tidecast/internal/base/packet"
 )
@@ -16,6 +17,8 @@ const (
 	shortTenuresFrom  = 4_000_000_000
 	shortTenureLength = 1000
 
+	// Stride is what a takeover by a spare rounds the count up to. That outranks the old post's restarts, and no promotion.
+	Stride = 1000
 	// emptyTenures is how many in a row promotions may use up without opening a term.
 	emptyTenures = 16
 
@@ -54,11 +57,24 @@ func (e *Election) tenureLimit() uint32 {
 
 // nextTerm is newer than any that this node knows of.
 func (e *Election) nextTerm(promotion bool) packet.Term {
-	count := max(e.newestOpened(), e.keys.Ballot.Term.Count, e.ownBallot().Count)
+	count := e.highestCount()
 	if promotion && count <= e.tenureLimit() || e.sharesTenure(count) {
 		count = max(count, tenureEnd(count))
 	}
 	return e.termAt(min(count, lastCount-1) + 1)
+}
+
+// nextStride is nextTerm for a takeover.
+func (e *Election) nextStride() packet.Term {
+	count := uint32(min((uint64(e.highestCount())+Stride-1)/Stride*Stride, lastCount-1))
+	if e.sharesTenure(count) {
+		return e.nextTerm(true)
+	}
+	return e.termAt(count + 1)
+}
+
+func (e *Election) highestCount() uint32 {
+	return max(e.newestOpened(), e.keys.Ballot.Term.Count, e.ownBallot().Count)
 }
 
 func (e *Election) termAt(count uint32) packet.Term {
@@ -67,8 +83,9 @@ func (e *Election) termAt(count uint32) packet.Term {
 		panic(err) // a term with no nonce could be mistaken for another
 	}
 	// Two promotions made apart get one count. Their nonces then order their updates' places, so those begin with the time.
-	if !e.node.TimeOfDay().IsZero() {
+	if clock := e.node.TimeOfDay(); !clock.IsZero() {
 		binary.BigEndian.PutUint32(nonce[:], e.clockSecond())
+		nonce[4] = byte(time.Duration(clock.Nanosecond()) << 8 / time.Second)
 	}
 	return packet.Term{Count: count, Nonce: max(1, binary.BigEndian.Uint64(nonce[:]))}
 }
@@ -81,4 +98,9 @@ func (e *Election) clockSecond() uint32 {
 // sharesTenure reports whether a revoked key could still outbid a term with that count.
 func (e *Election) sharesTenure(count uint32) bool {
 	return e.keys.LeftUpTo(tenureEnd(count))
+}
+
+// cameAfterOwn reports that, if the clocks are right, a ballot was made after this node's own.
+func (e *Election) cameAfterOwn(term packet.Term) bool {
+	return e.clockSecond() > 0 && term.Nonce > e.ownBallot().Nonce
 }

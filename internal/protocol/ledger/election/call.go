@@ -34,9 +34,6 @@ func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, w
 	if e.call.Term == term {
 		fields.Round += e.call.Round
 	}
-	if e.promotion != nil {
-		fields.Promoted = now - e.promotion.at
-	}
 	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, wanted), heardAt: now}
 	e.node.Flood(control.MaxPorts, e.call.raw)
 }
@@ -51,10 +48,6 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 	if ok && fields.Term == e.outbidBy && e.keys.SignedByPost(fields.Term, raw) {
 		e.outbid, e.outbidBy = e.outbid+1, packet.Term{}
 	}
-	if ok && fields.Promoted > 0 && e.keys.Ballot.Term.After(fields.Term) {
-		e.heardAppeal(now, from, fields, raw)
-		return
-	}
 	newer := fields.Term.After(e.call.Term) || fields.Term == e.call.Term && fields.Round > e.call.Round
 	if !ok || !newer || fields.Term != e.keys.Ballot.Term || !e.keys.SignedByPost(fields.Term, raw) {
 		return
@@ -62,7 +55,6 @@ func (e *Election) HeardCall(now time.Duration, from control.Port, raw []byte) {
 	e.call = call{Call: fields, wanted: new(big.Int).SetBytes(wanted), raw: bytes.Clone(raw), heardAt: now, upstream: from}
 	e.node.Flood(from, raw)
 	e.Answer(now)
-	e.contest(now, fields)
 }
 
 // TakeEarlyCalls hears again the calls that came before their ballots.
@@ -115,6 +107,7 @@ func (e *Election) Answer(now time.Duration) {
 	sound, end := e.soundRuns()
 	// Damage may have shortened the log, but the mark still tells how much was accepted.
 	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
+	answer.Panel, answer.Disk = e.clerk.Newest().ID, e.vouchingDisk(end)
 	answer.More = len(sound)*stretch.Size > answerRoom || e.node.Shelved()
 	if e.node.Term() == nil {
 		answer.Term = e.node.LogTerm()

@@ -59,7 +59,7 @@ func (e *Election) Start(now time.Duration) {
 		return
 	}
 	newest := e.keys.Ballot
-	if e.recallPromotion(now); e.mayLead() != nil || !e.keys.NewestIsOwn() {
+	if e.mayLead() != nil || !e.keys.NewestIsOwn() {
 		return
 	}
 	if newest.Term != e.ownBallot() {

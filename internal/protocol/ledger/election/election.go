@@ -1,9 +1,9 @@
 // Package election decides who leads which term. A node is a follower, a candidate or the post:
 //
-//	follower  -> candidate   it starts as the holder of the newest ballot, or is promoted
+//	follower  -> candidate   it starts as the holder of the newest ballot, is promoted, or takes over
 //	candidate -> candidate   it is outbid in its own name, or promoted, and bids higher
 //	candidate -> post        enough have answered, its log is refilled and its opening is durable
-//	post      -> candidate   it must open a term without a damaged packet, or under another key
+//	post      -> candidate   it must open a term without a damaged packet or its panel, or under another key
 //	either    -> follower    another holds a newer ballot, or its key is revoked
 package election
 
@@ -21,6 +21,7 @@ import (
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/store"
 )
 
@@ -45,11 +46,10 @@ type Record struct {
 	Polled site.ID `json:",omitempty"`
 	// Doubted says that some term has opened on a log that was in doubt.
 	Doubted bool `json:",omitempty"`
-	// Promotion lasts until a later one is heard of.
-	Promotion *Promotion `json:",omitempty"`
-	Yielded   *Yielded   `json:",omitempty"`
-	Anchor    Anchor     `json:",omitzero"`
-	Blank     *Blank     `json:",omitempty"`
+	// Unbidden says that its last takeover was its own idea.
+	Unbidden bool   `json:",omitempty"`
+	Anchor   Anchor `json:",omitzero"`
+	Blank    *Blank `json:",omitempty"`
 }
 
 // Node is the replica that an election is about, and its links.
@@ -80,6 +80,8 @@ type Node interface {
 	// TimeOfDay is by a clock that may be wrong, or zero.
 	TimeOfDay() time.Time
 
+	// Rivalled reports that some other node might take over by itself.
+	Rivalled() bool
 	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	// Flood tells every neighbour but the one at a port, if there is one.
@@ -96,6 +98,7 @@ type Election struct {
 	me     *site.Identity
 	keys   *authority.Keys
 	terms  *lineage.Tree
+	clerk  *panel.Clerk
 	record *Record
 	log    *store.Log
 	folder vfs.FS
@@ -113,18 +116,14 @@ type Election struct {
 	outbid   int
 	outbidBy packet.Term
 
-	promotion *promotion // or nil
-	yielded   *promotion // the record's, if it yielded in this life
-	renewals  int        // of its ballot
-	appeals   map[packet.Term]appeal
+	renewals  int // of its ballot
 	anchoring anchoring
 }
 
 // New is a follower until Start.
-func New(node Node, keys *authority.Keys, record *Record, log *store.Log, folder vfs.FS, disk store.Runner, random io.Reader) *Election {
+func New(node Node, keys *authority.Keys, clerk *panel.Clerk, record *Record, log *store.Log, folder vfs.FS, disk store.Runner, random io.Reader) *Election {
 	return &Election{
-		node: node, me: keys.Me(), keys: keys, terms: keys.Terms(), record: record, log: log, folder: folder, disk: disk, random: random,
-		appeals: map[packet.Term]appeal{},
+		node: node, me: keys.Me(), keys: keys, terms: keys.Terms(), clerk: clerk, record: record, log: log, folder: folder, disk: disk, random: random,
 	}
 }
 
@@ -133,6 +132,11 @@ func (e *Election) Polling() bool { return e.poll != nil }
 
 // Fenced reports, of a node that is not the post, whether it has been.
 func (e *Election) Fenced() bool { return e.me.IsPost() && (e.me.ID == 0 || e.record.Ballot != nil) }
+
+// StoodDown reports, of a node that is Fenced, that it was only ever a stand-in, and is a plain spare again.
+func (e *Election) StoodDown() bool {
+	return e.record.Unbidden && e.me.ID != 0 && e.node.Term().Home() != e.me.ID && e.mayLead() == nil
+}
 
 // Learned brings the node's role into line with its facts.
 func (e *Election) Learned(now time.Duration) {
@@ -163,7 +167,7 @@ const twinBids = 8
 func (e *Election) ownBallot() packet.Term { return termOf(e.record.Ballot) }
 
 func (e *Election) ownTerm() packet.Term {
-	opening, _, _ := message.Decode[message.Opening](e.record.Opening)
+	opening, _, _ := message.DecodeOpening(e.record.Opening)
 	return opening.Term
 }
 
@@ -180,7 +184,7 @@ func (e *Election) chooseRole(now time.Duration) {
 		e.noteEarlierLife(newest.Term)
 		e.doubtRecord()
 		e.becomeCandidate(now, e.record.Promoted)
-	case e.poll != nil && e.poll.tries > 0:
+	case e.poll != nil && e.poll.tries > 0 && !e.cameAfterOwn(newest.Term):
 		e.poll.tries--
 		e.doubt(doubtTakeover)
 		e.becomeCandidate(now, true)
@@ -216,6 +220,7 @@ func (e *Election) bid(now time.Duration, term packet.Term) {
 	next := &poll{
 		term: term, answers: map[site.ID]vote{}, end: e.everHeld(), Wait: Wait{For: "its disk"},
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
+		patientUntil: now + neighbourPatience, enoughAt: control.Never,
 	}
 	if e.poll != nil {
 		next.tries = e.poll.tries

@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/ledgertest"
 )
@@ -31,7 +32,7 @@ type member struct {
 
 func newMember(t *testing.T, nodes []*ledgertest.Node, id int) *member {
 	m := &member{Node: nodes[id], t: t, site: nodes, told: map[control.Port][][]byte{}}
-	m.Election = New(host{m}, m.Keys, &m.record, m.Log, m.Folder, m, rand.NewChaCha8([32]byte{}))
+	m.Election = New(host{m}, m.Keys, panel.NewClerk(nil, m.Keys, new(panel.Minutes), nil), &m.record, m.Log, m.Folder, m, rand.NewChaCha8([32]byte{}))
 	return m
 }
 
@@ -44,6 +45,7 @@ func (h host) Marked() uint64                      { return h.m.marked }
 func (h host) Verifiable() store.Spans             { return store.Spans{{To: h.m.Log.End()}} }
 func (h host) Unindexed(uint64, uint64) bool       { return false }
 func (h host) LooksCopied() bool                   { return false }
+func (h host) Rivalled() bool                      { return false }
 func (h host) Shelved() bool                       { return false }
 func (h host) Index(time.Duration, uint64) bool    { return true }
 func (h host) Promised() packet.Term               { return h.m.promised }

@@ -8,6 +8,7 @@ import (
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 )
 
 // opening is a term on its way to the post's disk: first the log and the facts that it builds on,
@@ -18,6 +19,7 @@ type opening struct {
 	synced     bool // the log
 	passedOver []site.ID
 	polled     site.ID
+	panel      panel.Members
 }
 
 // Opened is what a poll hands to the term that it has opened.
@@ -26,13 +28,20 @@ type Opened struct {
 	Digest *packet.Digest
 	// PassedOver lists the tablets whose answers a promotion went without, in this term or an earlier one of this post.
 	PassedOver []site.ID
+	// Panel is the one whose answers opened it, or nil if the opening was forced.
+	Panel panel.Members
 }
 
-// startOpening chooses the first packets of the log as the new term's history.
-func (e *Election) startOpening(now time.Duration, first uint64) {
+// startOpening chooses the first packets of the log as the new term's history. They are complete if no voter has more.
+func (e *Election) startOpening(now time.Duration, first uint64, complete bool) {
 	p := e.poll
 	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.goesWithout(p), polled: e.highestMember()}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first}
+	if complete {
+		o.panel = e.surePanel(p)
+	}
+	o.Sure = o.panel != nil && e.node.Term().SureSince(o.Parent)
+	o.StandIn = e.node.Term().AtPacket(first).Home() != e.me.ID && (e.record.Unbidden || !e.record.Promoted)
 	if first > 0 {
 		last, err := packet.Parse(e.log.Read(first-1, nil))
 		if err != nil {
@@ -107,7 +116,7 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap
 		return
 	}
-	opened := Opened{Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
+	opened := Opened{Panel: p.opening.panel, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
 	e.poll, e.won, e.outbid, e.anchoring.set = nil, p, 0, false
 	p.damaged, p.reviewAt, p.callAt, p.openedAt = e.log.Stats().Damaged, now, now, now
 	e.node.Lead(now, opened)

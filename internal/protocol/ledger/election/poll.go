@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// neighbourPatience is how long a post with a whole log waits for its last neighbours.
+	// neighbourPatience is how long a post with a whole log waits for its panel, or for its last neighbours.
 	neighbourPatience = 30 * time.Second
 	// promotedQuiet is how long a promoted post waits after the latest answer, for more.
 	promotedQuiet = 3 * time.Second
@@ -47,6 +47,8 @@ type poll struct {
 	callAt  time.Duration
 
 	startedAt, answeredAt, refilledAt, reviewAt, openedAt time.Duration
+	// patientUntil ends a whole post's wait for particular tablets. enoughAt is when it first had the answers that it needs.
+	patientUntil, enoughAt time.Duration
 }
 
 // Wait is what holds a poll up, for the operator.
@@ -88,7 +90,10 @@ func (e *Election) sendBallot(p *poll) {
 }
 
 func (e *Election) countAnswer(now time.Duration, p *poll, answer vote, raw []byte) {
-	if _, heard := p.answers[answer.Voter]; heard || !e.keys.SignedByTablet(answer.Voter, raw) {
+	if last, heard := p.answers[answer.Voter]; heard && (last.Disk != 0 || answer.Disk == 0) {
+		return
+	}
+	if _, onPanel := e.clerk.Signer(answer.Voter, answer.Disk, raw); !onPanel && !e.keys.SignedByTablet(answer.Voter, raw) {
 		return
 	}
 	p.answers[answer.Voter] = answer
@@ -124,9 +129,9 @@ func (e *Election) Deadline() time.Duration {
 	case e.poll != nil:
 		return e.poll.reviewAt
 	case e.anchorIsDue():
-		return min(e.promotionDeadline(), e.anchoring.dueAt)
+		return e.anchoring.dueAt
 	}
-	return e.promotionDeadline()
+	return control.Never
 }
 
 // Wake does what is due.
@@ -134,8 +139,6 @@ func (e *Election) Wake(now time.Duration) {
 	switch {
 	case e.poll != nil:
 		e.stepPoll(now, e.poll)
-	case e.promotionDeadline() <= now:
-		e.tendPromotion(now)
 	case e.anchorIsDue():
 		e.moveAnchor(now)
 	}
@@ -161,7 +164,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	p.reviewAt = now + reviewGap
 	e.anchorPoll(now)
 	silent := e.silent(p, e.keys.Roster)
-	e.callRoster(now, p, silent)
+	e.callRoster(now, p, e.toCall(now, p, silent))
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
 	p.NeedsPromote, p.Awaited = false, nil
@@ -184,22 +187,29 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 func (e *Election) heardEnough(now time.Duration) bool {
 	p := e.poll
 	p.Awaited = e.keys.Roster
-	switch {
+	switch members := e.clerk.Standing().IDs(); {
+	case e.surePanel(p) != nil:
+		return e.heardTheLast(now, p)
+	case e.record.Unbidden && !e.record.Promoted && e.doubted() == doubtTakeover && now < p.startedAt+panelFirst:
+		p.For, p.Awaited = "the answers of the panel", members
 	case e.doubted() != "" && !e.record.Promoted:
-		p.For, p.NeedsPromote = "every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true
+		p.For, p.NeedsPromote = "the panel's or every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true
 	case len(p.answers) < quorum.Size:
 		p.For = "answers: fewer than two other nodes are in reach"
 	case e.record.Promoted:
 		p.For, p.Awaited = "the last answers", nil
 		return now-p.answeredAt >= promotedQuiet
+	case now >= p.patientUntil:
+		return e.heardTheLast(now, p)
+	case len(members) > 0 && e.node.Rivalled():
+		p.For, p.Awaited = "the answers of its panel", members
 	case len(e.record.Neighbours) == 0: // a new site, or a copy of its folder from before the first term
 		p.For, p.Awaited = "the last answers", nil
-		return now-p.answeredAt >= promotedQuiet || now-p.startedAt >= neighbourPatience
+		return now-p.answeredAt >= promotedQuiet
 	default:
 		p.For, p.Awaited = "the answers of its last neighbours", e.record.Neighbours
-		if len(e.silent(p, p.Awaited)) <= 1 || now-p.startedAt >= neighbourPatience {
-			p.Awaited = nil
-			return true
+		if len(e.silent(p, p.Awaited)) <= 1 {
+			return e.heardTheLast(now, p) || len(members) == 0 // a moment more may make it sure
 		}
 	}
 	return false

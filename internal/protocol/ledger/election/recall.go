@@ -57,8 +57,7 @@ func (e *Election) Recall(now time.Duration, records []Record) {
 		return
 	}
 	r.Opening, r.Voided, r.HighWater, r.Neighbours, r.PassedOver, r.Anchor = old.Opening, old.Voided, old.HighWater, old.Neighbours, old.PassedOver, old.Anchor
-	r.Ahead, r.Promotion, r.Polled, r.Doubted = append(r.Ahead, old.Ahead...), old.Promotion, old.Polled, old.Doubted
-	e.recallPromotion(now)
+	r.Ahead, r.Polled, r.Doubted = append(r.Ahead, old.Ahead...), old.Polled, old.Doubted
 	switch r.Doubt = ""; {
 	case e.isRestored():
 		r.Doubt = doubtCopy
@@ -74,7 +73,7 @@ func (e *Election) Recall(now time.Duration, records []Record) {
 // vouchesForLog reports that a record was this post's last, and showed no reason for doubt when it failed to read.
 func (e *Election) vouchesForLog(old Record, blank *Blank) bool {
 	ballot, _, _ := message.Decode[message.Ballot](old.Ballot)
-	opening, _, opened := message.Decode[message.Opening](old.Opening)
+	opening, _, opened := message.DecodeOpening(old.Opening)
 	if _, dated := e.folder.(vfs.Dated); dated && old.Anchor.Serial == 0 {
 		return false // only its file's own times could have shown it to be a copy
 	}

@@ -40,7 +40,7 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	short := first < longest || slices.ContainsFunc(slices.Collect(maps.Values(p.answers)), e.offersMore)
 	indexed := !short && e.node.Index(now, first)
 	// A silent tablet may hold a new hole whose keys the post does not know, and until then it could take no unknown key.
-	own, _, _ := message.Decode[message.Opening](e.record.Opening)
+	own, _, _ := message.DecodeOpening(e.record.Opening)
 	unsure := indexed && len(silent) > 0 && !e.record.Promoted && e.node.Unindexed(own.First, first)
 	stuck := now-p.refilledAt >= refillPatience
 	if unsure || short && (!stuck || !e.record.Promoted) {
@@ -53,7 +53,7 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	}
 	p.For = "its log to be read"
 	if (indexed || short && e.node.Index(now, first)) && e.log.Revision() == revision { // reading may have shown damage
-		e.startOpening(now, first)
+		e.startOpening(now, first, first >= longest)
 	} else {
 		p.reviewAt = now + time.Millisecond
 	}
@@ -83,6 +83,17 @@ func (e *Election) HeardAll(now time.Duration) bool {
 		e.callRoster(now, p, silent)
 	}
 	return p.heardAll && len(e.log.Doubtful()) == 0 // the post's own disk may yet give what it has failed to read
+}
+
+// AllHaveEntered reports that every tablet has answered from within the post's term, and so has passed on any mark of a
+// branch. Each call until then asks those again that have not.
+func (e *Election) AllHaveEntered(now time.Duration) bool {
+	p := e.won
+	maps.DeleteFunc(p.answers, func(_ site.ID, v vote) bool { return v.Term != p.term })
+	silent := e.silent(p, e.keys.Roster)
+	e.callRoster(now, p, silent)
+	p.heardAll = p.heardAll && len(silent) == 0
+	return len(silent) == 0
 }
 
 // HeardInFull reports that no tablet holds more than its answer lists.

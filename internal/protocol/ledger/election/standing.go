@@ -46,9 +46,6 @@ func (e *Election) mayLead() error {
 // reviewStanding acts on what revocations and appointments mean for this node's own part.
 func (e *Election) reviewStanding(now time.Duration) {
 	e.forgetAnothersRecord()
-	if e.keys.Shuns(&e.me.Member) { // its ballot may go too, and then nothing shows whose word that was
-		e.forgetPromotion()
-	}
 	bidding := e.poll != nil || e.won != nil
 	if err := e.mayLead(); bidding && err != nil && (errors.Is(err, ErrRevoked) || e.keys.Ballot.Term.After(e.ownBallot())) {
 		e.Resign(now)
@@ -65,7 +62,6 @@ func (e *Election) reviewStanding(now time.Duration) {
 	if !e.me.IsPost() {
 		return
 	}
-	e.revivePromotion(now)
 	e.leaveVoidTerm(now)
 	// It knows that the term was its own, and the site still trusts it, so nobody need be asked.
 	if own := e.record.Voided; e.held(own) && e.mayLead() == nil && e.keys.Appointment != nil {
@@ -91,7 +87,7 @@ func (e *Election) reviewStanding(now time.Duration) {
 func (e *Election) forgetAnothersRecord() {
 	ballot, _, bid := message.Decode[message.Ballot](e.record.Ballot)
 	if bid && e.poll == nil && e.won == nil && !e.keys.IsHolder(ballot, e.me.ID, e.me.SignKey) {
-		*e.record, e.promotion = Record{}, nil
+		*e.record = Record{}
 		e.node.Save(nil)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
 )
@@ -90,12 +91,43 @@ func (t *Tree) Inherited(id packet.Term) (last uint64) {
 	return last
 }
 
+// Closed reports that a sure opening has followed this term, which has then marked nothing beyond what is Inherited.
+func (t *Tree) Closed(id packet.Term) bool {
+	for _, term := range t.terms {
+		if term.Sure && term.parent.ID() == id {
+			return true
+		}
+	}
+	return false
+}
+
 // ID is the term's name, or zero for nil.
 func (t *Term) ID() packet.Term {
 	if t == nil {
 		return packet.Term{}
 	}
 	return t.Term
+}
+
+// Leader is the term's holder, or the first post for nil.
+func (t *Term) Leader() site.ID {
+	if t == nil {
+		return 0
+	}
+	return t.Holder
+}
+
+// Home is the member whose role it is: the last in t's history to have led as no stand-in.
+func (t *Term) Home() site.ID {
+	for t != nil && t.StandIn {
+		t = t.parent
+	}
+	return t.Leader()
+}
+
+// SureSince reports that no term of t's history which is newer than that one was forced.
+func (t *Term) SureSince(id packet.Term) bool {
+	return !t.ID().After(id) || t.Sure && t.parent.SureSince(id)
 }
 
 // AtPacket returns the term in which packet n of t's history was made.

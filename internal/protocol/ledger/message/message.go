@@ -8,7 +8,6 @@ package message
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"time"
 
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/site"
@@ -17,10 +16,10 @@ import (
 // Kind is a message's first byte.
 type Kind uint8
 
-// The kinds. The first three are facts: they hold for good, and every node keeps them all.
+// The kinds. The first three and the last are facts: they hold for good, and every node keeps them all.
 const (
 	KindBallot Kind = iota + 1
-	KindOpening
+	KindPlainOpening
 	KindRevocation
 	KindClaim
 	KindSettlement
@@ -31,6 +30,7 @@ const (
 	KindRelayed
 	KindCall
 	KindAnswer
+	KindOpening
 )
 
 // Ballot announces that a post wants a term. Its tail is that post's appointment, whose key signs all
@@ -38,14 +38,6 @@ const (
 type Ballot struct {
 	Term   packet.Term
 	Holder site.ID
-}
-
-// Opening starts a term: its history is Parent's up to packet First, which holds Before updates.
-// It has a Ballot's tail and signature.
-type Opening struct {
-	Term, Parent  packet.Term
-	Holder        site.ID
-	First, Before uint64
 }
 
 // Revocation has no fields. Its tail is the site's own signed statement.
@@ -80,6 +72,7 @@ type Receipt struct {
 	Term         packet.Term
 	Held, Marked uint64
 	Echo         uint32 // the Count of the newest Beat that it has heard while its disk worked
+	Disk         Disk
 }
 
 // Relayed is a receipt that its witness signs, squeezed to fit beside a packet. One more byte,
@@ -88,9 +81,12 @@ type Relayed struct {
 	Nonce    uint32 // the low half of the term's
 	Echo     uint32
 	Witness  site.ID
-	Held     uint64
+	Held     uint64 // in the low HeldBits, below the Disk
 	Unmarked uint32 // how far the mark trails Held
 }
+
+// HeldBits is how much of a Relayed receipt's Held counts packets.
+const HeldBits = 48
 
 // Call floods from a post that polls the members from Start on, and leaves a way back to it. Its tail is a
 // big-endian number with a bit set for each member whose answer is needed. The post's key signs it.
@@ -98,8 +94,6 @@ type Call struct {
 	Term  packet.Term
 	Round uint32
 	Start uint64
-	// Promoted is how long ago the operator promoted this post, as far as it remembers, or 0.
-	Promoted time.Duration
 	// InTerm says that the term is open already. Otherwise its opening ends the call.
 	InTerm bool
 }
@@ -112,13 +106,15 @@ type Answer struct {
 	Packets    uint64
 	// More says that it holds others too: in runs that the list has no room for, or on its shelf.
 	More bool
+	// Panel is the newest that it knows of. Disk is its own, or 0 if that may have lost what it vouched for.
+	Panel PanelID
+	Disk  Disk
 }
 
 // Fields is the fixed part of a message.
 type Fields interface{ Kind() Kind }
 
 func (Ballot) Kind() Kind     { return KindBallot }
-func (Opening) Kind() Kind    { return KindOpening }
 func (Revocation) Kind() Kind { return KindRevocation }
 func (Hello) Kind() Kind      { return KindHello }
 func (Mark) Kind() Kind       { return KindMark }
@@ -138,6 +134,8 @@ func KindOf(raw []byte) Kind {
 
 func (k Kind) signatureSize() int {
 	switch k {
+	case KindPlainOpening, KindPanel, KindSeat, KindCanvass, KindConsent:
+		return ed25519.SignatureSize
 	case KindBallot, KindOpening, KindBlanket, KindRuling, KindAdoption, KindMuster, KindClosure, KindReliance, KindNamesake, KindCarriage, KindRepayment, KindSettlement, KindMark, KindRelayed, KindCall, KindAnswer, KindRemains:
 		return ed25519.SignatureSize
 	}

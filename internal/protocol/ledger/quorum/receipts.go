@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 )
 
 const (
@@ -34,6 +35,7 @@ type Peer struct {
 // receipt is the most that one witness has vouched for in the current term. marked never exceeds held.
 type receipt struct {
 	witness      site.ID
+	disk         message.Disk
 	held, marked uint64
 	echo         uint32        // the newest beat that it has answered with a disk that works
 	liveUntil    time.Duration // at the post, when that answer lapses
@@ -46,8 +48,9 @@ type receipt struct {
 func parseRelayed(via control.Port, raw []byte, nonce uint64) (receipt, bool) {
 	signed, hops := raw[:len(raw)-1], raw[len(raw)-1]
 	heard, _, ok := message.Decode[message.Relayed](signed)
-	marked := heard.Held - min(heard.Held, uint64(heard.Unmarked))
-	r := receipt{witness: heard.Witness, held: heard.Held, marked: marked, echo: heard.Echo, hops: hops, via: via, signed: signed}
+	disk, packets := message.Disk(heard.Held>>message.HeldBits), heard.Held%(1<<message.HeldBits)
+	marked := packets - min(packets, uint64(heard.Unmarked))
+	r := receipt{witness: heard.Witness, disk: disk, held: packets, marked: marked, echo: heard.Echo, hops: hops, via: via, signed: signed}
 	return r, ok && hops <= maxReach && heard.Nonce == uint32(nonce)
 }
 
@@ -60,6 +63,16 @@ func (rs receipts) of(witness site.ID) int {
 	return slices.IndexFunc(rs, func(r receipt) bool { return r.witness == witness })
 }
 
+// among appends the receipts of some members.
+func (rs receipts) among(members panel.Members, into receipts) receipts {
+	for i := range rs {
+		if members.Has(rs[i].witness, rs[i].disk) {
+			into = append(into, rs[i])
+		}
+	}
+	return into
+}
+
 // isNews reports whether r says more than its witness has said, or says it by a shorter way.
 func (rs receipts) isNews(r receipt) bool {
 	at := rs.of(r.witness)
@@ -67,6 +80,9 @@ func (rs receipts) isNews(r receipt) bool {
 		return true
 	}
 	old := rs[at]
+	if r.disk != old.disk {
+		return r.echo > old.echo
+	}
 	return r.held > old.held || r.marked > old.marked || r.echo > old.echo || r.held == old.held && r.marked == old.marked && r.hops < old.hops
 }
 
@@ -110,4 +126,13 @@ func (rs receipts) adds(r receipt) bool {
 		}
 	}
 	return min(asHeld, asMarked, asRecent) < Size
+}
+
+// addsToPanel is adds among the members. The post must also hear each of them answer every beat, or it would replace them.
+func (rs receipts) addsToPanel(r receipt, members panel.Members) bool {
+	if !members.Has(r.witness, r.disk) {
+		return false
+	}
+	at := rs.of(r.witness)
+	return at < 0 || r.echo > rs[at].echo || rs.among(members, nil).adds(r)
 }

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 )
 
 const (
@@ -51,8 +52,12 @@ type Tally struct {
 	keys     *authority.Keys
 	marked   func() uint64
 	receipts receipts
-	clock    clock
-	head     Position
+	// counted is the panel. The receipts of others only show who could join it.
+	counted panel.Members
+	scratch receipts
+	race    race
+	clock   clock
+	head    Position
 	// ends are the signed packets beyond Confirmed. Marks fall only there, where tablets can verify.
 	ends    []batchEnd
 	movedAt time.Duration // when Confirmed last grew, or had nothing to wait for
@@ -95,7 +100,7 @@ func (t *Tally) Settled() bool { return t.Confirmed == t.head }
 func (t *Tally) Heard(now time.Duration, from Peer, raw []byte, sent uint64) bool {
 	r, ok := parseRelayed(from.Port, raw, t.term.Term.Nonce)
 	if heard, _, direct := message.Decode[message.Receipt](raw); direct {
-		r = receipt{witness: from.ID, held: heard.Held, marked: min(heard.Held, heard.Marked), echo: heard.Echo, hops: 1, via: from.Port}
+		r = receipt{witness: from.ID, disk: heard.Disk, held: heard.Held, marked: min(heard.Held, heard.Marked), echo: heard.Echo, hops: 1, via: from.Port}
 		ok = heard.Term == t.term.Term && from.Key.Equal(t.keys.TabletKey(from.ID))
 	}
 	if !ok || r.held > sent || !t.receipts.isNews(r) || r.signed != nil && !t.keys.SignedByTablet(r.witness, r.signed) {
@@ -117,19 +122,9 @@ func (t *Tally) ForgetRevoked() {
 	t.receipts.forget(func(r receipt) bool { return t.keys.TabletKey(r.witness) == nil })
 }
 
-// Witnesses counts the nodes that could vouch for a new update, and have lately said so.
-func (t *Tally) Witnesses(now time.Duration) (count int) {
-	for _, r := range t.receipts {
-		if now < r.liveUntil && r.held+Slack >= t.marked() {
-			count++
-		}
-	}
-	return count
-}
-
 // Held is how many packets a quorum has synced.
 func (t *Tally) Held() uint64 {
-	packets, _ := t.receipts.agreed(held)
+	packets, _ := t.ofPanel().agreed(held)
 	return packets
 }
 
@@ -154,7 +149,7 @@ func (t *Tally) Markable(limit uint64) (uint64, control.Urgency) {
 
 // Confirm moves Confirmed on to what a quorum holds with its mark, as far as the post's own saved mark.
 func (t *Tally) Confirm(now time.Duration, savedMark uint64) {
-	packets, ok := t.receipts.agreed(marked)
+	packets, ok := t.ofPanel().agreed(marked)
 	end, count := t.endWithin(min(packets, savedMark))
 	if !ok || count == 0 {
 		return
@@ -205,7 +200,7 @@ func (t *Tally) Reach(neighbours int) uint8 {
 // Receipts are not to blame for being late while the post's own disk fails.
 func (t *Tally) AdjustReach(now time.Duration, neighbours int, diskWorks bool) bool {
 	since, reach := now-t.reachAt, t.Reach(neighbours)
-	short := t.Witnesses(now) < Size
+	short := t.Willing(now) < Size
 	late := t.lag(now) > reachStall && diskWorks
 	stalled := late && (reach < slowReach || t.StalledFor(now) > reachStall)
 	switch {

@@ -7,6 +7,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/testkit/ledgertest"
 )
 
@@ -22,6 +23,7 @@ func newCount(t *testing.T) *count {
 	ledgertest.OpenTerm(c.nodes)
 	c.Tally = NewTally(0, c.nodes[0].Term(), c.nodes[0].Keys, func() uint64 { return c.mark })
 	c.Beat(0)
+	c.Count(panel.Members{{ID: 1}, {ID: 2}, {ID: 3}})
 	for end := uint64(10); end <= 30; end += 10 {
 		c.Numbered(0, Position{end, 2 * end})
 		c.Signed(0, Position{end, 2 * end}, false)

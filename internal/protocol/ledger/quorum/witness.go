@@ -11,6 +11,7 @@ import (
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/store"
 )
 
@@ -18,6 +19,9 @@ import (
 type Replica interface {
 	Term() *lineage.Term
 	Marked() uint64
+	// Panel is the newest that the node knows of, and Disk its own name there.
+	Panel() panel.Members
+	Disk() message.Disk
 	// Vouchable is how many packets are synced, if the node is on duty and fit to say so.
 	Vouchable(now time.Duration) (synced uint64, fit bool)
 	// CanWrite reports that the disk is not known to be full or failing.
@@ -145,7 +149,7 @@ func (w *Witness) Relay(port control.Port, raw []byte) {
 
 // passOn sends a receipt upstream if it can matter beside those that have gone before.
 func (w *Witness) passOn(r receipt, before receipts) {
-	if w.upstream != nil && before.adds(r) {
+	if w.upstream != nil && (before.adds(r) || before.addsToPanel(r, w.replica.Panel())) {
 		w.replica.Tell(w.upstream.Port, uint64(r.witness), r.signed, control.Soon)
 	}
 }
@@ -178,7 +182,7 @@ func (w *Witness) Vouch(now time.Duration) {
 		return
 	}
 	term := w.replica.Term()
-	r := message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked), Echo: w.sent.Echo}
+	r := message.Receipt{Term: term.Term, Held: synced, Marked: min(synced, w.marked), Echo: w.sent.Echo, Disk: w.replica.Disk()}
 	if w.replica.CanWrite() {
 		r.Echo = w.upstream.asks.Beat.Count
 	}
@@ -226,7 +230,8 @@ func (w *Witness) sendReceipt(term *lineage.Term, r message.Receipt) {
 		return
 	}
 	unmarked := min(r.Held-r.Marked, math.MaxUint32)
-	relayed := message.Relayed{Nonce: uint32(r.Term.Nonce), Witness: me, Echo: r.Echo, Held: r.Marked + unmarked, Unmarked: uint32(unmarked)}
+	packets := uint64(r.Disk)<<message.HeldBits | (r.Marked + unmarked)
+	relayed := message.Relayed{Nonce: uint32(r.Term.Nonce), Witness: me, Echo: r.Echo, Held: packets, Unmarked: uint32(unmarked)}
 	w.replica.Tell(to.Port, uint64(me), append(w.keys.Sign(relayed, nil), 1), urgency)
 }
 

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/ledgertest"
 )
@@ -17,9 +18,10 @@ import (
 type tablet struct {
 	*ledgertest.Node
 	*Witness
-	nodes []*ledgertest.Node
-	mark  uint64
-	told  map[control.Port][][]byte
+	nodes   []*ledgertest.Node
+	mark    uint64
+	members panel.Members
+	told    map[control.Port][][]byte
 }
 
 func newTablet(t *testing.T) *tablet {
@@ -33,6 +35,8 @@ func newTablet(t *testing.T) *tablet {
 	return w
 }
 
+func (w *tablet) Panel() panel.Members                   { return w.members }
+func (w *tablet) Disk() message.Disk                     { return 0 }
 func (w *tablet) Marked() uint64                         { return w.mark }
 func (w *tablet) Vouchable(time.Duration) (uint64, bool) { return w.Log.Unsynced(0), w.OnDuty() }
 func (w *tablet) CheckFirst(time.Duration) bool          { return false }

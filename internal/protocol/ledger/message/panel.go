@@ -1,0 +1,61 @@
+package message
+
+import (
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
+)
+
+// The kinds that keep a panel, and ask it whether a spare may take over.
+const (
+	KindPanel Kind = iota + 16
+	KindSeat
+	KindCanvass
+	KindConsent
+)
+
+// Disk tells one life of a member's disk from the next. One that has lost anything takes a new name, and 0 is none.
+type Disk uint16
+
+// PanelID orders panels.
+type PanelID struct {
+	Term   packet.Term
+	Serial uint32
+}
+
+// After reports that a is the newer.
+func (a PanelID) After(b PanelID) bool {
+	return a.Term.After(b.Term) || a.Term == b.Term && a.Serial > b.Serial
+}
+
+// Panel lists, in its tail, the only disks whose receipts the post may count. The post's key signs it, and it floods.
+type Panel struct{ PanelID }
+
+// Seat says that Voter, who signs it, has saved a panel and has promised no later term.
+type Seat struct {
+	PanelID
+	Voter site.ID
+	Disk  Disk
+}
+
+// Canvass floods from a Spare, who signs it, to ask the panel whether to bid. Unlike a ballot, it disturbs no post.
+type Canvass struct {
+	Spare site.ID
+	Round uint64
+	// Promised is the newest ballot that it has heard of.
+	Promised packet.Term
+	// Returning says that it is the post for which the present one stands in.
+	Returning bool
+}
+
+// Consent is a Voter's signed yes to a Canvass. It promises nothing.
+type Consent struct {
+	Spare site.ID
+	Round uint64
+	Voter site.ID
+	Disk  Disk
+}
+
+func (Panel) Kind() Kind   { return KindPanel }
+func (Seat) Kind() Kind    { return KindSeat }
+func (Canvass) Kind() Kind { return KindCanvass }
+func (Consent) Kind() Kind { return KindConsent }

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"time"
+
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
+	"tidecast/internal/protocol/ledger/quorum"
+)
+
+const (
+	// seatGap is how long the post waits for seats before it names the same panel again.
+	seatGap = time.Second
+	// A post that has witnesses but cannot reach its panel goes on without it, in a forced term. It waits for forcePatience where a spare
+	// may have taken over meanwhile, so that a short split makes no branch. Elsewhere it only gives the seats time to come.
+	forcePatience, unrivalledPatience = 15 * time.Second, 1500 * time.Millisecond
+)
+
+// chairing is the post's upkeep of its panel.
+type chairing struct {
+	*panel.Chair
+	namedAt time.Duration
+	// unhinderedAt is when the post last had its panel, or lacked witnesses anyway.
+	unhinderedAt time.Duration
+}
+
+// tendPanel keeps the panel on the post's best witnesses.
+func (p *post) tendPanel(now time.Duration) {
+	c, clerk := &p.chair, p.l.clerk
+	wanted, holders := p.tally.Choose(now)
+	if len(wanted) < quorum.Size {
+		return
+	} else if len(wanted) < panel.Least {
+		wanted = wanted.With(clerk.Me())
+	}
+	if c.Steer(wanted, holders) || c.Asking() && now >= c.namedAt+seatGap {
+		serial, members := c.Name()
+		c.namedAt = now
+		p.tally.Count(c.Counted())
+		clerk.HeardPanel(now, panel.Here, p.Sign(message.Panel{PanelID: message.PanelID{Term: p.term, Serial: serial}}, members.Encode()))
+		p.Count(now)
+	}
+	if c.Asking() || len(c.Counted()) > len(wanted) {
+		p.ReviewBy(now + reviewGap)
+	}
+}
+
+// mustForce reports that only the want of its panel has stopped the post, for as long as it will bear.
+func (p *post) mustForce(now time.Duration) bool {
+	c, patience := &p.chair, unrivalledPatience
+	if p.tally.Willing(now) < quorum.Size || p.tally.Witnesses(now) >= quorum.Size || !p.blocked {
+		c.unhinderedAt = now
+		return false
+	}
+	if p.l.takeover.Rivalled() {
+		patience = forcePatience
+	}
+	return now >= c.unhinderedAt+patience
+}
+
+func (h host) Seated(now time.Duration, id message.PanelID, member panel.Member) {
+	if p := h.l.post; p != nil && p.term == id.Term {
+		p.chair.Seat(id.Serial, member)
+		p.tally.Count(p.chair.Counted())
+		p.ReviewBy(now)
+		p.Count(now)
+	}
+}

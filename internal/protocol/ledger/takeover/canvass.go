@@ -1,0 +1,88 @@
+package takeover
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/protocol/ledger/panel"
+)
+
+// canvassLife is how long a round stands. A spare that restarts stays quiet for longer, so its rounds may start anywhere.
+const canvassLife = wakingGrace - headStart
+
+// canvass is the latest round of one spare, which may be this node. Consents go back the way that it first came.
+type canvass struct {
+	message.Canvass
+	heardAt  time.Duration
+	upstream control.Port
+	// pending says that this node is a member, and has yet to consent.
+	pending bool
+	// passed has the round of each member's last consent.
+	passed map[site.ID]uint64
+}
+
+func (w *Watch) canvassOf(spare site.ID) *canvass {
+	if at := slices.IndexFunc(w.others, func(c *canvass) bool { return c.Spare == spare }); at >= 0 {
+		return w.others[at]
+	}
+	return nil
+}
+
+// HeardCanvass passes a new round on, and has a member consider it.
+func (w *Watch) HeardCanvass(now time.Duration, from control.Port, raw []byte) {
+	fields, _, ok := message.Decode[message.Canvass](raw)
+	c := w.canvassOf(fields.Spare)
+	if !ok || c != nil && (fields.Round == c.Round || fields.Round < c.Round && now < c.heardAt+canvassLife) || !w.signedBySpare(fields.Spare, raw) {
+		return
+	}
+	if c == nil {
+		c = &canvass{passed: map[site.ID]uint64{}}
+		w.others = append(w.others, c)
+	} else if fields.Round < c.Round {
+		clear(c.passed)
+	}
+	me := w.clerk.Me()
+	c.Canvass, c.heardAt, c.upstream, c.pending = fields, now, from, w.clerk.Newest().Has(me.ID, me.Disk)
+	w.node.Spread(from, uint64(fields.Spare), raw, control.Now)
+	w.noteAwake(now)
+	w.consider(now, c)
+}
+
+// consider consents to a round once the post is silent, or at once if the post's own role is asked back.
+func (w *Watch) consider(now time.Duration, c *canvass) {
+	c.pending = c.pending && now < c.heardAt+canvassLife && c.Promised == w.keys.Ballot.Term && (c.Returning || !w.node.Bidding())
+	if me := w.clerk.Me(); c.pending && (c.Returning || now >= w.silentAt) {
+		c.pending = false
+		w.HeardConsent(now, w.keys.Sign(message.Consent{Spare: c.Spare, Round: c.Round, Voter: me.ID, Disk: me.Disk}, nil))
+	}
+}
+
+// HeardConsent counts a consent at its spare, and elsewhere passes it on.
+func (w *Watch) HeardConsent(now time.Duration, raw []byte) {
+	consent, _, ok := message.Decode[message.Consent](raw)
+	c := w.canvassOf(consent.Spare)
+	if !ok || c == nil || consent.Round > c.Round || consent.Round <= c.passed[consent.Voter] {
+		return
+	}
+	member, signed := w.clerk.Signer(consent.Voter, consent.Disk, raw)
+	if !signed {
+		return
+	}
+	if c.passed[consent.Voter] = consent.Round; c.upstream != panel.Here {
+		w.node.Tell(c.upstream, uint64(consent.Spare)*site.MaxMembers+uint64(consent.Voter), raw, control.Now)
+	} else if w.own != nil && consent.Spare == w.keys.Me().ID && consent.Round >= w.own.firstRound {
+		w.own.consents[member], w.lookAt = now, now
+	}
+}
+
+// Left says that a link has ended. The next round finds another way.
+func (w *Watch) Left(port control.Port) {
+	for _, c := range w.others {
+		if c.upstream == port {
+			c.upstream = panel.Here
+		}
+	}
+}
