@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -109,6 +110,7 @@ func (n *Node) open(config Config) (err error) {
 		Ledger: ledger.Config{
 			Identity: n.identity, FS: files, Disk: n.disk, Verify: ed25519.Verify,
 			Capacity: packet.Capacity, Quota: config.Quota, NoCompression: config.NoCompression, NoTakeover: config.NoTakeover, WallClock: time.Now,
+			InMemory: vfs.InMemory(filepath.Join(config.Dir, site.LogFolder)) && os.Getenv(vfs.InMemoryVariable) != "1",
 		},
 		Radio: n.radio, MaxLinks: config.MaxLinks, Random: freshRandom(), Policy: config.Emulation.Policy, MinRate: config.MinRate,
 		PostWait: n.postWait, Room: n.room, Build: build.Version(),

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/testkit/anydisk"
 	"tidecast/internal/testkit/meshtest"
 )
 
@@ -26,7 +27,7 @@ func TestMain(m *testing.M) {
 // program is tidecast as a process of its own, for tests of signals and pipes.
 func program(t *testing.T, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(meshtest.Context(t), os.Args[0], args...)
-	cmd.Env = []string{asProgram + "=1"}
+	cmd.Env = []string{asProgram + "=1", anydisk.Setting}
 	return cmd
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/client"
+	"tidecast/internal/testkit/anydisk"
 	"tidecast/internal/testkit/longtest"
 	"tidecast/internal/testkit/programtest"
 )
@@ -38,7 +39,7 @@ func openShell(t *testing.T, net string) *shell {
 	bin := filepath.Dir(programtest.Build(t))
 	bash := exec.Command("bash")
 	bash.Dir, bash.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Setpgid: true}
-	bash.Env = []string{"net=" + net, "PATH=" + bin + ":" + os.Getenv("PATH")}
+	bash.Env = []string{anydisk.Setting, "net=" + net, "PATH=" + bin + ":" + os.Getenv("PATH")}
 	in, inErr := bash.StdinPipe()
 	out, outErr := bash.StdoutPipe()
 	if err := errors.Join(inErr, outErr, bash.Start()); err != nil {

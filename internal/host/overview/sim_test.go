@@ -88,7 +88,7 @@ func TestSilenceTroubleAndLagReachThePost(t *testing.T) {
 	if first := o.Tablets[0]; first.Name != "n7" || first.State != overview.Silent || first.Lag != nil || *first.Contact < 17 || *first.Contact > 22 {
 		t.Errorf("18 s after a crash, the first row is %+v", first)
 	}
-	if second := o.Tablets[1]; second.Name != "n1" || !slices.Equal(second.Trouble, []string{"disk full or failing"}) {
+	if second := o.Tablets[1]; second.Name != "n1" || !slices.Equal(second.Trouble, []string{"disk full or failing, or folder in memory"}) {
 		t.Errorf("with a full disk, the second row is %+v", second)
 	}
 	m.FillDisk(1, false)

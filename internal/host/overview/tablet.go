@@ -57,7 +57,7 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 			t.addTrouble(trouble)
 		}
 	}
-	note(has(watch.DiskFailing), "disk full or failing")
+	note(has(watch.DiskFailing), "disk full or failing, or folder in memory")
 	note(low && !has(watch.DiskFailing), "disk nearly full")
 	note(has(watch.Damaged), "found damage on its disk")
 	note(has(watch.Forgeries), "was sent forged data")

@@ -1,6 +1,10 @@
 package stick
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"tidecast/internal/base/vfs"
+)
 
 // Place is what a folder is on.
 type Place uint8
@@ -16,7 +20,7 @@ func placeOf(folder, nodeFolder string) Place {
 	switch {
 	case onOneDisk(folder, nodeFolder) || onOneDisk(folder, "/"):
 		return SameDisk
-	case inMemory(folder):
+	case vfs.InMemory(folder):
 		return Memory
 	}
 	return OwnDisk
@@ -25,12 +29,4 @@ func placeOf(folder, nodeFolder string) Place {
 func onOneDisk(a, b string) bool {
 	var statA, statB unix.Stat_t
 	return unix.Stat(a, &statA) == nil && unix.Stat(b, &statB) == nil && statA.Dev == statB.Dev
-}
-
-// Linux's numbers for the file systems that last until the next boot. Other systems' numbers are far smaller.
-const tmpfs, ramfs = 0x01021994, 0x858458f6
-
-func inMemory(folder string) bool {
-	var disk unix.Statfs_t
-	return unix.Statfs(folder, &disk) == nil && (uint32(disk.Type) == tmpfs || uint32(disk.Type) == ramfs)
 }

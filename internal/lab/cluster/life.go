@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/client"
+	"tidecast/internal/base/vfs"
 )
 
 // startPatience is how long a node may take to open its log, even on a box that starts hundreds at once.
@@ -43,7 +44,7 @@ func startLife(ctx context.Context, program string, args []string, folder string
 		return nil, err
 	}
 	// With a thread for every core of a large box, idle nodes would spend their time looking for work.
-	l.command.Stderr, l.command.Env = stderr, append(os.Environ(), "GOMAXPROCS=1")
+	l.command.Stderr, l.command.Env = stderr, append(os.Environ(), "GOMAXPROCS=1", vfs.InMemoryVariable+"=1")
 	stdout, err := l.command.StdoutPipe()
 	if err == nil {
 		err = spawn(l.command)

@@ -81,7 +81,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 		capacity: cmp.Or(config.Capacity, packet.Capacity),
 		intake:   intake{checkAt: control.Never, checkedAt: now - lazyCheck},
 		carried:  map[TermID]uint64{}, recovered: map[TermID]bool{}, copy: newWithheldCopy(),
-		choresAt: control.Never, filesAt: now + filesGap, segmentPackets: config.SegmentPackets,
+		choresAt: control.Never, filesAt: now + filesGap, inMemory: config.InMemory, segmentPackets: config.SegmentPackets,
 	}
 	// These come first, since opening the log raises its format, and a folder that is refused must stay as it was.
 	err := errors.Join(l.openState(), l.openFacts())

@@ -64,6 +64,7 @@ type node struct {
 	inJob    bool    // the disk is at work, and the ledger does not wait for it
 	ledger   *Ledger // nil while down
 	stamp    uint64  // the newest of any post's that has come
+	inMemory bool
 	crashes  int
 	checks   int // of signatures
 	busyTill time.Duration
@@ -218,7 +219,7 @@ func (m *mesh) start(ids ...int) {
 		}
 		n.links, n.wakeAt = map[control.Port]*link{}, control.Never
 		l, err := Open(m.now, Config{
-			Identity: n.identity, FS: cmp.Or(n.folder, vfs.FS(n.disk)), Disk: n, Random: rand.NewChaCha8(seed), Verify: n.verify, Capacity: m.capacity, Quota: m.quota,
+			Identity: n.identity, FS: cmp.Or(n.folder, vfs.FS(n.disk)), Disk: n, Random: rand.NewChaCha8(seed), Verify: n.verify, Capacity: m.capacity, InMemory: n.inMemory, Quota: m.quota,
 			WallClock: m.wallClock, NoTakeover: !m.takeover,
 		}, n)
 		must(m.t, err)

@@ -27,6 +27,7 @@ type replica struct {
 	notary         message.Notary
 	capacity       int
 	segmentPackets uint64 // see Config
+	inMemory       bool
 	outbox         control.BulkOutbox
 	above          duties
 	// Every node has a part in these.

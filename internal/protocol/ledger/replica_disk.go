@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -15,6 +16,9 @@ const (
 	// unreadPatience is how long after a start a node waits to read which history its log is of. It then sets the log aside as a branch.
 	unreadPatience = 15 * time.Second
 )
+
+var errInMemory = errors.New("the node's folder is in memory, which a reboot wipes, so it is not one of the three disks; " +
+	"move it to a disk, or for a trial set " + vfs.InMemoryVariable + "=1")
 
 // openLog opens the node's own log, or a branch's.
 func (l *replica) openLog(now time.Duration, folder vfs.FS) (*store.Log, error) {
@@ -77,7 +81,10 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 	l.forgetDoubts()
 }
 
-// diskTrouble says why the disk is not taking writes, or is nil.
+// diskTrouble says why the disk is not taking writes, or will not keep them, or is nil.
 func (l *replica) diskTrouble() error {
+	if l.inMemory {
+		return errInMemory
+	}
 	return cmp.Or(l.disk.err(), l.log.Err(), l.state.err, l.facts.err)
 }

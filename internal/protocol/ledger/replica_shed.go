@@ -106,6 +106,9 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	for from, to := range l.log.Runs {
 		self.Present.Add(store.Span{From: from, To: to})
 	}
+	if l.inMemory { // it claims no copy, and offers no room for one
+		self.Held, self.Room = nil, keep.Recent
+	}
 	if l.term != nil {
 		self.Post = l.term.Holder
 	}
@@ -156,7 +159,12 @@ func (h keeperHost) Flood(subject uint64, raw []byte) {
 }
 
 func (h keeperHost) Prove(now time.Duration, n uint64, done func(time.Duration, store.Spans)) {
-	h.l.log.Prove(now, n, done)
+	h.l.log.Prove(now, n, func(now time.Duration, held store.Spans) {
+		if h.l.inMemory {
+			held = nil
+		}
+		done(now, held)
+	})
 }
 
 func (h keeperHost) holdsTerm() bool {

@@ -29,6 +29,8 @@ type Config struct {
 	SegmentPackets uint64
 	// Quota is how many bytes of history a tablet keeps, or 0 for all. A node with the post's key keeps all.
 	Quota int64
+	// InMemory says that FS lasts only until the next boot. The node relays and delivers, and is never counted as a copy.
+	InMemory bool
 	// NoCompression makes a post store updates as they are.
 	NoCompression bool
 	// NoTakeover keeps a spare from taking over by itself, and a post from taking the role back.

@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
+	_ "tidecast/internal/testkit/anydisk" // for the nodes that tests start
 	"tidecast/internal/testkit/porttest"
 )
 

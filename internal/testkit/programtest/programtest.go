@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+
+	_ "tidecast/internal/testkit/anydisk" // for the nodes that tests start
 )
 
 // Variable names a program to use in place of a fresh build, so that another version can be tried.

@@ -165,7 +165,7 @@ func unless(ok bool, format string, args ...any) string {
 
 func (s *site) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, s.Binary, args...)
-	cmd.Dir, cmd.Env = s.dir, []string{"GOMAXPROCS=2", "TIDECAST_NODE=" + s.nobody.String()}
+	cmd.Dir, cmd.Env = s.dir, []string{"GOMAXPROCS=2", "TIDECAST_IN_MEMORY=1", "TIDECAST_NODE=" + s.nobody.String()}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd
 }
