@@ -5,6 +5,7 @@ import (
 
 	"tidecast/internal/base/mailbox"
 	"tidecast/internal/protocol/ledger"
+	"tidecast/internal/protocol/store"
 )
 
 type job struct {
@@ -13,7 +14,14 @@ type job struct {
 }
 
 // disk is the ledger.Disk of a real node.
-type disk struct{ jobs *mailbox.Box[job] }
+type disk struct {
+	jobs *mailbox.Box[job]
+	node *Node
+}
+
+var _ store.Clock = disk{}
+
+func (d disk) Now() time.Duration { return d.node.now() }
 
 func (d disk) Run(work func() error, done func(now time.Duration, err error)) {
 	d.jobs.Put(job{work, done})

@@ -74,7 +74,8 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dir: config.Dir, clock: clock.Start(), drift: config.Emulation.ClockDrift, disk: disk{mailbox.New[job]()}}
+	n := &Node{dir: config.Dir, clock: clock.Start(), drift: config.Emulation.ClockDrift}
+	n.disk = disk{mailbox.New[job](), n}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(config); err != nil {

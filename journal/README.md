@@ -95,6 +95,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [The ledger's jobs](ledger-jobs.md) | Give each of the post's jobs a package, with a small interface to its node. | Each is tested alone, at the cost of 472 lines |
 | [A post's first start](a-posts-first-start.md) | End a site's newness after its first opening, and let a new post hear late answers. | Two campaign seeds are cured |
 | [Shedding on proof](shedding-on-proof.md) | What must a tablet know before it deletes a segment? | That the post has just read it, or that three disks claim it. It doubles the bytes of the roll. |
+| [Two proofs and one deadline](two-proofs-and-one-deadline.md) | Shed on two other disks' proofs, within one deadline from the question to the deletion. | One lost disk takes no shed history, where the site has room; three timers fewer |
 
 ## Keys
 

@@ -1,12 +1,14 @@
 # A card that stalls in the job that deletes can still take the last copy
-- State: open
+- State: fixed
 - Kind: loss
 - Case: `stalled-header-sheds-on-an-old-proof`
 - Found by: an independent tester (a model)
-- Test: `TestADeletionWaitsForNoSyncOnceItsJobHasBegun` in `internal/protocol/store` (skips while it shows)
+- Test: `TestADeletionWaitsForNoSyncOnceItsJobHasBegun` and `TestADeletionThatHasWaitedBehindASlowWriteIsNotMade` in `internal/protocol/store`
 
 **How it shows.** As [a deletion behind a stalled sync](slow-card-sheds-on-an-old-proof.md), with the stall one sync later, in that of `log.state`. The tablet deleted the last copy of 16,384 updates 22 s after the post had lost its own.
 
-**Cause.** The job saves the log's new floor before it deletes, and nothing looks at the time between the two.
+**Cause.** The job saved the log's new floor before it deleted, and nothing looked at the time between the two.
 
-**Why it is open.** A job has no clock. The floor could be saved in a job of its own, but a deletion that then lapsed would leave a saved floor above a file that stays. Deleting first has a restart fetch the file again. Neither was tried.
+**Fix.** The job has a clock. It checks [the deadline](../two-proofs-and-one-deadline.md), deletes, and only then saves the floor.
+
+**Cost.** After a crash between the last two, the tablet fetches that segment again.

@@ -107,6 +107,7 @@ type Sources struct {
 	// Refusal is why the post takes no updates at all, or empty.
 	Refusal string
 	Scarce  uint64
+	Single  uint64
 	Growth  watch.Growth
 	// Polled is nil unless the post is recovering. Then it has Awaited or Unheard for each member that
 	// has not answered.
@@ -119,7 +120,7 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 	status := log.Status(now)
 	s := &Sources{
 		Now: now, Post: id, Build: node.Build(), Roster: roster, Revoked: map[site.ID]bool{},
-		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Scarce: status.Scarce, Growth: node.Watch().Growth(),
+		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Scarce: status.Scarce, Single: status.Single, Growth: node.Watch().Growth(),
 	}
 	if status.State == ledger.StateRecovering || status.State == ledger.StateNeedsPromote {
 		s.Polled = map[site.ID]State{}

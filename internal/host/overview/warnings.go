@@ -87,7 +87,10 @@ func (d *drawing) warnings() (warnings []string) {
 		warnings = append(warnings, sentence(names[ending], ending))
 	}
 	warnings = append(warnings, d.otherVersions()...)
-	if d.Scarce > 0 {
+	if d.Single > 0 {
+		warnings = append(warnings, fmt.Sprintf("Some old history, about %s packets, is on fewer than three disks, and %s of those are on only one. "+
+			"Export it to a stick now, or add a spare or tablets with more room.", humanize.Comma(int64(d.Scarce)), humanize.Comma(int64(d.Single))))
+	} else if d.Scarce > 0 {
 		warnings = append(warnings, fmt.Sprintf("Some old history, about %s packets, is on fewer than three disks. "+
 			"Export it to a stick, or add a spare or tablets with more room.", humanize.Comma(int64(d.Scarce))))
 	}

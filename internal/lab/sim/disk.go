@@ -106,6 +106,9 @@ func (d *disk) Run(work func() error, done func(now time.Duration, err error)) {
 	}
 }
 
+// Now implements store.Clock.
+func (d *disk) Now() time.Duration { return d.host.clock() }
+
 func (d *disk) syncTime() time.Duration { return max(d.host.sim.scenario.Disk.SyncTime, tick) }
 
 func (d *disk) advance() {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 // read first, and the word of it had still to cross the mesh.
 const proofInFlight = 3 * time.Second
 
-// watchErasures has the run fail as soon as a node deletes the last readable copy of an accepted packet. It needs small
-// segments, since no other is ever shed, and one worker, since it looks at every disk.
+// watchErasures has the run fail as soon as a node deletes the last readable copy of an accepted packet, or the last
+// but one while no node has chosen that. It needs small segments, since no other is ever shed, and one worker, since it looks at every disk.
 func (h *host) watchErasures(config ledger.Config) ledger.Config {
 	if config.SegmentPackets = h.sim.options.Storage.SegmentPackets; config.SegmentPackets > 0 && h.sim.options.Workers == 1 {
 		config.FS = watchedDisk{h.disk.files, h}
@@ -41,12 +42,21 @@ func (d watchedDisk) Remove(name string) error {
 	if h.removedBy(func() { err = d.Sim.Remove(name) }, h.disk.shed); err != nil {
 		return err
 	}
+	holders := map[uint64]int{}
 	for _, other := range h.sim.hosts {
-		other.dropHeld(packets, first, other == h)
+		lacking := maps.Clone(packets)
+		maps.DeleteFunc(lacking, func(n uint64, _ []byte) bool { return holders[n] >= 2 })
+		other.dropHeld(lacking, first, other == h)
+		for n := range packets {
+			if lacking[n] == nil {
+				holders[n]++
+			}
+		}
 	}
+	h.sim.leftOneCopy = h.sim.leftOneCopy || h.node.Ledger().Status(h.clock()).LeftOneCopy
 	for n := first; n < first+h.sim.options.Storage.SegmentPackets; n++ {
 		p, err := packet.Parse(packets[n])
-		if err != nil {
+		if err != nil || holders[n] >= 2 {
 			continue
 		}
 		var loss strike
@@ -54,6 +64,12 @@ func (d watchedDisk) Remove(name string) error {
 			if s := other.disk.struck[copyOf{p.Term, n}]; s.at > loss.at {
 				loss = s
 			}
+		}
+		if holders[n] == 1 {
+			if loss.at == 0 && !h.sim.leftOneCopy && !h.sim.hasBranch() {
+				panic(fmt.Errorf("it has left one copy of packet %d, and takes it for two", n))
+			}
+			continue
 		}
 		if loss.at == 0 || !h.disk.mayTrustProof(loss.at, h.now) {
 			panic(fmt.Errorf("it has deleted the last copy of packet %d", n))
@@ -108,4 +124,15 @@ func (h *host) dropHeld(packets map[uint64][]byte, first uint64, branchesOnly bo
 			}
 		}
 	}
+}
+
+// hasBranch reports that some disk has one. A node that leaves a history deletes its files too, and that is not shedding.
+func (s *Sim) hasBranch() bool {
+	return slices.ContainsFunc(s.hosts, func(h *host) bool {
+		names, _ := h.disk.files.Synced().List() // this view never fails
+		return slices.ContainsFunc(names, func(name string) bool {
+			prefix, _, isSegment := segmentOf(name)
+			return isSegment && prefix != ""
+		})
+	})
 }

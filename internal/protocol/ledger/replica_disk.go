@@ -37,6 +37,7 @@ func (l *replica) logConfig(folder vfs.FS) store.Config {
 		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead, SegmentPackets: l.segmentPackets,
 		Vouch: l.signedWithin,
 	}
+	config.Clock, _ = l.disk.Disk.(store.Clock) // a tool keeps no time
 	if folder == l.folder {
 		config.Belongs, config.Hurried = l.inHistory, l.outbox != nil
 	}

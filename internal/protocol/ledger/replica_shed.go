@@ -103,6 +103,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns), Doubtful: l.log.Doubtful()}
+	self.DiskWait = l.log.TrimWait()
 	for from, to := range l.log.Runs {
 		self.Present.Add(store.Span{From: from, To: to})
 	}
@@ -122,10 +123,10 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 		excess, h.shedAt = 0, min(h.shedAt, now+shedGap)
 	}
 	surplus, waiting, stuck := h.plan.Shed(now, held, excess, uint32(min(filling, l.mark.packets)/size), uint32(l.mark.packets/size))
-	for _, segment := range surplus {
-		start := uint64(segment) * size
+	for _, leave := range surplus {
+		start := uint64(leave.Segment) * size
 		h.backlog.Shedding(start, start+size)
-		l.log.Trim(now, start, start < frontier)
+		l.log.Trim(now, start, start < frontier, leave.By)
 	}
 	if handing := l.handOver(now); waiting || handing {
 		h.shedAt = min(h.shedAt, now+shedGap/20)

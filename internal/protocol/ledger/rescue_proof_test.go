@@ -118,7 +118,7 @@ func TestATabletThatHasLostItsFactsStrandsTheSegmentsBelowThoseItShed(t *testing
 	for range 3 * smallSegment / 200 {
 		s.publishAt(0, 200)
 	}
-	s.nodes[1].ledger.log.Trim(s.now, smallSegment, true)
+	s.nodes[1].ledger.log.Trim(s.now, smallSegment, true, s.now+time.Minute)
 	s.run(time.Second / 2)
 	s.crash(0, 1, 2)
 	must(t, s.nodes[1].disk.Remove("facts.state"))

@@ -99,6 +99,9 @@ func (n *node) Run(work func() error, done func(time.Duration, error)) {
 	})
 }
 
+// Now implements store.Clock.
+func (n *node) Now() time.Duration { return n.mesh.now }
+
 // Tell implements control.Outbox. A lost message comes later, unless another has replaced it.
 func (n *node) Tell(port control.Port, key uint64, raw []byte, urgency control.Urgency) {
 	m, link := n.mesh, n.links[port]

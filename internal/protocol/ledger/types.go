@@ -12,7 +12,7 @@ import (
 	"tidecast/internal/protocol/store"
 )
 
-// Disk runs the ledger's slow work. A crash may come before, during or after any job.
+// Disk runs the ledger's slow work. A crash may come before, during or after any job. A running node's is a store.Clock too.
 type Disk = store.Runner
 
 // Config is what a ledger needs from its node.

@@ -335,33 +335,41 @@ func TestALogFoundOnAReadOnlyDiskIsSyncedOnceThatIsWritable(t *testing.T) {
 }
 
 func TestADeletionThatHasWaitedBehindASlowWriteIsNotMade(t *testing.T) {
-	r := newRig(t, 1)
-	r.fill(0, 2*testSegment, 0)
-	must(t, r.sync())
-	var kept []bool
-	for end := r.End(); r.Has(0) && len(kept) < 10; end++ { // every write takes 3 s
-		r.fill(end, end+1, 0)
-		r.Sync(r.now, nil)
-		r.Trim(r.now, 0, true)
-		r.now += 3 * time.Second
-		r.drain()
-		kept = append(kept, r.Trimmed() == 0 && r.Read(0, nil) != nil)
-	}
-	if !slices.Equal(kept, []bool{true, true, false}) {
-		t.Errorf("after each try, the segment was kept: %v", kept)
+	for name, occupy := range map[string]func(r *rig){
+		"the log's own": func(r *rig) {
+			r.fill(r.End(), r.End()+1, 0)
+			r.Sync(r.now, nil)
+		},
+		"another file's": func(r *rig) { r.queue.Run(func() error { return nil }, func(time.Duration, error) {}) },
+	} {
+		r := newRig(t, 1)
+		r.fill(0, 2*testSegment, 0)
+		must(t, r.sync())
+		for _, allowed := range []time.Duration{2 * time.Second, 4 * time.Second} {
+			occupy(r)
+			r.Trim(r.now, 0, true, r.now+allowed)
+			r.now += 3 * time.Second
+			r.drain()
+			equal(t, "the wait", r.TrimWait(), 3*time.Second)
+			for range 2 {
+				if late := allowed < 3*time.Second; (r.Trimmed() == 0) != late || (r.Read(0, nil) != nil) != late {
+					t.Errorf("with %v allowed, behind %s write, it holds %v above %d", allowed, name, r.held, r.Trimmed())
+				}
+				r.cutPower()
+			}
+		}
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/stalled-header-sheds-on-an-old-proof.md.
 func TestADeletionWaitsForNoSyncOnceItsJobHasBegun(t *testing.T) {
 	r := newRig(t, 1)
 	r.fill(0, 2*testSegment, 0)
 	must(t, r.sync())
 	var ops []vfs.Op
 	r.sim.SetFault(func(op vfs.Op, _ string) error { ops = append(ops, op); return nil })
-	r.Trim(r.now, 0, true)
+	r.Trim(r.now, 0, true, never)
 	if r.drain(); slices.Contains(ops[:slices.Index(ops, vfs.OpEntry)], vfs.OpSync) {
-		t.Skip("a known issue: the floor is synced first, however long that takes")
+		t.Error("the floor is synced first, however long that takes")
 	}
 }
 
@@ -372,7 +380,7 @@ func TestALogThatRefusesPacketsStillTrimsAndCatchesUpLater(t *testing.T) {
 	why, used := errors.New("no room"), r.sim.Used()
 	r.Refuse(why)
 	r.fill(2*testSegment, 3*testSegment, 0)
-	r.Trim(r.now, 0, true)
+	r.Trim(r.now, 0, true, never)
 	if r.wait(5 * time.Second); !errors.Is(r.Err(), why) || r.sim.Used() >= used || r.Read(2*testSegment, nil) == nil {
 		t.Fatalf("it went from %d bytes to %d, with the error %v", used, r.sim.Used(), r.Err())
 	}

@@ -17,6 +17,14 @@ type Runner interface {
 	Run(work func() error, done func(now time.Duration, err error))
 }
 
+// Clock tells the node's time where a slow disk may have let much pass since the loop last gave it. Jobs use it too.
+type Clock interface{ Now() time.Duration }
+
+// stoppedClock misses no deadline.
+type stoppedClock struct{}
+
+func (stoppedClock) Now() time.Duration { return 0 }
+
 // Done hears how a job ended.
 type Done = func(now time.Duration, err error)
 

@@ -52,7 +52,6 @@ func (l *Log) Wake(now time.Duration) {
 		// Writes take turns with the reading that somebody needs, or a busy log would never do any.
 		switch yields := l.wrote && len(l.trims) == 0 && (len(l.proofs) > 0 || now >= l.rereadAt()); {
 		case now >= l.flushAt && !yields:
-			l.lapseTrims(now)
 			l.flush()
 		case now >= l.rereadAt():
 			l.startReread(now)

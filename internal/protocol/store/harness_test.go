@@ -29,6 +29,8 @@ type job struct {
 
 func (q *queue) Run(work func() error, done Done) { q.jobs = append(q.jobs, job{work, done}) }
 
+func (q *queue) Now() time.Duration { return q.now }
+
 func (q *queue) step() {
 	next := q.jobs[0]
 	q.jobs = q.jobs[1:]
@@ -65,7 +67,7 @@ func newRig(t testing.TB, seed uint64) *rig {
 func (r *rig) reopen() {
 	r.t.Helper()
 	r.queue = &queue{}
-	r.config.Disk = r.queue
+	r.config.Disk, r.config.Clock = r.queue, r.queue
 	log, err := Open(0, r.config)
 	must(r.t, err)
 	r.Log = log

@@ -36,20 +36,20 @@ type Log struct {
 	unproven Spans // segments that Open could not sync, and that no job has synced since
 	refusal  error // see Refuse
 
-	erase   Spans         // ranges that the next job clears from the disk
-	trims   []trim        // segments that it deletes, or else leaves held
-	trimAt  time.Duration // the soonest for another, after one has failed
-	lapses  int           // of trims, in a row
-	fresh   int           // packets put since the last job began
-	waiting []Done        // for the next job
-	flushAt time.Duration
-	running *batch // the job that is writing, if any
-	busy    bool   // with that or with reading
-	wrote   bool   // the last job was for writing
-	closed  bool
-	tails   int // that are detached and not closed
-	err     error
-	backoff time.Duration // 0 unless the last job failed
+	erase    Spans         // ranges that the next job clears from the disk
+	trims    []trim        // segments that it deletes, or else leaves held
+	trimAt   time.Duration // the soonest for another, after one has failed
+	trimWait time.Duration // see TrimWait
+	fresh    int           // packets put since the last job began
+	waiting  []Done        // for the next job
+	flushAt  time.Duration
+	running  *batch // the job that is writing, if any
+	busy     bool   // with that or with reading
+	wrote    bool   // the last job was for writing
+	closed   bool
+	tails    int // that are detached and not closed
+	err      error
+	backoff  time.Duration // 0 unless the last job failed
 }
 
 // Put copies in packet n, unless it is held. It is written and synced within about 2 s,

@@ -95,9 +95,9 @@ func TestTrimmingDeletesAnySegmentAndOutlivesARestart(t *testing.T) {
 	r := newRig(t, 1)
 	r.fill(0, 1000, 0)
 	must(t, r.sync())
-	r.Trim(r.now, 130, true)
-	r.Trim(r.now, 400, true)
-	r.Trim(r.now, 700, false)
+	r.Trim(r.now, 130, true, never)
+	r.Trim(r.now, 400, true, never)
+	r.Trim(r.now, 700, false, never)
 	must(t, r.sync())
 	r.cutPower()
 	r.expect(0, Span{0, 128}, Span{256, 384}, Span{512, 640}, Span{768, 1000})
@@ -118,7 +118,7 @@ func TestTrimmingFreesAFullDisk(t *testing.T) {
 	r.sim.SetCapacity(r.sim.Used())
 	r.fill(1000, 1100, 0)
 	for n := uint64(0); n < 768; n += 128 {
-		r.Trim(r.now, n, true)
+		r.Trim(r.now, n, true, never)
 	}
 	must(t, r.sync())
 	r.cutPower()

@@ -239,8 +239,8 @@ func TestAProofIsNotReadFromTheCache(t *testing.T) {
 func TestASegmentThatTheDiskWillNotDeleteIsHeldAgainAndStays(t *testing.T) {
 	r := stored(t, 400)
 	failOnly(r.sim, vfs.OpEntry, syscall.EROFS)
-	r.Trim(r.now, 0, true)
-	r.Trim(r.now, 128, true)
+	r.Trim(r.now, 0, true, never)
+	r.Trim(r.now, 128, true, never)
 	r.drain()
 	r.expect(0, Span{0, 400})
 	equal(t, "whether it would trim again", r.CanTrim(r.now), false)
@@ -273,7 +273,7 @@ func TestTheRoomOfALogDoesNotDependOnHowItsFilesAreFilled(t *testing.T) {
 	r := &rig{t: t, sim: sim, config: testConfig(denseDisk{sim})}
 	r.reopen()
 	before, _ := r.Space()
-	for _, step := range []func(){func() { r.fill(120, 128, 0) }, func() { r.fill(0, 120, 0) }, r.reopen, func() { r.Trim(r.now, 0, true) }} {
+	for _, step := range []func(){func() { r.fill(120, 128, 0) }, func() { r.fill(0, 120, 0) }, r.reopen, func() { r.Trim(r.now, 0, true, never) }} {
 		step()
 		must(t, r.sync())
 		if usable, _ := r.Space(); usable > before || usable < before-4096 {

@@ -22,7 +22,9 @@ const (
 type Config struct {
 	FS   vfs.FS
 	Disk Runner
-	Site [16]byte
+	// Clock may be nil where nothing has a deadline.
+	Clock Clock
+	Site  [16]byte
 	// MaxPacket is the longest packet in bytes. A folder keeps the one it was made with.
 	MaxPacket int
 	// SegmentPackets is the range of a new log's files: a multiple of 64, or 0 for the default.
@@ -77,7 +79,7 @@ func Open(now time.Duration, config Config) (*Log, error) {
 
 // openWriter reads the folder's header, or plans one.
 func openWriter(config Config) (w writer, err error) {
-	w = writer{folder: config.FS, headerFile: headerFile(config.FS)}
+	w = writer{folder: config.FS, headerFile: headerFile(config.FS), clock: cmp.Or[Clock](config.Clock, stoppedClock{})}
 	var h header
 	w.layout, h, err = readHeader(w.headerFile)
 	w.trimmed, w.format = h.Trimmed, h.Format

@@ -19,30 +19,42 @@ func (l *Log) Segments() (held []uint32) {
 // SyncedRuns yields each stretch of packets that is on the disk, in order.
 func (l *Log) SyncedRuns(yield func(from, to uint64) bool) { l.synced.each(yield) }
 
-const (
-	// trimRest follows a trim that the disk refused.
-	trimRest = 30 * time.Second
-	// trimPatience is how long a trim may wait for the disk to be free. It doubles with each lapse in a row, so that a disk which is always slow still sheds.
-	trimPatience = time.Second
-)
+// trimRest follows a trim that the disk refused.
+const trimRest = 30 * time.Second
 
 // trim is a segment on its way off the disk, with what the log is to believe again if the file stays.
 type trim struct {
 	segment      Span
 	synced, lost Spans
 	trimmed      uint64
-	by           time.Duration // when its reason lapses
-	refused      bool          // set by the job
+	at, by       time.Duration // when it was asked for, and when its reason lapses
+	// The job sets these.
+	waited          time.Duration
+	lapsed, refused bool
 }
+
+func (t trim) stays() bool { return t.lapsed || t.refused }
+
+// floorAfter takes back what the last trims added to a floor, if their files have stayed. It goes back no further, or what did go would be fetched again.
+func floorAfter(trims []trim, floor uint64) uint64 {
+	for i := len(trims) - 1; i >= 0 && trims[i].stays(); i-- {
+		floor = min(floor, trims[i].trimmed)
+	}
+	return floor
+}
+
+// TrimWait is how long the last trim waited for the disk.
+func (l *Log) TrimWait() time.Duration { return l.trimWait }
 
 // CanTrim reports whether a segment would go with the next job. Nothing waits longer to be deleted, since the reason for it may lapse.
 func (l *Log) CanTrim(now time.Duration) bool { return l.tails == 0 && now >= l.trimAt }
 
-// Trim deletes the segment of packet n to make room, or holds it again if the disk refuses. If it goes for good, Trimmed rises past it.
-func (l *Log) Trim(now time.Duration, n uint64, forGood bool) {
+// Trim deletes the segment of packet n to make room, or holds it again if the disk refuses, or does not get to it by a deadline.
+// If it goes for good, Trimmed rises past it.
+func (l *Log) Trim(now time.Duration, n uint64, forGood bool, by time.Duration) {
 	segment := l.segment(n)
 	l.trims = append(l.trims, trim{
-		segment: segment, synced: l.synced.Clip(segment), lost: l.lost.Clip(segment), trimmed: l.trimmed, by: now + trimPatience<<l.lapses,
+		segment: segment, synced: l.synced.Clip(segment), lost: l.lost.Clip(segment), trimmed: l.trimmed, at: now, by: by,
 	})
 	if forGood {
 		l.trimmed = max(l.trimmed, segment.To)
@@ -84,30 +96,18 @@ func (l *Log) cancelTrims() {
 	l.trims = nil
 }
 
-// lapseTrims comes before a job takes them. The copy that allowed one may have been lost while the disk was busy.
-func (l *Log) lapseTrims(now time.Duration) {
-	switch {
-	case len(l.trims) == 0:
-	case now > l.trims[0].by:
-		l.cancelTrims()
-		l.lapses++
-	default:
-		l.lapses = 0
-	}
-}
-
-// endTrims follows a job. The floor goes back only if nothing went, or what did go would be fetched again.
+// endTrims follows a job.
 func (l *Log) endTrims(now time.Duration, trims []trim) {
 	for _, t := range trims {
-		if t.refused {
+		if l.trimWait = t.waited; t.stays() {
 			l.untrim(t)
 			l.cancelTrims()
+		}
+		if t.refused {
 			l.trimAt = now + trimRest
 		}
 	}
-	for i := len(trims) - 1; i >= 0 && trims[i].refused; i-- {
-		l.trimmed = min(l.trimmed, trims[i].trimmed)
-	}
+	l.trimmed = floorAfter(trims, l.trimmed)
 }
 
 // Trimmed is the packet below which history may be absent on purpose. It outlives a restart.

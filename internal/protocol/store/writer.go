@@ -35,6 +35,7 @@ type batch struct {
 type writer struct {
 	layout
 	folder      vfs.FS
+	clock       Clock
 	headerFile  *valueFile
 	needsHeader bool
 	format      uint32 // as the header has it
@@ -43,9 +44,14 @@ type writer struct {
 }
 
 func (w *writer) commit(b *batch) error {
-	// The floor is saved before the files below it go, or a restart would fetch them again. They go
-	// even if that fails, since a new header may need their space.
-	if err := errors.Join(w.writeHeader(b.trimmed), w.trimAll(b), w.eraseAll(b.erase, &b.sizes)); err != nil {
+	// Files go first, since a sync could outlast their deadline, and a new header may need their space. A crash
+	// before the floor is saved costs only their fetching again.
+	refusal := w.trimAll(b)
+	err := errors.Join(refusal, w.writeHeader(floorAfter(b.trims, b.trimmed)))
+	if len(b.trims) > 0 && refusal == nil {
+		err = errors.Join(err, w.syncDir())
+	}
+	if err := errors.Join(err, w.eraseAll(b.erase, &b.sizes)); err != nil {
 		return err
 	}
 	if err := w.syncAll(b.unproven); err != nil {
@@ -100,7 +106,10 @@ func (w *writer) checkLength(b *batch, segment Span, file vfs.File) error {
 // trimAll deletes the files of a batch's trims, and marks those that stay.
 func (w *writer) trimAll(b *batch) (err error) {
 	for i := range b.trims {
-		t := &b.trims[i]
+		t, now := &b.trims[i], w.clock.Now()
+		if t.waited, t.lapsed = max(now-t.at, 0), now > t.by; t.lapsed {
+			continue
+		}
 		if refusal := removeFile(w.folder, w.name(t.segment.From)); refusal != nil {
 			t.refused, err = true, refusal
 		} else {
@@ -108,10 +117,7 @@ func (w *writer) trimAll(b *batch) (err error) {
 			b.sizes.note(t.segment, nil)
 		}
 	}
-	if len(b.trims) == 0 || err != nil {
-		return err
-	}
-	return w.syncDir()
+	return err
 }
 
 // examine reads a range within one segment. If any of the packets expected is damaged, it takes the seal off, so that a restart knows.

@@ -198,7 +198,7 @@ func TestShedHistoryReachesAReaderAndNotTheLog(t *testing.T) {
 	r := newRig(t)
 	r.put(0, 4*segment)
 	for n := range uint64(3) {
-		r.log.Trim(0, n*segment, true)
+		r.log.Trim(0, n*segment, true, time.Minute)
 	}
 	r.share = []uint32{1}
 	r.expectWants("2048-1024")
@@ -224,7 +224,7 @@ func TestReadersOfShedHistoryAreAllServedAndLeaveTheLiveRunAlone(t *testing.T) {
 	r := newRig(t)
 	r.put(0, 10*segment)
 	for n := range uint64(9) {
-		r.log.Trim(0, n*segment, true)
+		r.log.Trim(0, n*segment, true, time.Minute)
 	}
 	places, passed := []uint64{0, 3 * segment, 6 * segment}, r.Passed()
 	var readers []func()
@@ -249,7 +249,7 @@ func TestWhatAWaitingReaderIsCloseToOutlastsItsSegment(t *testing.T) {
 	r.run(poll, 0, r.readerAt(segment, 2*segment))
 	for n := uint64(2 * segment); n < 58*segment; n += segment {
 		r.Shedding(n, n+segment)
-		r.log.Trim(r.now, n, true)
+		r.log.Trim(r.now, n, true, r.now+time.Minute)
 	}
 	if r.update(); len(r.appendGaps(nil, 2*segment, 26*segment, r.Run)) > 0 || r.Packet(26*segment, nil) != nil {
 		t.Errorf("the cache has %d blocks", len(r.cache))

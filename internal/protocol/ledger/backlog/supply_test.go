@@ -1,10 +1,13 @@
 package backlog
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func (r *rig) shed(start uint64) {
 	r.Shedding(start, start+segment)
-	r.log.Trim(r.now, start, true)
+	r.log.Trim(r.now, start, true, r.now+time.Minute)
 	r.update()
 }
 

@@ -25,17 +25,22 @@ type handover struct {
 	// pleading is this node's own, for which an answer is recent enough from the round pleadedIn on. That is 0 while there is none.
 	pleading  ward
 	pleadedIn uint32
+	pleadedAt time.Duration
 }
 
 // HandOver asks the post to keep a segment of a branch. Ask again until it has answered, with what it has read since.
 func (k *Keeper) HandOver(now time.Duration, branch packet.Term, segment uint32) (held store.Spans, answered bool) {
 	w, next := ward{branch, segment}, max(k.round+1, 1)
 	if k.pleading != w || k.pleadedIn == 0 {
-		k.pleading, k.pleadedIn = w, next
+		k.pleading, k.pleadedIn, k.pleadedAt = w, next, now
 	}
-	if answer := k.kept[w]; !after(k.pleadedIn, answer.round) && answer.isFresh(now) {
-		k.pleadedIn = 0
-		return answer.held, true
+	if answer := k.kept[w]; !after(k.pleadedIn, answer.round) {
+		by := k.pleadedAt + k.life()
+		if k.allowFor(answer.at - k.pleadedAt); now < by {
+			k.pleadedIn = 0
+			return answer.held, true
+		}
+		k.pleadedIn, k.pleadedAt = next, now
 	}
 	if last := k.pleas[w]; after(k.pleadedIn, last.round) || now >= last.at+challengeGap {
 		if after(k.pleadedIn, k.round) || !after(k.round, last.round) {

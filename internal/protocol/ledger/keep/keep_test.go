@@ -127,9 +127,11 @@ func (c *camp) tendWithoutFetching(m *member) {
 	if m.readOnly {
 		return
 	}
-	var shed []uint32
+	var shed []Leave
 	shed, _, m.stuck = m.Shed(c.now, m.held, len(m.held)-int(m.room), c.head, c.head)
-	m.held = slices.DeleteFunc(m.held, func(segment uint32) bool { return slices.Contains(shed, segment) })
+	m.held = slices.DeleteFunc(m.held, func(segment uint32) bool {
+		return slices.ContainsFunc(shed, func(l Leave) bool { return l.Segment == segment })
+	})
 }
 
 func (c *camp) tend(m *member) {

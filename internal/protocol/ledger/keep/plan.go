@@ -2,8 +2,8 @@
 //
 // A tablet that is short of room calls the roll, and members answer with what their disks hold. From
 // those answers every node works out the same moves, with no master: who sheds which segment, and who
-// fetches one that has too few copies. Apart from that plan, nothing is shed until there is
-// fresh proof of another copy. docs/design/durability.md has an example.
+// fetches one that has too few copies. Apart from that plan, nothing is shed until other disks
+// have just proved their copies. docs/design/durability.md has an example.
 package keep
 
 import (
@@ -40,14 +40,18 @@ type plan struct {
 	disks []*disk
 	// copies counts those that exist and are to stay. coming counts those that are to be fetched.
 	copies, coming []int
-	scarce         int // segments with too few copies before any move
+	// Before any move, scarce counts the segments with too few copies, and single those with one.
+	scarce, single int
+	roomForTwo     bool // copies of every segment
 }
 
 // newPlan takes the disks in an order that all nodes share, the roomiest first. Copies of the
 // segments from counted on may not have been reported yet, so none is fetched.
 func newPlan(disks []*disk, old, counted int) *plan {
 	p := &plan{disks: disks, copies: make([]int, old), coming: make([]int, old)}
+	room := 0
 	for _, d := range disks {
+		room += min(d.free, old)
 		for segment, held := range d.holds {
 			if held {
 				p.copies[segment]++
@@ -59,7 +63,11 @@ func newPlan(disks []*disk, old, counted int) *plan {
 		if copies < Copies {
 			p.scarce++
 		}
+		if copies == 1 {
+			p.single++
+		}
 	}
+	p.roomForTwo = room >= 2*old
 	for _, d := range slices.Backward(disks) { // the smallest have the least choice
 		for d.free < 0 && p.shed(d, 1) {
 		}

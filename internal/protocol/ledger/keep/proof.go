@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// proofLife is how long a proof counts once it has come, and challengeGap how long a tablet waits for one before it asks again.
+	// proofLife is how long a challenge or a proof is remembered, and challengeGap how long a tablet waits for one before it asks again.
 	proofLife, challengeGap = 10 * time.Second, 5 * time.Second
-	// freshTime is how long after a proof has come a tablet may delete on it. The copy that was read may be lost at any time.
-	freshTime = time.Second
 	// maxNotes bounds the challenges and the proofs that a node remembers.
 	maxNotes = 4096
 )
@@ -44,11 +42,13 @@ func (c copyAt) subject() uint64 { return uint64(c.segment)<<24 ^ uint64(c.id) }
 type note struct {
 	round uint32
 	at    time.Duration
-	trust Trust
-	held  store.Spans
+	// A proof has trust until it is spent, if its challenge is known. That was made or heard at askedAt.
+	trust   Trust
+	askedAt time.Duration
+	held    store.Spans
+	// overheard says that the challenge was another tablet's, and may be older than it looks.
+	overheard bool
 }
-
-func (n note) isFresh(now time.Duration) bool { return now < n.at+freshTime }
 
 type notes[Copy comparable] map[Copy]note
 
@@ -76,6 +76,9 @@ func (k *Keeper) forgetProofs(now time.Duration, gone func(site.ID) bool) {
 	lapsed := func(c copyAt, n note) bool { return now >= n.at+proofLife || gone(c.id) }
 	maps.DeleteFunc(k.challenges, lapsed)
 	maps.DeleteFunc(k.proven, lapsed)
+	maps.DeleteFunc(k.questions, func(c copyAt, _ note) bool {
+		return !slices.ContainsFunc(k.answers, func(a answer) bool { return a.ID == c.id })
+	})
 	old := func(_ ward, n note) bool { return lapsed(copyAt{id: k.self.Post}, n) }
 	maps.DeleteFunc(k.pleas, old)
 	maps.DeleteFunc(k.kept, old)
@@ -87,27 +90,39 @@ func unsigned(tail []byte) ([]byte, bool) {
 	return tail[:max(end, 0)], end >= 0
 }
 
-// challenge asks a member to read its copy, unless somebody has just done so.
-func (k *Keeper) challenge(now time.Duration, c copyAt) {
-	if last := k.challenges[c]; after(k.asked, last.round) || now >= last.at+challengeGap && after(k.round, last.round) {
-		k.challenges.put(c, note{round: k.round, at: now})
-		k.node.Flood(c.subject(), message.Encode(message.Challenge{Epoch: k.own.Epoch, ID: c.id, Round: k.round, Segment: c.segment}, nil))
+// challenge asks those members to read their copies.
+func (k *Keeper) challenge(now time.Duration, segment uint32, ids []site.ID) {
+	if len(ids) == 0 {
+		return
 	}
+	for _, id := range ids {
+		k.challenges.put(copyAt{id, segment}, note{round: k.round, at: now})
+	}
+	others, _ := binary.Append(nil, binary.BigEndian, ids[1:]) // an ID has a fixed size
+	k.node.Flood(copyAt{ids[0], segment}.subject(), message.Encode(message.Challenge{Epoch: k.own.Epoch, ID: ids[0], Round: k.round, Segment: segment}, others))
+}
+
+func (k *Keeper) hearChallenge(now time.Duration, heard message.Challenge, tail []byte, pass func(subject uint64)) bool {
+	ids := make([]site.ID, min(len(tail)/binary.Size(heard.ID), maxAnswers))
+	_, _ = binary.Decode(tail, binary.BigEndian, ids) // the tail is long enough
+	ids = slices.DeleteFunc(append(ids, heard.ID), func(id site.ID) bool { return !k.challenges.isNews(copyAt{id, heard.Segment}, heard.Round) })
+	if heard.Epoch != k.own.Epoch || len(ids) == 0 {
+		return false
+	}
+	k.enter(now, heard.Round)
+	pass(copyAt{heard.ID, heard.Segment}.subject())
+	for _, id := range ids {
+		k.challenges.put(copyAt{id, heard.Segment}, note{round: heard.Round, at: now})
+	}
+	if slices.Contains(ids, k.own.ID) {
+		k.prove(now, copyAt{k.own.ID, heard.Segment})
+	}
+	return true
 }
 
 func (k *Keeper) hearOfProof(now time.Duration, raw []byte, pass func(subject uint64)) bool {
-	if heard, _, ok := message.Decode[message.Challenge](raw); ok {
-		c := copyAt{heard.ID, heard.Segment}
-		if heard.Epoch != k.own.Epoch || !k.challenges.isNews(c, heard.Round) {
-			return false
-		}
-		k.enter(now, heard.Round)
-		if k.challenges.put(c, note{round: heard.Round, at: now}); c.id == k.own.ID {
-			k.prove(now, c)
-		} else {
-			pass(c.subject())
-		}
-		return true
+	if heard, tail, ok := message.Decode[message.Challenge](raw); ok {
+		return k.hearChallenge(now, heard, tail, pass)
 	}
 	heard, tail, ok := message.Decode[message.Proof](raw)
 	tail, signed := unsigned(tail)
@@ -120,7 +135,14 @@ func (k *Keeper) hearOfProof(now time.Duration, raw []byte, pass func(subject ui
 	if trust == None {
 		return false
 	}
-	k.proven.put(c, note{heard.Round, now, trust, decodeRuns(tail[end:], k.segment)})
+	proof := note{round: heard.Round, at: now, held: decodeRuns(tail[end:], k.segment)}
+	if question, open := k.questions[c]; open && !after(question.round, heard.Round) {
+		proof.trust, proof.askedAt, proof.overheard = trust, question.at, question.overheard
+		delete(k.questions, c)
+	} else if challenge, known := k.challenges[c]; known && !after(challenge.round, heard.Round) {
+		proof.trust, proof.askedAt, proof.overheard = trust, challenge.at, true
+	}
+	k.proven.put(c, proof)
 	pass(c.subject())
 	return k.asked != 0
 }
@@ -144,44 +166,4 @@ func (k *Keeper) prove(now time.Duration, c copyAt) {
 		k.node.Flood(c.subject(), k.node.Sign(message.Proof{Epoch: epoch, ID: c.id, Round: round, Segment: c.segment}, tail))
 		k.prove(now, c)
 	})
-}
-
-// isProven reports whether members whose word has Full weight together have read all that this node has of a segment,
-// since it asked, and whether the last of their proofs is fresh. Two slow disks might never end their readings together.
-// Tablets must not each shed on the others' proofs, so one counts only if it is from a later round than this
-// node's own last, or from the same round and a lower number. The last in that order keeps its copy.
-func (k *Keeper) isProven(now time.Duration, segment uint32) (proven, fresh bool) {
-	own, weight := k.given[copyAt{k.own.ID, segment}].round, None
-	for c, p := range k.proven {
-		outranks := p.trust == Full || after(p.round, own) || p.round == own && c.id < k.own.ID
-		if c.segment == segment && p.trust != None && !after(k.asked, p.round) && outranks && k.replaces(p.held, segment) && !k.isDisowned(c, p) {
-			weight, fresh = weight+p.trust, fresh || p.isFresh(now)
-		}
-	}
-	return weight >= Full, weight >= Full && fresh
-}
-
-// isDisowned reports that a member has answered a later round than that of its proof, and no longer claims the copy.
-func (k *Keeper) isDisowned(c copyAt, proof note) bool {
-	return slices.ContainsFunc(k.answers, func(a answer) bool {
-		return a.ID == c.id && after(a.Round, proof.round) && c.segment < a.Old && !includes(a.held, k.own.held, k.packetsOf(c.segment))
-	})
-}
-
-// spendProofs takes the weight from a segment's proofs, and lets their members be challenged again at once. The notes stay, so
-// that the same proofs are not news.
-func (k *Keeper) spendProofs(now time.Duration, segment uint32) {
-	for c, p := range k.proven {
-		if c.segment != segment {
-			continue
-		}
-		p.trust = None
-		k.proven[c] = p
-		if last := k.challenges[c]; !after(last.round, p.round) {
-			k.challenges.put(c, note{round: p.round, at: now - challengeGap})
-			if k.round == p.round {
-				k.calledAt = now - askGap - k.turn() // a challenge needs a new round
-			}
-		}
-	}
 }

@@ -1,7 +1,6 @@
 package keep
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -177,22 +176,6 @@ func TestAProofThatLayInAPausedTabletsSocketDoesNotCount(t *testing.T) {
 	tablet.readOnly = false
 	if c.run(time.Minute); !c.readable(0) {
 		t.Error("the last copy is gone")
-	}
-}
-
-// This is expected to fail, and skips while it does: see journal/bugs/late-proof-looks-fresh.md.
-func TestAProofThatWasHeldUpOnItsWayDoesNotCount(t *testing.T) {
-	c, post, tablet := provenButWaiting(t)
-	proofs := maps.Clone(tablet.proven)
-	clear(tablet.proven)
-	tablet.readOnly, post.away, post.rotten = false, true, []uint32{0}
-	c.run(2 * time.Second)
-	for held, proof := range proofs {
-		proof.at = c.now
-		tablet.proven[held] = proof
-	}
-	if c.run(time.Second); !c.readable(0) {
-		t.Skip("a known issue: the last copy is gone")
 	}
 }
 

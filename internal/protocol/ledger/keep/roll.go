@@ -33,6 +33,8 @@ type Self struct {
 	Present, Doubtful store.Spans
 	// Post holds the term that Epoch names.
 	Post site.ID
+	// DiskWait is how long its last deletion waited for the disk.
+	DiskWait time.Duration
 }
 
 // Node is what a Keeper needs of its node.
@@ -161,7 +163,7 @@ func (k *Keeper) answerTime() time.Duration { return 2*k.turn() + patience }
 // near to full says nothing.
 func (k *Keeper) Review(now time.Duration, self Self, gone func(site.ID) bool) (due time.Duration) {
 	if self.Epoch != k.self.Epoch {
-		k.proofs = proofs{}
+		k.proofs, k.questions = proofs{}, nil
 	}
 	k.describe(self)
 	k.forgetProofs(now, gone)

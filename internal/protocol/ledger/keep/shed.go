@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/store"
 )
@@ -16,8 +17,6 @@ const (
 	gatherTime = patience + time.Second
 	// proofTime is how long it goes on storing, beyond that, while a member that claims a copy reads it.
 	proofTime = 20 * time.Second
-	// stallTime is far longer than a waiting tablet leaves between its calls of Shed.
-	stallTime = 2 * time.Second
 )
 
 // shedder is a node's own part of the plan, and its wait for leave to shed.
@@ -27,13 +26,15 @@ type shedder struct {
 	share []uint32
 	// Stick is what the stick holds that is being imported.
 	Stick store.Spans
+	// LeftOneCopy says that it has shed a segment on a single proof.
+	LeftOneCopy bool
 
 	// asked is the first round whose answers are recent enough, or 0 while nothing must be shed.
 	asked            uint32
 	calledAt, overAt time.Duration
-	lookedAt         time.Duration
 	// shedAt is when it last shed anything, or else overAt.
 	shedAt time.Duration
+	asker
 }
 
 // current returns the plan that follows from the answers.
@@ -81,6 +82,9 @@ func (k *Keeper) Share() []uint32 {
 // Scarce is about how many packets are on fewer than Copies disks in reach.
 func (k *Keeper) Scarce() uint64 { return uint64(k.current().scarce) * k.segment }
 
+// Single is about how many of those are on just one.
+func (k *Keeper) Single() uint64 { return uint64(k.current().single) * k.segment }
+
 // surplus orders the held segments that could be shed, the first to go first. The Recent ones stay, and so do those
 // at the frontier, where a node that is behind is filling in, and those not yet marked, whose receipts the post may need.
 func (k *Keeper) surplus(held []uint32, frontier, marked uint32) []uint32 {
@@ -101,9 +105,9 @@ func (k *Keeper) surplus(held []uint32, frontier, marked uint32) []uint32 {
 	return candidates
 }
 
-// Shed returns up to excess of the held segments, in order, that are on another disk too. It calls the roll to find
+// Shed returns up to excess of the held segments, in order, that are on other disks too. It calls the roll to find
 // out, so ask again while waiting is set. stuck says that some must go, and that none has for as long as everybody needs to answer.
-func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, marked uint32) (shed []uint32, waiting, stuck bool) {
+func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, marked uint32) (shed []Leave, waiting, stuck bool) {
 	var candidates []uint32
 	if excess > 0 {
 		candidates = k.surplus(held, frontier, marked)
@@ -116,25 +120,17 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 	if now < k.overAt+gatherTime && slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
 		return nil, true, false
 	}
-	proving := 0
+	proving, waitingSince := 0, now
 	for _, segment := range k.sharedFirst(now, candidates) {
 		if len(shed)+proving == excess {
 			break
 		}
-		switch proven, fresh := k.isProven(now, segment); {
-		case k.replaces(k.Stick, segment):
-			shed = append(shed, segment)
-		case proven && k.awaitsTurn(now, segment):
-			proving++
-		case fresh:
-			shed = append(shed, segment)
-		default:
-			if proven {
-				k.spendProofs(now, segment)
-			}
-			if k.seekProof(now, segment) {
-				proving++
-			}
+		if k.replaces(k.Stick, segment) {
+			shed = append(shed, Leave{segment, control.Never})
+		} else if by, hopeful := k.leave(now, segment); by > 0 {
+			shed = append(shed, Leave{segment, by})
+		} else if hopeful {
+			proving, waitingSince = proving+1, min(waitingSince, k.waits[segment].since)
 		}
 	}
 	if len(shed) == excess {
@@ -144,11 +140,10 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 	if len(shed) > 0 {
 		k.shedAt = now
 	}
-	patience := k.answerTime()
 	if len(shed)+proving == excess {
-		patience += proofTime
+		return shed, true, now >= max(k.shedAt, waitingSince)+k.answerTime()+proofTime
 	}
-	return shed, true, now >= k.shedAt+patience
+	return shed, true, now >= k.shedAt+k.answerTime()
 }
 
 // call starts a round for a tablet that must shed, and more while it waits. An answer to any of them will do, since a far member's may take long.
@@ -156,10 +151,9 @@ func (k *Keeper) call(now time.Duration) {
 	next := max(k.round+1, 1)
 	if k.asked == 0 {
 		k.asked, k.overAt, k.calledAt, k.shedAt = next, now, now, now
-	} else if now > k.lookedAt+stallTime { // what lay in its socket meanwhile only looks fresh
-		k.asked, k.overAt = next, now
+		clear(k.questions)
+		k.waits = map[uint32]wait{}
 	}
-	k.lookedAt = now
 	if now >= k.roundAt+leastGap && (after(k.asked, k.round) || now >= k.calledAt+askGap+k.turn()) {
 		k.enter(now, next)
 		k.calledAt = now
@@ -197,23 +191,4 @@ func (k *Keeper) claimants(segment uint32, sets ...store.Spans) (post *answer, o
 		}
 	}
 	return post, others
-}
-
-// seekProof challenges the members whose proofs would be enough if their claims are true, and reports whether there are any.
-func (k *Keeper) seekProof(now time.Duration, segment uint32) bool {
-	var provers []answer
-	switch post, others := k.claimants(segment, k.own.held, k.self.Doubtful); {
-	case post != nil && (after(k.asked, post.Round) || k.holdsBack(now, segment)):
-		return true
-	case post != nil:
-		provers = []answer{*post}
-	case len(others) > 1:
-		provers = others[:2]
-	case len(others) > 0 && others[0].Room == Unlimited:
-		provers = others
-	}
-	for _, a := range provers {
-		k.challenge(now, copyAt{a.ID, segment})
-	}
-	return len(provers) > 0
 }

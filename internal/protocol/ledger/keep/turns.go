@@ -9,7 +9,7 @@ const turnTime = 15 * time.Second
 // followed their own could all shed the same segment. They take turns instead, in the plan's order, and count only the copies that stay.
 func (k *Keeper) awaitsTurn(now time.Duration, segment uint32) bool {
 	p := k.current()
-	if now >= k.shedAt+turnTime || p.copies[segment] >= plenty {
+	if now >= k.shedAt+turnTime || k.hasPlenty(segment) {
 		return false
 	}
 	staying, moving := 0, p.coming[segment] > 0

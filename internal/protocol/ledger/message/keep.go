@@ -26,7 +26,7 @@ type Holding struct {
 	Round, Old, Room uint32
 }
 
-// Challenge floods a call for one member to read a segment from its disk, in this round or a later one.
+// Challenge floods a call for a member to read a segment from its disk, in this round or a later one. Its tail has the IDs of any others who are to.
 type Challenge struct {
 	Epoch          uint64
 	ID             site.ID
