@@ -68,6 +68,7 @@ type node struct {
 	crashes  int
 	checks   int // of signatures
 	busyTill time.Duration
+	stalled  time.Duration // in all, by reads, which only the disk's clock shows
 	wakeAt   time.Duration
 	links    map[control.Port]*link
 	reader   reader

@@ -401,26 +401,23 @@ func TestAReaderHearsOfAHoleOnlyOnceThePostHasLongFailedToReadIt(t *testing.T) {
 
 // A disk may take long over each read that fails, and the node does nothing else meanwhile.
 func TestAReaderAsksAFailingDiskForLittle(t *testing.T) {
-	m, p := shedEverywhere(t)
-	post, reads := m.nodes[0], 0
-	post.disk.SetFault(func(op vfs.Op, _ string) error {
-		if op != vfs.OpRead {
-			return nil
+	for failureTime, most := range map[time.Duration]int{0: 40, time.Second: 5} {
+		m, p := shedEverywhere(t)
+		post, reads := m.nodes[0], 0
+		post.disk.SetFault(func(op vfs.Op, _ string) error {
+			if op != vfs.OpRead {
+				return nil
+			}
+			reads, post.stalled = reads+1, post.stalled+failureTime
+			return syscall.EIO
+		})
+		if _, err := post.ledger.Read(Cursor{}, 1, nil); err != nil || reads > most {
+			t.Errorf("one call made %d reads that failed after %v, and gave %v", reads, failureTime, err)
 		}
-		reads++
-		return syscall.EIO
-	})
-	if _, err := post.ledger.Read(Cursor{}, 1, nil); err != nil || reads > 40 {
-		t.Errorf("one call made %d reads that failed, and gave %v", reads, err)
-	}
-	t.Run("nor for more than it can bear at a second each", func(t *testing.T) {
-		if reads > 5 {
-			t.Skipf("a known issue: the node waits for %d reads that fail", reads)
+		post.disk.SetFault(nil)
+		if gaps := p.readRange(0, 0, p.total); len(gaps) > 0 {
+			t.Errorf("the post has the gaps %v", gaps)
 		}
-	})
-	post.disk.SetFault(nil)
-	if gaps := p.readRange(0, 0, p.total); len(gaps) > 0 {
-		t.Errorf("the post has the gaps %v", gaps)
 	}
 }
 

@@ -100,7 +100,7 @@ func (n *node) Run(work func() error, done func(time.Duration, error)) {
 }
 
 // Now implements store.Clock.
-func (n *node) Now() time.Duration { return n.mesh.now }
+func (n *node) Now() time.Duration { return n.mesh.now + n.stalled }
 
 // Tell implements control.Outbox. A lost message comes later, unless another has replaced it.
 func (n *node) Tell(port control.Port, key uint64, raw []byte, urgency control.Urgency) {

@@ -121,10 +121,10 @@ func (y *layout) scan(file vfs.File, within Span, visit func(n uint64, slot []by
 	defer buffers.Put(buffer)
 	for n := within.From; n < within.To; {
 		slots := (*buffer)[:y.bytes(min(within.To-n, uint64(len(*buffer)/size)))]
-		failed := y.readSlots(file, n, slots) != nil
+		singly := len(slots) == size || y.readSlots(file, n, slots) != nil
 		for ; len(slots) > 0; slots, n = slots[size:], n+1 {
 			var unread error
-			if failed { // one bad sector must not cost its neighbours, so each slot gets a try of its own
+			if singly { // one bad sector must not cost its neighbours, so each slot gets a try of its own
 				unread = y.readSlots(file, n, slots[:size])
 			}
 			if err := visit(n, slots[:size], unread); err != nil {
@@ -141,12 +141,17 @@ func isBlank(slot []byte) bool { return bytes.Count(slot, []byte{0}) == len(slot
 type findings struct {
 	good, garbled, blank Spans
 	err                  error
+	end                  uint64 // of what was tried
 }
 
-// inspect reads a range within one segment.
+// inspect reads a range within one segment, as far as the first slowError.
 func (y *layout) inspect(file vfs.File, within Span) (f findings) {
 	_ = y.scan(file, within, func(n uint64, slot []byte, unread error) error { // fails only if this does
+		f.end = n + 1
 		switch one := (Span{n, n + 1}); {
+		case isSlow(unread):
+			f.err = unread
+			return unread
 		case unread != nil:
 			f.err = unread
 		case y.valid(slot, n):

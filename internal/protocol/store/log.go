@@ -105,10 +105,13 @@ func (l *Log) Read(n uint64, into []byte) []byte {
 			return nil
 		}
 		var lost Span
+		slow := l.files.slow
 		if slot, lost = l.files.read(n); slot != nil && !l.belongs(n, content(slot)) {
 			slot, lost = nil, Span{n, n + 1}
 		}
-		if slot == nil {
+		if l.files.slow > slow {
+			l.leaveToJobs(n)
+		} else if slot == nil {
 			if l.loseOnLoop(lost); !l.LastReadFailed() && l.seemsMendable(n) {
 				l.mendLost(l.lost.Clip(Span{n, n + 1}))
 			}

@@ -23,6 +23,7 @@ type losses struct {
 	untried    Spans // the part of lost that went with its failing file, and that nothing has tried to read
 	readErr    error // why the doubtful ones were last not read
 	reread     scrub
+	wary       bool // the disk has given a slowError
 
 	damaged, regained, told uint64
 }
@@ -106,6 +107,10 @@ func (l *Log) rereadAt() time.Duration {
 
 // startReread looks at the next of the lost packets, and at once at more if those have come back, or were never written.
 func (l *Log) startReread(began time.Duration) {
+	if l.wary && len(l.untried) > 0 {
+		l.rereadUntried()
+		return
+	}
 	window := l.windowOf(l.lost, l.reread.next)
 	if window.empty() {
 		if l.reread = (scrub{at: began + damageRest}); len(l.doubtful) > 0 {
@@ -114,9 +119,11 @@ func (l *Log) startReread(began time.Duration) {
 		return
 	}
 	regained, lost := l.regained, l.lost.count(0)
-	l.examine(window, false, func(now time.Duration, covered Span, _ Spans) {
+	l.examine(window, false, func(now time.Duration, covered Span, found findings) {
 		l.untried.Remove(covered)
-		if l.reread = (scrub{now, covered.To}); l.regained == regained && l.lost.count(0) >= lost {
+		if l.reread = (scrub{now, covered.To}); isSlow(found.err) {
+			l.reread.at += min(scrubShare*(now-began), damageRest)
+		} else if l.regained == regained && l.lost.count(0) >= lost {
 			l.reread.at += min(max(scrubShare*(now-began), rereadGap), errorRest)
 		}
 	})

@@ -58,6 +58,9 @@ func (l *Log) mendBlock(n uint64, unwritten func(n uint64) []byte, onDisk func(n
 		packet := unwritten(n)
 		if packet == nil && onDisk(n) {
 			slot, err := l.files.slotOf(n)
+			if isSlow(err) {
+				return nil, err
+			}
 			if slot = bytes.Clone(slot); err != nil {
 				unread = err
 			} else if l.valid(slot, n) {
@@ -87,9 +90,15 @@ func (l *Log) mendLost(garbled Spans) {
 		}
 		return nil
 	}
-	onDisk := func(n uint64) bool { return l.synced.has(n) || l.lost.has(n) }
+	onDisk := func(n uint64) bool {
+		return l.synced.has(n) || l.lost.has(n) && (!l.wary || !l.doubtful.has(n) || garbled.has(n))
+	}
 	for s := garbled.next(0); !s.empty(); s = garbled.next(s.From - s.From%chunkPackets + chunkPackets) {
-		mended, _ := l.mendBlock(s.From, inMemory, onDisk) // what stays lost is tried again
+		mended, err := l.mendBlock(s.From, inMemory, onDisk) // what stays lost is tried again
+		if isSlow(err) {
+			l.leaveToJobs(s.From)
+			return
+		}
 		for _, n := range slices.Sorted(maps.Keys(mended)) {
 			if l.lose(Span{n, n + 1}); !l.held.has(n) && l.belongs(n, mended[n]) {
 				l.keep(n, mended[n])

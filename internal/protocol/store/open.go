@@ -53,11 +53,11 @@ func Open(now time.Duration, config Config) (*Log, error) {
 	}
 	l := &Log{
 		layout: w.layout, writer: w, disk: config.Disk, trimmed: w.trimmed,
-		files:   openFiles{layout: w.layout, folder: config.FS},
+		files:   openFiles{layout: w.layout, folder: config.FS, clock: w.clock},
 		memory:  memory{slotSize: w.slotSize()},
 		flushAt: never, space: space{sizes: fileSizes{}}, vouch: config.Vouch, hurried: config.Hurried, belongs: config.Belongs,
 	}
-	if l.belongs == nil {
+	if l.files.lost = &l.doubtful; l.belongs == nil {
 		l.belongs = func(uint64, []byte) bool { return true }
 	}
 	if err := l.survey(config.FS, config.Failing); err != nil {

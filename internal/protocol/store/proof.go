@@ -19,8 +19,8 @@ func (l *Log) Prove(now time.Duration, n uint64, done func(now time.Duration, he
 func (l *Log) continueProof() {
 	p := l.proofs[0]
 	first := p.unread == l.segment(p.unread.From)
-	l.examine(p.unread.overlap(Span{0, p.unread.From + scrubPackets}), first, func(now time.Duration, covered Span, good Spans) {
-		if p.good, p.unread.From = p.good.With(good), covered.To; p.unread.empty() {
+	l.examine(p.unread.overlap(Span{0, p.unread.From + scrubPackets}), first, func(now time.Duration, covered Span, found findings) {
+		if p.good, p.unread.From = p.good.With(found.good), covered.To; p.unread.empty() {
 			l.proofs = l.proofs[1:]
 			p.done(now, p.good.Intersect(l.synced))
 		}

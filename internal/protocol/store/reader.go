@@ -2,6 +2,8 @@ package store
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"tidecast/internal/base/vfs"
@@ -18,6 +20,10 @@ type openFiles struct {
 	slots  []byte     // as the disk last gave them
 	loaded Span       // whose they are
 	failed int        // reads in a row that have given an error
+	slow   int        // of those, that were a slowError
+	clock  Clock
+	// lost is what the log has failed to read, and is never read ahead into.
+	lost *Spans
 }
 
 type openFile struct {
@@ -29,6 +35,7 @@ type openFile struct {
 // the disk has lost, which are none if the trouble is not the disk's, such as too many open files.
 func (f *openFiles) read(n uint64) (slot []byte, lost Span) {
 	for range 2 {
+		slow := f.slow
 		file, err := f.fileOf(n)
 		if IsShortage(err) {
 			return nil, Span{}
@@ -38,8 +45,8 @@ func (f *openFiles) read(n uint64) (slot []byte, lost Span) {
 		if slot, err = f.load(file, n); err == nil && f.valid(slot, n) {
 			return slot, Span{}
 		}
-		f.close()         // the file may have been replaced since it was opened
-		if f.failed > 2 { // but not since the last failure
+		f.close()                          // the file may have been replaced since it was opened
+		if f.failed > 2 || f.slow > slow { // but not since the last failure
 			break
 		}
 	}
@@ -60,7 +67,12 @@ func (f *openFiles) slotOf(n uint64) ([]byte, error) {
 func (f *openFiles) load(file vfs.File, n uint64) ([]byte, error) {
 	chunk := Span{n - n%chunkPackets, n - n%chunkPackets + chunkPackets}
 	inOrder := n == f.loaded.To || n+1 == f.loaded.From
-	if (f.loaded == chunk || inOrder && f.fill(file, chunk) == nil) && f.valid(f.slot(n), n) {
+	if f.loaded != chunk && inOrder && f.lost.Within(chunk) == 0 {
+		if err := f.fill(file, chunk); isSlow(err) {
+			return f.slot(n), err
+		}
+	}
+	if f.loaded == chunk && f.failed == 0 && f.valid(f.slot(n), n) {
 		return f.slot(n), nil
 	}
 	err := f.fill(file, Span{n, n + 1})
@@ -69,9 +81,11 @@ func (f *openFiles) load(file vfs.File, n uint64) ([]byte, error) {
 
 func (f *openFiles) fill(file vfs.File, s Span) error {
 	f.slots, f.loaded = resized(f.slots, int(f.bytes(s.To-s.From))), s
-	err := f.readSlots(file, s.From, f.slots)
+	err := f.readSlots(timedFile{file, f.clock}, s.From, f.slots)
 	if f.failed++; err == nil {
-		f.failed = 0
+		f.failed, f.slow = 0, 0
+	} else if isSlow(err) {
+		f.slow++
 	}
 	return err
 }
@@ -86,8 +100,12 @@ func (f *openFiles) fileOf(n uint64) (vfs.File, error) {
 			return file.File, nil
 		}
 	}
+	began := f.clock.Now()
 	file, err := vfs.OpenToRead(f.folder, f.name(n))
 	if err != nil {
+		if !IsShortage(err) && !errors.Is(err, fs.ErrNotExist) && isSlow(timed(f.clock, began, err)) {
+			f.slow++
+		}
 		return nil, err
 	}
 	f.keep(maxOpenFiles - 1)
@@ -119,13 +137,17 @@ func appendContent(into, slot []byte) []byte {
 // Reader looks at a log from outside, and changes nothing. The log's node may be running.
 type Reader struct{ files openFiles }
 
+func newReader(y layout, folder vfs.FS) *Reader {
+	return &Reader{openFiles{layout: y, folder: folder, clock: stoppedClock{}, lost: new(Spans)}}
+}
+
 // OpenReader fails with fs.ErrNotExist where no log has been started.
 func OpenReader(folder vfs.FS) (*Reader, error) {
 	y, _, err := readHeader(headerFile(folder))
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{openFiles{layout: y, folder: folder}}, nil
+	return newReader(y, folder), nil
 }
 
 // Read appends packet n to into, or returns nil if the folder does not hold it whole.
@@ -141,5 +163,5 @@ func (r *Reader) Read(n uint64, into []byte) []byte {
 // ReaderOf is OpenReader for a log whose shape is known, so that it needs no header.
 func ReaderOf(config Config) (*Reader, error) {
 	y, err := newLayout(config.Site, config.MaxPacket, cmp.Or(config.SegmentPackets, defaultSegmentPackets))
-	return &Reader{openFiles{layout: y, folder: config.FS}}, err
+	return newReader(y, config.FS), err
 }

@@ -38,7 +38,7 @@ func (l *Log) startScrub(began time.Duration) {
 		l.scrub = scrub{at: began + scrubRest}
 		return
 	}
-	l.examine(window, false, func(now time.Duration, covered Span, _ Spans) {
+	l.examine(window, false, func(now time.Duration, covered Span, _ findings) {
 		l.scrub = scrub{began + min(max(scrubShare*(now-began), scrubInterval), scrubRest), covered.To}
 	})
 }
@@ -50,18 +50,22 @@ func (l *Log) windowOf(set Spans, from uint64) Span {
 }
 
 // examine reads a range within one segment from the disk, and makes what the log believes agree with that. then hears
-// how far the findings reach, which is over the whole segment if its file cannot be opened, and what was read whole.
-func (l *Log) examine(window Span, uncache bool, then func(now time.Duration, covered Span, good Spans)) {
+// how far the findings reach, which is over the whole segment if its file cannot be opened, and no further than a slowError.
+func (l *Log) examine(window Span, uncache bool, then func(now time.Duration, covered Span, found findings)) {
 	l.busy, l.wrote = true, false
 	expected := l.synced.Clip(window).With(l.lost.Clip(window))
 	var found findings
 	var sizes fileSizes
 	var needsHeader bool
+	wary := l.wary
 	l.disk.Run(func() (err error) {
 		needsHeader = l.writer.checkHeader()
-		found, err = l.writer.examine(window, uncache, expected, &sizes)
+		found, err = l.writer.examine(window, uncache, wary, expected, &sizes)
 		return err
 	}, func(now time.Duration, err error) {
+		if isSlow(found.err) {
+			window.To, l.wary = found.end, true
+		}
 		if err != nil {
 			if window, found.err = l.segment(window.From), err; errors.Is(err, fs.ErrNotExist) {
 				found.blank = Spans{window}
@@ -77,7 +81,7 @@ func (l *Log) examine(window Span, uncache bool, then func(now time.Duration, co
 			l.setForeignApart(&found)
 			l.believe(window, found)
 		}
-		then(now, window, found.good)
+		then(now, window, found)
 		l.Wake(now)
 	})
 }

@@ -121,13 +121,20 @@ func (w *writer) trimAll(b *batch) (err error) {
 }
 
 // examine reads a range within one segment. If any of the packets expected is damaged, it takes the seal off, so that a restart knows.
-func (w *writer) examine(window Span, uncache bool, expected Spans, sizes *fileSizes) (found findings, err error) {
+func (w *writer) examine(window Span, uncache, wary bool, expected Spans, sizes *fileSizes) (found findings, err error) {
 	segment := w.segment(window.From)
 	err = withFile(w.folder, w.name(window.From), false, func(file vfs.File) error {
 		if uncache { // a segment is mostly shed soon after it was written, when the cache would hide a bad write
 			vfs.Uncache(file, 0, w.sealedSize())
 		}
-		if found = w.inspect(file, window); len(expected.Intersect(found.garbled.With(found.blank))) > 0 {
+		timed := timedFile{file, w.clock}
+		if wary { // within a bad patch, a long read would be one more failure
+			found = w.inspect(timed, Span{window.From, window.From + 1})
+		}
+		if !isSlow(found.err) {
+			found = w.inspect(timed, window)
+		}
+		if len(expected.Intersect(found.garbled.With(found.blank))) > 0 {
 			_, _ = w.unseal(file) // the next look at those packets tries again
 		}
 		sizes.note(segment, file)
