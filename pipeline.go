@@ -21,8 +21,12 @@ type pipeline struct {
 }
 
 func (n *Node) newPipeline(from Publisher) Pipeline {
-	name := sha256.Sum256([]byte(from.Name))
-	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: ledger.PublisherID(name[:]), from: from}
+	return &pipeline{Box: mailbox.New[Outcome](), node: n, publisher: publisherID(from.Name), from: from}
+}
+
+func publisherID(name string) ledger.PublisherID {
+	sum := sha256.Sum256([]byte(name))
+	return ledger.PublisherID(sum[:])
 }
 
 func (p *pipeline) Send(bodies [][]byte) {

@@ -129,6 +129,8 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [What ATAK needs](what-atak-needs.md) | Follow ATAK's source, and mend events that it would drop. | Deletes, alarms and chat behave as its users expect |
 | [Pictures in any order](pictures-in-any-order.md) | Order a unit's events by a vote of the stream and two clocks, and read history around what the node lacks. | No one wrong clock, gap or revoked post leaves a false picture |
+| [Finding the post](finding-the-post.md) | While a stream is stalled, ask the other nodes, and move on the word of a later term. | A client follows a takeover in under 0.3 s, even past a frozen post |
+| [Following a log](following-a-log.md) | Know files by their text, save a position, and ask the post what came after it. | Any ordinary rotation, and under 1% of a core when idle |
 
 ## Planning and watching
 

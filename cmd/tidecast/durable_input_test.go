@@ -1,61 +1,13 @@
 package main
 
 import (
-	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
+
+	"tidecast/internal/host/logtail"
 )
-
-// card remembers what a power cut would leave.
-type card struct {
-	sizes map[string]int64
-	names []string
-	err   error
-}
-
-func (c *card) sync(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil || c.err != nil {
-		return errors.Join(err, c.err)
-	}
-	if c.sizes[info.Name()] = info.Size(); info.IsDir() {
-		c.names, err = file.Readdirnames(0)
-	}
-	return err
-}
-
-func (c *card) keeps(t *testing.T, name string, size int64) {
-	t.Helper()
-	if c.sizes[name] != size || !slices.Contains(c.names, name) {
-		t.Errorf("a power cut would leave %v in a folder of %q, and not %d bytes of %s", c.sizes, c.names, size, name)
-	}
-}
-
-func TestAPowerCutTakesNoFollowedLineOutOfItsFile(t *testing.T) {
-	t.Parallel()
-	log, disk := newFollowedLog(t), &card{sizes: map[string]int64{}}
-	log.sync = disk.sync
-	for _, size := range []int64{2, 4} {
-		log.add(".1", "a\n")
-		log.gives("a\n")
-		disk.keeps(t, "gauges.log.1", size)
-	}
-	log.add("", "b\n")
-	log.gives("b\n")
-	disk.keeps(t, "gauges.log", 2)
-	log.add(".1", "c\n")
-	log.gives("c\n")
-	disk.keeps(t, "gauges.log.1", 6)
-	disk.err = syscall.EIO
-	log.add("", "d\n")
-	if got, err := io.ReadAll(log); len(got) > 0 || !errors.Is(err, syscall.EIO) {
-		t.Errorf("from a failing card it read %q: %v", got, err)
-	}
-}
 
 func TestAPowerCutTakesNoLineOfStandardInputOutOfItsFile(t *testing.T) {
 	t.Parallel()
@@ -64,10 +16,13 @@ func TestAPowerCutTakesNoLineOfStandardInputOutOfItsFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = file.Close() }()
-	disk := &card{sizes: map[string]int64{}}
-	lines := wholeLines{ctx: t.Context(), source: file, durable: durableInput{sync: disk.sync}}
+	var synced []string
+	sync := func(f *os.File) error { synced = append(synced, filepath.Base(f.Name())); return nil }
+	lines := wholeLines{ctx: t.Context(), source: file, durable: logtail.Durable{Sync: sync}}
 	if n, err := lines.Read(make([]byte, 9)); n != 2 || err != nil {
 		t.Fatal(n, err)
 	}
-	disk.keeps(t, filepath.Base(file.Name()), 2)
+	if !slices.Equal(synced, []string{filepath.Base(file.Name()), filepath.Base(filepath.Dir(file.Name()))}) {
+		t.Errorf("it synced %q, and not the file and its folder", synced)
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"tidecast/internal/host/logtail"
 )
 
 // signalTime is how long a signal that killed the program at the other end of a pipe may take to reach this one.
@@ -18,14 +20,14 @@ type wholeLines struct {
 	ctx     context.Context
 	source  io.Reader
 	midLine bool
-	durable durableInput
+	durable logtail.Durable
 }
 
 func (w *wholeLines) Read(into []byte) (int, error) {
 	n, err := w.source.Read(into)
 	if n > 0 {
 		if file := regularFile(w.source); file != nil {
-			if err := w.durable.secure(file); err != nil {
+			if err := w.durable.Secure(file); err != nil {
 				return 0, err
 			}
 		}

@@ -3,14 +3,12 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -70,40 +68,6 @@ func TestAHangUpGivesTheKey(t *testing.T) {
 	awaitLine(t, publish, publish.StdoutPipe, "1")
 	if _, _ = publish.Process.Signal(syscall.SIGHUP), publish.Wait(); !strings.Contains(said.String(), "--key") {
 		t.Errorf("it said %q", said.String())
-	}
-}
-
-func TestFollowingALogMissesNoFileHoweverLateItIsRead(t *testing.T) {
-	dir := t.TempDir()
-	path, written := filepath.Join(dir, "gauges.log"), 0
-	var want strings.Builder
-	rotate := func() {
-		for older := written; older > 0; older-- {
-			from := strings.TrimSuffix(fmt.Sprint(path, ".", older-1), ".0")
-			if err := os.Rename(from, fmt.Sprint(path, ".", older)); err != nil {
-				t.Fatal(err)
-			}
-		}
-		written++
-		rewrite(t, path, fmt.Sprintf("file %02d\n", written))
-		fmt.Fprintf(&want, "file %02d\n", written)
-	}
-	rewrite(t, path+"-20300131", "dated\n")
-	rewrite(t, path+".bak", "no part of it\n")
-	want.WriteString("dated\n")
-	rotate()
-	log, got := &follower{ctx: meshtest.Context(t), path: path}, make([]byte, 6+12*8)
-	defer log.close()
-	_, err := io.ReadFull(log, got[:10])
-	for range 11 {
-		rotate()
-	}
-	if _, later := io.ReadFull(log, got[10:]); err != nil || later != nil || string(got) != want.String() {
-		t.Errorf("it read %q: %v, %v", got, err, later)
-	}
-	rewrite(t, path, "")
-	if _, err := log.Read(got); err == nil || !strings.Contains(err.Error(), "cut short") {
-		t.Errorf("a file that was emptied gave %v", err)
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 	"os"
 	"os/signal"
 	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,16 +21,17 @@ import (
 	"tidecast"
 	"tidecast/internal/api/apiwire"
 	"tidecast/internal/api/client"
+	"tidecast/internal/api/follow"
 )
 
 type publishOptions struct {
-	files     []string
-	follow    string
-	base64    bool
-	urgent    bool
-	key       string
-	patience  time.Duration
-	risesFrom int // see follower
+	files    []string
+	follow   string
+	base64   bool
+	urgent   bool
+	key      string
+	patience time.Duration
+	state    string
 }
 
 func newPublishCommand() *cobra.Command {
@@ -48,10 +47,11 @@ offered again in order, and is never published twice.`,
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.files, "file", nil, "publish this whole `file` as one update (- is standard input); repeat for more")
 	flags.StringVar(&options.follow, "follow", "", "publish each line of this log `file` and of its older files, and then each line that is added")
+	flags.StringVar(&options.state, "state", "", "with --follow, save the position in this `folder` (default ~/.local/state/tidecast)")
 	flags.BoolVar(&options.base64, "base64", false, "the lines are base64")
 	flags.BoolVar(&options.urgent, "urgent", false, "go ahead of the updates that are waiting, and show as urgent: for orders and alarms")
 	flags.StringVar(&options.key, "key", "", "`name` this input, so that running the command again publishes nothing twice")
-	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never")
+	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never, which is the default with --follow")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w (put -- before an update that starts with a hyphen)", err)
 	})
@@ -61,8 +61,13 @@ offered again in order, and is never published twice.`,
 		if options.patience < 0 {
 			return errors.New("--patience must be 0 or more")
 		}
+		if options.follow != "" {
+			return interruptibly(cmd, func() error { return options.followLog(cmd, nodes, args) })
+		} else if options.state != "" {
+			return errors.New("--state is for --follow")
+		}
 		p := publishing{publishOptions: options, name: cmp.Or(options.key, rand.Text())}
-		return p.explain(interruptibly(cmd, func() error { return p.runInSomeOrder(cmd, nodes, args) }))
+		return p.explain(interruptibly(cmd, func() error { return p.run(cmd, nodes, args) }))
 	})
 }
 
@@ -73,34 +78,12 @@ type publishing struct {
 	series   string // the name in use, once that is not the key
 	accepted atomic.Uint64
 	doubt    atomic.Bool // whether any attempt has ended as Unknown
-	// printed counts the numbers that have been, in any order of a log's files. hasAdded says that one was no repeat.
-	printed  uint64
-	hasAdded bool
-}
-
-// runInSomeOrder looks for the order in which an earlier run with this key read a log's files. Their names do not show it if the counts rise with time.
-func (p *publishing) runInSomeOrder(cmd *cobra.Command, nodes client.Nodes, args []string) error {
-	isWrongOrder := func(err error) bool {
-		return err != nil && p.follow != "" && !p.hasAdded && strings.Contains(err.Error(), "already used for a different update")
-	}
-	refusal := p.run(cmd, nodes, args)
-	if !isWrongOrder(refusal) {
-		return refusal
-	}
-	for _, p.risesFrom = range logPath(p.follow).otherOrders() {
-		p.series = ""
-		p.accepted.Store(0)
-		if err := p.run(cmd, nodes, args); !isWrongOrder(err) {
-			return err
-		}
-	}
-	return refusal
 }
 
 func (p *publishing) run(cmd *cobra.Command, nodes client.Nodes, args []string) error {
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
-	updates, err := p.updates(ctx, cmd, args)
+	updates, err := p.updates(cmd, args)
 	if err != nil {
 		return err
 	}
@@ -114,20 +97,13 @@ func (p *publishing) run(cmd *cobra.Command, nodes client.Nodes, args []string) 
 	var trouble string
 	var passed uint64    // updates that the post could not compare
 	var unconfirmed bool // no repeat has since shown that this is the same input
-	var answered uint64
-	printNumber := func(seq uint64) {
-		if answered++; answered > p.printed {
-			p.printed = answered
-			out.add(append(strconv.AppendUint(make([]byte, 0, 24), seq, 10), '\n'))
-		}
-	}
 	err = nodes.Publish(ctx, tidecast.Stream{
 		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent, New: p.key == ""}, Bodies: bodies, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)
-				unconfirmed, p.hasAdded = unconfirmed && !a.Repeat, p.hasAdded || !a.Repeat
-				printNumber(a.Cursor.Seq)
+				unconfirmed = unconfirmed && !a.Repeat
+				out.addNumber(a.Cursor.Seq)
 				return
 			}
 			if a.Verdict == tidecast.Unknown {
@@ -140,7 +116,7 @@ func (p *publishing) run(cmd *cobra.Command, nodes client.Nodes, args []string) 
 		},
 		PassOver: func(uint64) {
 			passed, unconfirmed = passed+1, true
-			printNumber(0)
+			out.addNumber(0)
 		},
 		Rename: func(counter uint64, line []byte, last uint64) string {
 			return p.afterCutLine(cmd, nodes, counter, line, last)
@@ -202,7 +178,7 @@ func (p *publishing) afterCutLine(cmd *cobra.Command, nodes client.Nodes, counte
 		return ""
 	}
 	notice(cmd, "update %d is only the start of a line that was then unfinished; the whole line follows it", last)
-	p.series = fmt.Sprint(cmp.Or(p.series, p.name), "\x00", counter)
+	p.series = follow.AfterCutLine(cmp.Or(p.series, p.name), counter)
 	return p.series
 }
 
@@ -222,7 +198,7 @@ func (p *publishing) explain(err error) error {
 }
 
 // updates reads files up front, so that one bad file stops all of them.
-func (o *publishOptions) updates(ctx context.Context, cmd *cobra.Command, args []string) (iter.Seq2[[]byte, error], error) {
+func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[]byte, error], error) {
 	switch {
 	case len(args) > 0 && len(o.files) > 0:
 		return nil, errors.New("give updates as arguments or with --file, not both")
@@ -232,10 +208,8 @@ func (o *publishOptions) updates(ctx context.Context, cmd *cobra.Command, args [
 		return nil, errors.New("an argument, which is an update, is empty")
 	case slices.Contains(args, "-"):
 		return nil, errors.New("to read standard input, give no arguments for its lines or --file - for all of it")
-	case len(args)+len(o.files) > 0 && o.follow != "":
-		return nil, errors.New("give --follow alone, with no other updates")
 	case len(args)+len(o.files) == 0:
-		return o.lines(ctx, cmd), nil
+		return apiwire.ReadBodies(&wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin()}, o.format()), nil
 	}
 	var bodies [][]byte
 	for _, arg := range args {
@@ -257,22 +231,11 @@ func (o *publishOptions) updates(ctx context.Context, cmd *cobra.Command, args [
 	}, nil
 }
 
-func (o *publishOptions) lines(ctx context.Context, cmd *cobra.Command) iter.Seq2[[]byte, error] {
-	format := apiwire.Lines
+func (o *publishOptions) format() apiwire.Format {
 	if o.base64 {
-		format = apiwire.Base64
+		return apiwire.Base64
 	}
-	if o.follow == "" {
-		return apiwire.ReadBodies(&wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin()}, format)
-	}
-	if _, err := os.Stat(o.follow); err != nil {
-		notice(cmd, "%v; waiting for it", err)
-	}
-	log := &follower{ctx: ctx, path: o.follow, risesFrom: o.risesFrom, warn: func(text string) { notice(cmd, "%s", text) }}
-	return func(yield func([]byte, error) bool) {
-		defer log.close()
-		apiwire.ReadBodies(log, format)(yield)
-	}
+	return apiwire.Lines
 }
 
 func readUpdateFile(source io.Reader, path string) ([]byte, error) {

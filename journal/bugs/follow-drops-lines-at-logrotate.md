@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `connectors/follow-drops-lines-at-logrotate`
 - Found by: an independent tester (a model)
-- Test: `TestFollowingStaysWithARenamedLogUntilANewerFileIsWritten` in `cmd/tidecast`
+- Test: `TestFollowingStaysWithARenamedLogUntilANewerFileIsWritten` in `internal/host/logtail`
 
 **How it showed.** logrotate renames the log, makes an empty one, and only then tells the logger. Three lines written in between were never published. A rerun read them, so its key was refused.
 

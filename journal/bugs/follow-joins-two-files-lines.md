@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `connectors/follow-joins-two-files-lines`
 - Found by: an independent tester (a model)
-- Test: `TestFollowingEndsAnUnfinishedLineWithItsFile` in `cmd/tidecast`
+- Test: `TestFollowingEndsAnUnfinishedLineWithItsFile` in `internal/host/logtail`
 
 **How it showed.** A logger died after `4,3.` and began its next file with `7,9.5`. The update was `4,3.7,9.5`.
 

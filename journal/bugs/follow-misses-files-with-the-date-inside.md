@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `clients/follow-misses-files-with-the-date-inside`, `operator/follow-misreads-other-rotations`
 - Found by: an independent tester (a model)
-- Test: `TestFollowingFindsOldFilesThatKeepTheirExtension`, `TestFollowingMissesNoFileOfAnUnknownNameInSilence`, `TestFollowingGoesOnInALongerCopyOfTheLog`, `TestFollowingStaysWithTheLogWhenTheClockIsSetBack` and `TestFollowingFindsOutALogThatWasEmptiedAndHasGrownAgain` in `cmd/tidecast`
+- Test: `TestFollowingFindsOldFilesThatKeepTheirExtension`, `TestFollowingMissesNoFileOfAnUnknownNameInSilence`, `TestFollowingGoesOnInALongerCopyOfTheLog`, `TestFollowingStaysWithTheLogWhenTheClockIsSetBack` and `TestFollowingFindsOutALogThatWasEmptiedAndHasGrownAgain` in `internal/host/logtail`
 
 **How it showed.** The logger named old files `gauges-2027-01-05.log`, and started two new ones while the post was down. The middle file was never published, and nothing was said.
 

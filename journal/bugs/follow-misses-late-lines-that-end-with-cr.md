@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: an independent tester (a model), from the code
-- Test: `TestFollowingGivesWhatIsAddedToAnOldFileWhoseLinesEndWithCR` in `cmd/tidecast`
+- Test: `TestFollowingGivesWhatIsAddedToAnOldFileWhoseLinesEndWithCR` in `internal/host/logtail`
 
 **How it showed.** A line that was added to a renamed log was never read.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: none
 - Found by: review
-- Test: `TestFollowingGivesLinesThatAreAddedToAnOldFile` in `cmd/tidecast`
+- Test: `TestFollowingGivesLinesThatAreAddedToAnOldFile` in `internal/host/logtail`
 
 **How it showed.** Two programs write one log, and one of them reopens it late after a rotation. Its lines until then were never published, and nothing said so.
 

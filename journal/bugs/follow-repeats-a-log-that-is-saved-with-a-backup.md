@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestFollowingGoesOnInALogThatIsSavedWithABackup` in `cmd/tidecast`
+- Test: `TestFollowingGoesOnInALogThatIsSavedWithABackup` in `internal/host/logtail`
 
 **How it showed.** After `sed -i.bak` added a line to a log of 20, there were 41 updates.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `connectors/follow-repeats-files-from-the-tenth`
 - Found by: an independent tester (a model)
-- Test: `TestFollowingOrdersTheCountsAfterADateAsNumbers` in `cmd/tidecast`
+- Test: `TestFollowingOrdersTheCountsAfterADateAsNumbers` in `internal/host/logtail`
 
 **How it showed.** With old files named like `gauges.log.2027-01-07.10`, 65 lines gave 185 updates.
 

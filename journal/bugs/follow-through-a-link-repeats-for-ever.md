@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `clients/follow-through-a-link-repeats-for-ever`, `clients/follow-rereads-files-at-each-rotation`, `operator/follow-of-a-linked-log-repeats-for-ever`
 - Found by: an independent tester (a model)
-- Test: `TestFollowingReadsAFileWithTwoNamesOnce`, `TestFollowingReadsNoFileTwiceWhateverItIsRenamed`, `TestFollowingOrdersDatesThatEndInTheirYear` and `TestFollowingPassesOverNoNewerFileInSilence` in `cmd/tidecast`
+- Test: `TestFollowingReadsAFileWithTwoNamesOnce`, `TestFollowingReadsNoFileTwiceWhateverItIsRenamed`, `TestFollowingOrdersDatesThatEndInTheirYear` and `TestFollowingPassesOverNoNewerFileInSilence` in `internal/host/logtail`
 
 **How it showed.** Where `gauges.log` is a link to the day's file, as cronolog makes it, five lines became 230,000 updates in 5 s. With counts that rise, or day-first dates across a month's end, each
 rotation published old files again. Two testers found the first apart.

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: its test
 - Found by: review
-- Test: `TestFollowingAgainFindsRisingCountsInTheOrderOfTheFirstRun` in `cmd/tidecast`
+- Test: `TestFollowingAgainFindsRisingCountsInTheOrderOfTheFirstRun` in `internal/api/follow`
 
 **How it showed.** A logger names its old files `.1`, `.2` and so on, with the highest the newest. The first run follows them as they come. A second reads `.2` before `.1`, and the post refuses it. Nothing is lost or repeated, but the log needs a new key, which repeats it all.
 

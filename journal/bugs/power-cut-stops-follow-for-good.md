@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `clients/power-cut-stops-follow-for-good`, `operator/power-cut-stops-the-runbooks-follow-for-good`
 - Found by: an independent tester (a model)
-- Test: `TestAPowerCutTakesNoFollowedLineOutOfItsFile` and `TestAPowerCutTakesNoLineOfStandardInputOutOfItsFile` in `cmd/tidecast`
+- Test: `TestAPowerCutTakesNoFollowedLineOutOfItsFile` in `internal/host/logtail`, and `TestAPowerCutTakesNoLineOfStandardInputOutOfItsFile` in `cmd/tidecast`
 
 **How it showed.** On ext4, a power cut took the last 20 lines out of a log after they had been published. Every later run of the runbook's command was refused. If the lines were all equal,
 20 new ones passed for repeats, and nothing was said. Two testers found it apart.

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `runbook/runbooks-tail-skips-a-whole-file`, `runbook/runbooks-command-is-refused-after-a-new-file`
 - Found by: an independent tester (a model)
-- Test: `TestFollowingALogMissesNoFileHoweverLateItIsRead` in `cmd/tidecast`
+- Test: `TestEveryOrdinaryRotationGivesEachLineOnceAndInOrder` in `internal/host/logtail`
 
 **How it showed.** With the post down and two new files started, the middle one was never published. After any new file, running the same command again was refused.
 

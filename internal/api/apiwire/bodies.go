@@ -4,6 +4,7 @@ package apiwire
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -107,38 +108,48 @@ func readLines(r io.Reader, format Format, yield func([]byte, error) bool) {
 			}
 			return
 		}
-		if number == 1 && isUTF16(line, buffered) {
-			fail(errors.New("the text is UTF-16: save it as UTF-8"))
+		if number == 1 && (IsUTF16(line) || followsUTF16(buffered)) {
+			fail(ErrUTF16)
 			return
 		}
-		// Files that were joined have a mark at the start of each.
-		body := bytes.TrimPrefix(line, []byte("\ufeff"))
-		if len(bytes.TrimSpace(body)) == 0 {
-			continue
-		}
-		if format == Base64 {
-			body, err = base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(body))
-		}
-		if err == nil && len(body) > tidecast.MaxUpdate {
-			err = ErrTooLong
-		}
+		body, err := ParseLine(line, format)
 		if err != nil {
 			fail(err)
 			return
 		}
-		if !yield(body, nil) {
+		if body != nil && !yield(body, nil) {
 			return
 		}
 	}
 }
 
-// isUTF16 judges by the first line. Part of a file has no byte-order mark, but it has a zero beside each line end.
-func isUTF16(line []byte, rest *bufio.Reader) bool {
-	if bytes.HasPrefix(line, []byte{0xff, 0xfe}) || bytes.HasPrefix(line, []byte{0xfe, 0xff}) {
-		return true
+// ParseLine gives the update in a line that has lost its end, or nil if it is blank.
+func ParseLine(line []byte, format Format) (body []byte, err error) {
+	// Files that were joined have a mark at the start of each.
+	if body = bytes.TrimPrefix(line, []byte("\ufeff")); len(bytes.TrimSpace(body)) == 0 {
+		return nil, nil
 	}
-	next, _ := rest.Peek(min(rest.Buffered(), 3))                             // they are buffered
-	if len(next) > 0 && next[0] == 0 && !bytes.Equal(next, []byte{0, 0, 0}) { // a run of zeros is what a power cut leaves
+	if format == Base64 {
+		body, err = base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(body))
+	}
+	if err != nil || len(body) > tidecast.MaxUpdate {
+		return nil, cmp.Or(err, ErrTooLong)
+	}
+	return body, nil
+}
+
+// ErrUTF16 refuses a text that IsUTF16.
+var ErrUTF16 = errors.New("the text is UTF-16: save it as UTF-8")
+
+// followsUTF16 judges by what follows a line end. Part of a file has no byte-order mark, but it has a zero beside each of those.
+func followsUTF16(rest *bufio.Reader) bool {
+	next, _ := rest.Peek(min(rest.Buffered(), 3))                               // they are buffered
+	return len(next) > 0 && next[0] == 0 && !bytes.Equal(next, []byte{0, 0, 0}) // a run of zeros is what a power cut leaves
+}
+
+// IsUTF16 judges a text by its first line.
+func IsUTF16(line []byte) bool {
+	if bytes.HasPrefix(line, []byte{0xff, 0xfe}) || bytes.HasPrefix(line, []byte{0xfe, 0xff}) {
 		return true
 	}
 	var zeros [2]int

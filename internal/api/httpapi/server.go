@@ -66,6 +66,7 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64, "format", "publisher", "sent", "urgent", "new"))
 	s.routes.Handle("POST /v1/waiting", strictly(s.reportWait, 0, "waited_s"))
 	s.routes.Handle("GET /v1/updates", strictly(s.subscribe, 0, "format", "from", "after", "count", "urgent", "caught_up", "lastEventId"))
+	s.routes.Handle("GET /v1/published", strictly(s.published, 0, "publisher", "after"))
 	s.routes.Handle("GET /v1/status", strictly(viewOf(node.Status), 0))
 	s.routes.Handle("GET /v1/overview", strictly(viewOf(node.Overview), 0))
 	s.routes.HandleFunc("POST /v1/promote", s.promote)

@@ -1,11 +1,10 @@
-package main
+package logtail
 
 import (
-	"context"
-	"encoding/base64"
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -13,25 +12,50 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"tidecast/internal/testkit/meshtest"
 )
 
-// followedLog is a log with a follower that stops where it would wait.
+// followedLog is a log with a clock that skips where a follower would wait.
 type followedLog struct {
-	*follower
+	*Log
 	t        *testing.T
 	warnings *[]string
+	skipped  *time.Duration
 }
 
 func newFollowedLog(t *testing.T) followedLog {
-	t.Helper()
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	log := followedLog{&follower{ctx: ctx, path: filepath.Join(t.TempDir(), "gauges.log")}, t, new([]string)}
-	log.warn = func(text string) { *log.warnings = append(*log.warnings, text) }
-	t.Cleanup(log.close)
+	return followFrom(t, filepath.Join(t.TempDir(), "gauges.log"), Position{})
+}
+
+func followFrom(t *testing.T, path string, from Position) followedLog {
+	log := followedLog{t: t, warnings: new([]string), skipped: new(time.Duration)}
+	log.Log = Open(path, from, func(text string) { *log.warnings = append(*log.warnings, text) })
+	log.now, log.sync = func() time.Time { return time.Now().Add(*log.skipped) }, func(*os.File) error { return nil }
+	t.Cleanup(log.Close)
 	return log
+}
+
+// take settles the lines that there are a while later.
+func (l followedLog) take() string {
+	var text strings.Builder
+	for range 3 {
+		*l.skipped += time.Minute
+		l.Look()
+		for lines := l.Read(); lines != nil; lines = l.Read() {
+			for _, line := range lines {
+				line.Settle()
+				fmt.Fprintf(&text, "%s\n", line.Text)
+			}
+		}
+	}
+	return text.String()
+}
+
+func gzipped(text string) string {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = w.Write([]byte(text))
+	_ = w.Close()
+	return packed.String()
 }
 
 func (l followedLog) must(err error) {
@@ -57,8 +81,8 @@ func (l followedLog) rotate(ending string) {
 
 func (l followedLog) gives(want string) {
 	l.t.Helper()
-	if got, err := io.ReadAll(io.LimitReader(l, 1<<16)); string(got) != want || !errors.Is(err, context.Canceled) {
-		l.t.Fatalf("it read %q, and not %q: %v", got, want, err)
+	if got := l.take(); got != want {
+		l.t.Fatalf("it read %.300q, and not %.300q, and said %q", got, want, *l.warnings)
 	}
 }
 
@@ -75,9 +99,7 @@ func (l followedLog) written(ending string, hour int64) {
 }
 
 func (l followedLog) rerun() followedLog {
-	again := newFollowedLog(l.t)
-	again.path = l.path
-	return again
+	return followFrom(l.t, l.path, Position{})
 }
 
 func TestFollowingStaysWithARenamedLogUntilANewerFileIsWritten(t *testing.T) {
@@ -102,7 +124,7 @@ func TestFollowingGoesOnWhenTheFileThatItHasReadIsCompressed(t *testing.T) {
 	log.must(os.Chtimes(log.path, written, written))
 	log.rotate(".1")
 	log.gives("a\n")
-	log.add(".1.gz", "packed")
+	log.add(".1.gz", gzipped("a\n"))
 	log.must(errors.Join(os.Chtimes(log.path+".1.gz", written, written), os.Remove(log.path+".1")))
 	log.add("", "b\n")
 	log.gives("b\n")
@@ -126,11 +148,11 @@ func TestFollowingEndsAnUnfinishedLineWithItsFile(t *testing.T) {
 	log := newFollowedLog(t)
 	log.add("", "4,3.1\n4,")
 	log.rotate(".2")
-	log.gives("4,3.1\n4,")
+	log.gives("4,3.1\n")
 	log.add(".2", "3.")
 	log.rotate(".1")
 	log.add("", "7,9.5\n")
-	log.gives("3.\n7,9.5\n")
+	log.gives("4,3.\n7,9.5\n")
 	log.warned("gauges.log")
 }
 
@@ -156,7 +178,7 @@ func TestFollowingReadsNoFileTwiceWhateverItIsRenamed(t *testing.T) {
 		log.gives(fmt.Sprintln(n))
 		log.rotate(fmt.Sprint(".", n))
 	}
-	log.warned("do not sort")
+	log.warned()
 }
 
 func TestFollowingOrdersDatesThatEndInTheirYear(t *testing.T) {
@@ -170,15 +192,14 @@ func TestFollowingOrdersDatesThatEndInTheirYear(t *testing.T) {
 	}
 }
 
-func TestFollowingSaysWhereTimesGainsayNames(t *testing.T) {
+func TestFollowingSeesFromTheirTimesThatCountsRise(t *testing.T) {
 	t.Parallel()
 	log := newFollowedLog(t)
 	for n := range int64(2) {
 		log.add(fmt.Sprint(".", n+1), fmt.Sprintln(n+1))
 		log.written(fmt.Sprint(".", n+1), n)
 	}
-	log.gives("2\n1\n")
-	log.warned("was written before")
+	log.gives("1\n2\n")
 }
 
 func TestFollowingPassesOverNoNewerFileInSilence(t *testing.T) {
@@ -194,9 +215,7 @@ func TestFollowingPassesOverNoNewerFileInSilence(t *testing.T) {
 	log.add("", "b\n")
 	log.rotate(".2")
 	log.add("", "c\n")
-	if got, err := io.ReadAll(log); len(got) > 0 || err == nil || !strings.Contains(err.Error(), "gauges.log.2") {
-		t.Errorf("it read %q: %v", got, err)
-	}
+	log.gives("b\nc\n")
 }
 
 func TestFollowingGivesLinesThatAreAddedToAnOldFile(t *testing.T) {
@@ -205,16 +224,13 @@ func TestFollowingGivesLinesThatAreAddedToAnOldFile(t *testing.T) {
 	log.add("", "a1\n")
 	log.rotate(".1")
 	log.add("", "b1\nb")
-	log.gives("a1\nb1\nb")
-	log.add(".1", "a2\na")
-	log.gives("")
-	log.add("", "2\n")
-	log.gives("2\na2\n")
-	log.add(".1", "3\n")
+	log.gives("a1\nb1\n")
+	log.add(".1", "a2\n")
+	log.gives("a2\n")
+	log.add(".1", "a3\n")
 	log.must(os.Remove(log.path + ".1"))
-	log.add("", "b3\n")
-	log.gives("b3\na3\n")
-	log.warned("added to an old file")
+	log.add("", "2\n")
+	log.gives("a3\nb2\n")
 }
 
 func TestFollowingTakesNoNewFileForOneThatWasDeleted(t *testing.T) {
@@ -226,8 +242,8 @@ func TestFollowingTakesNoNewFileForOneThatWasDeleted(t *testing.T) {
 		log.must(os.RemoveAll(log.path + ".1"))
 		log.rotate(".1")
 	}
-	if len(log.passed) > 2 {
-		t.Errorf("%d old files are still open", len(log.passed))
+	if open := slices.DeleteFunc(slices.Clone(log.files), func(f *file) bool { return f.source == nil }); len(open) > 2 || len(log.files) > 2+mostForgotten {
+		t.Errorf("%d of %d files are still open", len(open), len(log.files))
 	}
 }
 
@@ -236,13 +252,6 @@ func (l followedLog) moveTo(name string) {
 	l.t.Helper()
 	path := filepath.Join(filepath.Dir(l.path), name)
 	l.must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Rename(l.path, path)))
-}
-
-func (l followedLog) fails(phrase string) {
-	l.t.Helper()
-	if got, err := io.ReadAll(l); len(got) > 0 || err == nil || !strings.Contains(err.Error(), phrase) {
-		l.t.Errorf("it read %q: %v", got, err)
-	}
 }
 
 func TestFollowingFindsOldFilesThatKeepTheirExtension(t *testing.T) {
@@ -270,7 +279,7 @@ func TestFollowingMissesNoFileOfAnUnknownNameInSilence(t *testing.T) {
 	t.Parallel()
 	names := []string{"gauges-%d.log", "day%d.txt"}
 	if runtime.GOOS == "linux" {
-		names = append(names, "old/gauges.log.%d")
+		names = append(names, "old/gauges.log.%d", "anywhere/gauges.log.%d")
 	}
 	for _, name := range names {
 		log := newFollowedLog(t)
@@ -279,27 +288,27 @@ func TestFollowingMissesNoFileOfAnUnknownNameInSilence(t *testing.T) {
 			if log.written("", int64(n)); n < 2 {
 				log.gives(fmt.Sprintln(n))
 			} else if n == 3 {
-				log.fails(fmt.Sprintf(name, 2))
+				log.gives("2\n3\n")
 			}
 			log.moveTo(fmt.Sprintf(name, n))
 		}
-		log.warned("are not kept beside it")
+		log.warned()
 	}
 }
 
 func TestFollowingGoesOnInALongerCopyOfTheLog(t *testing.T) {
 	t.Parallel()
 	log, all := newFollowedLog(t), ""
-	for _, added := range []string{"a\n", "b\nc", "", "d\n"} {
+	for i, added := range []string{"a\n", "b\nc", "", "d\n"} {
 		all += added
 		log.add(".new", all)
 		log.must(os.Rename(log.path+".new", log.path))
-		log.gives(added)
+		log.gives([]string{"a\n", "b\n", "", "cd\n"}[i])
 	}
 	log.must(os.Remove(log.path))
 	log.add("", "no copy of it\n")
 	log.gives("no copy of it\n")
-	log.warned("was replaced")
+	log.warned()
 }
 
 func TestFollowingTakesEqualLinesOfANewFileForNew(t *testing.T) {
@@ -307,7 +316,11 @@ func TestFollowingTakesEqualLinesOfANewFileForNew(t *testing.T) {
 	for _, putAway := range []func(followedLog){
 		func(l followedLog) { l.moveTo("gauges.old") },
 		func(l followedLog) { l.must(errors.Join(os.Link(l.path, l.path+".0"), os.Remove(l.path))) },
-		func(l followedLog) { l.add(".1.gz", "packed"); l.written(".1.gz", 0); l.must(os.Remove(l.path)) },
+		func(l followedLog) {
+			l.add(".1.gz", gzipped("tip\n"))
+			l.written(".1.gz", 0)
+			l.must(os.Remove(l.path))
+		},
 	} {
 		log := newFollowedLog(t)
 		log.add("", "tip\n")
@@ -341,8 +354,9 @@ func TestFollowingFindsOutALogThatWasEmptiedAndHasGrownAgain(t *testing.T) {
 	log := newFollowedLog(t)
 	log.add("", "level 1\n")
 	log.gives("level 1\n")
-	rewrite(t, log.path, "level 22\nlevel 3\n")
-	log.fails("cut short")
+	log.must(os.WriteFile(log.path, []byte("level 22\nlevel 3\n"), 0o600))
+	log.gives("level 22\nlevel 3\n")
+	log.warned("emptied")
 }
 
 func TestFollowingGoesOnInALogThatIsSavedWithABackup(t *testing.T) {
@@ -356,27 +370,7 @@ func TestFollowingGoesOnInALogThatIsSavedWithABackup(t *testing.T) {
 		log.gives("")
 		log.add("", "\nb\n")
 		log.gives("b\n")
-		log.warned("was replaced")
-	}
-}
-
-func TestFollowingAgainFindsRisingCountsInTheOrderOfTheFirstRun(t *testing.T) {
-	t.Parallel()
-	post := meshtest.Start(t, 3).Nodes[0]
-	// The second began with two old files, which it read from the highest down.
-	for n, endings := range [][]string{{".1", ".2", ".3", ".4"}, {".2", ".1", ".3", ".4"}} {
-		log, key, first := newFollowedLog(t), fmt.Sprint("key", n), ""
-		for i, ending := range endings {
-			lines := "aGVhZA==\n" + base64.StdEncoding.EncodeToString([]byte{byte(i)}) + "\n"
-			log.add(ending, lines)
-			first += lines
-		}
-		log.add("", "bmV3\n!\n") // whose bad line ends the run
-		numbers := use(t, post, newPublishCommand(), first, "", "--base64", "--key", key)
-		want := fmt.Sprint(numbers, 9*(n+1), "\nerror: line 10")
-		if got := use(t, post, newPublishCommand(), "", want, "--base64", "--key", key, "--follow", log.path); !strings.HasPrefix(got, want) {
-			t.Errorf("it printed %q", got)
-		}
+		log.warned()
 	}
 }
 
@@ -386,7 +380,7 @@ func TestFollowingGivesWhatIsAddedToAnOldFileWhoseLinesEndWithCR(t *testing.T) {
 	log.add("", "a\r")
 	log.rotate(".1")
 	log.add("", "b\r")
-	log.gives("a\rb\r")
+	log.gives("a\nb\n")
 	log.add(".1", "late\r")
-	log.gives("late\r")
+	log.gives("late\n")
 }

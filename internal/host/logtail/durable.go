@@ -1,4 +1,4 @@
-package main
+package logtail
 
 import (
 	"errors"
@@ -10,15 +10,15 @@ import (
 	"syscall"
 )
 
-// durableInput puts a file that is being read on its disk. A key knows a line by its place in the input, so a power cut must
+// Durable puts a file that is being read on its disk. A key knows a line by its place in the input, so a power cut must
 // not take a published line out of the file, and few loggers sync.
-type durableInput struct {
+type Durable struct {
 	size int64                // as of the last sync
-	sync func(*os.File) error // in place of the system's, for tests
+	Sync func(*os.File) error // in place of the system's, for tests
 }
 
-// secure is called after a read, and before its bytes are used.
-func (d *durableInput) secure(file *os.File) error {
+// Secure is called after a read, and before its bytes are used.
+func (d *Durable) Secure(file *os.File) error {
 	info, err := file.Stat()
 	if err != nil || info.Size() == d.size {
 		return err
@@ -33,7 +33,7 @@ func (d *durableInput) secure(file *os.File) error {
 	return nil
 }
 
-func (d *durableInput) flushFolder(path string) error {
+func (d *Durable) flushFolder(path string) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
@@ -46,9 +46,9 @@ func (d *durableInput) flushFolder(path string) error {
 	return errors.Join(d.flush(folder), folder.Close())
 }
 
-func (d *durableInput) flush(file *os.File) error {
-	if d.sync != nil {
-		return d.sync(file)
+func (d *Durable) flush(file *os.File) error {
+	if d.Sync != nil {
+		return d.Sync(file)
 	}
 	err := file.Sync()
 	notOffered := []error{errors.ErrUnsupported, fs.ErrPermission, syscall.EINVAL, syscall.EROFS, syscall.EBADF} // at all, or to a reader

@@ -1,0 +1,230 @@
+// Package follow publishes each line of a log once, through rotations, restarts and changes of post.
+//
+// A saved position says how far the log had been accepted. The post is the authority on what came after that, so each run
+// first asks it, and finds those lines in the log. With no position, that is the whole of the work.
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+	"tidecast/internal/api/client"
+	"tidecast/internal/host/logtail"
+)
+
+const (
+	lookGap   = 50 * time.Millisecond
+	retryGap  = 200 * time.Millisecond
+	remindGap = 10 * time.Minute
+	// saveGap spares the disk, since the post makes up for a position that is behind.
+	saveGap = 5 * time.Second
+	// mostRefusals is how often in a row the post may refuse a line for good, with nothing new to learn from asking it.
+	mostRefusals = 5
+)
+
+// Config says what to follow.
+type Config struct {
+	Path   string
+	Format apiwire.Format
+	// Key names the log on the site. The default names this machine and the path.
+	Key      string
+	Urgent   bool
+	Nodes    client.Nodes
+	Patience time.Duration // see tidecast.Stream
+	// StateDir is the folder for the position. It may be empty.
+	StateDir string
+	// Notice tells the operator of something, and Accepted gives the numbers of the lines after the position. Neither may block.
+	Notice   func(text string)
+	Accepted func(numbers []uint64)
+}
+
+type run struct {
+	Config
+	trouble string // the last that was told
+	toldAt  time.Time
+
+	mu        sync.Mutex // so that a saved position has the publisher and the log at one line
+	site      string
+	publisher tidecast.Publisher
+	log       *logtail.Log
+	open      []logtail.End // of the lines that are offered and not accepted
+}
+
+// Run goes on until ctx ends, the patience runs out, or the post refuses for good.
+func Run(ctx context.Context, config Config) (err error) {
+	if config.Path, err = filepath.Abs(config.Path); err != nil {
+		return err
+	}
+	r := &run{Config: config}
+	if info, err := os.Stat(r.Path); err != nil {
+		r.say("%v; waiting for it", err)
+	} else if !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not an ordinary file; give a pipe as standard input", r.Path)
+	}
+	defer func() { r.log.Close() }()
+	defer r.keepPosition()()
+	for refusals := 0; ; refusals++ {
+		before := r.publisher
+		if err := r.resume(ctx, refusals > 0); err != nil {
+			return err
+		}
+		err := r.publish(ctx)
+		if r.publisher.Sent != before.Sent {
+			refusals = 0
+		}
+		// Another run may have used the next counters, as a killed one's last lines do.
+		if refusal, ok := errors.AsType[*tidecast.PublishError](err); !ok || refusal.RetryAfter > 0 || refusals == mostRefusals {
+			return err
+		}
+		if err := pause(ctx, retryGap<<refusals); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) startFrom(p position) {
+	machine, _ := os.Hostname() // the path alone will do
+	r.site, r.log = p.Site, logtail.Open(r.Path, p.Log, r.Notice)
+	r.publisher = tidecast.Publisher{Name: cmp.Or(p.Publisher, r.Key, machine+":"+r.Path), Sent: p.Sent, Urgent: r.Urgent}
+}
+
+// keepPosition starts from the saved position, and saves it until stop has done so for the last time.
+func (r *run) keepPosition() (stop func()) {
+	if r.StateDir == "" {
+		r.startFrom(position{})
+		return func() {}
+	}
+	file := newPositionFile(r.StateDir, r.Key, r.Path)
+	saved, err := file.load()
+	if r.startFrom(saved); err != nil {
+		r.say("%v; asking the post how far the log has been published", err)
+	}
+	failing := false
+	save := func() {
+		r.mu.Lock()
+		p := position{r.site, r.publisher.Name, r.publisher.Sent, r.log.Position()}
+		r.mu.Unlock()
+		err := file.save(p)
+		if err != nil && !failing {
+			r.say("the position cannot be saved, so the next run must find it from the post: %v", err)
+		}
+		failing = err != nil
+	}
+	stopSaving := every(saveGap, save)
+	return func() { stopSaving(); save() }
+}
+
+// publish sends the lines from the position on.
+func (r *run) publish(ctx context.Context) error {
+	reading, stop := context.WithCancel(ctx)
+	looked := make(chan struct{}, 1)
+	defer every(lookGap, func() {
+		if r.log.Look(); len(looked) == 0 {
+			looked <- struct{}{}
+		}
+	})()
+	r.open = nil
+	bodies, readErr := apiwire.Feed(reading, func(yield func([]byte, error) bool) {
+		for r.offer(yield) {
+			select {
+			case <-looked:
+			case <-reading.Done():
+				return
+			}
+		}
+	})
+	var numbers []uint64
+	settle := func(number uint64) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.open[0].Settle()
+		r.open, r.publisher.Sent, r.publisher.New = r.open[1:], r.publisher.Sent+1, false
+		numbers = append(numbers, number)
+	}
+	err := r.Nodes.Publish(ctx, tidecast.Stream{
+		Publisher: r.publisher, Bodies: bodies, Patience: r.Patience,
+		Report: func(a tidecast.Attempt) {
+			if a.Verdict == tidecast.Accepted {
+				settle(a.Cursor.Seq)
+			} else if a.RetryAfter > 0 && ctx.Err() == nil {
+				r.retrying(a.Reason)
+			}
+		},
+		PassOver: func(uint64) { settle(0) },
+		Flush: func() {
+			r.Accepted(numbers)
+			numbers = numbers[:0]
+		},
+	}, r.Notice)
+	stop()
+	for range bodies {
+	}
+	return cmp.Or(err, ctx.Err(), readErr())
+}
+
+// offer yields the lines that have been found, and reports whether more are wanted.
+func (r *run) offer(yield func([]byte, error) bool) bool {
+	for lines := r.log.Read(); lines != nil; lines = r.log.Read() {
+		for _, line := range lines {
+			switch body, err := r.parse(line); {
+			case errors.Is(err, apiwire.ErrUTF16):
+				yield(nil, err)
+				return false
+			case err != nil:
+				r.say("%v is not published: %v", line, err)
+			case body != nil:
+				r.mu.Lock()
+				r.open = append(r.open, line.End)
+				r.mu.Unlock()
+				if !yield(body, nil) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+func (r *run) parse(line logtail.Line) ([]byte, error) {
+	if line.StartsFile() && apiwire.IsUTF16(line.Text) {
+		return nil, fmt.Errorf("%v: %w", line, apiwire.ErrUTF16)
+	}
+	return apiwire.ParseLine(line.Text, r.Format)
+}
+
+func (r *run) say(format string, args ...any) { r.Notice(fmt.Sprintf(format, args...)) }
+
+func (r *run) retrying(trouble string) {
+	if trouble != r.trouble || time.Since(r.toldAt) > remindGap {
+		r.trouble, r.toldAt = trouble, time.Now()
+		r.say("%s; retrying", trouble)
+	}
+}
+
+// every does the work at each gap until stop, which waits for it.
+func every(gap time.Duration, work func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for pause(ctx, gap) == nil {
+			work()
+		}
+	})
+	return func() { cancel(); worker.Wait() }
+}
+
+func pause(ctx context.Context, length time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(length):
+	}
+	return ctx.Err()
+}

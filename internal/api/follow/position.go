@@ -1,0 +1,80 @@
+package follow
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tidecast/internal/host/logtail"
+)
+
+const positionFormat = 1
+
+// position says that a publisher's first so many updates are the log's lines up to a place. Any earlier one is as right, and only slower to start from.
+type position struct {
+	Site      string           `json:"site"`
+	Publisher string           `json:"publisher"`
+	Sent      uint64           `json:"sent"`
+	Log       logtail.Position `json:"log"`
+}
+
+type savedPosition struct {
+	Format   int             `json:"format"`
+	Checksum uint32          `json:"checksum"`
+	Position json.RawMessage `json:"position"`
+}
+
+type positionFile struct {
+	path  string
+	saved []byte
+}
+
+func newPositionFile(folder, key, log string) *positionFile {
+	name := sha256.Sum256([]byte(key + "\x00" + log))
+	return &positionFile{path: filepath.Join(folder, fmt.Sprintf("follow-%x.json", name[:10]))}
+}
+
+// load gives the zero position with any error.
+func (f *positionFile) load() (p position, _ error) {
+	text, err := os.ReadFile(f.path)
+	var saved savedPosition
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return p, nil
+	case err != nil:
+		return p, err
+	case json.Unmarshal(text, &saved) != nil || saved.Format != positionFormat || saved.Checksum != crc32.ChecksumIEEE(saved.Position) || json.Unmarshal(saved.Position, &p) != nil:
+		return position{}, fmt.Errorf("%s is damaged, or from a later release", f.path)
+	}
+	f.saved = saved.Position
+	return p, nil
+}
+
+func (f *positionFile) save(p position) error {
+	content, _ := json.Marshal(p) // these types always encode
+	if bytes.Equal(content, f.saved) {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(filepath.Dir(f.path), ".follow-*") // two runs may save at once
+	if err != nil {
+		return err
+	}
+	err = errors.Join(json.NewEncoder(draft).Encode(savedPosition{positionFormat, crc32.ChecksumIEEE(content), content}), draft.Sync(), draft.Close())
+	if err == nil {
+		err = os.Rename(draft.Name(), f.path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	f.saved = content
+	return nil
+}

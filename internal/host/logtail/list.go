@@ -1,0 +1,156 @@
+package logtail
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const mostShapes = 16
+
+// Shape describes old files that no rule of names would find. It is learnt when the log is seen to become one.
+type Shape struct {
+	Folder string `json:"folder"`
+	Name   string `json:"name"` // see shapeOf
+	// Since leaves out the files that were there before, whose lines would now come out of turn.
+	Since time.Time `json:"since,omitzero"`
+}
+
+// entry is a file that has something in it.
+type entry struct {
+	path string
+	info fs.FileInfo
+	live bool
+}
+
+// list gives each of the log's files once, oldest first.
+func (l *Log) list() (entries []entry) {
+	folders, seen := map[string][]string{}, map[uint64]fs.FileInfo{}
+	namesIn := func(folder string) []string {
+		if folders[folder] == nil {
+			folders[folder] = l.namesIn(folder)
+		}
+		return folders[folder]
+	}
+	find := func(folder string, names ...string) (found []entry) {
+		for _, name := range names {
+			path := filepath.Join(folder, name)
+			if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !os.SameFile(seen[inodeOf(info)], info) {
+				seen[inodeOf(info)], found = info, append(found, entry{path: path, info: info})
+			}
+		}
+		return found
+	}
+	target, err := filepath.EvalSymlinks(l.path)
+	if err != nil {
+		target = l.path
+	}
+	live, shapes := find("", target), l.shapes
+	if name := filepath.Base(target); name != filepath.Base(l.path) && wholeDate.MatchString(name) {
+		shapes = append(slices.Clone(shapes), Shape{Folder: filepath.Dir(target), Name: shapeOf(name)})
+	}
+	for _, path := range slices.Compact([]string{l.path, target}) {
+		var archives []string
+		for _, name := range namesIn(filepath.Dir(path)) {
+			if archiveName.MatchString(name) {
+				archives = append(archives, filepath.Join(filepath.Dir(path), name))
+			}
+		}
+		for _, folder := range append(archives, filepath.Dir(path)) {
+			dated, counted := oldNames(filepath.Base(path), namesIn(folder))
+			entries = slices.Concat(entries, find(folder, dated...), l.inTurn(find(folder, counted...)))
+		}
+	}
+	for _, shape := range shapes {
+		names := slices.DeleteFunc(slices.Clone(namesIn(shape.Folder)), func(name string) bool { return shapeOf(name) != shape.Name })
+		found := slices.DeleteFunc(find(shape.Folder, names...), func(e entry) bool { return e.info.ModTime().Before(shape.Since) })
+		slices.SortStableFunc(found, func(a, b entry) int { return a.info.ModTime().Compare(b.info.ModTime()) })
+		entries = append(found, entries...)
+	}
+	for _, e := range live {
+		entries = append(entries, entry{e.path, e.info, true})
+	}
+	return entries
+}
+
+func (l *Log) namesIn(folder string) (names []string) {
+	entries, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		l.warnOnce("the old files of %s cannot be looked for: %v", l.path, err)
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+// inTurn takes files from the highest count down, and turns them round if this logger counts upwards.
+func (l *Log) inTurn(counted []entry) []entry {
+	if len(counted) < 2 {
+		return counted
+	}
+	isKnown := func(e entry) bool {
+		return slices.ContainsFunc(l.files, func(f *file) bool { return !f.Gone && f.Inode == inodeOf(e.info) })
+	}
+	highest, lowest := counted[0], counted[len(counted)-1]
+	// Files that were copied together have times a moment apart, in any order.
+	if later := highest.info.ModTime().Sub(lowest.info.ModTime()); later > time.Minute || later > 0 && isKnown(lowest) && !isKnown(highest) {
+		slices.Reverse(counted)
+	}
+	return counted
+}
+
+// trace looks for a file that the listing lacks, and reports whether it has learnt a new shape from it.
+func (l *Log) trace(f *file, listed []entry) bool {
+	f.traced = true
+	paths := nearby(filepath.Dir(f.Path), 1)
+	if f.source != nil {
+		if path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.source.file.Fd())); err == nil {
+			paths = []string{path}
+		}
+	}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		_, isOurs := endingOf(filepath.Base(l.path), filepath.Base(path))
+		if err != nil || !info.Mode().IsRegular() || !isOurs && inodeOf(info) != f.Inode || path == f.Path || backupEnding.MatchString(path) {
+			continue
+		}
+		shape := Shape{filepath.Dir(path), shapeOf(filepath.Base(path)), info.ModTime()}
+		isKnown := slices.ContainsFunc(l.shapes, func(s Shape) bool {
+			return s.Folder == shape.Folder && s.Name == shape.Name && !s.Since.After(shape.Since)
+		})
+		if !isKnown && !slices.ContainsFunc(listed, func(e entry) bool { return os.SameFile(e.info, info) }) && fileHolds(path, f.Sample) {
+			l.shapes = append(l.shapes[max(len(l.shapes)-mostShapes, 0):], shape)
+			return true
+		}
+	}
+	return false
+}
+
+func fileHolds(path string, sample Sample) bool {
+	source, err := openSource(path, nil)
+	if err != nil {
+		return false
+	}
+	defer source.close()
+	held, _ := source.holds(sample)
+	return held
+}
+
+// nearby lists what is in a folder, and so many levels below it.
+func nearby(folder string, depth int) (paths []string) {
+	entries, _ := os.ReadDir(folder) // then the file is as good as deleted
+	for _, entry := range entries {
+		if path := filepath.Join(folder, entry.Name()); !entry.IsDir() {
+			paths = append(paths, path)
+		} else if depth > 0 {
+			paths = append(paths, nearby(path, depth-1)...)
+		}
+	}
+	return paths
+}

@@ -1,0 +1,126 @@
+package logtail
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"compress/gzip"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+)
+
+var unpackers = map[string]func(*io.SectionReader) (io.Reader, error){
+	".gz":  func(r *io.SectionReader) (io.Reader, error) { return gzip.NewReader(r) },
+	".bz2": func(r *io.SectionReader) (io.Reader, error) { return bzip2.NewReader(r), nil },
+	".xz":  func(r *io.SectionReader) (io.Reader, error) { return xz.NewReader(bufio.NewReader(r)) },
+	".zst": func(r *io.SectionReader) (io.Reader, error) { return zstd.NewReader(r, zstd.WithDecoderConcurrency(1)) },
+	".zip": func(r *io.SectionReader) (io.Reader, error) {
+		archive, err := zip.NewReader(r, r.Size())
+		if err != nil || len(archive.File) != 1 {
+			return nil, errors.New("it is not a zip of one file")
+		}
+		return archive.File[0].Open()
+	},
+}
+
+func isPacked(name string) bool { return unpackers[filepath.Ext(name)] != nil }
+
+func unpackedName(name string) string {
+	if isPacked(name) {
+		return strings.TrimSuffix(name, filepath.Ext(name))
+	}
+	return name
+}
+
+// source is the text of an open file, compressed or not. While it is open, it can be read though it is deleted, and no new file can get its inode.
+type source struct {
+	file    *os.File
+	info    fs.FileInfo // as of the last sample
+	durable Durable
+
+	unpacked io.Reader // nil until a compressed file is read
+	at       int64     // in that
+	last     []byte    // the bytes before that
+}
+
+func openSource(path string, sync func(*os.File) error) (*source, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &source{file: file, info: info, durable: Durable{Sync: sync}}, nil
+}
+
+func (s *source) close() {
+	if s != nil {
+		_ = s.file.Close() // it was only read
+	}
+}
+
+func (s *source) isPacked() bool { return isPacked(s.file.Name()) }
+
+// ReadAt is slow when it goes back in a compressed file to before the last read.
+func (s *source) ReadAt(into []byte, offset int64) (int, error) {
+	if !s.isPacked() {
+		return s.file.ReadAt(into, offset)
+	}
+	var kept int
+	if back := s.at - offset; back > 0 && back <= int64(min(len(s.last), len(into))) {
+		kept = copy(into, s.last[len(s.last)-int(back):])
+	}
+	s.last = nil
+	if err := s.skipTo(offset + int64(kept)); err != nil {
+		return 0, err
+	}
+	n, err := io.ReadFull(s.unpacked, into[kept:])
+	s.at, s.last = s.at+int64(n), bytes.Clone(into[:kept+n])
+	return kept + n, err
+}
+
+func (s *source) skipTo(offset int64) error {
+	if s.unpacked == nil || offset < s.at {
+		unpacked, err := unpackers[filepath.Ext(s.file.Name())](io.NewSectionReader(s.file, 0, s.info.Size()))
+		if err != nil {
+			return errors.New(err.Error()) // an end here is no clean one
+		}
+		s.unpacked, s.at = unpacked, 0
+	}
+	skipped, err := io.CopyN(io.Discard, s.unpacked, offset-s.at)
+	s.at += skipped
+	return err
+}
+
+// rest frees the memory that unpacking takes.
+func (s *source) rest() { s.unpacked, s.last = nil, nil }
+
+// size fails for a compressed file that is not whole.
+func (s *source) size() (int64, error) {
+	if !s.isPacked() {
+		return s.info.Size(), nil
+	}
+	s.rest()
+	if err := s.skipTo(math.MaxInt64); !errors.Is(err, io.EOF) {
+		return 0, &fs.PathError{Op: "unpack", Path: s.file.Name(), Err: err}
+	}
+	return s.at, nil
+}
+
+func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+func isUnchanged(a, b fs.FileInfo) bool {
+	return a == nil && b == nil || os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}

@@ -1,0 +1,22 @@
+package repeat
+
+import (
+	"bytes"
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+// Body is the update that a publisher's counter stands for, if that is Present.
+func (x *Indexer) Body(now time.Duration, publisher packet.Publisher, counter uint64) (body []byte, seq uint64, s Standing) {
+	seq, s = x.find(now, packet.Record{Publisher: publisher, Counter: counter}, func(found []byte, recovered bool) bool {
+		if body == nil || !recovered {
+			body = bytes.Clone(found)
+		}
+		return !recovered // one that is recovered counts only if there is no other
+	})
+	if s == Outdone || s == Different {
+		s = Present
+	}
+	return body, seq, s
+}

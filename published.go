@@ -1,0 +1,40 @@
+package tidecast
+
+import (
+	"context"
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+// publishedTurn is how long the mesh waits for one call of Published.
+const publishedTurn = time.Millisecond
+
+// ErrUntraced ends Published at a post that lacks old history, which may hold more of the publisher's updates.
+var ErrUntraced = ledger.ErrUntraced
+
+// Published returns the next few of a publisher's accepted updates, after its first so many. It is for a publisher that has lost its place.
+// Each has only its Body and its Cursor.Seq, and neither if no node in reach has it.
+// The last come with io.EOF or ErrUntraced. Only the post can answer.
+func (n *Node) Published(ctx context.Context, publisher string, after uint64) (updates []Update, err error) {
+	turns, id := &n.readers.all, publisherID(publisher)
+	if !turns.enter(ctx) {
+		return nil, ctx.Err()
+	}
+	defer turns.leave()
+	if !n.rest(ctx, turns.restUntil) {
+		return nil, ctx.Err()
+	}
+	err = n.look(func(now time.Duration) (err error) {
+		turns.restUntil = n.restAfter(func() {
+			for err == nil && (updates == nil || n.now()-now < publishedTurn) {
+				var u Update
+				if u.Body, u.Cursor.Seq, err = n.core.Ledger().Published(now, id, after+uint64(len(updates))+1); err == nil {
+					updates = append(updates, u)
+				}
+			}
+		})
+		return err
+	})
+	return updates, err
+}
