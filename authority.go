@@ -32,6 +32,8 @@ type Tenure struct {
 	Known []packet.Term `json:"known"`
 	// Rulings has what the key has ruled on withheld updates.
 	Rulings []site.Digest `json:"rulings"`
+	// Cutoff is as much of the stream as nothing that the key signs later can undo, or nil.
+	Cutoff *site.Cutoff `json:"cutoff"`
 	// Settled says that an earlier revocation has done that already.
 	Settled bool `json:"settled"`
 	// Post is the number of the member whose term the node is in, or nil.
@@ -51,7 +53,8 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 		status := n.core.Ledger().Status(now)
 		_, heard := n.core.Stale(now)
 		keys := n.core.Ledger().Keys()
-		tenure.Known, tenure.Rulings, tenure.Settled = keys.KnownTerms(key), keys.KnownRulings(key), keys.Settled(key)
+		left := n.core.Ledger().Revocation(site.Member{SignKey: key})
+		tenure.Known, tenure.Rulings, tenure.Cutoff, tenure.Settled = left.Known, left.Rulings, left.Cutoff, keys.Settled(key)
 		tenure.Live = status.State == ledger.StateAccepting || status.Role != ledger.RolePost && heard.Known && heard.Age < liveWithin
 		tenure.Informed = tenure.Live || heard.Known && n.core.Ledger().Informed() && len(n.core.Status(now).Links) >= quorum.Size
 		others, checked := keys.Namesakes(key)

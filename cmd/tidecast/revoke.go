@@ -180,7 +180,9 @@ func (r *revoker) revoke(member site.Member, tenure tidecast.Tenure) error {
 	unsure := mayHaveLed && !tenure.Informed
 	r.unsure = r.unsure || unsure && !tenure.Settled
 	// To say it again could only end more terms, for want of facts that the first node had.
-	revocation := site.Revocation{ID: member.ID, Name: member.Name, Key: member.SignKey, Known: tenure.Known, Rulings: tenure.Rulings, Unsure: unsure || tenure.Settled}
+	revocation := site.Revocation{
+		ID: member.ID, Name: member.Name, Key: member.SignKey, Known: tenure.Known, Rulings: tenure.Rulings, Cutoff: tenure.Cutoff, Unsure: unsure || tenure.Settled,
+	}
 	return r.node.Revoke(r.cmd.Context(), r.authority.Sign(revocation))
 }
 

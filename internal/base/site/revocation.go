@@ -13,14 +13,18 @@ const (
 	// MaxKnownTerms and MaxKnownRulings are how many of each a revocation can name.
 	MaxKnownTerms, MaxKnownRulings = 32, 64
 	// MaxRevocation is the length of the longest revocation.
-	MaxRevocation = AppointmentSize + headSize + MaxName + MaxKnownRulings*digestSize + MaxKnownTerms*termSize
+	MaxRevocation = AppointmentSize + headSize + MaxName + cutoffSize + MaxKnownRulings*digestSize + MaxKnownTerms*termSize
 
-	// The head has Unsure, the lengths of Name and Rulings, and Numbers. It makes a revocation longer than any earlier release's.
+	// The head has flags, the lengths of Name and Rulings, and Numbers. It makes a revocation longer than any earlier release's.
 	headSize             = 1 + 2 + 2 + 4
 	digestSize           = 8
 	termSize             = 4 + 8
+	cutoffSize           = termSize + 8
 	numberRevocationSize = 1 + 4 + ed25519.SignatureSize
 	countRevocationSize  = AppointmentSize + 4
+
+	// The flags. A Cutoff follows the name.
+	isUnsure, hasCutoff = 1, 2
 
 	// Nobody is the ID in the revocation of a SharedKey.
 	Nobody ID = math.MaxUint32
@@ -28,6 +32,12 @@ const (
 
 // Digest names a signed message.
 type Digest [digestSize]byte
+
+// Cutoff is the first packets of a term's history.
+type Cutoff struct {
+	Term    packet.Term `json:"term"`
+	Packets uint64      `json:"packets"`
+}
 
 // Revocation ends a key for good. Revocations are independent of each other, and may spread in any order.
 type Revocation struct {
@@ -41,6 +51,9 @@ type Revocation struct {
 	Known []packet.Term
 	// Rulings has the digests of the rulings under Key that go on counting.
 	Rulings []Digest
+	// Cutoff is as much as the revoking node had of the stream. With one, Rulings also has the key's adoptions and
+	// reliances, and no other can undo those packets. It is nil from earlier releases.
+	Cutoff *Cutoff
 	// Unsure says that the site may be following a term under Key that the revoking node had not heard of.
 	Unsure bool
 	// Numbers is how many the site had given out. Sign sets it.
@@ -52,13 +65,19 @@ type Revocation struct {
 
 // Sign returns a revocation as CheckRevocation reads it.
 func (a *Authority) Sign(r Revocation) []byte {
-	var unsure byte
+	var flags byte
+	var cutoff []byte
 	if r.Unsure {
-		unsure = 1
+		flags |= isUnsure
 	}
-	body := binary.BigEndian.AppendUint16(append(appendNamed(r.ID, r.Key), unsure), uint16(len(r.Name)))
+	if r.Cutoff != nil {
+		flags |= hasCutoff
+		cutoff, _ = binary.Append(nil, binary.BigEndian, r.Cutoff) // it has a fixed size
+	}
+	body := binary.BigEndian.AppendUint16(append(appendNamed(r.ID, r.Key), flags), uint16(len(r.Name)))
 	body = binary.BigEndian.AppendUint16(body, uint16(len(r.Rulings)))
 	body = append(binary.BigEndian.AppendUint32(body, uint32(a.Numbers())), r.Name...)
+	body = append(body, cutoff...)
 	for _, digest := range r.Rulings {
 		body = append(body, digest[:]...)
 	}
@@ -91,12 +110,20 @@ func (i *Identity) CheckRevocation(statement []byte, verify Verifier) (r Revocat
 	}
 	r.ID, r.Key, body = cutNamed(body)
 	nameEnd := headSize + int(binary.BigEndian.Uint16(body[1:]))
-	rulingsEnd := nameEnd + int(binary.BigEndian.Uint16(body[3:]))*digestSize
+	cutoffEnd := nameEnd
+	if body[0]&hasCutoff != 0 {
+		cutoffEnd += cutoffSize
+	}
+	rulingsEnd := cutoffEnd + int(binary.BigEndian.Uint16(body[3:]))*digestSize
 	if len(body) < rulingsEnd || (len(body)-rulingsEnd)%termSize != 0 {
 		return Revocation{}, errMalformed
 	}
-	r.Unsure, r.Numbers, r.Name = body[0] != 0, ID(binary.BigEndian.Uint32(body[5:])), string(body[headSize:nameEnd])
-	for digest := range slices.Chunk(body[nameEnd:rulingsEnd], digestSize) {
+	r.Unsure, r.Numbers, r.Name = body[0]&isUnsure != 0, ID(binary.BigEndian.Uint32(body[5:])), string(body[headSize:nameEnd])
+	if cutoffEnd > nameEnd {
+		r.Cutoff = new(Cutoff)
+		_, _ = binary.Decode(body[nameEnd:], binary.BigEndian, r.Cutoff) // the body is long enough
+	}
+	for digest := range slices.Chunk(body[cutoffEnd:rulingsEnd], digestSize) {
 		r.Rulings = append(r.Rulings, Digest(digest))
 	}
 	for terms := body[rulingsEnd:]; len(terms) > 0; terms = terms[termSize:] {

@@ -21,7 +21,7 @@ func (s *Sim) Revoke(member, at int) {
 	}
 	defer h.catch()
 	log := h.node.Ledger()
-	statement := s.hosts[0].identity.Post.Authority().Sign(log.Keys().Revocation(revoked.Member))
+	statement := s.hosts[0].identity.Post.Authority().Sign(log.Revocation(revoked.Member))
 	if err := log.Revoke(h.clock(), statement); err != nil {
 		h.fail(err)
 	}

@@ -30,7 +30,7 @@ func (m *mesh) revokeAsOfOld(id int, lastCount uint32, heardBy ...int) {
 // revokeUnsure revokes a member through a node that hears no working post.
 func (m *mesh) revokeUnsure(at, id int) {
 	authority, _ := testSite(m.t, len(m.nodes))
-	revocation := m.nodes[at].ledger.keys.Revocation(m.nodes[id].identity.Member)
+	revocation := m.nodes[at].ledger.Revocation(m.nodes[id].identity.Member)
 	revocation.Unsure = true
 	must(m.t, m.nodes[at].ledger.Revoke(m.now, authority.Sign(revocation)))
 }
@@ -100,7 +100,7 @@ func TestAPostThatARevokedKeyHadReplacedUndoesNoneOfItsTerms(t *testing.T) {
 		m.makeSpare(7)
 		m.partition(4, 5, 6, 7)
 		first := m.leadApart(7, 'b', 10)
-		revocation := m.nodes[4].ledger.keys.Revocation(m.nodes[7].identity.Member)
+		revocation := m.nodes[4].ledger.Revocation(m.nodes[7].identity.Member)
 		m.crash(7)
 		m.start(7)
 		first.publish(10)

@@ -220,9 +220,6 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		return fetch.Taken
 	}
 	if term != l.term.ID() {
-		if l.copy.contradicts(term, start, block) {
-			return fetch.Forged
-		}
 		if verdict, wanted := l.shelf.TakeWard(now, term, start, block); wanted {
 			return verdict
 		}

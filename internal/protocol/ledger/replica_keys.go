@@ -11,6 +11,11 @@ import (
 // Keys says who is on the roster, and who is revoked. It is only to be read.
 func (l *replica) Keys() *authority.Keys { return l.keys }
 
+// Revocation leaves a member what this node knows it to have signed, and nothing else.
+func (l *replica) Revocation(m site.Member) site.Revocation {
+	return l.keys.WithCutoff(l.keys.Revocation(m), site.Cutoff{Term: l.term.ID(), Packets: l.log.End()})
+}
+
 // Revoke tells the whole mesh, for good, of a revocation that the site signed.
 func (l *replica) Revoke(now time.Duration, statement []byte) error {
 	if _, err := l.me.CheckRevocation(statement, l.notary.Verify); err != nil {

@@ -18,7 +18,7 @@ import (
 func (m *mesh) revokeAt(at, id int) {
 	authority, _ := testSite(m.t, len(m.nodes))
 	l := m.nodes[at].ledger
-	must(m.t, l.Revoke(m.now, authority.Sign(l.keys.Revocation(m.nodes[id].identity.Member))))
+	must(m.t, l.Revoke(m.now, authority.Sign(l.Revocation(m.nodes[id].identity.Member))))
 	m.nodes[at].step()
 }
 

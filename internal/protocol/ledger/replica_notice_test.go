@@ -149,7 +149,7 @@ func TestANoticeSaysWhetherItsCursorsUpdateIsWithheld(t *testing.T) {
 		s.takeOver(5)
 		post := s.nodes[5].ledger
 		authority, _ := testSite(t, len(s.nodes))
-		revocation := post.keys.Revocation(s.nodes[0].identity.Member)
+		revocation := post.Revocation(s.nodes[0].identity.Member)
 		revocation.Unsure = recoveredTo > 0
 		for s.partition(); post.Delivered() < recoveredTo && s.now < time.Hour; {
 			s.run(s.events[0].at - s.now)

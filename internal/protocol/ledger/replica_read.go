@@ -99,7 +99,7 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 			for branch := range l.keys.RepaidThrough(after.Seq) { // what has come again stays, though its term is now in doubt
 				withheld = withheld && (branch != after.Term || l.keys.Void(branch))
 			}
-			notice := l.sendBack(shared, withheld || l.keys.Void(after.Term))
+			notice := l.sendBack(shared, withheld || l.keys.Tainted(after.Term))
 			notice.Honest = notice.Void && !withheld
 			return into, notice
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/message"
 )
 
@@ -109,23 +110,80 @@ func TestARevokedPostsKeyAloneCannotUndoATermWithNoHeir(t *testing.T) {
 	}
 }
 
-// The facts do not tell this from the word of an honest post that has recovered an earlier thief's updates and then been lost.
-func TestARevokedPostThatUndoesATermWithNoHeirLosesNoUpdate(t *testing.T) {
-	m, p := campsWithSpare(t)
+// disownAfterASecondTheft has the thief of post 0 say that its term took updates from the term of stolen spare 4.
+func disownAfterASecondTheft(t *testing.T, revoke func(m *mesh)) (m *mesh, p *publisher, term TermID) {
+	m, p = campsWithSpare(t)
 	m.makeSpare(4)
 	term, keys, other := m.nodes[0].ledger.term.Term, m.nodes[0].ledger.keys, m.nodes[4].ledger.keys
 	stolen := TermID{Count: term.Count, Nonce: term.Nonce - 1}
 	facts := [][]byte{other.Sign(message.Opening{Term: stolen, Holder: 4}, other.Appointment), keys.Sign(message.Adoption{Term: term, Source: stolen}, keys.Appointment)}
 	m.crash(0, 4)
-	m.revokeAt(1, 0)
+	revoke(m)
 	m.revokeAt(1, 4)
 	m.nodes[1].ledger.learn(m.now, nil, facts...)
-	if m.run(time.Second); !m.nodes[5].ledger.keys.Void(term) {
+	m.run(time.Second)
+	return m, p, term
+}
+
+func TestARevokedPostCannotUndoATermWithNoHeirAfterASecondTheft(t *testing.T) {
+	m, p, _ := disownAfterASecondTheft(t, func(m *mesh) { m.revokeAt(1, 0) })
+	crew := m.leadApart(5, 'c', 5)
+	if m.run(time.Minute); m.settle(p, crew) != 0 || m.nodes[2].reader.notices > 0 {
+		t.Errorf("the history is undone\n%s", m)
+	}
+}
+
+// Sites may have lived on that judgement.
+func TestAnEarlierReleasesRevocationStillLetsATermBeUndoneWithNoLoss(t *testing.T) {
+	m, p, term := disownAfterASecondTheft(t, func(m *mesh) {
+		authority, _ := testSite(t, len(m.nodes))
+		l := m.nodes[1].ledger
+		must(t, l.Revoke(m.now, authority.Sign(l.keys.Revocation(m.nodes[0].identity.Member))))
+	})
+	if !m.nodes[5].ledger.keys.Void(term) {
 		t.Fatal("the term stands")
 	}
 	crew := m.leadApart(5, 'c', 5)
 	m.run(time.Minute)
 	m.settle(p, crew)
+}
+
+// The lost post signs the very facts that its thief could.
+func TestWhatALostPostRecoveredUnknownToItsRevokerStaysOutAndUndoesNothingEarlier(t *testing.T) {
+	for _, before := range []uint64{10, packet.BlockSize, 100} {
+		m := running(t, twoCliques)
+		for _, id := range []int{1, 3, 7} {
+			m.makeSpare(id)
+		}
+		authority, _ := testSite(t, len(m.nodes))
+		m.partition(4, 5, 6, 7)
+		ofThief := authority.Sign(m.nodes[0].ledger.Revocation(m.nodes[7].identity.Member))
+		m.crash(0)
+		m.leadApart(7, 'x', 10)
+		m.crash(7)
+		m.leadApart(3, 'a', 0)
+		m.awaitState(3, StateAccepting) // so that the next term outranks the thief's
+		first := m.leadApart(1, 'b', before)
+		ofLost := authority.Sign(m.nodes[2].ledger.Revocation(m.nodes[1].identity.Member))
+		m.partition()
+		m.await("the thief's updates to be recovered", time.Minute, func() bool { return m.status(5).Delivered == before+10 })
+		first.publish(7)
+		m.run(time.Minute)
+		thiefs := m.nodes[2].ledger.cursorAt(before + 1)
+		m.crash(1)
+		must(t, errors.Join(m.nodes[2].ledger.Revoke(m.now, ofLost), m.nodes[2].ledger.Revoke(m.now, ofThief)))
+		m.run(time.Second)
+		second := m.leadApart(3, 'c', 10)
+		if m.run(time.Minute); m.settle(first, second) != 7 {
+			t.Errorf("more than the last 7 updates have new numbers\n%s", m)
+		}
+		_, err := m.nodes[2].ledger.Read(thiefs, 1, nil)
+		if notice, ok := errors.AsType[*StrandedError](err); !ok || !notice.Void {
+			t.Errorf("a reader of the thief's update gets %v", err)
+		}
+		m.expectWithheld(3, kept{7, 0})
+		m.expectOwed(0, 2, 3, 4)
+	}
 }
 
 func TestWhatALostPostRecoveredFromAThiefStaysOutOfItsHeirsTerm(t *testing.T) {
@@ -136,12 +194,12 @@ func TestWhatALostPostRecoveredFromAThiefStaysOutOfItsHeirsTerm(t *testing.T) {
 	}
 	authority, _ := testSite(t, len(m.nodes))
 	m.partition(4, 5, 6, 7)
-	ofThief := authority.Sign(m.nodes[0].ledger.keys.Revocation(m.nodes[7].identity.Member))
+	ofThief := authority.Sign(m.nodes[0].ledger.Revocation(m.nodes[7].identity.Member))
 	m.crash(0)
 	m.leadApart(7, 'x', 10)
 	m.crash(7)
 	first := m.leadApart(1, 'b', 10)
-	ofLost := authority.Sign(m.nodes[1].ledger.keys.Revocation(m.nodes[1].identity.Member))
+	ofLost := authority.Sign(m.nodes[1].ledger.Revocation(m.nodes[1].identity.Member))
 	m.partition()
 	m.await("the thief's updates to be recovered", time.Minute, func() bool { return m.status(5).Delivered == 20 })
 	m.run(time.Minute) // so that no branch is left for the heir to adopt by itself

@@ -106,7 +106,7 @@ func TestRevokingThePostWithAnOldCopyOfTheSiteKeyForgetsNoMember(t *testing.T) {
 			m.restart(3)
 			spare := m.nodes[3].ledger
 			old, _ := testSite(t, 4)
-			must(t, spare.Revoke(m.now, old.Sign(spare.keys.Revocation(m.nodes[0].identity.Member))))
+			must(t, spare.Revoke(m.now, old.Sign(spare.Revocation(m.nodes[0].identity.Member))))
 			m.run(time.Second)
 			m.restart(3)
 			m.promote(3)
@@ -178,7 +178,7 @@ func TestRevokingThePostForgetsNoWitnessOfARosterWithNoCensus(t *testing.T) {
 	m.run(time.Second)
 	spare := m.nodes[3].ledger
 	old, _ := testSite(t, 4)
-	if must(t, spare.Revoke(m.now, old.Sign(spare.keys.Revocation(m.nodes[0].identity.Member)))); spare.keys.Unlisted() != 2 {
+	if must(t, spare.Revoke(m.now, old.Sign(spare.Revocation(m.nodes[0].identity.Member)))); spare.keys.Unlisted() != 2 {
 		t.Error("it has forgotten the late tablets")
 	}
 }

@@ -308,7 +308,7 @@ func TestASpareOnAThiefsDiskDoesNotRecallTheThiefsPromotion(t *testing.T) {
 		m.leadApart(7, 'x', 10)
 		if m.revokeAt(1, 7); heard {
 			authority, _ := testSite(t, len(m.nodes))
-			must(t, m.nodes[7].ledger.Revoke(m.now, authority.Sign(m.nodes[1].ledger.keys.Revocation(m.nodes[7].identity.Member))))
+			must(t, m.nodes[7].ledger.Revoke(m.now, authority.Sign(m.nodes[1].ledger.Revocation(m.nodes[7].identity.Member))))
 			m.nodes[7].step()
 			m.run(time.Second)
 		}

@@ -119,7 +119,7 @@ func (l *replica) Rule(now time.Duration, on Withheld, publish bool) error {
 		l.copy.stopAwaiting(term.Term)
 	}
 	for _, term := range on.terms {
-		l.learn(now, nil, l.keys.SignRuling(message.Ruling{Term: term.Term, Serial: l.keys.NextSerial(term.Term, false)}, nil))
+		l.learn(now, nil, l.keys.SignDismissal(term.Term))
 	}
 	return nil
 }
@@ -139,10 +139,18 @@ func (l *replica) admit(now time.Duration, on Withheld) error {
 		if err := l.shelveCopy(now, term.Term); err != nil {
 			return fmt.Errorf("keep a copy of the withheld updates: %w", err)
 		}
+		withheld := stretch.Set{{Branch: term.Term, From: l.firstWithheld(term), To: stretch.Limit}}
+		for l.checkShelf(now, withheld) { // Copying has left little or none
+		}
 		next, gaps := l.admission(term)
 		next.Term, next.Serial = term.Term, l.keys.NextSerial(term.Term, true)
+		rulings = append(rulings, l.keys.SignAdmission(next, authority.Admission{
+			First: withheld[0].From, Gaps: gaps, Checked: l.copy.fetched.Within(withheld),
+			SumAt: func(n uint64) authority.Sum {
+				return l.copy.sums[blockAt(term.Term, packet.BlockStart(n))][n%packet.BlockSize]
+			},
+		})...)
 		l.copy.forget(term.Term)
-		rulings = append(rulings, l.keys.SignRuling(next, gaps))
 	}
 	l.learn(now, nil, rulings...) // together, since news lets go of the copies of terms that are still dismissed
 	return nil

@@ -1,13 +1,13 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
@@ -23,6 +23,8 @@ const (
 	mostUnasked = 4096
 	// copyPatience is how long the operator waits for a copy that brings nothing.
 	copyPatience = 15 * time.Second
+	// shelfStep is how many blocks of its own shelf a node checks before it sees to its links again.
+	shelfStep = 64
 )
 
 // withheldCopy is the packets that a post or spare fetches so as to rule on them.
@@ -32,8 +34,9 @@ type withheldCopy struct {
 	blocks  map[stretch.Stretch]*fetch.Block
 	// tallies has what each term's part of fetched holds.
 	tallies map[TermID]tally
-	// sums outlast the ruling, so that the post publishes just the packets that it has seen. One is zero if it has not.
-	sums map[stretch.Stretch]*[packet.BlockSize]packetSum
+	// sums has one for each packet of fetched. shelfRead is the part of the node's own shelf that has been through the same checks.
+	sums      map[stretch.Stretch]*[packet.BlockSize]authority.Sum
+	shelfRead stretch.Set
 	// waits has one for each command that is copying.
 	waits   []*copyWait
 	movedAt time.Duration
@@ -60,15 +63,8 @@ func (c *withheldCopy) stopAwaiting(term TermID) {
 // tally has the last update in some packets, and counts those that end in a ruling's gaps.
 type tally struct{ last, inGaps uint64 }
 
-type packetSum [16]byte
-
-func sumOf(raw []byte) packetSum {
-	sum := sha256.Sum256(raw)
-	return packetSum(sum[:])
-}
-
 func newWithheldCopy() withheldCopy {
-	return withheldCopy{blocks: map[stretch.Stretch]*fetch.Block{}, tallies: map[TermID]tally{}, sums: map[stretch.Stretch]*[packet.BlockSize]packetSum{}}
+	return withheldCopy{blocks: map[stretch.Stretch]*fetch.Block{}, tallies: map[TermID]tally{}, sums: map[stretch.Stretch]*[packet.BlockSize]authority.Sum{}}
 }
 
 func blockAt(term TermID, start uint64) stretch.Stretch {
@@ -90,9 +86,37 @@ func (l *replica) CopyWithheld(now time.Duration, on Withheld) error {
 	return nil
 }
 
-// Copying reports that the withheld packets which the operator waits for are still coming.
+// Copying reports that the withheld packets which the operator waits for are still coming. Each call checks more of those on the node's own shelf.
 func (l *replica) Copying(now time.Duration) bool {
-	return now < l.copy.movedAt+copyPatience && len(l.uncopied(l.copy.awaited())) > 0
+	return l.checkShelf(now, l.copy.awaited()) || now < l.copy.movedAt+copyPatience && len(l.stillAwaited()) > 0
+}
+
+// checkShelf takes a step through the shelf's part of some packets, and reports whether there may be more.
+func (l *replica) checkShelf(now time.Duration, wanted stretch.Set) (more bool) {
+	c, left := &l.copy, shelfStep
+	for _, all := range wanted {
+		for _, run := range l.shelvedOf(all.Branch).Within(stretch.Set{all}).Minus(c.shelfRead) {
+			for ; run.Valid() && left > 0; left-- {
+				at := blockAt(run.Branch, packet.BlockStart(run.From))
+				l.checkCopied(at, new(fetch.Block))
+				c.shelfRead, c.movedAt = c.shelfRead.With(stretch.Stretch{Branch: run.Branch, From: run.From, To: min(run.To, at.To)}), now
+				run.From = at.To
+			}
+		}
+	}
+	return left == 0
+}
+
+// stillAwaited includes what has been admitted and is not back, since damage may have left a piece of that without its sum.
+func (l *replica) stillAwaited() stretch.Set {
+	awaited := l.copy.awaited()
+	lacking := l.uncopied(awaited)
+	for _, run := range awaited {
+		if l.keys.HasSums(run.Branch) {
+			lacking = append(lacking, l.outstanding(stretch.Set{run}).Minus(l.shelvedOf(run.Branch)).Minus(l.copy.fetched)...)
+		}
+	}
+	return stretch.Join(lacking)
 }
 
 // StopCopying ends the wait that CopyWithheld began for this very listing, and no other.
@@ -151,7 +175,7 @@ func (l *replica) toCopy() stretch.Set {
 	if len(l.sightings)+len(l.copy.waits) == 0 || !l.mayRule() {
 		return nil
 	}
-	lacking := l.uncopied(l.copy.awaited())
+	lacking := l.stillAwaited()
 	for _, term := range l.keys.Suspects() {
 		if l.keys.Dismissed(term.Term) {
 			continue
@@ -194,23 +218,9 @@ func (l *replica) takeWithheld(now time.Duration, term TermID, start uint64, blo
 	if !slices.ContainsFunc(l.toCopy(), at.Overlaps) {
 		return fetch.Taken
 	}
-	own := func(n uint64) []byte {
-		if kept := c.blocks[at]; kept != nil && kept[n-start] != nil {
-			return kept[n-start]
-		}
-		return l.shelf.Packet(term, n)
-	}
-	before := c.fetched
-	good, verdict := block.VerifyBatches(start, own, func(first uint64, packets [][]byte) [][]byte {
-		packets = l.verified(term, first, packets)
-		c.fetched = c.fetched.With(stretch.Stretch{Branch: term, From: first, To: first + uint64(len(packets))})
-		return packets
-	})
-	for _, run := range c.fetched.Minus(before) {
+	good, verdict, news := l.checkCopied(at, block)
+	if news {
 		c.blocks[at], c.movedAt = good, now
-		for n := run.From; n < run.To; n++ {
-			l.noteCopied(term, n, good[n-start])
-		}
 	}
 	if l.keptWith(term) > mostUnasked && c.fetched.Covers(at) {
 		entry := l.log.SegmentBytes() / int64(l.log.SegmentPackets())
@@ -222,12 +232,36 @@ func (l *replica) takeWithheld(now time.Duration, term TermID, start uint64, blo
 	return verdict
 }
 
+// checkCopied notes what signatures vouch for in a block, of the packets that have come and the node's own.
+func (l *replica) checkCopied(at stretch.Stretch, block *fetch.Block) (good *fetch.Block, verdict fetch.Verdict, news bool) {
+	c, term, start := &l.copy, at.Branch, at.From
+	own := func(n uint64) []byte {
+		if kept := c.blocks[at]; kept != nil && kept[n-start] != nil {
+			return kept[n-start]
+		}
+		return l.shelf.Packet(term, n)
+	}
+	before := c.fetched
+	good, verdict = block.VerifyBatches(start, own, func(first uint64, packets [][]byte) [][]byte {
+		packets = l.verified(term, first, packets)
+		c.fetched = c.fetched.With(stretch.Stretch{Branch: term, From: first, To: first + uint64(len(packets))})
+		return packets
+	})
+	for _, run := range c.fetched.Minus(before) {
+		news = true
+		for n := run.From; n < run.To; n++ {
+			l.noteCopied(term, n, good[n-start])
+		}
+	}
+	return good, verdict, news
+}
+
 func (l *replica) noteCopied(term TermID, n uint64, raw []byte) {
 	c, at := &l.copy, blockAt(term, packet.BlockStart(n))
 	if c.sums[at] == nil {
-		c.sums[at] = new([packet.BlockSize]packetSum)
+		c.sums[at] = new([packet.BlockSize]authority.Sum)
 	}
-	c.sums[at][n-at.From] = sumOf(raw)
+	c.sums[at][n-at.From] = authority.SumOf(raw)
 	if p, err := packet.Parse(raw); err == nil {
 		t := c.tallies[term]
 		if t.last = max(t.last, p.Through()); l.keys.Gaps(term).Reach(term, n) > n {
@@ -235,17 +269,6 @@ func (l *replica) noteCopied(term TermID, n uint64, raw []byte) {
 		}
 		c.tallies[term] = t
 	}
-}
-
-// contradicts reports that a block has another packet than one that was copied for that place. Only a thief signs two.
-func (c *withheldCopy) contradicts(term TermID, start uint64, block *fetch.Block) bool {
-	sums := c.sums[blockAt(term, start)]
-	for i, raw := range block {
-		if sums != nil && raw != nil && sums[i] != (packetSum{}) && sums[i] != sumOf(raw) {
-			return true
-		}
-	}
-	return false
 }
 
 // shelveCopy puts on the shelf what is kept of a term, since its holders may have left.
@@ -273,7 +296,9 @@ func (l *replica) shelveCopied(now time.Duration, run stretch.Stretch) error {
 
 func (c *withheldCopy) forget(term TermID) {
 	c.fetched = c.fetched.Minus(stretch.Set{allOf(term)})
+	c.shelfRead = c.shelfRead.Minus(stretch.Set{allOf(term)})
 	delete(c.tallies, term)
+	maps.DeleteFunc(c.sums, func(at stretch.Stretch, _ *[packet.BlockSize]authority.Sum) bool { return at.Branch == term })
 	maps.DeleteFunc(c.blocks, func(at stretch.Stretch, _ *fetch.Block) bool { return at.Branch == term })
 }
 

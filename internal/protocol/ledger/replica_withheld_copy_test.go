@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/base/packet"
 )
 
 func TestACopyThatIsSavedOutlastsAPowerCut(t *testing.T) {
@@ -67,4 +69,32 @@ func TestAThiefsFloodLeavesRoomToCopyAnotherMembersUpdates(t *testing.T) {
 	m.crash(4, 5, 6)
 	must(t, m.rule(0, 3, true))
 	m.settleWithout(crew)
+}
+
+// The sum of that block can then never be matched.
+func TestAnotherRulingFreesABlockThatWasDamagedAfterTheFirst(t *testing.T) {
+	m := running(t, twoCliques)
+	m.makeSpare(2)
+	m.makeSpare(7)
+	m.partition(4, 5, 6, 7)
+	m.revokeAt(0, 7)
+	m.leadApart(7, 'c', 3*packet.BlockSize)
+	term := m.status(7).Term
+	m.crash(4, 6, 7)
+	m.partition(0)
+	m.run(time.Second)
+	must(t, m.rule(2, 7, true))
+	m.run(hop * 20)
+	m.crash(2)
+	branch, err := m.nodes[5].ledger.shelf.Branch(m.now, term)
+	must(t, err)
+	branch.Withdraw(m.now, 100, 101)
+	m.partition()
+	if m.run(time.Minute); m.status(0).Delivered != 2*packet.BlockSize {
+		t.Fatalf("the other blocks are not back\n%s", m)
+	}
+	must(t, m.rule(0, 7, true))
+	if m.run(time.Minute); m.status(0).Delivered <= 2*packet.BlockSize || m.owed(0) == 0 {
+		t.Fatalf("none of the block is back, or the damage is not owed\n%s", m)
+	}
 }

@@ -303,10 +303,9 @@ func TestATornEndThatNobodyCanCheckKeepsNoWarningUp(t *testing.T) {
 }
 
 // A thief with a changed program signs other packets for the places that a spare has admitted, and an accomplice serves them.
-// This is expected to fail, and skips while it does: see journal/bugs/thief-signs-again-what-a-spare-admitted.md.
 func TestAPostPublishesJustThePacketsThatASpareHasAdmitted(t *testing.T) {
 	if swapsWhatASpareAdmitted(t, 0) {
-		t.Skip("a known fault: a ruling names places, and not what is in them")
+		t.Error("the thief's later packets are published")
 	}
 }
 
@@ -343,7 +342,12 @@ func swapsWhatASpareAdmitted(t *testing.T, away ...int) bool {
 	m.nodes[1].ledger.shelf.Claims.Review()
 	m.partition()
 	m.run(time.Minute)
-	return m.status(0).Delivered > 0
+	if m.status(0).Delivered > 0 {
+		return true
+	}
+	m.start(2)
+	m.await("the true updates", 2*time.Minute, func() bool { return len(m.nodes[0].reader.got) >= 10 })
+	return slices.ContainsFunc(m.nodes[0].reader.got, func(u Update) bool { return u.Body[0] != 'c' })
 }
 
 // withheldInReach has 100 updates of revoked spare 5 on nodes 3 and 4, which are back in reach.

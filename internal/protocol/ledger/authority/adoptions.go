@@ -13,7 +13,8 @@ import (
 // updates it takes in before it takes any, and its term is void if theirs turns out to be. Where a ruling admits them, it names that instead.
 //
 // A thief can say the same of any term that its key has led. So a post repeats what the terms that it builds on have said, and
-// from then on a revoked key's word counts only where it is repeated. Until then it counts only if an honest post could have said it.
+// from then on a revoked key's word counts only where it is repeated. Until then it counts only if an honest post could have said it,
+// and only as far as cutoffs.go allows.
 
 // ground is what a term falls with: the term whose updates it has recovered, or else the ruling that admitted them.
 type ground struct {
@@ -157,11 +158,14 @@ func (k *Keys) SignAdoption(term, source packet.Term) []byte {
 	return k.declare(term, g)
 }
 
-// SignInheritance returns the facts that must go out before a term of this node's own is opened on parent.
-func (k *Keys) SignInheritance(term, parent packet.Term) (facts [][]byte) {
+// SignInheritance returns the facts that must go out before a term of this node's own is opened on the first packets of parent.
+func (k *Keys) SignInheritance(term, parent packet.Term, first uint64) (facts [][]byte) {
 	said := k.grounds(term)
 	for ancestor := range k.tree.Find(parent).Line {
 		for _, g := range k.grounds(ancestor.Term) {
+			if k.cutoffsBefore(ancestor.Term, g) != nil && first <= k.firstOn(k.tree.Find(parent), ancestor, g) {
+				continue
+			}
 			if !slices.Contains(said, g) && k.isKnown(g) && !k.terms[ancestor.Term].Equal(k.terms[term]) {
 				facts = append(facts, k.declare(term, g))
 			}

@@ -72,7 +72,7 @@ func New(me *site.Identity, notary message.Notary, tree *lineage.Tree) *Keys {
 		k.Appointment = me.Post.Appointment
 	}
 	k.SetRoster(me.Roster)
-	tree.Void, tree.Admitted, tree.LeftOut = k.Void, k.admitted, k.Gaps
+	tree.Void, tree.Admitted, tree.LeftOut, tree.Unmatched = k.Void, k.admitted, k.Gaps, k.unmatched
 	return k
 }
 

@@ -81,7 +81,7 @@ func (k *Keys) review() {
 	k.findUnrepeated(terms)
 	for _, id := range terms {
 		term := k.tree.Find(id)
-		tainted[id] = k.standings[id] == ended || slices.ContainsFunc(k.grounds(id), k.hasFallen) || term != nil && tainted[term.Parent]
+		tainted[id] = k.standings[id] == ended || slices.ContainsFunc(k.timelyGrounds(id), k.hasFallen) || term != nil && tainted[term.Parent]
 		if tainted[id] || k.Ended(id) {
 			k.void[id] = true
 		}

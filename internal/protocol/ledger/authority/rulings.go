@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"maps"
 	"math"
 	"slices"
 
@@ -24,6 +25,7 @@ var everything = lineage.Shared{Packets: math.MaxUint64, Updates: math.MaxUint64
 type ruling struct {
 	message.Ruling
 	gaps stretch.Set
+	sums *sums // nil in a dismissal, and from an earlier release
 	signature
 }
 
@@ -51,7 +53,13 @@ func decodeRuling(raw []byte) (r ruling, appointment []byte, ok bool) {
 	if !ok || heard.Serial == 0 || len(tail) < site.AppointmentSize {
 		return r, nil, false
 	}
-	return ruling{Ruling: heard, gaps: stretch.Decode(tail[site.AppointmentSize:])}, tail[:site.AppointmentSize], true
+	gaps, sums, ok := cutSums(tail[site.AppointmentSize:])
+	return ruling{Ruling: heard, gaps: stretch.Decode(gaps), sums: sums}, tail[:site.AppointmentSize], ok
+}
+
+// admits lists the places of a term that a ruling to publish covers.
+func (r ruling) admits(id packet.Term) stretch.Set {
+	return stretch.Set{}.With(stretch.Stretch{Branch: id, To: min(r.Packets, stretch.Limit)}).Minus(r.gaps)
 }
 
 // dismissalStep puts a dismissal beyond the rulings to publish that its signer has not heard of, however often those were made.
@@ -85,9 +93,9 @@ func (k *Keys) NextSerial(id packet.Term, publish bool) uint32 {
 	return (last.Serial/dismissalStep + 1) * dismissalStep
 }
 
-// SignRuling takes up to MostGaps.
-func (k *Keys) SignRuling(r message.Ruling, gaps stretch.Set) []byte {
-	return k.Sign(r, slices.Concat(k.Appointment, gaps.Encode(MostGaps*stretch.Size)))
+// SignDismissal returns a ruling that leaves a term's updates out.
+func (k *Keys) SignDismissal(id packet.Term) []byte {
+	return k.Sign(message.Ruling{Term: id, Serial: k.NextSerial(id, false)}, k.Appointment)
 }
 
 // Gaps lists the packets that the ruling on a suspect term asks for but does not admit, since its signer could not get them.
@@ -105,8 +113,7 @@ func (k *Keys) OnceAdmitted(id packet.Term) (packets stretch.Set, updates uint64
 	inForce, _ := k.standingRuling(id)
 	for _, r := range k.rulings {
 		if r.Publish && k.covers(r.Ruling, id) && (r.digest == inForce.digest || r.Serial > 0 && !k.Shuns(&r.by)) {
-			admitted := stretch.Set{}.With(stretch.Stretch{Branch: id, To: min(r.Packets, stretch.Limit)}).Minus(r.gaps)
-			packets, updates = stretch.Join(append(packets, admitted...)), max(updates, r.Updates)
+			packets, updates = stretch.Join(append(packets, r.admits(id)...)), max(updates, r.Updates)
 		}
 	}
 	return packets, updates
@@ -157,7 +164,8 @@ func (k *Keys) KnownRulings(key ed25519.PublicKey) (known []site.Digest) {
 			known = append(known, r.digest)
 		}
 	}
-	for _, r := range slices.Backward(k.rulings) { // a term may rest on one that has since been overruled
+	reliedOn := slices.DeleteFunc(slices.Clone(k.rulings), func(r ruling) bool { return !k.anyRestsOn(slices.Collect(maps.Keys(k.declarations)), r.ground()) })
+	for _, r := range slices.Backward(slices.Concat(k.rulings, reliedOn)) { // a term may rest on one that has since been overruled
 		if r.Publish && r.by.SignKey.Equal(key) && k.stands(r.signature) && !slices.Contains(known, r.digest) {
 			known = append(known, r.digest)
 		}

@@ -5,10 +5,10 @@ import (
 	"tidecast/internal/protocol/ledger/lineage"
 )
 
-// NewestVoid is the newest void term that parts from a history after that many updates, or zero.
+// NewestVoid is the newest Tainted term that parts from a history after that many updates, or zero.
 func (k *Keys) NewestVoid(history *lineage.Term, shared uint64) (newest packet.Term) {
-	for id := range k.void {
-		if term := k.tree.Find(id); term != nil && id.After(newest) && lineage.Share(term, history).Updates == shared {
+	for id := range k.terms {
+		if term := k.tree.Find(id); term != nil && id.After(newest) && k.Tainted(id) && lineage.Share(term, history).Updates == shared {
 			newest = id
 		}
 	}

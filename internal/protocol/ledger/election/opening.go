@@ -34,10 +34,11 @@ type Opened struct {
 
 // startOpening chooses the first packets of the log as the new term's history. They are complete if no voter has more.
 func (e *Election) startOpening(now time.Duration, first uint64, complete bool) {
-	p := e.poll
+	p, readable := e.poll, first
+	first = min(first, e.keys.SoundEnd(e.node.Term()))
 	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.goesWithout(p), polled: e.highestMember()}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first}
-	if complete {
+	if complete && first == readable {
 		o.panel = e.surePanel(p)
 	}
 	o.Sure = o.panel != nil && e.node.Term().SureSince(o.Parent)
@@ -58,11 +59,11 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 	}
 	// What follows a damaged packet would be stranded, and come back as recovered. But the post saves its mark
 	// before it answers, so where its own record is sound it knows that none of that was accepted.
-	if why := e.doubted(); !e.record.Promoted && (why == "" || why == doubtShort) && first < e.log.Extent() {
-		e.log.Withdraw(now, first, math.MaxUint64)
+	if why := e.doubted(); !e.record.Promoted && (why == "" || why == doubtShort) && readable < e.log.Extent() {
+		e.log.Withdraw(now, readable, math.MaxUint64)
 	}
 	p.opening, p.For = o, "its disk"
-	for _, fact := range e.keys.SignInheritance(o.Term, o.Parent) {
+	for _, fact := range e.keys.SignInheritance(o.Term, o.Parent, first) {
 		e.node.Learn(now, fact)
 	}
 	e.continueOpening(now, p)

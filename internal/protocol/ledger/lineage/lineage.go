@@ -29,6 +29,8 @@ type Tree struct {
 	Admitted func(packet.Term) (limit Shared, suspect bool)
 	// LeftOut, if set, answers for Gaps.
 	LeftOut func(packet.Term) stretch.Set
+	// Unmatched, if set, answers for Unproven, of one term's own packets within a block.
+	Unmatched func(own stretch.Stretch, source packet.Source) (unmatched stretch.Set, swapped bool)
 	// Revision rises whenever that may admit more.
 	Revision uint64
 }

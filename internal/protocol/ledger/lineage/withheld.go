@@ -36,3 +36,20 @@ func (t *Tree) Withholds(branch packet.Term, n uint64) bool {
 	limit, _ := t.Limit(t.Find(branch).AtPacket(n).ID())
 	return n >= limit.Packets || t.InGap(branch, n)
 }
+
+// Unproven lists the packets of a branch's block that need a ruling's sum, and are not found to have it. swapped says that some have another.
+func (t *Tree) Unproven(branch packet.Term, start uint64, source packet.Source) (unproven stretch.Set, swapped bool) {
+	end := start + packet.BlockSize
+	for term := range t.Find(branch).Line {
+		own := stretch.Stretch{Branch: term.Term, From: max(start, term.First), To: end}
+		if end = min(end, term.First); t.Unmatched == nil || !own.Valid() {
+			continue
+		}
+		unmatched, differs := t.Unmatched(own, source)
+		for _, run := range unmatched {
+			unproven = unproven.With(stretch.Stretch{Branch: branch, From: run.From, To: run.To})
+		}
+		swapped = swapped || differs
+	}
+	return unproven, swapped
+}

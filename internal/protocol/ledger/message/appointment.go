@@ -28,7 +28,8 @@ const (
 )
 
 // Ruling says whether the updates of a revoked key's term are to be published again, and up to which packet
-// and number. Its tail is the appointment of the post or spare that signs it, and then any stretches that it leaves out.
+// and number. Its tail is the appointment of the post or spare that signs it, then any stretches that it leaves out, and then the sums of
+// what it admits.
 // It counts until a higher Serial replaces it, or a revocation of its signer leaves it out.
 type Ruling struct {
 	Term             packet.Term

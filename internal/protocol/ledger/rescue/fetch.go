@@ -59,6 +59,11 @@ func (rs *Rescuer) Take(now time.Duration, branch packet.Term, start uint64, blo
 		return fetch.Taken // a late copy of what is done would stay for good
 	}
 	good, runs, verdict := rs.verify(branch, start, block)
+	if _, swapped := rs.shelf.node.Terms.Unproven(branch, start, func(n uint64) []byte { return good[n-start] }); swapped {
+		delete(rs.blocks, place{branch, start}) // the false part may have come earlier
+		rs.fetched = rs.fetched.Minus(stretch.Set{restOfBlock(branch, start)})
+		return fetch.Forged
+	}
 	if len(runs) > 0 {
 		rs.blocks[place{branch, start}], rs.fetched = good, stretch.Join(slices.Concat(rs.fetched, runs))
 		rs.movedAt, rs.postponed = now, rs.postponed.Minus(runs)

@@ -172,7 +172,8 @@ func (rs *Rescuer) publish(now time.Duration) (busy bool) {
 
 // readBlock makes ready the updates that end in a block from one packet on, as far as that can be verified.
 func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64) {
-	start, source := packet.BlockStart(from), rs.admitted(branch)
+	start := packet.BlockStart(from)
+	source, admits := rs.admitted(branch)
 	verified := rs.fetched
 	if verified.Reach(branch, from) == from {
 		_, verified, _ = rs.verify(branch, start, new(fetch.Block))
@@ -186,6 +187,10 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 	rs.forgetBefore(branch, from)
 	for n := max(from, rs.shelf.shared(branch, rs.block.To)); n < rs.block.To; n++ {
 		if rs.shelf.node.Terms.Withholds(branch, n) {
+			continue
+		}
+		if !admits(n) {
+			rs.giveUp(stretch.Stretch{Branch: branch, From: n, To: n + 1})
 			continue
 		}
 		p, err := packet.Parse(source(n))
@@ -213,15 +218,22 @@ func (rs *Rescuer) readBlock(now time.Duration, branch packet.Term, from uint64)
 	}
 }
 
-// admitted is source without a ruling's gaps. Whatever turns up there may have been made since, and later updates may have pieces in it.
-func (rs *Rescuer) admitted(branch packet.Term) packet.Source {
-	source := rs.source(branch)
+// admitted is source without a ruling's gaps, or packets that lack its sums. Those may have been made since, and later updates may have pieces in them.
+func (rs *Rescuer) admitted(branch packet.Term) (_ packet.Source, admits func(n uint64) bool) {
+	source, terms, unproven := rs.source(branch), rs.shelf.node.Terms, map[uint64]stretch.Set{}
+	admits = func(n uint64) bool {
+		start := packet.BlockStart(n)
+		if _, known := unproven[start]; !known {
+			unproven[start], _ = terms.Unproven(branch, start, source)
+		}
+		return !terms.InGap(branch, n) && unproven[start].Reach(branch, n) == n
+	}
 	return func(n uint64) []byte {
-		if rs.shelf.node.Terms.InGap(branch, n) {
+		if !admits(n) {
 			return nil
 		}
 		return source(n)
-	}
+	}, admits
 }
 
 // giveUp postpones packets that are of no use until others come.
