@@ -124,8 +124,12 @@ func (o Office) RevokeUnder(acting, name string) (member site.Member, authority 
 		mayTakeOver := func(other site.Member) bool {
 			return other.ID != member.ID && (other.ID == site.PostID || o.has(other, PostFile) || site.SameName(other.Name, acting))
 		}
-		if o.has(member, PostFile) && !slices.ContainsFunc(a.Roster(), mayTakeOver) {
-			return fmt.Errorf("%q is %w, and revoking is for good; run `tidecast site spare` first", member.Name, ErrOnlyPost)
+		if o.MayBePost(member) && !a.Revoked(member.ID) && !slices.ContainsFunc(a.Roster(), mayTakeOver) {
+			is := "is"
+			if !o.has(member, PostFile) {
+				is = "has no folder here, so it may be"
+			}
+			return fmt.Errorf("%q %s %w, and revoking is for good; run `tidecast site spare` for another member first", member.Name, is, ErrOnlyPost)
 		}
 		authority = a
 		a.Revoke(member.ID)

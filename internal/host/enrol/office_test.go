@@ -161,6 +161,23 @@ func TestOnlyTheLastPostIsSparedWhicheverFoldersHaveBeenMoved(t *testing.T) {
 	}
 }
 
+func TestTheLastSpareIsSparedThoughItsFolderHasBeenMoved(t *testing.T) {
+	office, _ := newOffice(t)
+	ok(office.Spare("boat"))
+	_, _, err := office.Revoke("post")
+	if err = errors.Join(err, os.RemoveAll(office.Folder("boat")), os.RemoveAll(office.Folder("Équipe 3"))); err != nil {
+		t.Fatal(err)
+	}
+	for _, acting := range []string{"", "post", "boat"} {
+		if _, _, err := office.RevokeUnder(acting, "boat"); !errors.Is(err, ErrOnlyPost) {
+			t.Errorf("with %q as the post: %v", acting, err)
+		}
+	}
+	if _, _, err := office.RevokeUnder("boat", "Équipe 3"); err != nil {
+		t.Errorf("revoking a tablet: %v", err)
+	}
+}
+
 func TestARosterHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
 	office, _ := newOffice(t)
 	if text := ok(os.ReadFile(filepath.Join(office.Folder("post"), RosterFile))); !strings.Contains(string(text), `"version": 3,`) {

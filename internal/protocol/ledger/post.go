@@ -38,6 +38,9 @@ type post struct {
 
 	confirmed, wasConfirmed bool   // at the last look, and ever in this term
 	repaidAt                uint32 // the round of claims
+	// See dropRevokedClaims.
+	callingClaimants  bool
+	claimantsSilentAt time.Duration
 }
 
 func (h host) Lead(now time.Duration, opened election.Opened) {

@@ -162,6 +162,11 @@ func TestANoticeSaysWhetherItsCursorsUpdateIsWithheld(t *testing.T) {
 		expect := func(withheld bool) {
 			t.Helper()
 			s.run(time.Minute)
+			for _, id := range []int{5, 1} {
+				if listed := s.nodes[id].ledger.Withheld(); slices.ContainsFunc(listed, func(w Withheld) bool { return w.Open }) != withheld {
+					t.Errorf("revoked at %d: node %d lists %+v", recoveredTo, id, listed)
+				}
+			}
 			_, err := post.Read(last, 1, nil)
 			if notice, ok := errors.AsType[*StrandedError](err); !ok || (notice.Void && !notice.Honest) != withheld || (post.Delivered() < all) != withheld {
 				t.Errorf("revoked at %d: void is %v and honest %v, with %d delivered", recoveredTo, ok && notice.Void, ok && notice.Honest, post.Delivered())

@@ -95,10 +95,7 @@ func (l *replica) readOn(progress *Progress, after Cursor, limit int, into []Upd
 		}
 		if shared := lineage.Share(term, l.term).Updates; after.Seq > shared {
 			limit, suspect := l.facts.terms.Limit(after.Term)
-			withheld := suspect && after.Seq > limit.Updates
-			for branch := range l.keys.RepaidThrough(after.Seq) { // what has come again stays, though its term is now in doubt
-				withheld = withheld && (branch != after.Term || l.keys.Void(branch))
-			}
+			withheld := suspect && after.Seq > max(limit.Updates, l.cameBack(after.Term))
 			notice := l.sendBack(shared, withheld || l.keys.Tainted(after.Term))
 			notice.Honest = notice.Void && !withheld
 			return into, notice

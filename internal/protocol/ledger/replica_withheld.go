@@ -77,8 +77,9 @@ func (l *replica) Withheld() (all []Withheld) {
 		w.Back = w.Back || blanketed || l.recovered[term.Term] || slices.ContainsFunc(l.keys.Repaid(), allOf(term.Term).Overlaps)
 		// A warning that only one more ruling could end would lead the operator to admit the dismissed terms.
 		w.found = w.found || blanketed || l.keys.Dismissed(term.Term) || ruling.Packets > term.First || ruling.Updates > term.Before
-		passed = max(passed, ruling.Updates)
-		if beyond := seen.Updates > passed || marked > max(ruling.Packets, l.firstWithheld(term)); !ruled || ruling.Publish && (beyond || len(gaps) > 0 || l.mayGoFurther(term.Term)) {
+		back := l.cameBack(term.Term)
+		passed = max(passed, ruling.Updates, back)
+		if beyond := seen.Updates > passed || marked > max(ruling.Packets, l.firstWithheld(term)); !ruled && (back == 0 || beyond) || ruling.Publish && (beyond || len(gaps) > 0 || l.mayGoFurther(term.Term)) {
 			w.Open, w.open = true, append(w.open, term)
 			w.Updates += max(max(seen.Updates, passed)-passed, l.copy.tallies[term.Term].inGaps)
 			w.Here += max(l.shelved(term).Updates, passed) - passed
@@ -92,6 +93,16 @@ func (l *replica) Withheld() (all []Withheld) {
 		}
 	}
 	return all
+}
+
+// cameBack is the last of a term's updates that have been published again. Those stay, though the term is now in doubt.
+func (l *replica) cameBack(term TermID) (last uint64) {
+	for branch, updates := range l.keys.RepaidThrough(0) {
+		if branch == term && !l.keys.Void(term) {
+			last = max(last, updates)
+		}
+	}
+	return last
 }
 
 // toPublish is the terms that await a ruling, if any do, since those are what the operator has been told of.

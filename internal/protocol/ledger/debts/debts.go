@@ -27,6 +27,8 @@ type Account struct {
 	// is not passed on, and beyond what is Lasting it counts only while the node knows of as many revocations as ClaimedAmid.
 	Claimed     []byte `json:",omitempty"`
 	ClaimedAmid int    `json:",omitempty"`
+	// FirstAmid is how many it knew of when the first of those came.
+	FirstAmid int `json:",omitempty"`
 }
 
 // End is the last update that a term's marks cover.
@@ -94,6 +96,11 @@ func (a *Account) Claims(revocations int, lasting Lasting) stretch.Set {
 	return a.credible(stretch.Decode(a.Claimed), revocations, lasting)
 }
 
+// RevokedSinceClaim reports that the maker of a claim may since have been revoked.
+func (a *Account) RevokedSinceClaim(revocations int) bool {
+	return len(a.Claimed) > 0 && revocations > a.FirstAmid
+}
+
 // Lasting picks out of some claims those that outlast a revocation.
 type Lasting func(claimed stretch.Set) stretch.Set
 
@@ -108,6 +115,9 @@ func (a *Account) credible(claimed stretch.Set, revocations int, lasting Lasting
 // A liar's claim outlasts its revocation by a round, so after one the other claims last again only once there have been none.
 func (a *Account) Claim(claimed, repaid stretch.Set, open bool, revocations int, lasting Lasting) (changed bool) {
 	all, was := a.Claims(revocations, lasting), a.Claimed
+	if len(was) == 0 {
+		a.FirstAmid = revocations
+	}
 	switch {
 	case len(claimed) == 0:
 		a.ClaimedAmid = revocations

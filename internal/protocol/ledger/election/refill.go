@@ -73,8 +73,8 @@ func (e *Election) askAgain(now time.Duration, held uint64) {
 func (e *Election) HeardAll(now time.Duration) bool {
 	p := e.won
 	if damaged := e.log.Stats().Damaged; damaged != p.damaged { // the new hole may be in what came after their answers
-		p.heardAll, p.damaged = false, damaged
-		clear(p.answers)
+		p.damaged = damaged
+		e.ForgetAnswers()
 	}
 	if !p.heardAll && now >= p.reviewAt {
 		maps.DeleteFunc(p.answers, func(_ site.ID, v vote) bool { return e.offersMore(v) })
@@ -94,6 +94,12 @@ func (e *Election) AllHaveEntered(now time.Duration) bool {
 	e.callRoster(now, p, silent)
 	p.heardAll = p.heardAll && len(silent) == 0
 	return len(silent) == 0
+}
+
+// ForgetAnswers has every tablet count as silent, until it answers again.
+func (e *Election) ForgetAnswers() {
+	e.won.heardAll = false
+	clear(e.won.answers)
 }
 
 // HeardInFull reports that no tablet holds more than its answer lists.
