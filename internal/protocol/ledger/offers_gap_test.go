@@ -50,6 +50,24 @@ func TestASecondUpdateThatOvertakesTheFirstIsNotTaken(t *testing.T) {
 	}
 }
 
+// A pipeline retries by itself for a second, and must not get through by that.
+func TestAfterASureTakeoverASecondUpdateWaitsLongForTheFirst(t *testing.T) {
+	s := newStory(t, twoCamps, 5)
+	s.publishAt(0, 1)
+	s.run(5 * time.Second)
+	s.crash(0)
+	s.promote(5)
+	if s.awaitState(5, StateAccepting); !s.status(5).Sure {
+		t.Fatal("the term was forced")
+	}
+	for range 20 {
+		early := s.send(5, keyNumber(9), 2, "second")
+		if s.run(250 * time.Millisecond); early.Verdict == Accepted {
+			t.Fatalf("update 2 is taken at %v", s.now)
+		}
+	}
+}
+
 // The publisher's word is false here, and the post cannot know that.
 func TestAnUpdateThatWasNeverPublishedIsNotToBeSkipped(t *testing.T) {
 	for name, leave := range laterTerms {

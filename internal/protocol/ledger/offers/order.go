@@ -3,6 +3,7 @@ package offers
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -117,7 +118,9 @@ func (d *Desk) refuseOutOfOrder(now time.Duration, t *ticket) bool {
 // refuseGap is refuseOutOfOrder where nothing but the publisher's word shows that the update before t was ever taken.
 func (d *Desk) refuseGap(now time.Duration, t *ticket, hasHole bool) bool {
 	lacking, wait := fmt.Sprintf("the post has no update %d of this publisher", t.Counter-1), unlikelyGapWait
-	if hasHole || d.node.AwaitsBranch(now) {
+	// Sure terms have every update that their forerunners accepted, so only a rival's branch could hold this one.
+	forced := !d.term.SureSince(packet.Term{Count: 1, Nonce: math.MaxUint64})
+	if coming, unclaimed := d.node.KnownBranches(); hasHole || coming || unclaimed > 0 || forced && d.node.AwaitsBranch(now) {
 		wait = likelyGapWait
 	}
 	switch lowest, told := d.owedBy(now, t.Publisher); {
