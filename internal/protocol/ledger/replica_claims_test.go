@@ -7,6 +7,17 @@ import (
 	"tidecast/internal/protocol/ledger/stretch"
 )
 
+// forkInTheThirdRelease makes the first packet of a post's term look like that release's.
+func (m *mesh) forkInTheThirdRelease(post *Ledger) uint64 {
+	const thirdRelease = 4 << 4
+	fork := post.term.First
+	raw := post.log.Read(fork, nil)
+	raw[0] = raw[0]&0x1f | thirdRelease
+	post.log.Withdraw(m.now, fork, fork+1)
+	post.log.Put(m.now, fork, raw)
+	return fork
+}
+
 // On a branch of an earlier release a claim is all that shows a debt, so it outlasts the revocation of any but its maker.
 func TestAFalseClaimOnAnUpgradedSiteEndsOnceOnlyARevokedMemberCanHaveMadeIt(t *testing.T) {
 	m, _ := campsWithSpare(t)
@@ -15,12 +26,7 @@ func TestAFalseClaimOnAnUpgradedSiteEndsOnceOnlyARevokedMemberCanHaveMadeIt(t *t
 	m.start(0)
 	m.run(time.Minute)
 	post := m.nodes[5].ledger
-	const thirdRelease = 4 << 4
-	fork := post.term.First
-	raw := post.log.Read(fork, nil)
-	raw[0] = raw[0]&0x1f | thirdRelease
-	post.log.Withdraw(m.now, fork, fork+1)
-	post.log.Put(m.now, fork, raw)
+	fork := m.forkInTheThirdRelease(post)
 
 	liar := m.nodes[1].ledger.shelf.Claims
 	liar.Claimed = stretch.Set{{Branch: post.term.Parent, From: fork, To: fork + 256}}

@@ -203,12 +203,7 @@ func TestAClaimOnABranchThatAnEarlierReleaseShelvedOutlastsARevocation(t *testin
 	}
 	m.run(time.Minute)
 	post := m.nodes[5].ledger
-	const thirdRelease = 4 << 4
-	fork := post.term.First
-	raw := post.log.Read(fork, nil)
-	raw[0] = raw[0]&0x1f | thirdRelease
-	post.log.Withdraw(m.now, fork, fork+1)
-	post.log.Put(m.now, fork, raw)
+	m.forkInTheThirdRelease(post)
 	m.revokeAt(5, 2)
 	m.run(time.Minute)
 	m.expectOwed(packets, 5)
