@@ -201,3 +201,33 @@ func TestAnOrderThatIsSentAgainSettlesItsUnconfirmedCopy(t *testing.T) {
 	a.apply(recovered)
 	shows("", "")
 }
+
+// The second tap is made by the page itself, in the moment after each change, since a busy machine could make the test's own late.
+func TestNothingThatComesUnderAFingerCanBeDismissedAtOnce(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	alarm := func(kind, detail string) string { return urgently + event("b7", kind, here, detail) }
+	node.publish(urgently+"First", urgently+"Second", alarm("b-a-o-tbl", `<emergency type="911 Alert">Boat 7</emergency>`), urgently+"Third")
+	tab := showMap(t, node.address)
+	tab.Touchscreen(800, 1100)
+	tab.Await("4 urgent", "Live.")
+	tab.Value(`new MutationObserver(changes => changes.some(c => c.target.matches("ul, p")) && setTimeout(() => {
+		window.tapped = document.querySelector(".dismiss").disabled ? "ignored" : "taken";
+	})).observe(document.querySelector("#alert-list"), {childList: true, subtree: true})`)
+	for i, change := range []func(){
+		func() { tab.Tap("#alerts .dismiss") },
+		func() { node.publish(alarm("b-a-o-can", `<emergency cancel="true">Boat 7</emergency>`)) },
+		func() { node.publish(urgently + "Fourth") },
+	} {
+		tab.Until(`!document.querySelector("#alerts button:disabled")`)
+		tab.Value(`window.tapped = ""`)
+		change()
+		if tab.Until("tapped"); tab.Value("tapped") != "ignored" {
+			t.Errorf("after change %d, a tap dismisses what nobody has read", i)
+		}
+	}
+	tab.Until(`!document.querySelector("#alerts button:disabled")`)
+	tab.Tap("#dismiss-all")
+	tab.Until(`document.querySelector("#alerts").hidden`)
+}

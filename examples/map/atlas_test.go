@@ -58,7 +58,7 @@ func TestMembersThatDifferInCaseAreOtherMembers(t *testing.T) {
 
 func TestAnIDIsTheSameHoweverItIsWritten(t *testing.T) {
 	a := newAtlas()
-	for _, id := range []string{`"é/1"`, `"\u00e9\/1"`, `7`, `7.0`, `9007199254740993`, `9007199254740992`} {
+	for _, id := range []string{`"é/1"`, `"\u00e9\/1"`, `7`, `7.0`, `"7"`, `9007199254740993`, `9007199254740992`} {
 		add(a, `{"type":"Feature","id":`+id+`,"geometry":{"type":"Point","coordinates":[5,51]}}`)
 	}
 	if len(a.state.Features) != 4 {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log"
 	"os"
+	"regexp"
 	"sync"
 	"syscall"
 	"time"
@@ -22,8 +23,9 @@ const (
 	saveGap     = 2 * time.Second
 	saveRate    = 50_000
 	largestFile = 8 * mostBytes
-	// fileFormat 2 had no checksums, and kept the alerts. The first release's files say 0, and hold one record with no places.
-	fileFormat = 3
+	// fileFormat 3 kept an id that was a number apart from the same as text. Format 2 had no checksums, and kept the alerts.
+	// The first release's files say 0, and hold one record with no places.
+	fileFormat, firstSummedFormat = 4, 3
 )
 
 var (
@@ -70,7 +72,7 @@ func openState(name string) (*stateFile, error) {
 		f.close()
 		return nil, fmt.Errorf("%s: %w; remove it to draw the map from the start", name, err)
 	}
-	if last.Format == fileFormat || f.atlas.state.Seq == 0 {
+	if last.Format >= firstSummedFormat || f.atlas.state.Seq == 0 {
 		f.loadAlerts(last.Board)
 	}
 	return f, nil
@@ -122,17 +124,18 @@ func parseRecord(line []byte) (r savedRecord, err error) {
 	case summed && !right:
 	case r.Format > fileFormat:
 		return r, errNewer
-	case err == nil && r.Features != nil && (right || r.Format < fileFormat):
+	case err == nil && r.Features != nil && (right || r.Format < firstSummedFormat):
 		return r, nil
 	}
 	return r, errDamaged
 }
 
+var recordEnd = regexp.MustCompile(`},"format":(2}|\d+` + sumOpening + `)`)
+
 // looksLikeAMap also knows one that has lost its first sector, or all of them.
 func (f *stateFile) looksLikeAMap(data []byte) bool {
 	_, noAlerts := os.Stat(f.alerts.name)
-	return noAlerts == nil || bytes.HasPrefix(data, []byte(`{"cursor":`)) || bytes.HasPrefix(data, make([]byte, 32)) ||
-		bytes.Contains(data, []byte(`,"format":3`+sumOpening)) || bytes.Contains(data, []byte(`},"format":2}`))
+	return noAlerts == nil || bytes.HasPrefix(data, []byte(`{"cursor":`)) || bytes.HasPrefix(data, make([]byte, 32)) || recordEnd.Match(data)
 }
 
 // save adds the changes to the file, or replaces it whole. It returns how long to wait for the next.

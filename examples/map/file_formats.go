@@ -33,10 +33,15 @@ func (a *atlas) restore(r savedRecord) {
 			key, e.Feature, e.Place = cmp.Or(f.key, key), f.json, placeOf(r.Cursor)
 			e.Place[2] = e.Seq
 		}
-		if r.Format < fileFormat {
+		if r.Format < firstSummedFormat {
 			e = redrawn(e)
 		}
-		a.put(key, e)
+		if !strings.HasPrefix(key, textKey("")) && !strings.HasPrefix(key, namelessKey) {
+			key = textKey(key)
+		}
+		if held, known := a.state.Features[key]; r.Format == fileFormat || !known || !e.before(held.mark) {
+			a.put(key, e)
+		}
 	}
 	if r.Alerts != nil {
 		a.board = r.board()

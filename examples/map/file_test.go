@@ -133,3 +133,17 @@ func TestTheFirstReleasesFileOpens(t *testing.T) {
 		t.Error("a file that cannot be read was believed")
 	}
 }
+
+func TestTheFourthReleasesNumberedIDsBecomeText(t *testing.T) {
+	saved := func(key string, seq int, feature string) string {
+		return fmt.Sprintf(`%q:{"seq":%d,"place":[1,31,%[2]d],"removed":%t,"feature":%s}`, key, seq, strings.Contains(feature, "null"), feature)
+	}
+	features := []string{
+		saved("7", 1, unit("7", "removed", 5, 51)), saved("id 7", 2, withGeometry("7", "null")),
+		saved("id 8", 3, unit("8", "then", 5, 51)), saved("8", 4, unit("8", "now", 5, 51)), saved("update 5.0", 5, point("kept")),
+	}
+	a := reopened(t, string(withSum(fmt.Appendf(nil, `{"cursor":%q,"seq":5,"features":{%s},"format":3`, cursorAt(5, 1), strings.Join(features, ",")))))
+	if !strings.Contains(shown(a, "8"), "now") || a.drawn != 2 || a.state.Features["update 5.0"].Seq != 5 {
+		t.Errorf("the map is %+v", a.state)
+	}
+}

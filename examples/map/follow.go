@@ -15,9 +15,11 @@ import (
 const (
 	// longHistory is how many updates behind its node the map goes to the latest, and reads the rest later.
 	longHistory = 10_000
-	// longBacklog is how many packets behind the post a node is asked to take the live stream first.
-	longBacklog = 1000
-	// leapPatience is how long the map then shows nothing new, rather than what happened long ago.
+	// A node is asked to take the live stream first if it lacks longBacklog packets, or over a block of them and is staleTooLong.
+	longBacklog, blockPackets, staleTooLong = 1000, 64, 10 * time.Second
+	// latestPatience outlasts the 3 s for which a node that is asked so still tries to clear a short backlog in order.
+	latestPatience = 5 * time.Second
+	// leapPatience is how long the map meanwhile shows nothing new, rather than what happened long ago.
 	leapPatience = 10 * time.Second
 	retryGap     = 250 * time.Millisecond
 	// gapPatience is how long it may take to reach an update that its node has.
@@ -42,6 +44,7 @@ func (f follower) follow(ctx context.Context) error {
 		readers.Go(func() error { return f.readLive(reading) })
 		readers.Go(func() error { return f.readGaps(reading) })
 		readers.Go(func() error { return f.keepAsking(reading) })
+		readers.Go(func() error { return f.keepNodeLive(reading) })
 		switch r, refused := errors.AsType[*refusal](readers.Wait()); {
 		case !refused:
 			return nil
@@ -127,7 +130,12 @@ func (s nodeStatus) isFarAhead(seq uint64) bool {
 	return s.Delivered > seq+longHistory || s.HistoryMissing > 0 && s.Delivered > seq+backfill.StepUpdates
 }
 
-func (s nodeStatus) isFarBehind() bool { return s.PacketsMade > s.Packets+longBacklog }
+// backlog is the packets that the node knows of, and has yet to get.
+func (s nodeStatus) backlog() uint64 { return max(s.PacketsMade, s.Packets) - s.Packets }
+
+func (s nodeStatus) isFarBehind() bool {
+	return s.backlog() > longBacklog || s.backlog() > blockPackets && (s.Stale == nil || *s.Stale > staleTooLong.Seconds())
+}
 
 // awaitLeap returns the node's last update once the map should go straight to it: it is a long history
 // away, or beyond a gap that the node is still filling. It returns 0 when ctx ends.
@@ -141,20 +149,23 @@ func (f follower) awaitLeap(ctx context.Context) uint64 {
 		if status.isFarAhead(seq) || time.Since(waitingSince) > gapPatience {
 			return status.Delivered
 		}
-		if status.isFarBehind() {
-			f.askForLatest(ctx)
-		}
 		if !pause(ctx, retryGap) {
 			return 0
 		}
 	}
 }
 
-// askForLatest makes a node with a long backlog take the live stream first. Its status then tells where that is.
-func (f follower) askForLatest(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, statusGap)
-	defer cancel()
-	if events, err := f.node.subscribe(ctx, "latest"); err == nil {
-		_ = eachUpdate(events, func(update) bool { return false }) // the live reader hears of any refusal
+// keepNodeLive makes a node that is far behind take the live stream first. Its status then tells where that is.
+func (f follower) keepNodeLive(ctx context.Context) error {
+	for pause(ctx, retryGap) {
+		if !f.health.node().isFarBehind() {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, latestPatience)
+		if events, err := f.node.subscribe(asking, "latest"); err == nil {
+			_ = eachUpdate(events, func(update) bool { return false }) // the live reader hears of any refusal
+		}
+		cancel()
 	}
+	return nil
 }

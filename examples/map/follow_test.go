@@ -29,11 +29,15 @@ type fakeNode struct {
 	postWait   float64
 	heldUp     bool
 	token      string
+	news       string // members of its status, each with a comma after it
 	busy       int // how many more readers it turns away
 	// slowly has it take this long over each update.
 	slowly time.Duration
 	// The node is still fetching the updates up to fetching, and lacks those after lacksAfter up to lacksThrough.
 	fetching, lacksAfter, lacksThrough uint64
+	// The node lacks so many packets, which hold these updates. It goes to them once a reader of the latest has waited 3 s.
+	behind int
+	toCome []string
 }
 
 func newFakeNode(t *testing.T) *fakeNode {
@@ -52,6 +56,12 @@ func (n *fakeNode) change(edit func()) {
 
 func (n *fakeNode) publish(texts ...string) { n.change(func() { n.texts = append(n.texts, texts...) }) }
 
+func (n *fakeNode) goToTheLatest() {
+	if n.toCome != nil {
+		n.texts, n.toCome, n.behind = append(n.texts, n.toCome...), nil, 0
+	}
+}
+
 func (n *fakeNode) turnsAway() (busy bool) {
 	n.change(func() { n.busy, busy = n.busy-1, n.busy > 0 })
 	return busy
@@ -62,7 +72,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	look := func() {
 		n.change(func() {
 			now.texts, now.fetching, now.lacksAfter, now.lacksThrough = n.texts, n.fetching, n.lacksAfter, n.lacksThrough
-			now.postWait, now.heldUp, now.token, now.slowly = n.postWait, n.heldUp, n.token, n.slowly
+			now.postWait, now.heldUp, now.token, now.slowly, now.behind, now.news = n.postWait, n.heldUp, n.token, n.slowly, n.behind, n.news
 		})
 	}
 	lacks := func(after uint64) bool { return after >= now.lacksAfter && after < now.lacksThrough }
@@ -72,8 +82,13 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusUnauthorized)
 		return
 	case r.URL.Path == "/v1/status":
-		fmt.Fprintf(w, `{"delivered":%d,"live_stale_s":0.3,"post_wait_s":%v,"waiting_for":{"holds_up_live":%t}}`,
-			len(now.texts), now.postWait, now.heldUp)
+		fmt.Fprintf(w, `{%s"delivered":%d,"packets_made":%d,"live_stale_s":%[3]d.3,"post_wait_s":%v,"waiting_for":{"holds_up_live":%t}}`,
+			now.news, len(now.texts), now.behind, now.postWait, now.heldUp)
+		return
+	case r.FormValue("after") == "latest":
+		if pause(r.Context(), 3*time.Second) {
+			n.change(n.goToTheLatest)
+		}
 		return
 	case n.turnsAway():
 		w.WriteHeader(http.StatusTooManyRequests)
@@ -150,6 +165,44 @@ func readLate(t *testing.T) {
 	if a.drawn != units {
 		t.Errorf("%d features are drawn", a.drawn)
 	}
+}
+
+func TestAShortBacklogThatIsSlowToComeIsLeftForLater(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{texts: []string{unit("boat", "then", 5, 51)}, toCome: []string{unit("boat", "now", 5, 51)}, behind: 200}
+		ctx, giveUp := context.WithTimeout(servedBy(t.Context(), node), 6*time.Second)
+		defer giveUp()
+		followWithin(ctx, t, sourceAt("127.0.0.1:0"), newAtlas(), func(s state) bool { return s.Features["id boat"].Seq == 2 })
+	})
+}
+
+func TestThePageSaysThatItShowsThePast(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	node.change(func() { node.texts, node.behind = []string{unit("boat", "Boat", 5, 51)}, 40 })
+	tab := showMap(t, node.address)
+	tab.Await("Catching up: what you see is the past.", "Packets still to come: 40.")
+	tab.Until(`document.querySelector(".label.unsure")`)
+	tab.Picture("map-catching-up")
+	node.change(func() { node.behind = 0 })
+	tab.Await("Live.")
+	tab.Until(`!document.querySelector(".label.unsure")`)
+}
+
+func TestThePageTellsASilentPostFromBeingCutOffAndNamesTheNewPost(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	node := newFakeNode(t)
+	tab := showMap(t, node.address)
+	node.change(func() { node.news, node.behind = `"post_contact":"cut off",`, 9 })
+	tab.Await("This tablet is cut off", "Out of date")
+	node.change(func() { node.news = `"post_contact":"silent",` })
+	tab.Await("The command post is silent.", "moving will not help")
+	tab.Picture("map-silent-post")
+	node.change(func() { node.news, node.behind = `"post_contact":"heard","post":"<b>truck","previous_post":"tent","post_changed_s":3,`, 0 })
+	tab.Await("Live.", "The command post is now", "<b>truck", "tent")
 }
 
 func TestALongLossIsOneGap(t *testing.T) {

@@ -98,28 +98,29 @@ func parseFeature(raw json.RawMessage) (f feature, err error) {
 	return f, nil
 }
 
-// keyOf is the same however an id is written: with accents escaped or not, and as 7 or 7.0.
+// keyOf is the same however an id is written: with accents escaped or not, and as 7, 7.0 or "7".
 func keyOf(id json.RawMessage) (string, error) {
 	var value any
 	if id != nil && json.Unmarshal(id, &value) != nil {
 		return "", errors.New("its id is too large a number")
 	}
-	var key string
+	var text string
 	switch value := value.(type) {
 	case nil:
+		return "", nil
 	case string:
-		key = textKey(value)
+		text = value
 	case float64:
-		if key = string(id); math.Abs(value) < 1<<53 { // past that, floats would merge different ids
-			key = strconv.FormatFloat(value, 'f', -1, 64)
+		if text = string(id); math.Abs(value) < 1<<53 { // past that, floats would merge different ids
+			text = strconv.FormatFloat(value, 'f', -1, 64)
 		}
 	default:
 		return "", errors.New("its id is neither text nor a number")
 	}
-	if len(strings.TrimPrefix(key, "id ")) > longestID {
+	if len(text) > longestID {
 		return "", fmt.Errorf("its id is longer than %d bytes", longestID)
 	}
-	return key, nil
+	return textKey(text), nil
 }
 
 func textKey(id string) string { return "id " + id }

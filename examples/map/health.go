@@ -34,9 +34,12 @@ type condition struct {
 	Stale *float64 `json:"stale_s"`
 	// PostWait is how long updates wait to be sent, which Stale does not count.
 	PostWait float64 `json:"post_wait_s"`
+	// Backlog is the packets that the node knows of, and has yet to get.
+	Backlog uint64 `json:"backlog,omitzero"`
 	// HeldUp says that the node gives its links to another program, which reads a long history.
 	HeldUp  bool   `json:"held_up,omitzero"`
 	Unsaved string `json:"unsaved,omitzero"` // why the last save failed
+	postNews
 }
 
 // watch asks the node how it is until ctx ends.
@@ -85,7 +88,8 @@ func (h *health) condition(seq uint64) condition {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.settle(seq)
-	c := condition{Connected: h.answering, PostWait: h.status.PostWait, HeldUp: h.status.WaitingFor.HoldsUpLive}
+	s := h.status
+	c := condition{Connected: h.answering, PostWait: s.PostWait, Backlog: s.backlog(), HeldUp: s.WaitingFor.HoldsUpLive, postNews: s.postNews}
 	for _, name := range slices.Sorted(maps.Keys(h.unsaved)) {
 		c.Unsaved = h.unsaved[name].Error()
 	}

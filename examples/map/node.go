@@ -125,6 +125,15 @@ type nodeStatus struct {
 	} `json:"waiting_for"`
 	// Stale leaves out history that is still to come, which the map tells of by its gaps.
 	Stale *float64 `json:"live_stale_s"`
+	postNews
+}
+
+// postNews is what a node knows of the post. The page is given it as it is.
+type postNews struct {
+	Contact      string  `json:"post_contact,omitzero"`
+	Post         string  `json:"post,omitzero"`
+	PreviousPost string  `json:"previous_post,omitzero"`
+	PostChanged  float64 `json:"post_changed_s"`
 }
 
 func (n node) status(ctx context.Context) (status nodeStatus, err error) {

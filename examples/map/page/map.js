@@ -1,15 +1,16 @@
 // Keeps the page up with the program, and says how far it can be trusted.
-import {refreshAlerts} from "./alerts.js";
+import {refreshAlerts, restingWhatMoves} from "./alerts.js";
 import {refreshDetails} from "./details.js";
 import {draw, erase, fadeUpTo, features, nameOf, reframe} from "./features.js";
 import {placeLabels} from "./labels.js";
+import {write} from "./lists.js";
 import {isolate} from "./names.js";
 import {refreshSearch} from "./search.js";
 import {follow, strays} from "./view.js";
 
-const refreshMs = 500, freshSeconds = 5, silentMs = 3000;
+const refreshMs = 500, freshSeconds = 5, silentMs = 3000, newPostSeconds = 600;
 const [status, notice] = ["status", "notice"].map(id => document.getElementById(id));
-let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, explained = false, drawingMs = 0;
+let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, failed = false, explained = false, drawingMs = 0, fadedTo = 0;
 
 // The steady clock stops while a tablet sleeps, and the wall clock may be put back.
 const clocks = () => [Date.now(), performance.now()];
@@ -18,13 +19,21 @@ const silenceMs = () => answeredAt === null ? Infinity : Math.max(...clocks().ma
 const whole = n => Math.round(n).toLocaleString("en");
 const span = s => s < 90 ? `${whole(s)} s` : s < 5400 ? `${whole(s / 60)} min` : `${whole(s / 3600)} h`;
 
-function freshness(silent) {
+const lostContact = {
+  "silent": "The command post is silent. This tablet is not cut off, so moving will not help.",
+  "cut off": "This tablet is cut off from the command post. Move towards a crew that is not.",
+};
+const isCatchingUp = () => last.backlog > 0 && !lostContact[last.post_contact] && (last.stale_s ?? Infinity) >= freshSeconds;
+
+function freshness() {
   if (answeredAt === null) return [true, "The map's program is not answering."];
-  const stale = last.stale_s === null ? null : last.stale_s + (silent ? silenceMs() / 1000 : 0);
+  const stale = last.stale_s === null ? null : last.stale_s + silenceMs() / 1000;
   const age = stale === null ? "Not known to be up to date." : `Out of date: last up to date ${span(stale)} ago.`;
-  if (silent) return [true, `The map's program is not answering. ${age}`];
+  if (failed || silenceMs() > silentMs) return [true, `The map's program is not answering. ${age}`];
   if (!last.connected) return [true, `The node is not answering. ${age}`];
+  if (lostContact[last.post_contact]) return [true, `${lostContact[last.post_contact]} ${age}`];
   const delay = last.post_wait_s > freshSeconds ? `Delayed: updates wait at least ${span(last.post_wait_s)} before the post sends them.` : "";
+  if (isCatchingUp()) return [true, `Catching up: what you see is the past. ${age} Packets still to come: ${whole(last.backlog)}. ${delay}`];
   if (stale === null || stale >= freshSeconds) return [true, `${age} ${delay}`];
   return [!!delay, delay || "Live."];
 }
@@ -36,6 +45,7 @@ function notices() {
     unread + gone > 0 && "This picture is partial: features and urgent updates may be missing or out of date." +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +
       " They may change what is faded.",
+    last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post)}, in place of ${isolate(last.previous_post)}.`,
     last.held_up && "Another program on this tablet is reading old updates, and the radio cannot bring new ones too. Stop it to get them now.",
     last.left_out && `This picture is partial: the map was full. Features left out: ${whole(last.left_out)}.`,
     strays.length > 0 && `Far from the rest: ${strays.slice(0, 3).map(f => isolate(nameOf(f).slice(0, 40))).join(", ")}` +
@@ -45,29 +55,28 @@ function notices() {
   ].filter(Boolean).join("\n");
 }
 
-function say(silent) {
-  const [stale, words] = freshness(silent), noticed = notices();
-  status.textContent = `Update ${last.seq}. Features: ${features.size}.` + (last.skipped ? ` Other updates: ${last.skipped}.` : "") +
-    (last.bad ? ` Bad geometry: ${last.bad}.` : "") + ` ${words}`;
+function say() {
+  const [stale, words] = freshness(), noticed = notices();
+  write(status, `Update ${last.seq}. Features: ${features.size}.` + (last.skipped ? ` Other updates: ${last.skipped}.` : "") +
+    (last.bad ? ` Bad geometry: ${last.bad}.` : "") + ` ${words}`);
   status.parentNode.className = stale ? "stale" : "";
-  if (notice.textContent !== noticed) notice.textContent = noticed;
+  write(notice, noticed);
   notice.hidden = !noticed;
 }
 
-const newestUnread = ({gaps}) => gaps?.at(-1)?.through ?? 0;
+const newestUnread = () => isCatchingUp() ? Infinity : last.gaps?.at(-1)?.through ?? 0;
 
 async function refresh() {
-  const answer = await fetch(`changes?edition=${last.edition}&after=${last.revision}`, {signal: AbortSignal.timeout(60_000)});
+  const answer = await fetch(`changes?edition=${last.edition}&after=${last.revision}`, {signal: AbortSignal.timeout(60_000)}), arrived = clocks();
   const {features: entries, ...changes} = await answer.json(), changed = Object.entries(entries), anew = !!changes.whole;
   const began = performance.now();
   if (anew) [...features.keys()].forEach(erase);
   for (const [key, entry] of changed) draw(key, entry);
-  const untouched = !anew && changed.length === 0 && newestUnread(changes) === newestUnread(last);
-  [last, answeredAt] = [changes, clocks()];
-  refreshAlerts(changes.alerts, changes.alerts_dropped);
-  if (untouched) return;
+  [last, answeredAt] = [changes, arrived];
+  restingWhatMoves(() => refreshAlerts(changes.alerts, changes.alerts_dropped));
+  if (!anew && changed.length === 0 && newestUnread() === fadedTo) return;
   reframe();
-  fadeUpTo(newestUnread(changes));
+  fadeUpTo(fadedTo = newestUnread());
   follow(anew);
   placeLabels();
   refreshDetails();
@@ -77,11 +86,14 @@ async function refresh() {
 
 status.onclick = () => explained = !explained;
 
-// A frozen program leaves a request open, so silence is noticed apart from the requests.
-setInterval(() => silenceMs() > silentMs && say(true), 1000);
+// What the page shows grows old between answers too, as when the program is frozen or the tablet sleeps.
+const sayAgain = () => restingWhatMoves(say);
+setInterval(sayAgain, refreshMs);
+document.addEventListener("visibilitychange", sayAgain);
 (async () => {
   for (;;) {
-    await refresh().then(() => say(false), () => say(true));
+    failed = await refresh().then(() => false, () => true);
+    sayAgain();
     // A crowded map is drawn less often, which leaves time for the user's fingers.
     await new Promise(resolve => setTimeout(resolve, Math.min(Math.max(refreshMs, 4 * drawingMs), silentMs / 2)));
   }
