@@ -10,7 +10,7 @@ import (
 
 type handlerKey struct{}
 
-func init() { http.DefaultTransport.(*http.Transport).RegisterProtocol("http", inMemory{}) }
+func init() { transport.RegisterProtocol("http", inMemory{}) }
 
 // servedBy has a handler answer the context's requests with no socket, so that they can run in virtual time.
 func servedBy(ctx context.Context, h http.Handler) context.Context {

@@ -30,7 +30,7 @@ type fakeNode struct {
 	heldUp     bool
 	token      string
 	news       string // members of its status, each with a comma after it
-	busy       int // how many more readers it turns away
+	busy       int    // how many more readers it turns away
 	// slowly has it take this long over each update.
 	slowly time.Duration
 	// The node is still fetching the updates up to fetching, and lacks those after lacksAfter up to lacksThrough.
@@ -201,7 +201,9 @@ func TestThePageTellsASilentPostFromBeingCutOffAndNamesTheNewPost(t *testing.T) 
 	node.change(func() { node.news = `"post_contact":"silent",` })
 	tab.Await("The command post is silent.", "moving will not help")
 	tab.Picture("map-silent-post")
-	node.change(func() { node.news, node.behind = `"post_contact":"heard","post":"<b>truck","previous_post":"tent","post_changed_s":3,`, 0 })
+	node.change(func() {
+		node.news, node.behind = `"post_contact":"heard","post":"<b>truck","previous_post":"tent","post_changed_s":3,`, 0
+	})
 	tab.Await("Live.", "The command post is now", "<b>truck", "tent")
 }
 

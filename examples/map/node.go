@@ -7,10 +7,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
+
+	"tidecast/internal/base/hostname"
 )
 
 const (
@@ -18,6 +21,10 @@ const (
 	longestEvent  = 7 << 20
 	longestAnswer = 1 << 20
 )
+
+var transport = &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+	return hostname.Dial(ctx, address, frozenAfter)
+}}
 
 // node is a node's HTTP API.
 type node struct {
@@ -49,7 +56,7 @@ func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	if n.token != "" {
 		request.Header.Set("Authorization", "Bearer "+n.token)
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,32 @@ func TestDiscoveryWhateverTheAddresses(t *testing.T) {
 	}
 }
 
+func TestNodesSayWhenTheSystemsFilterKeepsThemApart(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for name, cure := range map[string]string{
+		"IPv6": ipv6On, "a route": "ip route add default dev lan", "no filter": "echo 0 >/proc/sys/net/ipv4/conf/lan/rp_filter",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			cable(s.post, s.tablet, "lan", "10.0.0.1/24", "192.168.7.2/24")
+			both := []*host{s.post, s.tablet}
+			for _, h := range both {
+				h.sh("echo 2 >/proc/sys/net/ipv4/conf/lan/rp_filter")
+			}
+			s.startBoth()
+			for _, h := range both {
+				h.awaitTrouble("rp_filter is dropping datagrams from another subnet, so no node there can be heard on lan:")
+			}
+			for _, h := range both {
+				h.sh("%s", cure)
+			}
+			s.stream(100)
+			s.tablet.await("an end to the trouble", func(s tidecast.Status) bool { return s.RadioTrouble == nil })
+		})
+	}
+}
+
 func TestDiscoveryOnALineThatCarriesNoBroadcasts(t *testing.T) {
 	t.Parallel()
 	for name, addresses := range map[string][2]string{

@@ -43,6 +43,7 @@ type lan struct {
 	own        []netip.Addr
 	names      map[int]string // of the cards
 	home       home
+	filtered   []int // the cards on which the system is dropping what comes from other subnets
 	hidden     error // why the cards cannot be listed
 }
 

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tidecast/internal/base/hostname"
 )
 
 const (
@@ -50,7 +52,7 @@ func (l *listing) isFixed() bool {
 
 // lookUp finds all the host's addresses, since any of them may be the one that works.
 func (l *listing) lookUp(ctx context.Context) ([]netip.AddrPort, error) {
-	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", l.host)
+	found, err := hostname.Lookup(ctx, l.host)
 	if err != nil {
 		return nil, l.failed(err)
 	}

@@ -119,8 +119,9 @@ func (d *driver) survey() lan {
 }
 
 func (d *driver) followLAN(ctx context.Context, last lan) {
-	for sleep(ctx, surveyTime) {
-		if found := d.survey(); !reflect.DeepEqual(found, last) {
+	for filter := (sourceFilter{filteredSoFar()}); sleep(ctx, surveyTime); {
+		found := d.survey()
+		if found.filtered = filter.droppingOn(&found); !reflect.DeepEqual(found, last) {
 			last = found
 			d.loop(func(time.Duration, radio.Listener) {
 				d.setLAN(found)
@@ -212,6 +213,7 @@ func (d *driver) trouble(now time.Duration) (all []string) {
 	if len(d.sightings) > 0 && now-d.shutOutSince > shutOutTime {
 		all = append(all, "other nodes answer, but none has taken a link, as when all theirs are in use: name more nodes with --peer, or raise their --max-links")
 	}
+	all = append(all, d.lan.filterTrouble(len(d.sightings) > 0)...)
 	if d.discovery == nil || len(d.sightings) > 0 {
 		return all
 	}
