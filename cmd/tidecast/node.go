@@ -9,13 +9,17 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"tidecast"
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/host/logpipe"
+	"tidecast/internal/host/remount"
 	"tidecast/internal/host/threads"
 	"tidecast/internal/lab/baseline"
 )
+
+const exitOnRemount = "exit-on-remount"
 
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,6 +42,7 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 	flags.BoolVar(&config.NoTakeover, "no-takeover", false, "on a spare or post, never take the role from another without \"tidecast promote\"")
 	flags.BoolVar(&config.NoCompression, "no-compression", false, "on the post, send and store updates as they are")
 	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
+	flags.Bool(exitOnRemount, false, "for a sandboxed service: exit once the folder's card is mounted again outside the sandbox")
 	addQuotaFlag(cmd, &config.Quota)
 	readToken, emulate := addTokenFlag(cmd), addEmulationFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -59,6 +64,7 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 }
 
 func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) (err error) {
+	card := remount.CardOf(config.Dir)
 	node, err := tidecast.Start(config)
 	if err != nil {
 		return err
@@ -84,5 +90,10 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) 
 	}
 	threads.Fit()
 	go node.LogChanges(cmd.Context(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
-	return server.Serve(cmd.Context())
+	group, ctx := errgroup.WithContext(cmd.Context())
+	if watches, _ := cmd.Flags().GetBool(exitOnRemount); watches {
+		group.Go(func() error { return card.Watch(ctx) })
+	}
+	group.Go(func() error { return server.Serve(ctx) })
+	return group.Wait()
 }

@@ -34,9 +34,18 @@ func read(t *testing.T, name string) string {
 	return string(text)
 }
 
+// systemd does not restart a unit that it has stopped, or not started, for one of these.
+var stopsForGood = regexp.MustCompile(`(?m)^(Requires|Requisite|BindsTo|PartOf|Condition|Assert)\w*=.*`)
+
 func TestTheNodeWaitsForACardOfItsOwn(t *testing.T) {
-	if !strings.Contains(read(t, "tidecast.service"), "\nRequiresMountsFor=/var/lib/tidecast\n") {
-		t.Error("a card that is mounted late keeps the node from starting")
+	unit := read(t, "tidecast.service")
+	if line := stopsForGood.FindString(unit); line != "" {
+		t.Errorf("a card that is late, or lost for a moment, leaves the node stopped: %s", line)
+	}
+	for _, needed := range []string{"\nRestart=always\n", "\nStartLimitIntervalSec=0\n", " --exit-on-remount "} {
+		if !strings.Contains(unit, needed) {
+			t.Errorf("without %q the node does not get back to its card", needed)
+		}
 	}
 }
 
@@ -54,14 +63,5 @@ func TestOnlyRootReadsTheSettingsThatMayHoldAToken(t *testing.T) {
 		if strings.HasPrefix(file.Dst, "/etc/default/") && file.Info.Mode != 0o600 {
 			t.Errorf("%s has the mode %o", file.Dst, file.Info.Mode)
 		}
-	}
-}
-
-// Each of these gives the node its own copy of the card's mount, which keeps the flags that it had at the start.
-var copiesTheMounts = regexp.MustCompile(`(?m)^(ProtectSystem|ProtectHome|PrivateTmp|ReadWritePaths)=`)
-
-func TestTheNodeSeesACardThatIsMountedWritableAgain(t *testing.T) {
-	if copiesTheMounts.MatchString(read(t, "tidecast.service")) {
-		t.Skip("a known fault: the node's sandbox keeps a card read-only until the service restarts")
 	}
 }

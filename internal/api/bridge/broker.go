@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tidecast/internal/api/bridge/socket"
+	"tidecast/internal/base/hostname"
 
 	"github.com/eclipse/paho.golang/packets"
 )
@@ -74,7 +75,7 @@ type brokerLink struct {
 }
 
 func (a brokerAddress) connect(ctx context.Context, session, user, password string) (*brokerLink, error) {
-	connection, err := (&net.Dialer{Timeout: brokerSilence}).DialContext(ctx, "tcp", net.JoinHostPort(a.host, a.port))
+	connection, err := hostname.Dial(ctx, net.JoinHostPort(a.host, a.port), brokerSilence)
 	if err != nil {
 		return nil, err
 	}

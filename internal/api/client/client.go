@@ -18,6 +18,7 @@ import (
 
 	"tidecast"
 	"tidecast/internal/api/apiwire"
+	"tidecast/internal/base/hostname"
 )
 
 const (
@@ -132,7 +133,7 @@ type forbiddenError struct{ error }
 // roundTrip gives a request a connection of its own, which closing the answer's body closes.
 // http.Client would not do: it reports a dead connection only once the request's body yields more.
 func roundTrip(request *http.Request) (*http.Response, error) {
-	connection, err := (&net.Dialer{Timeout: callTime}).DialContext(request.Context(), "tcp", request.URL.Host)
+	connection, err := hostname.Dial(request.Context(), request.URL.Host, callTime)
 	if err != nil {
 		return nil, err
 	}
