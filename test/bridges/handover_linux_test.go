@@ -164,7 +164,7 @@ func TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce(t *testing.T) {
 	}
 }
 
-// Neither side can tell one event that both heard from two equal ones: see journal/bugs/split-repeats-an-event-that-both-sides-heard.md.
+// Neither side can tell one position that both heard from two equal ones: see journal/bugs/split-repeats-an-event-that-both-sides-heard.md.
 func TestEqualEventsOnTheTwoSidesOfASplitAreBothKept(t *testing.T) {
 	longtest.Only(t)
 	begin(t)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/api/client"
 )
 
 const (
@@ -31,7 +32,9 @@ type Outbox struct {
 	// OnAdd and onAccept hear of each message that it takes and that the mesh accepts. These three are called under its lock.
 	OnAdd    func(*Message)
 	OnAccept func(*Message, tidecast.Cursor)
-	work     chan struct{}
+	// SendWithheld runs beside the lanes, for withheld messages that the bridge sends in a way of its own.
+	SendWithheld func(context.Context, *client.Client)
+	work         chan struct{}
 	// leasedAt is when the lease on which its offers depend was last asked for. It is zero if they depend on none.
 	leasedAt time.Time
 
@@ -65,8 +68,9 @@ type Outbox struct {
 func (b *Bridge) NewOutbox(groups ...string) *Outbox {
 	o := &Outbox{
 		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: outboxRoom / 4, work: make(chan struct{}, 1),
-		Withholds: func(m *Message) bool { return m.Withheld },
-		OnAdd:     func(*Message) {}, OnAccept: func(*Message, tidecast.Cursor) {},
+		Withholds:    func(m *Message) bool { return m.Withheld },
+		SendWithheld: func(context.Context, *client.Client) {},
+		OnAdd:        func(*Message) {}, OnAccept: func(*Message, tidecast.Cursor) {},
 		reached: map[string]offer{}, resumed: map[string]uint64{},
 		failures: map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
 	}

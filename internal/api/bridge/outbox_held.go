@@ -1,11 +1,12 @@
 package bridge
 
 import (
+	"container/heap"
 	"slices"
 	"time"
 )
 
-// These are for a bridge that withholds messages. Only streamHasWithheld takes the lock itself.
+// These are for a bridge that withholds messages. Only StreamHasWithheld and BodyOf take the lock themselves.
 
 // Lock guards the outbox, and every message that it has taken.
 func (o *Outbox) Lock() { o.mu.Lock() }
@@ -43,14 +44,31 @@ func (o *Outbox) StreamHasWithheld() bool {
 	return false
 }
 
-// UrgentBehind gives the first urgent event that must wait for this one, if there is any.
-func (o *Outbox) UrgentBehind(m *Message) *Message {
-	if s := o.queue.subjects[m.Subject]; s != nil && s.urgent > 0 {
-		if i := slices.IndexFunc(s.waiting, func(later *Message) bool { return later.Urgent && ByArrival(m, later) < 0 }); i >= 0 {
-			return s.waiting[i]
-		}
+// BodyOf is nil if the body cannot be read, and lost says that it never will be.
+func (o *Outbox) BodyOf(m *Message) (body []byte, lost bool) {
+	o.saving.Lock()
+	defer o.saving.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ok, err := o.fetchBody(m)
+	return m.Body, !ok && err == nil
+}
+
+// DropWithheld is Drop for one message that has had no offer. It does not go through the whole backlog.
+func (o *Outbox) DropWithheld(m *Message) {
+	o.queue.remove(m)
+	o.finish(m)
+}
+
+func (q *queue) remove(m *Message) {
+	s := q.subjects[m.Subject]
+	if s.index >= 0 {
+		heap.Remove(&q.lanes[s.lane].line, s.index)
 	}
-	return nil
+	if s.waiting = slices.DeleteFunc(s.waiting, func(other *Message) bool { return other == m }); m.Urgent {
+		s.urgent--
+	}
+	q.review(s, m.Subject)
 }
 
 // DropReplacedBy drops the waiting positions that are older than one which another bridge has published.

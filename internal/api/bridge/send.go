@@ -36,6 +36,7 @@ func (o *Outbox) sendLanes(ctx context.Context, post *client.Client) {
 	for kind := range laneKind(laneCount) {
 		senders.Go(func() { o.sendLane(ctx, post, kind) })
 	}
+	o.SendWithheld(ctx, post)
 	senders.Wait()
 }
 
@@ -50,7 +51,7 @@ func (o *Outbox) sendLane(ctx context.Context, post *client.Client, kind laneKin
 		o.CloseStream(kind)
 		if err != nil && sending.Err() == nil {
 			o.Say("%v; keeping what waits", err)
-			if status, failed := post.Status(ctx); failed == nil && seriesRefusal.MatchString(err.Error()) {
+			if status, failed := post.Status(ctx); failed == nil && IsSeriesRefusal(err) {
 				o.RenameRefused(kind, status)
 			}
 			Pause(ctx, SurveyGap)
@@ -61,6 +62,9 @@ func (o *Outbox) sendLane(ctx context.Context, post *client.Client, kind laneKin
 
 // seriesRefusal matches a post's objections to a series itself, as when its log or a spool lacks a part.
 var seriesRefusal = regexp.MustCompile(`already used for a different update|has no update \d+ of this publisher`)
+
+// IsSeriesRefusal reports such an objection.
+func IsSeriesRefusal(err error) bool { return seriesRefusal.MatchString(err.Error()) }
 
 // clearDoubt helps a lane past a post that lacks old history, and so cannot tell whether it has had the first offer. That can
 // only be among the updates since it was made. If it is not, the lane's offers go as new ones.

@@ -73,6 +73,12 @@ func (e Event) IsAlarm() bool { return strings.HasPrefix(e.Type, alarmTypes) && 
 // IsChat reports a chat message.
 func (e Event) IsChat() bool { return e.chat || e.Type == chatType }
 
+// IsUrgent reports an event that goes ahead of others.
+func (e Event) IsUrgent() bool { return e.IsEmergency() || e.IsChat() }
+
+// HasTime reports that its sender gave it its Time.
+func (e Event) HasTime() bool { return !e.timeless }
+
 // IsReceipt reports that the event only says that a chat message arrived, or was read.
 func (e Event) IsReceipt() bool { return strings.HasPrefix(e.Type, chatType+"-") && !e.chat }
 

@@ -41,3 +41,13 @@ func TestNoOneWrongOrderMisplacesAnEvent(t *testing.T) {
 		t.Error("an event that came straight into the stream lost to one before it")
 	}
 }
+
+func TestAPositionThatAnAlarmHasJustPassedDoesNotReplaceIt(t *testing.T) {
+	alarm := Timing{Arrived: 9000, Sent: 8900, Urgent: true}
+	if passed := (Timing{Arrived: 8950, Sent: 8850}); passed.Compare(alarm, 1) > 0 || alarm.Compare(passed, -1) < 0 {
+		t.Error("the alarm is replaced")
+	}
+	if (Timing{Arrived: 5, Sent: 5}).Compare(alarm, 1) < 0 {
+		t.Error("a clock that was put back holds the alarm in place")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"regexp"
 	"sync"
@@ -65,9 +66,15 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 }
 
 func messageOf(e cot.Event) *bridge.Message {
-	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, time.Now()), Urgent: e.IsEmergency() || e.IsChat()}
+	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, time.Now()), Urgent: e.IsUrgent()}
 	if e.IsPosition() && len(e.To) == 0 {
 		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
+	}
+	if m.Urgent && isDated(e, time.Now()) {
+		m.Key = keyOf(e)
+	}
+	if e.IsChat() {
+		m.Room = fmt.Sprintf("chat with %q", e.To)
 	}
 	return m
 }

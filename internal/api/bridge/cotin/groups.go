@@ -20,8 +20,6 @@ import (
 const (
 	// groupGrace is how long a group's first bridge is given to publish an event that others may have heard too.
 	groupGrace = 3 * time.Second
-	// cutOffTime outlasts the time for which a post accepts once it has lost its witnesses.
-	cutOffTime = 6 * time.Second
 	// groupReadTime bounds one look at the stream, since the survey waits for it.
 	groupReadTime = time.Second
 	// lookedAtUnplaced is how many updates are read back for an event that was heard before any node had answered.
@@ -33,7 +31,7 @@ const (
 	routineGrace = bridge.LongestWithholding
 )
 
-// groupWatch keeps an event of a multicast group from being published by each bridge that hears it, as a post's and a
+// groupWatch keeps a routine event of a multicast group from being published by each bridge that hears it, as a post's and a
 // spare's do. One that has had the group's lease since it heard the event publishes it at once. Any other withholds it until
 // it has looked in the stream. It cannot just drop it, since the two may be on different networks.
 type groupWatch struct {
@@ -51,7 +49,7 @@ type groupWatch struct {
 	// accounted are the updates that can be no copy of such a one.
 	heardAfter uint64
 	isPlaced   bool
-	accounted  recentCursors
+	accounted  recent[tidecast.Cursor, bool]
 	// lastEqual has the latest of those for each key, while that lies beyond heardAfter.
 	lastEqual map[uint64]tidecast.Cursor
 
@@ -75,11 +73,14 @@ func watchGroups(o *bridge.Outbox, ports []*Port) *groupWatch {
 			w.groups = append(w.groups, port.group.String())
 		}
 	}
+	named := &namedSender{groupWatch: w, work: make(chan struct{}, 1), lines: map[string][]namedEvent{}}
+	o.SendWithheld = named.sendTo
 	o.Withholds = func(m *bridge.Message) bool {
-		return m.Group != "" && (o.IsAdopted(m) || !w.leased[m.Group] || w.unsure > 0 || bridge.HasPassed(w.lookedAt, groupGrace))
+		named.note(m)
+		return isNamed(m) || m.Group != "" && (o.IsAdopted(m) || !w.leased[m.Group] || w.unsure > 0 || bridge.HasPassed(w.lookedAt, groupGrace))
 	}
 	o.OnAdd = func(m *bridge.Message) {
-		if m.Group != "" {
+		if m.Key != 0 {
 			m.After, m.Placed, m.Follows = w.heardAfter, w.isPlaced, w.lastEqual[m.Key]
 		}
 	}
@@ -93,7 +94,7 @@ func watchGroups(o *bridge.Outbox, ports []*Port) *groupWatch {
 
 // keyOf is the same for each bridge's copy of an event.
 func keyOf(e cot.Event) uint64 {
-	if e.Timing(time.Time{}, false).Sent == 0 {
+	if !e.HasTime() {
 		return timelessKeyOf(e)
 	}
 	return xxhash.Sum64(e.XML)
@@ -146,11 +147,7 @@ func (w *groupWatch) search(ctx context.Context, s bridge.Survey, withheld []*br
 		if err != nil {
 			return true
 		}
-		// Where the stream gives no bound, an equal event of any age could pass for a copy.
-		isCopy := func(m *bridge.Message) bool {
-			inTime := (m.Placed || m.After > 0) && u.Cursor.Seq > m.After || cmp.Or(e.Arrived, u.Time).After(m.Arrived.Add(-groupGrace))
-			return inTime && u.Cursor.Compare(m.Follows) > 0
-		}
+		isCopy := func(m *bridge.Message) bool { return mayBeCopy(m, u, e) }
 		for _, key := range []uint64{keyOf(e), timelessKeyOf(e)} {
 			if i := slices.IndexFunc(byKey[key], isCopy); i >= 0 && w.account(byKey[key][i], u.Cursor) {
 				if latest := byKey[key][len(byKey[key])-1]; latest.Arrived.Before(oldest) { // it may be the copy of any equal one
@@ -165,13 +162,13 @@ func (w *groupWatch) search(ctx context.Context, s bridge.Survey, withheld []*br
 	if now.Sub(oldest) > groupGrace/2 {
 		w.lateCopies = append(w.lateCopies, lateCopy{now, oldest})
 	}
-	w.settle(now, published, s.Status, s.Status.Accepting && w.place.Seq >= s.Delivered)
+	w.settle(now, published, s.Status.Accepting && w.place.Seq >= s.Delivered)
 }
 
-// hasConfirmed reports that a post no longer sits on what it was offered so long ago. One that is cut off takes in
-// the first bridge's events for some seconds, and says that it accepts.
-func hasConfirmed(post tidecast.Status, age time.Duration) bool {
-	return post.PostWait == 0 || age >= cutOffTime
+// mayBeCopy reports that an update of an equal event is late enough to be of the same sending. Where the stream gives no bound, clocks must.
+func mayBeCopy(m *bridge.Message, u tidecast.Update, e cot.Event) bool {
+	inTime := (m.Placed || m.After > 0) && u.Cursor.Seq > m.After || cmp.Or(e.Arrived, u.Time).After(m.Arrived.Add(-groupGrace))
+	return inTime && u.Cursor.Compare(m.Follows) > 0
 }
 
 // account reports false for an update that may be this bridge's own, or has already stood for an event that it heard.
@@ -180,19 +177,6 @@ func (w *groupWatch) account(m *bridge.Message, update tidecast.Cursor) bool {
 	defer w.Unlock()
 	isOnItsWay := func(other *bridge.Message) bool { return other.Key == m.Key && other.IsOffered() && !other.Withheld }
 	return !slices.ContainsFunc(w.HeldOf(m.Subject), isOnItsWay) && w.accountFor(m, update)
-}
-
-// recentCursors is a set that keeps at least the latest lookedAtUnplaced.
-type recentCursors struct{ recent, older map[tidecast.Cursor]bool }
-
-func (r *recentCursors) add(c tidecast.Cursor) (isNew bool) {
-	if r.recent[c] || r.older[c] {
-		return false
-	} else if r.recent == nil || len(r.recent) == lookedAtUnplaced {
-		r.older, r.recent = r.recent, map[tidecast.Cursor]bool{}
-	}
-	r.recent[c] = true
-	return true
 }
 
 // noteLook reports whether the last was so long ago that another bridge may have acted for this one since.
@@ -230,7 +214,7 @@ func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*bridge.Messa
 	w.Lock()
 	defer w.Unlock()
 	for _, m := range w.AllHeld() {
-		if m.Withheld = m.Withheld || m.Group != "" && !leased[m.Group] && (w.leased[m.Group] || !m.IsOffered()); m.Withheld {
+		if m.Withheld = m.Withheld || m.Group != "" && !leased[m.Group] && (w.leased[m.Group] || !m.IsOffered()); m.Withheld && !isNamed(m) {
 			withheld = append(withheld, m)
 		}
 	}
@@ -242,7 +226,7 @@ func (w *groupWatch) setLeases(leased map[string]bool) (withheld []*bridge.Messa
 }
 
 // settle drops the events that another bridge has published. If the stream has been read to its end, it lets go those that none will.
-func (w *groupWatch) settle(now time.Time, published []*bridge.Message, post tidecast.Status, upToDate bool) {
+func (w *groupWatch) settle(now time.Time, published []*bridge.Message, upToDate bool) {
 	w.Lock()
 	defer w.Unlock()
 	if slices.ContainsFunc(published, (*bridge.Message).IsOffered) {
@@ -252,7 +236,7 @@ func (w *groupWatch) settle(now time.Time, published []*bridge.Message, post tid
 	w.Drop(published)
 	letGo := map[*bridge.Message]bool{}
 	for m := range w.looked {
-		if urgent := w.UrgentBehind(m); upToDate && (w.hasWaited(now, m, post) || urgent != nil && w.hasWaited(now, urgent, post)) {
+		if upToDate && w.hasWaited(now, m) {
 			m.Withheld, letGo[m] = false, true
 			w.LookAgain()
 		}
@@ -261,13 +245,10 @@ func (w *groupWatch) settle(now time.Time, published []*bridge.Message, post tid
 }
 
 // hasWaited reports that any other bridge has had its time to publish an event.
-func (w *groupWatch) hasWaited(now time.Time, m *bridge.Message, post tidecast.Status) bool {
-	age := now.Sub(m.Arrived).Abs()
-	waited := min(age, now.Sub(w.acceptingSince))
+func (w *groupWatch) hasWaited(now time.Time, m *bridge.Message) bool {
+	waited := min(now.Sub(m.Arrived).Abs(), now.Sub(w.acceptingSince))
 	if w.leased[m.Group] { // a post that has just begun to accept may yet deliver what another had offered
-		return m.Urgent || now.Sub(w.acceptingSince) >= groupGrace && !w.isBehindLateCopy(now, m, groupGrace)
-	} else if m.Urgent {
-		return w.letGo[m] || waited >= groupGrace && hasConfirmed(post, age)
+		return now.Sub(w.acceptingSince) >= groupGrace && !w.isBehindLateCopy(now, m, groupGrace)
 	} else if m.IsOffered() { // it holds up its lane, and an overload may never end
 		return min(waited, now.Sub(w.offerCopyAt)) >= routineGrace
 	}
@@ -282,9 +263,10 @@ func (w *groupWatch) isBehindLateCopy(now time.Time, m *bridge.Message, lately t
 
 // accountFor notes that an update stands for an event. Equal ones that follow save that, so that a later run knows it too.
 func (w *groupWatch) accountFor(m *bridge.Message, update tidecast.Cursor) (isNew bool) {
-	if !w.accounted.add(update) {
+	if _, found := w.accounted.get(update); found {
 		return false
 	}
+	w.accounted.put(update, true)
 	w.lastEqual[m.Key] = update
 	for _, later := range w.HeldOf(m.Subject) {
 		if later.Key == m.Key && bridge.ByArrival(m, later) < 0 {

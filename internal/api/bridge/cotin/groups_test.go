@@ -64,6 +64,9 @@ func published(text string, arrived time.Time) string {
 	return string(cot.Stamp(e.XML, arrived))
 }
 
+// cutOffTime outlasts the time for which a post accepts once it has lost its witnesses.
+const cutOffTime = 6 * time.Second
+
 const atNine = ` time="2020-01-01T09:00:00Z"`
 
 func TestAnEarlierEventIsNotTakenForAnotherBridgesCopy(t *testing.T) {
@@ -103,18 +106,6 @@ func TestWhatIsReadAfterAPauseIsWithheldWhateverLeaseWasHeld(t *testing.T) {
 	}
 	if h.lookedAt = time.Now().Add(-time.Minute); !h.hear(gate("")).Withheld {
 		t.Error("a lease from before the pause still counts")
-	}
-}
-
-func TestNothingIsLetGoWhileThePostMayBeCutOff(t *testing.T) {
-	h, now := newHearer(t), time.Now()
-	m := h.hear(gate(""))
-	m.Urgent, m.Arrived, h.acceptingSince, h.looked = true, now, now, map[*bridge.Message]bool{m: true}
-	if h.settle(now.Add(groupGrace), nil, tidecast.Status{PostWait: 2.9}, true); !m.Withheld {
-		t.Error("it was let go while the post had not answered an offer")
-	}
-	if h.settle(now.Add(groupGrace), nil, tidecast.Status{}, true); m.Withheld {
-		t.Error("it waits though the post has answered all")
 	}
 }
 
@@ -182,7 +173,7 @@ func TestAFirstBridgeThatHadABacklogIsWaitedForUntilItsLeaseMustHaveEnded(t *tes
 		t.Fatal("the copy is not taken for a late one")
 	}
 	for passed := time.Duration(0); passed < 20*time.Second; passed += bridge.SurveyGap {
-		if h.settle(h.lateCopies[0].seen.Add(passed), nil, tidecast.Status{}, true); !heard[1].Withheld && passed < cutOffTime {
+		if h.settle(h.lateCopies[0].seen.Add(passed), nil, true); !heard[1].Withheld && passed < cutOffTime {
 			t.Fatalf("the backlog was let go after %v", passed)
 		}
 	}
@@ -229,10 +220,10 @@ func TestNoRoutineEventIsLetGoWhileABridgeThatStandsStillMayHaveTheLease(t *test
 		h, now := newHearer(t), time.Now()
 		m := h.hear(gate(""))
 		m.Arrived, h.acceptingSince, h.looked = now.Add(-age), now.Add(age-time.Minute), map[*bridge.Message]bool{m: true}
-		if h.settle(now.Add(cutOffTime+bridge.SurveyGap), nil, tidecast.Status{}, true); !m.Withheld {
+		if h.settle(now.Add(cutOffTime+bridge.SurveyGap), nil, true); !m.Withheld {
 			t.Errorf("a %s event was let go", name)
 		}
-		if h.settle(now.Add(10*time.Second), nil, tidecast.Status{}, true); m.Withheld {
+		if h.settle(now.Add(10*time.Second), nil, true); m.Withheld {
 			t.Errorf("a %s event still waits", name)
 		}
 	}
@@ -259,19 +250,9 @@ func TestAWithheldOfferHoldsUpNoAlertAndOutwaitsALeaseButNotAnOverload(t *testin
 	}
 	for _, passed := range []time.Duration{cutOffTime, 10 * time.Second} {
 		h.behindAt = h.acceptingSince.Add(passed)
-		if h.settle(h.behindAt, nil, overloaded, true); heard[0].Withheld != (passed == cutOffTime) {
+		if h.settle(h.behindAt, nil, true); heard[0].Withheld != (passed == cutOffTime) {
 			t.Errorf("withheld after %v: %v", passed, heard[0].Withheld)
 		}
-	}
-}
-
-// This is expected to fail, and skips while it does: see journal/bugs/slow-alert-of-a-group-comes-twice.md.
-func TestAGroupsAlertThatWaitsLongAtThePostComesOnce(t *testing.T) {
-	h, now := newHearer(t), time.Now()
-	m := h.hear(gate(""))
-	m.Urgent, m.Arrived, h.acceptingSince, h.looked = true, now, now, map[*bridge.Message]bool{m: true}
-	if h.settle(now.Add(8*time.Second), nil, tidecast.Status{Accepting: true, Waiting: 1, PostWait: 8}, true); !m.Withheld {
-		t.Skip("it is let go, while the first bridge's offer of it has waited 8 s at the post")
 	}
 }
 
@@ -356,22 +337,8 @@ func TestANewLeaseLetsNoRoutineEventGoUntilThePostHasDeliveredWhatItHad(t *testi
 	m, now := heard[0], time.Now()
 	h.leased, h.acceptingSince, h.looked = map[string]bool{m.Group: true}, now, map[*bridge.Message]bool{m: true}
 	for _, passed := range []time.Duration{0, groupGrace} {
-		if h.settle(now.Add(passed), nil, tidecast.Status{}, true); m.Withheld != (passed == 0) {
+		if h.settle(now.Add(passed), nil, true); m.Withheld != (passed == 0) {
 			t.Errorf("withheld after %v: %v", passed, m.Withheld)
-		}
-	}
-}
-
-func TestAnAlertTakesAlongTheWithheldEventsOfItsUnit(t *testing.T) {
-	h := newHearer(t)
-	_, heard := h.hearMarkers(1)
-	alert := &bridge.Message{Subject: heard[0].Subject, Body: []byte("alert"), Urgent: true}
-	h.Add(alert)
-	h.looked = map[*bridge.Message]bool{heard[0]: true}
-	for _, passed := range []time.Duration{0, groupGrace} {
-		h.behindAt = alert.Arrived.Add(passed)
-		if h.settle(h.behindAt, nil, tidecast.Status{Waiting: 5}, true); heard[0].Withheld != (passed == 0) {
-			t.Errorf("withheld after %v: %v", passed, heard[0].Withheld)
 		}
 	}
 }

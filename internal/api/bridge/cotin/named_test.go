@@ -1,0 +1,169 @@
+package cotin
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/client"
+	"tidecast/internal/api/cot"
+	"tidecast/internal/testkit/meshtest"
+)
+
+var group, direct = &Port{group: &net.UDPAddr{IP: net.IPv4(239, 2, 3, 1), Port: 6969}}, &Port{}
+
+// loner is a bridge at a real post that never reads the stream for another bridge's events, nor stops withholding any.
+// So only the post can keep an event from coming twice, and no timer can let one go.
+type loner struct {
+	*groupWatch
+	t *testing.T
+}
+
+func newLoner(t *testing.T, post *meshtest.Node) loner {
+	o := newBarn(t).open().Outbox
+	o.Node = client.New(post.HTTP, "")
+	return loner{watchGroups(o, []*Port{group}), t}
+}
+
+func (l loner) hear(port *Port, texts ...string) loner {
+	for _, text := range texts {
+		e, err := cot.Parse([]byte(text))
+		if err != nil {
+			l.t.Fatal(err)
+		}
+		addDatagram(l.Outbox, port, e)
+	}
+	return l
+}
+
+// sendAllBut returns once no more than so many events wait.
+func (l loner) sendAllBut(left int) {
+	err := l.RunBeside(meshtest.Context(l.t), func(context.Context, bridge.Survey) bool { return true }, func(ctx context.Context) error {
+		for l.Unaccepted() > left && bridge.Pause(ctx, bridge.SaveGap) {
+		}
+		l.Lock()
+		defer l.Unlock()
+		l.Drop(l.AllHeld())
+		return ctx.Err()
+	})
+	if err != nil {
+		l.t.Error(err)
+	}
+}
+
+// worded is an event with its remarks. It has no time if that is zero.
+func worded(uid, kind, remarks string, sent time.Time) string {
+	at := ""
+	if !sent.IsZero() {
+		at = sent.UTC().Format(` time="2006-01-02T15:04:05Z"`)
+	}
+	return fmt.Sprintf(`<event uid=%q type=%q stale="2100-01-01T00:00:00Z"%s><point lat="1" lon="2"/><detail><remarks>%s</remarks></detail></event>`, uid, kind, at, remarks)
+}
+
+func expectRemarks(t *testing.T, node *meshtest.Node, want ...string) {
+	t.Helper()
+	var got []string
+	last := node.Await("the events", func(s tidecast.Status) bool { return s.Delivered >= uint64(len(want)) }).Delivered
+	bridge.ReadBack(meshtest.Context(t), client.New(node.HTTP, ""), tidecast.Cursor{}, last, func(u tidecast.Update) bool {
+		e, _ := cot.Parse(u.Body)
+		got = append(got, e.Remarks)
+		return true
+	})
+	if !slices.Equal(got, want) {
+		t.Errorf("the stream has %q, and not %q", got, want)
+	}
+}
+
+func eachClock(t *testing.T, test func(t *testing.T, post *meshtest.Node, sent time.Time)) {
+	t.Parallel()
+	for name, sent := range map[string]time.Time{"right": time.Now(), "wrong": time.Unix(1e9, 0), "none": {}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, meshtest.Start(t, 3).Nodes[0], sent)
+		})
+	}
+}
+
+func TestAGroupsAlertThatWaitsLongAtThePostComesOnce(t *testing.T) {
+	eachClock(t, func(t *testing.T, post *meshtest.Node, sent time.Time) {
+		alarm, over := worded("boat", "b-a-o-tbl", "help", sent), worded("boat", "b-a-o-can", "over", sent)
+		var all []loner
+		for range 3 {
+			l := newLoner(t, post)
+			l.isPlaced = true
+			all = append(all, l.hear(group, alarm, over, alarm))
+			time.Sleep(2 * time.Millisecond) // so that their stamps differ
+		}
+		var together sync.WaitGroup
+		for _, l := range all[:2] {
+			together.Go(func() { l.sendAllBut(0) })
+		}
+		together.Wait()
+		all[2].sendAllBut(0)
+		expectRemarks(t, post, "help", "over", "help")
+	})
+}
+
+func TestAnAlertPassesItsUnitsWithheldPositionAndNoOther(t *testing.T) {
+	eachClock(t, func(t *testing.T, post *meshtest.Node, sent time.Time) {
+		l := newLoner(t, post).hear(direct, worded("boat", "a-f-G", "heard alone", sent))
+		l.hear(group, worded("boat", "a-f-G", "heard by both", sent), worded("boat", "b-a-o-tbl", "help", sent)).sendAllBut(1)
+		expectRemarks(t, post, "heard alone", "help")
+	})
+}
+
+func TestAnAlertThatIsSentAgainIsNewUnlessItsTimeShowsThatItIsNot(t *testing.T) {
+	eachClock(t, func(t *testing.T, post *meshtest.Node, sent time.Time) {
+		alarm := worded("boat", "b-a-o-tbl", "help", sent)
+		for range 2 {
+			l := newLoner(t, post)
+			l.heardAfter, l.isPlaced = post.Await("a status", func(tidecast.Status) bool { return true }).Delivered, true
+			for _, m := range l.hear(group, alarm, alarm).AllHeld() {
+				m.Arrived = m.Arrived.Add(time.Minute) // or the last run's would be near enough to be another bridge's copies
+			}
+			l.sendAllBut(0)
+		}
+		if time.Since(sent) < time.Hour {
+			expectRemarks(t, post, "help")
+		} else {
+			expectRemarks(t, post, "help", "help", "help", "help")
+		}
+	})
+}
+
+func TestARoomsMessagesKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	l, said := newLoner(t, post), []string{}
+	for i := range 12 {
+		said = append(said, fmt.Sprint("message-", i))
+		l.hear(direct, worded(said[i], "b-t-f", said[i], time.Now()))
+	}
+	l.sendAllBut(0)
+	expectRemarks(t, post, said...)
+}
+
+// A rescue passes over an update that the stream has under the same name and with the same bytes.
+func TestBothSidesOfASplitPublishAnAlertInTheSameBytes(t *testing.T) {
+	t.Parallel()
+	post := meshtest.Start(t, 3).Nodes[0]
+	for seq := uint64(1); ; seq++ {
+		began := time.Now()
+		alarm := worded(fmt.Sprint("boat-", seq), "b-a-o-tbl", "help", began)
+		if newLoner(t, post).hear(direct, alarm).sendAllBut(0); time.Since(began) >= cot.HeldAfter && !t.Failed() {
+			continue // one that has had to wait keeps its stamp
+		}
+		e, _ := cot.Parse([]byte(alarm))
+		u, isOwn, err := offerNamed(meshtest.Context(t), client.New(post.HTTP, ""), nameOf(keyOf(e), 1), e.XML)
+		if err != nil || isOwn || string(u.Body) != string(e.XML) {
+			t.Errorf("the stream has %q under its name: %v", u.Body, err)
+		}
+		return
+	}
+}
