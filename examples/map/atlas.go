@@ -33,6 +33,7 @@ type state struct {
 	Seq    uint64 `json:"seq"`
 	Gaps   []gap  `json:"gaps,omitzero"`
 	Tips   tips   `json:"tips,omitzero"`
+	Orders orders `json:"orders,omitzero"`
 
 	Skipped uint64 `json:"skipped"`           // updates that were not GeoJSON features
 	Bad     uint64 `json:"bad,omitzero"`      // features that could not be drawn

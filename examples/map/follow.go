@@ -42,6 +42,8 @@ func (f follower) follow(ctx context.Context) error {
 	for {
 		readers, reading := errgroup.WithContext(ctx)
 		readers.Go(func() error { return f.readLive(reading) })
+		readers.Go(func() error { return f.readOrders(reading) })
+		readers.Go(func() error { return f.readNewOrders(reading) })
 		readers.Go(func() error { return f.readGaps(reading) })
 		readers.Go(func() error { return f.keepAsking(reading) })
 		readers.Go(func() error { return f.keepNodeLive(reading) })

@@ -38,6 +38,8 @@ type fakeNode struct {
 	// The node lacks so many packets, which hold these updates. It goes to them once a reader of the latest has waited 3 s.
 	behind int
 	toCome []string
+	// seeksOrders says that it has yet to fetch the urgent updates up to fetching.
+	seeksOrders bool
 }
 
 func newFakeNode(t *testing.T) *fakeNode {
@@ -85,6 +87,9 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{%s"delivered":%d,"packets_made":%d,"live_stale_s":%[3]d.3,"post_wait_s":%v,"waiting_for":{"holds_up_live":%t}}`,
 			now.news, len(now.texts), now.behind, now.postWait, now.heldUp)
 		return
+	case r.FormValue("urgent") == "true":
+		n.serveOrders(w, r, after)
+		return
 	case r.FormValue("after") == "latest":
 		if pause(r.Context(), 3*time.Second) {
 			n.change(n.goToTheLatest)
@@ -100,9 +105,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	for ; !lacks(after); look() {
 		for ; after >= now.fetching && after < uint64(len(now.texts)) && !lacks(after); after++ {
-			text, urgent := strings.CutPrefix(now.texts[after], urgently)
-			data, _ := json.Marshal(update{Seq: after + 1, Cursor: cursorAt(after+1, 1), Text: text, Urgent: urgent, Time: time.Unix(1.9e9, 0)})
-			if fmt.Fprintf(w, "data: %s\n\n", data); now.slowly > 0 && (http.NewResponseController(w).Flush() != nil || !pause(r.Context(), now.slowly)) {
+			if sendUpdate(w, after+1, now.texts[after]); now.slowly > 0 && (http.NewResponseController(w).Flush() != nil || !pause(r.Context(), now.slowly)) {
 				return
 			}
 		}
@@ -110,6 +113,12 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+}
+
+func sendUpdate(w http.ResponseWriter, seq uint64, text string) {
+	text, urgent := strings.CutPrefix(text, urgently)
+	data, _ := json.Marshal(update{Seq: seq, Cursor: cursorAt(seq, 1), Text: text, Urgent: urgent, Time: time.Unix(1.9e9, 0)})
+	fmt.Fprintf(w, "data: %s\n\n", data)
 }
 
 func showMap(t *testing.T, node string) browsertest.Tab {

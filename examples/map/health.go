@@ -19,7 +19,9 @@ type health struct {
 	mu        sync.Mutex
 	status    nodeStatus
 	answering bool
-	// currentAt is when the map last had all that the post had accepted, or zero. It becomes owedAt once
+	// hasOrders says that the map has every urgent update that its node has heard of.
+	hasOrders bool
+	// currentAt is when the map last had the post's newest update and every order, or zero. It becomes owedAt once
 	// the map has read up to update owed.
 	currentAt, owedAt time.Time
 	owed              uint64
@@ -35,7 +37,8 @@ type condition struct {
 	// PostWait is how long updates wait to be sent, which Stale does not count.
 	PostWait float64 `json:"post_wait_s"`
 	// Backlog is the packets that the node knows of, and has yet to get.
-	Backlog uint64 `json:"backlog,omitzero"`
+	Backlog   uint64 `json:"backlog,omitzero"`
+	HasOrders bool   `json:"has_orders"`
 	// HeldUp says that the node gives its links to another program, which reads a long history.
 	HeldUp  bool   `json:"held_up,omitzero"`
 	Unsaved string `json:"unsaved,omitzero"` // why the last save failed
@@ -60,9 +63,15 @@ func (h *health) watch(ctx context.Context, node node, atlas *atlas) {
 }
 
 func (h *health) settle(seq uint64) {
-	if !h.owedAt.IsZero() && seq >= h.owed {
+	if !h.owedAt.IsZero() && seq >= h.owed && h.hasOrders {
 		h.currentAt, h.owedAt = h.owedAt, time.Time{}
 	}
+}
+
+func (h *health) setHasOrders(all bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.hasOrders = all
 }
 
 // node is the node's last status, or zero while it does not answer.
@@ -89,7 +98,7 @@ func (h *health) condition(seq uint64) condition {
 	defer h.mu.Unlock()
 	h.settle(seq)
 	s := h.status
-	c := condition{Connected: h.answering, PostWait: s.PostWait, Backlog: s.backlog(), HeldUp: s.WaitingFor.HoldsUpLive, postNews: s.postNews}
+	c := condition{Connected: h.answering, PostWait: s.PostWait, Backlog: s.backlog(), HasOrders: h.hasOrders, HeldUp: s.WaitingFor.HoldsUpLive, postNews: s.postNews}
 	for _, name := range slices.Sorted(maps.Keys(h.unsaved)) {
 		c.Unsaved = h.unsaved[name].Error()
 	}

@@ -75,12 +75,16 @@ func (n node) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	return nil, r
 }
 
-// subscribe asks for a bare number as a start, since the node takes a cursor for a place that was read to.
 func (n node) subscribe(ctx context.Context, after string) (io.ReadCloser, error) {
-	if seq, err := strconv.ParseUint(after, 10, 64); err == nil {
-		return n.get(ctx, "/v1/updates?from="+strconv.FormatUint(seq+1, 10))
+	return n.get(ctx, updatesAfter(after))
+}
+
+// updatesAfter asks for a bare number as a start, since the node takes a cursor for a place that was read to.
+func updatesAfter(cursor string) string {
+	if seq, err := strconv.ParseUint(cursor, 10, 64); err == nil {
+		return "/v1/updates?from=" + strconv.FormatUint(seq+1, 10)
 	}
-	return n.get(ctx, "/v1/updates?after="+url.QueryEscape(after))
+	return "/v1/updates?after=" + url.QueryEscape(cursor)
 }
 
 // ask reports whether the node has an update at hand to follow a cursor. It does not wait for one to be fetched.
@@ -96,21 +100,29 @@ func (n node) ask(ctx context.Context, cursor string) (goesOn bool, err error) {
 	return goesOn, err
 }
 
-// eachUpdate reads events until take returns false, or they end. It returns the *refusal that ends them, if any.
+// nodeEvent is an update, a place (which has only a cursor), word of whether all urgent updates have come, or a refusal.
+type nodeEvent struct {
+	update
+	refusal
+	CaughtUp *bool `json:"caught_up"`
+}
+
 func eachUpdate(events io.ReadCloser, take func(update) bool) error {
+	return eachEvent(events, func(e nodeEvent) bool { return e.Seq == 0 || take(e.update) })
+}
+
+// eachEvent reads events until take returns false, or they end. It returns the *refusal that ends them, if any.
+func eachEvent(events io.ReadCloser, take func(nodeEvent) bool) error {
 	defer func() { _ = events.Close() }()
 	lines := bufio.NewScanner(events)
 	for lines.Buffer(nil, longestEvent); lines.Scan(); {
 		if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); found {
-			var event struct {
-				update
-				refusal
-			}
+			var event nodeEvent
 			switch err := json.Unmarshal(data, &event); {
 			case err == nil && event.Kind != "":
 				event.status = event.Kind
 				return &event.refusal
-			case err != nil || event.Cursor == "" || !take(event.update): // the line may be cut short
+			case err != nil || !take(event): // the line may be cut short
 				return nil
 			}
 		}

@@ -43,11 +43,11 @@ func (t tips) cursors() (cursors []string) {
 	return cursors
 }
 
-// uncheckedTips leaves out the live reader's own cursor, which the node checks anyway.
+// uncheckedTips leaves out the live reader's own cursor and an urgent reader's beyond it, which the node checks anyway.
 func (a *atlas) uncheckedTips() []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.DeleteFunc(a.state.Tips.cursors(), func(tip string) bool { return tip == a.state.Cursor })
+	return slices.DeleteFunc(a.state.Tips.cursors(), func(tip string) bool { return tip == a.state.Cursor || seqOf(tip) > a.state.Seq })
 }
 
 // settleTip forgets one that is in the stream, unless it is the furthest, which then answers for it.

@@ -35,14 +35,15 @@ function freshness() {
   const delay = last.post_wait_s > freshSeconds ? `Delayed: updates wait at least ${span(last.post_wait_s)} before the post sends them.` : "";
   if (isCatchingUp()) return [true, `Catching up: what you see is the past. ${age} Packets still to come: ${whole(last.backlog)}. ${delay}`];
   if (stale === null || stale >= freshSeconds) return [true, `${age} ${delay}`];
-  return [!!delay, delay || "Live."];
+  return [!!delay, delay || (last.gaps?.length ? "Live. The picture is partial." : "Live.")];
 }
 
 function notices() {
   const missing = gone => (last.gaps ?? []).filter(gap => !!gap.gone === gone).reduce((sum, gap) => sum + gap.through - parseInt(gap.after), 0);
   const unread = missing(false), gone = missing(true);
+  const lacksOrders = gone > 0 || last.orders?.lost || !last.has_orders && (last.stale_s ?? Infinity) >= freshSeconds;
   return [
-    unread + gone > 0 && "This picture is partial: features and urgent updates may be missing or out of date." +
+    unread + gone > 0 && `This picture is partial: features ${lacksOrders ? "and urgent updates " : ""}may be missing or out of date.` +
       (unread ? ` Earlier updates still to read: ${whole(unread)}.` : "") + (gone ? ` Earlier updates that this node lacks: ${whole(gone)}.` : "") +
       " They may change what is faded.",
     last.previous_post && last.post_changed_s < newPostSeconds && `The command post is now ${isolate(last.post)}, in place of ${isolate(last.previous_post)}.`,
