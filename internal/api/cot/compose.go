@@ -2,6 +2,7 @@ package cot
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/xml"
 	"fmt"
@@ -63,6 +64,17 @@ func Retraction(now time.Time, e Event) []byte {
 		return compose(e.UID, cancelType, now, time.Minute, func(out *bytes.Buffer) { newTag("emergency", "cancel", "true").write(out, "/>") })
 	}
 	return deletion(now, e, true)
+}
+
+// Confirmation undoes the Retraction of a chat message.
+func Confirmation(now time.Time, chat Event) []byte {
+	return Chat(now, fmt.Sprintf("CONFIRMED: the command post has now confirmed the message \"%.500s\"", chat.Remarks))
+}
+
+// Doubt says that nobody can vouch for an alarm.
+func Doubt(now time.Time, alarm Event) []byte {
+	from := cmp.Or(alarm.Callsign, alarm.UID)
+	return Chat(now, fmt.Sprintf("NOT CONFIRMED: the alarm from %.100s came by a command post that this tablet no longer knows. Check it by voice radio.", from))
 }
 
 func deletion(now time.Time, e Event, forced bool) []byte {

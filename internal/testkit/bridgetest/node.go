@@ -23,6 +23,8 @@ type ScriptedNode struct {
 	// Busy is how many more readers it turns away. A cursor of a term above that of the last update is on a void branch.
 	Busy   int
 	shared uint64
+	// Lacks is how many of the last updates it has yet to get, but for a reader of the urgent ones.
+	Lacks int
 	// Honest says that the branch is not known to be void.
 	Honest bool
 	// Spared has, by count, the terms of a void branch whose own keys stand.
@@ -49,6 +51,10 @@ func (n *ScriptedNode) Keep(shared uint64, term uint32, texts ...string) {
 func (n *ScriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.Lock()
 	stream, shared, busy, honest := n.Stream, n.shared, n.Busy, n.Honest
+	urgent := r.FormValue("urgent") == "true"
+	if !urgent {
+		stream = stream[:len(stream)-n.Lacks]
+	}
 	if r.URL.Path != "/v1/status" {
 		n.Busy--
 	}
@@ -74,7 +80,9 @@ func (n *ScriptedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusConflict, &notice)
 	default:
 		for _, u := range stream[min(after.Seq, last.Seq):] {
-			_, _ = w.Write(apiwire.AppendDelivery(nil, u))
+			if u.Urgent || !urgent {
+				_, _ = w.Write(apiwire.AppendDelivery(nil, u))
+			}
 		}
 	}
 }

@@ -18,8 +18,6 @@ const (
 	lookGap = time.Second
 	// skipAfter is how stale a node must be before a backlog is left for later. A short one is sooner read in order.
 	skipAfter = 15 * time.Second
-	// A node tells of a branch within checkTime.
-	checkTime = 8 * time.Second
 )
 
 var (
@@ -35,6 +33,8 @@ type follower struct {
 	readers *errgroup.Group
 	present present
 	history history
+	// newestTerm is that of the last update that has been read onward, or nil.
+	newestTerm atomic.Pointer[tidecast.Cursor]
 }
 
 // follow runs until ctx ends, or the node turns out to be another site's.
@@ -45,7 +45,7 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 			b.Say("%v; retrying", err)
 		}
 	}
-	for shared := (tidecast.Cursor{}); ; bridge.Pause(ctx, bridge.RetryGap) {
+	for ; ; bridge.Pause(ctx, bridge.RetryGap) {
 		status, err := b.Status(ctx)
 		if err != nil {
 			return err
@@ -56,9 +56,9 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 		f.present.start(time.Now(), status)
 		f.history.follower = f
 		f.history.add(backfill.Span{Through: status.Delivered})
-		f.check(reading, shared)
-		terms := s.lastOfEachTerm()
-		readers.Go(func() error { return f.recall(reading, terms) })
+		readers.Go(func() error { return f.judgeTerms(reading) })
+		readers.Go(func() error { return f.readOrders(reading, tidecast.Cursor{}) })
+		readers.Go(func() error { return f.readOrders(reading, tidecast.Latest) }) // or a new one would wait behind days of old ones
 		readers.Go(func() error {
 			for bridge.Pause(reading, bridge.RetryGap) {
 				s.save()
@@ -71,14 +71,10 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 		err = readers.Wait()
 		if branch, ok := errors.AsType[*leftAt](err); ok {
 			// An honest branch's events were real, and nothing can show that they will not come again, so clients keep them.
-			if shared = branch.Resume; branch.Void {
-				b.Say("updates after %d were from a post whose key is revoked; withdrawing their events", shared.Seq)
-				p.dropVoid(branch.voidsWord) // recall asks about the other terms
+			if p.strand(branch.Resume.Seq); branch.Void {
+				b.Say("updates after %d were from a post whose key is revoked; withdrawing their events", branch.Resume.Seq)
+				p.dropVoid(branch.voidsWord)
 			}
-			p.strand(shared.Seq)
-		} else if errors.As(err, new(*tidecast.UnknownTermError)) {
-			shared = tidecast.Cursor{}
-			p.strand(0)
 		} else if !errors.Is(err, errReadAgain) {
 			return err
 		}
@@ -125,15 +121,14 @@ func (f *follower) readOnward(ctx context.Context, after tidecast.Cursor, before
 	o := &onward{stop: func() tidecast.Cursor { cancel(); return <-last }}
 	f.readers.Go(func() error {
 		defer func() { last <- after }()
-		return f.read(reading, after, func(u tidecast.Update) bool {
+		return f.read(reading, f.Node.Subscribe, after, func(u tidecast.Update) bool {
 			if before != nil {
-				left := before.stop()
-				if f.history.add(backfill.Span{After: left.Seq, Through: u.Cursor.Seq}); left.Term != u.Cursor.Term {
-					f.check(ctx, left)
-				}
+				f.history.add(backfill.Span{After: before.stop().Seq, Through: u.Cursor.Seq})
 				before = nil
 			}
-			o.began.Store(true)
+			if o.began.Store(true); u.Cursor.Term != after.Term {
+				f.newestTerm.Store(new(termOf(u.Cursor)))
+			}
 			if w := f.wordIn(u); w != nil {
 				f.picture.add(w, f.present.has(time.Now(), u, w.Event))
 			}
@@ -144,24 +139,12 @@ func (f *follower) readOnward(ctx context.Context, after tidecast.Cursor, before
 	return o
 }
 
-// check has a branch noticed at a cursor from which nothing reads on.
-func (f *follower) check(ctx context.Context, cursor tidecast.Cursor) {
-	f.readers.Go(func() (err error) {
-		for sound := cursor.Term.IsZero(); !sound && err == nil && ctx.Err() == nil; {
-			turn, cancel := context.WithTimeout(ctx, checkTime)
-			err = f.read(turn, cursor, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
-			if cancel(); !sound && err == nil {
-				bridge.Pause(ctx, 2*lookGap) // a reader that waited without a break would be given the links
-			}
-		}
-		return err
-	})
-}
+type subscribeFunc func(context.Context, tidecast.Cursor, func([]tidecast.Update) error) error
 
 // read goes on until take returns false or ctx ends. It passes over a hole, which take gets as an empty update at its end.
-func (f *follower) read(ctx context.Context, after tidecast.Cursor, take func(tidecast.Update) bool, hole func(backfill.Span)) error {
+func (f *follower) read(ctx context.Context, subscribe subscribeFunc, after tidecast.Cursor, take func(tidecast.Update) bool, hole func(backfill.Span)) error {
 	for {
-		err := f.Node.Subscribe(ctx, after, func(updates []tidecast.Update) error {
+		err := subscribe(ctx, after, func(updates []tidecast.Update) error {
 			for _, u := range updates {
 				if after = u.Cursor; !take(u) {
 					return errEnough
@@ -172,8 +155,10 @@ func (f *follower) read(ctx context.Context, after tidecast.Cursor, take func(ti
 		branch, isBranch := errors.AsType[*tidecast.BranchError](err)
 		switch problem := apiwire.NewProblem(err); {
 		case isBranch:
-			return &leftAt{branch, after}
-		case problem.Kind == apiwire.UnknownTerm, problem.Kind == apiwire.OtherSite:
+			return &leftAt{BranchError: branch, cursor: after}
+		case problem.Kind == apiwire.UnknownTerm:
+			return &leftAt{BranchError: &tidecast.BranchError{}, cursor: after}
+		case problem.Kind == apiwire.OtherSite:
 			return err
 		case errors.Is(err, errEnough), ctx.Err() != nil:
 			return nil

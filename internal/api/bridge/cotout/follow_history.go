@@ -70,7 +70,7 @@ func (h *history) Read(ctx context.Context, step backfill.Span) error {
 		h.addFound()
 	}
 	h.foundTo = step.After
-	err := h.read(ctx, tidecast.Cursor{Seq: step.After}, func(u tidecast.Update) bool {
+	err := h.read(ctx, h.Node.Subscribe, tidecast.Cursor{Seq: step.After}, func(u tidecast.Update) bool {
 		if w := h.wordIn(u); w != nil {
 			h.found = append(h.found, w)
 		}

@@ -18,6 +18,7 @@ import (
 	"tidecast/internal/api/cot"
 	"tidecast/internal/testkit/bridgetest"
 	"tidecast/internal/testkit/longtest"
+	"tidecast/internal/testkit/meshtest"
 )
 
 // The node never has anything to recover, as if it had been unable to keep the branch.
@@ -57,13 +58,12 @@ func TestARevokedPostsEventsAreTakenBack(t *testing.T) {
 }
 
 func TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack(t *testing.T) {
-	const before, thiefs, crews = 999_999, 1_000_000, 1_000_001
 	for name, last := range map[string]uint32{"the thief's is the last term": thiefs, "the crew's is": crews} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := &bridgetest.ScriptedNode{Spared: map[uint32]tidecast.BranchError{before: {}, crews: {Void: true, Honest: true}}}
+			n := &bridgetest.ScriptedNode{Spared: map[uint32]tidecast.BranchError{honests: {}, crews: {Void: true, Honest: true}}}
 			n.Keep(0, 1, bridgetest.EventText("boat", "true", time.Hour))
-			n.Keep(1, before, bridgetest.EventText("raft", "before the theft", time.Hour))
+			n.Keep(1, honests, bridgetest.EventText("raft", "before the theft", time.Hour))
 			n.Keep(2, thiefs, bridgetest.EventText("hazard", "false hazard", time.Hour))
 			shown, deleted := []string{"true", "before the theft", "false hazard"}, []string{"deletes hazard"}
 			if last == crews {
@@ -86,17 +86,7 @@ func TestOnlyTheThiefsPartOfAVoidBranchIsTakenBack(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/honest-recovered-event-is-taken-back.md.
-func TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack(t *testing.T) {
-	notice := leftAt{&tidecast.BranchError{Resume: bridgetest.Place(1, 1), Void: true, Honest: true}, bridgetest.Place(3_000_001, 9)}
-	if notice.voidsWord(wordIn(tidecast.Update{Cursor: bridgetest.Place(3_000_001, 9), Recovered: true, Origin: bridgetest.Place(1, 2), Body: []byte(bridgetest.EventText("boat", "true", time.Hour))})) {
-		t.Skip("a known issue: it is taken back with the thief's")
-	}
-}
-
-// This is expected to fail, and skips while it does: see journal/bugs/cot-out-misses-a-branch-as-it-starts.md.
 func TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack(t *testing.T) {
-	longtest.Only(t)
 	t.Parallel()
 	n, p := &bridgetest.ScriptedNode{}, newPicture(func() {})
 	n.Keep(0, 1, bridgetest.EventText("boat", "true", time.Hour))
@@ -114,11 +104,11 @@ func TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack(t *testing.T) {
 	}))
 	defer server.Close()
 	b, atak := &bridge.Bridge{Node: client.New(server.Listener.Addr().String(), ""), Notice: func(string) {}}, p.watch(func() {})
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	_ = follow(ctx, b, p, newServed(b))
-	if got := remarksOf(t, p.take(atak)...); !slices.Contains(got, "deletes hazard") {
-		t.Skipf("a known issue: the client has got only %q", got)
+	defer bridge.InBackground(t.Context(), func(ctx context.Context) { _ = follow(ctx, b, p, newServed(b)) })()
+	for ctx := meshtest.Context(t); !slices.Contains(remarksOf(t, p.take(atak)...), "deletes hazard"); {
+		if !bridge.Pause(ctx, bridge.SaveGap) {
+			t.Fatal("the thief's event is never taken back")
+		}
 	}
 }
 

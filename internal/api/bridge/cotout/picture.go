@@ -77,6 +77,13 @@ func (p *picture) add(added *word, live bool) {
 	if added.UID == t.uid && !added.IsCancel() && added.until().After(t.shownUntil) {
 		t.shownUntil = added.until()
 	}
+	if added.IsChat() && len(t.words) == 0 && t.retraction != nil { // a client cannot forget that it was withdrawn
+		for w := range p.watchers {
+			if t.retractionFor(w.names) != nil {
+				w.put(cot.Confirmation(now, added.Event))
+			}
+		}
+	}
 	p.doubt(t, added)
 	t.keep(added)
 	for w := range p.watchers {
@@ -142,7 +149,37 @@ func (p *picture) strand(shared uint64) {
 	for _, t := range p.things {
 		for _, w := range t.words {
 			if w.cursor.Seq > shared {
-				w.astray, w.timing.Stranded = true, true
+				w.astray, w.timing.Stranded, w.unvouched = true, true, w.unvouched || shared == 0
+			}
+		}
+	}
+}
+
+func (p *picture) has(wanted func(*word) bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, t := range p.things {
+		if slices.ContainsFunc(t.words, wanted) {
+			return true
+		}
+	}
+	return false
+}
+
+// warnOfAlarms tells clients once that some may be a thief's. They are not cancelled, since they may as well be true.
+func (p *picture) warnOfAlarms(inDoubt func(*word) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, t := range p.things {
+		for _, alarm := range t.words {
+			if !alarm.IsAlarm() || alarm.warning != nil || !inDoubt(alarm) {
+				continue
+			}
+			alarm.warning = cot.Doubt(time.Now(), alarm.Event)
+			for w := range p.watchers {
+				if latest, _ := t.latestFor(w.names); latest == alarm {
+					w.put(alarm.warning)
+				}
 			}
 		}
 	}

@@ -174,7 +174,6 @@ func TestChatIsServedForADayAndWithdrawnWithItsBranch(t *testing.T) {
 	s.expect(w, `WITHDRAWN: the command post does not confirm the message "cross now"`)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/wiped-node-leaves-a-thiefs-alarm.md.
 func TestACancellationFromATermThatNobodyKnowsHidesNoAlarmOfTheStream(t *testing.T) {
 	s := story{t: t, picture: newPicture(nil)}
 	s.send("sos", "b-a-o-tbl", "alarm", "", time.Minute)
@@ -182,7 +181,7 @@ func TestACancellationFromATermThatNobodyKnowsHidesNoAlarmOfTheStream(t *testing
 	s.send("sos", "b-a-o-can", "cancelled", `<emergency cancel="true"/>`, time.Minute)
 	s.strand(0)
 	if s.add(&alarm, false); !slices.Contains(remarksOf(t, s.take(s.watch(nil))...), "alarm") {
-		t.Skip("a known issue: the alarm stays cancelled")
+		t.Error("the alarm stays cancelled")
 	}
 }
 

@@ -2,7 +2,6 @@ package cotout
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"tidecast"
-	"tidecast/internal/api/backfill"
 	"tidecast/internal/api/bridge"
 	"tidecast/internal/api/cot"
 	"tidecast/internal/base/vfs"
@@ -24,8 +22,6 @@ const (
 	servedSuffix = ".served"
 	// mostServed bounds the events that are remembered, of which the earliest go first.
 	mostServed = 500_000
-	// recallGap is how often a node is asked whether a branch that it has left has turned out to be a thief's.
-	recallGap = 15 * time.Second
 )
 
 // served remembers enough of each uid's last event in each term to take it back. A client keeps its markers across the bridge's
@@ -36,6 +32,7 @@ type served struct {
 	mu      sync.Mutex
 	events  map[servedKey]*servedEvent
 	unsaved map[servedKey]bool
+	last    map[tidecast.Cursor]tidecast.Cursor // of each term that has accepted or carried one
 
 	file    *bridge.RecordFile // nil until the site is known, and without a folder
 	lock    io.Closer
@@ -43,29 +40,34 @@ type served struct {
 }
 
 type servedKey struct {
-	term    tidecast.Cursor
-	subject string
+	term, origin tidecast.Cursor
+	subject      string
 }
 
 type servedEvent struct {
 	Cursor    tidecast.Cursor `json:"cursor"`
 	Recovered bool            `json:"recovered,omitzero"`
+	Origin    tidecast.Cursor `json:"origin,omitzero"`
 	cot.Outline
+}
+
+func (e *servedEvent) place() tidecast.Cursor {
+	return tidecast.Update{Cursor: e.Cursor, Recovered: e.Recovered, Origin: e.Origin}.Place()
 }
 
 func termOf(c tidecast.Cursor) tidecast.Cursor { return tidecast.Cursor{Term: c.Term} }
 
 func (e *servedEvent) key() servedKey {
-	return servedKey{termOf(e.Cursor), fmt.Sprintf("%q%q", e.Event().Subject(), e.To)}
+	return servedKey{termOf(e.Cursor), termOf(e.Origin), fmt.Sprintf("%q%q", e.Event().Subject(), e.To)}
 }
 
 func newServed(b *bridge.Bridge) *served {
-	return &served{Bridge: b, events: map[servedKey]*servedEvent{}, unsaved: map[servedKey]bool{}}
+	return &served{Bridge: b, events: map[servedKey]*servedEvent{}, unsaved: map[servedKey]bool{}, last: map[tidecast.Cursor]tidecast.Cursor{}}
 }
 
 func (s *served) note(u tidecast.Update, e cot.Event) {
 	if e.Disconnects == "" && !e.IsReceipt() {
-		s.keep(&servedEvent{u.Cursor, u.Recovered, e.Outline()}, true)
+		s.keep(&servedEvent{u.Cursor, u.Recovered, u.Origin, e.Outline()}, true)
 	}
 }
 
@@ -75,6 +77,11 @@ func (s *served) keep(e *servedEvent, unsaved bool) {
 	key := e.key()
 	if held := s.events[key]; held != nil && held.Cursor.Seq >= e.Cursor.Seq {
 		return
+	}
+	for _, c := range []tidecast.Cursor{e.Cursor, e.Origin} {
+		if !c.Term.IsZero() {
+			s.last[termOf(c)] = laterOf(s.last[termOf(c)], c)
+		}
 	}
 	if s.events[key] = e; unsaved {
 		s.unsaved[key] = true
@@ -172,15 +179,10 @@ func (s *served) close() {
 	}
 }
 
-// lastOfEachTerm has the latest term first.
-func (s *served) lastOfEachTerm() []tidecast.Cursor {
+func (s *served) lastOfEachTerm() map[tidecast.Cursor]tidecast.Cursor {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last := map[tidecast.Cursor]tidecast.Cursor{}
-	for key, e := range s.events {
-		last[key.term] = laterOf(last[key.term], e.Cursor)
-	}
-	return slices.SortedFunc(maps.Values(last), func(a, b tidecast.Cursor) int { return b.Compare(a) })
+	return maps.Clone(s.last)
 }
 
 // voidedBy returns the events that a notice makes void, but for chat that is too old to matter.
@@ -188,38 +190,11 @@ func (s *served) voidedBy(branch *leftAt) (events []cot.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range s.events {
-		if branch.voids(e.Cursor, e.Recovered) && (!e.Chat || time.Since(e.Stale) < messageLife) {
+		if branch.voids(e.Cursor, e.place()) && (!e.Chat || time.Since(e.Stale) < messageLife) {
 			events = append(events, e.Event())
 		}
 	}
 	return events
-}
-
-// recall takes back what has been served of those of these terms that are void. It first gives the history a while to
-// be read, so that a client's true markers are put right and not removed.
-func (f *follower) recall(ctx context.Context, open []tidecast.Cursor) error {
-	for began := time.Now(); !f.history.Unread().IsEmpty() && time.Since(began) < recallGap && bridge.Pause(ctx, bridge.RetryGap); {
-	}
-	honest := map[tidecast.Cursor]bool{} // these are still asked about, since their own keys may yet be revoked
-	for ; len(open) > 0 && ctx.Err() == nil; bridge.Pause(ctx, recallGap) {
-		dropped := false
-		open = slices.DeleteFunc(open, func(last tidecast.Cursor) bool {
-			turn, cancel := context.WithTimeout(ctx, checkTime)
-			defer cancel()
-			sound := false
-			err := f.read(turn, last, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
-			branch, left := errors.AsType[*leftAt](err)
-			if left && branch.Void && (!branch.Honest || !honest[last]) {
-				dropped, honest[last] = f.picture.dropVoid(branch.voidsWord) || dropped, branch.Honest
-				f.picture.takeBack(f.served.voidedBy(branch))
-			}
-			return sound || left && branch.Void && !branch.Honest
-		})
-		if dropped {
-			return errReadAgain
-		}
-	}
-	return nil
 }
 
 func laterOf(a, b tidecast.Cursor) tidecast.Cursor {

@@ -29,6 +29,9 @@ type word struct {
 	cursor tidecast.Cursor // of its update, which for a recovered one is not its place
 	// astray says that the stream has left its branch, and has yet to bring it again.
 	astray bool
+	// unvouched says that the node cannot even say whose that branch was. warning tells clients so, of an alarm.
+	unvouched bool
+	warning   []byte
 	// search is the first that can clear a doubt about it, or zero if there is none. hidden says that clients must wait for that.
 	search int
 	hidden bool
@@ -108,15 +111,15 @@ func (t *thing) indexOfKind(w *word) int {
 	return slices.IndexFunc(t.words, func(held *word) bool { return held.Disconnects == w.Disconnects && slices.Equal(held.To, w.To) })
 }
 
-// keep does nothing if a later word of the same kind is known.
+// keep does nothing if a later word of the same kind is known. One that nobody vouches for hides nothing of the stream's, unless it calls for help.
 func (t *thing) keep(w *word) {
 	i := t.indexOfKind(w)
 	if i < 0 {
 		t.words = append(t.words, w)
-	} else if held := t.words[i]; w.compare(held.rank) > 0 {
+	} else if held := t.words[i]; w.place == held.place {
+		held.rank, held.cursor, held.astray, held.unvouched, held.warning = w.rank, w.cursor, false, false, nil
+	} else if w.compare(held.rank) > 0 || held.unvouched && !held.IsAlarm() {
 		t.words[i] = w
-	} else if w.place == held.place {
-		held.rank, held.cursor, held.astray = w.rank, w.cursor, false
 	}
 }
 

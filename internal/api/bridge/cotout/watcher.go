@@ -95,6 +95,9 @@ func (w *watcher) show(now time.Time, t *thing) {
 		if w.putUntil(latest, latest.until()); notice != nil {
 			w.put(notice.XML)
 		}
+		if latest.warning != nil {
+			w.put(latest.warning)
+		}
 	case t.retractionFor(w.names) != nil:
 		w.put(t.retraction.XML)
 	case latest != nil && now.Before(t.shownUntil):

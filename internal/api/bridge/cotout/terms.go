@@ -1,0 +1,100 @@
+package cotout
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/backfill"
+	"tidecast/internal/api/bridge"
+)
+
+// One rule deals with every branch. Each term that has accepted or carried an event which a client may have, in this run or
+// an earlier one, is put to the node until the stream is known to go on from it. An event is judged by the term that first accepted it.
+
+const (
+	// A node tells of a branch within checkTime.
+	checkTime = 8 * time.Second
+	// recallGap is how often a node is asked again about a branch that it has left, and how long that is given to come again.
+	recallGap = 15 * time.Second
+)
+
+// leftAt is a branch notice, with the cursor that it answers. It speaks only for that cursor's term, since a branch may hold
+// both honest posts' updates and a thief's. A term that the node has never heard of is one that it left at update 0.
+type leftAt struct {
+	*tidecast.BranchError
+	cursor tidecast.Cursor
+	// overdue says that the branch's honest events have had their time to come again.
+	overdue bool
+}
+
+func (b *leftAt) covers(c tidecast.Cursor) bool {
+	return c.Term == b.cursor.Term && c.Seq > b.Resume.Seq
+}
+
+// voids reports whether an event must be taken back, unless the stream has it. Its place is where it says that it was first accepted.
+// A thief could make that up, so what he has recovered is believed only for a while. So is what names no place.
+func (b *leftAt) voids(cursor, place tidecast.Cursor) bool {
+	return b.Void && (!b.Honest && b.covers(place) || b.overdue && b.covers(cursor) && (!b.Honest || place.Term.IsZero()))
+}
+
+func (b *leftAt) voidsWord(w *word) bool { return w.astray && b.voids(w.cursor, w.place) }
+
+// judgeTerms runs until ctx ends.
+func (f *follower) judgeTerms(ctx context.Context) error {
+	for judged := map[tidecast.Cursor]bool{}; bridge.Pause(ctx, bridge.RetryGap); {
+		for term := range f.served.lastOfEachTerm() {
+			if !judged[term] {
+				judged[term] = true
+				f.readers.Go(func() error { return f.judge(ctx, term) })
+			}
+		}
+	}
+	return nil
+}
+
+// judge ends with an error if the stream must be read again. The newest reader hears of any branch in its own term. So that answers
+// too for each term that was found in the stream while the reader was there.
+func (f *follower) judge(ctx context.Context, term tidecast.Cursor) error {
+	began, soundUnder := time.Now(), term
+	for wait := time.Duration(0); bridge.Pause(ctx, wait); {
+		newest := f.newestTerm.Load()
+		if wait = 2 * lookGap; newest != nil && (*newest == term || *newest == soundUnder) {
+			continue
+		}
+		sound, left := f.ask(ctx, f.served.lastOfEachTerm()[term])
+		if sound && newest != nil {
+			soundUnder = *newest
+		}
+		if left == nil {
+			continue
+		}
+		left.overdue = time.Since(began) >= recallGap
+		if f.picture.has(func(w *word) bool { return !w.astray && left.covers(w.cursor) }) {
+			return left
+		} else if f.picture.dropVoid(left.voidsWord) {
+			return errReadAgain
+		}
+		// The history comes first, so that a client's true markers are put right and not removed.
+		if left.Void && (left.overdue || f.history.Unread().IsEmpty()) {
+			f.picture.takeBack(f.served.voidedBy(left))
+		}
+		if left.overdue {
+			f.picture.warnOfAlarms(func(w *word) bool { return w.unvouched && left.Resume.Seq == 0 && left.covers(w.cursor) })
+			if wait = recallGap; left.Void && !left.Honest {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// ask gives neither answer if the node has nothing to say yet.
+func (f *follower) ask(ctx context.Context, last tidecast.Cursor) (sound bool, left *leftAt) {
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	err := f.read(ctx, f.Node.Subscribe, last, func(tidecast.Update) bool { sound = true; return false }, func(backfill.Span) {})
+	left, _ = errors.AsType[*leftAt](err)
+	return sound, left
+}

@@ -1,0 +1,80 @@
+package cotout
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/testkit/bridgetest"
+	"tidecast/internal/testkit/longtest"
+)
+
+const honests, thiefs, crews = 999_999, 1_000_000, 1_000_001
+
+func eventOf(kind, uid, remarks string) string {
+	return strings.Replace(bridgetest.EventText(uid, remarks, time.Hour), "a-f-G", kind, 1)
+}
+
+// recoveredBy serves a thief's event, and an honest post's message that a term has recovered.
+func recoveredBy(t *testing.T, term uint32) (*bridgetest.ScriptedNode, func(...string)) {
+	n := &bridgetest.ScriptedNode{Spared: map[uint32]tidecast.BranchError{honests: {}, crews: {Void: true, Honest: true}}}
+	n.Keep(0, 1, "no event")
+	n.Keep(1, thiefs, eventOf("a-f-G", "hazard", "false hazard"))
+	n.Keep(2, term, eventOf("b-t-f", "chat", "cross now"))
+	n.Stream[2].Recovered, n.Stream[2].Origin = true, bridgetest.Place(honests, 7)
+	expect := connect(t, n.Start(t))
+	expect("false hazard", "cross now")
+	n.Keep(1, 1)
+	expect("deletes hazard")
+	return n, expect
+}
+
+func TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack(t *testing.T) {
+	t.Parallel()
+	n, expect := recoveredBy(t, crews)
+	n.Keep(1, 1, eventOf("a-f-G", "buoy", "nothing came before this"))
+	expect("nothing came before this")
+}
+
+func TestWhatAThiefRecoveredIsTakenBackOnlyIfItIsSlowToComeAgain(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	n, expect := recoveredBy(t, thiefs)
+	expect(`WITHDRAWN: the command post does not confirm the message "cross now"`)
+	n.Lock()
+	n.Stream = append(n.Stream, tidecast.Update{
+		Cursor: bridgetest.Place(1, 2), Recovered: true, Origin: bridgetest.Place(honests, 7), Body: []byte(eventOf("b-t-f", "chat", "cross now")),
+	})
+	n.Unlock()
+	expect("cross now", `CONFIRMED: the command post has now confirmed the message "cross now"`)
+}
+
+func TestBothSidesAlarmsAreShownIfNobodyKnowsATerm(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	n, alarm := &bridgetest.ScriptedNode{Honest: true}, eventOf("b-a-o-tbl", "true", "true alarm")
+	n.Keep(0, 1, alarm)
+	n.Keep(1, thiefs, eventOf("b-a-o-can", "true", "cancelled"), eventOf("b-a-o-tbl", "false", "false alarm"))
+	expect := connect(t, n.Start(t))
+	expect("cancelled", "false alarm")
+	n.Keep(0, 1, alarm)
+	expect("true alarm", "NOT CONFIRMED: the alarm from false came by a command post that this tablet no longer knows. Check it by voice radio.")
+}
+
+func TestATabletThatIsFarBehindShowsEveryOrderOnce(t *testing.T) {
+	t.Parallel()
+	n := &bridgetest.ScriptedNode{}
+	n.Keep(0, 1, eventOf("a-f-G", "boat", "then"), eventOf("b-a-o-tbl", "sos", "over already"), eventOf("b-t-f", "chat", "cross now"),
+		eventOf("b-a-o-can", "sos", "cancelled"), eventOf("a-f-G", "boat", "now"))
+	for i := 1; i <= 3; i++ {
+		n.Stream[i].Urgent = true
+	}
+	n.Lacks = 4
+	expect := connect(t, n.Start(t))
+	expect("then", "cross now", "cancelled")
+	n.Lock()
+	n.Lacks = 0
+	n.Unlock()
+	expect("now")
+}
