@@ -1,13 +1,13 @@
 # `cot-out` takes back an honest event that a spare had recovered on top of a thief's term
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` in `internal/api/bridge/cotout` (skips while it shows)
+- Test: `TestWhatAnHonestVoidTermRecoveredFromAnHonestOneIsNotTakenBack` and `TestWhatAThiefRecoveredIsTakenBackOnlyIfItIsSlowToComeAgain` in `internal/api/bridge/cotout`
 
-**How it shows.** A spare takes over from a thief, and recovers an honest branch. When the thief is revoked, ATAK is told to take back those recovered events too, until they come again.
+**How it showed.** A spare takes over from a thief, and recovers an honest branch. When the thief is revoked, ATAK is told to take back those recovered events too, until they come again.
 An independent tester (a model) then showed it on real nodes, also where the thief had recovered them. An emergency was cancelled for under a second, and a chat message got a WITHDRAWN that nothing takes back.
 
 **Cause.** What such a spare has recovered may be the thief's, and [the bridge does not ask about origins](honest-spares-alarm-is-withdrawn.md). The map does.
 
-**Why it is open.** The bridge would have to save each event's origin, and ask about those terms as well. That was not tried.
+**Fix.** An event [goes by the term that first accepted it](../judging-served-terms.md). That entry says what nobody can know of one that the thief himself recovered.

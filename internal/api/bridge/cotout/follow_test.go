@@ -93,7 +93,7 @@ func TestABranchThatIsLeftAsTheBridgeStartsIsTakenBack(t *testing.T) {
 	n.Keep(1, 1_000_000, bridgetest.EventText("hazard", "false hazard", time.Hour))
 	var leave sync.Once
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if after, _ := tidecast.ParseCursor(r.FormValue("after")); r.URL.Path == "/v1/status" {
+		if after, _ := tidecast.ParseCursor(r.FormValue("after")); r.URL.Path == "/v1/status" || r.FormValue("urgent") == "true" {
 			n.ServeHTTP(w, r)
 		} else if from := r.FormValue("from"); from == "1" || from == "" && after == (tidecast.Cursor{}) { // the reader of history is served first
 			n.ServeHTTP(w, r)

@@ -1,0 +1,36 @@
+# Alerts and chat are named by their content
+
+## The problem
+
+A post's `cot-in` and a spare's may hear the same event. The second gave the first three seconds, looked in the stream, and then published it. So a slow alert came twice, an alert that only the second
+heard was three seconds late, and it took its unit's withheld positions along, which doubled them.
+
+## The choice
+
+Every bridge offers such an event at once, as the only update of a publisher that is named after its hash. The post takes it once. The timers for urgent events are gone. Routine events keep theirs, since a publisher for each would end their compression.
+
+A bare hash was not enough, for three reasons.
+
+| Trouble | Options | Chosen |
+| --- | --- | --- |
+| Each bridge stamps an event with its arrival, so the bytes differ. | With no stamp, a cancellation that waited in a dead post's bridge could be ordered only by its sender's clock. With a stamp always, a split still repeats the event. | No stamp if it is under a second old and alone of its uid. Otherwise the post refuses the second copy and names the first, which the bridge reads. |
+| An alarm may be raised again in the same bytes, by a sender with no clock or a stopped one. | Leaving those to the timers would have kept the timers. | The name counts the sendings. If the update under it is from before this one was heard, the bridge tries the next name. Only a time within ten minutes of the bridge's shows that equal bytes are one event. |
+| An alert now passes a position that another bridge is still sending. | Waiting for the position is what held alerts up. | Readers let the clocks decide for a routine event that is under a second behind an urgent one. |
+
+Each offer says that it is new, so a post that lacks old history takes it. A repeat from inside that hole is better than a held alarm.
+
+## What it gained and cost
+
+Real processes on a busy machine, one run of each:
+
+| | before | after |
+| --- | --- | --- |
+| Positions doubled by a second bridge's alerts, in an overload | 10 of 10 (as first reported) | 0 of 10 |
+| Copies of an alert, and of a chat message, that both sides of a split heard | 2 | 1 |
+| A burst of 500 alerts, on loopback | 0.15 s | 0.68 s |
+| A burst of 500 chat messages to one room | 0.13 s | 3.8 s |
+
+Each event is a request, and 16 go at once. A room's messages go one after another, because separate publishers have no order. So a room carries one message for each round of acceptance.
+A stream that named a publisher for each update would remove that cost, and was not built. The bridge has also grown by about 200 lines, where I had expected it to shrink.
+
+**Wrong turn.** I first judged an event's time from its saved bytes. But the bridge fills in a missing time, so every untimed alarm looked dated, and its repeats were dropped. The test with three kinds of clock caught it.
