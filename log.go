@@ -18,6 +18,8 @@ const (
 	closerEvery = 10
 	// settleTime is how long a node may be without links, or behind, before that is news.
 	settleTime = 30 * time.Second
+	// nameTime is how long a new post's name may come after its number.
+	nameTime = 10 * time.Second
 	// firstReports is how long a post waits before it names the tablets that it has not heard from.
 	firstReports = 5 * time.Minute
 	lowDisk      = 256 << 20
@@ -68,6 +70,10 @@ func logStatus(ctx context.Context, log *changes.Log, s Status) {
 	term := event(slog.LevelInfo, "term", slog.Uint64("term", uint64(s.Term)))
 	term.Details = []slog.Attr{slog.String("post", s.Post)} // the name may come later than the term
 	noteIf(s.Term > 0, "term", term)
+	moved := event(slog.LevelWarn, "the command post has changed", slog.String("from", s.PreviousPost))
+	moved.Details = []slog.Attr{slog.String("to", s.Post)}
+	noteIf(s.PreviousPost != "" && (!strings.HasPrefix(s.Post, "#") || *s.PostChanged > nameTime.Seconds()), "post", moved)
+	note("contact", contactTrouble(s)...)
 	state := event(slog.LevelInfo, "state", slog.String("state", s.State))
 	if !s.Accepting && (s.Role == string(ledger.RolePost) || s.State == string(ledger.StateFenced)) {
 		state.Level, state.Attrs = slog.LevelWarn, append(state.Attrs, slog.String("reason", s.Reason))
@@ -91,6 +97,18 @@ func logStatus(ctx context.Context, log *changes.Log, s Status) {
 	note("radio", each(s.RadioTrouble, "radio trouble", "radio trouble ended", "text")...)
 	note("warnings", each(s.Warnings, "warning", "warning ended", "text")...)
 	note("revoked", each(s.Revoked, "revoked", "", "name")...)
+}
+
+// contactTrouble leaves the post to tell of its own state.
+func contactTrouble(s Status) []changes.Condition {
+	switch {
+	case s.Role == string(ledger.RolePost):
+	case s.PostContact == PostSilent:
+		return []changes.Condition{trouble("the command post is silent", "the command post is no longer known to be silent", slog.String("post", s.Post))}
+	case s.PostContact == CutOff && (s.PostHeard != nil || s.Uptime > settleTime.Seconds()):
+		return []changes.Condition{trouble("this tablet is cut off", "no longer cut off", slog.Int("links", len(s.Links)))}
+	}
+	return nil
 }
 
 // logSite takes nil at a node that is not the post.

@@ -42,6 +42,15 @@ type Status struct {
 	Panel []string `json:"panel,omitzero"`
 	// Takeover says that this node takes over by itself from a post that is silent.
 	Takeover bool `json:"takeover"`
+	// PostContact is PostHeard, PostSilent, CutOff or Searching. PostHeard is the age of the newest word of a post,
+	// and nil if there has been none since this node started.
+	PostContact string   `json:"post_contact"`
+	PostHeard   *float64 `json:"post_heard_s"`
+	// Once this node has seen the role move, PreviousPost names who had it, and PostChanged is the time since then.
+	PreviousPost string   `json:"previous_post,omitzero"`
+	PostChanged  *float64 `json:"post_changed_s,omitzero"`
+	// NextPost names a node that is taking over from Post, and has yet to open its term.
+	NextPost string `json:"next_post,omitzero"`
 	// HighestMember is the highest member's number that this node has seen: on its roster, over a link,
 	// in a report or in a revocation.
 	HighestMember uint32 `json:"highest_member"`
@@ -180,15 +189,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 		revoked := n.core.Ledger().Keys().RevokedMembers()
 		status.Revoked = n.revokedNames(revoked)
 		status.HighestMember = uint32(n.highestMember(revoked, stream.Links))
-		if status.Term > 0 {
-			if status.Post = n.nameOf(log.Post, stream.Links); status.Post == bareName(log.Post) {
-				status.Post = cmp.Or(n.core.Watch().PostName(log.Post), status.Post)
-			}
-		}
-		status.Sure, status.StandIn, status.Takeover = log.Sure, log.StandIn, log.Takeover
-		for _, id := range log.Panel {
-			status.Panel = append(status.Panel, n.nameOf(id, stream.Links))
-		}
+		n.describePost(now, &status, &log, stream.Links)
 		for _, member := range log.Unanswered {
 			if !n.core.Watch().HeardSince(member.ID, n.core.Ledger().Election().OpenedAt()) {
 				status.Unanswered = append(status.Unanswered, cmp.Or(member.Name, bareName(member.ID)))
@@ -198,7 +199,7 @@ func (n *Node) statusInMemory() (status Status, err error) {
 			status.Awaited = append(status.Awaited, cmp.Or(member.Name, bareName(member.ID)))
 		}
 		// The pulse leaves out the tablets that are catching up, since the post does not wait for them.
-		if id, lag := n.core.Watch().Slowest(now, len(n.roster)); lag > stream.WorstLag {
+		if id, lag := n.core.Watch().Slowest(now); lag > stream.WorstLag {
 			stream.Slowest, stream.WorstLag = id, lag
 		}
 		if status.WorstLag = stream.WorstLag.Seconds(); stream.WorstLag > 0 {

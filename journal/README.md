@@ -120,6 +120,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Slow disks and the loop](slow-disks-and-the-loop.md) | Read 64 packets at once, and rest readers and the ledger's timers after a long turn. | A node that sweeps a branch on a slow disk keeps its links |
 | [Output that survives a kill](output-that-survives-a-kill.md) | `subscribe` compares its output file with what it would print. | An exact copy after 150 kills |
 | [Knowing that one is current](knowing-that-one-is-current.md) | Date each word from the post by the node's own clock. | A tablet that is cut off knows it, with no clocks that agree |
+| [The age of news](the-age-of-news.md) | Relays add up the age of the post's word, and neighbours say who is silent. | No node claims to be fresher than it is, at 100 hops |
 | [A map in any order](a-map-in-any-order.md) | Each feature remembers when its update was first accepted. | A late tablet's map is live in 2 s; 54 KB saved a second, from 2,631 |
 | [A map that says what it knows](a-map-that-says-what-it-knows.md) | Read history from its newest end. | 800 units are in their right places after 12 s, from 78 |
 | [Bridges](bridges.md) | The bridges keep no file. Mostly **replaced** by [a spool](a-spool-for-the-bridges.md) and [what ATAK needs](what-atak-needs.md). | The broker is the queue, so no confirmed reading is lost |

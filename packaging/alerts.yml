@@ -17,6 +17,28 @@ groups:
         annotations:
           summary: "No post is taking updates. Run tidecast status on the post to see why, or promote a spare."
 
+      # Each listed spare or tablet says so, so one alert stands for all.
+      - alert: TidecastPostIsSilent
+        expr: >-
+          count by (post) (tidecast_post_info and on (instance) tidecast_post_contact{contact="silent"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The command post, {{ $labels.post }}, is silent, and no spare has taken over. Look to it, or promote a spare."
+
+      - alert: TidecastNodeIsCutOff
+        expr: tidecast_post_contact{contact="cut off"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is cut off from the rest of the site. Move it, or send a relay."
+
+      - alert: TidecastPostHasChanged
+        expr: tidecast_post_changed_seconds < 900 and on (instance) tidecast_accepting == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.post }} has taken over as the command post. Look to the post before it, and keep a spare running."
+
       - alert: TidecastTwoPosts
         expr: count by (site) (tidecast_node_info{state="accepting"}) > 1
         for: 1m
@@ -71,7 +93,9 @@ groups:
           summary: "Tablets with a full disk or another fault: {{ $value }}. The live page names each fault."
 
       - alert: TidecastNodeIsStale
-        expr: tidecast_stale_seconds > 60 and on (instance) tidecast_node_info{role!="post"}
+        expr: >-
+          tidecast_stale_seconds > 60 and on (instance) tidecast_node_info{role!="post"}
+          unless on (instance) tidecast_post_contact{contact="silent"} == 1
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -34,10 +34,7 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 		fmt.Fprintf(table, "Held back\t%s\n", o.Why)
 	}
 	if n := o.Narrowest; n != nil && n.Limiting {
-		fmt.Fprintf(table, "Narrowest\t%.0f packets/s to %s, over:\n", n.Rate, n.Who())
-		for _, link := range n.Links[:min(len(n.Links), shownTablets)] {
-			fmt.Fprintf(table, "\t%s to %s, %.0f/s\n", overview.Isolate(link.From), overview.Isolate(link.To), link.Rate)
-		}
+		printNarrows(table, n)
 	}
 	if left := diskLeft(o.Post); left != "" {
 		fmt.Fprintf(table, "Post's disk\t%s\n", strings.Join(append([]string{left + " left"}, o.Post.Trouble...), ", "))
@@ -64,6 +61,11 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 		if t.State == overview.Silent {
 			state = "SILENT"
 		}
+		if t.CatchUp != nil {
+			state += fmt.Sprint(", about ", inSeconds(*t.CatchUp).Round(time.Second), " to catch up")
+		} else if t.State == overview.Behind {
+			state += ", not gaining"
+		}
 		if len(t.Trouble) > 0 {
 			state += ": " + strings.Join(t.Trouble, ", ")
 		}
@@ -73,6 +75,21 @@ func printOverview(out io.Writer, o *tidecast.Overview, all bool) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", overview.Isolate(t.Name), lag, contact, diskLeft(t), state)
 	}
 	return table.Flush()
+}
+
+func printNarrows(table *tabwriter.Writer, narrows *overview.Narrows) {
+	for _, place := range narrows.Each() {
+		fmt.Fprintf(table, "Narrowest\t%.0f packets/s to %s, over:\n", place.Rate, place.Who())
+		for _, link := range place.Links[:min(len(place.Links), shownTablets)] {
+			fmt.Fprintf(table, "\t%s to %s, %.0f/s\n", overview.Isolate(link.From), overview.Isolate(link.To), link.Rate)
+		}
+	}
+	if narrows.MorePlaces {
+		fmt.Fprintln(table, "\tMore places are as narrow.")
+	}
+	if narrows.LeftBehind {
+		fmt.Fprintln(table, "\tThe post does not slow to under its --min-rate, so a relay would help only those.")
+	}
 }
 
 func diskLeft(t overview.Tablet) string {

@@ -52,6 +52,13 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
+var contactWords = map[string]string{
+	tidecast.PostHeard:  "the command post is heard",
+	tidecast.PostSilent: "the command post is silent: the tablets around it are in reach, and have lost it",
+	tidecast.CutOff:     "this tablet is cut off: move it towards the other crews",
+	tidecast.Searching:  "looking for the command post",
+}
+
 func printStatus(out io.Writer, s tidecast.Status) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	row := func(shown bool, format string, args ...any) {
@@ -66,6 +73,12 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(len(s.Unanswered) > 0, "Unanswered\t%s", countedNames(s.Unanswered, 20))
 	row(len(s.Awaited) > 0, "Waiting for\t%s", countedNames(s.Awaited, 20))
 	row(s.Term > 0, "Term\t%d, held by %s", s.Term, s.Post)
+	row(s.NextPost != "", "New post\t%s is taking over", overview.Isolate(s.NextPost))
+	if s.PostChanged != nil {
+		row(s.NextPost == "", "New post\t%s took over from %s, %v ago",
+			overview.Isolate(s.Post), overview.Isolate(s.PreviousPost), inSeconds(*s.PostChanged).Round(time.Second))
+	}
+	row(s.Role != "post" && s.PostContact != "", "Contact\t%s", contactWords[s.PostContact])
 	row(true, "Delivered\t%d updates", s.Delivered)
 	row(!s.NeverCurrent, "Up to date\tas of %v ago", inSeconds(s.Stale).Round(time.Second/10))
 	row(s.NeverCurrent, "Up to date\tnot since it started")

@@ -10,7 +10,7 @@
 **Cause.** A relay passes reports on every 0.1 s while the post makes 20 packets a second, and otherwise every second. When the stream slows, every hop starts to add its wait at once. So a far tablet's reports arrive
 with a long gap, for which the post's patience had no room. In the simulator it was up to 11 s at 11 hops, 19 s at 23 and 26 s at 31. A fall from 50 to 10 updates a second did it too, with 18 s at 31 hops.
 
-**Fix.** When the post sees its pace fall below 20, it counts each tablet's hops from the links in the reports. It then bears a gap of one period and a second for each hop, if that is more than its usual patience.
+**Fix.** [The age of news](../the-age-of-news.md) has since replaced this rule. When the post sees its pace fall below 20, it counts each tablet's hops from the links in the reports. It then bears a gap of one period and a second for each hop, if that is more than its usual patience.
 This lasts only until the first slow reports have had time to arrive. A tablet that is silent already stays so. Nodes send what they sent before.
 
 **Not taken.** Adding time for each hop at all times would show every far death late. Counting only from a full stop would miss the fall to 10.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -43,6 +44,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	add("never_current", "1 until this node has been up to date since it started.", oneIf(s.NeverCurrent))
 	if s.LiveStale != nil {
 		add("live_stale_seconds", "Like stale_seconds, but ignoring old history that is still being fetched.", *s.LiveStale)
+	}
+	if s.PostHeard != nil {
+		add("post_heard_seconds", "The age of the newest word of a post.", *s.PostHeard)
 	}
 	if wait := s.WaitingFor; wait != nil {
 		add("waiting_for_first_update", "The first of the older updates that a reader here waits for.", float64(wait.First))
@@ -119,6 +123,17 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		add("link_round_trip_seconds", "The link's round trip.", link.RoundTrip)
 		add("link_silence_seconds", "Time since the peer's last frame.", link.Silence)
 	}
+	for _, contact := range tidecast.PostContacts {
+		labels = prometheus.Labels{"contact": contact}
+		add("post_contact", "1 for whichever holds: the post is heard or silent, or this node is cut off or searching.", oneIf(s.PostContact == contact))
+	}
+	labels = prometheus.Labels{"post": s.Post}
+	add("post_info", "Always 1. The label names the post, as this node has it.", 1)
+	changed := math.Inf(1)
+	if s.PostChanged != nil {
+		changed = *s.PostChanged
+	}
+	add("post_changed_seconds", "Time since this node saw the role move to that post, or +Inf if it has not.", changed)
 	labels = prometheus.Labels{"name": s.Name, "site": s.Site, "role": s.Role, "state": s.State}
 	add("node_info", "Always 1. The labels say what the node is.", 1)
 	labels = prometheus.Labels{"version": s.Version}

@@ -68,10 +68,10 @@ func crowd() overview.Overview {
 		if far, bridge := map[site.ID]site.ID{100: 700, 700: 100, 200: 750, 750: 200}[id]; bridge {
 			report.Links = append(report.Links, watch.Link{Peer: far, Rate: 60})
 		}
-		s.Contacts = append(s.Contacts, watch.Contact{Report: report, Arrived: now})
+		s.Contacts = append(s.Contacts, watch.Contact{Report: report, Arrived: now, SilentAt: now})
 	}
 	s.Roster[33].Name = markup
-	s.Contacts[33].Made, s.Contacts[33].Arrived = now-20*time.Minute, now-20*time.Minute
+	s.Contacts[33].Made, s.Contacts[33].SilentAt = now-20*time.Minute, now-20*time.Minute
 	s.Roster[41].Name, s.Roster[42].Name, s.Roster[43].Name, s.Roster[48].Name = "Boat 2", "Boat 21", "O’Brien", "Łódź"
 	s.Roster[2].Name, s.Roster[8].Name = "قارب", "סירה"
 	s.Contacts[50].Free = 1e9
@@ -107,7 +107,7 @@ func TestThePageIsUsableWith800Tablets(t *testing.T) {
 	tab := showing(t, serving(crowd()))
 	tab.Await("Holding back: the links to the 200 tablets from Équipe 7", "Équipe 100 to Équipe 700: 60 packets/s", "100 of 801 tablets",
 		"Reports have stopped from 1 tablet: "+markup, "Nothing has been heard of 1 tablet: Late.", "Silent 1", "Trouble 1", "Behind 1", "Not heard yet 1", "Current 796", "Revoked 1",
-		markup+"\tSilent\t\t20 min ago", "Équipe 50\tTrouble: disk nearly full", "Équipe 720\tBehind\t13 min")
+		markup+"\tSilent\t\t20 min ago", "Équipe 50\tTrouble: disk nearly full", "Équipe 720\tBehind, about 13 min to catch up\t13 min")
 	tab.Picture("800")
 	background := func(row int) string {
 		return tab.Value(fmt.Sprintf("getComputedStyle(document.querySelectorAll('#rows tr')[%d]).backgroundColor", row))
@@ -230,6 +230,9 @@ func TestAReplacedPostsPageSaysWhenItIsOutOfDate(t *testing.T) {
 	tab.Await("tablet-1 has taken over. Point publishers at tablet-1")
 	mesh.Nodes[1].Stop()
 	tab.Await("It was last up to date")
+	if strings.Contains(tab.Value(`document.querySelector("#verdict").innerText`), "Point publishers") {
+		t.Error("the page points publishers at a post that has stopped")
+	}
 }
 
 func TestAWrongTokenForThePageGetsAHint(t *testing.T) {

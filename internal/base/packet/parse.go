@@ -3,6 +3,7 @@ package packet
 import (
 	"crypto/ed25519"
 	"errors"
+	"time"
 )
 
 // The high half of a packet's first byte. docs/design/packets.md draws each version.
@@ -67,6 +68,9 @@ type Packet struct {
 	section    []byte
 	streamBack uint64
 }
+
+// Time is the post's wall clock when it made the packet. It is zero in versions that have none.
+func (p *Packet) Time() time.Time { return timeOf(p.time) }
 
 // IsSigned reports whether raw claims to end in a signature.
 func IsSigned(raw []byte) bool {

@@ -142,7 +142,7 @@ func TestTheReasonStaysWhileThePaceSwingsBehindATabletThatFillsItsLink(t *testin
 	s := twoRings(10)
 	s.Roster = append(s.Roster, site.Member{ID: 10, Name: "Late"})
 	s.Contacts = append(s.Contacts, watch.Contact{Report: watch.Report{
-		ID: 10, Flags: watch.CatchingUp, Behind: 2000, Lag: 30 * time.Second, Intake: 39, Links: []watch.Link{{Peer: 3, Rate: 40}},
+		ID: 10, Flags: watch.CatchingUp | watch.Returned, Behind: 2000, Lag: 30 * time.Second, Intake: 39, Links: []watch.Link{{Peer: 3, Rate: 40}},
 	}})
 	s.Contacts[3].Links = append(s.Contacts[3].Links, watch.Link{Peer: 10, Rate: 40})
 	for i, pace := range []float64{2, 6, 36, 100} {

@@ -3,8 +3,12 @@ package overview
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"slices"
+
+	"github.com/dustin/go-humanize/english"
 
 	"tidecast/internal/base/flow"
 	"tidecast/internal/base/site"
@@ -23,9 +27,12 @@ const mostLeftBehind = 16
 // ample stands for a rate that is not known, so that no cut is blamed on it.
 const ample = 1e9
 
+// alike is the factor by which the measures of two equal cuts may differ, and mostPlaces how many such are named.
+const alike, mostPlaces = 1.15, 8
+
 // Narrows is the smallest cut of the links that tablets have reported.
 type Narrows struct {
-	// Rate is the packets a second that Links carry together.
+	// Rate is the packets a second that Links carry together, or with Places the least of theirs.
 	Rate float64 `json:"rate_pps"`
 	// Links lead from the post's side to the tablets in Beyond.
 	Links  []Link   `json:"links"`
@@ -35,18 +42,44 @@ type Narrows struct {
 	// Limiting says that the stream fills these links and needs more, so that a relay would help. A link
 	// is measured by what it carries, so otherwise the rates may be old.
 	Limiting bool `json:"limiting"`
+	// LeftBehind says that Rate is under the post's MinRate, so that only the tablets beyond would gain by a relay.
+	LeftBehind bool `json:"left_behind,omitzero"`
+	// Places has each cut apart, where several limit the stream alike and so each needs a relay. Links and Beyond are then of them all.
+	Places []*Narrows `json:"places,omitzero"`
+	// MorePlaces says that there are too many of those to list.
+	MorePlaces bool `json:"more_places,omitzero"`
+}
+
+// Each lists the cuts apart.
+func (n *Narrows) Each() []*Narrows {
+	if len(n.Places) > 0 {
+		return n.Places
+	}
+	return []*Narrows{n}
 }
 
 // Who names the tablets beyond the cut.
 func (n *Narrows) Who() string {
-	if len(n.Beyond) == 1 {
-		return Isolate(n.Beyond[0])
+	var groups []string
+	for _, place := range n.Each() {
+		if len(place.Beyond) == 1 {
+			groups = append(groups, Isolate(place.Beyond[0]))
+		} else {
+			groups = append(groups, fmt.Sprintf("the %d tablets from %s onwards", len(place.Beyond), Isolate(place.Links[0].To)))
+		}
 	}
-	return fmt.Sprintf("the %d tablets from %s onwards", len(n.Beyond), Isolate(n.Links[0].To))
+	if n.MorePlaces {
+		groups = append(groups, "others")
+	}
+	return english.WordSeries(groups, "and")
 }
 
 func (n *Narrows) String() string {
-	return fmt.Sprintf("the links to %s carry only %.0f packets/s", n.Who(), n.Rate)
+	each := ""
+	if len(n.Places) > 0 {
+		each = " each"
+	}
+	return fmt.Sprintf("the links to %s carry only %.0f packets/s%s", n.Who(), n.Rate, each)
 }
 
 // narrowest leaves out some tablets, by name. It adds the unreported to its own copy of the drawing.
@@ -61,11 +94,61 @@ func (d drawing) narrowest(without map[string]bool) *Narrows {
 		return nil
 	}
 	guessed := d.joinUnreported(places, post, without)
-	cut := flow.New(len(d.live), append(d.edges(places), guessed...)).MinCut(post)
-	if len(cut.Edges) == 0 || cut.Capacity >= ample {
-		return nil
+	var all []*Narrows
+	for cut := range cuts(len(d.live), append(d.edges(places), guessed...), post) {
+		next := d.describe(cut)
+		if len(all) > 0 && (!next.Limiting || next.Rate > alike*all[0].Rate || next.LeftBehind != all[0].LeftBehind) {
+			break
+		}
+		if next.Partial, all = len(guessed) > 0, append(all, next); !next.Limiting || len(all) > mostPlaces {
+			break
+		}
 	}
-	narrows := &Narrows{Partial: len(guessed) > 0}
+	return together(all)
+}
+
+// cuts yields the smallest cut, and then each that would be the smallest once those before it had relays. It changes edges.
+func cuts(nodes int, edges []flow.Edge, post int) iter.Seq[flow.Cut] {
+	return func(yield func(flow.Cut) bool) {
+		for {
+			cut := flow.New(nodes, edges).MinCut(post)
+			if len(cut.Edges) == 0 || cut.Capacity >= ample || !yield(cut) {
+				return
+			}
+			for i, edge := range edges {
+				if slices.Contains(cut.Edges, edge) {
+					edges[i].Capacity = ample
+				}
+			}
+		}
+	}
+}
+
+// together is nil for no places.
+func together(places []*Narrows) *Narrows {
+	if len(places) <= 1 {
+		return cmp.Or(places...)
+	}
+	all := *places[0]
+	all.Links, all.Beyond, all.Places, all.MorePlaces = nil, nil, places[:min(len(places), mostPlaces)], len(places) > mostPlaces
+	// Their measures take turns at being the least, and the sentence should stand still.
+	slices.SortFunc(all.Places, func(a, b *Narrows) int { return byEnds(a.Links[0], b.Links[0]) })
+	named := map[string]bool{}
+	for _, place := range all.Places {
+		all.Rate, all.Links = min(all.Rate, place.Rate), append(all.Links, place.Links...)
+		for _, name := range place.Beyond {
+			if !named[name] {
+				named[name], all.Beyond = true, append(all.Beyond, name)
+			}
+		}
+	}
+	return &all
+}
+
+func byEnds(a, b Link) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) }
+
+func (d *drawing) describe(cut flow.Cut) *Narrows {
+	narrows := new(Narrows)
 	slices.Sort(cut.Beyond)
 	for _, place := range cut.Beyond {
 		narrows.Beyond = append(narrows.Beyond, d.name(d.live[place].ID))
@@ -81,8 +164,8 @@ func (d drawing) narrowest(without map[string]bool) *Narrows {
 		narrows.Rate += rate
 	}
 	// Edges come in the order of the latest reports, and the first one names the place.
-	slices.SortFunc(narrows.Links, func(a, b Link) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
-	narrows.Limiting = d.limits(cut.Beyond, narrows.Rate)
+	slices.SortFunc(narrows.Links, byEnds)
+	narrows.Limiting, narrows.LeftBehind = d.limits(cut.Beyond, narrows.Rate), narrows.Rate < d.Stream.MinRate
 	return narrows
 }
 
@@ -90,7 +173,7 @@ func (d drawing) narrowest(without map[string]bool) *Narrows {
 func (d *drawing) limits(beyond []int, rate float64) (limiting bool) {
 	for _, place := range beyond {
 		c := d.live[place]
-		if c.Made < d.Now-d.patience(c) {
+		if c.Arrived < d.Now-watch.Patience(c.Period) {
 			continue
 		}
 		if d.fills(c, rate) {
@@ -111,24 +194,6 @@ func (d *drawing) fills(c watch.Contact, rate float64) bool {
 	return d.isBehind(c) && c.Intake <= roughly*rate && (c.Flags&watch.CatchingUp != 0 || roughly*c.Intake >= nearly*rate)
 }
 
-// straggler is the tablet beyond a cut that is furthest behind, or empty. Where others there are
-// current, the cut may be full of the live stream, so only one that says that it is catching up counts.
-func (d *drawing) straggler(narrows *Narrows) string {
-	if narrows == nil {
-		return ""
-	}
-	behind := slices.DeleteFunc(slices.Clone(d.live), func(c watch.Contact) bool {
-		return !d.isBehind(c) || !slices.Contains(narrows.Beyond, d.name(c.ID))
-	})
-	if len(behind) < len(narrows.Beyond) {
-		behind = slices.DeleteFunc(behind, func(c watch.Contact) bool { return c.Flags&watch.CatchingUp == 0 })
-	}
-	if len(behind) == 0 {
-		return ""
-	}
-	return d.name(slices.MaxFunc(behind, func(a, b watch.Contact) int { return cmp.Compare(a.Behind, b.Behind) }).ID)
-}
-
 // joinUnreported adds the tablets that others are linked to but that have no fresh report. They count
 // as well supplied, or each gap in the reports would look like a narrow place.
 func (d *drawing) joinUnreported(places map[site.ID]int, post int, without map[string]bool) (edges []flow.Edge) {
@@ -137,7 +202,7 @@ func (d *drawing) joinUnreported(places map[site.ID]int, post int, without map[s
 			if _, live := places[link.Peer]; !live && !d.Revoked[link.Peer] && !without[d.name(link.Peer)] {
 				places[link.Peer] = len(d.live)
 				edges = append(edges, flow.Edge{A: post, B: len(d.live), Capacity: ample})
-				d.live = append(d.live, watch.Contact{Report: watch.Report{ID: link.Peer, Made: math.MinInt64}})
+				d.live = append(d.live, watch.Contact{Report: watch.Report{ID: link.Peer, Made: math.MinInt64}, Arrived: math.MinInt64})
 			}
 		}
 	}
@@ -171,48 +236,28 @@ func rateTo(from watch.Contact, peer site.ID) float64 {
 	return 0
 }
 
-// binding is the narrowest cut that the post slows for. It lets those beyond one under its MinRate fall behind.
+// binding is the narrowest cut that the post slows for, with any that are as narrow. It lets those beyond one under its MinRate fall behind.
 func (d *drawing) binding(narrows *Narrows) *Narrows {
 	leftBehind := map[string]bool{}
 	for range mostLeftBehind {
 		if narrows == nil || narrows.Rate >= d.Stream.MinRate {
 			return narrows
 		}
-		for _, name := range narrows.Beyond {
-			leftBehind[name] = true
-		}
+		maps.Copy(leftBehind, setOf(narrows.Beyond))
 		narrows = d.narrowest(leftBehind)
 	}
 	return nil
 }
 
-func (d *drawing) why(narrows *Narrows) string {
-	s := &d.Stream
-	if d.Refusal != "" || !s.HoldingBack && !s.HeldLately {
-		return d.Refusal
+// bottleneck is where a relay would help most, and why the post holds back. What slows everybody comes before what leaves a few behind.
+func (d *drawing) bottleneck() (*Narrows, string) {
+	narrowest := d.narrowest(nil)
+	if !d.isHeld() {
+		return narrowest, d.why(nil)
 	}
-	narrows = d.binding(narrows)
-	// The pace swings while a tablet catches up, so this goes by the tablet's own reports.
-	if name := d.straggler(narrows); name != "" && narrows.Limiting {
-		return fmt.Sprintf("%s is catching up; %s", Isolate(name), narrows)
-	} else if name != "" {
-		return Isolate(name) + " is catching up"
+	binding := d.binding(narrowest)
+	if binding != nil && binding.Limiting {
+		narrowest = binding
 	}
-	switch asked := max(s.Ceiling, s.MinRate); {
-	case s.Ceiling > 0 && s.Pace >= 0.9*asked && (s.Ceiling >= s.MinRate || nearly*s.Pace <= asked):
-		why := fmt.Sprintf("%s is catching up, and holds the stream to %.0f packets/s", Isolate(d.name(s.Straggler)), asked)
-		if narrows != nil && slices.Contains(narrows.Beyond, d.name(s.Straggler)) {
-			why += "; " + narrows.String()
-		}
-		return why
-	case narrows != nil && narrows.Limiting:
-		return narrows.String()
-	case !s.HoldingBack: // the reasons below say nothing of whether the load goes on
-		return ""
-	case s.WorstLag.Seconds() >= 0.5:
-		return fmt.Sprintf("%s is %.1f s behind", Isolate(d.name(s.Slowest)), s.WorstLag.Seconds())
-	case narrows == nil && s.MinRate > 0:
-		return "the mesh is full, even without the tablets that --min-rate lets fall behind"
-	}
-	return "the post is still raising its pace"
+	return narrowest, d.why(binding)
 }

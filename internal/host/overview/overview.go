@@ -20,7 +20,7 @@ type State string
 // The states, from the one that most needs attention.
 const (
 	Awaited  State = "awaited" // a recovering post waits for its answer
-	Silent   State = "silent"  // its reports have stopped
+	Silent   State = "silent"  // its neighbours have lost it
 	Trouble  State = "trouble" // see Tablet.Trouble
 	Behind   State = "behind"
 	Unheard  State = "unheard"  // no report since this post started
@@ -52,7 +52,7 @@ type Overview struct {
 	Scarce uint64 `json:"scarce_packets"`
 	// Warnings are what somebody must act on, a sentence each.
 	Warnings []string `json:"warnings,omitzero"`
-	// Narrowest is the smallest cut. It is nil until a tablet has reported.
+	// Narrowest is the cut that holds the post back, or else the smallest. It is nil until a tablet has reported.
 	Narrowest *Narrows `json:"narrowest,omitzero"`
 	// Post is the post's own row. Tablets has the others, those that need attention first.
 	Post    Tablet        `json:"post"`
@@ -74,12 +74,14 @@ type Tablet struct {
 	Spare   bool     `json:"spare,omitzero"`
 	// Version is that of its program, and empty until a report has named it.
 	Version string `json:"version,omitzero"`
-	// Contact is the age of its last report, and nil where there is none.
+	// Contact is the age of its last report, or a little more, and nil where there is none.
 	Contact *float64 `json:"contact_s"`
 	// Lag is how out of date it was for lack of its Behind packets, and nil where it is silent.
 	Lag    *float64 `json:"lag_s"`
 	Behind uint64   `json:"behind_packets"`
 	Intake float64  `json:"intake_pps"`
+	// CatchUp is how long a tablet that is behind will need, at the present rates. It is nil for one that is not gaining.
+	CatchUp *float64 `json:"catch_up_s,omitzero"`
 	// DiskHours is how long DiskFree lasts at the pace of the last hour. It is nil while the stream is
 	// idle or the post is new, and with Quota: where the node sheds old history to keep its disk from filling.
 	DiskHours *float64 `json:"disk_hours"`
@@ -109,6 +111,7 @@ type Sources struct {
 	Scarce  uint64
 	Single  uint64
 	Growth  watch.Growth
+	Making  float64 // packets a second
 	// Polled is nil unless the post is recovering. Then it has Awaited or Unheard for each member that
 	// has not answered.
 	Polled map[site.ID]State
@@ -121,6 +124,7 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 	s := &Sources{
 		Now: now, Post: id, Build: node.Build(), Roster: roster, Revoked: map[site.ID]bool{},
 		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Scarce: status.Scarce, Single: status.Single, Growth: node.Watch().Growth(),
+		Making: node.Watch().Making(now),
 	}
 	if status.State == ledger.StateRecovering || status.State == ledger.StateNeedsPromote {
 		s.Polled = map[site.ID]State{}
@@ -196,8 +200,7 @@ func (s *Sources) Draw() Overview {
 	}
 	slices.SortStableFunc(o.Tablets, byNeed)
 	o.Warnings, o.Scarce = d.warnings(), s.Scarce
-	o.Narrowest = d.narrowest(nil)
-	o.Why = d.why(o.Narrowest)
+	o.Narrowest, o.Why = d.bottleneck()
 	return o
 }
 

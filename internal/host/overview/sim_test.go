@@ -47,12 +47,17 @@ func simulate(t *testing.T, text string, options sim.Options) mesh {
 	return m
 }
 
-// at runs until that second, and returns what the post shows.
-func (m mesh) at(second, post int) overview.Overview {
+func (m mesh) runTo(second int) {
 	m.t.Helper()
 	if err := m.RunUntil(time.Duration(second) * time.Second); err != nil {
 		m.t.Fatal(err)
 	}
+}
+
+// at runs until that second, and returns what the post shows.
+func (m mesh) at(second, post int) overview.Overview {
+	m.t.Helper()
+	m.runTo(second)
 	node, now := m.Node(post)
 	return overview.Gather(now, node, site.ID(post), m.roster).Draw()
 }
@@ -100,7 +105,7 @@ func TestSilenceTroubleAndLagReachThePost(t *testing.T) {
 func TestATabletLeftBehindByTheLeastRateIsShown(t *testing.T) {
 	o := simulate(t, `{duration: 60s, nodes: 5, links: [[0,1,400], [0,2,400], [1,2,400], [1,3,400], [2,3,400], [3,4,40]],
 	  load: [{at: 0s, pps: 200}]}`, sim.Options{MinRate: 100}).at(50, 0)
-	if first := o.Tablets[0]; first.Name != "n4" || first.State != overview.Behind || *first.Lag < 10 || o.Narrowest.Who() != "n4" || !o.Narrowest.Limiting {
+	if first := o.Tablets[0]; first.Name != "n4" || first.State != overview.Behind || *first.Lag < 10 || o.Narrowest.Who() != "n4" || !o.Narrowest.Limiting || !o.Narrowest.LeftBehind {
 		t.Errorf("the first row is %+v, and the narrowest place %+v", first, o.Narrowest)
 	}
 }
@@ -109,7 +114,7 @@ func TestATabletThatIsLeftBehindIsNotBlamedForThePace(t *testing.T) {
 	longtest.Only(t)
 	o := simulate(t, `{duration: 60s, nodes: 6, links: [[0,1,100], [0,2,100], [1,2,400], [1,3,400], [2,3,400], [3,4,40], [2,5,50]],
 	  load: [{at: 0s, pps: 300}]}`, sim.Options{MinRate: 100}).at(50, 0)
-	if !strings.Contains(o.Why, "the links to the 3 tablets from n") || o.Narrowest.Who() != "n4" {
+	if !strings.Contains(o.Why, "the links to the 3 tablets from n") || !slices.Equal(o.Narrowest.Beyond, []string{"n1", "n2", "n3"}) || o.Narrowest.LeftBehind {
 		t.Errorf("the post holds back because %q, and the narrowest place is %+v", o.Why, o.Narrowest)
 	}
 }

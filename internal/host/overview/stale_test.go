@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"tidecast/internal/lab/sim"
 	"tidecast/internal/testkit/longtest"
@@ -13,9 +12,7 @@ import (
 // stale runs until that second, and returns a node's staleness in seconds.
 func (m mesh) stale(second, index int) (float64, bool) {
 	m.t.Helper()
-	if err := m.RunUntil(time.Duration(second) * time.Second); err != nil {
-		m.t.Fatal(err)
-	}
+	m.runTo(second)
 	node, now := m.Node(index)
 	stale, _ := node.Stale(now)
 	return stale.Age.Seconds(), stale.Known
@@ -65,5 +62,24 @@ func TestATabletThatHearsThePostButLagsIsStale(t *testing.T) {
 	  load: [{at: 0s, pps: 200}]}`, sim.Options{MinRate: 100})
 	if stale, _ := m.stale(50, 4); stale < 20 {
 		t.Errorf("a tablet that gets under half of the stream is %.1f s stale after 50 s", stale)
+	}
+}
+
+// The simulator itself fails a node that claims to have been current since the order.
+func TestAFarTabletThatLacksAnOrderDoesNotClaimToHaveBeenCurrentSince(t *testing.T) {
+	m := line(t, 101, roughRadio+`load: [{at: 0s, pps: 0}, {at: 50s, pps: 1}, {at: 52s, pps: 0}], events: [{at: 50s, do: partition, nodes: [0, 1, 2]}]`)
+	m.wantFresh(45, 50)
+	for second := 54; second < 70; second++ {
+		if stale, _ := m.stale(second, 100); m.Accepted() == 0 || stale < float64(second-50) {
+			t.Fatalf("%d s after the line broke, and after %d orders, its end is %.1f s stale", second-50, m.Accepted(), stale)
+		}
+	}
+}
+
+func TestFramesThatWaitedForAFrozenTabletDoNotMakeItFresh(t *testing.T) {
+	m := simulate(t, "{duration: 60s, "+tail+`load: [{at: 0s, pps: 5}],
+	  events: [{at: 20s, do: pause, nodes: [3]}, {at: 21s, do: partition, nodes: [3]}, {at: 24s, do: resume, nodes: [3]}]}`, sim.Options{})
+	if stale, _ := m.stale(25, 3); stale < 4 {
+		t.Errorf("4 s after it was cut off, it is %.1f s stale", stale)
 	}
 }

@@ -16,10 +16,6 @@ const (
 	leastTrend = 10 * time.Minute
 )
 
-func (d *drawing) patience(c watch.Contact) time.Duration {
-	return watch.Patience(c.Period, len(d.Roster))
-}
-
 // lag is the tablet's own figure. One that is too small to be reported is worked out from the pace.
 func (d *drawing) lag(c watch.Contact) float64 {
 	return max(c.Lag.Seconds(), min(float64(c.Behind)/max(d.Stream.Pace, c.Intake, 1), watch.LeastLag.Seconds()))
@@ -29,7 +25,7 @@ func (d *drawing) isBehind(c watch.Contact) bool {
 	return c.Flags&watch.CatchingUp != 0 || d.lag(c) >= behindLag
 }
 
-func (d *drawing) isSilent(c watch.Contact) bool { return c.Silent(d.Now, len(d.Roster)) }
+func (d *drawing) isSilent(c watch.Contact) bool { return c.Silent(d.Now) }
 
 func (d *drawing) tablet(c watch.Contact) Tablet {
 	has := func(flag watch.Flags) bool { return c.Flags&flag != 0 }
@@ -41,7 +37,9 @@ func (d *drawing) tablet(c watch.Contact) Tablet {
 	case d.isSilent(c):
 		t.State, t.Lag = Silent, nil
 	case d.isBehind(c):
-		t.State = Behind
+		if t.State = Behind; c.Intake > d.Making {
+			t.CatchUp = tenths(float64(c.Behind) / (c.Intake - d.Making))
+		}
 	}
 	for _, link := range c.Links {
 		t.Links = append(t.Links, Link{To: d.name(link.Peer), Rate: math.Round(link.Rate)})

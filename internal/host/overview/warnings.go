@@ -45,7 +45,7 @@ func (d *drawing) gatherFindings() {
 				add(remark, c.ID)
 			}
 		}
-		if c.TwinAt > 0 && d.Now-c.TwinAt <= d.patience(c) {
+		if c.TwinAt > 0 && d.Now-c.TwinAt <= watch.Patience(c.Period) {
 			add(watch.Remark{Kind: watch.Twin, About: c.ID}, d.Post)
 		}
 	}

@@ -25,6 +25,7 @@ func (s *Sim) sample() {
 			h.reader.record.Sample(s.now)
 		}
 	}
+	s.freshness.sample(s)
 	if s.options.Scrutiny {
 		s.scrutiny.sample(s)
 	}

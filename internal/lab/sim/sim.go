@@ -77,6 +77,7 @@ type Sim struct {
 	publisher *publisher
 	evidence  evidence
 	scrutiny  scrutiny
+	freshness freshness
 
 	now         time.Duration
 	calm        time.Duration // when the last event or action is over

@@ -19,19 +19,12 @@ type truth struct {
 	servedAt []time.Duration
 	// wordAt is the latest such time of which word could have reached it, carried by nodes that have moved since.
 	wordAt []time.Duration
-	// accepted has the publisher's last answer at each second.
-	accepted []ledger.Cursor
-	// terms has each node's, and enteredAt since when, in its present life.
-	terms     []ledger.TermID
-	lives     []uint64
-	enteredAt []time.Duration
 }
 
 // observe is due at each sample and before each change, since a post may be in reach for a moment, and be heard.
 func (t *truth) observe(s *Sim) {
-	if count := len(s.hosts); t.terms == nil {
-		t.servedAt, t.wordAt, t.enteredAt = make([]time.Duration, count), make([]time.Duration, count), make([]time.Duration, count)
-		t.terms, t.lives = make([]ledger.TermID, count), make([]uint64, count)
+	if t.servedAt == nil {
+		t.servedAt, t.wordAt = make([]time.Duration, len(s.hosts)), make([]time.Duration, len(s.hosts))
 	}
 	for _, h := range s.hosts {
 		led := h.led
@@ -55,7 +48,6 @@ func (t *truth) observe(s *Sim) {
 
 // check fails a node whose status is false. It is due each second.
 func (t *truth) check(s *Sim) {
-	t.accepted = append(t.accepted, s.publisher.lastAccepted)
 	for _, h := range s.hosts {
 		if !h.running() {
 			continue
@@ -81,9 +73,6 @@ func (s *Sim) islandOf(node int) []int {
 
 func (t *truth) judge(now time.Duration, h *host) error {
 	status, n := h.node.Ledger().Status(h.clock()), h.number
-	if status.Term != t.terms[n] || h.lives != t.lives[n] {
-		t.terms[n], t.lives[n], t.enteredAt[n] = status.Term, h.lives, now
-	}
 	whole, live := h.node.Stale(h.clock())
 	currentAt := now - live.Age
 	switch served := t.servedAt[n]; {
@@ -93,11 +82,6 @@ func (t *truth) judge(now time.Duration, h *host) error {
 		return fmt.Errorf("it says that it was current at %v, and can have had no word of a working post since %v", currentAt, t.wordAt[n])
 	case whole.Known && whole.Age == 0 && status.Role == ledger.RolePost && status.Lacking > 0:
 		return fmt.Errorf("it says that it has everything, and lacks %d packets", status.Lacking)
-	}
-	if due := currentAt - hearsay; live.Known && due > t.enteredAt[n] {
-		if last := t.accepted[due/time.Second]; last.Term == status.Term && last.Seq > status.Delivered {
-			return fmt.Errorf("it says that it was current at %v, and lacks update %d, which was accepted by %v", currentAt, last.Seq, due)
-		}
 	}
 	return nil
 }

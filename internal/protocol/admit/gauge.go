@@ -22,7 +22,7 @@ const (
 	staleAfter = 800 * time.Millisecond
 	// postSilence is how long the post's pace is believed without a new stamp.
 	postSilence = 3 * time.Second
-	// mostLead is how much newer than the nearest neighbour's a stamp can be believed.
+	// mostLead is how far a stamp can be believed to be ahead of the post's clock, as the nearest neighbour has it.
 	mostLead = time.Second
 	// The worst values go towards the post every pressedGap while it is holding back, and otherwise every easyGap.
 	pressedGap = 192 * time.Millisecond
@@ -40,12 +40,14 @@ func SecondsBetween(from, to uint64) float64 { return float64(to-min(from, to)) 
 
 // neighbour is what is known of one port.
 type neighbour struct {
-	pulse    wire.Pulse
-	heardAt  time.Duration
-	valid    bool
-	pressure schedule.Pressure // on the link to it
-	excused  float64           // the shortfall that its fades cause at any pace
-	told     wire.Worst
+	pulse     wire.Pulse
+	heardAt   time.Duration
+	madeAt    time.Duration // when the post made the pulse's stamp, on this node's clock
+	valid     bool
+	pressure  schedule.Pressure // on the link to it
+	excused   float64           // the shortfall that its fades cause at any pace
+	told      wire.Worst
+	toldStamp uint64
 }
 
 // Own is what a node knows of itself. Past its prefix it holds Partial in mixtures, and Ahead in its
@@ -70,7 +72,8 @@ type Gauge struct {
 	intake    Rate
 	catchUp   catchUp
 	scans     scans
-	blockLag  uint64 // the lag when the last block was finished
+	blockLag  uint64        // the lag when the last block was finished
+	madeAt    time.Duration // as in neighbour
 	stampedAt time.Duration
 	updatedAt time.Duration
 }
@@ -95,15 +98,18 @@ const unbounded = 1<<64 - 1
 // Left forgets a neighbour.
 func (g *Gauge) Left(port control.Port) { g.ports[port] = neighbour{} }
 
-// Heard takes in a neighbour's pulse.
+// Heard takes in a neighbour's pulse, whose Age is as of now.
 func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, post bool) {
 	n := &g.ports[port]
-	n.pulse, n.heardAt, n.valid = *pulse, now, true
+	n.pulse, n.heardAt, n.madeAt, n.valid = *pulse, now, now-pulse.Age, true
 	g.gather(now, post)
 	own := &g.Pulse
 	own.Changed = max(own.Changed, min(pulse.Changed, own.Stamp))
 	own.ChangedHead = max(own.ChangedHead, min(pulse.ChangedHead, own.Head))
 }
+
+// MadeAt is when the post made the pulse's stamp, or earlier, on this node's clock.
+func (g *Gauge) MadeAt() time.Duration { return g.madeAt }
 
 // Idle reports that the post is making next to nothing, and that this node has all it made.
 func (g *Gauge) Idle() bool {
@@ -144,6 +150,9 @@ func (g *Gauge) Advance(now time.Duration, prefix uint64) bool {
 func (g *Gauge) Update(now time.Duration, self Own) {
 	own, elapsed := &g.Pulse, now-g.updatedAt
 	g.updatedAt, own.Intake = now, g.intake.Update(elapsed)
+	if self.Post {
+		g.madeAt = now
+	}
 	lag := g.Lag()
 	g.catchUp.links = 0
 	for i := range g.ports {
@@ -195,7 +204,7 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 		g.follow(now)
 	}
 	worst := g.own
-	g.uphill = 0
+	g.uphill, worst.Deepest = 0, own.Depth
 	for i := range g.ports {
 		n := &g.ports[i]
 		if !g.fresh(now, n) {
@@ -218,24 +227,36 @@ func (g *Gauge) gather(now time.Duration, post bool) {
 	own.Worst = worst
 }
 
-// follow takes this node's depth, and the post's values, from the neighbour with the newest news of those nearest the post.
-func (g *Gauge) follow(now time.Duration) {
-	own := &g.Pulse
-	var nearest *wire.Pulse
+// source is the neighbour with the newest news of those nearest the post, or nil, and depth is this node's.
+func (g *Gauge) source(now time.Duration) (source *neighbour, depth uint64) {
 	for i := range g.ports {
-		p := &g.ports[i].pulse
-		if g.fresh(now, &g.ports[i]) && p.Depth < maxDepth &&
-			(nearest == nil || p.Depth < nearest.Depth || p.Depth == nearest.Depth && p.Stamp > nearest.Stamp) {
-			nearest = p
+		n := &g.ports[i]
+		if p := &n.pulse; g.fresh(now, n) && p.Depth < maxDepth &&
+			(source == nil || p.Depth < source.pulse.Depth || p.Depth == source.pulse.Depth && p.Stamp > source.pulse.Stamp) {
+			source = n
 		}
 	}
-	if own.Depth = maxDepth; nearest != nil {
-		own.Depth = nearest.Depth + 1
-		// A longer way may be quicker. A stamp from there can circle, so it counts only while it is plausible.
-		for i, limit := 0, nearest.Stamp+uint64(mostLead/StampUnit); i < len(g.ports); i++ {
-			if p := &g.ports[i].pulse; g.fresh(now, &g.ports[i]) && p.Stamp > nearest.Stamp && p.Stamp <= limit {
-				nearest = p
-			}
+	if source == nil {
+		return nil, maxDepth
+	}
+	depth = source.pulse.Depth + 1
+	// A longer way may be quicker, or the only one that is left. A stamp from there can circle, so it counts only while it is plausible.
+	for i, limit := 0, source.pulse.Stamp+uint64((now-source.madeAt+mostLead)/StampUnit); i < len(g.ports); i++ {
+		if n := &g.ports[i]; g.fresh(now, n) && n.pulse.Stamp > source.pulse.Stamp && n.pulse.Stamp <= limit {
+			source = n
+		}
+	}
+	return source, depth
+}
+
+// follow takes this node's depth, and the post's values, from its source.
+func (g *Gauge) follow(now time.Duration) {
+	own := &g.Pulse
+	var source *neighbour
+	if source, own.Depth = g.source(now); source != nil {
+		nearest := &source.pulse
+		if nearest.Stamp != own.Stamp {
+			g.madeAt = source.madeAt
 		}
 		if nearest.Stamp > own.Stamp {
 			silence := awayAfter
@@ -263,6 +284,7 @@ func merge(worst, other *wire.Worst) {
 	if other.Lag > worst.Lag {
 		worst.Laggard, worst.Lag = other.Laggard, other.Lag
 	}
+	worst.Deepest = max(worst.Deepest, other.Deepest)
 	worst.Tablets, worst.Behind = worst.Tablets+other.Tablets, worst.Behind+other.Behind
 	worst.Queue, worst.Shortfall = max(worst.Queue, other.Queue), max(worst.Shortfall, other.Shortfall)
 	if Lower(other.Narrowest, worst.Narrowest) {
@@ -300,8 +322,11 @@ func (g *Gauge) News(port control.Port) bool {
 }
 
 // Tell returns the pulse that is leaving on a port.
-func (g *Gauge) Tell(port control.Port) wire.Pulse {
+func (g *Gauge) Tell(now time.Duration, port control.Port) wire.Pulse {
 	n, pulse := &g.ports[port], g.Pulse
+	if pulse.Stamp > 0 {
+		pulse.Age = now - g.madeAt
+	}
 	if pulse.HasWorst = n.valid && n.pulse.Depth < pulse.Depth; pulse.HasWorst {
 		pulse.Tablets, pulse.Behind = pulse.Tablets/max(g.uphill, 1), pulse.Behind/max(g.uphill, 1)
 	}
@@ -313,5 +338,5 @@ func (g *Gauge) Told(port control.Port) {
 	n := &g.ports[port]
 	echo := min(max(n.told.Echo, g.Pulse.Echo), g.Pulse.Stamp)
 	n.told = g.Pulse.Worst
-	n.told.Echo = echo
+	n.told.Echo, n.toldStamp = echo, g.Pulse.Stamp
 }

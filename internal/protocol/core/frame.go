@@ -20,6 +20,8 @@ const (
 	idleRide = 200 * time.Millisecond
 	// pulseGap is the longest that frames of data go without a pulse that has no news.
 	pulseGap = 100 * time.Millisecond
+	// lostBeats is how many may be lost on the whole way, at half a second each, before they are worth repeating.
+	lostBeats = 2
 )
 
 // send builds, seals and sends one frame.
@@ -31,6 +33,9 @@ func (n *Node) send(p *port, data []byte, tag uint64) {
 		room, want, idleSince = room-schedule.MaxData, wire.WantLater, n.now-idleRide
 	} else if p.outbox.Has(control.Soon) {
 		p.soonAt = n.now
+	}
+	if tag == 0 && n.gauge.Awaits(p.number) && p.sent.Loss()*float64(n.gauge.Pulse.Deepest) > lostBeats {
+		want = wire.WantSoon // so that the link soon sends another, if this is lost
 	}
 	if p.sparePassed++; tag == 0 || !p.outbox.Has(control.Spare) {
 		p.sparePassed = 0
@@ -66,7 +71,7 @@ func (n *Node) appendState(p *port, room int, withData bool) (frame []byte, told
 	}
 	pulse := &n.gauge.Pulse
 	if f.HasPulse = !withData || pulse.Stamp != p.pulseStamp || n.now-p.pulseAt >= pulseGap || n.gauge.News(p.number); f.HasPulse {
-		f.Pulse, f.Goodput = n.gauge.Tell(p.number), p.sent.Goodput()
+		f.Pulse, f.Goodput, f.Clock = n.gauge.Tell(n.now, p.number), p.sent.Goodput(), link.Clock(n.now)
 	}
 	frame = f.AppendState(n.frame[:seal.Header])
 	acks := p.got.Unconfirmed() && (!withData || p.sent.Troubled(n.now) || p.got.AckRides(n.now, len(f.Report) > 0))

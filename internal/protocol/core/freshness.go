@@ -3,69 +3,49 @@ package core
 import (
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/wire"
 )
 
 const (
-	// Neighbours repeat a dead post's last stamp for ever, and may each have a different one. So the
-	// post counts as heard only from the liveRises-th rise in a row, none more than riseGap after the last.
-	liveRises = 3
-	riseGap   = 5 * time.Second
-	// stampLook is the least time between looks at the stamp. Frames that queued while the node was
-	// frozen then count as one rise.
-	stampLook = 200 * time.Millisecond
-	// A rise that comes lateRise after the last is passed on at once. On a long idle chain each lost
-	// heartbeat would otherwise widen the same pause in the stamps.
-	lateRise = 1500 * time.Millisecond
-	// headPrecision spaces the remembered heads by their age, so that days of backlog take a few hundred.
-	headPrecision = 32
-	// settleTime covers liveRises stamps of an idle mesh, and the mark for the last.
+	// wordLife is how long the post counts as heard after its word was made. While stamps keep coming, the
+	// time that they take to come is allowed too, up to longestWay.
+	wordLife, longestWay = 5 * time.Second, 10 * time.Second
+	// headGap and headPrecision space the remembered heads, by their age, so that days of backlog take a few hundred.
+	headGap, headPrecision = 200 * time.Millisecond, 32
+	// settleTime is how long the mark for a head may come after it.
 	settleTime = 2 * time.Second
-	// Links wake a node twice a second. After frozenAfter without that, it takes thawTime to empty its socket.
-	frozenAfter, thawTime = 2 * time.Second, time.Second
+	// leastBreak is a gap in the post's word that is too short for the post to have called this node silent.
+	leastBreak = 4 * time.Second
 	// youngTerm is how long all that a post has made counts as new, for a node that only then hears its first stamp.
 	youngTerm = 2 * time.Second
-	// stampLeap is how much faster than the node's clock the stamps must go, to show that the first of them was old.
-	stampLeap = 2 * time.Second
 )
 
-// freshness works out when a node last knew that it had all that the post had accepted. It compares
-// no clocks: a head is dated by when it arrived with a rising stamp, from a post that two witnesses stand by.
+// freshness works out when a node last knew that it had all that the post had accepted. It compares no clocks: each
+// pulse says how old its stamp is. A node that can deliver a pulse's head was current when that stamp was made, if
+// two witnesses stood by the post. So an echo, or a frame that has lain in a socket, makes nothing seem newer.
 type freshness struct {
-	currentAt   time.Duration // the node's start, which stands in for moments that are not known
+	startedAt   time.Duration // stands in for moments that are not known
 	whole, live moment        // see Stale
+	owed        []datedHead   // those that the node cannot deliver yet, oldest first
 
-	steppedAt, thawedAt time.Duration
+	// The newest word of any post: when it was made, when it came, and when it lapses.
+	made               moment
+	cameAt, heardUntil time.Duration
 
-	epoch, stamp uint64
-	roseAt       time.Duration
-	rises        int
-	owed         []datedHead   // those that the node cannot deliver yet, oldest first
-	liveUntil    time.Duration // when the last rise that counted lapses
+	epoch, stamp uint64 // the stamp is 0 until one has come in that epoch
+	confirmed    bool
 	spell        spell
+	// head came with that word. missed is the head that ended the last break in which the post had gone on.
+	head, missed uint64
 }
 
-// spell is a time for which the node has heard the post's stamps without a break.
+// spell is a time for which the node has heard one post without a break.
 type spell struct {
-	began, heardAt time.Duration
-	first, stamp   uint64
-	old            uint64 // packets that the post had made before it
-}
-
-func (s *spell) note(now time.Duration, pulse *wire.Pulse) {
-	if s.stamp = min(s.stamp, pulse.Stamp+uint64(riseGap/admit.StampUnit)); pulse.Stamp <= s.stamp {
-		return
-	}
-	age := now - s.began
-	leapt := age < riseGap && admit.SecondsBetween(s.first, pulse.Stamp) > (age+stampLeap).Seconds()
-	if s.stamp == 0 || now-s.heardAt > riseGap || leapt {
-		if *s = (spell{began: now, first: pulse.Stamp}); !pulse.Young {
-			s.old = pulse.Head
-		}
-	}
-	s.stamp, s.heardAt = pulse.Stamp, now
+	began, firstMade time.Duration // when its first stamp came, and was made
+	old              uint64        // packets that the post had made before it
 }
 
 type moment struct {
@@ -78,32 +58,46 @@ type datedHead struct {
 	packets uint64
 }
 
-// note takes in the post's newest pulse in an epoch, and reports a late rise.
-func (f *freshness) note(now time.Duration, epoch uint64, pulse *wire.Pulse) (late bool) {
+// note takes in the post's newest pulse in an epoch, and when its stamp was made. It reports the end of a break.
+func (f *freshness) note(now time.Duration, epoch uint64, pulse *wire.Pulse, madeAt time.Duration) (back bool) {
 	if epoch != f.epoch {
-		f.epoch, f.stamp, f.rises, f.owed, f.liveUntil, f.spell = epoch, 0, 0, nil, 0, spell{}
+		f.epoch, f.stamp, f.owed, f.spell = epoch, 0, nil, spell{}
 	}
-	f.spell.note(now, pulse)
-	stamp, head := pulse.Stamp, pulse.Head
 	// The gauge takes back a stamp or head that was false.
-	f.stamp = min(f.stamp, stamp+uint64(riseGap/admit.StampUnit))
-	for len(f.owed) > 0 && f.owed[len(f.owed)-1].packets > head {
+	f.stamp = min(f.stamp, pulse.Stamp+uint64(wordLife/admit.StampUnit))
+	for len(f.owed) > 0 && f.owed[len(f.owed)-1].packets > pulse.Head {
 		f.owed = f.owed[:len(f.owed)-1]
 	}
-	if stamp > f.stamp && now-f.roseAt >= stampLook {
-		if late = now-f.roseAt > lateRise; now-f.roseAt > riseGap {
-			f.rises = 0
-		}
-		f.stamp, f.roseAt, f.rises = stamp, now, f.rises+1
-		if f.liveUntil = 0; f.rises < liveRises || !pulse.Confirmed {
-			return late
-		}
-		if f.liveUntil = now + riseGap; f.worthNoting(now) {
-			f.owed = append(f.owed, datedHead{now, head})
+	if pulse.Stamp <= f.stamp {
+		return false
+	}
+	if pulse.Confirmed && madeAt >= f.startedAt && f.worthNoting(madeAt) {
+		f.owed = append(f.owed, datedHead{madeAt, pulse.Head})
+	}
+	return f.hear(now, pulse, madeAt)
+}
+
+// hear takes in a new word, and reports the end of a break.
+func (f *freshness) hear(now time.Duration, pulse *wire.Pulse, madeAt time.Duration) (back bool) {
+	if back = madeAt-f.made.at > leastBreak; !f.hears(now) {
+		if back, f.spell = true, (spell{began: now, firstMade: madeAt}); !pulse.Young {
+			f.spell.old = pulse.Head
 		}
 	}
-	return late
+	if back && (!f.made.known || !pulse.Young && pulse.Head > f.head+packet.BlockSize) {
+		f.missed = pulse.Head
+	}
+	lapse := madeAt + wordLife
+	if f.stamp > 0 && madeAt-f.made.at < wordLife {
+		lapse += min(now-madeAt, longestWay)
+	}
+	f.made, f.cameAt, f.heardUntil = moment{madeAt, true}, now, max(lapse, f.heardUntil)
+	f.stamp, f.head, f.confirmed = pulse.Stamp, pulse.Head, pulse.Confirmed
+	return back
 }
+
+// hears reports that the post of the node's epoch is heard.
+func (f *freshness) hears(now time.Duration) bool { return f.stamp > 0 && now < f.heardUntil }
 
 // settle takes in how far readers can go, and whether no gap lies behind that.
 func (f *freshness) settle(deliverable uint64, whole bool) {
@@ -116,32 +110,26 @@ func (f *freshness) settle(deliverable uint64, whole bool) {
 
 // knowsHead reports that the node hears the post, and has had time to find out whether it is current.
 func (f *freshness) knowsHead(now time.Duration) bool {
-	s := &f.spell
-	return s.stamp > 0 && now-s.heardAt <= riseGap && (f.live.known && f.live.at >= s.began || now-s.began >= settleTime)
+	return f.hears(now) && (f.live.known && f.live.at >= f.spell.firstMade || now-f.spell.began >= settleTime)
 }
 
-func (f *freshness) worthNoting(now time.Duration) bool {
-	return len(f.owed) == 0 || now-f.owed[len(f.owed)-1].at >= (now-f.owed[0].at)/headPrecision
+func (f *freshness) worthNoting(madeAt time.Duration) bool {
+	if len(f.owed) == 0 {
+		return madeAt > f.live.at
+	}
+	return madeAt-f.owed[len(f.owed)-1].at >= max(headGap, (madeAt-f.owed[0].at)/headPrecision)
 }
 
 // followFreshness belongs in every Step.
 func (n *Node) followFreshness() {
 	f := &n.freshness
-	if n.now > f.steppedAt+frozenAfter {
-		f.thawedAt = n.now + thawTime
+	if f.note(n.now, n.epoch, &n.gauge.Pulse, n.gauge.MadeAt()) {
+		n.Watch().Changed(n.now)
 	}
-	if f.steppedAt = n.now; n.leads() {
+	if n.leads() {
+		f.owed = nil
 		f.whole, f.live = n.moments(n.now)
-		return
-	}
-	if f.note(n.now, n.epoch, &n.gauge.Pulse) {
-		for _, p := range n.ports {
-			if p != nil && p.trading {
-				p.greet = true
-			}
-		}
-	}
-	if len(f.owed) > 0 {
+	} else if len(f.owed) > 0 {
 		f.settle(n.ledger.DeliveredPackets())
 	}
 }
@@ -161,7 +149,7 @@ func (n *Node) moments(now time.Duration) (whole, live moment) {
 // Touch says whether the node hears a working post now, for the ledger's readers.
 func (n *Node) Touch(now time.Duration) ledger.Touch {
 	if f := &n.freshness; !n.leads() && f.epoch == n.ledger.Epoch() {
-		return ledger.Touch{Live: now < f.liveUntil, Old: f.spell.old}
+		return ledger.Touch{Live: f.hears(now) && f.confirmed, Old: f.spell.old}
 	}
 	return ledger.Touch{Live: n.ledger.Confirmed(now)}
 }
@@ -176,7 +164,19 @@ type Staleness struct {
 // Stale tells when this node last knew that it had all that the post had accepted, and when that it had
 // the newest of it. They differ while history fills in behind the live stream.
 func (n *Node) Stale(now time.Duration) (whole, live Staleness) {
-	age := func(m moment) Staleness { return Staleness{now - max(m.at, n.freshness.currentAt), m.known} }
+	age := func(m moment) Staleness { return Staleness{now - max(m.at, n.freshness.startedAt), m.known} }
 	wholeAt, liveAt := n.moments(now)
 	return age(wholeAt), age(liveAt)
+}
+
+// PostHeard tells when the newest word that this node has of any post was made, which may be before the node started.
+func (n *Node) PostHeard(now time.Duration) Staleness {
+	switch f := &n.freshness; {
+	case n.leads():
+		return Staleness{Known: true}
+	case f.made.known:
+		return Staleness{now - f.made.at, true}
+	default:
+		return Staleness{Age: now - f.startedAt}
+	}
 }

@@ -91,6 +91,7 @@ type Node struct {
 	restUntil       [partyCount]time.Duration
 	counters        Counters
 	freshness       freshness
+	succession      succession
 
 	// Reused for every frame.
 	in, out                      wire.Frame
@@ -122,7 +123,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	if prover, ok := config.Radio.(peers.Prover); ok {
 		n.lookout.Prove = prover.Prove
 	}
-	n.freshness.currentAt, n.freshness.steppedAt = now, now
+	n.freshness.startedAt = now
 	n.shortBy = packet.Capacity - cmp.Or(config.Ledger.Capacity, packet.Capacity)
 	n.cushion.Sleep(now, control.Never)
 	config.Ledger.Random = config.Random
@@ -136,6 +137,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.parties = [partyCount]control.Party{ledgerParty: n.ledger, peersParty: n.chooser}
 	n.parties[watchParty] = watch.New(now, identity.ID, config.MaxLinks, watched{n, identity.ID, config.Room, new(findings)}, outbox{n, watchParty})
 	n.epoch, n.revision = n.ledger.Epoch(), n.ledger.Revision()
+	n.succession.note(now, n.ledger.Status(now))
 	n.policy = config.Policy.NewScheduler(now, schedule.Config{
 		Store: n.ledger.Supply(), View: &n.view, Convict: n.convict, Random: random, MaxPacket: config.Ledger.Capacity + packet.MaxOverhead,
 	})

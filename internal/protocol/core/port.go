@@ -22,6 +22,7 @@ type port struct {
 	stepAt  time.Duration // when it was linked, and then when it was keyed
 	keyed   bool
 	heardAt time.Duration // of the last authentic frame
+	leftAt  time.Duration // when the newest with a pulse left the peer, or earlier
 	joined  bool          // the peer is authenticated, and the parties know of it
 	trading bool          // both ends mean the same history, and the policy knows of the port
 	greet   bool          // a frame should leave at once, to show that this end is ready or in a new epoch
@@ -116,7 +117,7 @@ func (n *Node) transmit(p *port, frame []byte) {
 }
 
 func (n *Node) join(p *port) {
-	p.joined, p.greet, p.heardAt = true, true, n.now
+	p.joined, p.greet, p.heardAt, p.leftAt = true, true, n.now, p.stepAt
 	n.view.Links[p.number] = schedule.LinkView{Goodput: p.sent.Goodput(), GoodputIn: p.sent.Goodput(), RoundTrip: p.sent.RoundTrip()}
 	for _, party := range n.parties {
 		party.Joined(n.now, p.number, *p.session.Peer())

@@ -46,6 +46,10 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 		p.ackFrom = number
 		n.takeAck(p, &f.Ack)
 	}
+	if f.HasPulse = f.HasPulse && number > p.pulseFrom; f.HasPulse {
+		p.pulseFrom, p.leftAt = number, p.sent.Date(now, f)
+		f.Pulse.Age += now - p.leftAt
+	}
 	// A frame that names no epoch means the last that its sender knew to have arrived.
 	if !p.trading || f.HasEpoch && f.Epoch != p.peerEpoch || !f.HasEpoch && number < p.peerEpochFrom {
 		return
@@ -81,13 +85,16 @@ func (n *Node) takeAck(p *port, ack *wire.Ack) {
 	n.gauge.Faded(p.number, p.sent.Fading())
 }
 
-// takeState passes on a pulse and a report, unless newer ones have overtaken them.
+// takeState passes on a pulse, and a report unless a newer one has overtaken it.
 func (n *Node) takeState(p *port, number uint64, f *wire.Frame) {
-	if f.HasPulse && number > p.pulseFrom {
+	if f.HasPulse {
 		view := &n.view.Links[p.number]
-		p.pulseFrom, view.Intake, view.Prefix, view.CatchingUp = number, f.Pulse.Intake, f.Pulse.Prefix, f.Pulse.CatchingUp
+		view.Intake, view.Prefix, view.CatchingUp = f.Pulse.Intake, f.Pulse.Prefix, f.Pulse.CatchingUp
 		p.peerDepth, view.GoodputIn = f.Pulse.Depth, max(f.Goodput, 1)
 		n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
+		if f.Pulse.Depth == 0 {
+			n.Watch().Beside(p.number, p.leftAt)
+		}
 	}
 	if len(f.Report) > 0 && number >= max(p.reportFrom, p.ackFrom) {
 		p.reportFrom = number

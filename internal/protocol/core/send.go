@@ -21,6 +21,8 @@ const (
 	spareEvery = 100
 	// rideFrames is the gap in data, in frames, after which no more is expected soon.
 	rideFrames = 3
+	// beatSlack is how long an idle relay waits for a late beat, before it sends a heartbeat without it.
+	beatSlack = 150 * time.Millisecond
 )
 
 // By urgency, how long a message waits before it takes a frame from data: one that is too long to
@@ -114,20 +116,30 @@ func (n *Node) rideUntil(p *port) time.Duration {
 	return p.dataAt + min(time.Duration(rideFrames/rate*float64(time.Second)), link.Heartbeat/2)
 }
 
+// heartbeatDue has all the links of an idle node beat together, so that it wakes once.
+func (n *Node) heartbeatDue(p *port) time.Duration {
+	switch last := p.sent.LastSent(); {
+	case !n.gauge.Idle():
+		return last + link.Heartbeat
+	case !n.gauge.Relays():
+		return last.Truncate(link.IdleHeartbeat) + link.IdleHeartbeat
+	case n.gauge.Untold(p.number):
+		return n.now
+	default:
+		return last + link.IdleHeartbeat + beatSlack
+	}
+}
+
 // frameDue is when a frame is worth sending without data.
 func (n *Node) frameDue(p *port) time.Duration {
 	last := p.sent.LastSent()
-	if size, _ := p.outbox.First(control.Now); size > 0 || p.greet {
+	if size, _ := p.outbox.First(control.Now); size > 0 || p.greet || n.gauge.Awaits(p.number) {
 		return n.now
 	}
 	if p.outbox.Has(control.Spare) && !p.sent.Stalled(n.now) {
 		return n.now
 	}
-	heartbeat := last + link.Heartbeat
-	if n.gauge.Idle() { // all links beat together, so that the node wakes once
-		heartbeat = last.Truncate(link.IdleHeartbeat) + link.IdleHeartbeat
-	}
-	due := min(heartbeat, p.got.AckDue(), p.sent.ProbeDue())
+	due := min(n.heartbeatDue(p), p.got.AckDue(), p.sent.ProbeDue())
 	if size, _ := p.outbox.First(control.Soon); size > 0 {
 		due = min(due, p.soonAt+soonGap)
 	}

@@ -6,13 +6,11 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/admit"
 	"tidecast/internal/protocol/ledger"
 	"tidecast/internal/protocol/seal"
 	"tidecast/internal/protocol/watch"
 )
-
-// deadLink is the silence after which a node leaves a link out of its report.
-const deadLink = 2 * time.Second
 
 // findingLife is how long a node reports damage or forged data after the last that it has found.
 const findingLife = time.Hour
@@ -52,21 +50,29 @@ func (w watched) Pace() float64 { return w.gauge.Pulse.Pace }
 
 func (w watched) Head() uint64 { return w.gauge.Pulse.Head }
 
-func (w watched) Post() site.ID { return w.ledger.Status(w.now).Post }
-
-func (w watched) Thawing(now time.Duration) bool {
-	return now > w.freshness.steppedAt+frozenAfter || now < w.freshness.thawedAt
+func (w watched) SentBetween(first, last uint64) time.Duration {
+	return w.ledger.SentBetween(first, last)
 }
 
-func (w watched) InTouchSince(now time.Duration) time.Duration {
-	switch s := &w.freshness.spell; {
-	case w.leads():
-		return min(w.freshness.thawedAt, now)
-	case s.stamp == 0 || now-s.heardAt > riseGap:
-		return now
-	default:
-		return s.began
+func (w watched) Post() site.ID { return w.ledger.Status(w.now).Post }
+
+func (w watched) Word() watch.Word {
+	f := &w.freshness
+	word := watch.Word{Made: f.made.at, Came: f.cameAt, Stamp: time.Duration(f.stamp) * admit.StampUnit, Epoch: uint16(f.epoch)}
+	if f.stamp > 0 && f.epoch == w.ledger.Epoch() {
+		word.HeardUntil = f.heardUntil
 	}
+	return word
+}
+
+// Links leaves out those whose frames have lain in the socket of a frozen node.
+func (w watched) Links() (links []watch.Link) {
+	for _, p := range w.ports {
+		if p != nil && p.joined && w.now-p.leftAt < wordLife {
+			links = append(links, watch.Link{Peer: p.session.Peer().ID, Rate: w.sendRate(p)})
+		}
+	}
+	return links
 }
 
 func (w watched) NewLife() (life uint16) {
@@ -108,9 +114,10 @@ func (w watched) Condition() (watch.Report, bool) {
 			report.Flags |= flag
 		}
 	}
-	if stale, _ := w.Stale(w.now); report.Behind > 0 {
-		report.Lag = stale.Age
-		set(watch.CatchingUp, pulse.CatchingUp && (!stale.Known || stale.Age >= watch.LeastLag))
+	if stale, _ := w.Stale(w.now); report.Behind > 0 && (!stale.Known || stale.Age >= watch.LeastLag) {
+		report.Flags, report.Lag, report.Lacks = watch.Lagging, stale.Age, w.ledger.FirstLacking()
+		set(watch.CatchingUp, pulse.CatchingUp)
+		set(watch.Returned, report.Lacks < w.freshness.missed)
 	}
 	set(watch.DiskFailing, log.DiskTrouble != "")
 	set(watch.Damaged, w.found.damage.isRecent(w.now, log.Damaged))
@@ -121,11 +128,6 @@ func (w watched) Condition() (watch.Report, bool) {
 		report.Free = free
 		set(watch.Trimming, log.Role == ledger.RoleTablet)
 		set(watch.RoomKnown, known)
-	}
-	for _, link := range w.Status(w.now).Links {
-		if link.Silence < deadLink {
-			report.Links = append(report.Links, watch.Link{Peer: link.Peer.ID, Rate: link.SendRate})
-		}
 	}
 	return report, true
 }

@@ -67,11 +67,12 @@ type Departures struct {
 	probedAt time.Duration
 	probes   int // requests for an ack since heardAt
 	rtt      time.Duration
+	dating   dating
 }
 
 // NewDepartures returns a link whose rate is yet to be measured. All of a node's links have the same warning.
 func NewDepartures(now time.Duration, warning *Warning) Departures {
-	return Departures{pace: newPace(now, warning), first: 1, ackBy: control.Never, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond}
+	return Departures{pace: newPace(now, warning), first: 1, ackBy: control.Never, lastSent: now - Heartbeat, rtt: 30 * time.Millisecond, dating: dating{left: now}}
 }
 
 // Goodput is the frames of data a second that get through, a guess until Measured.
@@ -217,8 +218,9 @@ func (d *Departures) Acked(now time.Duration, ack *wire.Ack, settle func(number 
 	if highest := d.Next() - 1 - uint64(unacked); highest > d.highest {
 		trip := max(now-frames[len(frames)-1].at-ack.Held, 0)
 		if d.highest == 0 {
-			d.rtt = trip
+			d.rtt, d.dating.quickest = trip, trip
 		}
+		d.dating.ackedLeft, d.dating.quickest = frames[len(frames)-1].at, min(d.dating.quickest, trip)
 		d.highest, d.rtt = highest, d.rtt+(trip-d.rtt)/8
 		d.longTrip = 2 * max(trip, d.rtt).Seconds()
 	}

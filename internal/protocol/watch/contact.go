@@ -13,13 +13,15 @@ import (
 type Contact struct {
 	Report
 	Arrived time.Duration
+	// SilentAt is when it counts as off or out of reach, unless reports have shown otherwise by then.
+	SilentAt time.Duration
 	// TwinAt is when reports last showed that its folder runs in two places at once, or 0.
 	TwinAt time.Duration
 
 	// lives are those that have lately been heard of.
 	lives []life
-	// delay is how much longer its reports may take since the stream slowed, at slowedAt.
-	delay, slowedAt time.Duration
+	// linkedAt is when it was last known to have a way to the post.
+	linkedAt time.Duration
 }
 
 // mostLives is more than a node can go through by restarting, while they are remembered.
@@ -44,7 +46,7 @@ func (c *Contact) update(now time.Duration, report Report) {
 		c.Report, c.Arrived = report, now
 	}
 	period := max(report.Period, leastPeriod)
-	c.lives = slices.DeleteFunc(c.lives, func(l life) bool { return report.Made-l.last > 2*Patience(period, 0) })
+	c.lives = slices.DeleteFunc(c.lives, func(l life) bool { return report.Made-l.last > 2*Patience(period) })
 	at := slices.IndexFunc(c.lives, func(l life) bool { return l.id == report.Life })
 	if at < 0 {
 		if len(c.lives) < mostLives {
@@ -62,9 +64,34 @@ func (c *Contact) update(now time.Duration, report Report) {
 	}
 }
 
-// Silent reports that a tablet's reports have stopped, on a site of that many members.
-func (c *Contact) Silent(now time.Duration, members int) bool {
-	return now-c.Arrived > max(Patience(c.Period, members), c.slowingPatience())
+// Silent reports that a tablet is off or out of reach.
+func (c *Contact) Silent(now time.Duration) bool { return now > c.SilentAt }
+
+// contact is nil for a member that has not reported since this node became the post.
+func (w *Watch) contact(id site.ID) *Contact {
+	if c := w.heard[id]; c != nil && c.Arrived >= w.followedAt {
+		return c
+	}
+	return nil
+}
+
+// arrive takes in a report at the post.
+func (w *Watch) arrive(now time.Duration, report Report) {
+	if report.Flags&news != 0 {
+		w.news.note(now, now-report.Made)
+	}
+	if report.Flags &^= news; report.Flags&Lagging != 0 {
+		report.Lag = max(report.Lag, w.leastLag(report))
+	}
+	first := w.contact(report.ID) == nil
+	if w.heard[report.ID] == nil {
+		w.heard[report.ID] = new(Contact)
+	}
+	c := w.heard[report.ID]
+	if c.update(now, report); first {
+		c.SilentAt = now + w.grace(c) // the reports of those on its way may be yet to come
+	}
+	c.SilentAt = max(c.SilentAt, c.Made+Patience(leastPeriod))
 }
 
 // LeadingSince is a time just before this node last became the post. What it heard before that is of another term.
@@ -72,14 +99,17 @@ func (w *Watch) LeadingSince() time.Duration { return w.followedAt }
 
 // MostLag is as far behind as a tablet can be, to judge by its last report.
 func (w *Watch) MostLag(now time.Duration, id site.ID) (lag time.Duration, reported bool) {
-	c, reported := w.heard[id]
-	return max(c.Lag, LeastLag) + now - c.Made, reported
+	c := w.contact(id)
+	if c == nil {
+		return 0, false
+	}
+	return max(c.Lag, LeastLag) + now - c.Made, true
 }
 
 // Slowest is the tablet that reports the largest lag to the post.
-func (w *Watch) Slowest(now time.Duration, members int) (id site.ID, lag time.Duration) {
+func (w *Watch) Slowest(now time.Duration) (id site.ID, lag time.Duration) {
 	for _, c := range w.heard {
-		if (c.Lag > lag || c.Lag == lag && c.ID < id) && c.Arrived >= w.followedAt && c.ID != w.id && !c.Silent(now, members) {
+		if (c.Lag > lag || c.Lag == lag && c.ID < id) && c.Arrived >= w.followedAt && c.ID != w.id && !c.Silent(now) {
 			id, lag = c.ID, c.Lag
 		}
 	}
@@ -88,7 +118,11 @@ func (w *Watch) Slowest(now time.Duration, members int) (id site.ID, lag time.Du
 
 // Contacts lists by number what this node has heard while it was the post, its own report included.
 func (w *Watch) Contacts() []Contact {
-	return slices.SortedFunc(maps.Values(w.heard), func(a, b Contact) int { return cmp.Compare(a.ID, b.ID) })
+	contacts := make([]Contact, 0, len(w.heard))
+	for _, id := range slices.Sorted(maps.Keys(w.heard)) {
+		contacts = append(contacts, *w.heard[id])
+	}
+	return contacts
 }
 
 // HeardSince reports whether a member has made a report since that time which has come here.

@@ -11,7 +11,7 @@ import (
 func (s *station) hear(id site.ID, life uint16) {
 	report := typical(id, s.now)
 	report.Life = life
-	s.Heard(s.now, 0, report.append([]byte{reportsMessage}, s.now))
+	s.Heard(s.now, 0, rider(report))
 }
 
 func TestOneFolderOnTwoTabletsIsToldFromARestart(t *testing.T) {
@@ -91,20 +91,20 @@ func TestARelayDropsTheReportsOfTabletsThatStoppedWhileThePostWasAway(t *testing
 	post := newStation(t, 0, 0, nil)
 	relay := newStation(t, 1, 0, post)
 	relay.hear(5, 1)
+	relay.cutOff = true
 	relay.runUntil(16 * time.Second)
+	relay.cutOff = false
 	relay.hear(6, 1)
-	relay.rate, relay.back = 400, relay.now
-	if relay.runUntil(20 * time.Second); post.heard[5].Arrived > 0 || post.heard[6].Arrived == 0 {
+	relay.rate = 400
+	if relay.runUntil(20 * time.Second); post.heard[5] != nil || post.heard[6] == nil {
 		t.Errorf("the post has %+v", post.Contacts())
 	}
 }
 
 func TestAPostThatWakesDoesNotDateOldReportsAsNew(t *testing.T) {
 	post := newStation(t, 0, 0, nil)
-	post.now, post.thawing = time.Minute, true
-	post.hear(5, 1)
-	post.thawing = false
-	if post.hear(6, 1); len(post.heard) != 1 || post.heard[6].Arrived != time.Minute {
+	post.Heard(time.Minute, 0, rider(typical(5, time.Second), typical(6, time.Minute)))
+	if old, fresh := post.heard[5], post.heard[6]; old.Made != time.Second || fresh.Made != time.Minute {
 		t.Errorf("the post has %+v", post.Contacts())
 	}
 }

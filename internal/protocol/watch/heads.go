@@ -8,7 +8,10 @@ import (
 
 // A tablet that has just started knows only that it has been behind since then. The post knows when it made what that lacks.
 
-const mostHeads = 256
+const (
+	mostHeads  = 256
+	makingSpan = 3 * leastPeriod
+)
 
 // head says that the post had made so many packets at a time.
 type head struct {
@@ -35,11 +38,25 @@ func (w *Watch) noteHead(now time.Duration) {
 
 // leastLag is the least age, at a report's making, of the first packet that its tablet lacked.
 func (w *Watch) leastLag(report Report) time.Duration {
-	made := w.host.Head()
-	held := made - min(report.Behind, made)
-	at, _ := slices.BinarySearchFunc(w.heads, held+1, func(h head, packets uint64) int { return cmp.Compare(h.packets, packets) })
+	at, _ := slices.BinarySearchFunc(w.heads, report.Lacks+1, func(h head, packets uint64) int { return cmp.Compare(h.packets, packets) })
 	if at == len(w.heads) {
 		return 0
 	}
-	return report.Made - w.heads[at].at
+	lag := report.Made - w.heads[at].at
+	if at == 0 { // it is from before this node became the post
+		lag += w.host.SentBetween(report.Lacks, w.heads[0].packets-1)
+	}
+	return lag
+}
+
+// Making is the packets a second that the post has lately made. Its pace is what links plan for, which can be far more.
+func (w *Watch) Making(now time.Duration) float64 {
+	if len(w.heads) == 0 {
+		return 0
+	}
+	after, _ := slices.BinarySearchFunc(w.heads, now-makingSpan, func(h head, at time.Duration) int { return cmp.Compare(h.at, at) })
+	from := w.heads[max(after-1, 0)]
+	// A head stands until the next, so an old one was still the head at a review just before the span.
+	span := min(max(now-from.at, leastPeriod), makingSpan+leastPeriod)
+	return float64(max(w.host.Head(), from.packets)-from.packets) / span.Seconds()
 }

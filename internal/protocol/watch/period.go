@@ -16,18 +16,15 @@ const (
 	leastPeriod = 3 * time.Second
 	mostPeriod  = time.Hour
 	// reportSize is a report with four links, and its share of a rider's overhead.
-	reportSize = 28
+	reportSize = 31
 	// fullness is the share of a link's budget that a relay plans to use, so that its queue drains.
 	fullness = 0.8
 	// periodKey is in no rider's use, since theirs count from 1.
 	periodKey = 0
 )
 
-// Patience is how long the post may hear nothing of a healthy tablet that reports with that period. It
-// allows for two lost reports, and for a site of that many members queueing at a link that has just slowed.
-func Patience(period time.Duration, members int) time.Duration {
-	return 3*period + time.Second + time.Duration(members)*time.Second/30
-}
+// Patience is how long a report stands for a tablet that reports with that period. It allows for a lost one.
+func Patience(period time.Duration) time.Duration { return 3*max(period, leastPeriod) + time.Second }
 
 // reviewPeriod works out how often the tablets beyond this node may report, and tells its neighbours of
 // a change. Without that, every relay on a long and narrow way would hold a queue, and the waits add up.
@@ -51,7 +48,7 @@ func (w *Watch) reviewPeriod(now time.Duration) {
 		if p := &w.ports[at]; p.joined && p.told != w.period {
 			w.key++
 			p.told, w.rider = w.period, binary.AppendUvarint(append(w.rider[:0], periodMessage), w.key)
-			w.tell(control.Port(at), periodKey, binary.AppendUvarint(w.rider, uint64(w.period/time.Second)))
+			w.tell(control.Port(at), periodKey, binary.AppendUvarint(w.rider, uint64(w.period/time.Second)), control.Idle)
 		}
 	}
 }

@@ -16,21 +16,26 @@ type named struct {
 	name string
 }
 
-// PostName is the name of the present or the last post, if that has this number, and otherwise empty.
+// PostName is the name of the present post or the one before, if that has this number, and otherwise empty.
 func (w *Watch) PostName(id site.ID) string {
 	if w.post.id != id {
 		w.learnPost(id)
 	}
-	if w.post.id != id {
-		return ""
+	for _, post := range []named{w.post, w.former} {
+		if post.id == id {
+			return post.name
+		}
 	}
-	return w.post.name
+	return ""
 }
 
 // learnPost prefers a handshake to hearsay, and keeps what it has to changing its mind.
 func (w *Watch) learnPost(id site.ID) {
 	if id != w.host.Post() {
 		return
+	}
+	if w.post.id != id {
+		w.former = w.post
 	}
 	for _, p := range w.ports {
 		if p.joined && p.peer.id == id {
@@ -41,12 +46,13 @@ func (w *Watch) learnPost(id site.ID) {
 	}
 }
 
-func (w *Watch) spreadPost() {
+// SpreadPost tells the neighbours the name of a new post.
+func (w *Watch) SpreadPost() {
 	w.learnPost(w.host.Post())
 	for at := range w.ports {
 		if p := &w.ports[at]; p.joined && p.toldPost != w.post && w.post.id != site.PostID && p.peer != w.post {
 			p.toldPost = w.post
-			w.tell(control.Port(at), postKey, append(appendID([]byte{postMessage}, w.post.id), w.post.name...))
+			w.tell(control.Port(at), postKey, append(appendID([]byte{postMessage}, w.post.id), w.post.name...), control.Soon)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidecast/internal/base/control"
+	"tidecast/internal/base/promise"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/wire"
 )
@@ -26,30 +27,41 @@ const (
 	// The flags from here on cost a second byte, so they are for what is rare.
 	remarking // on the wire, Remarks follow
 	versioned // on the wire, Build follows
-	lagging   // on the wire, Lag follows
+	Lagging   // Lag and Lacks are set
+	Returned  // what it lacks was made while it was off or out of reach
+	news      // its links or its plight have changed, or it is back in touch, so relays do not hold it
 )
 
 // LongestBuild holds the version that Go gives an untagged commit.
 const LongestBuild = 40
 
-// LeastLag spares the reports of a current tablet two bytes.
+// LeastLag is the least that is worth its bytes in a report.
 const LeastLag = 2 * time.Second
 
 // Report is what one node says of itself.
 type Report struct {
 	ID     site.ID
 	Life   uint16        // drawn at each start, to tell two nodes that run from one folder
-	Made   time.Duration // on the clock of the node that holds the report
+	Made   time.Duration // or earlier: by the post's stamps on its way, and on the post's clock in a Contact
 	Period time.Duration // until its next
 	Flags  Flags
 	Behind uint64 // packets that it has heard of and cannot deliver yet
-	// Lag is the age of the newest stream that it knows itself to have all of. It travels only from LeastLag on.
+	// Lag is the age of the newest stream that it knows itself to have all of, and Lacks the first packet that it lacks.
 	Lag     time.Duration
+	Lacks   uint64
 	Intake  float64 // packets a second that it is gaining
 	Free    int64   // bytes of disk
 	Links   []Link
 	Remarks []Remark
 	Build   string // the version of its program, in some reports
+}
+
+// plight is the flags that decide how the tablet is shown, with Lagging only for a lag that breaks the promise.
+func (r *Report) plight() Flags {
+	if r.Lag >= promise.Delay {
+		return r.Flags
+	}
+	return r.Flags &^ Lagging
 }
 
 // Link is a held link, as one end has measured it.
@@ -73,11 +85,11 @@ func unpackRate(code byte) float64 { return math.Exp2(float64(code)/rateSteps) -
 
 // append adds the report to a message, which is any number of these:
 //
-//	id | life | age | period | flags | behind | intake | free | n | n × (peer | rate)
-//	| [n | n × (about | kind | wire)] | [n | build] | [lag]
+//	id | life | made | period | flags | behind | intake | free | n | n × (peer | rate)
+//	| [n | n × (about | kind | wire)] | [n | build] | [lag | lacks]
 //
 // Life is two bytes, rates, kinds, wires and counts are one, and the rest are varints.
-func (r *Report) append(b []byte, now time.Duration) []byte {
+func (r *Report) append(b []byte) []byte {
 	flags := r.Flags
 	if len(r.Remarks) > 0 {
 		flags |= remarking
@@ -85,11 +97,8 @@ func (r *Report) append(b []byte, now time.Duration) []byte {
 	if r.Build != "" {
 		flags |= versioned
 	}
-	if r.Lag >= LeastLag {
-		flags |= lagging
-	}
 	b = binary.LittleEndian.AppendUint16(binary.AppendUvarint(b, uint64(r.ID)), r.Life)
-	b = binary.AppendUvarint(b, uint64((now-r.Made+ageUnit/2)/ageUnit))
+	b = binary.AppendUvarint(b, uint64(r.Made/ageUnit))
 	b = binary.AppendUvarint(b, uint64(r.Period/time.Second))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(flags)), r.Behind)
 	b = binary.AppendUvarint(append(b, packRate(r.Intake)), uint64(r.Free/freeUnit))
@@ -107,18 +116,17 @@ func (r *Report) append(b []byte, now time.Duration) []byte {
 		build := r.Build[:min(len(r.Build), LongestBuild)]
 		b = append(append(b, byte(len(build))), build...)
 	}
-	if flags&lagging != 0 {
-		b = binary.AppendUvarint(b, uint64(r.Lag/ageUnit))
+	if flags&Lagging != 0 {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.Lag/ageUnit)), r.Lacks)
 	}
 	return b
 }
 
 // readReport takes one report off a message. After one that is not ok, the rest cannot be trusted.
-func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
+func readReport(in *wire.Reader) (r Report, ok bool) {
 	id, life := in.Uvarint(), in.Uint16()
-	age := min(in.Uvarint(), uint64(2*oldest/ageUnit))
 	r = Report{
-		ID: site.ID(id), Life: life, Made: now - time.Duration(age)*ageUnit, Period: readPeriod(in),
+		ID: site.ID(id), Life: life, Made: readTime(in), Period: readPeriod(in),
 		Flags: Flags(in.Uvarint()), Behind: in.Uvarint(),
 		Intake: unpackRate(in.Byte()), Free: int64(min(in.Uvarint(), math.MaxUint32)) * freeUnit,
 	}
@@ -140,11 +148,15 @@ func readReport(in *wire.Reader, now time.Duration) (r Report, ok bool) {
 		unprintable := func(b byte) bool { return b < ' ' || b > '~' }
 		r.Build = string(slices.DeleteFunc(bytes.Clone(in.Bytes(int(min(in.Byte(), LongestBuild)))), unprintable))
 	}
-	if r.Flags&lagging != 0 {
-		r.Lag = time.Duration(min(in.Uvarint(), math.MaxUint32)) * ageUnit
+	if r.Flags&Lagging != 0 {
+		r.Lag, r.Lacks = readTime(in), in.Uvarint()
 	}
-	r.Flags &^= remarking | versioned | lagging
+	r.Flags &^= remarking | versioned
 	return r, in.OK()
+}
+
+func readTime(in *wire.Reader) time.Duration {
+	return time.Duration(min(in.Uvarint(), math.MaxUint32)) * ageUnit
 }
 
 func readID(in *wire.Reader) site.ID { return site.ID(min(in.Uvarint(), site.MaxMembers)) }

@@ -16,13 +16,12 @@ import (
 // station is a node with one link, whose riders reach the next station at once.
 type station struct {
 	*Watch
-	t       *testing.T
-	now     time.Duration
-	rate    float64
-	thawing bool
-	back    time.Duration // when it was last out of touch
-	seen    []Remark
-	next    *station // nil at the post
+	t      *testing.T
+	now    time.Duration
+	rate   float64
+	cutOff bool
+	seen   []Remark
+	next   *station // nil at the post
 }
 
 func newStation(t *testing.T, id site.ID, rate float64, next *station) *station {
@@ -32,26 +31,48 @@ func newStation(t *testing.T, id site.ID, rate float64, next *station) *station 
 	return s
 }
 
-func (s *station) Condition() (Report, bool)                { return Report{ID: 1, Build: "1.2\x1b"}, true }
-func (s *station) Thawing(time.Duration) bool               { return s.thawing }
-func (s *station) Head() uint64                             { return 0 }
-func (s *station) InTouchSince(time.Duration) time.Duration { return s.back }
-func (s *station) Post() site.ID                            { return site.PostID }
-func (s *station) Uphill(control.Port) float64              { return s.rate }
-func (s *station) Leads() bool                              { return s.next == nil }
-func (s *station) NewLife() uint16                          { return 7 }
-func (s *station) Remarks() []Remark                        { return s.seen }
-func (s *station) LogBytes() int64                          { return int64(s.now / time.Millisecond) }
-func (s *station) Pace() float64                            { return 300 }
-func (s *station) Waiting(control.Port) int                 { return 0 }
+func (s *station) Condition() (Report, bool)             { return Report{ID: 1, Build: "1.2\x1b"}, true }
+func (s *station) Links() []Link                         { return []Link{{Peer: 1}} }
+func (s *station) Head() uint64                          { return 0 }
+func (s *station) SentBetween(_, _ uint64) time.Duration { return 0 }
+func (s *station) Post() site.ID                         { return site.PostID }
+func (s *station) Uphill(control.Port) float64           { return s.rate }
+func (s *station) Leads() bool                           { return s.next == nil }
+func (s *station) NewLife() uint16                       { return 7 }
+func (s *station) Remarks() []Remark                     { return s.seen }
+func (s *station) LogBytes() int64                       { return int64(s.now / time.Millisecond) }
+func (s *station) Pace() float64                         { return 300 }
+func (s *station) Waiting(control.Port) int              { return 0 }
+
+func (s *station) Word() Word {
+	if s.cutOff {
+		return Word{}
+	}
+	return Word{HeardUntil: control.Never}
+}
+
+// rider is a message with those reports.
+func rider(reports ...Report) []byte {
+	message := []byte{reportsMessage, 0, 0}
+	for _, report := range reports {
+		message = report.append(message)
+	}
+	return message
+}
 
 func (s *station) Tell(_ control.Port, _ uint64, message []byte, urgency control.Urgency) {
-	if len(message) > control.MaxRider || urgency != control.Idle {
+	if len(message) > control.MaxRider || urgency > control.Soon || urgency == control.Soon && message[0] == reportsMessage && !isNews(message) {
 		s.t.Fatalf("a message of %d bytes and urgency %d could take a frame from data", len(message), urgency)
 	}
 	if message[0] == reportsMessage {
 		s.next.Heard(s.now, 0, message)
 	}
+}
+
+func isNews(message []byte) bool {
+	in := wire.NewReader(message[len(rider()):])
+	first, _ := readReport(&in)
+	return first.Flags&news != 0
 }
 
 func (s *station) runUntil(end time.Duration) {
@@ -74,17 +95,17 @@ func TestAWholeSiteBehindOneSlowLinkIsHeardInTimeAndWithinBudget(t *testing.T) {
 	for _, tablets := range []site.ID{30, 800, 10000} {
 		post := newStation(t, 0, 0, nil)
 		relay := newStation(t, 1, 40, post)
-		patience := Patience(leastPeriod, int(tablets))
+		queueing := time.Duration(tablets) * time.Second / 30
+		patience := Patience(leastPeriod) + queueing
 		for now := time.Duration(0); now < patience+2*leastPeriod; now += leastPeriod {
 			for id := site.ID(2); id <= tablets; id++ {
-				report := typical(id, now)
-				relay.Heard(now, 0, report.append([]byte{reportsMessage}, now))
+				relay.Heard(now, 0, rider(typical(id, now)))
 			}
 			relay.runUntil(now + leastPeriod)
 		}
 		contacts := post.Contacts()
 		stale := func(c Contact) bool {
-			return relay.now-c.Arrived > Patience(c.Period, int(tablets)) || c.Arrived-c.Made > c.Period+ageUnit
+			return relay.now-c.Arrived > Patience(c.Period)+queueing || c.Arrived-c.Made > c.Period+ageUnit
 		}
 		if len(contacts) != int(tablets) || slices.ContainsFunc(contacts, stale) {
 			t.Errorf("of %d tablets the post has heard %d, and some too long ago", tablets, len(contacts))
@@ -100,10 +121,10 @@ func TestAWholeSiteBehindOneSlowLinkIsHeardInTimeAndWithinBudget(t *testing.T) {
 
 func TestAReportSurvivesTheWire(t *testing.T) {
 	sent := typical(700, time.Minute)
-	in := wire.NewReader(sent.append(nil, time.Minute+2*time.Second))
-	got, ok := readReport(&in, time.Hour)
+	in := wire.NewReader(sent.append(nil))
+	got, ok := readReport(&in)
 	near := func(a, b Link) bool { return a.Peer == b.Peer && math.Abs(a.Rate-b.Rate) <= 0.025*b.Rate }
-	if !ok || got.Made != time.Hour-2*time.Second || got.ID != sent.ID || got.Behind != sent.Behind || got.Free != sent.Free ||
+	if !ok || got.Made != sent.Made || got.ID != sent.ID || got.Behind != sent.Behind || got.Free != sent.Free ||
 		!slices.EqualFunc(got.Links, sent.Links, near) {
 		t.Errorf("sent %+v, and got %+v", sent, got)
 	}
@@ -112,7 +133,7 @@ func TestAReportSurvivesTheWire(t *testing.T) {
 func TestAnOvertakenReportChangesNothing(t *testing.T) {
 	post, newer, older := newStation(t, 0, 0, nil), typical(5, 10*time.Second), typical(5, 7*time.Second)
 	older.Behind = 9
-	post.Heard(time.Minute, 0, older.append(newer.append([]byte{reportsMessage}, time.Minute), time.Minute))
+	post.Heard(time.Minute, 0, rider(newer, older))
 	if got := post.Contacts(); len(got) != 1 || got[0].Behind != newer.Behind {
 		t.Errorf("the post has %+v", got)
 	}
@@ -120,9 +141,10 @@ func TestAnOvertakenReportChangesNothing(t *testing.T) {
 
 func FuzzHeard(f *testing.F) {
 	report := typical(700, 0)
-	f.Add(report.append([]byte{reportsMessage}, time.Second))
-	f.Add(report.append([]byte{reportsMessage}, time.Second)[:9])
+	f.Add(rider(report))
+	f.Add(rider(report)[:9])
 	f.Add([]byte{periodMessage, 1, 200, 200, 1})
+	f.Add([]byte{callMessage, 5, 1, 0, 1, 4})
 	f.Fuzz(func(t *testing.T, message []byte) {
 		post := newStation(t, 0, 0, nil)
 		relay := newStation(t, 1, 400, post)

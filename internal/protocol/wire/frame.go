@@ -3,7 +3,7 @@
 //	flags     1 byte: which of the next five are there, and how soon an ack is wanted
 //	epoch     4 bytes: the history in which the pulse, report and data are meant
 //	ack       which of the peer's frames arrived, and when
-//	pulse     the stream as this node sees it, and this link's goodput
+//	pulse     the stream as this node sees it, this link's goodput, and the sender's clock
 //	report    length, then the scheduler's backlogs
 //	messages  length, then (party, length, bytes) for each
 //	data      the rest: a packet or a mixture, or nothing
@@ -46,6 +46,7 @@ type Frame struct {
 	Ack                        Ack
 	Pulse                      Pulse
 	Goodput                    float64 // from the sender to the receiver; it goes with the pulse
+	Clock                      uint16  // the low bits of the sender's milliseconds; it goes with the pulse
 	Report                     []byte
 	Messages                   []byte
 	Data                       []byte
@@ -72,6 +73,7 @@ func (f *Frame) AppendState(b []byte) []byte {
 	}
 	if f.HasPulse {
 		b = appendNumbers(f.Pulse.Append(b), fromRate(f.Goodput))
+		b = binary.LittleEndian.AppendUint16(b, f.Clock)
 	}
 	if len(f.Report) > 0 {
 		b = appendSection(b, f.Report)
@@ -103,7 +105,7 @@ func (f *Frame) Decode(body []byte) error {
 	}
 	if f.HasPulse = flags&flagPulse != 0; f.HasPulse {
 		f.Pulse.read(&r)
-		f.Goodput = toRate(r.Uvarint())
+		f.Goodput, f.Clock = toRate(r.Uvarint()), r.Uint16()
 	}
 	if flags&flagReport != 0 {
 		f.Report = r.Section()

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"tidecast/internal/base/site"
 )
@@ -31,12 +32,13 @@ const changeUnit, oldestChange = 32, 127
 // Pulse is the running values that neighbours pass on. Rates are in packets a second.
 type Pulse struct {
 	// From the post outwards.
-	Stamp       uint64  // the post's time
-	Head        uint64  // packets that it has released
-	Pace        float64 // the rate that links are to plan for
-	Patience    float64 // the share of their usual wait that links are to allow another way round a loop
-	MinRate     float64 // tablets slower than this may fall behind
-	PostWait    float64 // seconds that the oldest offer known to the post has waited
+	Stamp       uint64        // the post's time
+	Age         time.Duration // since then, as the relays have added it up
+	Head        uint64        // packets that it has released
+	Pace        float64       // the rate that links are to plan for
+	Patience    float64       // the share of their usual wait that links are to allow another way round a loop
+	MinRate     float64       // tablets slower than this may fall behind
+	PostWait    float64       // seconds that the oldest offer known to the post has waited
 	HoldingBack bool
 	Lenient     bool // a tablet that falls behind may stop steering the post, and catch up later
 	// Confirmed says that two witnesses had lately answered the post at that Stamp. Without them it
@@ -73,6 +75,8 @@ type Worst struct {
 	Narrowest, Inflow float64
 	// Tablets counts them, and Behind those that are not current. A node shares its counts among the ways to the post.
 	Tablets, Behind float64
+	// Deepest is the most hops that any of them is from the post.
+	Deepest uint64
 	// Ceiling is the lowest pace that a tablet in catch-up asks for, or 0. That Straggler can take in Reach,
 	// which it tells only when it is about to be current.
 	Ceiling   float64
@@ -90,6 +94,9 @@ const (
 	waitUnit      = 1.0 / 2
 )
 
+// An age is rounded up to ageUnit, so that no relay makes the post's word newer. It is read as mostAge at most.
+const ageUnit, mostAge = 4 * time.Millisecond, 10 * 365 * 24 * time.Hour
+
 // Append appends the pulse as it travels.
 func (p *Pulse) Append(b []byte) []byte {
 	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
@@ -97,7 +104,7 @@ func (p *Pulse) Append(b []byte) []byte {
 	b = append(b, min(byte(p.Patience/patienceUnit), patienceBits)|flagIf(p.Confirmed, pulseConfirmed)|flagIf(p.Young, pulseYoung))
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
 		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(p.PostWait >= waitUnit, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
-	b = appendNumbers(b, p.Stamp, p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
+	b = appendNumbers(b, p.Stamp, uint64((p.Age+ageUnit-1)/ageUnit), p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
 	}
@@ -110,7 +117,7 @@ func (p *Pulse) Append(b []byte) []byte {
 	if p.HasWorst {
 		b = appendNumbers(b, uint64(p.Laggard), before(p.Head, p.Held), before(p.Stamp, p.Echo), p.Lag,
 			uint64(p.Queue/queueUnit), uint64(p.Shortfall/shortfallUnit), fromRate(p.Narrowest), fromRate(p.Inflow),
-			uint64(math.Round(p.Tablets/countUnit)), uint64(math.Round(p.Behind/countUnit)))
+			uint64(math.Round(p.Tablets/countUnit)), uint64(math.Round(p.Behind/countUnit)), before(p.Deepest, p.Depth))
 	}
 	if ceiling {
 		b = appendNumbers(b, fromRate(p.Ceiling), uint64(p.Straggler), fromRate(p.Reach))
@@ -124,7 +131,8 @@ func (p *Pulse) read(r *Reader) {
 		HoldingBack: flags&pulseHoldingBack != 0, CatchingUp: flags&pulseCatchingUp != 0,
 		HasWorst: flags&pulseWorst != 0, Lenient: flags&pulseLenient != 0,
 		Confirmed: patience&pulseConfirmed != 0, Young: patience&pulseYoung != 0,
-		Stamp: r.Uvarint(), Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience&patienceBits)*patienceUnit, 2), Depth: r.Uvarint(),
+		Stamp: r.Uvarint(), Age: time.Duration(min(r.Uvarint(), uint64(mostAge/ageUnit))) * ageUnit,
+		Head: r.Uvarint(), Pace: toRate(r.Uvarint()), Patience: min(float64(patience&patienceBits)*patienceUnit, 2), Depth: r.Uvarint(),
 	}
 	p.Prefix, p.Intake = before(p.Head, r.Uvarint()), toRate(r.Uvarint())
 	if flags&pulseMinRate != 0 {
@@ -142,6 +150,7 @@ func (p *Pulse) read(r *Reader) {
 		p.Lag, p.Queue, p.Shortfall = r.Uvarint(), float64(r.Uvarint())*queueUnit, float64(r.Uvarint())*shortfallUnit
 		p.Narrowest, p.Inflow = toRate(r.Uvarint()), toRate(r.Uvarint())
 		p.Tablets, p.Behind = float64(r.Uvarint())*countUnit, float64(r.Uvarint())*countUnit
+		p.Deepest = p.Depth + r.Uvarint()
 	}
 	if flags&pulseCeiling != 0 {
 		p.Ceiling, p.Straggler, p.Reach = toRate(r.Uvarint()), site.ID(r.Uvarint()), toRate(r.Uvarint())

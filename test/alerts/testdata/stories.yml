@@ -78,6 +78,44 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidecastNodeDown"}', value: 1}
 
+  - name: the post is silent for five minutes, and then a spare takes over
+    interval: 1m
+    input_series:
+      - {series: 'tidecast_accepting{instance="spare"}', values: 0x5 1x50}
+      - {series: 'tidecast_stale_seconds{instance="spare"}', values: 0+60x5 0x50}
+      - {series: 'tidecast_node_info{instance="spare",site="a",role="spare",state="following"}', values: 1x5 stale}
+      - {series: 'tidecast_post_contact{instance="spare",contact="silent"}', values: 1x5 0x50}
+      - {series: 'tidecast_post_contact{instance="spare",contact="cut off"}', values: 0x55}
+      - {series: 'tidecast_post_info{instance="spare",post="post"}', values: 1x5 stale}
+      - {series: 'tidecast_post_changed_seconds{instance="spare",post="Shelter 1"}', values: _x6 0+60x50}
+    promql_expr_test:
+      - expr: count by (alertname, post) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidecastNoPostIsAccepting"}', value: 1}
+          - {labels: '{alertname="TidecastPostIsSilent",post="post"}', value: 1}
+      - expr: count by (alertname, post) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TidecastPostHasChanged",post="Shelter 1"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  - name: a spare is cut off from a working post
+    interval: 1m
+    input_series:
+      - {series: 'tidecast_accepting{instance="post"}', values: 1x10}
+      - {series: 'tidecast_post_changed_seconds{instance="post",post="post"}', values: Inf Inf Inf}
+      - {series: 'tidecast_post_contact{instance="spare",contact="silent"}', values: 0x10}
+      - {series: 'tidecast_post_contact{instance="spare",contact="cut off"}', values: 1x10}
+      - {series: 'tidecast_post_info{instance="spare",post="post"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TidecastNodeIsCutOff"}', value: 1}
+
   - name: two posts
     interval: 1m
     input_series:

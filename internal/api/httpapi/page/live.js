@@ -13,7 +13,7 @@ const needsAttention = {
   behind: tablets => `${tablets} behind`,
   unheard: tablets => `Nothing has been heard of ${tablets}`, // one that died before this post started never turns silent
 };
-const pageRows = 100, mostCrossings = 5, mostListed = 5, freshSeconds = 5, refreshMs = 1000, answerMs = 5000;
+const pageRows = 100, mostCrossings = 8, mostListed = 5, freshSeconds = 5, newPostSeconds = 900, refreshMs = 1000, answerMs = 5000;
 const collator = new Intl.Collator(undefined, {numeric: true});
 const orders = {
   need: () => 0, // as the post sent them
@@ -61,19 +61,38 @@ function set(element, key, value) {
 const outOfDate = status => status.never_current ? "It has not been up to date since it started. "
   : status.stale_s >= freshSeconds ? `It was last up to date ${span(status.stale_s)} ago. ` : "";
 
-function ownVerdict(status) {
-  if (status.state === "fenced") {
-    return ["stopped", (`Not accepting: ${status.reason}. ${outOfDate(status)}` +
-      (status.post && status.post !== status.name ? `Point publishers at ${isolate(status.post)}, which has the site's page.` : "")).trim()];
+// takeover names a post that is taking over, or has lately done so.
+function takeover(status) {
+  if (status.next_post) return `${isolate(status.next_post)} is taking over as the command post. `;
+  if (!status.previous_post || status.post_changed_s > newPostSeconds) return "";
+  return `${status.post === status.name ? "This node" : isolate(status.post)} took over from ${isolate(status.previous_post)} as the command post, ${span(status.post_changed_s)} ago. `;
+}
+
+function outOfTouch(status) {
+  switch (status.post_contact) {
+    case "silent": return `The command post is silent. This tablet still reaches the tablets around ${isolate(status.post)}, so moving will not help. `;
+    case "cut off": return status.links.length ? "This tablet is cut off, with those that it is linked to. Move towards the other crews. "
+      : "This tablet is cut off: it has no links. Move towards another tablet. ";
+    default: return "This node has just started, and is looking for the command post. ";
   }
-  if (!status.post) return ["slow", "This node is not the post, and has yet to hear of one."];
-  const stale = status.stale_s >= freshSeconds;
-  const delayed = !stale && status.post_wait_s > freshSeconds;
-  return [stale || delayed || status.never_current || status.warnings || status.disk_trouble ? "slow" : "",
-    `This node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}. ` +
-    outOfDate(status) +
+}
+
+function ownVerdict(status) {
+  const fenced = status.state === "fenced", heard = status.post_contact === "heard";
+  // Nobody is sent to a post that is being replaced, or whose word is not arriving.
+  const working = heard && !status.next_post && status.post && status.post !== status.name;
+  const touch = heard || status.next_post ? takeover(status) : outOfTouch(status);
+  if (fenced) {
+    return ["stopped", (`Not accepting: ${status.reason}. ${working ? "" : touch}${outOfDate(status)}` +
+      (working ? `Point publishers at ${isolate(status.post)}, which has the site's page.` : "")).trim()];
+  }
+  const current = working && !outOfDate(status), delayed = current && status.post_wait_s > freshSeconds;
+  const well = current && !delayed && !status.warnings && !status.disk_trouble && !status.radio_trouble;
+  return [well ? "good" : heard || status.post_contact === "searching" ? "slow" : "stopped",
+    (well ? "All is well. " : "") + (current ? "This tablet is up to date. " : "") + touch + (working && !current ? "This tablet hears the command post. " : "") + outOfDate(status) +
     (delayed ? `New updates wait at least ${span(status.post_wait_s)} before the post sends them. ` : "") +
-    (status.post === status.name ? "" : `The site's page is on ${isolate(status.post)}.`)];
+    `\nThis node is not the post. It has ${count(status.delivered, "update")} and ${count(status.links.length, "link")}.` +
+    (working ? ` The site's page is on ${isolate(status.post)}.` : "")];
 }
 
 const named = state => site.tablets.filter(t => t.state === state).map(t => t.name);
@@ -99,7 +118,8 @@ function verdict(status) {
   const needs = Object.entries(needsAttention).filter(([state]) => site.counts[state])
     .map(([state, words]) => `${words(count(site.counts[state], "tablet"))}: ${listed(named(state))}.`);
   if (site.post.trouble) needs.unshift(`The post: ${site.post.trouble.join(", ")}.`);
-  return [kind === "good" && (needs.length || site.warnings) ? "slow" : kind, [stream, ...needs].join("\n")];
+  const lines = [stream, status.next_post ? "" : takeover(status), ...needs];
+  return [kind === "good" && (needs.length || site.warnings) ? "slow" : kind, lines.filter(Boolean).join("\n")];
 }
 
 function drawRates(status) {
@@ -133,11 +153,15 @@ function drawNarrowest(status) {
     return set($("narrowest"), "textContent", reported ? "No link is seen to limit the stream." : "No tablet has reported its links yet.");
   }
   const who = cut.beyond.length === 1 ? isolate(cut.beyond[0]) : count(cut.beyond.length, "tablet");
-  $("narrowest").textContent = `The narrowest place is the ${links.length === 1 ? "link" : count(links.length, "link")} to ${who}. ` +
-    `It can carry ${whole(cut.rate_pps)} packets/s, and the stream is ${whole(status.pace_pps)}.` +
+  const where = cut.places ? `${cut.more_places ? "Over " : ""}${cut.places.length} places are equally narrow, and each needs a relay. Each can`
+    : `The narrowest place is the ${links.length === 1 ? "link" : count(links.length, "link")} to ${who}. It can`;
+  $("narrowest").textContent = `${where} carry ${whole(cut.rate_pps)} packets/s, and the stream is ${whole(status.pace_pps)}.` +
+    (cut.left_behind ? ` The post does not slow to under its --min-rate, so a relay would help only ${who}.` : "") +
     (cut.partial ? " Some tablets have yet to report, so there may be a narrower one." : "");
   set($("beyond"), "textContent", `Show ${who}`);
 }
+
+const catchUp = t => t.catch_up_s != null ? `, about ${span(t.catch_up_s)} to catch up` : t.state === "behind" ? ", not gaining" : "";
 
 function newRow() {
   const row = make("tr");
@@ -152,7 +176,7 @@ function drawRow(row, t) {
   set(state.firstChild, "className", t.state);
   const texts = [
     isolate(t.name) + (t.spare ? " (spare post)" : ""),
-    states[t.state] + (t.trouble ? `: ${t.trouble.join(", ")}` : ""),
+    states[t.state] + catchUp(t) + (t.trouble ? `: ${t.trouble.join(", ")}` : ""),
     t.lag_s == null ? "" : span(t.lag_s),
     t.contact_s == null ? "" : `${span(Math.round(t.contact_s)).replace(".0", "")} ago`,
     disk(t),

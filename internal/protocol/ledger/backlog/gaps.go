@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -52,6 +53,14 @@ func (b *Backlog) appendGaps(gaps []stretch.Stretch, from, to uint64, held func(
 
 // Lacking counts the packets behind the live run that the log is meant to have, and lacks.
 func (b *Backlog) Lacking() uint64 { return b.gaps().Count() }
+
+// FirstLacking is the first of them, or math.MaxUint64.
+func (b *Backlog) FirstLacking() uint64 {
+	if gaps := b.gaps(); len(gaps) > 0 {
+		return gaps[0].From
+	}
+	return math.MaxUint64
+}
 
 // Refilling reports that some of those, from packet n on, may be on their way: no two searches have found them nowhere in reach.
 func (b *Backlog) Refilling(n uint64) bool {

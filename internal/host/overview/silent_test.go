@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/host/overview"
 	"tidecast/internal/lab/sim"
+	"tidecast/internal/testkit/longtest"
 )
 
 // line is a site whose nodes stand in a row, with the post at one end.
@@ -38,9 +39,9 @@ func TestADeadTabletIsSilentInTimeAndStaysSo(t *testing.T) {
 		"far, in a stream that pauses later": {20, "{at: 65s, pps: 0}", 13},
 		"far, long after a pause":            {20, "{at: 20s, pps: 0}, {at: 25s, pps: 50}", 13},
 		"near, as the stream pauses":         {8, "{at: 50s, pps: 0}", 12},
-		"far, as the stream pauses":          {20, "{at: 50s, pps: 0}", 24},
+		"far, as the stream pauses":          {20, "{at: 50s, pps: 0}", 13},
 		"far, in a stream that keeps pausing": {
-			20, "{at: 50s, pps: 0}, {at: 56s, pps: 50}, {at: 62s, pps: 0}, {at: 68s, pps: 50}, {at: 74s, pps: 0}", 24,
+			20, "{at: 50s, pps: 0}, {at: 56s, pps: 50}, {at: 62s, pps: 0}, {at: 68s, pps: 50}, {at: 74s, pps: 0}", 13,
 		},
 	} {
 		last := c.nodes - 1
@@ -54,15 +55,13 @@ func TestADeadTabletIsSilentInTimeAndStaysSo(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/far-dead-tablet-is-silent-late.md.
 func TestAFarTabletThatDiesAsTheStreamPausesIsSilentAsSoonAsAnother(t *testing.T) {
 	m := line(t, 20, "load: [{at: 0s, pps: 50}, {at: 50s, pps: 0}], events: [{at: 50s, do: crash, nodes: [19]}]")
 	if state := stateOf(m.at(63, 0), "n19"); state != overview.Silent {
-		t.Skipf("13 s after it died, it is %s", state)
+		t.Fatalf("13 s after it died, it is %s", state)
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/detour-calls-working-tablets-silent.md.
 func TestTabletsWhoseReportsMustGoTheLongWayRoundAreNotSilent(t *testing.T) {
 	var ring []string
 	for i := range 30 {
@@ -72,17 +71,35 @@ func TestTabletsWhoseReportsMustGoTheLongWayRoundAreNotSilent(t *testing.T) {
 	m := simulate(t, fmt.Sprintf(story, strings.Join(ring, ",")), sim.Options{})
 	for second := 50; second < 90; second++ {
 		if silent := m.at(second, 0).Counts[overview.Silent]; silent > 1 {
-			t.Skipf("at %d s, %d tablets are shown as silent, and one is dead", second, silent)
+			t.Fatalf("at %d s, %d tablets are shown as silent, and one is dead", second, silent)
 		}
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/idle-lossy-line-calls-far-tablets-silent.md.
 func TestFarTabletsOfAnIdleLossyLineAreNotSilent(t *testing.T) {
 	m := line(t, 80, "seed: 82, radio: {loss: 0.15}, load: [{at: 0s, pps: 0}]")
 	for second := 60; second < 150; second++ {
 		if silent := m.at(second, 0).Counts[overview.Silent]; silent > 0 {
-			t.Skipf("at %d s, %d working tablets are shown as silent", second, silent)
+			t.Fatalf("at %d s, %d working tablets are shown as silent", second, silent)
+		}
+	}
+}
+
+const roughRadio = "radio: {loss: 0.1, clock_drift: 1000}, "
+
+func TestSilenceIsPromptAndExactAt100Hops(t *testing.T) {
+	longtest.Only(t)
+	m := line(t, 101, roughRadio+"load: [{at: 0s, pps: 0}], events: [{at: 80s, do: crash, nodes: [97]}, {at: 120s, do: restart, nodes: [97]}]")
+	for second := 60; second < 170; second++ {
+		least, most := 0, 0
+		if second >= 80 && second < 140 {
+			most = 4
+		}
+		if second >= 105 && second <= 120 {
+			least = 4
+		}
+		if o := m.at(second, 0); o.Counts[overview.Silent] < least || o.Counts[overview.Current] < 100-most {
+			t.Fatalf("at %d s the counts are %v", second, o.Counts)
 		}
 	}
 }

@@ -1,0 +1,67 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/ledger"
+)
+
+// searchTime is how long a node that has just started may take to find its neighbours, and to hear from them.
+const searchTime = 10 * time.Second
+
+// Contact says whether a node hears the post, and if not, why.
+type Contact string
+
+const (
+	// PostHeard is also what the post says of itself, while it has a link.
+	PostHeard Contact = "heard"
+	// PostSilent means that the post's own neighbours are in reach, and have lost it.
+	PostSilent Contact = "silent"
+	// CutOff means that the node has no way to where the post was.
+	CutOff    Contact = "cut off"
+	Searching Contact = "searching"
+)
+
+// Contact tells a post that is silent from a node that is cut off.
+func (n *Node) Contact(now time.Duration) Contact {
+	f, linked := &n.freshness, false
+	for _, p := range n.ports {
+		linked = linked || p != nil && p.joined
+	}
+	switch {
+	case now < f.heardUntil && (linked || !n.leads()):
+		return PostHeard
+	case linked && n.Watch().PostIsMissed(now):
+		return PostSilent
+	case now-f.startedAt < searchTime:
+		return Searching
+	}
+	return CutOff
+}
+
+// Move is the post's role passing to another member, and when this node learnt of it.
+type Move struct {
+	From site.ID
+	At   time.Duration
+}
+
+// succession follows who holds the node's term.
+type succession struct {
+	holder site.ID
+	held   bool
+	last   *Move
+}
+
+func (s *succession) note(now time.Duration, status ledger.Status) {
+	if status.Term.IsZero() {
+		return
+	}
+	if s.held && status.Post != s.holder {
+		s.last = &Move{s.holder, now}
+	}
+	s.holder, s.held = status.Post, true
+}
+
+// LastMove is nil until the role has moved in this node's present life.
+func (n *Node) LastMove() *Move { return n.succession.last }
