@@ -32,6 +32,10 @@ The last four hops are left to their own heartbeats. That was meant to keep a cr
 That is the price: a deep, idle, lossy site sends about 60% more frames. At 60 packets a second the counts are within 3% of what they were. The table was taken with beats repeated from 2% loss; they now
 are only where loss times depth would add a second. The line at 5 packets a second and 15% loss peaked at 5.7 s, which is over the 5 s that pages call fresh.
 
+**A side effect.** The pulse's new bytes shifted the timing of `TestAThinSpareLineCostsNothing`, and it fell to 0.76 of its rate. A tablet had taken a shaper's burst for its rate, and queued 8 s of frames on a spare line of 5.5 packets a second.
+The post steered by the old backlogs in them. Dated frames make that visible, so a pulse is now passed over if it took over 0.8 s while its sender had the post's word by a quicker way. Over 20 seeds the publisher's worst p99 wait fell from
+6.0 s, before any of this, to 2.3 s. The link's meter still makes that mistake.
+
 **Reports** are dated by the newest stamp that their tablet had, so nothing on the way can make one seem newer. Adding up holding times was rejected for them, since a rider waits in a link's outbox after it is encoded.
 
 ## Silent

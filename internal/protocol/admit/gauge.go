@@ -108,6 +108,12 @@ func (g *Gauge) Heard(now time.Duration, port control.Port, pulse *wire.Pulse, p
 	own.ChangedHead = max(own.ChangedHead, min(pulse.ChangedHead, own.Head))
 }
 
+// Bypassed reports that a deeper neighbour's pulse has taken so long on its link that it is out of date, while that neighbour
+// gets the stream by a quicker way. Its old backlogs would slow the post for a queue that nobody waits behind.
+func (g *Gauge) Bypassed(pulse *wire.Pulse, travel time.Duration) bool {
+	return travel > staleAfter && pulse.Stamp > 0 && pulse.Age < travel/2 && pulse.Depth > g.Pulse.Depth
+}
+
 // MadeAt is when the post made the pulse's stamp, or earlier, on this node's clock.
 func (g *Gauge) MadeAt() time.Duration { return g.madeAt }
 
@@ -255,7 +261,8 @@ func (g *Gauge) follow(now time.Duration) {
 	var source *neighbour
 	if source, own.Depth = g.source(now); source != nil {
 		nearest := &source.pulse
-		if nearest.Stamp != own.Stamp {
+		// A later stamp was not made earlier, however slow its way seemed.
+		if own.Stamp == 0 || nearest.Stamp < own.Stamp || nearest.Stamp > own.Stamp && source.madeAt > g.madeAt {
 			g.madeAt = source.madeAt
 		}
 		if nearest.Stamp > own.Stamp {

@@ -48,7 +48,6 @@ func (n *Node) Receive(now time.Duration, peer radio.Addr, sealed []byte) {
 	}
 	if f.HasPulse = f.HasPulse && number > p.pulseFrom; f.HasPulse {
 		p.pulseFrom, p.leftAt = number, p.sent.Date(now, f)
-		f.Pulse.Age += now - p.leftAt
 	}
 	// A frame that names no epoch means the last that its sender knew to have arrived.
 	if !p.trading || f.HasEpoch && f.Epoch != p.peerEpoch || !f.HasEpoch && number < p.peerEpochFrom {
@@ -91,7 +90,10 @@ func (n *Node) takeState(p *port, number uint64, f *wire.Frame) {
 		view := &n.view.Links[p.number]
 		view.Intake, view.Prefix, view.CatchingUp = f.Pulse.Intake, f.Pulse.Prefix, f.Pulse.CatchingUp
 		p.peerDepth, view.GoodputIn = f.Pulse.Depth, max(f.Goodput, 1)
-		n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
+		if travel := n.now - p.leftAt; !n.gauge.Bypassed(&f.Pulse, travel) {
+			f.Pulse.Age += travel
+			n.gauge.Heard(n.now, p.number, &f.Pulse, n.leads())
+		}
 		if f.Pulse.Depth == 0 {
 			n.Watch().Beside(p.number, p.leftAt)
 		}

@@ -68,7 +68,7 @@ func (w watched) Word() watch.Word {
 // Links leaves out those whose frames have lain in the socket of a frozen node.
 func (w watched) Links() (links []watch.Link) {
 	for _, p := range w.ports {
-		if p != nil && p.joined && w.now-p.leftAt < wordLife {
+		if p != nil && p.joined && w.now-p.leftAt < longestWay {
 			links = append(links, watch.Link{Peer: p.session.Peer().ID, Rate: w.sendRate(p)})
 		}
 	}
