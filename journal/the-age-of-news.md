@@ -47,6 +47,7 @@ Wrong guesses, all seen in the simulator:
 
 - **One such report is enough.** A relay that had just restarted dropped it, and three working tablets stayed Silent until their ordinary reports had come 100 hops. Two in a row now go as news, and a word from before a node's start counts as heard.
 - **Also wait for three of the tablet's periods.** That kept dead tablets Current for 30 s on the line.
+- **An idle link's measured rate is its rate.** With 10% loss, links of 400 read as 2 to 20, so the line's period grew to 39 s, and a dead tablet took 27 s to show. An idle link now counts as 40 at least.
 - **A report's period is its tablet's.** As 6,000 tablets start, thousands of first reports say 3 s, and queue for minutes at one narrow link. Up to 14 working tablets were Silent. Each relay now raises the period in a report to its own.
 
 ## A silent post, or cut off

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/admit"
@@ -99,6 +100,9 @@ func (w watched) Remarks() (remarks []watch.Remark) {
 func (w watched) Uphill(port control.Port) float64 {
 	if !w.gauge.Uphill(w.now, port) {
 		return 0
+	}
+	if w.gauge.Idle() { // losses alone can talk an idle link's rate down to a few frames a second
+		return max(w.view.Links[port].Goodput, assume.SlowestLink)
 	}
 	return w.view.Links[port].Goodput
 }

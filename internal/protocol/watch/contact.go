@@ -22,6 +22,8 @@ type Contact struct {
 	lives []life
 	// linkedAt is when it was last known to have a way to the post.
 	linkedAt time.Duration
+	// quickest is the least time that a report of it has taken to come.
+	quickest time.Duration
 }
 
 // mostLives is more than a node can go through by restarting, while they are remembered.
@@ -89,9 +91,14 @@ func (w *Watch) arrive(now time.Duration, report Report) {
 	}
 	c := w.heard[report.ID]
 	if c.update(now, report); first {
+		c.quickest = 0
 		c.SilentAt = now + w.grace(c) // the reports of those on its way may be yet to come
 	}
-	c.SilentAt = max(c.SilentAt, c.Made+Patience(leastPeriod))
+	if took := now - report.Made; first || took < c.quickest {
+		c.quickest = took
+	}
+	// It had a way to the post when it made the report, which its neighbours may have yet to tell of.
+	c.SilentAt = max(c.SilentAt, c.Made+max(Patience(leastPeriod), c.quickest+w.grace(c)))
 }
 
 // LeadingSince is a time just before this node last became the post. What it heard before that is of another term.

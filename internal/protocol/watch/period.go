@@ -43,6 +43,7 @@ func (w *Watch) reviewPeriod(now time.Duration) {
 	// Reports leave at reviews, so a period is a whole number of them.
 	if period = (period + leastPeriod - 1).Truncate(leastPeriod); period > w.period || period < w.period*4/5 {
 		w.period = period
+		w.turnAt, w.reportAt = min(w.turnAt, now+period), min(w.reportAt, now+2*period)
 	}
 	for at := range w.ports {
 		if p := &w.ports[at]; p.joined && p.told != w.period {

@@ -8,7 +8,7 @@ import (
 
 // A tablet is silent when its neighbours say so: no chain of reported links leads to it from the post. How long its own
 // reports take then does not matter. A node whose links change says so within its period, in a report that relays do not hold.
-// So the post allows a broken chain that period, and as long as it has seen such news take.
+// So the post allows a broken chain that period, and as much as it has seen such news vary in its time on the way.
 
 const (
 	surveyGap = time.Second
@@ -31,9 +31,9 @@ func (s *slowest) note(now, took time.Duration) {
 	s.times[0] = max(s.times[0], took)
 }
 
-// grace is how long no chain of links may lead to a working tablet.
+// grace is how long no chain of links may lead to a working tablet. The news that broke it took at least as long as that tablet's quickest.
 func (w *Watch) grace(c *Contact) time.Duration {
-	return max(c.Period, leastPeriod) + 2*surveyGap + max(w.news.times[0], w.news.times[1])
+	return max(c.Period, leastPeriod) + 2*surveyGap + max(w.news.times[0], w.news.times[1], c.quickest) - c.quickest
 }
 
 // survey puts off the silence of each tablet that the reported links lead to.
