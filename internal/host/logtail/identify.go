@@ -55,7 +55,7 @@ type matching struct {
 	*Log
 	places    map[*file]int // in the listing
 	strangers []*file       // listed, and not known so far
-	unread    bool          // a listed file could not be read, so it may be any that is missing
+	unread    bool          // a new file cannot be read yet, so it may be any that is missing
 }
 
 func (m *matching) missing() []*file {
@@ -69,6 +69,9 @@ func (m *matching) open(entries []entry) bool {
 		byInode[f.Inode] = append(byInode[f.Inode], f)
 	}
 	for place, e := range entries {
+		if isUnchanged(m.damaged[inodeOf(e.info)], e.info) {
+			continue
+		}
 		f, err := m.recognise(e, byInode[inodeOf(e.info)])
 		switch {
 		case err == nil:
@@ -76,8 +79,11 @@ func (m *matching) open(entries []entry) bool {
 		case errors.Is(err, fs.ErrNotExist) || m.isFresh(e.info) && m.mayWait():
 			return false
 		default:
-			if m.unread = true; !m.isFresh(e.info) || !isPacked(e.path) { // or it is still being compressed
+			if m.unread = m.unread || e.live || m.isFresh(e.info); !m.isFresh(e.info) || !isPacked(e.path) { // or it is still being compressed
 				m.warnOnce("%v; its lines are left until it can be read", err)
+				if errors.Is(err, errDamaged) {
+					m.damaged[inodeOf(e.info)] = e.info
+				}
 			}
 		}
 	}

@@ -81,13 +81,14 @@ type Log struct {
 	shapes       []Shape
 	atPath       fs.FileInfo // as of the last look, or nil
 	listDue      time.Time
-	waitingSince time.Time // for a rotation to finish, or zero
+	waitingSince time.Time              // for a rotation to finish, or zero
+	damaged      map[uint64]fs.FileInfo // by inode, so that they are not unpacked at every listing
 	warned       map[string]bool
 }
 
 // Open goes on from a position, or from the start of the oldest file. Its path need not exist yet. No fault ends it: warn hears of each, and it tries again.
 func Open(path string, from Position, warn func(string)) *Log {
-	l := &Log{path: path, warn: warn, now: time.Now, shapes: from.Shapes, warned: map[string]bool{}}
+	l := &Log{path: path, warn: warn, now: time.Now, shapes: from.Shapes, damaged: map[uint64]fs.FileInfo{}, warned: map[string]bool{}}
 	for _, mark := range from.Files {
 		f := &file{Mark: mark, reading: reading{offset: mark.Done}}
 		f.settled.Store(mark.Done)

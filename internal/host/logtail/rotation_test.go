@@ -245,3 +245,17 @@ func TestAnIdleLookListsNoFolder(t *testing.T) {
 		t.Errorf("it takes %v allocations", allocations)
 	}
 }
+
+func TestADamagedOldFileKeepsNoDeletedOneOpen(t *testing.T) {
+	t.Parallel()
+	log := newFollowedLog(t)
+	log.add(".9.gz", "damaged")
+	for n := range 3 {
+		log.must(os.RemoveAll(log.path))
+		log.add("", fmt.Sprintln(n))
+		log.gives(fmt.Sprintln(n))
+	}
+	if log.files[0].source != nil {
+		t.Error("the first file still takes room on the disk")
+	}
+}

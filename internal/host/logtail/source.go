@@ -7,6 +7,7 @@ import (
 	"compress/bzip2"
 	"compress/gzip"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -18,6 +19,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
 )
+
+var errDamaged = errors.New("cannot be unpacked")
 
 var unpackers = map[string]func(*io.SectionReader) (io.Reader, error){
 	".gz":  func(r *io.SectionReader) (io.Reader, error) { return gzip.NewReader(r) },
@@ -94,8 +97,10 @@ func (s *source) ReadAt(into []byte, offset int64) (int, error) {
 func (s *source) skipTo(offset int64) error {
 	if s.unpacked == nil || offset < s.at {
 		unpacked, err := unpackers[filepath.Ext(s.file.Name())](io.NewSectionReader(s.file, 0, s.info.Size()))
-		if err != nil {
-			return errors.New(err.Error()) // an end here is no clean one
+		if errors.Is(err, io.EOF) {
+			return io.ErrUnexpectedEOF
+		} else if err != nil {
+			return err
 		}
 		s.unpacked, s.at = unpacked, 0
 	}
@@ -114,7 +119,10 @@ func (s *source) size() (int64, error) {
 	}
 	s.rest()
 	if err := s.skipTo(math.MaxInt64); !errors.Is(err, io.EOF) {
-		return 0, &fs.PathError{Op: "unpack", Path: s.file.Name(), Err: err}
+		if errors.As(err, new(*fs.PathError)) {
+			return 0, err
+		}
+		return 0, fmt.Errorf("%s %w: %w", s.file.Name(), errDamaged, err)
 	}
 	return s.at, nil
 }
