@@ -18,6 +18,7 @@ A survey asks those that have answered again every 0.2 s. It stops waiting for a
 Simply taking the first post to answer would prefer a near, replaced post to a far, new one. An idle publisher asks nothing.
 
 On real processes, the next line reached a tablet within 0.3 s of the spare's accepting, after a kill, a freeze and dropped packets alike.
+A reader's whole pause was 3.5 to 3.7 s for `publish --follow` and 3.4 to 3.7 s for the MQTT bridge, and about 0.5 s when the role went back (five nodes, one run of each).
 
 ## A log that nobody reads
 

@@ -70,12 +70,15 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("%s is not an ordinary file; give a pipe as standard input", r.Path)
 	}
 	defer func() { r.log.Close() }()
-	defer r.keepPosition()()
+	save := r.loadPosition()
+	defer save()
+	defer every(saveGap, save)()
 	for refusals := 0; ; refusals++ {
 		before := r.publisher
 		if err := r.resume(ctx, refusals > 0); err != nil {
 			return err
 		}
+		save()
 		err := r.publish(ctx)
 		if r.publisher.Sent != before.Sent {
 			refusals = 0
@@ -96,8 +99,8 @@ func (r *run) startFrom(p position) {
 	r.publisher = tidecast.Publisher{Name: cmp.Or(p.Publisher, r.Key, machine+":"+r.Path), Sent: p.Sent, Urgent: r.Urgent}
 }
 
-// keepPosition starts from the saved position, and saves it until stop has done so for the last time.
-func (r *run) keepPosition() (stop func()) {
+// loadPosition starts from the saved position, if there is one.
+func (r *run) loadPosition() (save func()) {
 	if r.StateDir == "" {
 		r.startFrom(position{})
 		return func() {}
@@ -107,8 +110,11 @@ func (r *run) keepPosition() (stop func()) {
 	if r.startFrom(saved); err != nil {
 		r.say("%v; asking the post how far the log has been published", err)
 	}
+	var saving sync.Mutex
 	failing := false
-	save := func() {
+	return func() {
+		saving.Lock()
+		defer saving.Unlock()
 		r.mu.Lock()
 		p := position{r.site, r.publisher.Name, r.publisher.Sent, r.log.Position()}
 		r.mu.Unlock()
@@ -118,8 +124,6 @@ func (r *run) keepPosition() (stop func()) {
 		}
 		failing = err != nil
 	}
-	stopSaving := every(saveGap, save)
-	return func() { stopSaving(); save() }
 }
 
 // publish sends the lines from the position on.
