@@ -15,6 +15,7 @@ const (
 	signatureSize      = 64
 
 	timedVersion, withShare, withSection                = 4, 1, 2
+	skipVersion, isPage                                 = 10, 1 << 23
 	apartVersion, hasGap                                = 8, 32
 	signed, hasBack, unfinished                         = 1, 2, 4
 	recoveredRecord, compressedRecord, publisherIsNamed = 1, 8, 16
@@ -43,7 +44,7 @@ func endsIn(slot []byte) (ends []history.Cursor) {
 		return nil
 	}
 	size := int(binary.LittleEndian.Uint16(slot[slotHead-2:])) - 1
-	if size < 2 || slotHead+size > len(slot) || slot[slotHead]>>4 < timedVersion || slot[slotHead]>>4 > apartVersion|withShare {
+	if size < 2 || slotHead+size > len(slot) || slot[slotHead]>>4 < timedVersion || slot[slotHead]>>4 > skipVersion|withShare {
 		return nil
 	}
 	packet := slot[slotHead:][:size]
@@ -54,11 +55,15 @@ func endsIn(slot []byte) (ends []history.Cursor) {
 		size -= signatureSize
 	}
 	in := fields{bytes.NewBuffer(packet[1:max(1, size)])}
-	term, _, before := in.term(), in.fixed(6), in.number()
+	term, _ := in.term(), in.fixed(6)
+	if version >= skipVersion && in.fixed(3)&isPage != 0 {
+		return nil
+	}
+	before := in.number()
 	if flags&hasBack != 0 {
 		in.number()
 	}
-	if version&withSection != 0 {
+	if version < apartVersion && version&withSection != 0 {
 		in.fixed(1)
 		in = fields{bytes.NewBuffer(in.Next(in.number()))}
 	}
