@@ -58,7 +58,9 @@ type mesh struct {
 	diary       *os.File
 	clients     sync.WaitGroup
 	// targets are where even and odd publishers send.
-	targets [2]atomic.Int32
+	targets    [2]atomic.Int32
+	unwatched  bool // as the story is
+	newestTerm atomic.Uint64
 }
 
 func (m *mesh) command(ctx context.Context, args ...string) *exec.Cmd {
@@ -134,6 +136,9 @@ func (m *mesh) start(nodes ...int) {
 func (m *mesh) launch(n *node) error {
 	cmd := m.command(m.ctx, "node", n.disk.Path, "--no-discovery", "--peer", strings.Join(n.peers, ","),
 		"--listen", netip.AddrPortFrom(n.host, udpPort).String(), "--http", n.address())
+	if !m.unwatched {
+		cmd.Args = append(cmd.Args, "--no-takeover")
+	}
 	cmd.Stderr = m.diary
 	out, err := cmd.StdoutPipe()
 	if err != nil {

@@ -106,6 +106,8 @@ func (p *publisher) try(key string, offers []offer) bool {
 	ctx, stop := context.WithTimeout(p.m.ctx, patience)
 	defer stop()
 	node, sent := p.target(), p.m.now()
+	ctx, leave := p.whileAt(ctx, node)
+	defer leave()
 	response, err := p.post(ctx, node, path, key, bytes.NewReader(body))
 	if err == nil {
 		err = errors.Join(json.NewDecoder(response.Body).Decode(answer), response.Body.Close())

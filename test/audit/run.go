@@ -11,7 +11,13 @@ import (
 // play runs a story on a mesh that has been built.
 func (m *mesh) play(s story) {
 	m.clients.Go(func() { m.watchStalls(m.ctx) })
+	m.unwatched = s.unwatched
+	m.with(func(r *history.Record) { r.TakesOver = s.unwatched })
 	m.start(everyone...)
+	if m.unwatched {
+		m.clients.Go(func() { m.followPost(post) })
+		m.clients.Go(func() { m.followPost(spare) })
+	}
 	for i := range m.nodes {
 		m.follow("the first reader", i)
 		m.clients.Go(func() { m.watch(i) })
@@ -41,6 +47,8 @@ func (m *mesh) play(s story) {
 		if side == 0 {
 			publishers.Go(m.newPublisher(faulty, "cli", target).commandLine)
 			publishers.Go(m.newPublisher(loaded, "order", target).orders)
+		} else if m.unwatched {
+			publishers.Go(m.newPublisher(faulty, "log", target).growingLog)
 		}
 	}
 	m.resumes()

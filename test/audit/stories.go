@@ -15,6 +15,8 @@ type story struct {
 	faults func(*mesh)
 	// quick stories are for CI, and end before rate and delay can be judged.
 	quick bool
+	// unwatched stories let the spare take over by itself. In the others the story is the operator, and says who is the post.
+	unwatched bool
 }
 
 var stories = []story{
@@ -28,6 +30,8 @@ var stories = []story{
 	{name: "links", load: 4, faults: links},
 	{name: "light-absence", load: 0.7, faults: absence},
 	{name: "jumps", load: 1, faults: jumps},
+	{name: "takeover", load: 1, faults: takeover, unwatched: true},
+	{name: "quick-takeover", load: 0.4, faults: quickTakeover, quick: true, unwatched: true},
 }
 
 // inAnyOrder plays each fault once, and waits for the post after each.

@@ -39,8 +39,8 @@ func (p *publisher) stream(rate, text float64) {
 
 // request sends from the first open update, until an answer is not an acceptance or the publishers move.
 func (s *stream) request() {
-	ctx, stop := context.WithCancel(s.m.ctx)
 	node, sent, from := s.target(), s.m.now(), s.accepted
+	ctx, stop := s.whileAt(s.m.ctx, node)
 	body, pipe := io.Pipe()
 	var writer sync.WaitGroup
 	writer.Go(func() { _ = pipe.CloseWithError(s.write(ctx, pipe, node, from)) }) // always nil

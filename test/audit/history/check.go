@@ -82,7 +82,7 @@ func (c *checker) checkStream() {
 		c.place[event.Update] = index
 		if event.Recovered {
 			c.Recovered++
-			if !c.MayBranch {
+			if !c.MayBranch && !c.isFromATail(event) {
 				c.breach("prefix/branch", "number %d is flagged as recovered, with no cause for a branch", index+1)
 			}
 			c.checkOrigin(event)
@@ -94,6 +94,14 @@ func (c *checker) checkStream() {
 		}
 		latest[sequence] = event.Update
 	}
+}
+
+// isFromATail reports that a post which was replaced had left a recovered update unanswered. Nobody can have read it
+// under its first number, since that reader would need a notice.
+func (c *checker) isFromATail(event Event) bool {
+	attempts := c.Updates[event.Update].Attempts
+	return c.TakesOver && slices.ContainsFunc(attempts, func(a Attempt) bool { return a.Verdict == Unknown }) &&
+		!slices.ContainsFunc(attempts, func(a Attempt) bool { return a.Verdict == Accepted && a.Cursor.Seq != event.Cursor.Seq })
 }
 
 // joinLate gives a reader from `latest` what it chose to pass over, so that from there on it is judged as any other.
