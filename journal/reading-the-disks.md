@@ -26,7 +26,7 @@ The unit is the block of 64 packets, which is what a hole may cost. A block that
 A reader that waits at a real hole shows nothing about what lies beyond it. In the campaign it now goes on from the cursor that its node offers, once the last fault is 10 s old. To go on at once would skip what
 a returning tablet is about to bring, and no check could then tell a true notice from a false one.
 
-Trial 216759, the one of 2,000 that was excused, now keeps all six promises.
+With their load kept up for 125 s, trials 41001000 and 43003473 have readers that skip a hole, and keep all six promises.
 
 ## A large update
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -85,5 +86,10 @@ func (t Trial) judge(ctx context.Context, policy string) (*check.Result, error) 
 	if err != nil {
 		return nil, err
 	}
-	return run.Judge(ctx)
+	result, err := run.Judge(ctx)
+	// The checker cannot see most of a trial's own faults, which may well have silenced the post.
+	if err == nil && result.Posts.Needless > 0 && !slices.ContainsFunc(t.Faults, func(f Fault) bool { return f.Do != RetryOld }) {
+		result.Problems = append(result.Problems, "a spare took over from a post that could have accepted")
+	}
+	return result, err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidecast/internal/lab/check"
 	"tidecast/internal/lab/scenario"
@@ -15,7 +16,7 @@ import (
 )
 
 var (
-	trialFile = flag.String("trial", "", "the trial.yaml that TestShrink, TestLook and TestVariants work on")
+	trialFile = flag.String("trial", "", "the trial.yaml that TestShrink, TestLook, TestTerms and TestVariants work on")
 	lookAt    = flag.Duration("at", 0, "when TestLook prints every node's status")
 	matching  = flag.String("matching", "", "what the file of a trial must match for TestMatching to try it")
 	firstSeed = flag.Uint64("first-seed", 0, "where TestMatching and TestVariants start")
@@ -109,17 +110,37 @@ func (t Trial) smaller() (trials []Trial) {
 	return trials
 }
 
+func (t Trial) start(test *testing.T) *sim.Sim {
+	options, err := t.Options()
+	if err != nil {
+		test.Fatal(err)
+	}
+	run, err := sim.New(t.Scenario, options)
+	if err != nil {
+		test.Fatal(err)
+	}
+	return run
+}
+
+// TestTerms prints every change in what the nodes that can be the post say of their role, term and panel.
+func TestTerms(t *testing.T) {
+	trial := givenTrial(t)
+	run, said := trial.start(t), map[int]string{}
+	for run.Now() < max(trial.Scenario.Duration, *lookAt) && run.RunUntil(run.Now()+5*time.Millisecond) == nil {
+		for node, s := range run.PostStatuses() {
+			says := fmt.Sprintf("%s in term %d of node %d, sure %t, panel %v. %s", s.State, s.Term.Count, s.Post, s.Sure, s.Panel, s.Reason)
+			if says != said[node] {
+				said[node] = says
+				t.Logf("%v node %d, %d marked of %d: %s", run.Now(), node, s.Marked, s.Held, says)
+			}
+		}
+	}
+}
+
 func TestLook(t *testing.T) {
 	trial := givenTrial(t)
-	options, err := trial.Options()
-	if err != nil {
-		t.Fatal(err)
-	}
-	run, err := sim.New(trial.Scenario, options)
-	if err == nil {
-		err = run.RunUntil(*lookAt)
-	}
-	if err != nil {
+	run := trial.start(t)
+	if err := run.RunUntil(*lookAt); err != nil {
 		t.Fatal(err)
 	}
 	for number := range trial.Scenario.Nodes {

@@ -80,10 +80,11 @@ func TestATabletKeepsUpBesideNeighboursThatKeepHalfASecond(t *testing.T) {
 func TestATrialThatLostItsLastCopyIsStillJudgedOnRateAndDelay(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	trial, err := Read("testdata/long/216759.yaml")
+	trial, err := Read("testdata/long/41001000.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
+	trial.Scenario.Duration += judgedTail
 	result, err := trial.judge(t.Context(), "")
 	if err != nil {
 		t.Fatal(err)

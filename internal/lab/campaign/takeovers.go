@@ -95,7 +95,7 @@ func (d *drawing) hideKeys() {
 
 // retryOldKeys has old updates offered again after each promotion and each heal. It draws nothing.
 func (d *drawing) retryOldKeys() {
-	promoted := false
+	promoted := len(d.Scenario.Spares) > 0
 	for _, event := range d.Scenario.Events {
 		promoted = promoted || event.Do == scenario.Promote
 		for _, after := range []time.Duration{4 * time.Second, 8 * time.Second} {

@@ -38,10 +38,12 @@ const (
 	judgedOneIn = 6
 )
 
-// unstaged, added to a seed that stages a takeover or a theft, gives the trial that the seed draws without that.
+// unstaged, added to a seed that stages a takeover, a theft or spares, gives the trial that the seed draws without that.
 const unstaged = 1 << 62
 
-func isStaged(seed uint64) bool { return seed&unstaged == 0 && (isTakeover(seed) || isTheft(seed)) }
+func isStaged(seed uint64) bool {
+	return seed&unstaged == 0 && (isTakeover(seed) || isTheft(seed) || isAimed(seed) || hasSpares(seed))
+}
 
 // Draw makes the trial with that seed.
 func Draw(seed uint64) Trial {
@@ -55,8 +57,13 @@ func Draw(seed uint64) Trial {
 		d.drawAnyTrouble()
 	case isTakeover(seed):
 		d.drawTakeover()
-	default:
+	case isTheft(seed):
 		d.drawTheft()
+	case isAimed(seed):
+		d.drawAimed()
+	default:
+		d.drawAnyTrouble()
+		d.enrolSpares()
 	}
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	d.retryOldKeys()

@@ -16,6 +16,7 @@ func (j *judge) admission(backlogs breaches) (found breaches) {
 	if from, idle := j.couldAccept(); idle && len(j.stream.accepted) == 0 {
 		found.add("the post could accept for %s from %v, and accepted nothing", clock(patience), from)
 	}
+	j.checkTakeovers(&found)
 	found.join(backlogs)
 	return found
 }

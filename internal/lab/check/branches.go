@@ -7,6 +7,7 @@ import (
 
 	"tidecast/internal/lab/record"
 	"tidecast/internal/lab/scenario"
+	"tidecast/internal/lab/world"
 )
 
 // causes are the times, in order, of the things that may rightly put readers on another history.
@@ -26,16 +27,97 @@ func (j *judge) mayHaveBranched(at time.Duration) bool {
 	return j.mesh.causes.by(min(at, never-j.slack)+j.slack) > 0
 }
 
-// findCauses goes through the promotions, and the posts that were rolled back.
+const (
+	// forcingTime is the shortest split after which a post may go on without its panel. It is promised to wait for longer.
+	forcingTime = 12 * time.Second
+	// hearingTime is how long the site must be whole for every node to have heard of a term or a revocation.
+	hearingTime = 10 * time.Second
+)
+
+// findCauses finds the forced steps, the disks that were rolled back, and the thefts.
 func (j *judge) findCauses() {
 	m := &j.mesh
+	occasions, rollbacks := j.readOperations()
+	occasions = append(occasions, j.longSplits()...)
+	slices.Sort(occasions)
+	m.causes = append(rollbacks, j.forcedSteps(occasions)...)
+	stolen := map[int]bool{}
 	for _, fault := range j.run.Faults {
+		stolen[fault.Node] = stolen[fault.Node] || fault.Kind == record.Usurped
 		if fault.Kind == record.Usurped {
 			// The second is its revocation, which gives the site back to the true post.
-			m.causes.add(fault.At)
-			m.causes.add(fault.At)
+			m.causes = append(m.causes, fault.At, fault.At)
 		}
 	}
+	slices.Sort(m.causes)
+	for _, at := range m.causes {
+		heard := at // where there is no rival to go on unawares
+		if len(j.scenario.Posts()) > 1 {
+			heard = j.heardByAll(at, stolen)
+		}
+		m.unheard = append(m.unheard, world.Unrest{From: at, To: heard})
+	}
+	for _, fault := range j.run.Faults {
+		if fault.Kind == record.Revoked && stolen[fault.Node] {
+			m.unheard = append(m.unheard, world.Unrest{From: fault.At, To: j.heardByAll(fault.At, stolen)})
+		}
+	}
+}
+
+// forcedSteps are the occasions for one, or in a simulation the times from which there has been both an occasion and a forced term.
+// The term may come first: a post that knows of no spare soon goes on without its panel, which a later promotion then finds.
+func (j *judge) forcedSteps(occasions causes) causes {
+	if !j.run.Boxes[0].ReadsDisks {
+		return occasions
+	}
+	var forced causes
+	for _, fault := range j.run.Faults {
+		if fault.Kind == record.Forced {
+			forced.add(fault.At)
+		}
+	}
+	return slices.DeleteFunc(slices.Concat(occasions, forced), func(at time.Duration) bool {
+		return forced.by(at) == 0 || occasions.by(at) == 0 && !j.stolenBy(at)
+	})
+}
+
+// heardByAll is when, after that time, the post has next had links to all but the stolen nodes for long enough.
+func (j *judge) heardByAll(at time.Duration, stolen map[int]bool) time.Duration {
+	for now := at; now <= j.end; now += time.Second {
+		for node, attached := range j.mesh.at(now).attached {
+			if !attached && !stolen[node] {
+				at = now
+			}
+		}
+		if now >= at+hearingTime {
+			return now
+		}
+	}
+	return never
+}
+
+// longSplits are the times at which two nodes or more, and so perhaps the panel, had long been of no use to the post.
+func (j *judge) longSplits() (splits causes) {
+	var since time.Duration
+	for second, m := range j.mesh.moments {
+		at, useless := time.Duration(second)*time.Second, 0
+		for node, d := range j.mesh.disks {
+			if !m.attached[node] || d.spoilt >= 0 && d.spoilt <= at {
+				useless++
+			}
+		}
+		if useless < 2 {
+			since = at
+		} else if at == since+forcingTime {
+			splits = append(splits, at)
+		}
+	}
+	return splits
+}
+
+// readOperations returns the promotions that may force a term, and the old disks that may have gone unnoticed.
+func (j *judge) readOperations() (promotions, rollbacks causes) {
+	rivalled := len(j.scenario.Posts()) > 1
 	post, damaged, promoted := 0, false, never
 	for i, event := range j.scenario.Events {
 		if i == 0 || event.At > j.scenario.Events[i-1].At {
@@ -48,18 +130,23 @@ func (j *judge) findCauses() {
 		case event.Do != scenario.Promote:
 			// The operator's word stands until the post's term has begun.
 			waiting := promoted != never && !j.stream.acceptedOfferedBetween(promoted, event.At)
-			if lost && waiting || atPost && event.Disk == scenario.DiskOld && j.someOutOfReach(event.At) {
-				m.causes.add(event.At)
+			if lost && waiting {
+				promotions.add(event.At)
+			}
+			// A tablet's old disk misleads only a post that knows less than it once did.
+			if event.Disk == scenario.DiskOld && (atPost || rivalled) && j.someOutOfReach(event.At) {
+				rollbacks.add(event.At)
 			}
 		case event.Spare != nil && *event.Spare != post:
 			post = *event.Spare
-			m.causes.add(event.At)
-		case damaged || m.causes.by(event.At) > 0:
-			m.causes.add(event.At)
+			promotions.add(event.At)
+		case damaged || len(j.scenario.Spares) > 0 || len(promotions)+len(rollbacks) > 0 || j.stolenBy(event.At):
+			promotions.add(event.At)
 		default:
 			promoted = event.At // it changes nothing at the only post, whose log is whole
 		}
 	}
+	return promotions, rollbacks
 }
 
 // someOutOfReach reports whether a post that started then could have polled the mesh, and missed a copy.
@@ -72,14 +159,16 @@ func (s *stream) acceptedOfferedBetween(from, to time.Duration) bool {
 	return slices.ContainsFunc(s.accepted, func(u *update) bool { return u.ack.Sent >= from && u.ack.At < to })
 }
 
-// mayFork reports whether two terms may give one number to different updates. Two terms of one post need a cause
-// between them, unless there has been a theft: word of that may come at any time, and undo the post's own term.
+// mayFork reports whether two terms may give one number to different updates. That needs a cause which came before
+// the later one began, and of which not every node had heard when the earlier one did.
 func (j *judge) mayFork(a, b record.Term) bool {
-	one, other := j.stream.opened[a], j.stream.opened[b]
-	if one != nil && other != nil && one.Post == other.Post && !j.stolenBy(max(one.At, other.At)) {
-		return a != b && j.mesh.causes.by(max(one.At, other.At)+j.slack) > j.mesh.causes.by(min(one.Sent, other.Sent, j.stream.born[a], j.stream.born[b])-j.slack)
-	}
-	return a != b && j.mayHaveBranched(max(j.stream.born[a], j.stream.born[b]))
+	earlier, later := min(j.stream.born[a], j.stream.born[b]), max(j.stream.born[a], j.stream.born[b])
+	apart := slices.ContainsFunc(j.mesh.moments[j.mesh.second(earlier-2*time.Second):j.mesh.second(earlier+time.Second)+1], func(m *moment) bool {
+		return slices.Contains(m.attached, false)
+	})
+	return a != b && j.mayHaveBranched(later) && slices.ContainsFunc(j.mesh.unheard, func(u world.Unrest) bool {
+		return u.From <= later+j.slack && (earlier-j.slack <= u.From || apart && earlier-j.slack <= u.To)
+	})
 }
 
 // checkNotice judges what a reader was told when it had that many updates.

@@ -134,11 +134,7 @@ func TestATheftExcusesNoBranchAtALaterRestart(t *testing.T) {
 	st := branched(t, "{at: 2500ms, do: restart, nodes: [0], disk: empty}, {at: 2600ms, do: promote}, {at: 9500ms, do: restart, nodes: [0]}")
 	st.standBetween()
 	st.faults = []record.Fault{{At: sec, Kind: record.Usurped, Node: 5}}
-	result := st.judge()
-	if result.Broken() == nil {
-		t.Skip("a known issue: the records do not say when word of a theft came, so any later term may branch")
-	}
-	expect(t, result, "prefix", "")
+	expect(t, st.judge(), "prefix", "")
 }
 
 // standBetween puts a term between the first cause and the branch.

@@ -22,6 +22,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 	nodes, last := j.scenario.Nodes, j.mesh.at(j.end+time.Second)
 	reach, held := flow.New(nodes, j.mesh.inReach), flow.New(nodes, last.held)
 	stored, storedAfter := j.storedPrefixes()
+	heir := j.heir(j.end+time.Second, j.mesh.inReach)
 	seen, missed := make([]bool, nodes), map[*update]bool{}
 	for node := range nodes {
 		if seen[node] || !last.running[node] {
@@ -38,6 +39,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 		if i.inside[last.post] {
 			root, i.accepting = last.post, j.mesh.whyNotAccepting(j.end+time.Second) == ""
 		}
+		i.accepting = i.accepting || heir >= 0 && i.inside[heir]
 		owed := i.owed()
 		furthest := slices.MaxFunc(i.members, func(a, b int) int { return cmp.Compare(j.readers[a].length, j.readers[b].length) })
 		for _, u := range i.beforeHole(furthest, owed) {

@@ -24,6 +24,8 @@ type mesh struct {
 	inReach []flow.Edge
 	disks   []disk
 	causes  causes
+	// unheard are the times from each cause until all nodes must have heard of it.
+	unheard []world.Unrest
 	// postDamaged is the first time at which the post may have lacked some of the stream.
 	postDamaged time.Duration
 }
@@ -35,6 +37,8 @@ type disk struct {
 	corrupted time.Duration   // when it was last damaged, or -1
 	// unwritable is since when it has been full, failing or read-only, or -1.
 	unwritable time.Duration
+	spoilt     time.Duration // when any of these first befell it, or -1
+	troubled   time.Duration // when it last rotted or took no writes, or -1
 }
 
 func (m *mesh) second(at time.Duration) int {
@@ -91,7 +95,7 @@ func (j *judge) playMesh() error {
 	m := &j.mesh
 	m.spells = j.findSpells(p.world.Unrest())
 	m.settled, m.postDamaged = m.spells[len(m.spells)-1].settled, never
-	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1, unwritable: -1}}, j.scenario.Nodes)
+	m.disks = slices.Repeat([]disk{{wiped: -1, corrupted: -1, unwritable: -1, troubled: -1, spoilt: -1}}, j.scenario.Nodes)
 	var now *moment
 	for at := time.Duration(0); at < j.end+time.Second; at += time.Second {
 		if changed := p.advance(min(at, j.end)); p.world.Err() != nil {
@@ -100,6 +104,11 @@ func (j *judge) playMesh() error {
 			now = p.moment()
 		}
 		m.moments = append(m.moments, now)
+		for node := range m.disks {
+			if d := &m.disks[node]; d.spoilt < 0 {
+				d.spoilt = max(d.wiped, d.corrupted, d.troubled)
+			}
+		}
 		if i := sort.Search(len(m.spells), func(i int) bool { return m.spells[i].disturbed > at }); at <= m.spells[i].settled+settleTime {
 			m.spells[i].inReach = m.inReach
 		}
@@ -127,7 +136,7 @@ func (p *player) advance(to time.Duration) (changed bool) {
 func (p *player) takeOverUntil(to time.Duration) {
 	for ; len(p.takeovers) > 0 && p.takeovers[0].from <= to; p.takeovers = p.takeovers[1:] {
 		p.post, p.logLost = p.takeovers[0].post, -1
-		p.mesh.postDamaged = min(p.mesh.postDamaged, p.stream.lastAcceptance(p.takeovers[0].from))
+		p.mesh.postDamaged = min(p.mesh.postDamaged, p.stream.lastAcceptance(p.takeovers[0].from-1))
 	}
 }
 
@@ -194,13 +203,13 @@ func (p *player) noteMishap(m mishap) {
 			p.logLost = m.at
 		}
 	case diskRotted:
-		if m.node == p.post {
+		if d.troubled = m.at; m.node == p.post {
 			p.mesh.postDamaged = min(p.mesh.postDamaged, m.at)
 		}
 	case diskShortened:
 		p.shortened[m.node] = never
 	case diskUnwritable:
-		if d.unwritable < 0 {
+		if d.troubled = m.at; d.unwritable < 0 {
 			d.unwritable = m.at
 		}
 	case diskWritable:

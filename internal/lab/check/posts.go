@@ -64,10 +64,18 @@ func (s *stream) nextAccepted(from time.Duration) *update {
 	return nil
 }
 
-// lastAcceptance is when the post last accepted an update up to that time, or 0.
-func (s *stream) lastAcceptance(by time.Duration) time.Duration {
+// lastAccepted is the last update that was accepted up to that time, or nil.
+func (s *stream) lastAccepted(by time.Duration) *update {
 	if count := sort.Search(len(s.accepted), func(i int) bool { return s.accepted[i].ack.At > by }); count > 0 {
-		return s.accepted[count-1].ack.At
+		return s.accepted[count-1]
+	}
+	return nil
+}
+
+// lastAcceptance is when that was, or 0.
+func (s *stream) lastAcceptance(by time.Duration) time.Duration {
+	if u := s.lastAccepted(by); u != nil {
+		return u.ack.At
 	}
 	return 0
 }
@@ -89,10 +97,13 @@ func (j *judge) postFigures() {
 	*posts = Posts{Changes: len(j.tenures) - 1, Handovers: []Handover{}, Losses: []Loss{}}
 	for i, t := range j.tenures[1:] {
 		handover := Handover{AtS: inSeconds(t.from), From: j.tenures[i].post, To: t.post, Promoted: t.promoted}
-		if pause, waited := j.pauseFrom(j.stream.lastAcceptance(t.from), j.stream.nextAccepted(t.from)); waited {
+		if pause, waited := j.pauseFrom(j.stream.lastAcceptance(t.from-1), j.stream.nextAccepted(t.from)); waited {
 			handover.PauseS = pause
 		}
-		posts.Handovers = append(posts.Handovers, handover)
+		if posts.Handovers = append(posts.Handovers, handover); j.needless(i + 1) {
+			posts.Needless++
+			j.note("%v took over at %v, though the post could have accepted", oneNode(t.post), t.from)
+		}
 	}
 	var resumed time.Duration
 	for _, event := range j.scenario.Events {

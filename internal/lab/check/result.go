@@ -145,6 +145,8 @@ type Return struct {
 // Posts is how the site fared when it lost or changed its post.
 type Posts struct {
 	Changes int `json:"changes"`
+	// Needless counts the takeovers from a post that could have accepted.
+	Needless int `json:"needless"`
 	// LossToAcceptanceS is the longest of Losses, or nil if there is none.
 	LossToAcceptanceS *float64   `json:"loss_to_acceptance_s"`
 	Losses            []Loss     `json:"losses"`

@@ -21,8 +21,6 @@ type stream struct {
 	highest uint64 // of those numbers, short of any that no run could reach
 	// born is when each term was first seen.
 	born map[record.Term]time.Duration
-	// opened is each term's first acceptance of a first offer, and so names its post. A retry may be answered by another.
-	opened map[record.Term]*record.Answer
 }
 
 type update struct {
@@ -47,6 +45,8 @@ type claim struct {
 	term                 record.Term
 	update               *update // nil if nobody published these bytes
 	delivered, recovered bool
+	// fromTail says that it was recovered from a place of which nobody had been told: a post had left its offer in doubt.
+	fromTail bool
 }
 
 // size counts an empty update as a byte, so that a reader that lacks it is seen to be behind.
@@ -60,7 +60,6 @@ func (u *update) size() int64 {
 func (j *judge) readStream() {
 	s := &j.stream
 	s.byID, s.claims, s.born = map[uint64]*update{}, map[uint64][]claim{}, map[record.Term]time.Duration{}
-	s.opened = map[record.Term]*record.Answer{}
 	for _, row := range j.run.Updates {
 		if s.byID[row.ID] == nil {
 			s.byID[row.ID] = &update{Update: row, index: len(s.updates), delivered: never, third: never}
@@ -81,9 +80,6 @@ func (j *judge) readStream() {
 			continue
 		}
 		s.sight(answer.Term, answer.At)
-		if len(u.answers) == 1 && s.opened[answer.Term] == nil {
-			s.opened[answer.Term] = answer
-		}
 		s.claims[answer.Seq] = append(s.claims[answer.Seq], claim{term: answer.Term, update: u})
 		if u.ack == nil {
 			u.ack = answer

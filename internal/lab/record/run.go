@@ -1,5 +1,5 @@
 // Package record holds what a run leaves for the checker: what the publisher sent and got back, what
-// readers received, what disks synced and what the radio carried. Nothing here is a node's own word.
+// readers received, what disks synced and what the radio carried. No node's own word excuses it.
 //
 // A driver makes one Recorder for each box and tells it what happens. Take returns the rows since the
 // last Take: a simulation takes once, at its end; a box of real processes takes every second and
@@ -224,6 +224,11 @@ const (
 	Thawed FaultKind = "reader thawed"
 	// Usurped says that whoever took the node promoted it, and that the site revokes it.
 	Usurped FaultKind = "usurped"
+	// Revoked says that some node has been given the revocation of this one.
+	Revoked FaultKind = "revoked"
+	// Forced says that the node opened a term without its panel. This is the node's own word, so it excuses nothing
+	// by itself: a simulated run needs it for a branch, besides a cause that can be seen from outside.
+	Forced FaultKind = "forced"
 	// ToldOfGap says that the node told a reader that the updates which it waits for will not come.
 	ToldOfGap FaultKind = "told of a gap"
 	// Failed nodes panicked, exited, would not start or gave a reader an error. The run fails.

@@ -94,7 +94,7 @@ func (h *host) repeatPromotion() {
 func (h *host) start() {
 	defer h.catch()
 	s := h.sim
-	h.lives++
+	h.lives, h.forced = h.lives+1, 0
 	random := s.scenario.Random(scenario.ForNodes, uint64(h.number), h.lives)
 	h.offset += time.Duration(rand.New(random).Int64N(int64(longestUptime))) - h.clock()
 	radio := &antenna{h.end, h}

@@ -20,6 +20,7 @@ func (s *Sim) Revoke(member, at int) {
 		return
 	}
 	defer h.catch()
+	s.hosts[member].record(record.Revoked, "")
 	log := h.node.Ledger()
 	statement := s.hosts[0].identity.Post.Authority().Sign(log.Revocation(revoked.Member))
 	if err := log.Revoke(h.clock(), statement); err != nil {

@@ -1,0 +1,86 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"tidecast/internal/base/flow"
+	"tidecast/internal/lab/scenario"
+)
+
+// The checker does not know who is on the panel. So it asks for a takeover, or for none, only where that holds whoever is.
+
+// silenceTime is the least that a post must be unheard before a spare takes over, and the time in which that follows.
+const silenceTime = 6 * time.Second
+
+// heir is a spare that could take over from a post which is down or alone, or -1. It must have the stream and reach
+// every other node, each with the disk that it had while the post last worked.
+func (j *judge) heir(at time.Duration, inReach []flow.Edge) int {
+	m := j.mesh.at(at)
+	worked := j.stream.lastAcceptance(at)
+	if m.tablets > 0 || worked == 0 || j.stolenBy(at) {
+		return -1
+	}
+	sound := func(node int) bool {
+		d := j.mesh.disks[node]
+		return d.corrupted < 0 && d.troubled < 0 && (d.wiped < 0 || j.stream.lastAcceptance(d.wiped+patience) < worked)
+	}
+	// With three links the post has three witnesses, of which a spare can do without one.
+	dispensable := 0
+	if steady := j.mesh.moments[j.mesh.second(worked-silenceTime) : j.mesh.second(worked)+1]; !slices.ContainsFunc(steady, func(m *moment) bool {
+		return !m.whole() || flow.New(len(m.running), m.held).Degree(m.post) < 3
+	}) {
+		dispensable = 1
+	}
+	reach := flow.New(len(m.running), inReach)
+	for spare, c := range j.curves(func(node int) bool { return node != m.post && m.running[node] && j.mayLead(node, at) }) {
+		voters := slices.DeleteFunc(reach.Component(spare, nil), func(node int) bool { return !sound(node) })
+		if sound(spare) && c.seqAt(at) >= j.stream.lastAccepted(at).ack.Seq && len(voters) >= max(3, len(m.running)-1-dispensable) {
+			return spare
+		}
+	}
+	return -1
+}
+
+// mayLead reports whether the node had the post's key by then.
+func (j *judge) mayLead(node int, at time.Duration) bool {
+	return slices.Contains(j.scenario.Spares, node) || slices.ContainsFunc(j.tenures, func(t tenure) bool { return t.post == node && t.from <= at })
+}
+
+// checkTakeovers finds the spells in which updates waited, though a spare could have taken over.
+func (j *judge) checkTakeovers(found *breaches) {
+	for _, s := range j.mesh.spells {
+		until := s.settled + patience
+		if load := j.offered(s.settled, s.settled+time.Second); until > min(j.scenario.Duration, j.end) || load.updates == 0 && load.flatOut == 0 {
+			continue
+		}
+		if j.stream.lastAcceptance(until) > s.settled {
+			continue
+		}
+		if spare := j.heir(s.settled+silenceTime, s.inReach); spare >= 0 {
+			found.add("%v could take over for %s from %v, and nothing was accepted", oneNode(spare), clock(patience), s.settled)
+		}
+	}
+}
+
+// needless reports that a spare took over, in the tenure with that index, from a post that was linked to it and to two tablets all along.
+// It is no takeover when the role goes back to the node that an operator last chose.
+func (j *judge) needless(index int) bool {
+	t, old, home := j.tenures[index], j.tenures[index-1].post, 0
+	for _, earlier := range j.tenures[:index+1] {
+		if earlier.promoted {
+			home = earlier.post
+		}
+	}
+	from := j.stream.lastAcceptance(t.from-1) - silenceTime
+	unable := func(second int) bool {
+		m := j.mesh.moments[second]
+		return m.post != old || j.mesh.refusing[second] != "" || !m.attached[t.post] || m.tablets-m.unattached < 2
+	}
+	for second := j.mesh.second(from); second <= j.mesh.second(t.from-1); second++ {
+		if unable(second) {
+			return false
+		}
+	}
+	return t.post != home && !slices.ContainsFunc(j.scenario.Events, func(e scenario.Event) bool { return from <= e.At && e.At <= t.from && j.removes(e, old) })
+}

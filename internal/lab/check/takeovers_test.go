@@ -1,0 +1,76 @@
+package check
+
+import (
+	"testing"
+
+	"tidecast/internal/lab/record"
+)
+
+// The post has three neighbours, and the rest hold together without any one of them.
+const wheel = "nodes: 6\nlinks: [[0,1,400],[0,2,400],[0,3,400],[1,2,400],[2,3,400],[1,4,400],[3,5,400],[4,5,400]]\n"
+
+func TestATakeoverIsOwedWhereverThePanelMustHaveAgreed(t *testing.T) {
+	t.Parallel()
+	for rest, broken := range map[string]string{
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0]}]":                                                     "admission",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: partition, nodes: [0]}]":                                                 "admission",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}]":                                                  "admission",
+		wheel + "events: [{at: 10s, do: crash, nodes: [0]}]":                                                                  "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 4]}]":                                                  "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1, 2]}]":                                               "",
+		wheel + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 2]}, {at: 10s, do: restart, nodes: [1], disk: empty}]": "",
+		twoBridges + "spares: [4]\nevents: [{at: 10s, do: crash, nodes: [0, 1]}]":                                             "",
+	} {
+		st := newStory(t, "duration: 45s\nload: [{at: 0s, pps: 5}]\n"+rest, 100)
+		st.updates, st.answers = st.updates[:49], st.answers[:49]
+		st.keepFirst(49)
+		t.Run(rest, func(t *testing.T) { expect(t, st.judge(), broken, "") })
+	}
+}
+
+func TestATakeoverFromAPostThatCouldAcceptIsCounted(t *testing.T) {
+	t.Parallel()
+	for events, needless := range map[string]int{
+		"": 1,
+		"{at: 16s, do: link, a: 0, b: 3, pps: 0}":                      1,
+		"{at: 16s, do: partition, nodes: [0, 3]}, {at: 19s, do: heal}": 0,
+		"{at: 17100ms, do: restart, nodes: [0]}":                       0,
+	} {
+		st := newStory(t, wheel+"duration: 40s\nload: [{at: 0s, pps: 5}]\nspares: [1]\nevents: ["+events+"]", 100)
+		st.takeOver(20*sec, 1)
+		st.takeOver(35*sec, 0)
+		if posts := st.judge().Posts; posts.Changes != 2 || posts.Needless != needless {
+			t.Errorf("%s: %+v", events, posts)
+		}
+	}
+}
+
+func TestABranchNeedsAForcedStepAndAnOccasionForIt(t *testing.T) {
+	t.Parallel()
+	forced := []record.Fault{{At: 9800 * ms, Kind: record.Forced}}
+	for _, c := range []struct {
+		events string
+		faults []record.Fault
+		broken string
+	}{
+		{wipedAndPromoted, forced, ""},
+		{wipedAndPromoted, nil, "prefix"},
+		{"{at: 5s, do: partition, nodes: [1, 2]}, {at: 11s, do: heal}", forced, "prefix"},
+	} {
+		st := branched(t, c.events)
+		st.copies, st.faults = []record.Copy{}, c.faults
+		expect(t, st.judge(), c.broken, "")
+	}
+}
+
+func TestAStrandedBranchIsOwedWhereASpareCouldTakeOver(t *testing.T) {
+	t.Parallel()
+	for spares, broken := range map[int]string{0: "", 1: "eventual"} {
+		st := branched(t, wipedAndPromoted+", {at: 11500ms, do: crash, nodes: [0]}")
+		st.scenario.Spares = []int{1}[:spares]
+		for node, got := range st.got {
+			st.got[node] = got[:len(got)-2]
+		}
+		expect(t, st.judge(), broken, "")
+	}
+}
