@@ -3,59 +3,35 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 53
+## Open: 29
 
 | Kind | Bug |
 | --- | --- |
 | loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
-| loss | [A proof that was held up on its way looks fresh](late-proof-looks-fresh.md) |
-| loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
-| loss | [A card that stalls in the job that deletes can still take the last copy](stalled-header-sheds-on-an-old-proof.md) |
-| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
-| security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
-| wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
-| wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
-| wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
-| wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
-| wrong | [`cot-out` takes back an honest event that a spare had recovered on top of a thief's term](honest-recovered-event-is-taken-back.md) |
-| wrong | [Far tablets of an idle, lossy site are Silent for moments](idle-lossy-line-calls-far-tablets-silent.md) |
-| wrong | [The numbers that a killed post never marked are called a branch](killed-posts-tail-is-called-a-branch.md) |
-| wrong | [A post that was promoted last renumbers its own updates when a split heals](last-promoted-post-branches-from-itself.md) |
 | wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
 | wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
-| wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
-| wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
 | wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
-| wrong | [ATAK keeps a thief's picture if no node in reach knows his term](wiped-node-leaves-a-thiefs-alarm.md) |
-| wrong | [An old post that is wiped during a rescue leaves a false warning for good](wiped-old-post-leaves-a-warning-for-good.md) |
-| hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
-| promise | [The campaign sets aside trials in which shed history was lost](K37.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
 | promise | [Four checks had been loosened or were confused](K42.md) |
-| promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
 | promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
 | promise | [A tablet that catches up on a slow shared channel takes the others' share](catching-up-crowds-a-slow-channel.md) |
-| promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
-| promise | [A far tablet that dies as the stream slows is shown as Silent late](far-dead-tablet-is-silent-late.md) |
+| promise | [A hundred tablets on one Wi-Fi stop the whole site](crowd-stops-the-site.md) |
 | promise | [A far ring is 22 s late under a load that comes in shifts](far-ring-is-late-after-a-shift.md) |
 | promise | [Two kinds of forger are not named](forger-that-never-vouches-is-not-named.md) |
 | promise | [A shared channel that is slow and lossy just misses its rate in about one run in ten](lossy-channel-misses-its-rate.md) |
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
-| promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
-| promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
 | promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
@@ -71,10 +47,10 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [An event that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
+| wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 558
+## Fixed: 599
 
 | Kind | Bug |
 | --- | --- |
@@ -101,6 +77,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Reads that fail now and then erase part of a branch](flaky-reads-erase-part-of-a-branch.md) |
 | loss | [A flipped bit in a branch's last packet lost its whole batch](flipped-bit-in-a-branchs-last-packet.md) |
 | loss | [One flipped bit lost a whole spool, moved a marker, or crashed every start](flipped-bit-loses-whole-spool.md) |
+| loss | [Folders in memory count as three disks](folders-in-memory-count-as-disks.md) |
 | loss | [`publish --follow` lost the lines written to a log just after it was renamed](follow-drops-lines-at-logrotate.md) |
 | loss | [`publish --follow` passed over a file whose name it did not know](follow-misses-files-with-the-date-inside.md) |
 | loss | [`publish --follow` missed an old file's late lines if lines ended with CR](follow-misses-late-lines-that-end-with-cr.md) |
@@ -111,6 +88,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [Holders deleted blocks that a stranded update passed over](holders-delete-the-middle-of-a-stranded-update.md) |
 | loss | [A lost packet took a report that had no piece in its block](hole-takes-an-update-whose-packets-survive.md) |
 | loss | [A tablet shed the last copy a few seconds after the post's file was cut](last-copy-is-shed-after-the-posts-file-is-cut.md) |
+| loss | [A proof that was held up on its way looks fresh](late-proof-looks-fresh.md) |
 | loss | [A promoted post did not list members that it learnt of later](late-roster-leaves-unanswered-short.md) |
 | loss | [`cot-in` took an old update for another bridge's copy of a new event](lone-cot-in-drops-a-new-group-event.md) |
 | loss | [A mark could fit a new reading that had the same packet id](mark-fits-a-reused-packet-id.md) |
@@ -122,6 +100,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
 | loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
+| loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
 | loss | [A `cot-in` could take its own update for another bridge's copy of an equal event](own-update-cancels-an-equal-group-event.md) |
@@ -160,6 +139,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [What was saved under another `--broker` was left behind, or came twice](second-broker-doubles-readings.md) |
 | loss | [A second broker's equal readings cancelled those of the first](second-brokers-readings-cancel-the-firsts.md) |
 | loss | [A second machine's local broker was never read](second-local-broker-is-never-read.md) |
+| loss | [After a restart, a publisher's second update was taken before its first](second-update-overtakes-the-first.md) |
 | loss | [A warning of more withheld updates ended with a restart](second-warning-ends-with-a-night-off.md) |
 | loss | [A limit on messages that the broker does not announce broke every connection](size-limit-breaks-every-connection.md) |
 | loss | [A deletion that waited behind a stalled sync took the last copy](slow-card-sheds-on-an-old-proof.md) |
@@ -168,11 +148,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A split from before the first update left no debt across an upgrade](split-before-the-first-update-leaves-no-debt.md) |
 | loss | [While both posts of a split accepted, their bridges took one session from each other](split-bridges-take-each-others-session.md) |
 | loss | [A bridge that was split in two dropped the other half's waiting readings](splitting-a-bridge-loses-readings.md) |
+| loss | [A card that stalls in the job that deletes can still take the last copy](stalled-header-sheds-on-an-old-proof.md) |
 | loss | [A start destroyed a segment that a repair of the disk had brought back](stand-in-replaces-a-repaired-segment.md) |
 | loss | [A bridge that stood by kept the readings that only it had](standby-keeps-qos0-readings.md) |
 | loss | [Readings that the broker had lost were not saved at a stop](stop-does-not-save-readings.md) |
 | loss | [A busy `cot-in` dropped what its sockets held three seconds after a stop](stop-drops-events-already-received.md) |
 | loss | [At a takeover, an equal reading from a second broker whose bridge has since gone can cancel one that was on its way](stopped-second-broker-cancels-a-reading-at-a-takeover.md) |
+| loss | [A stranded update reaches nobody while the site has no post](stranded-order-reaches-nobody-without-a-post.md) |
 | loss | [Tablets shed a segment that the post had lost without knowing](tablets-shed-what-the-post-has-lost.md) |
 | loss | [Tablets that shed together left a segment at the post alone](tablets-that-shed-together-leave-one-copy.md) |
 | loss | [The urgent session was left unread, and still subscribed, once no topic was urgent](topic-no-longer-urgent-loses-readings.md) |
@@ -211,6 +193,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [A revoked post's false positions stayed in ATAK for good](revoked-events-stay-in-atak.md) |
 | security | [A revoked post's key could by itself undo a term with no heir](revoked-key-alone-undoes-its-term.md) |
 | security | [A revoked post that was restarted could still add to the stream](revoked-post-goes-on-publishing.md) |
+| security | [After a second theft, a revoked post's key can undo its terms until another post has built on them](revoked-post-undoes-a-term-with-no-heir.md) |
 | security | [A revoked post's key could undo every term that built on its own](revoked-post-undoes-the-history.md) |
 | security | [A revoked spare's ruling let in a dismissed thief](revoked-spares-ruling-lets-in-a-dismissed-thief.md) |
 | security | [A revoked post's order stayed at the top of the map's panel](revoked-thiefs-order-stays-on-the-map.md) |
@@ -221,6 +204,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | security | [Retiring the shared key left a thief a million terms](shared-key-lets-in-a-revoked-spares-promotion.md) |
 | security | [A spare made with the other key stick was revoked as a plain tablet](spare-from-the-other-key-stick-is-revoked-in-silence.md) |
 | security | [After a state file was cut, every save seemed to work and could not be read](state-file-cut-while-running-never-saves-again.md) |
+| security | [A thief can sign other packets for the places that a spare has admitted](thief-signs-again-what-a-spare-admitted.md) |
 | security | [`site revoke` took two revoked nodes for the mesh](two-revoked-nodes-say-they-tell-the-mesh.md) |
 | security | [A former post that was revoked out of touch could take over from a working post](unsure-revocation-lets-a-thief-take-over.md) |
 | security | [`site revoke` through a plain tablet misses a wrong key stick](wrong-stick-through-a-plain-tablet.md) |
@@ -233,6 +217,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Repeats from before a restart were counted as offered](P8.md) |
 | wrong | [A new term made healthy tablets behind or silent](P9.md) |
 | wrong | [Adding an urgent topic published the waiting orders twice](added-urgent-topic-doubles-orders.md) |
+| wrong | [An alert that only a group's second bridge hears repeats its unit's position](alert-doubles-its-units-position.md) |
 | wrong | [A returning tablet sent its backlog to ATAK as live](backlog-sent-to-atak-as-live.md) |
 | wrong | [A backup of a spare kept a promotion that had been used](backup-keeps-an-old-promotion.md) |
 | wrong | [Where files have no time of birth, a restored post gave out used numbers](backup-without-birth-times-uses-numbers-again.md) |
@@ -255,6 +240,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A promotion of a node that was down was never given](cluster-drops-a-promotion.md) |
 | wrong | [A confirmed plan failed with other seeds](confirmed-plan-fails-on-other-days.md) |
 | wrong | [Events that were sent over one connection each changed places](connection-per-event-loses-order.md) |
+| wrong | [`cot-out` can miss a branch that its node leaves just as the bridge starts](cot-out-misses-a-branch-as-it-starts.md) |
 | wrong | [Ctrl-C published half a line](ctrl-c-publishes-half-a-line.md) |
 | wrong | [A slow request with no key outlasted its proxy, and was sent twice](curl-retry-publishes-twice.md) |
 | wrong | [A clean stop cut off a request with no key, which was sent twice](curl-retry-twice-after-a-stop.md) |
@@ -264,6 +250,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Updates that died unrecorded with the post's box were called forged](dead-posts-box-is-blamed-for-prefix.md) |
 | wrong | [Old reports made dead tablets current after the post had been paused](dead-tablet-shown-current-after-the-post-wakes.md) |
 | wrong | [Degrees were taken for metres if the radio's table began at 0](degrees-are-taken-for-metres.md) |
+| wrong | [Tablets whose reports must go a longer way are Silent for a while](detour-calls-working-tablets-silent.md) |
 | wrong | [One expired reading doubled the backlog behind it](expired-reading-doubles-the-backlog.md) |
 | wrong | [An export from a card whose writes fail is short, and exits 0](export-from-a-failing-card-is-silently-short.md) |
 | wrong | [An export from a node on a read-only card was short, and did not say so](export-from-a-read-only-card-is-silently-short.md) |
@@ -271,6 +258,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An export leaves out an unreadable branch, and exits 0](export-leaves-out-an-unreadable-branch.md) |
 | wrong | [Events whose sync had failed came again after a clean restart](failed-sync-repeats-events-later.md) |
 | wrong | [After a failover, numbers that nobody had delivered were called a branch](failover-calls-unaccepted-numbers-a-branch.md) |
+| wrong | [A far tablet of an idle site says that it was current later than it was](far-tablet-says-current-without-an-order.md) |
 | wrong | [A call with a 0, 0 point among its properties vanished at a restart](feature-vanishes-on-restart.md) |
 | wrong | [A takeover repeats the first readings after a change of topics or an upgrade](first-takeover-after-a-change-repeats-readings.md) |
 | wrong | [Under the load `max`, poor links lowered the target](flat-out-load-flatters-poor-links.md) |
@@ -290,8 +278,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [An older event replaced a newer one after a change of post](held-cancellation-clears-new-alert.md) |
 | wrong | [A holder warned for good of updates that were back in the stream](holder-counts-what-is-back.md) |
 | wrong | [A reader that was rightly told of a hole failed the run](hole-fails-cluster-but-not-sim.md) |
+| wrong | [`cot-out` takes back an honest event that a spare had recovered on top of a thief's term](honest-recovered-event-is-taken-back.md) |
 | wrong | [An honest spare's order and alarm were withdrawn with a thief's](honest-spares-alarm-is-withdrawn.md) |
 | wrong | [A disk that stopped answering was never reported](hung-disk-is-never-reported.md) |
+| wrong | [Removing id `"7"` left id `7` on the map](id-as-text-misses-its-number.md) |
+| wrong | [Far tablets of an idle, lossy site are Silent for moments](idle-lossy-line-calls-far-tablets-silent.md) |
 | wrong | [An idle post counted witnesses that had gone](idle-post-says-accepting-with-one-tablet.md) |
 | wrong | [An import made a post forget when it was promoted](import-erases-the-later-promotion.md) |
 | wrong | [An update that lay in a hole which the post had never read was published again](key-publishes-twice-after-promotion.md) |
@@ -299,10 +290,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Events that moved between two spools were sent from both](kill-at-start-doubles-events.md) |
 | wrong | [A kill brought back a dismissed order, and hid the standing one](kill-brings-back-dismissed-order.md) |
 | wrong | [Deliveries were forgotten before the broker had read their acknowledgements](killed-bridge-repeats-readings.md) |
+| wrong | [The numbers that a killed post never marked are called a branch](killed-posts-tail-is-called-a-branch.md) |
 | wrong | [A killed tablet that started on the winning side forgot the numbers that it had delivered](killed-tablet-that-changes-sides-forgets-its-numbers.md) |
 | wrong | [Only the first layer of a KMZ was read](kmz-layers-are-dropped-in-silence.md) |
 | wrong | [A `cot-out` that read far behind its node sent stale positions](lagging-cot-out-sends-stale-positions.md) |
 | wrong | [A photo that arrived at the links' own rate was called late](large-update-is-blamed-for-delay.md) |
+| wrong | [A post that was promoted last renumbers its own updates when a split heals](last-promoted-post-branches-from-itself.md) |
+| wrong | [The last post could be revoked if it was a spare whose folder had been moved](last-spare-is-revoked-if-its-folder-was-moved.md) |
 | wrong | [After an upgrade, `--dismiss` did not say that it was too late](late-dismiss-succeeds-after-an-upgrade.md) |
 | wrong | [A fault in the last second hid 199 s of missed rate](late-event-hides-a-broken-rate.md) |
 | wrong | [An older update could have the later place after two promotions made apart](later-promotion-has-the-earlier-place.md) |
@@ -310,10 +304,13 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A reader of the latest was told of a branch, though nothing had been stranded](latest-reader-is-placed-on-unmarked-packets.md) |
 | wrong | [A reader of the latest that reconnected before its first update got a backlog](latest-replays-old-updates.md) |
 | wrong | [A reader of the latest was moved on after it had been given its place](latest-skips-after-a-break.md) |
+| wrong | [Common EventSource clients lost their place, and skipped an update in silence](latest-skips-with-nodes-eventsource.md) |
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
+| wrong | [With under 1,000 packets to fetch, the map replayed the past and did not say so](map-replays-a-short-backlog.md) |
+| wrong | [Under `--min-rate` the map jumped over orders, and said "Live"](map-says-live-past-an-order.md) |
 | wrong | [A bridge guessed from its own standing by whether another had published its readings](mended-post-publishes-old-readings-again.md) |
 | wrong | [The map's notice did not say that an order might be among the unread updates](missed-order-hidden-under-live.md) |
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
@@ -368,6 +365,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A post that was promoted while cut off lost to an earlier promotion if it restarted](restart-forgets-the-later-promotion.md) |
 | wrong | [Expired events hid a standing alert from ATAK](restart-hides-standing-alert.md) |
 | wrong | [After a restart, the earlier of two promotions stood](restart-makes-the-earlier-promotion-stand.md) |
+| wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
@@ -376,7 +374,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The cursor in a notice led back into a thief's branch at another node](resume-leads-back-into-a-void-branch.md) |
 | wrong | [A `cot-in` that came back with `--spare` repeated a group's events](returning-cot-in-repeats-a-group-event.md) |
 | wrong | [A folder that came back gave a new name to the last reading that another bridge had confirmed](returning-folder-renames-the-last-confirmed-reading.md) |
+| wrong | [An update was refused as a reuse of its key, and then came back with a branch](reused-key-is-refused-and-comes-back.md) |
 | wrong | [A revocation had ATAK withdraw the true post's events](revocation-withdraws-the-true-posts-events.md) |
+| wrong | [On an upgraded site, a false claim kept `export` failing after its maker was revoked](revoked-liars-claim-keeps-export-failing.md) |
 | wrong | [A post that a thief had deposed lost to an earlier promotion](revoked-thief-makes-the-earlier-promotion-stand.md) |
 | wrong | [The status named the wrong one of two tablets with one number](revoking-a-doubled-number-shows-the-wrong-tablet-revoked.md) |
 | wrong | [Revoking a plain tablet undid the post's own term](revoking-a-tablet-on-an-old-site-undoes-the-posts-term.md) |
@@ -387,12 +387,14 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A bridge that heard a group's event late, or beside a cut-off post, published it again](second-hearer-doubles-group-events.md) |
 | wrong | [A second branch made `subscribe` forget a notice that it had printed](second-notice-cancels-the-owed-one.md) |
 | wrong | [A `republish` after an earlier release's made every export fail](second-republish-after-an-upgrade-owes-for-ever.md) |
+| wrong | [A second tap on Dismiss removed the next order too](second-tap-dismisses-the-next-order.md) |
 | wrong | [A branch that had come back was counted again at each restart of the post](settled-branch-is-stranded-again-at-each-restart.md) |
 | wrong | [A short fade of the post's links doubled a group's backlog](short-cut-doubles-a-groups-backlog.md) |
 | wrong | [An ATAK that froze for under 25 s was sent stale positions](short-freeze-gives-atak-stale-positions.md) |
 | wrong | [A short pause of one `cot-in` doubled a group's backlog](short-pause-doubles-a-groups-backlog.md) |
 | wrong | [The simulator called a true status false, after a post had led for under a quarter of a second](simulator-misses-a-short-reign.md) |
 | wrong | [`site add` gave out a number that the post knew to be used](site-add-gives-a-number-the-post-knows-is-used.md) |
+| wrong | [An emergency or a chat message that two bridges hear can come twice if it is slow](slow-alert-of-a-group-comes-twice.md) |
 | wrong | [A slow export misses a branch that is recovered meanwhile](slow-export-misses-a-recovered-branch.md) |
 | wrong | [A small tablet handed out a branch's old segments as the stream](small-tablet-keeps-a-branch-as-the-stream.md) |
 | wrong | [An order that one bridge published for another was not urgent](split-bridge-publishes-orders-as-ordinary.md) |
@@ -400,6 +402,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [In a split, the two posts' bridges both published a backlog](split-with-a-backlog-repeats-readings.md) |
 | wrong | [Positions that a bridge had kept through an outage reached ATAK as fresh](stale-positions-sent-after-outage.md) |
 | wrong | [A bridge that turned back to the old post for a moment published 92 markers twice](stale-survey-renames-what-the-spare-took.md) |
+| wrong | [The status called updates withheld that were already in the stream](status-calls-recovered-updates-withheld.md) |
 | wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
 | wrong | [A `promote` that was stuck on a hung disk deposed a later one](stuck-promote-deposes-the-later-promotion.md) |
@@ -435,6 +438,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Crashing waypoint 003 crashed 004](waypoint-number-crashes-another-node.md) |
 | wrong | [A W in a heading was dropped, and the site moved 360 km](west-in-a-heading-is-read-as-east.md) |
 | wrong | [Widening a topic behind a backlog published its messages twice](wider-urgent-topic-doubles-orders.md) |
+| wrong | [ATAK keeps a thief's picture if no node in reach knows his term](wiped-node-leaves-a-thiefs-alarm.md) |
+| wrong | [An old post that is wiped during a rescue leaves a false warning for good](wiped-old-post-leaves-a-warning-for-good.md) |
 | wrong | [The worst lag left out the tablet that was furthest behind](worst-lag-leaves-out-the-slowest.md) |
 | wrong | [A boat that reports to the post was taken for it](wrong-place-is-taken-for-the-post.md) |
 | wrong | [A packet was mended wrongly, and delivered](wrongly-mended-packet-is-delivered.md) |
@@ -442,6 +447,8 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | crash | [A node could not start on the address that it had just closed](K41.md) |
 | crash | [A node with 512 readers made `cot-out` and the map exit](busy-node-makes-cot-out-exit.md) |
 | crash | [A file that could not be opened stopped every start](damaged-inode-stops-the-start.md) |
+| crash | [Everyday log handling stopped `publish --follow`, or made it repeat lines](follow-is-refused-once-the-oldest-file-goes.md) |
+| crash | [Long-running commands ended at a node that had yet to find its role, or when nobody read their log](restored-post-ends-a-patient-publisher.md) |
 | crash | [One message of 250 MB ended the bridge at every start](video-on-a-topic-stops-the-bridge-for-good.md) |
 | crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
 | hang | [An emergency waited behind its unit's withheld position for as long as an overload lasted](alert-waits-behind-a-withheld-position.md) |
@@ -450,6 +457,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [Bursts held up all that only the second `cot-in` had heard](bursts-hold-second-bridges-markers.md) |
 | hang | [A post that was killed under full load waited for `promote`](busy-post-takes-its-own-log-for-a-backup.md) |
 | hang | [A change of topics behind a backlog held up or doubled orders](change-behind-a-backlog-holds-up-orders.md) |
+| hang | [After a chmod, a post on a card with no times of birth takes its folder for a copy](chmod-makes-the-post-a-copy.md) |
 | hang | [A time of day past 2157 made the node's own clock leap](clock-in-2165-stops-a-tablet.md) |
 | hang | [A cursor from a lost side of a split waited for ever, with no word](cursor-from-a-vanished-term-waits-for-ever.md) |
 | hang | [A damaged stick left a whole post in doubt](damaged-stick-leaves-a-post-in-doubt.md) |
@@ -503,10 +511,12 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | hang | [The unfinished photos of past splits filled a tablet](unfinished-photos-of-past-splits-fill-a-tablet.md) |
 | hang | [A post that could not read `ledger.state` at its start waited for every tablet, though its disk recovered](unread-record-keeps-a-post-waiting.md) |
 | hang | [An index file that could not be opened stopped the post for good](unreadable-index-file-stops-the-post.md) |
+| hang | [A disk that is very slow to fail its reads holds its node for tens of seconds](very-slow-read-errors-hold-the-loop.md) |
 | promise | [The manual promised that readings outlive the post's disk, with the broker on that disk](K12.md) |
 | promise | [A forger whose ban had ended was trusted at once](K25.md) |
 | promise | [A tablet or reader that needed shed history got under a quarter of its due](K28.md) |
 | promise | [Nodes can settle on links that carry half of what others would](K29.md) |
+| promise | [The campaign set aside trials in which shed history was lost](K37.md) |
 | promise | [The campaign drew no promotion beside a theft](K39-thefts.md) |
 | promise | [The manual said that a damaged witness goes on giving receipts](K6.md) |
 | promise | [A revoked tablet's row left the page when the post restarted](P10-revoked-row.md) |
@@ -514,6 +524,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The map zoomed out to the world for a site across 180 degrees](P11.md) |
 | promise | [The manual gave two meanings each to three fields](X14.md) |
 | promise | [The changelog said that bridges lose and repeat nothing, and the manual listed how they did](X5.md) |
+| promise | [Two pages disagreed on whom a starting post waits for](X8.md) |
 | promise | [A promoted post's name came and went with its link](a-link-to-the-post-is-logged-as-a-new-term.md) |
 | promise | [The audit killed a post before its index was saved, and expected it to know its keys](audit-killed-a-post-before-its-index-was-saved.md) |
 | promise | [The audit judged a reader's gain by two looks, between which history comes in lumps](audit-took-a-lump-for-a-readers-rate.md) |
@@ -524,6 +535,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet that crossed a split made the earlier promotion stand](boat-makes-the-earlier-promotion-stand.md) |
 | promise | [A bridge stayed away from its broker while its post was cut off](bridge-stays-away-while-the-mesh-is-down.md) |
 | promise | [A browser was allowed to keep the map's answers](changes-may-be-cached.md) |
+| promise | [The checker blames tablets for updates that no disk in reach has](checker-counts-on-a-removed-file.md) |
 | promise | [The checker missed the death of a box that was back at once](checker-misses-a-box-that-is-back-at-once.md) |
 | promise | [Clocks that drifted apart read as a queue that never drained](clock-drift-stops-the-site.md) |
 | promise | [Ctrl-C on one `republish` cut another's copy short](ctrl-c-cuts-another-republish-short.md) |
@@ -533,6 +545,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A tablet with a dead card slowed the post past the minute](dead-card-dates-the-change-late.md) |
 | promise | [A deleted log folder was never made again](deleted-log-folder-is-never-made-again.md) |
 | promise | [A thief's dismissed updates filled a tablet for good](dismissed-updates-fill-a-tablet-for-good.md) |
+| promise | [A `.local` name was never found](dot-local-name-is-never-found.md) |
 | promise | [A greeting in a node's first moment made a path that was bound to no card](early-greeting-makes-a-path-with-no-card.md) |
 | promise | [Three kinds of event were served in a form that ATAK drops](events-that-atak-rejects.md) |
 | promise | [A tablet with an exFAT card fetched and shed one segment for ever](exfat-card-fetches-and-sheds-in-a-circle.md) |
@@ -542,6 +555,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Links that fade made the post plan for ever less](fades-are-taken-for-a-shortfall.md) |
 | promise | [When a far cut fell to a twentieth, the tablets beyond it could stay a minute late](fallen-cut-leaves-too-much.md) |
 | promise | [A false mark on a stick pushed out the true one](false-mark-pushes-the-true-one-off-a-stick.md) |
+| promise | [A far tablet that dies as the stream slows is shown as Silent late](far-dead-tablet-is-silent-late.md) |
 | promise | [A tablet far from the post never got leave to shed](far-tablet-never-gets-leave-to-shed.md) |
 | promise | [A site can stay at 40 after its shaped links have risen to 400](faster-links-stay-slow.md) |
 | promise | [A replaced post never logged the end of its warnings](fenced-post-never-logs-the-end-of-a-warning.md) |
@@ -585,6 +599,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Six ordinary exports were refused whole](plan-refuses-ordinary-exports.md) |
 | promise | [The plan's own metres were refused as degrees](plan-saves-a-scenario-that-is-refused.md) |
 | promise | [`promote` did nothing at a post that was accepting](promote-at-an-accepting-post-is-dropped.md) |
+| promise | [A working post that is promoted is fenced by a spare that has been switched off](promoted-working-post-is-fenced-by-a-stopped-spare.md) |
 | promise | [A promotion was confirmed before it was saved](promotion-is-confirmed-before-it-is-saved.md) |
 | promise | [A quiet gauge got a sixth of its readings through beside sixty busy publishers](quiet-gauge-starves-among-many-publishers.md) |
 | promise | [A window that a backlog had opened let a later burst past the turn-taking](quiet-gauge-waits-behind-busy-one.md) |
@@ -600,6 +615,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [The runbook's `tail -F` skipped a whole file](runbooks-tail-skips-a-whole-file.md) |
 | promise | [Two mistakes in a scenario were refused without their cause](scenario-is-refused-without-its-cause.md) |
 | promise | [A search that overshoots leaves far sites, storms and a fallen cut over 5 s late](search-plans-past-the-cut.md) |
+| promise | [The service does not see that its card has been remounted writable](service-stays-read-only-after-a-remount.md) |
 | promise | [A shaped link is left idle on a busy machine, and the site gets just under 85%](shaped-link-is-left-idle.md) |
 | promise | [A short backlog was taken for a long one while new links were slow](short-backlog-is-given-up-on-new-links.md) |
 | promise | [A wiped tablet jumped the last of its backlog, and vouched without it](short-jump-leaves-a-witness-with-a-gap.md) |
@@ -610,6 +626,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Slow, lossy links behind a shaper were taken for a shared channel](slow-lossy-links-halve-the-site.md) |
 | promise | [On a slow machine, a late map read older history before it had finished the newest](slow-map-reads-older-history-first.md) |
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
+| promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
 | promise | [A thin line was measured as a cable, and filled with a minute of frames](spare-slow-line-stalls-the-site.md) |
 | promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |
