@@ -245,6 +245,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 	if !n.identity.IsPost() && n.core.Ledger().Keys().Shuns(&n.identity.Member) {
 		add(" has been revoked, and gets no more updates. To use this device again, enrol it anew.")
 	}
+	if why := n.core.Ledger().WhyNoTakeover(n.now()); why != "" {
+		add(" hears no post, and cannot take over, because %s. If the post is lost, run `tidecast promote`.", why)
+	}
 	if n.core.Ledger().Election().LeadsUnderSharedKey() {
 		add(" signs with a key that every spare shares, even a revoked one: run `tidecast site upgrade`.")
 	}

@@ -270,8 +270,12 @@ func (g *Gauge) follow(now time.Duration) {
 			if own.Pace < idlePace { // stamps come seldom, and several in a row may be lost
 				silence = attachTime
 			}
-			g.catchUp.away = g.catchUp.away || own.Stamp == 0 || SecondsBetween(own.Stamp, nearest.Stamp) > silence.Seconds() ||
+			leapt := own.Stamp == 0 || SecondsBetween(own.Stamp, nearest.Stamp) > silence.Seconds() ||
 				SecondsBetween(own.Stamp, nearest.Stamp) > awayAfter.Seconds() && nearest.Head > own.Head+packet.BlockSize
+			if g.carriesOn(now) {
+				leapt, g.catchUp.returned = false, 1 // the new post counts its stamps from its own start
+			}
+			g.catchUp.away = g.catchUp.away || leapt
 			g.stampedAt, own.CatchingUp = now, own.CatchingUp || g.catchUp.away // those that follow must not think it current
 		}
 		own.Stamp, own.Head, own.PostWait = nearest.Stamp, max(nearest.Head, own.Prefix), nearest.PostWait

@@ -3,6 +3,7 @@ package admit
 import (
 	"math"
 	"testing"
+	"time"
 
 	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/wire"
@@ -28,6 +29,22 @@ func TestOnlyTheShortfallThatFadesDoNotExplainGoesToThePost(t *testing.T) {
 		g.Queued(0, schedule.Pressure{Shortfall: c.shortfall})
 		if g.Heard(0, 0, &wire.Pulse{Depth: 1}, true); math.Abs(g.Pulse.Shortfall-c.want) > 1e-9 {
 			t.Errorf("%+v: it passed on %.3f", c, g.Pulse.Shortfall)
+		}
+	}
+}
+
+func TestALaggingTabletStillSteersAPostThatFollowsAtOnce(t *testing.T) {
+	for pause, catchingUp := range map[time.Duration]bool{time.Second / 2: false, time.Minute: true} {
+		g := NewGauge(0, 5, 1)
+		hear := func(now time.Duration, pulse wire.Pulse) {
+			g.Heard(now, 0, &pulse, false)
+			g.Update(now, Own{})
+		}
+		hear(0, wire.Pulse{Stamp: 9000, Pace: 100})
+		g.Restart(0)
+		g.Gained(100)
+		if hear(pause, wire.Pulse{Stamp: 1000, Pace: 100, Prefix: 350, Head: 350, Lenient: true}); g.Pulse.CatchingUp != catchingUp {
+			t.Errorf("after a pause of %v, catching up is %t", pause, g.Pulse.CatchingUp)
 		}
 	}
 }

@@ -18,7 +18,8 @@ func FuzzHeard(f *testing.F) {
 		message.Settlement{Round: message.Round{Term: term, Count: 1}}, message.Hello{}, message.Mark{Term: term, Packets: 99},
 		message.Duty{Term: term, Serial: 9, Reach: 200}, message.Receipt{Term: term, Held: 5, Marked: 9},
 		message.Relayed{Nonce: uint32(term.Nonce), Witness: 2, Held: 9}, message.Call{Term: term, Round: 9},
-		message.Answer{Poll: term, Voter: 1},
+		message.Answer{Poll: term, Voter: 1}, message.Panel{PanelID: message.PanelID{Term: term, Serial: 9}},
+		message.Seat{PanelID: seed.clerk.Newest().ID, Voter: 1, Disk: seed.state.Disk}, message.Canvass{Spare: 1, Round: 9, Promised: term}, message.Consent{Round: 9, Voter: 1},
 		message.Floor{Epoch: term.Nonce, Serial: 9, Packet: 1 << 63, Pressing: true}, message.Holding{Epoch: term.Nonce, ID: 2, Round: 9, Room: 9},
 		message.Roll{Round: 1<<32 - 1}, message.Ruling{Term: term},
 		message.Trail{Term: term, From: 99, Round: 9, Start: 99, End: 1 << 63}, message.Order{Term: term, Packets: 1<<64 - 1},
@@ -29,6 +30,7 @@ func FuzzHeard(f *testing.F) {
 			f.Add(raw)
 		}
 	}
+	f.Add(seed.state.Panel)
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		m := running(t, triangle)
 		p := m.publisher('a')

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"tidecast/internal/protocol/ledger/panel"
 )
 
 // Check reports the first invariant that does not hold. They hold between any two calls into the ledger.
@@ -27,6 +29,10 @@ func (l *Ledger) checkAcrossParts() error {
 		return errors.New("a post is no witness to itself")
 	case p.tally.Confirmed.Packets > max(l.mark.packets, l.term.First):
 		return errors.New("what is accepted is marked")
+	case len(p.chair.Counted().Among(l.clerk.Newest().Members)) < len(p.chair.Counted()) && !l.clerk.Newest().ID.Term.After(p.term):
+		return errors.New("the newest panel names every member whose receipts count")
+	case len(p.chair.Counted()) < panel.Least && l.mark.Term == p.term:
+		return errors.New("a term marks nothing until its panel sits")
 	case p.press.HighWater > l.state.HighWater:
 		return errors.New("the high-water record never falls within a term")
 	}

@@ -38,7 +38,9 @@ func (p *post) tendPanel(now time.Duration) {
 		c.namedAt = now
 		p.tally.Count(c.Counted())
 		clerk.HeardPanel(now, panel.Here, p.Sign(message.Panel{PanelID: message.PanelID{Term: p.term, Serial: serial}}, members.Encode()))
-		p.Count(now)
+		if p.Count(now); p.Remembered && len(c.Counted()) == 0 {
+			p.l.saveState(p.savedPanel)
+		}
 	}
 	if c.Asking() || len(c.Counted()) > len(wanted) {
 		p.ReviewBy(now + reviewGap)
@@ -61,8 +63,19 @@ func (p *post) mustForce(now time.Duration) bool {
 func (h host) Seated(now time.Duration, id message.PanelID, member panel.Member) {
 	if p := h.l.post; p != nil && p.term == id.Term {
 		p.chair.Seat(id.Serial, member)
-		p.tally.Count(p.chair.Counted())
-		p.ReviewBy(now)
-		p.Count(now)
+		p.recount(now)
 	}
+}
+
+func (p *post) savedPanel(now time.Duration, err error) {
+	if err == nil && p.l.post == p {
+		p.chair.Saved()
+		p.recount(now)
+	}
+}
+
+func (p *post) recount(now time.Duration) {
+	p.tally.Count(p.chair.Counted())
+	p.ReviewBy(now)
+	p.Count(now)
 }

@@ -3,23 +3,32 @@ package ledger
 import (
 	"time"
 
-	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/takeover"
 )
-
-// mostLag is how many marked packets a node may lack and still bid by itself. Nothing is accepted while it fetches them.
-const mostLag = 4 * packet.BlockSize
 
 // Pulse takes the newest of the post's stamps that has come, by which the node knows whether the post is silent.
 // The node calls it whenever it is awake.
 func (l *Ledger) Pulse(now time.Duration, stamp uint64) { l.takeover.Pulse(now, stamp) }
 
-func (h host) Bidding() bool         { return h.l.role() != follower }
-func (h host) MayLead() bool         { return h.l.election.Disqualified() == nil }
-func (h host) Bid(now time.Duration) { h.l.election.Succeed(now) }
+func (h host) Bidding() bool                        { return h.l.role() != follower }
+func (h host) MayLead() bool                        { return h.l.election.Disqualified() == nil }
+func (h host) Bid(now time.Duration, postRuns bool) { h.l.election.Succeed(now, postRuns) }
 
-// Fit wants a log with no hole. A term that opened over one would call it lost, though the old post may only be out of reach.
-func (h host) Fit(now time.Duration) bool {
+// Progress wants a log with no hole. A term that opened over one would call it lost, though the old post may only be out of reach.
+func (h host) Progress(now time.Duration) takeover.Progress {
 	l := h.l
 	packets, whole := l.DeliveredPackets()
-	return l.term != nil && whole && packets+mostLag >= l.mark.packets && h.CanWrite() && h.Index(now, packets) && !h.Unindexed(0, packets)
+	fit := l.term != nil && whole && !l.Behind() && h.CanWrite() && h.Index(now, packets) && !h.Unindexed(0, packets)
+	return takeover.Progress{Held: packets, Marked: l.mark.packets, Fit: fit}
+}
+
+// WhyNoTakeover is empty unless this node has heard no post for some time, and would have taken over if it could.
+func (l *Ledger) WhyNoTakeover(now time.Duration) string {
+	switch {
+	case !l.takeover.Thwarted(now) || len(l.neighbours) == 0:
+		return ""
+	case !(host{l}).Progress(now).Fit:
+		return "it lacks part of the stream, or cannot write to its disk"
+	}
+	return "too few of the post's panel are in reach"
 }

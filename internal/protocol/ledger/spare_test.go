@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,6 +125,27 @@ func TestTheSecondSpareTakesOverFromTheFirst(t *testing.T) {
 	u.expect(9, 2)
 }
 
+// Spare 9 is cut off as soon as it has the panel's answers, and accepts updates in a term that the panel never hears of.
+func TestNobodyOverlooksASpareThatThePanelHasAnswered(t *testing.T) {
+	u := newUnattended(t, 1, 9)
+	u.settle(u.publisher)
+	u.wipe(0)
+	u.await("the answers", time.Minute, func() bool { return !u.nodes[9].ledger.election.Opening().IsZero() })
+	u.partition(7, 8, 9)
+	u.powerLoss(1, 2, 3, 4)
+	u.startAll()
+	u.work(20 * time.Second)
+	u.expectState(9, StateAccepting)
+	if u.nodes[0].ledger.Leads() {
+		t.Errorf("the old post has opened a term\n%s", u.mesh)
+	}
+	u.partition()
+	u.work(15 * time.Second)
+	if u.settle(u.publisher); u.notices() > 0 {
+		t.Errorf("there was a branch\n%s", u.mesh)
+	}
+}
+
 func TestAQuickRestartMovesNothing(t *testing.T) {
 	u := newUnattended(t, 1, 2, 9)
 	for range 3 {
@@ -163,6 +185,19 @@ func TestASpareThatIsCutOffDisturbsNoPost(t *testing.T) {
 		if u.expect(0, 0); u.nodes[9].ledger.promise().Count != 1 {
 			t.Error("it has bid")
 		}
+	}
+}
+
+func TestASpareSaysWhenOnlyAPromotionCanHelp(t *testing.T) {
+	u := newUnattended(t, 1, 9)
+	u.powerLoss(0, 1, 3)
+	if u.work(15 * time.Second); !strings.Contains(u.nodes[9].ledger.WhyNoTakeover(u.now), "panel") {
+		t.Fatalf("it does not say\n%s", u.mesh)
+	}
+	u.start(3)
+	u.work(8 * time.Second)
+	if u.expect(9, 1); u.nodes[9].ledger.WhyNoTakeover(u.now) != "" {
+		t.Error("it still says so")
 	}
 }
 

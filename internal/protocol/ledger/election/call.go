@@ -34,6 +34,9 @@ func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, w
 	if e.call.Term == term {
 		fields.Round += e.call.Round
 	}
+	if e.poll != nil {
+		fields.Bidder = e.poll.bidder
+	}
 	e.call = call{Call: fields, raw: e.keys.SignAsPost(fields.Term, fields, wanted), heardAt: now}
 	e.node.Flood(control.MaxPorts, e.call.raw)
 }
@@ -104,10 +107,13 @@ func (e *Election) Answer(now time.Duration) {
 	if !e.callIsOpen(now) || c.Term != e.node.Promised() || !c.wants(e.me.ID) {
 		return
 	}
+	if !e.clerk.Heed(message.Bidder{Term: c.Term, ID: e.keys.Ballot.Holder, Disk: c.Bidder}, e.Answer) {
+		return
+	}
 	sound, end := e.soundRuns()
 	// Damage may have shortened the log, but the mark still tells how much was accepted.
 	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
-	answer.Panel, answer.Disk = e.clerk.Newest().ID, e.vouchingDisk(end)
+	answer.Panel, answer.Disk, answer.Bidder = e.clerk.Newest().ID, e.vouchingDisk(end), e.clerk.Bidder()
 	answer.More = len(sound)*stretch.Size > answerRoom || e.node.Shelved()
 	if e.node.Term() == nil {
 		answer.Term = e.node.LogTerm()

@@ -20,6 +20,7 @@ type opening struct {
 	passedOver []site.ID
 	polled     site.ID
 	panel      panel.Members
+	remembered bool
 }
 
 // Opened is what a poll hands to the term that it has opened.
@@ -30,6 +31,8 @@ type Opened struct {
 	PassedOver []site.ID
 	// Panel is the one whose answers opened it, or nil if the opening was forced.
 	Panel panel.Members
+	// Remembered says that those voters remember the post as a bidder, so that it needs no seats from them.
+	Remembered bool
 }
 
 // startOpening chooses the first packets of the log as the new term's history. They are complete if no voter has more.
@@ -39,7 +42,7 @@ func (e *Election) startOpening(now time.Duration, first uint64, complete bool) 
 	o := &opening{digest: packet.NewDigest(e.me.Site), passedOver: e.goesWithout(p), polled: e.highestMember()}
 	o.Opening = message.Opening{Term: p.term, Parent: e.node.Term().AtPacket(first).ID(), Holder: e.me.ID, First: first}
 	if complete && first == readable {
-		o.panel = e.surePanel(p)
+		o.panel, o.remembered = e.surePanel(p), e.isRemembered(p)
 	}
 	o.Sure = o.panel != nil && e.node.Term().SureSince(o.Parent)
 	o.StandIn = e.node.Term().AtPacket(first).Home() != e.me.ID && (e.record.Unbidden || !e.record.Promoted)
@@ -117,7 +120,7 @@ func (e *Election) finishOpening(now time.Duration, p *poll) {
 		p.reviewAt = now + reviewGap
 		return
 	}
-	opened := Opened{Panel: p.opening.panel, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
+	opened := Opened{Panel: p.opening.panel, Remembered: p.opening.remembered, Digest: p.opening.digest, PassedOver: e.silent(p, p.opening.passedOver)}
 	e.poll, e.won, e.outbid, e.anchoring.set = nil, p, 0, false
 	p.damaged, p.reviewAt, p.callAt, p.openedAt = e.log.Stats().Damaged, now, now, now
 	e.node.Lead(now, opened)

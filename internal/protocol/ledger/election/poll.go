@@ -49,6 +49,11 @@ type poll struct {
 	startedAt, answeredAt, refilledAt, reviewAt, openedAt time.Duration
 	// patientUntil ends a whole post's wait for particular tablets. enoughAt is when it first had the answers that it needs.
 	patientUntil, enoughAt time.Duration
+	// bidder is this node's disk in a takeover, and otherwise 0.
+	bidder message.Disk
+	// forerunner is a post that is still running, and so has the longest tail. It is asked with the panel.
+	forerunner     []site.ID
+	panelOnlyUntil time.Duration // see panelFirst
 }
 
 // Wait is what holds a poll up, for the operator.
@@ -164,7 +169,7 @@ func (e *Election) stepPoll(now time.Duration, p *poll) {
 	p.reviewAt = now + reviewGap
 	e.anchorPoll(now)
 	silent := e.silent(p, e.keys.Roster)
-	e.callRoster(now, p, e.toCall(now, p, silent))
+	e.callRoster(now, p, e.toCall(now, p))
 	longest, known := e.longestTail()
 	e.reviewDoubts(p)
 	p.NeedsPromote, p.Awaited = false, nil
@@ -189,8 +194,8 @@ func (e *Election) heardEnough(now time.Duration) bool {
 	p.Awaited = e.keys.Roster
 	switch members := e.clerk.Standing().IDs(); {
 	case e.surePanel(p) != nil:
-		return e.heardTheLast(now, p)
-	case e.record.Unbidden && !e.record.Promoted && e.doubted() == doubtTakeover && now < p.startedAt+panelFirst:
+		return len(e.toCall(now, p)) == 0 || e.heardTheLast(now, p)
+	case now < p.panelOnlyUntil:
 		p.For, p.Awaited = "the answers of the panel", members
 	case e.doubted() != "" && !e.record.Promoted:
 		p.For, p.NeedsPromote = "the panel's or every tablet's answer, or for `tidecast promote`, because "+e.doubted(), true

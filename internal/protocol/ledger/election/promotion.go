@@ -3,6 +3,8 @@ package election
 import (
 	"errors"
 	"time"
+
+	"tidecast/internal/base/site"
 )
 
 // ErrNoPostKey means that a node cannot be promoted.
@@ -42,8 +44,11 @@ func (e *Election) Promote(now time.Duration) error {
 }
 
 // Succeed has a follower bid with no word from the operator, for a term that opens on the panel's answers.
-func (e *Election) Succeed(now time.Duration) {
+func (e *Election) Succeed(now time.Duration, postRuns bool) {
 	r := e.record
 	r.Doubt, r.Blank, r.Promoted, r.Unbidden = doubtTakeover, nil, false, true
 	e.bid(now, e.nextStride())
+	if e.poll.panelOnlyUntil, e.poll.bidder = now+panelFirst, e.clerk.Me().Disk; postRuns {
+		e.poll.forerunner = []site.ID{e.node.Term().Leader()}
+	}
 }

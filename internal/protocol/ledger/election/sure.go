@@ -25,18 +25,29 @@ func (e *Election) vouchingDisk(soundEnd uint64) message.Disk {
 	return e.clerk.Me().Disk
 }
 
-// voters are the members of a panel that have answered, this node among them. There are none if any knows of a newer panel.
+// answerOf also has the one that this node would give itself. Its Disk is 0 if there is none.
+func (e *Election) answerOf(p *poll, id site.ID) message.Answer {
+	if why := e.doubted(); id != e.me.ID || why != "" && why != doubtTakeover {
+		return p.answers[id].Answer
+	}
+	_, end := e.soundRuns()
+	return message.Answer{Disk: e.vouchingDisk(end), Bidder: e.clerk.Bidder()}
+}
+
+// voters are the members of a panel that have answered, this node among them. There are none while any of them
+// knows of a newer panel. One that remembers an earlier bidder counts only once that has shown that it named none.
 func (e *Election) voters(p *poll, asked panel.Panel) (voters panel.Members) {
 	for _, m := range asked.Members {
-		v, answered := p.answers[m.ID]
-		if m.ID == e.me.ID {
-			why := e.doubted()
-			_, end := e.soundRuns()
-			v.Disk, answered = e.vouchingDisk(end), why == "" || why == doubtTakeover
-		}
-		if v.Panel.After(asked.ID) {
+		answer := e.answerOf(p, m.ID)
+		if answer.Panel.After(asked.ID) {
 			return nil
-		} else if answered && v.Disk == m.Disk {
+		}
+		if b := answer.Bidder; b.Term != p.term && b.Term.After(asked.ID.Term) {
+			if its := e.answerOf(p, b.ID); its.Disk != b.Disk || its.Panel.After(asked.ID) {
+				continue
+			}
+		}
+		if answer.Disk == m.Disk {
 			voters = append(voters, m)
 		}
 	}
@@ -51,16 +62,26 @@ func (e *Election) surePanel(p *poll) panel.Members {
 	return nil
 }
 
-// toCall is whom a candidate asks: the silent, and the members of the panel that have answered before they could vote.
-func (e *Election) toCall(now time.Duration, p *poll, silent []site.ID) []site.ID {
-	if e.record.Unbidden && now < p.startedAt+panelFirst {
-		silent = e.silent(p, []site.ID{e.node.Term().Leader()}) // it has the longest tail
+// isRemembered reports that all but one of the panel would send a later candidate to this node.
+func (e *Election) isRemembered(p *poll) bool {
+	asked := e.clerk.Standing()
+	return asked.Quorate(slices.DeleteFunc(e.voters(p, asked), func(m panel.Member) bool {
+		return m.ID != e.me.ID && p.answers[m.ID].Bidder.Term != p.term
+	}))
+}
+
+// toCall is whom a candidate asks: the silent, and any member of the panel or bidder that has yet to answer for its disk.
+func (e *Election) toCall(now time.Duration, p *poll) []site.ID {
+	asked := e.silent(p, p.forerunner)
+	if now >= p.panelOnlyUntil {
+		asked = e.silent(p, e.keys.Roster)
 	}
-	asked := slices.Clone(silent)
-	for _, id := range e.clerk.Standing().IDs() {
-		if id != e.me.ID && !e.keys.Revoked(id) && p.answers[id].Disk == 0 {
-			asked = append(asked, id)
+	for _, member := range e.clerk.Standing().IDs() {
+		needed := []site.ID{member}
+		if b := e.answerOf(p, member).Bidder; b.Disk != 0 && b.ID < site.MaxMembers {
+			needed = append(needed, b.ID)
 		}
+		asked = append(asked, slices.DeleteFunc(needed, func(id site.ID) bool { return id == e.me.ID || e.keys.Revoked(id) || p.answers[id].Disk != 0 })...)
 	}
 	slices.Sort(asked)
 	return slices.Compact(asked)

@@ -168,6 +168,17 @@ func (t *Tree) Reach(in *Term, id packet.Term, packets uint64) uint64 {
 	return min(packets, Share(t.Find(id), in).Packets)
 }
 
+// Fork returns the newest term that two histories have in common, or nil.
+func Fork(a, b *Term) *Term {
+	for a != b {
+		if b.ID().After(a.ID()) {
+			a, b = b, a
+		}
+		a = a.parent
+	}
+	return a
+}
+
 // Shared is how much of two histories is the same.
 type Shared struct{ Packets, Updates uint64 }
 

@@ -96,6 +96,8 @@ type Call struct {
 	Start uint64
 	// InTerm says that the term is open already. Otherwise its opening ends the call.
 	InTerm bool
+	// Bidder is the candidate's disk, if voters are to remember it as one.
+	Bidder Disk
 }
 
 // Answer is a synced promise to give terms before Poll no more receipts. Voter signs it, and knows
@@ -109,6 +111,8 @@ type Answer struct {
 	// Panel is the newest that it knows of. Disk is its own, or 0 if that may have lost what it vouched for.
 	Panel PanelID
 	Disk  Disk
+	// Bidder, unless zero, may have opened a term that Panel does not show.
+	Bidder Bidder
 }
 
 // Fields is the fixed part of a message.

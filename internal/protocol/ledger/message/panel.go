@@ -27,6 +27,13 @@ func (a PanelID) After(b PanelID) bool {
 	return a.Term.After(b.Term) || a.Term == b.Term && a.Serial > b.Serial
 }
 
+// Bidder is a spare that will count receipts in Term without waiting for seats.
+type Bidder struct {
+	Term packet.Term
+	ID   site.ID
+	Disk Disk
+}
+
 // Panel lists, in its tail, the only disks whose receipts the post may count. The post's key signs it, and it floods.
 type Panel struct{ PanelID }
 

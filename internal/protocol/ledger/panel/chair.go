@@ -64,3 +64,10 @@ func (c *Chair) Seat(serial uint32, member Member) {
 		c.counted, c.sitting = c.named, true
 	}
 }
+
+// Saved takes the place of a new term's seats, once the post has saved its first panel, if all but one of its voters remember it as a bidder.
+func (c *Chair) Saved() {
+	if !c.sitting {
+		c.counted, c.sitting = c.named, true
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/store"
 )
@@ -20,8 +21,9 @@ const Here control.Port = control.MaxPorts
 // Minutes are what a node must remember of the panel.
 type Minutes struct {
 	// Panel is the newest that it has heard of, as signed.
-	Panel []byte       `json:",omitempty"`
-	Disk  message.Disk `json:",omitempty"`
+	Panel  []byte         `json:",omitempty"`
+	Disk   message.Disk   `json:",omitempty"`
+	Bidder message.Bidder `json:",omitzero"`
 	// LockChanged is when the folder's lock file last changed. A node never touches that file, and any copy does.
 	LockChanged int64 `json:",omitempty"`
 }
@@ -46,6 +48,7 @@ type Clerk struct {
 
 	newest   Panel
 	upstream control.Port
+	heeding  bool // the Bidder is on its way to the disk
 	// passed has the serial of each member's last seat, in the newest panel's term.
 	passed map[site.ID]uint32
 	// heard has each neighbour's last panel, which may count once this node knows more.
@@ -91,10 +94,8 @@ func (c *Clerk) Newest() Panel { return c.newest }
 // Standing is Newest, or none if its word proves nothing, since a forced term lies between it and the newest term.
 func (c *Clerk) Standing() Panel {
 	newest, own := c.keys.Terms().Newest(), c.keys.Terms().Find(c.newest.ID.Term)
-	for shared := range own.Line {
-		if newest.IsOrFollows(shared.Term) && newest.SureSince(shared.Term) && own.SureSince(shared.Term) {
-			return c.newest
-		}
+	if fork := lineage.Fork(newest, own).ID(); !fork.IsZero() && newest.SureSince(fork) && own.SureSince(fork) {
+		return c.newest
 	}
 	return Panel{}
 }
@@ -147,12 +148,14 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 	if !id.After(c.newest.ID) || c.keys.Void(id.Term) || !c.keys.SignedByPost(id.Term, raw) {
 		return
 	}
-	if id.Term != c.newest.ID.Term {
+	urgency := control.Soon
+	if id.Term != c.newest.ID.Term { // nothing is accepted until it is seated
+		urgency = control.Now
 		clear(c.passed)
 	}
 	c.newest, c.minutes.Panel, c.upstream = heard, raw, from
 	c.keys.NotePanel(heard.IDs())
-	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) {
+	if c.node.Spread(from, 0, raw, urgency); !heard.Has(me.ID, me.Disk) {
 		c.node.SaveSoon(now)
 		return
 	}

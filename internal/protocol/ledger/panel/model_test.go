@@ -24,6 +24,8 @@ const (
 	noHandover      weakening = "a new term counts receipts before it is seated"
 	handoverByAPair weakening = "a pair seats a new term"
 	panelOfTwo      weakening = "a panel may have two members"
+	bidderIgnored   weakening = "a candidate need not hear from an earlier bidder"
+	bidderReplaced  weakening = "a voter remembers only the latest bidder"
 	wipedDiskVotes  weakening = "a wiped disk keeps its name"
 )
 
@@ -42,6 +44,7 @@ type tablet struct {
 	promised, term int
 	log            []int
 	panel          named
+	bidder         *post
 }
 
 type post struct {
@@ -49,6 +52,11 @@ type post struct {
 	term   int
 	reach  uint
 	panel  named
+
+	// host is the tablet that a spare runs on, if it asks to be remembered as a bidder, and as is its name then.
+	host       *tablet
+	as         Member
+	remembered bool
 
 	answers       []tablet
 	log           []int
@@ -96,6 +104,10 @@ func strands(random *rand.Rand, weak weakening) (stranded bool, takeovers int) {
 func (w *walk) step() {
 	if len(w.posts) == 0 || len(w.posts) < mostTerms && w.IntN(50) == 0 {
 		w.posts = append(w.posts, &post{term: len(w.posts) + 1, panel: w.panels[w.IntN(len(w.panels))], held: map[Member]int{}})
+		if p := w.posts[len(w.posts)-1]; w.IntN(2) == 0 {
+			p.host = &w.tablets[w.IntN(tablets)]
+			p.as, p.host.promised = p.host.Member, p.term
+		}
 	}
 	if t := &w.tablets[w.IntN(tablets)]; w.IntN(200) == 0 {
 		if *t = (tablet{Member: t.Member}); w.weakening != wipedDiskVotes {
@@ -109,7 +121,9 @@ func (w *walk) step() {
 	if p.reach == 0 || w.IntN(25) == 0 {
 		p.reach = w.UintN(1<<tablets) | 1<<w.IntN(tablets)
 	}
-	if p.Chair == nil {
+	if p.host != nil && (p.host.Member != p.as || p.host.promised > p.term) {
+		return // it is gone, or has resigned
+	} else if p.Chair == nil {
 		w.poll(p)
 	} else {
 		w.lead(p)
@@ -130,16 +144,19 @@ func (w *walk) talk(p *post, with func(*tablet)) {
 func (w *walk) poll(p *post) {
 	w.talk(p, func(t *tablet) {
 		if !slices.ContainsFunc(p.answers, func(a tablet) bool { return a.ID == t.ID }) {
+			if p.host != nil && (t.bidder == nil || t.bidder.term <= t.panel.term || w.weakening == bidderReplaced) {
+				t.bidder = p
+			}
 			p.answers = append(p.answers, *t)
 		}
 	})
-	var voters Members
 	newestTerm := 0
 	for _, a := range p.answers {
-		if voters, newestTerm = append(voters, a.Member), max(newestTerm, a.term); a.panel.after(p.panel) && w.weakening != stalePanel {
+		if newestTerm = max(newestTerm, a.term); a.panel.after(p.panel) && w.weakening != stalePanel {
 			p.panel = a.panel
 		}
 	}
+	voters, remembering := w.voters(p)
 	if !p.panel.Quorate(voters) && (w.weakening != anyTwoAnswers || len(voters) < 2) && (w.weakening != majority || 2*len(p.panel.Among(voters)) <= len(p.panel.Members)) {
 		return
 	}
@@ -151,8 +168,21 @@ func (w *walk) poll(p *post) {
 		p.log = slices.Clone(history[:p.first])
 	}
 	p.Chair = NewChair(p.panel.Members)
-	p.sitting = w.weakening == noHandover
+	p.sitting, p.remembered = w.weakening == noHandover, p.panel.Quorate(remembering)
 	w.steer(p)
+}
+
+func (w *walk) voters(p *post) (voters, remembering Members) {
+	for _, a := range p.answers {
+		b := a.bidder
+		if b == p {
+			remembering = append(remembering, a.Member)
+		}
+		if b == nil || b == p || b.term <= p.panel.term || w.weakening == bidderIgnored || slices.ContainsFunc(p.answers, func(its tablet) bool { return its.Member == b.as }) {
+			voters = append(voters, a.Member)
+		}
+	}
+	return voters, remembering
 }
 
 func (w *walk) lead(p *post) {
@@ -206,6 +236,10 @@ func (w *walk) steer(p *post) {
 	}
 	p.panel.term = p.term
 	p.panel.serial, p.panel.Members = p.Name()
+	if p.remembered {
+		p.host.panel = p.panel
+		p.Saved()
+	}
 	if w.panels = append(w.panels, p.panel); w.weakening == growAtOnce && p.sitting {
 		p.counted = p.named
 	}
@@ -245,7 +279,7 @@ func TestNoWalkStrandsAMarkedUpdate(t *testing.T) {
 }
 
 func TestEachWeakenedRuleIsCaught(t *testing.T) {
-	for _, weak := range []weakening{anyTwoAnswers, majority, stalePanel, anyReceipt, growAtOnce, shrinkAtOnce, noHandover, handoverByAPair, panelOfTwo, wipedDiskVotes} {
+	for _, weak := range []weakening{anyTwoAnswers, majority, stalePanel, anyReceipt, growAtOnce, shrinkAtOnce, noHandover, handoverByAPair, panelOfTwo, bidderIgnored, bidderReplaced, wipedDiskVotes} {
 		t.Run(string(weak), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(walks) {

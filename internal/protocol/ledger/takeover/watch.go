@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// silence is how long a member must have heard no post. A spare asks a little sooner, so that the two waits overlap.
-	silence, headStart = 3 * time.Second, 1500 * time.Millisecond
+	// silence is how long a member must have heard no post. A spare asks sooner, so that its question travels meanwhile.
+	silence, headStart = 3 * time.Second, time.Second
+	// It asks sooner still if the last busyStamps came within busyGap of each other, as they do only under load.
+	busyHeadStart, busyGap, busyStamps = 2200 * time.Millisecond, 200 * time.Millisecond, 20
 	// A post gets ballotGrace to open its term. A node that has just started or thawed listens for wakingGrace.
 	ballotGrace, wakingGrace = 10 * time.Second, 5 * time.Second
 	// frozenAfter is longer than a node that has links ever sleeps.
@@ -30,17 +32,15 @@ const (
 	roundGap, slowRoundGap = time.Second, 2 * time.Second
 	// consentLife spans a round, but not a post's return.
 	consentLife = 1500 * time.Millisecond
-	// A post that is back must keep up for probation before it has the role again. That doubles, as far as
-	// longestProbation, each time that it loses the role within settled.
-	probation, longestProbation, settled = 10 * time.Second, 320 * time.Second, 10 * time.Minute
 	// lookGap is how often a spare that is waiting looks at itself again.
 	lookGap = 100 * time.Millisecond
 )
 
-// Conduct is what a post must remember, so that the role does not follow it up and down.
-type Conduct struct {
-	// Probation is how long it had to keep up the last time, or 0 once it has held the role for long.
-	Probation time.Duration `json:",omitempty"`
+// Progress is how far a node has the stream, in packets.
+type Progress struct {
+	Held, Marked uint64
+	// Fit says that it could open a term soon: its disk works, and its log is near the mark and has no hole.
+	Fit bool
 }
 
 // Node is the replica that a Watch works for, and its links.
@@ -48,10 +48,9 @@ type Node interface {
 	// Bidding reports that the node is a candidate or the post, and MayLead that it could be.
 	Bidding() bool
 	MayLead() bool
-	// Fit reports that it could open a term without delay: its disk works, and it has the stream.
-	Fit(now time.Duration) bool
+	Progress(now time.Duration) Progress
 	// Bid asks for a term that only the panel can open.
-	Bid(now time.Duration)
+	Bid(now time.Duration, postRuns bool)
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency)
 }
@@ -69,10 +68,10 @@ type Watch struct {
 	silentAt, heardAt time.Duration
 	awakeAt           time.Duration
 	stamp             uint64
+	quickStamps       int // in a row
 	ballot            packet.Term
 	ballotAt          time.Duration
-	// fitSince is when a post that is back began to keep up.
-	fitSince time.Duration
+	trial             trial
 	// patience is what this node gives another's ballot. It doubles with each bid of its own that opens no term, which ends any duel.
 	patience time.Duration
 	lookAt   time.Duration
@@ -96,7 +95,7 @@ type campaign struct {
 func New(now time.Duration, node Node, keys *authority.Keys, clerk *panel.Clerk, conduct *Conduct, random io.Reader, willing bool) *Watch {
 	return &Watch{
 		node: node, keys: keys, clerk: clerk, conduct: conduct, random: random, willing: willing && keys.Me().IsPost(),
-		silentAt: now + wakingGrace, heardAt: now - silence, awakeAt: now, ballot: keys.Ballot.Term, ballotAt: now, fitSince: now, patience: ballotGrace, lookAt: now,
+		silentAt: now + wakingGrace, heardAt: now - silence, awakeAt: now, ballot: keys.Ballot.Term, ballotAt: now, trial: newTrial(now), patience: ballotGrace, lookAt: now,
 	}
 }
 
@@ -108,19 +107,21 @@ func (w *Watch) Enabled() bool {
 
 // Expected reports that this node may be about to become the post.
 func (w *Watch) Expected() bool {
-	return w.Enabled() && (w.isAway() || w.own != nil)
+	return w.Enabled() && (w.isAway() || w.own != nil && w.awakeAt >= w.silentAt-headStart)
 }
 
-// isAway reports that another node stands in for this one.
-func (w *Watch) isAway() bool {
-	term := w.keys.Terms().Newest()
-	return term != nil && term.StandIn && term.Home() == w.keys.Me().ID
+// Thwarted reports that this node has heard no post for some time, and has not been able to take over.
+func (w *Watch) Thwarted(now time.Duration) bool {
+	return w.own != nil && !w.own.returning && now >= w.own.beganAt+ballotGrace
 }
 
 // Pulse takes the newest of the post's stamps that has come. Call it whenever the node is awake.
 func (w *Watch) Pulse(now time.Duration, stamp uint64) {
 	w.noteAwake(now)
 	if stamp > w.stamp && w.keys.Terms().Newest().ID() == w.keys.Ballot.Term {
+		if w.quickStamps++; now > w.heardAt+busyGap {
+			w.quickStamps = 0
+		}
 		w.silentAt, w.heardAt, w.patience = now+silence, now, ballotGrace
 	}
 	w.stamp = stamp
@@ -129,7 +130,7 @@ func (w *Watch) Pulse(now time.Duration, stamp uint64) {
 // noteAwake keeps a node that was frozen from taking its own silence for the post's.
 func (w *Watch) noteAwake(now time.Duration) {
 	if now > w.awakeAt+frozenAfter {
-		w.silentAt, w.fitSince, w.own = max(w.silentAt, now+silence), now, nil
+		w.silentAt, w.trial, w.own = max(w.silentAt, now+silence), newTrial(now), nil
 	}
 	w.awakeAt = now
 }
@@ -169,32 +170,32 @@ func (w *Watch) Wake(now time.Duration) {
 // look starts, continues or ends this node's campaign.
 func (w *Watch) look(now time.Duration) {
 	suspectAt := w.silentAt - headStart
+	if w.quickStamps >= busyStamps {
+		suspectAt = w.silentAt - busyHeadStart
+	}
 	if w.lookAt = now + lookGap; w.node.Bidding() || !w.Enabled() {
-		if w.own, w.fitSince, w.lookAt = nil, now, now+roundGap; now >= w.ballotAt+settled {
+		if w.own, w.trial, w.lookAt = nil, newTrial(now), now+roundGap; now >= w.ballotAt+settled {
 			w.conduct.Probation = 0
 		}
 		return
 	}
 	if now < suspectAt && !w.isAway() {
-		w.own, w.fitSince, w.lookAt = nil, now, min(suspectAt, now+roundGap)
+		w.own, w.trial, w.lookAt = nil, newTrial(now), min(suspectAt, now+roundGap)
 		return
 	}
-	fit := w.node.Fit(now)
-	if !fit || now >= w.heardAt+silence {
-		w.fitSince = now
+	progress := w.node.Progress(now)
+	if !progress.Fit || now >= w.heardAt+silence {
+		w.trial = newTrial(now)
 	}
-	if returning := w.isAway() && now >= w.fitSince+w.nextProbation(); fit && (returning || now >= suspectAt) {
-		w.campaign(now, returning)
+	asking := w.own != nil && w.own.returning && w.own.beganAt > w.trial.since
+	if returning := w.isAway() && (asking || w.trial.passed(now, progress, w.conduct.nextProbation())); returning || now >= suspectAt {
+		w.campaign(now, returning, progress.Fit)
 	} else {
 		w.own = nil
 	}
 }
 
-func (w *Watch) nextProbation() time.Duration {
-	return min(max(2*w.conduct.Probation, probation), longestProbation)
-}
-
-func (w *Watch) campaign(now time.Duration, returning bool) {
+func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 	members := w.clerk.Standing().Members
 	if len(members) == 0 {
 		return
@@ -223,15 +224,15 @@ func (w *Watch) campaign(now time.Duration, returning bool) {
 	}
 	if !members.Quorate(voters) {
 		c.bidAt = control.Never
-	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt {
+	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && fit {
 		w.bid(now, returning)
 	}
 }
 
 func (w *Watch) bid(now time.Duration, returning bool) {
 	if returning {
-		w.conduct.Probation = w.nextProbation() // saved with the ballot
+		w.conduct.Probation = w.conduct.nextProbation() // saved with the ballot
 	}
 	w.own, w.patience = nil, min(2*w.patience, time.Hour)
-	w.node.Bid(now)
+	w.node.Bid(now, returning)
 }

@@ -1,0 +1,34 @@
+package panel
+
+import (
+	"time"
+
+	"tidecast/internal/protocol/ledger/message"
+)
+
+// A new term waits for seats so that no later candidate can overlook it, which costs a far spare another trip to the old panel and back.
+// So a spare that takes over has its voters remember it as a bidder instead. Until they hear of a panel of its term, they
+// name it in every answer, and a candidate must then hear from the bidder itself.
+
+// Bidder is the one that this node has yet to hear the outcome of, or zero.
+func (c *Clerk) Bidder() message.Bidder {
+	if b := c.minutes.Bidder; b.Term.After(c.newest.ID.Term) && !c.keys.Ended(b.Term) {
+		return b
+	}
+	return message.Bidder{}
+}
+
+// Heed remembers a bidder, unless it has no disk or there is one already. It reports whether Bidder is durable, and if not calls saved once it is.
+func (c *Clerk) Heed(b message.Bidder, saved func(now time.Duration)) bool {
+	if b.Disk != 0 && c.Bidder().Disk == 0 && b.Term.After(c.newest.ID.Term) && !c.heeding {
+		c.minutes.Bidder, c.heeding = b, true
+		c.node.Save(func(now time.Duration, err error) {
+			if c.heeding = false; err != nil {
+				c.minutes.Bidder = message.Bidder{} // the next call tries again
+			} else {
+				saved(now)
+			}
+		})
+	}
+	return !c.heeding
+}

@@ -1,0 +1,47 @@
+package takeover
+
+import "time"
+
+const (
+	// A post that is back must keep up for probation before it has the role again. That doubles, as far as
+	// longestProbation, each time that it loses the role within settled.
+	probation, longestProbation, settled = 10 * time.Second, 320 * time.Second, 10 * time.Minute
+	// Nothing is accepted while it fetches what it lacks, so it then waits for a lag under shortLag. The way to it may
+	// never be that quick, so it allows one part in lagEasing of its wait on top.
+	shortLag, lagEasing = 500 * time.Millisecond, 20
+)
+
+// Conduct is what a post must remember, so that the role does not follow it up and down.
+type Conduct struct {
+	// Probation is how long it had to keep up the last time, or 0 once it has held the role for long.
+	Probation time.Duration `json:",omitempty"`
+}
+
+func (c *Conduct) nextProbation() time.Duration {
+	return min(max(2*c.Probation, probation), longestProbation)
+}
+
+// trial is how a post that is back has followed its stand-in, since the last break.
+type trial struct {
+	since time.Duration
+	// lag is how long it took to reach the last mark that it timed. It is now timing one that came at markedAt.
+	lag, markedAt time.Duration
+	marked        uint64
+}
+
+func newTrial(now time.Duration) trial { return trial{since: now, markedAt: now} }
+
+// passed takes in the node's progress, and reports whether it is time to ask for the role.
+func (t *trial) passed(now time.Duration, p Progress, probation time.Duration) bool {
+	if p.Held >= t.marked {
+		t.lag, t.markedAt, t.marked = now-t.markedAt, now, p.Marked
+	}
+	overtime := now - t.since - probation
+	return overtime >= 0 && max(t.lag, now-t.markedAt) <= shortLag+overtime/lagEasing
+}
+
+// isAway reports that another node stands in for this one.
+func (w *Watch) isAway() bool {
+	term := w.keys.Terms().Newest()
+	return term != nil && term.StandIn && term.Home() == w.keys.Me().ID
+}
