@@ -62,7 +62,7 @@ func revokedOutOfReach(s *site) {
 	s.publish(spare, "void")
 	misled := s.follow(4, "1")
 	misled.awaitUpdate("void")
-	s.voidNumbers = s.accepted["void"]
+	s.reusedNumbers = s.accepted["void"]
 	delete(s.accepted, "void")
 	s.split([]int{post, 1, 2, 4}, []int{spare, 5})
 	s.keepsItsTerm(1, 1, 2)

@@ -371,6 +371,9 @@ func holeAtTheHead(s *site) {
 	s.promote(post)
 	s.publish(post, "next")
 	expect(s.accepted["next"][0] > 1001-block, "one bad block made the post give number %d again", s.accepted["next"][0])
+	if before := s.accepted["next"][0] - 1; before <= 1001 { // what is left of the block may have been recovered first
+		s.reusedNumbers = []int{before}
+	}
 	s.reaches("next", 1, 2)
 	s.allBut(perHole, 1)
 	s.start(3)

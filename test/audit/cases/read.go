@@ -188,7 +188,7 @@ func (s *site) reaches(label string, nodes ...int) {
 		r := s.follow(i, strconv.Itoa(number))
 		v := r.awaitUpdate(label)
 		r.stop()
-		if slices.Contains(s.voidNumbers, number-1) { // the reader's bare cursor has two meanings, so it may be sent back
+		if slices.Contains(s.reusedNumbers, number-1) { // the reader's bare cursor has two meanings, so it may be sent back
 			v.updates = slices.DeleteFunc(v.updates, func(u event) bool { return u.Seq < number && u.Text != label })
 		}
 		expect(v.updates[0].Text == label && v.updates[0].Seq == number, "node %d has %s as number %d, which was given to %s", i, v.updates[0].Text, v.updates[0].Seq, label)

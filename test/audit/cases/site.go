@@ -77,8 +77,8 @@ type site struct {
 	// accepted has the numbers that each update was given, and doubtful those that may or may not be delivered.
 	accepted map[string][]int
 	doubtful map[string]bool
-	// voidNumbers were delivered from a term that turned out to be void.
-	voidNumbers []int
+	// reusedNumbers were delivered from a term that turned out to be void, or from its stranded end.
+	reusedNumbers []int
 	// nobody is an address of ours with no node, so that no command falls back on the default one.
 	nobody netip.AddrPort
 }
