@@ -30,6 +30,7 @@ type follower struct {
 	*bridge.Bridge
 	picture *picture
 	served  *served
+	contact *contact
 	readers *errgroup.Group
 	present present
 	history history
@@ -45,14 +46,14 @@ func follow(ctx context.Context, b *bridge.Bridge, p *picture, s *served) error 
 			b.Say("%v; retrying", err)
 		}
 	}
-	for ; ; bridge.Pause(ctx, bridge.RetryGap) {
+	for told := new(contact); ; bridge.Pause(ctx, bridge.RetryGap) {
 		status, err := b.Status(ctx)
 		if err != nil {
 			return err
 		}
 		s.load(status.Site)
 		readers, reading := errgroup.WithContext(ctx)
-		f := &follower{Bridge: b, picture: p, served: s, readers: readers}
+		f := &follower{Bridge: b, picture: p, served: s, contact: told, readers: readers}
 		f.present.start(time.Now(), status)
 		f.history.follower = f
 		f.history.add(backfill.Span{Through: status.Delivered})
@@ -106,6 +107,9 @@ func (f *follower) stayLive(ctx context.Context, delivered uint64) error {
 		status, err := f.Node.Status(ctx)
 		if err != nil {
 			status = tidecast.Status{}
+		}
+		if news, stands := f.contact.note(status); news != "" {
+			f.picture.announce(news, stands)
 		}
 		if f.present.note(time.Now(), status); isStale(status, skipAfter) && newest.began.Load() {
 			newest = f.readOnward(ctx, tidecast.Latest, newest)

@@ -33,6 +33,8 @@ type picture struct {
 	hasDoubts bool
 	watchers  map[*watcher]bool
 	onFull    func()
+	// trouble is a chat message on why nothing new is coming, or nil.
+	trouble []byte
 
 	mostUIDs, mostTombstones int
 }

@@ -16,6 +16,9 @@ func (p *picture) watch(hangUp func()) *watcher {
 	for _, t := range p.inOrder() {
 		w.show(now, t)
 	}
+	if p.trouble != nil {
+		w.put(p.trouble)
+	}
 	p.watchers[w] = true
 	return w
 }

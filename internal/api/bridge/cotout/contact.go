@@ -1,0 +1,66 @@
+package cotout
+
+import (
+	"fmt"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/cot"
+)
+
+// contactLooks is how many looks in a row must agree, so that a link which flaps does not fill a crew's chat.
+const contactLooks = 3
+
+var lostContact = map[string]string{
+	tidecast.PostSilent: "The command post is silent, so nothing new is coming. This tablet is not cut off, and moving will not help.",
+	tidecast.CutOff:     "This tablet is cut off from the command post, so nothing new is coming. Move towards a crew that is not.",
+}
+
+// contact decides what a crew is told of the post. ATAK itself shows only that it is connected to the bridge.
+type contact struct {
+	told, seen postState
+	looks      int // that have found it as seen
+}
+
+// postState names the post that was last heard.
+type postState struct{ trouble, post string }
+
+// note returns what to say after a look, if anything. Trouble stands until the next news.
+func (c *contact) note(s tidecast.Status) (news string, isTrouble bool) {
+	now := postState{lostContact[s.PostContact], c.told.post}
+	if s.PostContact == tidecast.PostHeard {
+		now.post = s.Post
+	} else if now.trouble == "" {
+		return "", false
+	}
+	if now != c.seen {
+		c.seen, c.looks = now, 0
+	}
+	if c.told == (postState{}) && now.trouble == "" { // all is well from the start
+		c.told = now
+	}
+	if c.looks++; now == c.told || c.looks < contactLooks {
+		return "", false
+	}
+	before := c.told.post
+	switch c.told = now; {
+	case now.trouble != "":
+		return now.trouble, true
+	case before != "" && before != now.post:
+		return fmt.Sprintf("The command post is now %s, in place of %s. This tablet hears it.", now.post, before), false
+	}
+	return fmt.Sprintf("This tablet hears the command post, %s, again.", now.post), false
+}
+
+// announce sends the clients a chat message. One that stands also goes to those that connect before the next.
+func (p *picture) announce(news string, stands bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	chat := cot.Chat(time.Now(), news)
+	for w := range p.watchers {
+		w.put(chat)
+	}
+	if p.trouble = nil; stands {
+		p.trouble = chat
+	}
+}
