@@ -58,6 +58,9 @@ type Publisher struct {
 	// New says that the updates offered now have never been offered before. A post that lacks part of its log takes
 	// them without looking there, so leave it unset if this could be a rerun. A fresh Name implies it.
 	New bool
+	// Named says that each body begins with a name and a space, which are no part of the update. The update is then the only one
+	// of the publisher with that name, so several sources may offer it. Those of one stream still keep their order.
+	Named bool
 }
 
 // PublishError is the outcome of the first update that was not accepted. It stands for all later

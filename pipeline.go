@@ -34,7 +34,9 @@ func (p *pipeline) Send(bodies [][]byte) {
 	n.turn(func(now time.Duration) {
 		if p.open == nil {
 			p.open = n.intake.Open(now, p.publisher, p.from.Sent, p.report)
-			p.open.Urgent, p.open.New = p.from.Urgent, p.from.New
+			if p.open.Urgent, p.open.New = p.from.Urgent, p.from.New; p.from.Named {
+				p.open.PublisherNamed = publisherID
+			}
 		}
 		before := p.from.Sent
 		p.from.Sent += uint64(len(bodies))

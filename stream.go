@@ -123,7 +123,7 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 	for r.Bodies != nil || r.window.Len() > 0 {
 		if fresh := r.window.Send(time.Since(r.start)); len(fresh) > 0 {
 			if p == nil {
-				p = open(Publisher{r.Publisher.Name, r.window.Settled, r.Publisher.Urgent, r.Publisher.New && r.window.Untried()})
+				p = open(Publisher{r.Publisher.Name, r.window.Settled, r.Publisher.Urgent, r.Publisher.New && r.window.Untried(), r.Publisher.Named})
 				defer p.Close()
 				ready = p.Ready()
 			}

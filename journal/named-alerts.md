@@ -23,14 +23,18 @@ Each offer says that it is new, so a post that lacks old history takes it. A rep
 
 Real processes on a busy machine, one run of each:
 
-| | before | after |
-| --- | --- | --- |
-| Positions doubled by a second bridge's alerts, in an overload | 10 of 10 (as first reported) | 0 of 10 |
-| Copies of an alert, and of a chat message, that both sides of a split heard | 2 | 1 |
-| A burst of 500 alerts, on loopback | 0.15 s | 0.68 s |
-| A burst of 500 chat messages to one room | 0.13 s | 3.8 s |
+| | timers | a request for each event | a named stream |
+| --- | --- | --- | --- |
+| Positions doubled by a second bridge's alerts, in an overload | 10 of 10 (as first reported) | 0 | 0 |
+| Copies of an alert, and of a chat message, that both sides of a split heard | 2 | 1 | 1 |
+| A burst of 500 alerts, on loopback | 0.15 s | 0.68 s | 0.29 s |
+| A burst of 500 chat messages | 0.13 s | 3.8 s | 0.20 s |
+| 100 chat messages, on links of 100 packets/s under a load of 600 | 1.8 s | 74 s | 1.0 s |
 
-Each event is a request, and 16 go at once. A room's messages go one after another, because separate publishers have no order. So a room carries one message for each round of acceptance.
-A stream that named a publisher for each update would remove that cost, and was not built. The bridge has also grown by about 200 lines, where I had expected it to shrink.
+I first sent each event as a request of its own, and a room's messages one after another, since separate publishers have no order. That looked tolerable on loopback, but a round of acceptance takes 0.7 s in an overload.
+So a publishing stream may now be *named*: each update brings its own publisher's name, and all wait in one queue at the post. That took about 25 lines, and nothing on the wire or the disk.
+The first design is [kept as a patch](lost/a-request-for-each-alert.patch). The bridge has grown by about 250 lines, where I had expected it to shrink.
+
+Two bridges have a queue each. So chat messages that both offer within one wait at the post may change places.
 
 **Wrong turn.** I first judged an event's time from its saved bytes. But the bridge fills in a missing time, so every untimed alarm looked dated, and its repeats were dropped. The test with three kinds of clock caught it.

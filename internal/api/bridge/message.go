@@ -15,8 +15,6 @@ type Message struct {
 	progress
 	// Subject is a topic or a uid. The messages of one subject keep their order.
 	Subject string `json:"subject"`
-	// Room is set for a chat message. Those of one room keep their order, though each has a subject of its own.
-	Room string `json:"room,omitzero"`
 	// Body is nil once it is accepted, and while only the spool has it.
 	Body []byte `json:"-"`
 	// Arrived is when the bridge read it, by this machine's clock. It never changes.

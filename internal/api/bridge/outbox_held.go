@@ -20,6 +20,21 @@ func (o *Outbox) AllHeld() []*Message { return o.queue.all() }
 // HeldOf lists those of one subject, in their order.
 func (o *Outbox) HeldOf(subject string) []*Message { return o.queue.heldOf(subject) }
 
+// LastBefore gives the last message of the same subject that is held before one which has had no offer, and that counts.
+func (o *Outbox) LastBefore(m *Message, counts func(*Message) bool) *Message {
+	held := o.queue.subjects[m.Subject].waiting
+	if o.queue.subjects[m.Subject].offered > 0 {
+		held = o.HeldOf(m.Subject)
+	}
+	at, _ := slices.BinarySearchFunc(held, m, ByArrival)
+	for _, before := range slices.Backward(held[:at]) {
+		if counts(before) {
+			return before
+		}
+	}
+	return nil
+}
+
 // IsAdopted reports that a message which is being taken comes from another run's spool.
 func (o *Outbox) IsAdopted(m *Message) bool { return m.spool != o.current }
 
@@ -43,6 +58,9 @@ func (o *Outbox) StreamHasWithheld() bool {
 	}
 	return false
 }
+
+// IsLarge reports that it would hold up those behind it.
+func (m *Message) IsLarge() bool { return m.size >= largeMessage }
 
 // BodyOf is nil if the body cannot be read, and lost says that it never will be.
 func (o *Outbox) BodyOf(m *Message) (body []byte, lost bool) {

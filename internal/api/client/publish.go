@@ -128,6 +128,9 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (setback tidecas
 	defer func() { _ = request.Close() }()
 
 	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d&urgent=%t&new=%t", url.QueryEscape(from.Name), from.Sent, from.Urgent, from.New)
+	if from.Named {
+		path += "&named=true"
+	}
 	answer, err := c.open(p.life, http.MethodPost, path, request)
 	if err != nil {
 		return setback, err

@@ -18,7 +18,7 @@ import (
 func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	connection := http.NewResponseController(w)
 	w.Header().Set("Connection", "close") // the body may be left half read
-	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), givenKey(r)), Urgent: isUrgent(r), New: isSet(r, "new")}
+	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), givenKey(r)), Urgent: isUrgent(r), New: isSet(r, "new"), Named: isSet(r, "named")}
 	var err error
 	if from.Sent, err = number(r, "sent", 0); err == nil && from.Sent > 0 && from.Name == "" {
 		err = errors.New("sent needs the publisher that sent them")

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 type Pipeline struct {
 	// These are set before the first Send. See ledger.Offer.
 	Urgent, New bool
+	// PublisherNamed is set if each body begins with the name of a publisher of its own, and a space.
+	PublisherNamed func(name string) ledger.PublisherID
 
 	intake    *Intake
 	publisher ledger.PublisherID
@@ -104,7 +107,7 @@ func (p *Pipeline) offer(now time.Duration) {
 	p.offered++
 	counter, rewinds := p.settled+uint64(p.offered), s.rewinds
 	p.offering, s.offeredAt = s, now
-	p.intake.Post.Offer(now, ledger.Offer{
+	p.submit(now, ledger.Offer{
 		Publisher: p.publisher, Counter: counter, Body: s.body, Urgent: p.Urgent, New: p.New, Resumes: p.offered == 1, Streamed: now < p.streamsUntil,
 		Done: func(at time.Duration, o ledger.Outcome) {
 			// While earlier updates are open, a refusal could not even be reported, and the post would idle.
@@ -124,6 +127,18 @@ func (p *Pipeline) offer(now time.Duration) {
 	if p.offering = nil; s.first < now && !s.answered && s.rewinds == rewinds {
 		p.intake.noteDelayed(p)
 	}
+}
+
+func (p *Pipeline) submit(now time.Duration, o ledger.Offer) {
+	if p.PublisherNamed != nil {
+		name, body, _ := bytes.Cut(o.Body, []byte(" "))
+		if len(name) == 0 || len(body) == 0 {
+			o.Done(now, ledger.Outcome{Verdict: ledger.Refused, Reason: "in a named stream, each update comes after its name and a space"})
+			return
+		}
+		o.Line, o.Publisher, o.Counter, o.Body = p.publisher, p.PublisherNamed(string(name)), 1, body
+	}
+	p.intake.Post.Offer(now, o)
 }
 
 // firstSentOfThoseOfferedSince is when the oldest update was first sent, of those that may still be in the ledger's waiting room.

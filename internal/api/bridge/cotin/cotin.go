@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"regexp"
 	"sync"
@@ -72,9 +71,6 @@ func messageOf(e cot.Event) *bridge.Message {
 	}
 	if m.Urgent && isDated(e, time.Now()) {
 		m.Key = keyOf(e)
-	}
-	if e.IsChat() {
-		m.Room = fmt.Sprintf("chat with %q", e.To)
 	}
 	return m
 }

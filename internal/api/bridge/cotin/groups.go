@@ -73,7 +73,7 @@ func watchGroups(o *bridge.Outbox, ports []*Port) *groupWatch {
 			w.groups = append(w.groups, port.group.String())
 		}
 	}
-	named := &namedSender{groupWatch: w, work: make(chan struct{}, 1), lines: map[string][]namedEvent{}}
+	named := newNamedSender(w)
 	o.SendWithheld = named.sendTo
 	o.Withholds = func(m *bridge.Message) bool {
 		named.note(m)

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// namedAtOnce bounds the named events that are at the post, each on a connection of its own.
-	namedAtOnce = 16
+	// namedAtOnce bounds the events of a lane that are at the post.
+	namedAtOnce = 512
 	// A sender's clock that is within clockSlack of the bridge's is running. Any other may have stopped, and then tells no events apart.
 	clockSlack = 10 * time.Minute
 )
@@ -27,18 +27,29 @@ const (
 // raised again in the same bytes. The outbox saves these events, and withholds them from its own lanes.
 type namedSender struct {
 	*groupWatch
-	work chan struct{}
-	// The rest belong to the outbox's lock. The events of a line go one after the other, and idle lines take turns.
-	lines    map[string][]namedEvent
-	idle     []string
+	small, large namedLane
+	// These belong to the outbox's lock, as the lanes' events do.
 	lastKey  recent[string, uint64] // by subject
 	sendings recent[uint64, int]    // by key, those that are known to be in the stream
 }
 
+func newNamedSender(w *groupWatch) *namedSender {
+	return &namedSender{groupWatch: w, small: namedLane{work: make(chan struct{}, 1)}, large: namedLane{work: make(chan struct{}, 1)}}
+}
+
+// namedLane is the events for one stream.
+type namedLane struct {
+	events []*namedEvent
+	work   chan struct{}
+}
+
 type namedEvent struct {
 	*bridge.Message
-	// again says that the last event of its subject was an equal one.
-	again bool
+	again bool // the last event of its subject was an equal one
+	given bool // to the present stream
+	// These are set as it is given.
+	event cot.Event
+	final bool // any update with its name stands for it
 }
 
 // isNamed is false for an event that an earlier release has offered, which keeps that offer.
@@ -57,159 +68,156 @@ func (n *namedSender) note(m *bridge.Message) {
 	if known || isNamed(m) {
 		n.lastKey.put(m.Subject, m.Key)
 	}
-	if line := cmp.Or(m.Room, m.Subject); isNamed(m) {
-		if n.lines[line] = append(n.lines[line], namedEvent{m, last == m.Key}); len(n.lines[line]) == 1 {
-			n.idle = append(n.idle, line)
-			bridge.Wake(n.work)
-		}
+	lane := &n.small
+	if m.IsLarge() {
+		lane = &n.large
+	}
+	if isNamed(m) {
+		// An earlier run's events may be found after this run has heard its own.
+		at, _ := slices.BinarySearchFunc(lane.events, m, isAt)
+		lane.events = slices.Insert(lane.events, at, &namedEvent{Message: m, again: last == m.Key})
+		bridge.Wake(lane.work)
 	}
 }
+
+func isAt(e *namedEvent, m *bridge.Message) int { return bridge.ByArrival(e.Message, m) }
 
 // sendTo publishes to one node until ctx ends.
 func (n *namedSender) sendTo(ctx context.Context, post *client.Client) {
 	var senders sync.WaitGroup
-	for range namedAtOnce {
+	for _, lane := range []*namedLane{&n.small, &n.large} {
 		senders.Go(func() {
-			for ctx.Err() == nil {
-				if line, next, found := n.takeLine(); found {
-					n.returnLine(line, next, n.awaitEarlier(ctx, next.Message) && n.publish(ctx, post, next))
-					continue
-				}
-				select {
-				case <-ctx.Done():
-				case <-n.work:
-				}
+			for bridge.Pause(ctx, n.stream(ctx, post, lane)) {
 			}
 		})
 	}
 	senders.Wait()
 }
 
-func (n *namedSender) takeLine() (line string, next namedEvent, found bool) {
-	n.Lock()
-	defer n.Unlock()
-	if len(n.idle) == 0 {
-		return "", next, false
+// stream goes on until an offer is not accepted, and returns how long to wait.
+func (n *namedSender) stream(ctx context.Context, post *client.Client, lane *namedLane) time.Duration {
+	bodies, given := make(chan []byte), make(chan *namedEvent, namedAtOnce)
+	stopFeeding := bridge.InBackground(ctx, func(ctx context.Context) { n.feed(ctx, lane, bodies, given) })
+	err := post.Publish(ctx, tidecast.Stream{
+		// An alert must not wait for a post that lacks old history to rule out a repeat.
+		Publisher: tidecast.Publisher{Urgent: true, New: true, Named: true},
+		Bodies:    bodies, Patience: -1,
+		Report: func(a tidecast.Attempt) {
+			if a.Verdict == tidecast.Accepted {
+				n.conclude(ctx, post, <-given, a.Outcome)
+			}
+		},
+	})
+	stopFeeding()
+	setback, refused := errors.AsType[*tidecast.PublishError](err)
+	switch {
+	case !refused || len(given) == 0:
+		return bridge.RetryGap
+	case setback.Last > 0 || setback.Unreadable > 0:
+		if n.conclude(ctx, post, <-given, setback.Outcome) {
+			return 0
+		}
+	case !bridge.IsSeriesRefusal(err): // which only says that another bridge's offer is waiting
+		n.Say("%s; retrying, with %d waiting", setback.Reason, n.Unaccepted())
 	}
-	if line, n.idle = n.idle[0], n.idle[1:]; len(n.idle) > 0 {
-		bridge.Wake(n.work)
-	}
-	// An earlier run's events may be found after this run has heard its own.
-	return line, slices.MinFunc(n.lines[line], func(a, b namedEvent) int { return bridge.ByArrival(a.Message, b.Message) }), true
+	return cmp.Or(setback.RetryAfter, bridge.RetryGap)
 }
 
-func (n *namedSender) returnLine(line string, taken namedEvent, done bool) {
-	n.Lock()
-	defer n.Unlock()
-	if done {
-		n.DropWithheld(taken.Message)
-		n.lines[line] = slices.DeleteFunc(n.lines[line], func(e namedEvent) bool { return e == taken })
-	}
-	if len(n.lines[line]) == 0 {
-		delete(n.lines, line)
-	} else {
-		n.idle = append(n.idle, line)
-	}
-}
-
-// awaitEarlier keeps a subject's order, but for routine events that are withheld: those may wait as long as an overload lasts.
-func (n *namedSender) awaitEarlier(ctx context.Context, m *bridge.Message) bool {
-	goesFirst := func(other *bridge.Message) bool {
-		return bridge.ByArrival(other, m) < 0 && (!other.Withheld || isNamed(other) && other.Room != m.Room)
-	}
-	for {
+func (n *namedSender) feed(ctx context.Context, lane *namedLane, bodies chan<- []byte, given chan<- *namedEvent) {
+	for isFirst := true; bridge.Pause(ctx, bridge.SaveGap); isFirst = false {
 		n.Lock()
-		waits := slices.ContainsFunc(n.HeldOf(m.Subject), goesFirst)
-		if n.Unlock(); !waits || !bridge.Pause(ctx, bridge.SaveGap) {
-			return !waits
+		lane.events = slices.DeleteFunc(lane.events, func(e *namedEvent) bool {
+			e.given = e.given && !isFirst
+			return e.Accepted
+		})
+		waiting := slices.Clone(lane.events)
+		n.Unlock()
+		for _, e := range waiting {
+			if body := n.prepare(lane, e); body != nil && (!put(ctx, given, e) || !put(ctx, bodies, body)) {
+				return
+			}
+		}
+		if len(waiting) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-lane.work:
+			}
 		}
 	}
 }
 
-// publish reports whether the event needs no more sending.
-func (n *namedSender) publish(ctx context.Context, post *client.Client, m namedEvent) bool {
-	stamped, lost := n.BodyOf(m.Message)
-	e, err := cot.Parse(stamped)
-	if err != nil {
-		bridge.Pause(ctx, bridge.RetryGap)
-		return lost
-	}
-	dated := isDated(e, m.Arrived) && keyOf(e) == m.Key // which leaves out a time that the bridge has filled in
-	if dated && m.again {
-		n.Count(1, "%q was sent again with the same time, and is published once", e.UID)
+func put[T any](ctx context.Context, into chan<- T, value T) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case into <- value:
 		return true
 	}
-	for ctx.Err() == nil {
-		n.Lock()
-		past, _ := n.sendings.get(m.Key)
-		// Where nothing needs the stamp, both sides of a split publish the same bytes, and so the event does not come again at the heal.
-		body := stamped
-		if dated && time.Since(m.Arrived).Abs() < cot.HeldAfter && len(n.HeldOf(m.Subject)) == 1 {
-			body = e.XML
-		}
-		n.Unlock()
-		u, isOwn, err := offerNamed(ctx, post, nameOf(m.Key, past+1), body)
-		if err != nil {
-			n.putOff(ctx, err)
-			continue
-		}
-		n.Lock()
-		n.sendings.put(m.Key, past+1)
-		first, _ := cot.Parse(u.Body)
-		done := isOwn || dated && u.Cursor.Compare(m.Follows) > 0 || mayBeCopy(m.Message, u, first)
-		if done {
-			n.accountFor(m.Message, u.Cursor)
-		}
-		if n.Unlock(); done {
-			return true
-		}
-	}
-	return false
 }
 
-func (n *namedSender) putOff(ctx context.Context, err error) {
-	wait := bridge.RetryGap
-	if refusal, ok := errors.AsType[*tidecast.PublishError](err); ok && refusal.RetryAfter > 0 {
-		wait = refusal.RetryAfter
+// mayGo keeps a subject's order, but for routine events that are withheld: those may wait as long as an overload lasts.
+func (n *namedSender) mayGo(lane *namedLane, e *namedEvent) bool {
+	n.Lock()
+	defer n.Unlock()
+	if e.given || e.Accepted {
+		return false
 	}
-	if ctx.Err() == nil && !errors.Is(err, errRival) {
-		n.Say("%v; retrying, with %d waiting", err, n.Unaccepted())
+	before := n.LastBefore(e.Message, func(m *bridge.Message) bool { return !m.Withheld || isNamed(m) })
+	if before == nil {
+		return true
 	}
-	bridge.Pause(ctx, wait)
+	at, inLane := slices.BinarySearchFunc(lane.events, before, isAt)
+	return inLane && lane.events[at].given && lane.events[at].final &&
+		n.LastBefore(e.Message, func(m *bridge.Message) bool { return m.Key == e.Key }) == nil
 }
 
-var errRival = errors.New("another bridge's offer of the event is not yet accepted")
+// prepare returns an event with its name, or nil if it is not to be offered now.
+func (n *namedSender) prepare(lane *namedLane, e *namedEvent) []byte {
+	if !n.mayGo(lane, e) {
+		return nil
+	}
+	body, lost := n.BodyOf(e.Message)
+	event, err := cot.Parse(body)
+	dated := err == nil && isDated(event, e.Arrived) && keyOf(event) == e.Key // which leaves out a time that the bridge has filled in
+	n.Lock()
+	defer n.Unlock()
+	if dated && e.again {
+		n.Count(1, "%q was sent again with the same time, and is published once", event.UID)
+	}
+	if lost || dated && e.again {
+		n.DropWithheld(e.Message)
+	}
+	if e.Accepted || body == nil {
+		return nil
+	}
+	// Where nothing needs the stamp, both sides of a split publish the same bytes, and so the event does not come again at the heal.
+	if dated && time.Since(e.Arrived).Abs() < cot.HeldAfter && len(n.HeldOf(e.Subject)) == 1 {
+		body = event.XML
+	}
+	past, _ := n.sendings.get(e.Key)
+	e.given, e.event, e.final = true, event, dated && e.Follows == tidecast.Cursor{}
+	return fmt.Appendf(nil, "%s %s", nameOf(e.Key, past+1), body)
+}
 
-// offerNamed makes one attempt. It returns the accepted update that has the name, which is zero if no node can read it.
-func offerNamed(ctx context.Context, post *client.Client, name string, body []byte) (u tidecast.Update, isOwn bool, err error) {
-	bodies := make(chan []byte, 1)
-	bodies <- body
-	close(bodies)
-	var answer tidecast.Outcome
-	err = post.Publish(ctx, tidecast.Stream{
-		// An alert must not wait for a post that lacks old history to rule out a repeat.
-		Publisher: tidecast.Publisher{Name: name, Urgent: true, New: true},
-		Bodies:    bodies, Patience: -1, Report: func(a tidecast.Attempt) { answer = a.Outcome },
-	})
-	switch seq := cmp.Or(answer.Cursor.Seq, answer.Last); {
-	case err == nil && !answer.Repeat:
-		return tidecast.Update{Cursor: answer.Cursor}, true, nil
-	case answer.Unreadable > 0:
-		return u, false, nil
-	case seq > 0:
+// conclude takes the post's word that an event's name is in use. If that was for an earlier sending, the event goes again
+// under the next name. It reports false if it cannot tell yet.
+func (n *namedSender) conclude(ctx context.Context, post *client.Client, e *namedEvent, answer tidecast.Outcome) bool {
+	u, done := tidecast.Update{Cursor: answer.Cursor}, answer.Verdict == tidecast.Accepted && (e.final || !answer.Repeat)
+	if seq := cmp.Or(answer.Cursor.Seq, answer.Last); !done && seq > 0 {
 		bridge.ReadBack(ctx, post, tidecast.Cursor{Seq: seq - 1}, seq, func(found tidecast.Update) bool { u = found; return false })
-		// The number may have gone to another update, if the post was replaced before it could accept the first.
-		if first, bad := cot.Parse(u.Body); bad == nil && isEqual(first, body) {
-			return u, false, nil
-		}
-		return u, false, errRival
-	case bridge.IsSeriesRefusal(err):
-		return u, false, errRival
 	}
-	return u, false, err
-}
-
-func isEqual(e cot.Event, body []byte) bool {
-	other, _ := cot.Parse(body)
-	return timelessKeyOf(e) == timelessKeyOf(other)
+	// The number may have gone to another update, if the post was replaced before it could accept the first.
+	first, err := cot.Parse(u.Body)
+	isEqual := err == nil && timelessKeyOf(first) == timelessKeyOf(e.event)
+	n.Lock()
+	defer n.Unlock()
+	if e.given = false; !done && !isEqual && answer.Unreadable == 0 {
+		return false
+	}
+	past, _ := n.sendings.get(e.Key)
+	if n.sendings.put(e.Key, past+1); done || isEqual && (e.final || mayBeCopy(e.Message, u, first)) {
+		n.accountFor(e.Message, u.Cursor)
+		n.DropWithheld(e.Message)
+	}
+	return true
 }

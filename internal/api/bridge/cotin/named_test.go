@@ -137,11 +137,11 @@ func TestAnAlertThatIsSentAgainIsNewUnlessItsTimeShowsThatItIsNot(t *testing.T) 
 	})
 }
 
-func TestARoomsMessagesKeepTheirOrder(t *testing.T) {
+func TestChatMessagesKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
 	l, said := newLoner(t, post), []string{}
-	for i := range 12 {
+	for i := range 2 * namedAtOnce {
 		said = append(said, fmt.Sprint("message-", i))
 		l.hear(direct, worded(said[i], "b-t-f", said[i], time.Now()))
 	}
@@ -160,9 +160,13 @@ func TestBothSidesOfASplitPublishAnAlertInTheSameBytes(t *testing.T) {
 			continue // one that has had to wait keeps its stamp
 		}
 		e, _ := cot.Parse([]byte(alarm))
-		u, isOwn, err := offerNamed(meshtest.Context(t), client.New(post.HTTP, ""), nameOf(keyOf(e), 1), e.XML)
-		if err != nil || isOwn || string(u.Body) != string(e.XML) {
-			t.Errorf("the stream has %q under its name: %v", u.Body, err)
+		bodies := make(chan []byte, 1)
+		bodies <- e.XML
+		close(bodies)
+		var answer tidecast.Attempt
+		again := tidecast.Stream{Publisher: tidecast.Publisher{Name: nameOf(keyOf(e), 1)}, Bodies: bodies, Report: func(a tidecast.Attempt) { answer = a }}
+		if err := post.PublishStream(meshtest.Context(t), again); err != nil || !answer.Repeat {
+			t.Errorf("the post does not know it: %v", err)
 		}
 		return
 	}

@@ -82,6 +82,7 @@ type name struct {
 // ticket is an offer in the post's hands.
 type ticket struct {
 	packet.Record
+	line               packet.Publisher // see Offer
 	done               func(time.Duration, Outcome)
 	offeredAt, takenAt time.Duration
 	seq                uint64
@@ -154,7 +155,7 @@ func (d *Desk) busy(reason string) Outcome {
 
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
-	t := &ticket{done: offer.Done, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
+	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
 	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}
 	switch {
 	case len(t.Body) > packet.MaxUpdate:

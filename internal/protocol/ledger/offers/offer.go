@@ -18,6 +18,8 @@ import (
 type Offer struct {
 	Publisher packet.Publisher
 	Counter   uint64
+	// Line, if set, is the publisher in whose queue it waits, and so keeps its order.
+	Line packet.Publisher
 	// Body must not change until Done.
 	Body []byte
 	// Streamed says that the publisher goes on without waiting for the answer. The update may then

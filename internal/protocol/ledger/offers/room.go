@@ -69,7 +69,7 @@ func (t *ticket) owner() owner {
 	if t.Recovered {
 		return owner{rescue: true}
 	}
-	return owner{publisher: t.Publisher}
+	return owner{publisher: cmp.Or(t.line, t.Publisher)}
 }
 
 // queue is one owner's tickets, in order.

@@ -175,3 +175,18 @@ func TestATinyUpdateNeedNotWaitForACrowdAndCannotStarveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUpdatesOfALineKeepTheirOrderThoughEachHasItsOwnPublisher(t *testing.T) {
+	w := newWaitingRoom(1000, 1)
+	var line []*ticket
+	for i := range 40 {
+		line = append(line, &ticket{line: packet.Publisher{'L'}, Record: packet.Record{Publisher: packet.Publisher{byte(i + 1)}, Counter: 1, Body: make([]byte, 900-i%2*850)}})
+		w.enqueue(line[i], 1000)
+	}
+	for i, want := range line {
+		if w.next(0) != want {
+			t.Fatalf("update %d is passed", i)
+		}
+		w.unqueue(want)
+	}
+}
