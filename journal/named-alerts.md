@@ -13,7 +13,7 @@ A bare hash was not enough, for three reasons.
 
 | Trouble | Options | Chosen |
 | --- | --- | --- |
-| Each bridge stamps an event with its arrival, so the bytes differ. | With no stamp, a cancellation that waited in a dead post's bridge could be ordered only by its sender's clock. With a stamp always, a split still repeats the event. | No stamp if it is under a second old and alone of its uid. Otherwise the post refuses the second copy and names the first, which the bridge reads. |
+| Each bridge stamps an event with its arrival, so the bytes differ. | With no stamp, a cancellation that waited in a dead post's bridge could be ordered only by its sender's clock. With a stamp always, a split still repeats the event. | Its own time is its stamp, if that is within 2 s and it is alone of its uid. Otherwise the post refuses the second copy and names the first, which the bridge reads. |
 | An alarm may be raised again in the same bytes, by a sender with no clock or a stopped one. | Leaving those to the timers would have kept the timers. | The name counts the sendings. If the update under it is from before this one was heard, the bridge tries the next name. Only a time within ten minutes of the bridge's shows that equal bytes are one event. |
 | An alert now passes a position that another bridge is still sending. | Waiting for the position is what held alerts up. | Readers let the clocks decide for a routine event that is under a second behind an urgent one. |
 
@@ -37,4 +37,7 @@ The first design is [kept as a patch](lost/a-request-for-each-alert.patch). The 
 
 Two bridges have a queue each. So chat messages that both offer within one wait at the post may change places.
 
-**Wrong turn.** I first judged an event's time from its saved bytes. But the bridge fills in a missing time, so every untimed alarm looked dated, and its repeats were dropped. The test with three kinds of clock caught it.
+**Wrong turns.** I first left the stamp off a fresh event, and added it once the event had waited a second. A load with the post killed and paused then gave 2 of 5,535 events twice. From the code, a retry differed from
+the offer that the old post had logged, so the rescue took them for two updates. The bytes are now fixed as the event is heard.
+
+I also judged an event's time from its saved bytes. But the bridge fills in a missing time, so every untimed alarm looked dated, and its repeats were dropped. The test with three kinds of clock caught it.

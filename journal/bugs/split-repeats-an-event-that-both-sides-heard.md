@@ -13,7 +13,7 @@
 the two sides cannot talk and a datagram has no name. Each event is to become one update, so the first run needs one and the second two. A `uid` and a time do not help: senders repeat an event unchanged, and
 [dropping such a repeat](restarted-cot-in-drops-a-repeated-state.md) was itself a bug. Dropping the recovered copy would also give up an accepted update.
 
-**What is cured.** An alert or a chat message whose own time is right is [named by its content](../named-alerts.md), so equal bytes are one event by definition. It comes once, unless it waited in a bridge: it then keeps its stamp, and the two updates differ.
+**What is cured.** An alert or a chat message whose own time is right is [named by its content](../named-alerts.md), so equal bytes are one event by definition. It comes once, unless a bridge's clock is over 2 s from that time, or another event of its uid was waiting. It then has that bridge's own stamp, and the two updates differ.
 Positions and markers that have a time could be defined so too, but each would need a publisher of its own, and they would stop compressing. So for those this is a price, and the argument above holds only for events with no time or a stopped clock.
 
 **Cost.** The second copy is marked as recovered, with its first place, so it replaces nothing newer.

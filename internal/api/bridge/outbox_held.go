@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These are for a bridge that withholds messages. Only StreamHasWithheld and BodyOf take the lock themselves.
+// These are for a bridge that withholds messages. Only StreamHasWithheld, HoldsAnyOf and BodyOf take the lock themselves.
 
 // Lock guards the outbox, and every message that it has taken.
 func (o *Outbox) Lock() { o.mu.Lock() }
@@ -19,6 +19,13 @@ func (o *Outbox) AllHeld() []*Message { return o.queue.all() }
 
 // HeldOf lists those of one subject, in their order.
 func (o *Outbox) HeldOf(subject string) []*Message { return o.queue.heldOf(subject) }
+
+// HoldsAnyOf reports whether there are any.
+func (o *Outbox) HoldsAnyOf(subject string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.queue.subjects[subject] != nil
+}
 
 // LastBefore gives the last message of the same subject that is held before one which has had no offer, and that counts.
 func (o *Outbox) LastBefore(m *Message, counts func(*Message) bool) *Message {

@@ -55,7 +55,7 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 			b.Notice("taking events " + port.String())
 			readers.Go(func() { readDatagrams(ctx, b, port, func(e cot.Event) { addDatagram(o, port, e) }) })
 			if port.streams != nil {
-				take := func(e cot.Event) { o.AddWhenThereIsRoom(ctx, messageOf(e)) }
+				take := func(e cot.Event) { o.AddWhenThereIsRoom(ctx, messageOf(o, e)) }
 				readers.Go(func() { cotnet.Serve(ctx, b, port.streams, func(c *net.TCPConn) { serveSender(ctx, b, c, take) }) })
 			}
 		}
@@ -64,8 +64,8 @@ func Run(ctx context.Context, b *bridge.Bridge, ports []*Port) error {
 	})
 }
 
-func messageOf(e cot.Event) *bridge.Message {
-	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, time.Now()), Urgent: e.IsUrgent()}
+func messageOf(o *bridge.Outbox, e cot.Event) *bridge.Message {
+	m := &bridge.Message{Subject: e.Subject(), Body: cot.Stamp(e.XML, stampOf(o, e)), Urgent: e.IsUrgent()}
 	if e.IsPosition() && len(e.To) == 0 {
 		m.Position, m.NoFix = e.Time, e.Lat == 0 && e.Lon == 0
 	}
@@ -77,7 +77,7 @@ func messageOf(e cot.Event) *bridge.Message {
 
 // addDatagram cannot make its sender wait.
 func addDatagram(o *bridge.Outbox, port *Port, e cot.Event) {
-	m := messageOf(e)
+	m := messageOf(o, e)
 	if port.group != nil {
 		m.Group, m.Key = port.group.String(), keyOf(e)
 	}

@@ -20,6 +20,8 @@ const (
 	namedAtOnce = 512
 	// A sender's clock that is within clockSlack of the bridge's is running. Any other may have stopped, and then tells no events apart.
 	clockSlack = 10 * time.Minute
+	// An event's time that is within sameMoment of its arrival will do for its stamp.
+	sameMoment = 2 * time.Second
 )
 
 // namedSender publishes alerts and chat under names that are made from their content. Each bridge that hears one offers it at once,
@@ -60,6 +62,16 @@ func nameOf(key uint64, sending int) string { return fmt.Sprintf("cot-%016x-%d",
 // isDated reports that an event's own time tells it from all others.
 func isDated(e cot.Event, arrived time.Time) bool {
 	return e.HasTime() && e.Time.Sub(arrived).Abs() < clockSlack
+}
+
+// stampOf is an alert's own time where that will do. Both sides of a split then publish the same bytes, so the event does not come
+// again at the heal. One that may pass another of its subject needs the bridge's clock to say which came first.
+func stampOf(o *bridge.Outbox, e cot.Event) time.Time {
+	now := time.Now()
+	if e.IsUrgent() && e.HasTime() && e.Time.Sub(now).Abs() < sameMoment && !o.HoldsAnyOf(e.Subject()) {
+		return e.Time
+	}
+	return now
 }
 
 // note hears of every message that the outbox takes, under its lock.
@@ -189,10 +201,6 @@ func (n *namedSender) prepare(lane *namedLane, e *namedEvent) []byte {
 	}
 	if e.Accepted || body == nil {
 		return nil
-	}
-	// Where nothing needs the stamp, both sides of a split publish the same bytes, and so the event does not come again at the heal.
-	if dated && time.Since(e.Arrived).Abs() < cot.HeldAfter && len(n.HeldOf(e.Subject)) == 1 {
-		body = event.XML
 	}
 	past, _ := n.sendings.get(e.Key)
 	e.given, e.event, e.final = true, event, dated && e.Follows == tidecast.Cursor{}

@@ -150,24 +150,24 @@ func TestChatMessagesKeepTheirOrder(t *testing.T) {
 }
 
 // A rescue passes over an update that the stream has under the same name and with the same bytes.
-func TestBothSidesOfASplitPublishAnAlertInTheSameBytes(t *testing.T) {
+func TestAnAlertIsOfferedInTheSameBytesHoweverLateAndByWhicheverBridge(t *testing.T) {
 	t.Parallel()
 	post := meshtest.Start(t, 3).Nodes[0]
-	for seq := uint64(1); ; seq++ {
-		began := time.Now()
-		alarm := worded(fmt.Sprint("boat-", seq), "b-a-o-tbl", "help", began)
-		if newLoner(t, post).hear(direct, alarm).sendAllBut(0); time.Since(began) >= cot.HeldAfter && !t.Failed() {
-			continue // one that has had to wait keeps its stamp
-		}
-		e, _ := cot.Parse([]byte(alarm))
-		bodies := make(chan []byte, 1)
-		bodies <- e.XML
-		close(bodies)
-		var answer tidecast.Attempt
-		again := tidecast.Stream{Publisher: tidecast.Publisher{Name: nameOf(keyOf(e), 1)}, Bodies: bodies, Report: func(a tidecast.Attempt) { answer = a }}
-		if err := post.PublishStream(meshtest.Context(t), again); err != nil || !answer.Repeat {
-			t.Errorf("the post does not know it: %v", err)
-		}
-		return
+	var l loner
+	var e cot.Event
+	for time.Since(e.Time) >= sameMoment { // unless this machine stalls, that is once
+		alarm := worded("boat", "b-a-o-tbl", "help", time.Now())
+		l = newLoner(t, post).hear(direct, alarm)
+		e, _ = cot.Parse([]byte(alarm))
+	}
+	l.AllHeld()[0].Arrived = time.Now().Add(-time.Minute)
+	l.sendAllBut(0)
+	bodies := make(chan []byte, 1)
+	bodies <- cot.Stamp(e.XML, e.Time)
+	close(bodies)
+	var answer tidecast.Attempt
+	again := tidecast.Stream{Publisher: tidecast.Publisher{Name: nameOf(keyOf(e), 1)}, Bodies: bodies, Report: func(a tidecast.Attempt) { answer = a }}
+	if err := post.PublishStream(meshtest.Context(t), again); err != nil || !answer.Repeat {
+		t.Errorf("the post does not know it: %v", err)
 	}
 }
