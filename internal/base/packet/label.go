@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -78,6 +79,30 @@ func (r Record) CutLabel() (l Label, body []byte, err error) {
 		return Label{}, nil, ErrMalformed
 	}
 	return l, whole.rest, nil
+}
+
+// SameContent reports whether two records have the same bytes from their publisher, and the same label if both have one.
+// An update may have gone without its label, because a table was full or an earlier release sent it.
+func (r Record) SameContent(other Record) bool {
+	if r.Labelled != other.Labelled {
+		_, r.Body, _ = r.CutLabel()
+		_, other.Body, _ = other.CutLabel()
+	}
+	return bytes.Equal(r.Body, other.Body)
+}
+
+// Prefix returns a body with l before it, even if l says nothing. It fails as WithLabel does.
+func (l Label) Prefix(body []byte) ([]byte, error) {
+	if l == (Label{}) {
+		return append([]byte{0}, body...), nil
+	}
+	r, err := Record{Body: body}.WithLabel(l)
+	return r.Body, err
+}
+
+// CutPrefix undoes Label.Prefix.
+func CutPrefix(labelled []byte) (l Label, body []byte, err error) {
+	return Record{Labelled: true, Body: labelled}.CutLabel()
 }
 
 func (l *Label) read(tag uint64, value *fields) {

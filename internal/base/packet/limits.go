@@ -19,6 +19,8 @@ const (
 	MaxUpdate = 1 << 20
 	// MaxLabel is the most bytes that a label adds to it.
 	MaxLabel = 2048
+	// MaxSubject is the longest subject in bytes, and MaxValue the longest update that has one. So any entry fits in a Page.
+	MaxSubject, MaxValue = 512, 32 << 10
 	// MaxRun is the most packets that the post puts under one signature, so that their Digests fit in a frame.
 	MaxRun = BlockSize / 2
 )

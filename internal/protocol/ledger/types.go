@@ -55,6 +55,7 @@ const Unknown, Accepted, Refused = offers.Unknown, offers.Accepted, offers.Refus
 type Update struct {
 	Cursor    Cursor
 	Body      []byte
+	Label     packet.Label
 	Recovered bool // published again from a stranded branch
 	// Origin is the cursor under which a recovered update was first accepted. It is zero for any other,
 	// and for one in a packet of version 1.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger"
 )
 
@@ -22,6 +23,8 @@ const (
 type Pipeline struct {
 	// These are set before the first Send. See ledger.Offer.
 	Urgent, New bool
+	// Labelled is set if each body begins with a label, as packet.Label.Prefix puts it. Any name follows that.
+	Labelled bool
 	// PublisherNamed is set if each body begins with the name of a publisher of its own, and a space.
 	PublisherNamed func(name string) ledger.PublisherID
 
@@ -130,6 +133,13 @@ func (p *Pipeline) offer(now time.Duration) {
 }
 
 func (p *Pipeline) submit(now time.Duration, o ledger.Offer) {
+	if p.Labelled {
+		var err error
+		if o.Label, o.Body, err = packet.CutPrefix(o.Body); err != nil {
+			o.Done(now, ledger.Outcome{Verdict: ledger.Refused, Reason: "in a labelled stream, each update comes after its label"})
+			return
+		}
+	}
 	if p.PublisherNamed != nil {
 		name, body, _ := bytes.Cut(o.Body, []byte(" "))
 		if len(name) == 0 || len(body) == 0 {

@@ -156,10 +156,13 @@ func (d *Desk) busy(reason string) Outcome {
 // Offer reports whether an offer has joined the waiting room.
 func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 	t := &ticket{done: offer.Done, line: offer.Line, offeredAt: now, takenAt: now, awaited: !offer.Streamed, mayRepeat: !offer.New, resumes: offer.Resumes}
-	t.Record = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}
+	var err error
+	t.Record, err = packet.Record{Publisher: offer.Publisher, Counter: offer.Counter, Urgent: offer.Urgent, Body: offer.Body}.WithLabel(offer.Label)
 	switch {
-	case len(t.Body) > packet.MaxUpdate:
-		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf("the update is %d bytes, and the limit is %d", len(t.Body), packet.MaxUpdate)})
+	case err != nil:
+		t.done(now, Outcome{Verdict: Refused, Reason: err.Error()})
+	case len(offer.Body) > packet.MaxUpdate:
+		t.done(now, Outcome{Verdict: Refused, Reason: fmt.Sprintf("the update is %d bytes, and the limit is %d", len(offer.Body), packet.MaxUpdate)})
 	case t.Counter == 0:
 		t.done(now, Outcome{Verdict: Refused, Reason: "a publisher's counter starts at 1"})
 	case d.term == nil:

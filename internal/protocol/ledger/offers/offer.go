@@ -22,6 +22,8 @@ type Offer struct {
 	Line packet.Publisher
 	// Body must not change until Done.
 	Body []byte
+	// Label goes with the body to every reader. The caller has checked that its publisher may say that.
+	Label packet.Label
 	// Streamed says that the publisher goes on without waiting for the answer. The update may then
 	// wait a little for company, which spares batteries and flash.
 	Streamed bool

@@ -1,7 +1,6 @@
 package offers
 
 import (
-	"bytes"
 	"cmp"
 	"container/heap"
 	"math"
@@ -136,7 +135,7 @@ func (w *waitingRoom) couldPass(t *ticket) bool {
 // findWaiting returns the ticket of that very update, or nil.
 func (w *waitingRoom) findWaiting(r packet.Record) *ticket {
 	for _, t := range w.byName[name{r.Publisher, r.Counter}] {
-		if bytes.Equal(t.Body, r.Body) {
+		if t.SameContent(r) {
 			return t
 		}
 	}

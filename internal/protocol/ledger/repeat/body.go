@@ -1,7 +1,6 @@
 package repeat
 
 import (
-	"bytes"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -9,11 +8,11 @@ import (
 
 // Body is the update that a publisher's counter stands for, if that is Present.
 func (x *Indexer) Body(now time.Duration, publisher packet.Publisher, counter uint64) (body []byte, seq uint64, s Standing) {
-	seq, s = x.find(now, packet.Record{Publisher: publisher, Counter: counter}, func(found []byte, recovered bool) bool {
-		if body == nil || !recovered {
-			body = bytes.Clone(found)
+	seq, s = x.find(now, packet.Record{Publisher: publisher, Counter: counter}, func(found packet.Record) bool {
+		if body == nil || !found.Recovered {
+			_, body, _ = found.CutLabel()
 		}
-		return !recovered // one that is recovered counts only if there is no other
+		return !found.Recovered // one that is recovered counts only if there is no other
 	})
 	if s == Outdone || s == Different {
 		s = Present

@@ -33,10 +33,10 @@ const (
 
 // FindUpdate looks for an update in the log, and returns the number of the one that it has found.
 func (x *Indexer) FindUpdate(now time.Duration, r packet.Record) (seq uint64, s Standing) {
-	return x.find(now, r, func(found []byte, _ bool) bool { return bytes.Equal(found, r.Body) })
+	return x.find(now, r, r.SameContent)
 }
 
-func (x *Indexer) find(now time.Duration, r packet.Record, isWanted func(body []byte, recovered bool) bool) (seq uint64, s Standing) {
+func (x *Indexer) find(now time.Duration, r packet.Record, isWanted func(packet.Record) bool) (seq uint64, s Standing) {
 	since := x.firstPlaceFor(r)
 	// It is marked as late, too, so it may come after its publisher's later ones.
 	mayBeLate := r.Recovered && x.covered.Gaps.End() <= since
@@ -47,7 +47,7 @@ func (x *Indexer) find(now time.Duration, r packet.Record, isWanted func(body []
 		switch found, _, whole := x.bodies.Update(x.packet, n, p, end); {
 		case !whole:
 			return Unreadable
-		case isWanted(found.Body, found.Recovered):
+		case isWanted(found):
 			return Present
 		case found.Recovered:
 			return Outdone
