@@ -1,13 +1,13 @@
 # A packet that is damaged on every disk takes its batch from a branch
-- State: open
+- State: fixed
 - Kind: loss
 - Case: its test
 - Found by: review
-- Test: `TestDamageOnABranchsOnlyHolderCostsOnlyItsOwnPacket`, which skips while it shows, and `TestABatchThatIsDamagedOnABranchsOnlyHolderIsKeptAndNotPublished` in `internal/protocol/ledger`
+- Test: `TestDamageOnABranchsOnlyHolderCostsOnlyItsOwnPacket`, `TestAHolderCannotRewriteThePacketsBesideADamagedOne` and `TestADamagedBatchWithNoDigestsIsKeptAndNotPublished` in `internal/protocol/ledger`
 
 The updates in a packet that no disk has whole are gone, and so are those that were compressed against them. [One flipped bit](one-flipped-bit-loses-a-block-of-readings.md) is mended. The checksum could find a second, but not the bytes of a lost sector.
 
-In a branch, the rest of that packet's batch is not published either. One signature covers the batch, and cannot be checked without all of it. The new post would have only the holder's word, and a stolen tablet could
+In a branch, the rest of that packet's batch was not published either. One signature covers the batch, and cannot be checked without all of it. The new post would have only the holder's word, and a stolen tablet could
 then publish anything by blanking one packet. The holder keeps the block, in case another has the packet.
 
 **A fix that worked, and was not kept.** The post signed every packet, and each carried a 16-byte hash of the one before, so that a tablet still checked one signature for a batch. In the test, one update was lost and not
@@ -18,5 +18,7 @@ its batch. It took about 100 lines, and no slot grew. Two other tests still fail
 | Make each packet a batch of its own | A far tablet checked 258 signatures a second, where the limit is 70. Checks came at other times, and trial 31001103 missed `delay`. |
 | Skip the check of any packet that the next one's hash names | Unsound. A signature may also cover an earlier release's packets before it, and a hash does not. |
 
-**Why it is open.** A fix is possible. One that costs no air has the signature cover a list of digests, and has each holder keep those digests and the signature in a second file. That file must be trimmed, salvaged and
-exported with its segment. A digest must also travel in the place of a packet without hiding another holder's good copy. It was not built. Neither fix helps the packets of earlier releases.
+**Fix.** A signature covers [a list of digests](../a-digest-for-each-packet.md), and each node keeps the list with a copy of the signature in a second file. The post fetches it for any packet whose run stays broken.
+In the test, eight damaged packets now cost eight updates.
+
+**Cost.** About 3% more disk where there is room, and no air. The run is still lost if its digests are too, or if an earlier release signed it.

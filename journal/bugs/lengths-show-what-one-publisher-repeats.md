@@ -17,6 +17,19 @@ If what is on the air shows nothing of what updates share, both take the same ro
 | Each compressed only against itself, as under a publisher of its own. Lengths still show what repeats within an update. | 469 |
 | Random bytes of that length, which is what any padding that hid everything must send | 464 |
 
+**Padding to a few sizes was tried, and not kept.** It was to stay if it cost under 3%. [The patch](../lost/padded-packets.patch) pads the records of part-filled, compressed packets, and has the measurement: five real feeds,
+each for 60 s on a small simulated ring. No live frame is added, since a packet takes a frame anyway. But history brings several short packets in a frame, so it slows as they grow.
+
+| records padded to | packets' bytes at 2 and 20 updates/s | at 200 | all bytes on the air, at 200 |
+| --- | --- | --- | --- |
+| 64, 128, 256, 512 or 1,024 | +14 to 26% | +6.5 to 11% | +3.9 to 5.5% |
+| A multiple of 256 | +88 to 134% | +4.6 to 10% | +2.8 to 4.1% |
+| A multiple of 64 | +13 to 23% | +1.0 to 2.2% | up to 1.3% |
+| A multiple of 16 | +3.6 to 5.2% | +0.3 to 0.5% | up to 0.3% |
+
+At 2 updates a second the air is mostly heartbeats, and grew by 3% at most. At 20 it moved by anything from −17 to +30%, which was not traced. Only the finest steps are cheap, and they hide least. No steps stop a guesser,
+who can lengthen a guess until it lies at the edge of one. The format has a flag for padding, so a later choice needs no new version.
+
 **Why it is open.** A second reader found that the argument covers only padding of updates. Links are encrypted. If each sent frames of one size at one pace, and filled them with nothing when it had nothing to send, both
 feeds would look the same on the air. The readings would still shrink, so the link would still carry more of them. That keeps both promises. It would keep every radio busy all day, which is a high price on batteries
 and on a shared channel, and it was not built.

@@ -14,4 +14,4 @@ term's packets would, and go only to the readers' cache, so no log holds a packe
 
 **Rejected.** Mending two bits from the checksum. That would pass the script, and do nothing for a lost sector.
 
-**Cost.** One new message on the wire, and one more search before a hole is reported. [A promoted spare does not do this](spare-signs-no-remains.md) for the old post's packets.
+**Cost.** One new message on the wire, and one more search before a hole is reported. [A promoted spare needs digests](spare-signs-no-remains.md) for the old post's packets.

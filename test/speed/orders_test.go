@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -37,7 +38,7 @@ const (
 // BenchmarkOrders offers twice what the one link to a far tablet carries, and a photo every 15 s besides. It
 // reports how long orders take to reach that tablet by each route, and the readings of a gauge that is not urgent.
 func BenchmarkOrders(b *testing.B) {
-	m := startFarTablet(b)
+	m := startFarTablet(b, orderCut, 0)
 	post, ctx := m.embedded[0], b.Context()
 	var work sync.WaitGroup
 	b.Cleanup(work.Wait)
@@ -102,10 +103,44 @@ func BenchmarkOrders(b *testing.B) {
 	b.ReportMetric(status.PostWait, "post-wait-s")
 }
 
+// BenchmarkLeftBehind reports how long an order takes to reach a reader of urgent updates behind 40 packets a second, under a stream of 300.
+func BenchmarkLeftBehind(b *testing.B) {
+	const stream, gap = 300, 2 * time.Second
+	m, ctx := startFarTablet(b, 40, stream), b.Context()
+	var work sync.WaitGroup
+	b.Cleanup(work.Wait)
+	work.Go(func() {
+		_ = m.client(0).Publish(ctx, tidecast.Stream{Bodies: noiseEvery(ctx, time.Second/stream, 1024)})
+	}) // it ends with ctx
+	began, orders := time.Now(), tidecast.Stream{Publisher: tidecast.Publisher{Urgent: true}, Bodies: noiseEvery(ctx, gap, 100)}
+	work.Go(func() { _ = m.client(0).Publish(ctx, orders) })
+	var delays []time.Duration
+	reading, cancel := context.WithTimeout(ctx, *orderTime+time.Minute)
+	defer cancel()
+	err := m.client(3).SubscribeUrgent(reading, tidecast.Cursor{}, func(updates []tidecast.Update) error {
+		for range updates {
+			delays = append(delays, time.Since(began)-time.Duration(len(delays))*gap)
+		}
+		if len(delays) >= int(*orderTime/gap) {
+			return io.EOF
+		}
+		return nil
+	})
+	far, statusErr := m.client(3).Status(ctx)
+	if !errors.Is(err, io.EOF) || statusErr != nil {
+		b.Fatal(err, statusErr)
+	}
+	slices.Sort(delays)
+	b.ReportMetric(delays[len(delays)/2].Seconds(), "median-s")
+	b.ReportMetric(slices.Max(delays).Seconds(), "worst-s")
+	b.ReportMetric(float64(far.Delivered)/stream/time.Since(began).Seconds(), "share-of-stream")
+}
+
 // startFarTablet runs a post in this process, and three tablets in their own. The last has only a slow link to the one before.
-func startFarTablet(b *testing.B) *mesh {
+func startFarTablet(b *testing.B, cut int, minRate float64) *mesh {
 	m, folders := &mesh{binary: programtest.Build(b)}, meshtest.New(b, 4)
 	post := folders.Nodes[0]
+	post.Config.MinRate = minRate
 	folders.StartNode(0)
 	m.embedded, m.processes = folders.Nodes[:1], []process{{UDP: post.Config.Listen, HTTP: post.HTTP}}
 	for _, node := range folders.Nodes[1:3] {
@@ -114,7 +149,7 @@ func startFarTablet(b *testing.B) *mesh {
 	relay := m.processes[2].UDP
 	_, port, _ := net.SplitHostPort(relay)
 	slow := net.JoinHostPort("127.0.0.99", port)
-	throttle := exec.CommandContext(b.Context(), m.binary, "throttle", slow, relay, "--rate", fmt.Sprint(orderCut))
+	throttle := exec.CommandContext(b.Context(), m.binary, "throttle", slow, relay, "--rate", fmt.Sprint(cut))
 	if err := throttle.Start(); err != nil {
 		b.Fatal(err)
 	}

@@ -19,12 +19,6 @@ type Digest struct {
 	shares  []byte // of signatures, since the last signed packet
 	spoilt  bool   // the block has a packet that no post would make
 	scratch []byte
-	// sums has the digests of the packets since first. Earlier versions have none.
-	first uint64
-	sums  []byte
-	// Signed, if set, hears of each run that SignRun has signed or Verify has found good, unless its signature also covers
-	// what an earlier term left unsigned. Its argument lasts for the call.
-	Signed func(Digests)
 }
 
 // NewDigest returns a digest that stands at packet 0.
@@ -40,7 +34,6 @@ func (d *Digest) Rewind(n uint64) { d.Seek(BlockStart(n)) }
 func (d *Digest) Seek(n uint64) {
 	d.hash.Reset()
 	d.next, d.shares, d.spoilt = n, d.shares[:0], false
-	d.first, d.sums = n, d.sums[:0]
 }
 
 // BlockStart is the first packet of the block that holds packet n.
@@ -80,7 +73,6 @@ func (d *Digest) SignRun(run [][]byte, secret ed25519.PrivateKey) {
 		_, share, _ := split(raw)
 		copy(share, signature[shareAt(i, len(run)):])
 	}
-	d.tellSigned(signature)
 	d.close(run[last], signature)
 }
 
@@ -90,19 +82,10 @@ func shareAt(i, packets int) int {
 	return ed25519.SignatureSize/packets*i + min(i, ed25519.SignatureSize%packets)
 }
 
-func (d *Digest) tellSigned(signature []byte) {
-	if list := (Digests{d.first, signature, d.sums}); d.Signed != nil && len(d.shares) == len(signature) && list.End() == d.next+1 && list.Len() <= MaxRun {
-		d.Signed(list)
-	}
-}
-
 // Verify takes the next packet, and reports whether its signature vouches for all that it covers.
 func (d *Digest) Verify(raw []byte, key ed25519.PublicKey, verify func(key ed25519.PublicKey, message, signature []byte) bool) bool {
 	signature := d.open(raw)
 	good := signature != nil && !d.spoilt && verify(key, d.statement(), signature)
-	if good {
-		d.tellSigned(signature)
-	}
 	d.close(raw, signature)
 	return good
 }
@@ -155,7 +138,6 @@ func (d *Digest) open(raw []byte) (signature []byte) {
 
 // addSum starts with a length of zero, which no packet of an earlier version has.
 func (d *Digest) addSum(sum []byte, share int) {
-	d.sums = append(d.sums, sum...)
 	d.scratch = append(append(append(d.scratch[:0], 0, 0), sum...), byte(share))
 	d.hash.Write(d.scratch)
 }

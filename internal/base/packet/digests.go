@@ -74,14 +74,20 @@ func DigestsOf(from Source, n uint64) (d Digests, ok bool) {
 		}
 		last++
 	}
-	for d.First = last + 1; len(d.signature) < ed25519.SignatureSize && d.First > BlockStart(n); {
-		d.First--
-		unsigned, share, ok := split(from(d.First))
+	var run [BlockSize][2][]byte // each packet without its share, and that share
+	shares := 0
+	for d.First = last + 1; shares < ed25519.SignatureSize && d.First > BlockStart(n); d.First-- {
+		unsigned, share, ok := split(from(d.First - 1))
 		if !ok || unsigned[0]>>flagBits < versionWithSkip {
 			return Digests{}, false
 		}
-		sum := sha256.Sum256(unsigned)
-		d.sums, d.signature = append(sum[:sumSize], d.sums...), append(bytes.Clone(share), d.signature...)
+		run[(d.First-1)%BlockSize], shares = [2][]byte{unsigned, share}, shares+len(share)
 	}
-	return d, len(d.signature) == ed25519.SignatureSize && d.First <= n && d.Len() <= MaxRun
+	count := int(last + 1 - d.First)
+	d.signature, d.sums = make([]byte, 0, ed25519.SignatureSize), make([]byte, 0, count*sumSize)
+	for _, parts := range run[d.First%BlockSize:][:count] {
+		sum := sha256.Sum256(parts[0])
+		d.sums, d.signature = append(d.sums, sum[:sumSize]...), append(d.signature, parts[1]...)
+	}
+	return d, shares == ed25519.SignatureSize && d.First <= n && count <= MaxRun
 }

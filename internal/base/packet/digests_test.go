@@ -38,22 +38,6 @@ func TestDigestsProveNothingWithABitChanged(t *testing.T) {
 	}
 }
 
-func TestAVerifierHearsOfTheDigestsOfWholeRunsOnly(t *testing.T) {
-	block := signedRun(versionApart, nil, 2)
-	for _, run := range []struct{ made, kept int }{{5, 2}, {2, 2}, {4, 4}} {
-		block = append(block, signedRun(versionWithSkip, block, run.made)[:run.kept]...)
-	}
-	var heard []byte
-	d := NewDigest([16]byte{})
-	d.Signed = func(d Digests) { heard = d.Append(heard) }
-	for _, raw := range block {
-		d.Verify(raw, testSecret.Public().(ed25519.PublicKey), ed25519.Verify)
-	}
-	if !proves(heard, 7, block[7]) {
-		t.Errorf("it heard %x", heard)
-	}
-}
-
 func FuzzParseDigests(f *testing.F) {
 	run := signedRun(versionWithSkip, nil, 3)
 	d, _ := DigestsOf(packed{packets: run}.source, 0)

@@ -137,6 +137,17 @@ func TestNoMoreUpdatesAreReadFromAPacketThanItMayHold(t *testing.T) {
 	}
 }
 
+func TestPaddingIsNoPartOfTheRecords(t *testing.T) {
+	want := []Record{{Counter: 1, Body: []byte{paddingMark, 0, 0}}}
+	for _, zeros := range []int{0, 1, 500} {
+		raw := append(append(pack(Capacity, 0, want)[0], paddingMark), make([]byte, zeros)...)
+		afterTerm(raw)[timeSize] |= skipPadded >> 16
+		if _, got := unpack(t, [][]byte{NewDigest([16]byte{}).Sign(raw, testSecret)}); !reflect.DeepEqual(got, want) {
+			t.Errorf("with %d zeros it reads as %v", zeros, got)
+		}
+	}
+}
+
 func TestUpdateWithNoEndIsPassedOver(t *testing.T) {
 	cut := pack(8, 0, []Record{{Counter: 1, Body: []byte("never finished, this one")}})[:2]
 	retry := []Record{{Counter: 1, Body: []byte("the next term's first")}}

@@ -124,7 +124,7 @@ func TestADamagedStickGivesWhatIsGoodAndCanBeMended(t *testing.T) {
 	data[100*1156+500] ^= 3 // one bit would be mended
 	must(t, os.WriteFile(segment, data, 0o600))
 	got, err := s.seed("late", stick)
-	if !errors.Is(err, ErrPartial) || got != (Imported{Added: 300 - packet.MaxRun, Delivered: 96}) {
+	if !errors.Is(err, ErrPartial) || got != (Imported{Added: 299, Delivered: 100}) {
 		t.Fatalf("the import gave %+v, %v", got, err)
 	}
 	if got := s.export("post", stick); got.Written != 1 {

@@ -14,6 +14,7 @@
 //	authority  says who may sign for which term
 //	backlog    owns what a node lacks of its history
 //	fetch      finds packets and brings them, where the scheduler does not
+//	digests    proves a packet whose signature covers others that are lost
 //	glance     brings single packets, for readers that skip the rest
 //	reading    finds updates by their numbers
 //	rescue     brings back the updates that a new term has stranded
@@ -40,6 +41,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/debts"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
@@ -88,6 +90,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	if err != nil {
 		return nil, err
 	}
+	l.digests = digests.Open(l.folder, l.disk, func() uint64 { return l.log.SegmentPackets() })
 	if l.log, err = l.openLog(now, config.FS); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/base/site"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/authority"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
@@ -39,6 +40,8 @@ type replica struct {
 	term *lineage.Term
 	// shelf holds the verified packets of every other history.
 	shelf *rescue.Shelf
+	// digests proves the packets of both, where others of their run are lost.
+	digests *digests.Book
 
 	state     stateFile
 	facts     facts

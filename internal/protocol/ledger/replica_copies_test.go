@@ -50,6 +50,7 @@ func TestTheLastCopyOutlastsAFullDisk(t *testing.T) {
 	last.disk.SetCapacity(20 * segmentBytes)
 	p.publishSlowly(6)
 	m.wipe(0, 2)
+	last.loseDigests() // they would give way, and so be room to spare
 	last.disk.SetCapacity(last.disk.Used() * 100 / 99)
 	m.crash(1)
 	m.start(1)

@@ -1,8 +1,13 @@
 package ledger
 
 import (
+	"slices"
+
 	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/fetch"
+	"tidecast/internal/protocol/ledger/stretch"
+	"tidecast/internal/protocol/store"
 )
 
 // digested is the term whose digests travel under that name, if it is such a name.
@@ -28,8 +33,66 @@ func (h historyHost) readDigests(term TermID, n uint64, into []byte) []byte {
 	if digests, whole := packet.DigestsOf(source, n); whole {
 		return digests.Append(into)
 	}
-	if source(n) == nil {
+	raw := source(n)
+	if raw == nil {
 		return nil
 	}
+	if digests, found := h.l.history.seeker.Find(term, n, raw); found {
+		return digests.Append(into)
+	}
 	return append(into, filler)
+}
+
+// proven takes out of some packets of a block of a term's history those that no digests prove.
+func (l *replica) proven(term TermID, start uint64, loose *fetch.Block) {
+	l.history.seeker.Sift(term, term, start, loose)
+}
+
+// verifyEach returns the packets of a block of a term's history that are as their post signed them. They have come under the name carrier.
+func (l *replica) verifyEach(term, carrier TermID, start uint64, block *fetch.Block) (*fetch.Block, fetch.Verdict) {
+	verified := func(first uint64, packets [][]byte) [][]byte { return l.verified(term, first, packets) }
+	return block.VerifyEach(start, fetch.Nothing, verified, func(loose *fetch.Block) { l.history.seeker.Sift(term, carrier, start, loose) })
+}
+
+// sweepDigests lets go of those of what the node has shed, and of any that it has no room for. They never cost it a packet.
+func (l *replica) sweepDigests() {
+	spare := l.shelf.Spare()
+	room := l.budget(spare) - spare - l.log.Allocated()
+	if quota := l.history.quota; quota > 0 && !l.me.IsPost() {
+		room = min(room, quota-l.shelf.Allocated()-l.log.Allocated())
+	}
+	shelved := append(l.shelf.Held(), l.shelf.Unreadable()...)
+	l.digests.Sweep(room-l.log.SegmentBytes()/4, func(segment store.Span) digests.Worth { // the log grows between two looks
+		switch {
+		case slices.ContainsFunc(shelved, func(run stretch.Stretch) bool { return run.From < segment.To && segment.From < run.To }):
+			return digests.Stranded
+		case l.history.backlog.Keeps(segment.From) || l.log.Unreadable(segment.From, segment.To):
+			return digests.Held
+		}
+		return digests.Shed
+	})
+}
+
+// digestsFor returns those that another node needs for some packets of a block, which are those of the runs beside a missing one.
+func (l *replica) digestsFor(b Block) (needed []packet.Digests) {
+	for i, raw := range b.Packets {
+		if raw == nil || (i == 0 || b.Packets[i-1] != nil) && (packet.IsSigned(raw) || b.Packets[min(i+1, len(b.Packets)-1)] != nil) {
+			continue
+		}
+		if digests, found := l.history.seeker.Find(b.Term, b.Start+uint64(i), raw); found {
+			needed = append(needed, digests)
+		}
+	}
+	return needed
+}
+
+// takeDigests keeps those that have come with a block.
+func (l *replica) takeDigests(b Block) {
+	for _, digests := range b.Digests {
+		for i, raw := range b.Packets {
+			if n := b.Start + uint64(i); digests.Lists(n, raw) {
+				l.history.seeker.Offer(b.Term, digests, n, raw)
+			}
+		}
+	}
 }

@@ -35,7 +35,7 @@ func (l *replica) openFailingLog(now time.Duration, folder vfs.FS) (*store.Log, 
 func (l *replica) logConfig(folder vfs.FS) store.Config {
 	config := store.Config{
 		FS: folder, Disk: l.disk, Site: l.me.Site, MaxPacket: l.capacity + packet.MaxOverhead, SegmentPackets: l.segmentPackets,
-		Vouch: l.signedWithin,
+		Vouch: l.signedWithin, Written: l.digests.Written,
 	}
 	config.Clock, _ = l.disk.Disk.(store.Clock) // a tool keeps no time
 	if folder == l.folder {
@@ -80,6 +80,7 @@ func (l *Ledger) CheckFiles(now time.Duration) {
 	l.rereadState()
 	l.recallRecord()
 	l.forgetDoubts()
+	l.sweepDigests()
 }
 
 // diskTrouble says why the disk is not taking writes, or will not keep them, or is nil.

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"iter"
 	"time"
 
 	"tidecast/internal/protocol/ledger/backlog"
+	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/glance"
 	"tidecast/internal/protocol/ledger/message"
@@ -15,6 +17,7 @@ import (
 type history struct {
 	backlog *backlog.Backlog
 	fetcher *fetch.Fetcher
+	seeker  *digests.Seeker
 	glances *glance.Glances
 	urgent  *reading.Urgent // never beyond the mark
 	shedding
@@ -32,6 +35,7 @@ func (l *replica) openHistory(now time.Duration, quota int64) {
 	h.shedding = shedding{plan: l.newKeeper(), quota: quota, shedAt: now + shedGap}
 	h.fetcher = fetch.New(l.me.ID, historyHost{l}, l.outbox, l.capacity)
 	h.backlog = backlog.New(l.log, historyHost{l}, h.fetcher, l.outbox)
+	h.seeker = digests.NewSeeker(l.digests, h.fetcher, historyHost{l}.Proves)
 	l.startReading()
 	l.reviewRoom() // before anything takes the trimmed part for unwanted
 }
@@ -75,11 +79,12 @@ func (l *replica) followHistory(now time.Duration) {
 	}
 	h.backlog.Update(now)
 	h.glances.Update(now)
+	h.seeker.Update(now)
 }
 
 func (l *replica) historyDeadline() time.Duration {
 	h := &l.history
-	return min(h.backlog.Deadline(), h.glances.Deadline(), h.fetcher.Deadline(), h.shedAt)
+	return min(h.backlog.Deadline(), h.glances.Deadline(), h.seeker.Deadline(), h.fetcher.Deadline(), h.shedAt)
 }
 
 func (l *replica) wakeHistory(now time.Duration) {
@@ -182,21 +187,15 @@ func (h historyHost) Read(term TermID, n uint64, into []byte) []byte {
 }
 
 func (h historyHost) Wants(yield func(fetch.Want) bool) {
-	for want := range h.l.history.glances.Wants {
-		if !yield(want) {
-			return
-		}
-	}
+	wanting := []iter.Seq[fetch.Want]{h.l.history.glances.Wants, h.l.history.seeker.Wants}
 	if rescuer := h.l.above.rescuer(); rescuer != nil {
-		for want := range rescuer.Wants {
+		wanting = append(wanting, rescuer.Wants)
+	}
+	for _, wants := range append(wanting, h.l.history.backlog.Wants) {
+		for want := range wants {
 			if !yield(want) {
 				return
 			}
-		}
-	}
-	for want := range h.l.history.backlog.Wants {
-		if !yield(want) {
-			return
 		}
 	}
 	if h.l.wantWithheld(yield) {
@@ -214,7 +213,7 @@ func (h historyHost) Take(now time.Duration, term TermID, start uint64, block *f
 		return l.takeRemains(start, block)
 	}
 	if digested, is := l.digested(term); is {
-		if digested == l.term.ID() {
+		if l.history.seeker.Take(digested, start, block); digested == l.term.ID() {
 			l.history.glances.TakeDigests(start, block)
 		}
 		return fetch.Taken

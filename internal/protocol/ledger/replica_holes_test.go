@@ -497,15 +497,18 @@ func holedSpare(t *testing.T) *publisher {
 }
 
 // A thief could otherwise put anything in the place of history that the tablets in reach have shed.
-func TestAPostSignsNoRemainsOfWhatAnotherKeyMade(t *testing.T) {
+func TestAPostsWordDoesNotVouchForWhatAnotherKeyMade(t *testing.T) {
 	p := holedSpare(t)
 	p.expectGaps(5, 0, "65-65 lost")
+	for n := range uint64(packet.BlockSize - 1) {
+		p.mesh.nodes[5].rewrite(65 + n)
+	}
 	p.expectGaps(4, 0, "65-128 lost")
 }
 
 func TestATabletsReaderGetsAllThatAPromotedSpareHas(t *testing.T) {
 	p := holedSpare(t)
 	if own, tablets := p.readRange(5, 0, p.total), p.readRange(4, 0, p.total); !slices.Equal(own, tablets) {
-		t.Skipf("a known fault: the spare has the gaps %v, and a tablet %v", own, tablets)
+		t.Errorf("the spare has the gaps %v, and a tablet %v", own, tablets)
 	}
 }

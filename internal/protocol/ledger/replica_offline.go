@@ -59,6 +59,7 @@ func (l *replica) Seed(now time.Duration, b Block) (held, added int, err error) 
 	for end > b.Start && b.Packets[end-1-b.Start] == nil {
 		end--
 	}
+	l.takeDigests(b)
 	var same store.Spans
 	shared := l.reachIn(l.term, b.Term, end)
 	if b.Start < shared {
@@ -95,7 +96,7 @@ func (l *replica) seedLog(now time.Duration, log *store.Log, term TermID, start 
 	}
 	unwanted := start < log.Trimmed() && !l.history.backlog.Keeps(start)
 	if !unwanted && !slices.EqualFunc(merged[:], own[:], bytes.Equal) {
-		good, _ := merged.VerifyBatches(start, func(uint64) []byte { return nil }, func(first uint64, packets [][]byte) [][]byte { return l.verified(term, first, packets) })
+		good, _ := l.verifyEach(term, term, start, &merged)
 		for i, raw := range good {
 			if n := start + uint64(i); raw != nil && !bytes.Equal(raw, own[i]) {
 				if own[i] != nil {
@@ -130,6 +131,7 @@ func (l *replica) Flush(now time.Duration, done store.Done) {
 	for log := range l.shelf.Logs {
 		log.Sync(now, done)
 	}
+	l.digests.Sync()
 	l.saveFacts()
 	l.saveState(done)
 }

@@ -35,7 +35,7 @@ func (l *replica) maySignAgain(start uint64) bool {
 func (l *replica) hasRemains(start uint64) bool {
 	end := max(start, min(start+packet.BlockSize, l.mark.packets))
 	held := l.log.CountWithin(start, end)
-	return l.above.role() == leader && 0 < held && held < end-start && l.maySignAgain(start)
+	return l.above.role() == leader && 0 < held && held < end-start
 }
 
 // heldRemains lists those blocks.
@@ -100,10 +100,20 @@ func (l *replica) takeRemains(start uint64, block *fetch.Block) fetch.Verdict {
 				kept[i] = block[i]
 			}
 		}
-		if signed == l.describeRemains(start, &kept) && l.maySignAgain(start) && l.keys.SignedByPost(signed.Term, raw) {
-			l.history.backlog.TakeRemains(start, kept[:])
-			return fetch.Taken
+		if signed == l.describeRemains(start, &kept) && l.keys.SignedByPost(signed.Term, raw) {
+			return l.keepRemains(start, &kept)
 		}
 	}
 	return fetch.Forged
+}
+
+// keepRemains takes the post's word for its own packets. Those of another key must be proved by that key's signatures.
+func (l *replica) keepRemains(start uint64, kept *fetch.Block) fetch.Verdict {
+	if carrier := backlog.RemainsOf(l.term.Term); !l.maySignAgain(start) {
+		if kept, _ = l.verifyEach(l.term.Term, carrier, start, kept); l.history.seeker.Awaits(carrier, start) {
+			return fetch.Incomplete
+		}
+	}
+	l.history.backlog.TakeRemains(start, kept[:])
+	return fetch.Taken
 }

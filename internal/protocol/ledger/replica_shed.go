@@ -17,6 +17,8 @@ const (
 	mostReserve = 4_000_000_000
 	// A Spare of one part in so many is not worth a last copy, nor a segment of the quota.
 	trifle = 20
+	// One segment's room in so many is left for digests.
+	digestsShare = 32
 	// shedGap is how often a growing log is measured against its disk, which others may be filling.
 	shedGap = 2 * time.Second
 )
@@ -43,14 +45,15 @@ func (l *replica) room() uint32 {
 	if quota := l.history.quota; quota > 0 { // branches that are still to come back take from it too, as they do from a disk
 		bytes = min(bytes, quota-max(shelved-quota/trifle, 0))
 	}
-	return uint32(min(max(bytes/l.log.SegmentBytes(), keep.Recent), keep.Unlimited))
+	segments := bytes / l.log.SegmentBytes()
+	return uint32(min(max(segments-segments/digestsShare, keep.Recent), keep.Unlimited))
 }
 
-// budget is the room for the log and the shelf's Spare together.
+// budget is the room for the log, its digests and the shelf's Spare together.
 func (l *replica) budget(spare int64) int64 {
 	bytes := int64(math.MaxInt64)
 	if usable, size := l.log.Space(); size > 0 {
-		bytes = usable + spare - min(size/10, mostReserve)
+		bytes = usable + spare + l.digests.Bytes() - min(size/10, mostReserve)
 	}
 	if quota := l.history.quota; quota > 0 && !l.me.IsPost() {
 		bytes = min(bytes, quota+min(spare, quota/trifle))
@@ -100,6 +103,7 @@ func (l *replica) shed(now time.Duration) { l.shedAround(now, l.frontier()) }
 
 // shedAround is shed for a log that is being filled in at that packet.
 func (l *replica) shedAround(now time.Duration, filling uint64) {
+	l.sweepDigests()
 	h, size := &l.history, l.log.SegmentPackets()
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns), Doubtful: l.log.Doubtful()}

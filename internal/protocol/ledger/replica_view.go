@@ -127,6 +127,8 @@ type Block struct {
 	Term    TermID
 	Start   uint64
 	Packets [][]byte // nil where one is missing
+	// Digests prove the packets that share a signature with a missing one.
+	Digests []packet.Digests
 }
 
 // Blocks yields the history, and then the branches.
@@ -134,11 +136,11 @@ func (v View) Blocks(yield func(Block) bool) {
 	each := func(set stretch.Set, read func(TermID, uint64) []byte) bool {
 		for _, s := range set.Blocks() {
 			for start := s.From; start < s.To; start += packet.BlockSize {
-				b := Block{s.Branch, start, make([][]byte, packet.BlockSize)}
+				b := Block{Term: s.Branch, Start: start, Packets: make([][]byte, packet.BlockSize)}
 				for n := start; n < min(start+packet.BlockSize, s.To); n++ {
 					b.Packets[n-start] = read(s.Branch, n)
 				}
-				if !yield(b) {
+				if b.Digests = v.l.digestsFor(b); !yield(b) {
 					return false
 				}
 			}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/stretch"
@@ -81,7 +80,7 @@ func TestATailWhoseOnlyMarkDiedWithThePostComesBack(t *testing.T) {
 	s.expectEmptyShelves()
 }
 
-func TestABadBitCostsABranchOnlyItsBlock(t *testing.T) {
+func TestABadBitCostsABranchOnlyItsPacket(t *testing.T) {
 	for _, place := range []string{"log", "shelf"} {
 		s := strandCamp(t, 1000)
 		prefix := ""
@@ -93,14 +92,8 @@ func TestABadBitCostsABranchOnlyItsBlock(t *testing.T) {
 		}
 		s.destroy(func() { s.crash(1); must(t, store.Flip(vfs.Prefixed(s.nodes[1].disk, prefix), 100)) })
 		s.end()
-		if s.run(10 * time.Second); len(s.owed) <= 1000-packet.BlockSize {
-			t.Errorf("%d updates are back", len(s.owed))
-		}
-		if kept := s.nodes[1].ledger.shelf.Held(); len(kept) != 2 || kept[0].From != 64 || kept[1].To != 128 {
-			t.Errorf("the holder kept %v", kept)
-		}
-		if stranded := s.status(1).Stranded; stranded != 1 {
-			t.Errorf("the holder counts %d stranded branches", stranded)
+		if s.run(30 * time.Second); s.status(5).Accepted != uint64(s.published)-1 {
+			t.Errorf("%d of %d updates are back", s.status(5).Accepted, s.published)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -176,25 +177,65 @@ func TestABranchWaitsForAPostAndThenComesBack(t *testing.T) {
 	s.await("every update", time.Minute, func() bool { return s.lacking(4) == 0 })
 }
 
-func TestABatchThatIsDamagedOnABranchsOnlyHolderIsKeptAndNotPublished(t *testing.T) {
+// loseDigests deletes a stopped node's.
+func (n *node) loseDigests() {
+	names, err := n.disk.List()
+	must(n.mesh.t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "digests-") {
+			must(n.mesh.t, n.disk.Remove(name))
+		}
+	}
+}
+
+func TestADamagedBatchWithNoDigestsIsKeptAndNotPublished(t *testing.T) {
 	s := strandCamp(t, 300)
-	s.destroy(func() { s.wipe(0, 2); s.rot(10, 1) })
+	s.destroy(func() { s.wipe(0, 2); s.crash(1); s.nodes[1].loseDigests(); s.rot(10, 1) })
 	s.end()
 	s.run(time.Minute)
 	if lost := uint64(s.published) - s.status(5).Accepted; lost < 2 || lost >= packet.BlockSize {
 		t.Errorf("%d updates are lost", lost)
 	}
-	if held := s.nodes[1].ledger.shelf.Held(); held.Count() == 0 || held[0].From != 0 {
+	if held := s.nodes[1].ledger.shelf.Held(); held.Count() == 0 || held[0].From != 0 || s.status(1).Stranded != 1 {
 		t.Errorf("the holder keeps %v", held)
 	}
 }
 
 func TestDamageOnABranchsOnlyHolderCostsOnlyItsOwnPacket(t *testing.T) {
+	for _, damaged := range [][]uint64{{10}, {0}, {15}, {299}, {62, 63, 64, 65, 66}, {1, 3, 5, 7, 9, 11, 13, 200}} {
+		s := strandCamp(t, 300)
+		s.destroy(func() {
+			s.wipe(0, 2)
+			for _, n := range damaged {
+				s.rot(n, 1)
+			}
+		})
+		s.end()
+		s.run(30 * time.Second)
+		if lost := uint64(s.published) - s.status(5).Accepted; lost != uint64(len(damaged)) || s.lacking(5) > 0 {
+			t.Errorf("the damaged packets %v, with one update each, have cost %d", damaged, lost)
+		}
+	}
+}
+
+// A thief blanks one packet of a branch, so that its signature cannot be checked, and rewrites the next.
+func TestAHolderCannotRewriteThePacketsBesideADamagedOne(t *testing.T) {
 	s := strandCamp(t, 300)
 	s.destroy(func() { s.wipe(0, 2); s.rot(10, 1) })
+	s.nodes[1].rewrite(11)
 	s.end()
-	s.run(time.Minute)
-	if lost := uint64(s.published) - s.status(5).Accepted; lost > 1 {
-		t.Skipf("a known fault: one damaged packet, with one update, has cost %d", lost)
+	s.run(2 * time.Minute)
+	if lost := uint64(s.published) - s.status(5).Accepted; lost < 2 {
+		t.Errorf("%d updates are lost", lost)
 	}
+}
+
+// rewrite changes a byte of the update in a packet of the node's log, and gives it a good checksum.
+func (n *node) rewrite(number uint64) {
+	log := n.ledger.log
+	raw := log.Read(number, nil)
+	raw[50] ^= 1
+	log.Withdraw(n.mesh.now, number, number+1)
+	log.Put(n.mesh.now, number, raw)
+	n.step()
 }

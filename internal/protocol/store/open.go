@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"syscall"
 	"time"
 
@@ -35,6 +36,8 @@ type Config struct {
 	// Belongs, unless nil, says whether a packet on the disk is of the history that the log now holds. One that was
 	// unreadable for a while, or that an old backup has brought back, may not be. It is then lost.
 	Belongs func(n uint64, packet []byte) bool
+	// Written, unless nil, is shown the packets that a job has just made durable, in order. It runs as a part of that job.
+	Written func(packets iter.Seq2[uint64, []byte])
 	// Failing says that the files are known to give read errors, which can be slow. Open then reads no packet, writes nothing and trusts
 	// no seal. All start as lost, so that only the Disk's jobs wait for them.
 	Failing bool
@@ -79,7 +82,7 @@ func Open(now time.Duration, config Config) (*Log, error) {
 
 // openWriter reads the folder's header, or plans one.
 func openWriter(config Config) (w writer, err error) {
-	w = writer{folder: config.FS, headerFile: headerFile(config.FS), clock: cmp.Or[Clock](config.Clock, stoppedClock{})}
+	w = writer{folder: config.FS, headerFile: headerFile(config.FS), written: config.Written, clock: cmp.Or[Clock](config.Clock, stoppedClock{})}
 	var h header
 	w.layout, h, err = readHeader(w.headerFile)
 	w.trimmed, w.format = h.Trimmed, h.Format

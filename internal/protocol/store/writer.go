@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"iter"
 
 	"tidecast/internal/base/vfs"
 )
@@ -37,6 +38,7 @@ type writer struct {
 	folder      vfs.FS
 	clock       Clock
 	headerFile  *valueFile
+	written     func(iter.Seq2[uint64, []byte]) // see Config
 	needsHeader bool
 	format      uint32 // as the header has it
 	trimmed     uint64 // likewise
@@ -88,7 +90,24 @@ func (w *writer) commit(b *batch) error {
 			return err
 		}
 	}
+	w.tellWritten(b)
 	return nil
+}
+
+func (w *writer) tellWritten(b *batch) {
+	if w.written == nil {
+		return
+	}
+	w.written(func(yield func(uint64, []byte) bool) {
+		rest := b.slots
+		for _, run := range b.packets {
+			for n := run.From; n < run.To; n, rest = n+1, rest[w.slotSize():] {
+				if !yield(n, content(rest)) {
+					return
+				}
+			}
+		}
+	})
 }
 
 // checkLength notices a file that has been cut, or deleted and made again, before a write hides that.

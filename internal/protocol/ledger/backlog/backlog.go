@@ -77,7 +77,9 @@ type history struct {
 	press
 	readers
 	cache cache
-	owed  owed
+	// unproven has the blocks of whose remains nothing could be proved. It lasts as the cache does.
+	unproven []uint64
+	owed     owed
 	// revision and failing are the log's, as last seen.
 	revision uint64
 	failing  bool

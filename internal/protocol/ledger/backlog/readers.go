@@ -131,7 +131,7 @@ func (b *Backlog) followReaders(now time.Duration) {
 	b.moved, b.expireAt, b.hindmost, b.stalled = false, control.Never, nil, nil
 	b.waits = slices.DeleteFunc(b.waits, func(w *wait) bool { return !w.seen && now >= w.seenAt+readerLife })
 	if len(b.waits) == 0 {
-		b.cache = nil
+		b.cache, b.unproven = nil, nil
 		return
 	}
 	for _, w := range b.waits {

@@ -1,12 +1,14 @@
 package backlog
 
 import (
+	"slices"
+
 	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/ledger/fetch"
 )
 
 // The remains of a block are the packets that the post still has, where some are lost everywhere. The signatures that they
-// came with no longer hold, so the post signs them afresh. Only readers get them, from the cache.
+// came with no longer hold, so the post signs them afresh, or their digests prove them. Only readers get them, from the cache.
 
 // RemainsOf names a history's remains for the fetcher, which carries them as if they were another term's packets.
 func RemainsOf(term packet.Term) packet.Term {
@@ -26,7 +28,7 @@ func (b *Backlog) unaskedRemains(gap Gap) (start uint64, found bool) {
 	for n := gap.From; n < gap.To; {
 		_, _, to := b.fetcher.Absent(b.term, n)
 		for _, start := range []uint64{packet.BlockStart(n), packet.BlockStart(min(to, gap.To) - 1)} {
-			if absence, _, _ := b.fetcher.Absent(RemainsOf(b.term), start); absence == 0 && b.cache.remains(start) == nil {
+			if absence, _, _ := b.fetcher.Absent(RemainsOf(b.term), start); absence == 0 && b.cache.remains(start) == nil && !slices.Contains(b.unproven, start) {
 				return start, true
 			}
 		}
@@ -35,10 +37,13 @@ func (b *Backlog) unaskedRemains(gap Gap) (start uint64, found bool) {
 	return 0, false
 }
 
-// TakeRemains keeps for readers what the post has vouched for of a block, with nil for the rest.
+// TakeRemains keeps for readers what is vouched for of a block, with nil for the rest.
 func (b *Backlog) TakeRemains(start uint64, packets [][]byte) {
 	for len(packets) > 0 && packets[len(packets)-1] == nil {
 		packets = packets[:len(packets)-1]
+	}
+	if len(packets) == 0 {
+		b.unproven = append(b.unproven, start)
 	}
 	b.keep(&cached{start: start, packets: packets, isRemains: true})
 	b.moved = true

@@ -32,12 +32,36 @@ func (b *Block) VerifyBatches(start uint64, own packet.Source, verified func(fir
 			verdict = Forged
 		}
 	}
-	for i, raw := range b {
-		if raw != nil && good[i] == nil {
-			verdict = max(verdict, Incomplete)
+	return good, max(verdict, b.within(good))
+}
+
+// VerifyEach is VerifyBatches that also takes the packets of batches that are not whole, but for those that sift removes.
+func (b *Block) VerifyEach(start uint64, own packet.Source, verified func(first uint64, packets [][]byte) [][]byte, sift func(loose *Block)) (good *Block, verdict Verdict) {
+	loose := b.with(start, own)
+	good, verdict = loose.VerifyBatches(start, Nothing, verified)
+	for i, raw := range good {
+		if raw != nil {
+			loose[i] = nil
 		}
 	}
-	return good, verdict
+	sift(loose)
+	if good = good.with(start, func(n uint64) []byte { return loose[n-start] }); verdict == Forged {
+		return good, Forged
+	}
+	return good, b.within(good)
+}
+
+// Nothing is a packet.Source with no packets.
+func Nothing(uint64) []byte { return nil }
+
+// within is Taken if good has all of the block's packets, and otherwise Incomplete.
+func (b *Block) within(good *Block) Verdict {
+	for i, raw := range b {
+		if raw != nil && good[i] == nil {
+			return Incomplete
+		}
+	}
+	return Taken
 }
 
 // with returns the block with the node's own packets in the place of any that have come.

@@ -113,11 +113,11 @@ type Fetcher struct {
 
 	// gathered holds, by their first packet, the blocks that are on their way in.
 	gathered map[place]*gathering
-	// unseen are those of them with packets that the node has yet to be handed.
-	unseen    []place
-	waryUntil time.Duration // see mayShare
-	fetched   uint64
-	pressing  bool // some want was Pressing, at the last look
+	// unseen are those of them with packets that the node has yet to be handed, and again those that it has asked for once more.
+	unseen, again []place
+	waryUntil     time.Duration // see mayShare
+	fetched       uint64
+	pressing      bool // some want was Pressing, at the last look
 
 	losses []*loss
 	lookAt time.Duration // the soonest that any is searched for again

@@ -167,10 +167,29 @@ func (f *Fetcher) Forget(term packet.Term, n uint64) {
 	if g, i := f.gathered[place{term, n}.block()], n%packet.BlockSize; g != nil {
 		g.packets[i], g.have = nil, g.have&^(1<<i)
 	}
+	f.Review()
+}
+
+// Holds reports whether there is such a packet.
+func (f *Fetcher) Holds(term packet.Term, n uint64) bool {
+	g := f.gathered[place{term, n}.block()]
+	return g != nil && g.packets[n%packet.BlockSize] != nil
+}
+
+// HandOverAgain has the node look again at a block that was Incomplete.
+func (f *Fetcher) HandOverAgain(term packet.Term, start uint64) {
+	f.again = append(f.again, place{term, start})
+	f.Review()
 }
 
 // handOver gives the node what has come of each block of which no more is on order.
 func (f *Fetcher) handOver(now time.Duration) {
+	for _, block := range f.again {
+		if f.gathered[block] != nil && !slices.Contains(f.unseen, block) {
+			f.unseen = append(f.unseen, block)
+		}
+	}
+	f.again = nil
 	f.unseen = slices.DeleteFunc(f.unseen, func(block place) bool {
 		if slices.ContainsFunc(f.orders, func(o *order) bool { return o.keep && o.block == block }) {
 			return false

@@ -121,13 +121,8 @@ func (g *Glances) date(now time.Duration, s *sought) {
 		g.dueAt = min(g.dueAt, s.dueAt)
 	default:
 		s.due = true
-		g.askAfresh(s)
+		g.fetcher.Forget(g.term, s.n)
 	}
-}
-
-func (g *Glances) askAfresh(s *sought) {
-	g.fetcher.Forget(g.term, s.n)
-	g.fetcher.Review()
 }
 
 // Wants yields what the fetcher is to bring.
@@ -206,7 +201,7 @@ func (g *Glances) prove(s *sought) {
 		return
 	}
 	s.wholeBlock = true
-	g.askAfresh(s)
+	g.fetcher.Forget(g.term, s.n)
 }
 
 func (g *Glances) hold(n uint64, raw, digests []byte) {

@@ -98,7 +98,12 @@ func (s *Shelf) isReplaced(branch packet.Term, from uint64, other store.Spans) b
 
 // verify returns the packets of a block that signatures vouch for, among those that have come and the node's own.
 func (s *Shelf) verify(branch packet.Term, start uint64, come *fetch.Block) (*fetch.Block, fetch.Verdict) {
-	return come.VerifyBatches(start, s.source(branch), func(first uint64, packets [][]byte) [][]byte { return s.node.Verified(branch, first, packets) })
+	return s.verifyWith(branch, start, come, s.source(branch))
+}
+
+func (s *Shelf) verifyWith(term packet.Term, start uint64, come *fetch.Block, own packet.Source) (*fetch.Block, fetch.Verdict) {
+	verified := func(first uint64, packets [][]byte) [][]byte { return s.node.Verified(term, first, packets) }
+	return come.VerifyEach(start, own, verified, func(loose *fetch.Block) { s.node.Proven(term, start, loose) })
 }
 
 // Mind has the post fetch a segment of a branch, and then read it from its disk. done replaces that of an earlier call.

@@ -90,13 +90,14 @@ func (rs *Rescuer) forgetBefore(branch packet.Term, n uint64) {
 }
 
 // verify returns the packets of a block that signatures vouch for, among those that have come and the post's own.
-// Each batch is signed apart, so a missing packet costs only its own.
 func (rs *Rescuer) verify(branch packet.Term, start uint64, come *fetch.Block) (good *fetch.Block, runs stretch.Set, verdict fetch.Verdict) {
-	good, verdict = come.VerifyBatches(start, rs.source(branch), func(first uint64, packets [][]byte) [][]byte {
-		packets = rs.shelf.node.Verified(branch, first, packets)
-		runs = runs.With(stretch.Stretch{Branch: branch, From: first, To: first + uint64(len(packets))})
-		return packets
-	})
+	good, verdict = rs.shelf.verifyWith(branch, start, come, rs.source(branch))
+	for i, raw := range good {
+		if n := start + uint64(i); raw != nil {
+			runs = append(runs, stretch.Stretch{Branch: branch, From: n, To: n + 1})
+		}
+	}
+	runs = stretch.Join(runs)
 	if verdict == fetch.Incomplete {
 		rs.broken = stretch.Join(append(stretch.Set{restOfBlock(branch, start)}.Minus(runs), rs.broken...))
 	}

@@ -144,6 +144,7 @@ func (n *node) open() {
 	n.must(err)
 	n.Shelf, err = Open(n.now, Node{
 		Log: n.log, Terms: terms, FS: n.disk, Disk: n, Outbox: n, OpenLog: openLog, OpenFailingLog: openLog, Verified: verified, Fetcher: n,
+		Proven:          func(_ packet.Term, _ uint64, loose *fetch.Block) { clear(loose[:]) },
 		Crowded:         func() bool { return n.crowded },
 		Allowance:       n.allowance,
 		Dismissed:       func(packet.Term) bool { return false },

@@ -19,6 +19,7 @@ import (
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/ledger/fetch"
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
@@ -34,7 +35,9 @@ type Node struct {
 	Disk   store.Runner
 	Outbox control.Outbox
 	// Verified returns as much of a block of a term's history, from the start of a batch, as signatures vouch for.
-	Verified     func(term packet.Term, start uint64, block [][]byte) [][]byte
+	Verified func(term packet.Term, start uint64, block [][]byte) [][]byte
+	// Proven takes out of some other packets of such a block those that no digests prove.
+	Proven       func(term packet.Term, start uint64, loose *fetch.Block)
 	SignedByPost func(term packet.Term, raw []byte) bool
 	// OpenLog opens another log like the node's own. OpenFailingLog leaves the reading of it to the disk's jobs.
 	OpenLog, OpenFailingLog func(now time.Duration, folder vfs.FS) (*store.Log, error)

@@ -273,7 +273,7 @@ func (s *Shelf) restoreBlock(now time.Duration, branch packet.Term, start uint64
 	own := func(n uint64) []byte { return s.node.Log.Read(n, nil) }
 	end := s.shared(branch, start+packet.BlockSize)
 	clear(shelved[end-start:])
-	good, _ := shelved.VerifyBatches(start, own, func(first uint64, packets [][]byte) [][]byte { return s.node.Verified(s.term.Term, first, packets) })
+	good, _ := s.verifyWith(s.term.Term, start, &shelved, own)
 	for i, raw := range good {
 		if n := start + uint64(i); raw != nil && !s.node.Log.Has(n) {
 			s.node.Log.Put(now, n, raw)

@@ -1,0 +1,291 @@
+// Package digests lets a node prove a packet though another under the same signature is lost. The signature is spread over
+// its run of packets, so each node keeps a copy of it, with the packets' digests, in files of their own.
+//
+//	book.go    keeps the digests of all that the node's logs store
+//	seeker.go  fetches those of packets that have come without the rest of their run
+//
+// Nothing depends on those files but the packets beside a lost one. So nobody waits for them, and a failure to write them is no trouble of the disk's.
+package digests
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/base/vfs"
+	"tidecast/internal/protocol/store"
+)
+
+const (
+	// A file has the digests for one segment's packet numbers, in any history, so a branch takes its own with it at no cost.
+	// It only grows. Each record is a CRC-32C and then a packet.Digests.
+	fileName = "digests-%012d"
+	crcSize  = 4
+	// mostRead is how much of a file's end is read. That is a segment's digests in eight histories or more.
+	mostRead = 8 << 20
+	// mostAdded is how many of those that came from elsewhere stay in memory, in case the disk does not take them.
+	mostAdded = 64
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Book is the digests in one node's folder.
+type Book struct {
+	folder         vfs.FS
+	disk           store.Runner
+	segmentPackets func() uint64
+
+	mu    sync.Mutex       // is never held while the disk is used
+	sizes map[uint64]int64 // of the files, by their first packets
+
+	// roomless says that the last sweep found no room at all, so that the next would only delete what is written now.
+	roomless atomic.Bool
+
+	// Only the disk's jobs use these. unsigned has the latest packets whose runs a job has left unfinished.
+	unsigned map[uint64][]byte
+	unsynced []uint64
+
+	// Only the loop uses these. read is what the file of readSegment had when it was readSize long.
+	added, read []packet.Digests
+	readSegment uint64
+	readSize    int64
+	removing    bool
+}
+
+// Open finds a folder's files, and reads none.
+func Open(folder vfs.FS, disk store.Runner, segmentPackets func() uint64) *Book {
+	b := &Book{folder: folder, disk: disk, segmentPackets: segmentPackets, sizes: map[uint64]int64{}, unsigned: map[uint64][]byte{}}
+	names, _ := folder.List() // the log will not open either
+	for _, name := range names {
+		var segment uint64
+		if _, err := fmt.Sscanf(name, fileName, &segment); err == nil && name == nameOf(segment) {
+			b.sizes[segment] = 0
+			b.use(segment, vfs.OpenToRead, func(vfs.File, int64) error { return nil })
+		}
+	}
+	return b
+}
+
+func nameOf(segment uint64) string { return fmt.Sprintf(fileName, segment) }
+
+func (b *Book) segmentOf(n uint64) uint64 { return n - n%b.segmentPackets() }
+
+func openToWrite(folder vfs.FS, name string) (vfs.File, error) { return folder.Open(name, true) }
+
+// use opens a segment's file for some work, notes its size, and reports whether all of that worked.
+func (b *Book) use(segment uint64, open func(vfs.FS, string) (vfs.File, error), work func(file vfs.File, size int64) error) bool {
+	file, err := open(b.folder, nameOf(segment))
+	if err != nil {
+		return false
+	}
+	size, err := file.Size()
+	if err == nil {
+		b.noteSize(segment, size)
+		err = work(file, size)
+	}
+	return errors.Join(err, file.Close()) == nil
+}
+
+func (b *Book) noteSize(segment uint64, size int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sizes[segment] = size
+}
+
+func (b *Book) files() map[uint64]int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return maps.Clone(b.sizes)
+}
+
+// Bytes is the room that the files take.
+func (b *Book) Bytes() (sum int64) {
+	for _, size := range b.files() {
+		sum += size
+	}
+	return sum
+}
+
+// Written is a log's store.Config.Written.
+func (b *Book) Written(packets iter.Seq2[uint64, []byte]) {
+	if b.roomless.Load() {
+		return
+	}
+	var records []byte
+	var segment, end uint64
+	for n, raw := range packets {
+		if b.segmentOf(n) != segment {
+			b.write(segment, records, end)
+			segment, records = b.segmentOf(n), records[:0]
+		}
+		if b.unsigned[n], end = raw, n+1; packet.IsSigned(raw) {
+			records = b.appendRun(records, n)
+		}
+	}
+	b.write(segment, records, end)
+	if len(b.unsigned) > packet.BlockSize {
+		clear(b.unsigned)
+	}
+	for n, raw := range b.unsigned {
+		b.unsigned[n] = bytes.Clone(raw)
+	}
+}
+
+// appendRun appends the record of the run that ends with packet last. A packet that is signed by itself needs none.
+func (b *Book) appendRun(records []byte, last uint64) []byte {
+	if d, whole := packet.DigestsOf(func(n uint64) []byte { return b.unsigned[n] }, last); whole && d.Len() > 1 {
+		records = appendRecord(records, d)
+	}
+	for n := last; b.unsigned[n] != nil; n-- {
+		delete(b.unsigned, n)
+	}
+	return records
+}
+
+func appendRecord(to []byte, d packet.Digests) []byte {
+	at := len(to)
+	to = d.Append(append(to, make([]byte, crcSize)...))
+	binary.LittleEndian.PutUint32(to[at:], crc32.Checksum(to[at+crcSize:], castagnoli))
+	return to
+}
+
+// write appends records for packets before end. It leaves their syncing to the system until the segment is full, which spares the card.
+func (b *Book) write(segment uint64, records []byte, end uint64) {
+	if len(records) > 0 {
+		b.use(segment, openToWrite, func(file vfs.File, size int64) error {
+			written, err := file.WriteAt(records, size)
+			b.noteSize(segment, size+int64(written))
+			return err
+		})
+		if !slices.Contains(b.unsynced, segment) {
+			b.unsynced = append(b.unsynced, segment)
+		}
+	}
+	if end == segment+b.segmentPackets() {
+		b.sync()
+	}
+}
+
+func (b *Book) sync() {
+	for _, segment := range b.unsynced {
+		b.use(segment, openToWrite, func(file vfs.File, _ int64) error { return file.Sync() })
+	}
+	b.unsynced = nil
+}
+
+func (b *Book) later(work func()) {
+	b.disk.Run(func() error { work(); return nil }, func(time.Duration, error) {})
+}
+
+// Sync makes the files durable before any job that follows.
+func (b *Book) Sync() {
+	b.later(func() {
+		if len(b.unsynced) > 0 {
+			b.sync()
+			_ = b.folder.SyncDir() // as the package's comment says
+		}
+	})
+}
+
+// Add keeps digests that have come from elsewhere, and have proved a packet.
+func (b *Book) Add(d packet.Digests) {
+	b.added = append(b.added[max(len(b.added)+1-mostAdded, 0):], d)
+	b.later(func() { b.write(b.segmentOf(d.First), appendRecord(nil, d), d.First) })
+	b.Sync()
+}
+
+// Listing yields the digests that list raw as packet n. It may read the disk, and checks no signature.
+func (b *Book) Listing(n uint64, raw []byte) iter.Seq[packet.Digests] {
+	b.load(b.segmentOf(n))
+	return func(yield func(packet.Digests) bool) {
+		for _, list := range [][]packet.Digests{b.added, b.read} {
+			for _, d := range list {
+				if d.Lists(n, raw) && !yield(d) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (b *Book) load(segment uint64) {
+	size, exists := b.files()[segment]
+	if segment == b.readSegment && size == b.readSize && size > 0 {
+		return
+	}
+	if b.read, b.readSegment, b.readSize = nil, segment, size; !exists {
+		return
+	}
+	b.use(segment, vfs.OpenToRead, func(file vfs.File, size int64) error {
+		data := make([]byte, min(size, mostRead))
+		got, err := file.ReadAt(data, size-int64(len(data)))
+		b.read = parseRecords(data[:got])
+		return err
+	})
+}
+
+// parseRecords steps over damage, and over what a power cut has torn, a byte at a time.
+func parseRecords(data []byte) (all []packet.Digests) {
+	for len(data) > crcSize {
+		d, rest, ok := packet.ParseDigests(data[crcSize:])
+		if ok && binary.LittleEndian.Uint32(data) == crc32.Checksum(data[crcSize:len(data)-len(rest)], castagnoli) {
+			all, data = append(all, d), rest
+		} else {
+			data = data[1:]
+		}
+	}
+	return all
+}
+
+// Worth is what a node has of a segment's packets. Few others have a branch, so its digests go last.
+type Worth int
+
+// The worths, from the least.
+const (
+	Shed Worth = iota
+	Held
+	Stranded
+)
+
+// Sweep forgets what has been read. It deletes the files of shed segments, and then the oldest until the rest take no more than room.
+func (b *Book) Sweep(room int64, worth func(segment store.Span) Worth) {
+	b.read, b.readSize = nil, 0
+	b.roomless.Store(room <= 0)
+	sizes, byWorth := b.files(), map[Worth][]uint64{}
+	for _, first := range slices.Sorted(maps.Keys(sizes)) {
+		w := worth(store.Span{From: first, To: first + b.segmentPackets()})
+		byWorth[w], room = append(byWorth[w], first), room-sizes[first]
+	}
+	var spent []uint64
+	for i, first := range slices.Concat(byWorth[Shed], byWorth[Held], byWorth[Stranded]) {
+		if i < len(byWorth[Shed]) || room < 0 {
+			spent, room = append(spent, first), room+sizes[first]
+		}
+	}
+	if len(spent) > 0 && !b.removing {
+		b.removing = true
+		b.disk.Run(func() error { b.remove(spent); return nil }, func(time.Duration, error) { b.removing = false })
+	}
+}
+
+func (b *Book) remove(segments []uint64) {
+	for _, segment := range segments {
+		if err := b.folder.Remove(nameOf(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return // the next sweep tries again
+		}
+		b.unsynced = slices.DeleteFunc(b.unsynced, func(other uint64) bool { return other == segment })
+		b.mu.Lock()
+		delete(b.sizes, segment)
+		b.mu.Unlock()
+	}
+}
