@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,4 +76,20 @@ func TestANewTabletGetsEveryOrderWithoutTheHistory(t *testing.T) {
 	if t.Logf("%d orders by %v", len(delays), records.Orders[len(records.Orders)-1].At); len(delays) < 300 || run.Cursor(3).Seq > run.Accepted()/4 {
 		t.Errorf("it has %d orders, and %d of %d updates", len(delays), run.Cursor(3).Seq, run.Accepted())
 	}
+}
+
+func TestACrowdThatReturnsToManyOrdersStillCatchesUp(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const nodes = 60
+	var away []string
+	for node := nodes / 2; node < nodes; node++ {
+		away = append(away, fmt.Sprint(node))
+	}
+	run := start(t, fmt.Sprintf(`seed: 3, nodes: %d, layout: {kind: levee}, radio: {loss: 0.01}, duration: 135s, load: [{pps: 150}],
+		events: [{at: 10s, do: crash, nodes: [%s]}, {at: 50s, do: restart, nodes: [%[2]s]}]`, nodes, strings.Join(away, ",")), Options{StandIn: true, UrgentEvery: 7})
+	for node := range nodes {
+		run.ReadUrgent(node)
+	}
+	keepsPromises(t, run, 10_000)
 }

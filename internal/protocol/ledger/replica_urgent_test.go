@@ -73,8 +73,8 @@ func ordersAmongHistory(t *testing.T) (m *mesh, packets []uint64) {
 func TestAnOrderCostsItsOwnPacketsAndNoOthers(t *testing.T) {
 	m, _ := ordersAmongHistory(t)
 	m.expectOrders(4, Cursor{}, "first", "second", longOrder, "last")
-	if l := m.nodes[4].ledger; l.log.End() > 0 || l.Backlog().Fetched > 80 {
-		t.Errorf("the node fetched %d parcels, and its log ends at %d", l.Backlog().Fetched, l.log.End())
+	if l := m.nodes[4].ledger; l.log.End() > 0 || m.told[message.KindParcel] > 50 {
+		t.Errorf("the node fetched %d parcels, and its log ends at %d", m.told[message.KindParcel], l.log.End())
 	}
 }
 

@@ -7,6 +7,7 @@
 //	lanes.go   turns searches into paths, until more bring no more
 //	gather.go  asks for the wanted packets on all those paths at once, and collects them
 //	order.go   serves what others ask for, or passes it along
+//	ration.go  limits what readers that skip ahead take from the stream
 //	lost.go    remembers what nobody had, and looks again
 package fetch
 
@@ -48,6 +49,8 @@ const (
 	Pressing
 	// Urgent ones go before the stream on every link, so they must be few.
 	Urgent
+	// Early ones are for a reader that skips ahead. They go before the stream too, within each link's ration.
+	Early
 )
 
 // Verdict is what a node made of a block.
@@ -119,6 +122,9 @@ type Fetcher struct {
 	fetched       uint64
 	pressing      bool // some want was Pressing, at the last look
 
+	rations  [control.MaxPorts]ration
+	rationAt time.Duration
+
 	losses []*loss
 	lookAt time.Duration // the soonest that any is searched for again
 
@@ -128,7 +134,7 @@ type Fetcher struct {
 // New returns a fetcher with no neighbours. Where packets are stand-ins of less than the full capacity, it
 // pads them, so that they cost a link what real ones would.
 func New(id site.ID, node Node, outbox control.BulkOutbox, capacity int) *Fetcher {
-	return &Fetcher{id: id, node: node, outbox: outbox, padding: packet.Capacity - capacity, gathered: map[place]*gathering{}, dueAt: control.Never}
+	return &Fetcher{id: id, node: node, outbox: outbox, padding: packet.Capacity - capacity, gathered: map[place]*gathering{}, dueAt: control.Never, rationAt: control.Never}
 }
 
 // Joined says that there is a new neighbour, who may have what nobody had.
@@ -140,6 +146,7 @@ func (f *Fetcher) Joined(port control.Port) {
 // Left says that a link has ended.
 func (f *Fetcher) Left(now time.Duration, port control.Port) {
 	f.ports = slices.DeleteFunc(f.ports, func(p control.Port) bool { return p == port })
+	f.rations[port] = ration{}
 	f.retire(func(o *order) bool { return o.asker == port })
 	for _, s := range f.searches {
 		if s.forget(port); !s.over && s.awaited == 0 {
@@ -167,17 +174,20 @@ func (f *Fetcher) Heard(now time.Duration, port control.Port, raw []byte) {
 	}
 }
 
-// Fetched counts the packets that have come for this node.
+// Fetched counts the packets that have come for this node, but for Early ones, which bring it no nearer to having the stream.
 func (f *Fetcher) Fetched() uint64 { return f.fetched }
 
 // Review says that the node may want something new.
 func (f *Fetcher) Review() { f.wakeBy(f.wokeAt + orderGap) }
 
 // Deadline is when Wake is next due, or control.Never.
-func (f *Fetcher) Deadline() time.Duration { return f.dueAt }
+func (f *Fetcher) Deadline() time.Duration { return min(f.dueAt, f.rationAt) }
 
 // Wake does what is due.
 func (f *Fetcher) Wake(now time.Duration) {
+	if f.serveRations(now); now < f.dueAt {
+		return
+	}
 	f.wokeAt, f.dueAt = now, control.Never
 	f.reviewOrders(now)
 	f.gather(now)

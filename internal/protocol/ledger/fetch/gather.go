@@ -153,10 +153,13 @@ func (f *Fetcher) gathering(block place) *gathering {
 	return f.gathered[block]
 }
 
-func (f *Fetcher) collect(at place, content []byte) {
+func (f *Fetcher) collect(at place, content []byte, priority Priority) {
 	if g, i := f.gathering(at.block()), at.n%packet.BlockSize; g.packets[i] == nil {
 		g.packets[i], g.have = slices.Clone(content), g.have|1<<i
-		if f.fetched++; !slices.Contains(f.unseen, at.block()) {
+		if priority != Early {
+			f.fetched++
+		}
+		if !slices.Contains(f.unseen, at.block()) {
 			f.unseen = append(f.unseen, at.block())
 		}
 	}

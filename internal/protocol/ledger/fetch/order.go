@@ -50,7 +50,7 @@ func (f *Fetcher) place(now time.Duration, o *order, s *search, cost uint32) {
 // heardOrder sends what the node holds, and orders the rest along the search's best lead.
 func (f *Fetcher) heardOrder(now time.Duration, asker control.Port, heard message.Order) {
 	rest := &order{lack: lack{place{heard.Term, heard.Start}, heard.Packets}, asker: asker, priority: Priority(heard.Priority), lateAt: now + lateSpan}
-	if heard.Start%packet.BlockSize != 0 || f.outbox.Waiting(asker) >= maxQueued {
+	if heard.Start%packet.BlockSize != 0 || f.outbox.Waiting(asker)+len(f.rations[asker].waiting) >= maxQueued {
 		f.refuse(asker, rest.block)
 		return
 	}
@@ -93,7 +93,9 @@ func (f *Fetcher) fill(o *order, at place, parcel []byte) {
 	if o.priority > Usual {
 		urgency = control.Hurried
 	}
-	if o.packets &^= 1 << (at.n % packet.BlockSize); o.asker != nobody {
+	if o.packets &^= 1 << (at.n % packet.BlockSize); o.asker != nobody && o.priority == Early {
+		f.sendEarly(o.asker, at, parcel)
+	} else if o.asker != nobody {
 		f.tell(o.asker, at, parcel, urgency)
 	}
 }
@@ -135,7 +137,7 @@ func (f *Fetcher) heardParcel(now time.Duration, via control.Port, at place, con
 			o.owed, by = o.owed&^bit, cmp.Or(o.lane, by)
 		}
 		if f.fill(o, at, raw); o.keep {
-			f.collect(at, content)
+			f.collect(at, content, o.priority)
 			f.Review()
 		}
 	}
@@ -152,7 +154,9 @@ func (f *Fetcher) heardWithdrawal(asker control.Port, heard message.Withdrawal) 
 	}
 	block := place{heard.Term, heard.Start}
 	for todo := heard.Packets; todo != 0; todo &= todo - 1 {
-		f.outbox.Withdraw(asker, lack{block, todo}.first().key(message.KindParcel))
+		at := lack{block, todo}.first()
+		f.outbox.Withdraw(asker, at.key(message.KindParcel))
+		f.rations[asker].withdraw(at)
 	}
 	f.retire(func(o *order) bool {
 		if o.asker == asker && o.block == block {

@@ -128,19 +128,38 @@ func (g *Glances) date(now time.Duration, s *sought) {
 // Wants yields what the fetcher is to bring.
 func (g *Glances) Wants(yield func(fetch.Want) bool) {
 	want := func(term packet.Term, from, to uint64) bool {
-		return yield(fetch.Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Priority: fetch.Urgent})
+		return yield(fetch.Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Priority: fetch.Early})
 	}
 	for _, s := range g.sought {
 		more, start := true, packet.BlockStart(s.n)
 		if s.wholeBlock {
 			more = want(g.term, start, min(start+packet.BlockSize, s.n+g.reach(s), g.node.Marked()))
 		} else if s.due {
-			more = (s.raw != nil || want(g.term, s.n, s.n+1)) && (s.digests != nil || want(fetch.DigestsOf(g.term), s.n, s.n+1))
+			more = (s.raw != nil || want(g.term, s.n, s.n+1)) && (!g.needsDigests(s) || want(fetch.DigestsOf(g.term), s.n, s.n+1))
 		}
 		if !more {
 			return
 		}
 	}
+}
+
+// needsDigests is false while those of a packet nearby may do.
+func (g *Glances) needsDigests(s *sought) bool {
+	return s.digests == nil && g.heldDigests(s.n) == nil &&
+		!slices.ContainsFunc(g.sought, func(next *sought) bool {
+			return next.n == s.n+1 && next.due && !packet.IsSigned(s.raw) && !g.isAbsent(next.n)
+		})
+}
+
+// heldDigests returns those of packet n's run, if they came with the nearest packet that is held on either side.
+func (g *Glances) heldDigests(n uint64) []byte {
+	at, _ := g.find(n)
+	for _, near := range g.held[max(at-1, 0):min(at+1, len(g.held))] {
+		if d, _, ok := packet.ParseDigests(near.digests); ok && d.First <= n && n < d.End() {
+			return near.digests
+		}
+	}
+	return nil
 }
 
 // reach is how many packets, from the one sought, may be needed to get to its signature.
@@ -156,9 +175,9 @@ func (g *Glances) TakeDigests(start uint64, block *fetch.Block) {
 	for _, s := range g.soughtIn(start) {
 		if digests := block[s.n-start]; digests != nil {
 			s.digests = digests
-			g.prove(s)
 		}
 	}
+	g.proveAll(start)
 }
 
 // Take looks through what has come of a block, and reports whether any of that block was sought.
@@ -170,9 +189,9 @@ func (g *Glances) Take(start uint64, block *fetch.Block) (verdict fetch.Verdict,
 	for _, s := range all {
 		if raw := block[s.n-start]; raw != nil {
 			s.raw = raw
-			g.prove(s)
 		}
 	}
+	g.proveAll(start)
 	return verdict, len(all) > 0
 }
 
@@ -189,6 +208,16 @@ func (g *Glances) takeBlock(start uint64, block *fetch.Block) fetch.Verdict {
 
 func (g *Glances) soughtIn(start uint64) []*sought {
 	return slices.DeleteFunc(slices.Clone(g.sought), func(s *sought) bool { return !s.due || packet.BlockStart(s.n) != start })
+}
+
+// proveAll goes through a block from its end, since a packet may wait for the digests of the next.
+func (g *Glances) proveAll(start uint64) {
+	for _, s := range slices.SortedFunc(slices.Values(g.soughtIn(start)), func(a, b *sought) int { return cmp.Compare(b.n, a.n) }) {
+		if s.digests == nil {
+			s.digests = g.heldDigests(s.n)
+		}
+		g.prove(s)
+	}
 }
 
 // prove leaves it to the block to show whether a packet that fails was false, or its digests.
@@ -255,6 +284,11 @@ func (g *Glances) Has(n uint64) bool {
 func (g *Glances) Absent(n uint64) (from, to uint64) {
 	_, from, to = g.fetcher.Absent(g.term, n)
 	return from, to
+}
+
+func (g *Glances) isAbsent(n uint64) bool {
+	from, to := g.Absent(n)
+	return from < to
 }
 
 // Lost reports that some absent packets are lost, and not among their blocks' remains.

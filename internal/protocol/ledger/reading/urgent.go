@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"math/bits"
 	"slices"
 
 	"tidecast/internal/base/packet"
@@ -79,6 +80,12 @@ type span struct {
 	hops     int
 }
 
+// middle is the roundest number near it, so that the readers of a crowd ask for the same packets.
+func (s span) middle() uint64 {
+	low, high := s.from+(s.to-s.from)/4, s.to-1-(s.to-s.from)/4
+	return high &^ (1<<(bits.Len64(low^high)-1) - 1)
+}
+
 // Waits reports that the reader may lack an accepted urgent update. It should then ask again several times a second.
 func (w *Walk) Waits() bool { return w.urgent == nil || len(w.spans) > 0 || w.Seq < w.Unskipped }
 
@@ -138,7 +145,7 @@ func (t *turn) step() {
 	case startsHeld && s.to-s.from == 1:
 		t.at++
 	case s.hops >= halveAfter && s.to-s.from > 1:
-		t.split(s.from + (s.to-s.from)/2)
+		t.split(s.middle())
 	case t.source.Has(s.to - 1):
 		t.withPacket(s.to-1, t.hop)
 	case first < end && end < s.to:
@@ -207,7 +214,7 @@ func (t *turn) deliver(n uint64, p packet.Packet) {
 		record, lacking, ok := t.stream.assemble(&t.progress, n, p, end)
 		if !ok {
 			if !t.progress.Paused {
-				t.awaitPiece(seq, lacking)
+				t.awaitPiece(seq, lacking, n-min(n, p.Back))
 			}
 			return
 		}
@@ -220,15 +227,17 @@ func (t *turn) deliver(n uint64, p packet.Packet) {
 	}
 }
 
-// awaitPiece seeks a packet that update seq needs. The more it has needed, the more of those before are sought too.
-func (t *turn) awaitPiece(seq, lacking uint64) {
+// awaitPiece seeks a packet that update seq needs, which has no piece before packet first. The more it has needed, the more of those before are sought too.
+func (t *turn) awaitPiece(seq, lacking, first uint64) {
 	if _, begun := t.progress.update.End(); begun {
 		lacking, _ = t.progress.update.Next()
+	} else {
+		first = packet.BlockStart(lacking) // it was compressed against that one
 	}
 	if lacking != t.lacking || t.misses == 0 {
 		t.lacking, t.misses = lacking, t.misses+1
 	}
-	for back := range min(uint64(t.misses*t.misses), mostAtOnce, lacking+1) {
+	for back := range min(uint64(t.misses*t.misses), mostAtOnce, lacking+1-min(first, lacking)) {
 		if !t.source.Has(lacking - back) {
 			t.seek(lacking - back)
 		}
