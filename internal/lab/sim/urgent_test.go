@@ -78,6 +78,16 @@ func TestANewTabletGetsEveryOrderWithoutTheHistory(t *testing.T) {
 	}
 }
 
+func TestManyOrdersDoNotKeepAShortBacklogFromEnding(t *testing.T) {
+	t.Parallel()
+	run := start(t, "nodes: 7, links: ["+fastCore+`, [2,3,40], [3,4,400], [3,5,400], [4,6,400]], radio: {loss: 0.01}, duration: 145s, load: [{pps: 30}],
+		events: [{at: 10s, do: crash, nodes: [3,4,5,6]}, {at: 50s, do: restart, nodes: [3,4,5,6]}]`, Options{StandIn: true, UrgentEvery: 7})
+	for node := range run.hosts {
+		run.ReadUrgent(node)
+	}
+	keepsPromises(t, run, 3000)
+}
+
 func TestACrowdThatReturnsToManyOrdersStillCatchesUp(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

@@ -27,6 +27,8 @@ type press struct {
 	last look
 	// intake is the packets a second that the node has lately gained. While a reader is starved, that is all its links can bring.
 	intake float64
+	// made is the same of the mark, at the last two looks. It leaps at one of them when the node has been away.
+	made [2]float64
 	// spare is the packets that a waiting reader has lately had beyond its promised rate, up to a second's intake either way.
 	spare float64
 	// live counts down the looks since a reader had all of the live run.
@@ -53,6 +55,7 @@ func (b *Backlog) look(now time.Duration) {
 	span, made, behind := (now - last.at).Seconds(), b.last.mark-min(last.mark, b.last.mark), b.last.mark-min(b.Frontier(), b.last.mark)
 	gained, fetched := b.last.gained-last.gained, b.last.fetched-last.fetched
 	b.intake += (float64(gained)/span - b.intake) / 3
+	b.made = [2]float64{b.made[1], float64(made) / span}
 	if w != nil && w.packet < b.passed && !b.node.Posting() {
 		longest := b.intake * longBacklog.Seconds()
 		w.mostLacking = max(w.mostLacking, float64(w.lacking+behind))
@@ -79,6 +82,9 @@ func (b *Backlog) look(now time.Duration) {
 func (b *Backlog) isLittle(packets uint64, within time.Duration) bool {
 	return float64(packets) <= packet.BlockSize+b.intake*within.Seconds()
 }
+
+// Rates is the packets a second that the node has lately gained, and that the post has lately marked.
+func (b *Backlog) Rates() (intake, stream float64) { return b.intake, min(b.made[0], b.made[1]) }
 
 // Nears reports whether the live run is likely to get to packet n within that time.
 func (b *Backlog) Nears(n uint64, within time.Duration) bool {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tidecast/internal/base/assume"
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
 	"tidecast/internal/base/promise"
@@ -21,6 +22,8 @@ const (
 	// patience is how long a packet is left to the scheduler, if that is about to bring it. Marks outrun packets, so
 	// without it every current tablet would search for every order.
 	patience = promise.Delay / 2
+	// While its backlog is short, a node glances at a second of its intake, and then at thriftyShare of it.
+	thriftyShare = 1.0 / 40
 	// askLife is how long a packet is sought after a reader last asked for it, and heldLife how long packets are kept after any was.
 	askLife, heldLife = 3 * time.Second, 30 * time.Second
 	// mostSought is few, since they go before the live stream. mostHeld is enough for several of the largest updates.
@@ -51,6 +54,9 @@ type Glances struct {
 
 	asked          bool // since the last Update
 	askedAt, dueAt time.Duration
+	// spent is the packets lately sought, as of spentAt. See affords.
+	spent   float64
+	spentAt time.Duration
 }
 
 type sought struct {
@@ -119,10 +125,21 @@ func (g *Glances) date(now time.Duration, s *sought) {
 	case s.due:
 	case now < s.dueAt && g.backlog.Nears(s.n, patience):
 		g.dueAt = min(g.dueAt, s.dueAt)
+	case s.n >= g.backlog.Frontier() && !g.affords(now): // the reader asks again
 	default:
 		s.due = true
+		g.spent++
 		g.fetcher.Forget(g.term, s.n)
 	}
+}
+
+// affords is false for a node that is about to have the whole stream, and would miss that promise for the sake of many orders.
+func (g *Glances) affords(now time.Duration) bool {
+	intake, stream := g.backlog.Rates()
+	intake = max(intake, assume.SlowestLink)
+	g.spent, g.spentAt = max(min(g.spent, intake)-(now-g.spentAt).Seconds()*intake*thriftyShare, 0), now
+	marked, most := g.node.Marked(), 2*intake // glances may have halved it
+	return g.spent+1 <= intake || stream > most || float64(marked-min(marked, g.backlog.Frontier())) > most*promise.ShortBacklog.Seconds()
 }
 
 // Wants yields what the fetcher is to bring.
