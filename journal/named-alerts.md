@@ -33,7 +33,7 @@ Real processes on a busy machine, one run of each:
 
 I first sent each event as a request of its own, and a room's messages one after another, since separate publishers have no order. That looked tolerable on loopback, but a round of acceptance takes 0.7 s in an overload.
 So a publishing stream may now be *named*: each update brings its own publisher's name, and all wait in one queue at the post. That took about 25 lines, and nothing on the wire or the disk.
-The first design is [kept as a patch](lost/a-request-for-each-alert.patch). The bridge has grown by about 250 lines, where I had expected it to shrink.
+The first design is [kept as a patch](lost/a-request-for-each-alert.patch) on ee47108d. The bridge has grown by about 250 lines, where I had expected it to shrink.
 
 Two bridges have a queue each. So chat messages that both offer within one wait at the post may change places.
 

@@ -3,12 +3,12 @@
 - Kind: hang
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAnAlertTakesAlongTheWithheldEventsOfItsUnit` in `internal/api/bridge/cotin`
+- Test: `TestAnAlertPassesItsUnitsWithheldPositionAndNoOther` in `internal/api/bridge/cotin`
 
 **How it showed.** A tracker that only the spare's `cot-in` heard sent a position, and then an emergency with the same uid. In an overload that was not published in 50 s.
 
 **Cause.** A uid's events keep their order, and a second bridge lets no routine event go while the post has updates waiting.
 
-**Fix.** Once an urgent event has had its own wait, those before it with its uid go too.
+**Fix.** An urgent event first took those before it along, which doubled them. It now [passes them](../named-alerts.md).
 
 **Cost.** None.

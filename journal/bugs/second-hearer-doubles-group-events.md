@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `clients/later-hearer-doubles-group-events`, `clients/paused-cot-in-doubles-group-events`, `clients/cut-off-post-doubles-group-events`
 - Found by: an independent tester (a model)
-- Test: `TestAnUpdateStandsForOneEventThoughItWasPublishedBeforeThatWasHeard`, `TestWhatIsReadAfterAPauseIsWithheldWhateverLeaseWasHeld`, `TestNothingIsLetGoWhileThePostMayBeCutOff` in `internal/api/bridge/cotin`
+- Test: `TestAnUpdateStandsForOneEventThoughItWasPublishedBeforeThatWasHeard`, `TestWhatIsReadAfterAPauseIsWithheldWhateverLeaseWasHeld`, `TestAGroupsAlertThatWaitsLongAtThePostComesOnce` in `internal/api/bridge/cotin`
 
 **How it showed.** One marker in six came twice if one network was 100 ms slower. Some did after a pause of 12 s, and after the post's links were cut for 7 s.
 
