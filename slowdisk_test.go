@@ -80,6 +80,7 @@ func startWithSlowDisk(t *testing.T, size int) (*meshtest.Mesh, *slowDisk) {
 		mesh.StartNode(i)
 	}
 	mesh.Nodes[0].Await("its links", func(s tidecast.Status) bool { return len(s.Links) == size-1 && s.Accepting })
+	mesh.AwaitPanel()
 	return mesh, disk
 }
 

@@ -30,5 +30,5 @@ func (l *Ledger) WhyNoTakeover(now time.Duration) string {
 	case !(host{l}).Progress(now).Fit:
 		return "it lacks part of the stream, or cannot write to its disk"
 	}
-	return "too few of the post's panel are in reach"
+	return "too few nodes, or too few of the post's panel, are in reach"
 }

@@ -188,6 +188,19 @@ func TestASpareThatIsCutOffDisturbsNoPost(t *testing.T) {
 	}
 }
 
+func TestASpareThatCouldAcceptNothingDoesNotBid(t *testing.T) {
+	m := newMesh(t, 1, twoCamps)
+	m.takeover = true
+	m.startAll()
+	m.makeSpare(1)
+	m.run(10 * time.Second)
+	m.awaitPanel(0, 0, 1, 2)
+	m.partition(1, 2)
+	if m.run(20 * time.Second); m.nodes[1].ledger.promise().Count != 1 {
+		t.Error("it has")
+	}
+}
+
 func TestASpareSaysWhenOnlyAPromotionCanHelp(t *testing.T) {
 	u := newUnattended(t, 1, 9)
 	u.powerLoss(0, 1, 3)

@@ -12,6 +12,7 @@ import (
 	"tidecast/internal/api/httpapi"
 	"tidecast/internal/base/site"
 	"tidecast/internal/host/enrol"
+	"tidecast/internal/protocol/ledger/panel"
 	_ "tidecast/internal/testkit/anydisk" // for the nodes that tests start
 	"tidecast/internal/testkit/porttest"
 )
@@ -78,7 +79,18 @@ func start(t testing.TB, size int, noCompression bool) *Mesh {
 			return len(s.Links) >= min(2, size-1) && (size < 3 || s.Term > 0 && (i > 0 || s.Accepting))
 		})
 	}
+	m.AwaitPanel()
 	return m
+}
+
+// AwaitPanel waits, if every tablet can be on the panel, until all know that they are. Otherwise what follows a fault
+// would depend on which linked first.
+func (m *Mesh) AwaitPanel() {
+	if tablets := len(m.Nodes) - 1; tablets >= panel.Least && tablets <= panel.Usual {
+		for _, node := range m.Nodes {
+			node.Await("the panel", func(s tidecast.Status) bool { return len(s.Panel) == tablets && s.Panel[0] != site.PostName })
+		}
+	}
 }
 
 // StartNode starts node i, which lists every node that is running.

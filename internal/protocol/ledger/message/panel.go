@@ -60,6 +60,8 @@ type Consent struct {
 	Round uint64
 	Voter site.ID
 	Disk  Disk
+	// Links is how many the voter has.
+	Links uint8
 }
 
 func (Panel) Kind() Kind   { return KindPanel }

@@ -56,7 +56,7 @@ func (w *Watch) consider(now time.Duration, c *canvass) {
 	c.pending = c.pending && now < c.heardAt+canvassLife && c.Promised == w.keys.Ballot.Term && (c.Returning || !w.node.Bidding())
 	if me := w.clerk.Me(); c.pending && (c.Returning || now >= w.silentAt) {
 		c.pending = false
-		w.HeardConsent(now, w.keys.Sign(message.Consent{Spare: c.Spare, Round: c.Round, Voter: me.ID, Disk: me.Disk}, nil))
+		w.HeardConsent(now, w.keys.Sign(message.Consent{Spare: c.Spare, Round: c.Round, Voter: me.ID, Disk: me.Disk, Links: uint8(len(w.node.Neighbours()))}, nil))
 	}
 }
 
@@ -74,7 +74,11 @@ func (w *Watch) HeardConsent(now time.Duration, raw []byte) {
 	if c.passed[consent.Voter] = consent.Round; c.upstream != panel.Here {
 		w.node.Tell(c.upstream, uint64(consent.Spare)*site.MaxMembers+uint64(consent.Voter), raw, control.Now)
 	} else if w.own != nil && consent.Spare == w.keys.Me().ID && consent.Round >= w.own.firstRound {
+		neighbours := w.node.Neighbours()
 		w.own.consents[member], w.lookAt = now, now
+		if len(neighbours) > 1 || consent.Links > 1 || member != w.clerk.Me() && !slices.Contains(neighbours, member.ID) {
+			w.own.witnessedUntil = now + consentLife
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/packet"
+	"tidecast/internal/base/site"
 	"tidecast/internal/protocol/ledger/authority"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
@@ -51,6 +52,7 @@ type Node interface {
 	Progress(now time.Duration) Progress
 	// Bid asks for a term that only the panel can open.
 	Bid(now time.Duration, postRuns bool)
+	Neighbours() []site.ID
 	Tell(port control.Port, subject uint64, raw []byte, urgency control.Urgency)
 	Spread(except control.Port, subject uint64, raw []byte, urgency control.Urgency)
 }
@@ -89,6 +91,8 @@ type campaign struct {
 	consents         map[panel.Member]time.Duration
 	// bidAt is when its turn comes, once the panel has consented.
 	bidAt time.Duration
+	// witnessedUntil ends the last sign of two other nodes in reach. Without them it could only depose the post, and accept nothing.
+	witnessedUntil time.Duration
 }
 
 // New has heard no post yet. Unless it is willing, the node only votes and relays.
@@ -205,7 +209,7 @@ func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 			_ = binary.Read(w.random, binary.BigEndian, &w.lastRound) // at worst, one does
 			w.lastRound /= 2
 		}
-		w.own = &campaign{returning, w.lastRound + 1, now, now, map[panel.Member]time.Duration{}, control.Never}
+		w.own = &campaign{returning, w.lastRound + 1, now, now, map[panel.Member]time.Duration{}, control.Never, now}
 	}
 	c := w.own
 	if now >= c.roundAt {
@@ -222,7 +226,7 @@ func (w *Watch) campaign(now time.Duration, returning, fit bool) {
 			voters = append(voters, m)
 		}
 	}
-	if !members.Quorate(voters) {
+	if !members.Quorate(voters) || now >= c.witnessedUntil {
 		c.bidAt = control.Never
 	} else if c.bidAt = min(c.bidAt, now+time.Duration(w.rank())*rankGap); now >= c.bidAt && fit {
 		w.bid(now, returning)
