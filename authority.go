@@ -55,7 +55,7 @@ func (n *Node) Tenure(key ed25519.PublicKey) (tenure Tenure, err error) {
 		keys := n.core.Ledger().Keys()
 		left := n.core.Ledger().Revocation(site.Member{SignKey: key})
 		tenure.Known, tenure.Rulings, tenure.Cutoff, tenure.Settled = left.Known, left.Rulings, left.Cutoff, keys.Settled(key)
-		tenure.Live = status.State == ledger.StateAccepting || status.Role != ledger.RolePost && heard.Known && heard.Age < liveWithin
+		tenure.Live = n.core.Ledger().Witnessed(now) || status.Role != ledger.RolePost && heard.Known && heard.Age < liveWithin
 		tenure.Informed = tenure.Live || heard.Known && n.core.Ledger().Informed() && len(n.core.Status(now).Links) >= quorum.Size
 		others, checked := keys.Namesakes(key)
 		tenure.Checked, tenure.Namesake = checked, len(others) > 0

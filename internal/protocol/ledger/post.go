@@ -36,7 +36,7 @@ type post struct {
 	blocked  bool // whether there was an obstacle at the last look
 	reviewAt time.Duration
 
-	confirmed, wasConfirmed bool   // at the last look, and ever in this term
+	witnessed, wasWitnessed bool   // at the last look, and ever in this term
 	repaidAt                uint32 // the round of claims
 	// See dropRevokedClaims.
 	callingClaimants  bool
@@ -147,7 +147,7 @@ func (p *post) review(now time.Duration) {
 		l.election.Force(now)
 		return
 	}
-	if p.noteConfirmed(now); l.post != p {
+	if p.noteWitnessed(now); l.post != p {
 		return // what it has just signed has ended its term
 	}
 	p.beat(now)
@@ -179,12 +179,12 @@ func (p *post) heardReceipt(now time.Duration, from quorum.Peer, raw []byte) {
 	}
 }
 
-// noteConfirmed signs the closures that were waiting for witnesses.
-func (p *post) noteConfirmed(now time.Duration) {
-	l, before := p.l, p.confirmed
-	if p.confirmed = l.Confirmed(now); p.confirmed && !before {
-		justPolled := !p.wasConfirmed
-		p.wasConfirmed = true
+// noteWitnessed signs the closures that were waiting for witnesses.
+func (p *post) noteWitnessed(now time.Duration) {
+	l, before := p.l, p.witnessed
+	if p.witnessed = l.Witnessed(now); p.witnessed && !before {
+		justPolled := !p.wasWitnessed
+		p.wasWitnessed = true
 		l.closeRevocations(now, justPolled || l.facts.informed)
 	}
 }

@@ -73,8 +73,8 @@ type replica struct {
 // duties is all that a replica knows of the post.
 type duties interface {
 	role() role
-	// Confirmed reports that the node is a post that has witnesses.
-	Confirmed(now time.Duration) bool
+	// Witnessed reports that the node is a post that has witnesses.
+	Witnessed(now time.Duration) bool
 	// sendable is how many packets may leave the node. Only a post has any that may not.
 	sendable() uint64
 	// rescuer is the post's, or nil at any other node.

@@ -158,7 +158,7 @@ func (l *replica) learn(now time.Duration, from *neighbour, facts ...[]byte) {
 // closeRevocations has the post say which terms a revoked key keeps, where the site has not. See SignClosures.
 func (l *replica) closeRevocations(now time.Duration, abreast bool) {
 	if l.above.role() == leader {
-		l.learn(now, nil, l.keys.SignClosures(abreast, l.above.Confirmed(now))...)
+		l.learn(now, nil, l.keys.SignClosures(abreast, l.above.Witnessed(now))...)
 	}
 }
 

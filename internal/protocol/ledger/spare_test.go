@@ -323,3 +323,25 @@ func (u *unattended) storm() {
 		u.work(time.Duration(u.random.Float64() * float64([]time.Duration{time.Second, 8 * time.Second, 25 * time.Second}[u.random.IntN(3)])))
 	}
 }
+
+// The thief needs no promotion where the panel is on his side of a split.
+func TestAPostThatWaitsForItsPanelCanStillRevokeTheSpare(t *testing.T) {
+	u := newUnattended(t, 1, 9)
+	u.settle(u.publisher)
+	u.partition(0, 1, 5)
+	u.awaitState(9, StateAccepting)
+	u.expectState(0, StateRefusing)
+	authority, _ := testSite(t, len(u.nodes))
+	tablet := u.nodes[1].ledger
+	revocation := tablet.keys.Revocation(u.nodes[9].identity.Member)
+	revocation.Unsure = true
+	must(t, tablet.Revoke(u.now, authority.Sign(revocation)))
+	u.run(time.Second)
+	stolen := u.status(9).Term
+	u.crash(9)
+	u.partition()
+	if u.run(2 * time.Second); !tablet.keys.Void(stolen) || !u.nodes[0].ledger.Leads() {
+		t.Errorf("the thief's term stands\n%s", u.mesh)
+	}
+	u.awaitState(0, StateAccepting)
+}

@@ -37,6 +37,11 @@ func (l *Ledger) Confirmed(now time.Duration) bool {
 	return l.post != nil && l.post.tally.Witnesses(now) >= quorum.Size
 }
 
+// Witnessed is Confirmed by any two witnesses. That is enough to revoke a spare, whose thief may have the panel on his side.
+func (l *Ledger) Witnessed(now time.Duration) bool {
+	return l.post != nil && l.post.tally.Willing(now) >= quorum.Size
+}
+
 func (h host) CanWrite() bool { return h.l.diskTrouble() == nil }
 
 // Vouchable requires that the node is on duty in the newest term that it has heard of, would still
