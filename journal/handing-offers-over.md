@@ -44,3 +44,5 @@ orphans. One of them [lost readings](bugs/stopped-second-broker-cancels-a-readin
 Flat out, the bridge carried 9,400 and 10,300 readings a second, from 10,000 and 11,200. Those are two runs of 50,000 each, on a busy machine.
 A reading waits for one more round trip to the broker, and up to 10 ms for it to begin. The broker is sent about 70 bytes for each offer in a page that has changed, and 10 once that is accepted. Each connection takes one more visit to read them.
 Updates that go while the broker is away have an `ahead` field. [Some cases are left](bugs/untold-offers-come-twice.md).
+
+The pages and the marks have since been [made simpler](one-session-and-one-barrier.md).

@@ -43,6 +43,10 @@ contents:
     dst: /etc/default/tidecast-cot-out
     type: config|noreplace
     file_info: {mode: 0600}
+  - src: packaging/mosquitto.conf
+    dst: /etc/mosquitto/conf.d/00-tidecast.conf
+    type: config|noreplace
+    file_info: {mode: 0644}
   - src: ${SHARE}
     expand: true
     dst: /usr/share

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `K18`
 - Found by: review
-- Test: `TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange` in `internal/api/bridge`
+- Test: `TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange` in `internal/api/bridge/mqtt`
 
 **How it showed.** The manual listed these as limits.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/added-urgent-topic-doubles-orders`
 - Found by: an independent tester (a model)
-- Test: `TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange` in `internal/api/bridge`
+- Test: `TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange` in `internal/api/bridge/mqtt`
 
 **How it showed.** All 50 orders that waited during the restart came twice.
 

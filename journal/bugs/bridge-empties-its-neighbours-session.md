@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `connectors/bridge-empties-its-neighbours-session`
 - Found by: an independent tester (a model)
-- Test: `TestASessionWhoseBridgeHasGivenUpATopicIsNotTakenForIt` in `internal/api/bridge`
+- Test: `TestWhichSessionABridgeChooses` in `internal/api/bridge/mqtt`
 
 **How it showed.** An urgent topic had been moved to a bridge of its own, which came up first at a later start. The other bridge stood by, and its readings from then on were lost.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/broker-without-ids-doubles-orders`
 - Found by: an independent tester (a model)
-- Test: `TestWithoutIdentifiersAnOrderThatWaitedGoesOnceUnlessTheTopicsHaveChanged` in `internal/api/bridge`
+- Test: `TestWithoutIdentifiersAnOrderThatWaitedGoesOnceUnlessTheTopicsHaveChanged` in `internal/api/bridge/mqtt`
 
 **How it showed.** All 50 came twice, with the topics unchanged.
 

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: its test
 - Found by: an independent tester (a model)
-- Test: `TestAReadingThatHasExpiredLeavesThoseBehindItKnown` in `internal/api/bridge`
+- Test: `TestAReadingThatHasExpiredLeavesThoseBehindItKnown` in `internal/api/bridge/mqtt`
 
 **How it showed.** One message with an expiry lapsed among 211 that waited. After a restart the 200 behind it were published twice.
 

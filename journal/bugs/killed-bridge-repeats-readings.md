@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `leads/killed-bridge-repeats-readings`, `bridges/silent-broker-link-repeats-thousands`
 - Found by: an independent tester (a model)
-- Test: `TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange` in `internal/api/bridge`
+- Test: `TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange` in `internal/api/bridge/mqtt`
 
 **How it showed.** Ten kills repeated up to 638 readings, and a silent link 5,472 of 6,000.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: its test
 - Found by: review, and an independent tester (a model)
-- Test: `TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound`, `TestAPlainMarkCancelsNoReadingThatHasItsIDTheNextTimeRound` in `internal/api/bridge`
+- Test: `TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound`, `TestAPlainMarkCancelsNoReadingThatHasItsIDTheNextTimeRound` in `internal/api/bridge/mqtt`
 
 **How it showed.** A post died with 70,000 mostly equal readings waiting, and the spare's bridge dropped 65,535. No release had this.
 

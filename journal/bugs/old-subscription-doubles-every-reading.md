@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `bridges/old-subscription-doubles-every-reading`
 - Found by: an independent tester (a model)
-- Test: `TestACopyForAnotherBridgesSubscriptionCountsOnlyUntilThisOnesAreInForce` in `internal/api/bridge`
+- Test: `TestACopyForAnotherBridgesSubscriptionCountsOnlyUntilThisOnesAreInForce` in `internal/api/bridge/mqtt`
 
 **How it showed.** After a spare widened `gauges/4` to `gauges/#`, each reading came twice, for good.
 

@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `bridges/overlapping-topics-refused-by-broker`
 - Found by: an independent tester (a model)
-- Test: `TestOverlappingTopicsAreAskedForAsTheyAre` in `internal/api/bridge`
+- Test: `TestOverlappingTopicsAreAskedForAsTheyAre` in `internal/api/bridge/mqtt`
 
 **How it showed.** Given `gauges/#` and `+/alarm`, the bridge asked for `+/#`, and exited.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/photo-under-limit-dropped`
 - Found by: an independent tester (a model)
-- Test: `TestAPayloadThatIsTooLongForJSONFollowsALineOfIt` in `internal/api/bridge`
+- Test: `TestAPayloadThatIsTooLongForJSONFollowsALineOfIt` in `internal/api/bridge/mqtt`
 
 **How it showed.** It was confirmed to the broker, counted and thrown away.
 

@@ -1,9 +1,9 @@
 # A restart just after a topic is made urgent swaps its messages
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `restart-swaps-a-moved-topic`
 - Found by: an independent tester (a model)
-- Test: `test/open/connectors/restart-swaps-a-moved-topic.py`
+- Test: `TestATopicThatMovesKeepsItsOrderWhateverComesBetween` and `TestTheBarrierStandsForABridgeThatTakesOver` in `test/bridges`
 
 **How it shows.** "Open" waits behind 800 KB on a slow link to the broker. Its topic is made urgent, and "shut" is sent. The bridge or the broker is restarted before the backlog has been read. The stream has shut, open.
 
@@ -19,4 +19,6 @@
 | Keep the wait with the session, and the earlier topics in the notes | It would mend a restart of the broker. But a bridge that starts takes its spool in the order of arrival, where "shut" is first. |
 | Also save with each message that it waits, and place it anew when it is let go | This should work. It changes the spool's format, and the handover between two bridges, in which each recent change has brought new bugs. |
 
-**Why it is open.** There was no time left to test the last. Nothing is lost, and it takes a change of topics, a backlog and a restart at once.
+**Fix.** The backlog is read before the switch, so the first option holds up little. The session's record keeps [one barrier](../one-session-and-one-barrier.md) up until the old messages are published.
+
+**Cost.** The change waits for the backlog to be read.

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `bridges/reused-packet-ids-lose-readings`, `bridges/long-backlog-restart-repeats`
 - Found by: an independent tester (a model)
-- Test: `TestABrokerThatHasGoneBackToItsLastSaveLosesNoEqualReading` in `internal/api/bridge`
+- Test: `TestABrokerThatHasGoneBackToItsLastSaveLosesNoEqualReading` in `internal/api/bridge/mqtt`
 
 **How it showed.** After a broker's power cut, 100 new tips were confirmed and never published. With a backlog of 100,000, in which ids come round again, 33,974 came twice.
 

@@ -3,7 +3,7 @@
 - Kind: loss
 - Case: `connectors/splitting-a-bridge-loses-readings`
 - Found by: an independent tester (a model)
-- Test: `TestWhatWaitedInAFormerSessionGoesWhateverItsTopic` in `internal/api/bridge`
+- Test: `TestWhatWaitedInAFormerSessionGoesWhateverItsTopic` in `internal/api/bridge/mqtt`
 
 **How it showed.** 100 of 200 readings were counted as left out.
 

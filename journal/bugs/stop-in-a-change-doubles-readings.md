@@ -1,9 +1,9 @@
 # A bridge that ends in the middle of a change of topics repeats what comes while it is away
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: `connectors/stop-in-a-change-doubles-readings`
 - Found by: an independent tester (a model)
-- Test: `test/open/connectors/stop-in-a-change-doubles-readings.py`
+- Test: `TestABridgeThatEndsInAChangeRepeatsNothingThatComesWhileItIsAway` in `test/bridges`
 
 **How it showed.** A `--topic` was widened behind a backlog, and the bridge was stopped in the half second between its new subscription and the end of the old one. All 20 readings that were sent while it was away came twice.
 
@@ -11,6 +11,10 @@
 
 A load that changes the topics, kills the bridge and restarts the broker every few seconds, behind a slow link, also repeats readings: 372 of 1,662 and 736 of 1,860 in two runs, with none lost. Those are not traced, and may have another cause too.
 
-**Why it is open.** A stop could wait for the change, but a kill cannot. The new subscription could yield to the old one until that has ended, but a reading would be lost if the broker then kept only the copy that yields. Neither was tried.
+**Fix.** A queue's new subscriptions and the end of its old ones [go in one write](../one-session-and-one-barrier.md). New filters are first tried on another connection, so a refusal ends nothing.
 
-**Cost.** None, since nothing changed.
+**What is left.** MQTT has no request that makes one subscription and ends another, so a reading that the broker takes between the two has two copies. They look just like two equal readings
+on either side of the switch, and dropping one could lose it. Readings that differ could be matched by a switch in four steps, which was not built. The manual lists this limit.
+A topic that moves between two queues takes a write on each, one round trip apart. A kill between those two doubles that topic until the bridge is back.
+
+**Cost.** One more connection for each change.

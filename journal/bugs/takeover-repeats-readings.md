@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `leads/takeover-repeats-readings`, `connectors/takeover-repeats-quiet-gauges`
 - Found by: an independent tester (a model)
-- Test: `TestASuccessorPublishesNoReadingThatHadPassedAPhoto` in `internal/api/bridge`
+- Test: `TestASuccessorPublishesNoReadingThatHadPassedAPhoto` in `internal/api/bridge/mqtt`
 
 **How it showed.** All 200 came twice.
 

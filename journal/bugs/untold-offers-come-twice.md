@@ -1,9 +1,9 @@
 # A takeover repeats readings of whose offers the broker could not be told
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: its test
 - Found by: review
-- Test: `TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce` in `test/bridges`, which skips while this shows
+- Test: `TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce` in `test/bridges`
 
 **How it showed.** A broker kept no retained messages. Five readings were on their way when the bridge was killed, and a bridge with another folder published them again.
 
@@ -14,7 +14,8 @@
 - Two folders take turns at a backlog of 100,000, with a kill every ten seconds. The broker is then often slow to answer. Some runs repeat thousands of readings, and none has lost one. The last release repeated 16,000 or more. This is not traced to its end. In most such runs the post refuses a returning folder's series, which then goes under a new name, but one repeated 1,323 with no refusal.
 - A reading among those on their way has expired at the broker, which breaks their series.
 
-**Why it is open.** Marking every update at such a broker is not safe: with no salt, a session that starts again from id 1 would match old marks, and lose readings. A name that follows from the delivery alone would need
-counters in the order of arrival, and so no topic could pass another.
+**Fix.** The notes [go wherever the broker allows](../one-session-and-one-barrier.md): under `tidecast/`, in small packets, in a queue if nothing is retained, and over the one session that a user has.
+They hold where ids are used again, and past a reading that has expired. The fourth release's are read too. Two folders that took turns at 150,000 readings, with 12 kills, repeated none in three runs.
+But nor did the fourth release in two runs of that load, so it does not show that case mended. [A broker that can keep no note](read-only-broker-repeats-at-a-takeover.md) is left.
 
-**Cost.** None, since nothing changed.
+**Cost.** Other clients that subscribe to `#` see the notes, at a broker that forbids `$` topics.

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `connectors/upgraded-bridge-repeats-what-the-spare-published`
 - Found by: an independent tester (a model)
-- Test: `TestTheThirdReleasesReadingsAreReviewed` in `internal/api/bridge`
+- Test: `TestTheThirdReleasesReadingsAreReviewed` in `internal/api/bridge/mqtt`
 
 **How it showed.** A lost post came back with the new release and was promoted again. The readings that its bridge had saved came a second time, after a newer one.
 

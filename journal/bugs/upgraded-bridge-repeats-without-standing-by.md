@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `upgraded-bridge-repeats-without-standing-by`
 - Found by: review
-- Test: `TestTheThirdReleasesReadingsAreReviewed` in `internal/api/bridge`
+- Test: `TestTheThirdReleasesReadingsAreReviewed` in `internal/api/bridge/mqtt`
 
 **How it showed.** By reading the code, after [the first fix](upgraded-bridge-repeats-what-the-spare-published.md).
 

@@ -3,7 +3,7 @@
 - Kind: crash
 - Case: `leads/video-on-a-topic-stops-the-bridge-for-good`
 - Found by: an independent tester (a model)
-- Test: `TestAVideoIsPassedOverWithoutBeingHeld` in `internal/api/bridge`
+- Test: `TestAVideoIsPassedOverWithoutBeingHeld` in `internal/api/bridge/mqtt`
 
 **How it showed.** It ran out of memory four times, and 0 of the 50 readings behind it came.
 

@@ -109,3 +109,38 @@ func (l *link) relay(near net.Conn, to string) {
 }
 
 func (l *link) cut() { _ = (*l.latest.Load()).Close() }
+
+// newWay leads to an address. carry passes on what a client sends, and the connection ends when it returns.
+func newWay(t *testing.T, to string, carry func(near, far net.Conn)) (address string) {
+	address = newAddress()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				return
+			}
+			go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
+			go func() { carry(near, far); _ = far.Close() }()
+		}
+	}()
+	return address
+}
+
+// withoutAcknowledgements is a way to a broker on which, once deaf is set, nothing more that the bridge sends gets through.
+func withoutAcknowledgements(t *testing.T, to string) (address string, deaf *atomic.Bool) {
+	deaf = new(atomic.Bool)
+	return newWay(t, to, func(near, far net.Conn) {
+		for data := make([]byte, 4096); ; {
+			if n, err := near.Read(data); err != nil {
+				return
+			} else if !deaf.Load() {
+				_, _ = far.Write(data[:n])
+			}
+		}
+	}), deaf
+}

@@ -132,9 +132,6 @@ func TestAPowerCutAtTheBrokerAfterAChangeOfTopicsDoublesNoLaterReading(t *testin
 	s.with("--topic gauges/#").stop(syscall.SIGTERM)
 	s.broker.restart()
 	bridge := s.with("--topic gauges/# --topic rain/#")
-	eventually(t, "the former session to be let go", func() bool { // two lookups, the first word of the cession, and the last
-		return strings.Count(s.broker.printed.String(), "-notes disconnected") >= 4
-	})
 	s.broker.stop(syscall.SIGKILL)
 	s.broker.process = s.broker.again()
 	bridge.await("(?s)retrying.*subscribed")

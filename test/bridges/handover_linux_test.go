@@ -44,7 +44,7 @@ func TestATakeoverRepeatsNothingThatWasOnItsWay(t *testing.T) {
 		waited, besideQoS0 bool
 	}{
 		"the first after a change of topics":   {before: "--topic g/# --topic z"},
-		"while a former session is emptied":    {before: "--topic g/# --topic z", waited: true},
+		"while a removed topic is drained":     {before: "--topic g/# --topic z", waited: true},
 		"at a broker that takes small packets": {setting: "max_packet_size 2048"},
 		"on a topic that also has QoS 0":       {besideQoS0: true},
 	} {
@@ -146,22 +146,6 @@ func TestASparesBridgeLeavesTheSessionAloneUntilItsPostAccepts(t *testing.T) {
 	}
 	s.nodes[4].signal(syscall.SIGCONT)
 	spare.await("subscribed")
-}
-
-// This is expected to fail, and skips while it does: see journal/bugs/untold-offers-come-twice.md.
-func TestAReadingWhoseBrokerWasNotToldOfItsOfferComesOnce(t *testing.T) {
-	longtest.Only(t)
-	begin(t)
-	s := startMQTTSite(t)
-	s.broker = startBroker(t, "retain_available false")
-	first := s.with("--topic g/# --node " + withoutAnswers(t, s.post))
-	s.broker.send("g/1", 1, 5)
-	s.repeats("g/1", 5)
-	first.stop(syscall.SIGKILL)
-	s.with("--topic g/# --state " + t.TempDir())
-	if s.broker.send("g/1", 6, 6); s.repeats("g/1", 6) > 0 {
-		t.Skip("a known issue: they came twice")
-	}
 }
 
 // Neither side can tell one position that both heard from two equal ones: see journal/bugs/split-repeats-an-event-that-both-sides-heard.md.

@@ -3,12 +3,9 @@ package bridges
 import (
 	"context"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -32,64 +29,6 @@ func (s mqttSite) stopWithSaved(bridge *process, topic string, first, last int) 
 	bridge.await("is sent at QoS 0") // so it has read the others
 	bridge.stop(syscall.SIGTERM)
 	back()
-}
-
-func TestATopicThatMovesToAnotherBridgeCostsNoReadingOnAny(t *testing.T) {
-	begin(t)
-	for name, c := range map[string]struct {
-		before, first, second string
-		long                  bool
-	}{
-		"the bridge is split":            {"--topic a/# --topic b/#", "--topic a/#", "--topic b/#", false},
-		"an urgent topic moves":          {"--topic b/# --urgent-topic a/#", "--urgent-topic a/#", "--topic b/#", true},
-		"a part of a wide topic moves":   {"--topic +/1", "--topic a/#", "--topic b/#", true},
-		"the first has another folder":   {"--topic a/# --topic b/#", "--topic a/# --state OTHER", "--topic b/#", true},
-		"the second has another folder":  {"--topic +/1", "--topic a/#", "--topic b/# --state OTHER", true},
-		"the stopped bridge is the same": {"--topic b/# --topic a/2", "--topic a/#", "--topic b/# --topic a/2", true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); c.long {
-				longtest.Only(t)
-			}
-			s, folders := startMQTTSite(t), strings.NewReplacer("OTHER", t.TempDir())
-			s.with(c.before).stop(syscall.SIGTERM)
-			waited := 0
-			if !strings.Contains(c.before, "a/2") {
-				waited = 10
-				s.broker.send("a/1", 1, waited)
-			}
-			s.broker.send("b/1", 1, 10)
-			first := s.with(folders.Replace(c.first))
-			s.broker.send("b/1", 11, 20)
-			s.expectOnce("a/1", waited)
-			first.await("has been emptied")
-			s.broker.send("b/1", 21, 30)
-			s.expectOnce("a/1", waited+1)
-			if got := s.readings("b/1"); len(got) != 10 {
-				t.Errorf("a bridge without the topic published %v", got)
-			}
-			s.with(folders.Replace(c.second))
-			s.expectOnce("b/1", 30)
-			s.expectOnce("a/1", waited+2)
-		})
-	}
-}
-
-func TestABridgeThatGainsARunningOnesTopicTakesItAtOnceAndOnlyOnce(t *testing.T) {
-	longtest.Only(t)
-	begin(t)
-	s := startMQTTSite(t)
-	both := s.with("--topic a/# --topic b/#")
-	gainer := s.with("--topic b/#")
-	both.stop(syscall.SIGTERM)
-	s.with("--topic a/#")
-	gainer.await(`(?s)subscribed.*subscribed`)
-	s.broker.send("b/1", 1, 10)
-	s.expectOnce("b/1", 10)
-	gainer.stop(syscall.SIGTERM)
-	gainer.again()
-	s.expectOnce("b/1", 11)
-	s.expectOnce("a/1", 0)
 }
 
 func TestWhatWaitedOnATopicThatASessionHasLostIsPublished(t *testing.T) {
@@ -170,9 +109,7 @@ func startSplittableSite(t *testing.T) (_ mqttSite, middle *process) {
 	run(t, r.program, "site", "spare", "--dir", r.site, "tablet-3")
 	var peer []string
 	for i, name := range strings.Fields("post tablet-1 tablet-2 tablet-3 tablet-4 tablet-5") {
-		udp, http := newAddress(), newAddress()
-		r.http = append(r.http, http)
-		r.nodes = append(r.nodes, start(t, r.program, append([]string{"node", filepath.Join(r.site, name), "--listen", udp, "--http", http, "--no-discovery"}, peer...)...))
+		udp := r.startNode(name, peer)
 		if i == 2 {
 			way := newAddress()
 			middle, udp = start(t, r.program, "throttle", way, udp, "--rate", "1000"), way
@@ -198,36 +135,6 @@ func TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy(t *testing.T) {
 	s.broker.send("pumps/1", 1, 50)
 	s.expectOnce("pumps/1", 50)
 	s.expectOnce("gauges/4", 0)
-}
-
-// withoutAcknowledgements is a way to a broker on which, once deaf is set, nothing more that the bridge sends gets through.
-func withoutAcknowledgements(t *testing.T, to string) (address string, deaf *atomic.Bool) {
-	address, deaf = newAddress(), new(atomic.Bool)
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			far, err := net.Dial("tcp", to)
-			if err != nil {
-				return
-			}
-			go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
-			go func() {
-				defer func() { _ = far.Close() }()
-				for data := make([]byte, 4096); ; {
-					if n, err := near.Read(data); err != nil {
-						return
-					} else if !deaf.Load() {
-						_, _ = far.Write(data[:n])
-					}
-				}
-			}()
-		}
-	}()
-	return address, deaf
 }
 
 func TestASuccessorPublishesNoReadingThatWasOnItsWay(t *testing.T) {
@@ -322,9 +229,8 @@ func TestASpareThatStillHasTheEarlierTopicsGoesOnStandingBy(t *testing.T) {
 	s.with("--topic a/# --topic b/#")
 	spare := s.bridge("mqtt", "--broker", s.broker.address, "--topic", "a/#", "--state", t.TempDir())
 	spare.await("standing by")
-	time.Sleep(3 * apiwire.LeaseTime) // in which the earlier session is emptied, and its lease could lapse
-	// Each bridge makes one such connection, as its first turn begins.
-	if s.expectOnce("a/1", 0); strings.Count(s.broker.printed.String(), " as tidecast-") != 2 {
+	time.Sleep(3 * apiwire.LeaseTime)
+	if s.expectOnce("a/1", 0); s.broker.takings() != 2 {
 		t.Errorf("the spare's bridge has had a turn, and said: %s", &spare.printed)
 	}
 }

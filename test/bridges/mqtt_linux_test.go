@@ -208,7 +208,7 @@ func TestEachMessageComesOnceHoweverTopicsOverlapOrChange(t *testing.T) {
 	s.expectOnce("gauges/4", 4)
 	s.expectOnce("orders/1", 7)
 	s.expectOnce("gauges/4", 5)
-	if old, unasked := s.readings("old/1"), s.readings("unasked/5"); len(old) != 4 || len(unasked) > 0 {
+	if old, unasked := s.readings("old/1"), s.readings("unasked/5"); len(old) != 6 || len(unasked) > 0 {
 		t.Errorf("a removed topic gave %v, and one that was never asked for %v", old, unasked)
 	}
 }

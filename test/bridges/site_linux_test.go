@@ -156,18 +156,24 @@ func startRow(t *testing.T) *row { return newRow(t).start(nil) }
 func (r *row) start(between func(node int, address string) string) *row {
 	var peer []string
 	for i, name := range strings.Fields("post tablet-1 tablet-2 tablet-3") {
-		udp, http := newAddress(), newAddress()
-		node := start(r.t, r.program, append([]string{"node", filepath.Join(r.site, name), "--listen", udp, "--http", http, "--no-discovery"}, peer...)...)
+		udp := r.startNode(name, peer)
 		if between != nil {
 			udp = between(i, udp)
 		}
-		r.nodes, r.http, peer = append(r.nodes, node), append(r.http, http), []string{"--peer", udp}
+		peer = []string{"--peer", udp}
 	}
 	r.post, r.far = r.http[0], r.http[3]
 	for i, links := range []int{1, 2, 2, 1} {
 		r.await(i, "a row of three hops", func(s tidecast.Status) bool { return len(s.Links) == links && (i > 0 || s.Accepting) })
 	}
 	return r
+}
+
+func (r *row) startNode(name string, peers []string) (udp string) {
+	udp, http := newAddress(), newAddress()
+	node := start(r.t, r.program, append([]string{"node", filepath.Join(r.site, name), "--listen", udp, "--http", http, "--no-discovery"}, peers...)...)
+	r.nodes, r.http = append(r.nodes, node), append(r.http, http)
+	return udp
 }
 
 func (r *row) await(node int, what string, wanted func(tidecast.Status) bool) {

@@ -119,13 +119,6 @@ func TestARunThatNeverReachedItsBrokerDoublesNoReading(t *testing.T) {
 	unused.stop(syscall.SIGTERM)
 	s.broker.process = s.broker.again()
 	s.broker.await(" running")
-	for i, topic := range []string{"a", "b"} {
-		s.with("--topic " + topic).await("has been emptied")
-		eventually(t, "it to keep only its own two connections", func() bool {
-			said := s.broker.printed.String()
-			return strings.Count(said, "New client connected")-strings.Count(said, " disconnected.")-strings.Count(said, "closed its connection") == 2*(i+1)
-		})
-	}
 	s.broker.send("c", 1, 10)
 	s.with("--topic c --topic d")
 	s.expectOnce("c", 10)

@@ -12,9 +12,11 @@ import (
 const (
 	// diskReserve is the free space that a backlog leaves to others, since the post's node may share the disk.
 	diskReserve = 512 << 20
-	// readTries is how often a read must fail before its bytes count as lost.
-	readTries  = 10
+	// ReadTries is how often a read must fail before its bytes count as lost.
+	ReadTries  = 10
 	sectorSize = 4096
+	// LockSuffix ends the name of a file that is only there to be locked.
+	LockSuffix = ".lock"
 )
 
 // disk is a folder that bridges share. They lock the files that they use.

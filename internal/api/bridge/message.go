@@ -32,29 +32,18 @@ type Message struct {
 	Placed bool   `json:"placed,omitzero"` // After is known, even if it is zero
 	Key    uint64 `json:"key,omitzero"`
 	// Delivery is how a broker that keeps the message too has named it.
-	Delivery delivery `json:"delivery,omitzero"`
+	Delivery Delivery `json:"delivery,omitzero"`
 	// Place is its packet id, counted on past each time that the ids have come round.
 	Place uint64 `json:"place,omitzero"`
-	// Link is the mark that it gets if it passes an earlier delivery. It is zero if it can have none.
+	// Link is the mark that it gets if its broker cannot be told of its offer. It is zero if it can have none.
 	Link uint64 `json:"link,omitzero"`
-	// Salted says that its link holds for this one connection, so that it is safe to use whenever the broker cannot be told of the offer.
-	Salted bool `json:"salted,omitzero"`
 
 	spool   *spool
 	place   extent // of its record, once that is saved
 	size    int    // of its body
 	changed bool   // since it was last saved
-	// handover is that of the connection over which it last came, and handedOver the offer that the broker has from that.
-	handover   *handover
-	handedOver offer
-	liveLink   uint64 // with that one's salt
-	siding     *siding
-	hadEntry   bool // when it came
-	bequest    *bequest
-	confirming bool // its acknowledgement is on its way
 	// released says that its offer may be sent, and tried that a post may have had it.
 	released, tried bool
-	borrowed        bool // it came by another address, so this broker cannot say that it will not come again
 	Withheld        bool `json:"-"` // from being offered, while it is found out whether another bridge has published it
 }
 
@@ -62,7 +51,7 @@ type Message struct {
 type progress struct {
 	ID uint64 `json:"id"` // its number in its spool, in the order of arrival
 	// Offer is set once it has a place in a publisher's series, under which the post takes it only once.
-	Offer    offer `json:"offer,omitzero"`
+	Offer    Offer `json:"offer,omitzero"`
 	Accepted bool  `json:"accepted,omitzero"` // or for another reason needs no more sending
 	// Disowned says that the broker will not deliver it again.
 	Disowned bool `json:"disowned,omitzero"`
@@ -70,7 +59,18 @@ type progress struct {
 	Follows tidecast.Cursor `json:"follows,omitzero"`
 }
 
-type offer struct {
+// Delivery is how a broker names a message until it is acknowledged.
+type Delivery struct {
+	Session  string `json:"session"`
+	PacketID uint16 `json:"packet_id"`
+	Hash     uint64 `json:"hash"`
+	QoS      byte   `json:"qos"`
+	// Lone says that its neighbours in the session's order may not have been saved, as by the third release.
+	Lone bool `json:"lone,omitzero"`
+}
+
+// Offer is a message's place in a publisher's series.
+type Offer struct {
 	Lane      laneKind `json:"lane"`
 	Publisher string   `json:"publisher"`
 	Counter   uint64   `json:"counter"`
@@ -80,33 +80,31 @@ type offer struct {
 	At time.Time `json:"at,omitzero"`
 	// After is how many updates the stream then had, at least.
 	After uint64 `json:"after,omitzero"`
-	// Ahead says that it goes with a mark. That is its link, unless Mark is set.
+	// Ahead says that it goes with a mark, by which it can be found in the stream.
 	Ahead bool   `json:"ahead,omitzero"`
 	Mark  uint64 `json:"mark,omitzero"`
 }
 
-func (o offer) follows(last offer) bool {
+func (o Offer) follows(last Offer) bool {
 	return o.Publisher == last.Publisher && o.Counter == last.Counter+1
 }
 
 // Update is what the post is given. It follows from what is saved, so that it is the same each time.
 func (m *Message) Update() []byte {
 	if m.Offer.Ahead {
-		return withMark(m.Body, m.mark())
+		return WithMark(m.Body, m.Offer.Mark)
 	}
 	return m.Body
 }
-
-func (m *Message) mark() uint64 { return cmp.Or(m.Offer.Mark, m.Link) }
 
 func (m *Message) IsOffered() bool { return m.Offer.Counter > 0 }
 
 func (m *Message) isSaved() bool { return m.place != extent{} }
 
-func (m *Message) isAtBroker() bool { return m.Delivery != delivery{} && !m.Disowned }
+func (m *Message) IsAtBroker() bool { return m.Delivery != Delivery{} && !m.Disowned }
 
 // settled reports that nothing more need be known of it.
-func (m *Message) settled() bool { return m.Accepted && !m.isAtBroker() }
+func (m *Message) settled() bool { return m.Accepted && !m.IsAtBroker() }
 
 func (m *Message) weight() int { return m.size + bookkeeping }
 

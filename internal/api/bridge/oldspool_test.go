@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"archive/zip"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -16,19 +15,11 @@ import (
 )
 
 // The third release wrote testdata/release3.zip while its post was down. cot-in took markers 0 to 59, and after a restart 60 to 64.
-// bridge mqtt had these topics, and took five levels, an order, and five gusts at QoS 0.
 const oldSite = "af61e2654ba9ac5987eebfbcefc03615"
 
-var oldTopics = topics{Ordinary: []string{"site/#"}, Urgent: []string{"site/orders/#"}}
-
 func openOldFolder(t *testing.T) *Bridge {
-	b := &Bridge{StateDir: t.TempDir(), Notice: func(string) {}}
-	archive, err := zip.OpenReader("testdata/release3.zip")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = archive.Close() }()
-	if err := os.CopyFS(b.StateDir, archive); err != nil || b.OpenFolder() != nil {
+	b := &Bridge{StateDir: bridgetest.Unzip(t, "testdata/release3.zip"), Notice: func(string) {}}
+	if err := b.OpenFolder(); err != nil {
 		t.Fatal(err)
 	}
 	return b
@@ -44,7 +35,7 @@ func sendGroup(t *testing.T, b *Bridge, group string, had uint64) (bodies []stri
 			s.Post.Series[m.Offer.Publisher] = make([]string, had)
 		}
 	}
-	offers := map[*Message]offer{}
+	offers := map[*Message]Offer{}
 	for _, m := range found {
 		offers[m] = m.Offer
 	}
@@ -84,42 +75,6 @@ func TestTheThirdReleasesEventsAreSentOnceUnderTheirNames(t *testing.T) {
 	}
 	if left, _ := filepath.Glob(b.PathOf("cot-in*")); len(left) > 0 {
 		t.Errorf("%v are left", left)
-	}
-}
-
-func TestTheThirdReleasesReadingsAreSentThoughTheTopicsHaveChanged(t *testing.T) {
-	address, _ := parseBroker("127.0.0.1")
-	r := &mqttRun{Bridge: openOldFolder(t), address: address, topics: topics{Ordinary: []string{"pumps/#", "site/#"}}}
-	r.convertOld(Survey{Site: oldSite})
-	own := &sessionNotes{Place: r.place(oldSite), Session: r.session(oldSite)}
-	old := sessionNotes{Place: own.Place, Session: defaultSession(oldSite, oldTopics)}
-	if former := r.formerSessions(own, r.topics); len(former) != 1 || former[0].Session != old.Session {
-		t.Fatalf("it would empty %+v", former)
-	}
-	if loose, _ := sendGroup(t, r.Bridge, looseGroup, 0); namesIn(loose, `gust-\d`) != "gust-0 gust-1 gust-2 gust-3 gust-4" {
-		t.Errorf("at QoS 0 came %q", loose)
-	}
-	bodies, found := sendGroup(t, r.Bridge, old.lease(), 1)
-	if got := namesIn(bodies, `level-\d|leave`); got != "level-0 level-1 level-2 level-3 level-4 leave" {
-		t.Errorf("%s came", got)
-	}
-	for _, m := range found {
-		d := newDeliveries(sessionName(old.Session, m.Urgent), r.NewOutbox(""), found)
-		d.reconnected(true)
-		if name := m.Delivery; d.recall(delivery{Session: d.session, PacketID: name.PacketID, Hash: name.Hash, QoS: 1}) != m {
-			t.Errorf("%+v would not be known when the broker sends it again", name)
-		}
-	}
-}
-
-func TestWhatWaitsInTheThirdReleasesSessionsIsPublishedOnce(t *testing.T) {
-	const tag = 152960495 // what that release gave oldTopics
-	p := newPlan(topics{Ordinary: []string{"site/#"}}, nil, []subscription{{Filter: "site/#"}, {Filter: "site/orders/#"}})
-	owns := func(topic string, urgent bool) bool {
-		return p.owns(&arrival{topic: topic, ids: []int{tag}}, source{urgent: urgent, withIDs: true})
-	}
-	if !owns("site/gauge", false) || !owns("site/orders/1", true) || owns("site/orders/1", false) {
-		t.Error("a copy was judged wrongly")
 	}
 }
 

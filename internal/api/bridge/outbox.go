@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// outboxRoom is the memory that waiting messages may take. Urgent ones have as much again.
-	outboxRoom = 128 << 20
+	// OutboxRoom is the memory that waiting messages may take. Urgent ones have as much again.
+	OutboxRoom = 128 << 20
 	// indexCost is the memory of a message whose body is only in its spool.
 	indexCost = 256
 	// stopTime is how long a bridge that is told to stop waits for the mesh to accept what it has taken.
@@ -32,6 +32,8 @@ type Outbox struct {
 	// OnAdd and onAccept hear of each message that it takes and that the mesh accepts. These three are called under its lock.
 	OnAdd    func(*Message)
 	OnAccept func(*Message, tidecast.Cursor)
+	// MayRelease is asked, under the lock too and in each lane's order, whether a post may now be given an offer.
+	MayRelease func(*Message) bool
 	// SendWithheld runs beside the lanes, for withheld messages that the bridge sends in a way of its own.
 	SendWithheld func(context.Context, *client.Client)
 	work         chan struct{}
@@ -42,37 +44,34 @@ type Outbox struct {
 	failures map[string]int
 	foreign  map[string]bool // spools that are not for this bridge
 
-	mu       *sync.Mutex // is shared with any partner
-	partner  *Outbox     // has other messages of the same subjects
-	queue    *queue
-	spools   []*spool
-	current  *spool // takes the new messages
-	serial   int    // the highest of any spool's
-	facts    spoolFacts
-	series   [laneCount]offer // the last that this run has numbered
-	feeds    [laneCount]*feed
+	mu      *sync.Mutex // is shared with any partner
+	partner *Outbox     // has other messages of the same subjects
+	queue   *queue
+	spools  []*spool
+	current *spool // takes the new messages
+	serial  int    // the highest of any spool's
+	facts   spoolFacts
+	series  [LaneCount]Offer // the last that this run has numbered
+	feeds   [LaneCount]*feed
+	reopen  [LaneCount]func() // ends a lane's stream
+	// sessions has the broker's session of each series, since each is taken over by itself.
+	sessions [LaneCount]string
 	lastTurn uint64
 	// delivered is how many updates the stream had when a node last told.
 	delivered uint64
 	postName  string // of the node that it sends to
-	// unoffered has a broker's messages in the order of their arrival, from the first that is waiting.
-	unoffered []*Message
-	held      int // messages that the mesh has not accepted
-	memory    int // of those
-	sided     int // how many of those are in sidings
-	// reached has each series' last counter that is known to be accepted, and resumed the last that has been taken up from another run.
-	reached map[string]offer
-	resumed map[string]uint64
+	held      int    // messages that the mesh has not accepted
+	memory    int    // of those
 }
 
 func (b *Bridge) NewOutbox(groups ...string) *Outbox {
 	o := &Outbox{
-		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: outboxRoom / 4, work: make(chan struct{}, 1),
+		Bridge: b, mu: new(sync.Mutex), groups: groups, spillFrom: OutboxRoom / 4, work: make(chan struct{}, 1),
 		Withholds:    func(m *Message) bool { return m.Withheld },
 		SendWithheld: func(context.Context, *client.Client) {},
 		OnAdd:        func(*Message) {}, OnAccept: func(*Message, tidecast.Cursor) {},
-		reached: map[string]offer{}, resumed: map[string]uint64{},
-		failures: map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
+		MayRelease: func(*Message) bool { return true },
+		failures:   map[string]int{}, foreign: map[string]bool{}, facts: spoolFacts{Format: spoolFormat}, serial: 1,
 	}
 	o.queue = newQueue(func(old *Message) {
 		o.finish(old)
@@ -82,32 +81,21 @@ func (b *Bridge) NewOutbox(groups ...string) *Outbox {
 	return o
 }
 
-// keepOrderWith has a subject's messages go in the order of their arrival, whichever of two outboxes they are in. Nothing else may yet
-// be using the receiver. The other goes on waiting for it once it is closed, until it has a new partner or is parted.
-func (o *Outbox) keepOrderWith(other *Outbox) {
-	other.mu.Lock()
-	defer other.mu.Unlock()
-	o.mu, o.partner, other.partner = other.mu, other, o
-	Wake(other.work)
-}
-
-func (o *Outbox) part() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.partner = nil
-	Wake(o.work)
-}
-
 func (o *Outbox) HasRoom(urgent bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.memory < outboxRoom || urgent && o.memory < 2*outboxRoom
+	return o.memory < OutboxRoom || urgent && o.memory < 2*OutboxRoom
 }
 
 // Add takes a message, which only the outbox may then touch. It does not wait. One that comes marked as accepted is only remembered.
 func (o *Outbox) Add(m *Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.AddLocked(m)
+}
+
+// AddLocked is Add for a caller that has the lock.
+func (o *Outbox) AddLocked(m *Message) {
 	if o.current == nil || o.current.weight >= spoolSize {
 		o.serial++
 		o.current = newSpool(o.groups[0], o.serial)
@@ -118,19 +106,13 @@ func (o *Outbox) Add(m *Message) {
 	o.OnAdd(m)
 	s.lastID, s.unsettled, s.weight = m.ID, s.unsettled+1, s.weight+m.size+progressRoom
 	if o.Touch(m); !m.Accepted {
-		if o.hold(m); m.siding != nil && !m.siding.isOpen {
-			m.siding.waiting, o.sided = append(m.siding.waiting, m), o.sided+1
-		} else {
-			o.queue.add(m.Arrived, m)
-		}
+		o.hold(m)
+		o.queue.add(m.Arrived, m)
 	}
 }
 
 func (o *Outbox) hold(m *Message) {
 	o.held, o.memory, m.Withheld = o.held+1, o.memory+indexCost+len(m.Body), o.Withholds(m)
-	if m.Link != 0 {
-		o.unoffered = append(o.unoffered, m)
-	}
 }
 
 func (o *Outbox) setBody(m *Message, body []byte) {
@@ -142,9 +124,6 @@ func (o *Outbox) setBody(m *Message, body []byte) {
 func (o *Outbox) Touch(m *Message) {
 	if !m.changed {
 		m.changed, m.spool.changed = true, append(m.spool.changed, m)
-	}
-	if m.handover != nil {
-		m.handover.touch(m)
 	}
 	Wake(o.work)
 }
@@ -165,23 +144,11 @@ func (o *Outbox) Drop(list []*Message) {
 			continue
 		}
 		if o.finish(m); m.IsOffered() {
-			o.series[m.Offer.Lane] = offer{} // which may now have a gap
+			o.series[m.Offer.Lane] = Offer{} // which may now have a gap
 		}
 	}
 	if len(list) > 0 {
 		o.queue.merge(time.Now(), nil)
-	}
-}
-
-// disown notes that the broker will not deliver these messages again.
-func (o *Outbox) disown(list ...*Message) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, m := range list {
-		if m.isAtBroker() {
-			m.Disowned = true
-			o.advance(m)
-		}
 	}
 }
 
@@ -191,18 +158,8 @@ func (o *Outbox) advance(m *Message) {
 	}
 }
 
-// acceptedRun counts the messages at the start of a list that need no more sending.
-func (o *Outbox) acceptedRun(list []*Message) (count int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for count < len(list) && list[count].Accepted {
-		count++
-	}
-	return count
-}
-
-// drain waits for the mesh to accept everything. A bridge's outboxes share one stopTime.
-func (o *Outbox) drain(ctx context.Context) {
+// Drain waits for the mesh to accept everything. A bridge's outboxes share one stopTime.
+func (o *Outbox) Drain(ctx context.Context) {
 	if o.stopBy.IsZero() {
 		o.stopBy = time.Now().Add(stopTime)
 	}
@@ -214,13 +171,6 @@ func (o *Outbox) Unaccepted() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.held
-}
-
-func (o *Outbox) setLeasedAt(at time.Time) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.leasedAt = at
-	Wake(o.work)
 }
 
 const NoRoom = "the mesh is behind, and the bridge has no room for more in memory or on its disk"

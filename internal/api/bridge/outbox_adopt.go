@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"tidecast/internal/base/vfs"
@@ -34,12 +33,6 @@ func (o *Outbox) listSpools() (found []*spool) {
 	}
 	slices.SortFunc(found, byAge)
 	return found
-}
-
-func (o *Outbox) hasSpoolsOf(group string) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return slices.ContainsFunc(o.spools, func(s *spool) bool { return strings.HasPrefix(s.Name, group) })
 }
 
 // Adopt takes up, where they lie, the spools that no running bridge has. It returns their unsettled messages in the
@@ -84,7 +77,7 @@ func (o *Outbox) readSpool(s *spool) ([]*Message, error) {
 	_ = s.file.Sync()
 	data, err := ReadAll(s.file)
 	if err != nil {
-		if o.failures[s.Name]++; o.failures[s.Name] < readTries || len(data) == 0 {
+		if o.failures[s.Name]++; o.failures[s.Name] < ReadTries || len(data) == 0 {
 			return nil, err
 		}
 	}
@@ -115,7 +108,6 @@ func (o *Outbox) takeUp(spools []*spool, found []*Message) {
 	}
 	before := o.held
 	for _, m := range found {
-		o.resumed[m.Offer.Publisher] = max(o.resumed[m.Offer.Publisher], m.Offer.Counter)
 		if o.lastTurn = max(o.lastTurn, m.Offer.Turn); !m.Accepted {
 			o.hold(m)
 		}
@@ -135,11 +127,11 @@ func (o *Outbox) RunBeside(ctx context.Context, prepare func(context.Context, Su
 	defer stopTaking()
 	sending, sendingEnded := context.WithCancel(context.WithoutCancel(ctx))
 	var refusal error
-	stopSaving := InBackground(context.WithoutCancel(ctx), o.keepSaving)
+	stopSaving := InBackground(context.WithoutCancel(ctx), o.KeepSaving)
 	stopSending := InBackground(sending, func(ctx context.Context) {
 		defer stopTaking()
 		defer sendingEnded()
-		refusal = o.publish(ctx, func(s Survey) (bool, error) {
+		refusal = o.Publish(ctx, func(s Survey) (bool, error) {
 			if s.Site == "" {
 				return true, nil
 			}
@@ -148,7 +140,7 @@ func (o *Outbox) RunBeside(ctx context.Context, prepare func(context.Context, Su
 		})
 	})
 	err := source(taking)
-	o.drain(sending)
+	o.Drain(sending)
 	stopSending()
 	stopSaving()
 	return errors.Join(unlessCanceled(refusal), unlessCanceled(err), o.Close())

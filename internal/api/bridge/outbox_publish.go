@@ -9,8 +9,8 @@ import (
 	"tidecast/internal/api/client"
 )
 
-// publish sends the outbox's messages to whichever node is the post, while allowed says so. It returns when ctx ends or that fails.
-func (o *Outbox) publish(ctx context.Context, allowed func(Survey) (bool, error)) error {
+// Publish sends the outbox's messages to whichever node is the post, while allowed says so. It returns when ctx ends or that fails.
+func (o *Outbox) Publish(ctx context.Context, allowed func(Survey) (bool, error)) error {
 	var post *client.Client
 	var stop func()
 	halt := func() {
@@ -21,7 +21,7 @@ func (o *Outbox) publish(ctx context.Context, allowed func(Survey) (bool, error)
 	}
 	defer halt()
 	var refusal error
-	_, err := o.surveyUntil(ctx, func(s Survey) bool {
+	_, err := o.SurveyUntil(ctx, func(s Survey) bool {
 		if refusal = o.Learn(s); refusal != nil {
 			return true
 		}

@@ -14,8 +14,8 @@ import (
 // SaveGap gathers the changes for one write. A bridge that is killed loses what it read in the last.
 const SaveGap = 10 * time.Millisecond
 
-// keepSaving runs until ctx ends.
-func (o *Outbox) keepSaving(ctx context.Context) {
+// KeepSaving runs until ctx ends.
+func (o *Outbox) KeepSaving(ctx context.Context) {
 	looks := time.NewTicker(RetryGap)
 	defer looks.Stop()
 	for gap := SaveGap; Pause(ctx, gap); {
@@ -39,11 +39,11 @@ func (o *Outbox) Save() error {
 	defer o.saving.Unlock()
 	o.mu.Lock()
 	readErr := o.fillLanes()
-	var numbered []*Message
+	numbered := map[*Message]Offer{}
 	for _, l := range o.queue.lanes {
 		for _, m := range l.offered {
-			if !m.released && o.mayRelease(m) {
-				numbered = append(numbered, m)
+			if !m.released && o.MayRelease(m) {
+				numbered[m] = m.Offer
 			}
 		}
 	}
@@ -53,10 +53,10 @@ func (o *Outbox) Save() error {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, m := range numbered {
-		m.released = true
+	for m, saved := range numbered {
+		m.released = m.Offer == saved
 	}
-	for kind := range laneKind(laneCount) {
+	for kind := range laneKind(LaneCount) {
 		o.feedLane(kind)
 	}
 	return cmp.Or(err, readErr)
@@ -193,7 +193,7 @@ func (o *Outbox) fetchBody(m *Message) (ok bool, err error) {
 		o.setBody(m, body)
 		return true, nil
 	}
-	if o.failures[s.Name]++; o.failures[s.Name] < readTries && !errors.Is(err, ErrDamaged) {
+	if o.failures[s.Name]++; o.failures[s.Name] < ReadTries && !errors.Is(err, ErrDamaged) {
 		return false, err
 	}
 	s.damaged = true

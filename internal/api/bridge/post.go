@@ -45,8 +45,8 @@ func (b *Bridge) Survey(ctx context.Context) (Survey, error) {
 	return s, nil
 }
 
-// surveyUntil repeats a survey until it is as wanted.
-func (b *Bridge) surveyUntil(ctx context.Context, wanted func(Survey) bool) (Survey, error) {
+// SurveyUntil repeats a survey until it is as wanted.
+func (b *Bridge) SurveyUntil(ctx context.Context, wanted func(Survey) bool) (Survey, error) {
 	for {
 		s, err := b.Survey(ctx)
 		if err != nil || wanted(s) {

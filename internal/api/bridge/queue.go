@@ -28,7 +28,7 @@ type laneKind = uint8
 const (
 	urgentLane laneKind = 1 << iota
 	largeLane
-	laneCount = 4
+	LaneCount = 4
 )
 
 // subject is the messages of one topic or uid that the mesh has yet to accept.
@@ -69,7 +69,7 @@ func (l *lane) shrinkToUse(now time.Time) {
 // queue decides which message is offered next. It does no I/O.
 type queue struct {
 	subjects map[string]*subject
-	lanes    [laneCount]lane
+	lanes    [LaneCount]lane
 	now      time.Time  // as last told
 	parked   []*subject // are in no line until unpark
 	// replaced hears of each position that gives way to a newer one.
@@ -93,7 +93,7 @@ func (q *queue) add(now time.Time, m *Message) {
 	}
 	if q.now, s.endsUnstamped = now, !m.Stamped; m.IsOffered() {
 		s.lane = m.Offer.Lane
-		q.offer(s, m)
+		q.Offer(s, m)
 		return
 	}
 	if s.waiting = append(s.waiting, m); m.Urgent {
@@ -195,7 +195,7 @@ func (q *queue) next(now time.Time, kind laneKind) *Message {
 	m := q.peek(now, kind)
 	if m != nil {
 		s := q.pop(now, kind)
-		q.offer(s, m)
+		q.Offer(s, m)
 		q.review(s, m.Subject)
 	}
 	return m
@@ -241,7 +241,7 @@ func (q *queue) review(s *subject, name string) {
 	q.enrol(s)
 }
 
-func (q *queue) offer(s *subject, m *Message) {
+func (q *queue) Offer(s *subject, m *Message) {
 	l := &q.lanes[s.lane]
 	l.offered, l.weight = append(l.offered, m), l.weight+m.weight()
 	s.offered, l.peak = s.offered+1, max(l.peak, l.weight)
@@ -261,19 +261,6 @@ func (q *queue) accept(kind laneKind, waitedAtPost time.Duration) *Message {
 	s.offered--
 	q.review(s, m.Subject)
 	return m
-}
-
-// firstOffers gives the counter with which each series goes on.
-func (q *queue) firstOffers() map[string]uint64 {
-	first := map[string]uint64{}
-	for _, l := range q.lanes {
-		for i, m := range l.offered {
-			if name := m.Offer.Publisher; (i == 0 || name != l.offered[i-1].Offer.Publisher) && first[name] == 0 {
-				first[name] = m.Offer.Counter
-			}
-		}
-	}
-	return first
 }
 
 // longestWait is that of the oldest message which the mesh has not accepted.

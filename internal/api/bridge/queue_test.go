@@ -56,10 +56,10 @@ func TestEachSubjectKeepsItsOrderAndOnlyAnOutdatedPositionIsLeftOut(t *testing.T
 				sent[m.Subject] = append(sent[m.Subject], b.put(m))
 			},
 			"wait":   func(*rapid.T) { b.now = b.now.Add(keepingUp) },
-			"accept": func(t *rapid.T) { accept(laneKind(rapid.IntRange(0, laneCount-1).Draw(t, "lane"))) },
+			"accept": func(t *rapid.T) { accept(laneKind(rapid.IntRange(0, LaneCount-1).Draw(t, "lane"))) },
 		})
-		for turn := range (int(b.lastID) + 1) * laneCount {
-			accept(laneKind(turn % laneCount))
+		for turn := range (int(b.lastID) + 1) * LaneCount {
+			accept(laneKind(turn % LaneCount))
 		}
 		for subject, all := range sent {
 			var want []*Message
@@ -97,7 +97,7 @@ func TestNoSmallMessageWaitsForAPhotoOrABusyTopic(t *testing.T) {
 		b.put(Message{Subject: "busy", Body: make([]byte, 1000)})
 	}
 	b.now = b.now.Add(time.Minute)
-	for kind := range laneKind(laneCount) {
+	for kind := range laneKind(LaneCount) {
 		b.fill(kind)
 	}
 	quiet, order := b.put(Message{Subject: "quiet"}), b.put(Message{Subject: "orders/all", Urgent: true})

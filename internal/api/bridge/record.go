@@ -49,8 +49,8 @@ func mended(checked []byte) []byte {
 	return nil
 }
 
-// firstRecord returns the content of the record that data starts with, or nil, and the record's size.
-func firstRecord(file string, data []byte) (content []byte, size int) {
+// FirstRecord returns the content of the record that data starts with, or nil, and the record's size.
+func FirstRecord(file string, data []byte) (content []byte, size int) {
 	if len(data) <= recordHead+crcSize {
 		return nil, 0
 	}
@@ -73,7 +73,7 @@ func Records(file string, data []byte) iter.Seq2[extent, []byte] {
 	return func(yield func(extent, []byte) bool) {
 		end := 0 // of the last record
 		for at := 0; at < len(data); {
-			content, size := firstRecord(file, data[at:])
+			content, size := FirstRecord(file, data[at:])
 			if content == nil {
 				at++
 				continue

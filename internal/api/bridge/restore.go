@@ -56,21 +56,3 @@ func (s *spool) restore(d disk) error {
 	s.file, s.lock, s.torn = fresh.file, fresh.lock, false
 	return nil
 }
-
-// restoreNotes does the same for the turn's own notes and their locks.
-func (t *turn) restoreNotes() {
-	name := t.notes.lease()
-	if names, listed := t.ListFolder(); !listed || slices.Contains(names, name+notesSuffix) && slices.Contains(names, name+LockSuffix) {
-		return
-	}
-	if lock, err := t.Disk.Lock(name + LockSuffix); err == nil {
-		t.notes.release()
-		t.notes.lock = lock
-		t.unmarkRunning()
-		t.markRunning(t.stopping)
-	}
-	t.noting.Lock()
-	t.notes.saved = ""
-	t.noting.Unlock()
-	t.revise(func(*sessionNotes) {})
-}

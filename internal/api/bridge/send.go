@@ -20,20 +20,22 @@ const feedSize = 1024
 // feed gives a stream the offers at the head of a lane, for as long as they are of one series.
 type feed struct {
 	bodies chan []byte // nil once it is closed
-	last   offer
+	last   Offer
 	given  int // of the lane's offers
 	// turnedAway says that the post took nothing of the last attempt, and could not say whether it had before.
 	turnedAway bool
+	// void says that the lane has changed under the stream, whose answers therefore mean nothing.
+	void bool
 }
 
 // sendLanes publishes to one node until ctx ends.
 func (o *Outbox) sendLanes(ctx context.Context, post *client.Client) {
 	o.mu.Lock()
-	o.series = [laneCount]offer{} // this post may lack the start of those
+	o.series = [LaneCount]Offer{} // this post may lack the start of those
 	o.mu.Unlock()
 	_ = o.Save() // so that a later run knows of this post; it tells of a failure itself
 	var senders sync.WaitGroup
-	for kind := range laneKind(laneCount) {
+	for kind := range laneKind(LaneCount) {
 		senders.Go(func() { o.sendLane(ctx, post, kind) })
 	}
 	o.SendWithheld(ctx, post)
@@ -44,6 +46,9 @@ func (o *Outbox) sendLanes(ctx context.Context, post *client.Client) {
 func (o *Outbox) sendLane(ctx context.Context, post *client.Client, kind laneKind) {
 	for ctx.Err() == nil {
 		sending, reopen := context.WithCancel(ctx)
+		o.mu.Lock()
+		o.reopen[kind] = reopen
+		o.mu.Unlock()
 		stream := o.OpenStream(kind)
 		stopWatching := InBackground(ctx, func(ctx context.Context) { o.clearDoubt(ctx, post, kind, reopen) })
 		err := post.Publish(sending, stream)
@@ -122,13 +127,13 @@ func (o *Outbox) RenameRefused(kind laneKind, post tidecast.Status) {
 			o.Touch(m)
 		}
 	}
-	o.series[kind] = offer{}
+	o.series[kind] = Offer{}
 }
 
 // lastOffer is what a lane's next offer will follow.
-func (o *Outbox) lastOffer(kind laneKind) offer {
+func (o *Outbox) lastOffer(kind laneKind) Offer {
 	if o.series[kind].Publisher == "" {
-		o.series[kind] = offer{Lane: kind, Publisher: rand.Text()}
+		o.series[kind] = Offer{Lane: kind, Publisher: rand.Text()}
 	}
 	return o.series[kind]
 }
@@ -140,7 +145,7 @@ func (o *Outbox) fillLanes() (failure error) {
 		return nil
 	}
 	o.queue.unpark()
-	for kind := range laneKind(laneCount) {
+	for kind := range laneKind(LaneCount) {
 		for o.feeds[kind] != nil {
 			m := o.queue.peek(now, kind)
 			if m == nil {
@@ -157,27 +162,18 @@ func (o *Outbox) fillLanes() (failure error) {
 				o.finish(m)
 				continue
 			}
-			o.queue.next(now, kind)
+			if o.queue.next(now, kind); o.sessions[kind] != m.Delivery.Session && o.series[kind].Counter > 0 {
+				o.series[kind] = Offer{}
+			}
+			o.sessions[kind] = m.Delivery.Session
 			last := o.lastOffer(kind)
 			o.lastTurn++
-			m.Offer = offer{Lane: kind, Publisher: last.Publisher, Counter: last.Counter + 1, Turn: o.lastTurn, At: now, After: o.delivered}
-			m.Offer.Ahead = m.Link != 0 && o.passes(m)
+			m.Offer = Offer{Lane: kind, Publisher: last.Publisher, Counter: last.Counter + 1, Turn: o.lastTurn, At: now, After: o.delivered}
 			o.series[kind] = m.Offer
 			o.Touch(m)
 		}
 	}
 	return failure
-}
-
-// passes reports that a message which is being offered leaves an earlier one of its session waiting, or on a slower lane.
-func (o *Outbox) passes(m *Message) bool {
-	for len(o.unoffered) > 0 && (o.unoffered[0].IsOffered() || o.unoffered[0].Accepted) {
-		o.unoffered[0], o.unoffered = nil, o.unoffered[1:]
-	}
-	isPassed := func(list []*Message) bool {
-		return len(list) > 0 && list[0].Delivery.Session == m.Delivery.Session && ByArrival(list[0], m) < 0
-	}
-	return isPassed(o.unoffered) || m.Offer.Lane&largeLane == 0 && isPassed(o.queue.lanes[m.Offer.Lane|largeLane].offered)
 }
 
 func (o *Outbox) feedLane(kind laneKind) {
@@ -235,15 +231,15 @@ func (o *Outbox) CloseStream(kind laneKind) {
 func (o *Outbox) report(kind laneKind, a tidecast.Attempt) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.feeds[kind].void {
+		return
+	}
 	if o.feeds[kind].turnedAway = a.Untaken; a.Verdict == tidecast.Accepted {
 		o.feeds[kind].given--
 		o.facts.merge(spoolFacts{Term: a.Cursor.Term.Count, Post: o.postName}) // no survey may have seen that term yet
 		m := o.queue.accept(kind, a.Waited)
 		o.OnAccept(m, a.Cursor)
-		if o.finish(m); m.Delivery != (delivery{}) {
-			o.reach(m.Offer)
-			o.facts.merge(spoolFacts{Seen: a.Cursor})
-		}
+		o.finish(m)
 	} else if o.queue.lanes[kind].window = leastWindow; a.RetryAfter > 0 && a.Reason != context.Canceled.Error() {
 		o.Say("%s; retrying, with %d waiting", a.Reason, o.held)
 	}

@@ -107,7 +107,7 @@ func (s *spool) bodyOf(m *Message) ([]byte, error) {
 	if _, err := s.file.ReadAt(data, int64(m.place.offset)); err != nil {
 		return nil, err
 	}
-	content, _ := firstRecord(s.Name, data)
+	content, _ := FirstRecord(s.Name, data)
 	if content == nil {
 		return nil, ErrDamaged
 	}

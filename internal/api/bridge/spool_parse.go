@@ -42,16 +42,17 @@ func (s *spool) parse(data []byte) (found []*Message, unreadable int) {
 		case content[0] == writeRecord:
 		case content[0] == factsRecord:
 			_ = json.Unmarshal(head, &s.facts) // a later format is known by its number, whatever else it has
-		case json.Unmarshal(head, m) != nil || m.Offer.Lane >= laneCount:
+		case json.Unmarshal(head, m) != nil || m.Offer.Lane >= LaneCount:
 			unreadable += place.size
-		case content[0] == messageRecord && (!torn || !m.isAtBroker()):
+		case content[0] == messageRecord && (!torn || !m.IsAtBroker()):
 			if found, byID[m.ID] = append(found, m), m; torn {
-				m.Offer = offer{}
+				m.Offer = Offer{}
 			}
 		case content[0] == progressRecord && !torn && byID[m.ID] != nil:
 			byID[m.ID].progress = m.progress
 		}
 	}
+	convertMarks(found)
 	found = slices.DeleteFunc(found, (*Message).settled)
 	s.Size, s.unsettled, s.damaged = int64(len(data)), len(found), unreadable > 0
 	return found, unreadable

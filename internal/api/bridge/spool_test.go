@@ -236,7 +236,7 @@ func TestABacklogIsLeftToTheDiskWhileThatHasRoom(t *testing.T) {
 func TestATopicKeepsItsOrderAcrossTwoOutboxes(t *testing.T) {
 	s := newShed(t)
 	both := []*modelSender{s.start(), s.start()}
-	both[0].keepOrderWith(both[1].Outbox)
+	both[0].KeepOrderWith(both[1].Outbox)
 	for i, body := range []string{"first", "second", "third"} {
 		m := &Message{Body: []byte(body)}
 		both[i%2].Add(m)

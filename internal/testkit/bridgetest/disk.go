@@ -1,7 +1,11 @@
 package bridgetest
 
 import (
+	"archive/zip"
+	"errors"
 	"io"
+	"os"
+	"testing"
 
 	"tidecast/internal/base/vfs"
 )
@@ -24,4 +28,16 @@ func (d *SimDisk) Lock(name string) (io.Closer, error) {
 	}
 	d.Locked[name] = true
 	return unlocker(func() { delete(d.Locked, name) }), nil
+}
+
+// Unzip gives a folder with an archive's files.
+func Unzip(t *testing.T, path string) (folder string) {
+	archive, err := zip.OpenReader(path)
+	if folder = t.TempDir(); err == nil {
+		err = errors.Join(os.CopyFS(folder, archive), archive.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return folder
 }

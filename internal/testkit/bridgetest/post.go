@@ -3,6 +3,7 @@ package bridgetest
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 
@@ -11,14 +12,17 @@ import (
 
 // ModelPost takes each publisher's updates once and in order, as a post in its first term does.
 type ModelPost struct {
-	t      testing.TB
-	Series map[string][]string
-	Log    []string
+	numbers map[string]uint64
+	t       testing.TB
+	Series  map[string][]string
+	Log     []string
 	// AllowsGaps has it take the counters that a publisher skips for those of a branch, as a later post does.
 	AllowsGaps bool
 }
 
-func NewModelPost(t testing.TB) *ModelPost { return &ModelPost{t: t, Series: map[string][]string{}} }
+func NewModelPost(t testing.TB) *ModelPost {
+	return &ModelPost{t: t, Series: map[string][]string{}, numbers: map[string]uint64{}}
+}
 
 var errGap = errors.New("the post has no such update before it")
 
@@ -29,6 +33,7 @@ func (p *ModelPost) Take(publisher string, counter uint64, body []byte) error {
 	case counter > uint64(len(had)):
 		had = append(had, make([]string, int(counter)-len(had)-1)...)
 		p.Series[publisher], p.Log = append(had, string(body)), append(p.Log, string(body))
+		p.numbers[fmt.Sprint(publisher, counter)] = uint64(len(p.Log))
 	case had[counter-1] != string(body) && (had[counter-1] != "" || !p.AllowsGaps):
 		p.t.Fatalf("counter %d was used for %.40q, and then for %.40q", counter, had[counter-1], body)
 	}
@@ -55,7 +60,7 @@ type ModelStreams struct {
 	lanes      sendingSide
 	Post       *ModelPost
 	streams    [lanes]*tidecast.Stream
-	unanswered [lanes]int
+	unanswered [lanes][]uint64 // the updates' numbers
 }
 
 // Offer has the post take a lane's next message, and reports whether there was one.
@@ -67,7 +72,7 @@ func (s *ModelStreams) Offer(kind uint8) bool {
 	select {
 	case body, more := <-stream.Bodies:
 		if stream.Publisher.Sent++; more && s.Post.Take(stream.Publisher.Name, stream.Publisher.Sent, body) == nil {
-			s.unanswered[kind]++
+			s.unanswered[kind] = append(s.unanswered[kind], s.Post.numbers[fmt.Sprint(stream.Publisher.Name, stream.Publisher.Sent)])
 			return true
 		}
 		for s.Answer(kind) {
@@ -82,17 +87,17 @@ func (s *ModelStreams) Offer(kind uint8) bool {
 }
 
 func (s *ModelStreams) Answer(kind uint8) bool {
-	if s.unanswered[kind] == 0 {
+	if len(s.unanswered[kind]) == 0 {
 		return false
 	}
-	s.unanswered[kind]--
-	s.streams[kind].Report(tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted}})
+	s.streams[kind].Report(tidecast.Attempt{Outcome: tidecast.Outcome{Verdict: tidecast.Accepted, Cursor: tidecast.Cursor{Seq: s.unanswered[kind][0]}}})
+	s.unanswered[kind] = s.unanswered[kind][1:]
 	return true
 }
 
 func (s *ModelStreams) HangUp(kind uint8) {
 	s.lanes.CloseStream(kind)
-	s.streams[kind], s.unanswered[kind] = nil, 0
+	s.streams[kind], s.unanswered[kind] = nil, nil
 }
 
 // SendAll goes on until the outbox has nothing more to offer.

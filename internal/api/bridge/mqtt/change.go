@@ -1,0 +1,263 @@
+package mqtt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"tidecast/internal/api/bridge"
+)
+
+// errNextChange has the bridge connect again at once, for a change of topics that had to wait for an earlier one.
+var errNextChange = errors.New("the topics are to change again")
+
+// change brings a session to the topics in its record. It is made with every connection, and
+// is the same whether the broker has none of it yet, a part or all. So it can be cut short anywhere.
+type change struct {
+	*turn
+	plan        *plan
+	connections []*connection // the urgent one first
+	// inForce is closed once the broker has the present topics and no others.
+	inForce chan struct{}
+	// isOpen says that no message need wait at the barrier.
+	isOpen atomic.Bool
+}
+
+// useBroker connects all the queues, and serves them until one connection breaks or ctx ends. They begin together,
+// since an ordinary subscription must not yield to an urgent one that the broker has lost.
+func (t *turn) useBroker(ctx context.Context) (linked bool, err error) {
+	earlier, err := t.settleRecord(ctx)
+	if err != nil {
+		return false, err
+	}
+	ch := &change{turn: t, plan: newPlan(t.recorded()), inForce: make(chan struct{})}
+	ch.plan.isGuess = earlier.Post == ""
+	ch.isOpen.Store(!ch.plan.record.hasMoves())
+	for _, q := range t.queues {
+		c, err := ch.connect(ctx, q)
+		if err != nil {
+			return false, err
+		} else if c != nil {
+			defer func() { _ = c.Close() }()
+			ch.connections = append(ch.connections, c)
+		}
+	}
+	t.cutOff.Store(false)
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for _, c := range ch.connections {
+		c.stop = bridge.InBackground(running, func(ctx context.Context) { c.serve(ctx, fail) })
+		defer c.stop()
+	}
+	defer bridge.InBackground(running, ch.resumeUnconnected)()
+	if err := ch.make(running, earlier); err != nil {
+		fail(err)
+	}
+	<-running.Done()
+	return true, context.Cause(running)
+}
+
+// connect gives nil for a queue that is opened only in case something waits in it, and that the broker does not allow.
+func (ch *change) connect(ctx context.Context, q *queue) (c *connection, err error) {
+	isNeeded := q.isOwn && (!q.urgent || len(ch.plan.Urgent) > 0)
+	var notes map[string][]byte
+	if ch.hasOneSession && !isNeeded {
+		return nil, nil
+	} else if ch.hasOneSession { // where a visit takes the queue from any other bridge, and from this one too
+		if notes, err = ch.readHandover(ctx, q.session); err != nil {
+			return nil, err
+		}
+	}
+	link, err := ch.run.connect(ctx, q.session)
+	if errors.As(err, new(rejection)) && !isNeeded {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	c = &connection{queue: q, brokerLink: link, change: ch, drained: make(chan struct{}), answers: make(chan *packets.Suback, maxTopics), strays: map[int]bool{}}
+	if c.markDrained = sync.OnceFunc(func() { close(c.drained) }); q.isOwn {
+		c.wanted = ch.plan.subscriptions(q.urgent, link.hasSubscriptionIDs())
+	}
+	room := 0
+	if !link.SessionPresent {
+		c.markDrained()
+		c.emptied.Store(true)
+	}
+	if isNeeded || link.SessionPresent {
+		if room = ch.shelf.room; !ch.hasOneSession {
+			notes, err = ch.readHandover(ctx, q.session)
+		}
+	}
+	if err == nil {
+		err = link.write(c.packetsOf(errand{notes: q.reconnected(readLegacy(notes), room, link.SessionPresent)})...)
+	}
+	if err != nil {
+		link.hangUp(!link.SessionPresent)
+	}
+	return c, err
+}
+
+// resumeUnconnected sends what was saved from a queue that the broker will not open.
+func (ch *change) resumeUnconnected(ctx context.Context) {
+	for _, q := range ch.queues {
+		if !slices.ContainsFunc(ch.connections, func(c *connection) bool { return c.queue == q }) {
+			if q.reconnected(legacy{}, 0, false); !q.isOwn {
+				ch.Say("the broker will not open session %s, in which readings on this bridge's topics may be waiting", q.session)
+			}
+			for !q.resume(ch.searcher(ctx)) && bridge.Pause(ctx, bridge.RetryGap) {
+			}
+		}
+	}
+}
+
+// make drains, switches, and then sees the earlier messages out. earlier is the record as it was found.
+func (ch *change) make(ctx context.Context, earlier record) error {
+	// A message that comes while a topic moves can be published twice, so no answer should then be behind a backlog.
+	if !ch.isOpen.Load() {
+		ch.Notice("the topics have changed: first reading what waits under the earlier ones")
+		ch.awaitEmptyPipes(ctx)
+	}
+	if err := ch.subscribe(ctx, earlier); err != nil {
+		return err
+	}
+	close(ch.inForce)
+	ch.announce(earlier)
+	var askers sync.WaitGroup
+	defer askers.Wait()
+	for _, c := range ch.connections {
+		askers.Go(func() { c.askForDrops(ctx) })
+	}
+	if !ch.passBarrier(ctx) {
+		return nil
+	}
+	if err := ch.endChange(ctx); err != nil {
+		return err
+	}
+	for _, c := range ch.connections {
+		if !c.isOwn || c.urgent && len(c.wanted) == 0 {
+			c.ends.Store(true)
+			c.stop()
+		}
+	}
+	if ch.plan.equal(ch.subscribed()) || ch.successor != nil {
+		return nil
+	}
+	ch.awaitAccepting(ctx)
+	return errNextChange
+}
+
+// subscribe makes new subscriptions before old ones end, so that no message falls between them. Each queue's
+// requests go in one write, which the broker reads whole even if this bridge is then killed.
+func (ch *change) subscribe(ctx context.Context, earlier record) error {
+	var had []string // filters whose retained messages have been published
+	if slices.ContainsFunc(ch.connections, func(c *connection) bool { return c.SessionPresent }) {
+		had = earlier.Topics.all()
+		for _, s := range ch.plan.record.Before {
+			had = append(had, s.Topics.all()...)
+		}
+	}
+	moves := !ch.isOpen.Load()
+	for _, c := range ch.connections {
+		requests := c.subscribingAll(had)
+		if !moves || !c.urgent || !c.isOwn {
+			requests = append(requests, c.unsubscribingOthers(ch.plan.filters)...)
+		}
+		if err := c.write(requests...); err != nil {
+			return err
+		} else if moves && !c.roundTrip(ctx) {
+			return context.Cause(ctx)
+		}
+	}
+	if first := ch.connections[0]; moves && !first.roundTrip(ctx, first.unsubscribingOthers(ch.plan.filters)...) {
+		return context.Cause(ctx)
+	}
+	for _, c := range ch.connections {
+		for _, s := range c.wanted {
+			select {
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			case answer := <-c.answers:
+				if err := checkGrant(s.Filter, answer); err != nil && ch.plan.equal(ch.subscribed()) {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func checkGrant(filter string, answer *packets.Suback) error {
+	if len(answer.Reasons) != 1 {
+		return errMalformed
+	} else if answer.Reasons[0] != 1 {
+		return refusal{fmt.Errorf("the broker will not give %q at QoS 1: %s", filter, answer.Reason(0))}
+	}
+	return nil
+}
+
+func (c *connection) subscribingAll(had []string) (requests []io.WriterTo) {
+	for _, s := range c.wanted {
+		options := packets.SubOptions{Topic: s.Filter, QoS: 1, RetainHandling: retainedOnlyIfNew}
+		if coveredByAny(had, s.Filter) {
+			options.RetainHandling = neverRetained
+		}
+		request := c.subscribing(options)
+		if requests = append(requests, request); c.hasSubscriptionIDs() {
+			request.Properties.SubscriptionIdentifier = new(s.id())
+		}
+	}
+	return requests
+}
+
+func (c *connection) unsubscribingOthers(filters []string) []io.WriterTo {
+	return c.unsubscribing(slices.DeleteFunc(slices.Clone(filters), func(filter string) bool {
+		return !c.SessionPresent || slices.ContainsFunc(c.wanted, func(s subscription) bool { return s.Filter == filter })
+	}))
+}
+
+// endStrays ends a subscription of which no record tells. Its filter is one of those that match the message.
+func (c *connection) endStrays(a *arrival) {
+	if id := slices.Max(append(a.ids, 0)); !c.strays[id] {
+		c.strays[id] = true
+		_ = c.write(c.unsubscribingOthers(filtersMatching(a.topic))...) // the next read fails too
+	}
+}
+
+// askForDrops sends a message through the queue, whose packet id shows what the broker has dropped behind the backlog.
+func (c *connection) askForDrops(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-c.drained:
+		if topic := c.shelf.handoverTopic(c.session) + "count/1"; c.shelf.root != "" && c.arrivals.Load() > countingRun && len(c.wanted) > 0 {
+			c.roundTrip(ctx, c.subscribing(packets.SubOptions{Topic: topic, QoS: 1}), c.storing(shelf{}, topic, nil))
+			_ = c.write(c.unsubscribing([]string{topic})...) // the next read fails too
+		}
+	}
+}
+
+func (ch *change) announce(earlier record) {
+	if ch.shelf.root == "" {
+		ch.Say("the broker lets this bridge keep no notes, so a takeover can repeat readings; let it read and write $tidecast/# or tidecast/#")
+	}
+	for _, c := range ch.connections {
+		if life := c.Properties.SessionExpiryInterval; life != nil && float64(*life) < sessionLife.Seconds() {
+			ch.Say("the broker keeps readings for only %v after this bridge has gone; raise its limit on a session's life", time.Duration(*life)*time.Second)
+		}
+		switch session := c.session; {
+		case c.urgent || !c.isOwn:
+		case c.SessionPresent:
+			ch.Notice("subscribed, and resumed session " + session)
+		case earlier.Post != "":
+			ch.Notice("subscribed in a new session, " + session + ": the broker has dropped the earlier one, with any readings that waited in it; for mosquitto, set persistence true")
+		default:
+			ch.Notice("subscribed in a new session, " + session + ": the broker has kept no earlier messages for it")
+		}
+	}
+}

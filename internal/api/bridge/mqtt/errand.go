@@ -1,0 +1,84 @@
+package mqtt
+
+import (
+	"slices"
+
+	"tidecast/internal/api/bridge"
+)
+
+// longestRun keeps a slow link from being silent for long while the broker is sent acknowledgements.
+const longestRun = 4096
+
+// errand is what the broker is to read next, in this order.
+type errand struct {
+	notes []note
+	acks  []bridge.Delivery
+	round int
+}
+
+// nextErrand has acknowledgements only if asked. Ask for more only once those are done.
+func (d *deliveries) nextErrand(withAcks bool) (e errand) {
+	d.outbox.Lock()
+	before := d.handover.last.By
+	if d.resumed {
+		if withAcks {
+			e.acks = d.due()
+			d.confirming = len(e.acks)
+		}
+		e.notes = d.handover.news(d.summary())
+		e.round = d.handover.round
+	}
+	mustBeSaved := len(e.acks) > 0 || d.handover.last.By != before
+	d.outbox.Unlock()
+	if mustBeSaved {
+		_ = d.outbox.Save() // it tells of a failure itself, and the mesh has the messages
+	}
+	return e
+}
+
+func (d *deliveries) due() (names []bridge.Delivery) {
+	// An unacknowledged message that follows the run shows where repeats end and new messages begin.
+	for i, m := range d.owed[:min(len(d.owed), longestRun)] {
+		if !m.Accepted || i > 0 && (i+1 == len(d.owed) || d.owed[i+1].Place-d.owed[0].Place >= mqttWindow) {
+			break
+		}
+		names = append(names, m.Delivery)
+	}
+	// So the last goes alone, and is forgotten first if the broker's next message could have its id. That can repeat it, where the other order could lose one.
+	if len(d.owed) == 1 && len(names) == 1 && (d.reusesIDs || names[0].PacketID == 1) {
+		if !d.repeatsEnded && !d.lulled { // so it may not be the last
+			return nil
+		}
+		d.outbox.Disown(d.owed[0])
+	}
+	return names
+}
+
+func (d *deliveries) head() uint64 {
+	if len(d.owed) == 0 {
+		return d.next
+	} else if d.owed[0].Disowned {
+		return d.owed[0].Place + 1
+	}
+	return d.owed[0].Place
+}
+
+func (d *deliveries) summary() summary {
+	s := summary{By: d.folder, Head: d.head(), Salt: d.salt, Since: d.outbox.Delivered()}
+	if !d.repeatsEnded && d.found.Format == notesFormat {
+		s.Since = d.found.Since
+	}
+	return s
+}
+
+// done notes that the broker has read an errand.
+func (d *deliveries) done(e errand) {
+	d.outbox.Lock()
+	d.outbox.Disown(d.owed[:len(e.acks)]...)
+	d.isDeaf = false
+	d.owed, d.confirming, d.handover.confirmed, d.handover.stalled = d.owed[len(e.acks):], 0, e.round, false
+	d.outbox.Unlock()
+	if slices.ContainsFunc(e.notes, func(n note) bool { return n.name != summaryName && n.content != nil }) {
+		_ = d.outbox.Save() // which lets the offers go; it tells of a failure itself
+	}
+}

@@ -1,0 +1,269 @@
+package mqtt
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/testkit/bridgetest"
+)
+
+func TestABrokerThatHasGoneBackToItsLastSaveLosesNoEqualReading(t *testing.T) {
+	s := newShed(t)
+	h := s.newHand()
+	h.noteLull(true)
+	h.publish(true)
+	saved := maps.Clone(s.notes)
+	h.deliver(false, 1, "photo", "tip", "tip")
+	h.publishDeaf()
+	s.notes = saved
+	h.connect()
+	h.deliver(true, 1, "door", "tip", "tip")
+	h.resume(searchIn(s.post))
+	s.notes.store(h.nextErrand(false).notes...)
+
+	next := s.newHand()
+	next.deliver(true, 1, "door", "tip", "tip")
+	next.publish(true)
+	s.expect(6)
+}
+
+func TestABacklogWhoseIDsComeRoundAgainIsKnownWhenItIsSentAgain(t *testing.T) {
+	h := newShed(t).newHand()
+	for range 2 {
+		h.deliver(true, 1, tips(mqttWindow+10)...)
+		h.connect()
+	}
+	if h.Unaccepted() != mqttWindow+10 {
+		t.Errorf("%d were taken", h.Unaccepted())
+	}
+}
+
+func TestAReadingThatHasExpiredLeavesThoseBehindItKnown(t *testing.T) {
+	for _, sameFolder := range []bool{true, false} {
+		s := newShed(t)
+		h := s.newHand()
+		h.deliver(false, 1, tips(4)...)
+		h.offerUnanswered()
+		if h.connect(); !sameFolder {
+			h = s.newHand()
+		}
+		h.deliver(true, 1, "tip")
+		h.deliver(true, 3, tips(2)...)
+		h.publish(true)
+		s.expect(4)
+	}
+}
+
+// offerUnanswered leaves the post with all the readings, and the broker with their offers.
+func (h hand) offerUnanswered() {
+	h.resume(searchIn(h.shed.post))
+	h.SendAll()
+	e := h.nextErrand(false)
+	h.shed.notes.store(e.notes...)
+	for h.done(e); h.Offer(0); {
+	}
+}
+
+func TestNoOfferIsMadeAgainAheadOfOneThatAnotherSessionHas(t *testing.T) {
+	s := newShed(t)
+	o := s.start()
+	for _, session := range []string{"one", "another"} {
+		o.Add(&bridge.Message{Body: []byte(session), Delivery: bridge.Delivery{Session: session}})
+	}
+	if o.SendAll(); len(s.post.Series) != 2 {
+		t.Error("two sessions share a series, which a successor could resume out of turn")
+	}
+}
+
+// The broker's window is full of equal readings, so each id goes to a new one as soon as it is acknowledged.
+func comeRound(t *testing.T, publish func(hand)) {
+	s := newShed(t)
+	first := s.newHand()
+	first.deliver(false, 7, tips(2)...)
+	first.resume(searchIn(s.post))
+	s.notes.store(first.nextErrand(false).notes...)
+	publish(first)
+	second := s.newHand()
+	for _, id := range []int{8, 40_000, 7} {
+		second.deliver(true, id, "tip")
+	}
+	second.publish(true)
+	s.expect(4)
+}
+
+func TestAMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
+	comeRound(t, hand.publishDeaf)
+}
+
+func TestAnEntryCancelsNoSavedReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
+	comeRound(t, func(h hand) { h.publish(false) })
+}
+
+func TestAFolderThatComesBackARoundOfIDsLaterTakesNoNewReadingForItsOwn(t *testing.T) {
+	s := newShed(t)
+	first := s.newHand()
+	first.deliver(false, 7, "tip")
+	first.publish(false)
+	second := s.newHand()
+	second.deliver(true, 7, "tip")
+	second.deliver(false, 40_000, "tip")
+	second.publish(true)
+	first.connect()
+	first.deliver(true, 7, "tip")
+	first.publish(true)
+	s.expect(3)
+}
+
+func TestAPlainMarkCancelsNoReadingThatHasItsIDTheNextTimeRound(t *testing.T) {
+	s := newShed(t)
+	s.room = 0
+	first := s.newHand()
+	first.deliver(false, 6, tips(2)...)
+	first.resume(searchIn(s.post))
+	first.publishDeaf()
+	second := s.newHand()
+	second.deliver(true, 8, tips(mqttWindow)...)
+	if second.noteLull(false); !second.resume(searchIn(s.post)) || second.Unaccepted() != mqttWindow {
+		t.Errorf("%d of %d new readings are left to publish", second.Unaccepted(), mqttWindow)
+	}
+}
+
+func TestASuccessorPublishesNoReadingThatHadPassedAPhoto(t *testing.T) {
+	for _, room := range []int{0, 1000} {
+		s, photo := newShed(t), strings.Repeat("x", 20_000)
+		s.room = room
+		first := s.newHand()
+		first.deliver(false, 1, photo, "tip", "tip")
+		first.resume(searchIn(s.post))
+		first.Offer(0)
+		_ = first.Save()
+		e := first.nextErrand(true)
+		s.notes.store(e.notes...)
+		for first.done(e); first.Offer(0); {
+		}
+		s.expect(2)
+		second := s.newHand()
+		second.deliver(true, 1, photo, "tip", "tip", "tip")
+		second.noteLull(false)
+		second.publish(true)
+		s.expect(4)
+	}
+}
+
+func TestAReadingThatPassesNothingHasNoMark(t *testing.T) {
+	s := newShed(t)
+	s.room = 0
+	h := s.newHand()
+	h.deliver(false, 1, "tip", "door", "tip")
+	h.publish(true)
+	if s.expect(3); strings.Contains(fmt.Sprint(s.post.Log), "ahead") {
+		t.Error(s.post.Log)
+	}
+}
+
+func TestAnUntoldOfferGivesWayToAnotherBridges(t *testing.T) {
+	s := newShed(t)
+	first := s.newHand()
+	first.deliver(false, 7, "tip")
+	first.resume(searchIn(s.post))
+	first.SendAll() // which makes the offer, and waits for the broker
+	s.expect(0)
+	second := s.newHand()
+	second.deliver(true, 7, "tip")
+	second.offerUnanswered()
+	first.connect()
+	first.deliver(true, 7, "tip")
+	first.publish(true)
+	if s.expect(1); first.Unaccepted() > 0 {
+		t.Error("it still waits")
+	}
+}
+
+func TestABacklogCostsTheBrokerLittleToBeToldOf(t *testing.T) {
+	const count = 20_000
+	s := newShed(t)
+	h := s.newHand()
+	h.deliver(false, 2, tips(count)...)
+	if h.resume(searchIn(s.post)); len(h.nextErrand(true).notes) > 1 {
+		t.Error("pages tell of readings that only wait")
+	}
+	h.publishDeaf()
+	size := 0
+	for _, n := range h.nextErrand(true).notes {
+		size += len(n.content)
+	}
+	if s.expect(count); size > 128<<10 {
+		t.Errorf("%d bytes go ahead of the first acknowledgement", size)
+	}
+}
+
+// The other bridge's update may be on a branch, where no search finds it.
+func TestAnOfferThatAnotherBridgeHasMadeAndConfirmedKeepsItsName(t *testing.T) {
+	s := newShed(t)
+	first := s.newHand()
+	first.deliver(false, 7, "tip")
+	first.resume(searchIn(s.post))
+	first.SendAll()
+	s.notes.store(first.nextErrand(true).notes...) // whose answer it never gets
+	second := s.newHand()
+	second.deliver(true, 7, "tip")
+	second.publish(true)
+	first.connect()
+	first.noteLull(true)
+	first.resume(searchIn(bridgetest.NewModelPost(t)))
+	first.publish(true)
+	if s.expect(1); first.Unaccepted() > 0 {
+		t.Error("it still waits")
+	}
+}
+
+func FuzzReadLegacy(f *testing.F) {
+	p := page{pageHead: pageHead{Counter: 3, NameSize: 1}, publisher: "p"}
+	p.add(&bridge.Message{Place: 9}, bridge.Offer{Publisher: "p", Counter: 3, Ahead: true, Mark: 5})
+	f.Add(p.encode(), []byte(`{"format":2,"head":1}`))
+	f.Fuzz(func(t *testing.T, page, summary []byte) {
+		parseRecord(summary)
+		for _, e := range readLegacy(shelved{"p0": page, "0": page, summaryName: summary}).entries {
+			if !e.accepted && e.offer != (bridge.Offer{}) && (e.offer.Counter == 0 || e.offer.Lane >= bridge.LaneCount || !publisherName.MatchString(e.offer.Publisher)) {
+				t.Errorf("it would offer %+v", e.offer)
+			}
+		}
+	})
+}
+
+func TestASavedOfferThatCanHaveNoMarkWaitsForABrokerThatIsSlowToAnswer(t *testing.T) {
+	s := newShed(t)
+	h := s.newHand()
+	h.deliver(false, 7, "tip")
+	h.resume(searchIn(s.post))
+	h.SendAll()
+	_ = h.Close() // the next finds nothing otherwise
+	h.sender = newSender(h.Disk.(*bridgetest.SimDisk), s.post, "mqtt")
+	saved, _ := h.Adopt()
+	h.deliveries = newDeliveries("s", h.Outbox, h.folder, saved)
+	h.MayRelease = h.mayRelease
+	h.connect()
+	h.deliver(true, 7, "tip")
+	h.resume(searchIn(s.post))
+	h.publishDeaf()
+	s.expect(0)
+	h.publish(true)
+	s.expect(1)
+}
+
+func TestEqualReadingsThatOnlyAFolderHasAreNotTakenForItsEarlierOnes(t *testing.T) {
+	s := newShed(t)
+	h := s.newHand()
+	h.deliver(false, 2, tips(3)...)
+	h.publish(true)
+	h.deliver(false, 5, tips(3)...)
+	clear(s.notes)
+	s.notes.store(h.reconnected(legacy{}, s.room, false)...)
+	h.connect()
+	h.noteLull(true)
+	h.publish(true)
+	s.expect(6)
+}

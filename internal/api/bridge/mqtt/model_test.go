@@ -1,0 +1,179 @@
+package mqtt
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/testkit/bridgetest"
+)
+
+// modelBroker has the freedoms that MQTT gives a broker.
+type modelBroker struct {
+	// lowestFree has it give the lowest packet id that is free, and oneCopy send one copy for all of a session's subscriptions.
+	lowestFree, oneCopy bool
+	window              int
+	sessions            [2]modelSession // the urgent one first
+}
+
+type modelSession struct {
+	ids    map[string]int // by filter
+	queue  []*arrival     // those with a packet id have been sent
+	sent   int            // over this connection
+	lastID uint16
+}
+
+func (b *modelBroker) publish(topic, payload string) {
+	for i := range b.sessions {
+		s := &b.sessions[i]
+		var copies [][]int
+		for _, filter := range slices.Sorted(maps.Keys(s.ids)) {
+			if !matchesAny([]string{filter}, topic) {
+				continue
+			} else if b.oneCopy && len(copies) > 0 {
+				copies[0] = append(copies[0], s.ids[filter])
+			} else {
+				copies = append(copies, []int{s.ids[filter]})
+			}
+		}
+		for _, ids := range copies {
+			s.queue = append(s.queue, &arrival{topic: topic, qos: 1, ids: ids, payload: []byte(payload), hash: xxhash.Sum64String(topic + payload)})
+		}
+	}
+}
+
+// send returns nil if the session has nothing that it may send.
+func (b *modelBroker) send(s *modelSession) *arrival {
+	if s.sent == len(s.queue) || s.sent == b.window {
+		return nil
+	}
+	a := s.queue[s.sent]
+	s.sent++
+	if a.again = a.packetID > 0; !a.again {
+		if b.lowestFree {
+			s.lastID = 0
+		}
+		for s.lastID++; slices.ContainsFunc(s.queue, func(other *arrival) bool { return other.packetID == s.lastID }); {
+			s.lastID++
+		}
+		a.packetID = s.lastID
+	}
+	return new(*a)
+}
+
+func (s *modelSession) acknowledge(t testing.TB, packetID uint16) {
+	if s.sent == 0 || s.queue[0].packetID != packetID {
+		t.Fatalf("packet %d was acknowledged out of turn", packetID)
+	}
+	s.queue, s.sent = s.queue[1:], s.sent-1
+}
+
+type sender struct {
+	*bridge.Outbox
+	*bridgetest.ModelStreams
+}
+
+func newSender(disk *bridgetest.SimDisk, post *bridgetest.ModelPost, group string) sender {
+	o := (&bridge.Bridge{Disk: disk, Notice: func(string) {}}).NewOutbox(group)
+	o.KeepBodies()
+	return sender{o, bridgetest.NewModelStreams(o, post)}
+}
+
+func searchIn(post *bridgetest.ModelPost) searcher {
+	return func(after tidecast.Cursor, see func(tidecast.Update) bool) bool {
+		for i := int(after.Seq); i < len(post.Log) && see(tidecast.Update{Cursor: tidecast.Cursor{Seq: uint64(i + 1)}, Body: []byte(post.Log[i])}); i++ {
+		}
+		return true
+	}
+}
+
+type shelved map[string][]byte
+
+func (s shelved) store(notes ...note) {
+	for _, n := range notes {
+		if s[n.name] = n.content; n.content == nil {
+			delete(s, n.name)
+		}
+	}
+}
+
+// topicsOf takes those after a | for urgent.
+func topicsOf(text string) topics {
+	ordinary, urgent, _ := strings.Cut(text, "|")
+	return topics{sortedSet(strings.Fields(ordinary)), sortedSet(strings.Fields(urgent))}
+}
+
+// shed is a post and one queue's notes, for bridges whose deliveries a test makes up.
+type shed struct {
+	t     *testing.T
+	post  *bridgetest.ModelPost
+	notes shelved
+	room  int
+}
+
+func newShed(t *testing.T) *shed {
+	return &shed{t, bridgetest.NewModelPost(t), shelved{}, noteSizes[0]}
+}
+
+func (s *shed) start() sender { return newSender(bridgetest.NewSimDisk(1), s.post, "mqtt") }
+
+func (s *shed) expect(count int) {
+	if s.t.Helper(); len(s.post.Log) != count {
+		s.t.Fatalf("%d readings came as %d: %.60q", count, len(s.post.Log), s.post.Log[:min(len(s.post.Log), 10)])
+	}
+}
+
+// hand is a bridge with a folder of its own.
+type hand struct {
+	sender
+	*deliveries
+	shed *shed
+}
+
+func (s *shed) newHand() hand {
+	o := s.start()
+	h := hand{o, newDeliveries("s", o.Outbox, rand.Uint64()|1, nil), s}
+	govern(o.Outbox, map[string]*deliveries{"s": h.deliveries}, func(*bridge.Message) string { return "s" })
+	h.connect()
+	return h
+}
+
+func (h hand) connect() {
+	h.shed.notes.store(h.reconnected(readLegacy(h.shed.notes), h.shed.room, true)...)
+}
+
+// deliver takes each payload's first three letters for its topic.
+func (h hand) deliver(again bool, firstID int, payloads ...string) {
+	for i, payload := range payloads {
+		a := &arrival{qos: 1, again: again, packetID: uint16((firstID+i-1)%mqttWindow + 1), hash: xxhash.Sum64String(payload)}
+		h.take(a, &bridge.Message{Subject: payload[:3], Body: envelope(payload[:3], []byte(payload))})
+	}
+}
+
+// publish goes on while there is anything to tell the broker, and acknowledges only if asked.
+func (h hand) publish(withAcks bool) {
+	if !h.resumed {
+		h.resume(searchIn(h.shed.post))
+	}
+	for more := true; more; {
+		h.SendAll()
+		e := h.nextErrand(withAcks)
+		h.shed.notes.store(e.notes...)
+		h.done(e)
+		more = len(e.notes)+len(e.acks) > 0
+	}
+}
+
+// publishDeaf is for a broker that reads nothing more.
+func (h hand) publishDeaf() {
+	h.stall()
+	h.SendAll()
+}
+
+func tips(count int) []string { return slices.Repeat([]string{"tip"}, count) }

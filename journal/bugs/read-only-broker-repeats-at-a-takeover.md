@@ -1,0 +1,20 @@
+# A takeover repeats readings of which the broker can keep no note
+- State: open
+- Kind: wrong
+- Case: its test
+- Found by: review
+- Test: `TestATakeoverAtABrokerThatAllowsNoNotesRepeatsNothing` in `test/bridges`, which skips while this shows
+
+**How it shows.** An access list lets the bridge write nothing. Five readings are on their way when it is killed, and a bridge with another folder publishes them again.
+The bridge says at each start that this can happen. It is what is left of [a wider bug](untold-offers-come-twice.md).
+
+**Where no system could do better.** Suppose that the broker hears nothing from the old bridge, because it forbids notes or the link is down, and that the mesh is split.
+Then nothing that the old bridge does can reach the new one. That sees the same whether a reading was published or the old machine was destroyed first, so it must publish it.
+At the heal, two equal updates could be two readings. Holding readings until the broker answers would lose them if the broker is destroyed.
+
+**Why the rest is open.** Without a split, the stream could carry what the broker will not. That needs a mark on every update, and a salt that the broker would give back, which
+only a subscription identifier can be. Without one, a session that starts again would match old marks, and lose readings. That was not built. Readings that pass an earlier one do get a mark.
+
+A photo too large for JSON, or an offer from a spool, can take no mark either. It comes twice if it goes while the broker is out of reach, and another folder then takes over.
+
+**Cost.** None, since nothing changed.
