@@ -73,6 +73,7 @@ func logStatus(ctx context.Context, log *changes.Log, s Status) {
 	moved := event(slog.LevelWarn, "the command post has changed", slog.String("from", s.PreviousPost))
 	moved.Details = []slog.Attr{slog.String("to", s.Post)}
 	noteIf(s.PreviousPost != "" && (!strings.HasPrefix(s.Post, "#") || *s.PostChanged > nameTime.Seconds()), "post", moved)
+	noteIf(s.ForcedSteps > 0, "forced", event(slog.LevelWarn, "went on without the panel", slog.Int("times", s.ForcedSteps)))
 	note("contact", contactTrouble(s)...)
 	state := event(slog.LevelInfo, "state", slog.String("state", s.State))
 	if !s.Accepting && (s.Role == string(ledger.RolePost) || s.State == string(ledger.StateFenced)) {

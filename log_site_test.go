@@ -27,3 +27,22 @@ func TestLearningThePostsNameIsNoNewTerm(t *testing.T) {
 		t.Errorf("the log is %s", &text)
 	}
 }
+
+func TestTheLogTellsASilentPostFromBeingCutOffAndNamesTheNewPost(t *testing.T) {
+	var text strings.Builder
+	log := changes.New(slog.New(slog.NewTextHandler(&text, nil)))
+	for _, c := range []struct {
+		status Status
+		want   string
+	}{
+		{Status{PostContact: CutOff, PostHeard: new(6.0)}, `level=WARN msg="this tablet is cut off"`},
+		{Status{PostContact: PostSilent, Post: "post"}, `level=WARN msg="the command post is silent" post=post`},
+		{Status{PostContact: PostHeard, Post: "Boat 1", PreviousPost: "post", PostChanged: new(1.0)}, `msg="the command post has changed" from=post to="Boat 1"`},
+		{Status{PostContact: PostHeard, ForcedSteps: 1}, `level=WARN msg="went on without the panel"`},
+	} {
+		text.Reset()
+		if logStatus(t.Context(), log, c.status); !strings.Contains(text.String(), c.want) {
+			t.Errorf("the log lacks %s: %s", c.want, &text)
+		}
+	}
+}

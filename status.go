@@ -36,6 +36,8 @@ type Status struct {
 	Post string `json:"post,omitzero"`
 	// Sure says that the term opened on the panel's answers, so that it strands no accepted update. A site's first does not.
 	Sure bool `json:"sure"`
+	// ForcedSteps counts the terms that this node has opened without the panel since it started. Each may have made a branch.
+	ForcedSteps int `json:"forced_steps"`
 	// StandIn says that Post took over by itself, and hands the role back.
 	StandIn bool `json:"stand_in,omitzero"`
 	// Panel names the nodes whose receipts the post counts. A spare needs all but one of them to take over.

@@ -24,6 +24,11 @@ const (
 // PostContacts lists them.
 var PostContacts = []string{PostHeard, PostSilent, CutOff, Searching}
 
+// Forced reports that this node is the post, in a term that it opened without the panel.
+func (s Status) Forced() bool {
+	return s.Role == string(ledger.RolePost) && s.Post == s.Name && s.ForcedSteps > 0 && !s.Sure
+}
+
 // describePost fills in who the post is, and whether it is heard.
 func (n *Node) describePost(now time.Duration, status *Status, log *ledger.Status, links []core.LinkStatus) {
 	name := func(id site.ID) string {
@@ -36,7 +41,7 @@ func (n *Node) describePost(now time.Duration, status *Status, log *ledger.Statu
 	if heard := n.core.PostHeard(now); heard.Known {
 		status.PostHeard = new(heard.Age.Seconds())
 	}
-	status.Sure, status.StandIn, status.Takeover = log.Sure, log.StandIn, log.Takeover
+	status.Sure, status.StandIn, status.Takeover, status.ForcedSteps = log.Sure, log.StandIn, log.Takeover, log.Forced
 	for _, id := range log.Panel {
 		status.Panel = append(status.Panel, name(id))
 	}

@@ -73,6 +73,11 @@ func printStatus(out io.Writer, s tidecast.Status) error {
 	row(len(s.Unanswered) > 0, "Unanswered\t%s", countedNames(s.Unanswered, 20))
 	row(len(s.Awaited) > 0, "Waiting for\t%s", countedNames(s.Awaited, 20))
 	row(s.Term > 0, "Term\t%d, held by %s", s.Term, s.Post)
+	row(s.StandIn, "Stand-in\t%s hands the role back when the post returns, unless it is promoted", overview.Isolate(s.Post))
+	row(s.Forced(), "Forced\tthis term opened without the panel, so whatever another post accepted is published again when the two meet")
+	row(s.Role != "tablet" && len(s.Panel) > 0, "Panel\t%s", countedNames(s.Panel, 20))
+	row(s.Role == "spare" && s.Takeover, "Takeover\tby itself, if all but one of the panel lose the post")
+	row(s.Role == "spare" && !s.Takeover, "Takeover\tonly by `tidecast promote`")
 	row(s.NextPost != "", "New post\t%s is taking over", overview.Isolate(s.NextPost))
 	if s.PostChanged != nil {
 		row(s.NextPost == "", "New post\t%s took over from %s, %v ago",

@@ -88,10 +88,16 @@ func crowd() overview.Overview {
 
 // showing opens the page of a real post, with another handler for its overview.
 func showing(t *testing.T, overview http.HandlerFunc) browsertest.Tab {
+	return showingRoutes(t, map[string]http.HandlerFunc{"/v1/overview": overview})
+}
+
+func showingRoutes(t *testing.T, handlers map[string]http.HandlerFunc) browsertest.Tab {
 	mesh := meshtest.Start(t, 3)
 	routes := http.NewServeMux()
 	routes.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: mesh.Nodes[0].HTTP}))
-	routes.HandleFunc("/v1/overview", overview)
+	for path, handler := range handlers {
+		routes.HandleFunc(path, handler)
+	}
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
 	return browsertest.Open(t, server.URL)
@@ -232,6 +238,65 @@ func TestAReplacedPostsPageSaysWhenItIsOutOfDate(t *testing.T) {
 	tab.Await("It was last up to date")
 	if strings.Contains(tab.Value(`document.querySelector("#verdict").innerText`), "Point publishers") {
 		t.Error("the page points publishers at a post that has stopped")
+	}
+}
+
+// showingStatus opens the page of a node that has that status, and as the post that overview.
+func showingStatus(t *testing.T, status *atomic.Pointer[tidecast.Status]) browsertest.Tab {
+	site := crowd()
+	return showingRoutes(t, map[string]http.HandlerFunc{
+		"/v1/status": func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(status.Load()) },
+		"/v1/overview": func(w http.ResponseWriter, r *http.Request) {
+			if status.Load().Role == "post" {
+				serving(site)(w, r)
+			} else {
+				_, _ = io.WriteString(w, "null")
+			}
+		},
+	})
+}
+
+func TestThePageSaysHowItsNodeStandsWithThePost(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	well := tidecast.Status{Name: "Boat 7", Role: "tablet", State: "following", Term: 3, Post: "Shelter 1", PostContact: tidecast.PostHeard, Links: make([]tidecast.LinkStatus, 2)}
+	var shown atomic.Pointer[tidecast.Status]
+	shown.Store(&well)
+	tab := showingStatus(t, &shown)
+	for name, c := range map[string]struct {
+		change      func(*tidecast.Status)
+		says, hides string
+	}{
+		"well":    {func(*tidecast.Status) {}, "All is well. This tablet is up to date.", "cut off"},
+		"behind":  {func(s *tidecast.Status) { s.Stale = 40 }, "hears the command post. It was last up to date 40 s ago", "All is well"},
+		"silent":  {func(s *tidecast.Status) { s.PostContact, s.Stale = tidecast.PostSilent, 9 }, "The command post is silent.", "Move towards"},
+		"cut-off": {func(s *tidecast.Status) { s.PostContact, s.Stale = tidecast.CutOff, 9 }, "This tablet is cut off", "silent"},
+		"new-post": {
+			func(s *tidecast.Status) { s.PreviousPost, s.PostChanged = markup, new(20.0) }, "Shelter 1 took over from " + markup + " as the command post, 20 s ago", "silent",
+		},
+		"second-promotion": {
+			func(s *tidecast.Status) {
+				s.State, s.Reason, s.NextPost = "fenced", "this node is no longer the post", "Shelter 2"
+			}, "Shelter 2 is taking over", "Shelter 1",
+		},
+		"stand-in": {
+			func(s *tidecast.Status) {
+				s.Name, s.Role, s.Accepting, s.StandIn, s.PreviousPost, s.PostChanged = s.Post, "post", true, true, "post", new(20.0)
+			}, "This node took over from post as the command post, 20 s ago. This node is standing in", "without the panel",
+		},
+		"forced": {
+			func(s *tidecast.Status) {
+				s.Name, s.Role, s.Accepting, s.ForcedSteps, s.Unanswered = s.Post, "post", true, 1, []string{"Boat 9"}
+			}, "opened without the panel. Bring Boat 9 into reach", "standing in",
+		},
+	} {
+		status := well
+		c.change(&status)
+		shown.Store(&status)
+		if tab.Await(c.says); strings.Contains(tab.Value(`document.querySelector("#verdict").innerText`), c.hides) {
+			t.Errorf("%s: the page also says %q", name, c.hides)
+		}
+		tab.Picture(name)
 	}
 }
 

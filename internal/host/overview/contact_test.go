@@ -34,6 +34,9 @@ func TestASilentPostIsToldFromBeingCutOff(t *testing.T) {
 		"with a neighbour of the post":   {"{at: 20s, do: partition, nodes: [2, 4]}", "hhChChhh"},
 		"a crew leaves a dead post":      {"{at: 10s, do: crash, nodes: [0]}, {at: 17s, do: partition, nodes: [6, 7]}", "-SSSSSCC"},
 		"a tablet restarts with no post": {"{at: 10s, do: crash, nodes: [0, 7]}, {at: 20s, do: restart, nodes: [7]}", "-SSSSSSS"},
+		"all restart but the post": {
+			"{at: 10s, do: power_loss, nodes: [0, 1, 2, 3, 4, 5, 6, 7]}, {at: 15s, do: restart, nodes: [1, 2, 3, 4, 5, 6, 7]}", "-SSSSSSS",
+		},
 		"a crew leaves as the post is back": {
 			"{at: 8s, do: crash, nodes: [0]}, {at: 15s, do: restart, nodes: [0]}, {at: 21s, do: partition, nodes: [6, 7]}", "hhhhhhCC",
 		},

@@ -72,6 +72,8 @@ type Tablet struct {
 	State   State    `json:"state"`
 	Trouble []string `json:"trouble,omitzero"`
 	Spare   bool     `json:"spare,omitzero"`
+	// Panel says that it is one of those whose receipts the post counts, and whose word a spare needs.
+	Panel bool `json:"panel,omitzero"`
 	// Version is that of its program, and empty until a report has named it.
 	Version string `json:"version,omitzero"`
 	// Contact is the age of its last report, or a little more, and nil where there is none.
@@ -104,6 +106,7 @@ type Sources struct {
 	Build    string // the post's
 	Roster   []site.Member
 	Revoked  map[site.ID]bool
+	Panel    []site.ID
 	Contacts []watch.Contact
 	Stream   core.Status
 	// Refusal is why the post takes no updates at all, or empty.
@@ -124,7 +127,7 @@ func Gather(now time.Duration, node *core.Node, id site.ID, roster []site.Member
 	s := &Sources{
 		Now: now, Post: id, Build: node.Build(), Roster: roster, Revoked: map[site.ID]bool{},
 		Contacts: node.Watch().Contacts(), Stream: node.Status(now), Refusal: status.Reason, Scarce: status.Scarce, Single: status.Single, Growth: node.Watch().Growth(),
-		Making: node.Watch().Making(now),
+		Making: node.Watch().Making(now), Panel: slices.Clone(status.Panel),
 	}
 	if status.State == ledger.StateRecovering || status.State == ledger.StateNeedsPromote {
 		s.Polled = map[site.ID]State{}
@@ -174,7 +177,7 @@ func (s *Sources) Draw() Overview {
 		if s.Polled != nil && id != s.Post {
 			tablet.State, tablet.Lag = cmp.Or(s.Polled[id], Answered), nil
 		}
-		if tablet.Name = d.name(id); s.Revoked[id] {
+		if tablet.Name, tablet.Panel = d.name(id), slices.Contains(s.Panel, id); s.Revoked[id] {
 			tablet = Tablet{Name: tablet.Name, State: Revoked, Contact: tablet.Contact}
 		}
 		if id == s.Post {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tidecast/internal/base/assume"
@@ -56,6 +57,8 @@ func (w watched) SentBetween(first, last uint64) time.Duration {
 }
 
 func (w watched) Post() site.ID { return w.ledger.Status(w.now).Post }
+
+func (w watched) OnPanel() bool { return slices.Contains(w.ledger.Status(w.now).Panel, w.id) }
 
 func (w watched) Word() watch.Word {
 	f := &w.freshness

@@ -42,6 +42,15 @@ type vigil struct {
 	dueAt     time.Duration
 }
 
+// newVigil has a member of the panel stand in for a neighbour, since it no longer knows whether it was one.
+func newVigil(now time.Duration, onPanel bool) vigil {
+	v := vigil{besideAt: now, calls: map[source]call{}, dueAt: now + 2*leastPeriod}
+	if onPanel {
+		v.postLinks = enoughCallers
+	}
+	return v
+}
+
 // Beside notes a frame that has come straight from the post.
 func (w *Watch) Beside(at control.Port, leftAt time.Duration) {
 	w.vigil.besideAt, w.vigil.postLinks = leftAt, w.ports[at].postLinks

@@ -86,6 +86,8 @@ type Host interface {
 	Uphill(port control.Port) float64
 	// Leads reports whether this node is the post.
 	Leads() bool
+	// OnPanel reports whether it is on the newest panel that it knows of.
+	OnPanel() bool
 	// Pace is the packets a second that the post is making.
 	Pace() float64
 }
@@ -157,7 +159,7 @@ func New(now time.Duration, id site.ID, ports int, host Host, outbox control.Out
 		host: host, outbox: outbox, ports: make([]port, ports), reviewAt: first, reportAt: first, sendAt: now, sentAt: now,
 		id: id, queued: map[source]Report{}, heard: map[site.ID]*Contact{}, life: host.NewLife(),
 		period: leastPeriod, passed: map[site.ID]time.Duration{},
-		turnAt: first, newsAt: control.Never, surveyAt: control.Never, vigil: vigil{calls: map[source]call{}, dueAt: first},
+		turnAt: first, newsAt: control.Never, surveyAt: control.Never, vigil: newVigil(now, host.OnPanel()),
 	}
 }
 

@@ -68,9 +68,20 @@ function takeover(status) {
   return `${status.post === status.name ? "This node" : isolate(status.post)} took over from ${isolate(status.previous_post)} as the command post, ${span(status.post_changed_s)} ago. `;
 }
 
+// tenure is what the operator at the post should know of how it came by the role.
+function tenure(status) {
+  if (status.stand_in) return "This node is standing in, and hands the role back when the post returns. To keep it here, run tidecast promote.";
+  if (!status.forced_steps || status.sure || !status.unanswered) return "";
+  return `This term opened without the panel. Bring ${listed(status.unanswered)} into reach, so that any updates that only they have are published again.`;
+}
+
+// A spare that says this for more than a few seconds cannot reach the panel, or has been told not to take over.
+const sparesAdvice = status => status.role !== "spare" ? ""
+  : status.takeover ? "If this spare does not take over by itself, run tidecast promote here. " : "To take over, run tidecast promote here. ";
+
 function outOfTouch(status) {
   switch (status.post_contact) {
-    case "silent": return `The command post is silent. This tablet still reaches the tablets around ${isolate(status.post)}, so moving will not help. `;
+    case "silent": return `The command post is silent. This tablet still reaches the tablets around ${isolate(status.post)}, so moving will not help. ${sparesAdvice(status)}`;
     case "cut off": return status.links.length ? "This tablet is cut off, with those that it is linked to. Move towards the other crews. "
       : "This tablet is cut off: it has no links. Move towards another tablet. ";
     default: return "This node has just started, and is looking for the command post. ";
@@ -118,8 +129,8 @@ function verdict(status) {
   const needs = Object.entries(needsAttention).filter(([state]) => site.counts[state])
     .map(([state, words]) => `${words(count(site.counts[state], "tablet"))}: ${listed(named(state))}.`);
   if (site.post.trouble) needs.unshift(`The post: ${site.post.trouble.join(", ")}.`);
-  const lines = [stream, status.next_post ? "" : takeover(status), ...needs];
-  return [kind === "good" && (needs.length || site.warnings) ? "slow" : kind, lines.filter(Boolean).join("\n")];
+  const lines = [stream, status.accepting ? takeover(status) + tenure(status) : "", ...needs];
+  return [kind === "good" && (needs.length || site.warnings || tenure(status)) ? "slow" : kind, lines.filter(Boolean).join("\n")];
 }
 
 function drawRates(status) {
@@ -175,7 +186,7 @@ function drawRow(row, t) {
   set(row, "className", t.state);
   set(state.firstChild, "className", t.state);
   const texts = [
-    isolate(t.name) + (t.spare ? " (spare post)" : ""),
+    isolate(t.name) + (t.spare ? " (spare post)" : "") + (t.panel ? " (on the panel)" : ""),
     states[t.state] + catchUp(t) + (t.trouble ? `: ${t.trouble.join(", ")}` : ""),
     t.lag_s == null ? "" : span(t.lag_s),
     t.contact_s == null ? "" : `${span(Math.round(t.contact_s)).replace(".0", "")} ago`,
