@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -234,8 +235,10 @@ func TestAReplacedPostsPageSaysWhenItIsOutOfDate(t *testing.T) {
 		t.Fatal(err)
 	}
 	tab.Await("tablet-1 has taken over. Point publishers at tablet-1")
-	mesh.Nodes[1].Stop()
-	tab.Await("It was last up to date")
+	for _, node := range slices.Backward(mesh.Nodes[1:]) { // with a panel, it would take over again
+		node.Stop()
+	}
+	tab.Await("This tablet is cut off", "It was last up to date")
 	if strings.Contains(tab.Value(`document.querySelector("#verdict").innerText`), "Point publishers") {
 		t.Error("the page points publishers at a post that has stopped")
 	}
