@@ -103,3 +103,15 @@ func TestSilenceIsPromptAndExactAt100Hops(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsThatWaitedForAFrozenPostMakeNoDeadTabletCurrent(t *testing.T) {
+	for frozen := 5; frozen < 9; frozen++ { // while the first reports, which go as news, are still coming
+		m := simulate(t, fmt.Sprintf(`{duration: 60s, %s load: [{pps: 0}], events: [{at: %ds, do: pause, nodes: [0]},
+		  {at: %ds, do: crash, nodes: [3, 4, 5, 6, 7]}, {at: 26s, do: resume, nodes: [0]}]}`, crews, frozen, frozen+2), sim.Options{})
+		for second := 27; second < 40; second++ {
+			if o := m.at(second, 0); o.Counts[overview.Current] > 2 {
+				t.Fatalf("frozen from %d s, at %d s its counts are %v", frozen, second, o.Counts)
+			}
+		}
+	}
+}

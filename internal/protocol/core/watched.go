@@ -60,6 +60,8 @@ func (w watched) Post() site.ID { return w.ledger.Status(w.now).Post }
 
 func (w watched) OnPanel() bool { return slices.Contains(w.ledger.Status(w.now).Panel, w.id) }
 
+func (w watched) LastFrame(port control.Port) time.Duration { return w.ports[port].leftAt }
+
 func (w watched) Word() watch.Word {
 	f := &w.freshness
 	word := watch.Word{Made: f.made.at, Came: f.cameAt, Stamp: time.Duration(f.stamp) * admit.StampUnit, Epoch: uint16(f.epoch)}

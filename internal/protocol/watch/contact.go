@@ -20,8 +20,6 @@ type Contact struct {
 
 	// lives are those that have lately been heard of.
 	lives []life
-	// linkedAt is when it was last known to have a way to the post.
-	linkedAt time.Duration
 	// quickest is the least time that a report of it has taken to come.
 	quickest time.Duration
 }
@@ -77,10 +75,10 @@ func (w *Watch) contact(id site.ID) *Contact {
 	return nil
 }
 
-// arrive takes in a report at the post.
-func (w *Watch) arrive(now time.Duration, report Report) {
+// arrive takes in a report at the post, whose last hop began at came. A wait in a frozen post's socket says nothing of the mesh.
+func (w *Watch) arrive(now, came time.Duration, report Report) {
 	if report.Flags&news != 0 {
-		w.news.note(now, now-report.Made)
+		w.news.note(now, came-report.Made)
 	}
 	if report.Flags &^= news; report.Flags&Lagging != 0 {
 		report.Lag = max(report.Lag, w.leastLag(report))
@@ -92,9 +90,9 @@ func (w *Watch) arrive(now time.Duration, report Report) {
 	c := w.heard[report.ID]
 	if c.update(now, report); first {
 		c.quickest = 0
-		c.SilentAt = now + w.grace(c) // the reports of those on its way may be yet to come
+		c.SilentAt = came + w.grace(c) // the reports of those on its way may be yet to come
 	}
-	if took := now - report.Made; first || took < c.quickest {
+	if took := max(came-report.Made, 0); first || took < c.quickest {
 		c.quickest = took
 	}
 	// It had a way to the post when it made the report, which its neighbours may have yet to tell of.

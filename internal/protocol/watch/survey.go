@@ -47,8 +47,8 @@ func (w *Watch) survey(now time.Duration) {
 			continue
 		}
 		// A tablet that is back stays silent until it has reported, since its old report may be far from true.
-		if !c.Silent(now) || c.Made > c.linkedAt {
-			c.linkedAt, c.SilentAt = now, max(c.SilentAt, now+w.grace(c))
+		if !c.Silent(now) || c.Made > c.SilentAt {
+			c.SilentAt = max(c.SilentAt, now+w.grace(c))
 		}
 	}
 }

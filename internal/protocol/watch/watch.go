@@ -69,6 +69,8 @@ type Host interface {
 	Condition() (report Report, known bool)
 	// Links lists the links that work.
 	Links() []Link
+	// LastFrame is about when the newest frame on a port left its peer.
+	LastFrame(port control.Port) time.Duration
 	Word() Word
 	// Head is how many packets the post has made.
 	Head() uint64
@@ -206,7 +208,7 @@ func (w *Watch) heardReports(now time.Duration, at control.Port, in *wire.Reader
 			return
 		}
 		// News that has come the wrong way would bounce until the depths have settled.
-		if w.take(now, word, report); report.Flags&news != 0 && w.host.Uphill(at) == 0 {
+		if w.take(now, w.host.LastFrame(at), word, report); report.Flags&news != 0 && w.host.Uphill(at) == 0 {
 			w.sendAt = now
 		}
 	}
@@ -223,12 +225,12 @@ func (w *Watch) followWord(now time.Duration) (word Word, heard bool) {
 }
 
 // take takes in a report that is dated by the post's stamps.
-func (w *Watch) take(now time.Duration, word Word, report Report) {
+func (w *Watch) take(now, came time.Duration, word Word, report Report) {
 	switch made := report.Made - word.Stamp + word.Made; {
 	case now-made >= oldest:
 	case w.host.Leads():
 		report.Made = min(made, now)
-		w.arrive(now, report)
+		w.arrive(now, came, report)
 	default:
 		w.enqueue(now, report)
 	}
@@ -348,7 +350,7 @@ func (w *Watch) report(now time.Duration) {
 	if w.reports++; w.reports%buildEvery != 1 {
 		own.Build = ""
 	}
-	w.take(now, word, own)
+	w.take(now, now, word, own)
 }
 
 // budget is the bytes of reports a second that a port may send.
