@@ -43,16 +43,17 @@ The post steered by the old backlogs in them. Dated frames make that visible, so
 A tablet is Silent when no chain of reported links leads to it from the post. Only the nearer end's word counts for a link. Taking the newer of the two reports would need dates finer than reports have.
 A node whose links change makes its next report early, and relays do not hold it. That report takes the next one's turn, so churn adds no reports.
 
-Wrong guesses, all seen in the simulator:
+Wrong guesses:
 
 - **One such report is enough.** A relay that had just restarted dropped it, and three working tablets stayed Silent until their ordinary reports had come 100 hops. Two in a row now go as news, and a word from before a node's start counts as heard.
 - **Also wait for three of the tablet's periods.** That kept dead tablets Current for 30 s on the line.
 - **An idle link's measured rate is its rate.** With 10% loss, links of 400 read as 2 to 20, so the line's period grew to 39 s, and a dead tablet took 27 s to show. An idle link now counts as 40 at least.
+- **All of a report's delay is the mesh's.** Reports that had lain in a frozen post's socket taught it to wait 20 s, and dead tablets were Current meanwhile. A case on real processes showed this one. Delay now ends when the last hop began.
 - **A report's period is its tablet's.** As 6,000 tablets start, thousands of first reports say 3 s, and queue for minutes at one narrow link. Up to 14 working tablets were Silent. Each relay now raises the period in a report to its own.
 
 ## A silent post, or cut off
 
 A node cannot tell these apart alone, and having links does not decide it, since a whole crew can be cut off. Those who can tell are the post's neighbours, so each that loses the post calls to all in reach every 3 s.
-Two callers are needed, or the only neighbour that the post had. With one, a neighbour that drove off would tell its whole crew that the post had died. Calls lapse, so a crew that leaves a dead post's side says that it is cut off.
+Two callers are needed, or the only neighbour that the post had. With one, a neighbour that drove off would tell its whole crew that the post had died. After a restart nobody remembers being a neighbour, so the panel's members call. Calls lapse, so a crew that leaves a dead post's side says that it is cut off.
 
 A part of the site that touched the post by one of its several links sees the same whether that link broke or the post died, and says that it is cut off.

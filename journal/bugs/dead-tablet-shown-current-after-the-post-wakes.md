@@ -9,7 +9,7 @@
 
 **Cause.** Reports were dated by when they were read. Some had lain in the post's socket, and others in relays' queues.
 
-**Fix.** A node drops what it reads in the second after a freeze, and any report that was made before it last came into touch with the post.
+**Fix.** Reports are [dated by the post's stamps](../the-age-of-news.md), and a relay that has lost the post drops its queue. An earlier fix dropped what a node read in the second after a freeze.
 
 **Wrong turns.** The first fix dropped reports that had waited 10 s at one relay. It passed once and then failed, with a report 13.9 s old. Most likely that had circled among the relays while the post was away, starting its wait again at each.
 

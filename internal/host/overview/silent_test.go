@@ -20,6 +20,7 @@ func line(t *testing.T, nodes int, rest string) mesh {
 }
 
 func TestFarTabletsAreNotSilentWhenTheStreamSlows(t *testing.T) {
+	longtest.Only(t)
 	for _, pace := range []int{0, 10} {
 		m := line(t, 32, fmt.Sprintf("load: [{at: 0s, pps: 50}, {at: 30s, pps: %d}]", pace))
 		for second := 30; second < 70; second++ {
@@ -31,6 +32,7 @@ func TestFarTabletsAreNotSilentWhenTheStreamSlows(t *testing.T) {
 }
 
 func TestADeadTabletIsSilentInTimeAndStaysSo(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct {
 		nodes  int
 		load   string
@@ -77,6 +79,7 @@ func TestTabletsWhoseReportsMustGoTheLongWayRoundAreNotSilent(t *testing.T) {
 }
 
 func TestFarTabletsOfAnIdleLossyLineAreNotSilent(t *testing.T) {
+	longtest.Only(t)
 	m := line(t, 80, "seed: 82, radio: {loss: 0.15}, load: [{at: 0s, pps: 0}]")
 	for second := 60; second < 150; second++ {
 		if silent := m.at(second, 0).Counts[overview.Silent]; silent > 0 {

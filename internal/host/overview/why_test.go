@@ -9,6 +9,7 @@ import (
 
 	"tidecast/internal/host/overview"
 	"tidecast/internal/lab/sim"
+	"tidecast/internal/testkit/longtest"
 )
 
 const triangle = "[0,1,400], [0,2,400], [1,2,400]"
@@ -31,6 +32,7 @@ func TestARelayIsAdvisedForTheTabletThatHoldsThePostBack(t *testing.T) {
 }
 
 func TestATabletThatCatchesUpOnAWiderLinkIsNotBlamed(t *testing.T) {
+	longtest.Only(t)
 	for _, wider := range []string{"[3,4,100]", "[1,4,100]"} { // beyond the narrow link, and beside it
 		m := simulate(t, "{duration: 120s, nodes: 5, links: ["+triangle+", [2,3,60], "+wider+`], load: [{pps: 300}],
 		  events: [{at: 10s, do: crash, nodes: [4]}, {at: 35s, do: restart, nodes: [4]}]}`, sim.Options{})
@@ -41,6 +43,7 @@ func TestATabletThatCatchesUpOnAWiderLinkIsNotBlamed(t *testing.T) {
 }
 
 func TestATabletThatNeverLeftIsNotCatchingUp(t *testing.T) {
+	longtest.Only(t)
 	m := simulate(t, "{duration: 120s, nodes: 5, links: ["+triangle+`, [2,3,400], [3,4,400]], load: [{pps: 380}],
 	  events: [{at: 20s, do: link, a: 2, b: 3, pps: 40}]}`, sim.Options{})
 	behind := 0

@@ -8,6 +8,7 @@ import (
 
 	"tidecast/internal/base/control"
 	"tidecast/internal/base/site"
+	"tidecast/internal/protocol/link"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -79,7 +80,8 @@ func (w *Watch) keepVigil(now time.Duration) {
 		v.made++
 		w.spread(source{w.id, w.life}, call{v.made, v.postLinks, now})
 	default:
-		v.dueAt = word.Made + leastPeriod // so that the call is everywhere before the word lapses
+		// The call must be everywhere before the word lapses. Waking with a heartbeat costs nothing.
+		v.dueAt = (word.Made + leastPeriod).Truncate(link.IdleHeartbeat) + link.IdleHeartbeat
 	}
 }
 
