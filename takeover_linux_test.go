@@ -22,10 +22,9 @@ func startWithPanel(t *testing.T, noTakeover bool) *meshtest.Mesh {
 		mesh.StartNode(i)
 	}
 	for _, node := range mesh.Nodes {
-		node.Await("the panel", func(s tidecast.Status) bool {
-			return len(s.Panel) == 3 && s.Panel[0] != site.PostName && len(s.Links) == 3
-		})
+		node.Await("its links", func(s tidecast.Status) bool { return len(s.Links) == 3 })
 	}
+	mesh.AwaitPanel()
 	return mesh
 }
 

@@ -163,7 +163,9 @@ func TestAPostThatHasLostItsPanelGoesOnInAForcedTerm(t *testing.T) {
 		m.run(time.Second)
 		m.crash(1, 2, 3, 4)
 		m.run(patience - reviewGap)
-		m.expectState(0, StateRefusing)
+		if s := m.status(0); s.Forced > 0 || (s.State == StateRefusing) != takeover {
+			t.Fatalf("it has not waited, or has refused updates for a short wait\n%s", m)
+		}
 		if m.run(time.Second); m.status(0).State != StateAccepting || m.status(0).Sure || m.status(0).Forced != 1 {
 			t.Fatalf("it has not gone on, or does not say that it was forced\n%s", m)
 		}

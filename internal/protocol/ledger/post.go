@@ -46,7 +46,7 @@ type post struct {
 func (h host) Lead(now time.Duration, opened election.Opened) {
 	l := h.l
 	p := &post{l: l, term: l.term.Term, Opened: opened, tally: quorum.NewTally(now, l.term, l.keys, h.Marked), reviewAt: now}
-	p.chair = chairing{Chair: panel.NewChair(opened.Panel), unhinderedAt: now}
+	p.chair = chairing{Chair: panel.NewChair(opened.Panel), hinderedAt: control.Never}
 	if !l.term.Sure && (l.term.Term.Count > 1 || !l.term.Parent.IsZero()) {
 		l.forced++
 	}
@@ -114,8 +114,8 @@ func (p *post) obstacle(now time.Duration) string {
 		return "the post's disk is full or failing: " + err.Error()
 	case p.tally.Willing(now) < quorum.Size:
 		return "fewer than two other nodes are in reach and up to date"
-	case p.tally.Witnesses(now) < quorum.Size:
-		return "the post is waiting for its panel to seat new witnesses"
+	case p.tally.Witnesses(now) < quorum.Size && now-seatPatience >= p.chair.hinderedAt:
+		return "the post cannot reach its panel, and waits in case a spare has taken over"
 	case p.tally.StalledFor(now) > stallRefusal:
 		return "fewer than two other nodes are confirming updates"
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"tidecast/internal/base/control"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/quorum"
@@ -11,6 +12,8 @@ import (
 const (
 	// seatGap is how long the post waits for seats before it names the same panel again.
 	seatGap = time.Second
+	// seatPatience is how long it goes on taking offers meanwhile. They wait for the seats as they would for receipts.
+	seatPatience = 2 * time.Second
 	// A post that has witnesses but cannot reach its panel goes on without it, in a forced term. It waits for forcePatience where a spare
 	// may have taken over meanwhile, so that a short split makes no branch. Elsewhere it only gives the seats time to come.
 	forcePatience, unrivalledPatience = 15 * time.Second, 1500 * time.Millisecond
@@ -20,8 +23,8 @@ const (
 type chairing struct {
 	*panel.Chair
 	namedAt time.Duration
-	// unhinderedAt is when the post last had its panel, or lacked witnesses anyway.
-	unhinderedAt time.Duration
+	// hinderedAt is since when the post has had witnesses, but too few of its panel. Otherwise it is control.Never.
+	hinderedAt time.Duration
 }
 
 // tendPanel keeps the panel on the post's best witnesses.
@@ -50,14 +53,16 @@ func (p *post) tendPanel(now time.Duration) {
 // mustForce reports that only the want of its panel has stopped the post, for as long as it will bear.
 func (p *post) mustForce(now time.Duration) bool {
 	c, patience := &p.chair, unrivalledPatience
-	if p.tally.Willing(now) < quorum.Size || p.tally.Witnesses(now) >= quorum.Size || !p.blocked {
-		c.unhinderedAt = now
+	if p.tally.Willing(now) < quorum.Size || p.tally.Witnesses(now) >= quorum.Size {
+		c.hinderedAt = control.Never
 		return false
 	}
+	c.hinderedAt = min(c.hinderedAt, now)
+	p.ReviewBy(now + reviewGap)
 	if p.l.takeover.Rivalled() {
 		patience = forcePatience
 	}
-	return now >= c.unhinderedAt+patience
+	return now >= c.hinderedAt+patience
 }
 
 func (h host) Seated(now time.Duration, id message.PanelID, member panel.Member) {
