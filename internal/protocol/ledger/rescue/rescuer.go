@@ -17,6 +17,9 @@ const (
 	roundGap = 5 * time.Second
 	// reviewGap is how often a rescuer with work in hand looks again.
 	reviewGap = 100 * time.Millisecond
+	// An update that the log has already takes no room, but costs a search. A turn looks up mostPresent of those, and
+	// then leaves the node to its links for presentRest. A block of short updates has thousands.
+	mostPresent, presentRest = 512, 30 * time.Millisecond
 	// patience is how long a rescuer waits for packets that it lacks. What follows a gap waits for that to fill,
 	// which keeps each publisher's order.
 	patience = 10 * time.Second
@@ -79,6 +82,9 @@ type Rescuer struct {
 	done  stretch.Set
 	block stretch.Stretch
 	ready []packet.Record
+	// present counts this turn's updates that took no room. The next turn is at restUntil or later.
+	present   int
+	restUntil time.Duration
 	// What is postponed is tried again at retryAt.
 	postponed stretch.Set
 	retryAt   time.Duration
@@ -130,7 +136,9 @@ func (rs *Rescuer) Review(now time.Duration) (due time.Duration) {
 	if load := rs.post.Load(); !busy && !coming && load.Recovered == 0 {
 		rs.noteOffered(load.Head)
 	}
-	if rs.settle(now, lacking); busy || rs.Stranded() > 0 || rs.hasNews() {
+	if rs.settle(now, lacking); now < rs.restUntil {
+		return rs.restUntil
+	} else if busy || rs.Stranded() > 0 || rs.hasNews() {
 		return now + reviewGap
 	}
 	rs.startedAt = control.Never
@@ -254,7 +262,7 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		if needed := left / load.Pace / (rescueTime - (now - rs.startedAt)).Seconds(); needed > leastShare && needed <= 1 {
 			share = mostShare
 		}
-		if load.Waiting >= share*float64(load.Room) {
+		if load.Waiting >= share*float64(load.Room) || now < rs.restUntil {
 			return false
 		}
 		switch rs.post.Recover(now, rs.ready[0], share) {
@@ -263,6 +271,12 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		case InHole:
 			rs.postpone(rs.block)
 			rs.doubtful = rs.doubtful.With(rs.block)
+		}
+		if rs.post.Load() == load {
+			rs.present++
+		}
+		if rs.present == mostPresent {
+			rs.present, rs.restUntil = 0, now+presentRest
 		}
 	}
 	return true

@@ -277,3 +277,25 @@ func TestTheSettledStartOfAnUpdateIsKeptWhileItsEndWaits(t *testing.T) {
 		t.Errorf("the report is not among the %d updates of the stream", len(post.counters()))
 	}
 }
+
+func TestABranchThatTheLogHasAlreadyIsLookedUpInShortTurns(t *testing.T) {
+	const updates = 2 * mostPresent
+	branch, post := branchOf(updates, 1), newPost(t)
+	post.accept(branch.updates...)
+	lookups, all := map[time.Duration]int{}, 0
+	post.fate = func(packet.Record) Fate {
+		lookups[post.now]++
+		return Taken
+	}
+	post.rescuer.ready = branch.updates // as from one block of short updates
+	post.supply(branch, part(0, 1))
+	post.run(time.Second)
+	for _, count := range lookups {
+		if all += count; count > mostPresent {
+			t.Errorf("one turn looked up %d", count)
+		}
+	}
+	if all < updates {
+		t.Errorf("only %d were looked up", all)
+	}
+}
