@@ -3,7 +3,7 @@
 - Kind: promise
 - Case: `branches/boat-makes-the-earlier-promotion-stand`
 - Found by: an independent tester (a model)
-- Test: `TestTheLaterPromotionStandsAfterATabletHasCrossed` in `internal/protocol/ledger`
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` in `internal/protocol/ledger`
 
 One tablet went from the later promotion's side to the earlier's. When the sides met, the later was fenced.
 
@@ -15,3 +15,5 @@ One tablet went from the later promotion's side to the earlier's. When the sides
 `TestTheLaterOfTwoPromotionsStands` failed with promotions 1 s apart. Only an answer that names the asker makes it forget.
 
 **Cost.** One message on each link every 4 s, for as long as a promoted node is fenced by a post that is out of reach.
+
+**Since then.** [The highest term wins](../the-panel.md#one-order-of-posts). Promotions have no ages, so this fix and its promise are gone, and the test pins the new rule.

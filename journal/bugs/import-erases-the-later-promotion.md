@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `import-erases-the-later-promotion`
 - Found by: an independent tester (a model)
-- Test: `TestAnImportLeavesThePostsPromotionAlone` in `internal/protocol/ledger`
+- Test: `TestAnImportLeavesAPromotedPostInItsRole` in `internal/protocol/ledger`
 
 **How it showed.** Two nodes were promoted apart. After an import into either, even of nothing, the earlier one took the site at the heal.
 
@@ -12,3 +12,5 @@
 **Fix.** Without a post's key, the election neither starts nor judges the post's record. The post does both at its next start. That also mends [an imported revocation](import-of-a-revocation-stops-the-post.md).
 
 **Cost.** None.
+
+**Since then.** [The highest term wins](../the-panel.md#one-order-of-posts). Promotions have no ages, so this fix and its promise are gone, and the test pins the new rule.

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `TestAPromotionAtAPostThatIsAcceptingStands` under `TestRealNodesIgnoreTheWallClock`
 - Found by: review
-- Test: `TestAResetClockDoesNotMakeTheEarlierPromotionStand` and `TestAResetClockCostsNothingToAPostThatHasWhatCameAfterTheOtherPromotion` in `internal/protocol/ledger`
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` in `internal/protocol/ledger`
 
 **How it showed.** CI failed in the run with a spoilt wall clock. A spare was promoted and stopped, the post was promoted later, and the spare came back. The spare stayed the post.
 Run by itself with that clock, the test failed 11 times in 30. The clock picks one of three days at each reading, so it goes back over a restart one time in three. The test had passed in every run before, by luck.
@@ -18,3 +18,5 @@ The real test then passed 60 times in 60, unchanged.
 That proves only some orders, and would leave the rest to the terms. Without the proof from history, the second test fails: an old post that was only cut off deposes its successor.
 
 **Cost.** A post that was promoted later, and has restarted with its clock reset, now loses to an earlier promotion whose work it lacks. Before, the higher term won. No update is lost either way.
+
+**Since then.** [The highest term wins](../the-panel.md#one-order-of-posts). Promotions have no ages, so this fix and its promise are gone, and the test pins the new rule.

@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `core/restart-forgets-the-later-promotion`
 - Found by: an independent tester (a model)
-- Test: `TestAPromotionOutlastsARestartThoughTheRivalGoesOnFromTheTermBefore` and `TestAPromotionYieldsToARivalThatHasWhatCameAfterIt` in `internal/protocol/ledger`
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` in `internal/protocol/ledger`
 
 **How it showed.** The post was cut off, and a spare was promoted and restarted twice. The operator then promoted the post, which restarted once. At the heal it was fenced for good, though no clock was wrong.
 
@@ -13,3 +13,5 @@ So its own term was older than the word, and any rival went on from that.
 **Fix.** The word is saved with the node's term and the length of its log at that moment. It yields only to a rival that has a later term or packet of this node's. Otherwise the ages decide.
 
 **Cost.** About 70 bytes in `ledger.state`. If a post makes nothing after its word, and its clock stands still while it is off, it can now take over from a later promotion. No update is lost by that.
+
+**Since then.** [The highest term wins](../the-panel.md#one-order-of-posts). Promotions have no ages, so this fix and its promise are gone, and the test pins the new rule.

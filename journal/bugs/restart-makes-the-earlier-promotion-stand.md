@@ -3,7 +3,7 @@
 - Kind: wrong
 - Case: `leads/restart-makes-the-earlier-promotion-stand`, K17, X7
 - Found by: an independent tester (a model)
-- Test: `TestTheLaterPromotionStandsAfterARestart` in `internal/protocol/ledger`
+- Test: `TestTheHighestTermWinsUntilTheOperatorSaysOtherwise` in `internal/protocol/ledger`
 
 The spare that was promoted later restarted once, and was fenced at the heal.
 
@@ -16,3 +16,5 @@ has shown a later one, so an old word cannot rise again.
 young, and deposed the working post. A node whose clock has gone back now drops its word. A recalled word also yields to a rival whose term goes on from the node's own.
 
 **Limit.** With a clock that is reset, or stands still while the node is off, nothing can tell which was later. The terms then decided, which was [a bug too](reset-clock-makes-the-earlier-promotion-stand.md), or the wrong age does. No update is lost either way.
+
+**Since then.** [The highest term wins](../the-panel.md#one-order-of-posts). Promotions have no ages, so this fix and its promise are gone, and the test pins the new rule.

@@ -326,7 +326,7 @@ func (u *unattended) storm() {
 
 // The thief needs no promotion where the panel is on his side of a split.
 func TestAPostThatWaitsForItsPanelCanStillRevokeTheSpare(t *testing.T) {
-	u := newUnattended(t, 1, 9)
+	u := newUnattended(t, 1, 5, 9)
 	u.settle(u.publisher)
 	u.partition(0, 1, 5)
 	u.awaitState(9, StateAccepting)
