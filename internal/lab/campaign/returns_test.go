@@ -147,8 +147,6 @@ func TestBacklogsAtTheEdgesOfThePromiseAreCleared(t *testing.T) {
 			c.fault = "crash"
 			if least := c.play(t, sim.Options{}); least.atFirst < c.keeps.atFirst || least.atWorst < c.keeps.atWorst || least.inAll < c.keeps.inAll {
 				t.Errorf("the post kept %.2f of what was due, not %.2f", least, c.keeps)
-			} else if even := 1 - c.backlog/60; least.atWorst < 0.45 && even > 0.45 {
-				t.Skipf("a known issue: the post's slowest 10 s kept %.2f of what was due, where slowing evenly would keep %.2f", least.atWorst, even)
 			}
 		})
 	}

@@ -37,10 +37,8 @@ const (
 // findCauses finds the forced steps, the disks that were rolled back, and the thefts.
 func (j *judge) findCauses() {
 	m := &j.mesh
-	occasions, rollbacks := j.readOperations()
-	occasions = append(occasions, j.longSplits()...)
-	slices.Sort(occasions)
-	m.causes = append(rollbacks, j.forcedSteps(occasions)...)
+	promotions, rollbacks := j.readOperations()
+	m.causes = append(rollbacks, j.forcedSteps(promotions)...)
 	stolen := map[int]bool{}
 	for _, fault := range j.run.Faults {
 		stolen[fault.Node] = stolen[fault.Node] || fault.Kind == record.Usurped
@@ -66,19 +64,26 @@ func (j *judge) findCauses() {
 
 // forcedSteps are the occasions for one, or in a simulation the times from which there has been both an occasion and a forced term.
 // The term may come first: a post that knows of no spare soon goes on without its panel, which a later promotion then finds.
-func (j *judge) forcedSteps(occasions causes) causes {
+func (j *judge) forcedSteps(promotions causes) causes {
+	splits, occasions := j.longSplits(), slices.Clone(promotions)
+	for _, split := range splits {
+		occasions.add(split.From)
+	}
 	if !j.run.Boxes[0].ReadsDisks {
 		return occasions
 	}
-	var forced causes
+	var steps causes
+	first := never
 	for _, fault := range j.run.Faults {
-		if fault.Kind == record.Forced {
-			forced.add(fault.At)
+		if fault.Kind != record.Forced {
+			continue
+		}
+		during := func(split world.Unrest) bool { return split.From <= fault.At && fault.At <= split.To+silenceTime }
+		if first = min(first, fault.At); promotions.by(fault.At) > 0 || j.stolenBy(fault.At) || slices.ContainsFunc(splits, during) {
+			steps.add(fault.At)
 		}
 	}
-	return slices.DeleteFunc(slices.Concat(occasions, forced), func(at time.Duration) bool {
-		return forced.by(at) == 0 || occasions.by(at) == 0 && !j.stolenBy(at)
-	})
+	return append(steps, occasions[occasions.by(first):]...)
 }
 
 // heardByAll is when, after that time, the post has next had links to all but the stolen nodes for long enough.
@@ -96,20 +101,24 @@ func (j *judge) heardByAll(at time.Duration, stolen map[int]bool) time.Duration 
 	return never
 }
 
-// longSplits are the times at which two nodes or more, and so perhaps the panel, had long been of no use to the post.
-func (j *judge) longSplits() (splits causes) {
+// longSplits are the times during which two nodes or more, and so perhaps the panel, had long been of no use to the post.
+func (j *judge) longSplits() (splits []world.Unrest) {
 	var since time.Duration
 	for second, m := range j.mesh.moments {
 		at, useless := time.Duration(second)*time.Second, 0
 		for node, d := range j.mesh.disks {
-			if !m.attached[node] || d.spoilt >= 0 && d.spoilt <= at {
+			mended := d.unwritable < 0 && at > max(d.wiped, d.corrupted, d.troubled)+settleTime
+			if !m.attached[node] || d.spoilt >= 0 && d.spoilt <= at && !mended {
 				useless++
 			}
 		}
-		if useless < 2 {
+		switch {
+		case useless < 2:
 			since = at
-		} else if at == since+forcingTime {
-			splits = append(splits, at)
+		case at == since+forcingTime:
+			splits = append(splits, world.Unrest{From: at, To: at})
+		case at > since+forcingTime:
+			splits[len(splits)-1].To = at
 		}
 	}
 	return splits

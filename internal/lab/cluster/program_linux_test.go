@@ -254,3 +254,12 @@ events: [{at: 2s, do: crash, nodes: [0, 2]}, {at: 2.1s, do: promote, spare: 2}, 
 		t.Errorf("the spare accepted nothing: %v", err)
 	}
 }
+
+func TestThePublisherTurnsToASpareThatTakesOverByItself(t *testing.T) {
+	longtest.Only(t)
+	s := newSite(t, sixNodes+"duration: 45s\nspares: [4]\nevents: [{at: 15s, do: pause, nodes: [0]}]")
+	s.finish(s.start("out"))
+	if posts := s.judge("out").Posts; posts.Changes == 0 || posts.Handovers[posts.Changes-1].To != 4 {
+		t.Errorf("%+v", posts)
+	}
+}
