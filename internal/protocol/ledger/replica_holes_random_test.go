@@ -69,15 +69,31 @@ func TestRandomHolesAllMend(t *testing.T) {
 				}
 			}
 			m.run(3 * time.Minute) // in which the scrub finds all damage, and shares that it moves are fetched
-			parcels := m.told[message.KindParcel]
-			if m.run(20 * time.Second); m.told[message.KindParcel] > parcels {
-				t.Fatalf("history is still being fetched\n%s", m)
-			}
+			m.expectFetchingToEnd()
 			for id := range quotas {
 				if m.status(id).Lacking > 10 {
 					t.Fatalf("node %d has given up on some history\n%s", id, m)
 				}
 			}
 		})
+	}
+}
+
+// expectFetchingToEnd allows parcels only while they lessen what the nodes lack. Nobody waits for a share, so over
+// four lossy links it comes at about 10 packets a second.
+func (m *mesh) expectFetchingToEnd() {
+	lacking := func() (packets uint64) {
+		for id := range m.nodes {
+			packets += m.status(id).Lacking
+		}
+		return packets
+	}
+	for {
+		parcels, before := m.told[message.KindParcel], lacking()
+		if m.run(20 * time.Second); m.told[message.KindParcel] == parcels {
+			return
+		} else if lacking() >= before {
+			m.t.Fatalf("history is still being fetched\n%s", m)
+		}
 	}
 }
