@@ -20,6 +20,8 @@ type Contact struct {
 
 	// lives are those that have lately been heard of.
 	lives []life
+	// linkedAt is when the post last knew of a way to it.
+	linkedAt time.Duration
 	// quickest is the least time that a report of it has taken to come.
 	quickest time.Duration
 }
@@ -88,15 +90,15 @@ func (w *Watch) arrive(now, came time.Duration, report Report) {
 		w.heard[report.ID] = new(Contact)
 	}
 	c := w.heard[report.ID]
-	if c.update(now, report); first {
-		c.quickest = 0
-		c.SilentAt = came + w.grace(c) // the reports of those on its way may be yet to come
-	}
+	c.update(now, report)
 	if took := max(came-report.Made, 0); first || took < c.quickest {
 		c.quickest = took
 	}
 	// It had a way to the post when it made the report, which its neighbours may have yet to tell of.
-	c.SilentAt = max(c.SilentAt, c.Made+max(Patience(leastPeriod), c.quickest+w.grace(c)))
+	if c.linkedAt = max(c.linkedAt, c.Made+c.quickest); c.Made > c.SilentAt {
+		c.linkedAt = came
+	}
+	c.SilentAt = max(c.SilentAt, c.Made+Patience(leastPeriod), c.linkedAt+w.grace(c))
 }
 
 // LeadingSince is a time just before this node last became the post. What it heard before that is of another term.

@@ -41,15 +41,18 @@ func (w *Watch) survey(now time.Duration) {
 	w.surveyAt = now.Truncate(surveyGap) + surveyGap
 	w.news.note(now, 0)
 	w.tellLinks()
-	for id, hops := range w.reach() {
-		c := w.contact(id)
-		if c == nil || now-c.Arrived > Patience(c.Period)+muteFor+time.Duration(hops)*muteHop {
+	reach := w.reach()
+	for id, c := range w.heard {
+		hops, reached := reach[id]
+		mute := now-c.Arrived > Patience(c.Period)+muteFor+time.Duration(hops)*muteHop
+		// A tablet that is back stays silent until it has reported, since its old report may be far from true.
+		if c.Silent(now) {
 			continue
 		}
-		// A tablet that is back stays silent until it has reported, since its old report may be far from true.
-		if !c.Silent(now) || c.Made > c.SilentAt {
-			c.SilentAt = max(c.SilentAt, now+w.grace(c))
+		if reached && !mute {
+			c.linkedAt = now
 		}
+		c.SilentAt = max(c.SilentAt, c.linkedAt+w.grace(c)) // news may have grown slower since
 	}
 }
 
