@@ -50,6 +50,7 @@ Wrong guesses:
 - **An idle link's measured rate is its rate.** With 10% loss, links of 400 read as 2 to 20, so the line's period grew to 39 s, and a dead tablet took 27 s to show. An idle link now counts as 40 at least.
 - **All of a report's delay is the mesh's.** Reports that had lain in a frozen post's socket taught it to wait 20 s, and dead tablets were Current meanwhile. A case on real processes showed this one. Delay now ends when the last hop began.
 - **A report's period is its tablet's.** As 6,000 tablets start, thousands of first reports say 3 s, and queue for minutes at one narrow link. Up to 14 working tablets were Silent. Each relay now raises the period in a report to its own.
+- **The allowance can be fixed when a tablet is last linked.** On a grid of 6,000, six were still Silent, since the queues grew after that. It now follows the slowest news until the tablet is Silent.
 
 ## A silent post, or cut off
 

@@ -68,6 +68,9 @@ func TestThePagesOfAReplacedPostAndOfACopiedOneSaySo(t *testing.T) {
 	startCopy(t, spare, mesh.Nodes[4])
 	mesh.StartNode(1)
 	tab.Do(chromedp.Navigate("http://" + spare.HTTP))
-	tab.Await("tablet-1 has been started on a second device", "Not accepting")
+	// Either may outlast the other, or neither. The advice must fit what this one is doing.
+	tab.Until(`(document.querySelector("#verdict").innerText.startsWith("Not accepting")
+		? /tablet-1 (has been started on a second device|is running on another device too.*Stop this one)/
+		: /tablet-1 is running on two devices at once. This one is accepting updates, so stop the other/).test(document.body.innerText)`)
 	tab.Picture("copied")
 }
