@@ -211,6 +211,7 @@ func (r *relay) expectEachOnce(inOrder bool) {
 }
 
 func passOn(t *testing.T, folders int, numbered bool) {
+	t.Parallel()
 	bridgetest.AtEachStep(t, func(trial *bridgetest.Trial) {
 		r := newRelay(trial)
 		r.folders, r.numbered = folders, numbered
@@ -237,6 +238,7 @@ func TestEachReadingGoesOnceWhereverTheBridgeIsKilledAndHoweverItsTopicsChange(t
 		"site/#", "| site/#", "site/# | site/orders/#", "site/# | +/+/alarm site/orders/#",
 		"+/+/1 site/gauge/#", "+/+/1 site/gauge/# site/gauge/1 | +/+/alarm site/gauge/alarm",
 	}
+	t.Parallel()
 	bridgetest.AtEachStep(t, func(trial *bridgetest.Trial) {
 		r := newRelay(trial)
 		r.room *= int(r.Seed % 2)
