@@ -135,6 +135,11 @@ func TestTheBridgeOfAReplacedPostThatStillAcceptsStandsBy(t *testing.T) {
 	s.broker.send("pumps/1", 1, 50)
 	s.expectOnce("pumps/1", 50)
 	s.expectOnce("gauges/4", 0)
+
+	middle.again()
+	r.await(0, "the old post to catch up", func(s tidecast.Status) bool { return s.Delivered >= 52 })
+	run(t, r.program, "promote", "--node", r.post)
+	s.expectOnce("gauges/4", 1)
 }
 
 func TestASuccessorPublishesNoReadingThatWasOnItsWay(t *testing.T) {

@@ -52,6 +52,9 @@ var thisNetwork = sync.OnceValue(func() string {
 
 // claim takes the lease, at the start of a turn.
 func (t *turn) claim(ctx context.Context, s bridge.Survey) error {
+	if t.successor != nil && !t.successor.succeeds(s.Status) { // this post is the latest again
+		t.successor, t.sharedUntil = nil, time.Time{}
+	}
 	if renewed, err := t.renew(ctx, s); err != nil {
 		return err
 	} else if !renewed {
