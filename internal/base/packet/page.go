@@ -2,7 +2,8 @@ package packet
 
 import (
 	"bytes"
-	"iter"
+	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 )
 
@@ -10,15 +11,24 @@ import (
 // The range runs from just past After to the last entry's subject, so a page that is cut short at any packet is still true.
 type Page struct {
 	After string
-	// Through is the last update that the table had taken in.
-	Through Origin
+	// Through counts the packets that the table had taken in. An update's number would not do, since subjects expire between updates.
+	Through uint64
 	// Partial says that the table was made across a hole.
 	Partial bool
-	// Entries are labelled updates, in the order of their subjects. Each has its place as its Origin, and no publisher or counter.
+	// Entries are labelled updates, in the order of their subjects. Each has its place as its Origin, and no publisher.
+	// The Counter of a recovered one is its number in the stream.
 	Entries []Record
 	// Last says that the range runs on past every subject.
 	Last bool
 }
+
+// Where pages lie. Any other block starts with one only if the block before does.
+const (
+	// PageGap divides the numbers of the packets that start a page, unless no subject has a value there.
+	PageGap = 16 * BlockSize
+	// PageSlot divides those that may start one.
+	PageSlot = 4 * BlockSize
+)
 
 // A page is packed as the updates of pagePublisher would be: a head, the entries, and an end if it is the last.
 var pagePublisher = Publisher([]byte("tidecast's pages"))
@@ -30,42 +40,63 @@ const (
 	pageEnd
 )
 
-// bodies yields what is packed, and how many entries are whole after each.
-func (page Page) bodies(yield func(body []byte, entries int) bool) {
-	more := yield(append(appendOrigin([]byte{pageHead, flagIf(page.Partial, 1)}, page.Through), page.After...), 0)
-	for i := 0; more && i < len(page.Entries); i++ {
-		e := &page.Entries[i]
-		more = yield(append(appendTime(appendOrigin([]byte{pageEntry, e.flags()}, e.Origin), e.Time), e.Body...), i+1)
-	}
-	if more && page.Last {
-		yield([]byte{pageEnd}, len(page.Entries))
-	}
+// PageWriter makes one page, a packet at a time. Its packer must make no other packet until Stop.
+type PageWriter struct {
+	// Entries counts those that are whole. Done says that the end is too.
+	Entries int
+	Done    bool
+
+	packer *Packer
+	next   func() (Record, bool)
+	body   Record
+	packed int
 }
 
-// Page yields a page's packets, unsigned, and how many of its entries are whole with each. They start the block at packet n, which follows
-// the last, after that many updates. It stops at the block's end, and the caller may stop sooner.
-func (p *Packer) Page(n, before uint64, page Page, mayCompress bool) iter.Seq2[[]byte, int] {
-	return func(yield func([]byte, int) bool) {
-		defer func() {
-			p.begun, p.closed = slices.DeleteFunc(p.begun, func(u begunUpdate) bool { return u.publisher == pagePublisher }), true
-		}()
-		p.start(n, before, skipPage)
-		r, done := Record{Publisher: pagePublisher}, 0
-		for body, entries := range page.bodies {
-			r.Counter, r.Body = r.Counter+1, body
-			for packed := 0; ; p.start(p.number+1, before, skipPage) {
-				taken, whole := p.Add(r, packed, mayCompress)
-				if packed += taken; whole {
-					break
-				}
-				if !yield(p.Append(nil), done) || EndsBlock(p.number) {
-					return
-				}
-			}
-			done = entries
+// StartPage begins a page with that head. next gives each entry once the one before is whole, and false at the table's end.
+// If it is nil the page has an empty range.
+func (p *Packer) StartPage(head Page, next func() (Record, bool)) *PageWriter {
+	body := append(binary.AppendUvarint([]byte{pageHead, flagIf(head.Partial, 1)}, head.Through), head.After...)
+	return &PageWriter{packer: p, next: next, body: Record{Publisher: pagePublisher, Counter: 1, Body: body}}
+}
+
+// Packet returns packet n, unsigned, which follows that many updates. The page's first must start a block, and its last be in that block.
+func (w *PageWriter) Packet(n, before uint64, mayCompress bool) []byte {
+	for w.packer.start(n, before, skipPage); !w.Done; w.advance() {
+		taken, whole := w.packer.Add(w.body, w.packed, mayCompress)
+		if w.packed += taken; !whole {
+			break
 		}
-		yield(p.Append(nil), done)
 	}
+	w.packer.Close()
+	// Publishers share a page's compression, so its packets' lengths would tell one of them about another's values.
+	raw := w.packer.Append(nil)
+	if short := w.packer.capacity + MaxOverhead - ed25519.SignatureSize - len(raw); short > 0 {
+		afterTerm(raw)[timeSize] |= skipPadded >> 16
+		raw = append(append(raw, paddingMark), make([]byte, short-1)...)
+	}
+	return raw
+}
+
+// advance follows a body that is whole.
+func (w *PageWriter) advance() {
+	kind := w.body.Body[0]
+	w.Entries += int(flagIf(kind == pageEntry, 1))
+	if w.Done = kind == pageEnd || w.next == nil; w.Done {
+		return
+	}
+	body := append(w.body.Body[:0], pageEnd)
+	if e, more := w.next(); more {
+		if body = appendTime(appendOrigin(append(body[:0], pageEntry, e.flags()), e.Origin), e.Time); e.Recovered {
+			body = binary.AppendUvarint(body, e.Counter)
+		}
+		body = append(body, e.Body...)
+	}
+	w.body.Counter, w.body.Body, w.packed = w.body.Counter+1, body, 0
+}
+
+// Stop ends the page after its latest packet.
+func (w *PageWriter) Stop() {
+	w.packer.begun = slices.DeleteFunc(w.packer.begun, func(u begunUpdate) bool { return u.publisher == pagePublisher })
 }
 
 // Page reads the page that starts the block at packet start, as far as the source has its packets without a gap. It reports whether there is one.
@@ -100,12 +131,14 @@ func (page *Page) read(body []byte, first bool) bool {
 	case first != (kind == pageHead) || kind > pageEnd || page.Last:
 		return false
 	case kind == pageHead:
-		next.Partial, next.Through = in.fixed(1)&1 != 0, in.origin()
+		next.Partial, next.Through = in.fixed(1)&1 != 0, in.number()
 		next.After = string(in.rest)
 	case kind == pageEntry:
 		var e Record
 		e.setFlags(byte(in.fixed(1)))
-		e.Origin, e.Time = in.origin(), timeOf(in.fixed(timeSize))
+		if e.Origin, e.Time = in.origin(), timeOf(in.fixed(timeSize)); e.Recovered {
+			e.Counter = in.number()
+		}
 		e.Body = in.rest
 		next.Entries = append(next.Entries, e)
 	default:

@@ -9,9 +9,12 @@ import (
 )
 
 func testPage(entries int) Page {
-	page := Page{After: "gauges/", Through: Origin{testTerm, 9000}, Partial: entries%2 == 1, Last: true}
+	page := Page{After: "gauges/", Through: 9000, Partial: entries%2 == 1, Last: true}
 	for i, r := range readings(0, entries) {
 		entry := Record{Body: r.Body, Urgent: i%9 == 0, Origin: Origin{Term{2, 9}, uint64(7 * i)}, Time: time.UnixMilli(int64(1_800_000_000_000 + i)).UTC()}
+		if i%11 == 0 {
+			entry.Recovered, entry.Counter = true, uint64(5000+i)
+		}
 		entry, _ = entry.WithLabel(Label{Subject: fmt.Sprintf("gauges/%04d", i), Removes: i%50 == 0})
 		page.Entries = append(page.Entries, entry)
 	}
@@ -19,10 +22,19 @@ func testPage(entries int) Page {
 }
 
 func packPage(p *Packer, start uint64, page Page, compress bool) (packets [][]byte, whole []int) {
-	for raw, entries := range p.Page(start, 41, page, compress) {
-		packets, whole = append(packets, raw), append(whole, entries)
+	for w := startPage(p, page); !w.Done && len(packets) < BlockSize; whole = append(whole, w.Entries) {
+		packets = append(packets, w.Packet(start+uint64(len(packets)), 41, compress))
 	}
 	return packets, whole
+}
+
+func startPage(p *Packer, page Page) *PageWriter {
+	return p.StartPage(page, func() (e Record, more bool) {
+		if more = len(page.Entries) > 0; more {
+			e, page.Entries = page.Entries[0], page.Entries[1:]
+		}
+		return e, more
+	})
 }
 
 func TestAPageIsTrueWhereverItIsCutShort(t *testing.T) {
@@ -41,7 +53,7 @@ func TestAPageIsTrueWhereverItIsCutShort(t *testing.T) {
 				if got, found := new(Reader).Page(packed{packets: packets[:i+1]}.source, 0); !found || !reflect.DeepEqual(got, want) {
 					t.Fatalf("%d packets of a page of %d have %d entries, not %d", i+1, entries, len(got.Entries), whole[i])
 				}
-				if p, err := Parse(raw); err != nil || !p.Page || p.Through() != 41 || p.EndsUrgent() || p.Skip != uint64(i) {
+				if p, err := Parse(raw); err != nil || !p.Page || p.Through() != 41 || p.EndsUrgent() || p.Skip != uint64(i) || len(raw) != len(packets[0]) {
 					t.Fatalf("a reader of updates sees %+v, %v", p, err)
 				}
 			}
@@ -55,10 +67,9 @@ func TestAnUpdateGoesOnAfterAPageThatIsCutShort(t *testing.T) {
 	p.Start(BlockSize-1, 0)
 	taken, _ := p.Add(photo[0], 0, true)
 	packets = append(packets, p.Append(nil))
-	for raw := range p.Page(BlockSize, 0, testPage(200), true) {
-		packets = append(packets, raw)
-		break
-	}
+	w := startPage(p, testPage(200))
+	packets = append(packets, w.Packet(BlockSize, 0, true))
+	w.Stop()
 	p.Start(BlockSize+1, 0)
 	p.Add(photo[0], taken, true)
 	packets = append(packets, p.Append(nil))

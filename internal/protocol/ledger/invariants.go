@@ -11,7 +11,8 @@ import (
 // Check reports the first invariant that does not hold. They hold between any two calls into the ledger.
 // It reads no disk and changes nothing, so a simulation can call it after every step.
 func (l *Ledger) Check() error {
-	if err := cmp.Or(l.checkAcrossParts(), l.election.Check(), l.witness.Check(), l.desk.Check(), l.history.backlog.Check(), l.history.fetcher.Check(), l.history.glances.Check()); err != nil {
+	if err := cmp.Or(l.checkAcrossParts(), l.election.Check(), l.witness.Check(), l.desk.Check(), l.keeper.Check(),
+		l.history.backlog.Check(), l.history.fetcher.Check(), l.history.glances.Check()); err != nil {
 		return fmt.Errorf("the ledger of a %s in term %v breaks its invariant that %w", l.role(), l.term.ID(), err)
 	}
 	return nil

@@ -17,6 +17,8 @@
 //	digests    proves a packet whose signature covers others that are lost
 //	glance     brings single packets, for readers that skip the rest
 //	reading    finds updates by their numbers
+//	fold       makes the table of subjects from pages and updates
+//	pager      writes that table into the log, at the post
 //	rescue     brings back the updates that a new term has stranded
 //	debts      remembers which of those have yet to come back
 //
@@ -43,6 +45,7 @@ import (
 	"tidecast/internal/protocol/ledger/debts"
 	"tidecast/internal/protocol/ledger/digests"
 	"tidecast/internal/protocol/ledger/election"
+	"tidecast/internal/protocol/ledger/fold"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
 	"tidecast/internal/protocol/ledger/panel"
@@ -60,6 +63,7 @@ type Ledger struct {
 	clerk    *panel.Clerk
 	takeover *takeover.Watch
 	desk     *offers.Desk
+	keeper   *fold.Keeper
 	indexer  *repeat.Indexer // nil until it is first needed
 	post     *post           // nil unless the node leads its term
 
@@ -102,6 +106,7 @@ func Open(now time.Duration, config Config, outbox control.BulkOutbox) (*Ledger,
 	l.takeover = takeover.New(now, host{l}, l.keys, l.clerk, &l.state.Conduct, config.Random, outbox != nil && !config.NoTakeover)
 	l.election = election.New(host{l}, l.keys, l.clerk, &l.state.Record, l.log, l.folder, l.disk, config.Random)
 	l.witness = quorum.NewWitness(host{l}, l.keys, l.log)
+	l.keeper = fold.New(foldHost{host{l}})
 	l.desk = offers.NewDesk(host{l}, l.me.Site, l.capacity)
 	if l.readBy = now; outbox != nil { // a tool keeps no time
 		l.readBy += unreadPatience

@@ -9,6 +9,7 @@ import (
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/offers"
+	"tidecast/internal/protocol/ledger/pager"
 	"tidecast/internal/protocol/ledger/panel"
 	"tidecast/internal/protocol/ledger/press"
 	"tidecast/internal/protocol/ledger/quorum"
@@ -29,6 +30,7 @@ type post struct {
 	term TermID
 	election.Opened
 	press   *press.Press
+	pager   *pager.Pager
 	tally   *quorum.Tally
 	rescuer *rescue.Rescuer
 	chair   chairing
@@ -50,14 +52,17 @@ func (h host) Lead(now time.Duration, opened election.Opened) {
 	if !l.term.Sure && (l.term.Term.Count > 1 || !l.term.Parent.IsZero()) {
 		l.forced++
 	}
+	p.pager = pager.New(pager.Config{Keeper: l.keeper, Queue: l.desk, First: l.term.First, NoCompression: l.noCompression, WallClock: h.TimeOfDay})
 	p.press = press.New(now, press.Config{
-		Source: l.desk, Post: p, Log: l.log, Tally: p.tally, Term: l.term, Digest: opened.Digest, Secret: l.keys.PostSecret(l.term.Term),
+		Source: l.desk, Pages: p.pager, Post: p, Log: l.log, Tally: p.tally, Term: l.term, Digest: opened.Digest, Secret: l.keys.PostSecret(l.term.Term),
 		Capacity: l.capacity, NoCompression: l.noCompression, WallClock: l.wallClock,
 	})
 	l.index().Lead(p.press)
 	l.desk.Lead(l.term, l.indexer)
+	l.desk.Subjects = p.pager
 	p.rescuer, l.post = rescue.NewRescuer(l.shelf, p, l.history.fetcher), p
-	l.deliver(now) // a post's readers pass any hole that its term was opened over
+	l.deliver(now)      // a post's readers pass any hole that its term was opened over
+	p.pager.Review(now) // the table may be of another history
 	l.assignDuties(now)
 	l.openAccounts(now)
 	l.closeRevocations(now, true) // it has just polled the tablets
@@ -90,10 +95,10 @@ func (l *Ledger) Waiting() (count int, since time.Duration) { return l.desk.Len(
 
 // Wanted is roughly how many packets the waiting offers would fill; 0 unless this is a post that may number.
 func (l *Ledger) Wanted() int {
-	if l.desk.Len() == 0 || l.post.blocked {
+	if p := l.post; p == nil || p.blocked || l.desk.Len() == 0 && !p.pager.Wanted() {
 		return 0
 	}
-	return 1 + (l.desk.Bytes()-1)/l.post.press.Holds()
+	return 1 + max(l.desk.Bytes()-1, 0)/l.post.press.Holds()
 }
 
 // Admit takes waiting offers into at most that many packets, and returns how many it made.
@@ -103,6 +108,9 @@ func (l *Ledger) Admit(now time.Duration, packets int, pace float64) int {
 	p := l.post
 	if l.desk.SetPace(max(pace, 1)); p == nil || p.blocked || p.tally.TooFarAhead(now) {
 		return 0
+	}
+	if p.pager.Wanted() {
+		p.ReviewBy(now + reviewGap)
 	}
 	return p.press.Admit(now, packets, pace)
 }
@@ -156,6 +164,7 @@ func (p *post) review(now time.Duration) {
 	if p.tally.AdjustReach(now, len(l.neighbours), l.diskTrouble() == nil) {
 		l.assignDuties(now)
 	}
+	p.ReviewBy(p.pager.Review(now))
 	p.ReviewBy(p.rescuer.Review(now))
 	if p.noteDebts(now); len(l.carried) > 0 && p.rescuer.Stranded() == 0 {
 		l.tellCarried(now)

@@ -158,10 +158,14 @@ func (l *replica) Listens() bool { return l.Behind() || l.history.backlog.Pressi
 
 // update is the delivery of a record that ends in p.
 func (l *replica) update(p packet.Packet, seq uint64, record packet.Record) Update {
-	u := Update{Cursor: Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
+	return updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record)
+}
+
+func updateAt(at Cursor, record packet.Record) Update {
+	u := Update{Cursor: at, Recovered: record.Recovered, Urgent: record.Urgent, Time: record.Time}
 	u.Label, u.Body, _ = record.CutLabel() // no honest post signs a malformed one, so that update is left empty
-	if record.Origin.Seq > 0 {
-		u.Origin = Cursor{Site: l.me.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
+	if record.Recovered && record.Origin.Seq > 0 {
+		u.Origin = Cursor{Site: at.Site, Term: record.Origin.Term, Seq: record.Origin.Seq}
 	}
 	return u
 }

@@ -22,7 +22,7 @@ const (
 // Pipeline is the post's end of one connection from a publisher.
 type Pipeline struct {
 	// These are set before the first Send. See ledger.Offer.
-	Urgent, New bool
+	Urgent, New, MayLoseLabel bool
 	// Labelled is set if each body begins with a label, as packet.Label.Prefix puts it. Any name follows that.
 	Labelled bool
 	// PublisherNamed is set if each body begins with the name of a publisher of its own, and a space.
@@ -135,6 +135,7 @@ func (p *Pipeline) offer(now time.Duration) {
 func (p *Pipeline) submit(now time.Duration, o ledger.Offer) {
 	if p.Labelled {
 		var err error
+		o.MayLoseLabel = p.MayLoseLabel
 		if o.Label, o.Body, err = packet.CutPrefix(o.Body); err != nil {
 			o.Done(now, ledger.Outcome{Verdict: ledger.Refused, Reason: "in a labelled stream, each update comes after its label"})
 			return

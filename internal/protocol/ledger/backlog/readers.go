@@ -106,6 +106,12 @@ func (b *Backlog) AwaitPackets(from, to uint64) (lost bool) {
 	return b.Await(unnumbered, Gap{From: from, To: to, Before: unnumbered, Resume: unnumbered})
 }
 
+// AwaitOnward is AwaitPackets for the one reader that goes through the packets in order, and has come to packet n.
+func (b *Backlog) AwaitOnward(n uint64) (lost bool) {
+	const name = math.MaxUint64 / 2
+	return b.Await(name, Gap{From: n, To: n + 1, Before: name, Resume: name})
+}
+
 // guess is a packet of the gap to look at next. The block that comes for it narrows the gap from one side.
 // Every other guess halves the gap, since a packet may hold one update or a thousand.
 func (b *Backlog) guess(w *wait) uint64 {

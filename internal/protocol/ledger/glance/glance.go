@@ -60,7 +60,8 @@ type Glances struct {
 }
 
 type sought struct {
-	n uint64
+	n        uint64
+	priority fetch.Priority
 	// raw and digests are as they have come, and unproven.
 	raw, digests []byte
 	wholeBlock   bool
@@ -80,11 +81,16 @@ func New(term packet.Term, node Node, backlog *backlog.Backlog, fetcher *fetch.F
 }
 
 // Seek has accepted packet n fetched, for as long as somebody asks several times a second.
-func (g *Glances) Seek(n uint64) {
+func (g *Glances) Seek(n uint64) { g.seek(n, fetch.Early) }
+
+// SeekPage is Seek for a packet of a page. Those are too many to come out of the ration for orders.
+func (g *Glances) SeekPage(n uint64) { g.seek(n, fetch.Pressing) }
+
+func (g *Glances) seek(n uint64, priority fetch.Priority) {
 	if at := slices.IndexFunc(g.sought, func(s *sought) bool { return s.n == n }); at >= 0 {
-		g.sought[at].asked = true
+		g.sought[at].asked, g.sought[at].priority = true, max(g.sought[at].priority, priority)
 	} else if len(g.sought) < mostSought {
-		g.sought = append(g.sought, &sought{n: n, asked: true})
+		g.sought = append(g.sought, &sought{n: n, priority: priority, asked: true})
 	}
 	g.asked = true
 }
@@ -125,10 +131,12 @@ func (g *Glances) date(now time.Duration, s *sought) {
 	case s.due:
 	case now < s.dueAt && g.backlog.Nears(s.n, patience):
 		g.dueAt = min(g.dueAt, s.dueAt)
-	case s.n >= g.backlog.Frontier() && !g.affords(now): // the reader asks again
+	case s.priority == fetch.Early && s.n >= g.backlog.Frontier() && !g.affords(now): // the reader asks again
 	default:
 		s.due = true
-		g.spent++
+		if s.priority == fetch.Early {
+			g.spent++
+		}
 		g.fetcher.Forget(g.term, s.n)
 	}
 }
@@ -144,10 +152,10 @@ func (g *Glances) affords(now time.Duration) bool {
 
 // Wants yields what the fetcher is to bring.
 func (g *Glances) Wants(yield func(fetch.Want) bool) {
-	want := func(term packet.Term, from, to uint64) bool {
-		return yield(fetch.Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Priority: fetch.Early})
-	}
 	for _, s := range g.sought {
+		want := func(term packet.Term, from, to uint64) bool {
+			return yield(fetch.Want{Stretch: stretch.Stretch{Branch: term, From: from, To: to}, Priority: s.priority})
+		}
 		more, start := true, packet.BlockStart(s.n)
 		if s.wholeBlock {
 			more = want(g.term, start, min(start+packet.BlockSize, s.n+g.reach(s), g.node.Marked()))

@@ -63,6 +63,8 @@ type Desk struct {
 type inTerm struct {
 	term    *lineage.Term
 	history History
+	// Subjects is set after Lead.
+	Subjects Subjects
 	waitingRoom
 	taken    []*ticket // numbered and not yet accepted, by number
 	skipping []*ticket // see laterWaits
@@ -94,6 +96,7 @@ type ticket struct {
 	resumes            bool   // see Offer
 	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
+	unlabelled         string // why it has lost its label
 }
 
 func (t *ticket) name() name { return name{t.Publisher, t.Counter} }
@@ -174,6 +177,7 @@ func (d *Desk) Offer(now time.Duration, offer Offer) bool {
 		d.turnAway(now, t, Outcome{Verdict: Refused, Reason: d.node.Obstacle(now), RetryAfter: SlowRetry})
 	case !d.hasRoom(t) || d.couldPass(t):
 		d.turnAway(now, t, d.busy(meshIsFull))
+	case d.refuseSubject(now, t, offer):
 	default:
 		if t.skips {
 			d.skipping = append(d.skipping, t)
@@ -218,7 +222,7 @@ func (d *Desk) AcceptUpTo(now time.Duration, updates uint64) {
 
 func (d *Desk) accept(now time.Duration, t *ticket) {
 	cursor := lineage.Cursor{Site: d.site, Term: d.term.AtUpdate(t.seq).ID(), Seq: t.seq}
-	t.done(now, Outcome{Verdict: Accepted, Cursor: cursor, Waited: t.takenAt - t.offeredAt, Repeat: t.repeat})
+	t.done(now, Outcome{Verdict: Accepted, Cursor: cursor, Waited: t.takenAt - t.offeredAt, Repeat: t.repeat, Reason: t.unlabelled})
 }
 
 // Expire answers the offers that have waited too long, given how long acceptance and packing have stood still.

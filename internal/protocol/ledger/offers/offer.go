@@ -24,6 +24,8 @@ type Offer struct {
 	Body []byte
 	// Label goes with the body to every reader. The caller has checked that its publisher may say that.
 	Label packet.Label
+	// MayLoseLabel has the update go without it, if the table has no room for its subject. Its Outcome then has a Reason.
+	MayLoseLabel bool
 	// Streamed says that the publisher goes on without waiting for the answer. The update may then
 	// wait a little for company, which spares batteries and flash.
 	Streamed bool
@@ -55,7 +57,7 @@ type Outcome struct {
 	Verdict    Verdict
 	Cursor     lineage.Cursor // of an accepted update
 	Waited     time.Duration  // from this offer until the post took it in
-	Reason     string         // why it was not accepted
+	Reason     string         // why it was not accepted, or has lost its label
 	RetryAfter time.Duration  // zero where a retry cannot help
 	// Repeat says that an earlier offer brought the update.
 	Repeat bool

@@ -25,6 +25,7 @@ const MostUnrecorded = 8192
 // Config is what a press needs for one term.
 type Config struct {
 	Source Source
+	Pages  Pages
 	Post   Post
 	Log    *store.Log
 	Tally  *quorum.Tally
@@ -43,6 +44,13 @@ type Source interface {
 	// Pack calls add for packet n until an update does not end there. add takes a body from an offset on, and returns how many bytes it
 	// took, how much of the packet they use, and the update's number if they were its last. A publisher waits for an awaited one.
 	Pack(now time.Duration, n uint64, add func(r packet.Record, from int, awaited bool) (taken int, used float64, seq uint64))
+}
+
+// Pages makes the packets that hold no updates. See pager.Pager.
+type Pages interface {
+	Wanted() bool
+	Packet(now time.Duration, packer *packet.Packer, n, before uint64, pace float64) []byte
+	Ended(n uint64, r packet.Record)
 }
 
 // Post is the node whose press it is.
@@ -69,6 +77,7 @@ type Press struct {
 	pace     float64        // packets a second
 	unsigned [][]byte       // the packets before Head that wait for the disk to be free
 	packer   *packet.Packer // at the last packet
+	paged    bool           // which is a page's
 	awaited  bool           // a publisher waits for an update in unsigned
 
 	packetRate, updateRate, compressedRate meter
@@ -115,9 +124,11 @@ func (p *Press) Admit(now time.Duration, packets int, pace float64) (made int) {
 	p.pace = pace
 	p.fill(now)
 	unrecorded := int(p.Head.Packets - p.HighWater)
-	for packets = min(packets, p.config.Log.Room()-len(p.unsigned), MostUnrecorded-unrecorded); made < packets && p.config.Source.Len() > 0; made++ {
-		p.start(now)
-		p.fill(now)
+	for packets = min(packets, p.config.Log.Room()-len(p.unsigned), MostUnrecorded-unrecorded); made < packets && (p.config.Source.Len() > 0 || p.config.Pages.Wanted()); made++ {
+		if p.startPage(now); !p.paged {
+			p.start(now)
+			p.fill(now)
+		}
 	}
 	p.packetRate.add(now, time.Second, made)
 	p.Flush(now)
@@ -129,6 +140,15 @@ func (p *Press) TopUp(now time.Duration) {
 	if p.packer.Open() {
 		p.fill(now)
 		p.Flush(now)
+	}
+}
+
+// startPage makes the next packet, if it is a page's.
+func (p *Press) startPage(now time.Duration) {
+	raw := p.config.Pages.Packet(now, p.packer, p.Head.Packets, p.Head.Updates, p.pace)
+	if p.paged = raw != nil; p.paged {
+		p.unsigned, p.Head.Packets, p.StartedAt = append(p.unsigned, raw), p.Head.Packets+1, now
+		p.config.Tally.Numbered(now, p.Head)
 	}
 }
 
@@ -145,13 +165,14 @@ func (p *Press) start(now time.Duration) {
 
 // fill moves as much as fits into the last packet.
 func (p *Press) fill(now time.Duration) {
-	if len(p.unsigned) == 0 {
+	if len(p.unsigned) == 0 || p.paged {
 		return
 	}
 	p.config.Source.Pack(now, p.Head.Packets-1, func(r packet.Record, from int, awaited bool) (taken int, used float64, seq uint64) {
 		before := p.packer.Used()
 		taken, whole := p.packer.Add(r, from, p.mayCompress)
 		if whole {
+			p.config.Pages.Ended(p.Head.Packets-1, r)
 			p.Head.Updates++
 			seq, p.awaited = p.Head.Updates, p.awaited || awaited
 			p.dense = p.updateRate.add(now, time.Second, 1) >= busyFeed && p.Holds() >= 2*p.config.Capacity

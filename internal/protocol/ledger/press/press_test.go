@@ -33,7 +33,7 @@ func newShop(t *testing.T) *shop {
 	s := &shop{Node: nodes[0], t: t}
 	me := s.Keys.Me()
 	s.press = New(0, Config{
-		Source: s, Post: s, Log: s.Log, Tally: quorum.NewTally(0, s.Term(), s.Keys, s.Marked), Term: s.Term(),
+		Source: s, Pages: noPages{}, Post: s, Log: s.Log, Tally: quorum.NewTally(0, s.Term(), s.Keys, s.Marked), Term: s.Term(),
 		Digest: packet.NewDigest(me.Site), Secret: me.SignSecret, Capacity: ledgertest.Capacity, NoCompression: true,
 	})
 	return s
@@ -157,3 +157,9 @@ func TestASyncThatOutlastsTheTermReleasesNothing(t *testing.T) {
 		t.Fatalf("it released %v", s.released)
 	}
 }
+
+type noPages struct{}
+
+func (noPages) Wanted() bool                                                         { return false }
+func (noPages) Packet(time.Duration, *packet.Packer, uint64, uint64, float64) []byte { return nil }
+func (noPages) Ended(uint64, packet.Record)                                          {}

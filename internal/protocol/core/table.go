@@ -1,0 +1,29 @@
+package core
+
+import (
+	"time"
+
+	"tidecast/internal/protocol/ledger"
+)
+
+// markPatience is how long the latest mark may take to follow the first word from a post or a neighbour.
+const markPatience = 2 * time.Second
+
+// TableWatch is the place of a reader of the table of subjects.
+type TableWatch struct {
+	ledger.Watch
+	contact   Contact
+	epoch     uint64
+	settledAt time.Duration
+}
+
+// ReadTable is the ledger's, but keeps a node that has only just started, or found the mesh, from giving yesterday's state for the present one.
+func (n *Node) ReadTable(now time.Duration, w *TableWatch, turnIsOver func() bool) ledger.TableNews {
+	contact, touch := n.Contact(now), n.Touch(now)
+	if contact != w.contact || n.ledger.Epoch() != w.epoch {
+		w.contact, w.epoch, w.settledAt = contact, n.ledger.Epoch(), now+markPatience
+	}
+	mayHear := now < w.settledAt && (contact != CutOff || n.ledger.MarkedPackets() == 0)
+	w.Unsettled = !touch.Live && (contact == Searching || mayHear)
+	return n.ledger.ReadTable(&w.Watch, touch, turnIsOver)
+}

@@ -1,0 +1,171 @@
+package fold
+
+import (
+	"slices"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/table"
+)
+
+const (
+	// farBehind is the packets beyond which pages may be quicker than reading on.
+	farBehind = 2 * packet.PageGap
+	// A search looks at mostBlocks at a time, and has mostSought packets fetched. That leaves room for readers of orders.
+	mostBlocks, mostSought = 12, 48
+	// A page's length shows only at its end, so no more of it is sought than pageGrowth times what has come.
+	pageGrowth = 8
+)
+
+// search goes back through the blocks that may start with a page, until none can be newer than what the table has.
+type search struct {
+	// The slots from floor up to next are yet to be looked at. top is the mark when it began, and at is where it has left the keeper's At.
+	floor, next, top, at uint64
+	open                 []candidate
+	// begun and ended are of the first search. missed says that this one has passed over packets which were out of reach.
+	begun, ended, missed bool
+	sought               int // in this turn
+}
+
+// candidate is a block whose packets before end are a page's.
+type candidate struct{ start, end uint64 }
+
+func slotOf(n uint64) uint64 { return n - n%packet.PageSlot }
+
+// wantsPages reports that a new search is due.
+func (k *Keeper) wantsPages(marked uint64) bool {
+	s := &k.search
+	switch {
+	case !s.begun || marked < s.top:
+		return true
+	case len(s.open) > 0 || s.next > max(s.floor, k.At):
+		return false
+	case marked <= k.At+farBehind && k.used > 0:
+		return false
+	case k.At < k.cover.latest() && k.At-s.at >= (marked-s.top)/2 && !k.history.Has(marked-min(marked, packet.PageSlot)):
+		return false // its links are going to making it exact, which each newer page would put off
+	}
+	return marked >= s.top+packet.PageSlot || s.missed && k.At >= s.at+packet.PageSlot
+}
+
+func (k *Keeper) beginSearch(marked uint64) {
+	s, floor := &k.search, slotOf(k.search.top)
+	if marked > s.top+farBehind && k.At >= k.cover.latest() || k.used == 0 {
+		k.whole = false
+		k.history.GoLive()
+	}
+	if s.missed || marked < s.top {
+		floor = 0
+	}
+	*s = search{floor: floor, next: marked, top: marked, at: k.At, begun: true, ended: s.ended && k.used > 0}
+}
+
+func (k *Keeper) gather() {
+	if marked := k.history.Marked(); k.wantsPages(marked) {
+		k.beginSearch(marked)
+	}
+	s := &k.search
+	s.sought = 0
+	for i := 0; k.work > 0 && i < mostBlocks; {
+		if i == len(s.open) {
+			if s.next <= max(s.floor, k.At) {
+				s.ended = s.ended || i == 0
+				return
+			}
+			s.next = slotOf(s.next - 1)
+			s.open = append(s.open, candidate{s.next, s.next})
+		}
+		if k.examine(i) {
+			s.open = slices.Delete(s.open, i, i+1)
+		} else {
+			i++
+		}
+	}
+}
+
+// examine takes a candidate's page if it has one, and reports false while it must wait for packets.
+func (k *Keeper) examine(i int) (done bool) {
+	s := &k.search
+	start := s.open[i].start
+	if start <= k.At {
+		return true
+	}
+	limit := min(start+packet.BlockSize, k.history.Marked())
+	for n := s.open[i].end; n < limit; n++ {
+		p, held := k.parsed(n)
+		if !held && !k.seek(n, min(limit, n+1+pageGrowth*(n-start))) {
+			return false
+		}
+		if held && !p.Page && n%packet.PageGap == 0 {
+			k.take(packet.Page{Through: n, Last: true}, false)
+		}
+		if !p.Page {
+			break
+		}
+		if s.open[i].end = n + 1; n == start && limit < s.top && limit%packet.PageSlot != 0 {
+			s.open = slices.Insert(s.open, i+1, candidate{limit, limit})
+		}
+	}
+	if s.open[i].end > start {
+		if page, found := k.readPage(start); found && (!page.Partial || !k.history.Leads()) {
+			k.take(page, true)
+		}
+	}
+	return true
+}
+
+// seek has some packets fetched, and reports whether the first is absent.
+func (k *Keeper) seek(from, to uint64) (absent bool) {
+	s := &k.search
+	for n := from; n < to && s.sought < mostSought; n++ {
+		if n > from && k.history.Has(n) {
+			continue
+		}
+		if s.sought++; k.history.Seek(n) && n == from {
+			s.missed = true
+			return true
+		}
+	}
+	return false
+}
+
+func (k *Keeper) readPage(start uint64) (packet.Page, bool) {
+	page, found := new(packet.Reader).Page(k.packet, start) // the shared one would keep dozens of pages expanded
+	k.spend(len(page.Entries) * table.Overhead)
+	return page, found
+}
+
+// take replaces those parts of a page's range for which it is newer than the table.
+func (k *Keeper) take(page packet.Page, paged bool) {
+	entries, last := make([]table.Entry, 0, len(page.Entries)), page.After
+	for _, r := range page.Entries {
+		e, ok := table.NewEntry(r)
+		if !ok || e.Subject() <= last {
+			return // no honest post wrote it
+		}
+		entries, last = append(entries, e), e.Subject()
+	}
+	if page.Through <= k.At || page.Through >= k.used {
+		return
+	}
+	from := k.cover.split(page.After)
+	to := len(k.cover)
+	if !page.Last {
+		to = k.cover.split(last)
+	}
+	for i := from; i < to; i++ {
+		s, last, count := &k.cover[i], k.cover.last(i), len(entries)
+		if last != "" {
+			count, _ = table.Search(entries, last+"\x00")
+		}
+		if s.through < page.Through {
+			k.Table.Replace(s.after, last, entries[:count])
+			k.doubts.Replace(s.after, last, nil)
+			if s.through, s.paged = page.Through, paged; page.Partial {
+				k.Partial, k.partialAt = true, max(k.partialAt, page.Through)
+			}
+		}
+		entries = entries[count:]
+	}
+	k.At = max(k.At, k.cover.earliest())
+	k.search.at = k.At
+}

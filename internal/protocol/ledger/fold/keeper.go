@@ -1,0 +1,141 @@
+// Package fold makes a node's table of subjects from its history: from the newest pages, and then from the packets after those.
+// Nothing is stored, and nothing is done until somebody asks. docs/design/state.md explains it.
+//
+//	gather.go  takes pages, the newest first
+//	cover.go   remembers up to which packet each range of subjects is known
+//	read.go    reads on from there
+//	doubt.go   finds out whether a recovered update's subject has since been removed
+//	watch.go   tells a reader what has changed
+package fold
+
+import (
+	"errors"
+	"time"
+
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/lineage"
+	"tidecast/internal/protocol/ledger/table"
+)
+
+// turnWork ends a turn, so that it cannot hold up the node's loop. It is in bytes, and a packet counts as a full one.
+const turnWork = 256 * packet.Capacity
+
+// History is a node's packets.
+type History interface {
+	// Term may be nil. Marked is how many of its history's packets are accepted.
+	Term() *lineage.Term
+	Marked() uint64
+	// Leads reports that the node is the post.
+	Leads() bool
+	// Packet is a packet.Source. It may fail for a while on one that the node Has.
+	Packet(n uint64) []byte
+	Has(n uint64) bool
+	Bodies() *packet.Reader
+	// Seek has packet n alone fetched, and reports whether a search has found it nowhere. Await has it fetched with
+	// all that follow it, and reports whether it is lost. Both must be repeated several times a second.
+	Seek(n uint64) (absent bool)
+	Await(n uint64) (lost bool)
+	// GoLive says that what is new is wanted before any long backlog.
+	GoLive()
+}
+
+// Keeper belongs to the node's loop.
+type Keeper struct {
+	history History
+	work    int         // what is left of this turn's
+	isOver  func() bool // or nil
+	attempt
+}
+
+// attempt is all that is dropped when the history changes under it.
+type attempt struct {
+	Table *table.Table
+	// At counts the packets that every subject's entry takes account of.
+	At uint64
+	// Partial says that some of those were lost.
+	Partial bool
+
+	term *lineage.Term
+	used uint64 // one more than the last packet that it has looked at
+	// last is the packet before readTo.
+	readTo uint64
+	last   struct {
+		through uint64
+		time    time.Time
+	}
+	// hole is one more than the first lost packet that this node met itself, and partialAt the last packet known to be affected by any.
+	hole, partialAt uint64
+	whole           bool
+
+	cover  cover
+	search search
+	doubts doubts
+}
+
+// New returns a keeper that has yet to read anything.
+func New(history History) *Keeper {
+	k := &Keeper{history: history}
+	k.startAfresh()
+	return k
+}
+
+func (k *Keeper) startAfresh() {
+	k.attempt = attempt{Table: table.New(), term: k.history.Term(), cover: cover{{}}, doubts: doubts{Table: table.New()}}
+}
+
+// Advance does one turn's work, and reports whether more is ready. isOver, which may be nil, can end the turn sooner.
+func (k *Keeper) Advance(isOver func() bool) (paused bool) {
+	h := k.history
+	mended := k.hole > 0 && h.Has(k.hole-1) || k.Partial && k.hole == 0 && h.Leads() // a post looks for itself
+	if mended || lineage.Share(k.term, h.Term()).Packets < k.used {
+		k.startAfresh()
+	}
+	if k.term, k.work, k.isOver = h.Term(), turnWork, isOver; k.term == nil {
+		return false
+	}
+	if k.gather(); k.search.ended {
+		k.readOn()
+		k.settleDoubts()
+	}
+	k.whole = k.whole || k.cover.isPaged()
+	return k.work <= 0
+}
+
+// Exact reports that the table is the fold of the first At packets.
+func (k *Keeper) Exact() bool {
+	return k.search.ended && k.readTo == k.At && k.cover.latest() <= k.At && k.doubts.Len() == 0
+}
+
+func (k *Keeper) spend(work int) {
+	if k.work -= work; k.isOver != nil && k.isOver() {
+		k.work = 0
+	}
+}
+
+// packet is the keeper's only way to its history, so it sees nothing beyond the mark.
+func (k *Keeper) packet(n uint64) []byte {
+	if n >= k.history.Marked() {
+		return nil
+	}
+	k.used = max(k.used, n+1)
+	return k.history.Packet(n)
+}
+
+func (k *Keeper) parsed(n uint64) (packet.Packet, bool) {
+	p, err := packet.Parse(k.packet(n))
+	if err == nil {
+		k.spend(packet.Capacity)
+	}
+	return p, err == nil
+}
+
+// Check names an invariant that does not hold.
+func (k *Keeper) Check() error {
+	switch {
+	case k.At > k.used:
+		return errors.New("a table takes account only of packets that were marked")
+	case k.hole > 0 && !k.Partial:
+		return errors.New("a table that was made across a hole says so")
+	}
+	return nil
+}

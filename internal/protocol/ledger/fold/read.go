@@ -1,0 +1,121 @@
+package fold
+
+import (
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/table"
+)
+
+// readOn takes in whole packets, as far as the mark.
+func (k *Keeper) readOn() {
+	for k.work > 0 && k.At < k.history.Marked() {
+		n := k.At
+		p, entries, ready := k.entriesIn(n)
+		if !ready {
+			return
+		}
+		for _, e := range entries {
+			if !k.cover.has(e.Subject(), n) {
+				k.apply(e)
+			}
+		}
+		if k.At++; !p.Term.IsZero() {
+			k.expire(k.Table, n, p)
+			k.expire(k.doubts.Table, n, p)
+			k.last.through, k.last.time = p.Through(), p.Time()
+		}
+		if !p.Term.IsZero() || k.readTo == n {
+			k.readTo = k.At
+		}
+		if len(k.cover) > 1 && k.cover.latest() <= k.At {
+			k.cover = cover{{}}
+		}
+		if packet.EndsBlock(n) && (k.Partial || k.doubts.waiting) && k.postKnowsBetter(packet.BlockStart(n)) {
+			k.startAfresh()
+			k.work = 0
+		}
+	}
+	if k.work > 0 {
+		k.history.Await(k.At)
+	}
+}
+
+// entriesIn lists the updates with subjects that end in packet n, unless it must wait. It passes over what is lost, which may be all of the packet.
+func (k *Keeper) entriesIn(n uint64) (p packet.Packet, entries []table.Entry, ready bool) {
+	p, held := k.parsed(n)
+	if !held {
+		return p, nil, k.isLost(n, n)
+	}
+	for seq, end := range p.Ends() {
+		if !end.Labelled {
+			continue
+		}
+		lacking, lacks := n, false
+		r, _, whole := k.history.Bodies().Update(func(n uint64) []byte {
+			raw := k.packet(n)
+			if raw == nil && !lacks {
+				lacking, lacks = n, true
+			}
+			return raw
+		}, n, p, end)
+		if !whole && lacks && !k.isLost(lacking, n) {
+			return p, nil, false
+		}
+		if r.Counter = seq; !r.Recovered {
+			r.Origin = packet.Origin{Term: p.Term, Seq: seq}
+		}
+		if e, ok := table.NewEntry(r); ok {
+			entries = append(entries, e)
+		}
+		k.work -= len(r.Body)
+	}
+	return p, entries, true
+}
+
+// isLost has a packet fetched that packet n needs.
+func (k *Keeper) isLost(lacking, n uint64) bool {
+	if k.history.Has(lacking) || !k.history.Await(lacking) {
+		return false
+	}
+	if k.Partial, k.partialAt = true, max(k.partialAt, k.At, n); k.hole == 0 {
+		k.hole = lacking + 1
+	}
+	k.spend(packet.Capacity)
+	return true
+}
+
+// apply keeps whichever update of the subject has the later place.
+func (k *Keeper) apply(e table.Entry) {
+	subject := e.Subject()
+	held, doubted := k.Table.Get(subject), k.doubts.Get(subject)
+	switch {
+	case held != "" && held.After(e), doubted != "" && doubted.After(e):
+	case e.Removes():
+		k.Table.Delete(subject)
+		k.doubts.Delete(subject)
+	case e.Recovered() && held == "":
+		k.doubt(e)
+	default:
+		if k.Table.Put(e); doubted != "" {
+			k.doubts.Delete(subject)
+		}
+	}
+}
+
+// expire goes by each packet's own time, so a post whose clock was wrong spoils nothing that is published after it.
+func (k *Keeper) expire(in *table.Table, n uint64, p packet.Packet) {
+	for _, e := range in.Due(p.Time()) {
+		if !k.cover.has(e.Subject(), n) {
+			in.Delete(e.Subject())
+		}
+	}
+}
+
+// postKnowsBetter reports that a block ends a sweep of pages, from a table that lacked nothing.
+func (k *Keeper) postKnowsBetter(start uint64) bool {
+	p, held := k.parsed(start)
+	if !p.Page {
+		return held && start%packet.PageGap == 0 && start > max(k.partialAt, k.search.top)
+	}
+	page, _ := k.readPage(start)
+	return page.Last && !page.Partial && page.Through > max(k.partialAt, k.search.top)
+}

@@ -1,0 +1,179 @@
+// Package pager is what a post does about subjects: it writes its table into the log as pages, makes a packet when a subject
+// expires on an idle site, and keeps the table within its limit. It does nothing while no subject has a value.
+//
+//	pager.go  decides which packets are pages
+//	sweep.go  decides when the whole table is worth writing at once
+//	room.go   refuses what the table has no room for
+package pager
+
+import (
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/fold"
+	"tidecast/internal/protocol/ledger/table"
+)
+
+const (
+	// A page gives way to an update that has waited for patience, once it has had leastPackets or leastTime.
+	patience, leastTime, leastPackets = 750 * time.Millisecond, 400 * time.Millisecond, packet.BlockSize / 2
+	// urgentTime is all that it gets before it gives way to an urgent one.
+	urgentTime = 50 * time.Millisecond
+	// mostPackets leaves the end of each block to updates, even where pages follow each other.
+	mostPackets = packet.BlockSize - 2
+	// reviewGap is how often a pager with a table looks at it, and the least time between packets that only tell the time.
+	reviewGap = time.Second
+)
+
+// Queue is the updates that wait for packets.
+type Queue interface {
+	// Since is when the first of them came, or control.Never.
+	Since() time.Duration
+	HasUrgent() bool
+}
+
+// Config is what a pager needs for one term.
+type Config struct {
+	Keeper *fold.Keeper
+	Queue  Queue
+	// First is the term's first packet.
+	First         uint64
+	NoCompression bool
+	WallClock     func() time.Time
+}
+
+// Pager is a press.Pages and an offers.Subjects.
+type Pager struct {
+	Config
+	head uint64 // the packets that are numbered
+	// unfolded is one more than the last packet that may have changed the table.
+	unfolded uint64
+	madeAt   time.Duration // of the last packet
+	tickDue  bool
+	partial  bool // the table, when it was last exact
+
+	page  *page  // or nil
+	after string // where the next one starts
+	sweep sweep
+	room  room
+}
+
+// page is one that is being written.
+type page struct {
+	*packet.PageWriter
+	began time.Duration
+	// whole is the subject of its last whole entry, and open that of the next.
+	whole, open     string
+	packets, weight int
+}
+
+// New returns the pager of a term that has just opened.
+func New(config Config) *Pager {
+	return &Pager{Config: config, head: config.First, unfolded: config.First}
+}
+
+// isEmpty reports that no subject has a value, after all the packets that are numbered.
+func (p *Pager) isEmpty() bool {
+	k := p.Keeper
+	return k.At >= p.unfolded && k.Table.Len() == 0 && !k.Partial && (k.Exact() || p.unfolded == 0)
+}
+
+// Review brings the table up to the mark, and returns when it is next due.
+func (p *Pager) Review(now time.Duration) (due time.Duration) {
+	k := p.Keeper
+	if p.tickDue = false; p.isEmpty() && p.head > p.First {
+		p.sweep = sweep{}
+		return control.Never
+	}
+	if k.Advance(nil) {
+		return now + time.Millisecond
+	}
+	if k.Exact() {
+		if p.partial && !k.Partial { // tablets that had its pages are partial until the end of a whole sweep of others
+			p.sweep.goal = position{lap: p.sweep.next.lap + 2}
+		}
+		p.partial = k.Partial
+	}
+	if p.isEmpty() {
+		return control.Never
+	}
+	due = min(now+reviewGap, p.sweep.review(now, k.Table.Weight, k.Exact()))
+	if expiry, any := k.Table.NextDue(); any {
+		at := max(now+min(expiry.Sub(p.WallClock()), reviewGap), p.madeAt+reviewGap)
+		if p.tickDue = at <= now && k.At == p.head; at > now {
+			due = min(due, at)
+		}
+	}
+	return due
+}
+
+// Wanted reports that packets should be made even if no update waits.
+func (p *Pager) Wanted() bool { return p.page != nil || p.tickDue || p.sweep.hurrying && !p.isEmpty() }
+
+// Ended hears of each update that ends in packet n.
+func (p *Pager) Ended(n uint64, r packet.Record) {
+	if label, _, _ := r.CutLabel(); label.Subject != "" {
+		p.unfolded = n + 1
+	}
+}
+
+// Packet is asked before each packet is begun. It returns that packet if it is a page's, and otherwise nil.
+func (p *Pager) Packet(now time.Duration, packer *packet.Packer, n, before uint64, pace float64) []byte {
+	p.head, p.madeAt, p.tickDue = n+1, now, false
+	p.sweep.count(packer.Used()/packet.Capacity, pace)
+	if p.page != nil && p.givesWay(now) {
+		p.endPage(now)
+	}
+	if n%packet.BlockSize == 0 && !p.isEmpty() && (n%packet.PageGap == 0 || p.sweep.wants(n) && !p.isAwaited(now) && !p.Queue.HasUrgent()) {
+		p.startPage(now, packer, n)
+	}
+	if p.sweep.paging = p.page != nil; p.page == nil {
+		return nil
+	}
+	raw := p.page.Packet(n, before, !p.NoCompression)
+	if p.page.packets++; p.page.Done || p.page.packets == mostPackets {
+		p.endPage(now)
+	}
+	return raw
+}
+
+func (p *Pager) isAwaited(now time.Duration) bool { return p.Queue.Since() <= now-patience }
+
+// givesWay lets a page finish one entry however long that is, or sweeps would stop at it.
+func (p *Pager) givesWay(now time.Duration) bool {
+	age := now - p.page.began
+	return p.Queue.HasUrgent() && age >= urgentTime || p.page.Entries > 0 && (p.page.packets >= leastPackets || age >= leastTime) && p.isAwaited(now)
+}
+
+// startPage gives the page an empty range while the table is not exact. To write none would say that there are no subjects.
+func (p *Pager) startPage(now time.Duration, packer *packet.Packer, n uint64) {
+	k, page := p.Keeper, &page{began: now, whole: p.after, open: p.after}
+	if p.page, p.sweep.lastPage = page, n; !k.Exact() {
+		page.PageWriter = packer.StartPage(packet.Page{}, nil)
+		return
+	}
+	view := k.Table.Snapshot()
+	page.PageWriter = packer.StartPage(packet.Page{After: p.after, Through: k.At, Partial: k.Partial}, func() (packet.Record, bool) { return page.next(view) })
+}
+
+func (page *page) next(view table.View) (packet.Record, bool) {
+	page.whole = page.open
+	for e := range view.After(page.whole) {
+		page.open, page.weight = e.Subject(), page.weight+e.Weight()
+		return e.Record(), true
+	}
+	page.open = ""
+	return packet.Record{}, false
+}
+
+func (p *Pager) endPage(now time.Duration) {
+	page, from := p.page, p.after
+	if p.page, p.after = nil, page.whole; page.Done {
+		p.after = page.open
+	}
+	if page.Stop(); page.Entries > 0 || p.after != from {
+		p.sweep.wrote(from, p.after, page.packets, page.weight)
+	}
+	p.sweep.rest(now + now - page.began)
+}

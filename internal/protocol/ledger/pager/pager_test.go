@@ -1,0 +1,218 @@
+package pager
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+	"tidecast/internal/protocol/ledger/table"
+	"tidecast/internal/testkit/longtest"
+)
+
+func (s *site) feed(updates, subjects, size int) {
+	for i := range updates {
+		s.publish(packet.Label{Subject: fmt.Sprint("s", i%subjects)}, size)
+	}
+}
+
+func TestEveryExactTableIsTheFoldOfTheLog(t *testing.T) {
+	for seed := range longtest.Seeds(uint64(12)) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newSite(t)
+		subjects, follower, seldom := []int{5, 80, 900}[seed%3], s.newNode(), s.newNode()
+		var stranded []packet.Record
+		for range 40 {
+			switch random.IntN(8) {
+			case 0:
+				fork := len(s.log) - random.IntN(min(len(s.log), 400)+1)
+				stranded = append(stranded, slices.Concat(s.ends[fork:]...)...)
+				s.open(fork)
+			case 1: // in any order, as from several branches
+				random.Shuffle(len(stranded), func(a, b int) { stranded[a], stranded[b] = stranded[b], stranded[a] })
+				for ; len(stranded) > 0 && random.IntN(100) > 0; stranded = stranded[1:] {
+					stranded[0].Recovered = true
+					s.add(stranded[0])
+				}
+			case 2:
+				s.wall = s.wall.Add(time.Duration(random.IntN(60)-30) * time.Second)
+			case 3:
+				s.idle(time.Duration(random.IntN(20)) * time.Second)
+			default:
+				s.waitingSince = []time.Duration{0, control.Never}[random.IntN(2)]
+				for range random.IntN(400) {
+					label := packet.Label{Subject: fmt.Sprint(random.IntN(subjects)), Removes: random.IntN(4) == 0, Expires: time.Duration(random.IntN(2)*random.IntN(20)) * time.Second}
+					s.publish(label, random.IntN(1500))
+				}
+			}
+			follower.expectFold()
+			if random.IntN(8) == 0 {
+				seldom.expectFold()
+				s.newNode().expectFold()
+			}
+		}
+	}
+}
+
+func TestWhatANewTabletFetchesDoesNotGrowWithTheHistory(t *testing.T) {
+	s := newSite(t)
+	for _, updates := range []int{4000, 36_000} {
+		s.feed(updates, 1000, 100)
+		tablet := s.newNode()
+		if tablet.expectFold(); len(tablet.got) > 4*packet.PageGap {
+			t.Errorf("it fetched %d of %d packets", len(tablet.got), len(s.log))
+		}
+	}
+	if pages := s.pagePackets(0); pages > len(s.log)/16 {
+		t.Errorf("%d of a busy site's %d packets are pages", pages, len(s.log))
+	}
+}
+
+func TestALullAfterABurstGetsOneSweep(t *testing.T) {
+	s := newSite(t)
+	s.feed(8000, 400, 900)
+	s.idle(time.Minute)
+	tablet, made := s.newNode(), len(s.log)
+	if tablet.expectFold(); len(tablet.got) > 600 {
+		t.Errorf("it fetched %d packets", len(tablet.got))
+	}
+	if s.idle(time.Minute); len(s.log) > made {
+		t.Errorf("an idle post made %d more packets", len(s.log)-made)
+	}
+}
+
+func TestPagesGiveWayToUpdatesThatWait(t *testing.T) {
+	s := newSite(t)
+	s.feed(1000, 1000, 900)
+	for _, c := range []struct {
+		since  time.Duration
+		urgent bool
+		want   int
+	}{{control.Never, false, mostPackets}, {0, false, leastPackets}, {control.Never, true, 5}} {
+		s.waitingSince, s.urgent = c.since, c.urgent
+		from := len(s.log)
+		for len(s.log) < from+packet.PageGap {
+			s.publish(packet.Label{}, 900)
+		}
+		if got := s.pagePackets(from); got != c.want {
+			t.Errorf("%+v: the page has %d packets", c, got)
+		}
+	}
+}
+
+func TestTheLongestValuesDoNotStopASweep(t *testing.T) {
+	s := newSite(t)
+	s.waitingSince = 0
+	for _, letter := range []string{"a", "b"} {
+		s.publish(packet.Label{Subject: strings.Repeat(letter, packet.MaxSubject)}, packet.MaxValue)
+	}
+	s.feed(6000, 1, 900)
+	tablet := s.newNode()
+	if tablet.expectFold(); tablet.got[1] {
+		t.Error("it needed the start of the log")
+	}
+}
+
+func TestThereAreNoPagesWhileNoSubjectHasAValue(t *testing.T) {
+	s := newSite(t)
+	for range 2 {
+		from := len(s.log)
+		for i := range 3000 {
+			if s.publish(packet.Label{Sender: "boat"}, 10); i == 1500 {
+				s.open(len(s.log))
+			}
+		}
+		tablet := s.newNode()
+		if tablet.expectFold(); s.pagePackets(from) > 0 || len(tablet.got) > packet.PageGap+20 || s.pager.Review(s.now) != control.Never {
+			t.Errorf("%d packets are pages, and a tablet fetched %d", s.pagePackets(from), len(tablet.got))
+		}
+		s.publish(packet.Label{Subject: "a"}, 10)
+		s.publish(packet.Label{Subject: "b", Expires: time.Second}, 10)
+		s.publish(packet.Label{Subject: "a", Removes: true}, 0)
+		if s.idle(3 * time.Second); s.post.keeper.Table.Weight != 0 {
+			t.Errorf("a removal and an expiry have left %d bytes", s.post.keeper.Table.Weight)
+		}
+	}
+}
+
+func TestATableIsPartialUntilItsHoleIsMendedOrPagedOver(t *testing.T) {
+	s := newSite(t)
+	s.feed(100, 100, 10)
+	mended, paged := s.newNode(), s.newNode()
+	for _, tablet := range []*node{mended, paged} {
+		if tablet.lost = map[uint64]bool{50: true}; !tablet.read() || len(tablet.values) != 99 {
+			t.Fatalf("it has %d values, and may not be partial", len(tablet.values))
+		}
+	}
+	mended.lost = nil
+	mended.expectFold()
+	s.feed(1200, 1, 10)
+	paged.expectFold()
+}
+
+func TestAPostsHoleMakesItsPagesPartialUntilItIsMended(t *testing.T) {
+	s := newSite(t)
+	s.post.lost = map[uint64]bool{50: true}
+	s.feed(100, 100, 10)
+	s.feed(1200, 1, 10)
+	tablet := s.newNode()
+	if !tablet.read() {
+		t.Fatal("it is not partial")
+	}
+	s.post.lost = nil
+	s.idle(time.Minute)
+	tablet.expectFold()
+}
+
+func TestABranchResetsOnlyThoseWhoReadIt(t *testing.T) {
+	s := newSite(t)
+	early, late := s.newNode(), s.newNode()
+	s.feed(10, 10, 10)
+	early.expectFold()
+	s.feed(20, 20, 10)
+	late.expectFold()
+	s.open(10)
+	early.expectFold()
+	if late.expectFold(); early.resets != 0 || late.resets != 1 {
+		t.Errorf("they had %d and %d resets", early.resets, late.resets)
+	}
+}
+
+func TestAFullTableTakesOnlyNewsOfItsOwnSubjects(t *testing.T) {
+	s := newSite(t)
+	entries := s.post.keeper.Table
+	s.feed(1, 1, 10)
+	entries.Weight = optionalLimit
+	if _, err := s.pager.Reserve(s.now, "a bridge's", 1, true); err == nil {
+		t.Error("a bridge may take the last of the room")
+	}
+	taken := 0
+	for wait, err := false, error(nil); !wait; taken += packet.MaxValue {
+		if wait, err = s.pager.Reserve(s.now, "new", packet.MaxValue, false); err != nil || taken > table.Limit-optionalLimit {
+			t.Fatalf("with %d bytes on their way: %v", taken, err)
+		}
+	}
+	entries.Weight = table.Limit
+	if _, err := s.pager.Reserve(s.now, "new", 1, false); err == nil || !strings.Contains(err.Error(), "64 MiB") {
+		t.Errorf("a new subject gets %v", err)
+	}
+	if wait, err := s.pager.Reserve(s.now, "s0", 1000, false); wait || err != nil {
+		t.Errorf("one that it has gets %t, %v", wait, err)
+	}
+}
+
+func TestWhatAPageShowsToBeGoneIsNotShownOnTheWayToIt(t *testing.T) {
+	s := newSite(t)
+	s.feed(4200, 100, 900)
+	gone := s.pager.after + "!"
+	s.publish(packet.Label{Subject: gone}, 10)
+	s.publish(packet.Label{Subject: gone, Removes: true}, 0)
+	s.feed(1000, 100, 900)
+	tablet := s.newNode()
+	if tablet.expectFold(); tablet.ever[gone] {
+		t.Error("it came back for a moment")
+	}
+}

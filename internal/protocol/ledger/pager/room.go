@@ -1,0 +1,53 @@
+package pager
+
+import (
+	"fmt"
+	"time"
+
+	"tidecast/internal/protocol/ledger/table"
+)
+
+const (
+	// slack is how far past its limit the table may go for subjects that it has already, so that a full one still takes their news.
+	slack = table.Limit / 8
+	// optionalLimit is for the subjects that bridges give by themselves, which must not crowd out those that people ask for.
+	optionalLimit = table.Limit * 3 / 4
+	// periodTime is longer than an offer waits for its packet.
+	periodTime = 4 * time.Second
+)
+
+// room bounds what the table will weigh once it has taken in all that has been offered. The oldest period comes first.
+type room [3]period
+
+// period has the table's weight and the post's head as it began, and the growth that was let in since.
+type period struct {
+	began          time.Duration
+	head           uint64
+	weight, growth int
+}
+
+// Reserve makes room for an update with a subject, whose label and value have that size. If there is none, it says so, or
+// else reports that only the offers before this one stand in its way.
+func (p *Pager) Reserve(now time.Duration, subject string, size int, optional bool) (wait bool, _ error) {
+	k, r := p.Keeper, &p.room
+	if now >= r[2].began+periodTime && k.At >= min(r[2].head, p.unfolded) || *r == (room{}) {
+		*r = room{r[1], r[2], {began: now, head: p.head, weight: k.Table.Weight}}
+	}
+	held, limit := k.Table.Get(subject), table.Limit
+	if held != "" {
+		limit += slack
+	} else if optional {
+		limit = optionalLimit
+	}
+	growth := size + table.Overhead - held.Weight()
+	switch most := max(max(r[0].weight+r[0].growth, r[1].weight)+r[1].growth, r[2].weight) + r[2].growth; {
+	case growth <= 0:
+	case k.Table.Weight+growth > limit:
+		return false, fmt.Errorf("the site's subjects and their values are at the limit of %d MiB: remove some, or let them expire", limit>>20)
+	case most+growth > max(limit, table.Limit): // a bridge's alert must not wait for the sake of its subject
+		return true, nil
+	default:
+		r[2].growth += growth
+	}
+	return false, nil
+}

@@ -1,0 +1,106 @@
+package pager
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"tidecast/internal/base/control"
+	"tidecast/internal/base/packet"
+)
+
+// A new tablet needs one sweep of pages, and every packet since the first of them: the debt. At one page in 16 blocks the
+// debt may be 30 times the table. So when it has grown, and the links have little else to carry, the post writes a sweep at once.
+// journal/state-in-the-log.md has the figures.
+
+const (
+	// shortCost is the least of a frame that fetching a packet takes.
+	shortCost = 0.25
+	// A sweep is worth its packets once the debt is debtFactor times as many frames, and at least leastDebt.
+	debtFactor, leastDebt = 1.25, 512
+	// In a lull the stream takes under lullRate frames a second to fetch, and under lullShare of the pace.
+	lullRate, lullShare = 20, 0.5
+	lullTime            = 2 * time.Second
+)
+
+// position is a place in the endless round of subjects.
+type position struct {
+	lap   int
+	after string
+}
+
+func (p position) isBefore(other position) bool {
+	return cmp.Or(p.lap-other.lap, strings.Compare(p.after, other.after)) < 0
+}
+
+type sweep struct {
+	next position
+	// cost is the frames that all of this term's updates take to fetch. written has it as of each page of the latest sweep.
+	cost    float64
+	written []writtenPage
+	// packets and weight are fading sums over pages, which say how well the table shrinks.
+	packets, weight float64
+	lastPage        uint64 // where it started
+	paging          bool   // the last packet is a page's
+
+	// made counts the packets of updates since measuredAt.
+	pace, costBefore, made float64
+	measuredAt             time.Duration
+	lull                   bool
+
+	// A sweep at once goes on until goal. Between its pages it rests, and it is then hurrying to the next block.
+	goal      position
+	restUntil time.Duration
+	hurrying  bool
+}
+
+type writtenPage struct {
+	from position
+	cost float64
+}
+
+// count takes in the packet that has just been closed, of which that share was used.
+func (s *sweep) count(used, pace float64) {
+	if s.pace = pace; used > 0 && !s.paging {
+		s.cost, s.made = s.cost+max(used, shortCost), s.made+1
+	}
+}
+
+func (s *sweep) wrote(from, to string, packets, weight int) {
+	const fade = 0.75
+	s.packets, s.weight = s.packets*fade+float64(packets), s.weight*fade+float64(weight)
+	s.written = append(s.written, writtenPage{position{s.next.lap, from}, s.cost})
+	if s.next.after = to; to == "" {
+		s.next.lap++
+	}
+	for lapAgo := (position{s.next.lap - 1, to}); len(s.written) > 1 && !lapAgo.isBefore(s.written[1].from); {
+		s.written = s.written[1:]
+	}
+}
+
+func (s *sweep) rest(until time.Duration) { s.restUntil, s.hurrying = until, false }
+
+func (s *sweep) isOn() bool { return s.lull && s.next.isBefore(s.goal) }
+
+// wants reports whether the block at packet n is to start with a page.
+func (s *sweep) wants(n uint64) bool {
+	return s.isOn() && (n%packet.PageSlot == 0 || n == s.lastPage+packet.BlockSize)
+}
+
+// review starts a sweep if that is worth it for a table of that weight, and returns when it is next due.
+func (s *sweep) review(now time.Duration, weight int, exact bool) (due time.Duration) {
+	if span := now - s.measuredAt; span >= lullTime {
+		s.lull = s.cost-s.costBefore < lullRate*span.Seconds() && s.made < lullShare*s.pace*span.Seconds()
+		s.costBefore, s.made, s.measuredAt = s.cost, 0, now
+	}
+	if len(s.written) > 0 && s.weight > 0 && s.lull && !s.isOn() {
+		size := float64(weight) * s.packets / s.weight
+		if size > mostPackets && s.cost-s.written[0].cost > max(leastDebt, debtFactor*size) {
+			s.goal = position{s.next.lap + 1, s.next.after}
+		}
+	}
+	if s.hurrying = s.isOn() && exact && now >= s.restUntil; s.isOn() && now < s.restUntil {
+		return s.restUntil
+	}
+	return control.Never
+}

@@ -1,0 +1,115 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"tidecast/internal/base/packet"
+)
+
+// Entry is an update that has a subject. It is one string, so that it costs one allocation and views can share it:
+// the fields below, and then the update's label and bytes.
+type Entry string
+
+// Where each field starts.
+const (
+	subjectAt  = 0 // where in the entry the subject starts and ends
+	flagsAt    = subjectAt + 4
+	termAt     = flagsAt + 1
+	nonceAt    = termAt + 4
+	placeAt    = nonceAt + 8
+	numberAt   = placeAt + 8
+	timeAt     = numberAt + 8
+	deadlineAt = timeAt + 8
+	bodyAt     = deadlineAt + 8
+)
+
+const (
+	recovered = 1 << iota
+	urgent
+	removes
+)
+
+// NewEntry takes a record in the form that a page has it. It reports false for one with no subject.
+func NewEntry(r packet.Record) (Entry, bool) {
+	label, _, _ := r.CutLabel()
+	if label.Subject == "" {
+		return "", false
+	}
+	var flags byte
+	number, at, deadline := r.Origin.Seq, uint64(max(r.Time.UnixMilli(), 0)), uint64(0)
+	if r.Recovered {
+		flags, number = recovered, r.Counter
+	}
+	if r.Urgent {
+		flags |= urgent
+	}
+	if label.Removes {
+		flags |= removes
+	}
+	if label.Expires > 0 {
+		deadline = at + uint64(label.Expires.Milliseconds())
+	}
+	from := bodyAt + bytes.Index(r.Body, []byte(label.Subject))
+	head := binary.BigEndian.AppendUint32(append(appendSubject(make([]byte, 0, bodyAt), from, label.Subject), flags), r.Origin.Term.Count)
+	for _, field := range [...]uint64{r.Origin.Term.Nonce, r.Origin.Seq, number, at, deadline} {
+		head = binary.BigEndian.AppendUint64(head, field)
+	}
+	return Entry(string(head) + string(r.Body)), true
+}
+
+func appendSubject(to []byte, from int, subject string) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, uint16(from)), uint16(from+len(subject)))
+}
+
+// key is enough of an entry to search by.
+func key(subject string) Entry {
+	return Entry(string(appendSubject(make([]byte, 0, flagsAt), flagsAt, subject)) + subject)
+}
+
+// Subject shares the entry's memory.
+func (e Entry) Subject() string { return string(e[int(e[0])<<8|int(e[1]) : int(e[2])<<8|int(e[3])]) }
+
+func (e Entry) field(at int) uint64 { return binary.BigEndian.Uint64([]byte(e[at : at+8])) }
+
+// Place is the term and number under which the update was first accepted.
+func (e Entry) Place() packet.Origin {
+	return packet.Origin{Term: packet.Term{Count: uint32(e.field(termAt) >> 32), Nonce: e.field(nonceAt)}, Seq: e.field(placeAt)}
+}
+
+// After reports that e has a later place than other.
+func (e Entry) After(other Entry) bool {
+	a, b := e.Place(), other.Place()
+	return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Seq, b.Seq)) > 0
+}
+
+// Number is the update's number in the stream.
+func (e Entry) Number() uint64 { return e.field(numberAt) }
+
+// Recovered reports that it came again from a stranded branch.
+func (e Entry) Recovered() bool { return e[flagsAt]&recovered != 0 }
+
+// Removes reports that it ends its subject.
+func (e Entry) Removes() bool { return e[flagsAt]&removes != 0 }
+
+// deadline is in milliseconds since 1970, or 0 for none.
+func (e Entry) deadline() int64 { return int64(e.field(deadlineAt)) }
+
+// Record undoes NewEntry. Its body is the caller's to keep.
+func (e Entry) Record() packet.Record {
+	r := packet.Record{Labelled: true, Body: []byte(e[bodyAt:]), Origin: e.Place(), Counter: e.Number(), Recovered: e.Recovered(), Urgent: e[flagsAt]&urgent != 0}
+	if at := e.field(timeAt); at > 0 {
+		r.Time = time.UnixMilli(int64(at)).UTC()
+	}
+	return r
+}
+
+// Weight is about the memory that it takes in a table, and 0 for no entry.
+func (e Entry) Weight() int {
+	if e == "" {
+		return 0
+	}
+	return len(e) - bodyAt + Overhead
+}

@@ -1,0 +1,177 @@
+// Package table holds one update for each subject that has a value, in the order of the subjects.
+package table
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/btree"
+)
+
+const (
+	// Limit is the Weight at which a post takes no new subject. Each has that of its label and value, and Overhead.
+	Limit, Overhead = 64 << 20, 100
+	// mostChanges is how far a watcher may fall behind before it must compare whole views. It is several pages' worth.
+	mostChanges = 1 << 14
+	degree      = 32
+)
+
+// Table belongs to one goroutine, but its views may go to any.
+type Table struct {
+	// Weight is that of all its entries. Changes counts those that it has gained or lost.
+	Weight  int
+	Changes uint64
+
+	View
+	expiring *btree.BTreeG[Entry]
+	changed  []string // the subjects of the latest changes
+}
+
+// New returns an empty table.
+func New() *Table {
+	return &Table{
+		View: View{btree.NewG(degree, func(a, b Entry) bool { return a.Subject() < b.Subject() })},
+		expiring: btree.NewG(degree, func(a, b Entry) bool {
+			return cmp.Or(cmp.Compare(a.deadline(), b.deadline()), strings.Compare(a.Subject(), b.Subject())) < 0
+		}),
+	}
+}
+
+// Put replaces any entry of the same subject.
+func (t *Table) Put(e Entry) {
+	if old, _ := t.entries.ReplaceOrInsert(e); old != e {
+		t.replaced(e.Subject(), old)
+		t.Weight += e.Weight()
+	}
+	if e.deadline() > 0 {
+		t.expiring.ReplaceOrInsert(e)
+	}
+}
+
+// Delete leaves no trace of a subject.
+func (t *Table) Delete(subject string) {
+	if old, found := t.entries.Delete(key(subject)); found {
+		t.replaced(subject, old)
+	}
+}
+
+func (t *Table) replaced(subject string, old Entry) {
+	if t.Weight -= old.Weight(); old != "" && old.deadline() > 0 {
+		t.expiring.Delete(old)
+	}
+	if len(t.changed) == mostChanges {
+		t.changed = slices.Clone(t.changed[mostChanges/2:]) // watchers may still be reading the old list
+	}
+	t.changed, t.Changes = append(t.changed, strings.Clone(subject)), t.Changes+1
+}
+
+// Replace makes those entries, which are in order, the only ones past after and up to last. An empty last is past every subject.
+func (t *Table) Replace(after, last string, entries []Entry) {
+	var gone []string
+	for old := range t.After(after) {
+		if last != "" && old.Subject() > last {
+			break
+		}
+		if _, stays := Search(entries, old.Subject()); !stays {
+			gone = append(gone, old.Subject())
+		}
+	}
+	for _, subject := range gone {
+		t.Delete(subject)
+	}
+	for _, e := range entries {
+		t.Put(e)
+	}
+}
+
+// Search is a binary search of entries that are in order.
+func Search(entries []Entry, subject string) (at int, found bool) {
+	return slices.BinarySearchFunc(entries, subject, func(e Entry, subject string) int { return strings.Compare(e.Subject(), subject) })
+}
+
+// Due lists the entries whose time is up by then.
+func (t *Table) Due(by time.Time) (due []Entry) {
+	t.expiring.Ascend(func(e Entry) bool {
+		isDue := e.deadline() <= by.UnixMilli()
+		if isDue {
+			due = append(due, e)
+		}
+		return isDue
+	})
+	return due
+}
+
+// NextDue is when the first entry's time is up, if any has an expiry.
+func (t *Table) NextDue() (time.Time, bool) {
+	first, found := t.expiring.Min()
+	if !found {
+		return time.Time{}, false
+	}
+	return time.UnixMilli(first.deadline()), true
+}
+
+// Snapshot is the table as it is now. It takes no time, and no memory until the table changes.
+func (t *Table) Snapshot() View { return View{t.entries.Clone()} }
+
+// Since returns a Snapshot, and how that differs under a prefix from the one taken at so many Changes. It yields each such subject
+// in order, with its entry or "". The work is left to whoever reads them.
+func (t *Table) Since(old View, changes uint64, prefix string) (View, iter.Seq2[string, Entry]) {
+	now, behind, changed := t.Snapshot(), t.Changes-changes, t.changed
+	return now, func(yield func(string, Entry) bool) {
+		var subjects []string
+		if old.entries != nil && behind <= uint64(len(changed)) {
+			subjects = slices.Clone(changed[len(changed)-int(behind):])
+		} else {
+			subjects = now.appendSubjects(old.appendSubjects(nil, prefix), prefix)
+		}
+		slices.Sort(subjects)
+		for _, subject := range slices.Compact(subjects) {
+			if e := now.Get(subject); strings.HasPrefix(subject, prefix) && e != old.Get(subject) && !yield(subject, e) {
+				return
+			}
+		}
+	}
+}
+
+// View is a table's entries. The zero value has none.
+type View struct{ entries *btree.BTreeG[Entry] }
+
+// Len counts them.
+func (v View) Len() int {
+	if v.entries == nil {
+		return 0
+	}
+	return v.entries.Len()
+}
+
+// Get returns a subject's entry, or "".
+func (v View) Get(subject string) (e Entry) {
+	if v.Len() > 0 {
+		e, _ = v.entries.Get(key(subject))
+	}
+	return e
+}
+
+// After yields the entries that follow a subject. The table must not change meanwhile.
+func (v View) After(subject string) iter.Seq[Entry] { return v.from(subject + "\x00") }
+
+func (v View) from(subject string) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		if v.Len() > 0 {
+			v.entries.AscendGreaterOrEqual(key(subject), yield)
+		}
+	}
+}
+
+func (v View) appendSubjects(to []string, prefix string) []string {
+	for e := range v.from(prefix) {
+		if !strings.HasPrefix(e.Subject(), prefix) {
+			break
+		}
+		to = append(to, e.Subject())
+	}
+	return to
+}
