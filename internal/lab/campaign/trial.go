@@ -67,6 +67,7 @@ func Draw(seed uint64) Trial {
 	}
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	d.retryOldKeys()
+	d.drawSubjects()
 	return d.Trial
 }
 

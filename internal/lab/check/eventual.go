@@ -55,6 +55,7 @@ func (j *judge) eventual() (found breaches, lost []*update) {
 	}
 	j.checkLatestEnds(&found)
 	j.checkUrgentEnds(&found)
+	j.checkStateEnds(&found)
 	j.checkGapNotices(&found)
 	return found, lost
 }

@@ -83,7 +83,7 @@ func (s *identifier) claim(content record.Content, u *update) {
 	}
 	fromTail := content.Recovered && u != nil && !u.certain() &&
 		!slices.ContainsFunc(s.claims[content.OriginSeq], func(c claim) bool { return c.term == content.OriginTerm })
-	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, u, true, content.Recovered, fromTail})
+	s.claims[content.Seq] = append(s.claims[content.Seq], claim{content.Term, u, true, content.Recovered, fromTail, place{content.OriginTerm, content.OriginSeq}})
 }
 
 // unanswered picks, for a place of which the publisher was never told, one of the updates with those bytes. It

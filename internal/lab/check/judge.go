@@ -47,6 +47,7 @@ type judge struct {
 	// urgent has what each node's reader of urgent updates ends with, if it has one.
 	urgent map[int][]record.Order
 	lines  []*line
+	views  []view
 	// misread is what went wrong in the readers' own sequences.
 	misread breaches
 	// spell is the one being judged, in what during returns.
@@ -103,6 +104,7 @@ func Judge(s *scenario.Scenario, run *record.Run) (*Result, error) {
 	j.readReaders()
 	j.readLatestReaders()
 	j.readUrgentReaders()
+	j.readStates()
 
 	overdue, lost := j.eventual()
 	result.Accepted = len(j.stream.accepted)

@@ -96,6 +96,7 @@ func (j *judge) readReaders() {
 	}
 	// Longest first, so that most views are the start of a line that is already known.
 	slices.SortStableFunc(views, func(a, b view) int { return cmp.Compare(b.length(), a.length()) })
+	j.views = views
 	for _, v := range views {
 		r, line := &j.readers[v.node], j.lineOf(v)
 		if length := min(v.length(), uint64(len(line.updates))); v.notices < len(r.notices) {

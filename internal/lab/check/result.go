@@ -15,6 +15,7 @@ type Result struct {
 	Scenario          string   `json:"scenario"`
 	Nodes             int      `json:"nodes"`
 	Accepted          int      `json:"accepted"`
+	States            int      `json:"states_checked,omitzero"`
 	Promises          Promises `json:"promises"`
 	Settled           *Settled `json:"settled"`
 	Churn             *Churn   `json:"churn"`

@@ -47,6 +47,7 @@ type claim struct {
 	delivered, recovered bool
 	// fromTail says that it was recovered from a place of which nobody had been told: a post had left its offer in doubt.
 	fromTail bool
+	origin   place // of a recovered one
 }
 
 // size counts an empty update as a byte, so that a reader that lacks it is seen to be behind.

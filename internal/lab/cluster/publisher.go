@@ -170,11 +170,23 @@ func (p *publisher) offerTo(ctx context.Context, node int, post *life) {
 	})
 	// Every way in which this can fail is an attempt's outcome, and so is in the records.
 	_ = post.client.Publish(ctx, client.Stream{
-		Publisher: tidecast.Publisher{Name: "load", Sent: p.published().Published},
+		Publisher: tidecast.Publisher{Name: "load", Sent: p.published().Published, Labelled: p.Scenario.UsesSubjects()},
 		Bodies:    bodies,
 		Window:    window(p.Scenario),
 		Report:    func(attempt client.Attempt) { p.answered(node, attempt) },
 	})
+}
+
+// offered is an update as the stream takes it. A real removal has no body for the checker to know it by, so it expires at once instead.
+func (p *publisher) offered(update scenario.Update) []byte {
+	if !p.Scenario.UsesSubjects() {
+		return update.Body
+	}
+	if update.Label.Removes {
+		update.Label.Removes, update.Label.Expires = false, time.Millisecond
+	}
+	body, _ := update.Label.Prefix(update.Body) // a load's labels are short
+	return body
 }
 
 // window is six seconds of the fastest link. Answers can be seconds late round a loop, so less can
@@ -195,7 +207,7 @@ func (p *publisher) feed(ctx context.Context, updates []scenario.Update, bodies 
 	for {
 		for _, update := range updates {
 			select {
-			case bodies <- update.Body:
+			case bodies <- p.offered(update):
 			case <-ctx.Done():
 				return
 			}

@@ -8,6 +8,8 @@ import (
 // Recorder gathers one box's records. It is safe for concurrent use, and what Take returns does not
 // depend on how calls about different nodes interleave.
 type Recorder struct {
+	stamped sync.Map // of Stamp
+
 	meta     Meta
 	contents contents
 

@@ -50,6 +50,9 @@ type Run struct {
 	Spans    []Span
 	Notices  []Notice
 	Orders   []Order
+	Labels   []Label
+	Stamps   []Stamp
+	States   []State
 	Prefixes []Prefix
 	Syncs    []Sync
 	Copies   []Copy

@@ -22,6 +22,7 @@ const (
 	ForScans
 	ForClocks
 	ForReaders
+	ForSubjects
 )
 
 // Draw returns 64 random bits that depend only on its arguments, and not on any earlier draw.

@@ -37,7 +37,7 @@ func (s *Scenario) Encode() []byte {
 		if load.Feed != nil {
 			updates = "feed: " + strconv.Quote(load.Feed.Name)
 		}
-		fmt.Fprintf(&out, "  - {at: %v, pps: %s, %s}\n", load.At, pps, updates)
+		fmt.Fprintf(&out, "  - {at: %v, pps: %s, %s}\n", load.At, pps, updates+load.Subjects.text())
 	}
 	out.WriteString("events:\n")
 	node := s.nodeWriter()

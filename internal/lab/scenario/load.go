@@ -42,6 +42,8 @@ type Update struct {
 	Body    []byte
 	// Cost is what it takes of packets, in bytes: its length, or less where a feed is compressed.
 	Cost int
+	// Label is a part of that cost. A removal has a body too, by which the checker knows it.
+	Label packet.Label
 }
 
 // Pile yields the load's updates in order. Those that are due wait in it at no cost until they are taken.
@@ -84,14 +86,21 @@ func (p *Pile) Take(now time.Duration) (Update, bool) {
 	p.taken++
 	p.counter++
 	load := p.scenario.Load[p.entry]
+	label := load.Subjects.label(p.scenario.Seed, p.counter)
 	if feed := load.Feed; feed != nil {
 		body := feed.Update(p.scenario.Seed, p.fed[feed.Name])
 		p.fed[feed.Name]++
-		return Update{p.counter, due, body, p.meter.Add(body)}, true
+		return Update{p.counter, due, body, p.meter.Add(stored(label, body)), label}, true
 	}
 	extra := Draw(p.scenario.Seed, ForSizes, p.counter) % uint64(load.MostBytes-load.LeastBytes+1)
 	size := load.LeastBytes + int(extra)
-	return Update{p.counter, due, Payload(make([]byte, 0, size+8), p.scenario.Seed, p.counter, size), size}, true
+	body := Payload(make([]byte, 0, size+8), p.scenario.Seed, p.counter, size)
+	return Update{p.counter, due, body, len(stored(label, body)), label}, true
+}
+
+func stored(label packet.Label, body []byte) []byte {
+	r, _ := packet.Record{Body: body}.WithLabel(label) // a load's labels are short
+	return r.Body
 }
 
 func (s *Scenario) loadEnd(entry int) time.Duration {

@@ -165,8 +165,8 @@ func (d *Disk) read(v value) {
 
 func (s *Scenario) readLoad(v value, folder string) {
 	for _, item := range v.list("a load entry") {
-		item.allow("at", "pps", "bytes", "feed")
-		load := Load{At: item.key("at").duration(0)}
+		item.allow("at", "pps", "bytes", "feed", "subjects", "removals", "expires")
+		load := Load{At: item.key("at").duration(0), Subjects: readSubjects(item)}
 		if len(s.Load) > 0 && load.At < s.Load[len(s.Load)-1].At {
 			item.fail("load entries must be in order of time")
 		} else if len(s.Load) > 0 && !item.key("at").present() {

@@ -54,7 +54,7 @@ func TestEveryKeyIsRead(t *testing.T) {
 			RateByRange: []RangeRate{{10, 100}, {20, 50}}},
 		Disk:      Disk{9 * ms, 1.5},
 		Positions: []Point{{0, 0}, {5, -5}, {15.5, 0}},
-		Load:      []Load{{0, 10, false, nil, 1024, 1024}, {9 * s, 0, true, nil, 10, 2000}},
+		Load:      []Load{{0, 10, false, nil, 1024, 1024, Subjects{}}, {9 * s, 0, true, nil, 10, 2000, Subjects{}}},
 		Events: []Event{
 			{At: s, Do: SetLink, A: 1, B: 2, PPS: 40, Loss: new(0.0)},
 			{At: s, Do: Move, Nodes: []int{1, 2}, By: Point{3, 4}, Speed: 1.4},

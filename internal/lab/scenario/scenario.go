@@ -105,6 +105,7 @@ type Load struct {
 	// The updates are those of Feed, or if that is nil, random bytes of these sizes.
 	Feed                  *Feed
 	LeastBytes, MostBytes int
+	Subjects              Subjects
 }
 
 // Kind is what an event does.

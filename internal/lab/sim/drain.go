@@ -54,6 +54,9 @@ func (s *Sim) allCurrent() bool {
 		if r := h.latestReader; r != nil && r.cursor.Seq < h.reader.cursor.Seq {
 			return false
 		}
+		if r := h.stateReader; r != nil && r.recorded.Seq < h.reader.cursor.Seq {
+			return false
+		}
 		if h.reader.cursor != first.cursor || h.reader.cursor.Seq < s.publisher.lastAccepted.Seq {
 			return false
 		}

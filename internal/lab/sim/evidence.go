@@ -102,7 +102,9 @@ func (w *witness) inspect(h *host) {
 			w.next, w.last, w.furthest = n+1, bytes.Clone(raw), max(w.furthest, n+1)
 			w.remember(n, p)
 			w.examine(h, n, p)
-			h.skips.checkPacket(n, p)
+			if h.skips.checkPacket(n, p); h.numbers() {
+				w.checkPage(n, p, w.seen[n-1])
+			}
 		}
 	}
 	w.flush(h)
@@ -152,7 +154,8 @@ func (w *witness) examine(h *host, n uint64, p packet.Packet) {
 	for _, update := range p.Ends() {
 		update.Counter = h.openUpdates(update.Publisher).find(update.Counter, func() ([]byte, bool) {
 			whole, _, ok := w.bodies.Update(w.synced, n, p, update)
-			return whole.Body, ok
+			_, body, err := whole.CutLabel()
+			return body, ok && err == nil
 		})
 		if update.Counter == 0 {
 			continue

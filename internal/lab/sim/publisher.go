@@ -19,6 +19,7 @@ type publisher struct {
 	posts    []int // the nodes that it may turn to
 	follower scenario.Follower
 	pile     *scenario.Pile
+	labelled bool           // each body starts with its label
 	taken    uint64         // from the pile
 	intake   publish.Intake // of the post's present life
 	// Urgent updates have a key of their own, since one key's updates never overtake each other.
@@ -30,7 +31,7 @@ type publisher struct {
 }
 
 func newPublisher(sim *Sim) *publisher {
-	p := &publisher{sim: sim, post: sim.hosts[0], posts: sim.scenario.Posts(), pile: sim.scenario.NewPile()}
+	p := &publisher{sim: sim, post: sim.hosts[0], posts: sim.scenario.Posts(), pile: sim.scenario.NewPile(), labelled: sim.scenario.UsesSubjects()}
 	p.usual, p.urgent = newSender(p, usualKey), newSender(p, urgentKey)
 	return p
 }
@@ -89,6 +90,9 @@ func (p *publisher) takeFromPile() bool {
 		}
 		hash := record.Hash(update.Body)
 		p.sim.recorder.Update(record.Update{ID: update.Counter, Offered: update.Offered, Bytes: update.Cost, Hash: hash, Urgent: s == p.urgent})
+		if p.sim.recorder.Label(update.Counter, update.Label); p.labelled {
+			update.Body, _ = update.Label.Prefix(update.Body) // a load's labels are short
+		}
 		s.add(update.Counter, update.Body, hash, max(len(update.Body), update.Cost))
 		p.taken++
 	}

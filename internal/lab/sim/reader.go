@@ -51,6 +51,7 @@ func (h *host) reconnect() {
 func (h *host) read() bool {
 	asked := h.readFor(&h.reader)
 	asked = h.urgentReader != nil && h.urgentReader.read(h) || asked
+	asked = h.stateReader != nil && h.stateReader.read(h) || asked
 	return h.latestReader != nil && h.readFor(h.latestReader) || asked
 }
 
@@ -82,6 +83,7 @@ func (h *host) readFor(r *reader) bool {
 			recovery := record.Recovery{Recovered: u.Recovered, OriginTerm: record.Term(u.Origin.Term), OriginSeq: u.Origin.Seq}
 			r.record.Got(h.now, record.Term(u.Cursor.Term), u.Cursor.Seq, record.Hash(u.Body), recovery)
 			r.cursor = u.Cursor
+			h.noteStamp(u)
 		}
 		if stranded, ok := errors.AsType[*ledger.StrandedError](err); ok && stranded.Resume != r.cursor {
 			if stranded.Resume.Seq > r.cursor.Seq {

@@ -88,6 +88,7 @@ func (s *sender) send() {
 	if s.pipeline == nil {
 		p.intake.Post = h.node.Ledger()
 		s.pipeline = p.intake.Open(h.clock(), s.key, s.window.Settled-s.open.bases[len(s.open.bases)-1], s.answered)
+		s.pipeline.Labelled = p.labelled
 		s.pipeline.Urgent, s.pipeline.New = s.key == urgentKey, s.key != reusedKey && s.window.Untried()
 	}
 	s.pipeline.Send(h.clock(), s.window.Send(h.now))

@@ -153,7 +153,7 @@ func New(s *scenario.Scenario, options Options) (*Sim, error) {
 
 // payloadsCanShrink reports that nothing in a run depends on how long its packets are.
 func payloadsCanShrink(s *scenario.Scenario) bool {
-	return s.Disk.CapacityMB == 0 && s.Radio.ByteShare == 0 && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
+	return s.Disk.CapacityMB == 0 && s.Radio.ByteShare == 0 && !s.UsesSubjects() && !slices.ContainsFunc(s.Load, func(load scenario.Load) bool {
 		return load.LeastBytes != packet.Capacity || load.MostBytes != packet.Capacity
 	})
 }

@@ -1,0 +1,106 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+// Every exact state is the fold of the log up to its cursor: for each subject the update with the latest place, unless
+// that is a removal or has expired. The log is what readers of everything got, and the labels are the publisher's.
+
+func (p place) compare(other place) int {
+	return cmp.Or(cmp.Compare(p.term.Count, other.term.Count), cmp.Compare(p.term.Nonce, other.term.Nonce), cmp.Compare(p.seq, other.seq))
+}
+
+// fold has the latest update of each subject among the first so many of a view, removals too.
+type fold struct {
+	view    view
+	through uint64
+	latest  map[string]folded
+}
+
+type folded struct {
+	record.Label
+	place     place
+	seq, hash uint64
+}
+
+func (j *judge) readStates() {
+	labels, stamps, folds := map[uint64]record.Label{}, map[place]uint64{}, map[int]*fold{}
+	for _, label := range j.run.Labels {
+		labels[label.Update] = label
+	}
+	for _, stamp := range j.run.Stamps {
+		stamps[place{stamp.Term, stamp.Seq}] = stamp.Time
+	}
+	for _, got := range slices.SortedStableFunc(slices.Values(j.run.States), func(a, b record.State) int { return cmp.Compare(a.Seq, b.Seq) }) {
+		at := slices.IndexFunc(j.views, func(v view) bool { return got.Seq == 0 || v.termAt(got.Seq) == got.Term })
+		if got.Joined || got.Partial || at < 0 {
+			continue
+		}
+		if folds[at] == nil {
+			folds[at] = &fold{view: j.views[at], latest: map[string]folded{}}
+		}
+		if !folds[at].extend(&j.stream, labels, got.Seq) {
+			continue // no reader got across a hole that pages did
+		}
+		j.result.States++
+		if values, sum := folds[at].sum(stamps, got.Time); values != got.Values || sum != got.Sum {
+			j.misread.add("%v's exact state at %v, with %d values, is not the fold of the log up to number %d, which has %d", oneNode(got.Node), got.At, got.Values, got.Seq, values)
+		}
+		if last, _ := j.stream.delivery(got.Term, got.Seq); last.update != nil && j.run.Boxes[0].SeesDisks && got.At < last.update.third {
+			j.misread.add("%v's state took in number %d at %v, before three disks had held it", oneNode(got.Node), got.Seq, got.At)
+		}
+	}
+}
+
+func (v view) termAt(seq uint64) record.Term {
+	for _, s := range v.stretches {
+		if s.first <= seq && seq <= s.last {
+			return s.term
+		}
+	}
+	return record.Term{}
+}
+
+// extend reports whether the records have every update up to seq.
+func (f *fold) extend(s *stream, labels map[uint64]record.Label, seq uint64) bool {
+	for ; f.through < seq; f.through++ {
+		at := place{f.view.termAt(f.through + 1), f.through + 1}
+		c, known := s.delivery(at.term, at.seq)
+		if !known || c.update == nil {
+			return false
+		}
+		next := folded{labels[c.update.ID], cmp.Or(c.origin, at), at.seq, c.update.Hash}
+		if next.Subject != "" && next.place.compare(f.latest[next.Subject].place) >= 0 {
+			f.latest[next.Subject] = next
+		}
+	}
+	return true
+}
+
+func (f *fold) sum(stamps map[place]uint64, now uint64) (values int, sum uint64) {
+	for subject, u := range f.latest {
+		if !u.Removes && (u.Expires == 0 || now < stamps[u.place]+uint64(u.Expires.Milliseconds())) {
+			values, sum = values+1, sum+record.ValueHash(subject, u.seq, u.hash)
+		}
+	}
+	return values, sum
+}
+
+// checkStateEnds finds the readers of the state that are left short of where their node's other reader is.
+func (j *judge) checkStateEnds(found *breaches) {
+	running, last := j.mesh.at(j.end+time.Second).running, map[int]record.State{}
+	for _, got := range j.run.States {
+		last[got.Node] = got
+	}
+	for _, node := range slices.Sorted(maps.Keys(last)) {
+		if got, whole := last[node], j.readers[node]; running[node] && got.Seq < whole.length {
+			found.add("%v's state is last exact at number %d, and its other reader has %d", oneNode(node), got.Seq, whole.length)
+		}
+	}
+}

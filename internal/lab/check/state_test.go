@@ -1,0 +1,42 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"tidecast/internal/lab/record"
+)
+
+func TestAnExactStateMustBeTheFoldOfTheLog(t *testing.T) {
+	t.Parallel()
+	value := func(subject string, seq uint64) uint64 { return record.ValueHash(subject, seq, hashOf(seq)) }
+	for name, c := range map[string]struct {
+		spoil          func(*record.State)
+		broken, phrase string
+	}{
+		"right":         {func(*record.State) {}, "", ""},
+		"an old value":  {func(s *record.State) { s.Sum = value("kept", 1) }, "prefix", "not the fold"},
+		"revived":       {func(s *record.State) { s.Values, s.Sum = 2, s.Sum+value("removed", 3) }, "prefix", "not the fold"},
+		"expires early": {func(s *record.State) { s.Time-- }, "prefix", "not the fold"},
+		"unaccepted":    {func(s *record.State) { s.At -= 140 * ms }, "prefix", "before three disks"},
+		"stops":         {func(s *record.State) { s.Seq = 9 }, "eventual", "last exact at number 9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			st := newStory(t, twoBridges+light, 100)
+			last := st.got[4][len(st.got[4])-1]
+			run := st.record(record.Meta{SeesDisks: true}, func(time.Duration) bool { return true })
+			run.Labels = []record.Label{
+				{Update: 1, Subject: "kept"}, {Update: 2, Subject: "kept"}, {Update: 3, Subject: "removed"}, {Update: 4, Subject: "removed", Removes: true},
+				{Update: 5, Subject: "expired", Expires: time.Second},
+			}
+			run.Stamps = []record.Stamp{{Term: last.term, Seq: 5, Time: 7000}}
+			run.States = []record.State{{At: last.at, Node: 4, Term: last.term, Seq: last.seq, Time: 8000, Values: 1, Sum: value("kept", 2)}}
+			c.spoil(&run.States[0])
+			result, err := Judge(st.scenario, run)
+			if err != nil {
+				t.Fatal(err)
+			}
+			expect(t, result, c.broken, c.phrase)
+		})
+	}
+}

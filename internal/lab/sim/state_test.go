@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidecast/internal/testkit/longtest"
+)
+
+func TestStatesAreExactThroughATakeoverAndARestart(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 5, spares: [1], links: [[0,1,400], [0,2,400], [1,2,400], [1,3,400], [2,3,400], [3,4,400]], duration: 25s,
+		load: [{pps: 100, subjects: 200, removals: 0.2, expires: 3s}],
+		events: [{at: 12s, do: crash, nodes: [0]}, {at: 13s, do: crash, nodes: [4]}, {at: 22s, do: restart, nodes: [4], disk: empty}]`, Options{StandIn: true})
+	for node := range 5 {
+		run.ReadState(node)
+	}
+	if result := keepsPromises(t, run, 2000); result.States < 100 {
+		t.Errorf("only %d states were checked", result.States)
+	}
+}
+
+func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	for name, c := range map[string]struct {
+		link         int
+		load         string
+		whole, exact time.Duration
+	}{
+		"in a lull":           {100, "{at: 100s, pps: 12, bytes: 100, subjects: 400}", 20 * time.Second, 20 * time.Second},
+		"under a full stream": {400, "{at: 100s, pps: 300}", 10 * time.Second, 70 * time.Second},
+		"ever further behind": {40, "{at: 100s, pps: 300}", 40 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const joins = 120 * time.Second
+			run := start(t, fmt.Sprintf(`nodes: 4, links: [%s, [2,3,%d]], radio: {loss: 0.02}, duration: 1h, load: [{pps: 300, subjects: 400}, %s],
+				events: [{at: 1s, do: crash, nodes: [3]}, {at: %v, do: restart, nodes: [3], disk: empty}]`, fastCore, c.link, c.load, joins), Options{StandIn: true, MinRate: 330})
+			run.ReadState(3)
+			run.FreezeReader(3, true) // nothing there wants the history
+			r := run.hosts[3].stateReader
+			runUntil(t, run, joins.Seconds())
+			for r.wholeAt = 0; run.Now() < joins+max(c.whole, c.exact) && r.recorded.At < joins; {
+				runUntil(t, run, run.Now().Seconds()+1)
+			}
+			whole, exact := r.wholeAt-joins, r.recorded.At-joins
+			if t.Logf("whole in %v, exact in %v", whole, exact); whole < 0 || whole > c.whole || c.exact > 0 && exact < 0 || len(r.values) != 400 {
+				t.Errorf("it has %d values", len(r.values))
+			}
+		})
+	}
+}
