@@ -30,8 +30,8 @@ func (n *Node) restAfter(work func()) time.Duration {
 
 // progress changes whenever a waiting reader may have something new to hear.
 type progress struct {
-	delivered, urgent, epoch, revision uint64
-	informed, listening                bool
+	delivered, marked, urgent, epoch, revision uint64
+	informed, listening                        bool
 }
 
 func (n *Node) now() time.Duration {
@@ -114,7 +114,7 @@ func (n *Node) step(now time.Duration) {
 	n.load.Note(now, counted.FramesSent+counted.FramesReceived+n.bytesRead>>10)
 
 	log := n.core.Ledger()
-	if seen := (progress{log.Delivered(), log.UrgentNews(), log.Epoch(), log.Revision(), log.Informed(), log.Listens()}); seen != n.seen {
+	if seen := (progress{log.Delivered(), log.MarkedPackets(), log.UrgentNews(), log.Epoch(), log.Revision(), log.Informed(), log.Listens()}); seen != n.seen {
 		n.seen = seen
 		n.changed.fire()
 	}

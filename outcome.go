@@ -1,7 +1,6 @@
 package tidecast
 
 import (
-	"fmt"
 	"time"
 
 	"tidecast/internal/base/packet"
@@ -29,7 +28,7 @@ type Outcome struct {
 	Cursor Cursor
 	// Waited is how long the post held the update before taking it in.
 	Waited time.Duration
-	// Reason says why the update was not accepted.
+	// Reason says why the update was not accepted, or why it has lost its label.
 	Reason string
 	// RetryAfter is how long to wait before another attempt, or zero where none can help.
 	RetryAfter time.Duration
@@ -61,6 +60,10 @@ type Publisher struct {
 	// Named says that each body begins with a name and a space, which are no part of the update. The update is then the only one
 	// of the publisher with that name, so several sources may offer it. Those of one stream still keep their order.
 	Named bool
+	// Labelled says that each body begins with its label, as docs/design/packets.md lays that out. Stream.Label sees to both.
+	Labelled bool
+	// MayLoseLabel has an update published without its label where the state has no room for it. Otherwise it is refused.
+	MayLoseLabel bool
 }
 
 // PublishError is the outcome of the first update that was not accepted. It stands for all later
@@ -74,10 +77,7 @@ func (e *PublishError) Error() string {
 	return "refused: " + e.Reason
 }
 
-// tooLong refuses an update of that many bytes.
-func tooLong(size int) Outcome {
-	return Outcome{Verdict: Refused, Reason: fmt.Sprintf("an update of %d bytes is over the limit of %d", size, MaxUpdate)}
-}
+func refusal(cause error) Outcome { return Outcome{Verdict: Refused, Reason: cause.Error()} }
 
 // unanswered is the outcome of an attempt that was cut short.
 func unanswered(cause error) Outcome {

@@ -2,6 +2,7 @@ package tidecast
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -22,7 +23,7 @@ func (n *Node) Publish(ctx context.Context, key string, body []byte) (Outcome, e
 // PublishMany is Publish for several updates in order, and returns an outcome for each. If only
 // the first few are accepted, repeat the whole call.
 func (n *Node) PublishMany(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
-	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), New: key == ""}, bodies)
+	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies})
 }
 
 // PublishUrgent is Publish for an order or an alarm: see Publisher.Urgent.
@@ -33,15 +34,34 @@ func (n *Node) PublishUrgent(ctx context.Context, key string, body []byte) (Outc
 
 // PublishManyUrgent is PublishMany for orders or alarms.
 func (n *Node) PublishManyUrgent(ctx context.Context, key string, bodies [][]byte) ([]Outcome, error) {
-	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), Urgent: true, New: key == ""}, bodies)
+	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies, Urgent: true})
 }
 
 // PublishNew is PublishMany, or PublishManyUrgent, for a key that has never been used: see Publisher.New. Retry with those.
 func (n *Node) PublishNew(ctx context.Context, key string, bodies [][]byte, urgent bool) ([]Outcome, error) {
-	return n.publish(ctx, Publisher{Name: nameFor(key, bodies), Urgent: urgent, New: true}, bodies)
+	return n.PublishBatch(ctx, Batch{Key: key, Bodies: bodies, Urgent: urgent, New: true})
 }
 
-func (n *Node) publish(ctx context.Context, from Publisher, bodies [][]byte) ([]Outcome, error) {
+// PublishLabelled is Publish for an update that has a subject.
+func (n *Node) PublishLabelled(ctx context.Context, key string, label Label, body []byte) (Outcome, error) {
+	outcomes, err := n.PublishBatch(ctx, Batch{Key: key, Bodies: [][]byte{body}, Label: Labelling{Label: label}.Of})
+	return outcomes[0], err
+}
+
+// Batch is some updates to publish in order.
+type Batch struct {
+	// Key is as in Publish.
+	Key    string
+	Bodies [][]byte
+	// Label, if set, gives each update its label. An error refuses them all.
+	Label func(body []byte) (Label, error)
+	// Urgent and New are as in Publisher.
+	Urgent, New bool
+}
+
+// PublishBatch is PublishMany with every choice.
+func (n *Node) PublishBatch(ctx context.Context, batch Batch) ([]Outcome, error) {
+	bodies, labelled := batch.Bodies, batch.Label != nil
 	outcomes := make([]Outcome, 0, len(bodies))
 	fail := func(o Outcome) ([]Outcome, error) {
 		for len(outcomes) < len(bodies) {
@@ -51,15 +71,20 @@ func (n *Node) publish(ctx context.Context, from Publisher, bodies [][]byte) ([]
 	}
 	copies := make([][]byte, len(bodies)) // the post may still hold them after ctx has ended
 	for i, body := range bodies {
-		if len(body) > MaxUpdate {
-			return fail(tooLong(len(body)))
+		var err error
+		if labelled {
+			copies[i], err = withLabel(body, batch.Label)
+		} else {
+			copies[i] = bytes.Clone(body)
 		}
-		copies[i] = bytes.Clone(body)
+		if err = cmp.Or(err, checkOffered(copies[i], labelled)); err != nil {
+			return fail(refusal(err))
+		}
 	}
 	if ctx.Err() != nil && len(bodies) > 0 {
 		return fail(unanswered(context.Cause(ctx)))
 	}
-	p := n.newPipeline(from)
+	p := n.newPipeline(Publisher{Name: nameFor(batch.Key, copies), Urgent: batch.Urgent, New: batch.New || batch.Key == "", Labelled: labelled})
 	defer p.Close()
 	p.Send(copies)
 	for len(outcomes) < len(bodies) {

@@ -1,10 +1,12 @@
 package tidecast
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
 
+	"tidecast/internal/base/packet"
 	"tidecast/internal/protocol/publish"
 )
 
@@ -16,6 +18,8 @@ type Stream struct {
 	Publisher Publisher
 	// Bodies yields the updates, which must not change afterwards. Close it after the last.
 	Bodies <-chan []byte
+	// Label, if set, gives each update its label, once. An error ends the stream there, as an update over a limit does.
+	Label func(body []byte) (Label, error)
 	// Window is the most updates taken from Bodies and not yet accepted. The default is MaxWindow.
 	Window int
 	// Patience is how long to go on retrying with nothing accepted. Zero is for ever, and less is not at all.
@@ -69,6 +73,7 @@ func (s Stream) Run(ctx context.Context, open func(Publisher) Pipeline) error {
 	if s.Publisher.Name == "" {
 		s.Publisher.Name, s.Publisher.New = rand.Text(), true
 	}
+	s.Publisher.Labelled = s.Publisher.Labelled || s.Label != nil
 	r := streamRun{Stream: s, window: publish.Window{Limit: s.Window, Settled: s.Publisher.Sent}, start: time.Now()}
 	r.reportDue = time.NewTicker(waitReportGap)
 	defer r.reportDue.Stop()
@@ -123,7 +128,9 @@ func (r *streamRun) round(ctx context.Context, open func(Publisher) Pipeline) (s
 	for r.Bodies != nil || r.window.Len() > 0 {
 		if fresh := r.window.Send(time.Since(r.start)); len(fresh) > 0 {
 			if p == nil {
-				p = open(Publisher{r.Publisher.Name, r.window.Settled, r.Publisher.Urgent, r.Publisher.New && r.window.Untried(), r.Publisher.Named})
+				from := r.Publisher
+				from.Sent, from.New = r.window.Settled, from.New && r.window.Untried()
+				p = open(from)
 				defer p.Close()
 				ready = p.Ready()
 			}
@@ -171,11 +178,15 @@ func (r *streamRun) source() <-chan []byte {
 }
 
 func (r *streamRun) take(body []byte, more bool) {
-	switch {
+	var err error
+	if more && r.Label != nil {
+		body, err = withLabel(body, r.Label)
+	}
+	switch err = cmp.Or(err, checkOffered(body, r.Publisher.Labelled)); {
 	case !more:
 		r.Bodies = nil
-	case len(body) > MaxUpdate:
-		r.Bodies, r.overLimit = nil, new(tooLong(len(body)))
+	case err != nil:
+		r.Bodies, r.overLimit = nil, new(refusal(err))
 	default:
 		if r.takenAt = append(r.takenAt, time.Now()); r.window.Len() == 0 {
 			r.stuckSince = r.takenAt[0]
@@ -261,7 +272,11 @@ func (r *streamRun) rename(last uint64) bool {
 	if r.Rename == nil || last == 0 {
 		return false
 	}
-	name := r.Rename(r.window.Settled+1, r.window.First(), last)
+	body := r.window.First()
+	if r.Publisher.Labelled {
+		_, body, _ = packet.CutPrefix(body) // take has checked it
+	}
+	name := r.Rename(r.window.Settled+1, body, last)
 	if name != "" {
 		r.Publisher.Name, r.Publisher.New, r.window.Settled = name, false, 0
 	}

@@ -3,6 +3,8 @@ package tidecast
 import (
 	"context"
 	"iter"
+	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/protocol/ledger"
@@ -24,6 +26,11 @@ func (n *Node) Subscribe(ctx context.Context, after Cursor) iter.Seq2[Update, er
 // SubscribeUrgent is Subscribe for the urgent updates alone. They come in seconds, however far behind the node is with the rest.
 func (n *Node) SubscribeUrgent(ctx context.Context, after Cursor) iter.Seq2[Update, error] {
 	return follow(ctx, func() *Reader { return n.NewReader(after).OnlyUrgent() })
+}
+
+// SubscribeSubjects is Subscribe for the updates whose subjects start with prefix.
+func (n *Node) SubscribeSubjects(ctx context.Context, after Cursor, prefix string) iter.Seq2[Update, error] {
+	return follow(ctx, func() *Reader { return n.NewReader(after).OnlySubjects(prefix) })
 }
 
 func follow(ctx context.Context, open func() *Reader) iter.Seq2[Update, error] {
@@ -73,6 +80,7 @@ type Reader struct {
 	node   *Node
 	after  Cursor
 	latest ledger.Latest
+	prefix string
 
 	// These are for ResumeReader.
 	resumed bool
@@ -92,6 +100,12 @@ func (n *Node) NewReader(after Cursor) *Reader { return &Reader{node: n, after: 
 // OnlyUrgent has the reader pass over all but the urgent updates, as SubscribeUrgent does, and returns it.
 func (r *Reader) OnlyUrgent() *Reader {
 	r.progress.OnlyUrgent = true
+	return r
+}
+
+// OnlySubjects has the reader pass over all but the updates whose subjects start with prefix, and returns it. An empty prefix passes over none.
+func (r *Reader) OnlySubjects(prefix string) *Reader {
+	r.prefix = prefix
 	return r
 }
 
@@ -205,6 +219,8 @@ func (r *Reader) readNext(ctx context.Context, limit int, none func(outruns bool
 				n.bytesRead += uint64(len(u.Body))
 			}
 			r.after = Cursor(found[len(found)-1].Cursor)
+			found = slices.DeleteFunc(found, func(u ledger.Update) bool { return !strings.HasPrefix(u.Label.Subject, r.prefix) })
+			paused = true // if that has left none
 			return true, nil
 		})
 		if err != nil || len(found) == 0 && !paused {
@@ -213,7 +229,7 @@ func (r *Reader) readNext(ctx context.Context, limit int, none func(outruns bool
 	}
 	updates := make([]Update, len(found))
 	for i, u := range found {
-		updates[i] = Update{Cursor(u.Cursor), u.Body, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time}
+		updates[i] = UpdateOf(u)
 	}
 	return updates, nil
 }

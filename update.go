@@ -13,6 +13,10 @@ type Update struct {
 	// Cursor holds the update's number. Save it with your state to resume after this update.
 	Cursor Cursor
 	Body   []byte
+	Label
+	// Sender names the tablet whose report this is, and Sent is when that queued it, by its own clock. The post's own updates have neither.
+	Sender string
+	Sent   time.Time
 	// Recovered marks an update that was published again from a stranded branch. It comes late, so it
 	// may be older than updates before it: see Place.
 	Recovered bool
@@ -24,6 +28,11 @@ type Update struct {
 	// Time is when the post had taken all of the update in and sent it, by the post's own clock. It is zero for an update that
 	// was stored before updates had times. Order comes from Place, never from Time.
 	Time time.Time
+}
+
+// UpdateOf is for tidecast's own commands, which also read logs with no node.
+func UpdateOf(u ledger.Update) Update {
+	return Update{Cursor(u.Cursor), u.Body, labelOf(u.Label), u.Label.Sender, u.Label.Sent, u.Recovered, Cursor(u.Origin), u.Urgent, u.Time}
 }
 
 // Place is where the update belongs in the order of publication. Where updates replace each other, keep

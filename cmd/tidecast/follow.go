@@ -20,7 +20,7 @@ func (o *publishOptions) followLog(cmd *cobra.Command, nodes client.Nodes, args 
 		return err
 	}
 	config := follow.Config{
-		Path: o.follow, Format: o.format(), Key: o.key, Urgent: o.urgent, Nodes: nodes,
+		Path: o.follow, Format: o.format(), Key: o.key, Urgent: o.urgent, Label: o.label, Nodes: nodes,
 		Notice: func(text string) { notice(cmd, "%s", text) }, Accepted: numberPrinter(cmd),
 	}
 	if cmd.Flags().Changed("patience") {

@@ -70,6 +70,7 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) 
 		return err
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
+	spareTheStateFromDoubling(node)
 	server, err := httpapi.Listen(node, address, token)
 	if err != nil {
 		return fmt.Errorf("--http: %w", err)

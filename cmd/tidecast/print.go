@@ -26,11 +26,16 @@ func printer(cmd *cobra.Command, out *output, asJSON bool) func([]tidecast.Updat
 			case asJSON:
 				out.addUpdate(jsonLine(apiwire.NewUpdate(u)), u.Cursor)
 				continue
-			case u.Recovered:
+			case u.Recovered || u.Removes:
 				if err := out.flush(); err != nil {
 					return err
 				}
-				notice(cmd, "%s", describeRecovered(u))
+				if u.Recovered {
+					notice(cmd, "%s", describeRecovered(u))
+				}
+				if u.Removes {
+					notice(cmd, "the subject %q is removed", u.Subject)
+				}
 			}
 			if line = line[:0]; terminal && u.Urgent {
 				line = append(line, "URGENT: "...)

@@ -25,13 +25,15 @@ import (
 )
 
 type publishOptions struct {
-	files    []string
-	follow   string
-	base64   bool
-	urgent   bool
-	key      string
-	patience time.Duration
-	state    string
+	files     []string
+	follow    string
+	base64    bool
+	urgent    bool
+	key       string
+	patience  time.Duration
+	state     string
+	labelling tidecast.Labelling
+	label     func(body []byte) (tidecast.Label, error) // its rule
 }
 
 func newPublishCommand() *cobra.Command {
@@ -42,7 +44,8 @@ func newPublishCommand() *cobra.Command {
 		Long: `Publish each argument, each --file, or else each line of standard input, as one update.
 A number is printed once its update is on three disks. Whatever is refused or unanswered is
 offered again in order, and is never published twice.`,
-		Example: "  tidecast publish 'bridge 4 is out'\n  tidecast publish --file flood.geojson\n  tidecast publish --follow gauges.log --key gauges --patience 0",
+		Example: "  tidecast publish 'bridge 4 is out'\n  tidecast publish --file flood.geojson\n  tidecast publish --subject gauges/weir --expires 10m 0.88\n" +
+			"  tidecast publish --follow gauges.log --key gauges --patience 0",
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.files, "file", nil, "publish this whole `file` as one update (- is standard input); repeat for more")
@@ -52,6 +55,7 @@ offered again in order, and is never published twice.`,
 	flags.BoolVar(&options.urgent, "urgent", false, "go ahead of the updates that are waiting, and show as urgent: for orders and alarms")
 	flags.StringVar(&options.key, "key", "", "`name` this input, so that running the command again publishes nothing twice")
 	flags.DurationVar(&options.patience, "patience", time.Minute, "give up after this long with nothing accepted; 0 is never, which is the default with --follow")
+	addLabelFlags(cmd, &options.labelling)
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%w (put -- before an update that starts with a hyphen)", err)
 	})
@@ -60,6 +64,9 @@ offered again in order, and is never published twice.`,
 		signal.Ignore(syscall.SIGPIPE)
 		if options.patience < 0 {
 			return errors.New("--patience must be 0 or more")
+		}
+		if err := options.chooseLabels(cmd, args); err != nil {
+			return err
 		}
 		if options.follow != "" {
 			return interruptibly(cmd, func() error { return options.followLog(cmd, nodes, args) })
@@ -98,7 +105,7 @@ func (p *publishing) run(cmd *cobra.Command, nodes client.Nodes, args []string) 
 	var passed uint64    // updates that the post could not compare
 	var unconfirmed bool // no repeat has since shown that this is the same input
 	err = nodes.Publish(ctx, tidecast.Stream{
-		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent, New: p.key == ""}, Bodies: bodies, Patience: p.patience,
+		Publisher: tidecast.Publisher{Name: p.name, Urgent: p.urgent, New: p.key == ""}, Bodies: bodies, Label: p.label, Patience: p.patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				p.accepted.Add(1)
@@ -151,9 +158,11 @@ func checkAddress(cmd *cobra.Command, nodes client.Nodes) error {
 	if cmd.Flags().Changed("patience") {
 		return nil
 	}
-	node, err := nodes.Best(cmd.Context())
-	if err == nil {
-		_, err = node.Status(cmd.Context())
+	var err error
+	if len(nodes) == 1 {
+		_, err = nodes[0].Status(cmd.Context())
+	} else if survey, refusal := nodes.Survey(cmd.Context()); refusal != nil || survey.Node == nil {
+		err = cmp.Or(refusal, errors.Join(survey.Failures...))
 	}
 	if errors.Is(err, client.ErrBusy) {
 		return nil
@@ -208,6 +217,8 @@ func (o *publishOptions) updates(cmd *cobra.Command, args []string) (iter.Seq2[[
 		return nil, errors.New("an argument, which is an update, is empty")
 	case slices.Contains(args, "-"):
 		return nil, errors.New("to read standard input, give no arguments for its lines or --file - for all of it")
+	case o.labelling.Removes:
+		args = []string{""}
 	case len(args)+len(o.files) == 0:
 		return apiwire.ReadBodies(&wholeLines{ctx: cmd.Context(), source: cmd.InOrStdin()}, o.format()), nil
 	}

@@ -38,10 +38,7 @@ import the export into a tablet's folder, and read that.`,
 		withheld, err := stick.Read(cmd.Context(), args[0], stick.Reading{
 			After: max(*from, 1) - 1, Count: *count,
 			Update: func(stored ledger.Update) error {
-				return printStored(out, tidecast.Update{
-					Cursor: tidecast.Cursor(stored.Cursor), Body: stored.Body, Recovered: stored.Recovered,
-					Origin: tidecast.Cursor(stored.Origin), Urgent: stored.Urgent, Time: stored.Time,
-				}, *asJSON)
+				return printStored(out, tidecast.UpdateOf(stored), *asJSON)
 			},
 			Gap: func(first, last uint64) {
 				_ = out.Flush() // the next write reports it

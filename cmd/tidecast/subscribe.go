@@ -17,7 +17,7 @@ import (
 type subscribeOptions struct {
 	from                                start
 	count                               uint64
-	cursorPath                          string
+	cursorPath, subject                 string
 	urgent, json, crossBranch, skipGaps bool
 }
 
@@ -62,6 +62,7 @@ comes late, and a line on standard error says so.`,
 	flags.Uint64Var(&options.count, "count", 0, "stop after this `many` updates; 0 is never")
 	flags.StringVar(&options.cursorPath, "cursor", "", "resume from this `file`, and keep it up to date")
 	flags.BoolVar(&options.urgent, "urgent", false, "print only the urgent updates, which come at once however far behind the node is")
+	flags.StringVar(&options.subject, "subject", "", "print only the updates whose subjects start with this `prefix`")
 	flags.BoolVar(&options.json, "json", false, "print JSON with each update's number; safe for line breaks and binary")
 	flags.BoolVar(&options.crossBranch, "cross-branch", false, "on a stranded branch, say so and go on from where it left the stream")
 	flags.BoolVar(&options.skipGaps, "skip-gaps", false, "where updates are lost, at the post and at every node in reach, say so and go on")
@@ -105,15 +106,7 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 			}
 		}
 	}
-	lost := false
-	node.StopAtUnknownTerm, node.Trouble = o.crossBranch, func(err error) {
-		if err != nil && !lost {
-			notice(cmd, "%v; retrying", err)
-		} else if err == nil && lost {
-			notice(cmd, "connected")
-		}
-		lost = err != nil
-	}
+	node.StopAtUnknownTerm, node.Subject, node.Trouble = o.crossBranch, o.subject, tellOfBreaks(cmd)
 	subscribe := node.Subscribe
 	if o.urgent {
 		subscribe = node.SubscribeUrgent
@@ -127,6 +120,19 @@ func (o *subscribeOptions) run(cmd *cobra.Command, node *client.Client) (err err
 				return err
 			}
 		}
+	}
+}
+
+// tellOfBreaks is a client.Client's Trouble.
+func tellOfBreaks(cmd *cobra.Command) func(error) {
+	lost := false
+	return func(err error) {
+		if err != nil && !lost {
+			notice(cmd, "%v; retrying", err)
+		} else if err == nil && lost {
+			notice(cmd, "connected")
+		}
+		lost = err != nil
 	}
 }
 

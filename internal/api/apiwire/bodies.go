@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/base/packet"
 )
 
 // Format is how several updates are laid end to end.
@@ -28,6 +29,8 @@ const (
 	Base64 Format = "base64"
 	// Framed puts each update after its length, as four bytes big-endian.
 	Framed Format = "framed"
+	// Labelled is Framed for a stream whose publisher is Labelled.
+	Labelled Format = "labelled"
 )
 
 // bufferSize is all that a reader holds beyond the bytes that it has been sent.
@@ -41,11 +44,11 @@ func ReadBodies(r io.Reader, format Format) iter.Seq2[[]byte, error] {
 	switch format {
 	case Lines, Base64:
 		return func(yield func([]byte, error) bool) { readLines(r, format, yield) }
-	case Framed:
+	case Framed, Labelled:
 		return func(yield func([]byte, error) bool) {
 			buffered := bufio.NewReaderSize(r, bufferSize)
 			for number := 1; ; number++ {
-				body, err := readFrame(buffered, nil)
+				body, err := readFrame(buffered, nil, format == Labelled)
 				if err == nil && len(body) == 0 { // as a run of zeros would read
 					err = fmt.Errorf("frame %d has a length of 0, and an update cannot be empty", number)
 				}
@@ -167,7 +170,7 @@ func AppendFrame(out, body []byte) []byte {
 }
 
 // readFrame appends one frame's body to into. It gives io.EOF only between frames.
-func readFrame(r *bufio.Reader, into []byte) ([]byte, error) {
+func readFrame(r *bufio.Reader, into []byte, labelled bool) ([]byte, error) {
 	header, err := r.Peek(4)
 	if err != nil {
 		if err == io.EOF && len(header) > 0 {
@@ -176,7 +179,7 @@ func readFrame(r *bufio.Reader, into []byte) ([]byte, error) {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(header)
-	if size > tidecast.MaxUpdate {
+	if size > tidecast.MaxUpdate && (!labelled || size > tidecast.MaxUpdate+packet.MaxLabel) {
 		return nil, fmt.Errorf("%d bytes is %w", size, ErrTooLong)
 	}
 	_, _ = r.Discard(len(header)) // they are buffered

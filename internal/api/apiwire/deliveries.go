@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidecast"
+	"tidecast/internal/base/packet"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	// PlaceHeader, in a request for a binary format, asks for that cursor as a record once there is one.
 	// It is no parameter, since a node of an earlier release would refuse that.
 	PlaceHeader = "Tidecast-Place"
+	// LabelsHeader asks for labels in the same way. A reader that does not know of them would take them for a part of the update.
+	LabelsHeader = "Tidecast-Labels"
 )
 
 // Framed3 is the binary format of deliveries.
@@ -31,6 +34,8 @@ const (
 	originFlag     = 2
 	urgentFlag     = 4
 	timeFlag       = 8
+	// labelFlag says that the frame starts with the update's label.
+	labelFlag = 16
 	// placeFlag marks a record that ends with its place, and holds no update.
 	placeFlag = 64
 	// Heartbeat is a byte by itself between deliveries.
@@ -58,6 +63,18 @@ func AppendDelivery(out []byte, u tidecast.Update) []byte {
 		out = binary.BigEndian.AppendUint64(out, uint64(u.Time.UnixMilli()))
 	}
 	return AppendFrame(out, u.Body)
+}
+
+// AppendLabelledDelivery is AppendDelivery for a reader that has sent LabelsHeader.
+func AppendLabelledDelivery(out []byte, u tidecast.Update) []byte {
+	label := packet.Label{Subject: u.Subject, Removes: u.Removes, Expires: u.Expires, Sender: u.Sender, Sent: u.Sent}
+	if label == (packet.Label{}) {
+		return AppendDelivery(out, u)
+	}
+	u.Body, _ = label.Prefix(u.Body) // it came out of a packet
+	flags, out := len(out), AppendDelivery(out, u)
+	out[flags] |= labelFlag
+	return out
 }
 
 // AppendPlaced appends the record that tells a reader of the latest where it stands.
@@ -146,7 +163,7 @@ func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		u, isPlace := parseHeader(header), header[0] == placeFlag
+		u, isPlace, labelled := parseHeader(header), header[0] == placeFlag, header[0]&labelFlag != 0
 		_, _ = d.source.Discard(len(header)) // they are buffered
 		if isPlace {
 			if err := d.placed(u.Cursor); err != nil {
@@ -154,14 +171,22 @@ func (d *DeliveryReader) Next() ([]tidecast.Update, error) {
 			}
 			continue
 		}
-		start := len(d.bodies)
-		if d.bodies, err = readFrame(d.source, d.bodies); err != nil {
+		if err := d.readBody(&u, labelled); err != nil {
 			return nil, err
 		}
-		u.Body = d.bodies[start:len(d.bodies):len(d.bodies)]
 		d.updates = append(d.updates, u)
 	}
 	return d.updates, nil
+}
+
+func (d *DeliveryReader) readBody(u *tidecast.Update, labelled bool) (err error) {
+	start := len(d.bodies)
+	if d.bodies, err = readFrame(d.source, d.bodies, labelled); err != nil {
+		return err
+	}
+	l, body, err := packet.Record{Labelled: labelled, Body: d.bodies[start:len(d.bodies):len(d.bodies)]}.CutLabel()
+	u.Body, u.Label, u.Sender, u.Sent = body, tidecast.Label{Subject: l.Subject, Removes: l.Removes, Expires: l.Expires}, l.Sender, l.Sent
+	return err
 }
 
 func (d *DeliveryReader) placed(place tidecast.Cursor) error {

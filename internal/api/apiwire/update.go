@@ -1,6 +1,8 @@
 package apiwire
 
 import (
+	"encoding/json"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -11,6 +13,11 @@ import (
 type Update struct {
 	Seq       uint64          `json:"seq"`
 	Cursor    tidecast.Cursor `json:"cursor"`
+	Subject   string          `json:"subject,omitzero"`
+	Removed   bool            `json:"removed,omitzero"`
+	Expires   float64         `json:"expires_s,omitzero"`
+	Sender    string          `json:"sender,omitzero"`
+	Sent      time.Time       `json:"sent,omitzero"`
 	Text      *string         `json:"text,omitzero"`
 	Base64    []byte          `json:"base64,omitzero"`
 	Recovered bool            `json:"recovered,omitzero"`
@@ -22,10 +29,50 @@ type Update struct {
 // NewUpdate prepares an update for the wire.
 func NewUpdate(u tidecast.Update) Update {
 	update := Update{Seq: u.Cursor.Seq, Cursor: u.Cursor, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time.UTC()}
+	update.Subject, update.Removed, update.Expires, update.Sender, update.Sent = u.Subject, u.Removes, u.Expires.Seconds(), u.Sender, u.Sent.UTC()
 	if utf8.Valid(u.Body) {
 		update.Text = new(string(u.Body))
 	} else {
 		update.Base64 = u.Body
 	}
 	return update
+}
+
+// Native undoes NewUpdate.
+func (u Update) Native() tidecast.Update {
+	update := tidecast.Update{
+		Cursor: u.Cursor, Body: u.Base64, Sender: u.Sender, Sent: u.Sent, Recovered: u.Recovered, Origin: u.Origin, Urgent: u.Urgent, Time: u.Time,
+		Label: tidecast.Label{Subject: u.Subject, Removes: u.Removed, Expires: time.Duration(math.Round(u.Expires*1000)) * time.Millisecond},
+	}
+	if u.Text != nil {
+		update.Body = []byte(*u.Text)
+	}
+	return update
+}
+
+// StateEvent is a tidecast.Event other than a value, as JSON.
+type StateEvent struct {
+	Kind    tidecast.EventKind `json:"kind"`
+	Cursor  *tidecast.Cursor   `json:"cursor,omitzero"`
+	Partial bool               `json:"partial,omitzero"`
+}
+
+// NewStateEvent prepares one for the wire.
+func NewStateEvent(e tidecast.Event) StateEvent {
+	event := StateEvent{Kind: e.Kind, Partial: e.Partial}
+	if e.Kind == tidecast.Exact {
+		event.Cursor = &e.Cursor
+	}
+	return event
+}
+
+// ParseEvent reads the JSON of an Update or a StateEvent.
+func ParseEvent(text []byte) (tidecast.Event, error) {
+	either := struct {
+		Update
+		Kind    tidecast.EventKind `json:"kind"`
+		Partial bool               `json:"partial"`
+	}{Kind: tidecast.Value}
+	err := json.Unmarshal(text, &either)
+	return tidecast.Event{Kind: either.Kind, Update: either.Native(), Partial: either.Partial}, err
 }

@@ -16,7 +16,9 @@ const RetryGap = 250 * time.Millisecond
 
 // Bridge is what every bridge needs.
 type Bridge struct {
-	Node *client.Client
+	// LabelOf gives an update its subject. It must go by the bytes alone, so that a retry is the same update.
+	LabelOf func(update []byte) tidecast.Label
+	Node    *client.Client
 	// Spares are other nodes that may become the post. A bridge that publishes turns to whichever is.
 	Spares []*client.Client
 	// StateDir is the folder in which a bridge that publishes keeps what the mesh has yet to accept, and cot-out what it has served.

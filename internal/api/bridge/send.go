@@ -207,8 +207,9 @@ func (o *Outbox) OpenStream(kind laneKind) tidecast.Stream {
 	o.feedLane(kind)
 	Wake(o.work)
 	return tidecast.Stream{
-		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew},
+		Publisher: tidecast.Publisher{Name: before.Publisher, Sent: before.Counter, Urgent: kind&urgentLane != 0, New: isNew, MayLoseLabel: true},
 		Bodies:    bodies,
+		Label:     o.Label,
 		Report:    func(a tidecast.Attempt) { o.report(kind, a) },
 		PassOver: func(uint64) {
 			o.Count(1, "passed over a message that the post took before, in a part of its log that no node in reach can read")
@@ -229,6 +230,7 @@ func (o *Outbox) CloseStream(kind laneKind) {
 }
 
 func (o *Outbox) report(kind laneKind, a tidecast.Attempt) {
+	o.TellOfLostLabel(a)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.feeds[kind].void {

@@ -53,6 +53,8 @@ type Client struct {
 	CaughtUp func(bool)
 	// StopAtUnknownTerm has Subscribe return a *tidecast.UnknownTermError. Otherwise it tells Trouble, and waits on.
 	StopAtUnknownTerm bool
+	// Subject, if set, has Subscribe pass over the updates whose subjects do not start with it.
+	Subject string
 
 	addresses []string // see Nodes.Any
 	token     string
@@ -91,6 +93,7 @@ func (c *Client) request(ctx context.Context, method, path string, body io.Reade
 		return nil, err
 	}
 	request.Header.Set(apiwire.PlaceHeader, "record")
+	request.Header.Set(apiwire.LabelsHeader, "true")
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -127,7 +127,14 @@ func (p *pipeline) exchange(c *Client, from tidecast.Publisher) (setback tidecas
 	p.workers.Go(func() { requestWriter.CloseWithError(p.write(requestWriter)) })
 	defer func() { _ = request.Close() }()
 
-	path := fmt.Sprintf("/v1/updates/stream?format=framed&publisher=%s&sent=%d&urgent=%t&new=%t", url.QueryEscape(from.Name), from.Sent, from.Urgent, from.New)
+	format := apiwire.Framed
+	if from.Labelled {
+		format = apiwire.Labelled
+	}
+	path := fmt.Sprintf("/v1/updates/stream?format=%s&publisher=%s&sent=%d&urgent=%t&new=%t", format, url.QueryEscape(from.Name), from.Sent, from.Urgent, from.New)
+	if from.MayLoseLabel {
+		path += "&may_lose_label=true"
+	}
 	if from.Named {
 		path += "&named=true"
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -36,7 +37,7 @@ func (c *Client) subscribe(ctx context.Context, filter string, after tidecast.Cu
 			}
 			return callerErr
 		}
-		err := c.follow(ctx, startAt(after)+filter, placed, func(updates []tidecast.Update) bool {
+		err := c.follow(ctx, startAt(after)+filter+subjectFilter(c.Subject), placed, func(updates []tidecast.Update) bool {
 			after, callerErr = updates[len(updates)-1].Cursor, deliver(updates)
 			return callerErr == nil
 		})
@@ -60,21 +61,35 @@ func (c *Client) subscribe(ctx context.Context, filter string, after tidecast.Cu
 // follow reads one connection. A node that can serve a cursor no further just hangs up, and gives
 // its reason in answer to the next request.
 func (c *Client) follow(ctx context.Context, query string, placed func(tidecast.Cursor) error, deliver func([]tidecast.Update) bool) error {
+	return c.listen(ctx, "/v1/updates?format=framed3&"+query, func(header http.Header, body io.Reader) error {
+		if place, err := tidecast.ParseCursor(header.Get(apiwire.ResumeHeader)); err == nil && placed(place) != nil {
+			return nil
+		}
+		c.trouble(nil)
+		return c.readDeliveries(body, placed, deliver)
+	})
+}
+
+// listen has read take an answer that may go on for ever. Any error of read's is taken for a break in the connection.
+func (c *Client) listen(ctx context.Context, path string, read func(http.Header, io.Reader) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	frozen := time.AfterFunc(callTime, func() { stop(silentFor(callTime)) }) // a node answers at once, even with nothing to read
-	answer, err := c.request(ctx, http.MethodGet, "/v1/updates?format=framed3&"+query, nil)
+	answer, err := c.request(ctx, http.MethodGet, path, nil)
 	if frozen.Stop(); err != nil {
 		return err
 	}
 	defer func() { _ = answer.Body.Close() }()
-	if place, err := tidecast.ParseCursor(answer.Header.Get(apiwire.ResumeHeader)); err == nil && placed(place) != nil {
-		return nil
-	}
-	c.trouble(nil)
 	silent := time.AfterFunc(longestSilence, func() { stop(silentFor(longestSilence)) })
 	defer silent.Stop()
-	deliveries := apiwire.NewDeliveryReader(watched{answer.Body, silent})
+	if err := read(answer.Header, watched{answer.Body, silent}); err != nil {
+		return c.unreachable(ctx, err)
+	}
+	return nil
+}
+
+func (c *Client) readDeliveries(body io.Reader, placed func(tidecast.Cursor) error, deliver func([]tidecast.Update) bool) error {
+	deliveries := apiwire.NewDeliveryReader(body)
 	if c.CaughtUp != nil {
 		caughtUp := false
 		deliveries.CaughtUp = func(now bool) {
@@ -87,11 +102,8 @@ func (c *Client) follow(ctx context.Context, query string, placed func(tidecast.
 	}
 	for deliveries.Placed = placed; ; {
 		updates, err := deliveries.Next()
-		if err != nil {
-			return c.unreachable(ctx, err)
-		}
-		if !deliver(updates) {
-			return nil
+		if err != nil || !deliver(updates) {
+			return err
 		}
 	}
 }
@@ -117,6 +129,13 @@ func startAt(after tidecast.Cursor) string {
 		return "from=" + strconv.FormatUint(after.Seq+1, 10)
 	}
 	return "after=" + after.String()
+}
+
+func subjectFilter(prefix string) string {
+	if prefix == "" {
+		return ""
+	}
+	return "&subject=" + url.QueryEscape(prefix)
 }
 
 func (c *Client) trouble(err error) {

@@ -37,6 +37,7 @@ type Config struct {
 	// Key names the log on the site. The default names this machine and the path.
 	Key      string
 	Urgent   bool
+	Label    func(body []byte) (tidecast.Label, error) // or nil
 	Nodes    client.Nodes
 	Patience time.Duration // see tidecast.Stream
 	// StateDir is the folder for the position. It may be empty.
@@ -154,7 +155,7 @@ func (r *run) publish(ctx context.Context) error {
 		numbers = append(numbers, number)
 	}
 	err := r.Nodes.Publish(ctx, tidecast.Stream{
-		Publisher: r.publisher, Bodies: bodies, Patience: r.Patience,
+		Publisher: r.publisher, Bodies: bodies, Label: r.Label, Patience: r.Patience,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				settle(a.Cursor.Seq)
@@ -201,7 +202,13 @@ func (r *run) parse(line logtail.Line) ([]byte, error) {
 	if line.StartsFile() && apiwire.IsUTF16(line.Text) {
 		return nil, fmt.Errorf("%v: %w", line, apiwire.ErrUTF16)
 	}
-	return apiwire.ParseLine(line.Text, r.Format)
+	body, err := apiwire.ParseLine(line.Text, r.Format)
+	if body != nil && r.Label != nil {
+		if _, err := r.Label(body); err != nil {
+			return nil, err
+		}
+	}
+	return body, err
 }
 
 func (r *run) say(format string, args ...any) { r.Notice(fmt.Sprintf(format, args...)) }

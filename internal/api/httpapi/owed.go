@@ -16,6 +16,7 @@ type start struct {
 	after   tidecast.Cursor
 	resumed bool // see tidecast.Node.ResumeReader
 	urgent  bool
+	subject string
 }
 
 // owedRefusals are those that were found only after the headers had gone. A framed stream can then only hang up, and

@@ -47,14 +47,15 @@ func codeFor(w http.ResponseWriter, o tidecast.Outcome) int {
 
 func (s *Server) publishOne(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
-	if err == nil && len(body) == 0 {
+	if err == nil && len(body) == 0 && !isSet(r, "remove") {
 		err = errors.New("the request's body, which is the update, is empty")
 	}
-	if err != nil {
+	batch, labelErr := batchOf(r, [][]byte{body})
+	if err = cmp.Or(err, labelErr); err != nil {
 		refuse(w, err)
 		return
 	}
-	code, outcomes := s.publish(w, r, [][]byte{body})
+	code, outcomes := s.publish(w, r, batch)
 	reply(w, code, apiwire.NewOutcome(outcomes[0]))
 }
 
@@ -66,11 +67,12 @@ func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 		refuseUnread(w, r, err)
 		return
 	}
-	if err != nil {
+	batch, labelErr := batchOf(r, bodies)
+	if err = cmp.Or(err, labelErr); err != nil {
 		refuse(w, err)
 		return
 	}
-	code, outcomes := s.publish(w, r, bodies)
+	code, outcomes := s.publish(w, r, batch)
 	answers := make([]apiwire.Outcome, len(outcomes))
 	for i, outcome := range outcomes {
 		answers[i] = apiwire.NewOutcome(outcome)
@@ -80,27 +82,23 @@ func (s *Server) publishMany(w http.ResponseWriter, r *http.Request) {
 }
 
 // publish makes one attempt for a client that can safely make another. For one without a key, it makes the others too.
-func (s *Server) publish(w http.ResponseWriter, r *http.Request, bodies [][]byte) (code int, _ []tidecast.Outcome) {
-	key, drawn := idempotencyKey(w, r)
-	last := len(bodies) - 1
-	attempt := s.node.PublishMany
-	if isUrgent(r) {
-		attempt = s.node.PublishManyUrgent
-	}
-	if !drawn {
-		outcomes, _ := attempt(r.Context(), key, bodies)
+func (s *Server) publish(w http.ResponseWriter, r *http.Request, batch tidecast.Batch) (code int, _ []tidecast.Outcome) {
+	last := len(batch.Bodies) - 1
+	if batch.Key, batch.New = idempotencyKey(w, r); !batch.New {
+		outcomes, _ := s.node.PublishBatch(r.Context(), batch)
 		return codeFor(w, outcomes[last]), outcomes
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), s.keylessPatience, errKeylessTime)
 	defer cancel()
-	outcomes, _ := s.node.PublishNew(ctx, key, bodies, isUrgent(r))
+	outcomes, _ := s.node.PublishBatch(ctx, batch)
+	batch.New = false
 	taken := mayHaveTaken(outcomes[0])
 	for taken && outcomes[last].RetryAfter > 0 && ctx.Err() == nil {
 		select {
 		case <-time.After(outcomes[last].RetryAfter):
 		case <-ctx.Done():
 		}
-		again, _ := attempt(ctx, key, bodies)
+		again, _ := s.node.PublishBatch(ctx, batch)
 		for i, o := range again {
 			if outcomes[i].Verdict == tidecast.Unknown && o.Verdict == tidecast.Refused {
 				o.Verdict = tidecast.Unknown // a refusal cannot take back an earlier attempt
@@ -130,6 +128,9 @@ func (s *Server) reportWait(w http.ResponseWriter, r *http.Request) {
 }
 
 func readBatch(r io.Reader, format apiwire.Format) (bodies [][]byte, _ error) {
+	if format == apiwire.Labelled {
+		return nil, errors.New("format=labelled is for /v1/updates/stream")
+	}
 	for body, err := range apiwire.ReadBodies(r, format) {
 		if err != nil {
 			return nil, err

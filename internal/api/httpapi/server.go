@@ -61,11 +61,13 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, door: newDoor(), token: token, keylessPatience: keylessPatience}
-	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate, "urgent"))
-	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format", "urgent"))
-	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64, "format", "publisher", "sent", "urgent", "new", "named"))
+	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate, "urgent", "subject", "subject_from", "expires", "remove"))
+	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format", "urgent", "subject", "subject_from", "expires"))
+	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64,
+		"format", "publisher", "sent", "urgent", "new", "named", "subject", "subject_from", "expires", "may_lose_label"))
 	s.routes.Handle("POST /v1/waiting", strictly(s.reportWait, 0, "waited_s"))
-	s.routes.Handle("GET /v1/updates", strictly(s.subscribe, 0, "format", "from", "after", "count", "urgent", "caught_up", "lastEventId"))
+	s.routes.Handle("GET /v1/updates", strictly(s.subscribe, 0, "format", "from", "after", "count", "urgent", "subject", "caught_up", "lastEventId"))
+	s.routes.Handle("GET /v1/state", strictly(s.state, 0, "subject", "watch"))
 	s.routes.Handle("GET /v1/published", strictly(s.published, 0, "publisher", "after"))
 	s.routes.Handle("GET /v1/status", strictly(viewOf(node.Status), 0))
 	s.routes.Handle("GET /v1/overview", strictly(viewOf(node.Overview), 0))

@@ -19,11 +19,13 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	connection := http.NewResponseController(w)
 	w.Header().Set("Connection", "close") // the body may be left half read
 	from := tidecast.Publisher{Name: cmp.Or(r.URL.Query().Get("publisher"), givenKey(r)), Urgent: isUrgent(r), New: isSet(r, "new"), Named: isSet(r, "named")}
+	from.Labelled, from.MayLoseLabel = bodyFormat(r) == apiwire.Labelled, isSet(r, "may_lose_label")
+	label, labelErr := labelRule(r)
 	var err error
 	if from.Sent, err = number(r, "sent", 0); err == nil && from.Sent > 0 && from.Name == "" {
 		err = errors.New("sent needs the publisher that sent them")
 	}
-	if err = cmp.Or(err, connection.EnableFullDuplex()); err != nil {
+	if err = cmp.Or(err, labelErr, connection.EnableFullDuplex()); err != nil {
 		refuseUnread(w, r, err)
 		return
 	}
@@ -54,7 +56,7 @@ func (s *Server) publishStream(w http.ResponseWriter, r *http.Request) {
 	var answers []byte
 	started := false
 	err = s.node.PublishStream(ctx, tidecast.Stream{
-		Publisher: from, Bodies: bodies, Patience: -1,
+		Publisher: from, Bodies: bodies, Label: label, Patience: -1,
 		Report: func(a tidecast.Attempt) {
 			if a.Verdict == tidecast.Accepted {
 				answers = apiwire.NewOutcome(a.Outcome).AppendLine(answers)

@@ -55,23 +55,18 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusBadRequest, err)
 		return
 	}
-	if err := s.door.admitReader(); err != nil {
-		w.Header().Set("Connection", "close")
-		w.Header().Set("Retry-After", "5")
-		if format == "" && isEventSource(r) {
-			encoding.setHeaders(w)
-			_, _ = w.Write(appendProblemEvent([]byte("retry: 5000\n"), err, after)) // fails only if the client has gone
-		} else {
-			fail(w, http.StatusTooManyRequests, err)
-		}
+	if format == apiwire.Framed3 && r.Header.Get(apiwire.LabelsHeader) != "" {
+		encoding.appendUpdate = apiwire.AppendLabelledDelivery
+	}
+	if !s.admitReader(w, r, format == "", after) {
 		return
 	}
 	defer s.door.readerLeft()
-	reader, asked := s.node.NewReader(after), start{after: after, urgent: isUrgent(r)}
+	reader, asked := s.node.NewReader(after), start{after: after, urgent: isUrgent(r), subject: r.URL.Query().Get("subject")}
 	if after != tidecast.Latest && after == (tidecast.Cursor{Seq: after.Seq}) && savedCursor(r) != "" {
 		reader, asked.resumed = s.node.ResumeReader(after.Seq), true
 	}
-	if asked.urgent {
+	if reader.OnlySubjects(asked.subject); asked.urgent {
 		reader.OnlyUrgent()
 	}
 	var updates []tidecast.Update
@@ -133,13 +128,30 @@ func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	if asked.urgent && errors.As(err, new(*tidecast.HoleError)) {
+	if (asked.urgent || asked.subject != "") && errors.As(err, new(*tidecast.HoleError)) {
 		s.owed.add(asked, err) // a new reader may have to fetch some packets before it meets the hole
 	}
 	if err != nil && format == "" {
 		out.send(appendProblemEvent(nil, err, after))
 	}
 	out.cut()
+}
+
+// admitReader answers a reader that there is no room for. Otherwise readerLeft is due.
+func (s *Server) admitReader(w http.ResponseWriter, r *http.Request, events bool, after tidecast.Cursor) bool {
+	err := s.door.admitReader()
+	if err == nil {
+		return true
+	}
+	w.Header().Set("Connection", "close")
+	w.Header().Set("Retry-After", "5")
+	if events && isEventSource(r) {
+		encodings[""].setHeaders(w)
+		_, _ = w.Write(appendProblemEvent([]byte("retry: 5000\n"), err, after)) // fails only if the client has gone
+	} else {
+		fail(w, http.StatusTooManyRequests, err)
+	}
+	return false
 }
 
 // placeBriefly lets a node that has only just started, or changed its post, give a cursor with its headers.

@@ -112,10 +112,10 @@ func (n *namedSender) stream(ctx context.Context, post *client.Client, lane *nam
 	stopFeeding := bridge.InBackground(ctx, func(ctx context.Context) { n.feed(ctx, lane, bodies, given) })
 	err := post.Publish(ctx, tidecast.Stream{
 		// An alert must not wait for a post that lacks old history to rule out a repeat.
-		Publisher: tidecast.Publisher{Urgent: true, New: true, Named: true},
-		Bodies:    bodies, Patience: -1,
+		Publisher: tidecast.Publisher{Urgent: true, New: true, Named: true, MayLoseLabel: true},
+		Bodies:    bodies, Patience: -1, Label: n.labelNamed,
 		Report: func(a tidecast.Attempt) {
-			if a.Verdict == tidecast.Accepted {
+			if n.TellOfLostLabel(a); a.Verdict == tidecast.Accepted {
 				n.conclude(ctx, post, <-given, a.Outcome)
 			}
 		},

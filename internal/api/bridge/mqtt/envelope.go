@@ -60,3 +60,12 @@ var topicField = regexp.MustCompile(`^\{"topic":"(?:[^"\\]|\\.)*"`)
 func canBeMarked(envelope []byte) bool {
 	return len(envelope)+bridge.MarkSize <= tidecast.MaxUpdate && !bytes.HasPrefix(envelope[len(topicField.Find(envelope)):], []byte(`,"bytes":`))
 }
+
+// labelOf names an envelope by its topic.
+func labelOf(envelope []byte) tidecast.Label {
+	var topic string
+	if json.Unmarshal(bytes.TrimPrefix(topicField.Find(envelope), []byte(`{"topic":`)), &topic) != nil {
+		return tidecast.Label{}
+	}
+	return tidecast.Label{Subject: "mqtt/" + topic}
+}

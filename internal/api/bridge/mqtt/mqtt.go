@@ -78,6 +78,7 @@ func Run(ctx context.Context, b *bridge.Bridge, o Options) error {
 	if err := b.OpenFolder(); err != nil {
 		return err
 	}
+	b.LabelOf = labelOf
 	r := &run{Bridge: b, Options: o, address: address, loose: b.NewOutbox(looseGroup), holder: rand.Text()}
 	return r.loose.RunBeside(ctx, func(_ context.Context, s bridge.Survey) bool {
 		r.convertSpools(s.Site)

@@ -1,0 +1,42 @@
+package cotin
+
+import (
+	"bytes"
+	"strings"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/cot"
+)
+
+const (
+	// An event stays in the state for at least leastLife. An alert, chat or deletion stays for noticeLife after it is stale.
+	leastLife, noticeLife = time.Second, 24 * time.Hour
+	longestLife           = 10 * 365 * 24 * time.Hour
+)
+
+// labelOf keeps apart the events of one uid that do not replace each other. Its expiry is a span by the sender's own clock, which may be wrong.
+func labelOf(update []byte) tidecast.Label {
+	e, err := cot.Parse(update)
+	if err != nil {
+		return tidecast.Label{}
+	}
+	label := tidecast.Label{Subject: "cot/" + e.Subject(), Expires: min(max(e.Stale.Sub(e.Time), leastLife), longestLife)}
+	if e.Disconnects != "" {
+		label.Subject += "/lost"
+	}
+	if len(e.To) > 0 {
+		label.Subject += "/to/" + strings.Join(e.To, ",")
+	}
+	if e.IsUrgent() || e.Subject() != e.UID {
+		label.Expires += noticeLife
+	} else if e.Archived {
+		label.Expires = 0
+	}
+	return label
+}
+
+func (n *namedSender) labelNamed(named []byte) (tidecast.Label, error) {
+	_, update, _ := bytes.Cut(named, []byte(" "))
+	return n.LabelWithin(update, len(named)), nil
+}

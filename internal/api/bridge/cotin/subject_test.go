@@ -1,0 +1,50 @@
+package cotin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/bridge"
+	"tidecast/internal/api/cot"
+)
+
+func TestAnEventsSubjectIsItsUID(t *testing.T) {
+	const minute = `time="2030-01-01T00:00:00Z" start="2030-01-01T00:00:00Z" stale="2030-01-01T00:01:00Z"`
+	var told string
+	b := &bridge.Bridge{LabelOf: labelOf, Notice: func(text string) { told += text }}
+	for _, c := range []struct {
+		kind, detail string
+		want         tidecast.Label
+	}{
+		{"a-f-G", "", tidecast.Label{Subject: "cot/boat 7", Expires: time.Minute}},
+		{"b-m-p", "<archive/>", tidecast.Label{Subject: "cot/boat 7"}},
+		{"b-m-p", `<marti><dest callsign="Ann"/></marti>`, tidecast.Label{Subject: "cot/boat 7/to/Ann", Expires: time.Minute}},
+		{"b-a-o-tbl", "", tidecast.Label{Subject: "cot/boat 7", Expires: time.Minute + noticeLife}},
+		{"t-x-d-d", `<link uid="buoy" relation="none" type="none"/><__forcedelete/>`, tidecast.Label{Subject: "cot/buoy", Expires: time.Minute + noticeLife}},
+		{"b-m-p", "<remarks>" + strings.Repeat("x", tidecast.MaxValue) + "</remarks>", tidecast.Label{}},
+	} {
+		xml := fmt.Appendf(nil, `<event version="2.0" uid="boat 7" type=%q how="m-g" %s><point lat="1" lon="2" hae="0" ce="1" le="1"/><detail>%s</detail></event>`, c.kind, minute, c.detail)
+		if got, err := b.Label(cot.Stamp(xml, time.Now())); got != c.want || err != nil {
+			t.Errorf("%s %.40s has the label %+v, %v", c.kind, c.detail, got, err)
+		}
+	}
+	if b.LastNotices(); !strings.Contains(told, "without its subject") {
+		t.Errorf("the bridge said %q", told)
+	}
+}
+
+func TestAnEventWithNoTimesHasTheSameLabelAtEachTry(t *testing.T) {
+	for _, times := range []string{"", `stale="2040-01-01T00:00:00Z"`, `time="2020-01-01T00:00:00Z"`, `time="soon" stale="2030-01-01T00:00:00Z"`} {
+		e, err := cot.Parse([]byte(`<event uid="a" type="a-f-G" ` + times + `><point lat="1" lon="2"/></event>`))
+		if err != nil {
+			continue
+		}
+		first := labelOf(e.XML)
+		if time.Sleep(2 * time.Millisecond); labelOf(e.XML) != first || first.Subject == "" {
+			t.Errorf("%s: %+v, and then %+v", times, first, labelOf(e.XML))
+		}
+	}
+}

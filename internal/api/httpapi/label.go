@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"tidecast"
+	"tidecast/internal/api/apiwire"
+)
+
+// labelRule is how a request's updates get their labels, or nil.
+func labelRule(r *http.Request) (func([]byte) (tidecast.Label, error), error) {
+	query := r.URL.Query()
+	l := tidecast.Labelling{Label: tidecast.Label{Subject: query.Get("subject"), Removes: isSet(r, "remove")}, SubjectFrom: query.Get("subject_from")}
+	if text := query.Get("expires"); text != "" {
+		if l.Expires, _ = time.ParseDuration(text); l.Expires <= 0 {
+			return nil, fmt.Errorf("expires is %.40q: want a time above zero with its unit, such as 90s, 10m or 48h", text)
+		}
+	}
+	if bodyFormat(r) == apiwire.Labelled && l != (tidecast.Labelling{}) {
+		return nil, errors.New("with format=labelled each update brings its own subject and expiry")
+	}
+	return l.Rule()
+}
+
+// batchOf checks the labels before the node does, so that a request at fault gets the code for that.
+func batchOf(r *http.Request, bodies [][]byte) (tidecast.Batch, error) {
+	rule, err := labelRule(r)
+	for i := 0; rule != nil && err == nil && i < len(bodies); i++ {
+		_, err = rule(bodies[i])
+	}
+	return tidecast.Batch{Bodies: bodies, Label: rule, Urgent: isUrgent(r)}, err
+}

@@ -1,0 +1,53 @@
+# The state is in the log, and a table keeps no removals
+
+## The problem
+
+Catching up meant replaying everything. After 3 million updates to 20,000 features, a new tablet on 100 packets/s still had 3,627 of them wrong after 17 minutes. The present state was a few seconds of that link.
+
+## Where to keep it
+
+These were measured with the real packer, or in the simulator, before anything was built.
+
+| Option | Result |
+| --- | --- |
+| Fetch just the packets that hold each subject's latest update | 6 to 930 times the state, since a packet needs the start of its block |
+| Hashed objects beside the log | 100 tablets got 14 to 39% of the cut, where the scheduler gave 89 to 97%. They would need their own receipts, quota and recovery. |
+| A base and deltas | With full packets, a delta over half a sweep is 54 to 80% of the state |
+| Pages of the post's table in the log | 13 s in the simulator. Chosen, since nothing else needs a new rule. |
+
+## What the plan got wrong
+
+**A page in every 16th block is not enough.** After a burst, the latest sweep is spread over 16 to 32 times its own size in full packets, and a quiet site takes many minutes to write another. So the post writes
+a sweep at once in a lull. By itself that took a simulated tablet on a link of 100, which joined 20 s after a burst, from 61 s to 9 s.
+The price is that pages may then add 80% to what a quiet stream takes to fetch, which is at most 16 packets a second.
+
+The first test of a lull counted only what the stream costs to fetch. A hundred short packets a second on a pace of 100 passed it, and pages took more than their 6%. It now counts packets too.
+
+**Removals cannot stay in the table.** They were to, so that a recovered update could revive nothing. But 12 new subjects a second that expire are 3 million in 72 hours. The options were reasoned, not run:
+
+| Option | Trouble |
+| --- | --- |
+| Keep a hash and a place for each | 48 MB, and a new tablet's time grows with the history |
+| Keep the newest, or those of the last hours | A longer split revives a subject, and nodes that began at different pages disagree |
+| Ignore a recovered update that is older than the oldest removal forgotten | Every place on a branch is older than every place after it, so its new subjects vanish |
+| Keep none, and read the log again from the fork when it matters | Chosen. It is exact, and runs at every recovery, so it is tested. |
+
+That costs time in proportion to the log since the fork, in which the table is not exact and the post's pages are empty. It has not been measured for a split of days.
+
+**A page cannot name its place by an update's number.** Subjects expire between updates, and on an idle site no packet would ever bring the time. So pages count packets, and the post makes an empty packet when a subject is due.
+Expiry goes by each packet's own time. With the highest time so far, one post whose clock was a year ahead would have expired everything for a year.
+
+## What the first runs showed
+
+- Under 300 full packets a second on a link of 400, the simulated tablet was whole in 4 s and not exact after 70. It kept taking each new page, which moved the place that it had to read up to. It now takes none while
+  it is reading towards that place at half the stream's rate or more: 34 s.
+- 200,000 subjects took a tablet from 33 MB to 174. The shared reader kept dozens of pages expanded: without that, 149. Go's collector allows as much garbage as live data, though the table has hardly any pointers. With the table
+  left out of that allowance, 102. A program that embeds a node keeps its own collector's setting.
+- Flat out on cuts of 40 and 300, with 2,000 subjects of 1 KB, pages took the share from 0.996 to 0.975 and 0.964.
+
+A reader of the state waits in a gap as any reader does, so without `--min-rate` the post slows for it. A publisher of 300 packets a second was told twice to retry while such a tablet joined on a link of 400.
+
+## Bridges
+
+A bridge cannot refuse, and cannot know whether the table is full until the post says so. So the post itself drops the label, and a retry counts as the same update if only one of the two has a label.
+That rule also lets a bridge or a followed log go on across the upgrade.
