@@ -24,6 +24,6 @@ func (n *Node) ReadTable(now time.Duration, w *TableWatch, turnIsOver func() boo
 		w.contact, w.epoch, w.settledAt = contact, n.ledger.Epoch(), now+markPatience
 	}
 	mayHear := now < w.settledAt && (contact != CutOff || n.ledger.MarkedPackets() == 0)
-	w.Unsettled = !touch.Live && (contact == Searching || mayHear)
+	w.Unsettled, w.CutOff = !touch.Live && (contact == Searching || mayHear), contact == CutOff
 	return n.ledger.ReadTable(&w.Watch, touch, turnIsOver)
 }

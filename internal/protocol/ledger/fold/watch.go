@@ -15,6 +15,8 @@ type Watch struct {
 	OnlyExact bool
 	// Unsettled says that the node may be about to hear of much more, so that nothing is to be called exact yet.
 	Unsettled bool
+	// CutOff says that it may never get all that it has heard of, so that what it holds must do.
+	CutOff bool
 
 	table   *table.Table // of which it has had view, at so many changes
 	view    table.View
@@ -52,6 +54,9 @@ func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 	}
 	if w.Unsettled {
 		w.due = marked
+	}
+	if w.CutOff && k.Exact() && k.work > 0 {
+		w.due = min(w.due, k.At)
 	}
 	news.Exact = !w.Unsettled && k.Exact() && k.At >= max(min(w.due, marked), made)
 	news.Whole, news.Partial, news.Through, news.Time = news.Exact || k.whole, k.Partial, k.last.through, k.last.time
