@@ -23,6 +23,8 @@ The list also proves one packet fetched alone, which makes [an order](orders-fir
 - Lists travel under a name of their own, as a block's remains do. So they never stand in the place of a packet that another holder has.
 - A digest has 24 bytes. With 16, a publisher could find two packets with one digest in 2^64 tries. So that a list fits in a frame, a run has at most 32 packets. That adds signatures only above about 1,000 packets a second.
 
+Five real nodes on one machine of 32 cores carried 30,900 to 33,100 updates of 1 KB a second without the files, and 31,100 to 34,800 with them. That is four alternate runs of `BenchmarkMesh` each.
+
 ## What failed
 
 At first the files were simply more data on the disk. Four tests of small disks failed, and in one an update had two copies where there was room for three. Digests guard against a rare second fault, and must never
