@@ -24,6 +24,7 @@ Simulated, under a stream of 300 and with 2% loss (`TestOrdersReachTabletsThatAr
 | One every 2 s | 0.4 s |
 | The same for a crew of four, through a relay with no reader | 0.5 s |
 | Through three such links | 1.1 s |
+| Behind 200 in place of 40 | 4.2 s, while the tablet is only seconds behind |
 | Five a second | 1.8 s; 2.4 s in ten minutes with 10% loss |
 | 15 KB every 2 s | 1.4 s |
 
@@ -44,6 +45,10 @@ switched off for 40 s, under 150 packets/s, with a reader of orders on each. Eac
 An eighth of 40 was then too little for orders of 15 KB: 18 of 26 came in time. So one run's digests are fetched only once, and a link gives at least 13 frames a second. That in turn kept four tablets behind
 a link of 40 from clearing a short backlog: 131 s, with 1 in 7 urgent. So a tablet with a short backlog also limits itself. The first such rule looked only at the backlog. It left that case at 122 s, and made the boat's orders
 5.4 s late, since a boat's backlog starts short too. It now also asks whether the tablet can keep up with the stream, and both cases pass.
+
+On a levee of 200, with 1 in 7 urgent, the far end then missed `delay` while the post worked off its queue: 6.0 and 6.1 s. Current tablets were over 2.5 s behind, fetched every order, and so fell further behind.
+A tablet that keeps up now waits 4 s, and four seeds give 3.4, 3.7, 4.0 and 5.7 s. So one still misses, at 21 orders a second. Waiting 5 s gave 3.4 and 3.5 s on the first two, but would make an order late by itself.
+With 1 in 61 urgent, both seeds that were tried kept every promise even before that.
 
 The ration has a price. The new tablet's 305 orders took 11 s without it.
 

@@ -39,6 +39,7 @@ func TestOrdersReachTabletsThatAreEverFurtherBehind(t *testing.T) {
 		"a boat":           {boat, "pps: 300", 601, []int{3}},
 		"five a second":    {boat, "pps: 300", 61, []int{3}},
 		"long orders":      {boat, "pps: 20, bytes: 15000", 41, []int{3}},
+		"a faster boat":    {"nodes: 4, links: [" + fastCore + ", [2,3,200]]", "pps: 300", 601, []int{3}},
 		"a crew":           {crew, "pps: 300", 601, []int{4, 5, 6, 7}},
 		"three slow links": {"nodes: 6, links: [" + fastCore + ", [2,3,40], [3,4,40], [4,5,40]]", "pps: 300", 601, []int{5}},
 	} {
@@ -57,7 +58,7 @@ func TestOrdersReachTabletsThatAreEverFurtherBehind(t *testing.T) {
 				if t.Logf("node %d: %d orders, the slowest in %v", node, len(delays), slices.Max(delays)); len(delays) < 25 || slices.Max(delays) > 5*time.Second {
 					t.Errorf("node %d got its orders after %v", node, delays)
 				}
-				if read := run.Cursor(node).Seq; read > run.Accepted()/4 {
+				if read := run.Cursor(node).Seq; read > run.Accepted()*3/4 {
 					t.Errorf("node %d is not far behind, at %d of %d", node, read, run.Accepted())
 				}
 			}

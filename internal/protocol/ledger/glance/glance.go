@@ -20,8 +20,8 @@ import (
 
 const (
 	// patience is how long a packet is left to the scheduler, if that is about to bring it. Marks outrun packets, so
-	// without it every current tablet would search for every order.
-	patience = promise.Delay / 2
+	// without it every current tablet would search for every order. One that keeps up with the stream has longPatience.
+	patience, longPatience = promise.Delay / 2, promise.Delay * 4 / 5
 	// While its backlog is short, a node glances at a second of its intake, and then at thriftyShare of it.
 	thriftyShare = 1.0 / 40
 	// askLife is how long a packet is sought after a reader last asked for it, and heldLife how long packets are kept after any was.
@@ -67,7 +67,7 @@ type sought struct {
 	wholeBlock   bool
 
 	asked, dated, due bool
-	askedAt, dueAt    time.Duration
+	askedAt, since    time.Duration
 }
 
 type held struct {
@@ -125,12 +125,13 @@ func (g *Glances) date(now time.Duration, s *sought) {
 		s.asked, s.askedAt = false, now
 	}
 	if !s.dated {
-		s.dated, s.dueAt = true, now+patience
+		s.dated, s.since = true, now
 	}
-	switch g.dueAt = min(g.dueAt, s.askedAt+askLife); {
+	g.dueAt = min(g.dueAt, s.askedAt+askLife)
+	switch from := s.since + g.leftToScheduler(s.n); {
 	case s.due:
-	case now < s.dueAt && g.backlog.Nears(s.n, patience):
-		g.dueAt = min(g.dueAt, s.dueAt)
+	case now < from:
+		g.dueAt = min(g.dueAt, from)
 	case s.priority == fetch.Early && s.n >= g.backlog.Frontier() && !g.affords(now): // the reader asks again
 	default:
 		s.due = true
@@ -139,6 +140,17 @@ func (g *Glances) date(now time.Duration, s *sought) {
 		}
 		g.fetcher.Forget(g.term, s.n)
 	}
+}
+
+// leftToScheduler is how long packet n is not sought, since it is about to come anyway.
+func (g *Glances) leftToScheduler(n uint64) time.Duration {
+	switch intake, stream := g.backlog.Rates(); {
+	case 2*intake >= stream && g.backlog.Nears(n, 2*promise.Delay): // the measured intake lags when the post speeds up
+		return longPatience
+	case g.backlog.Nears(n, patience):
+		return patience
+	}
+	return 0
 }
 
 // affords is false for a node that is about to have the whole stream, and would miss that promise for the sake of many orders.
