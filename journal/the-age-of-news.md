@@ -52,6 +52,18 @@ Wrong guesses:
 - **A report's period is its tablet's.** As 6,000 tablets start, thousands of first reports say 3 s, and queue for minutes at one narrow link. Up to 14 working tablets were Silent. Each relay now raises the period in a report to its own.
 - **The allowance can be fixed when a tablet is last linked.** On a grid of 6,000, six were still Silent, since the queues grew after that. It now follows the slowest news until the tablet is Silent.
 
+| Simulated, one seed unless it says more | Working tablets called Silent | From a death to Silent | Worst `stale_s` of a working tablet |
+| --- | --- | --- | --- |
+| Idle line of 101, 10% loss, drift of 1,000 ppm; four seeds | 0 | 7 to 11 s | 3.9 in one earlier run |
+| Valley of 600 at 30 packets a second: a minute of churn, then 60 deaths. This was before the later of those fixes. | 0 | 10 to 20 s | 3.1 |
+| Idle grid of 60 by 100, about 130 hops, 5% loss, the same drift; 30 deaths | 0 | 65 to 145 s | 2.6 |
+| Valley of 6,000, for its first 115 s, 45 of them under churn | 0 | Not run | 2.7 |
+
+At 6,000 the wait is the reports' period, since all share a few links of which they may take 1.6%. The grid's page took 230 s to fill. The old rule would have waited three periods and 201 s.
+
+The stream is as it was, within what single runs can show. Over 40 drawn sites flat out, the median share was 0.961 before and after, with 1.17 frames a delivery. One lake went from a p99 of 4.2 s to 5.3 s, and three
+other seeds of it did not move. Under uneven loads the median lateness went from 1.8 s to 1.5 s, and the 90th percentile from 5.9 s to 8.7 s. Neither was traced.
+
 ## A silent post, or cut off
 
 A node cannot tell these apart alone, and having links does not decide it, since a whole crew can be cut off. Those who can tell are the post's neighbours, so each that loses the post calls to all in reach every 3 s.
