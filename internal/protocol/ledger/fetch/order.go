@@ -77,12 +77,15 @@ func (f *Fetcher) serve(o *order) {
 	for todo := o.packets; todo != 0; todo &= todo - 1 {
 		at := lack{o.block, todo}.first()
 		header := message.Encode(message.Parcel{Term: at.term, Number: at.n, Padding: uint16(f.padding)}, padding)
-		if parcel := f.node.Read(at.term, at.n, header); len(parcel) > control.MaxMessage { // digests, which have no stand-ins
-			f.fill(o, at, message.Encode(message.Parcel{Term: at.term, Number: at.n}, parcel[len(header):]))
-		} else if parcel != nil {
+		parcel := f.node.Read(at.term, at.n, header)
+		if parcel == nil && g != nil && g.have&todo&-todo != 0 {
+			parcel = slices.Concat(header, g.packets[at.n%packet.BlockSize])
+		}
+		if len(parcel) > control.MaxMessage { // digests, which have no stand-ins
+			parcel = message.Encode(message.Parcel{Term: at.term, Number: at.n}, parcel[len(header):])
+		}
+		if parcel != nil {
 			f.fill(o, at, parcel)
-		} else if g != nil && g.have&todo&-todo != 0 {
-			f.fill(o, at, append(header, g.packets[at.n%packet.BlockSize]...))
 		}
 	}
 }

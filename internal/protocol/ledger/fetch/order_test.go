@@ -3,6 +3,8 @@ package fetch
 import (
 	"testing"
 	"time"
+
+	"tidecast/internal/base/control"
 )
 
 func TestAnOrderOfAnEarlierRoundIsNotMovedToALinkThatHasLeft(t *testing.T) {
@@ -18,5 +20,15 @@ func TestAnOrderOfAnEarlierRoundIsNotMovedToALinkThatHasLeft(t *testing.T) {
 		if o.via == earlier.via {
 			t.Errorf("an order waits on link %d", earlier.via)
 		}
+	}
+}
+
+func TestDigestsThatHaveJustComeArePassedOnInAMessageThatFits(t *testing.T) {
+	relay, at := line(t, 2).nodes[0], place{DigestsOf(stream), 0}
+	relay.padding = 900
+	relay.collect(at, make([]byte, 800), Early)
+	relay.serve(&order{lack: lack{at, 1}, asker: 1})
+	if sent := relay.queues[1]; len(sent) != 1 || len(sent[0].raw) > control.MaxMessage {
+		t.Error("no frame can carry them")
 	}
 }
