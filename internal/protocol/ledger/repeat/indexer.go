@@ -119,8 +119,11 @@ func (x *Indexer) rereadIfLost(now time.Duration, err error) {
 	}
 	unreleased := x.unreleased()
 	for n := unreleased.From; n < unreleased.To; n++ {
-		p, _ := packet.Parse(x.packet(n))
-		x.addPacket(n, p)
+		if p, err := packet.Parse(x.packet(n)); err == nil {
+			x.addPacket(n, p)
+		} else { // or Released would count it as covered
+			x.covered.Gaps.Add(store.Span{From: n, To: n + 1})
+		}
 	}
 	x.covered.Gaps.Add(store.Span{To: x.covered.End})
 	x.DueAt, x.covered.Waived = now, 0

@@ -154,3 +154,25 @@ func TestOneStepAsksAFailingDiskForLittle(t *testing.T) {
 		t.Error("it takes the packets for read")
 	}
 }
+
+// syncing is the tail of a post whose last block is signed, and on its way to the disk.
+type syncing struct{ from uint64 }
+
+func (s *syncing) Unreleased() store.Span { return store.Span{From: s.from, To: logPackets} }
+func (*syncing) Unsigned(uint64) []byte   { return nil }
+func (*syncing) Seal(uint64)              {}
+
+func TestAnIndexThatIsLostWhileTheNewestPacketsCannotBeReadStillGetsThem(t *testing.T) {
+	x, folder := spareWith(t, 0)
+	tail := &syncing{logPackets - packet.BlockSize}
+	x.Lead(tail)
+	x.extend(tail.from)
+	folder.crowded = true
+	x.rereadIfLost(0, x.failed(ErrLost))
+	folder.crowded = false
+	x.Released(0, 0, tail.from, logPackets)
+	tail.from = logPackets
+	if _, s := x.FindUpdate(0, reading(logPackets)); s != Present {
+		t.Errorf("a retry of the newest update stands at %d", s)
+	}
+}
