@@ -74,6 +74,10 @@ func (j *judge) isNextOrder(last, got record.Order) bool {
 	if got.Seq <= last.Seq {
 		return false
 	}
+	// A line may stand for two histories that start and end alike, so a term's own deliveries come first.
+	if own := j.deliveredIn(got.Term, last.Seq+1, got.Seq); own != nil && (last.Term == got.Term || last.Seq == 0) {
+		return slices.IndexFunc(own, isUrgent) == len(own)-1 && own[len(own)-1].Hash == got.Hash
+	}
 	lines := slices.DeleteFunc(slices.Clone(j.lines), func(l *line) bool { return !hasOrder(l.updates, got) })
 	if _, delivered := j.stream.delivery(got.Term, got.Seq); delivered && len(lines) > 0 {
 		return slices.ContainsFunc(lines, func(l *line) bool {
@@ -83,6 +87,18 @@ func (j *judge) isNextOrder(last, got record.Order) bool {
 	return !slices.ContainsFunc(j.stream.accepted, func(u *update) bool {
 		return u.ack.Term == got.Term && (u.Urgent && last.Seq < u.ack.Seq && u.ack.Seq < got.Seq || u.ack.Seq == got.Seq && u.Hash != got.Hash)
 	})
+}
+
+// deliveredIn returns the updates with those numbers, if readers of everything have had them all under that term.
+func (j *judge) deliveredIn(term record.Term, first, last uint64) (updates []*update) {
+	for seq := first; seq <= last; seq++ {
+		c, delivered := j.stream.delivery(term, seq)
+		if !delivered {
+			return nil
+		}
+		updates = append(updates, c.update)
+	}
+	return updates
 }
 
 // checkUrgentEnds finds the readers that lack an urgent update which their node's other reader has.
