@@ -52,3 +52,16 @@ func TestANewTabletGetsTheStateWithoutTheHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestARecoveredUpdateRevivesNoSubject(t *testing.T) {
+	t.Parallel()
+	run := start(t, `nodes: 6, duration: 25s, load: [{pps: 20, bytes: 50, subjects: 150, removals: 0.5}],
+		links: [[0,1,400], [0,2,400], [1,2,400], [2,3,400], [3,4,400], [3,5,400], [4,5,400]],
+		events: [{at: 2s, do: partition, nodes: [0, 1, 2]}, {at: 8s, do: promote, spare: 5}, {at: 26s, do: heal}]`, Options{StandIn: true})
+	for node := range 6 {
+		run.ReadState(node)
+	}
+	if result := keepsPromises(t, run, 450); result.States < 100 {
+		t.Errorf("only %d states were checked", result.States)
+	}
+}
