@@ -39,6 +39,7 @@ type post struct {
 	reviewAt time.Duration
 
 	witnessed, wasWitnessed bool   // at the last look, and ever in this term
+	searched                uint64 // see rescue.Load
 	repaidAt                uint32 // the round of claims
 	// See dropRevokedClaims.
 	callingClaimants  bool
@@ -227,6 +228,7 @@ func (p *post) Released(now time.Duration, from, to uint64) {
 func (p *post) Load() rescue.Load {
 	load := p.l.desk.RescueLoad()
 	load.Blocked, load.Head, load.Confirmed = p.blocked, p.press.Head.Packets, p.tally.Confirmed.Packets
+	load.Searched = p.searched
 	return load
 }
 
@@ -234,7 +236,10 @@ func (p *post) Recover(now time.Duration, record packet.Record, share float64) r
 	if !p.l.mayRecover(now, record.Origin) {
 		return rescue.Taken // a ruling has the rescuer start afresh
 	}
-	return p.l.desk.Recover(now, record, share)
+	before := p.l.indexer.Searched
+	fate := p.l.desk.Recover(now, record, share)
+	p.searched += p.l.indexer.Searched - before
+	return fate
 }
 
 func (p *post) Knows(now time.Duration, publisher packet.Publisher, counter uint64, end []byte) bool {

@@ -48,6 +48,9 @@ type Tail interface {
 // Indexer keeps the Index in step with the log of a node that may become the post. It must cover every
 // packet that the log holds: an update that it passed over would be published again when retried.
 type Indexer struct {
+	// Searched counts the packets that searches have read.
+	Searched  uint64
+	summaries summaries
 	*Index
 	node Node
 	// DueAt is when CatchUp is next due.

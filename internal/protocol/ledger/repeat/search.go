@@ -189,13 +189,15 @@ func (x *Indexer) searchBlocks(now time.Duration, publisher packet.Publisher, co
 		return 0, Unindexed
 	}
 	unreleased := x.unreleased()
+	x.summaries.follow(x.node.Log.Revision())
 	for _, block := range blocks {
 		// Retries come in order, so the search goes round the block from where the last one ended.
 		for i := range uint64(packet.BlockSize) {
 			n := block*packet.BlockSize + (x.lastFound+i)%packet.BlockSize
-			if n >= unreleased.To {
+			if n >= unreleased.To || x.summaries.rulesOut(n, nameSum(publisher, counter)) && x.node.Log.Has(n) {
 				continue
 			}
+			x.Searched++
 			p, err := packet.Parse(x.packet(n))
 			if err != nil {
 				s = max(s, Unreadable)
@@ -212,6 +214,9 @@ func (x *Indexer) searchBlocks(now time.Duration, publisher packet.Publisher, co
 					x.lastFound = n
 					return seq, s
 				}
+			}
+			if n < unreleased.From && i > 0 { // a retry in order misses only the packet of the last
+				x.summaries.add(n, p)
 			}
 		}
 	}

@@ -90,6 +90,7 @@ func verified(_ packet.Term, start uint64, packets [][]byte) [][]byte {
 // node is a shelf on a disk of its own, in a term that shares nothing with the branch. As a post it has a
 // rescuer too, and accepts each update at once.
 type node struct {
+	searched uint64
 	*Shelf
 	t       *testing.T
 	now     time.Duration
@@ -202,13 +203,16 @@ func (n *node) accept(records ...packet.Record) {
 	}
 }
 
-func (n *node) Load() Load { return Load{Pace: 1000, Room: 100, Head: n.marked, Confirmed: n.marked} }
+func (n *node) Load() Load {
+	return Load{Pace: 1000, Room: 100, Head: n.marked, Confirmed: n.marked, Searched: n.searched}
+}
 
 func (n *node) Knows(_ time.Duration, _ packet.Publisher, counter uint64, _ []byte) bool {
 	return slices.Contains(n.counters(), counter)
 }
 
 func (n *node) Recover(_ time.Duration, record packet.Record, _ float64) Fate {
+	n.searched++
 	if n.fate != nil && n.fate(record) != Taken {
 		return n.fate(record)
 	}

@@ -17,9 +17,9 @@ const (
 	roundGap = 5 * time.Second
 	// reviewGap is how often a rescuer with work in hand looks again.
 	reviewGap = 100 * time.Millisecond
-	// An update that the log has already takes no room, but costs a search. A turn looks up mostPresent of those, and
-	// then leaves the node to its links for presentRest. A block of short updates has thousands.
-	mostPresent, presentRest = 512, 30 * time.Millisecond
+	// Each update costs a search of the log, which may read a block of thousands. A turn ends once those have read
+	// mostSearched packets, and leaves the node to its links for searchRest.
+	mostSearched, searchRest = 1024, 30 * time.Millisecond
 	// patience is how long a rescuer waits for packets that it lacks. What follows a gap waits for that to fill,
 	// which keeps each publisher's order.
 	patience = 10 * time.Second
@@ -68,6 +68,8 @@ type Load struct {
 	Room, Recovered int
 	// Head counts the packets that it has made, and Confirmed those that are accepted.
 	Head, Confirmed uint64
+	// Searched counts the packets that it has read to find recovered updates.
+	Searched uint64
 }
 
 // Rescuer is the post's work of publishing again what stranded branches hold and its log lacks. It lasts for one term.
@@ -82,8 +84,8 @@ type Rescuer struct {
 	done  stretch.Set
 	block stretch.Stretch
 	ready []packet.Record
-	// present counts this turn's updates that took no room. The next turn is at restUntil or later.
-	present   int
+	// searched is the Load's at the last rest, which lasts until restUntil.
+	searched  uint64
 	restUntil time.Duration
 	// What is postponed is tried again at retryAt.
 	postponed stretch.Set
@@ -262,6 +264,9 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		if needed := left / load.Pace / (rescueTime - (now - rs.startedAt)).Seconds(); needed > leastShare && needed <= 1 {
 			share = mostShare
 		}
+		if load.Searched >= rs.searched+mostSearched {
+			rs.searched, rs.restUntil = load.Searched, now+searchRest
+		}
 		if load.Waiting >= share*float64(load.Room) || now < rs.restUntil {
 			return false
 		}
@@ -271,12 +276,6 @@ func (rs *Rescuer) queueReady(now time.Duration) bool {
 		case InHole:
 			rs.postpone(rs.block)
 			rs.doubtful = rs.doubtful.With(rs.block)
-		}
-		if rs.post.Load() == load {
-			rs.present++
-		}
-		if rs.present == mostPresent {
-			rs.present, rs.restUntil = 0, now+presentRest
 		}
 	}
 	return true

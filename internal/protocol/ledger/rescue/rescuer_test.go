@@ -279,7 +279,7 @@ func TestTheSettledStartOfAnUpdateIsKeptWhileItsEndWaits(t *testing.T) {
 }
 
 func TestABranchThatTheLogHasAlreadyIsLookedUpInShortTurns(t *testing.T) {
-	const updates = 2 * mostPresent
+	const updates = 2 * mostSearched
 	branch, post := branchOf(updates, 1), newPost(t)
 	post.accept(branch.updates...)
 	lookups, all := map[time.Duration]int{}, 0
@@ -291,7 +291,7 @@ func TestABranchThatTheLogHasAlreadyIsLookedUpInShortTurns(t *testing.T) {
 	post.supply(branch, part(0, 1))
 	post.run(time.Second)
 	for _, count := range lookups {
-		if all += count; count > mostPresent {
+		if all += count; count > mostSearched {
 			t.Errorf("one turn looked up %d", count)
 		}
 	}
