@@ -11,3 +11,6 @@
 It also waits for that save for 1 s at most, so a disk that is slower than that, or fails, leaves the same gap for every reader.
 
 **Why it is open.** To close it, every reader on every tablet would wait for a sync, and would get nothing from a tablet whose card has failed. That was not measured against `delay` on slow cards.
+
+**Left to try.** With [the panel](../the-panel.md), a node can tell a forced term from a restart. So it could save a ceiling ahead of what it delivers, and heed that only after a forced term. A steady stream would then wait for no sync.
+But a lone order still would, a failed card would leave the same gap, and numbers under the ceiling that no branch used would get [a needless notice](tablet-that-was-off-calls-unused-numbers-a-branch.md) for good.

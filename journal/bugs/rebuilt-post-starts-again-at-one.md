@@ -24,3 +24,5 @@ A copy of a post that has been started at all [is noticed](backup-keeps-an-old-p
 **Why it is open.** A second reader found that the two runs are alike only because a post is set up by a plain copy. The key stick cannot know that a copy has run, but it can know that one was made. A command could
 install the post, and take `log/new-site` off the stick as it does. The same steps a second time would then give a post that waits, and the first start would need no more tablets than now. That changes how
 a site is set up, and was not built. It would not mend the case either. That sets up its post by a plain copy, as the released manual says, and such a post must either start beside two tablets or break that manual. A copy of the stick from before the install would still be [an image](post-restored-from-an-image-uses-numbers-again.md).
+
+[The panel](../the-panel.md) does not help. Nothing in that post's reach has heard of one.

@@ -281,6 +281,7 @@ func (g *Gauge) follow(now time.Duration) {
 		own.Stamp, own.Head, own.PostWait = nearest.Stamp, max(nearest.Head, own.Prefix), nearest.PostWait
 		own.Pace, own.Patience, own.MinRate = nearest.Pace, nearest.Patience, nearest.MinRate
 		own.HoldingBack, own.Lenient, own.Confirmed, own.Young = nearest.HoldingBack, nearest.Lenient, nearest.Confirmed, nearest.Young
+		own.Failing = nearest.Failing
 		own.Changed, own.ChangedHead = min(own.Changed, own.Stamp), min(own.ChangedHead, own.Head)
 	}
 	if now-g.stampedAt > postSilence {

@@ -63,7 +63,7 @@ type node struct {
 	folder   vfs.FS  // what the ledger sees of that, if not nil
 	inJob    bool    // the disk is at work, and the ledger does not wait for it
 	ledger   *Ledger // nil while down
-	stamp    uint64  // the newest of any post's that has come
+	stamp    uint64  // the newest of any post's that has come, which is odd if that was failing
 	inMemory bool
 	crashes  int
 	checks   int // of signatures

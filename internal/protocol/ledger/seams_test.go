@@ -24,7 +24,7 @@ func (m *mesh) tick() {
 	}
 	for _, n := range m.nodes {
 		if n.ledger != nil {
-			n.ledger.Pulse(m.now, n.stamp)
+			n.ledger.Pulse(m.now, n.stamp, n.stamp%2 == 1)
 			n.step()
 			n.reader.follow(m.t, n.ledger)
 		}
@@ -36,7 +36,9 @@ func (m *mesh) move(from, to *node) {
 		return
 	}
 	if from.ledger.Leads() {
-		from.stamp = uint64(m.now)
+		if from.stamp = 2 * uint64(m.now); from.ledger.Failing() {
+			from.stamp++
+		}
 	}
 	to.stamp = max(to.stamp, from.stamp)
 	for range m.pace {

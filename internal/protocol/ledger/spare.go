@@ -8,7 +8,12 @@ import (
 
 // Pulse takes the newest of the post's stamps that has come, by which the node knows whether the post is silent.
 // The node calls it whenever it is awake.
-func (l *Ledger) Pulse(now time.Duration, stamp uint64) { l.takeover.Pulse(now, stamp) }
+func (l *Ledger) Pulse(now time.Duration, stamp uint64, failing bool) {
+	l.takeover.Pulse(now, stamp, failing)
+}
+
+// Failing reports that the disk takes no writes. A post then says so in its pulse, since it can accept nothing.
+func (l *Ledger) Failing() bool { return l.diskTrouble() != nil }
 
 func (h host) Bidding() bool                        { return h.l.role() != follower }
 func (h host) MayLead() bool                        { return h.l.election.Disqualified() == nil }

@@ -44,6 +44,8 @@ type Pulse struct {
 	// Confirmed says that two witnesses had lately answered the post at that Stamp. Without them it
 	// cannot know that it is still the post. Young says that its term had only just begun.
 	Confirmed, Young bool
+	// Failing says that the post's disk takes no writes. It travels as the lowest bit of PostWait, so as to cost nothing otherwise.
+	Failing bool
 
 	// Changed is the newest Stamp at which any node saw the site change, and ChangedHead the Head then.
 	// They spread in every direction.
@@ -101,15 +103,16 @@ const ageUnit, mostAge = 4 * time.Millisecond, 10 * 365 * 24 * time.Hour
 func (p *Pulse) Append(b []byte) []byte {
 	changeAge := p.Stamp/changeUnit - p.Changed/changeUnit
 	changed, ceiling := changeAge < oldestChange, p.HasWorst && p.Ceiling > 0
+	wait := uint64(p.PostWait/waitUnit)<<1 | uint64(flagIf(p.Failing, 1))
 	b = append(b, min(byte(p.Patience/patienceUnit), patienceBits)|flagIf(p.Confirmed, pulseConfirmed)|flagIf(p.Young, pulseYoung))
 	b = append(b, flagIf(p.HoldingBack, pulseHoldingBack)|flagIf(p.CatchingUp, pulseCatchingUp)|
-		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(p.PostWait >= waitUnit, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
+		flagIf(changed, pulseChanged)|flagIf(p.HasWorst, pulseWorst)|flagIf(wait > 0, pulsePostWait)|flagIf(p.Lenient, pulseLenient)|flagIf(p.MinRate > 0, pulseMinRate)|flagIf(ceiling, pulseCeiling))
 	b = appendNumbers(b, p.Stamp, uint64((p.Age+ageUnit-1)/ageUnit), p.Head, fromRate(p.Pace), p.Depth, before(p.Head, p.Prefix), fromRate(p.Intake))
 	if p.MinRate > 0 {
 		b = appendNumbers(b, fromRate(p.MinRate))
 	}
-	if p.PostWait >= waitUnit {
-		b = appendNumbers(b, uint64(p.PostWait/waitUnit))
+	if wait > 0 {
+		b = appendNumbers(b, wait)
 	}
 	if changed {
 		b = appendNumbers(b, changeAge, before(p.Head/changeUnit, p.ChangedHead/changeUnit))
@@ -139,7 +142,8 @@ func (p *Pulse) read(r *Reader) {
 		p.MinRate = toRate(r.Uvarint())
 	}
 	if flags&pulsePostWait != 0 {
-		p.PostWait = float64(r.Uvarint()) * waitUnit
+		wait := r.Uvarint()
+		p.PostWait, p.Failing = float64(wait>>1)*waitUnit, wait&1 != 0
 	}
 	if flags&pulseChanged != 0 {
 		p.Changed = before(p.Stamp/changeUnit, r.Uvarint()) * changeUnit

@@ -119,10 +119,10 @@ func (w *Watch) Thwarted(now time.Duration) bool {
 	return w.own != nil && !w.own.returning && now >= w.own.beganAt+ballotGrace
 }
 
-// Pulse takes the newest of the post's stamps that has come. Call it whenever the node is awake.
-func (w *Watch) Pulse(now time.Duration, stamp uint64) {
+// Pulse takes the newest of the post's stamps that has come. One that is failing counts as silent. Call it whenever the node is awake.
+func (w *Watch) Pulse(now time.Duration, stamp uint64, failing bool) {
 	w.noteAwake(now)
-	if stamp > w.stamp && w.keys.Terms().Newest().ID() == w.keys.Ballot.Term {
+	if stamp > w.stamp && !failing && w.keys.Terms().Newest().ID() == w.keys.Ballot.Term {
 		if w.quickStamps++; now > w.heardAt+busyGap {
 			w.quickStamps = 0
 		}
