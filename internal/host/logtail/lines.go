@@ -70,7 +70,8 @@ func (l *Log) Read() []Line {
 			}
 			later := slices.DeleteFunc(slices.Clone(l.files[i+1:]), func(next *file) bool { return next.Copy || next.Gone })
 			isOver := !f.Live && len(later) > 0
-			isEnded := isOver && (f.source.isPacked() || !l.isFresh(f.source.info))
+			// Half a line that holds up no newer file can wait for its rest, which a logger may have in its buffer.
+			isEnded := isOver && (f.source.isPacked() || !l.isFresh(f.source.info) && (later[0].offset == 0 || f.Gone))
 			if f.stalled == f.Size && !isEnded {
 				if isOver && later[0].offset == 0 {
 					return nil // the rest of its last line may be on its way

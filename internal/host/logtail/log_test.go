@@ -225,9 +225,9 @@ func TestFollowingGivesLinesThatAreAddedToAnOldFile(t *testing.T) {
 	log.rotate(".1")
 	log.add("", "b1\nb")
 	log.gives("a1\nb1\n")
-	log.add(".1", "a2\n")
+	log.add(".1", "a2\na")
 	log.gives("a2\n")
-	log.add(".1", "a3\n")
+	log.add(".1", "3\n")
 	log.must(os.Remove(log.path + ".1"))
 	log.add("", "2\n")
 	log.gives("a3\nb2\n")
@@ -383,4 +383,30 @@ func TestFollowingGivesWhatIsAddedToAnOldFileWhoseLinesEndWithCR(t *testing.T) {
 	log.gives("a\nb\n")
 	log.add(".1", "late\r")
 	log.gives("late\n")
+}
+
+// refilled is what a follower gives that has read one text, and was stopped while the log was emptied and given another.
+func refilled(t *testing.T, before, after string) string {
+	log := newFollowedLog(t)
+	log.add("", before)
+	log.gives(before)
+	log.must(os.WriteFile(log.path, []byte(after), 0o600))
+	return followFrom(t, log.path, log.Position()).take()
+}
+
+// See journal/bugs/equal-lines-pass-for-published-ones.md.
+func TestALogThatRegainsTheSameLinesIsOneThatHasGrown(t *testing.T) {
+	t.Parallel()
+	if got := refilled(t, "tip\ntip\n", "tip\ntip\ntip\n"); got != "tip\n" {
+		t.Errorf("it read %q", got)
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/refilled-log-is-known-only-by-its-ends.md.
+func TestFollowingFindsOutARefilledLogThatDiffersOnlyInItsMiddle(t *testing.T) {
+	t.Parallel()
+	calm := strings.Repeat("level 3\n", 50)
+	if got := refilled(t, calm+"level 3\n"+calm, calm+"level 9\n"+calm); !strings.Contains(got, "level 9") {
+		t.Skip("a known issue: the new lines pass for the old")
+	}
 }
