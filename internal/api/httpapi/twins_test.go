@@ -65,7 +65,7 @@ func TestThePagesOfAReplacedPostAndOfACopiedOneSaySo(t *testing.T) {
 	tab.Picture("replaced")
 
 	post.Stop()
-	startCopy(t, spare, mesh.Nodes[4])
+	twin := startCopy(t, spare, mesh.Nodes[4])
 	mesh.StartNode(1)
 	tab.Do(chromedp.Navigate("http://" + spare.HTTP))
 	// Either may outlast the other, or neither. The advice must fit what this one is doing.
@@ -73,4 +73,8 @@ func TestThePagesOfAReplacedPostAndOfACopiedOneSaySo(t *testing.T) {
 		? /tablet-1 (has been started on a second device|is running on another device too.*Stop this one)/
 		: /tablet-1 is running on two devices at once. This one is accepting updates, so stop the other/).test(document.body.innerText)`)
 	tab.Picture("copied")
+	spare.Await("one copy to have stopped", func(s tidecast.Status) bool {
+		other, err := twin.Status()
+		return !s.Accepting || err == nil && !other.Accepting
+	})
 }

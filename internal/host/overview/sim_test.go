@@ -84,9 +84,12 @@ func TestThePostNamesTheRegionThatLimitsTheStream(t *testing.T) {
 func TestSilenceTroubleAndLagReachThePost(t *testing.T) {
 	m := simulate(t, "{duration: 90s, "+crews+`load: [{at: 0s, pps: 50}],
 	  events: [{at: 0s, do: crash, nodes: [6]}, {at: 12s, do: crash, nodes: [7]}, {at: 40s, do: restart, nodes: [7]}]}`, sim.Options{})
-	o := m.at(12, 0) // the pile from before the first term lasts until 9 s, and its reports a little longer
-	if o.Counts[overview.Current] != 6 || stateOf(o, "n6") != overview.Unheard || o.Why != "" {
+	o := m.at(10, 0)
+	if o.Counts[overview.Current] != 6 || stateOf(o, "n6") != overview.Unheard {
 		t.Errorf("at first: %+v", o)
+	}
+	if why := m.at(11, 0).Why; why != "" { // the pile from before the first term lasts until 9 s, and its reports a little longer
+		t.Errorf("the post holds back because %s", why)
 	}
 	m.FillDisk(1, true)
 	o = m.at(30, 0)

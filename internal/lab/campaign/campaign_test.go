@@ -31,7 +31,7 @@ func TestTrialsSurviveTheirFilesAndCoverEveryFault(t *testing.T) {
 	events, faults := map[scenario.Kind]bool{}, map[FaultKind]bool{}
 	for seed := range uint64(2000) {
 		if isAimed(seed) && seed > 50 {
-			continue // each is run as it is drawn
+			seed += unstaged // an aimed trial is run as it is drawn
 		}
 		trial := Draw(seed)
 		text, err := trial.Encode()

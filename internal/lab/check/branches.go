@@ -102,7 +102,11 @@ func (j *judge) heardByAll(at time.Duration, stolen map[int]bool) time.Duration 
 }
 
 // longSplits are the times during which two nodes or more, and so perhaps the panel, had long been of no use to the post.
+// They do not count on a site with one post, which has nobody to differ from.
 func (j *judge) longSplits() (splits []world.Unrest) {
+	if len(j.scenario.Posts()) == 1 {
+		return nil
+	}
 	var since time.Duration
 	for second, m := range j.mesh.moments {
 		at, useless := time.Duration(second)*time.Second, 0

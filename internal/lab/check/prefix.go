@@ -40,7 +40,7 @@ func (j *judge) checkNumber(seq uint64, found *breaches) {
 			found.add("number %d was delivered with bytes that nobody published", seq)
 		case slices.ContainsFunc(claims[:i], differs):
 			found.add("number %d holds both update %d and another, with no branch to allow it", seq, c.update.ID)
-		case c.recovered && !c.fromTail && !j.mayHaveBranched(j.stream.born[c.term]):
+		case c.recovered && !j.isFromALostTail(c) && !j.mayHaveBranched(j.stream.born[c.term]):
 			found.add("number %d is marked as recovered, with no branch to recover it from", seq)
 		}
 	}
@@ -69,4 +69,9 @@ func (j *judge) checkSamples(found *breaches) {
 			last = row.Seq
 		}
 	}
+}
+
+// isFromALostTail needs a post that has a rival or has been damaged. Any other has its whole tail, and goes on from it.
+func (j *judge) isFromALostTail(c claim) bool {
+	return c.fromTail && (len(j.scenario.Posts()) > 1 || j.mesh.postDamaged <= j.stream.born[c.term]+j.slack)
 }

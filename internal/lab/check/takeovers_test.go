@@ -74,3 +74,20 @@ func TestAStrandedBranchIsOwedWhereASpareCouldTakeOver(t *testing.T) {
 		expect(t, st.judge(), broken, "")
 	}
 }
+
+func TestALongSplitExcusesABranchOnlyWhereThereIsASpare(t *testing.T) {
+	t.Parallel()
+	for spares, broken := range map[string]string{"": "prefix", "spares: [3]\n": ""} {
+		st := newStory(t, twoBridges+spares+"duration: 22s\nload: [{at: 0s, pps: 1}]\nevents: [{at: 1s, do: partition, nodes: [4, 5]}, {at: 21s, do: heal}]", 1000)
+		for i := 20; i < 22; i++ {
+			st.answers[i].Term, st.answers[i].Seq = secondTerm, uint64(i-1)
+		}
+		for node := range st.got {
+			st.got[node] = st.got[node][:18]
+			for i, id := range []uint64{21, 22, 19, 20} {
+				st.got[node] = append(st.got[node], delivery{at: 22 * sec, term: secondTerm, seq: uint64(19 + i), hash: hashOf(id), recovered: id < 21})
+			}
+		}
+		expect(t, st.judge(), broken, "")
+	}
+}

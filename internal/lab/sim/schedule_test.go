@@ -93,14 +93,14 @@ func TestAStragglerSetsThePaceUnlessItMayFallBehind(t *testing.T) {
 
 func TestTheLagOfADeadTabletExpiresInACycle(t *testing.T) {
 	t.Parallel()
-	run := start(t, `nodes: 5, links: [[0,1,400], [1,2,400], [2,3,400], [3,1,400], [3,4,40]], duration: 30s,
-		load: [{pps: 300}, {at: 4s, pps: 0}], events: [{at: 4s, do: crash, nodes: [4]}]`, quick)
+	run := start(t, `nodes: 5, links: [[0,1,400], [1,2,400], [2,3,400], [3,1,400], [3,4,400]], duration: 30s,
+		load: [{pps: 300}, {at: 6s, pps: 0}], events: [{at: 3s, do: link, a: 3, b: 4, pps: 40}, {at: 6s, do: crash, nodes: [4]}]`, quick)
 	lagAt := func(seconds float64) time.Duration {
 		runUntil(t, run, seconds)
 		post, now := run.Node(0)
 		return post.Status(now).WorstLag
 	}
-	if before, after := lagAt(3.9), lagAt(20); before < time.Second/4 || after != 0 {
+	if before, after := lagAt(5.9), lagAt(20); before < time.Second || after != 0 {
 		t.Errorf("the worst lag was %v while the tablet lived, and %v long after", before, after)
 	}
 }

@@ -217,3 +217,21 @@ func TestAPromotedPostListsMembersThatItLearnsOfLaterUntilTheyAnswer(t *testing.
 		expect(0, 5)
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/old-roster-has-no-census.md.
+func TestRevokingThePostForgetsNoMemberOfARosterWithNoCensus(t *testing.T) {
+	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
+	m.nodes[0].ledger.TellRoster(m.now, nil)
+	m.nodes[0].step()
+	m.run(time.Second)
+	m.crash(0)
+	m.makeSpare(3)
+	m.nodes[3].identity.Roster, m.nodes[3].identity.Census = m.nodes[3].identity.Roster[:4], nil
+	m.restart(3)
+	m.run(time.Second)
+	spare := m.nodes[3].ledger
+	old, _ := testSite(t, 4)
+	if must(t, spare.Revoke(m.now, old.Sign(spare.Revocation(m.nodes[0].identity.Member)))); spare.keys.Unlisted() != 2 {
+		t.Skip("a known issue: it has forgotten the late tablets")
+	}
+}

@@ -28,6 +28,8 @@ type relay struct {
 	// leeway counts the repeats that MQTT leaves no way to avoid.
 	leeway    int
 	forgotten [2]*arrival
+	// repeated reports any more than those.
+	repeated func(format string, args ...any)
 }
 
 type relayLink struct {
@@ -40,7 +42,7 @@ type relayLink struct {
 var sensorTopics = []string{"site/orders/1", "site/gauge/1", "site/gauge/alarm"}
 
 func newRelay(trial *bridgetest.Trial) *relay {
-	r, draw := &relay{Trial: trial, sent: map[string]int{}, notes: [2]shelved{{}, {}}, folders: 1}, trial.Random.IntN
+	r, draw := &relay{Trial: trial, repeated: trial.T.Fatalf, sent: map[string]int{}, notes: [2]shelved{{}, {}}, folders: 1}, trial.Random.IntN
 	r.Post.AllowsGaps, r.room = draw(2) == 0, noteSizes[1-draw(2)]
 	r.broker = modelBroker{lowestFree: r.Seed%3 == 1, oneCopy: draw(2) == 0, window: []int{3, 100}[draw(2)]}
 	r.broker.sessions = [2]modelSession{{ids: map[string]int{}, lastID: 1}, {ids: map[string]int{}, lastID: 1}}
@@ -86,7 +88,7 @@ func (r *relay) reconnect(i int) {
 	l, s := &r.links[i], &r.broker.sessions[i]
 	// The bridge forgets a last message before it acknowledges it, if the next could have the same id.
 	if len(s.queue) > 0 && s.queue[0] == r.forgotten[i] {
-		r.leeway, r.forgotten[i] = r.leeway+s.sent, nil
+		r.leeway, r.forgotten[i] = r.leeway+1, nil
 	}
 	*l, s.sent = relayLink{deliveries: l.deliveries}, 0
 	if len(s.ids)+len(r.notes[i])+len(r.sent) == 0 { // a new session has these before it has a subscription
@@ -206,22 +208,35 @@ func (r *relay) expectEachOnce(inOrder bool) {
 		}
 	}
 	if repeats > r.leeway {
-		r.T.Fatalf("%d readings came twice, where MQTT explains %d: %s", repeats, r.leeway, r.Post.Log)
+		r.repeated("%d readings came twice, where MQTT explains %d: %s", repeats, r.leeway, r.Post.Log)
 	}
 }
 
 func passOn(t *testing.T, folders int, numbered bool) {
 	t.Parallel()
 	bridgetest.AtEachStep(t, func(trial *bridgetest.Trial) {
-		r := newRelay(trial)
-		r.folders, r.numbered = folders, numbered
-		for range 6 {
-			r.begin(oldTopics)
-			r.play()
-		}
-		r.finish(oldTopics)
-		r.expectEachOnce(numbered)
+		newRelay(trial).takeTurns(folders, numbered)
 	})
+}
+
+func (r *relay) takeTurns(folders int, numbered bool) {
+	r.folders, r.numbered = folders, numbered
+	for range 6 {
+		r.begin(oldTopics)
+		r.play()
+	}
+	r.finish(oldTopics)
+	r.expectEachOnce(numbered)
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/followers-of-a-forgotten-reading-come-twice.md.
+func TestOnlyAForgottenReadingComesTwiceAndNotThoseBehindIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		r := newRelay(bridgetest.NewTrial(t, seed, 0))
+		r.repeated = t.Skipf
+		r.takeTurns(3, true)
+	}
 }
 
 func TestEachReadingGoesOnceThoughItsBridgeIsKilledAndItsFolderLost(t *testing.T) {
