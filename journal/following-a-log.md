@@ -36,7 +36,8 @@ A seeded test takes a logger's rotation a step at a time, with half-written line
 
 The wrong guess was that a log with the same inode and the same first bytes is the same log. One that holds only its heading passes that test after every rotation.
 
-Nothing can tell an emptied log that has regained the very same lines from one that was left alone. Nor, with no position, can anything tell how many of a run of equal lines were deleted. The manual says so.
+Nothing can tell an emptied log that has regained the very same lines from one that was left alone. Nor, with no position, can anything tell how many of a run of equal lines were deleted. A second reader
+[upholds both](bugs/equal-lines-pass-for-published-ones.md), but finds that the samples [miss more than that](bugs/refilled-log-is-known-only-by-its-ends.md).
 
 ## Idle cost
 

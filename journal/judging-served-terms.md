@@ -22,3 +22,6 @@ An event is taken back if the term that first accepted it is revoked, and the st
   So the event has 15 s to come again, and is then taken back. If it comes later it is shown again, and a chat message is followed by CONFIRMED.
 - **An alarm is from a term that no node in reach has heard of.** The run with an honest crew that is away, and the run with a thief, look the same. To cancel a true alarm is the worse mistake, so it stays, with NOT CONFIRMED.
   A bridge that has been restarted no longer has that alarm, and says nothing of it.
+
+A second reader rejects both as arguments that no system could do better. Each rests on evidence that was in reach and was not kept: [the first post's signature](bugs/honest-event-that-a-thief-recovered-is-taken-back.md),
+and [the term's holder](bugs/thiefs-alarm-stays-once-its-term-is-forgotten.md). Both are open bugs.

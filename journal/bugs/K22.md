@@ -13,3 +13,5 @@ after. Every message and disk can be the same in both, but for a time of day tha
 So the second does too.
 
 A revocation could name a last packet. That would withhold the true tail of every lost post, and the operator could then only admit both or neither.
+
+**A second reader upholds this.** The thief need not touch the program, so even a key that cannot be copied signs for him. A post that stops when it is cut off would end both runs, but one that reaches two tablets is promised to accept.

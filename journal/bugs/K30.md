@@ -17,3 +17,5 @@ What has been mended: the map's [own reading](own-history-freezes-map.md) no lon
 what the tablet lacks, and the manual now says that in the same place.
 
 Meanwhile, read a long history on another tablet than the one whose map you need.
+
+**A second reader upholds this.** The two readers want different packets, which may be random bytes, and all of them cross one link. The sum leaves a choice of who gives way, and no design in which nobody does.

@@ -21,3 +21,5 @@ refusing only for the first minute of a split, which would save this trial: the 
 **Why refusing is no fix.** It trades a loss that takes two destroyed disks for a site that carries no orders with nothing wrong. `durable` promises an update while any copy survives, and here none did.
 
 **What could be fixed, and is.** Where the disks have room for more copies, [tablets take turns](tablets-that-shed-together-leave-one-copy.md) so as not to waste it, and [each sheds only on two proofs](../two-proofs-and-one-deadline.md). Where they have not, the status warns, and says how much is on one disk.
+
+**A second reader upholds this.** Step 2 counts bytes, so it holds for any layout of copies or code. It covers only a site whose surviving disks are smaller than the stream. It does not cover [a second copy that is merely slow](slow-second-copy-is-not-awaited.md).

@@ -14,3 +14,5 @@ changes no number, so it need hold nothing up while the post knows the keys that
 the third release's words back. No wrong answer is known to follow from going on. Waiting would stop a site for one old bad sector and one absent tablet, until somebody promotes the post.
 
 **Fix.** Waiting for every tablet was only ever a way to use no number again. The answers of [the panel](../the-panel.md) now prove that, for a damaged log as for any other, so the manual has one rule for both.
+
+A second reader agrees. An old hole holds no number that the panel does not vouch for, and a post that does not know the keys in it still waits.

@@ -13,3 +13,5 @@ between the two runs. [Once word has come](bare-number-skips-an-order-after-a-sp
 **What was weighed.** Refusing every bare number above the start of a promoted term would stop programs that follow the manual, at each reconnection and for good.
 
 **Meanwhile.** Save the whole cursor, which names the term.
+
+**A second reader upholds this.** The panel does not help: the side that keeps it has no sign that the other has forced a term. Forced terms could keep their numbers apart only by leaving a gap, which `prefix` forbids.

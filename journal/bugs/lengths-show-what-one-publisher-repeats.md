@@ -33,3 +33,5 @@ who can lengthen a guess until it lies at the edge of one. The format has a flag
 **Why it is open.** A second reader found that the argument covers only padding of updates. Links are encrypted. If each sent frames of one size at one pace, and filled them with nothing when it had nothing to send, both
 feeds would look the same on the air. The readings would still shrink, so the link would still carry more of them. That keeps both promises. It would keep every radio busy all day, which is a high price on batteries
 and on a shared channel, and it was not built.
+
+Another second reader agrees, and adds that the figures for padding change nothing in this: they give a price, and no proof. Steps of 64 bytes cost under 3% of the air at 200 updates a second, so the table does not rule them out. They would not close this bug.

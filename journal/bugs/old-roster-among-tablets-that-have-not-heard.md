@@ -15,3 +15,5 @@ Nothing is lost: the late tablets' updates come back as a branch.
 In the second, nobody is ever enrolled. The post is rebuilt, every tablet answers, and it must resume. The third is the first followed by the rebuilding. The second test finds the same keys and bytes in reach in the last two, so the post resumes in both.
 
 Late tablets could become witnesses only once an older one has saved the new roster. That stops the first run for as long as the older tablets are away, which is when a site most needs new ones. Every site that has the third run has had the first.
+
+**A second reader upholds this.** The panel does not change it. In the first run the post forces a term with the late tablets, and the old panel never hears of that. So it gives the same answers in the other two.

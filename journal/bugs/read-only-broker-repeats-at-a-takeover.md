@@ -18,3 +18,6 @@ only a subscription identifier can be. Without one, a session that starts again 
 A photo too large for JSON, or an offer from a spool, can take no mark either. It comes twice if it goes while the broker is out of reach, and another folder then takes over.
 
 **Cost.** None, since nothing changed.
+
+**A second reader finds the argument too wide.** The new bridge must indeed publish the reading. But a broker sends it again under its first packet id, with the DUP flag. If both bridges put that id in the stream, the rescue could leave out
+the second copy at the heal. That is in doubt only for equal readings at a broker that may have used the id again meanwhile. Only there can no system do better.

@@ -1,5 +1,5 @@
 # A position or marker that both sides of a split have heard comes again when it heals
-- State: no fix possible
+- State: open
 - Kind: wrong
 - Case: its test
 - Found by: review
@@ -9,7 +9,7 @@
 
 **Cause.** Each side publishes what it hears, and an accepted update is recovered.
 
-**Why no fix is possible.** Take two runs. In the first, one datagram reaches both bridges. In the second, the sender sends the same bytes twice, and each bridge hears one. Every node and bridge sees the same in both, since
+**An argument that no fix is possible.** Take two runs. In the first, one datagram reaches both bridges. In the second, the sender sends the same bytes twice, and each bridge hears one. Every node and bridge sees the same in both, since
 the two sides cannot talk and a datagram has no name. Each event is to become one update, so the first run needs one and the second two. A `uid` and a time do not help: senders repeat an event unchanged, and
 [dropping such a repeat](restarted-cot-in-drops-a-repeated-state.md) was itself a bug. Dropping the recovered copy would also give up an accepted update.
 
@@ -17,3 +17,6 @@ the two sides cannot talk and a datagram has no name. Each event is to become on
 Positions and markers that have a time could be defined so too, but each would need a publisher of its own, and they would stop compressing. So for those this is a price, and the argument above holds only for events with no time or a stopped clock.
 
 **Cost.** The second copy is marked as recovered, with its first place, so it replaces nothing newer.
+
+**Why it is open.** A second reader upholds the argument only for events with no time or a stopped clock. The others need no publisher of their own: the rescue could leave out a recovered event whose bytes, with a time that was right
+when it was heard, are already in the winning term since the fork. That costs a search at each heal and nothing on the air, but a record must say which of its bytes name it. It was not built.

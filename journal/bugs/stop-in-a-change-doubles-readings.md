@@ -13,8 +13,6 @@ A load that changes the topics, kills the bridge and restarts the broker every f
 
 **Fix.** A queue's new subscriptions and the end of its old ones [go in one write](../one-session-and-one-barrier.md). New filters are first tried on another connection, so a refusal ends nothing.
 
-**What is left.** MQTT has no request that makes one subscription and ends another, so a reading that the broker takes between the two has two copies. They look just like two equal readings
-on either side of the switch, and dropping one could lose it. Readings that differ could be matched by a switch in four steps, which was not built. The manual lists this limit.
-A topic that moves between two queues takes a write on each, one round trip apart. A kill between those two doubles that topic until the bridge is back.
+**What is left.** A reading that the broker takes between the two requests has two copies. We argued that they look like two equal readings. A second reader rejects that, so it is [an open bug](reading-in-a-switch-comes-twice.md).
 
 **Cost.** One more connection for each change.

@@ -9,3 +9,5 @@ Take two runs. In both, a tablet goes out of touch, the post is started again an
 Every disk and message can be the same in both. In the second the updates must stay in the stream, and [it was a bug](revoking-through-a-stale-tablet-undoes-accepted-updates.md) that they did not. So they stay in the first, as the test shows. The promise that a revoked key publishes nothing collides with the promise that accepted updates stand.
 
 A working post that hears of the revocation first does know better, and [now says so](unsure-revocation-lets-a-thief-take-over.md).
+
+**A second reader upholds this.** The two runs differ only in whose hand restarted the post. Only the operator can know that, and can say so by revoking again at a post that is trusted.

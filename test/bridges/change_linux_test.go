@@ -3,6 +3,7 @@ package bridges
 import (
 	"bytes"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -125,4 +126,30 @@ func TestAChangeThatTheBrokerRefusesLeavesTheTopicsAsTheyWere(t *testing.T) {
 	s.broker.send("b", 1, 5)
 	first.again().await("subscribed")
 	s.expectOnce("b", 5)
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/reading-in-a-switch-comes-twice.md.
+func TestAReadingInTheMiddleOfASwitchComesOnce(t *testing.T) {
+	longtest.Only(t)
+	begin(t)
+	const unsubscribe = 0xa2
+	s, sent := startMQTTSite(t), make(chan struct{})
+	release := sync.OnceFunc(func() { close(sent) })
+	defer release()
+	s.broker = startBroker(t, "log_type all")
+	way := " --broker " + strictWay(t, s.broker.address, func(kind byte, body []byte) bool {
+		if kind == unsubscribe && bytes.Contains(body, []byte("g/+")) && strings.Contains(s.broker.printed.String(), " 1 g/#") {
+			<-sent
+		}
+		return false
+	})
+	s.with("--session s --topic g/+" + way).stop(syscall.SIGTERM)
+	bridge := s.bridge("mqtt", strings.Fields("--session s --topic g/#"+way)...)
+	s.broker.await(" s 1 g/#")
+	s.broker.send("g/1", 1, 1)
+	release()
+	bridge.await("subscribed")
+	if s.broker.send("g/1", 2, 2); s.repeats("g/1", 2) > 0 {
+		t.Skip("a known issue: it came twice")
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"testing"
 )
 
-var bugsFlag = flag.String("bugs", "", "check: hold journal/bugs to its index, its tests and the known issues; index: write the index first")
+var bugsFlag = flag.String("bugs", "", "check: hold journal/bugs to its index, its tests, the known issues and the limits; index: write the index first")
 
 const bugIndex = "journal/bugs/README.md"
 
@@ -25,7 +25,10 @@ var (
 	kinds = []string{"loss", "security", "wrong", "crash", "hang", "promise"}
 )
 
-type bug struct{ file, title, state, kind, tests string }
+type bug struct {
+	file, title, state, kind, tests string
+	upheld                          bool
+}
 
 func readBugs(t *testing.T, top fs.FS) (bugs []bug) {
 	names, _ := fs.Glob(top, "journal/bugs/*.md") // the pattern is sound
@@ -36,7 +39,7 @@ func readBugs(t *testing.T, top fs.FS) (bugs []bug) {
 			t.Errorf("%s does not start with its title, state, kind, case, finder and test: %v", name, err)
 			continue
 		}
-		bugs = append(bugs, bug{path.Base(name), head[1], head[2], head[3], head[5]})
+		bugs = append(bugs, bug{path.Base(name), head[1], head[2], head[3], head[5], strings.Contains(string(text), "A second reader upholds this")})
 	}
 	return bugs
 }
@@ -78,6 +81,22 @@ func testsIn(t *testing.T, top fs.FS) map[string]bool {
 	return found
 }
 
+// limitsIn joins the sections of that name in the operator's pages.
+func limitsIn(t *testing.T, top fs.FS) string {
+	var limits strings.Builder
+	pages, _ := fs.Glob(top, "docs/operating/*.md") // the pattern is sound
+	for _, page := range pages {
+		text, err := fs.ReadFile(top, page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, rest, _ := strings.Cut(string(text), "\n## Limits\n")
+		section, _, _ := strings.Cut(rest, "\n## ")
+		limits.WriteString(section)
+	}
+	return limits.String()
+}
+
 func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 	if *bugsFlag == "" {
 		t.Skip("pass -bugs check")
@@ -94,6 +113,7 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 	}
 	readme, _ := fs.ReadFile(top, "README.md") // without it, every open bug is reported
 	_, known, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	limits := limitsIn(t, top)
 	for _, b := range bugs {
 		tests := testName.FindAllString(b.tests, -1)
 		for _, test := range tests {
@@ -102,10 +122,15 @@ func TestBugsAreIndexedTestedAndOwnedUpTo(t *testing.T) {
 			}
 		}
 		named := func(test string) bool { return strings.Contains(known, strings.TrimSuffix(path.Base(test), ".py")) }
-		if len(tests) == 0 {
+		switch {
+		case len(tests) == 0:
 			t.Errorf("%s names no test", b.file)
-		} else if b.state != "fixed" && !slices.ContainsFunc(tests, named) {
-			t.Errorf("%s is not fixed, and the README's known issues name none of its tests", b.file)
+		case b.state == "open" && !slices.ContainsFunc(tests, named):
+			t.Errorf("%s is open, and the README's known issues name none of its tests", b.file)
+		case b.state == "no fix possible" && !b.upheld:
+			t.Errorf("%s is open until a second reader upholds that no fix is possible", b.file)
+		case b.state == "no fix possible" && !strings.Contains(limits, "/journal/bugs/"+b.file+")"):
+			t.Errorf("%s has no fix, and no page of the manual links it from its limits", b.file)
 		}
 	}
 }

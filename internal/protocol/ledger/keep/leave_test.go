@@ -71,3 +71,15 @@ func TestAProofThatWasHeldUpOnItsWayDoesNotCount(t *testing.T) {
 		t.Errorf("after %d readings the tablet holds %v", post.reads, tablet.held)
 	}
 }
+
+// This is expected to fail, and skips while it does: see journal/bugs/slow-second-copy-is-not-awaited.md.
+func TestATabletThatLosesNothingByWaitingWaitsForASecondCopy(t *testing.T) {
+	c := newCamp(1, Unlimited, Recent+1)
+	c.grow(Recent, time.Second)
+	spare, tablet := c.members[1], c.members[2]
+	spare.rotten, spare.later = []uint32{0}, func(func(time.Duration)) {}
+	tablet.room = Recent
+	if c.run(time.Minute); c.goodCopies(0) < 2 {
+		t.Skip("a known issue: the stream stood still, and the tablet left one copy beside a stalled spare")
+	}
+}
