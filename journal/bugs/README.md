@@ -3,24 +3,26 @@
 Each entry says who found a bug, how it showed, what caused it, what was tried, which test shows it, and what the fix cost.
 `go test ./test/manual -run Bugs -bugs index` writes this page.
 
-## Open: 29
+## Open: 31
 
 | Kind | Bug |
 | --- | --- |
-| loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
+| loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
+| loss | [A refilled log passes for the old one if only its middle differs](refilled-log-is-known-only-by-its-ends.md) |
+| loss | [A tablet sheds on one proof when the second copy is slow, though the site has room for it](slow-second-copy-is-not-awaited.md) |
 | security | [Packet lengths show what one publisher's updates have in common](lengths-show-what-one-publisher-repeats.md) |
-| wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
+| wrong | [The readings behind one whose confirmation was lost can come twice too](followers-of-a-forgotten-reading-come-twice.md) |
+| wrong | [`cot-out` takes back an honest event that a thief had recovered, while its holders are away](honest-event-that-a-thief-recovered-is-taken-back.md) |
+| wrong | [A takeover repeats readings of which the broker can keep no note](read-only-broker-repeats-at-a-takeover.md) |
 | wrong | [A reader that began with no number misses a notice if its tablet is killed and changes sides](reader-that-began-with-no-number-misses-a-notice.md) |
+| wrong | [A reading that comes in the middle of a switch of topics is published twice](reading-in-a-switch-comes-twice.md) |
 | wrong | [A post that is copied again from the key stick can start again at 1](rebuilt-post-starts-again-at-one.md) |
-| wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
-| wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
-| wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
-| wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
+| wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
+| wrong | [A revoked thief's alarm stays in ATAK once its node has forgotten his term](thiefs-alarm-stays-once-its-term-is-forgotten.md) |
 | promise | [Long loops of lossy links miss `rate` or `delay`](K27.md) |
 | promise | [The first 20 s after a leap from idle miss `rate`](K31.md) |
 | promise | [When churn keeps a river under the load, every tablet grows stale](K32.md) |
 | promise | [The checker excused more than the promises do](K38.md) |
-| promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [Three tablets still had a backlog a minute after a promotion](backlog-outlasts-a-minute.md) |
 | promise | [A fast site keeps links that carry 84% of what others would](better-links-are-not-found-after-promotions.md) |
 | promise | [Beside a reader of history, a live reader clears a burst slowly on a link of twice the stream](burst-at-twice-the-stream-clears-slowly.md) |
@@ -32,9 +34,9 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [With no signal strength, a site with many equal cuts keeps poor links](many-equal-cuts-are-not-widened.md) |
 | promise | [After a link falls from 10,000 to 40, its tablet is late for many minutes](one-slowed-link-stops-a-fast-site.md) |
 | promise | [Tablets with a radio of 2 Mbit/s each and a deep queue are late under full load](own-radios-of-2-mbit-are-late.md) |
+| promise | [A tablet can take over three minutes to fetch its share of old history](share-moves-slowly-over-lossy-links.md) |
 | promise | [Tablets with a slow radio each all take the stream from the post](slow-radios-all-feed-from-the-post.md) |
 | promise | [An import into a small tablet may not fill a hole](small-tablet-cannot-carry-a-stick.md) |
-| promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A tablet stays unattached if several others must move to make room](tablet-in-reach-stays-unattached.md) |
 
 ## No fix possible: 8
@@ -42,15 +44,15 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | Kind | Bug |
 | --- | --- |
 | loss | [Updates that a third holder had shed were lost with two disks](K8.md) |
+| loss | [New lines that are just like the published ones can pass for them](equal-lines-pass-for-published-ones.md) |
 | security | [A post that is taken while it runs can add to the term that it is in](K22.md) |
 | security | [After an unsure revocation, a thief's term stands if no post hears the word first](unsure-revocation-with-no-post.md) |
 | wrong | [A bare number from the other side of a split gets no notice until the sides have met](bare-number-does-not-say-what-was-read.md) |
 | wrong | [A post with an old roster misses members that nobody in reach has heard of](old-roster-among-tablets-that-have-not-heard.md) |
 | wrong | [A post that is restored from a disk image gives out used numbers](post-restored-from-an-image-uses-numbers-again.md) |
-| wrong | [A position or marker that both sides of a split have heard comes again when it heals](split-repeats-an-event-that-both-sides-heard.md) |
 | promise | [A program that reads a long missing history can freeze the same tablet's map](K30.md) |
 
-## Fixed: 599
+## Fixed: 611
 
 | Kind | Bug |
 | --- | --- |
@@ -64,6 +66,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A last copy could be shed on claims that nobody had proved](claims-alone-let-the-last-copy-go.md) |
 | loss | [A box removed its records with its disks](cluster-deletes-its-own-records.md) |
 | loss | [`cot-in` dropped events past 128 MiB with gigabytes free](cot-in-drops-events-with-room-on-its-disk.md) |
+| loss | [A packet that is damaged on every disk takes its batch from a branch](damage-takes-a-branchs-batch.md) |
 | loss | [One damaged packet kept back the rest of its stranded block](damaged-packet-keeps-back-its-stranded-block.md) |
 | loss | [A bridge went on writing to spools that had been deleted](deleted-folder-loses-what-waits.md) |
 | loss | [A later `republish` could find the dismissed updates deleted](dismissed-updates-can-be-deleted-before-a-republish.md) |
@@ -100,7 +103,6 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | loss | [A report of no fix replaced a unit's last known place](no-fix-replaces-last-known-place.md) |
 | loss | [An event with a zone of +24:00 could not be saved](odd-zone-spoils-a-spool-record.md) |
 | loss | [A replaced post's bridge confirmed and dropped readings on a topic that it did not know](old-bridge-drops-new-topics-readings.md) |
-| loss | [An earlier release's roster cannot vouch for late tablets once its post is revoked](old-roster-has-no-census.md) |
 | loss | [An older release opened a newer log, and wrote over it](older-release-overwrites-a-newer-log.md) |
 | loss | [One flipped bit in the only copy lost the rest of its block](one-flipped-bit-loses-a-block-of-readings.md) |
 | loss | [A `cot-in` could take its own update for another bridge's copy of an equal event](own-update-cancels-an-equal-group-event.md) |
@@ -223,6 +225,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Where files have no time of birth, a restored post gave out used numbers](backup-without-birth-times-uses-numbers-again.md) |
 | wrong | [A patch that was slow to fail made a hole of the rest of its file](bad-patch-hides-the-rest-of-its-file.md) |
 | wrong | [Under steady overload, the live page's banner alternated between two reasons](banner-alternates-under-overload.md) |
+| wrong | [The banner and the advice on relays blamed the wrong tablets](banner-blames-the-wrong-tablet.md) |
 | wrong | [A tablet that was killed forgot the numbers that it had delivered from a branch](bare-number-crosses-a-branch-after-a-kill.md) |
 | wrong | [A bare number got no notice of a branch from which nothing was recovered](bare-number-misses-a-branch-that-never-comes-again.md) |
 | wrong | [A bare number crossed a branch with no notice](bare-number-skips-an-order-after-a-split.md) |
@@ -308,6 +311,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A lone tablet was owed updates beyond a gap that nobody could fill](lone-witness-is-blamed-for-a-gap.md) |
 | wrong | [A topic that was made urgent behind a long backlog came out of order](long-backlog-swaps-a-moved-topic.md) |
 | wrong | [`cot-out` cancelled a true emergency whose recovered copy it had yet to read](long-branch-cancels-a-true-alarm.md) |
+| wrong | [A post that loses its index on a failing disk publishes a retry twice](lost-index-skips-unread-packets.md) |
 | wrong | [A late update brought back a feature whose removal the map had forgotten](map-forgets-a-removal.md) |
 | wrong | [With under 1,000 packets to fetch, the map replayed the past and did not say so](map-replays-a-short-backlog.md) |
 | wrong | [Under `--min-rate` the map jumped over orders, and said "Live"](map-says-live-past-an-order.md) |
@@ -316,9 +320,11 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A second bridge misjudged which multicast events the first would publish](multicast-without-a-time-is-doubled.md) |
 | wrong | [A unit's second alarm was taken for a repeat of one that had been dismissed](new-alarm-after-deleted-one-is-not-shown.md) |
 | wrong | [A bridge that is killed during a change of topics, and then given another folder, repeats what was on its way](new-folder-during-a-change-repeats-readings.md) |
+| wrong | [A new tablet showed its uptime as its lag](new-tablet-shows-its-uptime-as-its-lag.md) |
 | wrong | [A reading at QoS 0 passed an earlier one between two turns](new-turn-reorders-a-topic.md) |
 | wrong | [A reading at QoS 0 gave way on the map to an older one at QoS 1](newer-qos0-reading-gives-way-on-the-map.md) |
 | wrong | [An earlier release's backup that was copied over the post's folder gave out used numbers](old-backup-copied-over-gives-used-numbers.md) |
+| wrong | [The old post's page pointed publishers at a dead spare](old-post-points-at-a-dead-spare.md) |
 | wrong | [Both posts' bridges published the multicast events that they heard](old-post-publishes-multicast-again.md) |
 | wrong | [Readings that an old post's bridge had kept moved a boat back on the map](old-posts-readings-move-a-boat-back.md) |
 | wrong | [An old power cut made a tablet call shared numbers a branch](old-power-cut-calls-shared-numbers-a-branch.md) |
@@ -346,6 +352,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A repeated `promote`, or one at a post that was cut off, gave the wrong order of places](promote-run-twice-outranks-a-later-promotion.md) |
 | wrong | [`promote` did nothing at a post that was cut off and replaced](promote-says-a-fenced-post-needs-no-promotion.md) |
 | wrong | [`promote` said that every tablet had answered, when two had not](promote-says-every-tablet-has-answered.md) |
+| wrong | [A message at QoS 0 passes the backlog of a topic that has been made urgent](qos0-swaps-a-moved-topic.md) |
 | wrong | [`read` failed for good over a thief's withheld updates](read-asks-to-import-a-thiefs-updates.md) |
 | wrong | [A read error made an export drop a stick's mark](read-error-makes-export-drop-a-sticks-mark.md) |
 | wrong | [`read` and `export` exited 0 on a record that lacked its end](read-is-silent-about-a-missing-end.md) |
@@ -355,6 +362,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [A retry was refused, and then came back with a branch](refused-retry-is-delivered.md) |
 | wrong | [A box that rejoined gave old counters to new bytes](rejoined-box-publishes-other-bytes.md) |
 | wrong | [The map left out the words of a remark that were inside markup](remarks-lose-words-inside-markup.md) |
+| wrong | [Adding one removed topic again publishes what was kept on another](removed-topic-comes-back-with-another.md) |
 | wrong | [A bridge that had lost its session across a split offered its backlog to the old post](replaced-bridge-offers-its-backlog.md) |
 | wrong | [A dismissed member's name stopped working after `site add`](republish-after-dismiss-says-nothing-is-withheld.md) |
 | wrong | [The map called a republished order withdrawn](republished-order-is-withdrawn-again.md) |
@@ -366,6 +374,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [Expired events hid a standing alert from ATAK](restart-hides-standing-alert.md) |
 | wrong | [After a restart, the earlier of two promotions stood](restart-makes-the-earlier-promotion-stand.md) |
 | wrong | [A restart on one side of a split outranks a later promotion on the other](restart-outranks-a-later-promotion.md) |
+| wrong | [A restart just after a topic is made urgent swaps its messages](restart-swaps-a-moved-topic.md) |
 | wrong | [After a restart of the post, the other `cot-in` repeated the events that had been on their way](restarted-post-doubles-a-groups-last-events.md) |
 | wrong | [A tablet that kept restarting, or whose greetings were replayed, was called a copy](restarting-tablet-is-called-a-copy.md) |
 | wrong | [A post that was restored from a backup gave out used numbers](restored-post-uses-numbers-again.md) |
@@ -405,6 +414,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [The status called updates withheld that were already in the stream](status-calls-recovered-updates-withheld.md) |
 | wrong | [An import hid that a post's folder was an earlier release's backup](stick-hides-an-earlier-releases-backup.md) |
 | wrong | [A stick hid that a restored post's log was old](stick-hides-that-a-post-is-old.md) |
+| wrong | [A bridge that ends in the middle of a change of topics repeats what comes while it is away](stop-in-a-change-doubles-readings.md) |
 | wrong | [A `promote` that was stuck on a hung disk deposed a later one](stuck-promote-deposes-the-later-promotion.md) |
 | wrong | [`subscribe` crossed a branch that it had printed and not saved](subscribe-crosses-a-branch-unknowingly.md) |
 | wrong | [`subscribe` cut another program's lines from its output](subscribe-cuts-what-others-wrote.md) |
@@ -425,6 +435,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | wrong | [After a post was restored from an old disk, updates were marked as recovered with no branch](unanswered-tail-comes-back-as-recovered.md) |
 | wrong | [A thief's alarm stayed in ATAK if his term was only in doubt](unsure-revocation-leaves-a-thiefs-alarm.md) |
 | wrong | [An unsure revocation had ATAK withdraw events that were already recovered](unsure-revocation-withdraws-recovered-events.md) |
+| wrong | [A takeover repeats readings of whose offers the broker could not be told](untold-offers-come-twice.md) |
 | wrong | [A session that had never been subscribed was given topics, and doubled their readings](unused-session-is-subscribed-and-doubles-readings.md) |
 | wrong | [A tablet that returns after the upgrade could make a branch owed that the third release had recovered](upgrade-revives-a-paid-debt.md) |
 | wrong | [An upgraded bridge published saved readings that the spare had published already](upgraded-bridge-repeats-what-the-spare-published.md) |
@@ -453,6 +464,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | crash | [A zeroed first sector stopped the map at every start](zeroed-state-file-stops-map.md) |
 | hang | [An emergency waited behind its unit's withheld position for as long as an overload lasted](alert-waits-behind-a-withheld-position.md) |
 | hang | [An alert that was offered to a lost post waited for good at one that lacks old history](alert-waits-for-good-at-a-new-post.md) |
+| hang | [Both MQTT bridges stood by after a split had healed](both-bridges-stand-by-after-a-split.md) |
 | hang | [A burst of photos jammed two slow witnesses for good](burst-of-photos-jams-slow-witnesses-for-good.md) |
 | hang | [Bursts held up all that only the second `cot-in` had heard](bursts-hold-second-bridges-markers.md) |
 | hang | [A post that was killed under full load waited for `promote`](busy-post-takes-its-own-log-for-a-backup.md) |
@@ -518,6 +530,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [Nodes can settle on links that carry half of what others would](K29.md) |
 | promise | [The campaign set aside trials in which shed history was lost](K37.md) |
 | promise | [The campaign drew no promotion beside a theft](K39-thefts.md) |
+| promise | [Four checks had been loosened or were confused](K42.md) |
 | promise | [The manual said that a damaged witness goes on giving receipts](K6.md) |
 | promise | [A revoked tablet's row left the page when the post restarted](P10-revoked-row.md) |
 | promise | [An empty search counted no tablets, and a wrong token showed raw JSON](P10.md) |
@@ -628,6 +641,7 @@ Each entry says who found a bug, how it showed, what caused it, what was tried, 
 | promise | [A backlog behind a slow uplink was never confirmed](slow-uplink-never-confirms-a-backlog.md) |
 | promise | [`rp_filter` kept nodes of different subnets apart, and the status said nothing](source-filter-hides-another-subnet.md) |
 | promise | [A spare with a token could have no map](spare-listed-for-alerts-has-no-map.md) |
+| promise | [After a promotion, a hole in the old post's packets costs tablets its block](spare-signs-no-remains.md) |
 | promise | [A thin line was measured as a cable, and filled with a minute of frames](spare-slow-line-stalls-the-site.md) |
 | promise | [A node at its limit of connections closes requests that it has not read yet](stalled-node-closes-unread-requests.md) |
 | promise | [The post did not warn of tablets on another version with the same wire](status-hides-tablets-not-upgraded.md) |
