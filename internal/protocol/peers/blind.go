@@ -16,7 +16,7 @@ func (c *Chooser) hopeFor(supply float64) {
 		if !p.blind || p.tried || !shown || !calls && !c.isAcrossTheLimit(p, supply) {
 			continue
 		}
-		if rate := c.view.crewsRate(at); rate > 0 {
+		if rate := max(c.view.crewsRate(0, at), c.view.crewsRate(at, 0)); rate > 0 {
 			p.rate = rate
 		} else {
 			p.rate = max(p.rate, hunch(p.signal))
@@ -24,12 +24,12 @@ func (c *Chooser) hopeFor(supply float64) {
 	}
 }
 
-// crewsRate is the fastest link to a node from one that stands with this node, or 0. Two stand together if links of
+// crewsRate is the fastest link to one node from any that stands with another, or 0. Two stand together if links of
 // twice that rate join them.
-func (v *view) crewsRate(to int) (fastest float64) {
+func (v *view) crewsRate(from, to int) (fastest float64) {
 	for end, rate := range v.graph.Neighbours(to) {
 		fast := slices.DeleteFunc(slices.Clone(v.edges), func(e flow.Edge) bool { return e.Capacity < 2*rate })
-		if slices.Contains(flow.New(len(v.nodes), fast).Component(0, nil), end) {
+		if slices.Contains(flow.New(len(v.nodes), fast).Component(from, nil), end) {
 			fastest = max(fastest, rate)
 		}
 	}

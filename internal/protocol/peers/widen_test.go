@@ -69,3 +69,21 @@ func TestTheSidesOfACutOutlastOtherFlows(t *testing.T) {
 		}
 	}
 }
+
+// Tablets 1 and 2 stand together, and nothing shows where 3 stands.
+func TestAPeerBesideAFarOneIsExpectedToBeAsFar(t *testing.T) {
+	c := Chooser{backlog: backlog{demand: 100, heldBack: 1}}
+	c.view.draw(record{id: 4, links: []heldLink{{1, 25}}}, [][]record{{
+		{id: 1, links: []heldLink{{4, 25}, {2, 100}, {3, 25}}},
+		{id: 2, links: []heldLink{{1, 100}, {3, 25}}},
+		{id: 3, links: []heldLink{{1, 25}, {2, 25}}},
+	}})
+	for _, id := range []site.ID{2, 3} {
+		c.crowd.peers = append(c.crowd.peers, peer{beacon: beacon{id: id}, blind: true, signal: topSignal})
+	}
+	c.config.Identity = &site.Identity{}
+	c.hopeFor(c.view.supply(3, 1000))
+	if far, unknown := c.crowd.peers[0].rate, c.crowd.peers[1].rate; far != 100 || unknown != assume.FastestLink {
+		t.Errorf("it expects %.0f of tablet 2, and %.0f of tablet 3", far, unknown)
+	}
+}
