@@ -192,3 +192,21 @@ func TestABacklogIsNotMadeLongWhileLinksGetGoing(t *testing.T) {
 	}
 	t.Errorf("after a minute it lacks %.0f packets", lag)
 }
+
+func TestABacklogThatTheLiveRunJumpsKeepsThePostSlow(t *testing.T) {
+	var tablet catchUp
+	pulse := &wire.Pulse{Stamp: stamps(100), Changed: stamps(96), Head: 1400, Pace: 700, Intake: 40}
+	ask := func(lag, awaited uint64) float64 {
+		tablet.gained = 40 * Period.Seconds()
+		ceiling, _ := tablet.update(Period.Seconds(), lag, Own{Awaited: awaited, Inflow: 700}, pulse, nil)
+		return ceiling
+	}
+	for lag := uint64(700); lag < 2100; lag += 20 {
+		if ceiling := ask(lag, 0); ceiling != 0 {
+			t.Fatalf("while the window held it, it asked for a pace of %.0f", ceiling)
+		}
+	}
+	if ceiling := ask(0, 2100); !Lower(ceiling, 5) {
+		t.Errorf("with 52 s of its intake to fetch, it asked for a pace of %.0f", ceiling)
+	}
+}

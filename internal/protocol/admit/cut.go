@@ -13,6 +13,7 @@ type cut struct {
 	found   bool    // the search is over
 	peak    float64 // the most that the worst tablet has gained a second, since the cut was last full
 	doubted bool    // the site has changed under a load that fitted, so the peak may no longer hold
+	tight   bool    // since the search ended, one tablet's own links have brought little more than the answer
 	// former is what the peak was before it fell. A search opens there, as its guess, in case the tablets that lowered it have gone.
 	former, guess float64
 	tested        bool // former is no longer the first guess
@@ -62,7 +63,9 @@ func (c *cut) follow(r reading, fill, slowing float64) {
 	if c.empty += r.dt; !r.pressed || r.shortfall > aimedShortfall || r.queue > noQueue || !c.found {
 		c.empty = 0
 	}
-	if c.found && r.changed || c.empty > turn {
+	// A tablet whose own links were the cut may have won a better one, which is no change of the site.
+	c.tight = c.found && (c.tight || r.bound < surprise*c.rate)
+	if c.found && r.changed || c.empty > turn || c.tight && r.bound > stretch*surprise*max(c.rate, c.peak) {
 		c.restart()
 	}
 	if (r.changed || r.forming()) && fill < roomy && !c.found {
@@ -81,6 +84,10 @@ func (c *cut) followPeak(r reading, fill, turn float64) {
 	c.doubted = c.doubted || r.changed && !r.pressed
 	collapsed := fill > 1 && r.carried < collapse*c.peak
 	overloaded := r.pressed && c.spell > turn && (c.found || r.calm < calmTime) // a search on a still site keeps its best
+	least := 0.0
+	if r.onRadios() && !r.ChannelFull { // no cut is under the narrowest link, though a backlog may come in lumps
+		least = min(c.peak, r.narrowest)
+	}
 	switch {
 	case c.doubted && c.spell > r.trip+1:
 		c.peak, c.doubted = r.carried, false
@@ -89,7 +96,7 @@ func (c *cut) followPeak(r reading, fill, turn float64) {
 	case collapsed || overloaded:
 		Smooth(&c.peak, r.carried, r.dt, slow)
 	}
-	if r.bound > 0 {
+	if c.peak = max(c.peak, least); r.bound > 0 {
 		c.peak = min(c.peak, surprise*r.bound)
 	}
 	c.peak = max(c.peak, r.carried)
@@ -111,7 +118,7 @@ func (c *cut) leap(r reading) {
 	if !c.leapDue || !r.pressed || r.calm < calmTime || r.awaited {
 		return
 	}
-	guess := min(2*c.peak, r.bound)
+	guess := min(2*min(c.peak, stretch*r.carried), r.bound)       // the peak may still be falling
 	if c.leapDue = false; r.tablets < c.served+0.5 || c.doubted { // with more tablets than ever, the best says little
 		guess = min(guess, c.best)
 	}

@@ -274,3 +274,73 @@ func TestLinksAreLessPatientOnlyAtTheStartOfAStorm(t *testing.T) {
 		}
 	}
 }
+
+func TestABetterLinkForTheTabletThatWasTheCutIsUsedAtOnce(t *testing.T) {
+	f, inflow := newFunnel(), 350.0
+	f.late = 100 * time.Millisecond
+	f.tamper = func(w *wire.Worst) { w.Inflow, w.Queue = inflow, w.Queue+quietQueue/2 }
+	f.run(flatOut, inflow, time.Minute)
+	inflow = 700
+	f.run(flatOut, inflow, 5*second)
+	if o := f.run(flatOut, inflow, 2*second); o.crossed < 0.95*inflow {
+		t.Errorf("5 s after its links came to bring 700 a second, %.0f crossed", o.crossed)
+	}
+}
+
+func TestACollapseIsNotTakenForAMendedLoop(t *testing.T) {
+	c := cut{peak: 330, best: 700, leapDue: true}
+	if c.leap(reading{pressed: true, calm: calmTime, bound: 720, carried: 40}); c.leaping > 0 {
+		t.Errorf("links are to plan for %.0f, though the cut has just fallen to 40", c.guess)
+	}
+}
+
+func TestABacklogThatComesInLumpsLeavesTheNarrowestLinkAsThePeak(t *testing.T) {
+	c := cut{peak: 60}
+	for range 3 * second / Period {
+		c.followPeak(reading{dt: Period.Seconds(), busy: true, narrowest: 39}, 2, 5)
+	}
+	if c.peak != 39 {
+		t.Errorf("the peak is %.0f", c.peak)
+	}
+}
+
+func TestNoMoreThanTheSurgeGoesInAfterAChange(t *testing.T) {
+	w := window{usual: 1200}
+	for extra, want := range map[float64]float64{mostSurge / 2: 1, mostSurge + 1: 0} {
+		if got := w.afterChange(reading{running: 100, outstanding: w.usual + extra}, 700); got != want {
+			t.Errorf("with %g packets more than usual on their way, %.2f of the rate goes in", extra, got)
+		}
+	}
+}
+
+func TestATabletThatBecomesCurrentAtTheKnownCutStartsNoSearch(t *testing.T) {
+	f := newFunnel()
+	f.run(flatOut, 40, 2*time.Minute)
+	f.tamper = func(w *wire.Worst) { w.Ceiling, w.Reach = 30, 40 }
+	f.run(flatOut, 40, 5*second)
+	f.tamper = nil
+	if f.run(flatOut, 40, 2*second); f.pulse.Pace > gentle*40 {
+		t.Errorf("links plan for %.0f on a cut of 40", f.pulse.Pace)
+	}
+}
+
+func TestANewPostDoesNotRaceAheadOfASlowTabletThatHasJustGone(t *testing.T) {
+	f := newFunnel()
+	f.late = 100 * time.Millisecond
+	f.run(flatOut, 40, 3*second)
+	f.backlog, f.tamper = 0, func(w *wire.Worst) { w.Tablets-- }
+	if o := f.run(flatOut, 400, 10*second); o.admitted > 4*40 {
+		t.Errorf("the post admitted %.0f a second", o.admitted)
+	}
+}
+
+func TestLinksThatQueueUnderALoadThatFitsAreGivenSlack(t *testing.T) {
+	for queue, most := range map[float64]float64{0.6: 0.85, 1: 0.76} {
+		f := newFunnel()
+		f.run(flatOut, 100, time.Minute)
+		f.tamper = func(w *wire.Worst) { w.Queue = queue }
+		if f.run(60, 100, 30*second); 60/f.pulse.Pace > most {
+			t.Errorf("with %g s queued, links that thin are %.0f%% full", queue, 100*60/f.pulse.Pace)
+		}
+	}
+}

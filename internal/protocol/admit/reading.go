@@ -53,6 +53,9 @@ type reading struct {
 // forming reports that tablets are still finding their links. The last of those take as long again as the first.
 func (r *reading) forming() bool { return r.running <= 2*min(r.linked, linking) }
 
+// still reports that the site has not changed lately, or not since a post that has only just begun gathered it.
+func (r *reading) still() bool { return r.calm > calmTime || r.calm >= r.running && !r.forming() }
+
 // draining reports a backlog that clears while little goes in, which shows no limit.
 func (r *reading) draining() bool { return r.made < drainShare*r.carried }
 

@@ -45,12 +45,12 @@ func (w *window) measure(r reading, c *cut) (size, fill float64) {
 func surge(flow float64) float64 { return max(mostSurge, flow/4) }
 
 // afterChange is the share of a rate that may go in just after a change, when the cut may have fallen to the slowest link.
-// A wide window shuts over so many packets that those alone would take that link a quarter of its minute.
+// It is shut once the surge is in: that link needs most of its minute for what is usually on its way.
 func (w *window) afterChange(r reading, flow float64) float64 {
 	if r.calm > calmTime || r.running < long {
 		return 1
 	}
-	return opening((r.outstanding - w.usual) / surge(flow))
+	return opening(closing + (r.outstanding-w.usual)/surge(flow))
 }
 
 // opening is the share of a rate that a window lets through.
