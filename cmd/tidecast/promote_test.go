@@ -29,8 +29,10 @@ func TestAPromotionAtAPostThatIsAcceptingStands(t *testing.T) {
 	}
 	start(0, 1, 2)
 	post.Await("its term", accepting)
-	use(t, post, newPromoteCommand(), "", "already the post")
+	for range 2 { // the first only matches the spare's, whose restart then outranks it
+		use(t, post, newPromoteCommand(), "", "already the post")
+	}
 	start(3, 4, 5)
-	spare.Await("word of the later promotion", func(s tidecast.Status) bool { return s.State == "fenced" })
+	spare.Await("word of the higher term", func(s tidecast.Status) bool { return s.State == "fenced" })
 	post.Await("its next term", accepting)
 }

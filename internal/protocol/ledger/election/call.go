@@ -3,6 +3,7 @@ package election
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math/big"
 	"time"
 
@@ -30,7 +31,7 @@ type call struct {
 }
 
 func (e *Election) sendCall(now time.Duration, term packet.Term, start uint64, wanted []byte) {
-	fields := message.Call{Term: term, Round: 1, Start: start, InTerm: e.won != nil}
+	fields := message.Call{Term: term, Round: 1, Start: start, InTerm: e.won != nil, Panel: e.clerk.Newest().ID}
 	if e.call.Term == term {
 		fields.Round += e.call.Round
 	}
@@ -113,21 +114,36 @@ func (e *Election) Answer(now time.Duration) {
 	sound, end := e.soundRuns()
 	// Damage may have shortened the log, but the mark still tells how much was accepted.
 	answer := message.Answer{Poll: c.Term, Voter: e.me.ID, Term: e.node.Term().ID(), Packets: max(end, e.node.Marked())}
-	answer.Panel, answer.Disk, answer.Bidder = e.clerk.Newest().ID, e.vouchingDisk(end), e.clerk.Bidder()
+	answer.Disk = e.vouchingDisk(end)
 	answer.More = len(sound)*stretch.Size > answerRoom || e.node.Shelved()
 	if e.node.Term() == nil {
 		answer.Term = e.node.LogTerm()
 	}
-	e.passUp(e.me.ID, e.keys.Sign(answer, sound.Encode(answerRoom)))
+	var tail []byte
+	caveat := message.Caveat{Panel: e.clerk.Newest().ID, Bidder: e.clerk.Bidder()}
+	if answer.Warns = caveat.Panel.After(c.Panel) || caveat.Bidder.Disk != 0; answer.Warns {
+		tail, _ = binary.Append(nil, binary.BigEndian, caveat) // it has a fixed size
+	}
+	e.passUp(e.me.ID, e.keys.Sign(answer, append(tail, sound.Encode(answerRoom)...)))
+}
+
+func decodeVote(raw []byte) (v vote, ok bool) {
+	answer, tail, ok := message.Decode[message.Answer](raw)
+	if answer.Warns {
+		size, err := binary.Decode(tail, binary.BigEndian, &v.Caveat)
+		tail, ok = tail[size:], ok && err == nil
+	}
+	v.Answer, v.sound = answer, stretch.Decode(tail)
+	return v, ok
 }
 
 // HeardAnswer counts an answer at the candidate, and elsewhere passes it on.
 func (e *Election) HeardAnswer(now time.Duration, raw []byte) {
-	answer, sound, ok := message.Decode[message.Answer](raw)
+	answer, ok := decodeVote(raw)
 	switch p := cmp.Or(e.poll, e.won); {
 	case !ok:
 	case p != nil && answer.Poll == p.term:
-		e.countAnswer(now, p, vote{answer, stretch.Decode(sound)}, raw)
+		e.countAnswer(now, p, answer, raw)
 	case e.callIsOpen(now) && answer.Poll == e.call.Term:
 		e.passUp(answer.Voter, raw)
 	}

@@ -143,6 +143,9 @@ func (e *Election) Learned(now time.Duration) {
 	if p := cmp.Or(e.poll, e.won); p != nil {
 		maps.DeleteFunc(p.answers, func(voter site.ID, _ vote) bool { return e.keys.Revoked(voter) })
 	}
+	if e.poll != nil && e.call.Term == e.poll.term && e.call.Panel.After(e.clerk.Newest().ID) {
+		clear(e.poll.answers) // that panel was void, and they have not told of any before it
+	}
 	e.reviewStanding(now)
 	e.chooseRole(now)
 }

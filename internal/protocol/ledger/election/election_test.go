@@ -13,6 +13,7 @@ import (
 	"tidecast/internal/protocol/ledger/lineage"
 	"tidecast/internal/protocol/ledger/message"
 	"tidecast/internal/protocol/ledger/panel"
+	"tidecast/internal/protocol/ledger/stretch"
 	"tidecast/internal/protocol/store"
 	"tidecast/internal/testkit/ledgertest"
 )
@@ -104,7 +105,8 @@ func (m *member) answeredBy(tablets int, packets uint64) {
 	m.run(reviewGap)
 	for _, n := range m.site[1 : 1+tablets] {
 		answer := message.Answer{Poll: m.Keys.Ballot.Term, Term: m.Term().ID(), Voter: n.Keys.Me().ID, Packets: packets}
-		m.HeardAnswer(m.Now, n.Keys.Sign(answer, nil))
+		held := stretch.Set{{Branch: answer.Term, To: packets}}
+		m.HeardAnswer(m.Now, n.Keys.Sign(answer, held.Encode(answerRoom)))
 	}
 }
 

@@ -73,6 +73,7 @@ func (e *Election) Waiting() Wait {
 // vote is an answer, and the packets of its term's history that its voter can supply.
 type vote struct {
 	message.Answer
+	message.Caveat
 	sound stretch.Set
 }
 

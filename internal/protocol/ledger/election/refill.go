@@ -37,12 +37,16 @@ func (e *Election) refill(now time.Duration, longest uint64, silent []site.ID) {
 	if e.node.Term() == nil {
 		first = 0
 	}
-	short := first < longest || slices.ContainsFunc(slices.Collect(maps.Values(p.answers)), e.offersMore)
+	votes := slices.Collect(maps.Values(p.answers))
+	offered := slices.ContainsFunc(votes, e.offersMore)
+	short := first < longest || offered
 	indexed := !short && e.node.Index(now, first)
 	// A silent tablet may hold a new hole whose keys the post does not know, and until then it could take no unknown key.
 	own, _, _ := message.DecodeOpening(e.record.Opening)
 	unsure := indexed && len(silent) > 0 && !e.record.Promoted && e.node.Unindexed(own.First, first)
-	stuck := now-p.refilledAt >= refillPatience
+	// A mark outruns its packets, so after a split it often names some that nobody on this side has.
+	hopeless := !offered && len(e.log.Doubtful()) == 0 && !slices.ContainsFunc(votes, func(v vote) bool { return v.More })
+	stuck := now-p.refilledAt >= refillPatience || e.record.Promoted && hopeless && now-p.refilledAt >= promotedQuiet
 	if unsure || short && (!stuck || !e.record.Promoted) {
 		p.For = "its log to be refilled"
 		if stuck {

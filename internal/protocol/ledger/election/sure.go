@@ -26,12 +26,12 @@ func (e *Election) vouchingDisk(soundEnd uint64) message.Disk {
 }
 
 // answerOf also has the one that this node would give itself. Its Disk is 0 if there is none.
-func (e *Election) answerOf(p *poll, id site.ID) message.Answer {
+func (e *Election) answerOf(p *poll, id site.ID) vote {
 	if why := e.doubted(); id != e.me.ID || why != "" && why != doubtTakeover {
-		return p.answers[id].Answer
+		return p.answers[id]
 	}
 	_, end := e.soundRuns()
-	return message.Answer{Disk: e.vouchingDisk(end), Bidder: e.clerk.Bidder()}
+	return vote{Answer: message.Answer{Disk: e.vouchingDisk(end)}, Caveat: message.Caveat{Bidder: e.clerk.Bidder()}}
 }
 
 // voters are the members of a panel that have answered, this node among them. There are none while any of them

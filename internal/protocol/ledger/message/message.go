@@ -98,6 +98,8 @@ type Call struct {
 	InTerm bool
 	// Bidder is the candidate's disk, if voters are to remember it as one.
 	Bidder Disk
+	// Panel is the newest that the post knows of.
+	Panel PanelID
 }
 
 // Answer is a synced promise to give terms before Poll no more receipts. Voter signs it, and knows
@@ -108,10 +110,15 @@ type Answer struct {
 	Packets    uint64
 	// More says that it holds others too: in runs that the list has no room for, or on its shelf.
 	More bool
-	// Panel is the newest that it knows of. Disk is its own, or 0 if that may have lost what it vouched for.
-	Panel PanelID
-	Disk  Disk
-	// Bidder, unless zero, may have opened a term that Panel does not show.
+	// Disk is its own, or 0 if that may have lost what it vouched for.
+	Disk Disk
+	// Warns says that a Caveat comes before the list. Few have one, and a poll may have thousands of answers to carry.
+	Warns bool
+}
+
+// Caveat is what a voter knows and the Call did not show: a newer Panel, or a Bidder that may have named one.
+type Caveat struct {
+	Panel  PanelID
 	Bidder Bidder
 }
 

@@ -148,14 +148,12 @@ func (c *Clerk) take(now time.Duration, from control.Port, raw []byte) {
 	if !id.After(c.newest.ID) || c.keys.Void(id.Term) || !c.keys.SignedByPost(id.Term, raw) {
 		return
 	}
-	urgency := control.Soon
-	if id.Term != c.newest.ID.Term { // nothing is accepted until it is seated
-		urgency = control.Now
+	if id.Term != c.newest.ID.Term {
 		clear(c.passed)
 	}
 	c.newest, c.minutes.Panel, c.upstream = heard, raw, from
 	c.keys.NotePanel(heard.IDs())
-	if c.node.Spread(from, 0, raw, urgency); !heard.Has(me.ID, me.Disk) {
+	if c.node.Spread(from, 0, raw, control.Soon); !heard.Has(me.ID, me.Disk) {
 		c.node.SaveSoon(now)
 		return
 	}
