@@ -34,6 +34,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [A cut that changed unseen](a-cut-that-changed-unseen.md) | Doubt the peak after a change that no load has tested, and leap to twice the peak once a loop is mended. | 120 of 120 drawn returns keep their promises, against 112, and 240 of 240 narrow sites, against 224 |
 | [Catching up](catching-up.md) | A returning tablet asks for a ceiling on the pace. Its timing was **replaced** by [slowing late](slowing-late.md). | 1 failed return in 400, from 46 |
 | [Slowing late](slowing-late.md) | Slow for a returning tablet only as late as the promise allows. | Where tablets keep leaving, the others are 3 s behind, from 58 |
+| [Trials that passed by luck](trials-that-passed-by-luck.md) | Let less in after a fall of the cut, keep the peak through lumps, and plan more slack while queues stand. | Two trials pass 12 of 12 seeds, from 8 and 9; one that fades passes 7, from 4 |
 
 ## Links and networks
 

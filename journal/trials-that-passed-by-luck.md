@@ -1,0 +1,73 @@
+# Trials that passed by luck
+
+Changes that only moved the timing broke four kept trials. Under other seeds they had been failing all along. I printed the governor's state once a second, with that of the
+slowest tablets and of each node's choice of links, and mended what those showed.
+
+| trial | seeds that pass, before | after, on seeds not tuned on | its own seed, after |
+| --- | --- | --- | --- |
+| `post-never-tries-its-neighbour` | 9 of 12 | 12 of 12, with shares of 0.88 to 0.99 | Share 0.93 |
+| `cut-falls-on-a-long-ladder` | 8 of 12 | 12 of 12, with a p99 of 2.0 to 3.0 s | 2.6 s |
+| `2006345` | 11 of 12 | 11 of 12 | 1.5 s, from 85 |
+| `three-ways-that-fade` | 4 of 12 | **7 of 12** | **5.2 s**, from 4.9 |
+
+No rule of the governor went, and it gained some. Its estimate of the cut rests on one noisy reading, the peak, and most of what follows guards that.
+
+## A near peer that was tried last
+
+With no signal, the post and the tablet beside it each tried the twelve members of a far crew in turn, which took up to a minute. A crew's members already used each other's
+links to judge a stranger. The stranger now judges the crew in the same way, so the one peer outside it is tried first.
+
+The cut then doubled, but the post needed 12 s to use it. A swap is no change of the site, and an old shortfall kept the pace from climbing. It now searches at once when a
+tablet's own links were the cut, and come to bring half as much again. In the unit test 509 of 700 crossed after 5 s, and over 665 do now. The two were not measured apart on the trial.
+
+## A cut that falls from 690 to 39
+
+About 2,100 packets were on their way, and the slow link can clear 2,350 in its minute. Each row adds to those above it. The seeds are mostly ones that had failed.
+
+| cause | change | result |
+| --- | --- | --- |
+| Past 2,048 packets the live run jumps the backlog, so the window opened. The tablet then took its links' 720 for its intake, asked for a ceiling of 10,000, and got 1,100 packets more. | Measure a backlog while the window still holds it. | The three worst seeds went from 31 to 89 s late, to 6 to 8 s. None of 5 passed. |
+| The post leapt to twice a peak that was still falling, and planned for 656 for 50 s. | Leap from what is carried, if that is much less. | None of 3 passed. |
+| The window began to shut at 600 more than usual, and let in 900. | It is shut at 600. | 6 of 8, with two rules from further down: the conditional search, and a frozen usual |
+| A backlog's last blocks come in lumps. Between two the peak fell to 4, and then capped its own recovery. | The peak does not fall under the narrowest link. | 13 of 16, without those two rules |
+| A tablet's last ceiling started a search, which planned 20% too much just as the promises fell due. | Search only if that lowers the plan. A tablet that the window already holds reports its best intake. | 17 of 18 |
+
+Freezing what counts as usual during a collapse was tried too. It was one more rule, and the trial passes without it. Raising only the cap on what is carried, in place of the peak, left the collapse to restart the search.
+
+Seed 204 is still 6.2 s late. When last traced, a late search on a cut of 39 read a peak of 49, and the plan took over 10 s to come down.
+
+## A slow tablet that pauses in a new term
+
+The restraint was armed only on a site that had been still for 5 s, and a new post counts those from its own start. So when a tablet behind a link of 40 paused a second into a term, the post ran at 300.
+A site now also counts as still if it has not changed since the post gathered it. In 8 of 12 seeds the post is then back at 0.96 of the cut in the judged time, from 1 of 12.
+
+That does not end the fault. On the other seeds the tablet still comes back far behind. The promise calls a backlog short by what was accepted, and the node by what was made. Where over 1,000 packets
+are accepted only after the last fault, a backlog can be short to one and long to the other. Seed 404 fails, and I did not trace it.
+
+## Three ways that fade
+
+A link's quota is its rate over the pace, so every link that thins is as full as the plan. With a plan 5% over the load, the nine slow links were 93% full at 60% of the cut, and each fade left a queue.
+The plan now rises six times as fast with the queue. That took the mean p99 from 5.2 to 4.9 s, and the mean share from 0.876 to 0.888.
+
+Nothing else helped. Each row is the same seven or eight seeds, of which one passed before.
+
+| change | pass | shares | p99, s |
+| --- | --- | --- | --- |
+| **Six times the room** | 7 of 8 | 0.85 to 0.94 | 4.4 to 5.1 |
+| Sixteen times | 4 of 8 | 0.78 to 0.92 | 4.5 to 7.1 |
+| Instead, plan up to 8% past the estimate while queues stand | 2 of 8 | 0.78 to 0.95 | 4.6 to 5.9 |
+| Instead, slow twice as hard, by up to 20% | 3 of 8 | 0.81 to 0.90 | 4.2 to 5.4 |
+| Eight times, and clear queues in 12 s | 6 of 8 | 0.82 to 0.90 | 4.0 to 5.5 |
+| Six times, and size the window by the plan | 6 of 8 | 0.82 to 0.93 | 4.5 to 5.4 |
+| The same, and clear queues in 12, 10 or 8 s | 3 of 7, 7 of 8, 5 of 8 | 0.80 to 0.95 | 4.2 to 5.7 |
+| Six times, and idle links fill old blocks unasked | 3 of 8 | 0.82 to 0.92 | 4.6 to 5.7 |
+| Six times, and at most 1 s of patience | 1 of 8 | 0.80 to 0.87 | 4.4 to 8.2 |
+| Six times, the window by the plan, and at most 1.9 s of patience | 3 of 7 | 0.82 to 0.94 | 4.2 to 5.5 |
+| Six times, and relays pass on 8% over their quota at once | 3 of 8 | 0.84 to 0.87 | 4.6 to 5.7 |
+
+The first row flatters: new seeds gave 7 of 12. Most of the differences are chance, so I kept no row for passing on the trial's own seed. [The site is still open](bugs/K27.md).
+
+## Cost
+
+On a new seed, 40 drawn sites flat out kept every promise with the same figures as before: a median share of 0.962, and 0.910 at worst. So did 40 drawn days, whose lateness went
+from 0.86 to 0.89 s at the median, and from 4.3 to 3.9 s at the 90th percentile. The earlier shut may cost deep sites under churn, which I did not measure.
