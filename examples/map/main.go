@@ -21,6 +21,7 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -48,10 +49,13 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if token == "" && runtime.GOOS == "android" {
+		log.Fatal("any app on this tablet could read the map and dismiss orders: give the node and the map a token with --token-file")
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(*port))
 	if err == nil {
-		log.Printf("the map is at http://%s/", listener.Addr())
+		log.Printf("the map is at %s", pageLink(listener.Addr().String(), token))
 		err = run(ctx, node{*address, token}, *file, listener)
 	}
 	if stop(); err != nil {
@@ -91,7 +95,7 @@ func run(ctx context.Context, source node, name string, listener net.Listener) e
 	defer file.close()
 	f := follower{source, file.atlas, &health{}}
 	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()) }
-	server := &http.Server{Handler: routes(f.atlas, f.health, saveAlerts), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+	server := &http.Server{Handler: locked(source.token, routes(f.atlas, f.health, saveAlerts)), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		f.health.watch(ctx, f.node, f.atlas)

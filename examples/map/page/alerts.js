@@ -1,4 +1,5 @@
 // Urgent updates, which stay up until somebody dismisses them. The program keeps which have been.
+import {ask} from "./ask.js";
 import {goTo} from "./details.js";
 import {features} from "./features.js";
 import {fill, make, write} from "./lists.js";
@@ -30,7 +31,7 @@ export function restingWhatMoves(change) {
 // If the program is not answering they stay up, and the bar says why.
 function dismiss(alerts) {
   buttons().forEach(rest);
-  fetch("dismiss", {method: "POST", body: JSON.stringify(Object.fromEntries(alerts.map(a => [a.key, a.text])))}).catch(() => {});
+  ask("dismiss", {method: "POST", body: JSON.stringify(Object.fromEntries(alerts.map(a => [a.key, a.text])))}).catch(() => {});
 }
 all.onclick = () => dismiss(standing.filter((_, i) => performance.now() - list.children[i].shownAt >= lookMs));
 

@@ -1,5 +1,6 @@
 // Keeps the page up with the program, and says how far it can be trusted.
 import {refreshAlerts, restingWhatMoves} from "./alerts.js";
+import {ask} from "./ask.js";
 import {refreshDetails} from "./details.js";
 import {draw, erase, fadeUpTo, features, nameOf, reframe} from "./features.js";
 import {placeLabels} from "./labels.js";
@@ -10,7 +11,7 @@ import {follow, strays} from "./view.js";
 
 const refreshMs = 500, freshSeconds = 5, silentMs = 3000, newPostSeconds = 600;
 const [status, notice] = ["status", "notice"].map(id => document.getElementById(id));
-let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, failed = false, explained = false, drawingMs = 0, fadedTo = 0;
+let last = {edition: "", revision: 0, seq: 0}, answeredAt = null, failed = false, locked = false, explained = false, drawingMs = 0, fadedTo = 0;
 
 // The steady clock stops while a tablet sleeps, and the wall clock may be put back.
 const clocks = () => [Date.now(), performance.now()];
@@ -26,6 +27,7 @@ const lostContact = {
 const isCatchingUp = () => last.backlog > 0 && !lostContact[last.post_contact] && (last.stale_s ?? Infinity) >= freshSeconds;
 
 function freshness() {
+  if (locked) return [true, "The map is locked. Open the link that its program printed when it started."];
   if (answeredAt === null) return [true, "The map's program is not answering."];
   const stale = last.stale_s === null ? null : last.stale_s + silenceMs() / 1000;
   const age = stale === null ? "Not known to be up to date." : `Out of date: last up to date ${span(stale)} ago.`;
@@ -68,7 +70,8 @@ function say() {
 const newestUnread = () => isCatchingUp() ? Infinity : last.gaps?.at(-1)?.through ?? 0;
 
 async function refresh() {
-  const answer = await fetch(`changes?edition=${last.edition}&after=${last.revision}`, {signal: AbortSignal.timeout(60_000)}), arrived = clocks();
+  const answer = await ask(`changes?edition=${last.edition}&after=${last.revision}`, {signal: AbortSignal.timeout(60_000)}), arrived = clocks();
+  locked = answer.status === 401;
   const {features: entries, ...changes} = await answer.json(), changed = Object.entries(entries), anew = !!changes.whole;
   const began = performance.now();
   if (anew) [...features.keys()].forEach(erase);

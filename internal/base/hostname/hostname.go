@@ -29,15 +29,19 @@ func isLocal(host string) bool {
 
 // Lookup returns a host's addresses.
 func Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
+	resolver, err := chooseResolver(androidSocket)
+	if err != nil {
+		return nil, err
+	}
 	if !isLocal(host) {
-		return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		return resolver.LookupNetIP(ctx, "ip", host)
 	}
 	seeking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	// Some offices keep .local names on a name server, so both are asked.
 	answers := make(chan []netip.Addr, 2)
 	go func() {
-		found, _ := net.DefaultResolver.LookupNetIP(seeking, "ip", host) // it is expected to fail
+		found, _ := resolver.LookupNetIP(seeking, "ip", host) // it is expected to fail
 		answers <- found
 	}()
 	go func() { answers <- askNeighbours(seeking, host) }()
@@ -56,7 +60,11 @@ func Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
 func Dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address) // the dialer tells of a bad one
 	if !isLocal(host) {
-		return (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+		resolver, err := chooseResolver(androidSocket)
+		if err != nil {
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+		}
+		return (&net.Dialer{Timeout: timeout, Resolver: resolver}).DialContext(ctx, "tcp", address)
 	}
 	found, err := Lookup(ctx, host)
 	if err != nil {

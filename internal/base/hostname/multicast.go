@@ -6,11 +6,14 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/net/ipv4"
+
+	"tidecast/internal/base/cards"
 )
 
 const (
@@ -54,21 +57,21 @@ func askNeighbours(ctx context.Context, host string) []netip.Addr {
 
 // ask names each card, since a field network may have no route for multicasts. One that cannot send costs only its own answers.
 func ask(socket *net.UDPConn, name dnsmessage.Name) {
-	cards, err := net.Interfaces()
-	if err != nil { // as on Android, where the system must choose
-		cards = []net.Interface{{Flags: net.FlagRunning | net.FlagMulticast}}
+	running, err := cards.Running()
+	if err != nil { // the system must then choose
+		running = []cards.Card{{Interface: net.Interface{Flags: net.FlagMulticast}}}
 	}
 	for _, kind := range []dnsmessage.Type{dnsmessage.TypeA, dnsmessage.TypeAAAA} {
 		query, err := (&dnsmessage.Message{
 			Header: dnsmessage.Header{ID: uint16(rand.Uint32())}, Questions: []dnsmessage.Question{{Name: name, Type: kind, Class: dnsmessage.ClassINET}},
 		}).Pack()
-		for _, card := range cards {
-			if err != nil || card.Flags&net.FlagRunning == 0 || card.Flags&net.FlagMulticast == 0 {
+		for _, card := range running {
+			if err != nil || card.Flags&net.FlagMulticast == 0 {
 				continue
 			}
-			_ = ipv4.NewPacketConn(socket).SetMulticastInterface(&card)
+			_ = ipv4.NewPacketConn(socket).SetMulticastInterface(&card.Interface)
 			_, _ = socket.WriteToUDP(query, &net.UDPAddr{IP: groupIPv4, Port: port})
-			_, _ = socket.WriteToUDP(query, &net.UDPAddr{IP: groupIPv6, Port: port, Zone: card.Name})
+			_, _ = socket.WriteToUDP(query, &net.UDPAddr{IP: groupIPv6, Port: port, Zone: strconv.Itoa(card.Index)})
 		}
 	}
 }

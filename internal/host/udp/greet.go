@@ -94,7 +94,7 @@ func (r *Radio) greetAll(now time.Duration) {
 	r.callListed(now)
 }
 
-// callListed calls every listed peer that answers, and the others in turns.
+// callListed calls every listed peer that answers, and the others in turns, also by each card that the routing table passes over.
 func (r *Radio) callListed(now time.Duration) {
 	budget, first := r.silentCalls, r.nextCall
 	for i := range r.listed {
@@ -104,6 +104,12 @@ func (r *Radio) callListed(now time.Duration) {
 		} else if budget > 0 {
 			budget, r.nextCall = budget-1, at+1
 			r.greet(Route{To: to}, kindCall)
+			for _, a := range r.lan.home.asides {
+				if to.Addr().Is4() && !to.Addr().IsLoopback() {
+					budget--
+					r.greet(Route{To: to, Source: a.address}, kindCall)
+				}
+			}
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"tidecast/internal/base/cards"
 )
 
 // DiscoveryPort is where greetings are broadcast. All nodes on a machine share it.
@@ -29,6 +31,8 @@ type card struct {
 	addresses []netip.Prefix
 	tunnel    bool       // it has no broadcasts of its own
 	farEnd    netip.Addr // on a point-to-point card
+	// unrouted are its addresses whose own subnets the routing table does not lead to, as Android's does not on a Wi-Fi with no internet.
+	unrouted []netip.Prefix
 }
 
 // broadcast is a way to greet everybody on a card.
@@ -49,12 +53,12 @@ type lan struct {
 
 // surveyLAN finds the networks of a socket bound to local.
 func surveyLAN(local netip.Addr) lan {
-	cards, err := listCards()
+	all, err := listCards()
 	if err != nil {
 		return lan{broadcasts: []broadcast{{Route: Route{To: everyIPv4}}}, home: homeAmong(nil, local), hidden: err}
 	}
-	found := lan{names: map[int]string{}, home: homeAmong(cards, local)}
-	for _, c := range cards {
+	found := lan{names: map[int]string{}, home: homeAmong(all, local)}
+	for _, c := range all {
 		found.names[c.index] = c.name
 		for _, own := range c.addresses {
 			found.own = append(found.own, own.Addr())
@@ -115,27 +119,12 @@ func (l *lan) covers(a *Arrival) bool {
 	})
 }
 
-// cardsByLibrary lists the cards as the standard library does.
-func cardsByLibrary() ([]card, error) {
-	interfaces, err := net.Interfaces()
-	var cards []card
-	for _, i := range interfaces {
-		if i.Flags&net.FlagRunning == 0 {
-			continue
-		}
-		addresses, err := i.Addrs()
-		if err != nil {
-			return nil, err
-		}
-		c := card{index: i.Index, name: i.Name, tunnel: i.Flags&(net.FlagBroadcast|net.FlagLoopback) == 0}
-		for _, address := range addresses {
-			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
-				c.addresses = append(c.addresses, prefix)
-			}
-		}
-		cards = append(cards, c)
+func runningCards() (all []card, _ error) {
+	running, err := cards.Running()
+	for _, c := range running {
+		all = append(all, card{index: c.Index, name: c.Name, addresses: c.Addresses, tunnel: c.Flags&(net.FlagBroadcast|net.FlagLoopback) == 0})
 	}
-	return cards, err
+	return all, err
 }
 
 // listenForBroadcasts opens the shared socket on which greetings from the LAN arrive, in both families.

@@ -5,4 +5,4 @@ package udp
 // choosesCards is whether a socket can send by a card of its choice.
 const choosesCards = false
 
-func listCards() ([]card, error) { return cardsByLibrary() }
+func listCards() ([]card, error) { return runningCards() }

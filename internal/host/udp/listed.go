@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"tidecast/internal/base/cards"
 	"tidecast/internal/base/hostname"
 )
 
@@ -61,11 +62,11 @@ func (l *listing) lookUp(ctx context.Context) ([]netip.AddrPort, error) {
 	for _, address := range found {
 		zone := cmp.Or(address.Zone(), givenZone)
 		if _, err := strconv.Atoi(zone); err != nil && zone != "" {
-			card, err := net.InterfaceByName(zone)
+			index, err := cards.Index(zone)
 			if err != nil {
 				return nil, fmt.Errorf("peer %s: %w", l.host, err)
 			}
-			zone = strconv.Itoa(card.Index)
+			zone = strconv.Itoa(index)
 		}
 		addresses = append(addresses, netip.AddrPortFrom(address.Unmap().WithZone(zone), l.port))
 	}

@@ -84,7 +84,7 @@ func (n Network) Attach(loop radio.Loop, slots int) (radio.Driver, error) {
 	if n.Discovery {
 		d.workers.Go(func() { d.discovery.feed(loop, greetingRest, d.hearBroadcast) })
 	}
-	if n.Discovery || d.home.address.IsValid() && !d.home.address.IsLoopback() {
+	if n.Discovery || !d.home.address.IsLoopback() {
 		d.workers.Go(func() { d.followLAN(ctx, first) })
 	}
 	turns := make(chan struct{}, lookupsAtOnce)

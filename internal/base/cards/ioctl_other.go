@@ -1,0 +1,5 @@
+//go:build !linux
+
+package cards
+
+func byIoctl() []Card { return nil }
