@@ -42,6 +42,7 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 	flags.BoolVar(&config.NoTakeover, "no-takeover", false, "on a spare or post, never take the role from another without \"tidecast promote\"")
 	flags.BoolVar(&config.NoCompression, "no-compression", false, "on the post, send and store updates as they are")
 	address := flags.String("http", httpapi.DefaultAddress, "`address` of the HTTP API; anywhere but loopback needs a token")
+	pages := flags.StringSlice("allow-origin", nil, "let web pages from this `origin`, such as https://app.example, use the HTTP API; repeat for more")
 	flags.Bool(exitOnRemount, false, "for a sandboxed service: exit once the folder's card is mounted again outside the sandbox")
 	addQuotaFlag(cmd, &config.Quota)
 	readToken, emulate := addTokenFlag(cmd), addEmulationFlags(cmd)
@@ -56,14 +57,18 @@ It logs each change of its role, state, disk and warnings to standard error.`,
 		if config.Emulation.Policy, err = baseline.Find(*policy); err != nil {
 			return err
 		}
+		origins, err := httpapi.ParseOrigins(*pages...)
+		if err != nil {
+			return fmt.Errorf("--allow-origin: %w", err)
+		}
 		config.Dir = args[0]
 		emulate(&config)
-		return runNode(cmd, config, *address, token)
+		return runNode(cmd, config, *address, token, origins)
 	}
 	return cmd
 }
 
-func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) (err error) {
+func runNode(cmd *cobra.Command, config tidecast.Config, address, token string, origins []httpapi.Origin) (err error) {
 	card := remount.CardOf(config.Dir)
 	node, err := tidecast.Start(config)
 	if err != nil {
@@ -71,7 +76,7 @@ func runNode(cmd *cobra.Command, config tidecast.Config, address, token string) 
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 	spareTheStateFromDoubling(node)
-	server, err := httpapi.Listen(node, address, token)
+	server, err := httpapi.Listen(node, address, token, origins...)
 	if err != nil {
 		return fmt.Errorf("--http: %w", err)
 	}

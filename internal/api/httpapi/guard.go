@@ -23,9 +23,9 @@ func CheckToken(token string) error {
 	return nil
 }
 
-// guard keeps out strangers, and web pages that a browser on this machine has open.
-func guard(token string, next http.Handler) http.Handler {
-	origins := http.NewCrossOriginProtection()
+// guard keeps out strangers, and web pages that a browser on this machine has open, unless they are from one of the origins.
+func guard(token string, origins []Origin, next http.Handler) http.Handler {
+	sameOrigin := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// With no CORS headers and no sniffing or framing, another origin's page cannot see what it GETs.
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -33,12 +33,14 @@ func guard(token string, next http.Handler) http.Handler {
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		w.Header().Set("Cache-Control", "no-store")
 		turnAway := func(code int, reason string) { answerUnread(w, r, func() { fail(w, code, errors.New(reason)) }) }
-		switch {
+		switch named := shareWith(origins, w, r); {
 		case token == "" && !namesLoopback(r.Host):
 			// A page that has pointed its own name at 127.0.0.1 counts as the same origin, but still sends that name.
 			turnAway(http.StatusForbidden, "without a token the host must be localhost or a loopback address")
-		case origins.Check(r) != nil:
-			turnAway(http.StatusForbidden, "requests from another origin's web page are refused")
+		case named && isPreflight(r):
+			allowPreflight(w, r)
+		case !named && (isPreflight(r) || sameOrigin.Check(r) != nil):
+			turnAway(http.StatusForbidden, "requests from another origin's web page are refused, unless the node's --allow-origin names it")
 		case token != "" && subtle.ConstantTimeCompare([]byte(presented(r)), []byte(token)) != 1:
 			w.Header().Set("WWW-Authenticate", `Basic realm="tidecast"`)
 			if r.URL.Path == "/" && r.Method == http.MethodGet { // a person reads this one

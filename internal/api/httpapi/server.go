@@ -37,14 +37,15 @@ type Server struct {
 	listener  net.Listener
 	door      *door
 	token     string
+	origins   []Origin
 	challenge challenge
 	owed      owedRefusals
 
 	keylessPatience time.Duration
 }
 
-// Listen binds the address. Anywhere but on loopback it needs a token.
-func Listen(node *tidecast.Node, address, token string) (*Server, error) {
+// Listen binds the address. Anywhere but on loopback it needs a token. Web pages from the origins may call it as any program does.
+func Listen(node *tidecast.Node, address, token string, origins ...Origin) (*Server, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
@@ -60,7 +61,7 @@ func Listen(node *tidecast.Node, address, token string) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, door: newDoor(), token: token, keylessPatience: keylessPatience}
+	s := &Server{routes: http.NewServeMux(), node: node, listener: listener, door: newDoor(), token: token, origins: origins, keylessPatience: keylessPatience}
 	s.routes.Handle("POST /v1/updates", strictly(s.publishOne, tidecast.MaxUpdate, "urgent", "subject", "subject_from", "expires", "remove"))
 	s.routes.Handle("POST /v1/updates/batch", strictly(s.publishMany, maxBatchBytes, "format", "urgent", "subject", "subject_from", "expires"))
 	s.routes.Handle("POST /v1/updates/stream", strictly(s.publishStream, math.MaxInt64,
@@ -94,7 +95,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	requests, endRequests := context.WithCancelCause(context.Background())
 	defer endRequests(nil)
 	server := &http.Server{
-		Handler:           guard(s.token, s.door.keepRoomForUrgent(s.routes)),
+		Handler:           guard(s.token, s.origins, s.door.keepRoomForUrgent(s.routes)),
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		ConnState:         s.door.track,
 		ConnContext:       withConnection,

@@ -28,6 +28,7 @@ type Node struct {
 	*tidecast.Node
 	Config      tidecast.Config
 	HTTP, Token string
+	Origins     []httpapi.Origin
 
 	t    testing.TB
 	stop func()
@@ -107,7 +108,7 @@ func (m *Mesh) StartNode(i int) {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	server, err := httpapi.Listen(node, n.HTTP, n.Token)
+	server, err := httpapi.Listen(node, n.HTTP, n.Token, n.Origins...)
 	if err != nil {
 		n.t.Fatal(err, node.Close())
 	}

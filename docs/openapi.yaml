@@ -1,0 +1,599 @@
+# `go test ./internal/api/httpapi -run OpenAPI` holds this file to the server.
+openapi: 3.0.3
+info:
+  title: tidecast
+  version: "1"
+  description: >-
+    A node's HTTP API. Publish on the post, and read on any node. operating/api.md explains it.
+    An unknown, empty or repeated parameter gets 400. Fields that end in _s are seconds, and those in _pps are packets a second.
+servers: [{url: "http://127.0.0.1:7380"}]
+security: [{}, {token: []}, {password: []}]
+
+paths:
+  /v1/updates:
+    get:
+      operationId: subscribe
+      summary: Read updates in order, and wait for more.
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: 'The first number to read, or "latest". The default is 1.'}
+        - {name: after, in: query, schema: {type: string}, description: 'A cursor to start after, or "latest". Not with from.'}
+        - {name: Last-Event-ID, in: header, schema: {type: string}, description: A cursor that overrides from and after.}
+        - {name: lastEventId, in: query, schema: {type: string}, description: The same as that header.}
+        - {name: count, in: query, schema: {type: integer, minimum: 0}, description: End after this many updates.}
+        - {name: urgent, in: query, schema: {type: boolean}, description: Send only urgent updates.}
+        - {name: caught_up, in: query, schema: {type: boolean}, description: Say when the reader has had every urgent update. Needs urgent.}
+        - $ref: "#/components/parameters/prefix"
+        - {name: format, in: query, schema: {type: string, enum: [framed3]}, description: Send binary in place of events.}
+        - {name: Tidecast-Place, in: header, schema: {type: string, enum: [record]}, description: Send the place of a reader from latest in binary too.}
+        - {name: Tidecast-Labels, in: header, schema: {type: string, enum: ["true"]}, description: Send subjects in binary too.}
+      responses:
+        "200":
+          description: >-
+            Server-Sent Events. One with no name holds an Update. "place" holds {"cursor":…}, and "caught_up" holds {"caught_up":…}.
+            One named after the kind of a Problem holds that, and is the last.
+          headers:
+            Tidecast-Resume: {schema: {type: string}, description: 'The cursor of a reader from latest, or "latest" while that is unknown.'}
+          content:
+            text/event-stream: {schema: {type: string}}
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "409": {$ref: "#/components/responses/Problem"}
+        "410": {$ref: "#/components/responses/Problem"}
+        "429": {$ref: "#/components/responses/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: publish
+      summary: Publish the body, of 1 byte to 1 MiB, as one update.
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/urgent"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/subject_from"
+        - $ref: "#/components/parameters/expires"
+        - {name: remove, in: query, schema: {type: boolean}, description: Remove the subject from the state. Send no body.}
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "409": {$ref: "#/components/responses/Outcome"}
+        "413": {$ref: "#/components/responses/Outcome"}
+        "424": {$ref: "#/components/responses/Outcome"}
+        "503": {$ref: "#/components/responses/Outcome"}
+        "504": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/updates/batch:
+    post:
+      operationId: publishBatch
+      summary: Publish up to 16,384 updates and 16 MiB, in order.
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/urgent"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/subject_from"
+        - $ref: "#/components/parameters/expires"
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {$ref: "#/components/responses/Outcomes"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "409": {$ref: "#/components/responses/Outcomes"}
+        "413": {$ref: "#/components/responses/Outcome"}
+        "424": {$ref: "#/components/responses/Outcomes"}
+        "503": {$ref: "#/components/responses/Outcomes"}
+        "504": {$ref: "#/components/responses/Outcomes"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/updates/stream:
+    post:
+      operationId: publishStream
+      summary: Publish updates for as long as the request goes on.
+      parameters:
+        - {name: publisher, in: query, schema: {type: string}, description: The name under which updates are counted. The default is the key.}
+        - {name: sent, in: query, schema: {type: integer, minimum: 0}, description: How many of its updates were accepted before.}
+        - {name: new, in: query, schema: {type: boolean}, description: These updates have never been sent before.}
+        - {name: named, in: query, schema: {type: boolean}, description: Each update follows a name and a space. Each name is taken once.}
+        - {name: may_lose_label, in: query, schema: {type: boolean}, description: Accept an update without its subject if the state is full.}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/urgent"
+        - $ref: "#/components/parameters/subject"
+        - $ref: "#/components/parameters/subject_from"
+        - $ref: "#/components/parameters/expires"
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {$ref: "#/components/responses/OutcomeLines"}
+        "400": {$ref: "#/components/responses/OutcomeLines"}
+        "409": {$ref: "#/components/responses/OutcomeLines"}
+        "413": {$ref: "#/components/responses/OutcomeLines"}
+        "424": {$ref: "#/components/responses/OutcomeLines"}
+        "503": {$ref: "#/components/responses/OutcomeLines"}
+        "504": {$ref: "#/components/responses/OutcomeLines"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/waiting:
+    post:
+      operationId: reportWait
+      summary: Tell the post how long the oldest update in your own queue has waited.
+      parameters:
+        - {name: waited_s, in: query, required: true, schema: {type: number, minimum: 0}}
+      responses:
+        "200": {description: Noted., content: {application/json: {schema: {type: object}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/state:
+    get:
+      operationId: state
+      summary: Read the latest update of each subject.
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - {name: watch, in: query, schema: {type: boolean}, description: Go on to send each change.}
+      responses:
+        "200":
+          description: Server-Sent Events. One with no name holds an Update, and the others hold a StateEvent.
+          content: {text/event-stream: {schema: {type: string}}}
+        "429": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/published:
+    get:
+      operationId: published
+      summary: List a publisher's accepted updates, on the post.
+      parameters:
+        - {name: publisher, in: query, required: true, schema: {type: string}}
+        - {name: after, in: query, schema: {type: integer, minimum: 0}, description: How many to leave out at the start.}
+      responses:
+        "200": {description: Some of them., content: {application/json: {schema: {$ref: "#/components/schemas/Published"}}}}
+        "503": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: What this node knows of the stream and its links.
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: The site as its post sees it.
+      responses:
+        "200": {description: It is null on any node but the post., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members:
+    get:
+      operationId: members
+      summary: The members that this node knows of.
+      responses:
+        "200":
+          description: The members.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Member"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/terms/{key}:
+    get:
+      operationId: tenure
+      summary: The terms that a key has opened.
+      parameters:
+        - {name: key, in: path, required: true, schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
+      responses:
+        "200": {description: What this node knows of them., content: {application/json: {schema: {$ref: "#/components/schemas/Tenure"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/challenge:
+    get:
+      operationId: challenge
+      summary: The text that the next proof must answer.
+      responses:
+        "200": {description: Its fields are empty on a node with a token., content: {application/json: {schema: {$ref: "#/components/schemas/Challenge"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/promote:
+    post:
+      operationId: promote
+      summary: Make this node the post. It answers without waiting.
+      parameters:
+        - $ref: "#/components/parameters/proof"
+        - {name: forget_keys, in: query, schema: {type: boolean}, description: Only have a post that lacks old history take unknown keys as new.}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "403": {$ref: "#/components/responses/Problem"}
+        "409": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/republish:
+    post:
+      operationId: republish
+      summary: Publish withheld updates again.
+      parameters:
+        - $ref: "#/components/parameters/proof"
+        - {name: post, in: query, schema: {type: string}, description: The post that had accepted them.}
+        - {name: dismiss, in: query, schema: {type: boolean}, description: Leave them out instead.}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "403": {$ref: "#/components/responses/Problem"}
+        "409": {$ref: "#/components/responses/Problem"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/appoint:
+    post:
+      operationId: appoint
+      summary: Hand over an appointment that `tidecast site` has signed.
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "413": {$ref: "#/components/responses/Outcome"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/revoke:
+    post:
+      operationId: revoke
+      summary: Hand over a revocation that `tidecast site` has signed.
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "413": {$ref: "#/components/responses/Outcome"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/roster:
+    post:
+      operationId: roster
+      summary: Hand over a roster that `tidecast site` has signed.
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "413": {$ref: "#/components/responses/Outcome"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lease:
+    post:
+      operationId: lease
+      summary: Take or renew a lease, which lasts 5 s.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string, maxLength: 256}}
+        - {name: holder, in: query, required: true, schema: {type: string, maxLength: 256}}
+      responses:
+        "200": {description: Whether this holder has it., content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: The status, for Prometheus.
+      responses:
+        "200": {description: The metrics., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Needed if the node was started with a token.}
+    password: {type: http, scheme: basic, description: The token as the password of any user.}
+
+  parameters:
+    key: {name: Idempotency-Key, in: header, schema: {type: string}, description: Requests with the same key and body publish once.}
+    urgent: {name: urgent, in: query, schema: {type: boolean}, description: Go before routine updates.}
+    subject: {name: subject, in: query, schema: {type: string}, description: What the update is about.}
+    subject_from: {name: subject_from, in: query, schema: {type: string}, description: The field of the update's JSON that gives its subject.}
+    expires: {name: expires, in: query, schema: {type: string}, example: 10m, description: How long the subject stays in the state.}
+    prefix: {name: subject, in: query, schema: {type: string}, description: Send only subjects that start with this.}
+    proof: {name: Tidecast-Proof, in: header, schema: {type: string}, description: The challenge's answer in hex. Needed on a node with no token.}
+    format:
+      name: format
+      in: query
+      schema: {type: string, enum: [lines, base64, framed, labelled], default: lines}
+      description: How the body holds its updates. Only a stream takes labelled.
+
+  headers:
+    key: {schema: {type: string}, description: The key under which to send the request again.}
+    retry: {schema: {type: integer}, description: Seconds after which to try again. Absent if that would not help.}
+
+  requestBodies:
+    Bytes: {content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+
+  responses:
+    Status: {description: The node's status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+    Outcome:
+      description: What became of the update.
+      headers: {Idempotency-Key: {$ref: "#/components/headers/key"}, Retry-After: {$ref: "#/components/headers/retry"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+    Outcomes:
+      description: An outcome for each update, under the code of the last. A request that is refused as a whole gets only one.
+      headers: {Idempotency-Key: {$ref: "#/components/headers/key"}, Retry-After: {$ref: "#/components/headers/retry"}}
+      content:
+        application/json:
+          schema: {oneOf: [{type: array, items: {$ref: "#/components/schemas/Outcome"}}, {$ref: "#/components/schemas/Outcome"}]}
+    OutcomeLines:
+      description: A line for each update. The first that is not accepted is the last, and stands for the rest.
+      headers: {Idempotency-Key: {$ref: "#/components/headers/key"}, Retry-After: {$ref: "#/components/headers/retry"}}
+      content:
+        application/x-ndjson: {schema: {$ref: "#/components/schemas/Outcome"}}
+        application/json: {schema: {$ref: "#/components/schemas/Outcome"}}
+    BadRequest:
+      description: The request is malformed.
+      content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Problem"}]}}}
+    Problem:
+      description: >-
+        401 is a wrong token, and 403 a wrong host, origin or proof. 503 may pass. A reader gets 409 for branch and other_site,
+        410 for hole, 429 for too_many_readers and 503 for unknown_term.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Cursor: {type: string, description: "A place in the stream, as SEQ@SITE.TERM.NONCE. It works on any node of the site."}
+    Update:
+      description: It has text if it is UTF-8, and otherwise base64. See operating/api.md#read.
+      type: object
+      required: [seq, cursor]
+      properties:
+        seq: {type: integer, format: int64}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        subject: {type: string}
+        removed: {type: boolean}
+        expires_s: {type: number}
+        sender: {type: string}
+        sent: {type: string, format: date-time}
+        text: {type: string}
+        base64: {type: string, format: byte}
+        recovered: {type: boolean}
+        origin: {$ref: "#/components/schemas/Cursor"}
+        urgent: {type: boolean}
+        time: {type: string, format: date-time}
+    Outcome:
+      description: What became of an update. See operating/api.md#publish.
+      type: object
+      required: [verdict, waited_s]
+      properties:
+        verdict: {type: string, enum: [accepted, refused, unknown]}
+        seq: {type: integer, format: int64}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        waited_s: {type: number}
+        reason: {type: string}
+        retry_after_s: {type: number}
+        untaken: {type: boolean}
+        repeat: {type: boolean}
+        unreadable: {type: integer, format: int64}
+        last: {type: integer, format: int64}
+    Problem:
+      description: After a branch, undo the updates above the number of resume, and read on from it. See operating/api.md#cursors.
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string}
+        kind: {type: string, enum: [branch, hole, other_site, too_many_readers, unknown_term]}
+        resume: {$ref: "#/components/schemas/Cursor"}
+        first: {type: integer, format: int64}
+        void: {type: boolean}
+        honest: {type: boolean}
+    StateEvent:
+      description: See operating/state.md#reading.
+      type: object
+      required: [kind]
+      properties:
+        kind: {type: string, enum: [whole, exact, reset]}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        partial: {type: boolean}
+    Published:
+      description: Published lists some of one publisher's accepted updates, in order.
+      type: object
+      required: [fingerprints, numbers]
+      properties:
+        fingerprints: {type: array, items: {type: integer, format: uint64}, nullable: true}
+        numbers: {type: array, items: {type: integer, format: int64}, nullable: true}
+        more: {type: boolean}
+        untraced: {type: boolean}
+    Challenge:
+      description: Challenge is how a node with no token has a caller show that it can read the node's keys.
+      type: object
+      required: [challenge, folder]
+      properties:
+        challenge: {type: string}
+        folder: {type: string}
+    Lease:
+      description: Only one holder has a lease at a time.
+      type: object
+      required: [held]
+      properties:
+        held: {type: boolean}
+    Member:
+      description: Member is somebody that a node knows of.
+      type: object
+      required: [number]
+      properties:
+        number: {type: integer}
+        name: {type: string}
+        key: {type: string, format: byte}
+        listed: {type: boolean}
+        revoked: {type: boolean}
+    Tenure:
+      description: Tenure is what a node knows of a key's time as the post.
+      type: object
+      required: [known, rulings, cutoff, settled, post, live, informed, checked, namesake]
+      properties:
+        known: {type: array, items: {$ref: "#/components/schemas/Term"}, nullable: true}
+        rulings: {type: array, items: {type: array, items: {type: integer}}, nullable: true}
+        cutoff: {$ref: "#/components/schemas/Cutoff"}
+        settled: {type: boolean}
+        post: {type: integer, nullable: true}
+        live: {type: boolean}
+        informed: {type: boolean}
+        checked: {type: boolean}
+        namesake: {type: boolean}
+    Status:
+      description: See operating/watching.md#status.
+      type: object
+      required: [name, site, uptime_s, version, role, state, accepting, term, sure, forced_steps, takeover, post_contact, post_heard_s,
+        highest_member, delivered, stale_s, live_stale_s, history_missing, packets, packets_made, pace_pps, holding_back, worst_lag_s,
+        waiting, post_wait_s, stranded_branches, log_bytes, disk_free_bytes, links, counters]
+      properties:
+        name: {type: string}
+        site: {type: string}
+        uptime_s: {type: number}
+        version: {type: string}
+        warnings: {type: array, items: {type: string}}
+        role: {type: string}
+        state: {type: string}
+        accepting: {type: boolean}
+        reason: {type: string}
+        term: {type: integer}
+        post: {type: string}
+        sure: {type: boolean}
+        forced_steps: {type: integer}
+        stand_in: {type: boolean}
+        panel: {type: array, items: {type: string}}
+        takeover: {type: boolean}
+        post_contact: {type: string}
+        post_heard_s: {type: number, nullable: true}
+        previous_post: {type: string}
+        post_changed_s: {type: number}
+        next_post: {type: string}
+        highest_member: {type: integer}
+        revoked: {type: array, items: {type: string}}
+        unanswered: {type: array, items: {type: string}}
+        awaited: {type: array, items: {type: string}}
+        delivered: {type: integer, format: int64}
+        stale_s: {type: number}
+        never_current: {type: boolean}
+        live_stale_s: {type: number, nullable: true}
+        history_missing: {type: integer, format: int64}
+        waiting_for: {$ref: "#/components/schemas/Wait"}
+        packets: {type: integer, format: int64}
+        packets_made: {type: integer, format: int64}
+        pace_pps: {type: number}
+        holding_back: {type: boolean}
+        worst_lag_s: {type: number}
+        slowest: {type: string}
+        waiting: {type: integer}
+        post_wait_s: {type: number}
+        stranded_branches: {type: integer}
+        withheld: {type: array, items: {$ref: "#/components/schemas/Withheld"}}
+        log_bytes: {type: integer, format: int64}
+        disk_free_bytes: {type: integer, format: int64, nullable: true}
+        disk_trouble: {type: string}
+        radio_trouble: {type: array, items: {type: string}}
+        links: {type: array, items: {$ref: "#/components/schemas/LinkStatus"}, nullable: true}
+        counters: {$ref: "#/components/schemas/Counters"}
+    Overview:
+      description: Overview is the site as its post sees it.
+      type: object
+      nullable: true
+      required: [offered_per_s, accepted_per_s, waiting, waited_s, history, scarce_packets, post, tablets, counts]
+      properties:
+        offered_per_s: {type: number}
+        accepted_per_s: {type: number}
+        waiting: {type: integer}
+        waited_s: {type: number}
+        more_waiting: {type: boolean}
+        history: {type: array, items: {$ref: "#/components/schemas/Second"}, nullable: true}
+        why: {type: string}
+        scarce_packets: {type: integer, format: int64}
+        warnings: {type: array, items: {type: string}}
+        narrowest: {$ref: "#/components/schemas/Narrows"}
+        post: {$ref: "#/components/schemas/Tablet"}
+        tablets: {type: array, items: {$ref: "#/components/schemas/Tablet"}, nullable: true}
+        counts: {type: object, additionalProperties: {type: integer}}
+    Term:
+      description: Term names one life of a post.
+      type: object
+      required: [Count, Nonce]
+      properties:
+        Count: {type: integer}
+        Nonce: {type: integer, format: uint64}
+    Cutoff:
+      description: Cutoff is the first packets of a term's history.
+      type: object
+      nullable: true
+      required: [term, packets]
+      properties:
+        term: {$ref: "#/components/schemas/Term"}
+        packets: {type: integer, format: int64}
+    Wait:
+      description: Wait is the updates from First to Last, which the node is fetching for a reader.
+      type: object
+      required: [first, last, out_of_reach, holds_up_live]
+      properties:
+        first: {type: integer, format: int64}
+        last: {type: integer, format: int64}
+        out_of_reach: {type: boolean}
+        holds_up_live: {type: boolean}
+    Withheld:
+      description: Withheld is what a member accepted as the post, in terms that the end of its key has undone.
+      type: object
+      required: [post, updates_here, updates_known]
+      properties:
+        post: {type: string}
+        updates_here: {type: integer, format: int64}
+        updates_known: {type: integer, format: int64}
+    LinkStatus:
+      description: LinkStatus is one authenticated link.
+      type: object
+      required: [peer, send_rate_pps, useful_in_pps, round_trip_s, silence_s]
+      properties:
+        peer: {type: string}
+        send_rate_pps: {type: number}
+        useful_in_pps: {type: number}
+        round_trip_s: {type: number}
+        silence_s: {type: number}
+        path: {type: string}
+        path_bytes: {type: integer}
+        version: {type: string}
+        forger: {type: boolean}
+    Counters:
+      description: Counters are totals since the node started.
+      type: object
+      required: [frames_sent, frames_received, data_received, data_wasted, damaged_packets, forged_blocks, bytes_read, unsent]
+      properties:
+        frames_sent: {type: integer, format: int64}
+        frames_received: {type: integer, format: int64}
+        data_received: {type: integer, format: int64}
+        data_wasted: {type: integer, format: int64}
+        damaged_packets: {type: integer, format: int64}
+        forged_blocks: {type: integer, format: int64}
+        bytes_read: {type: integer, format: int64}
+        unsent: {type: integer, format: int64}
+    Second:
+      description: Second is the updates of one second.
+      type: object
+      required: [offered, accepted]
+      properties:
+        offered: {type: integer}
+        accepted: {type: integer}
+    Narrows:
+      description: Narrows is the smallest cut of the links that tablets have reported.
+      type: object
+      required: [rate_pps, links, beyond, limiting]
+      properties:
+        rate_pps: {type: number}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}, nullable: true}
+        beyond: {type: array, items: {type: string}, nullable: true}
+        partial: {type: boolean}
+        limiting: {type: boolean}
+        left_behind: {type: boolean}
+        places: {type: array, items: {$ref: "#/components/schemas/Narrows"}}
+        more_places: {type: boolean}
+    Tablet:
+      description: Tablet is one member, as of its last report.
+      type: object
+      required: [name, state, contact_s, lag_s, behind_packets, intake_pps, disk_hours, disk_free_bytes]
+      properties:
+        name: {type: string}
+        state: {type: string}
+        trouble: {type: array, items: {type: string}}
+        spare: {type: boolean}
+        panel: {type: boolean}
+        version: {type: string}
+        contact_s: {type: number, nullable: true}
+        lag_s: {type: number, nullable: true}
+        behind_packets: {type: integer, format: int64}
+        intake_pps: {type: number}
+        catch_up_s: {type: number}
+        disk_hours: {type: number, nullable: true}
+        disk_free_bytes: {type: integer, format: int64, nullable: true}
+        quota: {type: boolean}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+    Link:
+      description: Link is a held link.
+      type: object
+      required: [to, rate_pps]
+      properties:
+        from: {type: string}
+        to: {type: string}
+        rate_pps: {type: number}

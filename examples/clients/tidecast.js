@@ -1,0 +1,133 @@
+// A client of a node's HTTP API, for browsers and Node 18 or later. Copy it into your program.
+
+/**
+ * @typedef {object} Update docs/openapi.yaml has all its fields.
+ * @property {"update"} kind
+ * @property {string} cursor
+ * @property {number} seq
+ * @property {string} [text]
+ * @property {string} [base64] in place of text, where the update is not UTF-8
+ * @property {string} [subject]
+ * @property {boolean} [urgent]
+ * @property {boolean} [recovered] it was on a stranded branch, so it may be older than updates that came before it
+ * @property {string} [origin] where a recovered update first stood
+ *
+ * @typedef {{kind: "branch", cursor: string, seq: number, void: boolean}} Branch Undo every update whose number is above seq.
+ * @typedef {{kind: "place", cursor: string}} Place Where a reader from "latest" starts.
+ * @typedef {{kind: "waiting", cursor: string, reason: string}} Waiting Nothing can be read just now. The client keeps trying.
+ * @typedef {{reason: string, kind?: string, resume?: string, void?: boolean, verdict?: string}} Problem
+ */
+
+// A node is never silent for longer than 10 s.
+const silenceMs = 30_000, retryMs = 1000;
+
+/** Trying again would not help. After a problem of kind "hole", follow from its resume to skip the lost updates. */
+export class Refusal extends Error {
+  /** @param {Problem} problem */
+  constructor(problem) {
+    super(problem.reason);
+    this.name = "Refusal";
+    this.problem = problem;
+  }
+}
+
+export class Client {
+  /**
+   * @param {string} url
+   * @param {string} token
+   */
+  constructor(url = "http://127.0.0.1:7380", token = "") {
+    this.url = new URL("v1/updates", url.replace(/\/?$/, "/"));
+    this.headers = new Headers(token ? {Authorization: `Bearer ${token.trim()}`} : {});
+  }
+
+  /**
+   * Publishes once, however many attempts that takes. After any error but a Refusal, call it again with the same key.
+   * @param {string | Blob | ArrayBuffer} body
+   * @param {string} key
+   * @param {Record<string, string>} parameters such as {urgent: "true"}
+   * @param {number} patienceMs
+   * @returns {Promise<{seq: number, cursor: string}>}
+   */
+  async publish(body, key, parameters = {}, patienceMs = 60_000) {
+    if (!key.trim()) throw new TypeError("the key is empty, so a second attempt could publish twice");
+    const headers = new Headers(this.headers), deadline = performance.now() + patienceMs;
+    headers.set("Idempotency-Key", key);
+    for (;; await pause()) {
+      try {
+        const answer = await fetch(`${this.url}?${new URLSearchParams(parameters)}`, {method: "POST", body, headers, signal: AbortSignal.timeout(silenceMs)});
+        const outcome = await answer.json();
+        if (answer.ok) return outcome;
+        throw answer.headers.has("Retry-After") ? new Error(outcome.reason) : new Refusal(outcome);
+      } catch (error) {
+        if (error instanceof Refusal || performance.now() > deadline) throw error;
+      }
+    }
+  }
+
+  /**
+   * Yields what comes after a cursor, for ever. Save each event's cursor in one write with what you made of the event.
+   * @param {string} cursor "0" for everything, or "latest"
+   * @param {Record<string, string>} parameters such as {subject: "gauges/"}
+   * @returns {AsyncGenerator<Update | Branch | Place | Waiting>}
+   */
+  async *follow(cursor = "0", parameters = {}) {
+    for (;; await pause()) {
+      try {
+        for await (const [kind, data] of events(`${this.url}?${new URLSearchParams({...parameters, after: cursor})}`, this.headers)) {
+          if (kind === "update" || kind === "place") {
+            cursor = data.cursor;
+            yield {...data, kind};
+          } else if (kind === "branch") {
+            cursor = data.resume;
+            yield {kind, cursor, seq: parseInt(cursor), void: data.void ?? false};
+          } else if (data.reason) {
+            throw ["refused", "hole", "other_site"].includes(kind) ? new Refusal(data) : new Error(data.reason);
+          }
+        }
+      } catch (error) {
+        if (error instanceof Refusal) throw error;
+        yield {kind: "waiting", cursor, reason: String(error)};
+      }
+    }
+  }
+}
+
+/** @returns {Promise<void>} */
+const pause = () => new Promise(resolve => setTimeout(resolve, retryMs));
+
+/**
+ * Yields the kind and data of one connection's events, or of its refusal. An EventSource could neither read that nor send a token.
+ * @param {string} url
+ * @param {Headers} headers
+ * @returns {AsyncGenerator<[string, any]>}
+ */
+async function* events(url, headers) {
+  const connection = new AbortController();
+  /** @type {<T>(step: Promise<T>) => Promise<T>} */
+  const inTime = step => {
+    const timer = setTimeout(() => connection.abort(new Error("the node is silent")), silenceMs);
+    return step.finally(() => clearTimeout(timer));
+  };
+  try {
+    const answer = await inTime(fetch(url, {headers, signal: connection.signal}));
+    if (!answer.ok || !answer.body) {
+      const problem = await inTime(answer.json()).catch(() => ({reason: `the answer was ${answer.status}`}));
+      yield [problem.kind ?? (answer.status < 500 ? "refused" : "busy"), problem];
+      return;
+    }
+    const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let rest = "", chunk; !(chunk = await inTime(reader.read())).done;) {
+      const blocks = (rest + chunk.value).split("\n\n");
+      rest = blocks.pop() ?? "";
+      for (const block of blocks) {
+        /** @type {(name: string) => string | undefined} */
+        const field = name => block.split("\n").find(line => line.startsWith(name))?.slice(name.length).trim();
+        const data = field("data:");
+        if (data) yield [field("event:") ?? "update", JSON.parse(data)];
+      }
+    }
+  } finally {
+    connection.abort();
+  }
+}

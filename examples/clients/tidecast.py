@@ -1,0 +1,100 @@
+"""A client of a node's HTTP API, for Python 3.9 or later. Copy it into your program."""
+import json
+import time
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import Any, Iterator, Optional
+from urllib.parse import urlencode, urlsplit
+
+Fields = dict[str, Any]  # docs/openapi.yaml lists them
+
+SILENCE_S = 30  # a node is never silent for longer than 10 s
+RETRY_S = 1
+
+
+class Refusal(Exception):
+    """Trying again would not help. After a problem of kind "hole", follow from its "resume" to skip the lost updates."""
+
+    def __init__(self, problem: Fields) -> None:
+        super().__init__(problem["reason"])
+        self.problem = problem
+
+
+class Client:
+    def __init__(self, url: str = "http://127.0.0.1:7380", token: str = "") -> None:
+        self._url = urlsplit(url)
+        if self._url.scheme not in ("http", "https") or not self._url.hostname or self._url.port == 0:
+            raise ValueError(f"{url!r} is no URL such as http://127.0.0.1:7380")
+        self._headers = {"Authorization": "Bearer " + token.strip("\ufeff \r\n")} if token else {}
+
+    def publish(self, body: bytes, key: str, patience_s: float = 60, **parameters: str) -> Fields:
+        """Publishes once, however many attempts that takes. After any error but a Refusal, call it again with the same key."""
+        if not key.strip():
+            raise ValueError("the key is empty, so a second attempt could publish twice")
+        deadline = time.monotonic() + patience_s
+        while True:
+            try:
+                with self._ask("POST", parameters, {"Idempotency-Key": key}, body) as answer:
+                    outcome = _fields(answer)
+                    if answer.status == 200:
+                        return outcome
+                    raise ConnectionError(outcome["reason"]) if answer.getheader("Retry-After") else Refusal(outcome)
+            except (OSError, HTTPException):
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(RETRY_S)
+
+    def follow(self, cursor: str = "0", **parameters: str) -> Iterator[Fields]:
+        """Yields what comes after a cursor, or after "latest", for ever.
+
+        Each event has a "cursor". Save it in one write with what you made of the event. Its "kind" is one of:
+
+        update   Apply it. One that is "recovered" may be older than updates that came before it.
+        branch   Undo every update whose number is above its "seq".
+        place    A reader from "latest" starts here.
+        waiting  Nothing can be read just now, for its "reason". The client keeps trying.
+        """
+        while True:
+            try:
+                for kind, data in self._events({**parameters, "after": cursor}):
+                    if kind in ("update", "place"):
+                        cursor = data["cursor"]
+                        yield {**data, "kind": kind}
+                    elif kind == "branch":
+                        cursor = data["resume"]
+                        yield {"kind": kind, "cursor": cursor, "seq": int(cursor.partition("@")[0]), "void": data.get("void", False)}
+                    elif "reason" in data:
+                        raise Refusal(data) if kind in ("refused", "hole", "other_site") else ConnectionError(data["reason"])
+            except (OSError, HTTPException) as error:
+                yield {"kind": "waiting", "cursor": cursor, "reason": str(error)}
+            time.sleep(RETRY_S)
+
+    def _events(self, parameters: dict[str, str]) -> Iterator[tuple[str, Fields]]:
+        """Yields the kind and data of one connection's events, or of its refusal."""
+        with self._ask("GET", parameters, {}) as answer:
+            if answer.status != 200:
+                problem = _fields(answer)
+                yield problem.get("kind", "refused" if answer.status < 500 else "busy"), problem
+                return
+            block: dict[bytes, bytes] = {}
+            for line in answer:
+                name, _, value = line.partition(b":")
+                block[name] = value.strip()
+                if line == b"\n":  # an event that a break cut short never gets here
+                    if b"data" in block:
+                        yield block.get(b"event", b"update").decode(), json.loads(block[b"data"])
+                    block = {}
+
+    @contextmanager
+    def _ask(self, method: str, parameters: dict[str, str], headers: dict[str, str], body: Optional[bytes] = None) -> Iterator[HTTPResponse]:
+        connect = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
+        with closing(connect(self._url.netloc, timeout=SILENCE_S)) as connection:
+            connection.request(method, f"{self._url.path.rstrip('/')}/v1/updates?{urlencode(parameters)}", body, self._headers | headers)
+            with connection.getresponse() as answer:
+                yield answer
+
+
+def _fields(answer: HTTPResponse) -> Fields:
+    if answer.getheader("Content-Type") != "application/json":  # as from a proxy
+        return {"reason": f"the answer was {answer.status}"}
+    return dict(json.load(answer))
