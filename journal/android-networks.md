@@ -37,8 +37,9 @@ Loopback is open to every app, so the map gave away what the node's token guarde
 | option | against it |
 | --- | --- |
 | Always draw a key | Every desktop user needs a new step, while the node beside the map stays open. |
+| Lock wherever the node has a token | Built first. But a spare has one only so that Prometheus can reach it, and its crew would lose the map at the upgrade. So the lock is the default only on Android. |
 | Ask for the token as a password | Each crew's browser holds a secret that can publish and promote, and asks again after a restart. |
 | A cookie | Browsers send cookies to every port of a host, and so to any app that gets one page opened. |
-| **A key derived from the token, passed in a link's fragment and kept in the page's storage** | Chosen. One upgrade step, only for those with a token. The link is in the map's log. |
+| **A key derived from the token, passed in a link's fragment and kept in the page's storage** | Chosen. One upgrade step, only on Android. The link is in the map's log. |
 
 An app that takes the map's port while the map is stopped could still serve a page that reads the key. Only a shell that owns the WebView can prevent that.

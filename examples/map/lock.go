@@ -4,11 +4,28 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"io/fs"
 	"net/http"
+	"os"
 	"path"
+	"runtime"
 	"strings"
 )
+
+// onAndroid also knows the build for Linux when it runs there. Loopback is then open to apps that nobody has vetted.
+func onAndroid() bool { return runtime.GOOS == "android" || os.Getenv("ANDROID_DATA") != "" }
+
+// tokenForPage is empty for a page that is open to all.
+func tokenForPage(lock bool, token string) (string, error) {
+	switch {
+	case !lock:
+		return "", nil
+	case token == "":
+		return "", errors.New("any app on this tablet could read the map and dismiss orders: give the node and the map a token with --token-file, or accept that with --lock=false")
+	}
+	return token, nil
+}
 
 // pageKey opens the map and nothing else, so that a crew's browser need not hold the node's token.
 func pageKey(token string) string {
@@ -25,7 +42,7 @@ func pageLink(address, token string) string {
 	return "http://" + address + "/#key=" + pageKey(token)
 }
 
-// locked keeps the map as closed as its node. Only the page's own files, which say nothing of the site, are open to all.
+// locked asks for the token or its key. Only the page's own files, which say nothing of the site, are open to all.
 func locked(token string, next http.Handler) http.Handler {
 	if token == "" {
 		return next

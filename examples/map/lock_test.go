@@ -24,7 +24,7 @@ func startLocked(t *testing.T) (address string) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	file, ended := holding(t, ""), make(chan error)
-	go func() { ended <- run(ctx, node{fake.address, lockToken}, file, listener) }()
+	go func() { ended <- run(ctx, node{fake.address, lockToken}, file, listener, lockToken) }()
 	t.Cleanup(func() {
 		stop()
 		if err := <-ended; err != nil {
@@ -34,7 +34,21 @@ func startLocked(t *testing.T) (address string) {
 	return listener.Addr().String()
 }
 
-func TestOtherAppsCannotReadOrDismissWhereTheNodeHasAToken(t *testing.T) {
+func TestOnAndroidTheMapIsLockedOrDoesNotStart(t *testing.T) {
+	t.Setenv("ANDROID_DATA", "/data")
+	if got, err := tokenForPage(onAndroid(), lockToken); got != lockToken {
+		t.Errorf("the page's token is %q, %v", got, err)
+	}
+	if _, err := tokenForPage(onAndroid(), ""); err == nil {
+		t.Error("it starts with no token")
+	}
+	t.Setenv("ANDROID_DATA", "")
+	if got, err := tokenForPage(onAndroid(), lockToken); got != "" || err != nil {
+		t.Errorf("a spare's token, which is for the network, locks its crew out: %v", err)
+	}
+}
+
+func TestOtherAppsCannotReadALockedMapOrDismissOnIt(t *testing.T) {
 	t.Parallel()
 	address := startLocked(t)
 	for given, want := range map[string]int{"": 401, pageKey(""): 401, pageKey(lockToken): 200, lockToken: 200} {

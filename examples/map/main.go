@@ -21,7 +21,6 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,20 +42,22 @@ func main() {
 	file := flag.String("state", "map.json", "the `file` that keeps the map and its cursor")
 	port := flag.Int("port", 7390, "the loopback `port` of the page")
 	tokenFile := flag.String("token-file", "", "read the node's token from this `file`, or set $TIDECAST_TOKEN")
+	lock := flag.Bool("lock", onAndroid(), "keep other programs out: open the page only by the link that is printed; needs the node's token")
 	flag.Parse()
 	log.SetOutput(logpipe.Stderr())
 	token, err := readToken(*tokenFile)
 	if err != nil {
 		log.Fatal(err)
 	}
-	if token == "" && runtime.GOOS == "android" {
-		log.Fatal("any app on this tablet could read the map and dismiss orders: give the node and the map a token with --token-file")
+	pageToken, err := tokenForPage(*lock, token)
+	if err != nil {
+		log.Fatal(err)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(*port))
 	if err == nil {
-		log.Printf("the map is at %s", pageLink(listener.Addr().String(), token))
-		err = run(ctx, node{*address, token}, *file, listener)
+		log.Printf("the map is at %s", pageLink(listener.Addr().String(), pageToken))
+		err = run(ctx, node{*address, token}, *file, listener, pageToken)
 	}
 	if stop(); err != nil {
 		log.Fatal(err)
@@ -84,7 +85,7 @@ func readToken(name string) (string, error) {
 }
 
 // run follows the node and serves the page until ctx ends.
-func run(ctx context.Context, source node, name string, listener net.Listener) error {
+func run(ctx context.Context, source node, name string, listener net.Listener, pageToken string) error {
 	if _, _, bad := net.SplitHostPort(source.address); bad != nil || strings.Contains(source.address, "/") {
 		return errors.Join(fmt.Errorf("--node %q is not a host:port", source.address), listener.Close())
 	}
@@ -95,7 +96,7 @@ func run(ctx context.Context, source node, name string, listener net.Listener) e
 	defer file.close()
 	f := follower{source, file.atlas, &health{}}
 	saveAlerts := func() { f.health.saved(alertsSuffix, file.saveAlerts()) }
-	server := &http.Server{Handler: locked(source.token, routes(f.atlas, f.health, saveAlerts)), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+	server := &http.Server{Handler: locked(pageToken, routes(f.atlas, f.health, saveAlerts)), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		f.health.watch(ctx, f.node, f.atlas)

@@ -29,7 +29,7 @@ func start(t *testing.T, source, file, address string) (bound string, stop func(
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- run(ctx, node{address: source}, file, listener) }()
+	go func() { ended <- run(ctx, node{address: source}, file, listener, "") }()
 	stop = sync.OnceFunc(func() {
 		if cancel(); <-ended != nil {
 			t.Error("the program failed")
@@ -95,7 +95,7 @@ func TestSlipsEndTheProgramWithTheCause(t *testing.T) {
 		if err := errors.Join(err, os.WriteFile(file, []byte(c.saved), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if err := run(meshtest.Context(t), node{address: c.node}, file, listener); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := run(meshtest.Context(t), node{address: c.node}, file, listener, ""); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%+v gave %v", c, err)
 		}
 	}
