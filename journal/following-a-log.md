@@ -23,7 +23,7 @@ since a deleted "level 3" would hide a new one. It is the second rule, for logs 
 
 ## Which file is which
 
-A file is known by its inode, and otherwise by its length and its first and last 256 bytes. Names only find files and order new ones.
+A file is known by its inode, and otherwise by its length, its first and last 256 bytes and a checksum. Names only find files and order new ones.
 
 A seeded test takes a logger's rotation a step at a time, with half-written lines, copies and archives, and lets the follower look or restart between any two steps.
 
@@ -37,7 +37,7 @@ A seeded test takes a logger's rotation a step at a time, with half-written line
 The wrong guess was that a log with the same inode and the same first bytes is the same log. One that holds only its heading passes that test after every rotation.
 
 Nothing can tell an emptied log that has regained the very same lines from one that was left alone. Nor, with no position, can anything tell how many of a run of equal lines were deleted. A second reader
-[upholds both](bugs/equal-lines-pass-for-published-ones.md), but finds that the samples [miss more than that](bugs/refilled-log-is-known-only-by-its-ends.md).
+[upholds both](bugs/equal-lines-pass-for-published-ones.md), but found that without the checksum the samples [missed more than that](bugs/refilled-log-is-known-only-by-its-ends.md).
 
 ## Idle cost
 

@@ -12,4 +12,4 @@ A log that is replaced is no different, since an editor or `rsync` replaces a lo
 
 Nor can a run with no position count the equal lines of a deleted file. The post has ten tips, and the log has ten. Either all are published, or five were in a file that is gone and five are new.
 
-**A second reader upholds this.** It holds only where every byte up to the old end is the same. A log that [differs in its middle](refilled-log-is-known-only-by-its-ends.md) could be found out, and is not.
+**A second reader upholds this.** It holds only where every byte up to the old end is the same. A log that [differs in its middle](refilled-log-is-known-only-by-its-ends.md) is found out.

@@ -14,7 +14,7 @@ import (
 	"tidecast/internal/host/logtail"
 )
 
-const positionFormat = 1
+const positionFormat = 2
 
 // position says that a publisher's first so many updates are the log's lines up to a place. Any earlier one is as right, and only slower to start from.
 type position struct {

@@ -102,19 +102,23 @@ func (m *matching) recognise(e entry, sameInode []*file) (*file, error) {
 		source.close()
 		return nil, cmp.Or(err, fs.ErrNotExist)
 	}
+	defer func() { source.reread = rereading{looked: m.now(), done: m.now()} }()
 	for _, f := range sameInode {
+		if f.source != nil || f.Gone || !f.Live && e.live {
+			continue
+		}
 		// A new file often gets the inode of one that was deleted.
 		sample := f.Sample
 		if source.isPacked() && f.Stored == e.info.Size() {
-			sample = Sample{Size: int64(len(f.Head)), Head: f.Head}
+			sample = Sample{Size: int64(len(f.Head)), Head: f.Head, Tail: f.Head}
 		}
-		if held, _ := source.holds(sample); held && f.source == nil && !f.Gone && (f.Live || !e.live) {
+		if held, _ := source.holds(sample); held {
 			f.source = source
 			return f, nil
 		}
 	}
 	stranger := &file{Mark: Mark{Inode: inodeOf(e.info)}, source: source}
-	if stranger.Sample, err = source.sample(); err != nil || stranger.Size == 0 && !source.isPacked() {
+	if stranger.Sample, err = source.sample(Sample{}); err != nil || stranger.Size == 0 && !source.isPacked() {
 		source.close()
 		return nil, cmp.Or(err, fs.ErrNotExist)
 	}
@@ -144,17 +148,21 @@ func (m *matching) matchByText() {
 		}) || !f.Live {
 			continue
 		}
-		m.claim(f, func(c *file) bool {
-			if !c.Live {
-				return false
-			}
-			lost, found := c.trimmedFrom(f.Sample)
-			if found {
-				f.trimmed, f.offset = f.trimmed+lost, max(f.offset-lost, 0)
-			}
-			return found
-		})
+		m.claim(f, func(c *file) bool { return c.Live && m.followEdit(f, c) })
 	}
+}
+
+// followEdit moves a file's offset to where its last lines are in the new log. It reports false if they are not there.
+func (m *matching) followEdit(f, edited *file) bool {
+	lost, found := edited.trimmedFrom(f.Sample)
+	sameHead := bytes.Equal(edited.Head, f.Head)
+	if isRefilled := lost == 0 && sameHead && edited.Inode == f.Inode; !found || isRefilled {
+		return false
+	} else if lost <= 0 || sameHead {
+		m.warn(f.Path + " has been edited; it is followed from the last line that was read, and changes before that are not published")
+	}
+	f.trimmed, f.offset = f.trimmed+lost, max(f.offset-lost, 0)
+	return true
 }
 
 // claim has a missing file go on in the oldest stranger or copy that fits. Files keep their order.

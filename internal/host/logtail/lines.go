@@ -101,7 +101,7 @@ func (l *Log) readOn(f *file) (text []byte, ok bool) {
 		}
 	}
 	if !f.source.isPacked() {
-		if held, failure := f.source.holds(f.Sample); !held && failure == nil { // it was emptied meanwhile
+		if held, failure := f.source.holdsEnds(f.Sample); !held && failure == nil { // it was emptied meanwhile
 			f.letGo()
 			l.listDue = time.Time{}
 			return nil, false

@@ -141,12 +141,16 @@ func (l *Log) refreshAll(files []*file) (intact bool) {
 
 // refresh notes a file's growth. If it has been emptied or rewritten, it lets go of it, and reports false.
 func (l *Log) refresh(f *file) bool {
-	before := f.source.info
-	if info, err := f.source.file.Stat(); err == nil && isUnchanged(info, before) && info.Size() == f.Stored && (f.source.isPacked() || !l.isFresh(info)) {
+	before, reread := f.source.info, &f.source.reread
+	defer func() { reread.looked = l.now() }()
+	info, err := f.source.file.Stat()
+	isStill := err == nil && isUnchanged(info, before) && info.Size() == f.Stored && (f.source.isPacked() || !l.isFresh(info))
+	whole := reread.isDue(l.now(), f.Size, !isStill)
+	if isStill && !whole {
 		return true
 	}
-	sample, sampleErr := f.source.sample()
-	held, err := f.source.holds(f.Sample)
+	sample, sampleErr := f.source.sample(f.Sample)
+	held, err := f.source.matches(f.Sample, whole)
 	switch {
 	case err != nil: // it is opened afresh, which a disk that has been mounted again needs
 		l.warnOnce("%v; trying again", err)

@@ -402,11 +402,53 @@ func TestALogThatRegainsTheSameLinesIsOneThatHasGrown(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/refilled-log-is-known-only-by-its-ends.md.
 func TestFollowingFindsOutARefilledLogThatDiffersOnlyInItsMiddle(t *testing.T) {
 	t.Parallel()
-	calm := strings.Repeat("level 3\n", 50)
-	if got := refilled(t, calm+"level 3\n"+calm, calm+"level 9\n"+calm); !strings.Contains(got, "level 9") {
-		t.Skip("a known issue: the new lines pass for the old")
+	for _, calm := range []string{strings.Repeat("level 3\n", 50), strings.Repeat("level 3\n", 50) + "end\n"} {
+		before, after := calm+"level 3\n"+calm, calm+"level 9\n"+calm
+		if got := refilled(t, before, after); got != after {
+			t.Errorf("after a stop it read %q", got)
+		}
+		for _, keepsCopy := range []bool{false, true} {
+			log := newFollowedLog(t)
+			log.add("", before)
+			log.written("", 0)
+			if log.gives(before); keepsCopy {
+				log.add(".1.gz", gzipped(before))
+			}
+			log.must(os.WriteFile(log.path, []byte(after), 0o600))
+			log.gives(after)
+		}
 	}
+}
+
+func TestALongLogIsNotReadAgainAtEachLineYetIsFoundOut(t *testing.T) {
+	t.Parallel()
+	log, calm, began := newFollowedLog(t), strings.Repeat("level 3\n", alwaysReread/8), time.Now()
+	log.now = func() time.Time { return began.Add(*log.skipped) }
+	log.add("", calm+"level 3\n"+calm)
+	log.take()
+	log.add("", "a\n")
+	*log.skipped += time.Millisecond
+	log.Look()
+	log.Read()[0].Settle()
+	after := calm + "level 9\n" + calm + "a\n"
+	log.must(os.WriteFile(log.path, []byte(after), 0o600))
+	log.written("", 0)
+	*log.skipped += time.Millisecond
+	log.Look()
+	log.warned()
+	log.gives(after)
+	log.warned("emptied")
+}
+
+func TestFollowingSaysThatALogWasEditedAndRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	log, calm := newFollowedLog(t), strings.Repeat("level 3\n", 50)
+	log.add("", calm+"levle 4\n"+calm+"end\n")
+	log.take()
+	log.add(".new", calm+"level 4\n"+calm+"end\nnew\n")
+	log.must(os.Rename(log.path+".new", log.path))
+	log.gives("new\n")
+	log.warned("edited")
 }

@@ -3,6 +3,7 @@ package logtail
 import (
 	"bytes"
 	"errors"
+	"hash/crc32"
 	"io"
 )
 
@@ -19,10 +20,14 @@ type Sample struct {
 	Size int64  `json:"size"`
 	Head []byte `json:"head"`
 	Tail []byte `json:"tail"`
+	// Sum is the CRC-32 of all that comes before Tail.
+	Sum uint32 `json:"sum"`
 }
 
-// sample takes the file as it is now. What it covers outlasts a power cut.
-func (s *source) sample() (taken Sample, err error) {
+func (s Sample) tailStart() int64 { return s.Size - int64(len(s.Tail)) }
+
+// sample takes the file as it is now, and sums only what an earlier sample has not. What it covers outlasts a power cut.
+func (s *source) sample(earlier Sample) (taken Sample, err error) {
 	defer s.rest()
 	info, err := s.file.Stat()
 	if err != nil {
@@ -35,18 +40,41 @@ func (s *source) sample() (taken Sample, err error) {
 	length := min(taken.Size, sampleBytes)
 	taken.Head, taken.Tail = make([]byte, length), make([]byte, length)
 	_, headErr := s.ReadAt(taken.Head, 0)
-	_, tailErr := s.ReadAt(taken.Tail, taken.Size-length)
-	return taken, errors.Join(headErr, tailErr, s.durable.Secure(s.file))
+	sum, sumErr := s.sumOn(earlier, taken.tailStart())
+	_, tailErr := s.ReadAt(taken.Tail, taken.tailStart())
+	taken.Sum = sum
+	return taken, errors.Join(headErr, sumErr, tailErr, s.durable.Secure(s.file))
+}
+
+func (s *source) sumOn(from Sample, end int64) (sum uint32, err error) {
+	sum, at := from.Sum, from.tailStart()
+	for piece := make([]byte, min(max(end-at, 0), readBytes)); at < end && err == nil; at += int64(len(piece)) {
+		piece = piece[:min(end-at, readBytes)]
+		_, err = s.ReadAt(piece, at)
+		sum = crc32.Update(sum, crc32.IEEETable, piece)
+	}
+	return sum, err
 }
 
 // holds reports whether the file begins with the sampled text. An error is the disk's, and says nothing of that.
-func (s *source) holds(sample Sample) (bool, error) {
+func (s *source) holds(sample Sample) (bool, error) { return s.matches(sample, true) }
+
+// holdsEnds takes the middle on trust.
+func (s *source) holdsEnds(sample Sample) (bool, error) { return s.matches(sample, false) }
+
+func (s *source) matches(sample Sample, whole bool) (bool, error) {
 	defer s.rest()
-	head, tail := make([]byte, len(sample.Head)), make([]byte, len(sample.Tail))
+	head, tail, sum := make([]byte, len(sample.Head)), make([]byte, len(sample.Tail)), sample.Sum
 	_, err := s.ReadAt(head, 0)
 	if err == nil && bytes.Equal(head, sample.Head) {
-		if _, err = s.ReadAt(tail, sample.Size-int64(len(tail))); err == nil {
-			return bytes.Equal(tail, sample.Tail), nil
+		if whole {
+			sum, err = s.sumOn(Sample{}, sample.tailStart())
+		}
+		if err == nil {
+			_, err = s.ReadAt(tail, sample.tailStart())
+		}
+		if err == nil {
+			return sum == sample.Sum && bytes.Equal(tail, sample.Tail), nil
 		}
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -60,7 +88,7 @@ func (f *file) beginsWith(sample Sample) bool {
 	if f.source == nil || f.Size < sample.Size || !bytes.HasPrefix(f.Head, sample.Head) {
 		return false
 	} else if f.Size == sample.Size {
-		return bytes.Equal(f.Tail, sample.Tail)
+		return f.Sum == sample.Sum && bytes.Equal(f.Tail, sample.Tail)
 	}
 	held, _ := f.source.holds(sample)
 	return held

@@ -50,6 +50,7 @@ type source struct {
 	file    *os.File
 	info    fs.FileInfo // as of the last sample
 	durable Durable
+	reread  rereading
 
 	unpacked io.Reader // nil until a compressed file is read
 	at       int64     // in that
