@@ -345,3 +345,18 @@ func TestAPostThatWaitsForItsPanelCanStillRevokeTheSpare(t *testing.T) {
 	}
 	u.awaitState(0, StateAccepting)
 }
+
+func TestAPostThatDiesAsItTakesTheRoleBackStopsNobodyForGood(t *testing.T) {
+	u := newUnattended(t, 1, 9)
+	u.powerLoss(0)
+	u.work(5 * time.Second)
+	u.start(0)
+	u.await("the answers", time.Minute, func() bool { return !u.nodes[0].ledger.election.Opening().IsZero() })
+	u.powerLoss(0)
+	if pause := u.longestPause(30 * time.Second); pause > 27*time.Second || u.status(9).Forced != 1 {
+		t.Fatalf("it paused for %v\n%s", pause, u.mesh)
+	}
+	u.start(0)
+	u.work(25 * time.Second)
+	u.expect(0, 2)
+}

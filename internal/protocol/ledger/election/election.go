@@ -223,7 +223,7 @@ func (e *Election) bid(now time.Duration, term packet.Term) {
 	next := &poll{
 		term: term, answers: map[site.ID]vote{}, end: e.everHeld(), Wait: Wait{For: "its disk"},
 		callGap: leastCallGap, startedAt: now, answeredAt: now, refilledAt: now, reviewAt: now,
-		patientUntil: now + neighbourPatience, enoughAt: control.Never, panelOnlyUntil: now,
+		patientUntil: now + neighbourPatience, enoughAt: control.Never, panelAt: control.Never, panelOnlyUntil: now,
 	}
 	if e.poll != nil {
 		next.tries = e.poll.tries

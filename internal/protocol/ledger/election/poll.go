@@ -49,6 +49,8 @@ type poll struct {
 	startedAt, answeredAt, refilledAt, reviewAt, openedAt time.Duration
 	// patientUntil ends a whole post's wait for particular tablets. enoughAt is when it first had the answers that it needs.
 	patientUntil, enoughAt time.Duration
+	// panelAt is when it first waited for a bidder alone.
+	panelAt time.Duration
 	// bidder is this node's disk in a takeover, and otherwise 0.
 	bidder message.Disk
 	// forerunner is a post that is still running, and so has the longest tail. It is asked with the panel.
@@ -196,6 +198,9 @@ func (e *Election) heardEnough(now time.Duration) bool {
 	switch members := e.clerk.Standing().IDs(); {
 	case e.surePanel(p) != nil:
 		return len(e.toCall(now, p)) == 0 || e.heardTheLast(now, p)
+	case e.record.Unbidden && !e.record.Promoted && e.doubted() == doubtTakeover && e.panelHasAnswered(p):
+		p.For, p.Awaited, p.panelAt = "a node that had begun to take over", nil, min(p.panelAt, now)
+		return now >= p.panelAt+bidderPatience
 	case now < p.panelOnlyUntil:
 		p.For, p.Awaited = "the answers of the panel", members
 	case e.doubted() != "" && !e.record.Promoted:

@@ -15,6 +15,8 @@ const (
 	lastQuiet, lastPatience = 200 * time.Millisecond, time.Second
 	// panelFirst is how long a takeover asks only the panel, whose answers would otherwise queue behind thousands.
 	panelFirst = 8 * time.Second
+	// bidderPatience is how long a takeover waits for an earlier bidder, which may have died as it bid. Its term is then forced.
+	bidderPatience = 15 * time.Second
 )
 
 // vouchingDisk is this node's disk, or none if the end of its log is damaged, where it may have lost what it gave a receipt for.
@@ -60,6 +62,15 @@ func (e *Election) surePanel(p *poll) panel.Members {
 		return asked.Members
 	}
 	return nil
+}
+
+// panelHasAnswered reports that only a silent bidder can be keeping the poll from being sure.
+func (e *Election) panelHasAnswered(p *poll) bool {
+	asked := e.clerk.Standing()
+	return asked.Quorate(slices.DeleteFunc(slices.Clone(asked.Members), func(m panel.Member) bool {
+		answer := e.answerOf(p, m.ID)
+		return answer.Disk != m.Disk || answer.Panel.After(asked.ID)
+	}))
 }
 
 // isRemembered reports that all but one of the panel would send a later candidate to this node.
