@@ -135,7 +135,8 @@ func (ch *change) passBarrier(ctx context.Context) bool {
 func (c *connection) hasGivenAll() bool {
 	c.holding.Lock()
 	defer c.holding.Unlock()
-	return bridge.IsClosed(c.drained) && (c.heldCount > 0 || c.load().resumed)
+	l := c.load()
+	return bridge.IsClosed(c.drained) && l.parked == 0 && (c.heldCount > 0 || l.resumed)
 }
 
 func (ch *change) awaitAll(ctx context.Context, holds func(*connection) bool) bool {

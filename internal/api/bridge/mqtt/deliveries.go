@@ -12,6 +12,9 @@ import (
 // placesInASession keeps the places of one session far from those of any other, since each begins at a random multiple of it.
 const placesInASession = 1 << 32
 
+// mostParked bounds the bytes that wait for a forgotten delivery's acknowledgement. More are taken, at the risk of repeats.
+const mostParked = bridge.OutboxRoom / 4
+
 // deliveries is a session's messages that the broker may send again, as it does after any break. It does no I/O, and belongs to the outbox's lock.
 //
 // A packet id and a payload do not tell a repeat from an equal reading, since an id is free once it is acknowledged.
@@ -59,6 +62,14 @@ type sitting struct {
 	isDeaf     bool
 	confirming int             // how many of owed are being acknowledged
 	marks      map[uint64]bool // that were in the stream when it resumed
+	// parked came behind a forgotten delivery. If that comes again it shifts their places, so they get none until it cannot.
+	parked      []judged
+	parkedBytes int
+}
+
+type judged struct {
+	arrival *arrival
+	message *bridge.Message
 }
 
 func newDeliveries(session string, o *bridge.Outbox, folder uint64, saved []*bridge.Message) *deliveries {
@@ -142,6 +153,21 @@ func (d *deliveries) endRepeats() {
 func (d *deliveries) take(a *arrival, m *bridge.Message) {
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
+	if len(d.owed) != 1 || !d.owed[0].Disowned {
+		d.place(a, m)
+	} else if d.parked, d.parkedBytes = append(d.parked, judged{a, m}), d.parkedBytes+len(a.payload)+len(m.Body); d.parkedBytes > mostParked {
+		d.unpark()
+	}
+}
+
+func (d *deliveries) unpark() {
+	for _, p := range d.parked {
+		d.place(p.arrival, p.message)
+	}
+	d.parked, d.parkedBytes = nil, 0
+}
+
+func (d *deliveries) place(a *arrival, m *bridge.Message) {
 	name := bridge.Delivery{Session: d.session, PacketID: a.packetID, Hash: a.hash, QoS: a.qos}
 	d.next += (uint64(a.packetID) + mqttWindow - d.next%mqttWindow) % mqttWindow
 	var known *bridge.Message
@@ -194,15 +220,15 @@ func (d *deliveries) recall(name bridge.Delivery) (m *bridge.Message) {
 
 // load is what a connection has yet to acknowledge.
 type load struct {
-	count, confirming     int
-	head, next            uint64
-	resumed, repeatsEnded bool
+	count, confirming, parked int
+	head, next                uint64
+	resumed, repeatsEnded     bool
 }
 
 func (d *deliveries) load() load {
 	d.outbox.Lock()
 	defer d.outbox.Unlock()
-	return load{len(d.owed), d.confirming, d.head(), d.next, d.resumed, d.repeatsEnded}
+	return load{len(d.owed) + len(d.parked), d.confirming, len(d.parked), d.head(), d.next, d.resumed, d.repeatsEnded}
 }
 
 // noteLull is for a broker that has sent nothing for a while. If it is owed nothing, it has nothing more.

@@ -77,6 +77,7 @@ func (d *deliveries) done(e errand) {
 	d.outbox.Disown(d.owed[:len(e.acks)]...)
 	d.isDeaf = false
 	d.owed, d.confirming, d.handover.confirmed, d.handover.stalled = d.owed[len(e.acks):], 0, e.round, false
+	d.unpark()
 	d.outbox.Unlock()
 	if slices.ContainsFunc(e.notes, func(n note) bool { return n.name != summaryName && n.content != nil }) {
 		_ = d.outbox.Save() // which lets the offers go; it tells of a failure itself

@@ -28,8 +28,6 @@ type relay struct {
 	// leeway counts the repeats that MQTT leaves no way to avoid.
 	leeway    int
 	forgotten [2]*arrival
-	// repeated reports any more than those.
-	repeated func(format string, args ...any)
 }
 
 type relayLink struct {
@@ -42,7 +40,7 @@ type relayLink struct {
 var sensorTopics = []string{"site/orders/1", "site/gauge/1", "site/gauge/alarm"}
 
 func newRelay(trial *bridgetest.Trial) *relay {
-	r, draw := &relay{Trial: trial, repeated: trial.T.Fatalf, sent: map[string]int{}, notes: [2]shelved{{}, {}}, folders: 1}, trial.Random.IntN
+	r, draw := &relay{Trial: trial, sent: map[string]int{}, notes: [2]shelved{{}, {}}, folders: 1}, trial.Random.IntN
 	r.Post.AllowsGaps, r.room = draw(2) == 0, noteSizes[1-draw(2)]
 	r.broker = modelBroker{lowestFree: r.Seed%3 == 1, oneCopy: draw(2) == 0, window: []int{3, 100}[draw(2)]}
 	r.broker.sessions = [2]modelSession{{ids: map[string]int{}, lastID: 1}, {ids: map[string]int{}, lastID: 1}}
@@ -208,7 +206,7 @@ func (r *relay) expectEachOnce(inOrder bool) {
 		}
 	}
 	if repeats > r.leeway {
-		r.repeated("%d readings came twice, where MQTT explains %d: %s", repeats, r.leeway, r.Post.Log)
+		r.T.Fatalf("%d readings came twice, where MQTT explains %d: %s", repeats, r.leeway, r.Post.Log)
 	}
 }
 
@@ -229,13 +227,10 @@ func (r *relay) takeTurns(folders int, numbered bool) {
 	r.expectEachOnce(numbered)
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/followers-of-a-forgotten-reading-come-twice.md.
 func TestOnlyAForgottenReadingComesTwiceAndNotThoseBehindIt(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
-		r := newRelay(bridgetest.NewTrial(t, seed, 0))
-		r.repeated = t.Skipf
-		r.takeTurns(3, true)
+		newRelay(bridgetest.NewTrial(t, seed, 0)).takeTurns(3, true)
 	}
 }
 
