@@ -13,7 +13,7 @@ So a tablet now needs two other disks' proofs, and one deadline runs from its qu
 | Two wherever the answers show room for two | A new spare has the room at once, and the copies hours later. Every full tablet would stop storing meanwhile, and so would they for a dead card or a false claim. |
 | **The same, while the second copy makes progress** | Chosen. The wait ends 15 s after the last progress, and progress counts until the stream starts another segment. |
 
-Only the last was built. The post warns of all that is on one disk. A second reader finds that the wait ends sooner than it must, which is [an open bug](bugs/slow-second-copy-is-not-awaited.md).
+Only the last was built. The post warns of all that is on one disk. A second reader found that the wait ended sooner than it must. Now it ends [only for a tablet that the post cannot do without](bugs/slow-second-copy-is-not-awaited.md), after 18 s.
 
 ## What it costs a large site
 

@@ -21,15 +21,19 @@ const (
 	digestsShare = 32
 	// shedGap is how often a growing log is measured against its disk, which others may be filling.
 	shedGap = 2 * time.Second
+	// reseatTime is how long a post that is short of witnesses has to replace one that has stopped storing.
+	reseatTime = 4 * time.Second
 )
 
-var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have")
+var errLastCopy = errors.New("there is no room, and this tablet keeps old updates that no other disk in reach is known to have, or only one")
 
 type shedding struct {
 	plan   *keep.Keeper
 	quota  int64
 	grown  uint64 // packets taken since the disk was last measured
 	shedAt time.Duration
+	// shortAt is since when the post has been short of witnesses while this node has not been storing, or control.Never.
+	shortAt time.Duration
 }
 
 // room is how many segments the node may keep.
@@ -108,6 +112,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	room, held, end := l.reviewRoom(), l.log.Segments(), max(l.log.End(), l.mark.packets, 1)
 	self := keep.Self{Epoch: l.Epoch(), Room: room, Head: uint32((end - 1) / size), Held: l.verifiable(l.log.SyncedRuns), Doubtful: l.log.Doubtful()}
 	self.DiskWait = l.log.TrimWait()
+	self.End, self.OnDuty, self.Missed = end, l.witness.OnDuty(), l.isMissed(now)
 	for from, to := range l.log.Runs {
 		self.Present.Add(store.Span{From: from, To: to})
 	}
@@ -139,6 +144,17 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 		l.log.Refuse(errLastCopy)
 	}
 	h.fetcher.Review() // the share may have changed
+}
+
+// isMissed reports that the node has stopped storing, and that the post has found no witness to take its place.
+func (l *replica) isMissed(now time.Duration) bool {
+	short := l.witness.PostIsShort()
+	if l.log.Err() == nil || l.witness.OnDuty() && !short {
+		l.history.shortAt = control.Never
+	} else if short { // the duty comes and goes while the post searches
+		l.history.shortAt = min(l.history.shortAt, now)
+	}
+	return short && now-reseatTime >= l.history.shortAt
 }
 
 // handOver gets dismissed packets that are in the way to the post, and reports whether there may be more.

@@ -1,12 +1,17 @@
 package ledger
 
 import (
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"tidecast/internal/base/site"
+	"tidecast/internal/base/vfs"
 	"tidecast/internal/protocol/ledger/keep"
 	"tidecast/internal/protocol/ledger/message"
+	"tidecast/internal/testkit/longtest"
 )
 
 func TestAQuotaTrimsNothingThatAwaitsItsMark(t *testing.T) {
@@ -82,5 +87,53 @@ func TestAProofCountsOnlyForWhoSignedIt(t *testing.T) {
 	}
 	if m.revokeAt(1, 5); trust(5, 5, 5) != keep.None {
 		t.Error("a revoked spare is trusted")
+	}
+}
+
+// The spare answers the roll, and so offers its room, but it stores nothing.
+func TestFullTabletsKeepWhatSecondCopiesTheyCanAndTheSiteGoesOn(t *testing.T) {
+	longtest.Only(t)
+	for name, c := range map[string]struct {
+		pairs  [][2]int
+		broken []int // the first is the spare
+		kept   int
+	}{
+		"both tablets are needed":    {[][2]int{{0, 1}, {0, 2}, {1, 2}, {2, 3}}, []int{3}, 0},
+		"two can be done without":    {twoCamps, []int{5}, 2},
+		"the stand-ins cannot write": {twoCamps, []int{5, 3, 4}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, p := shortOfRoom(t, c.pairs, 2)
+			m.makeSpare(c.broken[0])
+			p.publish(10)
+			m.run(5 * time.Second)
+			for _, id := range c.broken {
+				m.nodes[id].disk.SetFault(func(op vfs.Op, name string) error {
+					if op == vfs.OpWrite && strings.HasSuffix(name, ".seg") {
+						return syscall.EIO
+					}
+					return nil
+				})
+			}
+			var longest time.Duration
+			for range 6 * smallSegment / 16 {
+				start := m.now
+				p.publish(16)
+				longest = max(longest, m.now-start)
+				m.run(time.Second)
+			}
+			kept := 0
+			for start := uint64(0); start < 4*smallSegment; start += smallSegment {
+				if slices.ContainsFunc(m.nodes[1:], func(n *node) bool { return !slices.Contains(c.broken, n.id) && n.ledger.log.Has(start) }) {
+					kept++
+				}
+			}
+			if kept < c.kept || longest > 10*time.Second {
+				t.Errorf("tablets keep %d old segments, and an update waited %v\n%s", kept, longest, m)
+			}
+			for _, n := range m.nodes[1:] {
+				p.expectGaps(n.id, p.total-16)
+			}
+		})
 	}
 }

@@ -40,11 +40,13 @@ func TestWithRoomForTwoCopiesTwoGoodOnesAreLeft(t *testing.T) {
 	}
 }
 
-func TestASpareThatNeverDeliversStopsNoTabletFromStoring(t *testing.T) {
+func TestASpareThatNeverDeliversStopsNoWitnessThatThePostNeeds(t *testing.T) {
 	c := newCamp(1, Unlimited, 3)
 	c.members[1].later = func(func(time.Duration)) {}
 	tablet := c.members[2]
+	tablet.onDuty = true
 	for i := range 600 {
+		c.trickled++
 		if c.run(tick); i%20 == 0 && i < 300 {
 			c.grow(1, 0)
 		}
@@ -72,14 +74,34 @@ func TestAProofThatWasHeldUpOnItsWayDoesNotCount(t *testing.T) {
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/slow-second-copy-is-not-awaited.md.
 func TestATabletThatLosesNothingByWaitingWaitsForASecondCopy(t *testing.T) {
 	c := newCamp(1, Unlimited, Recent+1)
 	c.grow(Recent, time.Second)
 	spare, tablet := c.members[1], c.members[2]
 	spare.rotten, spare.later = []uint32{0}, func(func(time.Duration)) {}
-	tablet.room = Recent
-	if c.run(time.Minute); c.goodCopies(0) < 2 {
-		t.Skip("a known issue: the stream stood still, and the tablet left one copy beside a stalled spare")
+	tablet.room, tablet.onDuty = Recent, true
+	if c.run(time.Minute); c.goodCopies(0) < 2 || tablet.stuck {
+		t.Fatalf("the stream stood still, and there are %d copies; stuck: %t", c.goodCopies(0), tablet.stuck)
+	}
+	c.trickled++
+	if c.run(2 * time.Second); len(tablet.held) > Recent {
+		t.Errorf("the stream goes on, and the post's only witness holds %v", tablet.held)
+	}
+}
+
+func TestATabletThatThePostCanDoWithoutKeepsTheSecondCopy(t *testing.T) {
+	for _, rooms := range [][]uint32{{Unlimited, Recent}, {Unlimited, Recent, Recent, Recent}} {
+		c := newCamp(1, rooms...)
+		c.members[1].rotten, c.members[1].later = []uint32{0}, func(func(time.Duration)) {}
+		for _, m := range c.members {
+			m.onDuty = len(rooms) > Copies
+		}
+		c.grow(Recent, time.Second)
+		for range 600 {
+			c.trickled++
+			if c.run(tick); c.goodCopies(0) < 2 {
+				t.Fatalf("with %d tablets, one copy is left at %v", len(rooms)-1, c.now)
+			}
+		}
 	}
 }

@@ -35,6 +35,10 @@ type Self struct {
 	Post site.ID
 	// DiskWait is how long its last deletion waited for the disk.
 	DiskWait time.Duration
+	// End is the stream's length in packets.
+	End uint64
+	// OnDuty says that the post wants this node's receipts, and Missed that it has looked in vain for another's since this disk stopped storing.
+	OnDuty, Missed bool
 }
 
 // Node is what a Keeper needs of its node.

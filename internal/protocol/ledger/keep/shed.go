@@ -117,10 +117,11 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		return nil, false, false
 	}
 	k.call(now)
+	k.recalled = k.recalled || k.self.Missed
 	if now < k.overAt+gatherTime && slices.ContainsFunc(k.answers, func(a answer) bool { return after(k.asked, a.Round) }) {
 		return nil, true, false
 	}
-	proving, waitingSince := 0, now
+	proving, waitingSince, spared := 0, now, false
 	for _, segment := range k.sharedFirst(now, candidates) {
 		if len(shed)+proving == excess {
 			break
@@ -131,6 +132,7 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 			shed = append(shed, Leave{segment, by})
 		} else if hopeful {
 			proving, waitingSince = proving+1, min(waitingSince, k.waits[segment].since)
+			spared = spared || k.waits[segment].spared && !k.recalled
 		}
 	}
 	if len(shed) == excess {
@@ -141,7 +143,10 @@ func (k *Keeper) Shed(now time.Duration, held []uint32, excess int, frontier, ma
 		k.shedAt = now
 	}
 	if len(shed)+proving == excess {
-		return shed, true, now >= max(k.shedAt, waitingSince)+k.answerTime()+proofTime
+		if !spared { // a witness that came and went with each segment would hold up the post each time
+			waitingSince = max(waitingSince, k.shedAt)
+		}
+		return shed, true, now >= waitingSince+k.answerTime()+proofTime
 	}
 	return shed, true, now >= k.shedAt+k.answerTime()
 }

@@ -35,12 +35,17 @@ func (k *Keeper) stays(a answer) bool {
 	case a.compare(k.own) < 0: // its turn is later, and it waits for this node's answer to that round
 		return !after(k.asked, a.Round)
 	}
+	// If it has run short since, it has called a round, and sheds only on an answer that this node has yet to give.
+	return k.fits(a) && !after(k.asked, a.Round) && !after(k.said.Round, a.Round)
+}
+
+// fits reports that a member holds no more than it has room for.
+func (k *Keeper) fits(a answer) bool {
 	var held uint32
 	for segment := range a.Old {
 		if k.counts(a.held, segment) {
 			held++
 		}
 	}
-	// If it has run short since, it has called a round, and sheds only on an answer that this node has yet to give.
-	return held <= a.Room && !after(k.asked, a.Round) && !after(k.said.Round, a.Round)
+	return held <= a.Room
 }
