@@ -168,6 +168,14 @@ func TestARebuiltPostListsMembersThatItLearnsOfLater(t *testing.T) {
 // Only the panel can hold an accepted update that no other tablet has.
 func TestRevokingThePostForgetsNoWitnessOfARosterWithNoCensus(t *testing.T) {
 	m := running(t, [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
+	m.unheard = func(_ int, kind message.Kind) bool { return kind == message.KindEnrolment }
+	if m.unlistedOnceRevokedWithNoCensus() != 2 {
+		t.Error("it has forgotten the late tablets")
+	}
+}
+
+// unlistedOnceRevokedWithNoCensus has spare 3 revoke the post, when neither its roster nor the revoking key has tablets 4 and 5.
+func (m *mesh) unlistedOnceRevokedWithNoCensus() int {
 	m.nodes[0].ledger.TellRoster(m.now, nil)
 	m.nodes[0].step()
 	m.run(time.Second)
@@ -177,10 +185,9 @@ func TestRevokingThePostForgetsNoWitnessOfARosterWithNoCensus(t *testing.T) {
 	m.restart(3)
 	m.run(time.Second)
 	spare := m.nodes[3].ledger
-	old, _ := testSite(t, 4)
-	if must(t, spare.Revoke(m.now, old.Sign(spare.Revocation(m.nodes[0].identity.Member)))); spare.keys.Unlisted() != 2 {
-		t.Error("it has forgotten the late tablets")
-	}
+	old, _ := testSite(m.t, 4)
+	must(m.t, spare.Revoke(m.now, old.Sign(spare.Revocation(m.nodes[0].identity.Member))))
+	return spare.keys.Unlisted()
 }
 
 func TestAPromotedPostListsMembersThatItLearnsOfLaterUntilTheyAnswer(t *testing.T) {
@@ -218,20 +225,40 @@ func TestAPromotedPostListsMembersThatItLearnsOfLaterUntilTheyAnswer(t *testing.
 	}
 }
 
-// This is expected to fail, and skips while it does: see journal/bugs/old-roster-has-no-census.md.
+var lateTabletsBehindThePost = [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}}
+
 func TestRevokingThePostForgetsNoMemberOfARosterWithNoCensus(t *testing.T) {
-	m := running(t, [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}, {0, 4}, {0, 5}, {4, 5}})
-	m.nodes[0].ledger.TellRoster(m.now, nil)
-	m.nodes[0].step()
-	m.run(time.Second)
-	m.crash(0)
-	m.makeSpare(3)
-	m.nodes[3].identity.Roster, m.nodes[3].identity.Census = m.nodes[3].identity.Roster[:4], nil
-	m.restart(3)
-	m.run(time.Second)
-	spare := m.nodes[3].ledger
-	old, _ := testSite(t, 4)
-	if must(t, spare.Revoke(m.now, old.Sign(spare.Revocation(m.nodes[0].identity.Member)))); spare.keys.Unlisted() != 2 {
-		t.Skip("a known issue: it has forgotten the late tablets")
+	if running(t, lateTabletsBehindThePost).unlistedOnceRevokedWithNoCensus() != 2 {
+		t.Error("it has forgotten the late tablets")
+	}
+}
+
+// Tablet 5 has never been started, so it can hold nothing.
+func TestTheLastMemberInReachAloneVouchesForARosterWithNoCensus(t *testing.T) {
+	for _, hasCensus := range []bool{false, true} {
+		m := running(t, twoCamps)
+		m.crash(5)
+		post, want := m.nodes[0].ledger, 1
+		var census []byte
+		if hasCensus {
+			census, want = post.me.Census, 0
+		}
+		post.TellRoster(m.now, census)
+		m.nodes[0].step()
+		m.run(time.Minute)
+		m.restart(4)
+		tablet := m.nodes[4].ledger
+		told := slices.DeleteFunc(slices.Clone(tablet.facts.all), func(raw []byte) bool { return message.KindOf(raw) != message.KindEnrolment })
+		if _, unvouched := tablet.keys.Unvouched(); unvouched || len(told) != want {
+			t.Errorf("with a census: %t: %d certificates were told; unvouched: %t", hasCensus, len(told), unvouched)
+		}
+	}
+}
+
+// This is expected to fail, and skips while it does: see journal/bugs/unheard-tablet-of-a-roster-with-no-census.md.
+func TestRevokingThePostForgetsNoUnheardMemberOfARosterWithNoCensus(t *testing.T) {
+	m := running(t, lateTabletsBehindThePost)
+	if m.crash(4, 5); m.unlistedOnceRevokedWithNoCensus() != 2 {
+		t.Skip("a known issue: it has forgotten the late tablets that were never heard")
 	}
 }

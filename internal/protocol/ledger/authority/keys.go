@@ -114,6 +114,9 @@ func (k *Keys) Apply(raw []byte) bool {
 	if heard, tail, ok := message.Decode[message.Muster](raw); ok {
 		return k.addMuster(heard, tail, raw)
 	}
+	if _, certificate, ok := message.Decode[message.Enrolment](raw); ok {
+		return k.addEnrolment(certificate)
+	}
 	if _, statement, ok := message.Decode[message.Appointment](raw); ok {
 		_, ok = k.readAppointment(statement)
 		return ok

@@ -37,6 +37,24 @@ func (k *Keys) addMuster(heard message.Muster, tail, raw []byte) bool {
 	return ok
 }
 
+func (k *Keys) addEnrolment(certificate []byte) bool {
+	member, err := k.me.CheckCertificate(certificate, k.notary.Verify)
+	if err == nil {
+		k.noteEnrolled(member.ID + 1)
+	}
+	return err == nil
+}
+
+// Unvouched reports that only the word of a post or spare, which a revocation would end, says that this member exists.
+// later is how many that word counts after it.
+func (k *Keys) Unvouched() (later int, ok bool) {
+	var highest site.ID
+	for _, m := range k.musters {
+		highest = max(highest, m.highest)
+	}
+	return int(highest) - int(k.me.ID), k.lastEnrolled < k.me.ID && k.me.ID <= highest
+}
+
 // noteEnrolled takes the site's own word that it has given out so many numbers.
 func (k *Keys) noteEnrolled(numbers site.ID) {
 	if numbers > 0 {
