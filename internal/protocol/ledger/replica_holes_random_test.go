@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 // the post keeps its disk. Afterwards the site must accept, and a tablet with room must have everything.
 func TestRandomHolesAllMend(t *testing.T) {
 	longtest.Only(t)
-	var slowSeeds atomic.Int64
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -71,35 +69,15 @@ func TestRandomHolesAllMend(t *testing.T) {
 				}
 			}
 			m.run(3 * time.Minute) // in which the scrub finds all damage, and shares that it moves are fetched
-			slow := m.expectFetchingToEnd()
+			parcels := m.told[message.KindParcel]
+			if m.run(20 * time.Second); m.told[message.KindParcel] > parcels {
+				t.Fatalf("history is still being fetched\n%s", m)
+			}
 			for id := range quotas {
 				if m.status(id).Lacking > 10 {
 					t.Fatalf("node %d has given up on some history\n%s", id, m)
 				}
 			}
-			if slow && slowSeeds.Add(1) > int64(*seeds+99)/100 {
-				t.Error("over one seed in 100 was still fetching history")
-			} else if slow {
-				t.Skip("a known issue: see journal/bugs/share-moves-slowly-over-lossy-links.md")
-			}
 		})
-	}
-}
-
-// expectFetchingToEnd reports whether parcels still came. They must lessen what the nodes lack, and end within two minutes.
-func (m *mesh) expectFetchingToEnd() (slow bool) {
-	lacking := func() (packets uint64) {
-		for id := range m.nodes {
-			packets += m.status(id).Lacking
-		}
-		return packets
-	}
-	for turn := 0; ; turn++ {
-		parcels, before := m.told[message.KindParcel], lacking()
-		if m.run(20 * time.Second); m.told[message.KindParcel] == parcels {
-			return turn > 0
-		} else if lacking() >= before || turn == 6 {
-			m.t.Fatalf("history is still being fetched\n%s", m)
-		}
 	}
 }

@@ -22,6 +22,9 @@ const (
 	queueSpan, leastWindow = 700 * time.Millisecond, 16
 	// Background orders aim at a shorter queue, so they dwindle wherever anybody's others have built the longer one.
 	backgroundSpan = 100 * time.Millisecond
+	// Resends on lossy links can take longer than that with no queue at all. So a lane whose background window has been under crawlWindow
+	// for crawlTime aims at lossySpan from then on, which is still well short of the others' queue.
+	crawlWindow, crawlTime, lossySpan = 4, 20 * time.Second, queueSpan / 2
 	// laneLife is how long a lane with no orders is kept.
 	laneLife = 10 * time.Second
 	// A search for another lane comes after leastProbeGap if the last added one, and otherwise ever more rarely.
@@ -40,6 +43,9 @@ type lane struct {
 	open               int
 	priority           Priority // the highest of those
 	reviewedAt, usedAt time.Duration
+	// briskAt is when its background window was last crawlWindow or more, and crawled says that crawlTime has once passed without that.
+	briskAt time.Duration
+	crawled bool
 }
 
 func (l *lane) leadsTo(p place) bool { return l.search.at.term == p.term && l.covers(p.n) }
@@ -61,12 +67,20 @@ func (l *lane) room(priority Priority) int {
 	}
 	window := leastWindow + int(l.brought)
 	if priority == Background {
-		window = 1 + int(l.brought*l.span(backgroundSpan).Seconds()/l.span(queueSpan).Seconds())
+		window = l.backgroundWindow()
 	}
 	if room := window - l.open; room > min(window/4, packet.BlockSize/2) {
 		return room
 	}
 	return 0
+}
+
+func (l *lane) backgroundWindow() int {
+	queue := backgroundSpan
+	if l.crawled {
+		queue = lossySpan
+	}
+	return 1 + int(l.brought*l.span(queue).Seconds()/l.span(queueSpan).Seconds())
 }
 
 func (l *lane) load(now time.Duration, o *order) {
@@ -89,6 +103,10 @@ func (f *Fetcher) reviewLanes(now time.Duration) {
 	f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool {
 		l.brought *= math.Exp((l.reviewedAt - now).Seconds() / l.span(queueSpan).Seconds())
 		l.lead, l.open, l.priority, l.reviewedAt = l.search.leads[l.via], 0, Usual, now
+		if l.backgroundWindow() >= crawlWindow {
+			l.briskAt = now
+		}
+		l.crawled = l.crawled || now > l.briskAt+crawlTime
 		return now > l.usedAt+laneLife
 	})
 	slices.SortStableFunc(f.lanes, func(a, b *lane) int { return cmp.Compare(b.brought, a.brought) })
@@ -145,7 +163,7 @@ func (f *Fetcher) openLanes(now time.Duration, s *search) {
 		if len(f.lanes) < maxLanes {
 			f.probeGap = leastProbeGap
 		}
-		f.lanes = append(f.lanes[:min(len(f.lanes), maxLanes-1)], &lane{lead: way, search: s, via: port, brought: leastWindow, reviewedAt: now, usedAt: now})
+		f.lanes = append(f.lanes[:min(len(f.lanes), maxLanes-1)], &lane{lead: way, search: s, via: port, brought: leastWindow, reviewedAt: now, usedAt: now, briskAt: now})
 	}
 }
 
