@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tidecast/internal/lab/record"
 )
@@ -150,4 +151,17 @@ func (st *story) standBetween() {
 			}
 		}
 	}
+}
+
+// The stranded history starts and ends with the same updates as the one that replaces it, and has one of them twice.
+func TestAHistoryIsNotTakenForAnotherWhoseEndsAreAlike(t *testing.T) {
+	t.Parallel()
+	st := newStory(t, twoBridges+"duration: 12s\nload: [{at: 0s, pps: 1}]\nevents: [{at: 0s, do: promote, spare: 2}, {at: 1ms, do: promote, spare: 0}]", 1000)
+	var stranded []delivery
+	for i, id := range []uint64{1, 1, 3} {
+		stranded = append(stranded, delivery{at: 3 * sec, term: secondTerm, seq: uint64(i + 1), hash: hashOf(id)})
+	}
+	st.retime(5, func(d delivery) time.Duration { return max(d.at, 5*sec) })
+	st.got[5] = slices.Concat(stranded, []delivery{{at: 4 * sec, notice: record.Branched}}, st.got[5])
+	expect(t, st.judge(), "prefix", "got update 1 twice")
 }

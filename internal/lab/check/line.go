@@ -1,12 +1,17 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"tidecast/internal/lab/record"
+)
 
 // line is one whole history as some reader saw it. A run has one, unless it branched or went wrong.
 type line struct {
-	updates []*update // by number, from 1 at index 0; nil for bytes that nobody published
-	bytes   []int64   // bytes[n] is the size of the first n
-	seqOf   []uint64  // by update.index, or 0 if the line lacks it
+	stretches []stretch
+	updates   []*update // by number, from 1 at index 0; nil for bytes that nobody published
+	bytes     []int64   // bytes[n] is the size of the first n
+	seqOf     []uint64  // by update.index, or 0 if the line lacks it
 }
 
 // lineOf returns a line that starts with the view, making and checking a new one if need be.
@@ -16,7 +21,7 @@ func (j *judge) lineOf(v view) *line {
 			return l
 		}
 	}
-	l := &line{bytes: []int64{0}, seqOf: make([]uint64, len(j.stream.updates))}
+	l := &line{stretches: v.stretches, bytes: []int64{0}, seqOf: make([]uint64, len(j.stream.updates))}
 	j.lines = append(j.lines, l)
 	for _, s := range v.stretches {
 		if !s.unrecorded && j.splices(l, s) {
@@ -45,13 +50,18 @@ func (j *judge) lineOf(v view) *line {
 	return l
 }
 
-// startsWith need only compare each stretch's ends, since a term has one content for each number.
+// startsWith need only compare each stretch's ends, since a term has one content for each number. It must compare
+// their terms too, since a branch can be recovered under the very numbers that it had.
 func (j *judge) startsWith(l *line, v view) bool {
 	return v.length() <= uint64(len(l.updates)) && !slices.ContainsFunc(v.stretches, func(s stretch) bool {
 		first, _ := j.stream.delivery(s.term, s.first)
 		last, _ := j.stream.delivery(s.term, s.last)
-		return !s.unrecorded && (first.update != l.updates[s.first-1] || last.update != l.updates[s.last-1] || j.splices(l, s))
+		return !s.unrecorded && (!l.hasTerm(s.last, s.term) || first.update != l.updates[s.first-1] || last.update != l.updates[s.last-1] || j.splices(l, s))
 	})
+}
+
+func (l *line) hasTerm(seq uint64, term record.Term) bool {
+	return slices.ContainsFunc(l.stretches, func(s stretch) bool { return s.first <= seq && seq <= s.last && (s.unrecorded || s.term == term) })
 }
 
 // splices reports that the stretch's own term has something else than the line just before it.
