@@ -39,7 +39,7 @@ type aiming struct {
 // blows each last from now until a time.
 var blows = []func(a aiming, from, to time.Duration){
 	aiming.stopPost, aiming.stopPost, aiming.splitPanel, aiming.splitPanel, aiming.flapPost,
-	aiming.stopVoters, aiming.spoilDisk, aiming.spoilDisk, aiming.movePost, aiming.stopSpare,
+	aiming.stopVoters, aiming.spoilDisk, aiming.spoilDisk, aiming.movePost, aiming.stopSpare, aiming.hideMarks, aiming.hideMarks,
 }
 
 func (d *drawing) drawAimed() {
@@ -69,8 +69,14 @@ func (d *drawing) drawAimed() {
 		}
 	}
 	d.faultsEnd = max(d.faultsEnd, rehearsal.Now())
+	if len(d.damaged) < mostDamaged && d.oneIn(4) { // whatever the faults have left behind, a takeover is then owed
+		a.pass(d.faultsEnd - rehearsal.Now() + d.between(8*time.Second, 14*time.Second))
+		d.do(rehearsal.Now()+time.Millisecond, d.death(), a.post())
+		s.Duration = rehearsal.Now() + pick(d, 32*time.Second, 32*time.Second, judgedTail)
+		return
+	}
 	d.mend()
-	s.Duration = d.faultsEnd + pick(d, 5*time.Second, 5*time.Second, 35*time.Second, judgedTail)
+	s.Duration = d.faultsEnd + pick(d, 5*time.Second, 5*time.Second, 5*time.Second, judgedTail)
 }
 
 // pass reports false once a node has failed, as it then will in the trial.
@@ -162,6 +168,27 @@ func (a aiming) spoilDisk(from, to time.Duration) {
 		a.stop(from, to+8*time.Second, post)
 		a.faultsEnd = max(a.faultsEnd, to+8*time.Second)
 	}
+}
+
+// hideMarks has the post go on for a moment with just two voters. It and one of those then stop, and the other, whose
+// disk may be emptied, is all that the rest can learn from.
+func (a aiming) hideMarks(from, to time.Duration) {
+	post := a.post()
+	pair := slices.DeleteFunc(a.voters(3), func(node int) bool { return node == post })
+	if len(pair) < 2 {
+		return
+	}
+	a.Shuffle(len(pair), func(i, j int) { pair[i], pair[j] = pair[j], pair[i] })
+	a.do(from, scenario.Partition, post, pair[0], pair[1])
+	from += a.between(100*time.Millisecond, 2500*time.Millisecond)
+	to = max(to, from+8*time.Second)
+	a.stop(from, to, post, pair[0])
+	if len(a.damaged) < mostDamaged && a.oneIn(2) {
+		a.damaged = append(a.damaged, pair[1])
+		a.restart(from, scenario.DiskEmpty, pair[1])
+	}
+	a.do(from, scenario.Heal)
+	a.faultsEnd = max(a.faultsEnd, to)
 }
 
 func (a aiming) flapPost(from, to time.Duration) {

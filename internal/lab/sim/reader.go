@@ -89,6 +89,9 @@ func (h *host) readFor(r *reader) bool {
 			if stranded.Resume.Seq > r.cursor.Seq {
 				panic(fmt.Errorf("a notice moved its reader on from %d to %d", r.cursor.Seq, stranded.Resume.Seq))
 			}
+			if stranded.Resume.Seq > 0 && !h.sim.usurped && !stranded.Resume.Term.After(r.cursor.Term) {
+				panic(fmt.Errorf("a notice gave its reader %+v, which the stranded side would serve", stranded.Resume))
+			}
 			r.cursor, r.stranded, r.strandedBy = stranded.Resume, r.cursor.Term, log.Status(h.clock()).Term
 			r.record.Notice(h.now, record.Branched, r.cursor.Seq)
 		} else if gap, found := errors.AsType[*ledger.GapError](err); found {
