@@ -169,6 +169,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [The fault campaign](fault-campaign.md) | Draw small meshes with overlapping faults, and take evidence from the disks. | It catches three planted bugs, and found faults that no written test had |
 | [A stricter checker](a-stricter-checker.md) | Take back the checker's allowances, and keep each trial as a file. | 16 failures shown in 3,000 seeds, from about 2 |
 | [Reading the disks](reading-the-disks.md) | Record what each fault takes from each disk, and have readers go on past a real hole. | The campaign excuses no trial, and the checker blames none for a copy that is gone |
+| [Judging takeovers](judging-takeovers.md) | Take the post from acknowledgements, and rehearse a trial to aim its faults at the panel. | Faults land within 0.3 s of a change, and three planted bugs in the panel are caught |
 | [Auditing from outside](auditing-from-outside.md) | Test the built program with code that shares nothing with it. | It sees an early acknowledgement even when nothing is lost |
 | [Quick tests](quick-tests.md) | Run long cases only in CI or by name, and reserve the ports that tests use twice. | `go test ./...` takes about a third of the CPU |
 
