@@ -44,6 +44,17 @@ A site now also counts as still if it has not changed since the post gathered it
 That does not end the fault. On the other seeds the tablet still comes back far behind. The promise calls a backlog short by what was accepted, and the node by what was made. Where over 1,000 packets
 are accepted only after the last fault, a backlog can be short to one and long to the other. Seed 404 fails, and I did not trace it.
 
+## Orders that hid a short backlog
+
+In `930043-seed-2` a third of the updates are orders. Fetching them early took half of a tablet's two links of 40, so its backlog of 40 s looked long, and the post raced ahead. A tablet limits such fetching while its backlog is short, but had two holes.
+
+| cause | change | seeds that pass |
+| --- | --- | --- |
+| The limit ended once the stream was twice the intake. The post was held at 80, and the intake was 40. | Three times | Its own, and 6 of 12 |
+| Once a reader of the latest had made the live run jump, orders in the gap had no limit. | They have it while a reader waits in that gap, which counts as backlog. | 10 of those 12 |
+
+Keeping the limit until the backlog is long too passed one more, but that rule [made a boat's orders late](orders-first.md). Seeds 807 and 809 still fail.
+
 ## Three ways that fade
 
 A link's quota is its rate over the pace, so every link that thins is as full as the plan. With a plan 5% over the load, the nine slow links were 93% full at 60% of the cut, and each fade left a queue.

@@ -132,7 +132,7 @@ func (g *Glances) date(now time.Duration, s *sought) {
 	case s.due:
 	case now < from:
 		g.dueAt = min(g.dueAt, from)
-	case s.priority == fetch.Early && s.n >= g.backlog.Frontier() && !g.affords(now): // the reader asks again
+	case s.priority == fetch.Early && (s.n >= g.backlog.Frontier() || g.backlog.Awaited() > 0) && !g.affords(now): // the reader asks again
 	default:
 		s.due = true
 		if s.priority == fetch.Early {
@@ -158,8 +158,8 @@ func (g *Glances) affords(now time.Duration) bool {
 	intake, stream := g.backlog.Rates()
 	intake = max(intake, assume.SlowestLink)
 	g.spent, g.spentAt = max(min(g.spent, intake)-(now-g.spentAt).Seconds()*intake*thriftyShare, 0), now
-	marked, most := g.node.Marked(), 2*intake // glances may have halved it
-	return g.spent+1 <= intake || stream > most || float64(marked-min(marked, g.backlog.Frontier())) > most*promise.ShortBacklog.Seconds()
+	marked, most := g.node.Marked(), 3*intake // glances may have halved it, under a post that sends all that the links can bring
+	return g.spent+1 <= intake || stream > most || float64(marked-min(marked, g.backlog.Frontier())+g.backlog.Awaited()) > most*promise.ShortBacklog.Seconds()
 }
 
 // Wants yields what the fetcher is to bring.
